@@ -1,0 +1,1 @@
+adhex_layer(app adhex_client adhex_control adhex_etcd)

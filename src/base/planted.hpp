@@ -1,0 +1,21 @@
+// Deliberate bugs, which tests switch on to show that their checks can fail. Nothing outside the
+// tests can reach the switch.
+#pragma once
+
+#include <string_view>
+
+namespace adhex {
+
+/// Whether the bug of this name is switched on.
+bool planted(std::string_view bug);
+
+/// Switches one bug on while it lives. `bug` must outlive it.
+class PlantBug {
+ public:
+  explicit PlantBug(std::string_view bug);
+  ~PlantBug();
+  PlantBug(const PlantBug&) = delete;
+  PlantBug& operator=(const PlantBug&) = delete;
+};
+
+}  // namespace adhex

@@ -1,0 +1,1 @@
+adhex_layer(client adhex_formats adhex_os)

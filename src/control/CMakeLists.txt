@@ -1,0 +1,1 @@
+adhex_layer(control adhex_worker adhex_driver)

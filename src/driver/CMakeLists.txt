@@ -1,0 +1,1 @@
+adhex_layer(driver adhex_protocol)

@@ -1,0 +1,58 @@
+// The drivers that run on this node, one for each job whose placement names it first. A driver
+// orders its job's stages, adds up the blocks' sums, and asks for saves to be recorded. It is not
+// on the path of a step and carries no array.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "protocol/assignment.hpp"
+
+namespace adhex::driver {
+
+/// How drivers reach the leader. Each call is retried, across changes of leader, until it is
+/// answered or the epoch has ended. A driver has at most one record() unanswered, and says nothing
+/// more after finish(), give_up() or report().
+class Leadership {
+ public:
+  virtual ~Leadership() = default;
+  /// `recorded` runs once the records hold the save, which they take only in its own epoch.
+  virtual void record(JobId job, const Progress& progress, Callback recorded) = 0;
+  virtual void finish(JobId job, Epoch epoch, const Outcome& outcome) = 0;
+  /// Refuses the job for good.
+  virtual void give_up(JobId job, Epoch epoch, const std::string& reason) = 0;
+  /// Asks for a new epoch.
+  virtual void report(JobId job, Epoch epoch, const Trouble& trouble) = 0;
+};
+
+class Drivers {
+ public:
+  Drivers(Host& host, Leadership& leadership);
+  ~Drivers();
+
+  /// Replaces the job's driver of an earlier epoch. A repeat is ignored. Never call it twice for
+  /// one epoch across a restart of the node: a new incarnation needs a new epoch.
+  void start(const Assignment& assignment);
+  /// Ends the job's driver, if any, and has its workers drop their blocks.
+  void end(JobId job);
+  /// Ends a fit at its last finished iteration. Repeat it after each start().
+  void stop_fit(JobId job);
+  /// Has the driver report a Trouble with this cause right after its next save, so that the job
+  /// can be moved with little loss.
+  void yield(JobId job, const std::string& cause);
+
+  struct Running {
+    JobId job;
+    Epoch epoch;
+    Standing standing;
+  };
+  std::vector<Running> running() const;
+
+ private:
+  class Jobs;
+  std::unique_ptr<Jobs> jobs_;
+};
+
+}  // namespace adhex::driver

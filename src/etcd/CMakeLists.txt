@@ -1,0 +1,1 @@
+adhex_layer(etcd adhex_os)

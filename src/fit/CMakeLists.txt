@@ -1,0 +1,1 @@
+adhex_layer(fit adhex_grid)

@@ -1,0 +1,1 @@
+adhex_layer(formats adhex_protocol)

@@ -1,0 +1,1 @@
+adhex_layer(grid adhex_base)

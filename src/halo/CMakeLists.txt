@@ -1,0 +1,1 @@
+adhex_layer(halo adhex_grid)

@@ -1,0 +1,1 @@
+adhex_layer(model adhex_grid)

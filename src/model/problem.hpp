@@ -1,0 +1,114 @@
+// What is computed: everything that a result's bits depend on, apart from the input arrays.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "grid/grid.hpp"
+
+namespace adhex::model {
+
+/// A number that the equation reads: "sigma_l", "fibre_x", "tau_in", "chi", "threshold", ...
+struct Parameter {
+  std::string name;
+  /// Its value in every cell. Without one it is a field: the input of the same name.
+  std::optional<double> uniform;
+  /// Whether the gradient with respect to each cell's value is wanted, as gradient_name(name).
+  bool differentiate = false;
+  ADHEX_FIELDS(name, uniform, differentiate)
+};
+
+struct Stimulus {
+  enum class Shape : std::uint8_t { sphere, box, region };
+  Shape shape = Shape::sphere;
+  Point center{};
+  double radius = 0;
+  Point lo{};
+  Point hi{};
+  std::string region;  ///< The input that is not zero at the covered cells.
+  int first_step = 0;  ///< On while first_step <= n < end_step.
+  int end_step = 0;
+  double amplitude = 0;
+  ADHEX_FIELDS(shape, center, radius, lo, hi, region, first_step, end_step, amplitude)
+
+  /// Whether a sphere or a box covers a cell at `position`.
+  bool covers(const Point& position) const {
+    double squared = 0;
+    bool inside = true;
+    for (int axis = 0; axis < 3; ++axis) {
+      squared += (position[axis] - center[axis]) * (position[axis] - center[axis]);
+      inside = inside && lo[axis] <= position[axis] && position[axis] <= hi[axis];
+    }
+    return shape == Shape::sphere ? squared <= radius * radius : inside;
+  }
+};
+
+enum class Observation : std::uint8_t {
+  none,
+  map,         ///< observed_name(beat) is a time for each cell, NaN where none was recorded.
+  electrodes,  ///< observed_name(beat) holds each block's Electrodes, as they lie in memory.
+  cotangent,   ///< The loss is the sum of observed_name(beat) times the activation time.
+};
+
+/// An electrode belongs to the block that owns its element's lowest corner.
+struct Electrode {
+  Index element;
+  std::int32_t number;  ///< Its place in the user's list.
+  Point fraction;       ///< Its place inside the element, each in [0, 1].
+  double observed;
+  double weight;
+};
+
+struct Beat {
+  std::vector<Stimulus> stimuli;
+  Observation observation = Observation::none;
+  bool weighted = false;  ///< Whether a map comes with the input weights_name(beat).
+  double offset = 0;
+  bool fit_offset = false;
+  /// The share of the observations that the loss leaves out: see is_held_out().
+  double held_out = 0;
+  ADHEX_FIELDS(stimuli, observation, weighted, offset, fit_offset, held_out)
+};
+
+/// A block that has simulated cells.
+struct BlockInfo {
+  BlockId id = 0;
+  std::uint64_t cells = 0;   ///< Cells::owned_count()
+  std::uint64_t padded = 0;  ///< Cells::padded_count()
+  std::uint64_t stored = 0;  ///< Equation::stored_cells()
+  ADHEX_FIELDS(id, cells, padded, stored)
+};
+
+struct Problem {
+  Grid grid;
+  Index block_counts{1, 1, 1};
+  int round_steps = 1;  ///< k: the steps between two ghost fills.
+  double dt = 0;
+  int steps = 0;
+  std::string model;
+  std::string model_version;          ///< EquationInfo::version
+  std::vector<Parameter> parameters;  ///< All of the equation's, in its order.
+  std::vector<Beat> beats;
+  /// Sorted by id. Lists "for each block" everywhere follow this list.
+  std::vector<BlockInfo> blocks;
+  ADHEX_FIELDS(grid, block_counts, round_steps, dt, steps, model, model_version, parameters, beats,
+               blocks)
+
+  Partition partition() const { return {grid, block_counts}; }
+  int rounds() const { return (steps + round_steps - 1) / round_steps; }
+};
+
+// Every input but the mask and the electrodes is an owned vector of doubles for each block, and so
+// is every output. Without the input "mask" (see Cells), all is tissue.
+inline const char* const mask_name = "mask";
+inline std::string observed_name(int beat) { return "observed_" + std::to_string(beat); }
+inline std::string weights_name(int beat) { return "weights_" + std::to_string(beat); }
+inline std::string activation_name(int beat) { return "activation_" + std::to_string(beat); }
+inline std::string gradient_name(const std::string& parameter) { return "grad_" + parameter; }
+
+/// Whether the observation at `place` (a map's global cell, an electrode's number) is held out.
+bool is_held_out(const Beat& beat, std::uint64_t place);
+
+}  // namespace adhex::model

@@ -1,0 +1,1 @@
+adhex_layer(os adhex_protocol Threads::Threads)

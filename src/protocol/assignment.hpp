@@ -1,0 +1,62 @@
+// The leader gives a job to nodes for one epoch. Every recovery, and every move, is a new epoch
+// with a new driver that starts from the job's recorded Progress.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "protocol/outcome.hpp"
+
+namespace adhex {
+
+/// What one node gives to the job.
+struct Share {
+  std::uint64_t memory = 0;  ///< Already within the job's memory_per_node.
+  std::uint64_t disk = 0;
+  int threads = 1;
+  ADHEX_FIELDS(memory, disk, threads)
+};
+
+/// Why the epoch before ended.
+struct Interruption {
+  std::string cause;
+  Standing standing;  ///< The last that the leader heard.
+  double seconds_ago = 0;
+  ADHEX_FIELDS(cause, standing, seconds_ago)
+};
+
+struct Assignment {
+  JobId id = 0;
+  Epoch epoch = 0;
+  Job job;
+  Placement placement;        ///< Every node has a block. The first node runs the driver.
+  std::vector<Share> shares;  ///< For each of the placement's nodes.
+  std::optional<Progress> progress;
+  /// The ends of the epochs since `progress` was recorded, oldest first.
+  std::vector<Interruption> interruptions;
+  double seconds_so_far = 0;  ///< Since the job first had its inputs on its nodes.
+  bool single_machine = false;
+  Duration silence{};  ///< How long a node may be silent before it is suspected.
+  ADHEX_FIELDS(id, epoch, job, placement, shares, progress, interruptions, seconds_so_far,
+               single_machine, silence)
+};
+
+/// Why a driver can't go on in its epoch.
+struct Trouble {
+  /// `witness` has heard nothing from `suspect`. Either may be the one at fault, or the link.
+  struct Silence {
+    NodeName witness;
+    NodeName suspect;
+    ADHEX_FIELDS(witness, suspect)
+  };
+  std::string cause;
+  std::vector<Silence> silences;
+  /// A ledger or a recomputed state did not agree, or memory ran out. A new epoch may repair that;
+  /// if it keeps happening, the job is refused.
+  bool unsound = false;
+  ADHEX_FIELDS(cause, silences, unsound)
+};
+
+}  // namespace adhex

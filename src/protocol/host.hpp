@@ -1,0 +1,126 @@
+// All that protocol logic may ask of the world. It touches no socket, clock, thread or disk itself,
+// so the same code runs on real machines (src/os) and in the seeded simulator (tests/sim).
+//
+// Every call is made, and every callback runs, on the node's one event thread. A callback never
+// runs inside the call that registered it.
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "base/bytes.hpp"
+
+namespace adhex {
+
+using NodeName = std::string;
+using Duration = std::chrono::microseconds;
+using Callback = std::function<void()>;
+
+inline double seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
+
+/// Separate streams of messages between nodes. Only nodes can use them.
+enum class Channel : std::uint8_t { ghosts, work, driver, store, cluster, records };
+
+/// What clients can call.
+enum class Service : std::uint8_t { jobs, pieces };
+
+/// Whom a client's credentials name.
+struct User {
+  std::string name;
+  bool is_operator = false;
+};
+
+/// One unit of computing. The pool runs the waiting task of the `group` that has had the least
+/// time lately, and within a group the one of lowest `rank`.
+struct Task {
+  Callback work;  ///< Runs on a compute thread. It must not throw, or call the Host.
+  std::function<void(Duration spent)> done;
+  std::uint64_t group = 0;
+  std::int64_t rank = 0;
+  double cost = 0;  ///< Estimated seconds, by which a simulated clock moves.
+};
+
+/// Whole files under the node's data folder. Names are relative, and may hold '/'. Operations on
+/// one name take effect in the order in which they were asked for.
+class Disk {
+ public:
+  virtual ~Disk() = default;
+  /// Replaces the file atomically. `done` gets nothing once it is synced, or else what went wrong.
+  virtual void write(const std::string& name, std::vector<Bytes> parts,
+                     std::function<void(std::optional<std::string> error)> done) = 0;
+  virtual void read(const std::string& name, std::function<void(std::optional<Bytes>)> done) = 0;
+  virtual void remove(const std::string& name) = 0;
+  struct Entry {
+    std::string name;
+    std::uint64_t size;
+  };
+  /// Every file below `folder`.
+  virtual void list(const std::string& folder, std::function<void(std::vector<Entry>)> done) = 0;
+  virtual std::uint64_t free_bytes() const = 0;
+};
+
+class Host {
+ public:
+  virtual ~Host() = default;
+
+  virtual const NodeName& name() const = 0;
+  /// Monotonic, and comparable on this node only.
+  virtual Duration now() const = 0;
+  virtual void after(Duration delay, Callback callback) = 0;
+  virtual std::uint64_t random() = 0;
+
+  /// Best effort: a message may be lost, late, repeated or overtaken, but one that arrives is
+  /// undamaged. A node may send to itself.
+  virtual void send(const NodeName& to, Channel channel, Bytes message) = 0;
+  using Listener = std::function<void(const NodeName& from, const Bytes& message)>;
+  /// A listener that throws a Failure has its message dropped and logged.
+  virtual void listen(Channel channel, Listener listener) = 0;
+  /// Tells where a node listens, as "host:port".
+  virtual void learn_address(const NodeName& node, const std::string& address) = 0;
+  /// When any bytes last came from `node`, even part of a long message.
+  virtual std::optional<Duration> last_heard(const NodeName& node) const = 0;
+
+  /// Call `reply` at most once, now or later. A handler that throws a Failure sends it as the
+  /// reply.
+  using Reply = std::function<void(Bytes)>;
+  using Handler = std::function<void(const User& user, const Bytes& request, Reply reply)>;
+  virtual void serve(Service service, Handler handler) = 0;
+
+  virtual void compute(Task task) = 0;
+  virtual int threads() const = 0;
+  virtual Disk& disk() = 0;
+};
+
+/// Guards an object's callbacks: those made by bind() do nothing once the object is gone.
+class Lifetime {
+ public:
+  Lifetime() = default;
+  Lifetime(const Lifetime&) = delete;
+  Lifetime& operator=(const Lifetime&) = delete;
+
+  template <class F>
+  auto bind(F callback) const {
+    return [alive = std::weak_ptr(alive_), callback = std::move(callback)](auto&&... args) mutable {
+      if (!alive.expired()) callback(std::forward<decltype(args)>(args)...);
+    };
+  }
+
+  /// Calls `tick` every `period`, first after one period.
+  void repeat(Host& host, Duration period, Callback tick) const {
+    host.after(period, bind([this, &host, period, tick = std::move(tick)] {
+                 repeat(host, period, tick);
+                 tick();
+               }));
+  }
+
+ private:
+  std::shared_ptr<char> alive_ = std::make_shared<char>();
+};
+
+}  // namespace adhex

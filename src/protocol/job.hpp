@@ -1,0 +1,45 @@
+// A job as it is submitted: small, with its arrays named by content.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/hash.hpp"
+#include "base/numerics.hpp"
+#include "fit/optimiser.hpp"
+#include "model/problem.hpp"
+
+namespace adhex {
+
+/// A job's cluster-wide sequence number, from 1.
+using JobId = std::uint64_t;
+/// Raised whenever a job is given to nodes. Work of a lower epoch can record nothing.
+using Epoch = std::uint32_t;
+
+enum class JobKind : std::uint8_t { forward, gradient, fit, verify };
+
+/// These never change a bit of the result.
+struct Resources {
+  std::optional<std::uint64_t> memory_per_node;
+  std::optional<int> save_every;  ///< Steps. 0 saves nothing before the result.
+  ADHEX_FIELDS(memory_per_node, save_every)
+};
+
+struct Job {
+  JobKind kind = JobKind::gradient;
+  model::Problem problem;
+  fit::Settings fit;
+  Resources resources;
+  /// For each input's name, the content_hash() of each block's piece.
+  std::map<std::string, std::vector<Hash>> inputs;
+  /// If set, the nodes make the inputs of the Larchmont run from this seed.
+  std::optional<std::uint64_t> larchmont_seed;
+  std::string label;  ///< The user's name for it.
+  std::uint32_t numerics = numerics_version;
+  ADHEX_FIELDS(kind, problem, fit, resources, inputs, larchmont_seed, label, numerics)
+};
+
+}  // namespace adhex

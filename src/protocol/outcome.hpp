@@ -1,0 +1,127 @@
+// How far a job has come, and what it found.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "protocol/piece.hpp"
+#include "sweep/receipt.hpp"
+
+namespace adhex {
+
+enum class Phase : std::uint8_t { loading, forward, reverse, finishing };
+
+/// A place in a job.
+struct Position {
+  int evaluation = 0;
+  int beat = 0;
+  Phase phase = Phase::loading;
+  int step = 0;  ///< The time step, which falls in reverse.
+  ADHEX_FIELDS(evaluation, beat, phase, step)
+};
+
+/// Seconds of thread time, and other totals, over all nodes.
+struct Effort {
+  double computing = 0;
+  double recomputing = 0;
+  double packing = 0;  ///< Packing, coding and applying ghosts.
+  double saving = 0;
+  double other = 0;               ///< Parameters, the loss and the optimiser.
+  double waiting = 0;             ///< Threads with no block to run.
+  std::uint64_t cell_steps = 0;   ///< Of simulated cells: forward, recomputed and reverse.
+  std::uint64_t ghost_bytes = 0;  ///< Sent between nodes.
+  std::uint64_t saved_bytes = 0;
+  ADHEX_FIELDS(computing, recomputing, packing, saving, other, waiting, cell_steps, ghost_bytes,
+               saved_bytes)
+  void add(const Effort& other);
+};
+
+/// What a running job's driver knows of it.
+struct Standing {
+  Position position;              ///< Of its slowest block.
+  std::optional<Position> saved;  ///< The last save that is on two machines and recorded.
+  double fraction_done = 0;
+  NodeName waiting_for;  ///< The node that has had the least time to spare lately.
+  std::string note;      ///< Why it is delayed, if it is.
+  Effort effort;         ///< In this epoch.
+  ADHEX_FIELDS(position, saved, fraction_done, waiting_for, note, effort)
+};
+
+struct Recovery {
+  std::string cause;
+  Position position;   ///< Where the job was.
+  Position saved;      ///< Where it went on from.
+  double seconds = 0;  ///< From the fault until the job was back at `position`.
+  std::uint64_t redone_cell_steps = 0;
+  ADHEX_FIELDS(cause, position, saved, seconds, redone_cell_steps)
+};
+
+/// An array of a result: for each block, an owned vector.
+struct Output {
+  std::string name;  ///< As in the result's folder: "activation_0", "grad_sigma_l", "sigma_l".
+  std::string item;  ///< Its name in the manifest.
+  ADHEX_FIELDS(name, item)
+};
+
+/// A save. All its pieces are on two machines before it is recorded.
+struct Progress {
+  Epoch epoch = 0;
+  std::uint32_t save = 0;
+  Position position;
+  /// All that the job needs. Any other item of the job up to (epoch, save) is garbage.
+  Manifest manifest;
+  std::vector<fit::Iteration> history;
+  std::vector<Output> preview;  ///< A fit's fields at the last iteration in `history`.
+  std::vector<Recovery> recoveries;
+  Bytes state;  ///< The driver's own.
+  ADHEX_FIELDS(epoch, save, position, manifest, history, preview, recoveries, state)
+};
+
+struct BeatOutcome {
+  double misfit = 0;
+  double offset = 0;
+  double rms = 0;
+  std::optional<double> held_out_rms;
+  std::uint64_t unactivated = 0;
+  std::uint64_t late = 0;  ///< Cells that crossed the threshold in the last 5% of the steps.
+  ADHEX_FIELDS(misfit, offset, rms, held_out_rms, unactivated, late)
+};
+
+/// One of `verify`'s tests.
+struct Check {
+  std::string name;
+  double left = 0;
+  double right = 0;
+  double error = 0;
+  double tolerance = 0;
+  bool passed = false;
+  ADHEX_FIELDS(name, left, right, error, tolerance, passed)
+};
+
+struct Outcome {
+  double loss = 0;
+  double misfit = 0;
+  std::vector<BeatOutcome> beats;
+  Digest digest;  ///< Of the loss and all outputs.
+  Manifest manifest;
+  std::vector<Output> outputs;
+  bool saved = false;  ///< Whether the outputs are on two machines.
+  double seconds = 0;  ///< From the inputs being on the nodes to the checked, saved result.
+  double load_seconds = 0;
+  sweep::Receipt receipt;
+  Effort effort;
+  std::vector<Recovery> recoveries;
+  std::vector<fit::Iteration> history;
+  std::string verdict;  ///< Why a fit stopped.
+  std::vector<Check> checks;
+  std::uint64_t computed_cells = 0;  ///< Stepper::computed_cells(), over the blocks.
+  std::uint32_t nodes = 0;
+  std::uint32_t threads = 0;
+  ADHEX_FIELDS(loss, misfit, beats, digest, manifest, outputs, saved, seconds, load_seconds,
+               receipt, effort, recoveries, history, verdict, checks, computed_cells, nodes,
+               threads)
+};
+
+}  // namespace adhex

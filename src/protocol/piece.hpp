@@ -1,0 +1,61 @@
+// A piece is one block's part of an array or a checkpoint. It never changes once written.
+#pragma once
+
+#include <compare>
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "protocol/host.hpp"
+#include "protocol/job.hpp"
+
+namespace adhex {
+
+/// The first 128 bits of the SHA-256, so that no user can pass one array off as another's.
+Hash content_hash(const Bytes& bytes);
+
+/// One thing that one save wrote for every block. No id is ever used again, so an item that was
+/// once garbage stays garbage, and even an old leader's word for that is safe to act on.
+struct ItemId {
+  JobId job = 0;
+  Epoch epoch = 0;
+  std::uint32_t save = 0;  ///< Counts up within the epoch.
+  std::string name;        ///< Letters, digits, '_' and '.'; made by the engine.
+  ADHEX_FIELDS(job, epoch, save, name)
+  auto operator<=>(const ItemId&) const = default;
+};
+
+/// An input, by its `content` alone; or else a block's part of an item.
+struct PieceId {
+  Hash content;
+  ItemId item;
+  std::uint32_t block = 0;  ///< Its place in Problem::blocks.
+  /// The node that computed it. Its copies belong on nodes that follow from this name.
+  NodeName home;
+  ADHEX_FIELDS(content, item, block, home)
+  bool is_input() const { return item.job == 0; }
+  auto operator<=>(const PieceId&) const = default;
+};
+
+/// Which node computes each block.
+struct Placement {
+  std::vector<NodeName> nodes;
+  std::vector<std::uint32_t> node_of_block;
+  ADHEX_FIELDS(nodes, node_of_block)
+  const NodeName& of(std::size_t block) const { return nodes[node_of_block[block]]; }
+};
+
+/// Items, with the placements under which they were written.
+struct Manifest {
+  std::vector<ItemId> items;
+  std::map<Epoch, Placement> placements;
+  ADHEX_FIELDS(items, placements)
+
+  /// Null if there is none of this name.
+  const ItemId* find(std::string_view name) const;
+  PieceId piece(const ItemId& item, std::uint32_t block) const {
+    return {.item = item, .block = block, .home = placements.at(item.epoch).of(block)};
+  }
+};
+
+}  // namespace adhex

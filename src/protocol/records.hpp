@@ -1,0 +1,63 @@
+// The cluster's small records: a linearizable map. A lasting cluster keeps it in etcd, on a few
+// nodes called keepers. Only keepers have it, and only they can lead.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "protocol/view.hpp"
+
+namespace adhex {
+
+struct Record {
+  std::string key;
+  Bytes value;
+  std::int64_t revision = 0;  ///< Of its last change.
+};
+
+/// All or nothing. Keep it under 8 MiB and 1,000 entries, with no key changed twice.
+struct Transaction {
+  struct Condition {
+    std::string key;
+    std::int64_t revision;  ///< 0: the key does not exist.
+  };
+  std::vector<Condition> conditions;
+  std::vector<Record> puts;
+  std::vector<std::string> erases;
+};
+
+struct Committed {
+  enum class Status : std::uint8_t {
+    done,
+    conflict,  ///< A condition failed, and nothing changed.
+    unknown,   ///< No answer in time: it may have happened, or may happen yet.
+  };
+  Status status = Status::unknown;
+  std::int64_t revision = 0;  ///< Of the puts, if done.
+};
+
+struct RecordsHealth {
+  std::vector<NodeName> keepers;
+  std::string warning;  ///< For `adhex status`: what is at risk, or why nothing is served.
+  ADHEX_FIELDS(keepers, warning)
+};
+
+/// Used on the event thread. Every call is answered, within a few seconds.
+class Records {
+ public:
+  virtual ~Records() = default;
+  /// Whether this node is a keeper at present. Calls on other nodes fail.
+  virtual bool is_keeper() const = 0;
+  /// The records whose keys start with `prefix`, sorted by key; nothing if they can't be had now.
+  virtual void load(const std::string& prefix,
+                    std::function<void(std::optional<std::vector<Record>>)> done) = 0;
+  virtual void commit(Transaction transaction, std::function<void(Committed)> done) = 0;
+  /// Every node passes on each view, by which lost or draining keepers are replaced.
+  virtual void set_view(const View& view) = 0;
+  virtual RecordsHealth health() const = 0;
+};
+
+}  // namespace adhex

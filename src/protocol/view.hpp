@@ -1,0 +1,38 @@
+// The cluster's members, as the leader last told them.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "base/fields.hpp"
+#include "protocol/host.hpp"
+
+namespace adhex {
+
+struct Member {
+  enum class State : std::uint8_t {
+    up,
+    draining,  ///< It still answers, but takes no new blocks or pieces.
+    down,      ///< Silent. It may come back, with its disk as it was, older or empty.
+    left,      ///< Gone for good.
+  };
+  NodeName name;
+  std::string address;
+  std::string machine;  ///< Nodes of one machine count as one copy.
+  State state = State::down;
+  std::uint64_t incarnation = 0;  ///< New with each start of its process.
+  ADHEX_FIELDS(name, address, machine, state, incarnation)
+};
+
+struct View {
+  std::uint64_t term = 0;  ///< The leader's. (term, version) only grows.
+  std::uint64_t version = 0;
+  NodeName leader;
+  std::vector<Member> members;  ///< Sorted by name.
+  /// The cluster was made with one machine, so nothing can count as saved.
+  bool single_machine = false;
+  ADHEX_FIELDS(term, version, leader, members, single_machine)
+};
+
+}  // namespace adhex

@@ -1,0 +1,1 @@
+adhex_layer(schedule adhex_base)

@@ -1,0 +1,1 @@
+adhex_layer(store adhex_protocol)

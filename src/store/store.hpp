@@ -1,0 +1,41 @@
+// Pieces on the disks of several machines. Used on the event thread.
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <string>
+
+#include "protocol/piece.hpp"
+
+namespace adhex::store {
+
+enum class Worth : std::uint8_t {
+  recomputable,  ///< A checkpoint: two copies.
+  precious,      ///< An input, a fit's state or a result: a third too, in the background.
+};
+
+struct Fetched {
+  enum class Status : std::uint8_t {
+    found,
+    unreachable,  ///< No node that answers has it, but a silent one may.
+    lost,         ///< Every member says that it has no sound copy.
+  };
+  Status status = Status::unreachable;
+  Bytes bytes;
+};
+
+class Pieces {
+ public:
+  virtual ~Pieces() = default;
+
+  /// `done` gets nothing once the piece is synced on two machines (on one, in a cluster that was
+  /// made with one). If that can't be done in a few seconds, it gets the reason instead, in words
+  /// for the user; the caller may try again.
+  virtual void put(const PieceId& id, Bytes bytes, Worth worth,
+                   std::function<void(std::optional<std::string> error)> done) = 0;
+
+  /// Finds a copy that passes its checksum. It never waits long for a silent node.
+  virtual void get(const PieceId& id, std::function<void(Fetched)> done) = 0;
+};
+
+}  // namespace adhex::store

@@ -1,0 +1,1 @@
+adhex_layer(worker adhex_store)

@@ -1,0 +1,42 @@
+#include "base/codec.hpp"
+
+#include <gtest/gtest.h>
+
+#include <cmath>
+
+#include "base/exact_sum.hpp"
+#include "protocol/assignment.hpp"
+
+namespace adhex {
+namespace {
+
+struct Empty {
+  ADHEX_FIELDS()
+};
+
+TEST(Codec, RoundTripsNestedData) {
+  Assignment assignment{.id = 7, .silence = Duration(5)};
+  assignment.job.problem.parameters.push_back({"sigma_l", -0.0, true});
+  assignment.progress = Progress{.position = {.phase = Phase::reverse}, .state = Bytes::copy("ab")};
+  const auto back = decode<Assignment>(encode(assignment));
+  EXPECT_EQ(back.silence, Duration(5));
+  EXPECT_EQ(back.progress->state.view(), "ab");
+  EXPECT_EQ(back.progress->position.phase, Phase::reverse);
+  EXPECT_TRUE(std::signbit(*back.job.problem.parameters[0].uniform));
+}
+
+TEST(Codec, RoundTripsVariants) {
+  using Message = std::variant<Empty, ExactSum>;
+  EXPECT_EQ(decode<Message>(encode(Message(Empty{}))).index(), 0U);
+  EXPECT_EQ(std::get<ExactSum>(decode<Message>(encode(Message(ExactSum(-1.5))))).value(), -1.5);
+}
+
+TEST(Codec, RefusesEveryCutOffMessage) {
+  const Bytes whole = encode(Outcome{.verdict = "done"});
+  for (std::size_t size = 0; size < whole.size(); ++size) {
+    EXPECT_THROW(decode<Outcome>(whole.slice(0, size)), Failure);
+  }
+}
+
+}  // namespace
+}  // namespace adhex
