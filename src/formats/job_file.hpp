@@ -1,0 +1,101 @@
+// A job as its user wrote it. Reading one checks its keys and numbers, and opens no array: that is
+// for prepare().
+#pragma once
+
+#include <filesystem>
+#include <map>
+#include <optional>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "formats/array.hpp"
+#include "protocol/job.hpp"
+
+namespace adhex::formats {
+
+/// Where a job's arrays are found. A name is looked up in `memory` first, then in `folder`.
+struct Arrays {
+  std::filesystem::path folder;
+  std::map<std::string, ArrayPtr> memory;
+};
+
+/// A number, or the name of an array.
+struct FieldSpec {
+  std::string key;  ///< For messages: "tissue.sigma_l".
+  std::variant<double, std::string> value;
+
+  const double* number() const { return std::get_if<double>(&value); }
+  const std::string* array() const { return std::get_if<std::string>(&value); }
+};
+
+struct StimulusSpec {
+  std::string key;
+  model::Stimulus stimulus;  ///< Without its steps, which depend on dt.
+  std::optional<FieldSpec> region;
+  double start = 0;
+  double duration = 0;
+};
+
+struct BeatSpec {
+  std::string key;
+  std::vector<StimulusSpec> stimuli;
+  std::optional<FieldSpec> observed;    ///< A map, or electrodes.
+  std::optional<FieldSpec> electrodes;  ///< Electrodes, where `observed` could be read either way.
+  std::optional<FieldSpec> weights;
+  std::optional<FieldSpec> cotangent;
+  double offset = 0;
+  bool fit_offset = false;
+  double electrode_reach = 5;  ///< mm: how far an electrode may be moved onto the tissue.
+};
+
+struct GridSpec {
+  std::optional<Index> shape;
+  std::optional<Point> spacing;
+  std::optional<Point> origin;
+  std::optional<Index> blocks;
+  std::array<bool, 3> periodic{};
+  std::optional<FieldSpec> mask;
+};
+
+/// Two of dt, steps and duration, or duration alone.
+struct TimeSpec {
+  std::optional<double> dt;
+  std::optional<int> steps;
+  std::optional<double> duration;
+  std::optional<int> round_steps;
+};
+
+struct FitSpec {
+  fit::Settings settings;
+  std::optional<FieldSpec> regions;
+  double held_out = 0;
+};
+
+struct JobFile {
+  JobKind kind = JobKind::gradient;
+  std::string label;
+  GridSpec grid;
+  TimeSpec time;
+  std::string model;
+  /// Each of the equation's parameters, but for the fibre's components if `fibres` is set.
+  std::map<std::string, FieldSpec> parameters;
+  std::optional<FieldSpec> fibres;  ///< An array of vectors.
+  double fibre_reach = 2;           ///< mm: how far a wall cell may look for an image's fibre.
+  std::vector<std::string> differentiate;
+  std::vector<BeatSpec> beats;
+  FitSpec fit;
+  Resources resources;
+  Arrays arrays;
+};
+
+enum class Syntax : std::uint8_t { toml, json };
+
+/// Both throw a bad-input Failure that names the key and the cause.
+JobFile read_job_file(const std::filesystem::path& path);
+JobFile parse_job(std::string_view text, Syntax syntax, Arrays arrays);
+
+/// "2GiB", "500 MB" or "1048576" as bytes; nothing if it is no size.
+std::optional<std::uint64_t> parse_bytes(std::string_view text);
+
+}  // namespace adhex::formats

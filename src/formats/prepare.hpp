@@ -1,0 +1,54 @@
+// From a job file to a Job: checks every input where it is simulated, and cuts it into one piece
+// for each block. It holds only a few blocks' values at a time, however large the arrays are.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "base/bytes.hpp"
+#include "formats/job_file.hpp"
+#include "protocol/job.hpp"
+
+namespace adhex::formats {
+
+struct InputPiece {
+  std::string name;         ///< Its key in Job::inputs.
+  std::uint32_t block = 0;  ///< Its place in Problem::blocks.
+  Hash content;             ///< content_hash(bytes)
+  Bytes bytes;              ///< Empty for a block with no electrodes.
+};
+
+/// Called from several threads at once, and may block. A later block may still be refused, so
+/// pieces mean nothing until prepare() returns. What it throws, prepare() throws.
+using PieceSink = std::function<void(InputPiece)>;
+
+struct Prepared {
+  Job job;
+  double stable_step = 0;          ///< The largest stable dt; for a fit, at its upper bounds.
+  std::vector<std::string> notes;  ///< What the user should know: moved electrodes, doubtful units.
+};
+
+/// Throws a bad-input Failure that names the key or file, the cause and a cell. `sink` may be
+/// null. With 0 `threads`, it uses the machine's cores. Equal inputs give equal pieces.
+Prepared prepare(const JobFile& file, const PieceSink& sink, int threads = 0);
+
+struct PreparedWhole : Prepared {
+  std::map<std::string, Bytes> pieces;
+};
+
+/// The whole grid as one block, whatever `blocks` says.
+PreparedWhole prepare_whole(JobFile file);
+
+/// The partition of a job that names none. It depends on the grid alone, never on the cluster.
+Index default_blocks(const Index& shape);
+
+/// The k of a job that names none: the equation's own, lowered for very small blocks.
+int default_round_steps(const model::Problem& problem);
+
+/// Problem::blocks for a grid that is all tissue. It needs the grid, block_counts, round_steps and
+/// model, and works out each distinct shape of block once.
+std::vector<model::BlockInfo> solid_blocks(const model::Problem& problem);
+
+}  // namespace adhex::formats

@@ -1,0 +1,55 @@
+// From a finished job to the user's folder, which appears whole or not at all. The digest is worked
+// out again from the values as they are written, and a result that doesn't match it is refused.
+#pragma once
+
+#include <filesystem>
+#include <functional>
+#include <map>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/bytes.hpp"
+#include "protocol/outcome.hpp"
+
+namespace adhex::formats {
+
+/// Gives a block's piece by name; `block` is its place in Problem::blocks. It is called from
+/// several threads at once, and once for each output's piece.
+using FetchPiece = std::function<Bytes(const std::string& name, std::uint32_t block)>;
+
+struct Result {
+  std::string id;  ///< As the user sees it.
+  JobId sequence = 0;
+  Job job;
+  Outcome outcome;
+  FetchPiece input;                ///< For names in Job::inputs: the mask and the observations.
+  FetchPiece output;               ///< For each Output::name.
+  std::vector<std::string> notes;  ///< Prepared::notes, where they are known.
+  /// A running fit's fields: Outcome::outputs and history are set, and there is no digest to check.
+  bool preview = false;
+};
+
+enum class ArrayFormat : std::uint8_t { npy, nifti, hdf5, vti };
+
+/// "npy", "nifti", "hdf5" or "vti". Anything else is bad input.
+ArrayFormat parse_array_format(std::string_view name);
+
+/// Throws a bad-input Failure unless `folder` is absent or empty, and can be made. Call it before
+/// a long run, so that the run is not wasted.
+void check_result_folder(const std::filesystem::path& folder);
+
+/// Never replaces anything but an empty folder. Throws a refused Failure on a wrong digest.
+void write_result_folder(const std::filesystem::path& folder, const Result& result,
+                         ArrayFormat format = ArrayFormat::npy, int threads = 0);
+
+/// The text of result.json.
+std::string result_json(const Result& result);
+
+/// Writes every output to the memory under its name, which has the grid's size, in C order. It
+/// checks the digest as write_result_folder() does.
+void assemble_outputs(const Result& result, const std::map<std::string, std::span<double>>& arrays,
+                      int threads = 0);
+
+}  // namespace adhex::formats
