@@ -1,0 +1,48 @@
+// What all commands share. A command is a struct of options and a function that takes them:
+//
+//   auto [command, options] = add_command(app, "cancel", "Drop a job", cancel);
+//   command.add_option("id", options.id)->required();
+//   add_cluster_option(command, options);
+//
+// The function reports a failure by throwing a Failure, whose kind is the exit code.
+#pragma once
+
+#include <CLI/CLI.hpp>
+
+#include <filesystem>
+#include <memory>
+#include <string>
+
+namespace adhex::app {
+
+/// The base of every command's options.
+struct CommonOptions {
+  bool json = false;
+  std::string cluster;
+
+  /// The file that --cluster or ADHEX_CLUSTER names. Throws if neither does.
+  std::filesystem::path cluster_file() const;
+};
+
+template <class Options>
+struct Command {
+  CLI::App& command;
+  Options& options;
+};
+
+template <class Options>
+Command<Options> add_command(CLI::App& parent, const std::string& name, const std::string& summary,
+                             void (*run)(const Options&)) {
+  auto options = std::make_shared<Options>();
+  CLI::App* command = parent.add_subcommand(name, summary);
+  command->add_flag("--json", options->json, "Print JSON");
+  command->callback([options, run] { run(*options); });
+  return {*command, *options};
+}
+
+CLI::Option* add_cluster_option(CLI::App& command, CommonOptions& options);
+
+/// The parent of `cluster up` and its kin.
+CLI::App& cluster_commands(CLI::App& app);
+
+}  // namespace adhex::app

@@ -1,0 +1,43 @@
+#include <algorithm>
+#include <exception>
+#include <span>
+#include <string_view>
+
+#include "app/commands.hpp"
+#include "app/terminal.hpp"
+#include "base/error.hpp"
+
+namespace {
+
+using adhex::FailureKind;
+
+int report(FailureKind kind, std::string_view message, bool json) {
+  const int code = static_cast<int>(kind);
+  adhex::app::print_note(fmt::format("adhex: {}", message));
+  if (json) adhex::app::print_json({{"error", message}, {"exit_code", code}});
+  return code;
+}
+
+int run(std::span<char*> arguments) {
+  const bool json = std::ranges::count(arguments, std::string_view("--json")) > 0;
+  CLI::App app("Exact gradients of grid simulations, across many machines", "adhex");
+  app.set_version_flag("--version", "adhex " ADHEX_VERSION);
+  app.require_subcommand(1);
+  adhex::app::add_commands(app);
+  try {
+    app.parse(static_cast<int>(arguments.size()), arguments.data());
+    return 0;
+  } catch (const CLI::Success& help) {
+    return app.exit(help);
+  } catch (const CLI::ParseError& error) {
+    return report(FailureKind::bad_input, fmt::format("{} (see --help)", error.what()), json);
+  } catch (const adhex::Failure& failure) {
+    return report(failure.kind(), failure.what(), json);
+  } catch (const std::exception& error) {
+    return report(FailureKind::other, error.what(), json);
+  }
+}
+
+}  // namespace
+
+int main(int argc, char** argv) { return run({argv, static_cast<std::size_t>(argc)}); }

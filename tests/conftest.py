@@ -1,0 +1,31 @@
+"""Fixtures that drive the real program. Their helpers are in support/harness.py."""
+
+import sys
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+
+sys.path.insert(0, str(Path(__file__).parent / "support"))
+
+from harness import LastingCluster, lasting_cluster, write_job
+
+
+@pytest.fixture
+def job(tmp_path: Path) -> Path:
+    """A small gradient job."""
+    return write_job(tmp_path / "job")
+
+
+@pytest.fixture(scope="module")
+def shared_cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[LastingCluster]:
+    """Three nodes for all of a file's tests, which must leave them running."""
+    with lasting_cluster(tmp_path_factory.mktemp("cluster"), nodes=3) as running:
+        yield running
+
+
+@pytest.fixture
+def cluster(tmp_path: Path) -> Iterator[LastingCluster]:
+    """Three nodes that one test may harm."""
+    with lasting_cluster(tmp_path / "cluster", nodes=3) as running:
+        yield running
