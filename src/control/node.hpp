@@ -1,0 +1,27 @@
+// Everything that one node runs: its store, its worker, its drivers, the agent that ties them to
+// the leader and, on a keeper, the leader itself. It starts when it is made.
+#pragma once
+
+#include <memory>
+
+#include "control/node_settings.hpp"
+#include "protocol/records.hpp"
+
+namespace adhex::control {
+
+class Node {
+ public:
+  /// Make it on the event thread, or before that starts. `host` and `records` must outlive it.
+  Node(Host& host, Records& records, NodeSettings settings);
+  ~Node();
+
+  /// The last view that it got. Its term is 0 until it has found a leader.
+  const View& view() const;
+  bool leads() const;
+
+ private:
+  struct Parts;
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace adhex::control

@@ -1,0 +1,32 @@
+// What a node is told when it starts.
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <map>
+#include <string>
+
+#include "protocol/host.hpp"
+
+namespace adhex::control {
+
+struct NodeSettings {
+  std::string address;  ///< Where others reach this node, as "host:port".
+  std::string machine;  ///< Nodes of one machine count as one copy.
+  /// Names and addresses of nodes to ask for the leader, the first keepers among them. The view
+  /// adds to them.
+  std::map<NodeName, std::string> seeds;
+  /// False for the leader inside `adhex run`, which is no member: it has no blocks and no pieces.
+  bool computes = true;
+  /// The cluster was made with one machine, so nothing can count as saved.
+  bool single_machine = false;
+  /// How many nodes the cluster starts with. A new leader gives them a moment to join, so that the
+  /// first job is not given to the quickest few.
+  std::uint32_t expected_nodes = 1;
+  std::uint64_t memory = std::uint64_t{4} << 30;  ///< For jobs.
+  double speed = 1;                               ///< See Capacity::speed.
+  /// How long a node may be silent before it is suspected. It grows after false suspicions.
+  Duration silence = std::chrono::milliseconds(1500);
+};
+
+}  // namespace adhex::control

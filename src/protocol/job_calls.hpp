@@ -1,0 +1,166 @@
+// Service::jobs. Any node takes any call, and passes it on to the leader.
+//
+//   const Bytes reply = caller.call(Service::jobs, jobs::encode_request(jobs::Status{id}));
+//   const std::optional<JobStatus> status = jobs::read_reply<jobs::Status>(reply);
+//
+// Every call may be repeated, on any node. A node answers within a few seconds plus the call's
+// `patience`, with Unavailable if need be.
+//
+// A queue's name is OWNERS or OWNERS/NAME. OWNERS is one user, several joined by '+', or "shared"
+// for all users. In a request, "" is the caller's own queue and "/NAME" is "CALLER/NAME". Owners
+// submit to a queue and read it; a job is changed only by its submitter. The operator may do all.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "protocol/job_status.hpp"
+
+namespace adhex::jobs {
+
+struct Done {
+  ADHEX_FIELDS()
+};
+
+/// The members, by which a client finds where pieces belong.
+struct GetView {
+  using Reply = View;
+  /// Waits, for at most `patience`, until this many nodes are up.
+  std::uint32_t nodes_up = 0;
+  Duration patience{};
+  ADHEX_FIELDS(nodes_up, patience)
+};
+
+struct Submitted {
+  JobId id = 0;  ///< 0 if inputs are missing.
+  std::string queue;
+  bool saved = false;  ///< False in a cluster that was made with one machine.
+  /// Inputs that the cluster does not have. Upload them and submit again, with the same token.
+  std::vector<Hash> missing;
+  ADHEX_FIELDS(id, queue, saved, missing)
+};
+
+/// Answered once the job is recorded and its inputs are on two machines.
+struct Submit {
+  using Reply = Submitted;
+  std::string token;  ///< Random, and the same in each retry: one token never makes two jobs.
+  std::string queue;
+  Job job;
+  ADHEX_FIELDS(token, queue, job)
+};
+
+/// Answered as soon as the job is released, or else after `patience`.
+struct Status {
+  using Reply = JobStatus;
+  JobId id = 0;
+  Duration patience{};
+  ADHEX_FIELDS(id, patience)
+};
+
+struct GetCluster {
+  using Reply = ClusterStatus;
+  ADHEX_FIELDS()
+};
+
+struct Result {
+  JobSummary summary;
+  Job job;
+  /// A preview has only `manifest`, `outputs`, `history`, `recoveries`, `loss` and `misfit`, and
+  /// its pieces go once the fit has saved a later iteration.
+  Outcome outcome;
+  bool preview = false;
+  ADHEX_FIELDS(summary, job, outcome, preview)
+};
+
+/// Rejected unless the job is released and done: as `refused` if it was refused or cancelled.
+struct GetResult {
+  using Reply = Result;
+  JobId id = 0;
+  bool preview = false;  ///< Take a fit's last finished iteration if it is not released yet.
+  ADHEX_FIELDS(id, preview)
+};
+
+struct Released {
+  std::vector<JobSummary> jobs;  ///< By sequence; at most limits::results_per_reply.
+  ADHEX_FIELDS(jobs)
+};
+
+/// Released results. If there is none past `after`, it waits for one for at most `patience`.
+struct ListResults {
+  using Reply = Released;
+  /// Without one: all queues that the caller may read, up to the first job that has not ended.
+  std::optional<std::string> queue;
+  JobId after = 0;
+  Duration patience{};
+  ADHEX_FIELDS(queue, after, patience)
+};
+
+struct ChangeJob {
+  using Reply = JobSummary;  ///< After the change. A job that had ended stays as it was.
+  enum class Action : std::uint8_t {
+    cancel,
+    stop,    ///< Ends a fit at its last finished iteration.
+    remove,  ///< Forgets a released job, and frees its pieces.
+  };
+  JobId id = 0;
+  Action action = Action::cancel;
+  ADHEX_FIELDS(id, action)
+};
+
+/// For the operator only.
+struct ChangeNode {
+  using Reply = Done;
+  enum class Action : std::uint8_t {
+    drain,   ///< Moves its blocks, pieces and records elsewhere.
+    resume,  ///< Ends a drain.
+    forget,  ///< Says that a node that is down or drained is gone for good.
+  };
+  NodeName node;
+  Action action = Action::drain;
+  ADHEX_FIELDS(node, action)
+};
+
+using Request = std::variant<GetView, Submit, Status, GetCluster, GetResult, ListResults, ChangeJob,
+                             ChangeNode>;
+
+struct Rejected {
+  FailureKind kind = FailureKind::other;
+  std::string message;
+  ADHEX_FIELDS(kind, message)
+};
+
+/// The call may or may not have taken effect. Repeat it, on another node if this goes on.
+struct Unavailable {
+  std::string reason;  ///< In words for the user.
+  ADHEX_FIELDS(reason)
+};
+
+using Reply = std::variant<Rejected, Unavailable, Done, View, Submitted, JobStatus, ClusterStatus,
+                           Result, Released, JobSummary>;
+
+Bytes encode_request(const Request& request);
+Request decode_request(const Bytes& bytes);
+Bytes encode_reply(const Reply& reply);
+Reply decode_reply(const Bytes& bytes);
+
+/// How long the leader may hold the request back on purpose.
+Duration patience_of(const Request& request);
+
+/// Throws a Rejected as a Failure. For Unavailable it returns nothing, and fills `reason`.
+template <class Call>
+std::optional<typename Call::Reply> read_reply(const Bytes& bytes, std::string* reason = nullptr) {
+  Reply reply = decode_reply(bytes);
+  if (auto* answer = std::get_if<typename Call::Reply>(&reply)) return std::move(*answer);
+  if (auto* rejected = std::get_if<Rejected>(&reply)) {
+    throw Failure(rejected->kind, rejected->message);
+  }
+  const auto* unavailable = std::get_if<Unavailable>(&reply);
+  if (unavailable == nullptr) fail("the cluster's reply does not match the request");
+  if (reason != nullptr) *reason = unavailable->reason;
+  return std::nullopt;
+}
+
+}  // namespace adhex::jobs

@@ -1,0 +1,96 @@
+// What the leader tells clients about jobs and the cluster.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "protocol/outcome.hpp"
+#include "protocol/records.hpp"
+#include "protocol/view.hpp"
+
+namespace adhex {
+
+enum class JobState : std::uint8_t { queued, running, done, refused, cancelled };
+
+std::string_view name_of(JobState state);
+constexpr bool has_ended(JobState state) { return state >= JobState::done; }
+
+/// A job's line in a list.
+struct JobSummary {
+  JobId id = 0;  ///< Also its sequence.
+  std::string queue;
+  std::string user;
+  std::string label;
+  JobKind kind = JobKind::gradient;
+  JobState state = JobState::queued;
+  std::string reason;          ///< Why it was refused or cancelled.
+  std::optional<double> loss;  ///< Once it is done.
+  ADHEX_FIELDS(id, queue, user, label, kind, state, reason, loss)
+};
+
+struct JobStatus {
+  JobSummary summary;
+  /// It and all before it in its queue have ended. Until then, its loss is withheld.
+  bool released = false;
+  std::optional<JobId> release_waits_for;  ///< The first job before it that has not ended.
+  int steps = 0;
+  int beats = 0;
+  Epoch epoch = 0;
+  Standing standing;  ///< Its phase and step; `saved` is the last recorded save, in any epoch.
+  std::vector<NodeName> nodes;  ///< Those that hold its blocks. The first runs the driver.
+  NodeName leader;
+  std::optional<std::uint32_t> place_in_line;  ///< From 1, among all jobs that wait for nodes.
+  std::optional<double> expected_start;        ///< In seconds from now.
+  std::string waits_for;                       ///< Why it has no nodes, if it has none.
+  double seconds = 0;                          ///< Since it first had nodes.
+  std::vector<fit::Iteration> history;
+  std::vector<Recovery> recoveries;  ///< One that is under way has 0 `seconds`.
+  std::vector<std::string> warnings;
+  ADHEX_FIELDS(summary, released, release_waits_for, steps, beats, epoch, standing, nodes, leader,
+               place_in_line, expected_start, waits_for, seconds, history, recoveries, warnings)
+};
+
+/// What a node has, as it said when it joined.
+struct Capacity {
+  int threads = 1;
+  std::uint64_t memory = 0;  ///< For jobs.
+  std::uint64_t free_disk = 0;
+  double speed = 1;  ///< Of one thread; 1 is the core that estimated_seconds() has in mind.
+  ADHEX_FIELDS(threads, memory, free_disk, speed)
+};
+
+struct NodeStatus {
+  Member member;
+  Capacity capacity;
+  std::uint64_t reserved_memory = 0;
+  std::vector<JobId> jobs;  ///< Those that have blocks on it.
+  std::string note;         ///< Why it gets less work or none, if it does.
+  ADHEX_FIELDS(member, capacity, reserved_memory, jobs, note)
+};
+
+struct QueueStatus {
+  std::string name;
+  std::uint32_t queued = 0;
+  std::uint32_t running = 0;
+  std::uint32_t held = 0;  ///< Ended, and waiting for release.
+  std::uint32_t released = 0;
+  ADHEX_FIELDS(name, queued, running, held, released)
+};
+
+/// Queues and jobs are those that the caller may read.
+struct ClusterStatus {
+  NodeName leader;
+  std::uint64_t term = 0;
+  bool single_machine = false;
+  std::vector<NodeName> keepers;
+  std::vector<NodeStatus> nodes;
+  std::vector<QueueStatus> queues;
+  std::vector<JobStatus> jobs;  ///< All that are not released, then the last few that are.
+  std::vector<std::string> warnings;
+  ADHEX_FIELDS(leader, term, single_machine, keepers, nodes, queues, jobs, warnings)
+};
+
+}  // namespace adhex
