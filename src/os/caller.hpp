@@ -1,0 +1,44 @@
+// Blocking calls from a client to the Services of a cluster's nodes.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+
+#include "os/config.hpp"
+#include "protocol/host.hpp"
+
+namespace adhex::os {
+
+/// No answer came. The request may or may not have been acted on; another try may succeed.
+class Unreachable : public Failure {
+ public:
+  explicit Unreachable(const std::string& message) : Failure(FailureKind::other, message) {}
+};
+
+class Interrupted : public Failure {
+ public:
+  Interrupted() : Failure(FailureKind::other, "interrupted") {}
+};
+
+/// Any number of threads may call at once. Each call has a connection to itself, kept for reuse.
+class Caller {
+ public:
+  /// Calls as the file's researcher, or as the user "operator" if the file has the authority's key.
+  /// A waiting call asks `interrupted` every 50 ms, on its own thread.
+  explicit Caller(const ClusterConfig& cluster, std::function<bool()> interrupted = {});
+  ~Caller();
+
+  /// The reply of the node at `address`. Throws its handler's Failure, Interrupted, or Unreachable
+  /// if the connection breaks or no byte moves for `timeout`. Credentials or versions that don't
+  /// match give a plain Failure.
+  Bytes call(const std::string& address, Service service, const Bytes& request, Duration timeout);
+
+  const User& user() const;
+
+ private:
+  class Pool;
+  std::unique_ptr<Pool> pool_;
+};
+
+}  // namespace adhex::os

@@ -1,0 +1,63 @@
+// cluster.toml: all that a node or a client needs to reach a cluster, in one file that is the same
+// on every machine. A researcher's file has the same form, without the authorities' keys.
+#pragma once
+
+#include <chrono>
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "os/address.hpp"
+#include "os/credentials.hpp"
+#include "protocol/host.hpp"
+
+namespace adhex::os {
+
+inline constexpr int cluster_format = 1;
+
+struct ListedNode {
+  NodeName name;
+  std::string address;  ///< "host:port"
+  bool operator==(const ListedNode&) const = default;
+};
+
+struct ClusterConfig {
+  std::string id;  ///< Random. It tells one cluster's data from another's.
+  /// The nodes that the cluster was made with. Others may have joined since.
+  std::vector<ListedNode> nodes;
+  /// The first keepers: one, three or five of `nodes`, on different machines.
+  std::vector<NodeName> keepers;
+  bool rehearsal = false;       ///< Every node counts as a machine of its own.
+  bool single_machine = false;  ///< Made with one machine, so nothing can count as saved.
+  Duration silence = std::chrono::seconds(2);  ///< The failure detector's limit.
+  std::vector<std::string> revoked_users;
+
+  Credential authority;       ///< Its key is empty in a researcher's file.
+  Credential etcd_authority;  ///< Signs etcd's certificates alone. Researchers have none of it.
+  std::optional<Credential> user;  ///< Only in a researcher's file.
+
+  /// Null if no node of this name is listed.
+  const ListedNode* find(std::string_view name) const;
+  bool operator==(const ClusterConfig&) const = default;
+};
+
+/// A new cluster, with new authorities.
+ClusterConfig make_cluster(std::vector<ListedNode> nodes, bool rehearsal);
+
+/// The file to hand to the researcher `name`.
+ClusterConfig for_researcher(const ClusterConfig& cluster, const std::string& name);
+
+/// Names of nodes and users become names of files and queues, so anything but 1 to 63 letters,
+/// digits, '.', '_' and '-', starting with a letter or a digit, is bad input.
+void check_name(std::string_view what, std::string_view name);
+
+ClusterConfig parse_config(std::string_view text);
+std::string format_config(const ClusterConfig& config);
+
+ClusterConfig read_config(const std::filesystem::path& file);
+/// Only the file's owner can read it.
+void write_config(const std::filesystem::path& file, const ClusterConfig& config);
+
+}  // namespace adhex::os

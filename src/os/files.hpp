@@ -1,0 +1,68 @@
+// Blocking operations on files. Each throws a Failure that names the file and the cause.
+#pragma once
+
+#include <filesystem>
+#include <span>
+#include <string>
+#include <string_view>
+#include <utility>
+
+#include "base/bytes.hpp"
+
+namespace adhex::os {
+
+/// Owns a file descriptor.
+class Descriptor {
+ public:
+  Descriptor() = default;
+  explicit Descriptor(int number) : number_(number) {}
+  Descriptor(Descriptor&& other) noexcept : number_(other.release()) {}
+  Descriptor& operator=(Descriptor&& other) noexcept {
+    std::swap(number_, other.number_);
+    return *this;
+  }
+  ~Descriptor();
+
+  int get() const { return number_; }
+  int release() { return std::exchange(number_, -1); }
+  explicit operator bool() const { return number_ >= 0; }
+
+ private:
+  int number_ = -1;
+};
+
+/// Throws "cannot <action> <subject>: <errno's text>".
+[[noreturn]] void fail_with_errno(std::string_view action, std::string_view subject);
+
+/// A file being written has this after its name.
+inline constexpr std::string_view unfinished_suffix = "~unfinished";
+
+/// Replaces `file` atomically, and returns once that would survive a power cut. Only its owner can
+/// read it. Missing folders are made.
+void write_file(const std::filesystem::path& file, std::span<const Bytes> parts);
+void write_file(const std::filesystem::path& file, std::string_view text);
+
+/// Reads a regular file, and leaves none of it in the page cache.
+Bytes read_file(const std::filesystem::path& file);
+
+/// Makes what is missing of `folder`, for its owner alone, and syncs each new name.
+void make_folders(const std::filesystem::path& folder);
+
+/// Keeps anyone else from locking `folder`, which is made if need be, while the result lives.
+Descriptor lock_folder(const std::filesystem::path& folder);
+
+/// A new folder in the system's temporary one, removed with all that it holds when this dies.
+class TemporaryFolder {
+ public:
+  TemporaryFolder();
+  ~TemporaryFolder();
+  TemporaryFolder(const TemporaryFolder&) = delete;
+  TemporaryFolder& operator=(const TemporaryFolder&) = delete;
+
+  const std::filesystem::path& path() const { return path_; }
+
+ private:
+  std::filesystem::path path_;
+};
+
+}  // namespace adhex::os

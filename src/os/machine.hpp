@@ -1,0 +1,21 @@
+// What this machine has, and which machine it is.
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+#include "os/address.hpp"
+
+namespace adhex::os {
+
+/// The cores that this process may use, within its affinity and its cgroup's quota.
+int usable_cores();
+
+/// The bytes of memory that this process may use, within its cgroup's limit.
+std::uint64_t usable_memory();
+
+/// The same for every node on one host, and different between hosts, even clones of one image.
+/// `own` is the address at which others reach this node.
+std::string machine_identity(const Address& own);
+
+}  // namespace adhex::os
