@@ -1,0 +1,70 @@
+// Service::pieces: how clients move arrays to and from the nodes. A request is an encoded
+// PieceRequest, and its reply an encoded Request::Reply. Every request is safe to repeat.
+//
+// Any node can serve any request, with the help of the others. It is quickest at the first of
+// Ring::holders() (protocol/ring.hpp); if that one fails, try the next.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "protocol/piece.hpp"
+
+namespace adhex {
+
+inline constexpr std::size_t largest_input_piece = std::size_t{256} << 20;
+inline constexpr std::size_t most_inputs_to_find = 4096;
+
+/// An input that no job names is kept this long after it was last put or found. A client that took
+/// more than half of it between then and a submit, or a submit's retry, finds its inputs again.
+inline constexpr Duration input_grace = std::chrono::minutes(5);
+
+/// Which of these inputs lack sound copies on two machines (on one, in a cluster made with one)?
+struct FindInputs {
+  std::vector<Hash> contents;
+  ADHEX_FIELDS(contents)
+  struct Reply {
+    std::vector<Hash> missing;
+    ADHEX_FIELDS(missing)
+  };
+};
+
+/// Answered once the input is synced on two machines.
+struct PutInput {
+  Hash content;
+  Bytes bytes;
+  ADHEX_FIELDS(content, bytes)
+  struct Reply {
+    enum class Status : std::uint8_t {
+      stored,
+      delayed,   ///< Too few machines answer, or have room. It may work later.
+      mismatch,  ///< `content` is not the content_hash() of `bytes`.
+    };
+    Status status = Status::delayed;
+    std::string reason;  ///< For the user.
+    ADHEX_FIELDS(status, reason)
+  };
+};
+
+/// A block's part of an item, for those who may read the item's job.
+struct GetPiece {
+  PieceId id;
+  ADHEX_FIELDS(id)
+  struct Reply {
+    enum class Status : std::uint8_t {
+      found,
+      unreachable,  ///< No node that answers has it, but a silent one may.
+      lost,
+      forbidden,
+    };
+    Status status = Status::unreachable;
+    Bytes bytes;
+    ADHEX_FIELDS(status, bytes)
+  };
+};
+
+using PieceRequest = std::variant<FindInputs, PutInput, GetPiece>;
+
+}  // namespace adhex

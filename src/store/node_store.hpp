@@ -1,0 +1,55 @@
+// One node's part of the store. It keeps pieces on the node's disk, talks to the other nodes on
+// Channel::store, serves Service::pieces, and makes lost or damaged copies again by itself.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+
+#include "protocol/view.hpp"
+#include "store/holdings.hpp"
+#include "store/store.hpp"
+
+namespace adhex::store {
+
+/// Asks the leader whether a user may read a job's items. `answer` need not be called when the
+/// leader can't be reached. The store remembers a yes for a while, and never asks for an operator.
+using MayRead = std::function<void(const User&, JobId, std::function<void(bool)> answer)>;
+
+struct Usage {
+  std::uint64_t pieces = 0;
+  std::uint64_t bytes = 0;
+  std::uint64_t room = 0;       ///< The bytes of checkpoints that it would still take.
+  std::uint64_t repairing = 0;  ///< Pieces that wait to be copied to where they belong.
+  std::uint64_t damaged = 0;    ///< Copies that failed their checksum since the node started.
+  ADHEX_FIELDS(pieces, bytes, room, repairing, damaged)
+};
+
+class NodeStore final : public Pieces {
+ public:
+  NodeStore(Host& host, MayRead may_read);
+  ~NodeStore() override;
+
+  void put(const PieceId& id, Bytes bytes, Worth worth,
+           std::function<void(std::optional<std::string> error)> done) override;
+  void get(const PieceId& id, std::function<void(Fetched)> done) override;
+
+  /// Pass on every view.
+  void set_view(std::shared_ptr<const View> view);
+
+  /// What to ask the leader about now: new things often, old ones seldom. Call it about once a
+  /// second, and send it unless it is empty.
+  Holdings review();
+  /// Removes what the leader's answer to a review() names.
+  void collect(const Holdings& garbage);
+
+  /// Whether this node is draining and has handed all its pieces on, so that it may leave.
+  bool drained() const;
+  Usage usage() const;
+
+ private:
+  class Parts;
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace adhex::store

@@ -1,0 +1,111 @@
+#include "sim/sim_disk.hpp"
+
+#include <algorithm>
+
+namespace adhex::sim {
+namespace {
+
+constexpr Duration removal_synced_after = std::chrono::seconds(5);
+
+Bytes joined(const std::vector<Bytes>& parts) {
+  std::string whole;
+  for (const Bytes& part : parts) whole += part.view();
+  return Bytes::copy(whole);
+}
+
+}  // namespace
+
+Duration SimDisk::time_for(std::size_t bytes) const {
+  return from_seconds(static_cast<double>(bytes) / bytes_per_second);
+}
+
+void SimDisk::enqueue(Duration takes, Callback operation) {
+  if (!process_.alive()) return;
+  busy_until_ = std::max(busy_until_, clock_.now() + takes);
+  pending_.push_back(std::move(operation));
+  clock_.at(busy_until_, [this, crashes = crashes_] {
+    if (crashes != crashes_) return;
+    const Callback next = std::move(pending_.front());
+    pending_.pop_front();
+    next();
+  });
+}
+
+void SimDisk::write(const std::string& name, std::vector<Bytes> parts,
+                    std::function<void(std::optional<std::string>)> done) {
+  const Bytes whole = joined(parts);
+  enqueue(latency + random_.up_to(9 * latency) + time_for(whole.size()), [=, this] {
+    std::optional<std::string> error;
+    if (whole.size() > free_bytes()) {
+      error = "No space left on device";
+    } else {
+      files[name] = whole;
+    }
+    process_.run([=] { done(error); });
+  });
+}
+
+void SimDisk::read(const std::string& name, std::function<void(std::optional<Bytes>)> done) {
+  const std::size_t size = files.contains(name) ? files[name].size() : 0;
+  enqueue(latency + time_for(size), [=, this] {
+    const auto bytes = files.contains(name) ? std::optional(files[name]) : std::nullopt;
+    process_.run([=] { done(bytes); });
+  });
+}
+
+void SimDisk::remove(const std::string& name) {
+  enqueue(latency, [=, this] {
+    std::erase_if(removed_, [&](const Removed& removed) {
+      return removed.time + removal_synced_after < clock_.now();
+    });
+    if (auto file = files.extract(name)) removed_.push_back({clock_.now(), name, file.mapped()});
+  });
+}
+
+void SimDisk::list(const std::string& folder, std::function<void(std::vector<Entry>)> done) {
+  const std::string prefix = folder.empty() || folder.ends_with('/') ? folder : folder + '/';
+  enqueue(latency, [=, this] {
+    std::vector<Entry> entries;
+    for (const auto& [name, bytes] : files) {
+      if (name.starts_with(prefix)) entries.push_back({name, bytes.size()});
+    }
+    process_.run([=] { done(entries); });
+  });
+}
+
+std::uint64_t SimDisk::free_bytes() const {
+  std::uint64_t used = 0;
+  for (const auto& [name, bytes] : files) used += bytes.size();
+  return capacity - std::min(capacity, used);
+}
+
+void SimDisk::lose_process() {
+  pending_.resize(random_.below(pending_.size() + 1));
+  for (const Callback& operation : std::exchange(pending_, {})) operation();
+  busy_until_ = {};
+  ++crashes_;
+}
+
+void SimDisk::lose_power() {
+  pending_.clear();
+  lose_process();
+  for (const Removed& removed : std::exchange(removed_, {})) {
+    if (removed.time + removal_synced_after >= clock_.now()) {
+      files.emplace(removed.name, removed.bytes);
+    }
+  }
+}
+
+void SimDisk::damage(const std::string& name) {
+  std::string bytes(files.at(name).view());
+  if (bytes.empty()) return;
+  const std::size_t place = random_.below(bytes.size());
+  if (random_.chance(0.8)) {
+    bytes[place] = static_cast<char>(bytes[place] ^ (1 << random_.below(8)));
+  } else {
+    bytes.resize(place);
+  }
+  files[name] = Bytes::copy(bytes);
+}
+
+}  // namespace adhex::sim

@@ -1,0 +1,57 @@
+// A simulated disk. Operations take effect one after another, each after its latency, and a write
+// is synced at that moment. Tests change `files` to damage, empty or roll back the disk.
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <map>
+#include <string>
+
+#include "sim/sim_process.hpp"
+
+namespace adhex::sim {
+
+class SimDisk final : public Disk {
+ public:
+  SimDisk(Clock& clock, Random& random, Process& process)
+      : clock_(clock), random_(random), process_(process) {}
+
+  void write(const std::string& name, std::vector<Bytes> parts,
+             std::function<void(std::optional<std::string>)> done) override;
+  void read(const std::string& name, std::function<void(std::optional<Bytes>)> done) override;
+  void remove(const std::string& name) override;
+  void list(const std::string& folder, std::function<void(std::vector<Entry>)> done) override;
+  std::uint64_t free_bytes() const override;
+
+  /// The process dies. Some of what it had asked for still happens.
+  void lose_process();
+  /// Nothing unfinished happens, and files that were removed in the last seconds come back.
+  void lose_power();
+  /// Flips a bit of the file, or cuts it short.
+  void damage(const std::string& name);
+
+  using Files = std::map<std::string, Bytes>;
+  Files files;  ///< What is synced.
+  std::uint64_t capacity = std::uint64_t{8} << 30;
+  Duration latency{200};  ///< A write takes up to ten times as long.
+  double bytes_per_second = 800e6;
+
+ private:
+  struct Removed {
+    Duration time;
+    std::string name;
+    Bytes bytes;
+  };
+  void enqueue(Duration takes, Callback operation);
+  Duration time_for(std::size_t bytes) const;
+
+  Clock& clock_;
+  Random& random_;
+  Process& process_;
+  std::deque<Callback> pending_;
+  std::deque<Removed> removed_;
+  Duration busy_until_{};
+  std::uint64_t crashes_ = 0;
+};
+
+}  // namespace adhex::sim
