@@ -17,8 +17,7 @@ namespace adhex {
 inline constexpr std::size_t largest_input_piece = std::size_t{256} << 20;
 inline constexpr std::size_t most_inputs_to_find = 4096;
 
-/// An input that no job names is kept this long after it was last put or found. A client that took
-/// more than half of it between then and a submit, or a submit's retry, finds its inputs again.
+/// An input that no job names is kept this long after it was last put or found.
 inline constexpr Duration input_grace = std::chrono::minutes(5);
 
 /// Which of these inputs lack sound copies on two machines (on one, in a cluster made with one)?

@@ -34,6 +34,11 @@ class NodeStore final : public Pieces {
            std::function<void(std::optional<std::string> error)> done) override;
   void get(const PieceId& id, std::function<void(Fetched)> done) override;
 
+  /// Finds which inputs lack sound copies on two machines, or can't be shown to have them now. The
+  /// others are kept for `input_grace` from now on. A host that is no member can call it too.
+  void find_inputs(const std::vector<Hash>& contents,
+                   std::function<void(std::vector<Hash> missing)> done);
+
   /// Pass on every view.
   void set_view(std::shared_ptr<const View> view);
 
@@ -42,6 +47,8 @@ class NodeStore final : public Pieces {
   Holdings review();
   /// Removes what the leader's answer to a review() names.
   void collect(const Holdings& garbage);
+  /// Removes the job's items up to (epoch, save), but for `keep`, without waiting for a review.
+  void keep_only(JobId job, Epoch epoch, std::uint32_t save, const std::vector<ItemId>& keep);
 
   /// Whether this node is draining and has handed all its pieces on, so that it may leave.
   bool drained() const;
