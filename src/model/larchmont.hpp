@@ -1,0 +1,25 @@
+// The Larchmont run, and its stand-ins on other grids. Every input is a function of the seed and
+// the global cell, so each node makes its own blocks' inputs and nothing is uploaded.
+//
+// Whatever the shape and the step count, a front is still travelling at the last step: a smaller
+// grid gets fewer pacing sites, and one that a single front would cross too soon is paced late.
+#pragma once
+
+#include <cstdint>
+
+#include "grid/cells.hpp"
+#include "model/problem.hpp"
+
+namespace adhex::model {
+
+inline constexpr Index larchmont_shape{1024, 1024, 512};
+inline constexpr int larchmont_steps = 4000;
+
+/// A gradient job, without `blocks`. `block_counts` is set only for larchmont_shape.
+Problem larchmont_problem(Index shape, int steps, std::uint64_t seed);
+
+/// Owned vectors of sigma_l, sigma_t, fibre_x, fibre_y, fibre_z and observed_name(0). The
+/// conductivities are at most 0.35 S/m, and also serve as a fit's first guesses.
+Fields larchmont_inputs(const Problem& problem, const Cells& cells, std::uint64_t seed);
+
+}  // namespace adhex::model
