@@ -1,0 +1,96 @@
+# shellcheck shell=bash disable=SC2154  # `jobs` is set in setup.sh.
+# The parts of ./run test. Each is a function check_PART that stops at its first failure.
+
+prepare_checks() {
+  need_packages
+  need_python
+  configure build
+}
+
+# The project's files, committed or not, among PATH... whose names match the pattern.
+files_like() {
+  git ls-files --cached --others --exclude-standard -- "${@:2}" | grep -E "$1" |
+    while read -r file; do [[ ! -f $file ]] || echo "$file"; done
+}
+
+compiled_files() {
+  files_like '\.cpp$' "$@" | while read -r file; do
+    if grep -qF "\"file\": \"$PWD/$file\"" build/compile_commands.json; then echo "$file"; fi
+  done
+}
+
+# Unlike the other parts it goes on after a finding, to show them all.
+check_lint() {
+  local failed=0
+  python tools/check_layers.py || failed=1
+  files_like '\.[ch]pp$' "$@" | xargs -r clang-format --dry-run --Werror || failed=1
+  files_like '(^|/)run$|\.sh$|^tools/bundle$' "$@" | xargs -r shellcheck -x || failed=1
+  files_like '\.pyi?$' "$@" | xargs -r ruff format --quiet --diff || failed=1
+  files_like '\.pyi?$' "$@" | xargs -r ruff check --quiet || failed=1
+  files_like '^(python|tools)/.*\.py$' "$@" | xargs -r mypy --no-error-summary || failed=1
+  compiled_files "$@" | xargs -r -P "$jobs" -n 1 clang-tidy -p build --quiet 2>&1 |
+    sed '/^[0-9]* warnings\? generated\.$/d' || failed=1
+  return $failed
+}
+
+run_ctest() {
+  ctest --test-dir "$1" -j "$jobs" --output-on-failure --no-tests=error --timeout 3000
+}
+
+check_release() {
+  compile build
+  run_ctest build
+  # Each of these tests starts several processes.
+  pytest -n $(((jobs + 3) / 4)) tests
+}
+
+# The C++ tests, then a gradient on three node processes.
+check_sanitized() {
+  local folder=build-$1
+  configure "$folder" -DADHEX_SANITIZE="$2"
+  compile "$folder"
+  export ADHEX_PROGRAM=$PWD/$folder/bin/adhex
+  export TSAN_OPTIONS="halt_on_error=1 ${TSAN_OPTIONS:-}"
+  run_ctest "$folder"
+  rm -rf "$folder/result"
+  "$ADHEX_PROGRAM" run tests/support/small_job.toml --out "$folder/result" --nodes 3 --threads 2
+}
+
+check_address() { check_sanitized address address,undefined; }
+
+check_thread() { check_sanitized thread thread; }
+
+# Leaves the part's output in build/logs/PART.log, and PART.passed beside it if it passed.
+run_part() {
+  local log=build/logs/$1 start=$SECONDS
+  say "Checking $1; its output goes to $log.log"
+  # In the background, because `set -e` has no effect inside a condition.
+  "check_$1" >"$log.log" 2>&1 &
+  if wait $!; then
+    touch "$log.passed"
+    say "$1 passed in $((SECONDS - start)) s"
+  else
+    grep -Ev '^\[( RUN|       OK|[0-9]+/[0-9]+\])' "$log.log" | tail -n 200
+    say "$1 FAILED after $((SECONDS - start)) s"
+  fi
+}
+
+# With enough cores the parts run side by side.
+run_checks() {
+  local parts=("$@") part side_by_side=$((jobs >= 8))
+  (($#)) || parts=(lint release address thread)
+  for part in "${parts[@]}"; do
+    [[ $part =~ ^(lint|release|address|thread)$ ]] || die "There is no check named $part"
+  done
+  rm -rf build/logs && mkdir build/logs
+  ((!side_by_side)) || jobs=$(((jobs + ${#parts[@]} - 1) / ${#parts[@]}))
+  for part in "${parts[@]}"; do
+    run_part "$part" &
+    ((side_by_side)) || wait
+  done
+  wait
+  for part in "${parts[@]}"; do
+    [[ -f build/logs/$part.passed ]] || die "Not all checks passed"
+  done
+  say "All checks passed"
+}

@@ -1,0 +1,64 @@
+# shellcheck shell=bash
+# What ./run needs before anything else: Debian's packages, Python's, and a build folder.
+
+export ADHEX_PROGRAM=$PWD/build/bin/adhex
+
+say() { echo "==> $*" >&2; }
+
+die() {
+  say "$*"
+  exit 1
+}
+
+# One for each core, as far as there are 1.5 GiB of memory for each.
+default_jobs() {
+  local cores by_memory
+  cores=$(nproc)
+  by_memory=$(awk '/^MemTotal/ { print int($2 / 1572864) + 1 }' /proc/meminfo)
+  echo $((cores < by_memory ? cores : by_memory))
+}
+jobs=${ADHEX_JOBS:-$(default_jobs)}
+
+missing_packages() {
+  comm -23 <(grep -Ev '^(#|$)' packages.txt | sort -u) \
+    <(dpkg-query -W -f '${db:Status-Status} ${Package}\n' | sed -n 's/^installed //p' | sort -u)
+}
+
+need_packages() {
+  if ! command -v dpkg-query >/dev/null; then
+    say "This is not Debian: assuming that the likes of packages.txt are installed"
+    return
+  fi
+  local missing as_root=(env DEBIAN_FRONTEND=noninteractive)
+  mapfile -t missing < <(missing_packages)
+  ((${#missing[@]})) || return 0
+  if ((EUID != 0)); then
+    command -v sudo >/dev/null || die "As root, run: apt-get install ${missing[*]}"
+    as_root=(sudo "${as_root[@]}")
+  fi
+  say "Installing with apt: ${missing[*]}"
+  "${as_root[@]}" apt-get update -qq
+  "${as_root[@]}" apt-get install -y -qq --no-install-recommends "${missing[@]}"
+}
+
+# Puts the project's Python tools first on PATH. ADHEX_VENV names an environment that has them.
+need_python() {
+  local venv=${ADHEX_VENV:-$PWD/.venv}
+  if [[ -z ${ADHEX_VENV:-} ]] && ! cmp -s requirements-dev.txt "$venv/installed.txt"; then
+    say "Installing into .venv: $(grep -Ev '^(#|$)' requirements-dev.txt | xargs)"
+    python3 -m venv "$venv"
+    "$venv/bin/pip" install --quiet --disable-pip-version-check -r requirements-dev.txt
+    cp requirements-dev.txt "$venv/installed.txt"
+  fi
+  export PATH=$venv/bin:$PATH
+}
+
+# configure FOLDER [CMAKE OPTION...]
+configure() {
+  cmake -B "$1" -G Ninja --log-level=WARNING "${@:2}" >/dev/null
+}
+
+# compile FOLDER [TARGET...]
+compile() {
+  ninja -C "$1" -j "$jobs" "${@:2}"
+}
