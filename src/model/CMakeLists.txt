@@ -1,1 +1,2 @@
-adhex_layer(model adhex_grid)
+pkg_check_modules(sleef REQUIRED IMPORTED_TARGET GLOBAL sleef)
+adhex_layer(model adhex_grid PkgConfig::sleef)

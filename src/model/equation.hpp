@@ -92,6 +92,7 @@ struct StateInfo {
   std::string name;
   /// Whether neighbours read it. Other fields need ghosts one stencil radius less deep.
   bool coupled = false;
+  double initial = 0;
 };
 
 struct ParameterInfo {
@@ -122,6 +123,8 @@ struct StepperMemory {
   std::uint64_t accumulators = 0;  ///< The size of accumulators().
 };
 
+struct ScalarCell;
+
 class Equation {
  public:
   virtual ~Equation() = default;
@@ -137,6 +140,9 @@ class Equation {
   /// The largest stable dt for one block. `padded` has each parameter that is a field.
   virtual double stable_step(const Problem& problem, const Cells& cells,
                              const Fields& padded) const = 0;
+
+  /// A cardiac equation's cell model on plain doubles (see cell_model.hpp), and otherwise null.
+  virtual const ScalarCell* scalar_cell() const { return nullptr; }
 };
 
 /// The built-in or installed equation of this name, or null.

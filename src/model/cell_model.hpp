@@ -1,0 +1,144 @@
+// A cell model is a struct with named states and parameters and one function, its time step:
+//
+//   struct Decay {
+//     static constexpr CellSummary summary{"decay", "1", "Linear decay", /*threshold=*/0.5};
+//     static constexpr std::array states{CellState{"v", 0.0}};
+//     static constexpr std::array parameters{CellParameter{"tau", "ms", 5, positive, "lifetime"}};
+//
+//     static auto step(const auto& state, const auto& parameter, double dt) {
+//       const auto& [v] = state;
+//       const auto& [tau] = parameter;
+//       return std::tuple{v - dt / tau * v};
+//     }
+//     static double stiffness(const auto& parameter) { return 1 / std::get<0>(parameter); }
+//   };
+//
+// The first state is the voltage, which diffuses and is stimulated. step() is instantiated for
+// doubles, vectors and duals, each number with a type of its own, so it declares them `auto`.
+// stiffness() bounds how fast the voltage decays by itself, in 1/ms, for the stability limit.
+#pragma once
+
+#include <array>
+#include <string_view>
+#include <tuple>
+#include <utility>
+
+#include "model/numbers/dual.hpp"
+
+namespace adhex::model {
+
+struct CellSummary {
+  std::string_view name;
+  std::string_view version;  ///< Change it with the arithmetic.
+  std::string_view summary;
+  double threshold;     ///< The voltage that counts as activation, unless a job gives another.
+  int round_steps = 4;  ///< The k that suits it: less for a costly step, which ghosts repeat.
+};
+
+struct CellState {
+  std::string_view name;
+  double initial;
+};
+
+enum Sign : std::uint8_t { any_sign, positive };
+
+struct CellParameter {
+  std::string_view name;
+  std::string_view unit;
+  double fallback;
+  Sign sign;
+  std::string_view meaning;
+};
+
+/// A gate's exact step towards `limit` with time constant `tau`, both held for the step.
+ADHEX_INLINE auto rush_larsen(const auto& gate, const auto& limit, const auto& tau, double dt) {
+  return fma(gate - limit, exp(-dt / tau), limit);
+}
+
+/// A number that is known at compile time, as an argument.
+template <int n>
+using Constant = std::integral_constant<int, n>;
+
+template <int... n>
+ADHEX_INLINE auto tuple_of(const auto& make, std::integer_sequence<int, n...> /*numbers*/) {
+  return std::tuple<decltype(make(Constant<n>{}))...>{make(Constant<n>{})...};
+}
+
+/// The tuple of make(0) ... make(count - 1).
+template <int count>
+ADHEX_INLINE auto tuple_of(const auto& make) {
+  return tuple_of(make, std::make_integer_sequence<int, count>{});
+}
+
+template <int... n>
+ADHEX_INLINE void unroll(const auto& visit, std::integer_sequence<int, n...> /*numbers*/) {
+  (visit(Constant<n>{}), ...);
+}
+
+/// Calls visit(0) ... visit(count - 1).
+template <int count>
+ADHEX_INLINE void unroll(const auto& visit) {
+  unroll(visit, std::make_integer_sequence<int, count>{});
+}
+
+/// The sum over the outputs i of weights[i] times their derivative by input `number`: one entry of
+/// the transposed Jacobian's product. Outputs that do not depend on the input cost nothing.
+template <int number, class N, class... Outputs>
+ADHEX_INLINE N pull_back(const std::tuple<Outputs...>& outputs, const N* weights) {
+  N sum{};
+  bool first = true;
+  unroll<sizeof...(Outputs)>([&](auto i) {
+    if constexpr (depends_on<std::tuple_element_t<i, std::tuple<Outputs...>>, number>) {
+      const N partial = derivative<number, N>(std::get<i>(outputs));
+      sum = first ? weights[i] * partial : fma(weights[i], partial, sum);
+      first = false;
+    }
+  });
+  return sum;
+}
+
+/// A cell model on plain doubles, for code that takes any model at run time.
+struct ScalarCell {
+  /// Replaces `state` by the next one.
+  void (*step)(double* state, const double* parameters, double dt);
+  /// Replaces `adjoint`, that of the next state, by that of `state`, and adds to `gradient`, which
+  /// has an entry for each of the cell model's parameters.
+  void (*retreat)(const double* state, const double* parameters, double dt, double* adjoint,
+                  double* gradient);
+  double (*stiffness)(const double* parameters);
+};
+
+template <class Model>
+struct OnScalars {
+  static constexpr int states = Model::states.size();
+  static constexpr int parameters = Model::parameters.size();
+
+  template <int count>
+  static auto plain(const double* values) {
+    return tuple_of<count>([&](auto i) { return values[i]; });
+  }
+
+  static void step(double* state, const double* parameter, double dt) {
+    const auto next = Model::step(plain<states>(state), plain<parameters>(parameter), dt);
+    unroll<states>([&](auto i) { state[i] = std::get<i>(next); });
+  }
+
+  static void retreat(const double* state, const double* parameter, double dt, double* adjoint,
+                      double* gradient) {
+    const auto next = Model::step(
+        tuple_of<states>([&](auto i) { return input<i>(state[i]); }),
+        tuple_of<parameters>([&](auto i) { return input<states + i>(parameter[i]); }), dt);
+    std::array<double, states> weights{};
+    unroll<states>([&](auto i) { weights[i] = adjoint[i]; });
+    unroll<states>([&](auto i) { adjoint[i] = pull_back<i>(next, weights.data()); });
+    unroll<parameters>([&](auto i) { gradient[i] += pull_back<states + i>(next, weights.data()); });
+  }
+
+  static double stiffness(const double* parameter) {
+    return Model::stiffness(plain<parameters>(parameter));
+  }
+
+  static constexpr ScalarCell cell{step, retreat, stiffness};
+};
+
+}  // namespace adhex::model

@@ -1,0 +1,44 @@
+// The modified Mitchell-Schaeffer model, whose gate switches smoothly so that it has a derivative.
+#pragma once
+
+#include "model/cell_model.hpp"
+
+namespace adhex::model {
+
+struct MitchellSchaeffer {
+  static constexpr CellSummary summary{"mitchell-schaeffer", "1",
+                                       "Modified Mitchell-Schaeffer cells with a smooth gate", 0.5};
+  static constexpr std::array states{CellState{"v", 0}, CellState{"h", 1}};
+  static constexpr std::array parameters{
+      CellParameter{"tau_in", "ms", 0.3, positive, "time constant of the inward current"},
+      CellParameter{"tau_out", "ms", 6, positive, "time constant of the outward current"},
+      CellParameter{"tau_open", "ms", 120, positive, "time constant of the gate's opening"},
+      CellParameter{"tau_close", "ms", 150, positive, "time constant of the gate's closing"},
+      CellParameter{"v_gate", "1", 0.13, any_sign, "voltage at which the gate switches"},
+      CellParameter{"gate_width", "1", 0.05, positive, "range of voltage over which it switches"}};
+
+  // Terms of the parameters alone are grouped, so that uniform ones leave the kernel's loop.
+  static auto step(const auto& state, const auto& parameter, double dt) {
+    const auto& [v, h] = state;
+    const auto& [tau_in, tau_out, tau_open, tau_close, v_gate, gate_width] = parameter;
+    const auto in = dt / tau_in;
+    const auto out = dt / tau_out;
+    const auto open = dt / tau_open;
+    const auto close = dt / tau_close;
+
+    const auto x = clamp(fma(v, 1 / gate_width, 0.5 - v_gate / gate_width), 0, 1);
+    const auto s = x * x * fma(x, -2, 3);
+    // in (v - v_gate) (1 - v) + out
+    const auto gated = fma(fma(v, -in, in * (1 + v_gate)), v, out - in * v_gate);
+    // open (1 - s) (1 - h) - close s h
+    const auto gating = fma(s, fma(h, open - close, -open), fma(h, -open, open));
+    return std::tuple{fma(v, fma(h, gated, -out), v), h + gating};
+  }
+
+  static double stiffness(const auto& parameter) {
+    const auto& [tau_in, tau_out, tau_open, tau_close, v_gate, gate_width] = parameter;
+    return (1 - v_gate) / tau_in;
+  }
+};
+
+}  // namespace adhex::model

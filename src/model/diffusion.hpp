@@ -1,0 +1,139 @@
+// The stiffness matrix K of trilinear elements, applied without being stored.
+//
+// Sums and differences along z, x and y turn an element's eight corners into seven modes, on which
+// its matrix is nearly diagonal. The same butterflies, transposed, take the fluxes back along y, x
+// and z, and each adds what the element, row or column before it left. For the cell at (x, y, z):
+//
+//   f(x, y, z) = fluxes(coefficients, modes(face(x, y, z), face(x, y + 1, z)))
+//   a(x, y, z) = lower_face(upper_face(f(x, y - 1, z)), f(x, y, z))
+//   b(x, y, z) = lower_edge(upper_edge(a(x - 1, y, z)), a(x, y, z))
+//   K v        = lower_cell(upper_cell(b(x, y, z - 1)), b(x, y, z))
+//   v[n + 1]   = diffuse(cell model's v[n + 1], dt * J, rate, K v)
+//
+// That order defines a cell's bits. An inactive element has zero coefficients and may read any
+// finite values, or be left out: diffuse() removes the only trace of it, the sign of a zero.
+// x, y and z are the kernel's axes: see tissue.hpp, which also makes the coefficients and the rate.
+#pragma once
+
+#include "model/numbers/dual.hpp"
+
+namespace adhex::model {
+
+/// A symmetric tensor.
+template <class N>
+struct Tensor {
+  N xx, yy, zz, xy, xz, yz;
+};
+
+/// Two cells that follow each other along z: their sum and their difference.
+template <class N>
+struct Edge {
+  N sum, z;
+};
+
+/// Four cells at one y. Each member is a difference along the axes it names, and a sum along
+/// others.
+template <class N>
+struct Face {
+  N sum, x, z, xz;
+};
+
+/// Likewise for an element's eight corners. Their sum carries no flux.
+template <class N>
+struct Modes {
+  N x, y, z, xy, xz, yz, xyz;
+};
+
+/// The mean square of a coordinate that runs from -1 to 1.
+inline constexpr double third = 1.0 / 3;
+
+template <class N>
+ADHEX_INLINE Edge<N> edge(const N& cell, const N& next_z) {
+  return {cell + next_z, next_z - cell};
+}
+
+template <class N>
+ADHEX_INLINE Face<N> face(const Edge<N>& a, const Edge<N>& next_x) {
+  return {a.sum + next_x.sum, next_x.sum - a.sum, a.z + next_x.z, next_x.z - a.z};
+}
+
+template <class N>
+ADHEX_INLINE Modes<N> modes(const Face<N>& a, const Face<N>& next_y) {
+  return {.x = next_y.x + a.x,
+          .y = next_y.sum - a.sum,
+          .z = next_y.z + a.z,
+          .xy = next_y.x - a.x,
+          .xz = next_y.xz + a.xz,
+          .yz = next_y.z - a.z,
+          .xyz = next_y.xz - a.xz};
+}
+
+/// A mode of two axes still lacks a factor 1/3, and xyz lacks 1/9. The way back supplies them.
+template <class N>
+ADHEX_INLINE Modes<N> fluxes(const Tensor<N>& c, const Modes<N>& g) {
+  const N xx_yy = c.xx + c.yy;
+  return {.x = fma(c.xx, g.x, fma(c.xy, g.y, c.xz * g.z)),
+          .y = fma(c.xy, g.x, fma(c.yy, g.y, c.yz * g.z)),
+          .z = fma(c.xz, g.x, fma(c.yz, g.y, c.zz * g.z)),
+          .xy = fma(xx_yy, g.xy, fma(c.xz, g.yz, c.yz * g.xz)),
+          .xz = fma(c.xx + c.zz, g.xz, fma(c.xy, g.yz, c.yz * g.xy)),
+          .yz = fma(c.yy + c.zz, g.yz, fma(c.xy, g.xz, c.xz * g.xy)),
+          .xyz = (xx_yy + c.zz) * g.xyz};
+}
+
+template <class N>
+ADHEX_INLINE Face<N> upper_face(const Modes<N>& f) {
+  return {f.y, fma(third, f.xy, f.x), fma(third, f.yz, f.z), fma(third, f.xyz, f.xz)};
+}
+
+template <class N>
+ADHEX_INLINE Face<N> lower_face(const Face<N>& carry, const Modes<N>& f) {
+  return {carry.sum - f.y, fma(-third, f.xy, carry.x + f.x), fma(-third, f.yz, carry.z + f.z),
+          fma(-third, f.xyz, carry.xz + f.xz)};
+}
+
+template <class N>
+ADHEX_INLINE Edge<N> upper_edge(const Face<N>& a) {
+  return {a.sum + a.x, fma(third, a.xz, a.z)};
+}
+
+template <class N>
+ADHEX_INLINE Edge<N> lower_edge(const Edge<N>& carry, const Face<N>& a) {
+  return {carry.sum + (a.sum - a.x), carry.z + fma(-third, a.xz, a.z)};
+}
+
+template <class N>
+ADHEX_INLINE N upper_cell(const Edge<N>& b) {
+  return b.sum + b.z;
+}
+
+template <class N>
+ADHEX_INLINE N lower_cell(const N& carry, const Edge<N>& b) {
+  return carry + (b.sum - b.z);
+}
+
+/// `forcing` is +0 where no stimulus is on. Adding it turns a -0 into +0.
+template <class N>
+ADHEX_INLINE N diffuse(const N& reacted, const N& forcing, const auto& rate, const N& kv) {
+  return fma(-rate, kv, reacted + forcing);
+}
+
+/// Subtracts from `sum` the derivative of p . K v by one element's coefficients.
+template <class N>
+ADHEX_INLINE Tensor<N> subtract_sensitivity(const Tensor<N>& sum, const Modes<N>& p,
+                                            const Modes<N>& v) {
+  const N xy = third * p.xy;
+  const N xz = third * p.xz;
+  const N yz = third * p.yz;
+  const N all = (third * third) * p.xyz * v.xyz;
+  const N with_xy = fma(xy, v.xy, all);
+  const N with_xz = fma(xz, v.xz, all);
+  return {.xx = fma(-p.x, v.x, fma(-xz, v.xz, sum.xx - with_xy)),
+          .yy = fma(-p.y, v.y, fma(-yz, v.yz, sum.yy - with_xy)),
+          .zz = fma(-p.z, v.z, fma(-yz, v.yz, sum.zz - with_xz)),
+          .xy = fma(-p.x, v.y, fma(-p.y, v.x, fma(-xz, v.yz, fma(-yz, v.xz, sum.xy)))),
+          .xz = fma(-p.x, v.z, fma(-p.z, v.x, fma(-xy, v.yz, fma(-yz, v.xy, sum.xz)))),
+          .yz = fma(-p.y, v.z, fma(-p.z, v.y, fma(-xy, v.xz, fma(-xz, v.xy, sum.yz))))};
+}
+
+}  // namespace adhex::model

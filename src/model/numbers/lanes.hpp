@@ -1,0 +1,103 @@
+// The widest vector of doubles that this file is compiled for. This is the only place that knows
+// an instruction set: kernels are compiled once for each, and one is chosen at run time.
+#pragma once
+
+#include <immintrin.h>
+#include <sleef.h>
+
+#include <cstdint>
+
+/// A function that is compiled for several instruction sets must leave no copy of itself, or the
+/// linker might hand the widest copy to a CPU that lacks it.
+#define ADHEX_INLINE [[gnu::always_inline]] inline
+
+namespace adhex::model {
+
+enum class Vectors : std::uint8_t { portable, avx2, avx512 };
+
+#if defined(ADHEX_VECTORS_AVX512)
+
+inline constexpr Vectors compiled_vectors = Vectors::avx512;
+inline constexpr int lane_count = 8;
+using Lanes = double __attribute__((vector_size(64)));
+using LaneMask = __mmask8;
+#define ADHEX_SLEEF(name) Sleef_cinz_##name##d8_u10avx512fnofma
+
+ADHEX_INLINE Lanes fused(Lanes a, Lanes b, Lanes c) { return _mm512_fmadd_pd(a, b, c); }
+ADHEX_INLINE Lanes root(Lanes a) { return _mm512_maskz_sqrt_pd(0xff, a); }
+ADHEX_INLINE Lanes smaller(Lanes a, Lanes b) { return _mm512_maskz_min_pd(0xff, a, b); }
+ADHEX_INLINE Lanes larger(Lanes a, Lanes b) { return _mm512_maskz_max_pd(0xff, a, b); }
+ADHEX_INLINE void stream(double* to, Lanes a) { _mm512_stream_pd(to, a); }
+ADHEX_INLINE LaneMask below(Lanes a, Lanes b) { return _mm512_cmp_pd_mask(a, b, _CMP_LT_OQ); }
+ADHEX_INLINE unsigned rising(LaneMask among, Lanes before, Lanes level, Lanes after) {
+  const LaneMask low = _mm512_mask_cmp_pd_mask(among, before, level, _CMP_LT_OQ);
+  return _mm512_mask_cmp_pd_mask(low, level, after, _CMP_LE_OQ);
+}
+ADHEX_INLINE void store_where(LaneMask mask, double* to, Lanes a) {
+  _mm512_mask_store_pd(to, mask, a);
+}
+#define ADHEX_LANES_FROM(n) n, n + 1, n + 2, n + 3, n + 4, n + 5, n + 6, n + 7
+
+#else
+#if defined(ADHEX_VECTORS_AVX2)
+
+inline constexpr Vectors compiled_vectors = Vectors::avx2;
+inline constexpr int lane_count = 4;
+using Lanes = double __attribute__((vector_size(32)));
+#define ADHEX_SLEEF(name) Sleef_cinz_##name##d4_u10avx
+
+ADHEX_INLINE Lanes fused(Lanes a, Lanes b, Lanes c) { return _mm256_fmadd_pd(a, b, c); }
+ADHEX_INLINE Lanes root(Lanes a) { return _mm256_sqrt_pd(a); }
+ADHEX_INLINE Lanes smaller(Lanes a, Lanes b) { return _mm256_min_pd(a, b); }
+ADHEX_INLINE Lanes larger(Lanes a, Lanes b) { return _mm256_max_pd(a, b); }
+ADHEX_INLINE void stream(double* to, Lanes a) { _mm256_stream_pd(to, a); }
+ADHEX_INLINE unsigned sign_bits(Lanes a) { return _mm256_movemask_pd(a); }
+#define ADHEX_LANES_FROM(n) n, n + 1, n + 2, n + 3
+
+#else
+
+inline constexpr Vectors compiled_vectors = Vectors::portable;
+inline constexpr int lane_count = 2;
+using Lanes = double __attribute__((vector_size(16)));
+#define ADHEX_SLEEF(name) Sleef_cinz_##name##d2_u10sse2
+
+ADHEX_INLINE Lanes fused(Lanes a, Lanes b, Lanes c) {
+  return Lanes{__builtin_fma(a[0], b[0], c[0]), __builtin_fma(a[1], b[1], c[1])};
+}
+ADHEX_INLINE Lanes root(Lanes a) { return _mm_sqrt_pd(a); }
+ADHEX_INLINE Lanes smaller(Lanes a, Lanes b) { return _mm_min_pd(a, b); }
+ADHEX_INLINE Lanes larger(Lanes a, Lanes b) { return _mm_max_pd(a, b); }
+ADHEX_INLINE void stream(double* to, Lanes a) { _mm_stream_pd(to, a); }
+ADHEX_INLINE unsigned sign_bits(Lanes a) { return _mm_movemask_pd(a); }
+#define ADHEX_LANES_FROM(n) n, n + 1
+
+#endif
+
+using LaneMask = decltype(Lanes{} < Lanes{});
+
+ADHEX_INLINE LaneMask below(Lanes a, Lanes b) { return a < b; }
+/// A bit for each lane `among` those given where before < level <= after.
+ADHEX_INLINE unsigned rising(LaneMask among, Lanes before, Lanes level, Lanes after) {
+  return sign_bits(__builtin_bit_cast(Lanes, among & (before < level) & (level <= after)));
+}
+ADHEX_INLINE void store_where(LaneMask mask, double* to, Lanes a) {
+  Lanes& target = *reinterpret_cast<Lanes*>(to);
+  target = mask ? a : target;
+}
+
+#endif
+
+/// Addresses are aligned to the vector's size.
+ADHEX_INLINE Lanes load(const double* from) { return *reinterpret_cast<const Lanes*>(from); }
+ADHEX_INLINE void store(double* to, Lanes a) { *reinterpret_cast<Lanes*>(to) = a; }
+
+/// Each lane's successor, where `next` follows `a`.
+ADHEX_INLINE Lanes successors(Lanes a, Lanes next) {
+  return __builtin_shufflevector(a, next, ADHEX_LANES_FROM(1));
+}
+/// Each lane's predecessor, where `a` follows `previous`.
+ADHEX_INLINE Lanes predecessors(Lanes previous, Lanes a) {
+  return __builtin_shufflevector(previous, a, ADHEX_LANES_FROM(lane_count - 1));
+}
+
+}  // namespace adhex::model
