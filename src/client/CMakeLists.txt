@@ -1,1 +1,2 @@
-adhex_layer(client adhex_formats adhex_os)
+find_package(nlohmann_json REQUIRED GLOBAL)
+adhex_layer(client adhex_formats adhex_os nlohmann_json::nlohmann_json)

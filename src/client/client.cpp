@@ -1,0 +1,122 @@
+#include "client/client.hpp"
+
+#include <algorithm>
+#include <random>
+
+#include "client/upload.hpp"
+#include "protocol/limits.hpp"
+
+namespace adhex::client {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// The leader answers a waiting call at once when there is news, so this delays nothing.
+constexpr Duration glance = 250ms;
+
+std::string random_key() {
+  std::random_device random;
+  return fmt::format("{:08x}{:08x}{:08x}{:08x}", random(), random(), random(), random());
+}
+
+PieceId output_piece(const Outcome& outcome, const std::string& name, std::uint32_t block) {
+  const auto output = std::ranges::find(outcome.outputs, name, &Output::name);
+  const ItemId* item =
+      output == outcome.outputs.end() ? nullptr : outcome.manifest.find(output->item);
+  if (item == nullptr) refuse("the result's record lacks the array {}", name);
+  return outcome.manifest.piece(*item, block);
+}
+
+}  // namespace
+
+Client::Client(const os::ClusterConfig& cluster, Patience patience)
+    : link_(cluster, std::move(patience)) {}
+
+Accepted Client::submit(const Submission& submission, const std::string& queue,
+                        const std::string& key) {
+  const jobs::Submit request{key.empty() ? random_key() : key, queue, submission.job()};
+  Accepted accepted{link_.call(request)};
+  for (Retry retry(link_.patience()); accepted.id == 0;) {
+    accepted.uploaded_bytes += upload(link_, submission, accepted.missing);
+    static_cast<jobs::Submitted&>(accepted) = link_.call(request);
+    if (accepted.id == 0) retry.after("the machines that took the job's inputs are silent");
+  }
+  return accepted;
+}
+
+JobStatus Client::wait(JobId id, const Watcher& watcher) {
+  for (;;) {
+    JobStatus status = link_.call(jobs::Status{id, glance});
+    if (watcher) watcher(status);
+    if (status.released) return status;
+  }
+}
+
+formats::Result Client::attach_pieces(jobs::Result record) {
+  const auto shared = std::make_shared<const jobs::Result>(std::move(record));
+  const auto describe = [](const std::string& name, std::uint32_t block) {
+    return fmt::format("block {} of {}", block, name);
+  };
+  const auto input = [=, this](const std::string& name, std::uint32_t block) {
+    const Hash content = shared->job.inputs.at(name).at(block);
+    return link_.get_piece({.content = content}, describe(name, block));
+  };
+  const auto output = [=, this](const std::string& name, std::uint32_t block) {
+    return link_.get_piece(output_piece(shared->outcome, name, block), describe(name, block));
+  };
+  return {.id = std::to_string(shared->summary.id),
+          .sequence = shared->summary.id,
+          .job = shared->job,
+          .outcome = shared->outcome,
+          .input = input,
+          .output = output,
+          .preview = shared->preview};
+}
+
+void Client::with_result(JobId id, bool preview, const std::function<void(formats::Result&)>& use) {
+  for (Retry retry(link_.patience());;) {
+    formats::Result result = attach_pieces(link_.call(jobs::GetResult{id, preview}));
+    link_.refresh_view();
+    try {
+      return use(result);
+    } catch (const PieceLost&) {
+      if (!result.preview) throw;
+      retry.after("the fit finishes iterations faster than its preview can be fetched");
+    }
+  }
+}
+
+formats::Result Client::write_result(JobId id, const std::filesystem::path& folder,
+                                     const Download& download) {
+  formats::Result written;
+  with_result(id, download.preview, [&](formats::Result& result) {
+    result.notes = download.notes;
+    formats::write_result_folder(folder, result, download.format, streams());
+    written = std::move(result);
+  });
+  return written;
+}
+
+void Client::results(const std::optional<std::string>& queue, JobId after, bool follow,
+                     const std::function<void(const JobSummary&)>& each) {
+  const Duration patience = follow ? limits::longest_wait / 2 : 0s;
+  for (;;) {
+    const jobs::Released released = link_.call(jobs::ListResults{queue, after, patience});
+    if (released.jobs.empty() && !follow) return;
+    for (const JobSummary& job : released.jobs) {
+      each(job);
+      after = job.id;
+    }
+  }
+}
+
+void Client::await_nodes(std::size_t count) {
+  for (Retry retry(link_.patience());;) {
+    const View view = link_.call(jobs::GetView{static_cast<std::uint32_t>(count), glance});
+    const auto up = std::ranges::count(view.members, Member::State::up, &Member::state);
+    if (std::cmp_greater_equal(up, count)) return;
+    retry.after(fmt::format("{} of {} nodes have joined", up, count));
+  }
+}
+
+}  // namespace adhex::client

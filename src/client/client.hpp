@@ -1,0 +1,74 @@
+// What a user can do with a cluster. The command and the Python package both go through here.
+//
+//   Client client(os::read_config("cluster.toml"), patience);
+//   const JobId id = client.submit(Submission(formats::read_job_file("job.toml"), patience)).id;
+//   client.wait(id);
+//   client.write_result(id, "result");
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <functional>
+#include <string>
+
+#include "client/link.hpp"
+#include "client/submission.hpp"
+#include "formats/result_folder.hpp"
+
+namespace adhex::client {
+
+struct Accepted : jobs::Submitted {
+  std::uint64_t uploaded_bytes = 0;
+};
+
+struct Download {
+  /// Take a running fit's last finished iteration.
+  bool preview = false;
+  formats::ArrayFormat format = formats::ArrayFormat::npy;
+  std::vector<std::string> notes;  ///< Prepared::notes, if the caller has them.
+};
+
+class Client {
+ public:
+  Client(const os::ClusterConfig& cluster, Patience patience);
+
+  /// Returns once the job and its inputs are on two machines. One `key` never makes two jobs, so a
+  /// submission whose answer was lost can be made again. Without one, each call is a new job.
+  Accepted submit(const Submission& submission, const std::string& queue = {},
+                  const std::string& key = {});
+
+  using Watcher = std::function<void(const JobStatus&)>;
+  /// Returns as soon as the job is released. `watcher` hears of it a few times a second.
+  JobStatus wait(JobId id, const Watcher& watcher = {});
+
+  /// Lends `use` a released job's result, whose pieces are fetched as they are asked for. A preview
+  /// that a later iteration overtakes is lent again. Throws a refused Failure if there is none.
+  void with_result(JobId id, bool preview, const std::function<void(formats::Result&)>& use);
+  formats::Result write_result(JobId id, const std::filesystem::path& folder,
+                               const Download& download = {});
+
+  /// Gives `each` the released jobs after `after`, in order; with `follow`, for ever.
+  void results(const std::optional<std::string>& queue, JobId after, bool follow,
+               const std::function<void(const JobSummary&)>& each);
+
+  /// Returns once `count` nodes are up.
+  void await_nodes(std::size_t count);
+
+  JobStatus status(JobId id) { return link_.call(jobs::Status{id}); }
+  ClusterStatus status() { return link_.call(jobs::GetCluster{}); }
+  JobSummary change(JobId id, jobs::ChangeJob::Action action) {
+    return link_.call(jobs::ChangeJob{id, action});
+  }
+  void change(const NodeName& node, jobs::ChangeNode::Action action) {
+    link_.call(jobs::ChangeNode{node, action});
+  }
+
+  int streams() const { return link_.streams(); }
+
+ private:
+  formats::Result attach_pieces(jobs::Result record);
+
+  Link link_;
+};
+
+}  // namespace adhex::client

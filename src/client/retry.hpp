@@ -1,0 +1,48 @@
+// How a client waits: it backs off, says what it waits for, and can always be interrupted.
+#pragma once
+
+#include <chrono>
+#include <functional>
+#include <optional>
+#include <string>
+
+#include "protocol/host.hpp"
+
+namespace adhex::client {
+
+using Clock = std::chrono::steady_clock;
+
+/// Each function may be called from several threads at once.
+struct Patience {
+  /// Once it says yes, whatever is waiting throws os::Interrupted.
+  std::function<bool()> interrupted = [] { return false; };
+  /// Told the cause of a delay that has become noticeable, and again while it lasts.
+  std::function<void(const std::string& reason)> on_delay = [](const std::string&) {};
+  /// Called between waits. It throws if waiting has become pointless.
+  std::function<void()> check_hope = [] {};
+  /// How long one call may go on failing. Without it, a call outlasts any outage.
+  std::optional<Duration> timeout;
+  /// How long to try a cluster of which no node has ever answered.
+  Duration first_contact = std::chrono::seconds(10);
+
+  void check() const;
+};
+
+/// The tries of one call.
+class Retry {
+ public:
+  explicit Retry(const Patience& patience) : patience_(patience) {}
+
+  /// Pauses after a try that failed for `reason`, or throws if there should be no other.
+  void after(const std::string& reason);
+
+  int failures() const { return failures_; }
+  Clock::duration elapsed() const { return Clock::now() - start_; }
+
+ private:
+  const Patience& patience_;
+  Clock::time_point start_ = Clock::now();
+  int failures_ = 0;
+};
+
+}  // namespace adhex::client

@@ -1,0 +1,40 @@
+#include "client/submission.hpp"
+
+#include <mutex>
+
+#include "protocol/footprint.hpp"
+
+namespace adhex::client {
+
+Submission::Submission(formats::JobFile file, const Patience& patience, std::size_t kept_bytes)
+    : file_(std::move(file)) {
+  std::mutex mutex;
+  prepared_ = formats::prepare(*file_, [&](const formats::InputPiece& piece) {
+    patience.check();
+    const std::scoped_lock lock(mutex);
+    if (piece.bytes.size() <= kept_bytes && kept_.emplace(piece.content, piece.bytes).second) {
+      kept_bytes -= piece.bytes.size();
+    }
+  });
+  validate(job());
+}
+
+Submission::Submission(Job job) : prepared_{.job = std::move(job)} { validate(prepared_.job); }
+
+void Submission::supply(std::set<Hash> wanted, const Take& take) const {
+  for (const auto& [content, bytes] : kept_) {
+    if (wanted.erase(content) > 0) take(content, bytes);
+  }
+  if (wanted.empty()) return;
+  if (!file_) fail("the cluster asks for inputs, but the job has none");
+  std::mutex mutex;
+  formats::prepare(*file_, [&](const formats::InputPiece& piece) {
+    std::unique_lock lock(mutex);
+    if (wanted.erase(piece.content) == 0) return;
+    lock.unlock();
+    take(piece.content, piece.bytes);
+  });
+  if (!wanted.empty()) bad_input("an input array changed while the job was being submitted");
+}
+
+}  // namespace adhex::client

@@ -1,0 +1,40 @@
+// A job that has been checked whole, and whose pieces can be had again. Nothing is sent before all
+// of it is known to be sound, and then only what the cluster lacks.
+#pragma once
+
+#include <cstddef>
+#include <functional>
+#include <map>
+#include <optional>
+#include <set>
+
+#include "client/retry.hpp"
+#include "formats/prepare.hpp"
+
+namespace adhex::client {
+
+class Submission {
+ public:
+  static constexpr std::size_t default_kept_bytes = std::size_t{256} << 20;
+
+  /// Keeps up to `kept_bytes` of pieces. The others are cut from the user's arrays again.
+  Submission(formats::JobFile file, const Patience& patience,
+             std::size_t kept_bytes = default_kept_bytes);
+  /// A job whose inputs the nodes make.
+  explicit Submission(Job job);
+
+  const formats::Prepared& prepared() const { return prepared_; }
+  const Job& job() const { return prepared_.job; }
+
+  /// Called from several threads at once.
+  using Take = std::function<void(const Hash& content, const Bytes& bytes)>;
+  /// Hands over each wanted piece once. Throws if the user's arrays have changed meanwhile.
+  void supply(std::set<Hash> wanted, const Take& take) const;
+
+ private:
+  std::optional<formats::JobFile> file_;
+  formats::Prepared prepared_;
+  std::map<Hash, Bytes> kept_;
+};
+
+}  // namespace adhex::client

@@ -1,0 +1,96 @@
+#include "client/upload.hpp"
+
+#include <asio/post.hpp>
+#include <asio/thread_pool.hpp>
+
+#include <condition_variable>
+#include <exception>
+#include <mutex>
+
+namespace adhex::client {
+namespace {
+
+/// Transfers on a pool of threads. The first failure ends them all.
+class Transfers {
+ public:
+  explicit Transfers(int streams) : pool_(streams) {}
+
+  /// Waits until there is room for `size` more bytes.
+  void start(std::size_t size, std::function<void()> transfer) {
+    std::unique_lock lock(mutex_);
+    changed_.wait(lock, [&] { return failure_ || bytes_ == 0 || bytes_ + size <= most_bytes; });
+    if (failure_) std::rethrow_exception(failure_);
+    bytes_ += size;
+    asio::post(pool_, [this, size, transfer = std::move(transfer)] { run(size, transfer); });
+  }
+
+  void finish() {
+    pool_.join();
+    if (failure_) std::rethrow_exception(failure_);
+  }
+
+ private:
+  static constexpr std::size_t most_bytes = std::size_t{256} << 20;
+
+  void run(std::size_t size, const std::function<void()>& transfer) {
+    try {
+      transfer();
+    } catch (const std::exception&) {
+      const std::scoped_lock lock(mutex_);
+      if (!failure_) failure_ = std::current_exception();
+      pool_.stop();
+    }
+    const std::scoped_lock lock(mutex_);
+    bytes_ -= size;
+    changed_.notify_all();
+  }
+
+  std::mutex mutex_;
+  std::condition_variable changed_;
+  std::size_t bytes_ = 0;
+  std::exception_ptr failure_;
+  asio::thread_pool pool_;  // Last, so that its threads end before the rest does.
+};
+
+/// No job names the inputs yet, so a long upload must keep its early pieces from being collected.
+class Lease {
+ public:
+  Lease(Link& link, const Job& job) : link_(link) {
+    for (const auto& [name, pieces] : job.inputs) {
+      contents_.insert(contents_.end(), pieces.begin(), pieces.end());
+    }
+  }
+
+  void renew_if_due() {
+    const std::unique_lock lock(mutex_, std::try_to_lock);
+    if (!lock || Clock::now() - renewed_ < input_grace / 4) return;
+    renewed_ = Clock::now();
+    link_.keep_inputs(contents_);
+  }
+
+ private:
+  Link& link_;
+  std::vector<Hash> contents_;
+  std::mutex mutex_;
+  Clock::time_point renewed_ = Clock::now();
+};
+
+}  // namespace
+
+std::uint64_t upload(Link& link, const Submission& submission, const std::vector<Hash>& missing) {
+  link.refresh_view();
+  std::atomic<std::uint64_t> sent = 0;
+  Lease lease(link, submission.job());
+  Transfers transfers(link.streams());
+  submission.supply({missing.begin(), missing.end()}, [&](const Hash& content, const Bytes& bytes) {
+    transfers.start(bytes.size(), [&, content, bytes] {
+      link.put_input(content, bytes);
+      sent += bytes.size();
+      lease.renew_if_due();
+    });
+  });
+  transfers.finish();
+  return sent;
+}
+
+}  // namespace adhex::client
