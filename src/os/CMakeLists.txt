@@ -1,1 +1,5 @@
-adhex_layer(os adhex_protocol Threads::Threads)
+find_package(OpenSSL REQUIRED)
+find_package(tomlplusplus REQUIRED)
+find_path(ADHEX_ASIO_INCLUDE asio.hpp REQUIRED)
+adhex_layer(os adhex_protocol Threads::Threads OpenSSL::SSL tomlplusplus::tomlplusplus)
+target_include_directories(adhex_os SYSTEM PRIVATE ${ADHEX_ASIO_INCLUDE})

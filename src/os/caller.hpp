@@ -6,15 +6,10 @@
 #include <string>
 
 #include "os/config.hpp"
+#include "os/socket.hpp"
 #include "protocol/host.hpp"
 
 namespace adhex::os {
-
-/// No answer came. The request may or may not have been acted on; another try may succeed.
-class Unreachable : public Failure {
- public:
-  explicit Unreachable(const std::string& message) : Failure(FailureKind::other, message) {}
-};
 
 class Interrupted : public Failure {
  public:

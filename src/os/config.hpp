@@ -17,6 +17,9 @@ namespace adhex::os {
 
 inline constexpr int cluster_format = 1;
 
+/// The user that a client with the authority's key calls as.
+inline constexpr std::string_view operator_name = "operator";
+
 struct ListedNode {
   NodeName name;
   std::string address;  ///< "host:port"
@@ -40,6 +43,7 @@ struct ClusterConfig {
 
   /// Null if no node of this name is listed.
   const ListedNode* find(std::string_view name) const;
+  bool revokes(std::string_view name) const;
   bool operator==(const ClusterConfig&) const = default;
 };
 
@@ -49,9 +53,15 @@ ClusterConfig make_cluster(std::vector<ListedNode> nodes, bool rehearsal);
 /// The file to hand to the researcher `name`.
 ClusterConfig for_researcher(const ClusterConfig& cluster, const std::string& name);
 
+/// The operator's file with `name` among its revoked users.
+ClusterConfig without_researcher(ClusterConfig cluster, const std::string& name);
+
 /// Names of nodes and users become names of files and queues, so anything but 1 to 63 letters,
 /// digits, '.', '_' and '-', starting with a letter or a digit, is bad input.
 void check_name(std::string_view what, std::string_view name);
+
+/// Bad input unless each node has a sound name and address of its own.
+void check_nodes(const std::vector<ListedNode>& nodes);
 
 ClusterConfig parse_config(std::string_view text);
 std::string format_config(const ClusterConfig& config);

@@ -14,6 +14,10 @@ int usable_cores();
 /// The bytes of memory that this process may use, within its cgroup's limit.
 std::uint64_t usable_memory();
 
+/// The part of that which jobs may plan with. The rest is for messages, pieces on their way to the
+/// disk, etcd and the system.
+inline std::uint64_t memory_for_jobs() { return usable_memory() / 5 * 4; }
+
 /// The same for every node on one host, and different between hosts, even clones of one image.
 /// `own` is the address at which others reach this node.
 std::string machine_identity(const Address& own);

@@ -53,7 +53,7 @@ class Process {
 /// Checks `condition` every few milliseconds. Returns false if it is still false after `patience`.
 bool wait_until(const std::function<bool()>& condition, Duration patience);
 
-/// The command that started this process: ADHEX_PROGRAM, which a bundle's launcher sets, or else
+/// The command that started this process: ADHEX_LAUNCHER, which a bundle's launcher sets, or else
 /// the running executable.
 std::filesystem::path this_program();
 

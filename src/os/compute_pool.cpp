@@ -1,0 +1,87 @@
+#include "os/compute_pool.hpp"
+
+#include <pthread.h>
+#include <sys/resource.h>
+#include <unistd.h>
+
+#include "base/numerics.hpp"
+
+namespace adhex::os {
+namespace {
+
+constexpr int extra_niceness = 5;
+
+/// A group's past use counts half as much after each of these.
+constexpr std::chrono::milliseconds half_life(500);
+
+void yield_to_event_thread() {
+  const pid_t thread = ::gettid();
+  ::setpriority(PRIO_PROCESS, thread, ::getpriority(PRIO_PROCESS, thread) + extra_niceness);
+}
+
+}  // namespace
+
+ComputePool::ComputePool(int threads, Finished finished) : finished_(std::move(finished)) {
+  for (int i = 0; i < threads; ++i) threads_.emplace_back([this] { work(); });
+}
+
+void ComputePool::add(Task task) {
+  {
+    const std::lock_guard lock(mutex_);
+    groups_[task.group].waiting.emplace(task.rank, std::move(task));
+  }
+  changed_.notify_one();
+}
+
+void ComputePool::stop() {
+  {
+    const std::lock_guard lock(mutex_);
+    stopping_ = true;
+  }
+  changed_.notify_all();
+  for (std::thread& thread : threads_) thread.join();
+  threads_.clear();
+  groups_.clear();
+}
+
+ComputePool::Group* ComputePool::neediest() {
+  Group* best = nullptr;
+  for (auto& [id, group] : groups_) {
+    if (!group.waiting.empty() && (best == nullptr || group.used < best->used)) best = &group;
+  }
+  return best;
+}
+
+void ComputePool::charge(std::uint64_t group, Duration spent) {
+  groups_[group].used += spent;
+  if (Clock::now() < next_halving_) return;
+  next_halving_ = Clock::now() + half_life;
+  for (auto& [id, other] : groups_) other.used /= 2;
+  std::erase_if(groups_, [](const auto& entry) {
+    return entry.second.waiting.empty() && entry.second.used < std::chrono::milliseconds(1);
+  });
+}
+
+void ComputePool::work() {
+  ::pthread_setname_np(::pthread_self(), "adhex-compute");
+  yield_to_event_thread();
+  const FlushSubnormals flush;
+  std::unique_lock lock(mutex_);
+  while (true) {
+    Group* group = nullptr;
+    changed_.wait(lock, [&] { return stopping_ || (group = neediest()) != nullptr; });
+    if (stopping_) return;
+    Task task = std::exchange(group->waiting.begin()->second, {});
+    group->waiting.erase(group->waiting.begin());
+    lock.unlock();
+    const std::uint64_t id = task.group;
+    const auto start = Clock::now();
+    task.work();
+    const auto spent = std::chrono::ceil<Duration>(Clock::now() - start);
+    finished_(std::move(task), spent);
+    lock.lock();
+    charge(id, spent);
+  }
+}
+
+}  // namespace adhex::os

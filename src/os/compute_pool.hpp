@@ -1,0 +1,51 @@
+// The threads that run Tasks. They yield to the event thread, so that a node whose cores are all
+// busy still answers.
+#pragma once
+
+#include <chrono>
+#include <condition_variable>
+#include <functional>
+#include <map>
+#include <mutex>
+#include <thread>
+#include <vector>
+
+#include "protocol/host.hpp"
+
+namespace adhex::os {
+
+class ComputePool {
+ public:
+  /// Called on a compute thread. It gets the whole Task, so that what the Task holds can die on
+  /// the thread that made it.
+  using Finished = std::function<void(Task task, Duration spent)>;
+
+  ComputePool(int threads, Finished finished);
+  ~ComputePool() { stop(); }
+
+  void add(Task task);
+  /// Waits for the running tasks. The waiting ones never run.
+  void stop();
+
+ private:
+  using Clock = std::chrono::steady_clock;
+
+  struct Group {
+    std::multimap<std::int64_t, Task> waiting;  ///< By rank, then in order of arrival.
+    Duration used{};
+  };
+
+  void work();
+  Group* neediest();
+  void charge(std::uint64_t group, Duration spent);
+
+  Finished finished_;
+  std::mutex mutex_;
+  std::condition_variable changed_;
+  std::map<std::uint64_t, Group> groups_;
+  Clock::time_point next_halving_;
+  bool stopping_ = false;
+  std::vector<std::thread> threads_;
+};
+
+}  // namespace adhex::os

@@ -1,0 +1,149 @@
+#include "os/files.hpp"
+
+#include <fcntl.h>
+#include <sys/file.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <cerrno>
+#include <cstdlib>
+#include <mutex>
+
+#include "os/buffer.hpp"
+
+namespace adhex::os {
+namespace {
+
+namespace fs = std::filesystem;
+
+/// Writing one file may hold this many dirty bytes in the page cache.
+constexpr std::size_t most_unsynced = std::size_t{64} << 20;
+
+/// Smaller files stay cached: they take little room, and reading them again costs a seek each.
+constexpr std::size_t least_evicted = std::size_t{256} << 10;
+
+Descriptor open_file(const fs::path& file, int flags) {
+  Descriptor opened(::open(file.c_str(), flags | O_CLOEXEC, S_IRUSR | S_IWUSR));
+  if (!opened) fail_with_errno("open", file.native());
+  return opened;
+}
+
+void sync(const Descriptor& opened, const fs::path& file) {
+  if (::fsync(opened.get()) != 0) fail_with_errno("sync", file.native());
+}
+
+void sync_folder(const fs::path& folder) {
+  sync(open_file(folder, O_RDONLY | O_DIRECTORY), folder);
+}
+
+void evict(const Descriptor& opened, std::size_t size) {
+  if (size >= least_evicted) ::posix_fadvise(opened.get(), 0, 0, POSIX_FADV_DONTNEED);
+}
+
+void write_synced(const fs::path& file, std::span<const Bytes> parts) {
+  const Descriptor opened = open_file(file, O_WRONLY | O_CREAT | O_EXCL);
+  std::size_t unsynced = 0;
+  const auto settle = [&] {
+    sync(opened, file);
+    evict(opened, std::exchange(unsynced, 0));
+  };
+  for (const Bytes& part : parts) {
+    for (std::string_view rest = part.view(); !rest.empty();) {
+      if (unsynced >= most_unsynced) settle();
+      const ssize_t written =
+          ::write(opened.get(), rest.data(), std::min(rest.size(), most_unsynced));
+      if (written < 0) fail_with_errno("write", file.native());
+      rest.remove_prefix(written);
+      unsynced += written;
+    }
+  }
+  settle();
+}
+
+}  // namespace
+
+Descriptor::~Descriptor() {
+  if (number_ >= 0) ::close(number_);
+}
+
+void fail_with_errno(std::string_view action, std::string_view subject) {
+  const int error = errno;
+  fail("cannot {} {}: {}", action, subject,
+       error == ENOSPC ? "the disk is full" : std::generic_category().message(error));
+}
+
+void write_file(const fs::path& file, std::span<const Bytes> parts) {
+  const fs::path folder = fs::absolute(file).parent_path();
+  const fs::path unfinished = file.native() + std::string(unfinished_suffix);
+  make_folders(folder);
+  ::unlink(unfinished.c_str());
+  try {
+    write_synced(unfinished, parts);
+    if (::rename(unfinished.c_str(), file.c_str()) != 0) fail_with_errno("replace", file.native());
+  } catch (const Failure&) {
+    ::unlink(unfinished.c_str());
+    throw;
+  }
+  sync_folder(folder);
+}
+
+void write_file(const fs::path& file, std::string_view text) {
+  const Bytes whole = Bytes::copy(text);
+  write_file(file, std::span(&whole, 1));
+}
+
+Bytes read_file(const fs::path& file) {
+  const Descriptor opened = open_file(file, O_RDONLY);
+  struct stat status {};
+  if (::fstat(opened.get(), &status) != 0) fail_with_errno("read", file.native());
+  Buffer buffer(status.st_size);
+  for (std::span<char> rest = buffer.span(); !rest.empty();) {
+    const ssize_t count = ::read(opened.get(), rest.data(), rest.size());
+    if (count < 0) fail_with_errno("read", file.native());
+    if (count == 0) fail("cannot read {}: it shrank while it was read", file.native());
+    rest = rest.subspan(count);
+  }
+  evict(opened, buffer.size());
+  return buffer.bytes();
+}
+
+void make_folders(const fs::path& folder) {
+  // Without this, one thread could count on a folder whose name another has not synced yet.
+  static std::mutex making;
+  const std::lock_guard lock(making);
+  std::error_code absent;
+  if (fs::is_directory(folder, absent)) return;
+  fs::path made;
+  for (const fs::path& part : fs::absolute(folder)) {
+    made /= part;
+    if (fs::is_directory(made, absent)) continue;
+    if (::mkdir(made.c_str(), S_IRWXU) != 0 && errno != EEXIST) {
+      fail_with_errno("make the folder", made.native());
+    }
+    sync_folder(made.parent_path());
+  }
+}
+
+Descriptor lock_folder(const fs::path& folder) {
+  make_folders(folder);
+  Descriptor lock = open_file(folder / ".lock", O_RDWR | O_CREAT);
+  if (::flock(lock.get(), LOCK_EX | LOCK_NB) == 0) return lock;
+  if (errno == EWOULDBLOCK) fail("another adhex process is using {}", folder.native());
+  fail_with_errno("lock", folder.native());
+}
+
+TemporaryFolder::TemporaryFolder() {
+  std::error_code error;
+  const fs::path parent = fs::temp_directory_path(error);
+  if (error) fail("cannot use the temporary folder (TMPDIR): {}", error.message());
+  std::string pattern = fs::absolute(parent) / "adhex-XXXXXX";
+  if (::mkdtemp(pattern.data()) == nullptr) fail_with_errno("make a folder in", parent.native());
+  path_ = pattern;
+}
+
+TemporaryFolder::~TemporaryFolder() {
+  std::error_code ignored;
+  fs::remove_all(path_, ignored);
+}
+
+}  // namespace adhex::os

@@ -1,0 +1,108 @@
+#include "os/machine.hpp"
+
+#include <fmt/ranges.h>
+#include <ifaddrs.h>
+#include <netinet/in.h>
+#include <sched.h>
+#include <unistd.h>
+#include <asio/ip/address_v4.hpp>
+#include <asio/ip/host_name.hpp>
+
+#include <algorithm>
+#include <cmath>
+#include <filesystem>
+#include <fstream>
+#include <set>
+#include <thread>
+
+#include "base/hash.hpp"
+#include "os/socket.hpp"
+
+namespace adhex::os {
+namespace {
+
+namespace fs = std::filesystem;
+
+/// This process's cgroups and all their ancestors, in either version's layout. A limit on any
+/// of them applies.
+std::vector<fs::path> cgroup_folders() {
+  std::vector<fs::path> folders;
+  std::ifstream listing("/proc/self/cgroup");
+  std::string number;
+  std::string controllers;
+  std::string group;
+  while (std::getline(listing, number, ':') && std::getline(listing, controllers, ':') &&
+         std::getline(listing, group)) {
+    folders.push_back(fs::path("/sys/fs/cgroup") / controllers);
+    for (const fs::path& part : fs::path(group).relative_path()) {
+      folders.push_back(folders.back() / part);
+    }
+  }
+  return folders;
+}
+
+/// The positive numbers that a file starts with. "max" and -1 mean that there is no limit.
+std::vector<double> limits_in(const fs::path& file) {
+  std::ifstream text(file);
+  std::vector<double> numbers;
+  for (double number = 0; text >> number && number > 0;) numbers.push_back(number);
+  return numbers;
+}
+
+double core_quota(const fs::path& cgroup) {
+  std::vector<double> quota_and_period;
+  for (const char* file : {"cpu.max", "cpu.cfs_quota_us", "cpu.cfs_period_us"}) {
+    for (const double number : limits_in(cgroup / file)) quota_and_period.push_back(number);
+  }
+  return quota_and_period.size() == 2 ? quota_and_period[0] / quota_and_period[1] : HUGE_VAL;
+}
+
+std::set<std::string> interface_addresses() {
+  std::set<std::string> addresses;
+  ifaddrs* first = nullptr;
+  if (::getifaddrs(&first) != 0) return addresses;
+  for (const ifaddrs* entry = first; entry != nullptr; entry = entry->ifa_next) {
+    // IPv6 addresses come and go by themselves, which would make one machine look like two.
+    if (entry->ifa_addr == nullptr || entry->ifa_addr->sa_family != AF_INET) continue;
+    const in_addr number = reinterpret_cast<const sockaddr_in*>(entry->ifa_addr)->sin_addr;
+    addresses.insert(asio::ip::address_v4(ntohl(number.s_addr)).to_string());
+  }
+  ::freeifaddrs(first);
+  return addresses;
+}
+
+}  // namespace
+
+int usable_cores() {
+  cpu_set_t allowed;
+  const bool known = ::sched_getaffinity(0, sizeof allowed, &allowed) == 0;
+  double cores =
+      known ? CPU_COUNT(&allowed) : static_cast<int>(std::thread::hardware_concurrency());
+  for (const fs::path& cgroup : cgroup_folders()) cores = std::min(cores, core_quota(cgroup));
+  return std::max(1, static_cast<int>(std::ceil(cores)));
+}
+
+std::uint64_t usable_memory() {
+  auto bytes = static_cast<double>(::sysconf(_SC_PHYS_PAGES) * ::sysconf(_SC_PAGESIZE));
+  for (const fs::path& cgroup : cgroup_folders()) {
+    for (const char* file : {"memory.max", "memory.high", "memory.limit_in_bytes"}) {
+      for (const double limit : limits_in(cgroup / file)) bytes = std::min(bytes, limit);
+    }
+  }
+  return static_cast<std::uint64_t>(bytes);
+}
+
+std::string machine_identity(const Address& own) {
+  constexpr std::size_t digits = 12;
+  // Clones of one image share their machine-id and perhaps their name, but not their addresses.
+  // A node's own address adds to the set only where it is translated from outside.
+  std::set<std::string> addresses = interface_addresses();
+  const Address resolved{resolve(own.host)};
+  if (!resolved.is_loopback()) addresses.insert(resolved.host);
+  std::string installation;
+  std::ifstream("/etc/machine-id") >> installation;
+  const Hash hash = checksum(fmt::format("{} {}", installation, fmt::join(addresses, " ")));
+  return asio::ip::host_name() + "-" + hash.hex().substr(0, digits);
+}
+
+}  // namespace adhex::os

@@ -1,0 +1,135 @@
+#include "os/real_disk.hpp"
+
+#include <spdlog/spdlog.h>
+#include <asio/post.hpp>
+
+#include <algorithm>
+
+namespace adhex::os {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::size_t disk_threads = 6;
+
+bool is_unfinished(const fs::path& file) { return file.native().ends_with(unfinished_suffix); }
+
+/// Files may come and go meanwhile.
+template <class Visit>
+void for_each_file(const fs::path& folder, Visit visit) {
+  std::error_code gone;
+  for (fs::directory_iterator entry(folder, gone), end; entry != end; entry.increment(gone)) {
+    if (entry->is_directory(gone)) {
+      for_each_file(entry->path(), visit);
+    } else if (const std::uintmax_t size = entry->file_size(gone); !gone) {
+      visit(entry->path(), size);
+    }
+  }
+}
+
+}  // namespace
+
+RealDisk::RealDisk(asio::io_context& io, const fs::path& folder)
+    : io_(io), folder_(fs::absolute(folder)), lock_(lock_folder(folder)), threads_(disk_threads) {
+  for_each_file(folder_, [](const fs::path& file, std::uint64_t /*size*/) {
+    std::error_code ignored;
+    if (is_unfinished(file)) fs::remove(file, ignored);
+  });
+}
+
+fs::path RealDisk::path_of(const std::string& name) const {
+  const fs::path relative(name);
+  const auto is_hidden = [](const fs::path& part) { return part.native().starts_with('.'); };
+  if (relative.is_absolute() || name.find('\0') != std::string::npos || is_unfinished(relative) ||
+      std::any_of(relative.begin(), relative.end(), is_hidden)) {
+    fail("'{}' is no name of a file in the data folder", name);
+  }
+  return folder_ / relative;
+}
+
+template <class Result, class Work>
+void RealDisk::enqueue(const std::string& name, Work work, std::function<void(Result)> done) {
+  auto result = std::make_shared<Result>();
+  const auto attempt = [result, work = std::move(work)] {
+    try {
+      *result = work();
+    } catch (const Failure& failure) {
+      spdlog::warn("{}", failure.what());
+    }
+  };
+  std::deque<Operation>& queue = queues_[name];
+  queue.push_back({attempt, [result, done = std::move(done)] {
+                     if (done) done(std::move(*result));
+                   }});
+  if (queue.size() == 1) run_first(name);
+}
+
+void RealDisk::run_first(const std::string& name) {
+  asio::post(threads_, [this, name, &operation = queues_[name].front()] {
+    operation.work();
+    asio::post(io_, [this, name] {
+      std::deque<Operation>& queue = queues_[name];
+      const Callback done = std::move(queue.front().done);
+      queue.pop_front();
+      queue.empty() ? void(queues_.erase(name)) : run_first(name);
+      done();
+    });
+  });
+}
+
+void RealDisk::write(const std::string& name, std::vector<Bytes> parts,
+                     std::function<void(std::optional<std::string>)> done) {
+  const auto work = [this, name, parts = std::move(parts)]() -> std::optional<std::string> {
+    try {
+      if (!path_of(name).has_filename()) fail("'{}' names a folder", name);
+      write_file(path_of(name), parts);
+      return std::nullopt;
+    } catch (const Failure& failure) {
+      return failure.what();
+    }
+  };
+  enqueue(name, work, std::move(done));
+}
+
+void RealDisk::read(const std::string& name, std::function<void(std::optional<Bytes>)> done) {
+  const auto work = [this, name]() -> std::optional<Bytes> {
+    std::error_code absent;
+    if (!fs::is_regular_file(path_of(name), absent)) return std::nullopt;
+    return read_file(path_of(name));
+  };
+  enqueue(name, work, std::move(done));
+}
+
+void RealDisk::remove(const std::string& name) {
+  const auto work = [this, name] {
+    std::error_code absent;
+    return fs::remove(path_of(name), absent);
+  };
+  enqueue<bool>(name, work, {});
+}
+
+void RealDisk::list(const std::string& folder, std::function<void(std::vector<Entry>)> done) {
+  const auto work = [this, folder] {
+    std::vector<Entry> entries;
+    for_each_file(path_of(folder), [&](const fs::path& file, std::uint64_t size) {
+      if (is_unfinished(file) || file.filename().native().starts_with('.')) return;
+      entries.push_back({file.lexically_relative(folder_), size});
+    });
+    return entries;
+  };
+  enqueue(folder, work, std::move(done));
+}
+
+std::uint64_t RealDisk::free_bytes() const {
+  std::error_code error;
+  const fs::space_info space = fs::space(folder_, error);
+  return error ? 0 : space.available;
+}
+
+void RealDisk::stop() {
+  threads_.stop();
+  threads_.join();
+  queues_.clear();
+}
+
+}  // namespace adhex::os

@@ -1,0 +1,51 @@
+// A node's data folder. The files are read and written on background threads, several at once, so
+// that their syncs can share the file system's commits.
+#pragma once
+
+#include <asio/io_context.hpp>
+#include <asio/thread_pool.hpp>
+
+#include <deque>
+#include <filesystem>
+#include <map>
+
+#include "os/files.hpp"
+#include "protocol/host.hpp"
+
+namespace adhex::os {
+
+class RealDisk final : public Disk {
+ public:
+  /// Locks `folder`, and removes what a crash left half written.
+  RealDisk(asio::io_context& io, const std::filesystem::path& folder);
+
+  void write(const std::string& name, std::vector<Bytes> parts,
+             std::function<void(std::optional<std::string> error)> done) override;
+  void read(const std::string& name, std::function<void(std::optional<Bytes>)> done) override;
+  void remove(const std::string& name) override;
+  void list(const std::string& folder, std::function<void(std::vector<Entry>)> done) override;
+  std::uint64_t free_bytes() const override;
+
+  /// Waits for the running operations. The others never run.
+  void stop();
+
+ private:
+  struct Operation {
+    Callback work;  ///< On a background thread.
+    Callback done;
+  };
+
+  /// Throws a Failure if `name` could lead out of the folder.
+  std::filesystem::path path_of(const std::string& name) const;
+  template <class Result, class Work>
+  void enqueue(const std::string& name, Work work, std::function<void(Result)> done);
+  void run_first(const std::string& name);
+
+  asio::io_context& io_;
+  std::filesystem::path folder_;
+  Descriptor lock_;
+  std::map<std::string, std::deque<Operation>> queues_;  ///< The first of each is running.
+  asio::thread_pool threads_;
+};
+
+}  // namespace adhex::os

@@ -1,0 +1,163 @@
+#include "os/real_host.hpp"
+
+#include <spdlog/spdlog.h>
+#include <sys/socket.h>
+#include <asio/post.hpp>
+#include <asio/signal_set.hpp>
+
+#include <random>
+
+#include "base/numerics.hpp"
+#include "os/compute_pool.hpp"
+#include "os/peers.hpp"
+#include "os/real_disk.hpp"
+#include "os/services.hpp"
+#include "os/socket.hpp"
+
+namespace adhex::os {
+namespace {
+
+using Waitable = asio::posix::stream_descriptor;
+
+constexpr std::chrono::seconds patience_with_clients(60);
+constexpr std::chrono::milliseconds pause_after_failed_accept(100);
+
+/// Longer than the failure detector's, so that a link never loses messages over a silence that
+/// would otherwise have done no harm.
+Duration patience_with_nodes(const ClusterConfig& cluster) { return cluster.silence * 3 / 2; }
+
+std::mt19937_64 seeded_generator() {
+  std::random_device device;
+  std::seed_seq seed{device(), device(), device(), device()};
+  return std::mt19937_64(seed);
+}
+
+}  // namespace
+
+struct RealHost::Parts {
+  Parts(const ClusterConfig& cluster, HostSettings given)
+      : settings(std::move(given)),
+        tls(cluster.authority.certificate, issue(cluster.authority, {Role::node, settings.name})),
+        disk(io, settings.data),
+        peers(io, tls, patience_with_nodes(cluster)),
+        services(io, cluster.revoked_users),
+        pool(std::max(settings.threads, 1), [this](Task task, Duration spent) {
+          asio::post(io, [task = std::move(task), spent] {
+            if (task.done) task.done(spent);
+          });
+        }) {}
+
+  void after(Duration delay, Callback callback) {
+    auto timer = std::make_shared<asio::steady_timer>(io, delay);
+    timer->async_wait([timer, callback = std::move(callback)](std::error_code) { callback(); });
+  }
+
+  void accept() {
+    while (Descriptor socket{
+        ::accept4(listener.native_handle(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC)}) {
+      greet(std::move(socket));
+    }
+    if (errno == EAGAIN) {
+      return listener.async_wait(Waitable::wait_read, [this](std::error_code) { accept(); });
+    }
+    spdlog::warn("cannot accept a connection: {}", std::generic_category().message(errno));
+    after(pause_after_failed_accept, [this] { accept(); });
+  }
+
+  void greet(Descriptor socket) {
+    tune_connection(socket.get(), patience_with_clients);
+    const auto admit = [this](Link& link, const Holder& peer) {
+      peer.role == Role::node ? peers.adopt(peer.name, link) : services.adopt(peer, link);
+    };
+    std::make_shared<Link>(io, tls, std::move(socket), Side::acceptor, admit)->start();
+  }
+
+  HostSettings settings;
+  TlsContext tls;
+  asio::io_context io{1};
+  RealDisk disk;
+  Peers peers;
+  Services services;
+  ComputePool pool;
+  Waitable listener{io};
+  std::mt19937_64 generator = seeded_generator();
+};
+
+RealHost::RealHost(const ClusterConfig& cluster, HostSettings settings)
+    : parts_(std::make_unique<Parts>(cluster, std::move(settings))) {
+  Descriptor& listener = parts_->settings.listener;
+  if (!listener) listener = listen_on(Address::parse(parts_->settings.address));
+  parts_->listener.assign(listener.release());
+  for (const ListedNode& node : cluster.nodes) parts_->peers.learn_address(node.name, node.address);
+}
+
+RealHost::~RealHost() = default;
+
+void RealHost::run() {
+  const FlushSubnormals flush;
+  const auto end_threads = [this] {
+    parts_->pool.stop();
+    parts_->disk.stop();
+  };
+  try {
+    parts_->accept();
+    parts_->io.run();
+  } catch (...) {
+    end_threads();
+    throw;
+  }
+  end_threads();
+}
+
+void RealHost::stop() { parts_->io.stop(); }
+
+void RealHost::post(Callback callback) { asio::post(parts_->io, std::move(callback)); }
+
+void RealHost::stop_on_signals() {
+  auto signals = std::make_shared<asio::signal_set>(parts_->io, SIGTERM, SIGINT);
+  signals->async_wait([this, signals](std::error_code, int) { stop(); });
+}
+
+void RealHost::when_closed(Descriptor pipe, Callback callback) {
+  auto end = std::make_shared<Waitable>(parts_->io, pipe.release());
+  end->async_wait(Waitable::wait_read,
+                  [end, callback = std::move(callback)](std::error_code) { callback(); });
+}
+
+const NodeName& RealHost::name() const { return parts_->settings.name; }
+
+Duration RealHost::now() const { return monotonic_now(); }
+
+void RealHost::after(Duration delay, Callback callback) {
+  parts_->after(delay, std::move(callback));
+}
+
+std::uint64_t RealHost::random() { return parts_->generator(); }
+
+void RealHost::send(const NodeName& to, Channel channel, Bytes message) {
+  parts_->peers.send(to, channel, std::move(message));
+}
+
+void RealHost::listen(Channel channel, Listener listener) {
+  parts_->peers.listen(channel, std::move(listener));
+}
+
+void RealHost::learn_address(const NodeName& node, const std::string& address) {
+  parts_->peers.learn_address(node, address);
+}
+
+std::optional<Duration> RealHost::last_heard(const NodeName& node) const {
+  return parts_->peers.last_heard(node);
+}
+
+void RealHost::serve(Service service, Handler handler) {
+  parts_->services.serve(service, std::move(handler));
+}
+
+void RealHost::compute(Task task) { parts_->pool.add(std::move(task)); }
+
+int RealHost::threads() const { return parts_->settings.threads; }
+
+Disk& RealHost::disk() { return parts_->disk; }
+
+}  // namespace adhex::os

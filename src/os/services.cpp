@@ -1,0 +1,52 @@
+#include "os/services.hpp"
+
+#include <algorithm>
+
+namespace adhex::os {
+
+void Services::adopt(const Holder& client, Link& link) {
+  if (std::count(revoked_users_.begin(), revoked_users_.end(), client.name) != 0) {
+    fail("the credentials of '{}' are revoked", client.name);
+  }
+  Account& account = accounts_[client.name];
+  if (account.connections >= limits_.connections) {
+    fail("'{}' has {} connections to this node, which is the limit", client.name,
+         account.connections);
+  }
+  ++account.connections;
+  const User user{client.name, client.role == Role::cluster_operator};
+  const auto session = std::make_shared<Session>(Session{user, link.weak_from_this()});
+  link.hand_to({
+      .deliver = [this, session](const Message& request) { accept(session, request); },
+      .closed = [&account](const Failure& /*why*/) { --account.connections; },
+  });
+}
+
+void Services::accept(const std::shared_ptr<Session>& session, const Message& request) {
+  if (std::exchange(session->owed_a_reply, true)) fail("a request came before the last reply");
+  const auto now = std::chrono::steady_clock::now();
+  const Duration burst = std::chrono::seconds(1);
+  auto& paid_until = accounts_[session->user.name].paid_until;
+  paid_until = std::max(paid_until, now - burst) + burst / limits_.requests_a_second;
+  if (paid_until <= now) return answer(session, request);
+  auto timer = std::make_shared<asio::steady_timer>(io_, paid_until);
+  timer->async_wait([this, timer, session, request](std::error_code) { answer(session, request); });
+}
+
+void Services::answer(const std::shared_ptr<Session>& session, const Message& request) {
+  const auto link = session->link.lock();
+  if (!link) return;
+  const auto reply = [session](Bytes bytes) {
+    session->owed_a_reply = false;
+    if (const auto open = session->link.lock()) open->send({{Kind::Type::reply}, std::move(bytes)});
+  };
+  try {
+    const Host::Handler& handler = handlers_[Service{request.kind.stream}];
+    if (!handler) fail("this node does not offer that service");
+    handler(session->user, request.bytes, reply);
+  } catch (const Failure& failure) {
+    link->close(failure);
+  }
+}
+
+}  // namespace adhex::os

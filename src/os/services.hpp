@@ -1,0 +1,52 @@
+// Clients' requests, within each user's limits. A link carries one request at a time, and a
+// Failure ends it.
+#pragma once
+
+#include <asio/io_context.hpp>
+
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "os/link.hpp"
+
+namespace adhex::os {
+
+/// For one user on one node.
+struct UserLimits {
+  int connections = 256;
+  int requests_a_second = 2000;  ///< A second's worth may come at once. Any more are delayed.
+};
+
+class Services {
+ public:
+  Services(asio::io_context& io, std::vector<std::string> revoked_users, UserLimits limits = {})
+      : io_(io), revoked_users_(std::move(revoked_users)), limits_(limits) {}
+
+  void serve(Service service, Host::Handler handler) { handlers_[service] = std::move(handler); }
+
+  /// Takes a client's link, or throws a Failure that says why not.
+  void adopt(const Holder& client, Link& link);
+
+ private:
+  struct Account {
+    int connections = 0;
+    std::chrono::steady_clock::time_point paid_until;
+  };
+  struct Session {
+    User user;
+    std::weak_ptr<Link> link;
+    bool owed_a_reply = false;
+  };
+
+  void accept(const std::shared_ptr<Session>& session, const Message& request);
+  void answer(const std::shared_ptr<Session>& session, const Message& request);
+
+  asio::io_context& io_;
+  std::vector<std::string> revoked_users_;
+  UserLimits limits_;
+  std::map<Service, Host::Handler> handlers_;
+  std::map<std::string, Account> accounts_;
+};
+
+}  // namespace adhex::os

@@ -1,0 +1,84 @@
+#include "os/socket.hpp"
+
+#include <netinet/tcp.h>
+#include <sys/socket.h>
+#include <asio/io_context.hpp>
+#include <asio/ip/tcp.hpp>
+
+#include <algorithm>
+#include <cerrno>
+
+namespace adhex::os {
+namespace {
+
+using asio::ip::tcp;
+
+/// What the kernel holds is past our reordering, so a short message would wait behind all of it.
+constexpr int most_unsent = 256 << 10;
+constexpr int idle_seconds_before_probe = 30;
+constexpr int seconds_between_probes = 5;
+
+void set_option(int socket, int level, int option, int value) {
+  ::setsockopt(socket, level, option, &value, sizeof value);
+}
+
+Descriptor open_socket(const tcp::endpoint& endpoint) {
+  Descriptor socket(
+      ::socket(endpoint.protocol().family(), SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  if (!socket) fail_with_errno("open", "a socket");
+  return socket;
+}
+
+}  // namespace
+
+Descriptor listen_on(const Address& address) {
+  const tcp::endpoint endpoint(asio::ip::make_address(address.listen_host()), address.port);
+  Descriptor socket = open_socket(endpoint);
+  set_option(socket.get(), SOL_SOCKET, SO_REUSEADDR, 1);
+  if (::bind(socket.get(), endpoint.data(), endpoint.size()) != 0 ||
+      ::listen(socket.get(), SOMAXCONN) != 0) {
+    fail_with_errno("listen on", address.text());
+  }
+  return socket;
+}
+
+std::uint16_t port_of(const Descriptor& socket) {
+  tcp::endpoint endpoint;
+  auto size = static_cast<socklen_t>(endpoint.capacity());
+  if (::getsockname(socket.get(), endpoint.data(), &size) != 0) {
+    fail_with_errno("find the port of", "a socket");
+  }
+  return endpoint.port();
+}
+
+std::string resolve(const std::string& host) {
+  asio::io_context io;
+  std::error_code error;
+  const auto found = tcp::resolver(io).resolve(host, "", tcp::resolver::flags(), error);
+  if (found.empty()) throw Unreachable(fmt::format("cannot find {}: {}", host, error.message()));
+  const auto ipv4 = std::find_if(found.begin(), found.end(), [](const auto& entry) {
+    return entry.endpoint().address().is_v4();
+  });
+  return (ipv4 != found.end() ? ipv4 : found.begin())->endpoint().address().to_string();
+}
+
+Descriptor start_connecting(const Address& address) {
+  const tcp::endpoint endpoint(asio::ip::make_address(address.host), address.port);
+  Descriptor socket = open_socket(endpoint);
+  if (::connect(socket.get(), endpoint.data(), endpoint.size()) != 0 && errno != EINPROGRESS) {
+    throw Unreachable(std::generic_category().message(errno));
+  }
+  return socket;
+}
+
+void tune_connection(int socket, Duration patience) {
+  const auto milliseconds = std::chrono::ceil<std::chrono::milliseconds>(patience).count();
+  set_option(socket, IPPROTO_TCP, TCP_NODELAY, 1);
+  set_option(socket, IPPROTO_TCP, TCP_NOTSENT_LOWAT, most_unsent);
+  set_option(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, static_cast<int>(milliseconds));
+  set_option(socket, SOL_SOCKET, SO_KEEPALIVE, 1);
+  set_option(socket, IPPROTO_TCP, TCP_KEEPIDLE, idle_seconds_before_probe);
+  set_option(socket, IPPROTO_TCP, TCP_KEEPINTVL, seconds_between_probes);
+}
+
+}  // namespace adhex::os

@@ -1,0 +1,27 @@
+#include "os/tuning.hpp"
+
+#include <malloc.h>
+#include <sys/resource.h>
+
+#include <csignal>
+
+namespace adhex::os {
+
+void tune_process_for_node() {
+  constexpr int largest_reused = 32 << 20;  // The most that glibc takes.
+  constexpr int most_kept_free = 128 << 20;
+  ::mallopt(M_MMAP_THRESHOLD, largest_reused);  // NOLINT(concurrency-mt-unsafe)
+  ::mallopt(M_TRIM_THRESHOLD, most_kept_free);  // NOLINT(concurrency-mt-unsafe)
+
+  rlimit descriptors{};
+  if (::getrlimit(RLIMIT_NOFILE, &descriptors) == 0) {
+    descriptors.rlim_cur = descriptors.rlim_max;
+    ::setrlimit(RLIMIT_NOFILE, &descriptors);
+  }
+
+  // A log that nobody reads, or a file past its size limit, is an error to report, not an end.
+  std::signal(SIGPIPE, SIG_IGN);
+  std::signal(SIGXFSZ, SIG_IGN);
+}
+
+}  // namespace adhex::os
