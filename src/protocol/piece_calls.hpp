@@ -47,7 +47,8 @@ struct PutInput {
   };
 };
 
-/// A block's part of an item, for those who may read the item's job.
+/// A block's part of an item, for those who may read the item's job; or an input, for those who
+/// know its hash.
 struct GetPiece {
   PieceId id;
   ADHEX_FIELDS(id)

@@ -15,8 +15,8 @@ struct Holdings {
   /// may say so from what it knows to be recorded. An item of a job that it has never heard of is
   /// not garbage.
   std::vector<ItemId> items;
-  /// An input is garbage if no unfinished job names it. A later job may, so only a leader that has
-  /// made sure, after the question came, that it still leads may say so. Most lists have none.
+  /// An input is garbage if no job that is kept names it. A later job may, so only a leader that
+  /// has made sure, after the question came, that it still leads may say so. Most lists have none.
   std::vector<Hash> inputs;
   ADHEX_FIELDS(ticket, items, inputs)
   bool empty() const { return items.empty() && inputs.empty(); }

@@ -55,7 +55,7 @@ class NodeStore final : public Pieces {
   Usage usage() const;
 
  private:
-  class Parts;
+  struct Parts;
   std::unique_ptr<Parts> parts_;
 };
 

@@ -1,0 +1,79 @@
+#include "store/client_service.hpp"
+
+#include "base/codec.hpp"
+#include "store/copy.hpp"
+
+namespace adhex::store {
+namespace {
+
+constexpr Duration readers_remembered = std::chrono::seconds(60);
+
+GetPiece::Reply to_reply(const Fetched& fetched) {
+  using Status = GetPiece::Reply::Status;
+  if (fetched.status == Fetched::Status::found) return {Status::found, fetched.bytes};
+  return {fetched.status == Fetched::Status::lost ? Status::lost : Status::unreachable};
+}
+
+}  // namespace
+
+ClientService::ClientService(Host& host, NodeStore& store, MayRead may_read)
+    : host_(host), store_(store), may_read_(std::move(may_read)) {
+  const auto serve = [this](const User& user, const Bytes& bytes, const Host::Reply& reply) {
+    std::visit([&](const auto& request) { handle(user, request, reply); },
+               decode<PieceRequest>(bytes));
+  };
+  host_.serve(Service::pieces, lifetime_.bind(serve));
+  lifetime_.repeat(host_, readers_remembered, [this] { readers_.clear(); });
+}
+
+void ClientService::handle(const User& /*user*/, const FindInputs& request,
+                           const Host::Reply& reply) {
+  if (request.contents.size() > most_inputs_to_find) {
+    bad_input("one call may look for at most {} inputs, not {}", most_inputs_to_find,
+              request.contents.size());
+  }
+  store_.find_inputs(request.contents, [reply](std::vector<Hash> missing) {
+    reply(encode(FindInputs::Reply{std::move(missing)}));
+  });
+}
+
+void ClientService::handle(const User& /*user*/, const PutInput& request,
+                           const Host::Reply& reply) {
+  using Status = PutInput::Reply::Status;
+  if (request.bytes.size() > largest_input_piece) {
+    bad_input("an input's piece may have at most {} bytes, not {}: use more blocks",
+              largest_input_piece, request.bytes.size());
+  }
+  const auto stored = [reply](const std::optional<std::string>& error) {
+    reply(encode(PutInput::Reply{error ? Status::delayed : Status::stored, error.value_or("")}));
+  };
+  const auto hashed = [=, this](const Hash& content) {
+    if (content != request.content) {
+      return reply(encode(PutInput::Reply{Status::mismatch, "an input does not match its hash"}));
+    }
+    store_.put({.content = content}, request.bytes, Worth::precious, stored);
+  };
+  process(
+      host_, request.bytes.size(), [bytes = request.bytes] { return content_hash(bytes); },
+      lifetime_.bind(hashed));
+}
+
+void ClientService::handle(const User& user, const GetPiece& request, const Host::Reply& reply) {
+  const PieceId& id = request.id;
+  const std::pair reader(user.name, id.item.job);
+  if (id.is_input() || user.is_operator || readers_.contains(reader)) return send_piece(id, reply);
+  may_read_(user, id.item.job, lifetime_.bind([=, this](bool allowed) {
+    if (!allowed) return reply(encode(GetPiece::Reply{GetPiece::Reply::Status::forbidden}));
+    readers_.insert(reader);
+    send_piece(id, reply);
+  }));
+}
+
+void ClientService::send_piece(const PieceId& id, const Host::Reply& reply) {
+  store_.get(id, [this, reply](const Fetched& fetched) {
+    process(
+        host_, fetched.bytes.size(), [fetched] { return encode(to_reply(fetched)); }, reply);
+  });
+}
+
+}  // namespace adhex::store

@@ -1,0 +1,69 @@
+#include "store/collector.hpp"
+
+#include <algorithm>
+
+#include "protocol/piece_calls.hpp"
+
+namespace adhex::store {
+namespace {
+
+constexpr std::size_t most_reviewed = 1024;
+constexpr Duration shortest_interval = std::chrono::seconds(2);
+constexpr Duration longest_interval = std::chrono::seconds(120);
+
+}  // namespace
+
+bool Collector::is_idle(const Shelf::Entry& input) const {
+  return host_.now() - input.wanted_at >= input_grace;
+}
+
+Holdings Collector::review() {
+  const Duration now = host_.now();
+  Holdings holdings{.ticket = host_.random()};
+  for (auto& [id, entry] : shelf_.entries()) {
+    if (now < entry.review_due || (id.is_input() && !is_idle(entry))) continue;
+    const bool listed = !holdings.items.empty() && holdings.items.back() == id.item;
+    if (!listed && holdings.items.size() + holdings.inputs.size() == most_reviewed) break;
+    if (id.is_input()) {
+      holdings.inputs.push_back(id.content);
+    } else if (!listed) {
+      holdings.items.push_back(id.item);
+    }
+    entry.review_due =
+        now + std::clamp((now - entry.wanted_at) / 4, shortest_interval, longest_interval);
+  }
+  std::erase_if(input_tickets_, [&](const auto& old) { return now - old.second >= input_grace; });
+  if (!holdings.inputs.empty()) input_tickets_[holdings.ticket] = now;
+  return holdings;
+}
+
+void Collector::collect(const Holdings& garbage) {
+  for (const ItemId& item : garbage.items) remove_items(item, item, {});
+  const auto asked = input_tickets_.extract(garbage.ticket);
+  if (!asked) return;
+  for (const Hash& content : garbage.inputs) {
+    // A job that the leader had not yet heard of may have wanted it since the review.
+    const Shelf::Entry* entry = shelf_.find({.content = content});
+    if (entry != nullptr && entry->wanted_at + input_grace <= asked.mapped()) {
+      shelf_.remove({.content = content});
+    }
+  }
+}
+
+void Collector::keep_only(JobId job, Epoch epoch, std::uint32_t save,
+                          const std::vector<ItemId>& keep) {
+  const std::string after_every_name = "~";
+  remove_items({.job = job}, {job, epoch, save, after_every_name}, keep);
+}
+
+void Collector::remove_items(const ItemId& first, const ItemId& last,
+                             const std::vector<ItemId>& keep) {
+  const Shelf::Entries& entries = shelf_.entries();
+  auto next = entries.lower_bound({.item = first});
+  while (next != entries.end() && !next->first.is_input() && next->first.item <= last) {
+    const PieceId id = (next++)->first;
+    if (std::ranges::find(keep, id.item) == keep.end()) shelf_.remove(id);
+  }
+}
+
+}  // namespace adhex::store

@@ -1,0 +1,27 @@
+// Removes garbage, on the leader's word alone. See store/holdings.hpp for what that word means.
+#pragma once
+
+#include "store/holdings.hpp"
+#include "store/shelf.hpp"
+
+namespace adhex::store {
+
+class Collector {
+ public:
+  Collector(Host& host, Shelf& shelf) : host_(host), shelf_(shelf) {}
+
+  Holdings review();
+  void collect(const Holdings& garbage);
+  void keep_only(JobId job, Epoch epoch, std::uint32_t save, const std::vector<ItemId>& keep);
+
+ private:
+  bool is_idle(const Shelf::Entry& input) const;
+  /// Removes the pieces of the items from `first` to `last`, but for those of `keep`.
+  void remove_items(const ItemId& first, const ItemId& last, const std::vector<ItemId>& keep);
+
+  Host& host_;
+  Shelf& shelf_;
+  std::map<std::uint64_t, Duration> input_tickets_;  ///< When each review with inputs was made.
+};
+
+}  // namespace adhex::store

@@ -1,0 +1,108 @@
+#include "store/copy.hpp"
+
+#include <algorithm>
+#include <charconv>
+
+#include "base/codec.hpp"
+#include "base/planted.hpp"
+
+namespace adhex::store {
+namespace {
+
+constexpr std::uint32_t format_version = 1;
+constexpr std::size_t few_bytes = std::size_t{128} << 10;
+constexpr double bytes_processed_per_second = 2e9;
+
+/// It follows the piece's bytes, which so keep the alignment of the buffer that they are read into.
+struct Label {
+  std::uint32_t version = format_version;
+  PieceId id;
+  Worth worth = Worth::recomputable;
+  Hash sum;
+  ADHEX_FIELDS(version, id, worth, sum)
+};
+
+/// The file's last bytes.
+struct Tail {
+  std::uint64_t label_size;
+  std::uint64_t label_sum;
+};
+
+/// Takes the text before `separator`, and the separator, off the front of `text`.
+std::string_view take(std::string_view& text, char separator) {
+  const std::string_view front = text.substr(0, text.find(separator));
+  text.remove_prefix(std::min(text.size(), front.size() + 1));
+  return front;
+}
+
+template <class Number>
+void read_number(std::string_view digits, Number& number, int base = 10) {
+  std::from_chars(digits.data(), digits.data() + digits.size(), number, base);
+}
+
+}  // namespace
+
+bool Copy::sound() const { return planted("skip-checksum") || checksum(bytes.view()) == sum; }
+
+std::string FileName::text() const {
+  if (id.is_input()) {
+    return fmt::format("{}/input-{:016x}-{:016x}", pieces_folder, id.content.high, id.content.low);
+  }
+  ADHEX_CHECK((id.item.name + id.home).find('/') == std::string::npos);
+  return fmt::format("{}/{}-{}-{}-{}-{}-{}-{}", pieces_folder,
+                     worth == Worth::precious ? "precious" : "checkpoint", id.item.job,
+                     id.item.epoch, id.item.save, id.item.name, id.block, id.home);
+}
+
+std::optional<FileName> FileName::parse(std::string_view text) {
+  std::string_view rest = text;
+  take(rest, '/');
+  const std::string_view kind = take(rest, '-');
+  FileName name{.worth = kind == "checkpoint" ? Worth::recomputable : Worth::precious};
+  if (kind == "input") {
+    read_number(take(rest, '-'), name.id.content.high, 16);
+    read_number(rest, name.id.content.low, 16);
+  } else {
+    read_number(take(rest, '-'), name.id.item.job);
+    read_number(take(rest, '-'), name.id.item.epoch);
+    read_number(take(rest, '-'), name.id.item.save);
+    name.id.item.name = take(rest, '-');
+    read_number(take(rest, '-'), name.id.block);
+    name.id.home = rest;
+  }
+  if (std::ranges::count(text, '/') != 1 || name.text() != text) return std::nullopt;
+  return name;
+}
+
+std::vector<Bytes> to_file(const PieceId& id, const Copy& copy) {
+  const Bytes label = encode(Label{.id = id, .worth = copy.worth, .sum = copy.sum});
+  const Tail tail{label.size(), checksum(label.view()).low};
+  return {copy.bytes, label, Bytes::adopt(std::vector{tail})};
+}
+
+std::optional<Copy> from_file(const PieceId& id, const Bytes& file) {
+  if (file.size() < sizeof(Tail)) return std::nullopt;
+  const std::size_t label_end = file.size() - sizeof(Tail);
+  const Tail tail = file.slice(label_end, sizeof(Tail)).to_vector<Tail>().front();
+  if (tail.label_size > label_end) return std::nullopt;
+  const std::size_t size = label_end - tail.label_size;
+  const Bytes encoded = file.slice(size, tail.label_size);
+  if (checksum(encoded.view()).low != tail.label_sum) return std::nullopt;
+  const auto label = decode<Label>(encoded);
+  const Copy copy{label.worth, label.sum, file.slice(0, size)};
+  if (label.version != format_version || label.id != id || !copy.sound()) return std::nullopt;
+  return copy;
+}
+
+void process_bytes(Host& host, std::size_t size, Callback work, Callback done) {
+  if (size <= few_bytes) {
+    work();
+    host.after({}, std::move(done));
+    return;
+  }
+  host.compute({.work = std::move(work),
+                .done = [done = std::move(done)](Duration /*spent*/) { done(); },
+                .cost = static_cast<double>(size) / bytes_processed_per_second});
+}
+
+}  // namespace adhex::store

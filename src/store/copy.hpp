@@ -1,0 +1,55 @@
+// A copy of a piece, in memory and as a file. The format is in docs/storage.md.
+//
+// The checksum is taken once, from the bytes that were put, and travels with every copy. It is
+// checked after every read and every transfer, so damage is never passed on.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "store/store.hpp"
+
+namespace adhex::store {
+
+struct Copy {
+  Worth worth = Worth::recomputable;
+  Hash sum;
+  Bytes bytes;
+  ADHEX_FIELDS(worth, sum, bytes)
+
+  /// Reads all the bytes: call it through process().
+  bool sound() const;
+};
+
+/// Named for the format's version, so that no version takes another's files for damaged ones.
+inline const std::string pieces_folder = "pieces-1";
+
+/// A file's name says all that the index needs, so a node starts without reading its files.
+struct FileName {
+  PieceId id;
+  Worth worth = Worth::recomputable;
+
+  std::string text() const;
+  static std::optional<FileName> parse(std::string_view text);
+};
+
+std::vector<Bytes> to_file(const PieceId& id, const Copy& copy);
+/// Nothing unless `file` is a sound copy of the piece.
+std::optional<Copy> from_file(const PieceId& id, const Bytes& file);
+
+/// Runs `work`, which passes over `size` bytes, and later `done`. Unless the bytes are few, it
+/// keeps `work` off the event thread.
+void process_bytes(Host& host, std::size_t size, Callback work, Callback done);
+
+/// As process_bytes(), with what `work` returns passed on to `done`.
+template <class Work, class Done>
+void process(Host& host, std::size_t size, Work work, Done done) {
+  const auto result = std::make_shared<decltype(work())>();
+  process_bytes(
+      host, size, [result, work = std::move(work)] { *result = work(); },
+      [result, done = std::move(done)]() mutable { done(std::move(*result)); });
+}
+
+}  // namespace adhex::store

@@ -1,0 +1,46 @@
+// Pulls pieces from other nodes. Only a few chunks are in flight from each, and a piece that has
+// begun goes before those that have not, so both the links' queues and the memory stay bounded.
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "store/peers.hpp"
+#include "store/shelf.hpp"
+
+namespace adhex::store {
+
+class Downloads {
+ public:
+  Downloads(Host& host, Peers& peers) : host_(host), peers_(peers) {}
+
+  /// `done` runs later, with a sound copy, or nothing if the node has none or fell silent.
+  void pull(const NodeName& from, const PieceId& id, Loaded done);
+
+ private:
+  struct Download {
+    PieceId id;
+    Loaded done;  ///< Empty once it has ended.
+    std::vector<Bytes> chunks;
+    std::size_t received = 0;
+  };
+  struct Wanted {
+    std::shared_ptr<Download> download;
+    std::size_t chunk;
+  };
+  struct Source {
+    std::deque<Wanted> queue;
+    int in_flight = 0;
+  };
+  void request_chunks(const NodeName& from);
+  void receive(const NodeName& from, const Wanted& wanted, const std::optional<Read::Reply>& reply);
+  void keep(Source& source, const Wanted& wanted, const Copy& chunk, std::uint64_t size);
+  static void give_up(Download& download);
+
+  Host& host_;
+  Peers& peers_;
+  std::map<NodeName, Source> sources_;
+  Lifetime lifetime_;
+};
+
+}  // namespace adhex::store

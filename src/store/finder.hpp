@@ -1,0 +1,49 @@
+// Finds copies. It tries the local disk, then the nodes where the piece belongs, and at last asks
+// every member, since a copy may be anywhere after faults.
+#pragma once
+
+#include <map>
+
+#include "protocol/ring.hpp"
+#include "store/downloads.hpp"
+
+namespace adhex::store {
+
+class Finder {
+ public:
+  Finder(Host& host, Shelf& shelf, Peers& peers, Downloads& downloads, const Ring& ring)
+      : host_(host), shelf_(shelf), peers_(peers), downloads_(downloads), ring_(ring) {}
+
+  /// The copy is empty unless it was found.
+  using Found = std::function<void(Fetched::Status, const Copy&)>;
+  void find(const PieceId& id, Found done);
+
+ private:
+  struct Search {
+    PieceId id;
+    std::vector<Found> waiting;  ///< Empty once it has ended.
+    std::deque<NodeName> sources;
+    bool pulling = false;
+    int canvasses = 0;
+    std::size_t unanswered = 0;
+    bool in_doubt = false;  ///< Whether a member may have a copy that could not be had.
+  };
+  using Shared = std::shared_ptr<Search>;
+  void advance(const Shared& search);
+  void pull_next(const Shared& search);
+  void canvass(const Shared& search);
+  void finish(const Shared& search, Fetched::Status status, const Copy& copy = {});
+
+  Host& host_;
+  Shelf& shelf_;
+  Peers& peers_;
+  Downloads& downloads_;
+  const Ring& ring_;
+  std::map<PieceId, Shared> searches_;
+};
+
+/// Finds which inputs lack sound copies on enough machines, among those where they belong.
+void find_missing_inputs(Peers& peers, const Ring& ring, const std::vector<Hash>& contents,
+                         std::function<void(std::vector<Hash>)> done);
+
+}  // namespace adhex::store

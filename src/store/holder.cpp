@@ -1,0 +1,69 @@
+#include "store/holder.hpp"
+
+#include <algorithm>
+
+namespace adhex::store {
+
+void Holder::answer(const Ask& ask, std::function<void(std::vector<PieceId>)> done) {
+  const auto held = std::make_shared<std::vector<PieceId>>();
+  const auto unfinished = std::make_shared<std::size_t>(1);
+  const auto finish_one = [=] {
+    if (--*unfinished == 0) done(std::move(*held));
+  };
+  for (const PieceId& id : ask.ids) {
+    Shelf::Entry* entry = shelf_.find(id);
+    if (entry == nullptr) continue;
+    if (!ask.for_job) {
+      held->push_back(id);
+      continue;
+    }
+    entry->wanted_at = host_.now();
+    ++*unfinished;
+    shelf_.read(id, [=](const std::optional<Copy>& copy) {
+      if (copy) held->push_back(id);
+      finish_one();
+    });
+  }
+  finish_one();
+}
+
+void Holder::take(const NodeName& from, const Offer& offer, Stored done) {
+  std::vector<Stored>& waiting = arriving_[offer.id];
+  waiting.emplace_back([this, from, offer, done = std::move(done)](const auto& error) {
+    done(error ? error : confirm(from, offer));
+  });
+  if (waiting.size() > 1) return;
+  const Stored finish = [this, id = offer.id](const std::optional<std::string>& error) {
+    const auto arrived = arriving_.extract(id);
+    for (const Stored& waiter : arrived.mapped()) waiter(error);
+  };
+  if (!offer.check && shelf_.find(offer.id) != nullptr) return finish(std::nullopt);
+  shelf_.read(offer.id, [=, this](const std::optional<Copy>& held) {
+    if (held) return finish(std::nullopt);
+    obtain(from, offer, finish);
+  });
+}
+
+void Holder::obtain(const NodeName& from, const Offer& offer, const Stored& done) {
+  const Stored written = [this, id = offer.id, idle = offer.idle, done](const auto& error) {
+    if (Shelf::Entry* entry = shelf_.find(id)) entry->wanted_at -= idle;
+    done(error);
+  };
+  if (offer.enclosed) return shelf_.write(offer.id, *offer.enclosed, written);
+  if (auto reason = shelf_.refusal(offer.size, offer.worth)) return done(std::move(reason));
+  downloads_.pull(from, offer.id, [=, this](const std::optional<Copy>& copy) {
+    if (!copy) return done(fmt::format("it could not read the piece from {}", from));
+    shelf_.write(offer.id, *copy, written);
+  });
+}
+
+std::optional<std::string> Holder::confirm(const NodeName& from, const Offer& offer) {
+  Shelf::Entry* entry = shelf_.find(offer.id);
+  if (entry == nullptr) return "it has dropped the piece";
+  if (from == host_.name()) entry->leaving = false;  // The copy is needed here after all.
+  if (entry->leaving) return "it is handing the piece on";
+  entry->wanted_at = std::max(entry->wanted_at, host_.now() - offer.idle);
+  return std::nullopt;
+}
+
+}  // namespace adhex::store

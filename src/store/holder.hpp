@@ -1,0 +1,30 @@
+// A node's answers to Ask and Offer. It confirms a piece only while that is synced on its disk and
+// not about to leave.
+#pragma once
+
+#include <map>
+
+#include "store/downloads.hpp"
+
+namespace adhex::store {
+
+class Holder {
+ public:
+  Holder(Host& host, Shelf& shelf, Downloads& downloads)
+      : host_(host), shelf_(shelf), downloads_(downloads) {}
+
+  void answer(const Ask& ask, std::function<void(std::vector<PieceId> held)> done);
+  void take(const NodeName& from, const Offer& offer, Stored done);
+
+ private:
+  void obtain(const NodeName& from, const Offer& offer, const Stored& done);
+  std::optional<std::string> confirm(const NodeName& from, const Offer& offer);
+
+  Host& host_;
+  Shelf& shelf_;
+  Downloads& downloads_;
+  /// Several holders may offer one piece at once. It is fetched and written once.
+  std::map<PieceId, std::vector<Stored>> arriving_;
+};
+
+}  // namespace adhex::store

@@ -1,0 +1,59 @@
+#include "store/lender.hpp"
+
+#include <algorithm>
+
+namespace adhex::store {
+namespace {
+
+constexpr Duration kept_open = std::chrono::seconds(3);
+
+}  // namespace
+
+Lender::Lender(Host& host, Shelf& shelf) : host_(host), shelf_(shelf) {
+  lifetime_.repeat(host_, kept_open, [this] { close_idle(); });
+}
+
+std::shared_ptr<const Copy> Lender::lend(const PieceId& id, const Copy& copy) {
+  Open& open = open_[id];
+  auto handle = open.copy.lock();
+  if (!handle) open.copy = handle = std::make_shared<const Copy>(copy);
+  return handle;
+}
+
+void Lender::serve(const Read& read, std::function<void(Read::Reply)> respond) {
+  Open& open = open_[read.id];
+  if (!open.copy.expired()) return respond(next_chunk(open, read));
+  open.waiting.emplace_back(read, std::move(respond));
+  if (open.waiting.size() > 1) return;
+  shelf_.read(read.id, [this, id = read.id](const auto& copy) { loaded(id, copy); });
+}
+
+void Lender::loaded(const PieceId& id, const std::optional<Copy>& copy) {
+  const auto handle = copy ? lend(id, *copy) : nullptr;
+  Open& open = open_[id];
+  open.from_disk = handle;
+  for (const auto& [read, respond] : std::exchange(open.waiting, {})) {
+    respond(next_chunk(open, read));
+  }
+}
+
+Read::Reply Lender::next_chunk(Open& open, const Read& read) {
+  const auto copy = open.copy.lock();
+  if (!copy || read.offset > copy->bytes.size()) return {};
+  const std::size_t left = copy->bytes.size() - read.offset;
+  open.used_at = host_.now();
+  if (left <= chunk_size) open.from_disk.reset();
+  const Bytes chunk = copy->bytes.slice(read.offset, std::min(left, chunk_size));
+  return {Copy{copy->worth, copy->sum, chunk}, copy->bytes.size()};
+}
+
+void Lender::close_idle() {
+  for (auto& [id, open] : open_) {
+    if (host_.now() - open.used_at >= kept_open) open.from_disk.reset();
+  }
+  std::erase_if(open_, [](const auto& entry) {
+    return entry.second.copy.expired() && entry.second.waiting.empty();
+  });
+}
+
+}  // namespace adhex::store

@@ -1,0 +1,127 @@
+#include "store/node_store.hpp"
+
+#include "base/planted.hpp"
+#include "store/client_service.hpp"
+#include "store/collector.hpp"
+#include "store/finder.hpp"
+#include "store/holder.hpp"
+#include "store/lender.hpp"
+#include "store/repair.hpp"
+#include "store/scrub.hpp"
+
+namespace adhex::store {
+
+struct NodeStore::Parts {
+  Parts(Host& node, NodeStore& store, MayRead may_read)
+      : host(node), clients(host, store, std::move(may_read)) {}
+
+  void serve(const NodeName& from, const Request& request, const Peers::Respond& respond);
+  void replicate(const PieceId& id, const Copy& copy, const Stored& done);
+  void replace_damaged(const PieceId& id);
+
+  /// Runs `callback` outside the present call, and once the shelf knows what it holds.
+  void later(Callback callback) {
+    host.after(
+        {}, lifetime.bind([this, callback = std::move(callback)] { shelf.when_listed(callback); }));
+  }
+
+  Host& host;
+  Ring ring{std::make_shared<View>()};
+  Shelf shelf{host, [this](const PieceId& id) { replace_damaged(id); }};
+  Peers peers{host, [this](const NodeName& from, const Request& request, const auto& respond) {
+                shelf.when_listed([=, this] { serve(from, request, respond); });
+              }};
+  Lender lender{host, shelf};
+  Downloads downloads{host, peers};
+  Holder holder{host, shelf, downloads};
+  Replicator replicator{host, peers, ring};
+  Finder finder{host, shelf, peers, downloads, ring};
+  Repair repair{host, shelf, peers, replicator, ring};
+  Scrub scrub{host, shelf};
+  Collector collector{host, shelf};
+  ClientService clients;
+  std::uint64_t damaged = 0;
+  Lifetime lifetime;
+};
+
+void NodeStore::Parts::serve(const NodeName& from, const Request& request,
+                             const Peers::Respond& respond) {
+  const auto answered = [this, respond](std::vector<PieceId> held) {
+    respond(Ask::Reply{std::move(held), {ring.view().term, ring.view().version}});
+  };
+  const auto taken = [respond](const auto& error) { respond(Offer::Reply{error}); };
+  std::visit(Overloaded{[&](const Ask& ask) { holder.answer(ask, answered); },
+                        [&](const Offer& offer) { holder.take(from, offer, taken); },
+                        [&](const Read& read) { lender.serve(read, respond); }},
+             request);
+}
+
+void NodeStore::Parts::replicate(const PieceId& id, const Copy& copy, const Stored& done) {
+  const auto lent = copy.bytes.size() > chunk_size ? lender.lend(id, copy) : nullptr;
+  const Offer offer{.id = id, .worth = copy.worth, .size = copy.bytes.size(), .enclosed = copy};
+  const std::size_t copies = planted("one-copy-counts") ? 1 : copies_needed(ring.view());
+  replicator.replicate(offer, copies, [=, this, loan = lent](const auto& error) {
+    if (!error && copy.worth == Worth::precious) repair.top_up(id);
+    done(error);
+  });
+}
+
+void NodeStore::Parts::replace_damaged(const PieceId& id) {
+  ++damaged;
+  finder.find(id, [this, id](Fetched::Status status, const Copy& copy) {
+    if (status != Fetched::Status::found) return;
+    holder.take(host.name(), {.id = id, .enclosed = copy}, [](const auto& /*error*/) {});
+  });
+}
+
+NodeStore::NodeStore(Host& host, MayRead may_read)
+    : parts_(std::make_unique<Parts>(host, *this, std::move(may_read))) {}
+
+NodeStore::~NodeStore() = default;
+
+void NodeStore::put(const PieceId& id, Bytes bytes, Worth worth, Stored done) {
+  const auto seal = [=] { return Copy{worth, checksum(bytes.view()), bytes}; };
+  process(parts_->host, bytes.size(), seal, parts_->lifetime.bind([=, this](const Copy& copy) {
+    parts_->replicate(id, copy, done);
+  }));
+}
+
+void NodeStore::get(const PieceId& id, std::function<void(Fetched)> done) {
+  const auto found = [done = std::move(done)](Fetched::Status status, const Copy& copy) {
+    done({status, copy.bytes});
+  };
+  parts_->later([=, this] { parts_->finder.find(id, found); });
+}
+
+void NodeStore::find_inputs(const std::vector<Hash>& contents,
+                            std::function<void(std::vector<Hash>)> done) {
+  parts_->later([this, contents, done = std::move(done)] {
+    find_missing_inputs(parts_->peers, parts_->ring, contents, done);
+  });
+}
+
+void NodeStore::set_view(std::shared_ptr<const View> view) {
+  parts_->ring = Ring(std::move(view));
+  parts_->repair.survey_soon();
+}
+
+Holdings NodeStore::review() { return parts_->collector.review(); }
+
+void NodeStore::collect(const Holdings& garbage) { parts_->collector.collect(garbage); }
+
+void NodeStore::keep_only(JobId job, Epoch epoch, std::uint32_t save,
+                          const std::vector<ItemId>& keep) {
+  parts_->collector.keep_only(job, epoch, save, keep);
+}
+
+bool NodeStore::drained() const {
+  return parts_->repair.draining() && parts_->shelf.listed() && parts_->shelf.entries().empty();
+}
+
+Usage NodeStore::usage() const {
+  const Shelf& shelf = parts_->shelf;
+  return {shelf.entries().size(), shelf.bytes(), shelf.room(Worth::recomputable),
+          parts_->repair.backlog(), parts_->damaged};
+}
+
+}  // namespace adhex::store

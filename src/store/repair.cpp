@@ -1,0 +1,149 @@
+#include "store/repair.hpp"
+
+#include <algorithm>
+
+namespace adhex::store {
+namespace {
+
+using std::chrono::seconds;
+
+constexpr Duration survey_period = seconds(60);
+constexpr Duration settling_time = seconds(3);
+constexpr Duration retry_after = seconds(10);
+constexpr Duration top_up_after = seconds(2);
+constexpr std::size_t most_ids_asked = 2048;
+constexpr std::uint64_t most_bytes_under_way = 16 << 20;
+constexpr std::uint64_t least_chore_bytes = most_bytes_under_way / 16;
+constexpr std::uint64_t paced_bytes_per_second = 16 << 20;
+
+std::size_t copies_wanted(Worth worth) { return worth == Worth::precious ? 3 : 2; }
+
+}  // namespace
+
+struct Repair::Survey {
+  struct Tally {
+    std::size_t held = 0;
+    std::size_t wanted = 0;
+    bool belongs_here = false;
+  };
+  std::map<PieceId, Tally> pieces;
+  std::size_t unanswered = 0;
+};
+
+Repair::Repair(Host& host, Shelf& shelf, Peers& peers, Replicator& replicator, const Ring& ring)
+    : host_(host), shelf_(shelf), peers_(peers), replicator_(replicator), ring_(ring) {}
+
+bool Repair::draining() const {
+  const Member* self = ring_.find(host_.name());
+  return self != nullptr && self->state == Member::State::draining;
+}
+
+void Repair::survey_soon() { survey_within(draining() ? Duration() : settling_time); }
+
+void Repair::survey_within(Duration delay) {
+  const Duration due = host_.now() + delay;
+  if (survey_due_ && *survey_due_ <= due) return;
+  survey_due_ = due;
+  host_.after(delay, lifetime_.bind([this, due] {
+    if (survey_due_ != due) return;
+    survey_due_.reset();
+    survey_within(draining() ? settling_time : survey_period);
+    survey();
+  }));
+}
+
+void Repair::survey() {
+  // A node that the view has as down is either cut off, or about to get a later view.
+  const Member* self = ring_.find(host_.name());
+  if (self == nullptr || self->state == Member::State::down) return;
+  const auto survey = std::make_shared<Survey>();
+  std::map<NodeName, std::vector<PieceId>> questions;
+  for (const auto& [id, entry] : shelf_.entries()) {
+    Survey::Tally& tally = survey->pieces[id];
+    for (const Member* member : ring_.holders(id, copies_wanted(entry.worth))) {
+      ++tally.wanted;
+      tally.belongs_here = tally.belongs_here || member == self;
+      std::vector<PieceId>& ids = questions[member->name];
+      if (ids.size() == most_ids_asked) ask(survey, member->name, std::exchange(ids, {}));
+      ids.push_back(id);
+    }
+  }
+  for (auto& [node, ids] : questions) ask(survey, node, std::move(ids));
+}
+
+void Repair::ask(const std::shared_ptr<Survey>& survey, const NodeName& node,
+                 std::vector<PieceId> ids) {
+  ++survey->unanswered;
+  peers_.call(node, Ask{std::move(ids)}, [this, survey](std::optional<Ask::Reply> reply) {
+    if (!reply) reply.emplace();
+    for (const PieceId& id : reply->held) ++survey->pieces[id].held;
+    if (--survey->unanswered == 0) conclude(*survey);
+  });
+}
+
+void Repair::conclude(const Survey& survey) {
+  const std::size_t needed = copies_needed(ring_.view());
+  for (const auto& [id, tally] : survey.pieces) {
+    if (tally.belongs_here && tally.held == tally.wanted) continue;
+    enqueue({.id = id, .urgent = tally.held < needed || draining()});
+  }
+  start_chores();
+}
+
+void Repair::top_up(const PieceId& id) {
+  host_.after(top_up_after, lifetime_.bind([this, id] {
+    enqueue({id});
+    start_chores();
+  }));
+}
+
+void Repair::enqueue(const Chore& chore) {
+  const Shelf::Entry* entry = shelf_.find(chore.id);
+  if (entry == nullptr || !queued_.insert(chore.id).second) return;
+  const bool first = chore.urgent && entry->worth == Worth::precious;
+  chores_.insert(first ? chores_.begin() : chores_.end(), chore);
+}
+
+void Repair::start_chores() {
+  while (!chores_.empty() && bytes_under_way_ < most_bytes_under_way) {
+    const Chore chore = std::move(chores_.front());
+    chores_.pop_front();
+    const Shelf::Entry* entry = shelf_.find(chore.id);
+    if (entry == nullptr) {
+      queued_.erase(chore.id);
+      continue;
+    }
+    const std::uint64_t bytes = std::max(entry->size, least_chore_bytes);
+    // Several small pieces are under way at once, so each rests for longer than its bytes take.
+    const std::uint64_t paced = std::max(entry->size, entry->size * most_bytes_under_way / bytes);
+    const Duration rest(chore.urgent ? 0 : paced * 1'000'000 / paced_bytes_per_second);
+    const auto make_way = lifetime_.bind([this, bytes, id = chore.id] {
+      queued_.erase(id);
+      bytes_under_way_ -= bytes;
+      start_chores();
+    });
+    bytes_under_way_ += bytes;
+    perform(chore, *entry, [this, rest, make_way] { host_.after(rest, make_way); });
+  }
+}
+
+void Repair::perform(const Chore& chore, const Shelf::Entry& entry, Callback done) {
+  const auto holders = ring_.holders(chore.id, copies_wanted(entry.worth));
+  if (holders.empty()) return done();
+  const bool surplus = holders.size() >= copies_needed(ring_.view()) &&
+                       std::ranges::find(holders, host_.name(), &Member::name) == holders.end();
+  shelf_.find(chore.id)->leaving = surplus;
+  const Offer offer{chore.id, entry.worth, entry.size, surplus, host_.now() - entry.wanted_at};
+  replicator_.replicate(offer, holders.size(), [=, this](const std::optional<std::string>& error) {
+    Shelf::Entry* now = shelf_.find(chore.id);
+    const bool leaving = now != nullptr && std::exchange(now->leaving, false);
+    if (error) {
+      survey_within(retry_after);
+    } else if (leaving) {
+      shelf_.remove(chore.id);
+    }
+    done();
+  });
+}
+
+}  // namespace adhex::store

@@ -1,0 +1,89 @@
+#include "store/replicator.hpp"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+
+#include "base/planted.hpp"
+
+namespace adhex::store {
+namespace {
+
+/// A node may get work before it gets the view in which the others are up.
+constexpr Duration wait_for_members = std::chrono::seconds(2);
+constexpr Duration look_again = std::chrono::milliseconds(50);
+constexpr std::size_t most_refusals = 16;
+constexpr std::size_t refusals_quoted = 3;
+
+std::string shortage(std::size_t copies, std::size_t wanted, std::vector<std::string> refusals) {
+  refusals.resize(std::min(refusals.size(), refusals_quoted));
+  if (refusals.empty()) refusals.emplace_back("no other machine is up and answering");
+  return fmt::format("a piece is on only {} of the {} machines that it needs: {}", copies, wanted,
+                     fmt::join(refusals, "; "));
+}
+
+}  // namespace
+
+struct Replicator::Attempt {
+  Offer offer;
+  std::size_t copies = 0;
+  Stored done;
+  Duration started{};
+  std::set<NodeName> tried;
+  std::multiset<std::string> machines;  ///< That have confirmed, or have an offer unanswered.
+  std::size_t confirmed = 0;
+  std::vector<std::string> refusals;
+};
+
+void Replicator::replicate(Offer offer, std::size_t copies, Stored done) {
+  advance(
+      std::make_shared<Attempt>(Attempt{std::move(offer), copies, std::move(done), host_.now()}));
+}
+
+void Replicator::advance(const std::shared_ptr<Attempt>& attempt) {
+  while (attempt->machines.size() < attempt->copies) {
+    const Member* member = next_candidate(*attempt);
+    if (member == nullptr) break;
+    make_offer(attempt, *member);
+  }
+  if (attempt->confirmed == attempt->copies) return attempt->done(std::nullopt);
+  if (attempt->confirmed < attempt->machines.size()) return;
+  if (attempt->refusals.empty() && host_.now() < attempt->started + wait_for_members) {
+    return host_.after(look_again, lifetime_.bind([this, attempt] { advance(attempt); }));
+  }
+  attempt->done(shortage(attempt->confirmed, attempt->copies, attempt->refusals));
+}
+
+const Member* Replicator::next_candidate(const Attempt& attempt) const {
+  if (attempt.refusals.size() >= most_refusals) return nullptr;
+  const Member* silent = nullptr;
+  const std::size_t first = ring_.start(attempt.offer.id);
+  for (std::size_t step = 0; step < ring_.size(); ++step) {
+    const Member& member = ring_.at(first + step);
+    if (member.state != Member::State::up || attempt.tried.contains(member.name)) continue;
+    if (attempt.machines.contains(member.machine) && !planted("same-machine-counts-twice"))
+      continue;
+    if (!peers_.is_silent(member.name)) return &member;
+    if (silent == nullptr) silent = &member;
+  }
+  return silent;
+}
+
+void Replicator::make_offer(const std::shared_ptr<Attempt>& attempt, const Member& member) {
+  attempt->tried.insert(member.name);
+  attempt->machines.insert(member.machine);
+  Offer offer = attempt->offer;
+  if (member.name != host_.name() && offer.size > chunk_size) offer.enclosed.reset();
+  peers_.call(member.name, std::move(offer), [=, this](const std::optional<Offer::Reply>& reply) {
+    if (reply && !reply->error) {
+      ++attempt->confirmed;
+    } else {
+      attempt->machines.erase(attempt->machines.find(member.machine));
+      attempt->refusals.push_back(
+          fmt::format("{}: {}", member.name, reply ? *reply->error : "it does not answer"));
+    }
+    advance(attempt);
+  });
+}
+
+}  // namespace adhex::store

@@ -1,0 +1,35 @@
+// The two-machine rule. A piece is offered to the members in its order, passing over those that
+// are silent or full, until enough of them on distinct machines have confirmed it.
+#pragma once
+
+#include "protocol/ring.hpp"
+#include "store/peers.hpp"
+#include "store/shelf.hpp"
+
+namespace adhex::store {
+
+/// How many machines must hold a piece before it counts as stored.
+inline std::size_t copies_needed(const View& view) { return view.single_machine ? 1 : 2; }
+
+class Replicator {
+ public:
+  /// `ring` follows the latest view.
+  Replicator(Host& host, Peers& peers, const Ring& ring)
+      : host_(host), peers_(peers), ring_(ring) {}
+
+  /// This node must hold the piece, or else enclose it and, if it exceeds a chunk, lend it.
+  void replicate(Offer offer, std::size_t copies, Stored done);
+
+ private:
+  struct Attempt;
+  void advance(const std::shared_ptr<Attempt>& attempt);
+  const Member* next_candidate(const Attempt& attempt) const;
+  void make_offer(const std::shared_ptr<Attempt>& attempt, const Member& member);
+
+  Host& host_;
+  Peers& peers_;
+  const Ring& ring_;
+  Lifetime lifetime_;
+};
+
+}  // namespace adhex::store
