@@ -1,0 +1,62 @@
+#include "base/codec.hpp"
+#include "protocol/piece_calls.hpp"
+#include "store_cluster.hpp"
+
+namespace adhex::store {
+namespace {
+
+class ClientCalls : public testing::Test {
+ protected:
+  sim::Answer send(const Bytes& request, const User& user = {"ann"}) {
+    return cluster.world.call_and_wait("n1", Service::pieces, user, request);
+  }
+  template <class Request>
+  typename Request::Reply call(const Request& request, const User& user = {"ann"}) {
+    return decode<typename Request::Reply>(send(encode(PieceRequest(request)), user).reply.value());
+  }
+
+  StoreCluster cluster{"abcde"};
+  const Bytes bytes = some_bytes(300'000);
+  const PieceId input{.content = content_hash(bytes)};
+};
+
+TEST_F(ClientCalls, AnInputIsMissingUnlessTwoMachinesHaveSoundCopies) {
+  const std::vector contents{input.content};
+  EXPECT_EQ(call(FindInputs{contents}).missing, contents);
+  EXPECT_EQ(call(PutInput{input.content, bytes}).status, PutInput::Reply::Status::stored);
+  EXPECT_EQ(cluster.holders(input), cluster.first(input, {0, 1}));
+  EXPECT_TRUE(call(FindInputs{contents}).missing.empty());
+  EXPECT_TRUE(call(GetPiece{input}).bytes == bytes);
+  cluster.damage(cluster.preferred(input, 0), input);
+  EXPECT_EQ(call(FindInputs{contents}).missing, contents);
+}
+
+TEST_F(ClientCalls, AnInputUnderAnothersHashIsNotStored) {
+  EXPECT_EQ(call(PutInput{input.content, some_bytes(9)}).status, PutInput::Reply::Status::mismatch);
+  EXPECT_EQ(cluster.holders(input), Names());
+}
+
+TEST_F(ClientCalls, OnlyAJobsReadersAndTheOperatorGetItsItems) {
+  const GetPiece request{item_piece("n0")};
+  ASSERT_EQ(cluster.put(request.id, bytes), "");
+  EXPECT_TRUE(call(request).bytes == bytes);
+  EXPECT_EQ(call(request, {"bob"}).status, GetPiece::Reply::Status::forbidden);
+  EXPECT_TRUE(call(request, {"root", true}).bytes == bytes);
+  const GetPiece posing_as_input{{input.content, {0, 1, 1, "state"}, 0, "n0"}};
+  EXPECT_EQ(call(posing_as_input, {"bob"}).status, GetPiece::Reply::Status::lost);
+}
+
+TEST_F(ClientCalls, APathInAnIdReachesNoFile) {
+  cluster.disk("n1").files["secret"] = bytes;
+  EXPECT_EQ(call(GetPiece{item_piece("/../../secret")}).status, GetPiece::Reply::Status::lost);
+}
+
+TEST_F(ClientCalls, MalformedAndOversizedRequestsAreBadInput) {
+  const PieceRequest too_many = FindInputs{std::vector<Hash>(most_inputs_to_find + 1)};
+  for (const Bytes& request : {some_bytes(40), encode(too_many)}) {
+    EXPECT_EQ(send(request).failure.value().kind(), FailureKind::bad_input);
+  }
+}
+
+}  // namespace
+}  // namespace adhex::store

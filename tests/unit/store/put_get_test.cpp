@@ -1,0 +1,160 @@
+#include <gmock/gmock.h>
+
+#include "store/requests.hpp"
+#include "store_cluster.hpp"
+
+namespace adhex::store {
+namespace {
+
+using testing::HasSubstr;
+
+const PieceId piece = item_piece("n0");
+const Bytes small = some_bytes(100);
+
+TEST(Put, IsSyncedAtHomeAndOnTheNextNodeWhenItAnswers) {
+  for (const std::size_t size : {0UL, 100UL, chunk_size, chunk_size + 1, 20 * chunk_size}) {
+    StoreCluster cluster("abcde");
+    const Bytes bytes = some_bytes(size);
+    EXPECT_EQ(cluster.put(piece, bytes), "");
+    EXPECT_EQ(cluster.holders(piece), (Names{"n0", cluster.preferred(piece, 1)}));
+    EXPECT_TRUE(cluster.get(cluster.preferred(piece, 4), piece).bytes == bytes) << size;
+  }
+}
+
+TEST(Put, CountsTwoNodesOfOneMachineOnce) {
+  StoreCluster cluster("aaab");
+  EXPECT_EQ(cluster.put(piece, small), "");
+  EXPECT_EQ(cluster.holders(piece), (Names{"n0", "n3"}));
+  cluster.cut_power("n3");
+  EXPECT_THAT(cluster.put(item_piece("n0", 2), small), HasSubstr("only 1 of the 2 machines"));
+}
+
+TEST(Put, NeedsOneCopyOnlyInAClusterMadeWithOneMachine) {
+  StoreCluster cluster("aa");
+  EXPECT_THAT(cluster.put(piece, small), HasSubstr("no other machine"));
+  cluster.view.single_machine = true;
+  cluster.announce("n0", Member::State::up);
+  EXPECT_EQ(cluster.put(piece, small), "");
+}
+
+TEST(Put, PassesOverSilentAndFullNodes) {
+  StoreCluster cluster("abcde");
+  cluster.world.host(cluster.preferred(piece, 1)).pause();
+  cluster.disk(cluster.preferred(piece, 2)).capacity = 50;
+  EXPECT_EQ(cluster.put(piece, small), "");
+  EXPECT_EQ(cluster.holders(piece), cluster.first(piece, {0, 3}));
+  const Duration before = cluster.world.now();
+  EXPECT_EQ(cluster.put(item_piece("n0", 2), small), "");
+  EXPECT_LT(cluster.world.now() - before, 100ms) << "it waited for the silent node again";
+}
+
+TEST(Put, PassesOverAHungDisk) {
+  StoreCluster cluster("abc");
+  cluster.disk("n0").latency = 1h;
+  EXPECT_EQ(cluster.put(piece, small), "");
+  EXPECT_EQ(cluster.holders(piece), (Names{"n1", "n2"}));
+}
+
+TEST(Put, CheckpointsLeaveRoomForPreciousPieces) {
+  StoreCluster cluster("ab");
+  cluster.disk("n1").capacity = 200'000;
+  const Bytes bytes = some_bytes(10'000);
+  std::uint32_t save = 0;
+  std::string error;
+  while (error.empty()) error = cluster.put(item_piece("n0", ++save), bytes);
+  EXPECT_GT(save, 15U);
+  EXPECT_THAT(error, HasSubstr("n1: its disk is full"));
+  EXPECT_EQ(cluster.put(item_piece("n0", ++save), bytes, Worth::precious), "");
+}
+
+TEST(Put, SendsASlowPieceOnce) {
+  StoreCluster cluster("abc");
+  cluster.world.network.bytes_per_second = 400e3;
+  std::size_t sent = 0;
+  cluster.world.network.tap = [&](const sim::Message& message) {
+    sent += message.bytes.size();
+    return true;
+  };
+  const Bytes bytes = some_bytes(32 * chunk_size);
+  EXPECT_EQ(cluster.put(piece, bytes), "");
+  EXPECT_GT(cluster.world.now(), 40s);
+  EXPECT_LT(sent, bytes.size() + chunk_size / 2);
+}
+
+TEST(Put, OutlastsALossyNetwork) {
+  for (std::uint64_t seed = 0; seed < 20; ++seed) {
+    StoreCluster cluster("abcd", seed);
+    cluster.world.network.loss = cluster.world.network.duplication = 0.2;
+    cluster.world.network.reordering = 0.3;
+    const Bytes bytes = some_bytes(3 * chunk_size + seed, seed);
+    EXPECT_EQ(cluster.put(piece, bytes), "");
+    EXPECT_GE(cluster.holders(piece).size(), 2U);
+    EXPECT_TRUE(cluster.get(cluster.preferred(piece, 3), piece).bytes == bytes);
+  }
+}
+
+TEST(Get, FindsACopyFarFromWhereItBelongs) {
+  StoreCluster cluster("abcdefgh");
+  ASSERT_EQ(cluster.put(piece, small), "");
+  const NodeName far = cluster.preferred(piece, 6);
+  cluster.cut_power(far);
+  cluster.disk(far).files = cluster.disk("n0").files;
+  cluster.start(far);
+  for (const NodeName& node : cluster.first(piece, {0, 1})) cluster.cut_power(node);
+  EXPECT_TRUE(cluster.get(cluster.preferred(piece, 3), piece).bytes == small);
+}
+
+TEST(Get, SaysLostOnlyWhenEveryMemberHasAnswered) {
+  StoreCluster cluster("abcd");
+  ASSERT_EQ(cluster.put(piece, small), "");
+  const NodeName second = cluster.preferred(piece, 1);
+  cluster.damage("n0", piece);
+  cluster.cut_power(second);
+  cluster.announce(second, Member::State::down);
+  EXPECT_EQ(cluster.get("n0", piece).status, Fetched::Status::unreachable);
+  cluster.damage(second, piece);
+  cluster.start(second);
+  EXPECT_EQ(cluster.get("n0", piece).status, Fetched::Status::lost);
+}
+
+TEST(File, EveryFlippedBitAndEveryCutIsNoticed) {
+  std::string file;
+  for (const Bytes& part : to_file(piece, {Worth::precious, checksum(small.view()), small})) {
+    file += part.view();
+  }
+  ASSERT_TRUE(from_file(piece, Bytes::copy(file)));
+  EXPECT_FALSE(from_file(item_piece("n1"), Bytes::copy(file)));
+  for (std::size_t bit = 0; bit < 8 * file.size(); ++bit) {
+    std::string flipped = file;
+    flipped[bit / 8] = static_cast<char>(flipped[bit / 8] ^ (1 << bit % 8));
+    EXPECT_FALSE(from_file(piece, Bytes::copy(flipped))) << bit;
+    EXPECT_FALSE(from_file(piece, Bytes::copy(file.substr(0, bit / 8)))) << bit;
+  }
+}
+
+TEST(File, ItsNameGivesItsIdBack) {
+  for (const PieceId& id : {item_piece("rack-2.node-7", 3, 511), PieceId{.content = {1, ~0UL}}}) {
+    EXPECT_EQ(FileName::parse(FileName{id, Worth::precious}.text()).value().id, id);
+  }
+  for (const char* stray : {"", "pieces-1/notes.txt", "pieces-1/precious-1-1-1-a-0-x/y"}) {
+    EXPECT_FALSE(FileName::parse(stray)) << stray;
+  }
+}
+
+TEST(Ring, GivesEachOfAThousandNodesOneOthersCopies) {
+  const auto view = std::make_shared<View>();
+  for (int i = 1000; i < 2000; ++i) {
+    view->members.push_back({std::to_string(i), "", std::to_string(i), Member::State::up});
+  }
+  const Ring ring(view);
+  Names seconds;
+  for (const Member& member : view->members) {
+    const auto holders = ring.holders(item_piece(member.name), 2);
+    EXPECT_EQ(holders[0], &member);
+    seconds.insert(holders[1]->name);
+  }
+  EXPECT_EQ(seconds.size(), view->members.size());
+}
+
+}  // namespace
+}  // namespace adhex::store
