@@ -23,19 +23,18 @@ std::vector<NodeName> one_for_each_machine(const std::vector<ListedNode>& nodes,
   return chosen;
 }
 
-/// Five keepers outlast two losses, but take a large share of a small cluster.
-std::size_t keepers_for(std::size_t machines) {
-  constexpr std::size_t large_cluster = 16;
-  if (machines < 3) return 1;
-  return machines < large_cluster ? 3 : 5;
-}
-
 void check_user_name(const std::string& name) {
   check_name("user", name);
   if (name == operator_name || name == "shared") bad_input("the name '{}' is reserved", name);
 }
 
 }  // namespace
+
+std::size_t keepers_for(std::size_t machines) {
+  constexpr std::size_t large_cluster = 16;
+  if (machines < 3) return 1;
+  return machines < large_cluster ? 3 : 5;
+}
 
 const ListedNode* ClusterConfig::find(std::string_view name) const {
   const auto found =

@@ -47,6 +47,9 @@ struct ClusterConfig {
   bool operator==(const ClusterConfig&) const = default;
 };
 
+/// Five keepers outlast two losses, but take a large share of a small cluster.
+std::size_t keepers_for(std::size_t machines);
+
 /// A new cluster, with new authorities.
 ClusterConfig make_cluster(std::vector<ListedNode> nodes, bool rehearsal);
 

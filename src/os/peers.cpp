@@ -87,6 +87,7 @@ void Peers::connect(const NodeName& node, const std::optional<Address>& resolved
           std::make_shared<Link>(io_, tls_, start_connecting(*resolved), Side::dialler, admit);
       link->start();
       adopt(node, *link);
+      peer.link = link;
     }
   } catch (const Failure& failure) {
     spdlog::debug("cannot dial {}: {}", node, failure.what());
@@ -99,14 +100,18 @@ void Peers::connect(const NodeName& node, const std::optional<Address>& resolved
 
 void Peers::adopt(const NodeName& node, Link& link) {
   Peer& peer = peers_[node];
-  peer.link = link.weak_from_this();
+  // Not before it has carried something: the other end may yet find that it dialled the wrong node.
+  const auto heard = [&peer, &link, is_new = true]() mutable {
+    peer.heard = monotonic_now();
+    if (std::exchange(is_new, false)) peer.link = link.weak_from_this();
+  };
   tune_connection(link.socket(), patience_);
   link.hand_to({
       .deliver =
           [this, node](const Message& message) {
             deliver(node, Channel{message.kind.stream}, message.bytes);
           },
-      .heard = [&peer] { peer.heard = monotonic_now(); },
+      .heard = heard,
       .closed = [this, node, &link](const Failure& why) { lost(node, link, why); },
   });
 }
@@ -126,8 +131,8 @@ void Peers::lost(const NodeName& node, const Link& link, const Failure& why) {
   // A silent node is the failure detector's to report. Any other cause needs the operator, once.
   const bool needs_operator = dynamic_cast<const Unreachable*>(&why) == nullptr &&
                               std::exchange(peer.complaint, why.what()) != why.what();
-  spdlog::log(needs_operator ? spdlog::level::warn : spdlog::level::debug,
-              "lost the link to {}: {}", node, why.what());
+  spdlog::log(needs_operator ? spdlog::level::warn : spdlog::level::debug, "lost a link to {}: {}",
+              node, why.what());
 }
 
 }  // namespace adhex::os

@@ -25,7 +25,8 @@ class Peers {
   void learn_address(const NodeName& node, const std::string& address);
   std::optional<Duration> last_heard(const NodeName& node) const;
 
-  /// Takes a link to `node`, and sends on it from now on: an older one may be to a dead process.
+  /// Takes a link to `node`, to send on in place of any other: an older one may be to a dead
+  /// process.
   void adopt(const NodeName& node, Link& link);
 
  private:

@@ -1,0 +1,177 @@
+#include <gmock/gmock.h>
+
+#include "mutation.hpp"
+#include "os/caller.hpp"
+#include "os/process.hpp"
+#include "test_cluster.hpp"
+
+namespace adhex::os {
+namespace {
+
+using testing::HasSubstr;
+
+class Network : public testing::Test {
+ protected:
+  ClusterConfig cluster = test_cluster();
+  TestNode a{cluster, "a"};
+  std::optional<TestNode> b{std::in_place, cluster, "b"};
+
+  void SetUp() override { a.learn("b", *b); }
+
+  Bytes call(Caller& caller, Service service, std::string_view request) {
+    return caller.call(a.address(), service, Bytes::copy(request), hang);
+  }
+
+  void serve_jobs(const Host::Handler& handler) {
+    a.on_host([&](Host& host) { host.serve(Service::jobs, handler); });
+  }
+};
+
+TEST_F(Network, ANodeAnswersACallerWhoseAddressItDoesNotKnow) {
+  EXPECT_FALSE(b->on_host([](Host& host) { return host.last_heard("a"); }));
+  a.send("b", "ping");
+  EXPECT_EQ(b->inbox().take().from, "a");
+  EXPECT_TRUE(b->on_host([](Host& host) { return host.last_heard("a"); }));
+  b->send("a", "pong");
+  EXPECT_EQ(a.inbox().take().bytes.view(), "pong");
+}
+
+TEST_F(Network, ANodeSendsToItself) {
+  a.send("a", "note");
+  EXPECT_EQ(a.inbox().take().from, "a");
+}
+
+TEST_F(Network, NothingIsLostWhenBothDialAtOnce) {
+  b->learn("a", a);
+  for (int i = 0; i < 200; ++i) {
+    a.send("b", "x");
+    b->send("a", "y");
+  }
+  for (int i = 0; i < 200; ++i) {
+    EXPECT_EQ(a.inbox().take().bytes.view(), "y");
+    EXPECT_EQ(b->inbox().take().bytes.view(), "x");
+  }
+}
+
+TEST_F(Network, AShortMessageOvertakesALongOneThatArrivesWhole) {
+  std::mt19937_64 random(5);
+  const Bytes piece = Bytes::adopt(random_text(random, 12'000'001));
+  a.on_host([&](Host& host) {
+    host.send("b", Channel::store, piece);
+    host.send("b", Channel::store, Bytes::copy("short"));
+  });
+  EXPECT_EQ(b->inbox().take().bytes.size(), 5);
+  EXPECT_TRUE(b->inbox().take().bytes == piece);
+}
+
+TEST_F(Network, ARestartedNodeIsReachedAgain) {
+  a.send("b", "first");
+  b->inbox().take();
+  const std::uint16_t port = b->port();
+  b.emplace(cluster, "b", port);
+  const auto arrives = [&] {
+    a.send("b", "again");
+    return !b->inbox().empty();
+  };
+  EXPECT_TRUE(wait_until(arrives, hang));
+}
+
+TEST_F(Network, AMessageNeverGoesToAnotherNodeAtTheSameAddress) {
+  a.learn("c", *b);
+  for (int i = 0; i < 300; ++i) {
+    a.send("c", "for c");
+    a.send("b", "for b");
+    EXPECT_EQ(b->inbox().take().bytes.view(), "for b");
+    b->send("a", "for a");
+    EXPECT_EQ(a.inbox().take().bytes.view(), "for a");
+  }
+}
+
+TEST_F(Network, AListenersFailureDropsOnlyItsMessage) {
+  b->on_host([](Host& host) { host.listen(Channel::work, [](auto&&...) { bad_input("no"); }); });
+  a.on_host([](Host& host) { host.send("b", Channel::work, {}); });
+  a.send("b", "next");
+  EXPECT_EQ(b->inbox().take().bytes.view(), "next");
+}
+
+TEST_F(Network, CallsFromManyThreadsGetTheirOwnReplies) {
+  Caller caller(cluster);
+  std::vector<std::jthread> threads;
+  for (int seed = 0; seed < 6; ++seed) {
+    threads.emplace_back([&, seed] {
+      std::mt19937_64 random(seed);
+      for (int i = 0; i < 20; ++i) {
+        const std::string request = random_text(random, random() % (1 << random() % 22));
+        EXPECT_TRUE(call(caller, Service::pieces, request).view() == request);
+      }
+    });
+  }
+}
+
+TEST_F(Network, AHandlerSeesWhoCalls) {
+  serve_jobs([](const User& user, const Bytes&, const Host::Reply& reply) {
+    reply(Bytes::copy(fmt::format("{} {}", user.name, user.is_operator)));
+  });
+  Caller ada(for_researcher(cluster, "ada"));
+  Caller admin(cluster);
+  EXPECT_EQ(call(ada, Service::jobs, "").view(), "ada false");
+  EXPECT_EQ(call(admin, Service::jobs, "").view(), "operator true");
+}
+
+TEST_F(Network, AHandlersFailureReachesTheCallerWithItsKind) {
+  serve_jobs([](auto&&...) { refuse("not today"); });
+  Caller caller(cluster);
+  EXPECT_THAT([&] { call(caller, Service::jobs, ""); },
+              testing::Throws<Failure>(testing::Property(&Failure::kind, FailureKind::refused)));
+  EXPECT_EQ(failure_of([&] { call(caller, Service::jobs, ""); }), "not today");
+  EXPECT_EQ(call(caller, Service::pieces, "still here").view(), "still here");
+}
+
+TEST_F(Network, AnUnansweredCallTimesOutOrIsInterrupted) {
+  serve_jobs([](auto&&...) {});
+  Caller patient(cluster);
+  EXPECT_THROW(patient.call(a.address(), Service::jobs, {}, std::chrono::milliseconds(100)),
+               Unreachable);
+  Caller interrupted(cluster, [] { return true; });
+  EXPECT_THROW(call(interrupted, Service::jobs, ""), Interrupted);
+}
+
+TEST_F(Network, APooledConnectionToARestartedNodeIsReplaced) {
+  Caller caller(cluster);
+  const auto echo = [&] {
+    return caller.call(b->address(), Service::pieces, Bytes::copy("x"), hang);
+  };
+  echo();
+  const std::uint16_t port = b->port();
+  b.emplace(cluster, "b", port);
+  EXPECT_EQ(echo().view(), "x");
+}
+
+TEST_F(Network, AnotherClustersCredentialsAreRefused) {
+  const ClusterConfig other = test_cluster();
+  ClusterConfig trusts_ours = for_researcher(other, "ada");
+  trusts_ours.authority.certificate = cluster.authority.certificate;
+  for (const ClusterConfig& file : {other, trusts_ours}) {
+    Caller caller(file);
+    EXPECT_THAT(failure_of([&] { call(caller, Service::pieces, ""); }),
+                HasSubstr("not from the same cluster"));
+  }
+}
+
+TEST_F(Network, ARevokedUserIsTurnedAway) {
+  Caller ada(for_researcher(cluster, "ada"));
+  const TestNode strict(without_researcher(cluster, "ada"), "c");
+  EXPECT_THAT(failure_of([&] { ada.call(strict.address(), Service::pieces, {}, hang); }),
+              HasSubstr("revoked"));
+}
+
+TEST_F(Network, AResearcherCannotIssueCertificates) {
+  ClusterConfig forged = for_researcher(cluster, "ada");
+  const Credential own = forged.user.value();
+  forged.user = issue(own, {Role::cluster_operator, "operator"});
+  Caller caller(forged);
+  EXPECT_THROW(call(caller, Service::pieces, ""), Failure);
+}
+
+}  // namespace
+}  // namespace adhex::os

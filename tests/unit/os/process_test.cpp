@@ -1,0 +1,80 @@
+#include "os/process.hpp"
+
+#include <fcntl.h>
+#include <gmock/gmock.h>
+
+#include <csignal>
+
+#include "os/machine.hpp"
+#include "test_cluster.hpp"
+
+namespace adhex::os {
+namespace {
+
+Command shell(const std::string& script) {
+  return {.program = "/bin/sh", .arguments = {"-c", script}};
+}
+
+int exit_code_of(Process& process) {
+  wait_until([&] { return process.exit_code().has_value(); }, hang);
+  return process.exit_code().value_or(-1);
+}
+
+TEST(Process, GetsItsEnvironmentLogAndOnlyItsOwnDescriptors) {
+  const TemporaryFolder folder;
+  write_file(folder.path() / "given", "passed\n");
+  const Descriptor given(::open((folder.path() / "given").c_str(), O_RDONLY | O_CLOEXEC));
+  const Descriptor inheritable(::fcntl(given.get(), F_DUPFD, 50));
+  Command command = shell(fmt::format(
+      "read word <&3; echo $word $HOME; test -e /proc/$$/fd/{} || exit 7", inheritable.get()));
+  command.environment = {"HOME=elsewhere"};
+  command.log = folder.path() / "log";
+  command.descriptors = {given.get()};
+  Process process(command);
+  EXPECT_EQ(exit_code_of(process), 7);
+  EXPECT_EQ(read_file(command.log).view(), "passed elsewhere\n");
+}
+
+TEST(Process, AMissingProgramIsAFailure) {
+  EXPECT_THAT(failure_of([] { Process({.program = "/no/such/program"}); }),
+              testing::HasSubstr("/no/such/program"));
+}
+
+TEST(Process, OneThatIgnoresStopIsKilled) {
+  Process process(shell("exec sleep 600"));
+  process.signal(SIGSTOP);
+  process.stop(std::chrono::milliseconds(20));
+  EXPECT_THAT(process.exit_code(), testing::AnyOf(128 + SIGKILL, 128 + SIGTERM));
+}
+
+TEST(Process, DiesWithTheThreadThatStartedIt) {
+  Command command = shell("exec sleep 600");
+  command.dies_with_parent = true;
+  Process process =
+      std::async(std::launch::async, [&] {
+        Process started(command);
+        const auto file = fmt::format("/proc/{}/exe", started.pid());
+        wait_until([&] { return !std::filesystem::equivalent(file, "/proc/self/exe"); }, hang);
+        return started;
+      }).get();
+  EXPECT_EQ(exit_code_of(process), 128 + SIGKILL);
+}
+
+TEST(Machine, NodesOfOneHostShareItsIdentityUnlessReachedFromElsewhere) {
+  const std::string here = machine_identity({"127.0.0.1", 1});
+  EXPECT_EQ(machine_identity({"127.0.0.2", 4}), here);
+  EXPECT_NE(machine_identity({"192.0.2.77", 1}), here);
+}
+
+TEST(Machine, CoresFollowTheAffinity) {
+  std::thread([] {
+    cpu_set_t one;
+    CPU_ZERO(&one);
+    CPU_SET(::sched_getcpu(), &one);
+    ASSERT_EQ(::sched_setaffinity(0, sizeof one, &one), 0);
+    EXPECT_EQ(usable_cores(), 1);
+  }).join();
+}
+
+}  // namespace
+}  // namespace adhex::os
