@@ -5,27 +5,15 @@
 
 #include <sys/types.h>
 
-#include <cstdint>
-#include <filesystem>
 #include <functional>
 #include <memory>
 #include <vector>
 
+#include "client/local_node.hpp"
 #include "os/config.hpp"
 #include "protocol/host.hpp"
 
 namespace adhex::client {
-
-/// Nodes that share this machine. With 0, its cores or its memory are split evenly among them.
-struct LocalNodes {
-  int count = 1;
-  int threads = 0;                ///< For each node.
-  std::uint64_t memory = 0;       ///< For each node.
-  std::filesystem::path program;  ///< The `adhex` command; by default this program.
-};
-
-/// `nodes` with its defaults filled in. Numbers out of range are bad input.
-LocalNodes with_defaults(LocalNodes nodes);
 
 class LocalCluster {
  public:

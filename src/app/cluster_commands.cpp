@@ -1,0 +1,151 @@
+// adhex cluster up, down, restart-node, add-node and init
+#include <algorithm>
+
+#include "app/operator_commands.hpp"
+#include "app/terminal.hpp"
+#include "client/lasting_cluster.hpp"
+
+namespace adhex::app {
+namespace {
+
+constexpr int default_nodes = 3;
+
+struct ClusterOptions : CommonOptions {
+  std::string folder;
+  int nodes = 0;
+  int threads = 0;
+  std::uint64_t memory = 0;
+  NodeName node;
+  std::vector<std::string> hosts;
+};
+
+std::vector<NodeName> names_in(const os::ClusterConfig& cluster) {
+  std::vector<NodeName> names;
+  for (const os::ListedNode& node : cluster.nodes) names.push_back(node.name);
+  return names;
+}
+
+Json summary(const std::filesystem::path& file, const os::ClusterConfig& cluster) {
+  return {{"cluster", file.string()},
+          {"nodes", names_in(cluster)},
+          {"keepers", cluster.keepers},
+          {"rehearsal", cluster.rehearsal},
+          {"single_machine", cluster.single_machine}};
+}
+
+void note_risks(const os::ClusterConfig& cluster) {
+  if (cluster.rehearsal) {
+    print_note(
+        "This is a rehearsal: each node counts as a machine, but all share this one's fate.");
+  }
+  if (cluster.single_machine) print_note("With one machine, nothing counts as saved.");
+}
+
+/// As one word of a shell's command.
+std::string shell_word(const std::string& text) {
+  const bool plain = std::all_of(text.begin(), text.end(), [](unsigned char c) {
+    return std::isalnum(c) != 0 ||
+           std::string_view("/._-").find(static_cast<char>(c)) != std::string_view::npos;
+  });
+  return plain ? text : "'" + CLI::detail::find_and_replace(text, "'", R"('\'')") + "'";
+}
+
+void up(const ClusterOptions& options) {
+  client::LastingCluster::create(options.folder,
+                                 options.nodes != 0 ? options.nodes : default_nodes);
+  client::LastingCluster cluster(options.folder);
+  const std::vector<NodeName> names = names_in(cluster.config());
+  if (options.nodes != 0 && std::cmp_not_equal(options.nodes, names.size())) {
+    bad_input("{} holds a cluster of {} nodes: leave out --nodes, or use `adhex cluster add-node`",
+              options.folder, names.size());
+  }
+  cluster.resize(options.threads, options.memory);
+  for (const NodeName& name : names) cluster.start(name);
+  cluster.wait_for_all();
+  note_risks(cluster.config());
+  if (options.json) return print_json(summary(cluster.folder().config(), cluster.config()));
+  print_note(fmt::format("The cluster is up. Nodes: {}. To use it:", names.size()));
+  print_line("export ADHEX_CLUSTER=" + shell_word(cluster.folder().config()));
+}
+
+void down(const ClusterOptions& options) {
+  client::LastingCluster cluster(options.folder);
+  const int stopped = cluster.stop(names_in(cluster.config()));
+  if (options.json) return print_json({{"stopped", stopped}});
+  print_line(fmt::format("Nodes stopped: {}. Their data stays in {}", stopped, options.folder));
+}
+
+void start_one(client::LastingCluster& cluster, const NodeName& name, bool json) {
+  cluster.start(name);
+  cluster.wait_for(name);
+  json ? print_json({{"started", name}}) : print_line("Started " + name);
+}
+
+void restart_node(const ClusterOptions& options) {
+  client::LastingCluster cluster(options.folder);
+  cluster.stop({options.node});
+  start_one(cluster, options.node, options.json);
+}
+
+void add_node(const ClusterOptions& options) {
+  client::LastingCluster cluster(options.folder);
+  start_one(cluster, cluster.add_node(), options.json);
+}
+
+/// A node is named after its host, and also after its port if that is not the default.
+os::ListedNode node_on(const std::string& host) {
+  const os::Address address = os::Address::parse(host);
+  NodeName name = address.host.find(':') == std::string::npos ? address.host : "ip-" + address.host;
+  std::replace(name.begin(), name.end(), ':', '-');
+  if (address.port != os::default_port) name += fmt::format("-{}", address.port);
+  return {name, address.text()};
+}
+
+void init(const ClusterOptions& options) {
+  const std::filesystem::path file = client::ClusterFolder{options.folder}.config();
+  if (std::filesystem::exists(file)) {
+    bad_input("{} exists, and replacing it would lock you out of its cluster", file.string());
+  }
+  std::vector<os::ListedNode> nodes(options.hosts.size());
+  std::transform(options.hosts.begin(), options.hosts.end(), nodes.begin(), node_on);
+  const os::ClusterConfig cluster = os::make_cluster(std::move(nodes), false);
+  os::write_config(file, cluster);
+  note_risks(cluster);
+  if (options.json) return print_json(summary(file, cluster));
+  print_note(
+      fmt::format("Copy {} to each machine, keep it private, and run there:", file.string()));
+  for (const os::ListedNode& node : cluster.nodes) {
+    print_line(fmt::format("adhex node --cluster cluster.toml --name {} --data DIR", node.name));
+  }
+}
+
+Command<ClusterOptions> add_folder_command(CLI::App& app, const std::string& name,
+                                           const std::string& summary,
+                                           void (*run)(const ClusterOptions&)) {
+  const Command<ClusterOptions> added = add_command(cluster_commands(app), name, summary, run);
+  added.command.add_option("--dir", added.options.folder, "The cluster's folder")->required();
+  return added;
+}
+
+}  // namespace
+
+void add_cluster_commands(CLI::App& app) {
+  auto starts = add_folder_command(app, "up", "Start a lasting cluster on this machine", up);
+  starts.command.add_option("--nodes", starts.options.nodes, "Node processes; 3 by default")
+      ->check(CLI::PositiveNumber);
+  add_size_options(starts.command, starts.options.threads, starts.options.memory);
+
+  add_folder_command(app, "down", "Stop a local cluster, and keep its data", down);
+  auto restarts =
+      add_folder_command(app, "restart-node", "Start a local cluster's node again", restart_node);
+  restarts.command.add_option("name", restarts.options.node, "The node's name")->required();
+  add_folder_command(app, "add-node", "Add a node to a local cluster", add_node);
+
+  auto inits = add_folder_command(app, "init", "Write the cluster file for real machines", init);
+  inits.command
+      .add_option("--hosts", inits.options.hosts, "HOST or HOST:PORT, with commas between")
+      ->required()
+      ->delimiter(',');
+}
+
+}  // namespace adhex::app

@@ -1,0 +1,72 @@
+// adhex node
+#include "app/operator_commands.hpp"
+#include "app/wiring.hpp"
+#include "model/equation.hpp"
+#include "os/log.hpp"
+#include "os/machine.hpp"
+#include "os/tuning.hpp"
+
+namespace adhex::app {
+namespace {
+
+struct NodeOptions : CommonOptions {
+  NodeName name;
+  std::string address;
+  std::string data;
+  int threads = 0;
+  std::uint64_t memory = 0;
+  int listener = -1;  ///< A descriptor, from the command that starts a local cluster.
+  int lifeline = -1;  ///< Likewise, and only in a temporary cluster.
+};
+
+std::string address_of(const NodeOptions& options, const os::ClusterConfig& cluster) {
+  if (!options.address.empty()) return os::Address::parse(options.address).text();
+  const os::ListedNode* listed = cluster.find(options.name);
+  if (listed == nullptr) {
+    bad_input("{} lists no node '{}'; to join as a new node, give its --address",
+              options.cluster_file().string(), options.name);
+  }
+  return listed->address;
+}
+
+void start_node(const NodeOptions& options) {
+  const bool temporary = options.lifeline >= 0;
+  os::check_name("node", options.name);
+  os::start_logging(options.name, temporary ? spdlog::level::err : spdlog::level::info);
+  os::tune_process_for_node();
+  if (!model::arithmetic_is_sound()) {
+    fail("this machine got a known computation wrong, so it can't be a node");
+  }
+  const os::ClusterConfig cluster = os::read_config(options.cluster_file());
+  os::HostSettings settings{.name = options.name,
+                            .address = address_of(options, cluster),
+                            .data = options.data,
+                            .threads = options.threads != 0 ? options.threads : os::usable_cores(),
+                            .listener = os::Descriptor(options.listener)};
+  const std::uint64_t memory = options.memory != 0 ? options.memory : os::memory_for_jobs();
+  if (!temporary) return run_node(cluster, std::move(settings), memory);
+  run_temporary_node(cluster, std::move(settings), memory, os::Descriptor(options.lifeline));
+}
+
+}  // namespace
+
+void add_size_options(CLI::App& command, int& threads, std::uint64_t& memory) {
+  command.add_option("--threads", threads, "Compute threads for each node")
+      ->check(CLI::Range(1, client::most_threads));
+  command.add_option("--memory", memory, "Memory that each node gives to jobs, such as 8GiB")
+      ->transform(CLI::AsSizeValue(true).description("SIZE"));
+}
+
+void add_node_command(CLI::App& app) {
+  auto [command, options] = add_command(app, "node", "Run one node of a cluster", start_node);
+  add_cluster_option(command, options);
+  command.add_option("--name", options.name, "The node's name")->required();
+  command.add_option("--data", options.data, "Its own folder, on a local disk")->required();
+  command.add_option("--address", options.address,
+                     "HOST:PORT at which others reach it, if the cluster file does not list it");
+  add_size_options(command, options.threads, options.memory);
+  command.add_option("--listener", options.listener)->group("");
+  command.add_option("--lifeline", options.lifeline)->group("");
+}
+
+}  // namespace adhex::app

@@ -1,0 +1,17 @@
+// The commands of whoever runs a cluster.
+#pragma once
+
+#include <cstdint>
+
+#include "app/command.hpp"
+
+namespace adhex::app {
+
+void add_node_command(CLI::App& app);
+void add_cluster_commands(CLI::App& app);
+void add_user_commands(CLI::App& app);
+
+/// --threads and --memory, which are for each node.
+void add_size_options(CLI::App& command, int& threads, std::uint64_t& memory);
+
+}  // namespace adhex::app

@@ -1,0 +1,48 @@
+// adhex user add and revoke
+#include "app/operator_commands.hpp"
+#include "app/terminal.hpp"
+#include "os/config.hpp"
+
+namespace adhex::app {
+namespace {
+
+struct UserOptions : CommonOptions {
+  std::string name;
+  std::string out;
+};
+
+void add(const UserOptions& options) {
+  const os::ClusterConfig theirs =
+      os::for_researcher(os::read_config(options.cluster_file()), options.name);
+  const std::string file = options.out.empty() ? options.name + ".toml" : options.out;
+  if (std::filesystem::exists(file)) bad_input("{} exists already", file);
+  os::write_config(file, theirs);
+  if (options.json) return print_json({{"user", options.name}, {"cluster", file}});
+  print_line(fmt::format("Give {} to {} alone, to use with --cluster or ADHEX_CLUSTER", file,
+                         options.name));
+}
+
+void revoke(const UserOptions& options) {
+  const std::filesystem::path file = options.cluster_file();
+  os::write_config(file, os::without_researcher(os::read_config(file), options.name));
+  print_note(fmt::format("A node turns {} away once it has restarted with {}", options.name,
+                         file.string()));
+  if (options.json) print_json({{"revoked", options.name}});
+}
+
+UserOptions& name_a_user(const Command<UserOptions>& added) {
+  added.command.add_option("name", added.options.name, "The user's name")->required();
+  add_cluster_option(added.command, added.options);
+  return added.options;
+}
+
+}  // namespace
+
+void add_user_commands(CLI::App& app) {
+  CLI::App& user = *app.add_subcommand("user", "Researchers' credentials")->require_subcommand(1);
+  const auto adds = add_command(user, "add", "Write a researcher's own cluster file", add);
+  adds.command.add_option("--out", name_a_user(adds).out, "The file; NAME.toml by default");
+  name_a_user(add_command(user, "revoke", "Withdraw a researcher's credentials", revoke));
+}
+
+}  // namespace adhex::app

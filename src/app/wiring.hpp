@@ -1,0 +1,21 @@
+// Puts a node together from a real host, its records and the protocol logic.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+
+#include "client/local_cluster.hpp"
+#include "os/real_host.hpp"
+
+namespace adhex::app {
+
+std::unique_ptr<client::LocalCluster> start_local_cluster(const client::LocalNodes& nodes);
+
+/// Runs a node of a lasting cluster until SIGTERM or SIGINT. `memory` is for jobs.
+void run_node(const os::ClusterConfig& cluster, os::HostSettings settings, std::uint64_t memory);
+
+/// Runs a node of a LocalCluster until `lifeline` closes, and then removes that cluster's files.
+void run_temporary_node(const os::ClusterConfig& cluster, os::HostSettings settings,
+                        std::uint64_t memory, os::Descriptor lifeline);
+
+}  // namespace adhex::app

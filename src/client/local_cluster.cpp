@@ -1,0 +1,107 @@
+#include "client/local_cluster.hpp"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
+#include <csignal>
+#include <future>
+
+#include "os/real_host.hpp"
+#include "os/socket.hpp"
+
+namespace adhex::client {
+namespace {
+
+const NodeName leader_name = "leader";
+
+/// The nodes hold the reading end. Only this process holds the other, so they see it close.
+struct Lifeline {
+  Lifeline() {
+    std::array<int, 2> ends{};
+    if (::pipe2(ends.data(), O_CLOEXEC) != 0) os::fail_with_errno("make", "a pipe");
+    theirs = os::Descriptor(ends[0]);
+    ours = os::Descriptor(ends[1]);
+  }
+  os::Descriptor theirs;
+  os::Descriptor ours;
+};
+
+/// The leader's comes first.
+os::ClusterConfig temporary_cluster(const std::vector<os::Descriptor>& listeners) {
+  std::vector<os::ListedNode> nodes;
+  for (const os::Descriptor& listener : listeners) {
+    nodes.push_back({nodes.empty() ? leader_name : local_node_name(nodes.size() - 1),
+                     os::Address{loopback, os::port_of(listener)}.text()});
+  }
+  os::ClusterConfig cluster = os::make_cluster(std::move(nodes), true);
+  cluster.keepers = {leader_name};
+  cluster.single_machine = listeners.size() == 2;
+  return cluster;
+}
+
+}  // namespace
+
+/// Destroyed from the bottom up: first the processes, and the folder once nothing writes to it.
+struct LocalCluster::Parts {
+  os::TemporaryFolder folder;
+  os::ClusterConfig config;
+  Lifeline lifeline;
+  std::optional<os::RealHost> host;
+  std::vector<os::Process> nodes;
+  std::future<void> leading;
+};
+
+LocalCluster::LocalCluster(const LocalNodes& nodes, const StartLeader& start_leader)
+    : parts_(std::make_unique<Parts>()) {
+  const LocalNodes sized = with_defaults(nodes);
+  const ClusterFolder folder{parts_->folder.path()};
+  std::vector<os::Descriptor> listeners(sized.count + 1);
+  for (os::Descriptor& listener : listeners) listener = os::listen_on({loopback, 0});
+  parts_->config = temporary_cluster(listeners);
+  os::write_config(folder.config(), parts_->config);
+
+  for (int i = 0; i < sized.count; ++i) {
+    os::Command command = node_command(folder, local_node_name(i), sized, listeners[i + 1]);
+    command.arguments.insert(command.arguments.end(), {"--lifeline", "4"});
+    command.descriptors.push_back(parts_->lifeline.theirs.get());
+    parts_->nodes.emplace_back(command);
+  }
+
+  os::RealHost& host = parts_->host.emplace(
+      parts_->config, os::HostSettings{.name = leader_name,
+                                       .data = folder.data(leader_name),
+                                       .threads = 0,
+                                       .listener = std::move(listeners.front())});
+  parts_->leading = std::async(std::launch::async, [&host, start_leader, &config = parts_->config] {
+    const std::shared_ptr<void> leader = start_leader(host, config);
+    host.run();
+  });
+}
+
+LocalCluster::~LocalCluster() {
+  parts_->host->stop();
+  if (parts_->leading.valid()) parts_->leading.wait();
+  for (os::Process& node : parts_->nodes) node.signal(SIGKILL);
+}
+
+const os::ClusterConfig& LocalCluster::config() const { return parts_->config; }
+
+std::vector<pid_t> LocalCluster::pids() const {
+  std::vector<pid_t> pids;
+  for (const os::Process& node : parts_->nodes) pids.push_back(node.pid());
+  return pids;
+}
+
+void LocalCluster::check_alive() {
+  std::future<void>& leading = parts_->leading;
+  if (!leading.valid()) fail("the local cluster's leader has ended");
+  if (leading.wait_for(Duration()) == std::future_status::ready) leading.get();
+  const auto has_ended = [](os::Process& node) { return node.exit_code().has_value(); };
+  if (std::all_of(parts_->nodes.begin(), parts_->nodes.end(), has_ended)) {
+    refuse("every node has ended, the first with code {}", *parts_->nodes.front().exit_code());
+  }
+}
+
+}  // namespace adhex::client
