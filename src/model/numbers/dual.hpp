@@ -6,9 +6,14 @@
 //   derivative<1, double>(z) == 2 * exp(3.0)
 #pragma once
 
+#include "grid/box.hpp"
 #include "model/numbers/partials.hpp"
 
 namespace adhex::model {
+
+// The operators below would hide those of an Index.
+using adhex::operator+;
+using adhex::operator-;
 
 template <class N, Inputs inputs>
 struct Dual {

@@ -5,19 +5,15 @@
 #include <immintrin.h>
 #include <sleef.h>
 
-#include <cstdint>
-
 /// A function that is compiled for several instruction sets must leave no copy of itself, or the
 /// linker might hand the widest copy to a CPU that lacks it.
 #define ADHEX_INLINE [[gnu::always_inline]] inline
 
 namespace adhex::model {
 
-enum class Vectors : std::uint8_t { portable, avx2, avx512 };
-
 #if defined(ADHEX_VECTORS_AVX512)
 
-inline constexpr Vectors compiled_vectors = Vectors::avx512;
+#define ADHEX_VECTORS_NAME avx512
 inline constexpr int lane_count = 8;
 using Lanes = double __attribute__((vector_size(64)));
 using LaneMask = __mmask8;
@@ -41,7 +37,7 @@ ADHEX_INLINE void store_where(LaneMask mask, double* to, Lanes a) {
 #else
 #if defined(ADHEX_VECTORS_AVX2)
 
-inline constexpr Vectors compiled_vectors = Vectors::avx2;
+#define ADHEX_VECTORS_NAME avx2
 inline constexpr int lane_count = 4;
 using Lanes = double __attribute__((vector_size(32)));
 #define ADHEX_SLEEF(name) Sleef_cinz_##name##d4_u10avx
@@ -56,7 +52,7 @@ ADHEX_INLINE unsigned sign_bits(Lanes a) { return _mm256_movemask_pd(a); }
 
 #else
 
-inline constexpr Vectors compiled_vectors = Vectors::portable;
+#define ADHEX_VECTORS_NAME portable
 inline constexpr int lane_count = 2;
 using Lanes = double __attribute__((vector_size(16)));
 #define ADHEX_SLEEF(name) Sleef_cinz_##name##d2_u10sse2

@@ -1,7 +1,6 @@
 // The modified Mitchell-Schaeffer model, whose gate switches smoothly so that it has a derivative.
-#pragma once
 
-#include "model/cell_model.hpp"
+#include "model/compile_cell_model.hpp"
 
 namespace adhex::model {
 
@@ -40,5 +39,7 @@ struct MitchellSchaeffer {
     return (1 - v_gate) / tau_in;
   }
 };
+
+ADHEX_CELL_MODEL(MitchellSchaeffer)
 
 }  // namespace adhex::model

@@ -1,0 +1,247 @@
+#include "model/kernel/monodomain_stepper.hpp"
+
+#include <algorithm>
+
+#include "base/error.hpp"
+#include "model/kernel/seeds.hpp"
+
+namespace adhex::model {
+namespace {
+
+std::size_t accumulator_fields(const Problem& problem) {
+  return tensor_lines + Parameters::differentiated_in_cell(problem);
+}
+
+/// Makes `pages` hold `count` zeros. Memory that is already there is quicker than new memory.
+void zero(Pages& pages, std::size_t count) {
+  if (pages.size() == count) {
+    std::ranges::fill(pages.span(), 0);
+  } else {
+    pages = Pages(count);
+  }
+}
+
+struct SampleAndTangent {
+  Sample sample;
+  Sample tangent;
+
+  std::uint64_t order() const { return std::uint64_t{0U + sample.step} << 32 | sample.cell; }
+};
+
+}  // namespace
+
+MonodomainStepper::MonodomainStepper(const EquationInfo& info, const Kernels& kernels,
+                                     const Problem& problem, const Cells& cells)
+    : info_(info),
+      kernels_(kernels),
+      problem_(problem),
+      pencils_(cells),
+      elements_(pencils_),
+      parameters_(problem, pencils_),
+      stimuli_(problem, pencils_),
+      forward_(vector_size() + coefficient_lines * pencils_.size()),
+      arrays_{.stride = static_cast<std::ptrdiff_t>(pencils_.size()),
+              .next_y = pencils_.next_y(),
+              .dt = problem.dt,
+              .threshold = problem.parameters[threshold_parameter].uniform.value(),
+              .state = forward_.data(),
+              .coefficients = forward_.data() + vector_size(),
+              .parameters = parameters_.cell().data()} {
+  std::array<double, 9> rates{};
+  for (int corners = 1; corners <= 8; ++corners) {
+    rates[corners] = diffusion_rate(problem.dt, corners) * thin_factor(cells.grid());
+  }
+  pencils_.for_each_segment([&](const Segment& segment) {
+    double* lanes = &rate(segment.offset);
+    for (int i = 0; i < segment.count; ++i) {
+      lanes[i] = rates[cells.corners(segment.first + Index{0, 0, i})];
+    }
+  });
+}
+
+StepperMemory MonodomainStepper::memory(const EquationInfo& info, const Problem& problem,
+                                        const BlockInfo& block) {
+  constexpr std::uint64_t page = 4096;
+  const auto bytes = [](std::uint64_t doubles) {
+    return (doubles * sizeof(double) + page - 1) / page * page;
+  };
+  const std::uint64_t vector = info.states.size() * block.stored;
+  const std::uint64_t with_coefficients = bytes(vector + coefficient_lines * block.stored);
+  const std::uint64_t tables = page + block.stored;  // Runs, stimuli and bits: about a byte a cell.
+  return {.forward = with_coefficients + bytes(Parameters::values_size(problem, block)) + tables,
+          .reverse = bytes(vector + accumulator_fields(problem) * block.stored),
+          .tangent = with_coefficients + bytes(Parameters::direction_size(problem, block)),
+          .taped_round = problem.round_steps * vector * sizeof(double),
+          .accumulators = accumulator_fields(problem) * block.padded * sizeof(double)};
+}
+
+double* MonodomainStepper::values(Vector vector, int field) {
+  Pages& pages = vector == Vector::state     ? forward_
+                 : vector == Vector::tangent ? tangent_
+                                             : reverse_;
+  ADHEX_CHECK(pages.size() > 0 && field < states());
+  return pages.data() + field * pencils_.size();
+}
+
+void MonodomainStepper::set_parameters(const Fields& padded) {
+  parameters_.set(padded);
+  stimuli_.set_regions(padded);
+  elements_.assemble(parameters_.tissue(), forward_.data() + vector_size());
+}
+
+void MonodomainStepper::start(int beat, std::span<const Sample> sampled) {
+  for (int field = 0; field < states(); ++field) {
+    std::fill_n(values(Vector::state, field), pencils_.size(), info_.states[field].initial);
+  }
+  stimuli_.start(beat);
+  crossed_.assign(pencils_.cells().owned().size(), false);
+  for (const Sample& sample : sampled) crossed_[sample.cell] = true;
+}
+
+void MonodomainStepper::reserve_tape(std::size_t rounds) {
+  const std::size_t size = rounds * pencils_.cells().depth() * vector_size();
+  if (size != tape_.size()) tape_ = Pages(size);
+}
+
+void MonodomainStepper::advance(Round round, std::optional<std::size_t> tape_slot,
+                                std::vector<Sample>* samples) {
+  run_forward(tape_slot ? Pass::taped : Pass::forward, round, tape_slot.value_or(0), samples,
+              nullptr);
+}
+
+void MonodomainStepper::start_tangent(const Fields& padded_direction) {
+  zero(tangent_, forward_.size());
+  double* changes = tangent_.data() + vector_size();
+  elements_.assemble_changes(parameters_.tissue(), parameters_.set_direction(padded_direction),
+                             changes);
+  arrays_.tangent = tangent_.data();
+  arrays_.coefficient_changes = changes;
+}
+
+void MonodomainStepper::advance_tangent(Round round, std::vector<Sample>& samples,
+                                        std::vector<Sample>& tangents) {
+  run_forward(Pass::tangent, round, 0, &samples, &tangents);
+}
+
+void MonodomainStepper::run_forward(Pass pass, Round round, std::size_t tape_slot,
+                                    std::vector<Sample>* samples, std::vector<Sample>* tangents) {
+  const AdvanceKernel kernel = pass == Pass::tangent   ? kernels_.advance_tangent
+                               : parameters_.uniform() ? kernels_.advance_uniform
+                                                       : kernels_.advance;
+  const Box& owned = pencils_.cells().owned();
+  Wavefront wavefront(pencils_, pass, round.steps, states());
+  const auto crossings = std::make_unique_for_overwrite<Crossing[]>(
+      wavefront.tile_rows() * pencils_.per_plane() * pencil_width);
+  std::vector<SampleAndTangent> found;
+  wavefront.for_each([&](Slice& slice) {
+    const int step = round.first_step + slice.step;
+    stimuli_.force(slice, step);
+    if (pass == Pass::taped) slice.tape = tape(tape_slot, slice.step);
+    Crossing* end = kernel(arrays_, slice, crossings.get());
+    if (samples == nullptr) return;
+    for (const Crossing& crossing : std::span(crossings.get(), end)) {
+      const Index cell = pencils_.cell({slice.x, crossing.y, crossing.z});
+      if (!owned.contains(cell) || crossed_[owned.index(cell)]) continue;
+      const auto index = static_cast<std::uint32_t>(owned.index(cell));
+      crossed_[index] = true;
+      found.push_back({{index, step, crossing.before, crossing.after},
+                       {index, step, crossing.before_change, crossing.after_change}});
+    }
+  });
+  std::ranges::sort(found, {}, &SampleAndTangent::order);
+  for (const auto& [sample, tangent] : found) {
+    samples->push_back(sample);
+    if (tangents != nullptr) tangents->push_back(tangent);
+  }
+}
+
+void MonodomainStepper::start_adjoint() {
+  zero(reverse_, vector_size() + accumulator_fields(problem_) * pencils_.size());
+  arrays_.adjoint = reverse_.data();
+  arrays_.sensitivities = reverse_.data() + vector_size();
+  parameters_.set_sensitivities(arrays_.sensitivities + tensor_lines * pencils_.size());
+}
+
+void MonodomainStepper::retreat(Round round, std::size_t tape_slot, std::span<const Sample> seeds) {
+  const RetreatKernel kernel = parameters_.constant() ? kernels_.retreat_uniform : kernels_.retreat;
+  const Seeds filed(pencils_, arrays_, round, seeds);
+  for (int x = 0; x < pencils_.planes(); ++x) filed.add(round.steps, x, {0, pencils_.rows()});
+  Wavefront(pencils_, Pass::reverse, round.steps, states()).for_each([&](Slice& slice) {
+    slice.tape = tape(tape_slot, slice.step);
+    kernel(arrays_, slice);
+    filed.add(slice.step, slice.x, slice.rows);
+  });
+}
+
+void MonodomainStepper::fold(Fields& padded_gradient) {
+  const auto gradient = [&](std::size_t number) -> double* {
+    const Parameter& parameter = problem_.parameters[number];
+    if (!parameter.differentiate) return nullptr;
+    Values& values = padded_gradient[parameter.name];
+    values.resize(pencils_.cells().padded_count());
+    return values.data();
+  };
+  TissueGradients of_tissue;
+  for (int i = 0; i < tissue_parameters; ++i) of_tissue[i] = gradient(i);
+  elements_.fold(parameters_.tissue(), arrays_.sensitivities, of_tissue);
+
+  for (std::size_t i = 0; i < parameters_.cell().size(); ++i) {
+    double* to = gradient(first_cell_parameter + i);
+    if (to == nullptr) continue;
+    const double* from = parameters_.cell()[i].sensitivity;
+    pencils_.for_each_segment([&](const Segment& segment) {
+      for (int lane = 0; lane < segment.count; ++lane) {
+        to[segment.index + lane] += from[segment.offset + lane] / rate(segment.offset + lane);
+      }
+    });
+  }
+  std::ranges::fill(sums(), 0);
+}
+
+/// Calls visit(accumulator, whether it counts) for each simulated cell. Those of inactive elements
+/// hold products of whatever they read.
+void MonodomainStepper::for_each_accumulator(const auto& visit) const {
+  pencils_.for_each_segment([&](const Segment& segment) {
+    for (std::size_t offset = segment.offset; offset < segment.offset + segment.count; ++offset) {
+      double* record = arrays_.sensitivities + in_record(offset, tensor_lines);
+      const bool active = elements_.active(offset);
+      for (int m = 0; m < tensor_lines; ++m) visit(record[m * pencil_width], active);
+      for (std::size_t at = tensor_lines * pencils_.size(); at < sums().size();
+           at += pencils_.size()) {
+        visit(arrays_.sensitivities[at + offset], true);
+      }
+    }
+  });
+}
+
+Values MonodomainStepper::accumulators() const {
+  Values values;
+  values.reserve(accumulator_fields(problem_) * pencils_.cells().padded_count());
+  // Adding +0 drops the sign of a zero, which the values read beyond the box decide.
+  for_each_accumulator(
+      [&](double sum, bool counts) { values.push_back(counts ? sum + 0.0 : 0.0); });
+  return values;
+}
+
+void MonodomainStepper::set_accumulators(const Values& values) {
+  ADHEX_CHECK(values.size() == accumulator_fields(problem_) * pencils_.cells().padded_count());
+  const double* next = values.data();
+  for_each_accumulator([&](double& sum, bool) { sum = *next++; });
+}
+
+std::span<double> MonodomainStepper::sums() const {
+  return {arrays_.sensitivities, reverse_.size() - vector_size()};
+}
+
+double& MonodomainStepper::rate(std::size_t offset) {
+  return forward_
+      .data()[vector_size() + in_record(offset, coefficient_lines) + tensor_lines * pencil_width];
+}
+
+double* MonodomainStepper::tape(std::size_t slot, int step) {
+  const std::size_t offset = (slot * pencils_.cells().depth() + step) * vector_size();
+  ADHEX_CHECK(offset < tape_.size());
+  return tape_.data() + offset;
+}
+
+}  // namespace adhex::model

@@ -1,0 +1,64 @@
+// One block of cardiac tissue: the arrays, and the passes of a cell model's kernels over them.
+#pragma once
+
+#include "base/pages.hpp"
+#include "model/equation.hpp"
+#include "model/kernel/elements.hpp"
+#include "model/kernel/parameters.hpp"
+#include "model/kernel/stimuli.hpp"
+#include "model/kernel/wavefront.hpp"
+
+namespace adhex::model {
+
+class MonodomainStepper final : public Stepper {
+ public:
+  MonodomainStepper(const EquationInfo& info, const Kernels& kernels, const Problem& problem,
+                    const Cells& cells);
+
+  static StepperMemory memory(const EquationInfo& info, const Problem& problem,
+                              const BlockInfo& block);
+
+  std::size_t offset(Index cell) const override { return pencils_.offset(pencils_.local(cell)); }
+  double* values(Vector vector, int field) override;
+  void set_parameters(const Fields& padded) override;
+  void start(int beat, std::span<const Sample> sampled) override;
+  void reserve_tape(std::size_t rounds) override;
+  void advance(Round round, std::optional<std::size_t> tape_slot,
+               std::vector<Sample>* samples) override;
+  void start_tangent(const Fields& padded_direction) override;
+  void advance_tangent(Round round, std::vector<Sample>& samples,
+                       std::vector<Sample>& tangents) override;
+  void start_adjoint() override;
+  void retreat(Round round, std::size_t tape_slot, std::span<const Sample> seeds) override;
+  void fold(Fields& padded_gradient) override;
+  Values accumulators() const override;
+  void set_accumulators(const Values& values) override;
+  std::uint64_t computed_cells() const override { return pencils_.computed_cells(); }
+
+ private:
+  int states() const { return static_cast<int>(info_.states.size()); }
+  std::size_t vector_size() const { return states() * pencils_.size(); }
+  std::span<double> sums() const;
+  double& rate(std::size_t offset);
+  double* tape(std::size_t slot, int step);
+  void run_forward(Pass pass, Round round, std::size_t tape_slot, std::vector<Sample>* samples,
+                   std::vector<Sample>* tangents);
+  void for_each_accumulator(const auto& visit) const;
+
+  const EquationInfo& info_;
+  const Kernels& kernels_;
+  const Problem& problem_;
+  Pencils pencils_;
+  Elements elements_;
+  Parameters parameters_;
+  Stimuli stimuli_;
+  std::vector<bool> crossed_;  ///< By Sample::cell.
+
+  Pages forward_;  ///< The state, then the coefficients.
+  Pages tangent_;  ///< Their changes.
+  Pages reverse_;  ///< The adjoint, then the elements' sensitivities, then the cell parameters'.
+  Pages tape_;
+  Arrays arrays_;
+};
+
+}  // namespace adhex::model

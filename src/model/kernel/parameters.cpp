@@ -1,0 +1,121 @@
+#include "model/kernel/parameters.hpp"
+
+#include <algorithm>
+
+#include "base/error.hpp"
+
+namespace adhex::model {
+namespace {
+
+std::span<const Parameter> of_tissue(const Problem& problem) {
+  return std::span(problem.parameters).first(tissue_parameters);
+}
+
+std::span<const Parameter> of_cell(const Problem& problem) {
+  return std::span(problem.parameters).subspan(first_cell_parameter);
+}
+
+PaddedValues field(const std::string& name, const Cells& cells, const Fields& padded) {
+  const auto found = padded.find(name);
+  ADHEX_CHECK(found != padded.end() && found->second.size() == cells.padded_count());
+  return {found->second.data(), true};
+}
+
+PaddedValues change(const Parameter& parameter, const Cells& cells, const Fields& direction) {
+  static constexpr double none = 0;
+  return parameter.differentiate ? field(parameter.name, cells, direction) : PaddedValues{&none};
+}
+
+BlockInfo sizes(const Pencils& pencils) {
+  return {.padded = pencils.cells().padded_count(), .stored = pencils.size()};
+}
+
+}  // namespace
+
+PaddedValues padded_values(const Parameter& parameter, const Cells& cells, const Fields& padded) {
+  return parameter.uniform ? PaddedValues{&*parameter.uniform}
+                           : field(parameter.name, cells, padded);
+}
+
+TissueValues tissue_values(const Problem& problem, const Cells& cells, const Fields& padded) {
+  TissueValues tissue;
+  std::ranges::transform(of_tissue(problem), tissue.begin(), [&](const Parameter& parameter) {
+    return padded_values(parameter, cells, padded);
+  });
+  return tissue;
+}
+
+Parameters::Parameters(const Problem& problem, const Pencils& pencils)
+    : problem_(problem),
+      pencils_(pencils),
+      values_(values_size(problem, sizes(pencils))),
+      cell_(of_cell(problem).size()),
+      uniform_(std::ranges::all_of(of_cell(problem), [](const Parameter& parameter) {
+        return parameter.uniform.has_value();
+      })) {}
+
+std::size_t Parameters::values_size(const Problem& problem, const BlockInfo& block) {
+  std::size_t size = 0;
+  for (const Parameter& p : of_cell(problem)) size += p.uniform ? pencil_width : block.stored;
+  for (const Parameter& p : of_tissue(problem)) size += p.uniform ? 0 : block.padded;
+  return size;
+}
+
+std::size_t Parameters::direction_size(const Problem& problem, const BlockInfo& block) {
+  std::size_t size = 0;
+  for (const Parameter& p : of_cell(problem)) size += p.differentiate ? block.stored : pencil_width;
+  return size;
+}
+
+std::size_t Parameters::differentiated_in_cell(const Problem& problem) {
+  return std::ranges::count_if(of_cell(problem), &Parameter::differentiate);
+}
+
+void Parameters::set(const Fields& padded) {
+  const Cells& cells = pencils_.cells();
+  double* room = values_.data();
+  for (std::size_t i = 0; i < cell_.size(); ++i) {
+    cell_[i].value = lay_out(padded_values(of_cell(problem_)[i], cells, padded), room);
+  }
+  tissue_ = tissue_values(problem_, cells, padded);
+  for (PaddedValues& values : tissue_) {
+    if (!values.field) continue;
+    std::copy_n(std::exchange(values.values, room), cells.padded_count(), room);
+    room += cells.padded_count();
+  }
+}
+
+TissueValues Parameters::set_direction(const Fields& padded_direction) {
+  const auto change_of = [&](const Parameter& parameter) {
+    return change(parameter, pencils_.cells(), padded_direction);
+  };
+  direction_ = Pages(direction_size(problem_, sizes(pencils_)));
+  double* room = direction_.data();
+  for (std::size_t i = 0; i < cell_.size(); ++i) {
+    cell_[i].change = lay_out(change_of(of_cell(problem_)[i]), room);
+  }
+  TissueValues direction;
+  std::ranges::transform(of_tissue(problem_), direction.begin(), change_of);
+  return direction;
+}
+
+void Parameters::set_sensitivities(double* arrays) {
+  for (std::size_t i = 0; i < cell_.size(); ++i) {
+    if (!of_cell(problem_)[i].differentiate) continue;
+    cell_[i].sensitivity = std::exchange(arrays, arrays + pencils_.size());
+  }
+}
+
+// Empty lanes get a real cell's value, so that the cell model stays finite there.
+CellValues Parameters::lay_out(PaddedValues values, double*& room) const {
+  const std::size_t size = values.field ? pencils_.size() : pencil_width;
+  double* array = std::exchange(room, room + size);
+  if (!values.field || pencils_.cells().padded_count() > 0) std::fill_n(array, size, values[0]);
+  if (!values.field) return {array, pencil_width - 1};
+  pencils_.for_each_segment([&](const Segment& segment) {
+    std::copy_n(values.values + segment.index, segment.count, array + segment.offset);
+  });
+  return {array, ~std::size_t{0}};
+}
+
+}  // namespace adhex::model

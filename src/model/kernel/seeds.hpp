@@ -1,0 +1,35 @@
+// A round's seeds, filed so that the wavefront can add each between the step that finishes its
+// cell's adjoint and the step that reads it.
+#pragma once
+
+#include <vector>
+
+#include "model/equation.hpp"
+#include "model/kernel/pencils.hpp"
+#include "model/kernel/slice.hpp"
+
+namespace adhex::model {
+
+class Seeds {
+ public:
+  Seeds(const Pencils& pencils, const Arrays& arrays, Round round, std::span<const Sample> seeds);
+
+  /// Adds those of the voltage before `step` of the round, in some rows of one plane.
+  void add(int step, int x, Range rows) const;
+
+ private:
+  struct Seed {
+    std::size_t offset;
+    double value;
+    int y;
+    int list;
+  };
+
+  int planes_;
+  double* adjoint_;
+  const double* rates_;
+  std::vector<Seed> seeds_;            ///< Sorted by list: step * planes + x.
+  std::vector<std::uint32_t> starts_;  ///< Each list's first seed, and the end.
+};
+
+}  // namespace adhex::model

@@ -1,0 +1,147 @@
+#include "model/kernel/wavefront.hpp"
+
+#include <unistd.h>
+#include <xmmintrin.h>
+
+#include <algorithm>
+#include <limits>
+
+#include "base/pages.hpp"
+
+namespace adhex::model {
+namespace {
+
+constexpr int line_bytes = pencil_width * sizeof(double);
+constexpr int x_carry_lines = 2;
+constexpr int y_carry_lines = 4;
+constexpr int least_tile_rows = 12;
+
+std::size_t cache_bytes() {
+  static const long size = sysconf(_SC_LEVEL2_CACHE_SIZE);
+  return size > 0 ? size : 1 << 20;
+}
+
+/// The most rows for which the planes that a wavefront spans fit into the cache.
+int fitting_rows(const Pencils& pencils, Pass pass, int steps, int states) {
+  const bool reverse = pass == Pass::reverse;
+  const int kept = states + coefficient_lines + (reverse ? tensor_lines : 0);
+  const int for_each_step = x_carry_lines + (reverse ? 2 * states + 1 : 0);
+  const std::size_t lines = (steps + 1) * kept + steps * for_each_step;
+  const std::size_t row_bytes = lines * pencils.per_plane() * line_bytes;
+  return std::max(static_cast<int>(cache_bytes() * 3 / 4 / row_bytes), least_tile_rows);
+}
+
+}  // namespace
+
+double* scratch(Scratch use, std::size_t count) {
+  thread_local std::array<Pages, static_cast<int>(Scratch::count)> held;
+  Pages& pages = held[static_cast<int>(use)];
+  if (pages.size() < count) pages = Pages(count);
+  return pages.data();
+}
+
+Wavefront::Wavefront(const Pencils& pencils, Pass pass, int steps, int states) : pencils_(pencils) {
+  add_stages(pass, steps);
+  const int span = rows_.end - rows_.begin;
+  const int most = fitting_rows(pencils, pass, steps, states);
+  const int tiles = (span + most - 1) / most;
+  tile_rows_ = (span + tiles - 1) / tiles;
+  allot_scratch(pass);
+}
+
+void Wavefront::add_stages(Pass pass, int steps) {
+  const Cells& cells = pencils_.cells();
+  const auto box = [&](int step) {
+    return pencils_.local(cells.grid().pad(cells.owned(), cells.depth() - step));
+  };
+  rows_ = {pencils_.rows(), 0};
+  for (int n = 0; n < steps; ++n) {
+    const int step = pass == Pass::reverse ? steps - 1 - n : n;
+    Stage stage{step, box(step), box(step + 1)};
+    // The uppermost cells are only read, unless they go on the tape or have an adjoint.
+    if (pass == Pass::forward || pass == Pass::tangent) stage.visited.hi = stage.live.hi;
+    rows_ = {std::min(rows_.begin, stage.visited.lo[1] + n),
+             std::max(rows_.end, stage.visited.hi[1] + n)};
+    stages_.push_back(stage);
+  }
+}
+
+void Wavefront::allot_scratch(Pass pass) {
+  const std::size_t width = pencils_.per_plane() * pencil_width;
+  const std::size_t numbers = pass == Pass::tangent ? 2 : 1;
+  const std::size_t column = tile_rows_ * pencil_width;
+  const std::size_t x_size = numbers * x_carry_lines * width * tile_rows_;
+  y_plane_ = numbers * y_carry_lines * width;
+  const std::size_t y_size = y_plane_ * (pencils_.planes() + 1);
+  const std::size_t tile_size = (numbers + 1) * column + stages_.size() * x_size;
+
+  double* next = scratch(Scratch::wavefront, tile_size + stages_.size() * (y_size + width));
+  const auto take = [&](std::size_t count) { return std::exchange(next, next + count); };
+  tile_carries_ = {take(numbers * column), tile_size};
+  zeros_ = take(column);
+  for (Stage& stage : stages_) stage.x_carries = take(x_size);
+  for (Stage& stage : stages_) {
+    stage.y_carries = take(y_size);
+    stage.bars = take(width);
+    std::fill_n(stage.bars, width, std::numeric_limits<double>::infinity());
+    std::fill(stage.bars + stage.live.lo[2], stage.bars + stage.live.hi[2], 0);
+  }
+}
+
+void Wavefront::for_each(const std::function<void(Slice&)>& visit) {
+  const int steps = static_cast<int>(stages_.size());
+  for (int tile_row = rows_.begin; tile_row < rows_.end; tile_row += tile_rows_) {
+    std::ranges::fill(tile_carries_, 0);
+    for (int front = 0; front < pencils_.planes() + steps - 1; ++front) {
+      for (int n = 0; n < steps; ++n) visit_slice(tile_row, front, n, visit);
+    }
+  }
+  _mm_sfence();  // The tape's stores bypass the cache, and another thread may read them next.
+}
+
+void Wavefront::visit_slice(int tile_row, int front, int n,
+                            const std::function<void(Slice&)>& visit) const {
+  const Stage& stage = stages_[n];
+  const int x = front - n;
+  const Range rows{std::max(tile_row - n, stage.visited.lo[1]),
+                   std::min(tile_row - n + tile_rows_, stage.visited.hi[1])};
+  if (x < stage.visited.lo[0] || x >= stage.visited.hi[0] || rows.begin >= rows.end) return;
+  const std::span<const Run> runs = pencils_.plane(x);
+  if (runs.empty()) return;
+
+  const bool live = x >= stage.live.lo[0] && x < stage.live.hi[0];
+  double* y_carries = stage.y_carries + x * y_plane_;
+  Slice slice{.x = x,
+              .step = stage.step,
+              .runs = runs,
+              .next_runs = pencils_.plane(x + 1),
+              .rows = rows,
+              .box_row = stage.visited.lo[1],
+              .live_rows = live ? Range{stage.live.lo[1], stage.live.hi[1]} : Range{},
+              .bars = stage.bars,
+              .tile_row = tile_row - n,
+              .tile_rows = tile_rows_,
+              .x_carries = stage.x_carries,
+              .y_carries = y_carries,
+              .z_carries = tile_carries_.data(),
+              .lookahead = lookahead(tile_row, front, n),
+              .forcing = zeros_};
+  if (slice.next_runs.empty()) slice.next_runs = runs;
+  if (slice.lookahead.runs.empty()) slice.lookahead.runs = runs;
+  for (std::size_t i = 0; i < y_plane_; i += pencil_width) {
+    __builtin_prefetch(y_carries + y_plane_ + i, 0, 2);
+  }
+  visit(slice);
+}
+
+Lookahead Wavefront::lookahead(int tile_row, int front, int n) const {
+  const int steps = static_cast<int>(stages_.size());
+  const Range rows{tile_row - (steps - 1), tile_row + tile_rows_ + 1};
+  const int computed = steps * tile_rows_;
+  return {.runs = pencils_.plane(front + 1),
+          .rows = rows,
+          .skipped = line_bytes * n / steps,
+          .pace = (line_bytes * (rows.end - rows.begin) + computed - 1) / computed};
+}
+
+}  // namespace adhex::model

@@ -1,0 +1,57 @@
+// The order in which a round visits a block, so that all its steps share one pass over memory.
+//
+// The block is cut along y into tiles. A wavefront moves through each tile along x, with every step
+// one plane and one row behind the step before it, and the planes between stay in the cache. No bit
+// depends on the tiles' height, which follows the size of this processor's cache.
+#pragma once
+
+#include <functional>
+#include <vector>
+
+#include "model/kernel/pencils.hpp"
+#include "model/kernel/slice.hpp"
+
+namespace adhex::model {
+
+enum class Pass : std::uint8_t { forward, taped, tangent, reverse };
+
+class Wavefront {
+ public:
+  Wavefront(const Pencils& pencils, Pass pass, int steps, int states);
+
+  /// The most rows of a slice.
+  int tile_rows() const { return tile_rows_; }
+
+  /// Visits each slice that has runs, after those that it depends on.
+  void for_each(const std::function<void(Slice&)>& visit);
+
+ private:
+  /// The n-th step that the pass takes.
+  struct Stage {
+    int step;
+    Box visited;
+    Box live;
+    double* bars;
+    double* x_carries;
+    double* y_carries;
+  };
+
+  void add_stages(Pass pass, int steps);
+  void allot_scratch(Pass pass);
+  void visit_slice(int tile_row, int front, int n, const std::function<void(Slice&)>& visit) const;
+  Lookahead lookahead(int tile_row, int front, int n) const;
+
+  const Pencils& pencils_;
+  std::vector<Stage> stages_;
+  Range rows_;  ///< Those that the first stage's tiles must cover, for every stage to be covered.
+  int tile_rows_ = 0;
+  std::size_t y_plane_ = 0;  ///< The doubles of one plane's y carries.
+  std::span<double> tile_carries_;
+  const double* zeros_ = nullptr;
+};
+
+/// This many doubles, aligned to a line, that belong to this thread until it asks for `use` again.
+enum class Scratch : std::uint8_t { wavefront, forcing, count };
+double* scratch(Scratch use, std::size_t count);
+
+}  // namespace adhex::model

@@ -1,0 +1,80 @@
+#include "model/monodomain.hpp"
+
+#include <algorithm>
+
+#include "base/error.hpp"
+#include "model/kernel/monodomain_stepper.hpp"
+#include "model/vectors.hpp"
+
+namespace adhex::model {
+namespace {
+
+std::vector<ParameterInfo> shared_parameters(double threshold) {
+  return {{"sigma_l", "S/m", {}, true, true, "conductivity along the fibres"},
+          {"sigma_t", "S/m", {}, true, true, "conductivity across the fibres"},
+          {"fibre_x", "1", 1, true, false, "the fibre's x component"},
+          {"fibre_y", "1", 0, true, false, "the fibre's y component"},
+          {"fibre_z", "1", 0, true, false, "the fibre's z component"},
+          {"chi", "1/mm", 140, true, true, "membrane area for each volume of tissue"},
+          {"cm", "uF/mm^2", 0.01, true, true, "membrane capacitance"},
+          {"threshold", "as v", threshold, false, false, "voltage that counts as activation"}};
+}
+
+}  // namespace
+
+Monodomain::Monodomain(const CompiledCell& cell)
+    : cell_(cell),
+      info_{.name = std::string(cell.summary.name),
+            .version = std::string(cell.summary.version),
+            .summary = std::string(cell.summary.summary),
+            .round_steps = cell.summary.round_steps,
+            .parameters = shared_parameters(cell.summary.threshold)} {
+  for (const CellState& state : cell.states) {
+    info_.states.push_back({std::string(state.name), info_.states.empty(), state.initial});
+  }
+  for (const CellParameter& p : cell.parameters) {
+    info_.parameters.push_back({std::string(p.name), std::string(p.unit), p.fallback, true,
+                                p.sign == positive, std::string(p.meaning)});
+  }
+}
+
+std::unique_ptr<Stepper> Monodomain::stepper(const Problem& problem, const Cells& cells) const {
+  ADHEX_CHECK(std::ranges::equal(problem.parameters, info_.parameters, {}, &Parameter::name,
+                                 &ParameterInfo::name));
+  ADHEX_CHECK(cells.depth() == problem.round_steps);
+  const Kernels& kernels = *cell_.kernels[static_cast<int>(usable_vectors())];
+  return std::make_unique<MonodomainStepper>(info_, kernels, problem, cells);
+}
+
+std::uint64_t Monodomain::stored_cells(const Cells& cells) const { return Pencils(cells).size(); }
+
+StepperMemory Monodomain::memory(const Problem& problem, const BlockInfo& block) const {
+  return MonodomainStepper::memory(info_, problem, block);
+}
+
+double Monodomain::stable_step(const Problem& problem, const Cells& cells,
+                               const Fields& padded) const {
+  const Pencils pencils(cells);
+  Pages coefficients(coefficient_lines * pencils.size());
+  Elements(pencils).assemble(tissue_values(problem, cells, padded), coefficients.data());
+  return 2 /
+         (4 * largest_eigenvalue(coefficients.span()) + largest_stiffness(problem, cells, padded));
+}
+
+double Monodomain::largest_stiffness(const Problem& problem, const Cells& cells,
+                                     const Fields& padded) const {
+  std::vector<PaddedValues> parameters;
+  for (const Parameter& parameter : std::span(problem.parameters).subspan(first_cell_parameter)) {
+    parameters.push_back(padded_values(parameter, cells, padded));
+  }
+  const bool varies = std::ranges::any_of(parameters, &PaddedValues::field);
+  Values values(parameters.size());
+  double largest = 0;
+  for (std::size_t index = 0; index < (varies ? cells.padded_count() : 1); ++index) {
+    std::ranges::transform(parameters, values.begin(), [&](auto p) { return p[index]; });
+    largest = std::max(largest, cell_.scalar.stiffness(values.data()));
+  }
+  return largest;
+}
+
+}  // namespace adhex::model

@@ -1,0 +1,67 @@
+// A small gradient with known bits. It shows a faulty processor, a build that fuses or reorders
+// arithmetic, and a change of the arithmetic that forgot to raise numerics_version.
+#include "base/hash.hpp"
+#include "base/numerics.hpp"
+#include "model/equation.hpp"
+
+namespace adhex::model {
+namespace {
+
+constexpr std::uint64_t known_digest = 0x926953d5198c1b30;
+
+Problem known_problem(const Equation& equation) {
+  Problem problem{.grid = {.shape = {5, 6, 11}, .spacing = {0.2, 0.25, 0.3}},
+                  .round_steps = 4,
+                  .dt = 0.025,
+                  .steps = 120};
+  for (const ParameterInfo& parameter : equation.info().parameters) {
+    const bool field = parameter.name.starts_with("sigma") || parameter.name.starts_with("fibre");
+    problem.parameters.push_back(
+        {parameter.name, field ? std::nullopt : parameter.fallback, field});
+  }
+  problem.beats.push_back({.stimuli = {{.radius = 0.9, .end_step = 50, .amplitude = 1}}});
+  return problem;
+}
+
+Fields known_fields(const Problem& problem, const Cells& cells) {
+  Fields fields;
+  std::uint64_t place = 0;
+  for (const Parameter& parameter : problem.parameters) {
+    for (std::size_t i = 0; !parameter.uniform && i < cells.padded_count(); ++i) {
+      fields[parameter.name].push_back(0.2 + 0.1 * seeded_uniform(1, place++));
+    }
+  }
+  return fields;
+}
+
+std::uint64_t digest_of_known_gradient() {
+  const Equation& equation = *find_equation("mitchell-schaeffer");
+  const Problem problem = known_problem(equation);
+  const int k = problem.round_steps;
+  const Cells cells(problem.grid, problem.grid.box(), k, {});
+  const auto stepper = equation.stepper(problem, cells);
+  stepper->set_parameters(known_fields(problem, cells));
+  stepper->start(0, {});
+  stepper->reserve_tape(problem.rounds());
+  std::vector<std::vector<Sample>> samples(problem.rounds());
+  for (int r = 0; r < problem.rounds(); ++r) stepper->advance({r * k, k}, r, &samples[r]);
+  stepper->start_adjoint();
+  for (int r = problem.rounds() - 1; r >= 0; --r) stepper->retreat({r * k, k}, r, samples[r]);
+  Fields gradient;
+  stepper->fold(gradient);
+
+  Digest digest;
+  for (const auto& [name, values] : gradient) {
+    for (std::size_t i = 0; i < values.size(); ++i) digest.add(Digest::key(name), i, values[i]);
+  }
+  return digest.sum.low;
+}
+
+}  // namespace
+
+bool arithmetic_is_sound() {
+  const FlushSubnormals flush;
+  return digest_of_known_gradient() == known_digest;
+}
+
+}  // namespace adhex::model

@@ -1,0 +1,142 @@
+#include "unit/model/stepped_blocks.hpp"
+
+#include <algorithm>
+
+namespace adhex::model {
+
+SteppedBlocks::SteppedBlocks(const TissueCase& given) : case_(given) {
+  const Partition partition = case_.problem.partition();
+  const int k = case_.problem.round_steps;
+  partition.blocks().for_each([&](Index place) {
+    const Box box = partition.box_at(place);
+    Block& block = blocks_.emplace_back(
+        Block{Cells(grid_, box, k, Cells::pack_mask(grid_, box, k, case_.tissue))});
+    block.stepper = case_.equation->stepper(case_.problem, block.cells);
+    block.stepper->set_parameters(padded(block, case_.fields));
+  });
+}
+
+Samples SteppedBlocks::forward(bool taped) {
+  for (Block& block : blocks_) {
+    block.stepper->start(0, {});
+    block.stepper->reserve_tape(taped ? case_.problem.rounds() : 0);
+    block.samples.clear();
+  }
+  for (int r = 0; r < case_.problem.rounds(); ++r) {
+    fill(Vector::state);
+    const auto slot = taped ? std::optional<std::size_t>(r) : std::nullopt;
+    for (Block& block : blocks_) block.stepper->advance(round(r), slot, &block.samples);
+  }
+  return all_samples();
+}
+
+Samples SteppedBlocks::tangents(const Fields& direction) {
+  for (Block& block : blocks_) {
+    block.stepper->start(0, {});
+    block.stepper->start_tangent(padded(block, direction));
+    block.samples.clear();
+  }
+  std::vector<Sample> values;
+  for (int r = 0; r < case_.problem.rounds(); ++r) {
+    fill(Vector::state);
+    fill(Vector::tangent);
+    for (Block& block : blocks_) block.stepper->advance_tangent(round(r), values, block.samples);
+  }
+  return all_samples();
+}
+
+Fields SteppedBlocks::gradient(const Samples& seeds, bool restart) {
+  for (Block& block : blocks_) block.stepper->start_adjoint();
+  for (int r = case_.problem.rounds() - 1; r >= 0; --r) {
+    for (Block& block : blocks_) {
+      std::vector<Sample> own;
+      for (const Sample& sample : block.samples) {
+        if (sample.step / case_.problem.round_steps != r) continue;
+        own.push_back(seeds.at(grid_.global_index(block.cells.owned().cell(sample.cell))));
+        own.back().cell = sample.cell;
+      }
+      block.stepper->retreat(round(r), r, own);
+      if (restart) block.stepper->set_accumulators(block.stepper->accumulators());
+    }
+    for_each_ghost(Vector::adjoint, [&](double& ghost, double& owner) {
+      trace_.push_back(ghost);
+      owner += std::exchange(ghost, 0);
+    });
+  }
+  Fields gradient;
+  for (Block& block : blocks_) {
+    std::ranges::copy(block.stepper->accumulators(), std::back_inserter(trace_));
+    Fields own;
+    block.stepper->fold(own);
+    for (const auto& field : own) {
+      Values& sum = gradient.try_emplace(field.first, grid_.box().size()).first->second;
+      block.cells.for_each(block.cells.padded(), [&](Index cell, std::size_t i) {
+        sum[grid_.global_index(cell)] += field.second[i];
+      });
+    }
+  }
+  return gradient;
+}
+
+Values SteppedBlocks::gather(Vector vector, int field) {
+  Values values(grid_.box().size());
+  for (Block& block : blocks_) {
+    block.cells.for_each(block.cells.owned(), [&](Index cell, std::size_t) {
+      values[grid_.global_index(cell)] =
+          block.stepper->values(vector, field)[block.stepper->offset(cell)];
+    });
+  }
+  return values;
+}
+
+Round SteppedBlocks::round(int number) const {
+  const int k = case_.problem.round_steps;
+  return {number * k, std::min(k, case_.problem.steps - number * k)};
+}
+
+Fields SteppedBlocks::padded(const Block& block, const Fields& global) const {
+  Fields fields;
+  for (const auto& field : global) {
+    Values& values = fields[field.first];
+    block.cells.for_each(block.cells.padded(), [&](Index cell, std::size_t) {
+      values.push_back(field.second[grid_.global_index(cell)]);
+    });
+  }
+  return fields;
+}
+
+Samples SteppedBlocks::all_samples() const {
+  Samples samples;
+  for (const Block& block : blocks_) {
+    for (Sample sample : block.samples) {
+      const std::uint64_t place = grid_.global_index(block.cells.owned().cell(sample.cell));
+      sample.cell = place;
+      samples[place] = sample;
+    }
+  }
+  return samples;
+}
+
+void SteppedBlocks::for_each_ghost(Vector vector,
+                                   const std::function<void(double&, double&)>& visit) {
+  const Partition partition = case_.problem.partition();
+  const int states = static_cast<int>(case_.equation->info().states.size());
+  for (Block& block : blocks_) {
+    const Box inner = grid_.pad(block.cells.owned(), block.cells.depth() - 1);
+    block.cells.for_each(block.cells.padded(), [&](Index cell, std::size_t) {
+      if (block.cells.owned().contains(cell)) return;
+      Stepper& owner = *blocks_[partition.block_at(partition.place_of(cell))].stepper;
+      const std::size_t ghost = block.stepper->offset(cell);
+      const std::size_t owned = owner.offset(grid_.wrap(cell));
+      for (int field = 0; field < (inner.contains(cell) ? states : 1); ++field) {
+        visit(block.stepper->values(vector, field)[ghost], owner.values(vector, field)[owned]);
+      }
+    });
+  }
+}
+
+void SteppedBlocks::fill(Vector vector) {
+  for_each_ghost(vector, [](double& ghost, const double& owner) { ghost = owner; });
+}
+
+}  // namespace adhex::model

@@ -1,0 +1,169 @@
+// What every cardiac model's Stepper promises: exact derivatives, and bits that belong to the job.
+#include <gmock/gmock.h>
+
+#include <bit>
+#include <cmath>
+#include <cstdlib>
+
+#include "base/error.hpp"
+#include "model/tissue.hpp"
+#include "model/vectors.hpp"
+#include "unit/model/stepped_blocks.hpp"
+
+namespace adhex::model {
+namespace {
+
+using Bits = std::vector<std::uint64_t>;
+
+void append(Bits& bits, const Values& values) {
+  for (const double value : values) bits.push_back(std::bit_cast<std::uint64_t>(value));
+}
+
+void append(Bits& bits, const Samples& samples) {
+  for (const auto& [cell, s] : samples)
+    append(bits, {1.0 * s.cell, 1.0 * s.step, s.before, s.after});
+}
+
+Bits forward_bits(const TissueCase& given, bool taped) {
+  SteppedBlocks blocks(given);
+  Bits bits;
+  append(bits, blocks.forward(taped));
+  for (const int field : {0, 1}) append(bits, blocks.gather(Vector::state, field));
+  return bits;
+}
+
+Bits gradient_bits(SteppedBlocks& blocks, bool restart = false) {
+  Bits bits;
+  for (const auto& field : blocks.gradient(blocks.forward(true), restart))
+    append(bits, field.second);
+  return bits;
+}
+
+class CapVectors {
+ public:
+  explicit CapVectors(std::string_view name) { setenv("ADHEX_VECTORS", name.data(), 1); }
+  ~CapVectors() { unsetenv("ADHEX_VECTORS"); }
+};
+
+class EachModel : public ::testing::TestWithParam<const Equation*> {
+ protected:
+  /// Every other case varies all parameters. A model with many states gets fewer cases.
+  static void for_each_case(int count, const std::function<void(TissueCase&)>& check) {
+    const EquationInfo& info = GetParam()->info();
+    for (std::uint64_t seed = 0; seed < std::max<std::size_t>(count * 2 / info.states.size(), 4);
+         ++seed) {
+      SCOPED_TRACE(seed);
+      TissueCase given(seed, info.name);
+      given.problem.round_steps = std::min(given.problem.round_steps, info.round_steps + 1);
+      if (seed / 2 % 2 == 1) given.vary_all();
+      check(given);
+    }
+  }
+};
+
+TEST_P(EachModel, ForwardBitsDependOnNeitherBlocksNorDepthNorTape) {
+  for_each_case(24, [](TissueCase& given) {
+    const Bits in_blocks = forward_bits(given, given.seed % 2 == 0);
+    given.problem.block_counts = {1, 1, 1};
+    given.problem.round_steps = given.problem.round_steps == 1 ? 9 : 1;
+    EXPECT_EQ(forward_bits(given, false), in_blocks);
+  });
+}
+
+TEST_P(EachModel, AdjointIsTheTransposeOfTheTangent) {
+  int checked = 0;
+  for_each_case(24, [&](TissueCase& given) {
+    SteppedBlocks blocks(given);
+    const Fields direction = given.direction();
+    const Samples tangents = blocks.tangents(direction);
+    blocks.forward(true);
+    long double forward = 0;
+    for (const auto& [cell, s] : tangents) forward += s.before * s.before + s.after * s.after;
+    long double reverse = 0;
+    for (const auto& [name, gradient] : blocks.gradient(tangents)) {
+      for (std::size_t i = 0; i < gradient.size(); ++i)
+        reverse += gradient[i] * direction.at(name)[i];
+    }
+    EXPECT_LE(std::abs(forward - reverse), 1e-12 * forward);
+    checked += forward > 0 ? 1 : 0;
+  });
+  EXPECT_GE(checked, 3);
+}
+
+TEST_P(EachModel, TangentAgreesWithCentralDifferences) {
+  for_each_case(8, [](TissueCase& given) {
+    constexpr double distance = 1e-7;
+    const Fields direction = given.direction();
+    const auto final_voltage = [&](double moved) {
+      SteppedBlocks blocks(given.moved(direction, moved));
+      blocks.forward();
+      return blocks.gather(Vector::state, 0);
+    };
+    const Values above = final_voltage(distance);
+    const Values below = final_voltage(-distance);
+    SteppedBlocks blocks(given);
+    blocks.tangents(direction);
+    EXPECT_EQ(blocks.gather(Vector::state, 0), final_voltage(0));
+    const Values tangent = blocks.gather(Vector::tangent, 0);
+    const double scale = std::max(-std::ranges::min(above), std::ranges::max(above));
+    for (std::size_t i = 0; i < tangent.size(); ++i) {
+      ASSERT_NEAR(tangent[i], (above[i] - below[i]) / (2 * distance), 1e-6 * scale);
+    }
+  });
+}
+
+TEST_P(EachModel, EveryVectorWidthGivesTheSameBits) {
+  for_each_case(12, [](TissueCase& given) {
+    std::vector<Bits> all;
+    for (const std::string_view name : vectors_names) {
+      const CapVectors cap(name);
+      SteppedBlocks blocks(given);
+      Bits& bits = all.emplace_back(gradient_bits(blocks));
+      append(bits, blocks.trace());
+      append(bits, blocks.tangents(given.direction()));
+    }
+    EXPECT_TRUE(all[0] == all[1] && all[0] == all[2]);
+  });
+}
+
+TEST_P(EachModel, ASecondRunAndRestoredAccumulatorsGiveTheSameBits) {
+  for_each_case(8, [](TissueCase& given) {
+    SteppedBlocks blocks(given);
+    const Bits first = gradient_bits(blocks);
+    EXPECT_EQ(gradient_bits(blocks, true), first);
+  });
+}
+
+TEST_P(EachModel, UniformFieldsGiveTheBitsOfNumbers) {
+  TissueCase given(3, GetParam()->info().name);
+  given.problem.round_steps = 1;
+  const Bits expected = forward_bits(given, false);
+  for (Parameter& p : std::span(given.problem.parameters).subspan(first_cell_parameter)) {
+    given.fields[p.name].assign(given.problem.grid.box().size(), *std::exchange(p.uniform, {}));
+  }
+  EXPECT_EQ(forward_bits(given, false), expected);
+}
+
+INSTANTIATE_TEST_SUITE_P(Stepper, EachModel, ::testing::ValuesIn(equations()),
+                         [](const auto& test) {
+                           std::string name = test.param->info().name;
+                           std::ranges::replace(name, '-', '_');
+                           return name;
+                         });
+
+TEST(Vectors, EveryWidthGivesTheKnownGradient) {
+  for (const std::string_view name : vectors_names) {
+    const CapVectors cap(name);
+    EXPECT_TRUE(arithmetic_is_sound()) << name;
+  }
+}
+
+TEST(Vectors, TheCapIsObeyedAndAnUnknownOneIsRefused) {
+  const CapVectors portable("portable");
+  EXPECT_EQ(usable_vectors(), Vectors::portable);
+  const CapVectors unknown("sse9");
+  EXPECT_THAT(usable_vectors, ::testing::ThrowsMessage<Failure>(::testing::HasSubstr("sse9")));
+}
+
+}  // namespace
+}  // namespace adhex::model

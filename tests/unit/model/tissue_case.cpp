@@ -1,0 +1,112 @@
+#include "unit/model/tissue_case.hpp"
+
+#include "model/tissue.hpp"
+
+namespace adhex::model {
+namespace {
+
+Values seeded_field(const Grid& grid, std::uint64_t seed, double middle, double spread) {
+  Values values(grid.box().size());
+  for (std::size_t i = 0; i < values.size(); ++i) {
+    values[i] = middle + spread * seeded_uniform(seed, i);
+  }
+  return values;
+}
+
+/// Whole pencils go missing, and rows end and start again.
+testing::Tissue slotted(const Grid& grid, std::uint64_t seed) {
+  return [=](Index cell) {
+    const Index brick{cell[0] / 3, cell[1] / 3, cell[2] / 7};
+    return seeded_uniform(seed, grid.box().index(brick)) < 0.3;
+  };
+}
+
+/// One of each shape. They overlap, and switch within rounds.
+Beat paced(const Grid& grid, double amplitude) {
+  using enum Stimulus::Shape;
+  const Point corner = grid.position(grid.shape - Index{1, 1, 1});
+  const Point middle{corner[0] / 2, corner[1] / 2, corner[2] / 2};
+  return {.stimuli = {
+              {.shape = sphere,
+               .center = corner,
+               .radius = 0.9,
+               .end_step = 21,
+               .amplitude = amplitude},
+              {.shape = box, .hi = middle, .first_step = 3, .end_step = 34, .amplitude = amplitude},
+              {.shape = region,
+               .region = "paced",
+               .first_step = 7,
+               .end_step = 18,
+               .amplitude = amplitude / 3}}};
+}
+
+}  // namespace
+
+TissueCase::TissueCase(std::uint64_t seed, std::string_view model)
+    : seed(seed), equation(find_equation(model)) {
+  Partition partition = testing::random_partition(seed);
+  Grid& grid = partition.grid;
+  if (seed % 4 == 1) {
+    if (!grid.thin(1)) grid.shape[1] += 14;
+    if (!grid.thin(2)) grid.shape[2] += 14;
+  }
+  tissue = seed % 8 == 1 ? slotted(grid, seed) : testing::random_tissue(grid, seed);
+  const EquationInfo& info = equation->info();
+  const double rise = *info.parameters[threshold_parameter].fallback - info.states[0].initial;
+  problem = {.grid = grid,
+             .block_counts = partition.counts,
+             .round_steps = 1 + static_cast<int>(seed % 5),
+             .dt = 0.02,
+             .steps = 47,
+             .model = info.name,
+             .beats = {paced(grid, 3 * rise)}};
+  for (const ParameterInfo& p : info.parameters) problem.parameters.push_back({p.name, p.fallback});
+  vary(0, 0.3);
+  vary(1, 0.1);
+  for (const int fibre : {2, 3, 4}) {
+    vary(fibre, 0);
+    fields[problem.parameters[fibre].name] = seeded_field(grid, seed + fibre, 0.3, 1);
+  }
+  for (const double x : seeded_field(grid, seed, 0, 1)) fields["paced"].push_back(x > 0.5);
+}
+
+void TissueCase::vary(std::size_t parameter, double middle) {
+  Parameter& varied = problem.parameters[parameter];
+  varied = {varied.name, std::nullopt, true};
+  fields[varied.name] = seeded_field(problem.grid, seed + parameter, middle, middle / 10);
+}
+
+void TissueCase::vary_all() {
+  for (std::size_t i = 0; i < problem.parameters.size(); ++i) {
+    const std::optional<double> uniform = problem.parameters[i].uniform;
+    if (uniform && equation->info().parameters[i].may_vary) vary(i, *uniform);
+  }
+}
+
+double TissueCase::value(std::size_t parameter, Index cell) const {
+  const Parameter& p = problem.parameters[parameter];
+  return p.uniform ? *p.uniform : fields.at(p.name)[problem.grid.global_index(cell)];
+}
+
+Fields TissueCase::direction() const {
+  Fields direction;
+  for (std::size_t i = 0; i < problem.parameters.size(); ++i) {
+    if (!problem.parameters[i].differentiate) continue;
+    Values& change = direction[problem.parameters[i].name];
+    change = seeded_field(problem.grid, seed + 1000 + i, 0.5, 1);
+    problem.grid.box().for_each(
+        [&](Index cell) { change[problem.grid.global_index(cell)] *= value(i, cell); });
+  }
+  return direction;
+}
+
+TissueCase TissueCase::moved(const Fields& direction, double distance) const {
+  TissueCase result = *this;
+  for (const auto& [name, change] : direction) {
+    for (std::size_t i = 0; i < change.size(); ++i)
+      result.fields.at(name)[i] += distance * change[i];
+  }
+  return result;
+}
+
+}  // namespace adhex::model

@@ -1,0 +1,31 @@
+// A seeded small cardiac problem with every input as an array over the whole grid.
+#pragma once
+
+#include <string_view>
+
+#include "model/equation.hpp"
+#include "support/random_grid.hpp"
+
+namespace adhex::model {
+
+struct TissueCase {
+  /// Conductivities and fibres are fields, and are differentiated.
+  TissueCase(std::uint64_t seed, std::string_view model = "mitchell-schaeffer");
+
+  /// Makes the parameter a differentiated field that varies by a tenth around `middle`.
+  void vary(std::size_t parameter, double middle);
+  void vary_all();
+
+  double value(std::size_t parameter, Index cell) const;
+  /// A seeded change of each differentiated parameter, in proportion to its values.
+  Fields direction() const;
+  TissueCase moved(const Fields& direction, double distance) const;
+
+  std::uint64_t seed;
+  const Equation* equation;
+  Problem problem;
+  testing::Tissue tissue;
+  Fields fields;
+};
+
+}  // namespace adhex::model
