@@ -1,12 +1,14 @@
 #include "client/local_cluster.hpp"
 
 #include <fcntl.h>
+#include <fmt/ranges.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <array>
 #include <csignal>
 #include <future>
+#include <mutex>
 
 #include "os/real_host.hpp"
 #include "os/socket.hpp"
@@ -50,7 +52,8 @@ struct LocalCluster::Parts {
   Lifeline lifeline;
   std::optional<os::RealHost> host;
   std::vector<os::Process> nodes;
-  std::future<void> leading;
+  std::mutex mutex;  ///< For `nodes`.
+  std::shared_future<void> leading;
 };
 
 LocalCluster::LocalCluster(const LocalNodes& nodes, const StartLeader& start_leader)
@@ -82,7 +85,7 @@ LocalCluster::LocalCluster(const LocalNodes& nodes, const StartLeader& start_lea
 
 LocalCluster::~LocalCluster() {
   parts_->host->stop();
-  if (parts_->leading.valid()) parts_->leading.wait();
+  parts_->leading.wait();
   for (os::Process& node : parts_->nodes) node.signal(SIGKILL);
 }
 
@@ -94,13 +97,22 @@ std::vector<pid_t> LocalCluster::pids() const {
   return pids;
 }
 
+std::vector<NodeName> LocalCluster::ended() {
+  const std::lock_guard lock(parts_->mutex);
+  std::vector<NodeName> names;
+  for (std::size_t i = 0; i < parts_->nodes.size(); ++i) {
+    if (parts_->nodes[i].exit_code()) names.push_back(local_node_name(i));
+  }
+  return names;
+}
+
 void LocalCluster::check_alive() {
-  std::future<void>& leading = parts_->leading;
-  if (!leading.valid()) fail("the local cluster's leader has ended");
+  const std::shared_future<void> leading = parts_->leading;
   if (leading.wait_for(Duration()) == std::future_status::ready) leading.get();
-  const auto has_ended = [](os::Process& node) { return node.exit_code().has_value(); };
-  if (std::all_of(parts_->nodes.begin(), parts_->nodes.end(), has_ended)) {
-    refuse("every node has ended, the first with code {}", *parts_->nodes.front().exit_code());
+  const std::vector<NodeName> lost = ended();
+  const std::size_t count = parts_->nodes.size();
+  if (count - lost.size() < std::min<std::size_t>(2, count)) {
+    refuse("too few nodes are left to finish the job: {} ended", fmt::join(lost, ", "));
   }
 }
 

@@ -28,7 +28,9 @@ class LocalCluster {
   const os::ClusterConfig& config() const;
   /// Of the computing nodes, in the order in which config() lists them.
   std::vector<pid_t> pids() const;
-  /// Throws a Failure once every computing node has ended, since no job can finish then.
+  /// The computing nodes whose processes have ended. Any thread may call this and check_alive().
+  std::vector<NodeName> ended();
+  /// Throws a Failure once too few nodes are left to finish a job: two, or the only one.
   void check_alive();
 
  private:
