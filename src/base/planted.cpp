@@ -2,16 +2,19 @@
 
 namespace adhex {
 namespace {
-std::string_view& current_bug() {
-  static std::string_view bug;
-  return bug;
-}
+std::string_view current_bug;
+int current_place = 0;
 }  // namespace
 
-bool planted(std::string_view bug) { return current_bug() == bug; }
+bool planted(std::string_view bug) { return current_bug == bug; }
 
-PlantBug::PlantBug(std::string_view bug) { current_bug() = bug; }
+int planted_place() { return current_place; }
 
-PlantBug::~PlantBug() { current_bug() = {}; }
+PlantBug::PlantBug(std::string_view bug, int place) {
+  current_bug = bug;
+  current_place = place;
+}
+
+PlantBug::~PlantBug() { current_bug = {}; }
 
 }  // namespace adhex

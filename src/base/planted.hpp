@@ -9,10 +9,13 @@ namespace adhex {
 /// Whether the bug of this name is switched on.
 bool planted(std::string_view bug);
 
+/// Where the bug is to strike, for bugs that can strike in several places.
+int planted_place();
+
 /// Switches one bug on while it lives. `bug` must outlive it.
 class PlantBug {
  public:
-  explicit PlantBug(std::string_view bug);
+  explicit PlantBug(std::string_view bug, int place = 0);
   ~PlantBug();
   PlantBug(const PlantBug&) = delete;
   PlantBug& operator=(const PlantBug&) = delete;

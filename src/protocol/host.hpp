@@ -70,7 +70,7 @@ class Host {
   virtual ~Host() = default;
 
   virtual const NodeName& name() const = 0;
-  /// Monotonic, and comparable on this node only.
+  /// Monotonic, and comparable on this node only. A Task may call it too.
   virtual Duration now() const = 0;
   virtual void after(Duration delay, Callback callback) = 0;
   virtual std::uint64_t random() = 0;

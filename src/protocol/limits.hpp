@@ -21,6 +21,7 @@ inline constexpr std::size_t beats = 64;
 inline constexpr std::size_t stimuli_per_beat = 4096;
 inline constexpr std::size_t inputs = 512;
 inline constexpr int iterations = 5000;
+inline constexpr int regions = 4096;
 inline constexpr std::size_t name_length = 200;  ///< Of a label, a queue, a token or an input.
 
 // Sizes. One transaction holds at most a job, a save or an outcome, and a few small records.

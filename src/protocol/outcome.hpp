@@ -46,7 +46,11 @@ struct Standing {
   NodeName waiting_for;  ///< The node that has had the least time to spare lately.
   std::string note;      ///< Why it is delayed, if it is.
   Effort effort;         ///< In this epoch.
-  ADHEX_FIELDS(position, saved, fraction_done, waiting_for, note, effort)
+  /// For each node, its threads' cell-steps for each second that they ran lately; 0 if unknown.
+  std::vector<float> rates;
+  /// What the plan still has to compute for this evaluation, once there is a plan.
+  std::optional<std::uint64_t> cell_steps_left;
+  ADHEX_FIELDS(position, saved, fraction_done, waiting_for, note, effort, rates, cell_steps_left)
 };
 
 struct Recovery {

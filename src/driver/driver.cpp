@@ -1,0 +1,195 @@
+#include "driver/driver.hpp"
+
+#include <algorithm>
+
+#include "base/codec.hpp"
+#include "halo/exchange.hpp"
+
+namespace adhex::driver {
+namespace {
+
+constexpr Duration longest_yield = std::chrono::seconds(10);
+
+}  // namespace
+
+Driver::Driver(Host& host, Leadership& leadership, Assignment assignment)
+    : host_(host),
+      leadership_(leadership),
+      assignment_(std::move(assignment)),
+      root_(host, {assignment_.placement.nodes.front()}, assignment_.silence),
+      pacer_(assignment_.job.problem.rounds(), host.now()),
+      late_(host.now()),
+      order_{.job = assignment_.id, .epoch = assignment_.epoch},
+      started_(host.now()) {
+  host.after({}, lifetime_.bind([this] { guarded([this] { begin(); }); }));
+  lifetime_.repeat(host, order_period, [this] { guarded([this] { tick(); }); });
+}
+
+template <class Action>
+void Driver::guarded(Action&& action) {
+  if (ended_) return;
+  try {
+    const FlushSubnormals flush;
+    action();
+  } catch (const halo::Unsound& error) {
+    end_epoch({.cause = error.what(), .unsound = true});
+  } catch (const Failure& failure) {
+    ended_ = true;
+    dismiss();
+    leadership_.give_up(assignment_.id, epoch(), failure.what());
+  }
+}
+
+void Driver::begin() {
+  const Job& job = assignment_.job;
+  if (!work_) work_.emplace(assignment_);
+  list_recoveries();
+  const auto& every = job.resources.save_every;
+  saving_ = !assignment_.single_machine && job.kind != JobKind::verify && every != 0;
+  if (saving_ && every) order_.save_plan.every = std::max(*every / job.problem.round_steps, 1);
+  const auto& progress = assignment_.progress;
+  order_.setup = encode(Setup{job_as_run(job), assignment_.placement,
+                              progress ? progress->manifest : Manifest(), assignment_.silence});
+  run_program();
+}
+
+void Driver::tick() {
+  if (need_ == nullptr) return;
+  if (late_.was_absent(host_.now())) root_.forgive();
+  report_ = root_.only_report();
+  pace_saves();
+  root_.send(order_);
+  time_recoveries();
+  watch();
+  if (!ended_ && !recording_ && yielding_ && host_.now() > yield_by_) end_epoch({*yielding_});
+}
+
+void Driver::hear(const NodeName& from, Report report) {
+  if (need_ == nullptr) return;
+  guarded([&] {
+    root_.hear(from, std::move(report));
+    report_ = root_.only_report();
+    work_->saves.hear(report_.saves);
+    watch();
+    if (!ended_) advance();
+  });
+}
+
+void Driver::advance() {
+  if (!recording_) {
+    if (auto progress = work_->saves.next_record()) {
+      record(std::move(*progress), [this] { yielding_ ? end_epoch({*yielding_}) : advance(); });
+    }
+  }
+  auto* const* dispatch = std::get_if<Dispatch*>(need_);
+  if (dispatch == nullptr) {
+    if (work_->saves.kept() && !recording_) run_program();
+  } else if (report_.done && report_.stage == order_.stage_number) {
+    (*dispatch)->totals = report_.totals;
+    if (!loaded_) pacer_.saved(*(loaded_ = host_.now()));
+    run_program();
+  }
+}
+
+void Driver::run_program() {
+  need_ = work_->program.resume();
+  if (need_ == nullptr) return finish();
+  if (work_->saves.exhausted()) yield("the epoch has run out of numbers for its saves");
+  auto* const* dispatch = std::get_if<Dispatch*>(need_);
+  if (dispatch == nullptr) return advance();
+  order_.stage = encode((*dispatch)->stage);
+  order_.stage_number = (*dispatch)->stage.number;
+  root_.send(order_);
+}
+
+void Driver::record(Progress progress, const Callback& then) {
+  recording_ = true;
+  progress.epoch = epoch();
+  progress.recoveries = recoveries_;
+  leadership_.record(assignment_.id, progress, lifetime_.bind([this, progress, then] {
+    recording_ = false;
+    work_->saves.recorded(progress);
+    order_.recorded = progress.save;
+    if (progress.position.phase == Phase::loading) pacer_.saved(host_.now());
+    guarded(then);
+  }));
+}
+
+void Driver::pace_saves() {
+  const auto first_save = work_->saves.first_save();
+  if (!saving_ || !first_save || report_.stage != order_.stage_number) return;
+  if (order_.save_plan.every != 0 && !yielding_) return;
+  order_.save_plan.next = pacer_.plan(host_.now(), *first_save, report_, order_.recorded);
+}
+
+void Driver::watch() {
+  if (report_.fault) handle(*report_.fault);
+  if (!report_.fault) missing_since_.reset();
+  if (report_.silences.empty()) silent_since_.reset();
+  if (ended_ || report_.silences.empty()) return;
+  // One period more brings in the other witnesses, by which the leader tells who is at fault.
+  if (!silent_since_) silent_since_ = host_.now();
+  if (host_.now() - *silent_since_ < order_period) return;
+  const Trouble::Silence& first = report_.silences.front();
+  end_epoch(
+      {fmt::format("{} heard nothing from {}", first.witness, first.suspect), report_.silences});
+}
+
+void Driver::handle(const Fault& fault) {
+  if (fault.kind == Fault::Kind::refused) refuse("{}", fault.message);
+  if (fault.kind == Fault::Kind::unsound) throw halo::Unsound(fault.message);
+  if (!missing_since_) missing_since_ = host_.now();
+  if (recording_ || host_.now() - *missing_since_ < assignment_.silence) return;
+  const bool lost = fault.kind == Fault::Kind::lost;
+  if (fault.item.empty() && lost) refuse("{}; submit the job again", fault.message);
+  if (fault.item.empty() || (!lost && work_->saves.is_precious(fault.item))) return;
+  record(work_->saves.fallback(fault.item), [this, cause = fault.message] { end_epoch({cause}); });
+}
+
+void Driver::end_epoch(const Trouble& trouble) {
+  ended_ = true;
+  leadership_.report(assignment_.id, epoch(), trouble);
+}
+
+void Driver::finish() {
+  time_recoveries();
+  Outcome outcome = std::move(work_->program.outcome());
+  const bool first = assignment_.seconds_so_far == 0;
+  outcome.seconds =
+      assignment_.seconds_so_far + seconds(host_.now() - (first ? *loaded_ : started_));
+  outcome.load_seconds = seconds(*loaded_ - started_);
+  outcome.effort = work_->program.earlier_effort();
+  outcome.effort.add(report_.effort);
+  outcome.recoveries = recoveries_;
+  outcome.nodes = static_cast<std::uint32_t>(assignment_.shares.size());
+  for (const Share& share : assignment_.shares) outcome.threads += share.threads;
+  ended_ = true;
+  dismiss();
+  leadership_.finish(assignment_.id, epoch(), outcome);
+}
+
+void Driver::dismiss() {
+  order_.job_over = true;
+  leave();
+}
+
+void Driver::leave() {
+  order_.dismiss = true;
+  root_.send(order_);
+}
+
+void Driver::stop_fit() {
+  guarded([this] {
+    if (!work_) work_.emplace(assignment_);
+    work_->program.stop_fit();
+  });
+}
+
+void Driver::yield(const std::string& cause) {
+  if (yielding_) return;
+  yielding_ = cause;
+  yield_by_ = host_.now() + (saving_ && loaded_ ? longest_yield : Duration());
+  pacer_.hurry();
+}
+
+}  // namespace adhex::driver

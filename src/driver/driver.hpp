@@ -1,0 +1,79 @@
+// One job's driver, for one epoch. It runs the Program through the tree of workers, has saves
+// recorded, and ends the epoch at the first trouble that the workers can't repair among themselves.
+#pragma once
+
+#include "driver/drivers.hpp"
+#include "driver/program.hpp"
+#include "driver/save_pacer.hpp"
+#include "protocol/branches.hpp"
+
+namespace adhex::driver {
+
+class Driver {
+ public:
+  Driver(Host& host, Leadership& leadership, Assignment assignment);
+
+  Epoch epoch() const { return assignment_.epoch; }
+  void hear(const NodeName& from, Report report);
+  void stop_fit();
+  void yield(const std::string& cause);
+  /// Has the workers stop. They keep their blocks for a while, in case a new epoch follows.
+  void leave();
+  Standing standing() const;
+
+ private:
+  struct Work {
+    explicit Work(const Assignment& assignment)
+        : plan(assignment), saves(assignment, plan), program(assignment, plan, saves) {}
+    Plan plan;
+    SaveBook saves;
+    Program program;
+  };
+
+  template <class Action>
+  void guarded(Action&& action);
+  void begin();
+  void tick();
+  void advance();
+  void run_program();
+  void finish();
+  void dismiss();
+  void watch();
+  void handle(const Fault& fault);
+  void pace_saves();
+  void record(Progress progress, const Callback& then);
+  void end_epoch(const Trouble& trouble);
+
+  // In driver_standing.cpp.
+  Position position() const;
+  void list_recoveries();
+  void time_recoveries();
+
+  Host& host_;
+  Leadership& leadership_;
+  Assignment assignment_;
+  std::optional<Work> work_;
+  Branches root_;
+  SavePacer pacer_;
+  LateTicks late_;
+  Order order_;
+  Report report_;
+  const Need* need_ = nullptr;
+
+  bool saving_ = false;
+  bool recording_ = false;
+  bool ended_ = false;
+  std::optional<std::string> yielding_;
+  Duration yield_by_{};
+  std::optional<Duration> silent_since_;
+  std::optional<Duration> missing_since_;
+
+  Duration started_;
+  std::optional<Duration> loaded_;
+  std::vector<Recovery> recoveries_;
+  /// Those of recoveries_ that the job has not yet made up, with when each began.
+  std::map<std::size_t, Duration> unrecovered_;
+  Lifetime lifetime_;
+};
+
+}  // namespace adhex::driver

@@ -1,0 +1,68 @@
+// What a driver tells of its job: where it stands, and what each recovery has cost.
+#include <algorithm>
+
+#include "driver/driver.hpp"
+
+namespace adhex::driver {
+
+Position Driver::position() const {
+  const Position& beat = work_->program.position();
+  if (beat.phase != Phase::forward || need_ == nullptr) return beat;
+  auto* const* dispatch = std::get_if<Dispatch*>(need_);
+  const int first_tick = dispatch == nullptr ? 0 : (*dispatch)->stage.first_tick;
+  const bool current = report_.stage == order_.stage_number;
+  return work_->plan.at_tick(beat, current ? report_.slowest_tick : first_tick);
+}
+
+Standing Driver::standing() const {
+  if (!work_) return {};
+  const Program& program = work_->program;
+  Standing standing{.position = position(), .note = report_.note, .effort = report_.effort};
+  if (report_.fault) standing.note = report_.fault->message;
+  const auto& saved = work_->saves.last();
+  if (saved && !assignment_.single_machine) standing.saved = saved->position;
+
+  const std::uint64_t planned = program.planned_cell_steps();
+  standing.cell_steps_left = planned - std::min(planned, report_.effort.cell_steps);
+  const double left = static_cast<double>(*standing.cell_steps_left) /
+                      static_cast<double>(program.evaluation_cell_steps());
+  const int evaluations =
+      assignment_.job.kind == JobKind::fit ? assignment_.job.fit.iterations + 1 : 1;
+  standing.fraction_done =
+      std::clamp((program.iterations_done() + 1 - left) / evaluations, 0.0, 1.0);
+
+  standing.rates.resize(assignment_.placement.nodes.size());
+  for (const Pace& pace : report_.paces) standing.rates.at(pace.node) = pace.rate;
+  const auto busiest = std::ranges::max_element(report_.paces, {}, &Pace::busy);
+  if (busiest != report_.paces.end())
+    standing.waiting_for = assignment_.placement.nodes[busiest->node];
+  return standing;
+}
+
+/// What is redone is what this epoch's plan has left to compute, less what the last one's had.
+void Driver::list_recoveries() {
+  const Program& program = work_->program;
+  const Position saved = assignment_.progress ? assignment_.progress->position : Position();
+  if (assignment_.progress) recoveries_ = assignment_.progress->recoveries;
+  for (const Interruption& ended : assignment_.interruptions) {
+    const Standing& was = ended.standing;
+    const std::uint64_t evaluations = std::max(was.position.evaluation - saved.evaluation, 0);
+    const std::uint64_t left =
+        program.planned_cell_steps() + evaluations * program.evaluation_cell_steps();
+    unrecovered_[recoveries_.size()] =
+        started_ -
+        std::chrono::duration_cast<Duration>(std::chrono::duration<double>(ended.seconds_ago));
+    recoveries_.push_back({ended.cause, was.position, saved, ended.seconds_ago,
+                           left - std::min(left, was.cell_steps_left.value_or(left))});
+  }
+}
+
+void Driver::time_recoveries() {
+  std::erase_if(unrecovered_, [&](const auto& entry) {
+    Recovery& recovery = recoveries_[entry.first];
+    recovery.seconds = seconds(host_.now() - entry.second);
+    return loaded_ && comes_before(recovery.position, position());
+  });
+}
+
+}  // namespace adhex::driver

@@ -1,0 +1,65 @@
+#include "driver/drivers.hpp"
+
+#include <map>
+
+#include "driver/driver.hpp"
+
+namespace adhex::driver {
+
+class Drivers::Jobs {
+ public:
+  Jobs(Host& host, Leadership& leadership) : host(host), leadership(leadership) {
+    host.listen(Channel::driver, lifetime.bind([this](const NodeName& from, const Bytes& bytes) {
+      WorkMessage message = decode_work(bytes);
+      auto* report = std::get_if<Report>(&message);
+      Driver* driver = report == nullptr ? nullptr : find(report->job);
+      if (driver != nullptr && driver->epoch() == report->epoch) {
+        driver->hear(from, std::move(*report));
+      }
+    }));
+  }
+
+  Driver* find(JobId job) {
+    const auto found = drivers.find(job);
+    return found == drivers.end() ? nullptr : found->second.get();
+  }
+
+  Host& host;
+  Leadership& leadership;
+  std::map<JobId, std::unique_ptr<Driver>> drivers;
+  Lifetime lifetime;
+};
+
+Drivers::Drivers(Host& host, Leadership& leadership)
+    : jobs_(std::make_unique<Jobs>(host, leadership)) {}
+
+Drivers::~Drivers() = default;
+
+void Drivers::start(const Assignment& assignment) {
+  auto& driver = jobs_->drivers[assignment.id];
+  if (driver && driver->epoch() >= assignment.epoch) return;
+  driver = std::make_unique<Driver>(jobs_->host, jobs_->leadership, assignment);
+}
+
+void Drivers::end(JobId job) {
+  if (Driver* driver = jobs_->find(job)) driver->leave();
+  jobs_->drivers.erase(job);
+}
+
+void Drivers::stop_fit(JobId job) {
+  if (Driver* driver = jobs_->find(job)) driver->stop_fit();
+}
+
+void Drivers::yield(JobId job, const std::string& cause) {
+  if (Driver* driver = jobs_->find(job)) driver->yield(cause);
+}
+
+std::vector<Drivers::Running> Drivers::running() const {
+  std::vector<Running> running;
+  for (const auto& [job, driver] : jobs_->drivers) {
+    running.push_back({job, driver->epoch(), driver->standing()});
+  }
+  return running;
+}
+
+}  // namespace adhex::driver

@@ -1,0 +1,41 @@
+// The scalars that a driver needs, beside the saved pieces, to go on with a job.
+#pragma once
+
+#include <vector>
+
+#include "protocol/outcome.hpp"
+
+namespace adhex::driver {
+
+/// A finished beat.
+struct BeatState {
+  BeatOutcome outcome;
+  double weight = 0;
+  double held_out_weight = 0;
+  double unreached_weight = 0;
+  ADHEX_FIELDS(outcome, weight, held_out_weight, unreached_weight)
+};
+
+/// Of the evaluation that is under way.
+struct EvaluationState {
+  /// Whether `receipt` has the parameters' fill, which every epoch repeats.
+  bool prepared = false;
+  std::vector<BeatState> beats;
+  sweep::Receipt receipt;
+  ADHEX_FIELDS(prepared, beats, receipt)
+};
+
+struct JobState {
+  int evaluations = 0;     ///< Finished ones.
+  sweep::Receipt receipt;  ///< Theirs.
+  Bytes optimiser;
+  EvaluationState evaluation;
+  Effort earlier_effort;  ///< Of the epochs before the one that saved this.
+  ADHEX_FIELDS(evaluations, receipt, optimiser, evaluation, earlier_effort)
+};
+
+Bytes encode_state(const JobState& state);
+/// The state of a job that has not begun, if `bytes` is empty.
+JobState decode_state(const Bytes& bytes);
+
+}  // namespace adhex::driver

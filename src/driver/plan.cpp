@@ -1,0 +1,86 @@
+#include "driver/plan.hpp"
+
+#include <algorithm>
+
+#include "protocol/footprint.hpp"
+
+namespace adhex::driver {
+namespace {
+
+std::vector<Footprint> node_footprints(const Assignment& assignment) {
+  std::vector<Footprint> nodes(assignment.placement.nodes.size());
+  for (std::size_t i = 0; i < assignment.job.problem.blocks.size(); ++i) {
+    const Footprint block = footprint(assignment.job, assignment.job.problem.blocks[i]);
+    Footprint& node = nodes[assignment.placement.node_of_block[i]];
+    node.fixed += block.fixed;
+    node.per_slot += block.per_slot;
+    node.per_taped_round += block.per_taped_round;
+    node.disk += block.disk;
+  }
+  return nodes;
+}
+
+}  // namespace
+
+Plan::Plan(const Assignment& assignment) : problem_(assignment.job.problem) {
+  for (const model::BlockInfo& block : problem_.blocks) cells_ += block.cells;
+  const std::vector<Footprint> nodes = node_footprints(assignment);
+  std::vector<schedule::Budget> budgets;
+  for (std::size_t i = 0; i < nodes.size(); ++i) {
+    const Share& share = assignment.shares[i];
+    if (share.memory < nodes[i].least()) {
+      refuse("the blocks on {} need at least {} MiB of memory, and may use {} MiB",
+             assignment.placement.nodes[i], (nodes[i].least() >> 20) + 1, share.memory >> 20);
+    }
+    budgets.push_back({share.memory - nodes[i].fixed, nodes[i].per_slot, nodes[i].per_taped_round});
+    if (nodes[i].per_slot == 0) continue;
+    // A node holds about as much for others as for itself, and half of what is left stays free.
+    const std::uint64_t spare = share.disk - std::min(share.disk, 2 * nodes[i].disk);
+    most_bases_ = std::min(most_bases_, spare / (4 * nodes[i].per_slot));
+  }
+  if (assignment.job.kind == JobKind::forward) {
+    most_bases_ = 0;
+  } else {
+    shape_ = schedule::choose_shape(problem_.rounds(), budgets);
+  }
+}
+
+std::uint64_t Plan::cell_steps(const Resumption& from, bool reverse) const {
+  const int rounds = problem_.rounds();
+  std::uint64_t total = rounds - std::min(from.tick, rounds);
+  if (reverse) {
+    int end = from.tick <= rounds ? rounds : 2 * rounds - from.tick;
+    total = end;
+    for (auto base = from.bases.rbegin(); base != from.bases.rend(); ++base) {
+      if (*base >= end) continue;
+      total += schedule::computed_rounds(end - *base, *shape_);
+      end = *base;
+    }
+    total += schedule::computed_rounds(end, *shape_);
+  }
+  const double steps_per_round = static_cast<double>(problem_.steps) / rounds;
+  return static_cast<std::uint64_t>(static_cast<double>(total) * steps_per_round) * cells_;
+}
+
+int Plan::tick_of(const Position& position) const {
+  const int round = position.step / problem_.round_steps;
+  return position.phase == Phase::reverse ? 2 * problem_.rounds() - round : round;
+}
+
+Position Plan::at_tick(Position beat, int tick) const {
+  const int rounds = problem_.rounds();
+  beat.phase = tick <= rounds ? Phase::forward : Phase::reverse;
+  const int round = tick <= rounds ? tick : 2 * rounds - tick;
+  beat.step = std::min(round * problem_.round_steps, problem_.steps);
+  return beat;
+}
+
+bool comes_before(const Position& left, const Position& right) {
+  const auto key = [](const Position& at) {
+    return std::tuple(at.evaluation, at.beat, at.phase,
+                      at.phase == Phase::reverse ? -at.step : at.step);
+  };
+  return key(left) < key(right);
+}
+
+}  // namespace adhex::driver

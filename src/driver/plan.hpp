@@ -1,0 +1,47 @@
+// How an epoch's nodes will get through a beat within their memory and disks. Nothing here changes
+// a bit of the result.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "protocol/assignment.hpp"
+#include "schedule/schedule.hpp"
+
+namespace adhex::driver {
+
+/// Where a beat goes on from.
+struct Resumption {
+  int tick = 0;            ///< See sweep/saves.hpp.
+  std::vector<int> bases;  ///< The rounds, in order, whose states are saved.
+};
+
+class Plan {
+ public:
+  /// Throws a refusal, with the numbers, if some node's blocks can't fit its memory.
+  explicit Plan(const Assignment& assignment);
+
+  /// Nothing for a forward job.
+  const std::optional<schedule::Shape>& shape() const { return shape_; }
+
+  /// How many forward states the disks can keep for a recovery in reverse.
+  std::size_t most_bases() const { return most_bases_; }
+
+  /// The cell-steps from `from` to the end of its beat, recomputation included.
+  std::uint64_t cell_steps(const Resumption& from, bool reverse) const;
+
+  int tick_of(const Position& position) const;
+  /// Sets the phase and the step.
+  Position at_tick(Position beat, int tick) const;
+
+ private:
+  const model::Problem& problem_;
+  std::uint64_t cells_ = 0;
+  std::optional<schedule::Shape> shape_;
+  std::size_t most_bases_ = 64;
+};
+
+/// Orders the places in a job.
+bool comes_before(const Position& left, const Position& right);
+
+}  // namespace adhex::driver

@@ -1,0 +1,234 @@
+#include "driver/program.hpp"
+
+#include <cmath>
+
+#include "halo/exchange.hpp"
+#include "model/loss.hpp"
+
+namespace adhex::driver {
+namespace {
+
+using model::Observation;
+
+BeatState beat_state(const model::Beat& beat, const std::vector<ExactSum>& sums, double offset) {
+  BeatState state{.weight = sums[model::sum_weight].value(),
+                  .held_out_weight = sums[model::sum_held_out_weight].value(),
+                  .unreached_weight = sums[model::sum_unreached_weight].value()};
+  BeatOutcome& outcome = state.outcome;
+  outcome.offset = offset;
+  outcome.unactivated = static_cast<std::uint64_t>(sums[model::loss_sums].value());
+  outcome.late = static_cast<std::uint64_t>(sums[model::loss_sums + 1].value());
+  if (beat.observation == Observation::cotangent) {
+    outcome.misfit = sums[model::sum_residual].value();
+  } else if (state.weight > 0) {
+    outcome.misfit = sums[model::sum_square].value() / state.weight / 2;
+    outcome.rms = std::sqrt(2 * outcome.misfit);
+  }
+  if (state.held_out_weight > 0) {
+    outcome.held_out_rms =
+        std::sqrt(sums[model::sum_held_out_square].value() / state.held_out_weight);
+  }
+  return state;
+}
+
+}  // namespace
+
+Job job_as_run(Job job) {
+  for (model::Parameter& parameter : job.problem.parameters) {
+    if (job.kind == JobKind::verify && parameter.differentiate) parameter.uniform.reset();
+  }
+  return job;
+}
+
+Program::Program(const Assignment& assignment, const Plan& plan, SaveBook& saves)
+    : assignment_(assignment),
+      problem_(assignment.job.problem),
+      plan_(plan),
+      saves_(saves),
+      state_(decode_state(assignment.progress ? assignment.progress->state : Bytes())),
+      position_{state_.evaluations, static_cast<int>(state_.evaluation.beats.size())} {
+  for (const Interruption& ended : assignment.interruptions) {
+    state_.earlier_effort.add(ended.standing.effort);
+  }
+  plan_evaluation(assignment.job.kind != JobKind::forward);
+  port_.start(run());
+}
+
+Routine Program::run() {
+  co_await load();
+  const JobKind kind = assignment_.job.kind;
+  if (kind == JobKind::fit) {
+    co_await fit();
+  } else if (kind == JobKind::verify) {
+    co_await verify();
+  } else {
+    co_await evaluate(Ops(), kind == JobKind::gradient);
+    outcome_.loss = misfit();
+    sweep::Names outputs = activation_names(problem_.beats.size());
+    for (const std::string& name : differentiated()) {
+      if (kind == JobKind::gradient) outputs.push_back(model::gradient_name(name));
+    }
+    co_await finish(std::move(outputs));
+  }
+  outcome_.misfit = misfit();
+  for (const BeatState& beat : beats_) outcome_.beats.push_back(beat.outcome);
+  outcome_.receipt = state_.receipt;
+}
+
+Routine Program::stage(Ops ops, sweep::Totals& totals, int first_tick) {
+  Dispatch dispatch;
+  dispatch.stage = {++stages_, std::move(ops), first_tick};
+  co_await port_.ask(&dispatch);
+  totals = std::move(dispatch.totals);
+  if (!totals.receipt.balanced()) {
+    throw halo::Unsound(fmt::format("the ledgers disagree: {} expected, {} sent and {} applied",
+                                    totals.receipt.expected, totals.receipt.sent,
+                                    totals.receipt.applied));
+  }
+}
+
+Routine Program::await_kept() {
+  if (!saves_.kept()) co_await port_.ask(AwaitKept());
+}
+
+Routine Program::load() {
+  const Job& job = assignment_.job;
+  sweep::Load load{.larchmont_seed = job.larchmont_seed, .as_guess = job.kind == JobKind::fit};
+  for (const auto& input : job.inputs) {
+    if (input.first == model::mask_name) {
+      load.masked = true;
+    } else {
+      load.inputs.push_back(input.first);
+    }
+  }
+  for (const model::Parameter& parameter : problem_.parameters) {
+    if (job.kind == JobKind::verify && parameter.differentiate && parameter.uniform) {
+      load.constants[parameter.name] = *parameter.uniform;
+    }
+  }
+  Ops ops{std::move(load)};
+  sweep::Totals totals;
+  co_await stage(std::move(ops), totals);
+  outcome_.computed_cells = static_cast<std::uint64_t>(totals.sums[0].value());
+  position_.phase = Phase::forward;
+}
+
+sweep::Names Program::activation_names(std::size_t beats) const {
+  sweep::Names names;
+  for (int beat = 0; std::cmp_less(beat, beats); ++beat)
+    names.push_back(model::activation_name(beat));
+  return names;
+}
+
+sweep::Names Program::differentiated() const {
+  sweep::Names names;
+  for (const model::Parameter& parameter : problem_.parameters) {
+    if (parameter.differentiate) names.push_back(parameter.name);
+  }
+  return names;
+}
+
+/// What the finished beats of this evaluation have left for later.
+sweep::Names Program::carried(bool reverse) const {
+  const std::size_t finished = state_.evaluation.beats.size();
+  const bool maps_wanted = assignment_.job.kind != JobKind::fit || !reverse;
+  sweep::Names names = activation_names(maps_wanted ? finished : 0);
+  for (const std::string& name : differentiated()) {
+    if (reverse && finished > 0) names.push_back(model::gradient_name(name));
+  }
+  return names;
+}
+
+Progress Program::point() const {
+  Progress point{.position = {state_.evaluations, static_cast<int>(state_.evaluation.beats.size())},
+                 .state = encode_state(state_)};
+  if (!optimiser_) return point;
+  point.history = optimiser_->history();
+  for (const std::string& name : differentiated()) {
+    if (!point.history.empty()) point.preview.push_back({name, optimiser_->accepted(name)});
+  }
+  return point;
+}
+
+double Program::misfit() const {
+  double sum = 0;
+  for (const BeatState& beat : beats_) sum += beat.outcome.misfit;
+  return sum;
+}
+
+void Program::plan_evaluation(bool reverse) {
+  const std::uint64_t whole_beat = plan_.cell_steps({}, reverse);
+  const std::size_t later = problem_.beats.size() - state_.evaluation.beats.size() - 1;
+  whole_evaluation_ = whole_beat * problem_.beats.size();
+  planned_ += plan_.cell_steps(saves_.resumption(), reverse) + later * whole_beat;
+}
+
+Routine Program::evaluate(Ops ops, bool reverse, double shift) {
+  if (beats_.empty()) planned_ = 0;
+  plan_evaluation(reverse);
+  position_ = {state_.evaluations, static_cast<int>(state_.evaluation.beats.size()),
+               Phase::forward};
+  ops.emplace_back(sweep::Recall{carried(reverse)});
+  ops.emplace_back(sweep::Prepare{state_.evaluations, shift});
+  ops.emplace_back(sweep::Settle{});
+  sweep::Totals totals;
+  co_await stage(std::move(ops), totals, saves_.resumption().tick);
+  if (!std::exchange(state_.evaluation.prepared, true)) state_.evaluation.receipt = totals.receipt;
+  while (state_.evaluation.beats.size() < problem_.beats.size()) co_await run_beat(reverse);
+  state_.receipt.add(state_.evaluation.receipt);
+  beats_ = std::exchange(state_.evaluation, {}).beats;
+  ++state_.evaluations;
+}
+
+Routine Program::run_beat(bool reverse) {
+  const int number = position_.beat = static_cast<int>(state_.evaluation.beats.size());
+  const model::Beat& beat = problem_.beats[number];
+  const int rounds = problem_.rounds();
+  const Resumption from = saves_.resumption();
+  sweep::Forward forward{number, std::min(from.tick, rounds)};
+  if (reverse) forward.shape = plan_.shape();
+  saves_.begin_beat(point(), carried(reverse), forward);
+
+  const bool given = !beat.fit_offset && beat.observation != Observation::cotangent;
+  double offset = given ? beat.offset : 0;
+  Ops ops{std::move(forward), sweep::Measure{offset}};
+  sweep::Totals totals;
+  co_await stage(std::exchange(ops, Ops()), totals, from.tick);
+  const double weight = totals.sums[model::sum_weight].value();
+  if (beat.fit_offset && weight > 0) offset = -totals.sums[model::sum_residual].value() / weight;
+  if (beat.fit_offset) ops.emplace_back(sweep::Measure{offset});
+  const std::vector<ExactSum> first_sums = std::move(totals.sums);
+
+  const int tick = std::max(from.tick, rounds);
+  if (reverse) {
+    ops.emplace_back(sweep::Pull{offset, weight > 0 ? weight : 1, pull_name(number)});
+    ops.emplace_back(sweep::Reverse{pull_name(number), 2 * rounds - tick, from.bases});
+  }
+  if (assignment_.job.kind != JobKind::verify) ops.emplace_back(fit::Drop{{pull_name(number)}});
+  ops.emplace_back(sweep::Settle{});
+  co_await stage(std::move(ops), totals, tick);
+  saves_.end_beat();
+  state_.evaluation.receipt.add(totals.receipt);
+  state_.evaluation.beats.push_back(
+      beat_state(beat, beat.fit_offset ? totals.sums : first_sums, offset));
+}
+
+Routine Program::finish(sweep::Names outputs) {
+  co_await await_kept();
+  position_.phase = Phase::finishing;
+  Ops ops{saves_.keep(outputs, std::nullopt), sweep::Seal{outputs}};
+  sweep::Totals totals;
+  co_await stage(std::move(ops), totals);
+  if (totals.sums[0].value() > 0 || !std::isfinite(outcome_.loss)) {
+    refuse("the computation overflowed: the loss is {}, and {} values of the result are not finite",
+           outcome_.loss, totals.sums[0].value());
+  }
+  outcome_.digest = totals.digest;
+  outcome_.digest.add(Digest::key("loss"), 0, outcome_.loss);
+  co_await await_kept();
+  outcome_.manifest = saves_.manifest();
+  for (const std::string& name : outputs) outcome_.outputs.push_back({name, name});
+  outcome_.saved = !assignment_.single_machine;
+}
+
+}  // namespace adhex::driver

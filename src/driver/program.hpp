@@ -1,0 +1,100 @@
+// A job from start to result, as a sequence of stages that all its blocks run. It sees only sums.
+#pragma once
+
+#include <memory>
+
+#include "base/routine.hpp"
+#include "driver/job_state.hpp"
+#include "driver/save_book.hpp"
+#include "protocol/orders.hpp"
+
+namespace adhex::driver {
+
+/// Run `stage` on every block, and answer with the totals.
+struct Dispatch {
+  Stage stage;
+  sweep::Totals totals;
+};
+/// Answer once SaveBook::kept().
+struct AwaitKept {};
+using Need = std::variant<Dispatch*, AwaitKept>;
+
+/// The job as its nodes run it. `verify` moves each differentiated parameter cell by cell, so
+/// there a uniform one becomes a field.
+Job job_as_run(Job job);
+
+class Program {
+ public:
+  /// All three must outlive it.
+  Program(const Assignment& assignment, const Plan& plan, SaveBook& saves);
+  Program(const Program&) = delete;
+  Program& operator=(const Program&) = delete;
+
+  /// Runs to the next need, or returns null once outcome() is complete. Throws a Failure if the
+  /// job must be refused, and halo::Unsound if the ledgers disagree.
+  const Need* resume() { return port_.resume(); }
+
+  void stop_fit() { stopping_ = true; }
+
+  /// Without the step, which the blocks know.
+  const Position& position() const { return position_; }
+  /// What this epoch will have computed by the end of the present evaluation, and that one's share.
+  std::uint64_t planned_cell_steps() const { return planned_; }
+  std::uint64_t evaluation_cell_steps() const { return whole_evaluation_; }
+  int iterations_done() const;
+  const Effort& earlier_effort() const { return state_.earlier_effort; }
+
+  /// Without its times and recoveries.
+  Outcome& outcome() { return outcome_; }
+
+ private:
+  using Ops = std::vector<sweep::Op>;
+
+  Routine run();
+  Routine stage(Ops ops, sweep::Totals& totals, int first_tick = 0);
+  Routine load();
+  /// One forward or gradient evaluation, after `ops`. Leaves its beats in beats_.
+  Routine evaluate(Ops ops, bool reverse, double shift = 0);
+  Routine run_beat(bool reverse);
+  Routine finish(sweep::Names outputs);
+  Routine await_kept();
+  void plan_evaluation(bool reverse);
+  sweep::Names carried(bool reverse) const;
+  sweep::Names activation_names(std::size_t beats) const;
+  sweep::Names differentiated() const;
+  Progress point() const;
+  double misfit() const;
+
+  // In program_fit.cpp.
+  Routine fit();
+  Routine commit(Ops& ops);
+  fit::Evaluated evaluated() const;
+
+  // In program_verify.cpp.
+  Routine verify();
+  Routine verify_exchange(bool integers);
+  Routine verify_tangent(bool observed, double& slope);
+  Routine verify_transpose();
+  Routine verify_taylor(double loss, double slope);
+  void append_dots_with_direction(Ops& ops) const;
+
+  const Assignment& assignment_;
+  const model::Problem& problem_;
+  const Plan& plan_;
+  SaveBook& saves_;
+  JobState state_;
+  std::unique_ptr<fit::Optimiser> optimiser_;
+  std::vector<BeatState> beats_;
+  Position position_;
+  std::uint32_t stages_ = 0;
+  std::uint64_t planned_ = 0;
+  std::uint64_t whole_evaluation_ = 0;
+  bool stopping_ = false;
+  Outcome outcome_;
+  Port<Need> port_;
+};
+
+/// The register with d loss / d activation time.
+inline std::string pull_name(int beat) { return "pull_" + std::to_string(beat); }
+
+}  // namespace adhex::driver

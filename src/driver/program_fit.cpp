@@ -1,0 +1,84 @@
+// A fit: the optimiser's requests, as stages. Each is saved before its evaluation has ended.
+#include <algorithm>
+#include <cmath>
+
+#include "driver/program.hpp"
+
+namespace adhex::driver {
+
+using Then = fit::Request::Then;
+
+int Program::iterations_done() const {
+  return optimiser_ ? static_cast<int>(optimiser_->history().size()) : 0;
+}
+
+fit::Evaluated Program::evaluated() const {
+  double weight = 0;
+  double square = 0;
+  double unreached = 0;
+  double held_out_weight = 0;
+  double held_out_square = 0;
+  for (const BeatState& beat : beats_) {
+    const double held_out_rms = beat.outcome.held_out_rms.value_or(0);
+    weight += beat.weight;
+    square += beat.weight * beat.outcome.rms * beat.outcome.rms;
+    unreached += beat.unreached_weight;
+    held_out_weight += beat.held_out_weight;
+    held_out_square += beat.held_out_weight * held_out_rms * held_out_rms;
+  }
+  fit::Evaluated result{.misfit = misfit()};
+  if (weight > 0) result.rms = std::sqrt(square / weight);
+  if (weight > 0) result.unreached = unreached / weight;
+  if (held_out_weight > 0) result.held_out_rms = std::sqrt(held_out_square / held_out_weight);
+  return result;
+}
+
+/// Saves the optimiser in the background, once its last save has been recorded.
+Routine Program::commit(Ops& ops) {
+  co_await await_kept();
+  state_.optimiser = optimiser_->state();
+  sweep::Names kept = optimiser_->kept();
+  std::erase_if(kept, [&](const auto& name) { return assignment_.job.inputs.contains(name); });
+  ops.emplace_back(saves_.keep(kept, point()));
+}
+
+Routine Program::fit() {
+  optimiser_ = fit::make_optimiser(assignment_.job.fit, problem_.grid, state_.optimiser);
+  bool restored = !state_.optimiser.empty();
+  sweep::Totals totals;
+  if (restored) {
+    sweep::Recall recall;
+    for (const ItemId& item : saves_.manifest().items) recall.registers.push_back(item.name);
+    Ops ops{std::move(recall)};
+    co_await stage(std::move(ops), totals, saves_.resumption().tick);
+  }
+  for (;; restored = false) {
+    // A saved evaluation is finished first: its checkpoints are of no use to any other.
+    const bool can_stop = !restored && iterations_done() > 0;
+    if (stopping_ && can_stop && optimiser_->ask().then == Then::evaluate) optimiser_->stop();
+    const fit::Request request = optimiser_->ask();
+    Ops ops;
+    if (request.then != Then::tell_sums && !restored) co_await commit(ops);
+    ops.insert(ops.end(), request.ops.begin(), request.ops.end());
+    if (request.then != Then::tell_sums) {
+      co_await evaluate(std::move(ops), request.then == Then::evaluate);
+      if (request.then == Then::finish) break;
+      optimiser_->tell(evaluated());
+      continue;
+    }
+    ops.emplace_back(sweep::Settle{});
+    co_await stage(std::move(ops), totals);
+    state_.receipt.add(totals.receipt);
+    std::vector<double> sums;
+    for (const ExactSum& sum : totals.sums) sums.push_back(sum.value());
+    optimiser_->tell(sums);
+  }
+  outcome_.history = optimiser_->history();
+  outcome_.verdict = optimiser_->verdict();
+  outcome_.loss = outcome_.history.empty() ? misfit() : outcome_.history.back().loss;
+  sweep::Names outputs = activation_names(problem_.beats.size());
+  std::ranges::copy(differentiated(), std::back_inserter(outputs));
+  co_await finish(std::move(outputs));
+}
+
+}  // namespace adhex::driver

@@ -1,0 +1,113 @@
+// `verify`: the inner-product tests of the exchange and of the whole linearised run, the gradient
+// against the tangent run, and a Taylor test. L is the map from a change of the parameters to the
+// change of the activation times.
+#include <algorithm>
+#include <cmath>
+
+#include "driver/program.hpp"
+
+namespace adhex::driver {
+namespace {
+
+constexpr double promised = 1e-12;
+
+Check agreement(std::string name, double left, double right, double tolerance) {
+  const double size = std::max(std::abs(left), std::abs(right));
+  const double error = left == right ? 0 : std::abs(left - right) / size;
+  return {std::move(name), left, right, error, tolerance, error <= tolerance};
+}
+
+double total(std::span<const ExactSum> sums) {
+  ExactSum all;
+  for (const ExactSum& sum : sums) all.add(sum);
+  return all.value();
+}
+
+std::string change_name(int beat) { return "change_" + std::to_string(beat); }
+
+}  // namespace
+
+Routine Program::verify() {
+  co_await verify_exchange(true);
+  co_await verify_exchange(false);
+  const bool observed = std::ranges::any_of(problem_.beats, [](const model::Beat& beat) {
+    return beat.observation != model::Observation::none;
+  });
+  co_await evaluate(Ops(), observed);
+  const std::vector<BeatState> beats = beats_;
+  outcome_.loss = misfit();
+  double slope = 0;
+  co_await verify_tangent(observed, slope);
+  co_await verify_transpose();
+  if (observed) co_await verify_taylor(outcome_.loss, slope);
+  beats_ = beats;
+  outcome_.digest.add(Digest::key("loss"), 0, outcome_.loss);
+}
+
+Routine Program::verify_exchange(bool integers) {
+  Ops ops{sweep::TestExchange{integers}, sweep::Settle{}};
+  sweep::Totals totals;
+  co_await stage(std::move(ops), totals);
+  outcome_.checks.push_back(agreement(
+      integers ? "exchange: <L x, y> = <x, L^T y> on integers" : "exchange: <L x, y> = <x, L^T y>",
+      totals.sums[0].value(), totals.sums[1].value(), integers ? 0 : promised));
+}
+
+void Program::append_dots_with_direction(Ops& ops) const {
+  for (const std::string& name : differentiated()) {
+    ops.emplace_back(sweep::Dot{model::gradient_name(name), sweep::direction_name(name)});
+  }
+}
+
+Routine Program::verify_tangent(bool observed, double& slope) {
+  const int beats = static_cast<int>(problem_.beats.size());
+  Ops ops{sweep::Direct{}};
+  for (int beat = 0; beat < beats; ++beat) {
+    ops.emplace_back(sweep::Tangent{beat, change_name(beat)});
+    if (observed) ops.emplace_back(sweep::Dot{pull_name(beat), change_name(beat)});
+  }
+  if (observed) append_dots_with_direction(ops);
+  ops.emplace_back(sweep::Settle{});
+  sweep::Totals totals;
+  co_await stage(std::move(ops), totals);
+  if (!observed) co_return;
+  const std::span<const ExactSum> sums = totals.sums;
+  slope = total(sums.subspan(beats));
+  outcome_.checks.push_back(agreement("gradient times direction = tangent run", slope,
+                                      total(sums.first(beats)), promised));
+}
+
+Routine Program::verify_transpose() {
+  const int beats = static_cast<int>(problem_.beats.size());
+  Ops ops;
+  for (int beat = 0; beat < beats; ++beat) {
+    ops.emplace_back(sweep::Forward{.beat = beat, .shape = plan_.shape(), .first_save = 1});
+    ops.emplace_back(sweep::Reverse{change_name(beat), problem_.rounds()});
+    ops.emplace_back(sweep::Dot{change_name(beat), change_name(beat)});
+  }
+  append_dots_with_direction(ops);
+  ops.emplace_back(sweep::Settle{});
+  sweep::Totals totals;
+  co_await stage(std::move(ops), totals);
+  const std::span<const ExactSum> sums = totals.sums;
+  outcome_.checks.push_back(agreement("whole run: <L x, y> = <x, L^T y>", total(sums.first(beats)),
+                                      total(sums.subspan(beats)), promised));
+}
+
+/// With a right gradient the remainder falls with the square of the step, and with a wrong one
+/// only in proportion. The loss has slight kinks, so a remainder that is already tiny passes too.
+Routine Program::verify_taylor(double loss, double slope) {
+  constexpr double coarse = 1e-4;
+  constexpr double fine = 1e-6;
+  co_await evaluate(Ops(), false, coarse);
+  const double coarse_remainder = std::abs(misfit() - loss - coarse * slope);
+  co_await evaluate(Ops(), false, fine);
+  const double allowed =
+      std::max({1e-3 * coarse_remainder, 1e-5 * fine * std::abs(slope), 1e-14 * std::abs(loss)});
+  const double difference = (misfit() - loss) / fine;
+  const double size = std::max({std::abs(slope), std::abs(difference), 1e-300});
+  outcome_.checks.push_back(agreement("Taylor: finite difference = gradient times direction",
+                                      difference, slope, allowed / fine / size));
+}
+
+}  // namespace adhex::driver

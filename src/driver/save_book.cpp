@@ -1,0 +1,193 @@
+#include "driver/save_book.hpp"
+
+#include <algorithm>
+
+#include "driver/job_state.hpp"
+#include "sweep/saves.hpp"
+
+namespace adhex::driver {
+namespace {
+
+/// What depends on an item grows from one kind to the next.
+enum class Role : std::uint8_t { base, sweep, carried, kept };
+
+Role role_of(const std::string& name) {
+  if (name.starts_with("state.")) return Role::base;
+  if (name == sweep::samples_item || name == sweep::adjoint_item) return Role::sweep;
+  const bool carried = name.starts_with("activation_") || name.starts_with("grad_");
+  return carried ? Role::carried : Role::kept;
+}
+
+int round_of(const std::string& base) { return std::stoi(base.substr(base.find('.') + 1)); }
+
+}  // namespace
+
+SaveBook::SaveBook(const Assignment& assignment, const Plan& plan)
+    : assignment_(assignment),
+      plan_(plan),
+      rounds_(assignment.job.problem.rounds()),
+      last_(assignment.progress) {
+  if (!last_) return;
+  resumption_.tick = plan.tick_of(last_->position);
+  for (const ItemId& id : last_->manifest.items) {
+    if (role_of(id.name) == Role::kept) kept_[id.name] = id;
+    if (role_of(id.name) == Role::carried) carried_[id.name] = id;
+    if (role_of(id.name) == Role::base) bases_[round_of(id.name)] = id;
+    if (id.name == sweep::samples_item && resumption_.tick > rounds_) all_samples_ = id;
+  }
+  for (const auto& base : bases_) resumption_.bases.push_back(base.first);
+}
+
+ItemId SaveBook::item(std::uint32_t save, const std::string& name) const {
+  return {assignment_.id, assignment_.epoch, save, name};
+}
+
+std::uint32_t SaveBook::last_number() const {
+  return last_ && last_->epoch == assignment_.epoch ? last_->save : 0;
+}
+
+/// An item that is still wanted, and is no later than the last record, was part of that record.
+bool SaveBook::is_complete(const Items& items) const {
+  return std::ranges::all_of(items, [&](const auto& entry) {
+    const ItemId& id = entry.second;
+    return id.epoch < assignment_.epoch || id.save <= last_number() ||
+           std::ranges::binary_search(complete_, id.save);
+  });
+}
+
+Manifest SaveBook::manifest_of(const Items& items) const {
+  Manifest manifest;
+  for (const auto& [name, id] : items) {
+    manifest.items.push_back(id);
+    if (manifest.placements.contains(id.epoch)) continue;
+    manifest.placements[id.epoch] = id.epoch == assignment_.epoch
+                                        ? assignment_.placement
+                                        : assignment_.progress->manifest.placements.at(id.epoch);
+  }
+  return manifest;
+}
+
+sweep::Keep SaveBook::keep(const sweep::Names& registers, std::optional<Progress> point) {
+  sweep::Keep op{next_++};
+  Items kept;
+  for (const std::string& name : registers) {
+    const bool known = kept_.contains(name);
+    kept[name] = known ? kept_[name] : item(op.save, name);
+    if (!known) op.registers.push_back(name);
+  }
+  kept_ = std::move(kept);
+  commit_ = std::move(point);
+  if (commit_) commit_->save = op.save;
+  return op;
+}
+
+bool SaveBook::kept() const { return !commit_ && is_complete(kept_); }
+
+void SaveBook::begin_beat(const Progress& point, const sweep::Names& carried, sweep::Forward& op) {
+  op.first_save = next_;
+  next_ += 2 * rounds_ + 1;
+  beat_ = {point, op.first_save};
+  for (const std::string& name : carried) {
+    if (carried_.try_emplace(name, item(op.first_save, name)).second) op.carried.push_back(name);
+  }
+  if (!all_samples_) all_samples_ = item(op.first_save + rounds_, sweep::samples_item);
+}
+
+void SaveBook::end_beat() {
+  // A finished beat's map never changes, but the gradient does with each beat.
+  std::erase_if(carried_, [&](const auto& entry) {
+    const ItemId* recorded = last_ ? last_->manifest.find(entry.first) : nullptr;
+    return entry.first.starts_with("grad_") || recorded == nullptr || *recorded != entry.second ||
+           beat_->point.position.beat + 1 == std::ssize(assignment_.job.problem.beats);
+  });
+  beat_.reset();
+  all_samples_.reset();
+  bases_.clear();
+  resumption_ = {};
+}
+
+std::optional<std::uint32_t> SaveBook::first_save() const {
+  return beat_ ? std::optional(beat_->first_save) : std::nullopt;
+}
+
+/// Thins this epoch's bases where they are densest. Blocks may still fetch earlier epochs' ones.
+void SaveBook::add_base(int round) {
+  bases_[round] = item(beat_->first_save + round, sweep::state_item(round));
+  if (bases_.size() <= plan_.most_bases() + 1) return;
+  auto victim = bases_.end();
+  int least_gap = rounds_ + 1;
+  int before = 0;
+  for (auto base = bases_.begin(); std::next(base) != bases_.end(); before = (base++)->first) {
+    const int gap = std::next(base)->first - before;
+    if (base->second.epoch != assignment_.epoch || gap >= least_gap) continue;
+    least_gap = gap;
+    victim = base;
+  }
+  if (victim != bases_.end()) bases_.erase(victim);
+}
+
+SaveBook::Items SaveBook::items_at(int tick) const {
+  Items items = kept_;
+  items.insert(carried_.begin(), carried_.end());
+  const std::uint32_t save = beat_->first_save + tick;
+  if (tick < rounds_) {
+    items[sweep::samples_item] = item(save, sweep::samples_item);
+  } else {
+    items[sweep::samples_item] = *all_samples_;
+    items[sweep::adjoint_item] = item(save, sweep::adjoint_item);
+  }
+  return items;
+}
+
+std::optional<Progress> SaveBook::next_record() {
+  for (auto save = complete_.rbegin(); beat_ && save != complete_.rend(); ++save) {
+    if (*save <= std::max(beat_->first_save, last_number())) break;
+    const int tick = static_cast<int>(*save - beat_->first_save);
+    Items items = items_at(tick);
+    if (tick == rounds_ || !is_complete(items)) continue;
+    if (tick < rounds_) add_base(tick);
+    std::erase_if(bases_, [&](const auto& base) { return base.first >= 2 * rounds_ - tick; });
+    for (const auto& base : bases_) items[base.second.name] = base.second;
+    Progress progress = beat_->point;
+    progress.save = *save;
+    progress.position = plan_.at_tick(progress.position, tick);
+    progress.manifest = manifest_of(items);
+    return progress;
+  }
+  if (!commit_ || !is_complete(kept_)) return std::nullopt;
+  commit_->manifest = manifest_of(kept_);
+  return commit_;
+}
+
+void SaveBook::recorded(const Progress& progress) {
+  last_ = progress;
+  if (commit_ && commit_->save <= progress.save) commit_.reset();
+}
+
+bool SaveBook::is_precious(const std::string& item) const { return role_of(item) == Role::kept; }
+
+Progress SaveBook::fallback(const std::string& item) {
+  Progress progress = *last_;
+  const std::string start = sweep::state_item(plan_.tick_of(progress.position));
+  const Role role = item == start ? Role::sweep : role_of(item);
+  Items items;
+  for (const ItemId& id : progress.manifest.items) {
+    if (role_of(id.name) > role || (role == Role::base && id.name == start)) items[id.name] = id;
+  }
+  JobState state = decode_state(progress.state);
+  if (role >= Role::sweep) progress.position = {state.evaluations, progress.position.beat};
+  if (role >= Role::carried) {
+    progress.position.beat = 0;
+    state.evaluation = {};
+  }
+  if (role == Role::kept) {
+    progress = {};
+    state = {.earlier_effort = state.earlier_effort};
+  }
+  progress.save = next_++;
+  progress.manifest = manifest_of(items);
+  progress.state = encode_state(state);
+  return progress;
+}
+
+}  // namespace adhex::driver

@@ -1,0 +1,81 @@
+// Which saves a job has ordered, which items each depends on, and which may be recorded.
+//
+// A save may be recorded only when every item in its manifest is on two machines for every block.
+// The manifest also names all that the running blocks may still fetch, since the rest is deleted.
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "driver/plan.hpp"
+#include "sweep/ops.hpp"
+
+namespace adhex::driver {
+
+class SaveBook {
+ public:
+  /// Both must outlive it.
+  SaveBook(const Assignment& assignment, const Plan& plan);
+
+  /// Orders the saving of those of `registers` that are new. From then on they replace all that
+  /// was kept. With `point`, that is recorded as a place to go on from.
+  sweep::Keep keep(const sweep::Names& registers, std::optional<Progress> point);
+  /// Whether the last keep() is on two machines, and recorded if it was to be.
+  bool kept() const;
+  /// Of the kept registers.
+  Manifest manifest() const { return manifest_of(kept_); }
+
+  /// Where the beat that the epoch starts in goes on from.
+  const Resumption& resumption() const { return resumption_; }
+
+  /// Opens the saves of a beat, whose start is `point`. Fills in op.first_save and op.carried.
+  void begin_beat(const Progress& point, const sweep::Names& carried, sweep::Forward& op);
+  void end_beat();
+  /// The number of the save at tick 0, while a beat is open.
+  std::optional<std::uint32_t> first_save() const;
+  /// Whether the epoch is running out of numbers for its saves.
+  bool exhausted() const { return next_ > (1U << 31); }
+
+  void hear(std::vector<std::uint32_t> complete) { complete_ = std::move(complete); }
+  /// The latest save that can be recorded, if it is later than the last.
+  std::optional<Progress> next_record();
+  /// The last record, less all that depends on the missing `item`.
+  Progress fallback(const std::string& item);
+  /// Whether the item can't be recomputed from a fit's last iteration.
+  bool is_precious(const std::string& item) const;
+  void recorded(const Progress& progress);
+
+  const std::optional<Progress>& last() const { return last_; }
+  /// The number of this epoch's last recorded save, or 0.
+  std::uint32_t last_number() const;
+
+ private:
+  using Items = std::map<std::string, ItemId>;
+  struct Beat {
+    Progress point;
+    std::uint32_t first_save;
+  };
+
+  ItemId item(std::uint32_t save, const std::string& name) const;
+  bool is_complete(const Items& items) const;
+  Manifest manifest_of(const Items& items) const;
+  Items items_at(int tick) const;
+  void add_base(int round);
+
+  const Assignment& assignment_;
+  const Plan& plan_;
+  int rounds_;
+  Resumption resumption_;
+  std::optional<Progress> last_;
+  std::vector<std::uint32_t> complete_;
+  std::uint32_t next_ = 1;
+
+  Items kept_;
+  std::optional<Progress> commit_;
+  std::optional<Beat> beat_;
+  Items carried_;
+  std::optional<ItemId> all_samples_;
+  std::map<int, ItemId> bases_;
+};
+
+}  // namespace adhex::driver

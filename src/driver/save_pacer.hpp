@@ -1,0 +1,38 @@
+// Chooses when blocks save, where the job does not say: from how fast they move and from how long
+// the last save took. The choice is a tick just ahead of the fastest block. A block that hears of
+// it too late leaves that save incomplete, which costs nothing but the save.
+#pragma once
+
+#include <optional>
+
+#include "protocol/orders.hpp"
+
+namespace adhex::driver {
+
+class SavePacer {
+ public:
+  SavePacer(int rounds, Duration now) : rounds_(rounds), last_save_(now) {}
+
+  /// Call it periodically during a beat. Returns the number of the next save, or 0.
+  std::uint32_t plan(Duration now, std::uint32_t first_save, const Report& report,
+                     std::uint32_t recorded);
+
+  /// A save of another kind makes the next one less urgent.
+  void saved(Duration now) { last_save_ = now; }
+  void hurry() { hurried_ = true; }
+
+ private:
+  void measure(Duration now, std::uint32_t save);
+  int choose_tick(int fastest) const;
+
+  int rounds_;
+  Duration last_save_;
+  std::uint32_t next_ = 0;
+  bool reached_ = false;
+  bool hurried_ = false;
+  /// The fastest block's place, as a save number, when it was last seen to move.
+  std::optional<std::pair<Duration, std::uint32_t>> seen_;
+  double ticks_per_second_ = 0;
+};
+
+}  // namespace adhex::driver

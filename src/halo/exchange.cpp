@@ -1,0 +1,129 @@
+#include "halo/exchange.hpp"
+
+#include <algorithm>
+#include <memory>
+
+#include "base/hash.hpp"
+#include "base/planted.hpp"
+
+namespace adhex::halo {
+namespace {
+
+/// Ties a tally to its step, pass, strand and direction, so that no value passes for another's.
+std::uint64_t salt(const Occasion& occasion, Index direction, std::size_t strand) {
+  std::uint64_t salt = mix(occasion.field + (strand << 32));
+  for (const int part : {occasion.evaluation, occasion.beat, static_cast<int>(occasion.pass),
+                         occasion.step, direction[0], direction[1], direction[2]}) {
+    salt = (salt + static_cast<std::uint64_t>(part)) * 0xbf58476d1ce4e5b9;
+  }
+  return mix(salt);
+}
+
+bool is_exposed(Index direction) {
+  constexpr Box directions{{-1, -1, -1}, {2, 2, 2}};
+  return !planted("") && static_cast<int>(directions.index(direction)) == planted_place();
+}
+
+[[noreturn]] void unsound(const Name& name, std::string_view problem) {
+  throw Unsound(fmt::format("at step {}, the contribution of block {} to block {} {}",
+                            name.occasion.step, name.source, name.target, problem));
+}
+
+}  // namespace
+
+std::size_t Exchange::Side::size(std::span<const Strand> strands) const {
+  std::size_t total = 0;
+  for (const Strand& strand : strands) total += of(strand).size();
+  return total;
+}
+
+Exchange::Exchange(const Partition& partition, BlockId block, const Cells& cells, int shallow_depth,
+                   const Layout& layout, const std::function<bool(BlockId)>& has_cells)
+    : block_(block) {
+  const std::vector<Link> shallow = plan(partition, block, shallow_depth);
+  for (const Link& link : plan(partition, block, cells.depth())) {
+    if (!has_cells(link.neighbour)) continue;
+    Routes routes{link.neighbour, link.direction};
+    routes.ghost.deep = Route(cells, link.ghost, layout);
+    routes.edge.deep = Route(cells, link.edge, layout);
+    const auto inner = std::ranges::find(shallow, link.direction, &Link::direction);
+    if (inner != shallow.end()) {
+      routes.ghost.shallow = Route(cells, inner->ghost, layout);
+      routes.edge.shallow = Route(cells, inner->edge, layout);
+    }
+    if (routes.ghost.deep.size() + routes.edge.deep.size() > 0) links_.push_back(std::move(routes));
+  }
+}
+
+std::vector<Parcel> Exchange::send(const Occasion& occasion, std::span<const Strand> strands,
+                                   Ledger& ledger) const {
+  std::size_t total = 0;
+  for (const Routes& link : links_) total += link.outgoing(occasion.pass).size(strands);
+  ledger.expected_sent += total;
+  double* next = std::allocator<double>().allocate(total);
+  const std::shared_ptr<const void> buffer(
+      next, [total](double* first) { std::allocator<double>().deallocate(first, total); });
+
+  std::vector<Parcel> parcels;
+  parcels.reserve(links_.size());
+  for (const Routes& link : links_) {
+    Parcel parcel{{occasion, block_, link.neighbour, -link.direction}};
+    const double* first = next;
+    for (std::size_t s = 0; s < strands.size(); ++s) {
+      const Route& route = link.outgoing(occasion.pass).of(strands[s]);
+      const std::uint64_t key = salt(occasion, -link.direction, s);
+      parcel.tally.add(transposed(occasion.pass) ? route.take(strands[s].values, next, key)
+                                                 : route.read(strands[s].values, next, key));
+      next += route.size();
+    }
+    parcel.values = Bytes(buffer, first, (next - first) * sizeof(double));
+    ledger.sent.add(parcel.tally);
+    parcels.push_back(std::move(parcel));
+  }
+  return parcels;
+}
+
+std::vector<Name> Exchange::expected(const Occasion& occasion) const {
+  std::vector<Name> names;
+  names.reserve(links_.size());
+  for (const Routes& link : links_) names.push_back(name_from(link, occasion));
+  return names;
+}
+
+std::size_t Exchange::incoming(std::size_t link, Pass pass, std::span<const Strand> strands) const {
+  return links_[link].incoming(pass).size(strands);
+}
+
+void Exchange::receive(const Occasion& occasion, std::span<const Parcel> parcels,
+                       std::span<const Strand> strands, Ledger& ledger) const {
+  ADHEX_CHECK(parcels.size() == links_.size());
+  for (std::size_t l = 0; l < links_.size(); ++l) {
+    const Name name = name_from(links_[l], occasion);
+    const std::size_t count = incoming(l, occasion.pass, strands);
+    ledger.expected_applied += count;
+    if (parcels[l].name != name) unsound(name, "has another name");
+    if (parcels[l].values.size() != count * sizeof(double)) unsound(name, "has the wrong size");
+    const Tally applied = apply(links_[l], occasion, parcels[l].values, strands);
+    if (applied != parcels[l].tally) unsound(name, "was not applied as it was sent");
+    ledger.applied.add(applied);
+  }
+}
+
+Tally Exchange::apply(const Routes& link, const Occasion& occasion, const Bytes& bytes,
+                      std::span<const Strand> strands) {
+  const bool aligned = std::bit_cast<std::uintptr_t>(bytes.data()) % alignof(double) == 0;
+  const Values copy = aligned ? Values() : bytes.to_vector<double>();
+  const double* next = aligned ? std::bit_cast<const double*>(bytes.data()) : copy.data();
+  Tally applied;
+  for (std::size_t s = 0; s < strands.size(); ++s) {
+    const Route& route = link.incoming(occasion.pass).of(strands[s]);
+    const std::uint64_t key = salt(occasion, link.direction, s);
+    applied.add(transposed(occasion.pass)
+                    ? route.add(strands[s].values, next, key, is_exposed(link.direction))
+                    : route.write(strands[s].values, next, key));
+    next += route.size();
+  }
+  return applied;
+}
+
+}  // namespace adhex::halo

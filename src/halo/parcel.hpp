@@ -1,0 +1,48 @@
+// The values of one copy in one exchange. They are a pure function of the parcel's name, so a
+// duplicate is harmless and a replay is safe.
+#pragma once
+
+#include <cstdint>
+
+#include "base/bytes.hpp"
+#include "halo/route.hpp"
+
+namespace adhex::halo {
+
+enum class Pass : std::uint8_t { forward, recomputation, tangent, reverse, field, field_gradient };
+
+/// Whether a pass runs the plan backwards, as a scatter-add.
+constexpr bool transposed(Pass pass) {
+  return pass == Pass::reverse || pass == Pass::field_gradient;
+}
+
+/// One exchange, as all blocks of a job name it.
+struct Occasion {
+  std::uint64_t place = 0;  ///< How many exchanges came before it in this epoch.
+  int evaluation = 0;
+  int beat = 0;
+  Pass pass = Pass::forward;
+  int step = 0;
+  std::uint32_t field = 0;  ///< A hash of the field's name; 0 for the equation's own.
+  ADHEX_FIELDS(place, evaluation, beat, pass, step, field)
+  bool operator==(const Occasion&) const = default;
+};
+
+/// The job and the epoch are on the message that carries the parcel.
+struct Name {
+  Occasion occasion;
+  BlockId source = 0;
+  BlockId target = 0;
+  Index direction{};  ///< From the target to the source.
+  ADHEX_FIELDS(occasion, source, target, direction)
+  bool operator==(const Name&) const = default;
+};
+
+struct Parcel {
+  Name name;
+  Tally tally;  ///< The sender's, of the decoded values.
+  Bytes values;
+  ADHEX_FIELDS(name, tally, values)
+};
+
+}  // namespace adhex::halo

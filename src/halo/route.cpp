@@ -1,0 +1,96 @@
+#include "halo/route.hpp"
+
+#include <algorithm>
+#include <bit>
+#include <limits>
+
+#include "base/planted.hpp"
+
+namespace adhex::halo {
+namespace {
+
+constexpr std::uint64_t cell_stride = 0x9e3779b97f4a7c15;
+constexpr std::size_t runs_ahead = 24;
+
+std::uint64_t term(std::uint64_t key, double value) {
+  const auto product = __uint128_t{key ^ std::bit_cast<std::uint64_t>(value)} * 0xe7037ed1a0b428db;
+  return static_cast<std::uint64_t>(product) ^ static_cast<std::uint64_t>(product >> 64);
+}
+
+}  // namespace
+
+Route::Route(const Cells& cells, const Box& box, const Layout& layout) {
+  cells.for_each_run(box, [&](const CellRun& run) {
+    const std::uint64_t first = cells.grid().global_index(run.first);
+    for (int z = 0; z < run.count; ++z) {
+      const std::size_t offset = layout(run.first + Index{0, 0, z});
+      ADHEX_CHECK(offset < std::numeric_limits<std::uint32_t>::max());
+      const bool follows = !runs_.empty() && runs_.back().offset + runs_.back().count == offset &&
+                           runs_.back().cell + runs_.back().count == first + z;
+      if (!follows) runs_.push_back({static_cast<std::uint32_t>(offset), 0, first + z});
+      ++runs_.back().count;
+    }
+    size_ += run.count;
+  });
+  runs_.shrink_to_fit();
+}
+
+/// Calls move(cell's value in the field, its place in the route, note), where note(value) tallies.
+template <class Field, class Move>
+Tally Route::walk(Field* field, std::uint64_t salt, Move move) const {
+  Tally tally;
+  std::size_t place = 0;
+  for (std::size_t r = 0; r < runs_.size(); ++r) {
+    __builtin_prefetch(field + runs_[std::min(r + runs_ahead, runs_.size() - 1)].offset);
+    const Run run = runs_[r];
+    std::uint64_t key = salt + run.cell * cell_stride;
+    for (Field *cell = field + run.offset, *end = cell + run.count; cell != end; ++cell) {
+      move(*cell, place++, [&](double value) {
+        ++tally.count;
+        tally.hash += term(key, value);
+      });
+      key += cell_stride;
+    }
+  }
+  return tally;
+}
+
+Tally Route::hash(const double* field, std::uint64_t salt) const {
+  return walk(field, salt, [](double cell, std::size_t, auto note) { note(cell); });
+}
+
+Tally Route::read(const double* field, double* values, std::uint64_t salt) const {
+  return walk(field, salt, [=](double cell, std::size_t i, auto note) { note(values[i] = cell); });
+}
+
+Tally Route::write(double* field, const double* values, std::uint64_t salt) const {
+  return walk(field, salt, [=](double& cell, std::size_t i, auto note) { note(cell = values[i]); });
+}
+
+Tally Route::take(double* field, double* values, std::uint64_t salt) const {
+  return walk(field, salt, [=](double& cell, std::size_t i, auto note) {
+    note(values[i] = cell);
+    cell = 0;
+  });
+}
+
+Tally Route::add(double* field, const double* values, std::uint64_t salt, bool exposed) const {
+  const auto add_one = [](double& cell, double value, auto note) {
+    cell += value;
+    note(value);
+  };
+  if (!exposed) {
+    return walk(field, salt,
+                [=](double& cell, std::size_t i, auto note) { add_one(cell, values[i], note); });
+  }
+  return walk(field, salt, [&](double& cell, std::size_t i, auto note) {
+    const bool victim = i == size_ / 2;
+    if (victim && planted("add-drops")) return;
+    if (victim && planted("add-repeats")) add_one(cell, values[i], note);
+    const auto bits = std::bit_cast<std::uint64_t>(values[i]);
+    const std::uint64_t flip = victim && planted("add-alters") ? 1 : 0;
+    add_one(cell, std::bit_cast<double>(bits ^ flip), note);
+  });
+}
+
+}  // namespace adhex::halo

@@ -1,0 +1,55 @@
+#include "protocol/branches.hpp"
+
+#include <algorithm>
+
+namespace adhex {
+namespace {
+constexpr std::size_t fan_out = 8;
+}
+
+std::vector<NodeName> children_of(const Placement& placement, std::size_t place) {
+  const std::size_t count = placement.nodes.size();
+  const auto first = static_cast<std::ptrdiff_t>(std::min(place * fan_out + 1, count));
+  const auto end = static_cast<std::ptrdiff_t>(std::min((place + 1) * fan_out + 1, count));
+  return {placement.nodes.begin() + first, placement.nodes.begin() + end};
+}
+
+Branches::Branches(Host& host, const std::vector<NodeName>& children, Duration silence)
+    : host_(host), silence_(silence) {
+  for (const NodeName& name : children) children_.push_back({name, host.now()});
+}
+
+void Branches::send(const Order& order) {
+  for (const Child& child : children_) {
+    Order own = order;
+    if (child.report || order.dismiss) own.setup = {};
+    if (child.report && child.report->stage >= order.stage_number) own.stage = {};
+    host_.send(child.name, Channel::work, encode_work(std::move(own)));
+  }
+}
+
+void Branches::hear(const NodeName& child, Report report) {
+  const auto found = std::ranges::find(children_, child, &Child::name);
+  if (found == children_.end()) return;
+  found->heard = host_.now();
+  const auto age = [](const Report& of) { return std::pair(of.stage, of.done); };
+  if (!found->report || age(report) >= age(*found->report)) found->report = std::move(report);
+}
+
+Report Branches::report_of(const Child& child) const {
+  Report report = child.report.value_or(Report{});
+  if (host_.now() - child.heard > silence_) report.silences.push_back({host_.name(), child.name});
+  return report;
+}
+
+void Branches::merge_into(Report& report) const {
+  for (const Child& child : children_) report.merge(report_of(child));
+}
+
+Report Branches::only_report() const { return report_of(children_.front()); }
+
+void Branches::forgive() {
+  for (Child& child : children_) child.heard = host_.now();
+}
+
+}  // namespace adhex

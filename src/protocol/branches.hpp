@@ -1,0 +1,53 @@
+// A parent's side of the tree of a job's nodes: it passes orders down, keeps the latest report of
+// each child, and notices a child that falls silent.
+#pragma once
+
+#include <vector>
+
+#include "protocol/orders.hpp"
+
+namespace adhex {
+
+/// The places in the placement of the children of the node at `place`.
+std::vector<NodeName> children_of(const Placement& placement, std::size_t place);
+
+class Branches {
+ public:
+  Branches(Host& host, const std::vector<NodeName>& children, Duration silence);
+
+  /// `order` has its setup and stage; each child gets them only if it still needs them.
+  void send(const Order& order);
+  void hear(const NodeName& child, Report report);
+
+  /// Merges the children's reports into `report`, and adds the children that have been silent.
+  void merge_into(Report& report) const;
+  /// The same for one child, on its own.
+  Report only_report() const;
+
+  /// Starts the count of silence anew: this node itself has not been listening.
+  void forgive();
+
+ private:
+  struct Child {
+    NodeName name;
+    Duration heard;
+    std::optional<Report> report;
+  };
+  Report report_of(const Child& child) const;
+
+  Host& host_;
+  Duration silence_;
+  std::vector<Child> children_;
+};
+
+/// Tells a periodic tick whether it came so late that this node must have been paused or starved.
+class LateTicks {
+ public:
+  explicit LateTicks(Duration now) : last_(now) {}
+  bool was_absent(Duration now) { return now - std::exchange(last_, now) > 4 * order_period; }
+
+ private:
+  Duration last_;
+};
+
+}  // namespace adhex

@@ -1,0 +1,75 @@
+#include "protocol/footprint.hpp"
+
+#include <algorithm>
+#include <cmath>
+
+#include "model/equation.hpp"
+
+namespace adhex {
+namespace {
+
+constexpr std::uint64_t word = sizeof(double);
+
+const model::Equation& equation_of(const Job& job) {
+  const model::Equation* equation = model::find_equation(job.problem.model);
+  if (equation == nullptr) bad_input("there is no model named \"{}\"", job.problem.model);
+  return *equation;
+}
+
+}  // namespace
+
+std::uint64_t Footprint::ample(int rounds) const {
+  const double product = static_cast<double>(per_slot) * static_cast<double>(per_taped_round);
+  return least() + static_cast<std::uint64_t>(2 * std::sqrt(product * rounds));
+}
+
+Footprint footprint(const Job& job, const model::BlockInfo& block) {
+  const model::Problem& problem = job.problem;
+  const model::Equation& equation = equation_of(job);
+  const model::StepperMemory kernel = equation.memory(problem, block);
+  const std::uint64_t owned = block.cells * word;
+  const std::uint64_t padded = block.padded * word;
+  const std::uint64_t ghosts = padded - owned;
+  const std::uint64_t state = owned * equation.info().states.size();
+  const std::uint64_t samples = block.cells * sizeof(model::Sample);
+  const std::uint64_t wanted =
+      std::ranges::count(problem.parameters, true, &model::Parameter::differentiate);
+  const std::uint64_t inputs = job.larchmont_seed ? 6 : job.inputs.size();
+  const std::uint64_t outputs = problem.beats.size() + wanted;
+  const std::uint64_t kept = job.kind == JobKind::fit ? fit::most_registers(job.fit) : 0;
+
+  const std::uint64_t geometry =
+      problem.partition().box(block.id).size() * 2 + owned / 2 + 3 * ghosts;
+  // Two exchanges' parcels each way, and each way's history for predicting them.
+  const std::uint64_t parcels = 12 * ghosts * equation.info().states.size();
+  const std::uint64_t registers = owned * (inputs + outputs + kept + 1);
+  Footprint print{.fixed = kernel.forward + geometry + parcels + registers + samples};
+  // A save is held until it is written, and so is a neighbour's that arrives here.
+  std::uint64_t save = std::max({state + samples, owned * outputs, padded * inputs / 2});
+  print.disk = owned * (inputs + outputs + kept) + 2 * save;
+  if (job.kind != JobKind::forward) {
+    const std::uint64_t reverse_save = state + padded * wanted + kernel.accumulators;
+    print.fixed += kernel.reverse + padded * wanted + samples;
+    print.per_slot = state;
+    print.per_taped_round = kernel.taped_round;
+    print.disk += 2 * reverse_save;
+    save = std::max(save, reverse_save);
+  }
+  if (job.kind == JobKind::verify) print.fixed += kernel.tangent + owned * (2 * wanted + 2);
+  print.fixed += 2 * save + (std::uint64_t{64} << 10);
+  return print;
+}
+
+double estimated_seconds(const Job& job, const model::BlockInfo& block) {
+  constexpr double forward_seconds_per_state = 1.5e-9;
+  constexpr double seconds_per_round = 2e-5;
+  const model::Problem& problem = job.problem;
+  const double cells = static_cast<double>(block.cells + block.stored) / 2;
+  const auto states = static_cast<double>(equation_of(job).info().states.size());
+  const double forward = cells * problem.steps * states * forward_seconds_per_state +
+                         problem.rounds() * seconds_per_round;
+  return forward * static_cast<double>(problem.beats.size()) *
+         (job.kind == JobKind::forward ? 1 : 4);
+}
+
+}  // namespace adhex

@@ -1,0 +1,32 @@
+#include "protocol/orders.hpp"
+
+#include <algorithm>
+
+#include "base/codec.hpp"
+
+namespace adhex {
+
+void Report::merge(const Report& other) {
+  done = done && other.done && stage == other.stage;
+  stage = std::min(stage, other.stage);
+  if (done) {
+    totals.add(other.totals);
+  } else {
+    totals = {};
+  }
+  slowest_tick = std::min(slowest_tick, other.slowest_tick);
+  fastest_tick = std::max(fastest_tick, other.fastest_tick);
+  std::erase_if(saves, [&](auto save) { return !std::ranges::binary_search(other.saves, save); });
+  save_seconds = std::max(save_seconds, other.save_seconds);
+  effort.add(other.effort);
+  paces.insert(paces.end(), other.paces.begin(), other.paces.end());
+  silences.insert(silences.end(), other.silences.begin(), other.silences.end());
+  if (other.fault && (!fault || fault->kind < other.fault->kind)) fault = other.fault;
+  if (note.empty()) note = other.note;
+}
+
+Bytes encode_work(const WorkMessage& message) { return encode(message); }
+
+WorkMessage decode_work(const Bytes& bytes) { return decode<WorkMessage>(bytes); }
+
+}  // namespace adhex

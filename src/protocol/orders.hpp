@@ -1,0 +1,99 @@
+// Between a job's driver and its workers. Orders go down a tree of the job's nodes and reports come
+// up it, merged on the way. Each says all that holds at present and is repeated, so any may be
+// lost.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "protocol/assignment.hpp"
+#include "sweep/ops.hpp"
+#include "sweep/saves.hpp"
+
+namespace adhex {
+
+/// How often orders and reports are repeated.
+inline constexpr Duration order_period = std::chrono::milliseconds(200);
+
+/// What a worker needs to know once in each epoch.
+struct Setup {
+  Job job;
+  Placement placement;
+  Manifest saved;  ///< What it can fetch.
+  Duration silence{};
+  ADHEX_FIELDS(job, placement, saved, silence)
+};
+
+/// The ops that every block runs before the driver hears from all of them.
+struct Stage {
+  std::uint32_t number = 0;  ///< From 1.
+  std::vector<sweep::Op> ops;
+  int first_tick = 0;
+  ADHEX_FIELDS(number, ops, first_tick)
+};
+
+struct Order {
+  JobId job = 0;
+  Epoch epoch = 0;
+  Bytes setup;  ///< An encoded Setup, for a node that has not reported yet.
+  Bytes stage;  ///< An encoded Stage, for a node that has not reported that it has it.
+  std::uint32_t stage_number = 0;
+  sweep::SavePlan save_plan;
+  std::uint32_t recorded = 0;  ///< Saves up to this one need no more reports.
+  bool dismiss = false;        ///< The epoch is over.
+  bool job_over = false;       ///< And no other will follow.
+  ADHEX_FIELDS(job, epoch, setup, stage, stage_number, save_plan, recorded, dismiss, job_over)
+};
+
+/// Why blocks have stopped.
+struct Fault {
+  enum class Kind : std::uint8_t {
+    unreachable,  ///< No copy of `item` answers. The worker keeps trying.
+    lost,         ///< No copy of `item` is left.
+    unsound,
+    refused,
+  };
+  Kind kind = Kind::unsound;
+  std::string message;
+  std::string item;  ///< Empty for an input.
+  ADHEX_FIELDS(kind, message, item)
+};
+
+/// How hard one node has worked lately.
+struct Pace {
+  std::uint32_t node = 0;
+  float rate = 0;  ///< See Standing::rates.
+  float busy = 0;  ///< The share of its threads' time.
+  ADHEX_FIELDS(node, rate, busy)
+};
+
+/// Of all blocks on the nodes of a subtree.
+struct Report {
+  JobId job = 0;
+  Epoch epoch = 0;
+  std::uint32_t stage = 0;  ///< The latest that all of them have begun.
+  bool done = false;
+  sweep::Totals totals;  ///< If done.
+  int slowest_tick = 0;
+  int fastest_tick = 0;
+  std::vector<std::uint32_t> saves;  ///< Sorted: those whose every piece is on two machines.
+  double save_seconds = 0;           ///< The longest that a node's last checkpoint took.
+  Effort effort;
+  std::vector<Pace> paces;
+  std::vector<Trouble::Silence> silences;
+  std::optional<Fault> fault;  ///< The gravest.
+  std::string note;
+  ADHEX_FIELDS(job, epoch, stage, done, totals, slowest_tick, fastest_tick, saves, save_seconds,
+               effort, paces, silences, fault, note)
+
+  void merge(const Report& other);
+};
+
+/// The first node reports to the driver on Channel::driver; all else is on Channel::work.
+using WorkMessage = std::variant<Order, Report>;
+Bytes encode_work(const WorkMessage& message);
+WorkMessage decode_work(const Bytes& bytes);
+
+}  // namespace adhex

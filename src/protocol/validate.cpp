@@ -1,0 +1,136 @@
+// Holds a job from any client to the stated limits, and to all that nodes assume of it.
+#include <algorithm>
+#include <cmath>
+
+#include "model/equation.hpp"
+#include "protocol/footprint.hpp"
+#include "protocol/limits.hpp"
+
+namespace adhex {
+namespace {
+
+template <class Number, class Limit>
+void within(std::string_view what, Number value, Limit least, Limit most) {
+  if (std::cmp_less(value, least) || std::cmp_greater(value, most)) {
+    bad_input("{} is {}, but must be from {} to {}", what, value, least, most);
+  }
+}
+
+void positive(std::string_view what, double value) {
+  if (!(value > 0 && std::isfinite(value)))
+    bad_input("{} is {}, but must be positive", what, value);
+}
+
+void require_input(const Job& job, const std::string& name) {
+  if (!job.larchmont_seed && !job.inputs.contains(name))
+    bad_input("the job lacks the input {}", name);
+}
+
+void validate_grid(const model::Problem& problem) {
+  for (int axis = 0; axis < 3; ++axis) {
+    within("an axis's number of cells", problem.grid.shape[axis], 1, limits::cells_per_axis);
+    within("an axis's number of blocks", problem.block_counts[axis], 1, problem.grid.shape[axis]);
+    positive("the spacing", problem.grid.spacing[axis]);
+  }
+  within("the number of cells", problem.grid.box().size(), std::uint64_t{1}, limits::cells);
+  within("the number of blocks", problem.partition().blocks().size(), std::size_t{1},
+         limits::blocks);
+  within("the number of steps", problem.steps, 1, limits::steps);
+  within("the number of steps in a round", problem.round_steps, 1, limits::round_steps);
+  positive("dt", problem.dt);
+}
+
+void validate_blocks(const model::Problem& problem, int depth) {
+  if (problem.blocks.empty()) bad_input("the grid has no simulated cell");
+  const Partition partition = problem.partition();
+  BlockId least = 0;
+  for (const model::BlockInfo& block : problem.blocks) {
+    within("a block's number", block.id, std::size_t{least}, partition.blocks().size() - 1);
+    least = block.id + 1;
+    const std::uint64_t room = problem.grid.pad(partition.box(block.id), depth).size();
+    within("the number of a block's cells and ghosts", room, std::uint64_t{1},
+           limits::cells_per_block);
+    within("a block's simulated cells", block.cells, std::uint64_t{1}, block.padded);
+    within("a block's simulated cells and ghosts", block.padded, block.cells, room);
+    within("a block's stored cells", block.stored, block.padded, std::uint64_t{1} << 31);
+  }
+}
+
+void validate_parameters(const Job& job, const model::EquationInfo& equation) {
+  const auto& given = job.problem.parameters;
+  if (!std::ranges::equal(given, equation.parameters, {}, &model::Parameter::name,
+                          &model::ParameterInfo::name)) {
+    bad_input("the job's parameters are not those of the model {}", equation.name);
+  }
+  for (std::size_t i = 0; i < given.size(); ++i) {
+    if ((!given[i].uniform || given[i].differentiate) && !equation.parameters[i].may_vary) {
+      bad_input("{} can neither vary in space nor be differentiated", given[i].name);
+    }
+    const bool fitted = job.kind == JobKind::fit && given[i].differentiate;
+    if (fitted && given[i].uniform) bad_input("the fitted {} must be a field", given[i].name);
+    if (given[i].uniform) continue;
+    require_input(job, fitted ? fit::guess_name(given[i].name) : given[i].name);
+  }
+}
+
+void validate_beats(const Job& job) {
+  within("the number of beats", job.problem.beats.size(), std::size_t{1}, limits::beats);
+  int number = 0;
+  for (const model::Beat& beat : job.problem.beats) {
+    within("a beat's number of stimuli", beat.stimuli.size(), std::size_t{0},
+           limits::stimuli_per_beat);
+    for (const model::Stimulus& stimulus : beat.stimuli) {
+      if (stimulus.shape == model::Stimulus::Shape::region) require_input(job, stimulus.region);
+    }
+    if (beat.observation != model::Observation::none)
+      require_input(job, model::observed_name(number));
+    if (beat.weighted) require_input(job, model::weights_name(number));
+    ++number;
+  }
+}
+
+void validate_fit(const Job& job) {
+  within("the number of iterations", job.fit.iterations, 0, limits::iterations);
+  within("the number of regions", job.fit.regions, 0, limits::regions);
+  if (job.fit.regions > 0) require_input(job, "regions");
+  std::vector<std::string> targets;
+  for (const fit::Unknown& unknown : job.fit.unknowns) {
+    if (unknown.targets.empty()) bad_input("the unknown {} moves no parameter", unknown.name);
+    positive("a lower bound", unknown.bounds[0]);
+    positive("the distance between two bounds", unknown.bounds[1] - unknown.bounds[0]);
+    targets.insert(targets.end(), unknown.targets.begin(), unknown.targets.end());
+  }
+  std::vector<std::string> differentiated;
+  for (const model::Parameter& parameter : job.problem.parameters) {
+    if (parameter.differentiate) differentiated.push_back(parameter.name);
+  }
+  if (targets.empty() || !std::ranges::is_permutation(targets, differentiated)) {
+    bad_input("a fit's unknowns must move each differentiated parameter once");
+  }
+}
+
+}  // namespace
+
+void validate(const Job& job) {
+  if (job.numerics != numerics_version) {
+    bad_input("the job was made for numerics version {}, and this is version {}", job.numerics,
+              numerics_version);
+  }
+  if (job.kind > JobKind::verify) bad_input("the kind of job is not known");
+  const model::Equation* equation = model::find_equation(job.problem.model);
+  if (equation == nullptr) bad_input("there is no model named \"{}\"", job.problem.model);
+  within("the length of the job's name", job.label.size(), std::size_t{0}, limits::name_length);
+  within("save_every", job.resources.save_every.value_or(0), 0, limits::steps);
+  validate_grid(job.problem);
+  validate_blocks(job.problem, equation->info().radius * job.problem.round_steps);
+  within("the number of inputs", job.inputs.size(), std::size_t{0}, limits::inputs);
+  for (const auto& [name, pieces] : job.inputs) {
+    within("the length of an input's name", name.size(), std::size_t{1}, limits::name_length);
+    if (pieces.size() != job.problem.blocks.size()) bad_input("an input lacks a block's piece");
+  }
+  validate_parameters(job, equation->info());
+  validate_beats(job);
+  if (job.kind == JobKind::fit) validate_fit(job);
+}
+
+}  // namespace adhex

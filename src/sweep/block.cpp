@@ -1,0 +1,230 @@
+#include "sweep/block.hpp"
+
+#include <algorithm>
+#include <cmath>
+
+#include "fit/optimiser.hpp"
+#include "model/larchmont.hpp"
+
+namespace adhex::sweep {
+namespace {
+
+const model::Equation& equation_of(const model::Problem& problem) {
+  const model::Equation* equation = model::find_equation(problem.model);
+  if (equation == nullptr || equation->info().version != problem.model_version) {
+    refuse("this node lacks version {} of the model {}", problem.model_version, problem.model);
+  }
+  return *equation;
+}
+
+}  // namespace
+
+Block::Block(std::shared_ptr<const model::Problem> problem, std::size_t index)
+    : problem_(std::move(problem)),
+      info_(problem_->blocks[index]),
+      equation_(equation_of(*problem_)) {}
+
+void Block::start(std::shared_ptr<const std::vector<Op>> ops) {
+  totals_ = {};
+  desk_.port.start(run_all(std::move(ops)));
+}
+
+void Block::reset() {
+  desk_.port.start({});
+  desk_.spent = {};
+  loss_.reset();
+  std::erase_if(registers_, [&](const auto& entry) { return !inputs_.contains(entry.first); });
+  if (ghosts_) ghosts_->reset();
+}
+
+Routine Block::run_all(std::shared_ptr<const std::vector<Op>> ops) {
+  for (const Op& op : *ops) {
+    Routine routine = std::visit([this](const auto& known) { return run(known); }, op);
+    co_await routine;
+  }
+}
+
+const Values& Block::get(const std::string& name) const {
+  const auto found = registers_.find(name);
+  if (found == registers_.end()) bad_input("the job lacks the array {}", name);
+  return found->second;
+}
+
+void Block::add_sums(const std::vector<ExactSum>& sums) {
+  totals_.sums.insert(totals_.sums.end(), sums.begin(), sums.end());
+}
+
+Routine Block::pad(std::string name, const Values& owned, Fields& padded) {
+  Values& values = padded[name] = cells_->pad(owned);
+  co_await ghosts_->fill(name, values);
+}
+
+void Block::build(const Bytes& mask) {
+  const model::EquationInfo& equation = equation_.info();
+  cells_.emplace(problem_->grid, problem_->partition().box(info_.id),
+                 equation.radius * problem_->round_steps, mask);
+  if (cells_->owned_count() != info_.cells || cells_->padded_count() != info_.padded ||
+      equation_.stored_cells(*cells_) != info_.stored) {
+    bad_input("block {} does not have the cells that the job says", info_.id);
+  }
+  stepper_ = equation_.stepper(*problem_, *cells_);
+  ghosts_.emplace(*problem_, info_.id, *cells_, equation, *stepper_, desk_);
+  passes_.emplace(*problem_, *cells_, static_cast<int>(equation.states.size()), *stepper_, *ghosts_,
+                  desk_, registers_);
+}
+
+void Block::check_size(const std::string& input, const Values& values) const {
+  for (int beat = 0; beat < std::ssize(problem_->beats); ++beat) {
+    const bool listed = problem_->beats[beat].observation == model::Observation::electrodes;
+    if (listed && input == model::observed_name(beat)) return;
+  }
+  if (values.size() != info_.cells) {
+    bad_input("{} has {} values for the {} cells of block {}", input, values.size(), info_.cells,
+              info_.id);
+  }
+}
+
+Routine Block::run(const Load& op) {
+  if (!loaded_) {
+    Fetch fetch{.inputs = true, .names = op.inputs};
+    if (op.masked) fetch.names.emplace_back(model::mask_name);
+    co_await desk_.port.ask(&fetch);
+    build(op.masked ? fetch.pieces.back() : Bytes());
+    if (op.larchmont_seed) {
+      registers_ = model::larchmont_inputs(*problem_, *cells_, *op.larchmont_seed);
+    }
+    for (const model::Parameter& parameter : problem_->parameters) {
+      if (!op.as_guess || !parameter.differentiate) continue;
+      auto made = registers_.extract(parameter.name);
+      if (made) registers_[fit::guess_name(parameter.name)] = std::move(made.mapped());
+    }
+    for (std::size_t i = 0; i < op.inputs.size(); ++i) {
+      check_size(op.inputs[i], registers_[op.inputs[i]] = fetch.pieces[i].to_vector<double>());
+    }
+    for (const auto& [name, value] : op.constants) registers_[name] = Values(info_.cells, value);
+    for (const auto& entry : registers_) inputs_.insert(entry.first);
+    loaded_ = true;
+  }
+  add_count(stepper_->computed_cells());
+}
+
+Routine Block::run(const Recall& op) {
+  Fetch fetch{.names = op.registers};
+  co_await desk_.port.ask(&fetch);
+  for (std::size_t i = 0; i < op.registers.size(); ++i) {
+    registers_[op.registers[i]] = fetch.pieces[i].to_vector<double>();
+  }
+}
+
+Routine Block::run(const Keep& op) {
+  Save save{op.save, Save::Kind::precious};
+  desk_.timed(&Spent::saving, [&] {
+    for (const auto& name : op.registers) save.pieces.emplace_back(name, Bytes::adopt(get(name)));
+  });
+  co_await desk_.port.ask(&save);
+}
+
+Routine Block::run(const Prepare& op) {
+  ghosts_->set_evaluation(op.evaluation);
+  ghosts_->set_beat(0);
+  Fields padded;
+  for (const model::Parameter& parameter : problem_->parameters) {
+    if (parameter.uniform) continue;
+    Values shifted;
+    if (op.shift != 0 && parameter.differentiate) {
+      shifted = get(parameter.name);
+      const Values& direction = get(direction_name(parameter.name));
+      for (std::size_t i = 0; i < shifted.size(); ++i) shifted[i] += op.shift * direction[i];
+    }
+    co_await pad(parameter.name, shifted.empty() ? get(parameter.name) : shifted, padded);
+  }
+  for (const model::Beat& beat : problem_->beats) {
+    for (const model::Stimulus& stimulus : beat.stimuli) {
+      if (stimulus.shape != model::Stimulus::Shape::region) continue;
+      co_await pad(stimulus.region, get(stimulus.region), padded);
+    }
+  }
+  stepper_->set_parameters(padded);
+}
+
+Routine Block::run(const Forward& op) {
+  co_await passes_->forward(op);
+  const std::string name = model::activation_name(op.beat);
+  registers_[name] = model::activation_times(*problem_, *cells_, passes_->samples());
+  loss_.emplace(*problem_, op.beat, *cells_, registers_);
+  padded_times_.clear();
+  if (loss_->reads_ghosts()) co_await pad(name, get(name), padded_times_);
+}
+
+const Values& Block::loss_times() const {
+  const std::string name = model::activation_name(passes_->beat());
+  return loss_->reads_ghosts() ? padded_times_.at(name) : get(name);
+}
+
+Routine Block::run(const Measure& op) {
+  const auto& samples = passes_->samples();
+  const int late_from = problem_->steps - (problem_->steps + 19) / 20;
+  add_sums(loss_->sums(loss_times(), op.offset));
+  add_count(info_.cells - samples.size());
+  add_count(samples.end() - std::ranges::lower_bound(samples, late_from, {}, &model::Sample::step));
+  co_return;
+}
+
+Routine Block::run(const Pull& op) {
+  Values pull = loss_->pull(loss_times(), op.offset, op.total_weight);
+  if (loss_->reads_ghosts()) {
+    co_await ghosts_->scatter_add(op.into, pull);
+    pull = cells_->unpad(pull);
+  }
+  registers_[op.into] = std::move(pull);
+}
+
+Routine Block::run(const Reverse& op) {
+  Fields gradient;
+  for (const model::Parameter& parameter : problem_->parameters) {
+    if (parameter.differentiate) gradient[parameter.name].resize(info_.padded);
+  }
+  auto seeds = model::activation_seeds(*problem_, *cells_, passes_->samples(), get(op.pull));
+  co_await passes_->reverse(op, std::move(seeds), gradient);
+  for (auto& entry : gradient) {
+    co_await ghosts_->scatter_add(entry.first, entry.second);
+    Values owned = cells_->unpad(entry.second);
+    const std::string name = model::gradient_name(entry.first);
+    if (passes_->beat() > 0) std::ranges::transform(get(name), owned, owned.begin(), std::plus());
+    registers_[name] = std::move(owned);
+  }
+}
+
+Routine Block::run(const Settle& /*op*/) {
+  const halo::Ledger ledger = std::exchange(ghosts_->ledger(), {});
+  if (!ledger.balanced()) {
+    throw halo::Unsound(fmt::format("the ledger of block {} does not balance", info_.id));
+  }
+  totals_.receipt.add({ledger.expected_applied, ledger.sent.count, ledger.applied.count,
+                       ledger.sent.hash, ledger.applied.hash});
+  co_return;
+}
+
+Routine Block::run(const Seal& op) {
+  std::size_t broken = 0;
+  for (const std::string& name : op.registers) {
+    const Values& values = get(name);
+    const std::uint64_t key = Digest::key(name);
+    cells_->for_each(cells_->owned(), [&](Index cell, std::size_t i) {
+      totals_.digest.add(key, problem_->grid.box().index(cell), values[i]);
+    });
+    if (name.starts_with("activation_")) continue;
+    broken += std::ranges::count_if(values, [](double value) { return !std::isfinite(value); });
+  }
+  add_count(broken);
+  co_return;
+}
+
+Routine Block::run(const fit::FieldOp& op) {
+  Fields padded;
+  const auto name = fit::reads_ghosts_of(op);
+  if (name) co_await pad(*name, get(*name), padded);
+  add_sums(fit::apply(op, *cells_, registers_, padded[name.value_or("")]));
+}
+
+}  // namespace adhex::sweep

@@ -1,0 +1,78 @@
+// One block of a job: its cells, its registers and its kernel. It runs ops until it needs something
+// from outside (see requests.hpp), on whichever thread resumes it.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <set>
+
+#include "model/loss.hpp"
+#include "sweep/passes.hpp"
+
+namespace adhex::sweep {
+
+class Block {
+ public:
+  /// `index` is its place in problem->blocks.
+  Block(std::shared_ptr<const model::Problem> problem, std::size_t index);
+  Block(const Block&) = delete;
+  Block& operator=(const Block&) = delete;
+  ~Block() { desk_.port.start({}); }
+
+  void start(std::shared_ptr<const std::vector<Op>> ops);
+
+  /// Runs to the next request, or returns null when the ops are done. Throws halo::Unsound if a
+  /// check fails, and a Failure if the job can't be run at all.
+  const Request* resume() { return desk_.port.resume(); }
+
+  /// Abandons the ops, and all but its inputs, so that a new epoch can use it.
+  void reset();
+
+  Desk& desk() { return desk_; }
+  const Totals& totals() const { return totals_; }
+
+ private:
+  Routine run_all(std::shared_ptr<const std::vector<Op>> ops);
+  Routine run(const Load& op);
+  Routine run(const Recall& op);
+  Routine run(const Keep& op);
+  Routine run(const Prepare& op);
+  Routine run(const Forward& op);
+  Routine run(const Measure& op);
+  Routine run(const Pull& op);
+  Routine run(const Reverse& op);
+  Routine run(const Settle& op);
+  Routine run(const Seal& op);
+  Routine run(const fit::FieldOp& op);
+  // In block_checks.cpp.
+  Routine run(const Direct& op);
+  Routine run(const Tangent& op);
+  Routine run(const Dot& op);
+  Routine run(const TestExchange& op);
+
+  void build(const Bytes& mask);
+  void check_size(const std::string& input, const Values& values) const;
+  const Values& get(const std::string& name) const;
+  Routine pad(std::string name, const Values& owned, Fields& padded);
+  void add_sums(const std::vector<ExactSum>& sums);
+  void add_count(std::size_t count) { totals_.sums.emplace_back(static_cast<double>(count)); }
+  const Values& loss_times() const;
+
+  std::shared_ptr<const model::Problem> problem_;
+  model::BlockInfo info_;
+  const model::Equation& equation_;
+  Desk desk_;
+  Totals totals_;
+  Fields registers_;
+  std::set<std::string, std::less<>> inputs_;
+  bool loaded_ = false;
+
+  std::optional<Cells> cells_;
+  std::unique_ptr<model::Stepper> stepper_;
+  std::optional<Ghosts> ghosts_;
+  std::optional<Passes> passes_;
+  std::optional<model::BeatLoss> loss_;
+  Fields padded_times_;
+};
+
+}  // namespace adhex::sweep

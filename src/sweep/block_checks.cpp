@@ -1,0 +1,76 @@
+// The ops that only `verify` uses.
+#include <cmath>
+
+#include "sweep/block.hpp"
+
+namespace adhex::sweep {
+namespace {
+
+ExactSum dot(const Values& left, const Values& right) {
+  ExactSum sum;
+  for (std::size_t i = 0; i < left.size(); ++i) sum.add_product(left[i], right[i]);
+  return sum;
+}
+
+/// A value in [-1, 1) for each simulated cell of `box`.
+Values noise(const Cells& cells, const Box& box, std::uint64_t seed) {
+  Values values;
+  cells.for_each(box, [&](Index cell, std::size_t) {
+    values.push_back(seeded_uniform(seed, cells.grid().global_index(cell)));
+  });
+  return values;
+}
+
+Values small_integers(Values values) {
+  for (double& value : values) value = std::floor(value * 100);
+  return values;
+}
+
+}  // namespace
+
+Routine Block::run(const Direct& /*op*/) {
+  for (const model::Parameter& parameter : problem_->parameters) {
+    if (!parameter.differentiate) continue;
+    Values direction = noise(*cells_, cells_->owned(), Digest::key(parameter.name));
+    const Values& values = get(parameter.name);
+    const auto gradient = registers_.find(model::gradient_name(parameter.name));
+    for (std::size_t i = 0; i < direction.size(); ++i) {
+      // Uphill, so that gradient times direction does not cancel.
+      const bool falls = gradient != registers_.end() && gradient->second[i] < 0;
+      direction[i] = (falls ? -1 : 1) * std::abs(values[i]) * (0.75 + direction[i] / 4);
+    }
+    registers_[direction_name(parameter.name)] = std::move(direction);
+  }
+  co_return;
+}
+
+Routine Block::run(const Tangent& op) {
+  Fields direction;
+  for (const model::Parameter& parameter : problem_->parameters) {
+    if (!parameter.differentiate) continue;
+    co_await pad(parameter.name, get(direction_name(parameter.name)), direction);
+  }
+  stepper_->start(op.beat, {});
+  stepper_->start_tangent(direction);
+  std::vector<model::Sample> tangents;
+  co_await passes_->tangent(op.beat, tangents);
+  registers_[op.into] = model::activation_tangent(*problem_, *cells_, passes_->samples(), tangents);
+}
+
+Routine Block::run(const Dot& op) {
+  totals_.sums.push_back(dot(get(op.left), get(op.right)));
+  co_return;
+}
+
+Routine Block::run(const TestExchange& op) {
+  Values x = noise(*cells_, cells_->owned(), 1);
+  if (op.integers) x = small_integers(std::move(x));
+  Values filled = cells_->pad(x);
+  co_await ghosts_->fill("x", filled);
+  Values y = op.integers ? small_integers(noise(*cells_, cells_->padded(), 2 + info_.id)) : filled;
+  totals_.sums.push_back(dot(filled, y));
+  co_await ghosts_->scatter_add("y", y);
+  totals_.sums.push_back(dot(x, cells_->unpad(y)));
+}
+
+}  // namespace adhex::sweep

@@ -1,0 +1,145 @@
+// What a block can be told to do. All blocks of a job run the same ops in the same order, so their
+// exchanges pair up. Arrays are passed between ops in registers: named owned vectors.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "base/exact_sum.hpp"
+#include "base/hash.hpp"
+#include "fit/field_op.hpp"
+#include "schedule/schedule.hpp"
+#include "sweep/receipt.hpp"
+
+namespace adhex::sweep {
+
+using Names = std::vector<std::string>;
+
+/// Reads the mask and these inputs, or makes the Larchmont run's. A block's first op.
+struct Load {
+  bool masked = false;
+  Names inputs;
+  std::optional<std::uint64_t> larchmont_seed;
+  bool as_guess = false;  ///< Whether the made conductivities are a fit's first guess.
+  std::map<std::string, double> constants;  ///< Inputs with one value in every cell.
+  ADHEX_FIELDS(masked, inputs, larchmont_seed, as_guess, constants)
+};
+
+/// Reads saved registers.
+struct Recall {
+  Names registers;
+  ADHEX_FIELDS(registers)
+};
+
+/// Saves registers that can't be recomputed cheaply, in the background.
+struct Keep {
+  std::uint32_t save = 0;
+  Names registers;
+  ADHEX_FIELDS(save, registers)
+};
+
+/// Fills the parameters' ghosts, and gives them to the kernel. Each differentiated parameter is
+/// first moved by `shift` times its direction.
+struct Prepare {
+  int evaluation = 0;
+  double shift = 0;
+  ADHEX_FIELDS(evaluation, shift)
+};
+
+/// A beat's forward pass. Writes its activation register.
+struct Forward {
+  int beat = 0;
+  int from = 0;  ///< The round that it goes on from, with the saved samples and state.
+  std::optional<schedule::Shape> shape;  ///< Set if a Reverse follows.
+  /// The save at tick t (see saves.hpp) is number first_save + t.
+  std::uint32_t first_save = 0;
+  Names carried;  ///< Earlier beats' registers, which go with the first save, as first_save.
+  ADHEX_FIELDS(beat, from, shape, first_save, carried)
+};
+
+/// Sums: model::LossSum's, then the cells that never crossed, and those that crossed late.
+struct Measure {
+  double offset = 0;
+  ADHEX_FIELDS(offset)
+};
+
+/// Writes d loss / d activation time into a register.
+struct Pull {
+  double offset = 0;
+  double total_weight = 0;
+  std::string into;
+  ADHEX_FIELDS(offset, total_weight, into)
+};
+
+/// The last Forward's reverse pass, seeded by the register `pull`. Writes the gradient's
+/// registers, or for a later beat adds to them.
+struct Reverse {
+  std::string pull;
+  int from = 0;  ///< The round that it goes on from, with the saved adjoint.
+  /// The rounds, in order, whose states were saved by an earlier epoch.
+  std::vector<int> bases;
+  ADHEX_FIELDS(pull, from, bases)
+};
+
+/// Writes a seeded direction for each differentiated parameter, uphill if there is a gradient.
+struct Direct {
+  ADHEX_FIELDS()
+};
+
+/// Writes the change of a beat's activation times along the direction into a register.
+struct Tangent {
+  int beat = 0;
+  std::string into;
+  ADHEX_FIELDS(beat, into)
+};
+
+/// Sum: the exact inner product of two registers.
+struct Dot {
+  std::string left;
+  std::string right;
+  ADHEX_FIELDS(left, right)
+};
+
+/// Sums: <L x, y> and <x, L^T y> for the ghost fill L and a seeded x. With `integers`, x and y are
+/// small integers; without, y = L x.
+struct TestExchange {
+  bool integers = false;
+  ADHEX_FIELDS(integers)
+};
+
+/// Checks the ledger, hands it over, and starts a new one.
+struct Settle {
+  ADHEX_FIELDS()
+};
+
+/// Hands over the digest of these registers. Sum: how many of their values are not finite, the
+/// activation times aside.
+struct Seal {
+  Names registers;
+  ADHEX_FIELDS(registers)
+};
+
+using Op = std::variant<Load, Recall, Keep, Prepare, Forward, Measure, Pull, Reverse, Direct,
+                        Tangent, Dot, TestExchange, Settle, Seal, fit::FieldOp>;
+
+inline std::string direction_name(const std::string& parameter) { return "direction_" + parameter; }
+
+/// What a list of ops hands back. It is added up over the blocks, in any order.
+struct Totals {
+  std::vector<ExactSum> sums;
+  Receipt receipt;
+  Digest digest;
+  ADHEX_FIELDS(sums, receipt, digest)
+
+  void add(const Totals& other) {
+    sums.resize(std::max(sums.size(), other.sums.size()));
+    for (std::size_t i = 0; i < other.sums.size(); ++i) sums[i].add(other.sums[i]);
+    receipt.add(other.receipt);
+    digest.add(other.digest);
+  }
+};
+
+}  // namespace adhex::sweep

@@ -1,0 +1,72 @@
+// What a block asks of whoever runs it. It touches no socket, clock or disk itself.
+#pragma once
+
+#include <functional>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "base/routine.hpp"
+#include "halo/parcel.hpp"
+#include "sweep/saves.hpp"
+
+namespace adhex::sweep {
+
+/// Deliver `out`, and answer with the parcels that `expected` names, in that order.
+struct Trade {
+  halo::Occasion occasion;
+  std::vector<halo::Parcel> out;
+  std::vector<halo::Name> expected;
+  std::vector<halo::Parcel> in;
+};
+
+/// Answer with this block's piece of each input or saved item.
+struct Fetch {
+  bool inputs = false;
+  std::vector<std::string> names;
+  std::vector<Bytes> pieces;
+};
+
+/// Answer once the block's earlier checkpoints have been written or given up.
+struct Flush {};
+
+/// Write these pieces in the background.
+struct Save {
+  enum class Kind : std::uint8_t {
+    checkpoint,    ///< May be given up.
+    prerequisite,  ///< Later checkpoints depend on it.
+    precious,
+  };
+  std::uint32_t number = 0;
+  Kind kind = Kind::checkpoint;
+  std::vector<std::pair<std::string, Bytes>> pieces;
+};
+
+using Request = std::variant<Trade*, Fetch*, Flush*, Save*>;
+
+/// Seconds that a block has spent, and the cell-steps that it has computed.
+struct Spent {
+  double computing = 0;
+  double recomputing = 0;
+  double packing = 0;
+  double saving = 0;
+  std::uint64_t cell_steps = 0;
+};
+
+/// What a block shares with whoever runs it, who may touch it only while the block waits.
+struct Desk {
+  Port<Request> port;
+  SavePlan save_plan;
+  int tick = 0;
+  Spent spent;
+  std::function<double()> clock = [] { return 0.0; };  ///< Seconds; for `spent` only.
+
+  template <class Work>
+  void timed(double Spent::*account, Work&& work) {
+    const double start = clock();
+    work();
+    spent.*account += clock() - start;
+  }
+};
+
+}  // namespace adhex::sweep

@@ -1,0 +1,41 @@
+// Where in a beat blocks save, and under which names.
+//
+// A beat of R rounds has ticks 0 .. 2R: tick r before the forward round r, and tick 2R - r once
+// round r has been reversed.
+//
+//   tick          items
+//   0             the registers carried over from earlier beats
+//   r < R         state_item(r); samples_item, so far
+//   R             samples_item, complete
+//   2R - r        adjoint_item: the adjoint, the partial gradient and the ledger, as one
+//
+// Ticks 0 and R are written only with the first save that depends on them.
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+#include "base/fields.hpp"
+
+namespace adhex::sweep {
+
+/// The gradient's accumulators are folded at every multiple of this many rounds. A reverse save
+/// there is half the size, since they are zero.
+inline constexpr int fold_rounds = 64;
+
+inline const char* const samples_item = "samples";
+inline const char* const adjoint_item = "adjoint";
+inline std::string state_item(int round) { return "state." + std::to_string(round); }
+
+struct SavePlan {
+  int every = 0;           ///< If not 0, at each multiple of this many rounds.
+  std::uint32_t next = 0;  ///< If not 0, at the tick that has this save number.
+  ADHEX_FIELDS(every, next)
+
+  bool wants(int round, std::uint32_t save) const {
+    return (every != 0 && round % every == 0) || save == next;
+  }
+  bool operator==(const SavePlan&) const = default;
+};
+
+}  // namespace adhex::sweep

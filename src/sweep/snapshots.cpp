@@ -1,0 +1,67 @@
+#include "sweep/snapshots.hpp"
+
+#include "base/hash.hpp"
+#include "halo/exchange.hpp"
+
+namespace adhex::sweep {
+
+using model::Vector;
+
+Snapshots::Snapshots(const Cells& cells, int fields, model::Stepper& stepper)
+    : stepper_(stepper),
+      fields_(fields),
+      route_(cells, cells.owned(), [&](Index cell) { return stepper.offset(cell); }) {}
+
+void Snapshots::hold_to(int round, std::uint64_t hash) {
+  if (hashes_.try_emplace(round, hash).first->second != hash) {
+    throw halo::Unsound(fmt::format("the state before round {} is not what it first was", round));
+  }
+}
+
+void Snapshots::check(int round) {
+  std::uint64_t hash = 0;
+  for (int f = 0; f < fields_; ++f) {
+    hash += route_.hash(stepper_.values(Vector::state, f), mix(f)).hash;
+  }
+  hold_to(round, hash);
+}
+
+std::uint64_t Snapshots::read(Vector vector, std::span<double> into) {
+  std::uint64_t hash = 0;
+  for (int f = 0; f < fields_; ++f) {
+    hash += route_.read(stepper_.values(vector, f), &into[f * route_.size()], mix(f)).hash;
+  }
+  return hash;
+}
+
+std::uint64_t Snapshots::write(Vector vector, std::span<const double> from) {
+  if (from.size() != size()) throw halo::Unsound("a checkpoint has the wrong size");
+  std::uint64_t hash = 0;
+  for (int f = 0; f < fields_; ++f) {
+    hash += route_.write(stepper_.values(vector, f), &from[f * route_.size()], mix(f)).hash;
+  }
+  return hash;
+}
+
+void Snapshots::read_state(int round, std::span<double> into) {
+  hold_to(round, read(Vector::state, into));
+}
+
+void Snapshots::write_state(int round, std::span<const double> from) {
+  hold_to(round, write(Vector::state, from));
+}
+
+Values Snapshots::read_adjoint() {
+  Values values(size());
+  read(Vector::adjoint, values);
+  return values;
+}
+
+void Snapshots::write_adjoint(std::span<const double> from) { write(Vector::adjoint, from); }
+
+void Snapshots::store(int round, std::size_t slot) {
+  if (slots_.at(slot).size() == 0) slots_[slot] = Pages(size());
+  read_state(round, slots_[slot].span());
+}
+
+}  // namespace adhex::sweep

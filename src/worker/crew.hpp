@@ -1,0 +1,76 @@
+// A job's blocks on one node, for one epoch. Each runs on the compute pool whenever what it asked
+// for has come; no block waits for any but its neighbours.
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "sweep/block.hpp"
+#include "worker/archive.hpp"
+#include "worker/post.hpp"
+
+namespace adhex::worker {
+
+/// By their place in Problem::blocks.
+using Blocks = std::map<std::size_t, std::shared_ptr<sweep::Block>>;
+
+class Crew {
+ public:
+  /// Takes over those of `earlier` that stay here. `changed` is called when there is news for the
+  /// driver. `setup` must outlive it.
+  Crew(Host& host, store::Pieces& pieces, JobId job, Epoch epoch, const Setup& setup,
+       const Blocks& earlier, Callback changed);
+
+  void begin(Stage stage);
+  std::uint32_t stage() const { return stage_; }
+  void set_save_plan(const sweep::SavePlan& plan) { save_plan_ = plan; }
+
+  Post& post() { return post_; }
+  Archive& archive() { return archive_; }
+
+  /// Measures the pace since the last call.
+  void tick();
+  Report report() const;
+
+  /// The blocks that a later epoch can use again.
+  Blocks idle_blocks() const;
+
+ private:
+  struct Member {
+    std::shared_ptr<sweep::Block> block;
+    bool running = false;
+    int tick = 0;
+    std::int64_t turns = 0;
+  };
+  struct Turn;
+
+  void resume(std::size_t index);
+  void account(sweep::Spent spent, Duration took);
+  void serve(std::size_t index, const sweep::Request& request);
+
+  Host& host_;
+  JobId job_;
+  const Setup& setup_;
+  Callback changed_;
+  std::map<std::size_t, Member> members_;
+  Post post_;
+  Archive archive_;
+
+  std::uint32_t stage_ = 0;
+  std::size_t unfinished_ = 0;
+  sweep::SavePlan save_plan_;
+  sweep::Totals totals_;
+  std::optional<Fault> fault_;
+
+  Effort effort_;
+  Duration busy_{};
+  Duration last_tick_;
+  struct Recent {
+    double cell_steps = 0;
+    double busy = 0;
+    double elapsed = 0;
+  } recent_;
+  Lifetime lifetime_;
+};
+
+}  // namespace adhex::worker

@@ -1,0 +1,87 @@
+#include "worker/shift.hpp"
+
+#include <algorithm>
+
+#include "base/codec.hpp"
+
+namespace adhex::worker {
+
+Shift::Shift(Host& host, store::Pieces& pieces, NodeName parent, const Order& order,
+             const Blocks& earlier)
+    : host_(host),
+      parent_(std::move(parent)),
+      order_{.job = order.job, .epoch = order.epoch, .setup = order.setup},
+      setup_(decode<Setup>(order.setup)),
+      place_(std::ranges::find(setup_.placement.nodes, host.name()) -
+             setup_.placement.nodes.begin()),
+      branches_(host, children_of(setup_.placement, place_), setup_.silence),
+      crew_(host, pieces, order.job, order.epoch, setup_, earlier, [this] { report_news(); }),
+      last_order_(host.now()),
+      late_(host.now()) {
+  lifetime_.repeat(host, order_period, [this] { tick(); });
+}
+
+void Shift::obey(const Order& order) {
+  last_order_ = host_.now();
+  if (order.stage_number < order_.stage_number && !order.dismiss) return;
+  const bool new_stage = order.stage_number > order_.stage_number && !order.stage.empty();
+  const bool news = new_stage || order.dismiss || order.save_plan != order_.save_plan;
+  order_.save_plan = order.save_plan;
+  order_.recorded = std::max(order_.recorded, order.recorded);
+  order_.dismiss = order.dismiss;
+  order_.job_over = order.job_over;
+  if (new_stage) {
+    order_.stage = order.stage;
+    order_.stage_number = order.stage_number;
+  }
+  if (news) branches_.send(order_);
+  crew_.set_save_plan(order_.save_plan);
+  crew_.archive().forget_up_to(order_.recorded);
+  if (new_stage) crew_.begin(decode<Stage>(order.stage));
+}
+
+void Shift::hear(const NodeName& child, Report report) {
+  branches_.hear(child, std::move(report));
+  report_news();
+}
+
+void Shift::tick() {
+  if (late_.was_absent(host_.now())) {
+    branches_.forgive();
+    crew_.post().forgive();
+    last_order_ = host_.now();
+  }
+  crew_.tick();
+  crew_.post().chase();
+  branches_.send(order_);
+  Report report = gather();
+  if (host_.now() - last_order_ > setup_.silence)
+    report.silences.push_back({host_.name(), parent_});
+  send(std::move(report));
+}
+
+Report Shift::gather() const {
+  Report report = crew_.report();
+  report.job = order_.job;
+  report.epoch = order_.epoch;
+  branches_.merge_into(report);
+  return report;
+}
+
+void Shift::report_news() {
+  Report report = gather();
+  const Report& last = last_report_;
+  const bool finished = report.done && !(last.done && last.stage == report.stage);
+  const bool saved = !std::ranges::includes(last.saves, report.saves);
+  const bool troubled =
+      (report.fault && !last.fault) || report.silences.size() > last.silences.size();
+  if (finished || saved || troubled) send(std::move(report));
+}
+
+void Shift::send(Report report) {
+  last_report_ = report;
+  host_.send(parent_, place_ == 0 ? Channel::driver : Channel::work,
+             encode_work(std::move(report)));
+}
+
+}  // namespace adhex::worker

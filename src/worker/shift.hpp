@@ -1,0 +1,43 @@
+// One node's part in one epoch of a job: its crew, and its place in the tree of orders and reports.
+#pragma once
+
+#include "protocol/branches.hpp"
+#include "worker/crew.hpp"
+
+namespace adhex::worker {
+
+class Shift {
+ public:
+  /// `order` is the first, and has the setup.
+  Shift(Host& host, store::Pieces& pieces, NodeName parent, const Order& order,
+        const Blocks& earlier);
+
+  Epoch epoch() const { return order_.epoch; }
+  void obey(const Order& order);
+  void hear(const NodeName& child, Report report);
+  Crew& crew() { return crew_; }
+
+  /// Whether the driver has been silent for so long that the epoch must be over.
+  bool abandoned() const { return host_.now() - last_order_ > 10 * setup_.silence; }
+
+ private:
+  void tick();
+  Report gather() const;
+  void send(Report report);
+  /// Reports at once if there is something that the driver is waiting for.
+  void report_news();
+
+  Host& host_;
+  NodeName parent_;
+  Order order_;
+  Setup setup_;
+  std::size_t place_;
+  Branches branches_;
+  Crew crew_;
+  Duration last_order_;
+  LateTicks late_;
+  Report last_report_;
+  Lifetime lifetime_;
+};
+
+}  // namespace adhex::worker

@@ -1,0 +1,106 @@
+#include "worker/worker.hpp"
+
+#include <map>
+
+#include "worker/shift.hpp"
+
+namespace adhex::worker {
+namespace {
+
+constexpr Duration tidy_period = std::chrono::seconds(1);
+/// How long an ended epoch's blocks are kept for the next, which then need not load them again.
+constexpr Duration blocks_kept = std::chrono::seconds(5);
+/// Longer than any message can be on its way.
+constexpr Duration fence_kept = std::chrono::hours(1);
+
+}  // namespace
+
+class Worker::Jobs {
+ public:
+  Jobs(Host& host, store::Pieces& pieces) : host_(host), pieces_(pieces) {
+    host.listen(Channel::work, lifetime_.bind([this](const NodeName& from, const Bytes& bytes) {
+      std::visit([&](auto&& message) { hear(from, std::move(message)); }, decode_work(bytes));
+    }));
+    host.listen(Channel::ghosts, lifetime_.bind([this](const NodeName& from, const Bytes& bytes) {
+      GhostMessage message = decode_ghosts(bytes);
+      Shift* shift = find(message.job, message.epoch);
+      if (shift != nullptr) shift->crew().post().hear(from, std::move(message));
+    }));
+    lifetime_.repeat(host, tidy_period, [this] { tidy(); });
+  }
+
+  std::vector<JobId> running() const {
+    std::vector<JobId> jobs;
+    for (const auto& entry : shifts_) jobs.push_back(entry.first);
+    return jobs;
+  }
+
+  void fence(JobId job, Epoch epoch) {
+    Ended& ended = ended_[job];
+    ended.below = std::max(ended.below, epoch);
+    const auto shift = shifts_.find(job);
+    if (ended.blocks.empty()) ended.when = host_.now();
+    if (shift == shifts_.end() || shift->second->epoch() >= epoch) return;
+    ended.when = host_.now();
+    ended.blocks = shift->second->crew().idle_blocks();
+    shifts_.erase(shift);
+  }
+
+ private:
+  struct Ended {
+    Epoch below = 0;
+    Duration when{};
+    Blocks blocks;
+  };
+
+  Shift* find(JobId job, Epoch epoch) {
+    const auto found = shifts_.find(job);
+    return found != shifts_.end() && found->second->epoch() == epoch ? found->second.get()
+                                                                     : nullptr;
+  }
+
+  void hear(const NodeName& from, Report report) {
+    if (Shift* shift = find(report.job, report.epoch)) shift->hear(from, std::move(report));
+  }
+
+  void hear(const NodeName& from, const Order& order) {
+    fence(order.job, order.epoch);
+    Ended& ended = ended_[order.job];
+    if (order.epoch < ended.below) return;
+    if (!shifts_.contains(order.job) && !order.setup.empty()) {
+      shifts_[order.job] =
+          std::make_unique<Shift>(host_, pieces_, from, order, std::exchange(ended.blocks, {}));
+    }
+    if (Shift* shift = find(order.job, order.epoch)) shift->obey(order);
+    if (!order.dismiss) return;
+    fence(order.job, order.epoch + 1);
+    if (order.job_over) ended.blocks.clear();
+  }
+
+  void tidy() {
+    for (const JobId job : running()) {
+      if (shifts_[job]->abandoned()) fence(job, shifts_[job]->epoch() + 1);
+    }
+    for (auto& [job, ended] : ended_) {
+      if (host_.now() - ended.when > blocks_kept) ended.blocks.clear();
+    }
+    std::erase_if(ended_,
+                  [&](const auto& entry) { return host_.now() - entry.second.when > fence_kept; });
+  }
+
+  Host& host_;
+  store::Pieces& pieces_;
+  std::map<JobId, std::unique_ptr<Shift>> shifts_;
+  std::map<JobId, Ended> ended_;
+  Lifetime lifetime_;
+};
+
+Worker::Worker(Host& host, store::Pieces& pieces) : jobs_(std::make_unique<Jobs>(host, pieces)) {}
+
+Worker::~Worker() = default;
+
+std::vector<JobId> Worker::jobs() const { return jobs_->running(); }
+
+void Worker::fence(JobId job, Epoch epoch) { jobs_->fence(job, epoch); }
+
+}  // namespace adhex::worker
