@@ -1,0 +1,148 @@
+#include "model/reference.hpp"
+
+#include <cmath>
+#include <limits>
+
+#include "base/numerics.hpp"
+#include "model/reference/misfit.hpp"
+#include "model/reference/simulation.hpp"
+
+namespace adhex::model {
+namespace {
+
+using reference::Simulation;
+using reference::State;
+
+/// The first step in which a cell's voltage rose through the threshold.
+struct Crossing {
+  int step = -1;  ///< If there was none.
+  double before = 0;
+  double after = 0;
+};
+
+/// One beat's passes. The forward pass stores the state at the start of each segment, and the
+/// reverse pass recomputes one segment at a time.
+class BeatRun {
+ public:
+  BeatRun(const Problem& problem, Simulation& simulation, std::size_t cells)
+      : problem_(problem),
+        simulation_(simulation),
+        segment_(static_cast<int>(std::sqrt(problem.steps)) + 1),
+        crossings_(cells) {}
+
+  void forward(const Beat& beat, ReferencePass pass) {
+    State state = simulation_.start(beat);
+    for (int step = 0; step < problem_.steps; ++step) {
+      const State before = state;
+      if (pass == ReferencePass::gradient && step % segment_ == 0) checkpoints_.push_back(state);
+      simulation_.advance(state, step);
+      note_crossings(step, before, state);
+    }
+    if (!std::ranges::all_of(state, [](double x) { return std::isfinite(x); })) {
+      refuse("the simulation blew up: some values are no longer finite");
+    }
+  }
+
+  /// `missing` stands for a cell that was not activated.
+  Values times(double missing) const {
+    Values times(crossings_.size(), missing);
+    for (std::size_t i = 0; i < times.size(); ++i) {
+      const auto [step, before, after] = crossings_[i];
+      if (step < 0) continue;
+      times[i] = problem_.dt * (step + (simulation_.threshold(i) - before) / (after - before));
+    }
+    return times;
+  }
+
+  void count_cells(ReferenceBeat& summary) const {
+    for (const Crossing& crossing : crossings_) {
+      if (crossing.step < 0) ++summary.unactivated;
+      if (crossing.step >= 0.95 * problem_.steps) ++summary.late;
+    }
+  }
+
+  void reverse(const Values& by_time) {
+    State adjoint(simulation_.voltage(crossings_.size()));
+    for (; !checkpoints_.empty(); checkpoints_.pop_back()) {
+      const int first = static_cast<int>(checkpoints_.size() - 1) * segment_;
+      const int last = std::min(first + segment_, problem_.steps) - 1;
+      std::vector<State> states{checkpoints_.back()};
+      for (int step = first; step < last; ++step) {
+        simulation_.advance(states.emplace_back(State(states.back())), step);
+      }
+      for (int step = last; step >= first; --step) {
+        seed(step, End::after, by_time, adjoint);
+        simulation_.retreat(states[step - first], adjoint);
+        seed(step, End::before, by_time, adjoint);
+      }
+    }
+  }
+
+ private:
+  enum class End : std::uint8_t { before, after };
+
+  void note_crossings(int step, const State& before, const State& after) {
+    for (std::size_t i = 0; i < crossings_.size(); ++i) {
+      const Crossing now{step, before[simulation_.voltage(i)], after[simulation_.voltage(i)]};
+      const double threshold = simulation_.threshold(i);
+      if (crossings_[i].step < 0 && now.before < threshold && threshold <= now.after) {
+        crossings_[i] = now;
+      }
+    }
+  }
+
+  /// Adds the loss's derivative by the voltage at one end of `step`, for the cells that cross in
+  /// it.
+  void seed(int step, End end, const Values& by_time, State& adjoint) const {
+    for (std::size_t i = 0; i < crossings_.size(); ++i) {
+      const auto [crossed, before, after] = crossings_[i];
+      if (crossed != step) continue;
+      const double threshold = simulation_.threshold(i);
+      const double slope = end == End::before ? threshold - after : before - threshold;
+      adjoint[simulation_.voltage(i)] +=
+          by_time[i] * problem_.dt * slope / ((after - before) * (after - before));
+    }
+  }
+
+  const Problem& problem_;
+  Simulation& simulation_;
+  int segment_;
+  std::vector<Crossing> crossings_;
+  std::vector<State> checkpoints_;
+};
+
+const Equation& cardiac_equation(const Problem& problem) {
+  const Equation* equation = find_equation(problem.model);
+  if (equation == nullptr || equation->scalar_cell() == nullptr) {
+    bad_input("the single-rank reference has no model \"{}\"", problem.model);
+  }
+  return *equation;
+}
+
+}  // namespace
+
+ReferenceResult run_reference(const Problem& problem, const ReferenceInputs& inputs,
+                              ReferencePass pass) {
+  ADHEX_CHECK(problem.partition().blocks().size() == 1);
+  const FlushSubnormals flush;
+  const Equation& equation = cardiac_equation(problem);
+  const Cells cells(problem.grid, problem.grid.box(), equation.info().radius * problem.round_steps,
+                    inputs.contains(mask_name) ? inputs.at(mask_name) : Bytes{});
+  Simulation simulation(problem, equation, cells, inputs);
+  ReferenceResult result;
+  for (int beat = 0; beat < std::ssize(problem.beats); ++beat) {
+    BeatRun run(problem, simulation, cells.owned_count());
+    run.forward(problem.beats[beat], pass);
+    auto [summary, by_time] =
+        reference::beat_misfit(problem, beat, cells, inputs, run.times(problem.dt * problem.steps));
+    run.count_cells(summary);
+    if (pass == ReferencePass::gradient) run.reverse(by_time);
+    result.loss += summary.misfit;
+    result.beats.push_back(summary);
+    result.outputs[activation_name(beat)] = run.times(std::numeric_limits<double>::quiet_NaN());
+  }
+  if (pass == ReferencePass::gradient) result.outputs.merge(simulation.gradients());
+  return result;
+}
+
+}  // namespace adhex::model

@@ -1,0 +1,43 @@
+// The single-rank reference: one block, plain loops, wrapped indices, and no ghosts or exchange.
+//
+// It shares with the kernel only the arithmetic of one element and of one cell, so its forward
+// values are bit-identical. Its reverse pass, checkpoints and loss are its own.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/bytes.hpp"
+#include "grid/cells.hpp"
+#include "model/problem.hpp"
+
+namespace adhex::model {
+
+/// As BeatOutcome, which lies in a later layer.
+struct ReferenceBeat {
+  double misfit = 0;
+  double offset = 0;
+  double rms = 0;
+  std::optional<double> held_out_rms;
+  std::uint64_t unactivated = 0;
+  std::uint64_t late = 0;
+};
+
+struct ReferenceResult {
+  double loss = 0;
+  std::vector<ReferenceBeat> beats;
+  Fields outputs;  ///< Owned vectors, under activation_name() and gradient_name().
+};
+
+/// The piece of each input, for a problem that has one block.
+using ReferenceInputs = std::map<std::string, Bytes>;
+
+enum class ReferencePass : std::uint8_t { forward, gradient };
+
+ReferenceResult run_reference(const Problem& problem, const ReferenceInputs& inputs,
+                              ReferencePass pass);
+
+}  // namespace adhex::model

@@ -1,0 +1,51 @@
+// The reference's stiffness matrix, on a plain list of the simulated cells and their neighbours.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <vector>
+
+#include "grid/cells.hpp"
+#include "model/tissue.hpp"
+
+namespace adhex::model::reference {
+
+/// A Tensor's members.
+using Components = std::array<double, 6>;
+
+/// Each active element is filed under its lowest corner. Axes are the kernel's: see tissue.hpp.
+class Mesh {
+ public:
+  /// `cells` own the whole grid. `diffusivities` has each simulated cell's D.
+  Mesh(const Cells& cells, const std::vector<Components>& diffusivities);
+
+  /// K v
+  const Values& multiply(const Values& v);
+
+  /// Subtracts from each element's sum the derivative of p . K v by its coefficients.
+  void subtract_sensitivities(const Values& p, const Values& v);
+
+  /// Those sums, as derivatives by each cell's D.
+  std::vector<Components> by_diffusivity() const;
+
+ private:
+  struct Element {
+    std::array<std::size_t, 8> corners;  ///< In C order.
+    Tensor<double> coefficients;
+    Tensor<double> sensitivity;
+  };
+
+  void add_element(const Cells& cells, Index lowest, const std::vector<Components>& diffusivities);
+
+  Components scales_;
+  std::vector<Element> elements_;
+  /// The cell before each cell along each axis. Where there is none it is the number of cells,
+  /// which is the place of a zero in the three lists below.
+  std::vector<std::array<std::size_t, 3>> before_;
+  std::vector<Modes<double>> fluxes_;
+  std::vector<Face<double>> faces_;
+  std::vector<Edge<double>> edges_;
+  Values product_;
+};
+
+}  // namespace adhex::model::reference

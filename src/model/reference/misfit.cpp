@@ -1,0 +1,121 @@
+#include "model/reference/misfit.hpp"
+
+#include <cmath>
+
+#include "base/exact_sum.hpp"
+#include "model/reference/simulation.hpp"
+
+namespace adhex::model::reference {
+namespace {
+
+using adhex::operator+;  // That of duals hides it.
+
+/// One recorded time, which is compared with a weighted sum of cells' times.
+struct Reading {
+  std::vector<std::pair<std::size_t, double>> shares;
+  double observed;
+  double weight;
+  bool held_out;
+  double error = 0;  ///< Simulated minus observed, before the offset.
+};
+
+std::vector<Reading> map_readings(const Problem& problem, int number, const Cells& cells,
+                                  const ReferenceInputs& inputs) {
+  const Beat& beat = problem.beats[number];
+  const Values observed = input_field(inputs, observed_name(number), cells);
+  const Values weights = beat.weighted ? input_field(inputs, weights_name(number), cells)
+                                       : Values(observed.size(), 1.0);
+  std::vector<Reading> readings;
+  cells.for_each(cells.owned(), [&](Index cell, std::size_t i) {
+    if (std::isnan(observed[i])) return;
+    const bool held_out = is_held_out(beat, problem.grid.global_index(cell));
+    readings.push_back({{{i, 1.0}}, observed[i], weights[i], held_out});
+  });
+  return readings;
+}
+
+Reading electrode_reading(const Beat& beat, const Cells& cells, const Electrode& electrode) {
+  Reading reading{{}, electrode.observed, electrode.weight, is_held_out(beat, electrode.number)};
+  element_corners.for_each([&](Index corner) {
+    double share = 1;
+    for (int axis = 0; axis < 3; ++axis) {
+      share *= corner[axis] == 1 ? electrode.fraction[axis] : 1 - electrode.fraction[axis];
+    }
+    const Index cell = cells.grid().wrap(electrode.element + corner);
+    if (!cells.simulated(cell)) bad_input("electrode {} is outside the tissue", electrode.number);
+    reading.shares.emplace_back(cells.owned_index(cell), share);
+  });
+  return reading;
+}
+
+std::vector<Reading> electrode_readings(const Problem& problem, int beat, const Cells& cells,
+                                        const ReferenceInputs& inputs) {
+  std::vector<Reading> readings;
+  for (const Electrode& electrode : inputs.at(observed_name(beat)).to_vector<Electrode>()) {
+    readings.push_back(electrode_reading(problem.beats[beat], cells, electrode));
+  }
+  return readings;
+}
+
+/// The sum of weight times term(reading) over the held-out readings, or over the others.
+double total(const std::vector<Reading>& readings, bool held_out, const auto& term) {
+  ExactSum sum;
+  for (const Reading& reading : readings) {
+    if (reading.held_out == held_out) sum.add(reading.weight * term(reading));
+  }
+  return sum.value();
+}
+
+Misfit least_squares(const Beat& beat, std::vector<Reading> readings, const Values& times) {
+  for (Reading& reading : readings) {
+    for (const auto& [cell, share] : reading.shares) reading.error += share * times[cell];
+    reading.error -= reading.observed;
+  }
+  const auto one = [](const Reading& /*reading*/) { return 1.0; };
+  const double weight = total(readings, false, one);
+  if (!(weight > 0)) bad_input("a beat has no observation with any weight");
+  const double mean = total(readings, false, [](const Reading& r) { return r.error; }) / weight;
+  const double offset = beat.fit_offset ? -mean : beat.offset;
+  const auto squared = [&](const Reading& r) { return (r.error + offset) * (r.error + offset); };
+  const double variance = total(readings, false, squared) / weight;
+
+  Misfit misfit{{variance / 2, offset, std::sqrt(variance)}, Values(times.size())};
+  if (const double held = total(readings, true, one); held > 0) {
+    misfit.summary.held_out_rms = std::sqrt(total(readings, true, squared) / held);
+  }
+  // A fitted offset is at its minimum, so its own change adds nothing to the derivative.
+  for (const Reading& reading : readings) {
+    const double slope = reading.held_out ? 0 : reading.weight * (reading.error + offset) / weight;
+    for (const auto& [cell, share] : reading.shares) misfit.by_time[cell] += share * slope;
+  }
+  return misfit;
+}
+
+Misfit linear(Values cotangent, const Values& times) {
+  ExactSum sum;
+  for (std::size_t i = 0; i < times.size(); ++i) {
+    if (std::isnan(cotangent[i])) cotangent[i] = 0;
+    sum.add(cotangent[i] * times[i]);
+  }
+  return {{.misfit = sum.value()}, std::move(cotangent)};
+}
+
+}  // namespace
+
+Misfit beat_misfit(const Problem& problem, int beat, const Cells& cells,
+                   const ReferenceInputs& inputs, const Values& times) {
+  const Beat& settings = problem.beats[beat];
+  switch (settings.observation) {
+    case Observation::map:
+      return least_squares(settings, map_readings(problem, beat, cells, inputs), times);
+    case Observation::electrodes:
+      return least_squares(settings, electrode_readings(problem, beat, cells, inputs), times);
+    case Observation::cotangent:
+      return linear(input_field(inputs, observed_name(beat), cells), times);
+    case Observation::none:
+      break;
+  }
+  return {{}, Values(times.size())};
+}
+
+}  // namespace adhex::model::reference

@@ -1,0 +1,146 @@
+#include "model/reference/simulation.hpp"
+
+#include "base/error.hpp"
+
+namespace adhex::model::reference {
+namespace {
+
+Values parameters_by_cell(const Problem& problem, const Cells& cells,
+                          const ReferenceInputs& inputs) {
+  const std::size_t width = problem.parameters.size();
+  Values table(cells.owned_count() * width);
+  for (std::size_t p = 0; p < width; ++p) {
+    const Parameter& parameter = problem.parameters[p];
+    const Values field = parameter.uniform ? Values(cells.owned_count(), *parameter.uniform)
+                                           : input_field(inputs, parameter.name, cells);
+    for (std::size_t i = 0; i < field.size(); ++i) table[i * width + p] = field[i];
+  }
+  return table;
+}
+
+auto diffusivity_of(const auto& parameter) {
+  return diffusivity(parameter(Constant<0>{}), parameter(Constant<1>{}), parameter(Constant<2>{}),
+                     parameter(Constant<3>{}), parameter(Constant<4>{}), parameter(Constant<5>{}),
+                     parameter(Constant<6>{}));
+}
+
+}  // namespace
+
+Values input_field(const ReferenceInputs& inputs, const std::string& name, const Cells& cells) {
+  const auto found = inputs.find(name);
+  if (found == inputs.end()) bad_input("the job lacks the input \"{}\"", name);
+  Values values = found->second.to_vector<double>();
+  if (values.size() != cells.owned_count()) {
+    bad_input("the input \"{}\" has {} values for {} cells", name, values.size(),
+              cells.owned_count());
+  }
+  return values;
+}
+
+Simulation::Simulation(const Problem& problem, const Equation& equation, const Cells& cells,
+                       const ReferenceInputs& inputs)
+    : problem_(problem),
+      info_(equation.info()),
+      cell_model_(*equation.scalar_cell()),
+      cells_(cells),
+      inputs_(inputs),
+      width_(problem.parameters.size()),
+      parameters_(parameters_by_cell(problem, cells, inputs)),
+      gradient_(parameters_.size()),
+      mesh_(cells, diffusivities()) {
+  cells.for_each(cells.owned(), [&](Index cell, std::size_t /*i*/) {
+    rates_.push_back(diffusion_rate(problem.dt, cells.corners(cell)));
+  });
+}
+
+/// The parameter that is each argument of diffusivity(), which takes fibres in the kernel's axes.
+std::array<int, tissue_parameters> Simulation::tissue_order() const {
+  const Index axes = kernel_axes(problem_.grid);
+  return {0, 1, 2 + axes[0], 2 + axes[1], 2 + axes[2], 5, 6};
+}
+
+std::vector<Components> Simulation::diffusivities() const {
+  const auto order = tissue_order();
+  std::vector<Components> all(cells_.owned_count());
+  for (std::size_t i = 0; i < all.size(); ++i) {
+    const auto d = diffusivity_of([&](auto p) { return parameters(i)[order[p]]; });
+    unroll<6>([&](auto m) { all[i][m] = std::get<m>(d); });
+  }
+  return all;
+}
+
+State Simulation::start(const Beat& beat) {
+  sources_.clear();
+  for (const Stimulus& stimulus : beat.stimuli) {
+    const bool by_region = stimulus.shape == Stimulus::Shape::region;
+    const Values region = by_region ? input_field(inputs_, stimulus.region, cells_) : Values{};
+    Source& source = sources_.emplace_back(Source{stimulus, {}});
+    cells_.for_each(cells_.owned(), [&](Index cell, std::size_t i) {
+      if (by_region ? region[i] != 0 : stimulus.covers(problem_.grid.position(cell))) {
+        source.cells.push_back(i);
+      }
+    });
+  }
+  State state;
+  for (std::size_t i = 0; i < rates_.size(); ++i) {
+    for (const StateInfo& field : info_.states) state.push_back(field.initial);
+  }
+  return state;
+}
+
+Values Simulation::voltages(const State& state) const {
+  Values v(rates_.size());
+  for (std::size_t i = 0; i < v.size(); ++i) v[i] = state[voltage(i)];
+  return v;
+}
+
+Values Simulation::amplitudes(int step) const {
+  Values sums(rates_.size());
+  for (const auto& [stimulus, covered] : sources_) {
+    if (step < stimulus.first_step || step >= stimulus.end_step) continue;
+    for (const std::size_t i : covered) sums[i] += stimulus.amplitude;
+  }
+  return sums;
+}
+
+void Simulation::advance(State& state, int step) {
+  const Values& kv = mesh_.multiply(voltages(state));
+  const Values amplitude = amplitudes(step);
+  for (std::size_t i = 0; i < rates_.size(); ++i) {
+    double* cell = &state[voltage(i)];
+    cell_model_.step(cell, parameters(i) + first_cell_parameter, problem_.dt);
+    cell[0] = diffuse(cell[0], problem_.dt * amplitude[i], rates_[i], kv[i]);
+  }
+}
+
+void Simulation::retreat(const State& state, State& adjoint) {
+  Values p = voltages(adjoint);
+  for (std::size_t i = 0; i < p.size(); ++i) p[i] *= rates_[i];
+  mesh_.subtract_sensitivities(p, voltages(state));
+  const Values& kp = mesh_.multiply(p);  // K is its own transpose.
+  for (std::size_t i = 0; i < p.size(); ++i) {
+    cell_model_.retreat(&state[voltage(i)], parameters(i) + first_cell_parameter, problem_.dt,
+                        &adjoint[voltage(i)], &gradient_[i * width_ + first_cell_parameter]);
+    adjoint[voltage(i)] -= kp[i];
+  }
+}
+
+Fields Simulation::gradients() const {
+  Values table = gradient_;
+  const auto order = tissue_order();
+  const std::vector<Components> by_d = mesh_.by_diffusivity();
+  for (std::size_t i = 0; i < by_d.size(); ++i) {
+    const auto d = diffusivity_of([&](auto p) { return input<p>(parameters(i)[order[p]]); });
+    unroll<tissue_parameters>(
+        [&](auto p) { table[i * width_ + order[p]] = pull_back<p>(d, by_d[i].data()); });
+  }
+  Fields fields;
+  for (std::size_t p = 0; p < width_; ++p) {
+    if (!problem_.parameters[p].differentiate) continue;
+    Values& field = fields[gradient_name(problem_.parameters[p].name)];
+    for (std::size_t i = 0; i < by_d.size(); ++i) field.push_back(table[i * width_ + p]);
+  }
+  return fields;
+}
+
+}  // namespace adhex::model::reference

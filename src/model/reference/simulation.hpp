@@ -1,0 +1,63 @@
+// The reference's time stepping and its adjoint, one cell after another.
+#pragma once
+
+#include <vector>
+
+#include "model/cell_model.hpp"
+#include "model/equation.hpp"
+#include "model/reference.hpp"
+#include "model/reference/mesh.hpp"
+
+namespace adhex::model::reference {
+
+/// An input as an owned vector.
+Values input_field(const ReferenceInputs& inputs, const std::string& name, const Cells& cells);
+
+/// For each cell, its cell model's states, or their adjoints. The voltage comes first.
+using State = Values;
+
+class Simulation {
+ public:
+  /// All arguments must outlive it. `cells` own the whole grid.
+  Simulation(const Problem& problem, const Equation& equation, const Cells& cells,
+             const ReferenceInputs& inputs);
+
+  /// Sets the beat's stimuli, and returns the initial state.
+  State start(const Beat& beat);
+  void advance(State& state, int step);
+  /// Takes `adjoint` back through the step that began at `state`, and adds to the gradient.
+  void retreat(const State& state, State& adjoint);
+
+  /// Where a cell's voltage is in a State.
+  std::size_t voltage(std::size_t cell) const { return cell * info_.states.size(); }
+  double threshold(std::size_t cell) const { return parameters(cell)[threshold_parameter]; }
+
+  /// The gradient by each differentiated parameter, summed over all calls of retreat().
+  Fields gradients() const;
+
+ private:
+  struct Source {
+    Stimulus stimulus;
+    std::vector<std::size_t> cells;
+  };
+
+  const double* parameters(std::size_t cell) const { return &parameters_[cell * width_]; }
+  std::array<int, tissue_parameters> tissue_order() const;
+  std::vector<Components> diffusivities() const;
+  Values voltages(const State& state) const;
+  Values amplitudes(int step) const;
+
+  const Problem& problem_;
+  const EquationInfo& info_;
+  const ScalarCell& cell_model_;
+  const Cells& cells_;
+  const ReferenceInputs& inputs_;
+  std::size_t width_;  ///< The number of parameters.
+  Values parameters_;  ///< For each cell, all of them.
+  Values gradient_;    ///< Likewise. The tissue's part is still in the mesh.
+  Values rates_;
+  Mesh mesh_;
+  std::vector<Source> sources_;
+};
+
+}  // namespace adhex::model::reference
