@@ -1,1 +1,1 @@
-adhex_layer(fit adhex_grid)
+adhex_layer(fit adhex_model)

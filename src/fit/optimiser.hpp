@@ -2,7 +2,6 @@
 // vectors that stay with the blocks, which it changes by asking for FieldOps.
 #pragma once
 
-#include <array>
 #include <cstdint>
 #include <memory>
 #include <optional>
@@ -11,33 +10,9 @@
 
 #include "base/bytes.hpp"
 #include "fit/field_op.hpp"
+#include "fit/settings.hpp"
 
 namespace adhex::fit {
-
-/// One fitted field, in logarithms. It multiplies the first guess of each of its targets.
-struct Unknown {
-  std::string name;                  ///< A parameter's name, or "scale".
-  std::vector<std::string> targets;  ///< The parameters that it moves.
-  /// Of the parameter itself, or of the factor for "scale".
-  std::array<double, 2> bounds{};
-  ADHEX_FIELDS(name, targets, bounds)
-};
-
-enum class Regulariser : std::uint8_t { smoothness, total_variation };
-
-struct Settings {
-  std::vector<Unknown> unknowns;
-  int iterations = 50;
-  Regulariser regulariser = Regulariser::smoothness;
-  std::optional<double> weight;
-  /// If not 0, the fitted factors are constant on each label of the input "regions", whose labels
-  /// are 0 .. regions - 1.
-  int regions = 0;
-  ADHEX_FIELDS(unknowns, iterations, regulariser, weight, regions)
-};
-
-/// A fit's inputs hold each target's first guess under this name, always as a field.
-inline std::string guess_name(const std::string& parameter) { return "guess_" + parameter; }
 
 /// What a gradient evaluation found.
 struct Evaluated {
@@ -76,7 +51,7 @@ struct Request {
 ///
 /// Whenever ask() says `evaluate` or `finish`, state() and the registers in kept() are all that is
 /// needed to go on, beside the job's inputs: a restored optimiser asks the same request again. A
-/// kept register is never written again, so each has a name of its own, such as "s.17".
+/// kept register is never written again, so each has a name of its own, such as "point.sigma_l.17".
 class Optimiser {
  public:
   virtual ~Optimiser() = default;

@@ -1,0 +1,16 @@
+// One block's side of L-BFGS: the ops that read past iterates. Each takes one pass over them.
+#pragma once
+
+#include "fit/field_op.hpp"
+#include "fit/registers.hpp"
+
+namespace adhex::fit {
+
+/// The sums of a Record.
+std::vector<ExactSum> compare(const Range& range, const Values& earlier, const Values& later);
+
+std::vector<ExactSum> products(const Products& op, const Fields& registers);
+
+void move_levels(const Move& op, const Fields& registers, Values& levels);
+
+}  // namespace adhex::fit
