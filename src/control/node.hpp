@@ -20,7 +20,7 @@ class Node {
   bool leads() const;
 
  private:
-  struct Parts;
+  class Parts;
   std::unique_ptr<Parts> parts_;
 };
 

@@ -1,0 +1,52 @@
+// Finds the leader, and keeps this node on its roster.
+#pragma once
+
+#include <functional>
+
+#include "control/node_settings.hpp"
+#include "control/relay.hpp"
+#include "control/timing.hpp"
+#include "control/workshop.hpp"
+#include "protocol/records.hpp"
+
+namespace adhex::control {
+
+class Applicant {
+ public:
+  Applicant(Host& host, const NodeSettings& settings, const Records& records, const Relay& relay,
+            const Workshop& workshop, Callback on_new_leader);
+
+  /// The leader of the highest term that this node has heard of.
+  const LeaderId& leader() const { return leader_; }
+  std::uint64_t incarnation() const { return incarnation_; }
+
+  void hear_of(const LeaderId& leader);
+  void receive(const NodeName& from, const Seek& seek);
+  void receive(const NodeName& from, const Challenge& challenge);
+
+ private:
+  void tick();
+  bool admitted() const;
+  Offer offer() const;
+  bool offer_changed() const;
+  void join_again();
+  void seek();
+
+  Host& host_;
+  const NodeSettings& settings_;
+  const Records& records_;
+  const Relay& relay_;
+  const Workshop& workshop_;
+  Callback on_new_leader_;
+  std::uint64_t incarnation_;
+  LeaderId leader_;
+  Duration leader_heard_{};
+  Offer offered_;
+  Duration offered_at_{};
+  Duration pause_ = 5ms;
+  Backoff joining_{500ms, 2s};
+  int joins_ = 0;  ///< Since it was last admitted.
+  Lifetime lifetime_;
+};
+
+}  // namespace adhex::control

@@ -1,0 +1,88 @@
+// What the leader tells every node: the members, and its latest word on jobs. Each node keeps a
+// Board, from which it can bring any other node up to date, so bulletins spread through a tree.
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <memory>
+#include <vector>
+
+#include "protocol/piece.hpp"
+#include "protocol/view.hpp"
+
+namespace adhex::control {
+
+struct Seat {
+  Member member;
+  std::uint32_t slot = 0;     ///< Its place in the tree, which it keeps for good.
+  std::uint64_t version = 0;  ///< Of the bulletin that last changed it.
+  ADHEX_FIELDS(member, slot, version)
+
+  bool answers() const {
+    return member.state == Member::State::up || member.state == Member::State::draining;
+  }
+};
+
+/// Recorded facts about a job that stay true for ever, so a word may be late or repeated.
+struct Word {
+  JobId job = 0;
+  Epoch fence = 0;  ///< The epochs below this one are over.
+  /// The job's items up to (epoch, save) are garbage, but for `keep`.
+  Epoch epoch = 0;
+  std::uint32_t save = 0;
+  std::vector<ItemId> keep;
+  std::uint64_t version = 0;
+  ADHEX_FIELDS(job, fence, epoch, save, keep, version)
+};
+
+struct LeaderId {
+  std::uint64_t term = 0;  ///< 0: none is known.
+  NodeName name;
+  std::string address;
+  ADHEX_FIELDS(term, name, address)
+};
+
+/// All that changed in the leader's term after version `since`, up to `version`.
+struct Bulletin {
+  LeaderId leader;
+  std::uint64_t since = 0;
+  std::uint64_t version = 0;
+  bool single_machine = false;
+  Duration silence{};
+  std::vector<Seat> seats;
+  std::vector<Word> words;
+  ADHEX_FIELDS(leader, since, version, single_machine, silence, seats, words)
+};
+
+class Board {
+ public:
+  /// Returns the part of `bulletin` that was news, or nothing if it was old or left a gap.
+  std::optional<Bulletin> apply(const Bulletin& bulletin);
+  /// What a board at (term, version) lacks.
+  Bulletin since(std::uint64_t term, std::uint64_t version) const;
+
+  const LeaderId& leader() const { return head_.leader; }
+  std::uint64_t version() const { return head_.version; }
+  Duration silence() const { return head_.silence; }
+  const std::vector<Seat>& seats() const { return seats_; }
+  /// Null if there is none of this name.
+  const Seat* find(const NodeName& name) const;
+  View view() const;
+
+  struct Family {
+    NodeName parent;  ///< Empty for the leader.
+    std::vector<NodeName> children;
+  };
+  /// The tree has the leader at its root, and skips members that do not answer.
+  Family family(const NodeName& name) const;
+
+ private:
+  void pin(const Seat& seat);
+  void pin(const Word& word);
+
+  Bulletin head_;            ///< Without seats and words.
+  std::vector<Seat> seats_;  ///< Sorted by name.
+  std::deque<Word> words_;   ///< The latest few. The store's own reviews make up for the rest.
+};
+
+}  // namespace adhex::control

@@ -1,0 +1,48 @@
+#include "control/demand.hpp"
+
+#include <algorithm>
+
+#include "protocol/footprint.hpp"
+
+namespace adhex::control {
+namespace {
+
+constexpr double seconds_per_exchange = 1e-4;
+
+/// Blocks at a wall have fewer ghosts, and some are a cell longer. Chasing such differences would
+/// give ragged groups, whose surface costs more than the balance gains.
+bool nearly_equal(const std::vector<model::BlockInfo>& blocks) {
+  const auto [least, most] = std::ranges::minmax(blocks, {}, &model::BlockInfo::cells);
+  return 4 * most.cells <= 5 * least.cells;
+}
+
+double evaluations(const Job& job) {
+  if (job.kind == JobKind::fit) return 1.2 * job.fit.iterations + 1;
+  return job.kind == JobKind::verify ? 4 : 1;
+}
+
+}  // namespace
+
+Demand demand_of(const Job& job) {
+  const model::Problem& problem = job.problem;
+  Demand demand;
+  Weight total;
+  for (const model::BlockInfo& block : problem.blocks) {
+    const Footprint bytes = footprint(job, block);
+    const std::uint64_t ample = std::max(bytes.least(), bytes.ample(problem.rounds()));
+    total +=
+        demand.blocks.emplace_back(Weight{estimated_seconds(job, block), bytes.least(), ample});
+    demand.boxes.push_back(problem.partition().box(block.id));
+  }
+  if (nearly_equal(problem.blocks)) {
+    const double mean = total.seconds / static_cast<double>(demand.blocks.size());
+    for (Weight& block : demand.blocks) block.seconds = mean;
+  }
+  const int passes = job.kind == JobKind::forward ? 1 : 3;
+  demand.exchange_seconds =
+      seconds_per_exchange * passes * problem.rounds() * static_cast<double>(problem.beats.size());
+  demand.core_seconds = total.seconds * evaluations(job);
+  return demand;
+}
+
+}  // namespace adhex::control

@@ -1,0 +1,34 @@
+// What a job asks of nodes, as placement sees it.
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "protocol/job.hpp"
+
+namespace adhex::control {
+
+struct Weight {
+  double seconds = 0;  ///< Of one core, for one evaluation.
+  std::uint64_t least = 0;
+  std::uint64_t ample = 0;
+
+  Weight& operator+=(const Weight& other) {
+    seconds += other.seconds;
+    least += other.least;
+    ample += other.ample;
+    return *this;
+  }
+};
+
+struct Demand {
+  std::vector<Weight> blocks;
+  std::vector<Box> boxes;  ///< Each block's cells.
+  /// What an evaluation loses to the latency of messages, once it has more than one node.
+  double exchange_seconds = 0;
+  double core_seconds = 0;  ///< For the whole job.
+};
+
+Demand demand_of(const Job& job);
+
+}  // namespace adhex::control

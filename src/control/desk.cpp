@@ -1,0 +1,224 @@
+#include "control/desk.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "control/queues.hpp"
+#include "protocol/footprint.hpp"
+#include "protocol/limits.hpp"
+
+namespace adhex::control {
+namespace {
+
+std::vector<Hash> inputs_of(const Job& job) {
+  std::set<Hash> contents;
+  for (const auto& [name, pieces] : job.inputs) contents.insert(pieces.begin(), pieces.end());
+  return {contents.begin(), contents.end()};
+}
+
+jobs::Result preview_of(const JobSummary& summary, const LiveJob& live) {
+  if (!live.progress || live.progress->preview.empty() || live.progress->history.empty()) {
+    fail("job {} has no finished iteration to preview", live.id);
+  }
+  const Progress& progress = *live.progress;
+  return {summary, live.job,
+          Outcome{.loss = progress.history.back().loss,
+                  .misfit = progress.history.back().evaluated.misfit,
+                  .manifest = progress.manifest,
+                  .outputs = progress.preview,
+                  .recoveries = progress.recoveries,
+                  .history = progress.history},
+          true};
+}
+
+}  // namespace
+
+Desk::Desk(Parts parts)
+    : the_(parts), wake_(parts.host, [this] {
+        for (auto next = open_.begin(); next != open_.end();) attempt(Ticket(next++->first));
+      }) {}
+
+void Desk::receive(const NodeName& from, const Call& call) {
+  const Ticket ticket{from, call.id};
+  if (open_.contains(ticket)) return;
+  jobs::Request request = jobs::decode_request(call.request);
+  const Duration patience = jobs::patience_of(request);
+  open_[ticket] = {
+      ticket, {call.user, call.is_operator}, std::move(request), patience > Duration{}};
+  attempt(ticket);
+  if (patience == Duration{}) return;
+  the_.host.after(patience, lifetime_.bind([this, ticket] {
+    if (open_.contains(ticket)) open_.at(ticket).patient = false;
+    attempt(ticket);
+  }));
+}
+
+void Desk::attempt(const Ticket& ticket) {
+  attempt(ticket, [this](Open& open) -> Served {
+    if (open.busy) return std::nullopt;
+    return std::visit([&](const auto& call) { return serve(open, call); }, open.request);
+  });
+}
+
+void Desk::attempt(const Ticket& ticket, const std::function<Served(Open&)>& step) {
+  const auto open = open_.find(ticket);
+  if (open == open_.end()) return;
+  Served reply;
+  try {
+    reply = step(open->second);
+  } catch (const Failure& failure) {
+    reply = jobs::Rejected{failure.kind(), failure.what()};
+  }
+  if (!reply) return;
+  open->second.busy = true;
+  the_.recorder.then([this, ticket, bytes = jobs::encode_reply(*reply)] {
+    open_.erase(ticket);
+    send(the_.host, ticket.first, Answer{ticket.second, bytes});
+  });
+}
+
+const JobRecord& Desk::readable(const User& user, JobId id) const {
+  const auto record = the_.book.kept().find(id);
+  if (record == the_.book.kept().end()) {
+    if (id > 0 && id <= the_.book.last_id()) bad_input("job {} has been removed", id);
+    bad_input("there is no job {}", id);
+  }
+  if (!may_use(user, record->second.summary.queue)) {
+    bad_input("job {} is in a queue that is not {}'s", id, user.name);
+  }
+  return record->second;
+}
+
+/// It first waits for the recorder, which may not have written the result yet.
+Desk::Served Desk::load_result(Open& open, JobId id,
+                               std::function<jobs::Reply(ResultRecord)> make_reply) {
+  open.busy = true;
+  auto loaded = [this, ticket = open.ticket, make_reply = std::move(make_reply)](
+                    const std::optional<std::vector<Record>>& found) {
+    attempt(ticket, [&](Open& /*open*/) -> Served {
+      if (!found || found->empty()) return jobs::Unavailable{"the result's record is out of reach"};
+      return make_reply(from_record<ResultRecord>(found->front()));
+    });
+  };
+  the_.recorder.then([this, id, loaded = std::move(loaded)] {
+    the_.records.load(keys::of(keys::result, id), lifetime_.bind(loaded));
+  });
+  return std::nullopt;
+}
+
+/// The view is the published one, so that the nodes get it before the client does.
+Desk::Served Desk::serve(Open& open, const jobs::GetView& call) {
+  if (open.patient && the_.roster.count(Member::State::up) < call.nodes_up) return std::nullopt;
+  open.busy = true;
+  the_.recorder.then([this, ticket = open.ticket] {
+    the_.publisher.flush();
+    attempt(ticket, [this](Open& /*open*/) { return the_.board.view(); });
+  });
+  return std::nullopt;
+}
+
+Desk::Served Desk::serve(Open& open, const jobs::Submit& call) {
+  if (call.token.empty() || call.token.size() > limits::name_length) {
+    bad_input("a submission needs a token of 1 to {} bytes", limits::name_length);
+  }
+  resolve_queue(open.user, call.queue);
+  if (the_.book.find(open.user.name, call.token) != nullptr) return take(open, {});
+  validate(call.job);
+  if (const auto few = the_.overview.too_few_machines()) return jobs::Unavailable{*few};
+  if (call.job.inputs.empty()) return take(open, {});
+  open.busy = true;
+  the_.workshop.find_inputs(
+      inputs_of(call.job), lifetime_.bind([this, ticket = open.ticket](std::vector<Hash> missing) {
+        attempt(ticket, [&](Open& open) { return take(open, std::move(missing)); });
+      }));
+  return std::nullopt;
+}
+
+/// A retry may have made the job while this call's inputs were looked for.
+jobs::Reply Desk::take(const Open& open, std::vector<Hash> missing) {
+  const auto& call = std::get<jobs::Submit>(open.request);
+  const JobRecord* record = the_.book.find(open.user.name, call.token);
+  if (record == nullptr) {
+    if (!missing.empty()) return jobs::Submitted{.missing = std::move(missing)};
+    record =
+        &the_.book.add(open.user.name, call.token, resolve_queue(open.user, call.queue), call.job);
+    the_.census.add(call.job);
+  }
+  return jobs::Submitted{record->summary.id, record->summary.queue, !the_.settings.single_machine};
+}
+
+Desk::Served Desk::serve(Open& open, const jobs::Status& call) {
+  const JobRecord& record = readable(open.user, call.id);
+  if (open.patient && !the_.book.released(record.summary)) return std::nullopt;
+  JobStatus status = the_.overview.job(record);
+  const bool has_story = record.summary.kind == JobKind::fit || record.epoch > 1;
+  if (record.summary.state != JobState::done || !has_story) return status;
+  return load_result(open, call.id, [status](ResultRecord result) mutable {
+    status.history = std::move(result.outcome.history);
+    status.recoveries = std::move(result.outcome.recoveries);
+    return status;
+  });
+}
+
+Desk::Served Desk::serve(Open& open, const jobs::GetCluster& /*call*/) const {
+  return the_.overview.cluster(open.user);
+}
+
+Desk::Served Desk::serve(Open& open, const jobs::GetResult& call) {
+  const JobSummary summary = readable(open.user, call.id).summary;
+  const bool released = the_.book.released(summary);
+  if (!released && !(call.preview && summary.kind == JobKind::fit)) {
+    fail("job {} is not released yet", call.id);
+  }
+  if (!has_ended(summary.state)) return preview_of(summary, the_.book.live().at(call.id));
+  if (summary.state != JobState::done) {
+    refuse("job {} was {}: {}", call.id, name_of(summary.state), summary.reason);
+  }
+  return load_result(open, call.id, [summary, released](ResultRecord result) {
+    return jobs::Result{summary, std::move(result.job), std::move(result.outcome), !released};
+  });
+}
+
+Desk::Served Desk::serve(Open& open, const jobs::ListResults& call) const {
+  std::optional<std::string> queue;
+  if (call.queue) queue = resolve_queue(open.user, *call.queue);
+  jobs::Released list = the_.overview.released(open.user, queue, call.after);
+  if (open.patient && list.jobs.empty()) return std::nullopt;
+  return list;
+}
+
+Desk::Served Desk::serve(Open& open, const jobs::ChangeJob& call) {
+  using Action = jobs::ChangeJob::Action;
+  JobBook& book = the_.book;
+  const bool removed = call.id > 0 && call.id <= book.last_id() && !book.kept().contains(call.id);
+  if (removed && call.action == Action::remove) return JobSummary{call.id};
+  const JobRecord& record = readable(open.user, call.id);
+  const JobSummary summary = record.summary;
+  if (!open.user.is_operator && summary.user != open.user.name) {
+    bad_input("job {} is {}'s, and only they or the operator can change it", call.id, summary.user);
+  }
+  if (call.action == Action::remove) {
+    if (!book.released(summary))
+      bad_input("job {} is not released, so it can't be removed", call.id);
+    book.remove(call.id);
+    return summary;
+  }
+  if (call.action == Action::stop && summary.kind != JobKind::fit) {
+    bad_input("job {} is no fit, so it has no iteration to stop at; cancel it instead", call.id);
+  }
+  if (!has_ended(summary.state) && call.action == Action::stop) {
+    book.ask_to_stop(call.id);
+    the_.epochs.send_order(book.live().at(call.id));
+  } else if (!has_ended(summary.state) && call.action == Action::cancel) {
+    book.drop(call.id, JobState::cancelled, open.user.name + " asked for it");
+  }
+  return the_.overview.summary(record);
+}
+
+Desk::Served Desk::serve(Open& open, const jobs::ChangeNode& call) {
+  if (!open.user.is_operator) bad_input("only the operator can drain or forget a node");
+  the_.roster.change(call);
+  return jobs::Done{};
+}
+
+}  // namespace adhex::control

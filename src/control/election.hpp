@@ -1,0 +1,42 @@
+// The leader is the keeper that last wrote the claim. It writes it again with every transaction,
+// and several times a lease. Another keeper takes over, by compare-and-swap, once the claim has
+// not changed for a lease. Clocks decide only when: a deposed leader's transactions fail whatever
+// its clock says.
+#pragma once
+
+#include <functional>
+#include <string>
+
+#include "control/stored.hpp"
+
+namespace adhex::control {
+
+class Election {
+ public:
+  struct Events {
+    /// `previous` is the node whose claim ran out, if any.
+    std::function<void(const LeaderId& self, const NodeName& previous)> won;
+    std::function<void(const LeaderId&)> saw;
+    std::function<void(const std::string& reason)> unreadable;
+  };
+  Election(Host& host, Records& records, std::string address, Duration lease, Events events);
+
+  /// It stands from the start, and until it wins. This has it stand again after `delay`.
+  void stand(Duration delay);
+
+ private:
+  void look();
+  void consider(const std::vector<Record>& found);
+  void claim(std::int64_t revision, const NodeName& previous);
+
+  Host& host_;
+  Records& records_;
+  std::string address_;
+  Duration lease_;
+  Events events_;
+  std::int64_t seen_revision_ = 0;
+  Duration seen_since_{};
+  Lifetime lifetime_;
+};
+
+}  // namespace adhex::control

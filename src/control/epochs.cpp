@@ -1,0 +1,174 @@
+#include "control/epochs.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "base/planted.hpp"
+
+namespace adhex::control {
+namespace {
+
+// A job is refused once its checks have failed this often.
+constexpr int most_unsound_in_a_row = 3;
+constexpr int most_unsound = 20;
+
+}  // namespace
+
+Epochs::Epochs(Host& host, Recorder& recorder, Publisher& publisher, Roster& roster, Watch& watch,
+               JobBook& book, bool single_machine)
+    : host_(host),
+      recorder_(recorder),
+      publisher_(publisher),
+      roster_(roster),
+      watch_(watch),
+      book_(book),
+      single_machine_(single_machine) {
+  lifetime_.repeat(host, watch.silence() / 6, [this] { tick(); });
+}
+
+void Epochs::begin(LiveJob& live, Placement placement, std::vector<Share> shares) {
+  book_.begin_epoch(live, std::move(placement), std::move(shares));
+  spdlog::info("job {} begins epoch {} on {} nodes, driven by {}", live.id, live.run.epoch,
+               live.run.placement.nodes.size(), live.run.placement.nodes.front());
+  live.driver_heard = live.placed_at = host_.now();
+  live.assigning.restart(host_.now());
+  live.yield.clear();
+  live.waits_for.clear();
+  assign(live.id, live.run.epoch);
+}
+
+/// An epoch that is still active has recorded no save unless it was started, and its driver's node
+/// has not restarted. So any leader may send its assignment again.
+void Epochs::assign(JobId id, Epoch epoch) {
+  recorder_.then([this, id, epoch] {
+    const auto found = book_.live().find(id);
+    if (found == book_.live().end()) return;
+    LiveJob& live = found->second;
+    if (!live.run.active || live.run.epoch != epoch) return;
+    live.age(host_.now());
+    const RunRecord& run = live.run;
+    const NodeName& driver = run.placement.nodes.front();
+    publisher_.flush();
+    send(host_, driver,
+         Assign{roster_.find(driver)->record.offer.incarnation,
+                {id, epoch, live.job, run.placement, run.shares, live.progress, run.interruptions,
+                 run.seconds.value_or(0), single_machine_, watch_.silence()}});
+    send_order(live);
+  });
+}
+
+void Epochs::yield(LiveJob& live, const std::string& cause) {
+  spdlog::info("job {} is to give way after its next save: {}", live.id, cause);
+  live.yield = cause;
+  send_order(live);
+}
+
+void Epochs::send_order(const LiveJob& live) {
+  const Order order{live.id, live.run.epoch, book_.kept().at(live.id).stop, live.yield};
+  if (!live.run.active || (!order.stop && order.yield.empty())) return;
+  recorder_.then(
+      [this, order, driver = live.run.placement.nodes.front()] { send(host_, driver, order); });
+}
+
+void Epochs::tick() {
+  for (auto& [id, live] : book_.live()) {
+    const Duration silent = host_.now() - live.driver_heard;
+    if (!live.run.active || silent < watch_.silence() / 3) continue;
+    watch_.doubt(live.run.placement.nodes.front(), silent);
+    if (live.assigning.due(host_.now())) assign(id, live.run.epoch);
+  }
+}
+
+void Epochs::lose(const NodeName& node, const std::string& cause, Duration ago) {
+  for (auto& [id, live] : book_.live()) {
+    const std::vector<NodeName>& nodes = live.run.placement.nodes;
+    if (live.run.active && std::ranges::find(nodes, node) != nodes.end()) {
+      interrupt(live, cause, ago);
+    }
+  }
+}
+
+void Epochs::interrupt(LiveJob& live, const std::string& cause, Duration ago) {
+  spdlog::warn("job {} ends epoch {}: {}", live.id, live.run.epoch, cause);
+  book_.end_epoch(live, {cause, live.standing, seconds(ago)});
+}
+
+void Epochs::receive(const NodeName& from, const Report& report) {
+  const auto found = book_.live().find(report.job);
+  const bool is_live = found != book_.live().end();
+  const bool current =
+      is_live && found->second.run.active && found->second.run.epoch == report.epoch;
+  if (!current && !(is_live && planted("missing-epoch-check"))) {
+    recorder_.then([this, from, word = book_.word(report.job)] { send(host_, from, word); });
+    return;
+  }
+  LiveJob& live = found->second;
+  hear(live, report.standing);
+  std::visit(Overloaded{
+                 [&](const NoCall&) { send_order(live); },
+                 [&](const Progress& progress) { take(live, from, progress); },
+                 [&](const Outcome& outcome) { book_.finish(report.job, outcome); },
+                 [&](const GiveUp& end) { book_.drop(report.job, JobState::refused, end.reason); },
+                 [&](const Trouble& trouble) { take(live, trouble); },
+             },
+             report.call);
+}
+
+void Epochs::hear(LiveJob& live, const Standing& standing) {
+  live.driver_heard = host_.now();
+  live.assigning.restart(host_.now());
+  live.standing = standing;
+  live.age(host_.now());
+  if (!live.run.seconds && standing.position.phase != Phase::loading) live.run.seconds = 0;
+  measure(live);
+}
+
+/// A repeat of an earlier save must not replace a later one, whose word may have freed its pieces.
+void Epochs::take(LiveJob& live, const NodeName& from, const Progress& progress) {
+  const bool repeat = live.progress && live.progress->epoch == progress.epoch &&
+                      live.progress->save >= progress.save;
+  if (!repeat) {
+    live.troubles_in_a_row = 0;
+    book_.save(live, progress);
+  }
+  recorder_.then([this, from, recorded = Recorded{live.id, progress.epoch, progress.save}] {
+    send(host_, from, recorded);
+  });
+}
+
+void Epochs::take(LiveJob& live, const Trouble& trouble) {
+  if (trouble.unsound) {
+    ++live.run.unsound;
+    if (++live.run.unsound_in_a_row >= most_unsound_in_a_row || live.run.unsound >= most_unsound) {
+      const std::string reason =
+          fmt::format("it failed {} times; the last time: {}", live.run.unsound, trouble.cause);
+      book_.drop(live.id, JobState::refused, reason);
+      return;
+    }
+  }
+  for (const Trouble::Silence& silence : trouble.silences) watch_.doubt(silence);
+  // A trouble that no new epoch cures must not keep the cluster busy with new epochs.
+  const int excess = std::clamp(++live.troubles_in_a_row - 2, 0, 10);
+  live.not_before = host_.now() + excess * 300ms;
+  interrupt(live, trouble.cause, trouble.silences.empty() ? Duration{} : watch_.silence());
+}
+
+/// Compares each node's rate, for its offered speed, with that of the job's median node.
+void Epochs::measure(const LiveJob& live) {
+  const std::vector<NodeName>& nodes = live.run.placement.nodes;
+  if (live.standing.rates.size() != nodes.size()) return;
+  std::vector<std::pair<double, const NodeName*>> rates;
+  for (std::size_t node = 0; node < nodes.size(); ++node) {
+    const double offered = roster_.find(nodes[node])->record.offer.capacity.speed;
+    if (const double rate = live.standing.rates[node]; rate > 0) {
+      rates.emplace_back(rate / offered, &nodes[node]);
+    }
+  }
+  if (rates.size() < 2) return;
+  std::ranges::sort(rates);
+  const double median = rates[rates.size() / 2].first;
+  for (const auto& [rate, node] : rates) roster_.measure(*node, rate / median);
+}
+
+}  // namespace adhex::control

@@ -1,0 +1,79 @@
+#include "control/gateway.hpp"
+
+#include <utility>
+
+#include "protocol/limits.hpp"
+
+namespace adhex::control {
+namespace {
+
+/// Long enough for a change of leader to pass unnoticed.
+constexpr Duration grace = 5s;
+
+}  // namespace
+
+Gateway::Gateway(Host& host, const Applicant& applicant, const Records& records)
+    : host_(host), applicant_(applicant), records_(records) {
+  host.serve(Service::jobs,
+             lifetime_.bind([this](const User& user, const Bytes& request, Host::Reply reply) {
+               ask(user, request, std::move(reply));
+             }));
+}
+
+void Gateway::ask(const User& user, const Bytes& request, Host::Reply reply) {
+  const Duration patience = jobs::patience_of(jobs::decode_request(request));
+  if (open_of_user_[user.name] >= limits::waiting_calls_per_user) {
+    reply(jobs::encode_reply(jobs::Unavailable{fmt::format(
+        "{} already has {} calls open at this node", user.name, limits::waiting_calls_per_user)}));
+    return;
+  }
+  ++open_of_user_[user.name];
+  const std::uint64_t id = host_.random();
+  open_.emplace(id, Open{{id, user.name, user.is_operator, request},
+                         std::move(reply),
+                         host_.now() + patience + grace});
+  pursue(id);
+}
+
+void Gateway::pursue(std::uint64_t id) {
+  const auto open = open_.find(id);
+  if (open == open_.end()) return;
+  if (host_.now() >= open->second.deadline) {
+    receive({id, unavailable()});
+    return;
+  }
+  pass_on(open->second);
+  host_.after(250ms, lifetime_.bind([this, id] { pursue(id); }));
+}
+
+void Gateway::pass_on(Open& open) {
+  const LeaderId& leader = applicant_.leader();
+  if (leader.term != 0 && open.sending.due(host_.now())) send(host_, leader.name, open.call);
+}
+
+void Gateway::repeat_all() {
+  for (auto& [id, open] : open_) {
+    open.sending.reset();
+    pass_on(open);
+  }
+}
+
+void Gateway::receive(const Answer& answer) {
+  const auto closed = open_.extract(answer.id);
+  if (closed.empty()) return;
+  --open_of_user_[closed.mapped().call.user];
+  closed.mapped().reply(answer.reply);
+}
+
+Bytes Gateway::unavailable() const {
+  const LeaderId& leader = applicant_.leader();
+  std::string reason = leader.term == 0
+                           ? fmt::format("{} has found no leader", host_.name())
+                           : fmt::format("the leader, {}, does not answer", leader.name);
+  for (const std::string& detail : {obstacle_, records_.health().warning}) {
+    if (!detail.empty()) reason += "; " + detail;
+  }
+  return jobs::encode_reply(jobs::Unavailable{reason});
+}
+
+}  // namespace adhex::control

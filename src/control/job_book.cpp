@@ -1,0 +1,226 @@
+#include "control/job_book.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <limits>
+#include <utility>
+
+#include "base/planted.hpp"
+#include "protocol/limits.hpp"
+
+namespace adhex::control {
+namespace {
+
+/// For a job and its outcome together. The records take transactions of 8 MiB.
+constexpr std::size_t largest_result = 7 * limits::mebibyte;
+
+}  // namespace
+
+void LiveJob::age(Duration now) {
+  const double passed = adhex::seconds(now - std::exchange(aged, now));
+  if (run.seconds) *run.seconds += passed;
+  for (Interruption& interruption : run.interruptions) interruption.seconds_ago += passed;
+}
+
+double LiveJob::seconds_left() const {
+  const double done = standing.fraction_done;
+  if (run.seconds && done > 0.01) return std::max(*run.seconds * (1 - done) / done, 0.0);
+  double threads = 0;
+  for (const Share& share : run.shares) threads += share.threads;
+  return demand.core_seconds / std::clamp<double>(threads, 1, demand.blocks.size());
+}
+
+JobBook::JobBook(Host& host, Recorder& recorder, Publisher& publisher, Callback changed)
+    : host_(host), recorder_(recorder), publisher_(publisher), changed_(std::move(changed)) {}
+
+void JobBook::load(const Record& record) {
+  const auto is = [&](const char* prefix) { return record.key.starts_with(prefix); };
+  const JobId id = keys::id_in(record.key);
+  if (is(keys::count)) last_id_ = from_record<JobId>(record);
+  if (is(keys::job)) index(kept_[id] = from_record<JobRecord>(record));
+  if (is(keys::progress)) live_.at(id).progress = from_record<Progress>(record);
+  if (is(keys::run)) live_.at(id).run = from_record<RunRecord>(record);
+  if (is(keys::spec)) set_job(live_.at(id), from_record<Job>(record));
+}
+
+void JobBook::index(const JobRecord& record) {
+  const JobSummary& summary = record.summary;
+  tokens_[{summary.user, record.token}] = summary.id;
+  queues_[summary.queue].kept.insert(summary.id);
+  bytes_ += record.bytes;
+  if (has_ended(summary.state)) return;
+  queues_[summary.queue].live.insert(summary.id);
+  LiveJob& live = live_[summary.id] = {summary.id, summary.user};
+  live.aged = live.driver_heard = live.placed_at = host_.now();
+  live.assigning.restart(host_.now());
+}
+
+void JobBook::set_job(LiveJob& live, Job job) {
+  live.demand = demand_of(job);
+  live.job = std::move(job);
+  if (live.progress) live.standing.position = live.progress->position;
+}
+
+const JobRecord* JobBook::find(const std::string& user, const std::string& token) const {
+  const auto made = tokens_.find({user, token});
+  if (made == tokens_.end() || planted("submit-retry-duplicates")) return nullptr;
+  return &kept_.at(made->second);
+}
+
+void JobBook::check_room(const std::string& user, std::size_t bytes) const {
+  if (bytes > limits::job_bytes) {
+    bad_input("the job takes {} bytes without its arrays, and the limit is {}; use fewer blocks",
+              bytes, limits::job_bytes);
+  }
+  const std::size_t unfinished =
+      std::ranges::count_if(live_, [&](const auto& live) { return live.second.user == user; });
+  if (unfinished >= limits::unfinished_jobs_per_user) {
+    fail("{} has {} unfinished jobs, which is the limit", user, unfinished);
+  }
+  if (kept_.size() >= limits::kept_jobs || bytes_ + bytes > limits::kept_bytes) {
+    fail("the cluster's records are full, with {} jobs in {} MiB; remove some results",
+         kept_.size(), bytes_ / limits::mebibyte);
+  }
+}
+
+const JobRecord& JobBook::add(const std::string& user, const std::string& token,
+                              const std::string& queue, Job job) {
+  const JobId id = last_id_ + 1;
+  Record spec = to_record(keys::of(keys::spec, id), job);
+  check_room(user, spec.value.size());
+  last_id_ = id;
+  const JobRecord& record = kept_[id] = {{id, queue, user, job.label, job.kind},
+                                         token,
+                                         job.problem.steps,
+                                         static_cast<int>(job.problem.beats.size()),
+                                         spec.value.size()};
+  index(record);
+  set_job(live_.at(id), std::move(job));
+  recorder_.change(
+      {{to_record(keys::count, id), to_record(keys::of(keys::job, id), record), std::move(spec)}});
+  changed_();
+  return record;
+}
+
+Record JobBook::run_record(LiveJob& live) {
+  live.age(host_.now());
+  return to_record(keys::of(keys::run, live.id), live.run);
+}
+
+void JobBook::begin_epoch(LiveJob& live, Placement placement, std::vector<Share> shares) {
+  ++live.run.epoch;
+  live.run.active = true;
+  live.run.placement = std::move(placement);
+  live.run.shares = std::move(shares);
+  JobRecord& record = kept_.at(live.id);
+  record.summary.state = JobState::running;
+  recorder_.change({{run_record(live), to_record(keys::of(keys::job, live.id), record)}});
+}
+
+void JobBook::end_epoch(LiveJob& live, Interruption interruption) {
+  constexpr std::size_t most_interruptions = 100;
+  live.age(host_.now());
+  live.run.active = false;
+  auto& interruptions = live.run.interruptions;
+  if (interruptions.size() == most_interruptions) interruptions.pop_back();
+  interruptions.push_back(std::move(interruption));
+  recorder_.change({{run_record(live)}});
+  publisher_.tell(word(live.id));
+  changed_();
+}
+
+void JobBook::save(LiveJob& live, const Progress& progress) {
+  live.progress = progress;
+  live.run.interruptions.clear();
+  live.run.unsound_in_a_row = 0;
+  recorder_.change({{run_record(live), to_record(keys::of(keys::progress, live.id), progress)}});
+  publisher_.tell(word(live.id));
+}
+
+void JobBook::ask_to_stop(JobId id) {
+  kept_.at(id).stop = true;
+  recorder_.change({{to_record(keys::of(keys::job, id), kept_.at(id))}});
+}
+
+void JobBook::finish(JobId id, const Outcome& outcome) {
+  Record result = to_record(keys::of(keys::result, id), ResultRecord{live_.at(id).job, outcome});
+  if (result.value.size() > largest_result) {
+    drop(id, JobState::refused,
+         fmt::format("its result's record takes {} bytes, and the limit is {}", result.value.size(),
+                     largest_result));
+    return;
+  }
+  JobRecord& record = kept_.at(id);
+  record.summary.loss = outcome.loss;
+  record.seconds = outcome.seconds;
+  record.outputs = outcome.manifest.items;
+  end(record, JobState::done, std::move(result));
+}
+
+void JobBook::drop(JobId id, JobState state, const std::string& reason) {
+  ++gone_;
+  kept_.at(id).summary.reason = reason;
+  end(kept_.at(id), state, std::nullopt);
+}
+
+void JobBook::end(JobRecord& record, JobState state, std::optional<Record> result) {
+  const JobId id = record.summary.id;
+  spdlog::info("job {} is {} {}", id, name_of(state), record.summary.reason);
+  record.summary.state = state;
+  record.epoch = live_.at(id).run.epoch;
+  record.position = live_.at(id).standing.position;
+  bytes_ -= std::exchange(record.bytes, result ? result->value.size() : 0);
+  bytes_ += record.bytes;
+  queues_.at(record.summary.queue).live.erase(id);
+  live_.erase(id);
+  Change change{{to_record(keys::of(keys::job, id), record)},
+                {keys::of(keys::spec, id), keys::of(keys::run, id), keys::of(keys::progress, id)}};
+  if (result) change.puts.push_back(std::move(*result));
+  recorder_.change(std::move(change));
+  publisher_.tell(word(id));
+  changed_();
+}
+
+void JobBook::remove(JobId id) {
+  const JobRecord record = std::move(kept_.extract(id).mapped());
+  ++gone_;
+  tokens_.erase({record.summary.user, record.token});
+  Queue& queue = queues_.at(record.summary.queue);
+  queue.kept.erase(id);
+  if (queue.kept.empty()) queues_.erase(record.summary.queue);
+  bytes_ -= record.bytes;
+  recorder_.change({{}, {keys::of(keys::job, id), keys::of(keys::result, id)}});
+  publisher_.tell(word(id));
+}
+
+std::optional<JobId> JobBook::release_waits_for(const JobSummary& job) const {
+  const std::set<JobId>& live = queues_.at(job.queue).live;
+  if (live.empty() || *live.begin() >= job.id || planted("release-out-of-order")) return {};
+  return *live.begin();
+}
+
+bool JobBook::released(const JobSummary& job) const {
+  return has_ended(job.state) && !release_waits_for(job);
+}
+
+Word JobBook::word(JobId id) const {
+  if (id > last_id_) return {id};
+  if (const auto found = live_.find(id); found != live_.end()) {
+    const LiveJob& live = found->second;
+    const Epoch fence = live.run.epoch + (live.run.active ? 0 : 1);
+    if (!live.progress) return {id, fence};
+    return {id, fence, live.progress->epoch, live.progress->save, live.progress->manifest.items};
+  }
+  constexpr auto all = std::numeric_limits<std::uint32_t>::max();
+  const auto record = kept_.find(id);
+  return {id, all, all, all,
+          record == kept_.end() ? std::vector<ItemId>() : record->second.outputs};
+}
+
+bool is_garbage(const Word& word, const ItemId& item) {
+  return std::pair(item.epoch, item.save) <= std::pair(word.epoch, word.save) &&
+         std::ranges::find(word.keep, item) == word.keep.end();
+}
+
+}  // namespace adhex::control

@@ -1,0 +1,103 @@
+// The leader's jobs: their order, their queues, and what is recorded of each. Every change is
+// recorded in the order in which it was made.
+//
+// A job is released when it and all before it in its queue have ended. That follows from the
+// recorded states alone, so every leader gives the same order, and a release is never taken back.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "control/demand.hpp"
+#include "control/publisher.hpp"
+
+namespace adhex::control {
+
+/// A job that has not ended.
+struct LiveJob {
+  JobId id = 0;
+  std::string user;
+  Job job;
+  Demand demand;
+  RunRecord run;
+  std::optional<Progress> progress;
+
+  // Not recorded.
+  Duration aged{};  ///< The moment at which the times in `run` hold.
+  Standing standing;
+  Duration driver_heard{};
+  Backoff assigning{500ms, 4s};
+  Duration placed_at{};
+  Duration not_before{};  ///< For its next epoch.
+  int troubles_in_a_row = 0;
+  std::string yield;      ///< Why it has been asked to give way, if it has.
+  std::string waits_for;  ///< Why it has no nodes.
+
+  /// Brings the times in `run` up to `now`.
+  void age(Duration now);
+  double seconds_left() const;
+};
+
+class JobBook {
+ public:
+  JobBook(Host& host, Recorder& recorder, Publisher& publisher, Callback changed);
+
+  /// Takes the records in the order of their keys, and ignores those of others.
+  void load(const Record& record);
+
+  /// The job that this user's token made, if any.
+  const JobRecord* find(const std::string& user, const std::string& token) const;
+  /// Throws a Failure if a limit leaves no room for it.
+  const JobRecord& add(const std::string& user, const std::string& token, const std::string& queue,
+                       Job job);
+  void begin_epoch(LiveJob& live, Placement placement, std::vector<Share> shares);
+  void end_epoch(LiveJob& live, Interruption interruption);
+  void save(LiveJob& live, const Progress& progress);
+  void ask_to_stop(JobId id);
+  // These two destroy the LiveJob.
+  void finish(JobId id, const Outcome& outcome);
+  void drop(JobId id, JobState state, const std::string& reason);
+  void remove(JobId id);
+
+  const std::map<JobId, JobRecord>& kept() const { return kept_; }
+  std::map<JobId, LiveJob>& live() { return live_; }
+  const std::map<JobId, LiveJob>& live() const { return live_; }
+  JobId last_id() const { return last_id_; }
+  /// How many jobs this leader has dropped or removed.
+  std::size_t gone() const { return gone_; }
+
+  struct Queue {
+    std::set<JobId> kept;
+    std::set<JobId> live;
+  };
+  const std::map<std::string, Queue>& queues() const { return queues_; }
+  /// The first job before this one in its queue that has not ended.
+  std::optional<JobId> release_waits_for(const JobSummary& job) const;
+  bool released(const JobSummary& job) const;
+
+  /// What is over and what is garbage, of a job that may be live, ended, removed or yet to come.
+  Word word(JobId id) const;
+
+ private:
+  void index(const JobRecord& record);
+  void set_job(LiveJob& live, Job job);
+  void check_room(const std::string& user, std::size_t bytes) const;
+  Record run_record(LiveJob& live);
+  void end(JobRecord& record, JobState state, std::optional<Record> result);
+
+  Host& host_;
+  Recorder& recorder_;
+  Publisher& publisher_;
+  Callback changed_;
+  JobId last_id_ = 0;
+  std::map<JobId, JobRecord> kept_;
+  std::map<JobId, LiveJob> live_;
+  std::map<std::string, Queue> queues_;
+  std::map<std::pair<std::string, std::string>, JobId> tokens_;
+  std::uint64_t bytes_ = 0;
+  std::size_t gone_ = 0;
+};
+
+bool is_garbage(const Word& word, const ItemId& item);
+
+}  // namespace adhex::control

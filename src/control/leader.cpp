@@ -1,0 +1,152 @@
+#include "control/leader.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include <utility>
+
+#include "control/desk.hpp"
+#include "control/mover.hpp"
+#include "control/scheduler.hpp"
+
+namespace adhex::control {
+
+class Leader::Office {
+ public:
+  Office(const Surroundings& the, const LeaderId& self, Recorder& recorder)
+      : host_(the.host),
+        recorder_(recorder),
+        publisher_(
+            host_, recorder, {self, 0, 0, the.settings.single_machine, the.settings.silence},
+            [&relay = the.relay, self](const Bulletin& news) { relay.receive(self.name, news); }),
+        roster_(host_, recorder, publisher_,
+                {std::bind_front(&Epochs::lose, &epochs_),
+                 std::bind_front(&Watch::reconsider, &watch_), [this] { changed(); }}),
+        watch_(host_, self.term, the.settings.silence, roster_, publisher_,
+               [this] { scheduler_.reconsider(); }),
+        book_(host_, recorder, publisher_, [this] { changed(); }),
+        epochs_(host_, recorder, publisher_, roster_, watch_, book_, the.settings.single_machine),
+        siting_(watch_, the.settings.computes ? Spread::useful : Spread::all),
+        scheduler_(host_, the.settings, roster_, watch_, book_, epochs_, siting_),
+        mover_(host_, roster_, book_, epochs_, siting_),
+        census_(host_, the.records, recorder, book_),
+        overview_(host_, the.settings, the.records, roster_, watch_, book_),
+        desk_({host_, the.settings, the.records, recorder, publisher_, the.workshop,
+               the.relay.board(), roster_, book_, epochs_, census_, overview_}) {}
+
+  /// The nodes are taken to be as recorded, until the tree or a driver says otherwise.
+  void open(const std::vector<Record>& records, const NodeName& previous) {
+    for (const Record& record : records) {
+      record.key.starts_with(keys::node) ? roster_.load(record) : book_.load(record);
+    }
+    publisher_.set_silence(watch_.silence());
+    watch_.doubt(previous, watch_.silence());
+    changed();
+  }
+
+  void receive(const NodeName& from, const Message& message) {
+    std::visit(Overloaded{
+                   [&](const Join& join) { admit(from, join); },
+                   [&](const Suspects& suspects) {
+                     for (const auto& [node, silent] : suspects.silent) watch_.doubt(node, silent);
+                   },
+                   [&](const Probe& probe) { watch_.receive(probe); },
+                   [&](const Report& report) { epochs_.receive(from, report); },
+                   [&](const Call& call) { desk_.receive(from, call); },
+                   [&](const Review& review) { answer(review); },
+                   [](const auto& /*other*/) {},
+               },
+               message);
+  }
+
+ private:
+  void changed() {
+    scheduler_.reconsider();
+    desk_.wake();
+  }
+
+  void admit(const NodeName& from, const Join& join) {
+    host_.learn_address(from, join.offer.address);
+    if (watch_.is_fresh(join.stamp)) {
+      roster_.admit(from, join.offer);
+    } else {
+      send(host_, from, Challenge{watch_.stamp()});
+    }
+  }
+
+  void answer(Review review) {
+    store::Holdings& garbage = review.holdings;
+    std::erase_if(garbage.items,
+                  [&](const ItemId& item) { return !is_garbage(book_.word(item.job), item); });
+    std::erase_if(garbage.inputs, [&](const Hash& input) { return !census_.is_unnamed(input); });
+    review.answered = true;
+    const bool harmless = garbage.empty();
+    const auto reply = [this, review = std::move(review)] {
+      send(host_, review.path.back(), review);
+    };
+    harmless ? reply() : recorder_.then(reply);
+  }
+
+  Host& host_;
+  Recorder& recorder_;
+  Publisher publisher_;
+  Roster roster_;
+  Watch watch_;
+  JobBook book_;
+  Epochs epochs_;
+  Siting siting_;
+  Scheduler scheduler_;
+  Mover mover_;
+  Census census_;
+  Overview overview_;
+  Desk desk_;
+};
+
+Leader::Leader(Surroundings surroundings, const LeaderId& self, NodeName previous,
+               std::function<void(const std::string&)> ended)
+    : the_(surroundings),
+      self_(self),
+      previous_(std::move(previous)),
+      ended_(std::move(ended)),
+      recorder_(the_.host, the_.records, self, the_.settings.silence, [this] { ended_({}); }) {
+  load();
+}
+
+Leader::~Leader() = default;
+
+void Leader::load() {
+  the_.records.load(keys::state, lifetime_.bind([this](std::optional<std::vector<Record>> found) {
+    found ? take_office(*found) : the_.host.after(50ms, lifetime_.bind([this] { load(); }));
+  }));
+}
+
+void Leader::take_office(const std::vector<Record>& records) {
+  office_ = std::make_unique<Office>(the_, self_, recorder_);
+  try {
+    office_->open(records, previous_);
+  } catch (const Failure& failure) {
+    recorder_.forget();
+    office_.reset();
+    ended_(failure.what());
+    return;
+  }
+  spdlog::info("{} leads in term {}, with {} records", self_.name, self_.term, records.size());
+  for (const auto& [from, message] : std::exchange(early_, {})) {
+    try {
+      receive(from, message);
+    } catch (const Failure& failure) {
+      spdlog::warn("dropped a message from {}: {}", from, failure.what());
+    }
+  }
+}
+
+/// What comes before the records are loaded is kept, so that nobody has to wait for a repeat.
+void Leader::receive(const NodeName& from, const Message& message) {
+  constexpr std::size_t most_early = 4096;
+  if (office_) {
+    office_->receive(from, message);
+  } else if (early_.size() < most_early) {
+    early_.emplace_back(from, message);
+  }
+}
+
+}  // namespace adhex::control

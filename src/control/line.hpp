@@ -1,0 +1,23 @@
+// The order in which waiting jobs get nodes: users take turns, the one who holds least first, and
+// each user's jobs go in the order of submission.
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "control/occupancy.hpp"
+
+namespace adhex::control {
+
+/// The jobs that have never had nodes.
+std::vector<JobId> waiting_line(const JobBook& book, const Occupancy& occupancy);
+
+struct Forecast {
+  std::uint32_t place = 0;  ///< From 1.
+  double start = 0;         ///< In seconds from now.
+};
+
+/// Supposes that each waiting job takes over the threads of the next job to end.
+std::map<JobId, Forecast> forecast(const JobBook& book, const Occupancy& occupancy);
+
+}  // namespace adhex::control

@@ -1,0 +1,13 @@
+#include "control/messages.hpp"
+
+#include "base/codec.hpp"
+
+namespace adhex::control {
+
+void send(Host& host, const NodeName& to, const Message& message) {
+  host.send(to, Channel::cluster, encode(message));
+}
+
+Message decode_message(const Bytes& bytes) { return decode<Message>(bytes); }
+
+}  // namespace adhex::control

@@ -1,0 +1,147 @@
+// Channel::cluster: what nodes and the leader say to each other. Any message may be lost, late or
+// repeated, so each states a fact or a wish, and its sender repeats it while that holds.
+#pragma once
+
+#include <map>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "control/bulletin.hpp"
+#include "protocol/assignment.hpp"
+#include "protocol/job_status.hpp"
+#include "store/holdings.hpp"
+
+namespace adhex::control {
+
+/// Asks any node who leads. The answer is a LeaderId.
+struct Seek {
+  std::string address;
+  ADHEX_FIELDS(address)
+};
+
+/// What a node is, and can do.
+struct Offer {
+  std::string address;
+  std::string machine;
+  std::uint64_t incarnation = 0;
+  Capacity capacity;
+  std::uint32_t numerics = numerics_version;
+  std::map<std::string, std::string> equations;  ///< Their versions, by name.
+  bool drained = false;                          ///< It has handed everything on.
+  ADHEX_FIELDS(address, machine, incarnation, capacity, numerics, equations, drained)
+};
+
+/// A moment on a leader's clock. A message that repeats it was sent later.
+struct Stamp {
+  std::uint64_t term = 0;
+  Duration time{};
+  ADHEX_FIELDS(term, time)
+};
+
+/// Without a fresh stamp, the answer is a Challenge. So a node that can't hear, or a process that
+/// has died since, is not admitted.
+struct Join {
+  Offer offer;
+  Stamp stamp;
+  ADHEX_FIELDS(offer, stamp)
+};
+
+struct Challenge {
+  Stamp stamp;
+  ADHEX_FIELDS(stamp)
+};
+
+/// To a node's parent in the tree. The answer is a Bulletin.
+struct Heartbeat {
+  std::uint64_t term = 0;
+  std::uint64_t version = 0;
+  ADHEX_FIELDS(term, version)
+};
+
+/// How long the sender has not heard from each of these.
+struct Suspects {
+  std::map<NodeName, Duration> silent;
+  ADHEX_FIELDS(silent)
+};
+
+/// Passed along `route`, which ends at the leader. Its return proves every link on the way.
+struct Probe {
+  Stamp stamp;
+  std::vector<NodeName> route;
+  std::uint32_t hop = 0;
+  ADHEX_FIELDS(stamp, route, hop)
+};
+
+/// To the job's driver. Only this incarnation of its node may take it, and only once.
+struct Assign {
+  std::uint64_t incarnation = 0;
+  Assignment assignment;
+  ADHEX_FIELDS(incarnation, assignment)
+};
+
+/// The leader's standing wishes for a driver.
+struct Order {
+  JobId job = 0;
+  Epoch epoch = 0;
+  bool stop = false;
+  std::string yield;  ///< Why it should give way after its next save, if it should.
+  ADHEX_FIELDS(job, epoch, stop, yield)
+};
+
+struct NoCall {
+  ADHEX_FIELDS()
+};
+
+struct GiveUp {
+  std::string reason;
+  ADHEX_FIELDS(reason)
+};
+
+/// A driver's heartbeat, with the call that it wants answered, if any. A Progress is answered by
+/// Recorded, and the others by the Word that ends the epoch.
+struct Report {
+  JobId job = 0;
+  Epoch epoch = 0;
+  Standing standing;
+  std::variant<NoCall, Progress, Outcome, GiveUp, Trouble> call;
+  ADHEX_FIELDS(job, epoch, standing, call)
+};
+
+struct Recorded {
+  JobId job = 0;
+  Epoch epoch = 0;
+  std::uint32_t save = 0;
+  ADHEX_FIELDS(job, epoch, save)
+};
+
+/// A client's request, passed on to the leader.
+struct Call {
+  std::uint64_t id = 0;
+  std::string user;
+  bool is_operator = false;
+  Bytes request;
+  ADHEX_FIELDS(id, user, is_operator, request)
+};
+
+struct Answer {
+  std::uint64_t id = 0;
+  Bytes reply;
+  ADHEX_FIELDS(id, reply)
+};
+
+/// A store's question about garbage. It climbs the tree, and its answer goes back down `path`.
+struct Review {
+  store::Holdings holdings;
+  std::vector<NodeName> path;
+  bool answered = false;
+  ADHEX_FIELDS(holdings, path, answered)
+};
+
+using Message = std::variant<Seek, LeaderId, Join, Challenge, Heartbeat, Bulletin, Suspects, Probe,
+                             Assign, Order, Report, Recorded, Word, Call, Answer, Review>;
+
+void send(Host& host, const NodeName& to, const Message& message);
+Message decode_message(const Bytes& bytes);
+
+}  // namespace adhex::control

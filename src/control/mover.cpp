@@ -1,0 +1,83 @@
+#include "control/mover.hpp"
+
+#include <algorithm>
+
+#include "control/scheduler.hpp"
+
+namespace adhex::control {
+namespace {
+
+constexpr std::size_t looks_per_tick = 8;
+constexpr int looks_to_be_sure = 2;
+/// A move must shorten an evaluation by this part, and the job by these seconds.
+constexpr double least_gain = 0.1;
+constexpr double least_seconds_gained = 5;
+constexpr Duration first_rest = 2s;
+constexpr Duration forgetting = 2min;
+
+}  // namespace
+
+Mover::Mover(Host& host, const Roster& roster, JobBook& book, Epochs& epochs, const Siting& siting)
+    : host_(host), roster_(roster), book_(book), epochs_(epochs), siting_(siting) {
+  lifetime_.repeat(host, 500ms, [this] { tick(); });
+}
+
+/// Small jobs are neither moved nor counted: they are over before a move would be.
+void Mover::tick() {
+  std::erase_if(habits_, [this](const auto& habit) { return !book_.live().contains(habit.first); });
+  std::vector<LiveJob*> movable;
+  for (auto& [id, live] : book_.live()) {
+    if (live.run.active && live.yield.empty() && !is_small(live)) movable.push_back(&live);
+  }
+  if (movable.empty()) return;
+  Occupancy occupancy(roster_, host_.name());
+  for (const auto& [id, live] : book_.live()) {
+    if (holds_nodes(live) && !is_small(live)) occupancy.add(live);
+  }
+  std::ranges::rotate(movable,
+                      std::ranges::upper_bound(movable, last_looked_at_, {}, &LiveJob::id));
+  movable.resize(std::min(movable.size(), looks_per_tick));
+  for (LiveJob* live : movable) {
+    occupancy.subtract(*live);
+    look_at(*live, occupancy);
+    occupancy.add(*live);
+    last_looked_at_ = live->id;
+    // Two jobs that moved at once would both go for the same nodes.
+    if (!live->yield.empty()) return;
+  }
+}
+
+bool Mover::has_settled(const LiveJob& live, Habit& habit) const {
+  const Duration rest = first_rest * (1 << habit.moves);
+  if (habit.moves > 0 && host_.now() - habit.moved_at > forgetting + rest) habit.moves = 0;
+  return host_.now() - live.placed_at >= rest;
+}
+
+void Mover::look_at(LiveJob& live, Occupancy& occupancy) {
+  const std::optional<Plan> plan = siting_.best(live, occupancy, fair_share(book_, occupancy));
+  if (!plan) return;
+  for (const NodeName& node : live.run.placement.nodes) {
+    if (!roster_.find(node)->record.draining) continue;
+    epochs_.yield(live, node + " is being drained");
+    return;
+  }
+  const std::vector<Candidate> nodes = occupancy.candidates(live.job, Occupancy::Scope::up);
+  const double gain = 1 - plan->seconds / seconds_of(live.demand, nodes, live.run.placement);
+  Habit& habit = habits_[live.id];
+  const bool pays = gain >= least_gain && gain * live.seconds_left() >= least_seconds_gained;
+  habit.looks_in_favour = pays ? habit.looks_in_favour + 1 : 0;
+  if (!has_settled(live, habit) || habit.looks_in_favour < looks_to_be_sure) return;
+  habit = {0, std::min(habit.moves + 1, 8), host_.now()};
+  epochs_.yield(live, cause_of(live, *plan));
+}
+
+std::string Mover::cause_of(const LiveJob& live, const Plan& plan) const {
+  const auto pace = [this](const NodeName& node) { return roster_.pace(*roster_.find(node)); };
+  const NodeName& slowest = *std::ranges::min_element(live.run.placement.nodes, {}, pace);
+  if (pace(slowest) < Roster::slow) {
+    return fmt::format("{} runs at {:.0f}% of its speed", slowest, 100 * pace(slowest));
+  }
+  return fmt::format("it runs faster on {} nodes as they are now", plan.placement.nodes.size());
+}
+
+}  // namespace adhex::control

@@ -1,0 +1,38 @@
+// Moves running jobs: off a node that drains or is slow, and onto nodes that have become free. A
+// move is a new epoch, begun right after a save. It must pay for itself several times over, and
+// each one makes the job's next wait longer, so that work does not flap.
+#pragma once
+
+#include <map>
+
+#include "control/epochs.hpp"
+#include "control/siting.hpp"
+
+namespace adhex::control {
+
+class Mover {
+ public:
+  Mover(Host& host, const Roster& roster, JobBook& book, Epochs& epochs, const Siting& siting);
+
+ private:
+  struct Habit {
+    int looks_in_favour = 0;  ///< In a row.
+    int moves = 0;
+    Duration moved_at{};
+  };
+  void tick();
+  void look_at(LiveJob& live, Occupancy& occupancy);
+  bool has_settled(const LiveJob& live, Habit& habit) const;
+  std::string cause_of(const LiveJob& live, const Plan& plan) const;
+
+  Host& host_;
+  const Roster& roster_;
+  JobBook& book_;
+  Epochs& epochs_;
+  const Siting& siting_;
+  std::map<JobId, Habit> habits_;
+  JobId last_looked_at_ = 0;
+  Lifetime lifetime_;
+};
+
+}  // namespace adhex::control

@@ -1,0 +1,68 @@
+#include "control/node.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "control/agent.hpp"
+#include "model/equation.hpp"
+#include "store/node_store.hpp"
+#include "worker/worker.hpp"
+
+namespace adhex::control {
+
+class Node::Parts final : public Workshop {
+ public:
+  Parts(Host& host, Records& records, NodeSettings settings)
+      : agent_(host, records, std::move(settings), *this),
+        store_(host, std::bind_front(&Agent::may_read, &agent_)),
+        worker_(host, store_),
+        drivers_(host, agent_.leadership()) {}
+
+  const Agent& agent() const { return agent_; }
+
+  void describe(Offer& offer) const override {
+    for (const model::Equation* equation : model::equations()) {
+      offer.equations[equation->info().name] = equation->info().version;
+    }
+    offer.capacity.free_disk = store_.usage().room;
+    offer.drained = store_.drained() && worker_.jobs().empty();
+  }
+
+  void set_view(std::shared_ptr<const View> view) override { store_.set_view(std::move(view)); }
+
+  /// Every node hears of every job, so the worker is told only of its own.
+  void obey(const Word& word) override {
+    if (std::ranges::count(worker_.jobs(), word.job) > 0) worker_.fence(word.job, word.fence);
+    store_.keep_only(word.job, word.epoch, word.save, word.keep);
+  }
+
+  void start(const Assignment& assignment) override { drivers_.start(assignment); }
+  void end(JobId job) override { drivers_.end(job); }
+  void stop_fit(JobId job) override { drivers_.stop_fit(job); }
+  void yield(JobId job, const std::string& cause) override { drivers_.yield(job, cause); }
+  std::vector<driver::Drivers::Running> running() const override { return drivers_.running(); }
+
+  void find_inputs(const std::vector<Hash>& contents,
+                   std::function<void(std::vector<Hash>)> done) override {
+    store_.find_inputs(contents, std::move(done));
+  }
+  store::Holdings review() override { return store_.review(); }
+  void collect(const store::Holdings& garbage) override { store_.collect(garbage); }
+
+ private:
+  Agent agent_;
+  store::NodeStore store_;
+  worker::Worker worker_;
+  driver::Drivers drivers_;
+};
+
+Node::Node(Host& host, Records& records, NodeSettings settings)
+    : parts_(std::make_unique<Parts>(host, records, std::move(settings))) {}
+
+Node::~Node() = default;
+
+const View& Node::view() const { return parts_->agent().view(); }
+
+bool Node::leads() const { return parts_->agent().leads(); }
+
+}  // namespace adhex::control

@@ -1,0 +1,136 @@
+#include "control/occupancy.hpp"
+
+#include <algorithm>
+
+namespace adhex::control {
+namespace {
+
+constexpr double small_core_seconds = 30;
+/// Large jobs leave this part of a node's memory, unless they need it, for small ones to start in.
+constexpr std::uint64_t headroom_divisor = 10;
+/// Speeds within this factor of the median count as equal: measurements are noisier than that.
+constexpr double speed_noise = 1.3;
+
+std::uint64_t minus(std::uint64_t a, std::uint64_t b) { return a > b ? a - b : 0; }
+
+bool can_run(const Offer& offer, const Job& job) {
+  const auto equation = offer.equations.find(job.problem.model);
+  return offer.numerics == job.numerics && equation != offer.equations.end() &&
+         equation->second == job.problem.model_version;
+}
+
+std::uint64_t within_limit(const Job& job, std::uint64_t memory) {
+  return std::min(memory, job.resources.memory_per_node.value_or(memory));
+}
+
+}  // namespace
+
+bool is_small(const LiveJob& live) { return live.demand.core_seconds <= small_core_seconds; }
+
+bool holds_nodes(const LiveJob& live) { return live.run.epoch > 0 && live.waits_for.empty(); }
+
+Occupancy::Occupancy(const Roster& roster, NodeName leader) : leader_(std::move(leader)) {
+  for (const auto& [name, node] : roster.nodes()) {
+    uses_.emplace_hint(uses_.end(), name,
+                       Use{&node, node.record.offer.capacity.speed * roster.pace(node)});
+  }
+  level_speeds();
+}
+
+Occupancy::Occupancy(const Roster& roster, const JobBook& book, const NodeName& leader)
+    : Occupancy(roster, leader) {
+  for (const auto& [id, live] : book.live()) {
+    if (holds_nodes(live)) add(live);
+  }
+}
+
+void Occupancy::level_speeds() {
+  std::vector<double> speeds;
+  for (const auto& [name, use] : uses_) {
+    if (use.up()) speeds.push_back(use.speed);
+  }
+  if (speeds.empty()) return;
+  std::ranges::sort(speeds);
+  const double median = speeds[speeds.size() / 2];
+  for (auto& [name, use] : uses_) {
+    if (use.speed * speed_noise > median && use.speed < median * speed_noise) use.speed = median;
+  }
+}
+
+void Occupancy::count(const LiveJob& live, int sign) {
+  const Placement& placement = live.run.placement;
+  std::vector<int> blocks(placement.nodes.size());
+  for (const std::uint32_t node : placement.node_of_block) ++blocks[node];
+  const std::vector<Weight> weights = weights_of(live.demand, placement);
+  for (std::size_t node = 0; node < blocks.size(); ++node) {
+    Use& use = uses_.at(placement.nodes[node]);
+    const int busy = sign * std::min(blocks[node], use.capacity().threads);
+    use.jobs += sign;
+    use.busy += busy;
+    use.busy_by_user[live.user] += busy;
+    use.reserved += sign * live.run.shares[node].memory;
+    use.needed += sign * weights[node].least;
+  }
+}
+
+std::vector<Candidate> Occupancy::candidates(const Job& job, Scope scope) const {
+  std::vector<Candidate> candidates;
+  for (const auto& [name, use] : uses_) {
+    const auto [threads, memory, disk, speed] = use.capacity();
+    if (!can_run(use.node->record.offer, job) || use.node->record.left) continue;
+    if (scope == Scope::empty) {
+      candidates.push_back({name, 1.0 * threads, use.speed, within_limit(job, memory)});
+    } else if (use.up() && (scope != Scope::idle || use.busy < threads)) {
+      const std::uint64_t taken = scope == Scope::squeezed ? use.needed : use.reserved;
+      candidates.push_back({name, std::max<double>(threads - use.busy, threads / (use.jobs + 1.0)),
+                            use.speed, within_limit(job, minus(memory, taken))});
+    }
+  }
+  // The leader has other work, and losing it together with a driver costs more than either.
+  std::ranges::stable_partition(candidates, [&](const Candidate& c) { return c.name != leader_; });
+  return candidates;
+}
+
+std::vector<Share> Occupancy::shares(const LiveJob& live, const Plan& plan,
+                                     const std::map<NodeName, std::uint64_t>& wanted) const {
+  std::vector<Share> shares;
+  for (std::size_t node = 0; node < plan.weights.size(); ++node) {
+    const NodeName& name = plan.placement.nodes[node];
+    const Use& use = uses_.at(name);
+    const Capacity& capacity = use.capacity();
+    const Weight& weight = plan.weights[node];
+    std::uint64_t spare = minus(capacity.memory, use.reserved + weight.least);
+    if (!is_small(live)) spare = minus(spare, capacity.memory / headroom_divisor);
+    if (wanted.contains(name)) spare = minus(spare, wanted.at(name)) / 2;
+    shares.push_back({within_limit(live.job, std::min(weight.ample, weight.least + spare)),
+                      capacity.free_disk / (use.jobs + 1), capacity.threads});
+  }
+  return shares;
+}
+
+double Occupancy::threads() const {
+  double threads = 0;
+  for (const auto& [name, use] : uses_) threads += use.up() ? use.capacity().threads : 0;
+  return threads;
+}
+
+double Occupancy::idle_threads() const {
+  double idle = 0;
+  for (const auto& [name, use] : uses_) {
+    if (use.up()) idle += std::max(use.capacity().threads - use.busy, 0);
+  }
+  return idle;
+}
+
+std::map<std::string, double> Occupancy::holdings() const {
+  std::map<std::string, double> holdings;
+  for (const auto& [name, use] : uses_) {
+    const double threads = use.capacity().threads;
+    for (const auto& [user, busy] : use.busy_by_user) {
+      holdings[user] += busy * threads / std::max<double>(threads, use.busy);
+    }
+  }
+  return holdings;
+}
+
+}  // namespace adhex::control

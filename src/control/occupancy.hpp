@@ -1,0 +1,68 @@
+// Who uses what, at one moment. Jobs may share a node: its pool divides the threads' time among
+// them, but its memory is reserved.
+#pragma once
+
+#include <functional>
+#include <map>
+
+#include "control/job_book.hpp"
+#include "control/planner.hpp"
+#include "control/roster.hpp"
+
+namespace adhex::control {
+
+/// It is over so soon that it may start beside any other.
+bool is_small(const LiveJob& live);
+
+class Occupancy {
+ public:
+  /// With no job on any node.
+  Occupancy(const Roster& roster, NodeName leader);
+  /// A job between two epochs keeps what it had, until it turns out that it has to wait.
+  Occupancy(const Roster& roster, const JobBook& book, const NodeName& leader);
+
+  void add(const LiveJob& live) { count(live, 1); }
+  void subtract(const LiveJob& live) { count(live, -1); }
+
+  enum class Scope : std::uint8_t {
+    idle,      ///< The nodes that have a thread to spare.
+    up,        ///< All that are up.
+    squeezed,  ///< The same, if every job had only the memory that it needs.
+    empty,     ///< Every node that has not left, with no job on it.
+  };
+  std::vector<Candidate> candidates(const Job& job, Scope scope) const;
+  /// What the nodes give to a plan. `wanted` is memory that a waiting job needs.
+  std::vector<Share> shares(const LiveJob& live, const Plan& plan,
+                            const std::map<NodeName, std::uint64_t>& wanted) const;
+
+  double threads() const;
+  double idle_threads() const;
+  /// The threads' worth of time that each user's jobs get.
+  std::map<std::string, double> holdings() const;
+
+  struct Use {
+    const Enrolled* node = nullptr;
+    double speed = 1;
+    int jobs = 0;
+    int busy = 0;  ///< Threads that its jobs could keep busy, which may be more than it has.
+    std::uint64_t reserved = 0;
+    std::uint64_t needed = 0;
+    std::map<std::string, int> busy_by_user;
+
+    const Capacity& capacity() const { return node->record.offer.capacity; }
+    bool up() const { return node->state() == Member::State::up; }
+  };
+  const Use& of(const NodeName& node) const { return uses_.at(node); }
+
+ private:
+  void count(const LiveJob& live, int sign);
+  void level_speeds();
+
+  NodeName leader_;
+  std::map<NodeName, Use> uses_;
+};
+
+/// Whether the job's placement still reserves memory and threads.
+bool holds_nodes(const LiveJob& live);
+
+}  // namespace adhex::control

@@ -1,0 +1,117 @@
+#include "control/recorder.hpp"
+
+#include <map>
+#include <utility>
+
+namespace adhex::control {
+namespace {
+
+// A transaction takes more changes until it would pass one of these.
+constexpr std::size_t most_bytes = std::size_t{2} << 20;
+constexpr std::size_t most_keys = 500;
+
+constexpr Duration retry_pause = 20ms;
+constexpr Duration longest_outage = 10s;
+
+std::size_t bytes_of(const Change& change) {
+  std::size_t bytes = 0;
+  for (const Record& put : change.puts) bytes += put.key.size() + put.value.size();
+  return bytes;
+}
+
+/// A record that can't be read was not written by this build, and so not by this leader.
+bool holds(const Record& record, const Claim& claim) {
+  return record.value == to_record(keys::leader, claim).value;
+}
+
+}  // namespace
+
+Recorder::Recorder(Host& host, Records& records, const LeaderId& self, Duration lease,
+                   Callback deposed)
+    : host_(host),
+      records_(records),
+      claim_{self},
+      revision_(static_cast<std::int64_t>(self.term)),
+      deposed_(std::move(deposed)),
+      begin_soon_(host, [this] { begin(); }) {
+  lifetime_.repeat(host, lease / 5, [this] { begin(); });
+  begin_soon_.pull();
+}
+
+void Recorder::change(Change change) {
+  entries_.push_back({std::move(change), {}});
+  begin_soon_.pull();
+}
+
+void Recorder::then(Callback confirmed) {
+  entries_.push_back({{}, std::move(confirmed)});
+  begin_soon_.pull();
+}
+
+void Recorder::forget() {
+  entries_.clear();
+  entries_in_flight_ = 0;
+}
+
+void Recorder::begin() {
+  if (in_flight_) return;
+  std::map<std::string, std::optional<Bytes>> latest;
+  std::size_t bytes = 0;
+  for (entries_in_flight_ = 0; entries_in_flight_ < entries_.size(); ++entries_in_flight_) {
+    const Change& change = entries_[entries_in_flight_].change;
+    bytes += bytes_of(change);
+    if (!latest.empty() && (bytes > most_bytes || latest.size() > most_keys)) break;
+    for (const Record& put : change.puts) latest[put.key] = put.value;
+    for (const std::string& key : change.erases) latest[key].reset();
+  }
+  ++claim_.serial;
+  in_flight_ = {{{keys::leader, revision_}}, {to_record(keys::leader, claim_)}};
+  for (const auto& [key, value] : latest) {
+    value ? in_flight_->puts.push_back({key, *value}) : in_flight_->erases.push_back(key);
+  }
+  begun_ = host_.now();
+  commit();
+}
+
+void Recorder::commit() {
+  if (!records_.is_keeper() || host_.now() - begun_ > longest_outage) {
+    deposed_();
+    return;
+  }
+  records_.commit(*in_flight_, lifetime_.bind([this](Committed committed) {
+    switch (committed.status) {
+      case Committed::Status::done:
+        return succeed(committed.revision);
+      case Committed::Status::conflict:
+        return check_claim();
+      case Committed::Status::unknown:
+        return host_.after(retry_pause, lifetime_.bind([this] { commit(); }));
+    }
+  }));
+}
+
+/// After a conflict: either an earlier copy of the transaction took effect, or another leads.
+void Recorder::check_claim() {
+  records_.load(keys::leader, lifetime_.bind([this](std::optional<std::vector<Record>> found) {
+    if (!found) {
+      host_.after(retry_pause, lifetime_.bind([this] { commit(); }));
+    } else if (!found->empty() && holds(found->front(), claim_)) {
+      succeed(found->front().revision);
+    } else {
+      deposed_();
+    }
+  }));
+}
+
+void Recorder::succeed(std::int64_t revision) {
+  revision_ = revision;
+  for (; entries_in_flight_ > 0; --entries_in_flight_) {
+    const Callback confirmed = std::move(entries_.front().confirmed);
+    entries_.pop_front();
+    if (confirmed) confirmed();
+  }
+  in_flight_.reset();
+  if (!entries_.empty()) begin_soon_.pull();
+}
+
+}  // namespace adhex::control

@@ -1,0 +1,60 @@
+// The leader's only way to the records. The leader changes its memory at once, and the recorder
+// writes the changes behind it, in order and many to a transaction. Whatever the leader tells
+// others waits in then(). So nothing is confirmed before it is recorded, and a deposed leader
+// confirms nothing at all.
+//
+// Each transaction rewrites the claim, on the condition that it is as this leader left it. So a
+// transaction whose outcome is unknown can be sent again: at most one of the copies takes effect,
+// and the claim's serial tells whether one did.
+#pragma once
+
+#include <deque>
+#include <vector>
+
+#include "control/stored.hpp"
+#include "control/timing.hpp"
+
+namespace adhex::control {
+
+/// All or nothing.
+struct Change {
+  std::vector<Record> puts;
+  std::vector<std::string> erases;
+};
+
+class Recorder {
+ public:
+  /// `deposed` runs once another has the claim, or the records have been out of reach for long.
+  Recorder(Host& host, Records& records, const LeaderId& self, Duration lease, Callback deposed);
+
+  void change(Change change);
+  /// Runs `confirmed` once all earlier changes are recorded, and this node has been shown to lead
+  /// at some moment after this call. Callbacks run in order.
+  void then(Callback confirmed);
+  /// Forgets what waits, because those who asked for it are gone.
+  void forget();
+
+ private:
+  struct Entry {
+    Change change;
+    Callback confirmed;
+  };
+  void begin();
+  void commit();
+  void check_claim();
+  void succeed(std::int64_t revision);
+
+  Host& host_;
+  Records& records_;
+  Claim claim_;
+  std::int64_t revision_;
+  Callback deposed_;
+  std::deque<Entry> entries_;
+  std::optional<Transaction> in_flight_;
+  std::size_t entries_in_flight_ = 0;
+  Duration begun_{};
+  Trigger begin_soon_;
+  Lifetime lifetime_;
+};
+
+}  // namespace adhex::control

@@ -1,0 +1,130 @@
+#include "control/roster.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <set>
+#include <utility>
+
+#include "protocol/limits.hpp"
+
+namespace adhex::control {
+
+Member::State Enrolled::state() const {
+  if (record.left) return Member::State::left;
+  if (record.down) return Member::State::down;
+  return record.draining ? Member::State::draining : Member::State::up;
+}
+
+Roster::Roster(Host& host, Recorder& recorder, Publisher& publisher, Events events)
+    : host_(host), recorder_(recorder), publisher_(publisher), events_(std::move(events)) {}
+
+Member Roster::member(const NodeName& name, const Enrolled& node) {
+  const Offer& offer = node.record.offer;
+  return {name, offer.address, offer.machine, node.state(), offer.incarnation};
+}
+
+void Roster::load(const Record& record) {
+  const NodeName name = record.key.substr(std::string_view(keys::node).size());
+  const Enrolled& node = nodes_[name] = {from_record<NodeRecord>(record)};
+  host_.learn_address(name, node.record.offer.address);
+  publisher_.tell(Seat{member(name, node), node.record.slot});
+}
+
+void Roster::store(const NodeName& name, const Enrolled& node) {
+  recorder_.change({{to_record(keys::node + name, node.record)}});
+  publisher_.tell(Seat{member(name, node), node.record.slot});
+  events_.changed();
+}
+
+void Roster::admit(const NodeName& name, const Offer& offer) {
+  const bool is_new = !nodes_.contains(name);
+  if (is_new && nodes_.size() - count(Member::State::left) >= limits::nodes) {
+    fail("{} can't join: the cluster has {} nodes, which is the limit", name, limits::nodes);
+  }
+  Enrolled& node = nodes_[name];
+  NodeRecord& record = node.record;
+  const bool same_process = !is_new && record.offer.incarnation == offer.incarnation;
+  if (same_process && (record.left || !record.down)) {
+    record.offer = offer;
+    recorder_.change({{to_record(keys::node + name, record)}});
+    return;
+  }
+  if (is_new) record.slot = static_cast<std::uint32_t>(nodes_.size() - 1);
+  if (same_process && node.marked_down) events_.returned(host_.now() - *node.marked_down);
+  if (!is_new && node.answers()) events_.lost(name, name + " was restarted", {});
+  spdlog::info("{} joined, at {}", name, offer.address);
+  record = {offer, record.slot, false, record.draining && !record.left, false};
+  store(name, node);
+}
+
+void Roster::mark_down(const NodeName& name, Duration silent) {
+  if (!answers(name)) return;
+  const std::string cause = fmt::format("{} was silent for {:.1f} s", name, seconds(silent));
+  spdlog::warn("{}, and is marked down", cause);
+  events_.lost(name, cause, silent);
+  Enrolled& node = nodes_.at(name);
+  node.record.down = true;
+  node.marked_down = host_.now();
+  store(name, node);
+}
+
+void Roster::change(const jobs::ChangeNode& change) {
+  using Action = jobs::ChangeNode::Action;
+  if (!nodes_.contains(change.node)) bad_input("there is no node '{}'", change.node);
+  Enrolled& node = nodes_.at(change.node);
+  if (change.action != Action::forget) {
+    if (node.record.left) bad_input("{} has left; start it again to have it join", change.node);
+    node.record.draining = change.action == Action::drain;
+  } else if (node.answers() && !(node.record.draining && node.record.offer.drained)) {
+    bad_input(
+        "{} is running and may hold the only copies of pieces; drain it first, and wait "
+        "until its status says that it is drained",
+        change.node);
+  } else {
+    events_.lost(change.node, change.node + " left", {});
+    node.record.left = true;
+  }
+  store(change.node, node);
+}
+
+/// A node that loses all its blocks is measured no more, so a verdict runs out. It lasts longer
+/// each time, or a machine that stays slow would be tried again and again.
+void Roster::measure(const NodeName& name, double pace) {
+  constexpr double weight = 0.3;
+  Enrolled& node = nodes_.at(name);
+  const double before = this->pace(node);
+  node.pace = before + weight * (pace - before);
+  if (node.pace < slow && before >= slow) ++node.times_slow;
+  node.paced_until = host_.now() + 30s * (1 << std::min(node.times_slow, 6));
+}
+
+double Roster::pace(const Enrolled& node) const {
+  return host_.now() < node.paced_until ? node.pace : 1;
+}
+
+const Enrolled* Roster::find(const NodeName& name) const {
+  const auto node = nodes_.find(name);
+  return node == nodes_.end() ? nullptr : &node->second;
+}
+
+bool Roster::answers(const NodeName& name) const {
+  const Enrolled* node = find(name);
+  return node != nullptr && node->answers();
+}
+
+std::size_t Roster::count(Member::State state) const {
+  return std::ranges::count_if(nodes_,
+                               [&](const auto& node) { return node.second.state() == state; });
+}
+
+std::size_t Roster::machines_up(std::size_t most) const {
+  std::set<std::string_view> machines;
+  for (const auto& [name, node] : nodes_) {
+    if (node.state() == Member::State::up) machines.insert(node.record.offer.machine);
+    if (machines.size() == most) break;
+  }
+  return machines.size();
+}
+
+}  // namespace adhex::control

@@ -1,0 +1,67 @@
+// The leader's list of nodes. Every change is recorded, and then published.
+#pragma once
+
+#include <functional>
+#include <map>
+
+#include "control/publisher.hpp"
+#include "protocol/job_calls.hpp"
+
+namespace adhex::control {
+
+struct Enrolled {
+  NodeRecord record;
+  std::optional<Duration> marked_down;  ///< When this leader last did so.
+  /// How its speed in running jobs compared with what its offer says, and until when that counts.
+  double pace = 1;
+  Duration paced_until{};
+  int times_slow = 0;
+
+  Member::State state() const;
+  bool answers() const { return !record.down && !record.left; }
+};
+
+class Roster {
+ public:
+  struct Events {
+    /// The node's process is gone or out of reach. This runs before that is recorded, so that the
+    /// records never show an epoch that is active on an earlier incarnation.
+    std::function<void(const NodeName&, const std::string& cause, Duration ago)> lost;
+    /// A node that was marked down this long ago was running all the time.
+    std::function<void(Duration ago)> returned;
+    Callback changed;
+  };
+  /// A node is called slow below this pace.
+  static constexpr double slow = 0.75;
+
+  Roster(Host& host, Recorder& recorder, Publisher& publisher, Events events);
+
+  void load(const Record& record);
+  void admit(const NodeName& name, const Offer& offer);
+  void mark_down(const NodeName& name, Duration silent);
+  /// Throws a bad-input Failure if the change does not apply.
+  void change(const jobs::ChangeNode& change);
+  /// Takes a measure of a node's speed against its fellows in a job, where 1 is as offered.
+  void measure(const NodeName& name, double pace);
+
+  const std::map<NodeName, Enrolled>& nodes() const { return nodes_; }
+  /// Null if there is none of this name.
+  const Enrolled* find(const NodeName& name) const;
+  bool answers(const NodeName& name) const;
+  double pace(const Enrolled& node) const;
+  std::size_t count(Member::State state) const;
+  /// It stops counting at `most`.
+  std::size_t machines_up(std::size_t most) const;
+  static Member member(const NodeName& name, const Enrolled& node);
+
+ private:
+  void store(const NodeName& name, const Enrolled& node);
+
+  Host& host_;
+  Recorder& recorder_;
+  Publisher& publisher_;
+  Events events_;
+  std::map<NodeName, Enrolled> nodes_;
+};
+
+}  // namespace adhex::control

@@ -1,0 +1,174 @@
+#include "control/scheduler.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "control/line.hpp"
+
+namespace adhex::control {
+namespace {
+
+using Scope = Occupancy::Scope;
+
+/// Small jobs that a user may run whatever else they hold.
+constexpr int free_small_jobs = 2;
+/// The part of the threads that may stay idle while a job waits for its user's turn.
+constexpr double tolerated_idleness = 0.1;
+/// How long a new leader waits for the nodes that the cluster starts with.
+constexpr Duration gathering_time = 5s;
+/// A cluster that lives for one job does not get its nodes back, unless they were only paused.
+constexpr Duration passing_absence = 60s;
+
+}  // namespace
+
+double fair_share(const JobBook& book, const Occupancy& occupancy) {
+  std::set<std::string_view> users;
+  for (const auto& [id, live] : book.live()) users.insert(live.user);
+  return occupancy.threads() / std::max<double>(users.size(), 1);
+}
+
+Scheduler::Scheduler(Host& host, const NodeSettings& settings, const Roster& roster,
+                     const Watch& watch, JobBook& book, Epochs& epochs, const Siting& siting)
+    : host_(host),
+      settings_(settings),
+      roster_(roster),
+      watch_(watch),
+      book_(book),
+      epochs_(epochs),
+      siting_(siting),
+      began_(host.now()),
+      trigger_(host, [this] { run(); }) {
+  // For the rules that wait for a time.
+  lifetime_.repeat(host, 300ms, [this] { reconsider(); });
+}
+
+bool Scheduler::gathering() const {
+  return roster_.nodes().size() < settings_.expected_nodes && host_.now() - began_ < gathering_time;
+}
+
+void Scheduler::run() {
+  const auto waits = [](const auto& live) { return !live.second.run.active; };
+  if (!book_.live().contains(wanted_by_) || book_.live().at(wanted_by_).run.active) wanted_.clear();
+  if (std::ranges::none_of(book_.live(), waits) || gathering()) return;
+  Pass pass{Occupancy(roster_, book_, host_.name())};
+  pass.fair = fair_share(book_, pass.occupancy);
+  for (auto& [id, live] : book_.live()) {
+    if (live.run.epoch > 0 && !live.run.active) resume(live, pass);
+  }
+  admit(pass);
+  for (const auto& [id, reason] : std::exchange(refusals_, {})) {
+    book_.drop(id, JobState::refused, reason);
+  }
+}
+
+/// A job waits for the verdict on its nodes, or it might be given to a second one that has died.
+void Scheduler::resume(LiveJob& live, Pass& pass) {
+  const auto doubted = [this](const NodeName& node) { return watch_.doubts(node); };
+  if (host_.now() < live.not_before || std::ranges::any_of(live.run.placement.nodes, doubted)) {
+    return;
+  }
+  if (holds_nodes(live)) pass.occupancy.subtract(live);
+  if (!place(live, pass)) hold(live, pass);
+}
+
+/// Once one of a user's jobs has to wait, so do their later ones of its size.
+void Scheduler::admit(Pass& pass) {
+  std::map<std::pair<std::string, bool>, JobId> first_to_wait;
+  for (const JobId id : waiting_line(book_, pass.occupancy)) {
+    LiveJob& live = book_.live().at(id);
+    const std::pair lane(live.user, is_small(live));
+    if (first_to_wait.contains(lane)) {
+      live.waits_for = fmt::format("job {} to start", first_to_wait.at(lane));
+    } else if (!is_due(live, pass)) {
+      live.waits_for = fmt::format("its turn: {} holds a fair share of the threads", live.user);
+    } else if (!may_pass(live, pass)) {
+      live.waits_for = fmt::format("job {}, which waits for memory", pass.blocked->first);
+    } else if (!place(live, pass)) {
+      hold(live, pass);
+    }
+    if (!live.run.active) first_to_wait.emplace(lane, id);
+  }
+}
+
+bool Scheduler::is_due(const LiveJob& live, const Pass& pass) const {
+  const auto is_own_small = [&](const auto& other) {
+    return other.second.user == live.user && holds_nodes(other.second) && is_small(other.second);
+  };
+  if (is_small(live) && std::ranges::count_if(book_.live(), is_own_small) < free_small_jobs) {
+    return true;
+  }
+  const double idle = pass.occupancy.idle_threads();
+  const double room = std::max(pass.fair - pass.occupancy.holdings()[live.user], idle);
+  return room >= std::min<double>(live.demand.blocks.size(), pass.fair) / 2 ||
+         idle > tolerated_idleness * pass.occupancy.threads();
+}
+
+/// A job passes one that waits for memory only if it should be over before that one can start.
+bool Scheduler::may_pass(const LiveJob& live, const Pass& pass) const {
+  const double threads = std::clamp<double>(pass.fair, 1, live.demand.blocks.size());
+  return !pass.blocked || live.demand.core_seconds / threads < pass.blocked->second;
+}
+
+bool Scheduler::place(LiveJob& live, Pass& pass) {
+  std::optional<Plan> plan = siting_.best(live, pass.occupancy, pass.fair);
+  if (!plan) return false;
+  if (live.id == wanted_by_) wanted_.clear();
+  std::vector<Share> shares = pass.occupancy.shares(live, *plan, wanted_);
+  epochs_.begin(live, std::move(plan->placement), std::move(shares));
+  pass.occupancy.add(live);
+  return true;
+}
+
+/// Finds out why a job does not fit, and what would help.
+void Scheduler::hold(LiveJob& live, Pass& pass) {
+  const bool all_known = roster_.nodes().size() >= settings_.expected_nodes;
+  const std::optional<std::string> never = siting_.never_fits(live, pass.occupancy);
+  if (never && all_known && live.run.epoch == 0) refusals_[live.id] = *never;
+  double longest = 0;
+  for (const auto& [id, other] : book_.live()) {
+    if (other.run.active && !is_small(other)) longest = std::max(longest, other.seconds_left());
+  }
+  if (never || !siting_.plan(live, Occupancy(roster_, host_.name()), Scope::up)) {
+    live.waits_for = never ? "more nodes, since " + *never
+                           : "nodes: too few are up and can reach each other to hold its blocks";
+    if (!settings_.computes && host_.now() - live.driver_heard > passing_absence) {
+      refusals_[live.id] = "it waited in vain for " + live.waits_for;
+    }
+    return;
+  }
+  live.waits_for = "memory that other jobs hold";
+  if (pass.blocked) return;
+  pass.blocked = {live.id, longest};
+  if (const auto plan = siting_.plan(live, pass.occupancy, Scope::squeezed)) {
+    squeeze(live, *plan, pass.occupancy);
+  }
+}
+
+/// Has long jobs that hold more memory than they need, where `plan` lacks some, start again with
+/// less. They then recompute more, but nobody waits for the end of a long fit.
+void Scheduler::squeeze(const LiveJob& live, const Plan& plan, const Occupancy& occupancy) {
+  constexpr double worth_waiting_seconds = 20;
+  std::set<NodeName> tight;
+  wanted_.clear();
+  wanted_by_ = live.id;
+  for (std::size_t node = 0; node < plan.weights.size(); ++node) {
+    const NodeName& name = plan.placement.nodes[node];
+    wanted_[name] = plan.weights[node].least;
+    const Occupancy::Use& use = occupancy.of(name);
+    if (use.reserved + wanted_[name] > use.capacity().memory) tight.insert(name);
+  }
+  for (auto& [id, other] : book_.live()) {
+    const RunRecord& run = other.run;
+    if (!run.active || !other.yield.empty() || other.seconds_left() < worth_waiting_seconds)
+      continue;
+    const std::vector<Weight> weights = weights_of(other.demand, run.placement);
+    for (std::size_t node = 0; node < weights.size() && other.yield.empty(); ++node) {
+      if (tight.contains(run.placement.nodes[node]) &&
+          run.shares[node].memory > weights[node].least) {
+        epochs_.yield(other, fmt::format("it gave up memory for job {}", live.id));
+      }
+    }
+  }
+}
+
+}  // namespace adhex::control

@@ -1,0 +1,58 @@
+// Decides when each job gets nodes. It runs whenever something has changed. docs/scheduling.md has
+// the rules.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "control/epochs.hpp"
+#include "control/node_settings.hpp"
+#include "control/siting.hpp"
+
+namespace adhex::control {
+
+/// The threads that are due to each user who has a job.
+double fair_share(const JobBook& book, const Occupancy& occupancy);
+
+class Scheduler {
+ public:
+  Scheduler(Host& host, const NodeSettings& settings, const Roster& roster, const Watch& watch,
+            JobBook& book, Epochs& epochs, const Siting& siting);
+
+  void reconsider() { trigger_.pull(roster_.nodes().size() * 20us); }
+
+ private:
+  /// What one pass has found so far.
+  struct Pass {
+    Occupancy occupancy;
+    double fair = 0;
+    /// If a job waits for memory: which, and in how many seconds it should have it.
+    std::optional<std::pair<JobId, double>> blocked;
+  };
+  void run();
+  bool gathering() const;
+  void resume(LiveJob& live, Pass& pass);
+  void admit(Pass& pass);
+  bool is_due(const LiveJob& live, const Pass& pass) const;
+  bool may_pass(const LiveJob& live, const Pass& pass) const;
+  bool place(LiveJob& live, Pass& pass);
+  void hold(LiveJob& live, Pass& pass);
+  void squeeze(const LiveJob& live, const Plan& plan, const Occupancy& occupancy);
+
+  Host& host_;
+  const NodeSettings& settings_;
+  const Roster& roster_;
+  const Watch& watch_;
+  JobBook& book_;
+  Epochs& epochs_;
+  const Siting& siting_;
+  Duration began_;
+  /// The memory that the first job to wait for some needs on each node, and that job.
+  std::map<NodeName, std::uint64_t> wanted_;
+  JobId wanted_by_ = 0;
+  std::map<JobId, std::string> refusals_;
+  Trigger trigger_;
+  Lifetime lifetime_;
+};
+
+}  // namespace adhex::control

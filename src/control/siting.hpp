@@ -1,0 +1,29 @@
+// Where a job would go, given the other jobs and the links that are cut.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "control/occupancy.hpp"
+#include "control/watch.hpp"
+
+namespace adhex::control {
+
+class Siting {
+ public:
+  Siting(const Watch& watch, Spread spread) : watch_(watch), spread_(spread) {}
+
+  /// A plan on the nodes of `scope` that has no cut pair in it.
+  std::optional<Plan> plan(const LiveJob& live, const Occupancy& occupancy,
+                           Occupancy::Scope scope) const;
+  /// On idle nodes alone if they have at least `entitled` threads, or all that the job can use.
+  std::optional<Plan> best(const LiveJob& live, const Occupancy& occupancy, double entitled) const;
+  /// Why the job could not run even if it had the cluster to itself, if it could not.
+  std::optional<std::string> never_fits(const LiveJob& live, const Occupancy& occupancy) const;
+
+ private:
+  const Watch& watch_;
+  Spread spread_;
+};
+
+}  // namespace adhex::control

@@ -1,0 +1,51 @@
+#include "control/stored.hpp"
+
+#include <charconv>
+#include <tuple>
+
+#include "base/codec.hpp"
+
+namespace adhex::control {
+
+std::string keys::of(std::string_view prefix, JobId id) {
+  return fmt::format("{}{:012}", prefix, id);
+}
+
+JobId keys::id_in(std::string_view key) {
+  JobId id = 0;
+  std::from_chars(key.data() + key.rfind('/') + 1, key.data() + key.size(), id);
+  return id;
+}
+
+template <class T>
+Record to_record(std::string key, const T& value) {
+  return {std::move(key), encode(std::tuple(record_format, encode(value)))};
+}
+
+template <class T>
+T from_record(const Record& record) {
+  try {
+    const auto [format, payload] = decode<std::tuple<std::uint32_t, Bytes>>(record.value);
+    if (format > record_format) {
+      fail("it has format {}, and this adhex reads only up to format {}", format, record_format);
+    }
+    return decode<T>(payload);
+  } catch (const Failure& failure) {
+    fail("can't read the record '{}': {}", record.key, failure.what());
+  }
+}
+
+#define ADHEX_STORED(T)                             \
+  template Record to_record(std::string, const T&); \
+  template T from_record<T>(const Record&)
+
+ADHEX_STORED(Claim);
+ADHEX_STORED(JobId);
+ADHEX_STORED(JobRecord);
+ADHEX_STORED(NodeRecord);
+ADHEX_STORED(Progress);
+ADHEX_STORED(RunRecord);
+ADHEX_STORED(Job);
+ADHEX_STORED(ResultRecord);
+
+}  // namespace adhex::control

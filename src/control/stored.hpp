@@ -1,0 +1,98 @@
+// What the records hold. A new leader loads all of "state/", which has a small record for each
+// node and kept job, and the large ones of unfinished jobs only. A result is loaded when asked for.
+//
+//   leader              Claim
+//   state/count         the last JobId
+//   state/job/ID        JobRecord
+//   state/node/NAME     NodeRecord
+//   state/progress/ID   Progress    until the job ends
+//   state/run/ID        RunRecord   until the job ends
+//   state/spec/ID       Job         until the job ends
+//   result/ID           ResultRecord
+#pragma once
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "control/messages.hpp"
+#include "protocol/records.hpp"
+
+namespace adhex::control {
+
+/// Raised by a change that an older build would misread. A field added at the end needs none.
+inline constexpr std::uint32_t record_format = 1;
+
+struct Claim {
+  /// The term is the revision at which the claim was first written, so that write has 0 here.
+  LeaderId leader;
+  std::uint64_t serial = 0;  ///< Counts the leader's transactions.
+  ADHEX_FIELDS(leader, serial)
+};
+
+struct NodeRecord {
+  Offer offer;
+  std::uint32_t slot = 0;
+  bool down = false;
+  bool draining = false;
+  bool left = false;
+  ADHEX_FIELDS(offer, slot, down, draining, left)
+};
+
+struct JobRecord {
+  JobSummary summary;
+  std::string token;
+  int steps = 0;
+  int beats = 0;
+  std::uint64_t bytes = 0;  ///< Of its large record.
+  bool stop = false;
+  std::vector<ItemId> outputs;  ///< Once it is done.
+  /// How it stood when it ended.
+  Epoch epoch = 0;
+  Position position;
+  double seconds = 0;
+  ADHEX_FIELDS(summary, token, steps, beats, bytes, stop, outputs, epoch, position, seconds)
+};
+
+struct RunRecord {
+  Epoch epoch = 0;
+  bool active = false;  ///< Whether `epoch` may still record.
+  Placement placement;
+  std::vector<Share> shares;
+  std::vector<Interruption> interruptions;
+  std::optional<double> seconds;  ///< From when the job first had its inputs on its nodes.
+  int unsound_in_a_row = 0;
+  int unsound = 0;
+  ADHEX_FIELDS(epoch, active, placement, shares, interruptions, seconds, unsound_in_a_row, unsound)
+};
+
+struct ResultRecord {
+  Job job;
+  Outcome outcome;
+  ADHEX_FIELDS(job, outcome)
+};
+
+namespace keys {
+inline constexpr const char* leader = "leader";
+inline constexpr const char* state = "state/";
+inline constexpr const char* count = "state/count";
+inline constexpr const char* job = "state/job/";
+inline constexpr const char* node = "state/node/";
+inline constexpr const char* progress = "state/progress/";
+inline constexpr const char* run = "state/run/";
+inline constexpr const char* spec = "state/spec/";
+inline constexpr const char* result = "result/";
+
+/// Ids have one width, so that keys sort as ids do, and none is a prefix of another.
+std::string of(std::string_view prefix, JobId id);
+JobId id_in(std::string_view key);
+}  // namespace keys
+
+template <class T>
+Record to_record(std::string key, const T& value);
+
+/// Throws a Failure that names the record if it is damaged or of a newer format.
+template <class T>
+T from_record(const Record& record);
+
+}  // namespace adhex::control
