@@ -13,6 +13,8 @@ foreach(layer IN LISTS ADHEX_LAYERS)
   endif()
 endforeach()
 
+add_subdirectory(bench)
+
 if(ADHEX_TESTS)
   enable_testing()
   add_subdirectory(tests)
