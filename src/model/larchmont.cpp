@@ -18,7 +18,8 @@ constexpr double most_sigma = 0.35;  // S/m
 constexpr int full_site_count = 24;
 constexpr double site_radius = 1.5;  // mm
 constexpr int pulse_steps = 80;
-constexpr double latency = 1;  // ms from a pulse's start until its cells cross the threshold.
+constexpr double latency = 1;    // ms from a pulse's start until its cells cross the threshold.
+constexpr double wall_gain = 2;  // ms by which a front is early where it runs into a corner.
 
 /// In mm/ms. Fibres lie in the xy plane, so no front is faster than this.
 constexpr Point fastest_front{0.47, 0.47, 0.234};
@@ -44,10 +45,10 @@ Stimulus lone_site(const Grid& grid, int steps) {
   const double radius = std::min(site_radius, diagonal / 2);
   const double crossing =
       length({size[0] / fastest_front[0], size[1] / fastest_front[1], size[2] / fastest_front[2]});
-  const double head_start = crossing * radius / diagonal - latency;
-  const double wanted = steps * step + head_start;
-  const double place = wanted < crossing ? std::min(1 - wanted / crossing, 0.5) : 0;
-  const int delay = static_cast<int>(std::max(wanted - crossing - latency, 0.0) / step);
+  const double travel = std::max(crossing * (1 - radius / diagonal) - wall_gain, 0.0);
+  const double spare = steps * step - latency - travel;
+  const double place = spare < 0 && crossing > 0 ? std::min(-spare / crossing, 0.5) : 0;
+  const int delay = static_cast<int>(std::max(spare, 0.0) / step);
   return site({place * size[0], place * size[1], place * size[2]}, radius, delay);
 }
 

@@ -57,7 +57,7 @@ class BeatRun {
   void count_cells(ReferenceBeat& summary) const {
     for (const Crossing& crossing : crossings_) {
       if (crossing.step < 0) ++summary.unactivated;
-      if (crossing.step >= 0.95 * problem_.steps) ++summary.late;
+      if (crossing.step >= std::int64_t{problem_.steps} * 19 / 20) ++summary.late;
     }
   }
 
