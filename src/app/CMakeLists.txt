@@ -1,7 +1,14 @@
 find_package(CLI11 REQUIRED)
-find_package(nlohmann_json REQUIRED)
+pkg_check_modules(httplib REQUIRED IMPORTED_TARGET GLOBAL cpp-httplib)
+pkg_check_modules(prometheus REQUIRED IMPORTED_TARGET GLOBAL prometheus-cpp-core)
 
-adhex_layer(app adhex_client adhex_control adhex_etcd CLI11::CLI11 nlohmann_json::nlohmann_json)
+adhex_layer(app adhex_client adhex_control adhex_etcd CLI11::CLI11)
+target_link_libraries(adhex_app PRIVATE PkgConfig::httplib PkgConfig::prometheus)
+
+file(READ status_page.html status_page)
+set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS status_page.html)
+configure_file(status_page.hpp.in app/status_page.hpp @ONLY)
+target_include_directories(adhex_app PRIVATE ${CMAKE_CURRENT_BINARY_DIR})
 
 add_executable(adhex main.cpp)
 target_link_libraries(adhex PRIVATE adhex_app)

@@ -5,6 +5,13 @@
 
 namespace adhex::app {
 
+void add_run_commands(CLI::App& app);
+void add_bench_command(CLI::App& app);
+void add_models_command(CLI::App& app);
+void add_queue_commands(CLI::App& app);
+void add_status_command(CLI::App& app);
+void add_membership_commands(CLI::App& app);
+
 inline void add_commands([[maybe_unused]] CLI::App& app) {}
 
 }  // namespace adhex::app

@@ -31,6 +31,8 @@ int run(std::span<char*> arguments) {
     return app.exit(help);
   } catch (const CLI::ParseError& error) {
     return report(FailureKind::bad_input, fmt::format("{} (see --help)", error.what()), json);
+  } catch (const adhex::app::Reported& failure) {
+    return report(failure.kind(), failure.what(), false);
   } catch (const adhex::Failure& failure) {
     return report(failure.kind(), failure.what(), json);
   } catch (const std::exception& error) {

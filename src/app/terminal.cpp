@@ -1,12 +1,23 @@
 #include "app/terminal.hpp"
 
 #include <fmt/format.h>
+#include <sys/ioctl.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <cstdio>
 
 namespace adhex::app {
 namespace {
+
+constexpr const char* erase_line = "\r\x1b[K";
+
+/// 0 if stderr is no terminal.
+std::size_t terminal_width() {
+  winsize size{};
+  // NOLINTNEXTLINE(cppcoreguidelines-pro-type-vararg): the only way to ask
+  return ioctl(STDERR_FILENO, TIOCGWINSZ, &size) == 0 ? size.ws_col : 0;
+}
 
 void write_line(std::FILE* stream, std::string_view text) {
   fmt::print(stream, "{}\n", text);
@@ -26,13 +37,25 @@ std::string printable(std::string_view text) {
   return plain;
 }
 
-void print_json(const Json& value) {
-  write_line(stdout, value.dump(-1, ' ', true, Json::error_handler_t::replace));
-}
+void print_json(const Json& value) { write_line(stdout, client::to_text(value)); }
 
 void print_line(std::string_view text) { write_line(stdout, printable(text)); }
 
-void print_note(std::string_view text) { write_line(stderr, printable(text)); }
+void print_note(std::string_view text) {
+  write_line(stderr, (terminal_width() > 0 ? erase_line : "") + printable(text));
+}
+
+StatusLine::~StatusLine() {
+  if (shown_) std::fputs(erase_line, stderr);
+}
+
+bool StatusLine::rewrite(std::string_view text) {
+  const std::size_t width = terminal_width();
+  if (width == 0) return false;
+  fmt::print(stderr, "{}{:.{}}", erase_line, printable(text), width - 1);
+  shown_ = true;
+  return true;
+}
 
 void print_table(const Table& rows) {
   std::vector<std::size_t> widths;

@@ -1,15 +1,22 @@
 // Text for people and for scripts. Results go to stdout; progress and advice go to stderr.
 #pragma once
 
-#include <nlohmann/json.hpp>
-
 #include <string>
 #include <string_view>
 #include <vector>
 
+#include "base/error.hpp"
+#include "client/status_json.hpp"
+
 namespace adhex::app {
 
-using Json = nlohmann::ordered_json;
+using client::Json;
+
+/// A failure whose JSON the command has printed already.
+class Reported : public Failure {
+ public:
+  using Failure::Failure;
+};
 
 /// One object on one line of stdout, in ASCII.
 void print_json(const Json& value);
@@ -21,6 +28,21 @@ void print_note(std::string_view text);
 
 /// `text` with control characters and invalid UTF-8 as escapes.
 std::string printable(std::string_view text);
+
+/// The last line of a terminal's stderr, rewritten in place while this lives.
+class StatusLine {
+ public:
+  StatusLine() = default;
+  StatusLine(const StatusLine&) = delete;
+  StatusLine& operator=(const StatusLine&) = delete;
+  ~StatusLine();
+
+  /// Does nothing, and returns false, if stderr is no terminal.
+  bool rewrite(std::string_view text);
+
+ private:
+  bool shown_ = false;
+};
 
 /// Columns as wide as their widest cell.
 using Table = std::vector<std::vector<std::string>>;

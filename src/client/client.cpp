@@ -14,11 +14,6 @@ using namespace std::chrono_literals;
 /// The leader answers a waiting call at once when there is news, so this delays nothing.
 constexpr Duration glance = 250ms;
 
-std::string random_key() {
-  std::random_device random;
-  return fmt::format("{:08x}{:08x}{:08x}{:08x}", random(), random(), random(), random());
-}
-
 PieceId output_piece(const Outcome& outcome, const std::string& name, std::uint32_t block) {
   const auto output = std::ranges::find(outcome.outputs, name, &Output::name);
   const ItemId* item =
@@ -27,10 +22,25 @@ PieceId output_piece(const Outcome& outcome, const std::string& name, std::uint3
   return outcome.manifest.piece(*item, block);
 }
 
+Patience hoping_for(LocalCluster& cluster, Patience patience) {
+  patience.check_hope = [&cluster] { cluster.check_alive(); };
+  return patience;
+}
+
 }  // namespace
+
+std::string random_key() {
+  std::random_device random;
+  return fmt::format("{:08x}{:08x}{:08x}{:08x}", random(), random(), random(), random());
+}
+
+std::string private_queue() { return "/" + random_key().substr(0, 12); }
 
 Client::Client(const os::ClusterConfig& cluster, Patience patience)
     : link_(cluster, std::move(patience)) {}
+
+Client::Client(LocalCluster& cluster, Patience patience)
+    : Client(cluster.config(), hoping_for(cluster, std::move(patience))) {}
 
 Accepted Client::submit(const Submission& submission, const std::string& queue,
                         const std::string& key) {
@@ -108,6 +118,11 @@ void Client::results(const std::optional<std::string>& queue, JobId after, bool 
       after = job.id;
     }
   }
+}
+
+void Client::discard(JobId id) {
+  change(id, jobs::ChangeJob::Action::cancel);
+  change(id, jobs::ChangeJob::Action::remove);
 }
 
 void Client::await_nodes(std::size_t count) {

@@ -12,6 +12,7 @@
 #include <string>
 
 #include "client/link.hpp"
+#include "client/local_cluster.hpp"
 #include "client/submission.hpp"
 #include "formats/result_folder.hpp"
 
@@ -28,9 +29,17 @@ struct Download {
   std::vector<std::string> notes;  ///< Prepared::notes, if the caller has them.
 };
 
+/// 128 random bits, in hexadecimal.
+std::string random_key();
+
+/// A new queue of the caller's, whose jobs wait for no others.
+std::string private_queue();
+
 class Client {
  public:
   Client(const os::ClusterConfig& cluster, Patience patience);
+  /// Its waits end once the cluster's processes can't finish a job. `cluster` must outlive it.
+  Client(LocalCluster& cluster, Patience patience);
 
   /// Returns once the job and its inputs are on two machines. One `key` never makes two jobs, so a
   /// submission whose answer was lost can be made again. Without one, each call is a new job.
@@ -50,6 +59,9 @@ class Client {
   /// Gives `each` the released jobs after `after`, in order; with `follow`, for ever.
   void results(const std::optional<std::string>& queue, JobId after, bool follow,
                const std::function<void(const JobSummary&)>& each);
+
+  /// Cancels the job if it has not ended, and forgets it. No job before it may be running.
+  void discard(JobId id);
 
   /// Returns once `count` nodes are up.
   void await_nodes(std::size_t count);

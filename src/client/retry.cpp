@@ -1,6 +1,8 @@
 #include "client/retry.hpp"
 
 #include <algorithm>
+#include <atomic>
+#include <memory>
 
 #include "os/caller.hpp"
 #include "os/process.hpp"
@@ -12,6 +14,14 @@ using namespace std::chrono_literals;
 void Patience::check() const {
   if (interrupted()) throw os::Interrupted();
   check_hope();
+}
+
+std::function<void(const std::string&)> now_and_then(std::function<void(const std::string&)> say) {
+  const auto next = std::make_shared<std::atomic<Clock::time_point>>(Clock::now());
+  return [next, say = std::move(say)](const std::string& reason) {
+    Clock::time_point due = *next;
+    if (Clock::now() >= due && next->compare_exchange_strong(due, Clock::now() + 10s)) say(reason);
+  };
 }
 
 void Retry::after(const std::string& reason) {

@@ -28,6 +28,9 @@ struct Patience {
   void check() const;
 };
 
+/// An on_delay that passes `say` a reason every few seconds, however many calls report one.
+std::function<void(const std::string&)> now_and_then(std::function<void(const std::string&)> say);
+
 /// The tries of one call.
 class Retry {
  public:

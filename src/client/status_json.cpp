@@ -1,5 +1,6 @@
 #include "client/status_json.hpp"
 
+#include <algorithm>
 #include <array>
 
 #include "client/estimate.hpp"
@@ -59,6 +60,11 @@ Json queue_json(const QueueStatus& queue) {
           {"running", queue.running},
           {"held", queue.held},
           {"released", queue.released}};
+}
+
+Json check_json(const Check& check) {
+  return {{"name", check.name},   {"left", check.left},           {"right", check.right},
+          {"error", check.error}, {"tolerance", check.tolerance}, {"passed", check.passed}};
 }
 
 template <class T>
@@ -142,9 +148,9 @@ Json to_json(const ClusterStatus& cluster) {
           {"warnings", cluster.warnings}};
 }
 
-Json to_json(const Check& check) {
-  return {{"name", check.name},   {"left", check.left},           {"right", check.right},
-          {"error", check.error}, {"tolerance", check.tolerance}, {"passed", check.passed}};
+Json to_json(const std::vector<Check>& checks) {
+  const bool passed = !checks.empty() && std::ranges::all_of(checks, &Check::passed);
+  return {{"passed", passed}, {"checks", list_of(checks, check_json)}};
 }
 
 Json to_json(const formats::Prepared& prepared) {

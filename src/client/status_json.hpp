@@ -20,7 +20,8 @@ Json to_json(const Accepted& accepted);
 Json to_json(const JobSummary& job);
 Json to_json(const JobStatus& status);
 Json to_json(const ClusterStatus& cluster);
-Json to_json(const Check& check);
+/// `verify`'s tests, and whether there were some and all hold.
+Json to_json(const std::vector<Check>& checks);
 /// A job's size and needs.
 Json to_json(const formats::Prepared& prepared);
 

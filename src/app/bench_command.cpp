@@ -1,0 +1,134 @@
+// bench larchmont: the Larchmont run or a stand-in, and where its time went.
+#include "app/bench_report.hpp"
+#include "app/commands.hpp"
+#include "app/result_output.hpp"
+#include "app/session.hpp"
+#include "app/terminal.hpp"
+#include "model/larchmont.hpp"
+#include "protocol/limits.hpp"
+
+namespace adhex::app {
+namespace {
+
+struct BenchOptions : SessionOptions {
+  Index shape = model::larchmont_shape;
+  int steps = model::larchmont_steps;
+  Index blocks{};
+  int round_steps = 0;
+  std::uint64_t seed = 1;
+  std::optional<int> save_every;
+  std::string memory_per_node;
+  std::string kind = "gradient";
+  int iterations = 3;
+  OutputOptions output;
+  bool detach = false;
+};
+
+const std::map<std::string, JobKind>& kinds() {
+  static const std::map<std::string, JobKind> by_name{{"forward", JobKind::forward},
+                                                      {"gradient", JobKind::gradient},
+                                                      {"fit", JobKind::fit},
+                                                      {"verify", JobKind::verify}};
+  return by_name;
+}
+
+void cut_into_blocks(model::Problem& problem, const BenchOptions& options) {
+  if (Box{{}, options.shape}.size() > limits::cells) {
+    bad_input("--shape has more than the limit of {} cells", limits::cells);
+  }
+  if (options.blocks != Index{}) {
+    problem.block_counts = options.blocks;
+  } else if (options.shape != model::larchmont_shape) {
+    problem.block_counts = formats::default_blocks(options.shape);
+  }
+  const Box blocks = problem.partition().blocks();
+  if (blocks.intersect(problem.grid.box()) != blocks || blocks.size() > limits::blocks) {
+    bad_input("--blocks may exceed neither the shape nor {} in all", limits::blocks);
+  }
+  problem.round_steps =
+      options.round_steps > 0 ? options.round_steps : formats::default_round_steps(problem);
+  problem.blocks = formats::solid_blocks(problem);
+}
+
+Resources resources_of(const BenchOptions& options) {
+  Resources resources{.save_every = options.save_every};
+  if (options.memory_per_node.empty()) return resources;
+  resources.memory_per_node = formats::parse_bytes(options.memory_per_node);
+  if (!resources.memory_per_node) {
+    bad_input("--memory-per-node: \"{}\" is no size, such as 2GiB", options.memory_per_node);
+  }
+  return resources;
+}
+
+Job larchmont_job(const BenchOptions& options) {
+  Job job{.kind = kinds().at(options.kind),
+          .problem = model::larchmont_problem(options.shape, options.steps, options.seed),
+          .resources = resources_of(options),
+          .larchmont_seed = options.seed,
+          .label = "larchmont"};
+  cut_into_blocks(job.problem, options);
+  if (job.kind == JobKind::forward) {
+    for (model::Parameter& parameter : job.problem.parameters) parameter.differentiate = false;
+  }
+  if (job.kind == JobKind::fit) {
+    job.fit.iterations = options.iterations;
+    job.fit.unknowns = {{"sigma_l", {"sigma_l"}, {0.02, 0.35}},
+                        {"sigma_t", {"sigma_t"}, {0.005, 0.35}}};
+  }
+  return job;
+}
+
+void bench(const BenchOptions& options) {
+  const client::Submission submission(larchmont_job(options));
+  if (options.detach) return print_accepted(connect(options).submit(submission), options);
+  const bool download = !options.output.folder.empty();
+  if (download) options.output.check();
+  Session session(options, submission);
+  BenchReport report{session.wait()};
+  if (download) {
+    const auto start = client::Clock::now();
+    session.write_result(options.output.folder, options.output.format());
+    report.download_seconds = std::chrono::duration<double>(client::Clock::now() - start).count();
+  }
+  report.print(options.json);
+  require_passed(report.result);
+}
+
+void add_problem_options(CLI::App& command, BenchOptions& options) {
+  const auto from_one_to = [](int most) { return CLI::Range(1, most); };
+  command.add_option("--shape", options.shape, "Cells along each axis; by default 1024 1024 512")
+      ->check(from_one_to(limits::cells_per_axis));
+  command.add_option("--steps", options.steps, "Time steps")
+      ->check(from_one_to(limits::steps))
+      ->capture_default_str();
+  command.add_option("--blocks", options.blocks, "Blocks along each axis")
+      ->check(from_one_to(limits::cells_per_axis));
+  command.add_option("--round-steps", options.round_steps, "Steps between two ghost fills")
+      ->check(from_one_to(limits::round_steps));
+  command.add_option("--seed", options.seed, "Of the inputs")->capture_default_str();
+  command.add_option("--kind", options.kind, "The kind of job")
+      ->check(CLI::IsMember(kinds()))
+      ->capture_default_str();
+  command.add_option("--iterations", options.iterations, "Of a fit")
+      ->check(from_one_to(limits::iterations))
+      ->capture_default_str();
+}
+
+}  // namespace
+
+void add_bench_command(CLI::App& app) {
+  CLI::App& group = *app.add_subcommand("bench", "Time a standard job")->require_subcommand(1);
+  auto [command, options] =
+      add_command(group, "larchmont", "The Larchmont run, its inputs made from a seed", bench);
+  add_problem_options(command, options);
+  command.add_option("--save-every", options.save_every, "Steps between saves; 0 for none")
+      ->check(CLI::Range(0, limits::steps));
+  command.add_option("--memory-per-node", options.memory_per_node, "Such as 2GiB");
+  add_node_options(command, options);
+  add_client_options(command, options);
+  add_output_options(command, options.output);
+  command.add_flag("--detach", options.detach, "Print the job's id, and leave it on the cluster")
+      ->excludes("--nodes", "--threads", "--out");
+}
+
+}  // namespace adhex::app

@@ -1,0 +1,109 @@
+#include "app/bench_report.hpp"
+
+#include <algorithm>
+#include <array>
+
+#include "app/progress.hpp"
+#include "app/result_output.hpp"
+#include "app/terminal.hpp"
+#include "client/estimate.hpp"
+
+namespace adhex::app {
+namespace {
+
+struct Figures {
+  /// Cells times steps, for each evaluation: a gradient's passes together count once.
+  double cell_steps = 0;
+  double nanoseconds = 0;  ///< Of the time of all threads that the job had, for each cell-step.
+  double activated = 0;
+  double late = 0;
+};
+
+Figures figures_of(const formats::Result& result) {
+  const Outcome& outcome = result.outcome;
+  const auto cells = static_cast<double>(client::estimate(result.job).cells);
+  const int evaluations = outcome.history.empty() ? 1 : outcome.history.back().evaluations;
+  const double cell_steps = cells * result.job.problem.steps * evaluations;
+  const BeatOutcome beat = outcome.beats.empty() ? BeatOutcome() : outcome.beats.front();
+  return {.cell_steps = cell_steps,
+          .nanoseconds = 1e9 * outcome.seconds * outcome.threads / cell_steps,
+          .activated = 1 - static_cast<double>(beat.unactivated) / cells,
+          .late = static_cast<double>(beat.late) / cells};
+}
+
+auto thread_seconds(const Effort& effort) {
+  return std::to_array<std::pair<const char*, double>>({{"computing", effort.computing},
+                                                        {"recomputing", effort.recomputing},
+                                                        {"packing", effort.packing},
+                                                        {"saving", effort.saving},
+                                                        {"other", effort.other},
+                                                        {"waiting", effort.waiting}});
+}
+
+Table effort_table(const Effort& effort) {
+  double total = 0;
+  for (const auto& [name, spent] : thread_seconds(effort)) total += spent;
+  Table rows{{"threads' time", "   seconds", " share"}};
+  for (const auto& [name, spent] : thread_seconds(effort)) {
+    rows.push_back({name, fmt::format("{:10.3f}", spent),
+                    fmt::format("{:5.1f}%", total > 0 ? 100 * spent / total : 0)});
+  }
+  return rows;
+}
+
+Table figure_table(const BenchReport& report) {
+  const model::Problem& problem = report.result.job.problem;
+  const Outcome& outcome = report.result.outcome;
+  const Figures figures = figures_of(report.result);
+  Table rows{
+      {"job",
+       fmt::format("{} on {} cells in {} blocks, {} steps, {} a round",
+                   client::name_of(report.result.job.kind), fmt::join(problem.grid.shape, " x "),
+                   fmt::join(problem.block_counts, " x "), problem.steps, problem.round_steps)},
+      {"nodes", fmt::format("{}, with {} threads in all", outcome.nodes, outcome.threads)},
+      {"seconds",
+       fmt::format("{:.3f}, after {:.3f} for the inputs", outcome.seconds, outcome.load_seconds)},
+      {"rate", fmt::format("{:.2f} ns of core time for each cell-step", figures.nanoseconds)},
+      {"loss", fmt::format("{}", outcome.loss)},
+      {"digest", outcome.digest.sum.hex()},
+      {"activated", fmt::format("{:.1f}% of the cells; {:.2g}% in the last twentieth of the steps",
+                                100 * figures.activated, 100 * figures.late)},
+      {"receipt", describe(outcome.receipt)},
+      {"moved",
+       fmt::format("{} of ghosts, {} of saves", client::format_bytes(outcome.effort.ghost_bytes),
+                   client::format_bytes(outcome.effort.saved_bytes))}};
+  if (const auto& spent = report.download_seconds) {
+    rows.push_back({"download", fmt::format("{:.3f} s", *spent)});
+  }
+  for (const Recovery& recovery : outcome.recoveries) rows.push_back({"", describe(recovery)});
+  return rows;
+}
+
+Json report_json(const BenchReport& report) {
+  const model::Problem& problem = report.result.job.problem;
+  const Figures figures = figures_of(report.result);
+  Json json = Json::parse(formats::result_json(report.result));
+  json.update({{"shape", problem.grid.shape},
+               {"blocks", problem.block_counts},
+               {"round_steps", problem.round_steps},
+               {"cell_steps", figures.cell_steps},
+               {"ns_per_cell_step", figures.nanoseconds},
+               {"activated_share", figures.activated},
+               {"late_share", figures.late}});
+  if (report.download_seconds) json["download_seconds"] = *report.download_seconds;
+  return json;
+}
+
+}  // namespace
+
+void BenchReport::print(bool json) const {
+  if (json) return print_json(report_json(*this));
+  print_table(figure_table(*this));
+  print_line("");
+  print_table(effort_table(result.outcome.effort));
+  if (result.job.kind != JobKind::verify) return;
+  print_line("");
+  print_checks(result.outcome.checks);
+}
+
+}  // namespace adhex::app

@@ -1,0 +1,111 @@
+#include "app/progress.hpp"
+
+#include <set>
+
+#include "app/terminal.hpp"
+#include "client/status_json.hpp"
+
+namespace adhex::app {
+namespace {
+
+using namespace std::chrono_literals;
+
+std::string describe_queued(const JobStatus& status) {
+  std::string text = "queued";
+  if (status.place_in_line) text += fmt::format(", number {} in line", *status.place_in_line);
+  if (status.expected_start) text += fmt::format(", to start in {:.0f} s", *status.expected_start);
+  return status.waits_for.empty() ? text : fmt::format("{}: {}", text, status.waits_for);
+}
+
+std::string describe_running(const JobStatus& status) {
+  const Standing& standing = status.standing;
+  const Position& at = standing.position;
+  std::string text;
+  if (status.summary.kind == JobKind::fit) text += fmt::format("evaluation {}, ", at.evaluation);
+  if (status.beats > 1) text += fmt::format("beat {}, ", at.beat);
+  text += client::name_of(at.phase);
+  if (at.phase == Phase::forward || at.phase == Phase::reverse) {
+    text += fmt::format(" step {} of {}", at.step, status.steps);
+  }
+  if (const auto& saved = standing.saved) {
+    text += fmt::format(", saved at {} step {}", client::name_of(saved->phase), saved->step);
+  }
+  text += fmt::format(", {:.0f}%, {:.0f} s", 100 * standing.fraction_done, status.seconds);
+  for (const std::string& delay : {standing.note, status.waits_for}) {
+    if (!delay.empty()) text += fmt::format(": {}", delay);
+  }
+  return text;
+}
+
+std::string describe_ended(const JobStatus& status) {
+  std::string text(name_of(status.summary.state));
+  if (!status.summary.reason.empty()) text += fmt::format(": {}", status.summary.reason);
+  if (!status.release_waits_for) return text;
+  return fmt::format("{}; its release waits for job {}", text, *status.release_waits_for);
+}
+
+/// Prints each piece of news once. A terminal also gets a line that is rewritten in place, and a
+/// log gets that line whenever there has been no other for a while.
+class Display {
+ public:
+  void show(const JobStatus& status) {
+    for (const std::string& warning : status.warnings) once("warning: " + warning);
+    for (const Recovery& recovery : status.recoveries) {
+      if (recovery.seconds > 0) once(describe(recovery));
+    }
+    for (; rows_ < status.history.size(); ++rows_) {
+      once(iteration_heading());
+      note(iteration_row(status.history[rows_]));
+    }
+    if (status.released || line_.rewrite(describe(status))) return;
+    if (client::Clock::now() >= next_line_) note(describe(status));
+  }
+
+ private:
+  void once(const std::string& text) {
+    if (said_.insert(text).second) note(text);
+  }
+  void note(const std::string& text) {
+    print_note(text);
+    next_line_ = client::Clock::now() + 5s;
+  }
+
+  StatusLine line_;
+  std::set<std::string> said_;
+  std::size_t rows_ = 0;
+  client::Clock::time_point next_line_ = client::Clock::now() + 1s;
+};
+
+}  // namespace
+
+std::string describe(const JobStatus& status) {
+  if (status.summary.state == JobState::queued) return describe_queued(status);
+  return has_ended(status.summary.state) ? describe_ended(status) : describe_running(status);
+}
+
+std::string describe(const Recovery& recovery) {
+  return fmt::format("recovery at {} step {}, from {} step {}: {}",
+                     client::name_of(recovery.position.phase), recovery.position.step,
+                     client::name_of(recovery.saved.phase), recovery.saved.step, recovery.cause);
+}
+
+std::string iteration_heading() {
+  return fmt::format("{:>5} {:>6} {:>13} {:>13} {:>10} {:>10} {:>10} {:>10}", "iter", "evals",
+                     "loss", "misfit", "rms", "held out", "|gradient|", "step");
+}
+
+std::string iteration_row(const fit::Iteration& iteration) {
+  const fit::Evaluated& found = iteration.evaluated;
+  return fmt::format("{:>5} {:>6} {:>13.6e} {:>13.6e} {:>10.4g} {:>10} {:>10.3e} {:>10.3e}",
+                     iteration.number, iteration.evaluations, iteration.loss, found.misfit,
+                     found.rms,
+                     found.held_out_rms ? fmt::format("{:.4g}", *found.held_out_rms) : "-",
+                     iteration.gradient_norm, iteration.step);
+}
+
+JobStatus watch(client::Client& client, JobId id) {
+  Display display;
+  return client.wait(id, [&](const JobStatus& status) { display.show(status); });
+}
+
+}  // namespace adhex::app

@@ -1,0 +1,114 @@
+// The commands that put jobs into a lasting cluster's queues, and take results out.
+#include "app/commands.hpp"
+#include "app/progress.hpp"
+#include "app/result_output.hpp"
+#include "app/terminal.hpp"
+#include "app/waiting.hpp"
+
+namespace adhex::app {
+namespace {
+
+using Action = jobs::ChangeJob::Action;
+
+struct SubmitOptions : ClientOptions {
+  std::string job;
+  std::string queue;
+  std::string key;
+};
+
+struct IdOptions : ClientOptions {
+  JobId id = 0;
+};
+
+struct ResultOptions : IdOptions {
+  OutputOptions output;
+  bool preview = false;
+};
+
+struct ResultsOptions : ClientOptions {
+  std::optional<std::string> queue;
+  JobId after = 0;
+  bool follow = false;
+};
+
+void submit(const SubmitOptions& options) {
+  formats::JobFile file = formats::read_job_file(options.job);
+  client::Client client = connect(options);
+  const client::Submission submission(std::move(file), terminal_patience());
+  print_notes(submission.prepared());
+  print_accepted(client.submit(submission, options.queue, options.key), options);
+}
+
+void result(const ResultOptions& options) {
+  options.output.check();
+  client::Client client = connect(options);
+  if (!options.preview) watch(client, options.id);
+  const client::Download download{.preview = options.preview, .format = options.output.format()};
+  print_result(client.write_result(options.id, options.output.folder, download), options.output,
+               options.json);
+}
+
+void print_job(const JobSummary& job, bool json) {
+  if (json) return print_json(client::to_json(job));
+  const std::string detail = job.loss ? fmt::format("loss {:.9g}", *job.loss) : job.reason;
+  const std::string line =
+      fmt::format("{:<6} {:<9} {:<8} {:<16} {:<20} {}", job.id, name_of(job.state),
+                  client::name_of(job.kind), job.queue, detail, job.label);
+  print_line(line.substr(0, line.find_last_not_of(' ') + 1));
+}
+
+void results(const ResultsOptions& options) {
+  connect(options).results(options.queue, options.after, options.follow,
+                           [&](const JobSummary& job) { print_job(job, options.json); });
+}
+
+template <Action action>
+void change(const IdOptions& options) {
+  print_job(connect(options).change(options.id, action), options.json);
+}
+
+void add_submit(CLI::App& app) {
+  auto [command, options] = add_command(app, "submit", "Give a job to a cluster", submit);
+  command.add_option("job", options.job, "The job file")->required();
+  command.add_option("--queue", options.queue, "The queue; by default your own");
+  command.add_option("--key", options.key, "Submitting again with this key makes no second job");
+  add_client_options(command, options);
+}
+
+void add_result(CLI::App& app) {
+  auto [command, options] = add_command(app, "result", "Wait for a result, and write it", result);
+  add_job_id(command, options.id)->required();
+  add_output_options(command, options.output)->required();
+  command.add_flag("--preview", options.preview, "Take a running fit's last finished iteration");
+  add_client_options(command, options);
+}
+
+void add_results(CLI::App& app) {
+  auto [command, options] =
+      add_command(app, "results", "List results in submission order", results);
+  command.add_option("--queue", options.queue, "One queue; by default all that you may read");
+  command.add_option("--after", options.after, "Start after this sequence")
+      ->check(CLI::NonNegativeNumber.description(""));
+  command.add_flag("--follow", options.follow, "Go on waiting for more");
+  add_client_options(command, options);
+}
+
+template <Action action>
+void add_change(CLI::App& app, const std::string& name, const std::string& summary) {
+  auto [command, options] = add_command(app, name, summary, change<action>);
+  add_job_id(command, options.id)->required();
+  add_client_options(command, options, brief_timeout);
+}
+
+}  // namespace
+
+void add_queue_commands(CLI::App& app) {
+  add_submit(app);
+  add_result(app);
+  add_results(app);
+  add_change<Action::cancel>(app, "cancel", "Drop a job");
+  add_change<Action::stop>(app, "stop", "End a fit at its last finished iteration");
+  add_change<Action::remove>(app, "remove", "Forget a released job, and free its disk space");
+}
+
+}  // namespace adhex::app

@@ -1,0 +1,73 @@
+#include "app/reference_run.hpp"
+
+#include <chrono>
+
+#include "app/result_output.hpp"
+#include "model/equation.hpp"
+#include "model/reference.hpp"
+
+namespace adhex::app {
+namespace {
+
+Digest digest_of(const model::ReferenceResult& found, const formats::PreparedWhole& whole) {
+  const model::Problem& problem = whole.job.problem;
+  const Grid& grid = problem.grid;
+  const int depth = model::find_equation(problem.model)->info().radius * problem.round_steps;
+  const auto mask = whole.pieces.find(model::mask_name);
+  const Cells cells(grid, grid.box(), depth, mask == whole.pieces.end() ? Bytes() : mask->second);
+  Digest digest;
+  digest.add(Digest::key("loss"), 0, found.loss);
+  for (const auto& output : found.outputs) {
+    const std::uint64_t key = Digest::key(output.first);
+    cells.for_each(cells.owned(), [&](Index cell, std::size_t i) {
+      digest.add(key, grid.global_index(cell), output.second[i]);
+    });
+  }
+  return digest;
+}
+
+Outcome outcome_of(const model::ReferenceResult& found, const formats::PreparedWhole& whole) {
+  Outcome outcome{.loss = found.loss,
+                  .misfit = found.loss,
+                  .digest = digest_of(found, whole),
+                  .nodes = 1,
+                  .threads = 1};
+  for (const model::ReferenceBeat& beat : found.beats) {
+    outcome.beats.push_back(
+        {beat.misfit, beat.offset, beat.rms, beat.held_out_rms, beat.unactivated, beat.late});
+  }
+  for (const auto& [name, values] : found.outputs) outcome.outputs.push_back({name, name});
+  return outcome;
+}
+
+formats::FetchPiece fetch_from(std::map<std::string, Bytes> pieces) {
+  return [pieces = std::move(pieces)](const std::string& name, std::uint32_t /*block*/) {
+    return pieces.at(name);
+  };
+}
+
+}  // namespace
+
+formats::Result reference_result(formats::JobFile file) {
+  if (file.kind == JobKind::fit) bad_input("--reference runs forward and gradient jobs, not fits");
+  const auto pass = file.kind == JobKind::forward ? model::ReferencePass::forward
+                                                  : model::ReferencePass::gradient;
+  const formats::PreparedWhole whole = formats::prepare_whole(std::move(file));
+  print_notes(whole);
+  const auto start = std::chrono::steady_clock::now();
+  model::ReferenceResult found = model::run_reference(whole.job.problem, whole.pieces, pass);
+  const std::chrono::duration<double> spent = std::chrono::steady_clock::now() - start;
+
+  Outcome outcome = outcome_of(found, whole);
+  outcome.seconds = spent.count();
+  std::map<std::string, Bytes> outputs;
+  for (auto& [name, values] : found.outputs) outputs[name] = Bytes::adopt(std::move(values));
+  return {.id = "reference",
+          .job = whole.job,
+          .outcome = std::move(outcome),
+          .input = fetch_from(whole.pieces),
+          .output = fetch_from(std::move(outputs)),
+          .notes = whole.notes};
+}
+
+}  // namespace adhex::app

@@ -1,0 +1,95 @@
+#include "app/result_output.hpp"
+
+#include <regex>
+
+#include "app/terminal.hpp"
+
+namespace adhex::app {
+namespace {
+
+/// `text` as one word of a shell command, whatever it holds.
+std::string shell_word(const std::string& text) {
+  if (std::regex_match(text, std::regex("[A-Za-z0-9_./-]+"))) return text;
+  return "'" + std::regex_replace(text, std::regex("'"), "'\\''") + "'";
+}
+
+void add_checked_rows(Table& rows, const Outcome& outcome) {
+  std::uint64_t unactivated = 0;
+  for (const BeatOutcome& beat : outcome.beats) unactivated += beat.unactivated;
+  if (unactivated > 0) rows.push_back({"unactivated", fmt::format("{} cells", unactivated)});
+  rows.push_back({"digest", outcome.digest.sum.hex()});
+  rows.push_back({"receipt", describe(outcome.receipt)});
+  rows.push_back({"seconds", fmt::format("{:.3f}", outcome.seconds)});
+  if (!outcome.recoveries.empty()) {
+    rows.push_back({"recoveries", std::to_string(outcome.recoveries.size())});
+  }
+  if (!outcome.saved) rows.push_back({"saved", "no: one machine can't keep two copies"});
+}
+
+}  // namespace
+
+void OutputOptions::check() const {
+  format();
+  formats::check_result_folder(folder);
+}
+
+CLI::Option* add_output_options(CLI::App& command, OutputOptions& options) {
+  CLI::Option* out =
+      command.add_option("--out", options.folder, "The result's folder, which is new");
+  command.add_option("--format", options.format_name, "Of its arrays: npy, nifti, hdf5 or vti")
+      ->capture_default_str();
+  return out->type_name("DIR");
+}
+
+void print_notes(const formats::Prepared& prepared) {
+  for (const std::string& note : prepared.notes) print_note("note: " + note);
+}
+
+void print_result(const formats::Result& result, const OutputOptions& output, bool json) {
+  if (json) return print_json(Json::parse(formats::result_json(result)));
+  const Outcome& outcome = result.outcome;
+  Table rows;
+  if (result.preview)
+    rows.push_back({"preview", "the fit is not released; this is not its result"});
+  if (!outcome.verdict.empty()) rows.push_back({"stopped", outcome.verdict});
+  rows.push_back({"loss", fmt::format("{}", outcome.loss)});
+  if (result.job.kind == JobKind::fit)
+    rows.push_back({"misfit", fmt::format("{}", outcome.misfit)});
+  if (!result.preview) add_checked_rows(rows, outcome);
+  rows.push_back({"written to", output.folder});
+  print_table(rows);
+}
+
+void print_accepted(const client::Accepted& accepted, const CommonOptions& options) {
+  if (options.json) return print_json(client::to_json(accepted));
+  print_line(std::to_string(accepted.id));
+  print_note(fmt::format("job {} is in the queue {}{}. Next:", accepted.id, accepted.queue,
+                         accepted.saved ? "" : ", unsaved since there is only one machine"));
+  const std::string cluster = "--cluster " + shell_word(options.cluster);
+  print_note(fmt::format("  adhex status {} {}", accepted.id, cluster));
+  print_note(fmt::format("  adhex result {0} --out result-{0} {1}", accepted.id, cluster));
+}
+
+void print_checks(const std::vector<Check>& checks) {
+  Table rows{{"test", " left", " right", "error", "tolerance", ""}};
+  for (const Check& one : checks) {
+    rows.push_back({one.name, fmt::format("{: .16e}", one.left), fmt::format("{: .16e}", one.right),
+                    fmt::format("{:.1e}", one.error), fmt::format("{:.1e}", one.tolerance),
+                    one.passed ? "holds" : "FAILS"});
+  }
+  print_table(rows);
+}
+
+void require_passed(const formats::Result& result) {
+  if (result.job.kind == JobKind::verify &&
+      client::to_json(result.outcome.checks)["passed"] != true) {
+    throw Reported(FailureKind::refused, "not all of the tests hold");
+  }
+}
+
+std::string describe(const sweep::Receipt& receipt) {
+  return fmt::format("{} contributions expected, {} sent, {} applied", receipt.expected,
+                     receipt.sent, receipt.applied);
+}
+
+}  // namespace adhex::app

@@ -1,0 +1,123 @@
+// run, check and verify: the commands that take a job file and need no lasting cluster.
+#include "app/commands.hpp"
+#include "app/reference_run.hpp"
+#include "app/result_output.hpp"
+#include "app/session.hpp"
+#include "app/terminal.hpp"
+#include "client/estimate.hpp"
+
+namespace adhex::app {
+namespace {
+
+using client::format_bytes;
+
+struct JobOptions : SessionOptions {
+  std::string job;
+};
+
+struct RunOptions : JobOptions {
+  OutputOptions output;
+  bool reference = false;
+};
+
+formats::Result run_on_nodes(const RunOptions& options, formats::JobFile file) {
+  const client::Submission submission(std::move(file), terminal_patience());
+  print_notes(submission.prepared());
+  Session session(options, submission);
+  session.wait();
+  return session.write_result(options.output.folder, options.output.format());
+}
+
+formats::Result run_reference(const RunOptions& options, formats::JobFile file) {
+  formats::Result result = reference_result(std::move(file));
+  // Until now Ctrl-C could end the process. From here it would leave a half-written folder.
+  terminal_patience();
+  formats::write_result_folder(options.output.folder, result, options.output.format());
+  return result;
+}
+
+void run(const RunOptions& options) {
+  formats::JobFile file = formats::read_job_file(options.job);
+  options.output.check();
+  const auto runner = options.reference ? run_reference : run_on_nodes;
+  print_result(runner(options, std::move(file)), options.output, options.json);
+}
+
+Table size_rows(const formats::Prepared& prepared) {
+  const model::Problem& problem = prepared.job.problem;
+  const client::Estimate needs = client::estimate(prepared.job);
+  return {
+      {"job", fmt::format("{} of {}", client::name_of(prepared.job.kind), problem.model)},
+      {"grid",
+       fmt::format("{} cells of {} mm; {} are simulated", fmt::join(problem.grid.shape, " x "),
+                   fmt::join(problem.grid.spacing, " x "), needs.cells)},
+      {"blocks", fmt::format("{}; {} have tissue; ghosts are filled every {} steps",
+                             fmt::join(problem.block_counts, " x "), problem.blocks.size(),
+                             problem.round_steps)},
+      {"steps",
+       fmt::format("{} of {:g} ms; beats: {}", problem.steps, problem.dt, problem.beats.size())},
+      {"stability limit", fmt::format("dt <= {:.4g} ms", prepared.stable_step)},
+      {"memory", fmt::format("{} at the least; {} for full speed", format_bytes(needs.least_memory),
+                             format_bytes(needs.ample_memory))},
+      {"disk", fmt::format("{} for each copy", format_bytes(needs.disk))}};
+}
+
+void check(const JobOptions& options) {
+  const client::Submission submission(formats::read_job_file(options.job), terminal_patience(), 0);
+  const std::vector<Capacity> nodes = options.capacities();
+  // With no machines named, the job may be meant for larger ones than this.
+  const bool named = options.nodes > 0 || !options.cluster.empty();
+  client::check_fits(submission.job(), named ? nodes : std::vector<Capacity>());
+  const double seconds = client::estimated_wall_seconds(submission.job(), nodes);
+  if (options.json) {
+    Json json = client::to_json(submission.prepared());
+    json["estimated_seconds"] = seconds;
+    return print_json(json);
+  }
+  Table rows = size_rows(submission.prepared());
+  rows.push_back(
+      {"estimated time", fmt::format("{:.3g} s for each evaluation on {}", seconds,
+                                     options.is_local() ? "this machine" : "the cluster")});
+  for (const std::string& note : submission.prepared().notes) rows.push_back({"note", note});
+  print_table(rows);
+}
+
+void verify(const JobOptions& given) {
+  JobOptions options = given;
+  // The tests mean more when the exchange crosses processes.
+  if (options.is_local() && options.nodes == 0) options.nodes = 2;
+  formats::JobFile file = formats::read_job_file(options.job);
+  file.kind = JobKind::verify;
+  const client::Submission submission(std::move(file), terminal_patience());
+  print_notes(submission.prepared());
+  const formats::Result result = Session(options, submission).wait();
+  const std::vector<Check>& checks = result.outcome.checks;
+  options.json ? print_json(client::to_json(checks)) : print_checks(checks);
+  require_passed(result);
+}
+
+template <class Options>
+Command<Options> add_job_command(CLI::App& app, const std::string& name, const std::string& summary,
+                                 void (*action)(const Options&)) {
+  const Command<Options> added = add_command(app, name, summary, action);
+  added.command.add_option("job", added.options.job, "The job file")->required();
+  add_node_options(added.command, added.options);
+  return added;
+}
+
+}  // namespace
+
+void add_run_commands(CLI::App& app) {
+  auto [command, options] = add_job_command(app, "run", "Run one job on this machine", run);
+  add_output_options(command, options.output)->required();
+  command.add_flag("--reference", options.reference, "One block, plain loops, and no exchange")
+      ->excludes("--nodes", "--threads");
+
+  const auto checker = add_job_command(app, "check", "Validate a job, and print its needs", check);
+  add_client_options(checker.command, checker.options, brief_timeout);
+
+  const auto verifier = add_job_command(app, "verify", "Test a job's derivatives", verify);
+  add_client_options(verifier.command, verifier.options);
+}
+
+}  // namespace adhex::app

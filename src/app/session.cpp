@@ -1,0 +1,84 @@
+#include "app/session.hpp"
+
+#include <algorithm>
+
+#include "app/progress.hpp"
+#include "app/terminal.hpp"
+#include "app/wiring.hpp"
+#include "client/estimate.hpp"
+#include "protocol/limits.hpp"
+
+namespace adhex::app {
+namespace {
+
+std::unique_ptr<client::LocalCluster> start_if_local(const SessionOptions& options,
+                                                     const Job& job) {
+  if (!options.is_local()) return nullptr;
+  client::check_fits(job, options.capacities());
+  return start_local_cluster(options.local_nodes());
+}
+
+client::Client connect_to(client::LocalCluster* local, const SessionOptions& options) {
+  if (local == nullptr) return connect(options);
+  return {*local, terminal_patience()};
+}
+
+}  // namespace
+
+client::LocalNodes SessionOptions::local_nodes() const {
+  return client::with_defaults({.count = std::max(nodes, 1), .threads = threads});
+}
+
+std::vector<Capacity> SessionOptions::capacities() const {
+  std::vector<Capacity> all;
+  if (is_local()) {
+    const client::LocalNodes local = local_nodes();
+    all.assign(local.count, {.threads = local.threads, .memory = local.memory});
+    return all;
+  }
+  for (const NodeStatus& node : connect(*this).status().nodes) {
+    if (node.member.state == Member::State::up) all.push_back(node.capacity);
+  }
+  return all;
+}
+
+void add_node_options(CLI::App& command, SessionOptions& options) {
+  command.add_option("--nodes", options.nodes, "Node processes to start on this machine")
+      ->check(CLI::Range(1, static_cast<int>(limits::nodes)));
+  command
+      .add_option("--threads", options.threads, "Compute threads for each; by default all cores")
+      ->check(CLI::PositiveNumber.description(""));
+}
+
+Session::Session(const SessionOptions& options, const client::Submission& submission)
+    : local_(start_if_local(options, submission.job())),
+      config_(local_ ? local_->config() : os::read_config(options.cluster_file())),
+      client_(connect_to(local_.get(), options)),
+      notes_(submission.prepared().notes) {
+  if (local_) client_.await_nodes(options.local_nodes().count);
+  id_ = client_.submit(submission, local_ ? "" : client::private_queue()).id;
+}
+
+Session::~Session() {
+  if (local_) return;
+  try {
+    // client_ may have been interrupted.
+    client::Client(config_, {.timeout = std::chrono::seconds(5)}).discard(id_);
+  } catch (const std::exception& error) {
+    print_note(fmt::format("job {} is left on the cluster: {}", id_, error.what()));
+  }
+}
+
+formats::Result Session::wait() {
+  watch(client_, id_);
+  formats::Result found;
+  client_.with_result(id_, false, [&](formats::Result& result) { found = std::move(result); });
+  return found;
+}
+
+formats::Result Session::write_result(const std::filesystem::path& folder,
+                                      formats::ArrayFormat format) {
+  return client_.write_result(id_, folder, {.format = format, .notes = notes_});
+}
+
+}  // namespace adhex::app

@@ -1,0 +1,47 @@
+// One job from submission to result, on a temporary cluster or on a lasting one. Neither keeps
+// anything of it afterwards.
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "app/waiting.hpp"
+#include "client/local_cluster.hpp"
+
+namespace adhex::app {
+
+struct SessionOptions : ClientOptions {
+  int nodes = 0;  ///< 0 if --nodes was not given.
+  int threads = 0;
+
+  /// --nodes and --threads win over a cluster that the environment names.
+  bool is_local() const { return cluster.empty() || nodes > 0 || threads > 0; }
+  client::LocalNodes local_nodes() const;
+  /// What each node has that would run a job.
+  std::vector<Capacity> capacities() const;
+};
+
+/// Adds --nodes and --threads.
+void add_node_options(CLI::App& command, SessionOptions& options);
+
+class Session {
+ public:
+  /// Submits the job. On a lasting cluster it gets a queue of its own, so it waits for no other.
+  Session(const SessionOptions& options, const client::Submission& submission);
+  Session(const Session&) = delete;
+  Session& operator=(const Session&) = delete;
+  ~Session();
+
+  /// Waits, with progress. Throws a refused Failure if the job gives no result.
+  formats::Result wait();
+  formats::Result write_result(const std::filesystem::path& folder, formats::ArrayFormat format);
+
+ private:
+  std::unique_ptr<client::LocalCluster> local_;
+  os::ClusterConfig config_;
+  client::Client client_;
+  std::vector<std::string> notes_;
+  JobId id_ = 0;
+};
+
+}  // namespace adhex::app

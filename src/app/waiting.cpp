@@ -1,0 +1,55 @@
+#include "app/waiting.hpp"
+
+#include <atomic>
+#include <csignal>
+
+#include "app/terminal.hpp"
+
+namespace adhex::app {
+namespace {
+
+std::atomic<bool>& interrupt_flag() {
+  static std::atomic<bool> flag = false;
+  return flag;
+}
+
+void catch_interrupts() {
+  struct sigaction action {};
+  action.sa_handler = [](int) { interrupt_flag() = true; };
+  action.sa_flags = SA_RESETHAND | SA_RESTART;
+  for (const int number : {SIGINT, SIGTERM}) sigaction(number, &action, nullptr);
+}
+
+void explain_delay(const std::string& reason) { print_note("waiting: " + reason); }
+
+}  // namespace
+
+client::Patience terminal_patience() {
+  catch_interrupts();
+  return {.interrupted = [] { return interrupt_flag().load(); },
+          .on_delay = client::now_and_then(explain_delay)};
+}
+
+void add_client_options(CLI::App& command, ClientOptions& options, double default_timeout) {
+  constexpr double year = 365 * 24 * 3600;
+  add_cluster_option(command, options);
+  options.timeout = default_timeout;
+  command.add_option("--timeout", options.timeout, "Seconds to bear with an outage; 0 is for ever")
+      ->check(CLI::Range(0.0, year).description(""))
+      ->capture_default_str();
+}
+
+CLI::Option* add_job_id(CLI::App& command, JobId& id) {
+  return command.add_option("id", id, "The job's id")->check(CLI::PositiveNumber.description(""));
+}
+
+client::Client connect(const ClientOptions& options) {
+  client::Patience patience = terminal_patience();
+  if (options.timeout > 0) {
+    const std::chrono::duration<double> timeout(options.timeout);
+    patience.timeout = std::chrono::duration_cast<Duration>(timeout);
+  }
+  return {os::read_config(options.cluster_file()), std::move(patience)};
+}
+
+}  // namespace adhex::app

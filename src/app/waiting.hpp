@@ -1,0 +1,28 @@
+// How commands wait: Ctrl-C ends them tidily, and a delay is explained on stderr.
+#pragma once
+
+#include "app/command.hpp"
+#include "client/client.hpp"
+
+namespace adhex::app {
+
+/// From now on, SIGINT and SIGTERM interrupt the waits, so that destructors run. A second one ends
+/// the process at once.
+client::Patience terminal_patience();
+
+struct ClientOptions : CommonOptions {
+  double timeout = 0;  ///< Seconds for which one call may fail; 0 is for ever.
+};
+
+/// --timeout for a command that only asks or tells the cluster something.
+inline constexpr double brief_timeout = 30;
+
+/// Adds --cluster and --timeout.
+void add_client_options(CLI::App& command, ClientOptions& options, double default_timeout = 0);
+
+/// Adds a job's id as the positional argument.
+CLI::Option* add_job_id(CLI::App& command, JobId& id);
+
+client::Client connect(const ClientOptions& options);
+
+}  // namespace adhex::app
