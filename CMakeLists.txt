@@ -14,6 +14,7 @@ foreach(layer IN LISTS ADHEX_LAYERS)
 endforeach()
 
 add_subdirectory(bench)
+add_subdirectory(python)
 
 if(ADHEX_TESTS)
   enable_testing()

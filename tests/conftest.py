@@ -1,13 +1,9 @@
 """Fixtures that drive the real program. Their helpers are in support/harness.py."""
 
-import sys
 from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
-
-sys.path.insert(0, str(Path(__file__).parent / "support"))
-
 from harness import LastingCluster, lasting_cluster, write_job
 
 

@@ -1,0 +1,91 @@
+"""Where jobs run."""
+
+import json
+import logging
+from pathlib import Path
+from typing import Any, Self
+
+from . import _core
+from ._errors import BadInputError, Error
+from ._future import Future
+from ._job import JobLike, StrPath, as_job, prepare
+from ._result import Result
+
+_PROGRAM = Path(__file__).parent / "bin" / "adhex"
+_SECONDS_TO_DISCARD = 30.0
+_log = logging.getLogger("adhex")
+
+
+class Cluster:
+    """The lasting cluster that `file` names, or else a temporary one on this machine.
+
+    A temporary one has `nodes` processes (default 1) with `threads` each (default: all cores
+    between them), and ends with close() or with this process. Threads may share a Cluster.
+    """
+
+    def __init__(
+        self, file: StrPath | None = None, *, nodes: int | None = None, threads: int | None = None
+    ) -> None:
+        if file is None:
+            count = 1 if nodes is None else nodes
+            self._connection = _core.Connection(_PROGRAM, count, threads or 0)
+        elif nodes is None and threads is None:
+            self._connection = _core.Connection(Path(file))
+        else:
+            raise BadInputError("nodes and threads are for a temporary cluster, which has no file")
+        self._notes: set[str] = set()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        """Ends a temporary cluster, and all that it holds. A lasting one's jobs go on."""
+        self._connection.close()
+
+    def submit(self, job: JobLike, *, queue: str = "", key: str = "") -> Future:
+        """Returns once the job and its inputs are on the cluster. One `key` makes one job."""
+        submission = prepare(as_job(job))
+        for note in json.loads(submission.describe())["notes"]:
+            if note not in self._notes:
+                self._notes.add(note)
+                _log.warning("%s", note)
+        accepted = json.loads(self._connection.submit(submission, queue, key))
+        return self.future(accepted["sequence"])
+
+    def run(self, job: JobLike, *, queue: str | None = None) -> Result:
+        """The job's result. The cluster keeps nothing of it, and Ctrl-C cancels it.
+
+        By default it gets a new queue, so that it waits for no other job's release.
+        """
+        future = self.submit(job, queue=_core.private_queue() if queue is None else queue)
+        try:
+            return future.result()
+        finally:
+            self._discard(future)
+
+    def future(self, job_id: int | str) -> Future:
+        """A job that was submitted earlier, by any program."""
+        return Future(self._connection, int(job_id))
+
+    def results(self, queue: str | None = None) -> list[dict[str, Any]]:
+        """The released jobs in submission order, as `adhex results --json` gives them."""
+        return [json.loads(line) for line in self._connection.results(queue)]
+
+    def status(self) -> dict[str, Any]:
+        """Nodes, queues and jobs, as `adhex status --json` gives them."""
+        return dict(json.loads(self._connection.status(None)))
+
+    def _discard(self, future: Future) -> None:
+        try:
+            self._connection.discard(future.id, _SECONDS_TO_DISCARD)
+        except (Error, TimeoutError) as error:
+            _log.warning("job %d is left on the cluster: %s", future.id, error)
+
+
+def run(job: JobLike, *, nodes: int | None = None, threads: int | None = None) -> Result:
+    """Runs one job on a temporary cluster."""
+    with Cluster(nodes=nodes, threads=threads) as cluster:
+        return cluster.run(job)

@@ -1,0 +1,113 @@
+"""A job as a function of its parameter fields, for optimisers and for automatic differentiation."""
+
+from collections.abc import Mapping, Sequence
+from typing import Any
+
+import numpy as np
+from numpy.typing import ArrayLike
+
+from . import _core
+from ._cluster import Cluster
+from ._errors import BadInputError
+from ._job import Job, JobLike, as_job
+from ._result import Array, Result
+
+CONDUCTIVITIES = ("sigma_l", "sigma_t")
+_OBSERVATION_KEYS = ("observed", "electrodes", "weights", "offset", "cotangent")
+
+
+class _Function:
+    """Evaluates a job in a queue of its own, and leaves no result on the cluster."""
+
+    def __init__(self, job: JobLike, parameters: Sequence[str], cluster: Cluster | None) -> None:
+        self.parameters = (parameters,) if isinstance(parameters, str) else tuple(parameters)
+        self._job = as_job(job).replace(kind="forward", fit=None, differentiate=None)
+        self._size = self._job.check()
+        self.grid_shape: tuple[int, ...] = tuple(self._size["shape"])
+        self._cluster = Cluster() if cluster is None else cluster
+        self._queue = _core.private_queue()
+
+    def _evaluate(self, fields: Sequence[ArrayLike], **changes: Any) -> Result:
+        job = self._job.replace(**changes)
+        for name, field in zip(self.parameters, fields, strict=True):
+            job = _with_parameter(job, name, np.broadcast_to(field, self.grid_shape))
+        return self._cluster.run(job, queue=self._queue)
+
+    def _differentiate(self, fields: Sequence[ArrayLike], **changes: Any) -> tuple[float, Array]:
+        result = self._evaluate(fields, kind="gradient", differentiate=self.parameters, **changes)
+        return result.loss, np.stack([result.gradient(name) for name in self.parameters])
+
+
+class Objective(_Function):
+    """The job's loss and its gradient, as `scipy.optimize.minimize(..., jac=True)` wants them.
+
+    `x` holds the parameters one after the other: a whole field of each, or one number for each.
+    """
+
+    def __call__(self, x: ArrayLike) -> tuple[float, Array]:
+        """The loss at `x`, and its gradient in the shape of `x`."""
+        fields = self._rows(x)
+        loss, gradient = self._differentiate(list(fields))
+        if fields.size != gradient.size:
+            gradient = gradient.sum(axis=(1, 2, 3))
+        return loss, gradient.reshape(np.shape(x))
+
+    def pack(self, **fields: ArrayLike) -> Array:
+        """The `x` with these whole fields. A number stands for a uniform field."""
+        whole = [np.broadcast_to(fields[name], self.grid_shape) for name in self.parameters]
+        return np.array(whole, dtype=np.float64).ravel()
+
+    def unpack(self, x: ArrayLike) -> dict[str, Array]:
+        """Each parameter's field in `x`."""
+        whole = np.broadcast_to(self._rows(x), (len(self.parameters), *self.grid_shape))
+        return dict(zip(self.parameters, whole.copy(), strict=True))
+
+    def _rows(self, x: ArrayLike) -> Array:
+        values = np.asarray(x, dtype=np.float64)
+        count = len(self.parameters)
+        for shape in (self.grid_shape, (1, 1, 1)):
+            if values.size == count * np.prod(shape):
+                return values.reshape(count, *shape)
+        raise BadInputError(
+            f"x has {values.size} values, but {self.parameters} need one each, "
+            f"or a field of shape {self.grid_shape} each"
+        )
+
+
+class ActivationMaps(_Function):
+    """The activation times of all beats, and their vector-Jacobian product."""
+
+    @property
+    def shape(self) -> tuple[int, ...]:
+        """(beats, nx, ny, nz)"""
+        return (self._size["beats"], *self.grid_shape)
+
+    def forward(self, fields: Sequence[ArrayLike]) -> Array:
+        """A cell without a time gets the run's duration, as in the engine's own loss.
+
+        A NaN there would spread through the user's loss to every derivative.
+        """
+        result = self._evaluate(fields, beat=self._unobserved_beats())
+        maps = np.stack([result.activation(beat) for beat in range(self.shape[0])])
+        return np.nan_to_num(maps, nan=self._size["dt"] * self._size["steps"], copy=False)
+
+    def backward(self, fields: Sequence[ArrayLike], cotangent: ArrayLike) -> Array:
+        """For each parameter, the gradient of the sum of `cotangent` times forward(fields)."""
+        beats = zip(self._unobserved_beats(), np.asarray(cotangent), strict=True)
+        return self._differentiate(fields, beat=[b | {"cotangent": c} for b, c in beats])[1]
+
+    def _unobserved_beats(self) -> list[dict[str, Any]]:
+        beats: Sequence[Mapping[str, Any]] = self._job.keys["beat"]
+        return [{k: v for k, v in beat.items() if k not in _OBSERVATION_KEYS} for beat in beats]
+
+
+def value_and_grad(
+    job: JobLike, parameters: Sequence[str] = CONDUCTIVITIES, cluster: Cluster | None = None
+) -> Objective:
+    """The job's loss as a function of `parameters`. Without a cluster it starts a temporary one."""
+    return Objective(job, parameters, cluster)
+
+
+def _with_parameter(job: Job, name: str, field: ArrayLike) -> Job:
+    in_tissue = name in CONDUCTIVITIES or name in job.keys.get("tissue", {})
+    return job.replace(**{"tissue" if in_tissue else "model": {name: field}})

@@ -1,0 +1,62 @@
+"""A submitted job."""
+
+import json
+from pathlib import Path
+from typing import Any
+
+from . import _core
+from ._job import StrPath
+from ._result import Result
+
+
+class Future:
+    """A job on a cluster. It runs, and its result is kept, whatever becomes of this object."""
+
+    def __init__(self, connection: _core.Connection, sequence: int) -> None:
+        self._connection = connection
+        self.id = sequence
+
+    def __repr__(self) -> str:
+        return f"<adhex.Future of job {self.id}>"
+
+    def status(self) -> dict[str, Any]:
+        """As `adhex status ID --json` gives it."""
+        return dict(json.loads(self._connection.status(self.id)))
+
+    def done(self) -> bool:
+        """Whether it is released: it and all jobs before it in its queue have ended."""
+        return bool(self.status()["released"])
+
+    def wait(self, timeout: float | None = None) -> None:
+        """Waits for the release. After a TimeoutError or Ctrl-C, the job goes on."""
+        self._connection.wait(self.id, timeout)
+
+    def result(self, timeout: float | None = None) -> Result:
+        """Waits, then downloads the result. Raises RefusedError if the job gives none."""
+        self.wait(timeout)
+        return self._fetch(preview=False)
+
+    def preview(self) -> Result:
+        """A running fit's last finished iteration."""
+        return self._fetch(preview=True)
+
+    def write(self, folder: StrPath, array_format: str = "npy") -> None:
+        """Waits, then writes the folder that `adhex result` does, without holding its arrays."""
+        self.wait()
+        self._connection.write(self.id, Path(folder), array_format)
+
+    def cancel(self) -> bool:
+        """Drops the job. False if it had ended otherwise."""
+        return bool(json.loads(self._connection.cancel(self.id))["state"] == "cancelled")
+
+    def stop(self) -> None:
+        """Ends a fit at its last finished iteration."""
+        self._connection.stop(self.id)
+
+    def remove(self) -> None:
+        """Has the cluster forget a released job, and free its disk space."""
+        self._connection.remove(self.id)
+
+    def _fetch(self, *, preview: bool) -> Result:
+        info, arrays = self._connection.fetch(self.id, preview)
+        return Result(json.loads(info), arrays)

@@ -1,0 +1,43 @@
+// A cluster as Python's threads share it. Each call borrows a Client of its own, so that one call
+// can be interrupted without the others. The GIL guards all members.
+#pragma once
+
+#include <filesystem>
+#include <memory>
+#include <vector>
+
+#include "client/client.hpp"
+#include "core/interruptible.hpp"
+
+namespace adhex::python {
+
+class Connection {
+ public:
+  explicit Connection(const std::filesystem::path& cluster_file);
+  /// Starts a temporary cluster, which ends with close() or with this process.
+  explicit Connection(const client::LocalNodes& nodes);
+
+  /// Calls in other threads fail.
+  void close();
+
+  template <class Work>
+  auto call(Work work, std::optional<double> timeout = {}) {
+    const std::shared_ptr<Line> line = borrow();
+    return interruptibly(line->interrupt, timeout, [&] { return work(*line->client); });
+  }
+
+ private:
+  struct Line {
+    std::atomic<bool> interrupt = false;
+    std::shared_ptr<client::LocalCluster> local;
+    std::optional<client::Client> client;
+  };
+  std::shared_ptr<Line> borrow();
+
+  std::shared_ptr<client::LocalCluster> local_;
+  os::ClusterConfig config_;
+  std::atomic<bool> closed_ = false;
+  std::vector<std::shared_ptr<Line>> lines_;  ///< One that only this list holds is idle.
+};
+
+}  // namespace adhex::python
