@@ -127,6 +127,11 @@ amplitude = 0.5
     return path
 
 
+def write_endless_job(folder: Path) -> Path:
+    """A job that outlasts any test."""
+    return write_job(folder, kind="forward", steps=10_000_000)
+
+
 @dataclass(frozen=True)
 class LastingCluster:
     """A running cluster of `adhex cluster up`."""

@@ -1,0 +1,77 @@
+"""`check`, `verify`, `bench` and `models`, through the real program."""
+
+import json
+from pathlib import Path
+
+import pytest
+from harness import adhex, adhex_json, read_result, write_job
+
+BENCH = ("bench", "larchmont", "--shape", 32, 24, 16, "--steps", 200, "--blocks", 2, 2, 1)
+
+
+def test_check_gives_a_jobs_size_and_needs(job: Path) -> None:
+    found = adhex_json("check", job)
+    assert found["cells"] == 24 * 16 * 8
+    assert found["nonempty_blocks"] == 12
+    assert found["dt"] < found["stability_limit"]
+    assert 0 < found["least_memory"] <= found["ample_memory"]
+    assert found["estimated_seconds"] > 0
+    assert "stability limit" in adhex("check", job).stdout
+
+
+def test_a_job_that_cannot_fit_is_refused(tmp_path: Path) -> None:
+    least = adhex_json("check", write_job(tmp_path))["least_memory"]
+    job = write_job(tmp_path, extra=f'[resources]\nmemory_per_node = "{least // 2}"')
+    adhex("check", job, "--nodes", 3)
+    assert "can't fit" in adhex("check", job, "--nodes", 1, code=2).stderr
+    assert "can't fit" in adhex("run", job, "--out", tmp_path / "out", code=2).stderr
+
+
+def test_control_characters_in_a_message_are_written_out(job: Path) -> None:
+    job.write_text('"\\u001b[2J\\nforged" = 1\n' + job.read_text())
+    message = adhex("check", job, code=2).stderr
+    assert "\\x1b[2J\\nforged" in message
+    assert message.count("\n") == 1
+
+
+@pytest.mark.parametrize("kind", ["gradient", "fit"])
+def test_verify_holds_across_processes(tmp_path: Path, kind: str) -> None:
+    found = adhex_json("verify", write_job(tmp_path, kind=kind), "--nodes", 3, "--threads", 1)
+    assert found["passed"]
+    assert len(found["checks"]) >= 3
+    assert all(check["error"] <= check["tolerance"] for check in found["checks"])
+
+
+def test_bench_has_one_digest_and_live_fronts(tmp_path: Path) -> None:
+    one = adhex_json(*BENCH, "--threads", 2)
+    three = adhex_json(*BENCH, "--nodes", 3, "--threads", 1, "--out", tmp_path / "out")
+    assert one["digest"] == three["digest"] == read_result(tmp_path / "out")["digest"]
+    assert one["digest"] != adhex_json(*BENCH, "--threads", 2, "--seed", 2)["digest"]
+    assert 0 < one["late_share"] < one["activated_share"] < 1
+    assert one["ns_per_cell_step"] == pytest.approx(2e9 * one["seconds"] / (32 * 24 * 16 * 200))
+
+
+@pytest.mark.parametrize(
+    ("kind", "word"), [("forward", "recomputing"), ("verify", "holds"), ("fit", "digest")]
+)
+def test_bench_runs_the_other_kinds(kind: str, word: str) -> None:
+    assert word in adhex(*BENCH, "--threads", 2, "--kind", kind, "--iterations", 1).stdout
+
+
+@pytest.mark.parametrize(
+    "arguments",
+    [
+        ["--shape", 65536, 65536, 65536],
+        ["--shape", 8, 8, 8, "--blocks", 9, 1, 1],
+        ["--shape", 8, 8, 8, "--memory-per-node", "plenty"],
+    ],
+)
+def test_bench_refuses_what_makes_no_sense(arguments: list[object]) -> None:
+    adhex("bench", "larchmont", *arguments, code=2)
+
+
+def test_models_lists_parameters_with_units() -> None:
+    models = {m["name"]: m for m in map(json.loads, adhex("models", "--json").stdout.splitlines())}
+    parameters = {p["name"]: p for p in models["mitchell-schaeffer"]["parameters"]}
+    assert (parameters["tau_in"]["unit"], parameters["tau_in"]["default"]) == ("ms", 0.3)
+    assert "S/m" in adhex("models").stdout

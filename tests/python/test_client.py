@@ -1,0 +1,107 @@
+"""Jobs, futures and clusters from Python."""
+
+import os
+import signal
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import Any
+
+import adhex
+import numpy as np
+import pytest
+from harness import LastingCluster, adhex_json, read_result, wait_until, write_endless_job
+from tiny import SIGMA_L, tiny_job
+
+
+def test_a_job_file_gives_the_commands_bits(job: Path, tmp_path: Path) -> None:
+    result = adhex.run(job)
+    assert result.digest == adhex_json("run", job, "--out", tmp_path / "out")["digest"]
+    np.testing.assert_array_equal(result.activation(), np.load(tmp_path / "out/activation_0.npy"))
+    gradient = np.load(tmp_path / "out/grad_sigma_l.npy")
+    np.testing.assert_array_equal(result.gradient("sigma_l"), gradient)
+
+
+def test_an_arrays_layout_changes_nothing(local: adhex.Cluster, job: Path) -> None:
+    sigma = np.load(job.parent / "sigma_l.npy")
+    digest = local.run(job).digest
+    for same in (sigma, np.asfortranarray(sigma), sigma.astype(">f8"), sigma[::-1].copy()[::-1]):
+        assert local.run(adhex.Job.load(job).replace(tissue={"sigma_l": same})).digest == digest
+    assert local.run(adhex.Job.load(job).replace(tissue={"sigma_l": sigma[::-1]})).digest != digest
+
+
+def test_masked_observations_are_not_recorded_ones(local: adhex.Cluster) -> None:
+    def digest(change: Any) -> str:
+        job = tiny_job()
+        job["beat"][0]["observed"] = change(job["beat"][0]["observed"])
+        return local.run(job).digest
+
+    masked = digest(lambda times: np.ma.masked_greater(times, 2))
+    assert masked == digest(lambda times: np.where(times > 2, np.nan, times))
+    assert masked != digest(lambda times: times)
+
+
+@pytest.mark.parametrize("bad", [-SIGMA_L, SIGMA_L[1:], SIGMA_L * 1j, float("nan"), "none.npy"])
+def test_bad_input_names_its_key(local: adhex.Cluster, bad: Any) -> None:
+    with pytest.raises(adhex.BadInputError, match="sigma_l"):
+        local.submit(adhex.Job(tiny_job()).replace(tissue={"sigma_l": bad}))
+
+
+def test_a_future_waits_for_its_turn(local: adhex.Cluster, tmp_path: Path) -> None:
+    endless = local.submit(write_endless_job(tmp_path), queue="/turn")
+    held = local.submit(tiny_job(), queue="/turn")
+    wait_until(lambda: held.status()["state"] == "done")
+    assert not held.done()
+    with pytest.raises(TimeoutError):
+        held.result(timeout=0.1)
+    assert endless.cancel()
+    assert held.result().loss > 0
+    assert held.result(timeout=0).loss > 0
+    assert [line["state"] for line in local.results("/turn")] == ["cancelled", "done"]
+    with pytest.raises(adhex.RefusedError):
+        endless.result()
+
+
+def test_ctrl_c_ends_a_run_and_its_job(local: adhex.Cluster, tmp_path: Path) -> None:
+    def running() -> list[Any]:
+        return [job for job in local.status()["jobs"] if job["state"] == "running"]
+
+    def interrupt() -> None:
+        wait_until(lambda: any(job["step"] > 0 for job in running()))
+        os.kill(os.getpid(), signal.SIGINT)
+
+    threading.Thread(target=interrupt).start()
+    with pytest.raises(KeyboardInterrupt):
+        local.run(write_endless_job(tmp_path))
+    assert running() == []
+    assert local.run(tiny_job()).loss > 0
+
+
+def test_threads_share_a_cluster(local: adhex.Cluster) -> None:
+    jobs = [adhex.Job(tiny_job()).replace(tissue={"sigma_t": 0.05 + i / 100}) for i in range(6)]
+    with ThreadPoolExecutor(6) as pool:
+        together = [result.digest for result in pool.map(local.run, jobs)]
+    assert together == [local.run(job).digest for job in jobs]
+    assert len(set(together)) == 6
+
+
+def test_closing_ends_the_waits_of_other_threads(tmp_path: Path) -> None:
+    with ThreadPoolExecutor(1) as pool:
+        with adhex.Cluster(threads=1) as own:
+            future = own.submit(write_endless_job(tmp_path))
+            waiting = pool.submit(future.wait)
+            wait_until(lambda: future.status()["step"] > 0)
+        assert isinstance(waiting.exception(), adhex.Error)
+    with pytest.raises(adhex.Error, match="closed"):
+        own.status()
+
+
+def test_a_lasting_cluster_keeps_results(shared_cluster: LastingCluster, tmp_path: Path) -> None:
+    with adhex.Cluster(shared_cluster.file) as first:
+        job_id = first.submit(tiny_job()).id
+    future = adhex.Cluster(shared_cluster.file).future(job_id)
+    future.write(tmp_path / "out")
+    assert future.result().digest == read_result(tmp_path / "out")["digest"]
+    future.remove()
+    with pytest.raises(adhex.BadInputError):
+        future.status()

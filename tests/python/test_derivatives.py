@@ -1,0 +1,70 @@
+"""The job as a function, under SciPy's, JAX's and PyTorch's own checks."""
+
+import os
+import subprocess
+from pathlib import Path
+
+import adhex
+import adhex.jax
+import jax
+import jax.numpy as jnp
+import jax.test_util
+import numpy as np
+import pytest
+import scipy.optimize
+from harness import PATIENCE
+from tiny import SHAPE, SIGMA_L, tiny_job
+
+jax.config.update("jax_enable_x64", True)
+
+
+def test_scipy_recovers_a_conductivity_and_no_result_is_kept(local: adhex.Cluster) -> None:
+    job = tiny_job(tissue={"sigma_l": 0.2, "sigma_t": 0.1})
+    truth = local.run(job)
+    for number, beat in enumerate(job["beat"]):
+        beat["observed"] = truth.activation(number)
+    kept = local.results()
+    objective = adhex.value_and_grad(job, ["sigma_l"], local)
+    found = scipy.optimize.minimize(objective, [0.1], jac=True, bounds=[(0.05, 0.4)], tol=1e-12)
+    assert found.x == pytest.approx([0.2], rel=1e-4)
+    assert local.results() == kept
+
+
+def test_the_gradient_of_whole_fields_matches_differences(local: adhex.Cluster) -> None:
+    objective = adhex.value_and_grad(tiny_job(), cluster=local)
+    x = objective.pack(sigma_l=SIGMA_L, sigma_t=0.1)
+    np.testing.assert_array_equal(objective.unpack(x)["sigma_l"], SIGMA_L)
+    step = 1e-7 * np.random.default_rng(0).normal(size=x.shape)
+    difference = (objective(x + step)[0] - objective(x - step)[0]) / 2
+    assert objective(x)[1] @ step == pytest.approx(difference, rel=1e-6, abs=0)
+    with pytest.raises(adhex.BadInputError, match="x has 5 values"):
+        objective(x[:5])
+
+
+def test_jax_checks_the_gradient(local: adhex.Cluster) -> None:
+    maps = adhex.jax.activation_maps(tiny_job(), cluster=local)
+    assert maps(SIGMA_L, 0.1).shape == (2, *SHAPE)
+    jax.test_util.check_grads(maps, (SIGMA_L, 0.1), order=1, modes=["rev"], eps=1e-7)
+
+
+def test_the_engines_loss_written_in_jax_has_the_engines_gradient(local: adhex.Cluster) -> None:
+    job = tiny_job(time={"dt": 0.05, "steps": 25})
+    expected = local.run(job)
+    assert np.isnan(expected.activation()).any(), "some cells must be left unactivated"
+    maps = adhex.jax.activation_maps(job, ["sigma_l"], local)
+    observed = np.stack([beat["observed"] for beat in job["beat"]])
+
+    def loss(sigma: jax.Array) -> jax.Array:
+        return jnp.mean((maps(sigma) - observed) ** 2, axis=(1, 2, 3)).sum() / 2
+
+    value, gradient = jax.jit(jax.value_and_grad(loss))(SIGMA_L)
+    assert float(value) == pytest.approx(expected.loss, rel=1e-12)
+    np.testing.assert_allclose(gradient, expected.gradient("sigma_l"), rtol=1e-9)
+
+
+def test_pytorch_checks_the_gradient() -> None:
+    """Debian's PyTorch has no CUDA libraries to download, and lives in the system's Python."""
+    script = Path(__file__).with_name("torch_check.py")
+    paths = [Path(adhex.__file__).parents[1], script.parents[1] / "support"]
+    environment = os.environ | {"PYTHONPATH": os.pathsep.join(map(str, paths))}
+    subprocess.run(["/usr/bin/python3", script], check=True, env=environment, timeout=PATIENCE)
