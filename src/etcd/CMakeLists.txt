@@ -1,1 +1,4 @@
-adhex_layer(etcd adhex_os)
+find_package(CURL REQUIRED GLOBAL)
+find_package(nlohmann_json REQUIRED GLOBAL)
+
+adhex_layer(etcd adhex_os CURL::libcurl nlohmann_json::nlohmann_json)

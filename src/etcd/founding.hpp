@@ -1,0 +1,41 @@
+// When a new generation may be founded, and from whose copy.
+//
+// Every acknowledged write is on the disks of a majority of the roster. So if the whole roster of
+// the best copy is idle, and only a minority of its disks went bad, that copy lacks nothing: a
+// later write, a change of the roster included, would have made one of theirs better.
+#pragma once
+
+#include <set>
+#include <string>
+
+#include "etcd/roster.hpp"
+
+namespace adhex::etcd {
+
+struct Verdict {
+  enum class Kind : std::uint8_t {
+    served,   ///< A quorum is alive, so join it instead.
+    wait,     ///< For some of `needed`.
+    canvass,  ///< The disks heard so far prove too little. Ask all nodes what they remember.
+    lost,     ///< Too much is gone to be sure.
+    found,
+  };
+  Kind kind = Kind::wait;
+  NodeName source;            ///< Holds the best copy, and is the one to found.
+  std::set<NodeName> needed;  ///< These get the seats.
+  std::string reason;         ///< For the operator, unless `served`.
+};
+
+/// `canvassed`: all nodes have been asked for long enough that the silent ones can be passed over.
+Verdict judge(const Origin& origin, const Reports& reports, bool canvassed);
+
+/// The report with the most advanced copy, the first by name among equals; null if none has one.
+const Report* best_copy(const Reports& reports);
+
+/// Above every generation that the reporting nodes have entered or heard of.
+std::int64_t next_generation(const Reports& reports);
+
+/// What to tell an operator who can't bring the missing keepers or disks back.
+std::string way_out(const NodeName& node);
+
+}  // namespace adhex::etcd

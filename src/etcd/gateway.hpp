@@ -1,0 +1,63 @@
+// Blocking calls to the v3 API of this machine's etcd member, through its JSON gateway.
+#pragma once
+
+#include <nlohmann/json.hpp>
+
+#include <atomic>
+#include <filesystem>
+#include <mutex>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "os/address.hpp"
+#include "os/credentials.hpp"
+#include "protocol/host.hpp"
+
+namespace adhex::etcd {
+
+using Json = nlohmann::json;
+
+/// Both ends of a connection hold a certificate of the one authority.
+struct Tls {
+  std::string authority;
+  os::Credential own;
+};
+
+/// A new certificate for the member of the node at `address`, or for its clients.
+Tls make_tls(const os::Credential& authority, const os::Address& address);
+
+/// Where that member takes calls: always on loopback, since only its own node makes any.
+os::Address client_address(const os::Address& address);
+
+/// Any number of threads may call at once.
+class Gateway {
+ public:
+  Gateway(const os::Address& address, Tls tls);
+  ~Gateway();
+
+  /// `method` is a path such as "kv/range". Throws a Failure unless etcd answers with success.
+  Json call(std::string_view method, const Json& request, Duration timeout);
+  /// Fails the calls under way, and all later ones.
+  void close() { closed_ = true; }
+
+ private:
+  class Connection;
+  std::unique_ptr<Connection> take_connection();
+
+  std::string url_;
+  Tls tls_;
+  std::atomic<bool> closed_ = false;
+  std::mutex mutex_;
+  std::vector<std::unique_ptr<Connection>> spare_;
+};
+
+/// Whether the member answers, and knows of a raft leader.
+bool has_leader(Gateway& gateway);
+
+/// The gateway writes bytes in base 64 and 64-bit numbers as text, and omits fields that are zero.
+std::string to_base64(std::string_view bytes);
+std::string bytes_at(const Json& object, const char* field);
+std::int64_t number_at(const Json& object, const char* field);
+
+}  // namespace adhex::etcd

@@ -1,0 +1,318 @@
+#include "etcd/guard.hpp"
+
+#include <fmt/ranges.h>
+#include <spdlog/spdlog.h>
+
+namespace adhex::etcd {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration eager_period = 50ms;
+constexpr Duration calm_period = 500ms;
+constexpr Duration gossip_period = 2s;
+constexpr Duration remember_period = 30s;
+constexpr Duration canvass_time = 3s;
+constexpr Duration longest_backoff = 30s;
+/// For a quorum that fails to form although every keeper answers.
+constexpr Duration stall_limit = 15s;
+/// For a member that fails to follow the others. Copying large records takes a while.
+constexpr Duration catch_up_limit = 120s;
+/// An override also outranks the generations that only unreachable nodes have seen.
+constexpr std::int64_t override_leap = 100;
+
+std::string risk_of(const Roster& roster, const Reports& reports) {
+  if (roster.seats.size() == 1) {
+    return fmt::format(
+        "only {} keeps the records: the cluster waits while it is down, and loses its queues and "
+        "results with that disk. Three machines are needed to avoid that",
+        roster.seats.front().node);
+  }
+  const std::size_t serving = std::ranges::count_if(roster.seats, [&](const Seat& seat) {
+    return state_of(seat, reports) == Report::State::serving;
+  });
+  if (serving > roster.seats.size() / 2 + 1) return "";
+  return fmt::format("{} keepers serve the records, and the cluster waits if one more is lost",
+                     serving);
+}
+
+}  // namespace
+
+Guard::Guard(Host& host, Replica& replica, GuardSettings settings)
+    : host_(host),
+      replica_(replica),
+      settings_(std::move(settings)),
+      survey_(host, {.own = [this] { return report(); },
+                     .heard_of = [this](const Roster& known) { hear_of(known); },
+                     .launched = [this](const Launch& launch) { enter(launch); }}),
+      gossiped_at_(host.now()) {
+  for (const NodeName& node : settings_.origin.nodes) survey_.address_is_known(node);
+  begin_life({});
+  tick({});
+}
+
+RecordsHealth Guard::health() const { return {nodes_of(holding_.known.seats), warning_}; }
+
+void Guard::set_view(const View& view) {
+  view_ = view;
+  for (const Member& member : view.members) survey_.address_is_known(member.name);
+}
+
+std::optional<std::string> Guard::obey(Override order) {
+  const Reports reports = survey_.reports();
+  const bool served = anyone_is(State::serving, reports);
+  if (order.seed == Seed::own_copy) {
+    if (served) return "the records are being served, so there is no loss to accept";
+    const Report* best = best_copy(reports);
+    const auto& own = holding_.copy;
+    if (!is_keeper() && best != nullptr && (!own || own->position < best->holding.copy->position)) {
+      return fmt::format("{} has a newer copy of the records: run this there", best->seat.node);
+    }
+  } else if (served && !is_keeper()) {
+    return fmt::format("run this on one of the keepers: {}", fmt::join(health().keepers, ", "));
+  }
+  order.generation = std::max(order.generation, next_generation(reports));
+  override_ = order;
+  end_life("the operator has ordered a new generation");
+  return std::nullopt;
+}
+
+void Guard::tick(Duration period) {
+  const Reports reports = survey_.reports();
+  if (life_.state == State::idle) {
+    consider_founding(reports, period);
+  } else if (life_.state != State::opening) {
+    watch(reports, period);
+  }
+  warning_ = warning(reports);
+  const Duration next = next_period();
+  survey_.ask(whom_to_ask(reports), next);
+  host_.after(next, lifetime_.bind([this, next] { tick(next); }));
+}
+
+Duration Guard::next_period() const {
+  const bool calm = life_.state == State::idle
+                        ? !is_concerned() || life_.verdict.kind == Verdict::Kind::served
+                        : life_.state == State::serving;
+  return calm ? calm_period : eager_period;
+}
+
+/// Whether this node may be needed to found a generation.
+bool Guard::is_concerned() const {
+  return holding_.copy || holding_.known.has(host_.name()) ||
+         std::ranges::count(settings_.origin.keepers, host_.name()) > 0;
+}
+
+std::set<NodeName> Guard::whom_to_ask(const Reports& reports) {
+  const Origin& origin = settings_.origin;
+  std::set<NodeName> nodes = life_.verdict.needed;
+  const auto add_one_of = [&](const std::vector<NodeName>& some) {
+    if (!some.empty()) nodes.insert(some[host_.random() % some.size()]);
+  };
+  const Roster& roster = life_.launch.roster;
+  for (const Seat& seat : roster.seats) nodes.insert(seat.node);
+  if (life_.state == State::serving && has_vacancy(roster, view_, origin)) {
+    nodes.insert(origin.keepers.begin(), origin.keepers.end());
+    add_one_of(candidates(roster, view_));
+  }
+  if (life_.verdict.kind == Verdict::Kind::canvass && life_.verdict.source == host_.name()) {
+    std::ranges::copy_if(origin.nodes, std::inserter(nodes, nodes.end()),
+                         [&](const NodeName& node) { return !reports.contains(node); });
+  }
+  // Every node keeps up with the roster, to bear witness should the keepers forget it.
+  if (host_.now() - gossiped_at_ >= gossip_period || holding_.known.seats.empty()) {
+    gossiped_at_ = host_.now();
+    add_one_of(nodes_of(holding_.known.seats));
+    add_one_of(!view_.leader.empty() && host_.random() % 2 == 0 ? std::vector{view_.leader}
+                                                                : origin.keepers);
+  }
+  return nodes;
+}
+
+Report Guard::report() const {
+  return {{host_.name(), settings_.address, life_.id},
+          life_.state,
+          life_.launch.founder,
+          holding_,
+          warning_};
+}
+
+std::string Guard::warning(const Reports& reports) const {
+  if (life_.state == State::serving) return risk_of(life_.launch.roster, reports);
+  if (!failure_.empty())
+    return fmt::format("{} can't keep the records: {}", host_.name(), failure_);
+  if (!life_.verdict.reason.empty()) return life_.verdict.reason;
+  for (const auto& [node, report] : reports) {
+    if (report.state == State::serving) return report.warning;
+  }
+  if (is_keeper()) return "the records have no quorum of keepers. " + way_out(host_.name());
+  for (const auto& [node, report] : reports) {
+    if (life_.state == State::idle && node != host_.name() && !report.warning.empty() &&
+        (holding_.known.has(node) || holding_.known.seats.empty())) {
+      return report.warning;
+    }
+  }
+  return "no keeper is known to serve the records";
+}
+
+void Guard::hear_of(const Roster& known) {
+  if (known.position <= holding_.known.position) return;
+  const bool changed = known.seats != holding_.known.seats;
+  holding_.known = known;
+  if (changed) survey_.introduce(known);
+  if (changed || host_.now() - remembered_at_ >= remember_period) {
+    remembered_at_ = host_.now();
+    replica_.remember(known);
+  }
+}
+
+void Guard::begin_life(Duration delay) {
+  life_ = {.id = host_.random() | 1};
+  survey_.forget();
+  const auto done =
+      in_this_life([this, delay](std::optional<Holding> holding, const std::string& failure) {
+        if (holding) {
+          host_.after(delay, in_this_life([this, found = std::move(*holding)] { opened(found); }));
+        } else {
+          failure_ = failure;
+          host_.after(gossip_period, in_this_life([this] { end_life(failure_); }));
+        }
+      });
+  replica_.open(done);
+}
+
+void Guard::end_life(const std::string& reason, Duration delay) {
+  spdlog::warn("records: this node's etcd member is given up: {}", reason);
+  begin_life(delay);
+}
+
+void Guard::opened(Holding holding) {
+  const Roster heard = std::exchange(holding_, std::move(holding)).known;
+  hear_of(heard);
+  survey_.introduce(holding_.copy.value_or(Roster{}));
+  survey_.introduce(holding_.entered);
+  survey_.introduce(holding_.known);
+  life_.state = State::idle;
+  if (const auto order = std::exchange(override_, std::nullopt)) {
+    const auto newest = std::max(order->generation, next_generation(survey_.reports()));
+    life_.seed = order->seed;
+    enter({{{newest + override_leap}, {report().seat}}, life_.id, true});
+  }
+}
+
+void Guard::consider_founding(const Reports& reports, Duration period) {
+  if (!is_concerned()) return;
+  life_.verdict = judge(settings_.origin, reports, life_.canvassed >= canvass_time);
+  const Verdict& verdict = life_.verdict;
+  if (verdict.kind == Verdict::Kind::canvass) life_.canvassed += period;
+  if (verdict.kind == Verdict::Kind::served) life_.canvassed = {};
+  if (verdict.kind != Verdict::Kind::found || verdict.source != host_.name()) return;
+
+  Launch launch{{.position = {next_generation(reports)}}, life_.id, true};
+  for (const NodeName& node : verdict.needed) launch.roster.seats.push_back(reports.at(node).seat);
+  enter(launch);
+  for (const Seat& seat : launch.roster.seats) survey_.tell(seat.node, launch);
+}
+
+void Guard::enter(const Launch& launch) {
+  if (life_.state != State::idle || !launch.roster.has(life_.id)) return;
+  spdlog::info("records: {} generation {} with {}", launch.founding ? "founding" : "joining",
+               launch.roster.position.generation, fmt::join(nodes_of(launch.roster.seats), ", "));
+  life_.state = State::waiting;
+  life_.launch = launch;
+  life_.verdict = {};
+  survey_.forget();
+  survey_.introduce(launch.roster);
+  replica_.start(report().seat, launch);
+}
+
+void Guard::watch(const Reports& reports, Duration period) {
+  const bool excused = life_.state == State::serving || anyone_is(State::seeding, reports);
+  life_.unserved = excused ? Duration{} : life_.unserved + period;
+  if (const auto reason = reason_to_end(reports)) return end_life(*reason);
+
+  for (const Seat& seat : life_.launch.roster.seats) {
+    if (state_of(seat, reports) == State::idle) survey_.tell(seat.node, life_.launch);
+  }
+  if (!life_.busy) {
+    replica_.inspect(in_this_life([this](const Standing& standing) { inspected(standing); }));
+  }
+}
+
+std::optional<std::string> Guard::reason_to_end(const Reports& reports) const {
+  const Launch& launch = life_.launch;
+  const std::vector<Seat>& seats = launch.roster.seats;
+  if (holding_.known.position > launch.roster.position && !holding_.known.has(life_.id)) {
+    return "it has lost its seat";
+  }
+  const std::size_t ended = std::ranges::count_if(
+      seats, [&](const Seat& seat) { return has_ended(seat, launch.founder, reports); });
+  if (2 * ended >= seats.size()) return "too many of the other members have ended";
+  const bool others_serve = anyone_is(State::serving, reports);
+  if (launch.founding && ended > 0 && !others_serve) return "one of the founders has ended";
+
+  const bool all_answer =
+      std::ranges::all_of(seats, [&](const Seat& seat) { return reports.contains(seat.node); });
+  if (others_serve ? life_.unserved > catch_up_limit : all_answer && life_.unserved > stall_limit) {
+    return "it has had no quorum for too long";
+  }
+  return std::nullopt;
+}
+
+void Guard::inspected(const Standing& standing) {
+  if (!standing.failure.empty()) {
+    failure_ = standing.failure;
+    const Duration longer = std::min<Duration>(2 * backoff_ + calm_period, longest_backoff);
+    return end_life(failure_, std::exchange(backoff_, longer));
+  }
+  holding_.entered = life_.launch.roster;
+  if (!standing.roster) {
+    life_.state = State::waiting;
+    return seed_if_all_entered();
+  }
+  life_.state = State::serving;
+  life_.has_served = true;
+  failure_.clear();
+  backoff_ = {};
+  adopt(*standing.roster);
+  tend(standing);
+}
+
+void Guard::seed_if_all_entered() {
+  const Launch& launch = life_.launch;
+  if (!launch.founding || launch.founder != life_.id) return;
+  const Reports reports = survey_.reports();
+  const auto has_entered = [&](const Seat& seat) {
+    return state_of(seat, reports) && reports.at(seat.node).founder == launch.founder &&
+           reports.at(seat.node).holding.entered.position == launch.roster.position;
+  };
+  if (!std::ranges::all_of(launch.roster.seats, has_entered)) return;
+  life_.state = State::seeding;
+  replica_.seed(life_.seed, in_this_life([this](bool worked) {
+                  if (!worked) return end_life("the records could not be written to it");
+                  life_.state = State::waiting;
+                  life_.launch.founding = false;
+                }));
+}
+
+void Guard::adopt(const Roster& roster) {
+  if (roster.seats != life_.launch.roster.seats) {
+    spdlog::info("records: the keepers are {}", fmt::join(nodes_of(roster.seats), ", "));
+    survey_.forget();  // An older answer may be from the life before a new seat's.
+  }
+  life_.launch.roster = roster;
+  life_.launch.founding = false;
+  hear_of(roster);
+}
+
+void Guard::tend(const Standing& standing) {
+  const Situation now{host_.name(), life_.launch, standing.members, survey_.reports(),
+                      survey_.silent_for(settings_.patience)};
+  if (const auto change = next_change(now, view_, settings_.origin)) {
+    replica_.change(*change, standing, in_this_life([this](const std::optional<Roster>& roster) {
+      if (roster) adopt(*roster);
+    }));
+  }
+}
+
+}  // namespace adhex::etcd

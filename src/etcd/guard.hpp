@@ -1,0 +1,111 @@
+// Decides when a node's etcd member starts and stops, so that no member ever votes on what a disk
+// says. A restarted node can't know that its disk is current, so:
+//
+//  1. A member lives and dies with one process. What it leaves on disk is only ever read.
+//  2. While a quorum is alive, a returning node joins it as a new member (tending.hpp).
+//  3. Without one, the whole roster stops, and founds a new generation from the best of its copies
+//     (founding.hpp). A life enters one generation only, and a generation is seeded only once all
+//     its lives have entered it. So two can't both be founded, and the old one is dead by then.
+//
+// Ending a life is always safe, since to the others it is a crash.
+#pragma once
+
+#include <optional>
+#include <set>
+#include <string>
+
+#include "etcd/founding.hpp"
+#include "etcd/replica.hpp"
+#include "etcd/survey.hpp"
+#include "protocol/records.hpp"
+
+namespace adhex::etcd {
+
+struct GuardSettings {
+  Origin origin;
+  std::string address;
+  Duration patience = std::chrono::seconds(10);  ///< With a silent keeper.
+};
+
+/// An operator's word to found a generation on this node alone, whatever that loses.
+struct Override {
+  Seed seed = Seed::own_copy;
+  std::int64_t generation = 0;  ///< Of the backup.
+};
+
+class Guard {
+ public:
+  Guard(Host& host, Replica& replica, GuardSettings settings);
+
+  /// Whether this life's member has served. It may be without a quorum at the moment.
+  bool is_keeper() const { return life_.has_served; }
+  RecordsHealth health() const;
+  void set_view(const View& view);
+  /// Gives the reason if it refuses.
+  std::optional<std::string> obey(Override order);
+
+ private:
+  using State = Report::State;
+
+  /// All that ends with a life.
+  struct Current {
+    Life id = 0;
+    State state = State::opening;
+    Launch launch;
+    Seed seed = Seed::own_copy;
+    bool has_served = false;
+    bool busy = false;     ///< A call to the replica is under way.
+    Duration unserved{};   ///< Counted in ticks, so that a pause of this node adds nothing.
+    Duration canvassed{};  ///< Likewise.
+    Verdict verdict;
+  };
+
+  void tick(Duration period);
+  Duration next_period() const;
+  Report report() const;
+  std::string warning(const Reports& reports) const;
+  void hear_of(const Roster& known);
+  std::set<NodeName> whom_to_ask(const Reports& reports);
+  bool is_concerned() const;
+
+  void begin_life(Duration delay);
+  void end_life(const std::string& reason, Duration delay = {});
+  void opened(Holding holding);
+  void consider_founding(const Reports& reports, Duration period);
+  void enter(const Launch& launch);
+
+  void watch(const Reports& reports, Duration period);
+  std::optional<std::string> reason_to_end(const Reports& reports) const;
+  void inspected(const Standing& standing);
+  void seed_if_all_entered();
+  void adopt(const Roster& roster);
+  void tend(const Standing& standing);
+
+  /// Makes a callback for the replica that does nothing once this life is over.
+  template <class F>
+  auto in_this_life(F callback) {
+    life_.busy = true;
+    return lifetime_.bind([this, id = life_.id, callback](auto... results) {
+      if (id != life_.id) return;
+      life_.busy = false;
+      callback(std::move(results)...);
+    });
+  }
+
+  Host& host_;
+  Replica& replica_;
+  GuardSettings settings_;
+  Survey survey_;
+  View view_;
+  Holding holding_;
+  Current life_;
+  std::optional<Override> override_;
+  std::string failure_;  ///< Of the disk or of etcd, until this node serves.
+  std::string warning_;
+  Duration backoff_{};
+  Duration remembered_at_{};
+  Duration gossiped_at_{};
+  Lifetime lifetime_;
+};
+
+}  // namespace adhex::etcd

@@ -1,0 +1,114 @@
+#include "etcd/keeper.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include "etcd/guard.hpp"
+#include "etcd/orders.hpp"
+#include "etcd/real_replica.hpp"
+#include "os/files.hpp"
+
+namespace adhex::etcd {
+namespace {
+
+using namespace std::chrono_literals;
+using Clock = std::chrono::steady_clock;
+
+constexpr std::size_t calling_threads = 4;
+/// For a call's wait in the queue and its first request together.
+constexpr Duration call_limit = 3s;
+constexpr Duration order_period = 500ms;
+
+Origin origin_of(const os::ClusterConfig& cluster) {
+  Origin origin{.keepers = cluster.keepers};
+  for (const os::ListedNode& node : cluster.nodes) origin.nodes.push_back(node.name);
+  return origin;
+}
+
+Folder prepared_folder(const KeeperSettings& settings) {
+  Folder folder(settings.data);
+  os::write_file(folder.file("address"), settings.address);
+  std::filesystem::remove(folder.file("order"));  // An old disk may bring back an old order.
+  return folder;
+}
+
+}  // namespace
+
+struct Keeper::Parts {
+  Parts(os::RealHost& host, const os::ClusterConfig& cluster, const KeeperSettings& settings)
+      : address(os::Address::parse(settings.address)),
+        folder(prepared_folder(settings)),
+        tls(make_tls(cluster.etcd_authority, address)),
+        gateway(address, tls),
+        replica(host, Server(folder, address), folder, tls, gateway),
+        guard(host, replica, {origin_of(cluster), settings.address, settings.patience}),
+        calls(host, calling_threads) {
+    lifetime.repeat(host, order_period, [this] { look_for_order(); });
+  }
+  ~Parts() { gateway.close(); }
+
+  /// Runs `work` on the table with the time that is left, unless this node is no keeper.
+  template <class Work, class Done>
+  void call(Work work, Done done) {
+    calls.run(
+        [work = std::move(work), table = guard.is_keeper() ? replica.table() : nullptr,
+         deadline = Clock::now() + call_limit] {
+          const auto left = std::chrono::ceil<Duration>(deadline - Clock::now());
+          if (!table) fail("this node is not a keeper");
+          if (left <= Duration{}) fail("etcd is too slow");
+          return work(*table, left);
+        },
+        [done = std::move(done)](auto result, const std::string& failure) {
+          if (!result) spdlog::debug("records: a call failed: {}", failure);
+          done(std::move(result));
+        });
+  }
+
+  void look_for_order() {
+    const auto ignore = [](const auto& /*result*/, const std::string& /*failure*/) {};
+    const auto obey = [this, ignore](const auto& order, const std::string& /*failure*/) {
+      if (!order || !*order) return;
+      const auto answer = [this, refusal = guard.obey(**order)] {
+        answer_order(folder, refusal);
+        return true;
+      };
+      calls.run(answer, ignore);
+    };
+    calls.run([this] { return take_order(folder); }, obey);
+  }
+
+  const os::Address address;
+  const Folder folder;
+  const Tls tls;
+  Gateway gateway;
+  RealReplica replica;
+  Guard guard;
+  Background calls;
+  Lifetime lifetime;
+};
+
+Keeper::Keeper(os::RealHost& host, const os::ClusterConfig& cluster, KeeperSettings settings)
+    : parts_(std::make_unique<Parts>(host, cluster, settings)) {}
+
+Keeper::~Keeper() = default;
+
+bool Keeper::is_keeper() const { return parts_->guard.is_keeper(); }
+
+void Keeper::load(const std::string& prefix,
+                  std::function<void(std::optional<std::vector<Record>>)> done) {
+  parts_->call([prefix](Table& table, Duration /*left*/) { return table.load(prefix); },
+               std::move(done));
+}
+
+void Keeper::commit(Transaction transaction, std::function<void(Committed)> done) {
+  parts_->call([transaction = std::move(transaction)](
+                   Table& table, Duration left) { return table.commit(transaction, left); },
+               [done = std::move(done)](std::optional<Committed> committed) {
+                 done(committed.value_or(Committed{}));
+               });
+}
+
+void Keeper::set_view(const View& view) { parts_->guard.set_view(view); }
+
+RecordsHealth Keeper::health() const { return parts_->guard.health(); }
+
+}  // namespace adhex::etcd

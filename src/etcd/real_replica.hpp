@@ -1,0 +1,56 @@
+// The Replica on a real etcd process and real files. All its work runs on one thread, in order.
+#pragma once
+
+#include <chrono>
+#include <memory>
+#include <optional>
+
+#include "etcd/background.hpp"
+#include "etcd/replica.hpp"
+#include "etcd/server.hpp"
+
+namespace adhex::etcd {
+
+class RealReplica final : public Replica {
+ public:
+  RealReplica(os::RealHost& host, Server server, Folder folder, Tls tls, Gateway& gateway);
+  ~RealReplica() override;
+
+  void open(std::function<void(std::optional<Holding>, std::string)> done) override;
+  void start(const Seat& self, const Launch& launch) override;
+  void inspect(std::function<void(Standing)> done) override;
+  void seed(Seed seed, std::function<void(bool)> done) override;
+  void change(const Change& change, const Standing& basis,
+              std::function<void(std::optional<Roster>)> done) override;
+  void remember(const Roster& known) override;
+
+  /// Of the member that was started last.
+  std::shared_ptr<Table> table() const { return table_; }
+
+ private:
+  Holding read_disk();
+  Standing look(Table& table);
+  std::map<Life, std::string> member_ids();
+  std::optional<Roster> apply(Table& table, const Change& change, const Standing& basis);
+  void tidy();
+
+  const Server server_;
+  const Folder folder_;
+  const Tls tls_;
+  Gateway& gateway_;
+  std::atomic<bool> stopping_ = false;
+
+  // Of the event thread.
+  std::shared_ptr<Table> table_;
+  Launch launch_;
+
+  // Of the background thread.
+  std::optional<os::Process> process_;
+  std::filesystem::path member_folder_;
+  std::string start_failure_;
+  std::optional<std::chrono::steady_clock::time_point> tidied_at_;
+
+  Background background_;
+};
+
+}  // namespace adhex::etcd

@@ -1,0 +1,44 @@
+// A node's etcd process and its files, as the guard sees them. The tests have a model of it.
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "etcd/roster.hpp"
+#include "etcd/tending.hpp"
+
+namespace adhex::etcd {
+
+struct Standing {
+  std::string failure;  ///< Why the member has stopped for good, if it has.
+  /// What a quorum has just confirmed. Nothing without one, or before the generation is seeded.
+  std::optional<Roster> roster;
+  std::int64_t roster_version = 0;
+  std::vector<Life> members;  ///< By etcd's own list, read after the roster.
+};
+
+/// What a new generation begins with.
+enum class Seed : std::uint8_t { own_copy, backup };
+
+/// Calls take effect in order, and answer on the event thread.
+class Replica {
+ public:
+  virtual ~Replica() = default;
+
+  /// Kills the member if there is one, and turns what it left into the node's copy.
+  virtual void open(std::function<void(std::optional<Holding>, std::string failure)> done) = 0;
+  /// Notes the launch on disk as `entered`, then starts a member with an empty log.
+  virtual void start(const Seat& self, const Launch& launch) = 0;
+  virtual void inspect(std::function<void(Standing)> done) = 0;
+  /// Writes the records, and last of all the launch's roster, which opens the generation.
+  virtual void seed(Seed seed, std::function<void(bool worked)> done) = 0;
+  /// Leaves the roster alone if it has changed since `basis`. Gives the new one, once confirmed.
+  virtual void change(const Change& change, const Standing& basis,
+                      std::function<void(std::optional<Roster>)> done) = 0;
+  /// Notes it on disk as `known`.
+  virtual void remember(const Roster& known) = 0;
+};
+
+}  // namespace adhex::etcd

@@ -1,0 +1,117 @@
+// The words of the guard: lives, seats, generations, and what nodes tell each other of them.
+#pragma once
+
+#include <algorithm>
+#include <compare>
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/fields.hpp"
+#include "protocol/host.hpp"
+
+namespace adhex::etcd {
+
+/// A random number that a node keeps in memory only. A life runs at most one etcd process, and is
+/// that member's identity, so no member can come back from a disk.
+using Life = std::uint64_t;
+
+struct Seat {
+  NodeName node;
+  std::string address;  ///< The node's.
+  Life life = 0;
+  ADHEX_FIELDS(node, address, life)
+  bool operator==(const Seat&) const = default;
+};
+
+/// A point in the records' history. Each generation is an etcd cluster of its own, which begins
+/// with a copy of what the one before it held.
+struct Position {
+  std::int64_t generation = 0;
+  std::int64_t revision = 0;
+  ADHEX_FIELDS(generation, revision)
+  auto operator<=>(const Position&) const = default;
+};
+
+/// Who may vote, as of a position. It is stored among the records, and a life gets its seat before
+/// it may start, so the roster always covers the members that can acknowledge a write.
+struct Roster {
+  Position position;
+  std::vector<Seat> seats;
+  ADHEX_FIELDS(position, seats)
+
+  bool has(Life life) const { return std::ranges::count(seats, life, &Seat::life) > 0; }
+  bool has(const NodeName& node) const { return std::ranges::count(seats, node, &Seat::node) > 0; }
+};
+
+/// What a node's disk says. Any of it may be older than what the node once wrote.
+struct Holding {
+  std::optional<Roster> copy;  ///< Of the best copy of the records that earlier lives left.
+  bool has_records = false;    ///< That copy is not empty.
+  bool damaged = false;        ///< Something that may be newer than the copy can't be read.
+  Roster entered;              ///< What the latest life to start a member was told.
+  Roster known;                ///< The latest that anyone has been heard to serve.
+  ADHEX_FIELDS(copy, has_records, damaged, entered, known)
+};
+
+/// Tells the lives in `roster` to start their members.
+struct Launch {
+  Roster roster;
+  Life founder = 0;       ///< Of the generation. It tells rival attempts apart.
+  bool founding = false;  ///< The generation is not seeded yet, and all its seats start together.
+  ADHEX_FIELDS(roster, founder, founding)
+};
+
+struct Report {
+  enum class State : std::uint8_t {
+    opening,  ///< `holding` is not known yet.
+    idle,     ///< This life has started no member, and no earlier life's member runs.
+    waiting,  ///< Its member runs, without a quorum or without records.
+    seeding,
+    serving,
+  };
+  Seat seat;
+  State state = State::opening;
+  Life founder = 0;  ///< Of the generation that its member is in.
+  Holding holding;
+  std::string warning;
+  ADHEX_FIELDS(seat, state, founder, holding, warning)
+};
+
+/// The nodes that have answered lately.
+using Reports = std::map<NodeName, Report>;
+
+/// The state of the life in `seat`; nothing if its node is silent or has begun another life.
+inline std::optional<Report::State> state_of(const Seat& seat, const Reports& reports) {
+  const auto found = reports.find(seat.node);
+  if (found == reports.end() || found->second.seat.life != seat.life) return std::nullopt;
+  return found->second.state;
+}
+
+inline bool anyone_is(Report::State state, const Reports& reports) {
+  return std::ranges::any_of(reports, [&](const auto& one) { return one.second.state == state; });
+}
+
+/// Whether the life in `seat` is over, or was spent on a rival of `founder`'s generation.
+inline bool has_ended(const Seat& seat, Life founder, const Reports& reports) {
+  const auto found = reports.find(seat.node);
+  if (found == reports.end()) return false;
+  const Report& report = found->second;
+  return report.seat.life != seat.life || (report.founder != 0 && report.founder != founder);
+}
+
+inline std::vector<NodeName> nodes_of(const std::vector<Seat>& seats) {
+  std::vector<NodeName> nodes(seats.size());
+  std::ranges::transform(seats, nodes.begin(), &Seat::node);
+  return nodes;
+}
+
+/// From cluster.toml.
+struct Origin {
+  std::vector<NodeName> nodes;
+  std::vector<NodeName> keepers;
+};
+
+}  // namespace adhex::etcd

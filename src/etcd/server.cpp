@@ -1,0 +1,140 @@
+#include "etcd/server.hpp"
+
+#include <fmt/ranges.h>
+
+#include <charconv>
+
+#include "os/files.hpp"
+
+namespace adhex::etcd {
+namespace {
+
+namespace fs = std::filesystem;
+using namespace std::chrono_literals;
+
+constexpr std::string_view scheme = "https://";
+constexpr std::uintmax_t largest_log = std::uintmax_t{8} << 20;
+constexpr Duration salvage_limit = 5min;
+
+const std::vector<std::string> common_flags = {
+    "--client-cert-auth",
+    "--peer-client-cert-auth",
+    // A peer may call from any of its machine's addresses. The authority vouches for it.
+    "--experimental-peer-skip-client-san-verification",
+    "--logger=zap",
+    "--log-level=warn",
+    "--max-txn-ops=2048",
+    "--max-request-bytes=16777216",
+    "--quota-backend-bytes=8589934592",
+    "--auto-compaction-mode=revision",
+    "--auto-compaction-retention=10000",
+    "--snapshot-count=10000",
+    "--max-snapshots=2",
+    "--max-wals=2",
+};
+
+std::string url_of(const os::Address& address) { return std::string(scheme) + address.text(); }
+
+std::string member_name(const Seat& seat) {
+  return fmt::format("{}-{:016x}", seat.node, seat.life);
+}
+
+void add_flags(os::Command& command, const std::vector<std::string>& flags) {
+  command.arguments.insert(command.arguments.end(), flags.begin(), flags.end());
+}
+
+void rotate(const fs::path& log) {
+  if (fs::exists(log) && fs::file_size(log) > largest_log) fs::rename(log, log.native() + ".old");
+}
+
+}  // namespace
+
+std::string peer_url(const Seat& seat) {
+  return fmt::format("{}{:016x}@{}", scheme, seat.life,
+                     os::Address::parse(seat.address).etcd_peer().text());
+}
+
+Life life_in(const std::string& peer_url) {
+  Life life = 0;
+  const std::string_view rest = std::string_view(peer_url).substr(scheme.size());
+  std::from_chars(rest.begin(), rest.end(), life, 16);
+  return life;
+}
+
+Server::Server(Folder folder, os::Address address)
+    : folder_(std::move(folder)), address_(std::move(address)) {
+  const auto program = os::find_program("etcd");
+  if (!program) {
+    fail("a lasting cluster needs the program etcd, beside adhex or on PATH (Debian: etcd-server)");
+  }
+  program_ = *program;
+}
+
+os::Command Server::command(const fs::path& data, const Tls& tls) const {
+  os::Command command{.program = program_,
+                      .arguments = common_flags,
+                      .environment = {"NO_PROXY=*", "GOMAXPROCS=4"},
+                      .log = folder_.file("etcd.log"),
+                      .dies_with_parent = true};
+  rotate(command.log);
+  const auto add_file = [&](const std::string& flag, const std::string& text) {
+    const std::string file = folder_.file(flag + ".pem");
+    os::write_file(file, text);
+    add_flags(command, {fmt::format("--{}-file={}", flag, file),
+                        fmt::format("--peer-{}-file={}", flag, file)});
+  };
+  add_file("trusted-ca", tls.authority);
+  add_file("cert", tls.own.certificate);
+  add_file("key", tls.own.key);
+  const std::string client = url_of(client_address(address_));
+  add_flags(command, {"--data-dir=" + data.native(), "--listen-client-urls=" + client,
+                      "--advertise-client-urls=" + client});
+  return command;
+}
+
+os::Command Server::member(const Seat& self, const Launch& launch, const Tls& tls) const {
+  const std::int64_t generation = launch.roster.position.generation;
+  const fs::path data = folder_.member(generation, self.life);
+  os::make_folders(data);
+  std::vector<std::string> peers;
+  for (const Seat& seat : launch.roster.seats) {
+    peers.push_back(member_name(seat) + "=" + peer_url(seat));
+  }
+  os::Command member = command(data, tls);
+  add_flags(member,
+            {"--name=" + member_name(self),
+             "--listen-peer-urls=" + url_of({address_.listen_host(), address_.etcd_peer().port}),
+             "--initial-advertise-peer-urls=" + peer_url(self),
+             fmt::format("--initial-cluster={}", fmt::join(peers, ",")),
+             fmt::format("--initial-cluster-token={}-{:016x}", generation, launch.founder),
+             fmt::format("--initial-cluster-state={}", launch.founding ? "new" : "existing"),
+             // etcd's own check refuses any change for 5 s after one. next_change() checks instead.
+             "--strict-reconfig-check=false",
+             // A member that was starved or cut off can't depose a leader that the others hear.
+             "--pre-vote", "--heartbeat-interval=100", "--election-timeout=1000"});
+  return member;
+}
+
+std::optional<Copy> Server::salvage(const Folder::Leftover& leftover,
+                                    const std::atomic<bool>& stopping) const {
+  // etcd makes this folder under another name, and renames it before it writes any entry.
+  if (!fs::exists(leftover.path / "member/wal")) return std::nullopt;
+  const Tls tls = make_tls(os::make_authority("adhex salvage"), address_);
+  os::Command reader = command(leftover.path, tls);
+  add_flags(reader, {"--force-new-cluster", "--listen-peer-urls=https://127.0.0.1:0",
+                     "--initial-advertise-peer-urls=https://127.0.0.1:0", "--heartbeat-interval=10",
+                     "--election-timeout=50"});
+  os::Process process(reader);
+  Gateway gateway(address_, tls);
+  os::wait_until([&] { return stopping || process.exit_code() || has_leader(gateway); },
+                 salvage_limit);
+  if (const auto code = process.exit_code()) fail("{}", obituary(*code));
+  return Table(gateway, leftover.generation).dump();
+}
+
+std::string Server::obituary(int exit_code) const {
+  return fmt::format("etcd ended with code {}; see {}", exit_code,
+                     folder_.file("etcd.log").native());
+}
+
+}  // namespace adhex::etcd

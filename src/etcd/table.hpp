@@ -1,0 +1,70 @@
+// The records of one generation, as keys in etcd. All calls block, and throw a Failure if they
+// don't know the answer.
+//
+// etcd syncs an entry before it acknowledges it, but not the fact that it is committed, and a copy
+// read from a disk holds only what that disk knew to be committed. So no answer is given until a
+// second write has followed in the same raft term: with it, a majority has synced that fact.
+#pragma once
+
+#include <atomic>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "etcd/gateway.hpp"
+#include "etcd/roster.hpp"
+#include "protocol/records.hpp"
+
+namespace adhex::etcd {
+
+/// All the records as of one position: what a generation begins with, and what a backup holds.
+struct Copy {
+  Roster roster;
+  std::vector<std::pair<std::string, Bytes>> records;
+  ADHEX_FIELDS(roster, records)
+};
+
+struct VersionedRoster {
+  Roster roster;
+  std::int64_t version = 0;
+};
+
+class Table {
+ public:
+  /// A call fails if the member that answers belongs to another generation.
+  Table(Gateway& gateway, std::int64_t generation) : gateway_(gateway), generation_(generation) {}
+
+  std::vector<Record> load(const std::string& prefix);
+  Committed commit(const Transaction& transaction, Duration timeout);
+
+  /// Nothing until the generation is seeded.
+  std::optional<VersionedRoster> roster();
+  /// Fails if the roster is no longer at `version`.
+  Roster set_seats(const std::vector<Seat>& seats, std::int64_t version);
+
+  void seed(const Copy& copy, const std::vector<Seat>& seats);
+  /// Nothing if the generation was never seeded.
+  std::optional<Copy> dump();
+
+  /// Whether a value has ever failed its checksum.
+  bool is_damaged() const { return damaged_; }
+
+ private:
+  struct Range {
+    std::vector<Record> records;
+    Json header;
+  };
+  Range read(const std::string& prefix, std::int64_t revision, Duration timeout);
+  Record open(const Json& pair);
+  std::optional<VersionedRoster> roster_in(const Range& range) const;
+  Json transact(Json conditions, Json operations, Duration timeout);
+  void confirm(Json header, Duration timeout);
+  std::int64_t widen(std::int64_t revision) const;
+  std::int64_t narrow(std::int64_t revision) const;
+
+  Gateway& gateway_;
+  std::int64_t generation_;
+  std::atomic<bool> damaged_ = false;
+};
+
+}  // namespace adhex::etcd

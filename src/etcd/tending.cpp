@@ -1,0 +1,129 @@
+#include "etcd/tending.hpp"
+
+#include "os/config.hpp"
+
+namespace adhex::etcd {
+namespace {
+
+using Kind = Change::Kind;
+using State = Report::State;
+
+const Member* find_member(const View& view, const NodeName& node) {
+  const auto found = std::ranges::find(view.members, node, &Member::name);
+  return found == view.members.end() ? nullptr : &*found;
+}
+
+bool is_leaving(const View& view, const NodeName& node) {
+  const Member* member = find_member(view, node);
+  return member != nullptr &&
+         (member->state == Member::State::draining || member->state == Member::State::left);
+}
+
+/// A node that the leader has not heard from yet counts as a machine of its own.
+std::string machine_of(const View& view, const NodeName& node) {
+  const Member* member = find_member(view, node);
+  return member != nullptr && !member->machine.empty() ? member->machine : node;
+}
+
+std::vector<Seat> staying(const Roster& roster, const View& view) {
+  std::vector<Seat> seats = roster.seats;
+  std::erase_if(seats, [&](const Seat& seat) { return is_leaving(view, seat.node); });
+  return seats;
+}
+
+/// Machines that are only down still count, so that an outage does not shrink the roster for good.
+std::size_t wanted(const Roster& roster, const View& view, const Origin& origin) {
+  std::set<std::string> machines;
+  for (const Seat& seat : staying(roster, view)) machines.insert(machine_of(view, seat.node));
+  for (const Member& member : view.members) {
+    if (!member.machine.empty() && !is_leaving(view, member.name)) machines.insert(member.machine);
+  }
+  for (const NodeName& node : origin.keepers) {
+    if (!is_leaving(view, node)) machines.insert(machine_of(view, node));
+  }
+  const std::size_t first = origin.keepers.size();
+  return std::max(os::keepers_for(machines.size()), first <= machines.size() ? first : 1);
+}
+
+bool is_my_turn(const Situation& now, const View& view) {
+  for (const Seat& seat : staying(now.launch.roster, view)) {
+    if (state_of(seat, now.reports) == State::serving) return seat.node == now.self;
+  }
+  return true;
+}
+
+/// Finishes what a change left half done, and takes out members that are gone.
+std::optional<Change> repair(const Situation& now) {
+  const Roster& roster = now.launch.roster;
+  for (const Life life : now.members) {
+    if (!roster.has(life)) return Change{Kind::remove, {.life = life}};
+  }
+  for (const Seat& seat : roster.seats) {
+    if (std::ranges::count(now.members, seat.life) == 0) return Change{Kind::unseat, seat};
+  }
+  if (roster.seats.size() < 3) return std::nullopt;  // Both of two answered just now.
+  for (const Seat& seat : roster.seats) {
+    if (has_ended(seat, now.launch.founder, now.reports) || now.lost.contains(seat.node)) {
+      return Change{Kind::remove, seat};
+    }
+  }
+  return std::nullopt;
+}
+
+std::optional<Change> recruit(const Situation& now, const View& view, const Origin& origin) {
+  std::vector<NodeName> nodes = candidates(now.launch.roster, view);
+  std::ranges::stable_partition(
+      nodes, [&](const NodeName& node) { return std::ranges::count(origin.keepers, node) > 0; });
+  for (const NodeName& node : nodes) {
+    const auto found = now.reports.find(node);
+    if (found != now.reports.end() && found->second.state == State::idle) {
+      return Change{Kind::add, found->second.seat};
+    }
+  }
+  return std::nullopt;
+}
+
+std::optional<Change> dismiss(const Situation& now, const View& view, std::size_t wanted) {
+  const std::vector<Seat>& seats = now.launch.roster.seats;
+  // Where there should be several, a leaver stays until two others hold every write.
+  if (seats.size() <= std::min<std::size_t>(wanted, 2)) return std::nullopt;
+  for (const Seat& seat : seats) {
+    if (seat.node != now.self && is_leaving(view, seat.node)) return Change{Kind::remove, seat};
+  }
+  if (seats.size() <= wanted || seats.back().node == now.self) return std::nullopt;
+  return Change{Kind::remove, seats.back()};
+}
+
+}  // namespace
+
+std::vector<NodeName> candidates(const Roster& roster, const View& view) {
+  std::set<std::string> taken;
+  for (const Seat& seat : staying(roster, view)) taken.insert(machine_of(view, seat.node));
+  std::vector<NodeName> nodes;
+  for (const Member& member : view.members) {
+    if (member.state == Member::State::up && !taken.contains(member.machine) &&
+        !roster.has(member.name)) {
+      nodes.push_back(member.name);
+    }
+  }
+  return nodes;
+}
+
+bool has_vacancy(const Roster& roster, const View& view, const Origin& origin) {
+  return staying(roster, view).size() < wanted(roster, view, origin);
+}
+
+std::optional<Change> next_change(const Situation& now, const View& view, const Origin& origin) {
+  if (!is_my_turn(now, view)) return std::nullopt;
+  if (auto change = repair(now)) return change;
+
+  const Roster& roster = now.launch.roster;
+  const bool all_serve = std::ranges::all_of(roster.seats, [&](const Seat& seat) {
+    return state_of(seat, now.reports) == State::serving;
+  });
+  if (!all_serve || view.members.empty()) return std::nullopt;
+  if (auto change = dismiss(now, view, wanted(roster, view, origin))) return change;
+  return has_vacancy(roster, view, origin) ? recruit(now, view, origin) : std::nullopt;
+}
+
+}  // namespace adhex::etcd

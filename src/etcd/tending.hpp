@@ -1,0 +1,42 @@
+// How a serving generation keeps the right members: one change at a time, and none that would put
+// its quorum at risk.
+#pragma once
+
+#include <set>
+#include <vector>
+
+#include "etcd/roster.hpp"
+#include "protocol/view.hpp"
+
+namespace adhex::etcd {
+
+struct Change {
+  enum class Kind : std::uint8_t {
+    add,     ///< Makes the life a member of etcd, and gives it a seat.
+    remove,  ///< Takes the life out of etcd.
+    unseat,  ///< Takes a life that is out of etcd off the roster.
+  };
+  Kind kind = Kind::add;
+  Seat seat;
+};
+
+/// What a serving keeper knows.
+struct Situation {
+  NodeName self;
+  Launch launch;
+  std::vector<Life> members;  ///< By etcd's own list.
+  Reports reports;
+  std::set<NodeName> lost;  ///< Silent for longer than the cluster's patience.
+};
+
+/// The nodes that could take a seat, on machines that have none.
+std::vector<NodeName> candidates(const Roster& roster, const View& view);
+
+/// Whether another keeper should be added, if there is a candidate.
+bool has_vacancy(const Roster& roster, const View& view, const Origin& origin);
+
+/// Nothing if all is well, or if tending is another keeper's turn. Two may tend at once by
+/// mistake, which costs only needless changes.
+std::optional<Change> next_change(const Situation& now, const View& view, const Origin& origin);
+
+}  // namespace adhex::etcd

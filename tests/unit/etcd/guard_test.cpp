@@ -1,0 +1,150 @@
+// The guard's rules, one story each, on the model of etcd.
+#include <gmock/gmock.h>
+#include <spdlog/spdlog.h>
+
+#include "model_cluster.hpp"
+
+namespace adhex::etcd::test {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::HasSubstr;
+using testing::IsEmpty;
+using testing::UnorderedElementsAre;
+
+class GuardStory : public testing::Test {
+ protected:
+  void begin(int size, int keepers = 3) {
+    spdlog::set_level(spdlog::level::off);
+    cluster.emplace(1, size, keepers);
+    ASSERT_TRUE(cluster->takes_a_write());
+    pass(10s);
+  }
+  void TearDown() override { EXPECT_EQ(cluster->wrong_answers, losses_accepted); }
+
+  ModelNode& node(int index) { return cluster->nodes[index]; }
+  std::string warning(int index) { return node(index).guard->health().warning; }
+  void pass(Duration span) { cluster->world.run_for(span); }
+  void kill(std::initializer_list<int> indices) {
+    for (const int index : indices) ModelCluster::kill(node(index));
+  }
+  void start(std::initializer_list<int> indices) {
+    for (const int index : indices) cluster->start(node(index));
+  }
+  void empty(std::initializer_list<int> indices) {
+    kill(indices);
+    for (const int index : indices) node(index).disk = {};
+  }
+
+  std::optional<ModelCluster> cluster;
+  int losses_accepted = 0;
+};
+
+TEST_F(GuardStory, EveryNodeLearnsOfTheFirstKeepers) {
+  begin(6);
+  EXPECT_THAT(node(5).guard->health().keepers, UnorderedElementsAre("n0", "n1", "n2"));
+  EXPECT_THAT(warning(5), IsEmpty());
+  EXPECT_FALSE(node(5).guard->is_keeper());
+}
+
+TEST_F(GuardStory, ALoneKeeperSaysWhatItRisksAndRestartsAlone) {
+  begin(2, 1);
+  EXPECT_THAT(warning(1), HasSubstr("only n0 keeps the records"));
+  kill({0, 1});
+  start({0});
+  EXPECT_TRUE(cluster->takes_a_write());
+}
+
+TEST_F(GuardStory, ALoneKeepersOldDiskIsFoundOutByAWitness) {
+  begin(2, 1);
+  const ModelDisk old = node(0).disk;
+  pass(10s);
+  kill({0});
+  node(0).disk = old;
+  start({0});
+  EXPECT_FALSE(cluster->takes_a_write());
+  EXPECT_THAT(warning(0), HasSubstr("older than what was once served"));
+}
+
+TEST_F(GuardStory, AnEmptyKeeperRejoinsTheSameGeneration) {
+  begin(3);
+  empty({0});
+  start({0});
+  pass(10s);
+  EXPECT_TRUE(node(0).guard->is_keeper());
+  EXPECT_EQ(cluster->generation(), 1);
+}
+
+TEST_F(GuardStory, LostAndDrainingKeepersAreReplaced) {
+  begin(5);
+  kill({0});
+  node(1).state = Member::State::draining;
+  pass(40s);
+  EXPECT_THAT(cluster->keepers(), UnorderedElementsAre("n2", "n3", "n4"));
+  EXPECT_EQ(cluster->generation(), 1);
+}
+
+TEST_F(GuardStory, TheRosterFollowsTheNumberOfMachines) {
+  begin(16, 1);
+  pass(30s);
+  EXPECT_EQ(cluster->keepers().size(), 5);
+  for (int index = 2; index < 16; ++index) node(index).state = Member::State::left;
+  pass(60s);
+  EXPECT_THAT(cluster->keepers(), testing::ElementsAre(testing::AnyOf("n0", "n1")));
+}
+
+TEST_F(GuardStory, WithoutAQuorumAllMustReturn) {
+  begin(4);
+  kill({1, 2});
+  start({1});
+  EXPECT_FALSE(cluster->takes_a_write());
+  EXPECT_THAT(warning(1), HasSubstr("n2"));
+  start({2});
+  EXPECT_TRUE(cluster->takes_a_write());
+  EXPECT_EQ(cluster->generation(), 2);
+}
+
+TEST_F(GuardStory, FormerKeepersDoNotReviveTheirRoster) {
+  begin(6);
+  const ModelDisk old = node(0).disk;
+  for (const int index : {1, 2, 0}) {
+    kill({index});
+    pass(30s);
+  }
+  ASSERT_THAT(cluster->keepers(), UnorderedElementsAre("n3", "n4", "n5"));
+  kill({3, 4, 5});
+  node(0).disk = old;
+  start({0, 1, 2});
+  EXPECT_FALSE(cluster->takes_a_write());
+  start({3, 4, 5});
+  EXPECT_TRUE(cluster->takes_a_write());
+}
+
+TEST_F(GuardStory, EmptyKeepersDoNotStartASecondHistory) {
+  begin(7);
+  kill({3, 4, 5, 6});
+  empty({0, 1, 2});
+  start({0, 1, 2});
+  EXPECT_FALSE(cluster->takes_a_write());
+  start({3, 4, 5, 6});
+  EXPECT_FALSE(cluster->takes_a_write());
+  EXPECT_THAT(warning(0), HasSubstr("too much is lost"));
+  EXPECT_THAT(warning(6), HasSubstr("too much is lost"));
+}
+
+TEST_F(GuardStory, OnlyTheOperatorAcceptsALoss) {
+  begin(3);
+  EXPECT_THAT(node(2).guard->obey({}), testing::Optional(HasSubstr("being served")));
+  empty({0, 1});
+  start({0, 1});
+  EXPECT_FALSE(cluster->takes_a_write());
+  EXPECT_THAT(warning(0), HasSubstr("n0, n1 are gone"));
+  EXPECT_THAT(node(0).guard->obey({}), testing::Optional(HasSubstr("n2 has a newer copy")));
+  EXPECT_EQ(node(2).guard->obey({}), std::nullopt);
+  pass(20s);
+  EXPECT_EQ(cluster->keepers().size(), 3);
+  EXPECT_LE(losses_accepted = cluster->wrong_answers, 1);
+}
+
+}  // namespace
+}  // namespace adhex::etcd::test

@@ -1,0 +1,175 @@
+// The Records contract, and the guard, on real etcd.
+#include <gmock/gmock.h>
+
+#include "etcd/orders.hpp"
+#include "etcd/server.hpp"
+#include "real_cluster.hpp"
+
+namespace adhex::etcd::test {
+namespace {
+
+namespace fs = std::filesystem;
+using namespace std::chrono_literals;
+using Status = Committed::Status;
+using Texts = std::map<std::string, std::string>;
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+
+bool comes_to_warn(RealCluster& cluster, int index, const std::string& text) {
+  return eventually([&] { return cluster.health(index).warning.find(text) != std::string::npos; });
+}
+
+/// The disk as a power cut would leave it. The node has joined again when this returns.
+fs::path image_of(RealCluster& cluster, int index) {
+  const fs::path image = cluster.folder.path() / "image";
+  cluster.contents(index);
+  cluster.kill(index);
+  fs::copy(cluster.data(index), image, fs::copy_options::recursive);
+  cluster.start(index);
+  cluster.send_view();
+  cluster.contents(index);
+  return image;
+}
+
+void roll_back(RealCluster& cluster, int index, const fs::path& image) {
+  fs::remove_all(cluster.data(index));
+  fs::rename(image, cluster.data(index));
+}
+
+TEST(Keeper, TransactionsAreConditionalAndWhole) {
+  RealCluster cluster(1);
+  const std::string binary("\0\xff=", 3);
+  const std::int64_t first = cluster.put(0, "a/1", binary);
+  const Transaction swap{{{"a/1", first}, {"b", 0}}, {{"a/2"}, {"b", Bytes::copy("x")}}, {"a/1"}};
+  EXPECT_EQ(cluster.commit(0, {{{"a/1", 0}}, {{"c"}}}).status, Status::conflict);
+  EXPECT_EQ(cluster.contents(0), (Texts{{"a/1", binary}}));
+
+  const Committed second = cluster.commit(0, swap);
+  EXPECT_GT(second.revision, first);
+  EXPECT_EQ(cluster.commit(0, swap).status, Status::conflict);
+  EXPECT_EQ(cluster.contents(0), (Texts{{"a/2", ""}, {"b", "x"}}));
+  EXPECT_THAT(cluster.load(0, "a/").value(),
+              testing::ElementsAre(testing::Field(&Record::revision, second.revision)));
+  EXPECT_TRUE(comes_to_warn(cluster, 0, "only n0 keeps the records"));
+}
+
+TEST(Keeper, TheLargestTransactionOutlastsARestart) {
+  RealCluster cluster(1);
+  const std::int64_t before = cluster.put(0, "first", "1");
+  Transaction large;
+  for (int index = 0; index < 1000; ++index) {
+    large.puts.push_back(
+        {std::to_string(index), Bytes::adopt(std::string(8000, 'a' + index % 26))});
+  }
+  ASSERT_TRUE(eventually([&] { return cluster.commit(0, large).status == Status::done; }));
+  const Texts all = cluster.contents(0);
+  EXPECT_EQ(all.size(), 1001);
+
+  cluster.kill(0);
+  cluster.start(0);
+  EXPECT_TRUE(cluster.contents(0) == all);
+  EXPECT_EQ(cluster.commit(0, {{{"first", before}}, {{"x"}}}).status, Status::conflict);
+  EXPECT_GT(cluster.load(0, "first").value().at(0).revision, before);
+}
+
+TEST(Keeper, EtcdRefusesTheCertificatesOfResearchers) {
+  RealCluster cluster(1);
+  cluster.put(0, "a", "1");
+  const auto address = os::Address::parse(cluster.config.nodes[0].address);
+  Tls tls = make_tls(cluster.config.etcd_authority, address);
+  Gateway as_node(address, tls);
+  tls.own = os::for_researcher(cluster.config, "ada").user.value();
+  Gateway as_researcher(address, tls);
+  EXPECT_TRUE(has_leader(as_node));
+  EXPECT_FALSE(has_leader(as_researcher));
+}
+
+// The story of unguarded_test.cpp.
+TEST(Keeper, AnOldDiskCannotOutvoteAWrite) {
+  RealCluster cluster(3);
+  const fs::path old = image_of(cluster, 1);
+  cluster.kill(2);
+  const std::int64_t revision = cluster.put(0, "precious", "1");
+  cluster.kill(0);
+  cluster.kill(1);
+  roll_back(cluster, 1, old);
+  cluster.start(1);
+  cluster.start(2);
+  EXPECT_TRUE(comes_to_warn(cluster, 1, "wait for n0"));
+  EXPECT_FALSE(cluster.load(1, ""));
+  EXPECT_FALSE(cluster.load(2, ""));
+
+  cluster.start(0);
+  EXPECT_EQ(cluster.contents(1), (Texts{{"precious", "1"}}));
+  EXPECT_GT(cluster.put(1, "next", "2"), revision);
+}
+
+TEST(Keeper, APowerCutWithOneEmptiedDiskLosesNothing) {
+  RealCluster cluster(3);
+  Texts written;
+  for (int emptied = 0; emptied < 3; ++emptied) {
+    for (int index = 0; index < 3; ++index) EXPECT_EQ(cluster.contents(index), written);
+    cluster.put(emptied, std::to_string(emptied), written[std::to_string(emptied)] = "last");
+    for (int index = 0; index < 3; ++index) cluster.kill(index);
+    fs::remove_all(cluster.data(emptied));
+    for (int index = 0; index < 3; ++index) cluster.start(index);
+  }
+  EXPECT_EQ(cluster.contents(0), written);
+}
+
+TEST(Keeper, ALostKeeperIsReplacedAndNotWaitedFor) {
+  RealCluster cluster(4);
+  cluster.put(0, "a", "1");
+  EXPECT_FALSE(cluster.load(3, ""));
+  cluster.kill(0);
+  cluster.send_view();
+  EXPECT_EQ(cluster.contents(3), (Texts{{"a", "1"}}));
+  EXPECT_THAT(cluster.health(3).keepers, testing::ElementsAre("n1", "n2", "n3"));
+
+  for (const int index : {1, 2, 3}) cluster.kill(index);
+  for (const int index : {1, 2, 3}) cluster.start(index);
+  EXPECT_EQ(cluster.contents(1), (Texts{{"a", "1"}}));
+}
+
+TEST(Keeper, WithTwoBadDisksItServesNothingUntilTheLossIsAccepted) {
+  RealCluster cluster(3);
+  cluster.put(2, "a", "1");
+  const std::int64_t revision = cluster.put(2, "b", "2");
+  for (const int index : {0, 1}) cluster.kill(index);
+  fs::remove_all(cluster.data(0));
+  for (const auto& leftover : Folder(cluster.data(1)).members()) {
+    os::write_file(leftover.path / "member/snap/db", std::string(1 << 16, 'x'));
+  }
+  for (const int index : {0, 1}) cluster.start(index);
+  EXPECT_TRUE(comes_to_warn(cluster, 0, "the records of n0, n1 are gone or damaged"));
+  EXPECT_FALSE(cluster.load(2, ""));
+
+  EXPECT_THAT([&] { accept_loss(cluster.data(0)); }, ThrowsMessage<Failure>(HasSubstr("n2 has")));
+  accept_loss(cluster.data(2));
+  cluster.send_view();
+  for (const int index : {0, 1}) EXPECT_EQ(cluster.contents(index).at("a"), "1");
+  EXPECT_GT(cluster.put(0, "c", "3"), revision);
+}
+
+TEST(Keeper, ABackupIsRestoredWholeOrRefused) {
+  RealCluster cluster(3);
+  cluster.put(0, "a", "1");
+  const fs::path file = cluster.folder.path() / "backup";
+  EXPECT_EQ(back_up(cluster.config, cluster.data(0), file), 1);
+  const std::int64_t revision = cluster.put(1, "b", "2");
+
+  const fs::path damaged = cluster.folder.path() / "damaged";
+  os::write_file(damaged, std::string(os::read_file(file).view()).replace(30, 2, "??"));
+  EXPECT_THAT([&] { restore(cluster.data(1), damaged); },
+              ThrowsMessage<Failure>(HasSubstr("checksum")));
+
+  restore(cluster.data(1), file);
+  cluster.send_view();
+  for (const int index : {1, 0, 2}) {
+    EXPECT_TRUE(eventually([&] { return cluster.contents(index) == Texts{{"a", "1"}}; }));
+  }
+  EXPECT_GT(cluster.put(2, "c", "3"), revision);
+}
+
+}  // namespace
+}  // namespace adhex::etcd::test

@@ -1,0 +1,136 @@
+#include "model_replica.hpp"
+
+namespace adhex::etcd::test {
+
+using namespace std::chrono_literals;
+
+/// Each step takes a while, so that faults fall between the steps of a change.
+void ModelReplica::later(Callback step) {
+  busy_until_ = std::max(busy_until_, world_.now()) + 1ms + world_.random.up_to(150ms);
+  host_.after(busy_until_ - world_.now(), std::move(step));
+}
+
+void ModelReplica::crash() {
+  if (generation_ != nullptr) std::exchange(generation_, nullptr)->running.erase(life_);
+}
+
+void ModelReplica::open(std::function<void(std::optional<Holding>, std::string)> done) {
+  later([this, done = std::move(done)] {
+    crash();
+    const auto left = std::exchange(disk_.member, std::nullopt);
+    if (left && !left->roster.seats.empty() &&
+        (!disk_.copy || disk_.copy->roster.position < left->roster.position)) {
+      disk_.copy = left;
+    }
+    Holding holding{.entered = disk_.entered, .known = disk_.known};
+    if (disk_.copy) holding.copy = disk_.copy->roster;
+    holding.has_records = disk_.copy && !disk_.copy->writes.empty();
+    done(holding, "");
+  });
+}
+
+void ModelReplica::start(const Seat& self, const Launch& launch) {
+  later([this, self, launch] {
+    ADHEX_CHECK(self.life != life_);
+    life_ = self.life;
+    launch_ = launch;
+    disk_.entered = launch.roster;
+    const auto [place, is_new] = etcd_.try_emplace(launch.founder);
+    generation_ = &place->second;
+    generation_->running[life_] = this;
+    if (!is_new) return;
+    generation_->contents.roster.position = launch.roster.position;
+    for (const Seat& seat : launch.roster.seats) generation_->members.insert(seat.life);
+  });
+}
+
+std::vector<ModelReplica*> ModelReplica::quorum() const {
+  std::vector<ModelReplica*> reached;
+  if (generation_ == nullptr || !generation_->members.contains(life_)) return reached;
+  for (const auto& [life, other] : generation_->running) {
+    const NodeName& name = other->host_.name();
+    const bool linked =
+        world_.network.passes(host_.name(), name) && world_.network.passes(name, host_.name());
+    if (generation_->members.contains(life) && !other->host_.paused() &&
+        (linked || other == this)) {
+      reached.push_back(other);
+    }
+  }
+  if (2 * reached.size() <= generation_->members.size()) reached.clear();
+  return reached;
+}
+
+bool ModelReplica::commit(const std::function<void(ModelGeneration&)>& edit) {
+  std::vector<ModelReplica*> holders = quorum();
+  if (holders.empty()) return false;
+  const bool confirmed = !world_.random.chance(0.03);
+  const std::size_t count =
+      confirmed ? generation_->members.size() / 2 + 1 : world_.random.below(holders.size());
+  edit(*generation_);
+  ++generation_->contents.roster.position.revision;
+  while (holders.size() > count) {
+    holders.erase(holders.begin() + static_cast<int>(world_.random.below(holders.size())));
+  }
+  for (ModelReplica* holder : holders) holder->disk_.member = generation_->contents;
+  return confirmed;
+}
+
+std::optional<Contents> ModelReplica::write(int value) {
+  if (!commit([&](ModelGeneration& all) { all.contents.writes.push_back(value); })) return {};
+  return generation_->contents;
+}
+
+void ModelReplica::inspect(std::function<void(Standing)> done) {
+  later([this, done = std::move(done)] {
+    if (generation_ == nullptr) return done({.failure = "crashed"});
+    const Contents contents = generation_->contents;
+    if (contents.roster.seats.empty() || !commit([](ModelGeneration&) {})) return done({});
+    const std::set<Life>& members = generation_->members;
+    done({"", contents.roster, contents.roster_version, {members.begin(), members.end()}});
+  });
+}
+
+void ModelReplica::seed(Seed /*seed*/, std::function<void(bool)> done) {
+  later([this, done = std::move(done)] {
+    done(commit([&](ModelGeneration& all) {
+      all.contents.writes = disk_.copy.value_or(Contents{}).writes;
+      all.contents.roster.seats = launch_.roster.seats;
+    }));
+  });
+}
+
+void ModelReplica::change(const Change& change, const Standing& basis,
+                          std::function<void(std::optional<Roster>)> done) {
+  const auto change_members = [change](ModelGeneration& all) {
+    if (change.kind == Change::Kind::add) all.members.insert(change.seat.life);
+    if (change.kind == Change::Kind::remove) all.members.erase(change.seat.life);
+  };
+  std::vector<Seat> seats = basis.roster->seats;
+  const bool alone = seats.size() == 1 && change.kind == Change::Kind::add;
+  if (change.kind == Change::Kind::add) {
+    seats.push_back(change.seat);
+  } else {
+    std::erase(seats, change.seat);
+  }
+  const auto change_roster = [seats](ModelGeneration& all) {
+    all.contents.roster.seats = seats;
+    ++all.contents.roster_version;
+  };
+  later([=, this] {
+    if (!alone && !commit(change_members)) return done({});
+    later([=, this] {
+      if (generation_ == nullptr || generation_->contents.roster_version != basis.roster_version ||
+          !commit(change_roster)) {
+        return done({});
+      }
+      const Roster roster = generation_->contents.roster;
+      done(!alone || commit(change_members) ? std::optional(roster) : std::nullopt);
+    });
+  });
+}
+
+void ModelReplica::remember(const Roster& known) {
+  later([this, known] { disk_.known = known; });
+}
+
+}  // namespace adhex::etcd::test

@@ -1,0 +1,76 @@
+// A model of etcd for the guard's seeded tests. It keeps only what the guard relies on: a write is
+// confirmed once a majority of the members has it on disk, the others may lag by any amount, and
+// a write that is not confirmed may be on any of the disks or on none.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <set>
+#include <vector>
+
+#include "etcd/replica.hpp"
+#include "sim/sim_host.hpp"
+
+namespace adhex::etcd::test {
+
+struct Contents {
+  Roster roster;  ///< With no seats until seeded.
+  std::int64_t roster_version = 0;
+  std::vector<int> writes;
+};
+
+struct ModelDisk {
+  std::optional<Contents> copy;
+  std::optional<Contents> member;
+  Roster entered;
+  Roster known;
+};
+
+class ModelReplica;
+
+struct ModelGeneration {
+  Contents contents;
+  std::set<Life> members;
+  std::map<Life, ModelReplica*> running;
+};
+
+/// By founder.
+using ModelEtcd = std::map<Life, ModelGeneration>;
+
+class ModelReplica final : public Replica {
+ public:
+  ModelReplica(sim::World& world, sim::SimHost& host, ModelDisk& disk, ModelEtcd& etcd)
+      : world_(world), host_(host), disk_(disk), etcd_(etcd) {}
+  ~ModelReplica() override { crash(); }
+
+  void open(std::function<void(std::optional<Holding>, std::string)> done) override;
+  void start(const Seat& self, const Launch& launch) override;
+  void inspect(std::function<void(Standing)> done) override;
+  void seed(Seed seed, std::function<void(bool)> done) override;
+  void change(const Change& change, const Standing& basis,
+              std::function<void(std::optional<Roster>)> done) override;
+  void remember(const Roster& known) override;
+
+  /// Appends `value`. Gives all that is then held, if that is confirmed.
+  std::optional<Contents> write(int value);
+  /// The member's process ends.
+  void crash();
+
+ private:
+  void later(Callback step);
+  /// The members that this one can reach, if they are a majority.
+  std::vector<ModelReplica*> quorum() const;
+  bool commit(const std::function<void(ModelGeneration&)>& edit);
+
+  sim::World& world_;
+  sim::SimHost& host_;
+  ModelDisk& disk_;
+  ModelEtcd& etcd_;
+  Life life_ = 0;
+  Launch launch_;
+  ModelGeneration* generation_ = nullptr;
+  Duration busy_until_{};
+};
+
+}  // namespace adhex::etcd::test

@@ -1,0 +1,100 @@
+#include "real_cluster.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include <random>
+
+#include "os/process.hpp"
+
+namespace adhex::etcd::test {
+
+using namespace std::chrono_literals;
+
+os::ClusterConfig loopback_cluster(int size) {
+  std::random_device random;
+  const auto host =
+      fmt::format("127.{}.{}.{}", 1 + random() % 250, random() % 250, 1 + random() % 250);
+  std::vector<os::ListedNode> nodes(size);
+  for (int index = 0; index < size; ++index) {
+    nodes[index] = {fmt::format("n{}", index),
+                    fmt::format("{}:{}", host, 9100 + index * os::ports_per_node)};
+  }
+  return os::make_cluster(std::move(nodes), /*rehearsal=*/true);
+}
+
+bool eventually(const std::function<bool()>& condition) { return os::wait_until(condition, 90s); }
+
+RealCluster::Running::Running(const os::ClusterConfig& config, const os::ListedNode& node,
+                              const std::filesystem::path& data)
+    : host(config, {.name = node.name, .address = node.address, .data = data}),
+      keeper(host, config, {.address = node.address, .data = data, .patience = 2s}),
+      thread([this] { host.run(); }) {}
+
+RealCluster::Running::~Running() {
+  host.stop();
+  thread.join();
+}
+
+RealCluster::RealCluster(int size) : config(loopback_cluster(size)) {
+  spdlog::set_level(spdlog::level::info);
+  for (int index = 0; index < size; ++index) start(index);
+}
+
+RealCluster::~RealCluster() = default;
+
+void RealCluster::start(int index) {
+  running_[index] = std::make_unique<Running>(config, config.nodes[index], data(index));
+}
+
+void RealCluster::kill(int index) { running_.erase(index); }
+
+std::filesystem::path RealCluster::data(int index) const {
+  return folder.path() / config.nodes[index].name;
+}
+
+void RealCluster::send_view() {
+  View view;
+  for (const auto& [name, address] : config.nodes) {
+    const bool is_up = running_.contains(static_cast<int>(view.members.size()));
+    view.members.push_back({name, address, name, is_up ? Member::State::up : Member::State::down});
+  }
+  for (const auto& entry : running_) {
+    entry.second->host.post([&keeper = entry.second->keeper, view] { keeper.set_view(view); });
+  }
+}
+
+Committed RealCluster::commit(int index, const Transaction& transaction) {
+  return ask<Committed>(index,
+                        [&](Keeper& keeper, auto done) { keeper.commit(transaction, done); });
+}
+
+std::optional<std::vector<Record>> RealCluster::load(int index, const std::string& prefix) {
+  return ask<std::optional<std::vector<Record>>>(
+      index, [&](Keeper& keeper, auto done) { keeper.load(prefix, done); });
+}
+
+RecordsHealth RealCluster::health(int index) {
+  return ask<RecordsHealth>(index, [](Keeper& keeper, auto done) { done(keeper.health()); });
+}
+
+std::int64_t RealCluster::put(int index, const std::string& key, const std::string& value) {
+  Committed committed;
+  const auto is_done = [&] {
+    committed = commit(index, {.puts = {{key, Bytes::copy(value)}}});
+    return committed.status == Committed::Status::done;
+  };
+  if (!eventually(is_done)) fail("n{} takes no write: {}", index, health(index).warning);
+  return committed.revision;
+}
+
+std::map<std::string, std::string> RealCluster::contents(int index) {
+  std::optional<std::vector<Record>> records;
+  if (!eventually([&] { return (records = load(index, "")).has_value(); })) {
+    fail("n{} serves nothing: {}", index, health(index).warning);
+  }
+  std::map<std::string, std::string> all;
+  for (const Record& record : *records) all[record.key] = record.value.view();
+  return all;
+}
+
+}  // namespace adhex::etcd::test
