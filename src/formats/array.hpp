@@ -1,38 +1,19 @@
-// A user's array, wherever it lives: in a file, or in the caller's memory. It is read a box at a
-// time, so nothing here ever needs a copy of the whole.
+// A user's array, wherever it lives. Every format is brought to one form, numbers at strides in
+// memory: the caller's own, a mapped file, or a scratch file that a compressed one was unpacked to.
+// So the system pages an array in as it is read, and one loop reads them all.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <filesystem>
-#include <functional>
 #include <memory>
 #include <optional>
 #include <string>
-#include <string_view>
 #include <vector>
-
-#include "grid/box.hpp"
 
 namespace adhex::formats {
 
 using Shape = std::vector<std::int64_t>;
-
-/// Where an image's voxels are: voxel v is centred at rows * (v, 1), in mm.
-struct Affine {
-  std::array<std::array<double, 4>, 3> rows{};
-};
-
-class Array {
- public:
-  virtual ~Array() = default;
-  virtual Shape shape() const = 0;
-  /// Only images have one. Other arrays must have the grid's shape.
-  virtual std::optional<Affine> affine() const { return std::nullopt; }
-  /// Writes the values at first <= index < first + count to `out`, in C order. Any thread may call.
-  virtual void read(const Shape& first, const Shape& count, double* out) const = 0;
-};
-
-using ArrayPtr = std::shared_ptr<const Array>;
 
 /// Numbers in memory, as NumPy describes them.
 struct ArrayView {
@@ -41,6 +22,22 @@ struct ArrayView {
   std::string dtype = "<f8";  ///< As in numpy.dtype.str: "<f4", ">i2", "|b1".
   Shape shape;
   Shape strides;  ///< In bytes, of any sign. If empty, C order.
+};
+
+/// Where an image's voxels are: voxel v is centred at rows * (v, 1), in mm.
+using Affine = std::array<std::array<double, 4>, 3>;
+
+struct Array;
+using ArrayPtr = std::shared_ptr<const Array>;
+
+struct Array {
+  ArrayView view;                ///< Its strides are never empty.
+  std::optional<Affine> affine;  ///< Only images have one. Other arrays have the grid's shape.
+  double slope = 1;              ///< A value is slope * stored + intercept.
+  double intercept = 0;
+  bool electrodes = false;  ///< Whether a header says that the rows are x, y, z, time and weight.
+  ArrayPtr trimmed;         ///< A table without its empty rows and columns, if it has any.
+  std::string note;         ///< What its user should know about how it was read.
 };
 
 /// Copies nothing. A dtype that is neither real nor boolean is bad input.

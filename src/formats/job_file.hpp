@@ -68,9 +68,14 @@ struct TimeSpec {
 
 struct FitSpec {
   fit::Settings settings;
+  /// Bounds on the targets of "scale", where it has none itself. Its own then follow from these.
+  std::map<std::string, std::array<double, 2>> target_bounds;
   std::optional<FieldSpec> regions;
   double held_out = 0;
 };
+
+/// The parameters that `fibres` stands for.
+inline const std::vector<std::string> fibre_names{"fibre_x", "fibre_y", "fibre_z"};
 
 struct JobFile {
   JobKind kind = JobKind::gradient;
@@ -81,7 +86,7 @@ struct JobFile {
   /// Each of the equation's parameters, but for the fibre's components if `fibres` is set.
   std::map<std::string, FieldSpec> parameters;
   std::optional<FieldSpec> fibres;  ///< An array of vectors.
-  double fibre_reach = 2;           ///< mm: how far a wall cell may look for an image's fibre.
+  double wall_reach = 2;            ///< mm: how far a wall cell may look for a value in an image.
   std::vector<std::string> differentiate;
   std::vector<BeatSpec> beats;
   FitSpec fit;

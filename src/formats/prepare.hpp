@@ -39,7 +39,7 @@ struct PreparedWhole : Prepared {
 };
 
 /// The whole grid as one block, whatever `blocks` says.
-PreparedWhole prepare_whole(JobFile file);
+PreparedWhole prepare_whole(const JobFile& file);
 
 /// The partition of a job that names none. It depends on the grid alone, never on the cluster.
 Index default_blocks(const Index& shape);

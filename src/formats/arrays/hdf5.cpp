@@ -1,0 +1,96 @@
+#include "formats/arrays/hdf5.hpp"
+
+#include "formats/arrays/dtype.hpp"
+#include "formats/arrays/readers.hpp"
+
+namespace adhex::formats {
+namespace {
+
+std::vector<std::string> datasets(const Hdf5Id& file) {
+  std::vector<std::string> names;
+  const auto visit = [](hid_t group, const char* name, const H5L_info_t* link, void* found) {
+    if (link->type != H5L_TYPE_HARD) return 0;
+    const Hdf5Id object(H5Oopen(group, name, H5P_DEFAULT));
+    if (object && H5Iget_type(*object) == H5I_DATASET) {
+      static_cast<std::vector<std::string>*>(found)->emplace_back(name);
+    }
+    return 0;
+  };
+  if (H5Lvisit(*file, H5_INDEX_NAME, H5_ITER_INC, visit, &names) < 0) bad_input("it is damaged");
+  return names;
+}
+
+Shape shape_of(const Hdf5Id& dataset) {
+  const Hdf5Id space(H5Dget_space(*dataset));
+  std::array<hsize_t, H5S_MAX_RANK> extents{};
+  const int rank = H5Sget_simple_extent_dims(*space, extents.data(), nullptr);
+  if (rank < 0) bad_input("it is damaged");
+  return {extents.begin(), extents.begin() + rank};
+}
+
+/// h5py stores booleans as an enumeration, which HDF5 converts to numbers as it does integers.
+void require_numbers(const Hdf5Id& type) {
+  const H5T_class_t kind = H5Tget_class(*type);
+  if (kind != H5T_FLOAT && kind != H5T_INTEGER && kind != H5T_ENUM) {
+    bad_input("it holds values that are not real numbers or booleans");
+  }
+}
+
+/// What was never written reads as the fill value, with no error. That is how a sparse mask may
+/// be stored, and also what an interrupted writer leaves.
+std::string note_on_gaps(const Hdf5Id& dataset, const Shape& shape) {
+  const Hdf5Id layout(H5Dget_create_plist(*dataset));
+  std::array<hsize_t, H5S_MAX_RANK> chunk{};
+  hsize_t wanted = 1;
+  hsize_t written = H5Dget_storage_size(*dataset) == 0 ? 0 : 1;
+  if (H5Pget_layout(*layout) == H5D_CHUNKED &&
+      H5Pget_chunk(*layout, chunk.size(), chunk.data()) > 0) {
+    for (std::size_t i = 0; i < shape.size(); ++i) wanted *= (shape[i] + chunk[i] - 1) / chunk[i];
+    H5Dget_num_chunks(*dataset, *Hdf5Id(H5Dget_space(*dataset)), &written);
+  }
+  if (written >= wanted) return {};
+  return fmt::format("{} of its {} chunks were never written, and were read as its fill value",
+                     wanted - written, wanted);
+}
+
+Bytes values_of(const Hdf5Id& dataset, const Hdf5Id& type, const Shape& shape,
+                const ArraySource& source) {
+  const haddr_t offset = H5Dget_offset(*dataset);
+  if (H5Tequal(*type, H5T_IEEE_F64LE) > 0 && H5Dget_storage_size(*dataset) != 0 &&
+      offset != HADDR_UNDEF) {
+    const Bytes file = map_file(source.path);
+    if (offset > file.size()) bad_input("it is cut off before its values");
+    return file.slice(offset, file.size() - offset);
+  }
+  const Writable room = make_scratch(packed_size(shape, sizeof(double)));
+  if (H5Dread(*dataset, H5T_IEEE_F64LE, H5S_ALL, H5S_ALL, H5P_DEFAULT, room.data.get()) < 0) {
+    bad_input("it is damaged, or is compressed by a filter that is not installed (gzip always is)");
+  }
+  return room.bytes();
+}
+
+}  // namespace
+
+std::unique_lock<std::mutex> lock_hdf5() {
+  static std::mutex mutex;
+  std::unique_lock lock(mutex);
+  H5Eset_auto2(H5E_DEFAULT, nullptr, nullptr);
+  return lock;
+}
+
+Array read_hdf5(const ArraySource& source) {
+  const auto lock = lock_hdf5();
+  const Hdf5Id file(H5Fopen(source.path.c_str(), H5F_ACC_RDONLY, H5P_DEFAULT));
+  if (!file) bad_input("it is cut off, is open for writing elsewhere, or is not an HDF5 file");
+  const std::string member = source.member.substr(source.member.starts_with('/') ? 1 : 0);
+  const std::string name = pick_member({source.path, member}, datasets(file));
+  const Hdf5Id dataset(H5Dopen2(*file, name.c_str(), H5P_DEFAULT));
+  const Hdf5Id type(H5Dget_type(*dataset));
+  const Shape shape = shape_of(dataset);
+  require_numbers(type);
+  Array array = packed_array(values_of(dataset, type, shape, source), "<f8", shape, Order::c);
+  array.note = note_on_gaps(dataset, shape);
+  return array;
+}
+
+}  // namespace adhex::formats

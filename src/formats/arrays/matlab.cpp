@@ -1,0 +1,88 @@
+// MATLAB's .mat files, versions 4 to 7.3, indexed as MATLAB indexes them.
+#include <matio.h>
+
+#include <climits>
+#include <map>
+
+#include "formats/arrays/dtype.hpp"
+#include "formats/arrays/hdf5.hpp"
+#include "formats/arrays/readers.hpp"
+
+namespace adhex::formats {
+namespace {
+
+using File = std::unique_ptr<mat_t, decltype(&Mat_Close)>;
+using Variable = std::unique_ptr<matvar_t, decltype(&Mat_VarFree)>;
+
+/// matio tells of some damage only in its log, and returns as if all were well.
+bool& complained() {
+  static bool flag = false;
+  return flag;
+}
+
+void listen_to_matio() {
+  complained() = false;
+  Mat_LogInitFunc("adhex", [](int level, char* /*message*/) {
+    complained() |= (level & (MATIO_LOG_LEVEL_ERROR | MATIO_LOG_LEVEL_CRITICAL)) != 0;
+  });
+}
+
+std::vector<std::string> variables(const File& file) {
+  std::size_t count = 0;
+  char* const* directory = Mat_GetDir(file.get(), &count);
+  std::vector<std::string> names;
+  for (std::size_t i = 0; directory != nullptr && i < count; ++i) {
+    if (directory[i] != nullptr) names.emplace_back(directory[i]);
+  }
+  return names;
+}
+
+std::string dtype_of(const matvar_t& variable) {
+  static const std::map<matio_classes, std::string> types{
+      {MAT_C_DOUBLE, "f8"}, {MAT_C_SINGLE, "f4"}, {MAT_C_INT8, "i1"},  {MAT_C_UINT8, "u1"},
+      {MAT_C_INT16, "i2"},  {MAT_C_UINT16, "u2"}, {MAT_C_INT32, "i4"}, {MAT_C_UINT32, "u4"},
+      {MAT_C_INT64, "i8"},  {MAT_C_UINT64, "u8"}};
+  const auto type = types.find(variable.class_type);
+  if (type == types.end() || variable.isComplex != 0) {
+    bad_input("it is not a full array of real numbers or logicals; save one as its own variable");
+  }
+  return type->second;
+}
+
+/// Version 5 has no total length. Its elements' lengths must add up to the file's.
+void require_whole(const Bytes& file) {
+  constexpr std::size_t header = 128;
+  constexpr std::size_t tag = 8;
+  std::uint64_t end = header;
+  while (end + tag <= file.size()) {
+    std::uint32_t length = 0;
+    std::memcpy(&length, file.data() + end + 4, sizeof length);
+    end += tag + (file.data()[header - 2] == 'I' ? length : __builtin_bswap32(length));
+  }
+  if (end > file.size()) bad_input("it is cut off: it has {} of {} bytes", file.size(), end);
+}
+
+}  // namespace
+
+Array read_matlab(const ArraySource& source) {
+  const auto lock = lock_hdf5();
+  listen_to_matio();
+  const File file(Mat_Open(source.path.c_str(), MAT_ACC_RDONLY), Mat_Close);
+  if (!file) bad_input("it is cut off, or is not a MATLAB file");
+  if (Mat_GetVersion(file.get()) == MAT_FT_MAT5) require_whole(map_file(source.path));
+  const std::string name = pick_member(source, variables(file));
+  const Variable variable(Mat_VarReadInfo(file.get(), name.c_str()), Mat_VarFree);
+  if (!variable || variable->dims == nullptr) bad_input("it is damaged");
+  const std::string dtype = dtype_of(*variable);
+  const Shape shape(variable->dims, variable->dims + variable->rank);
+  const Writable room = room_to_inflate(source, packed_size(shape, Dtype(dtype).size()));
+  std::vector<int> first(shape.size(), 0);
+  std::vector<int> step(shape.size(), 1);
+  std::vector<int> count(shape.begin(), shape.end());
+  const int error = Mat_VarReadData(file.get(), variable.get(), room.data.get(), first.data(),
+                                    step.data(), count.data());
+  if (error != 0 || complained()) bad_input("it is cut off or damaged");
+  return packed_array(room.bytes(), dtype, shape, Order::fortran);
+}
+
+}  // namespace adhex::formats

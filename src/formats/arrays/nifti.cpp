@@ -1,0 +1,114 @@
+// NIfTI-1 and NIfTI-2. libnifti2 reads the header only: its own loader turns NaN into 0 and fills
+// a cut-off file with zeros.
+#include <nifti2_io.h>
+#include <zlib.h>
+
+#include <cmath>
+#include <map>
+#include <mutex>
+
+#include "formats/arrays/dtype.hpp"
+#include "formats/arrays/readers.hpp"
+#include "formats/text.hpp"
+
+namespace adhex::formats {
+namespace {
+
+using Image = std::unique_ptr<nifti_image, decltype(&nifti_image_free)>;
+
+Image read_header(const std::filesystem::path& path) {
+  static std::once_flag quiet;
+  std::call_once(quiet, nifti_set_debug_level, 0);
+  Image image(nifti_image_read(path.c_str(), 0), nifti_image_free);
+  if (!image || image->iname_offset < 0 || image->ndim < 1 || image->ndim > 7) {
+    bad_input("it is cut off, or is not a NIfTI image");
+  }
+  return image;
+}
+
+std::string dtype_of(const nifti_image& image) {
+  static const std::map<int, std::string> types{
+      {DT_UINT8, "u1"},   {DT_INT8, "i1"},   {DT_UINT16, "u2"}, {DT_INT16, "i2"},
+      {DT_UINT32, "u4"},  {DT_INT32, "i4"},  {DT_UINT64, "u8"}, {DT_INT64, "i8"},
+      {DT_FLOAT32, "f4"}, {DT_FLOAT64, "f8"}};
+  const auto type = types.find(image.datatype);
+  if (type == types.end()) {
+    bad_input("it holds {} values, not real numbers", nifti_datatype_string(image.datatype));
+  }
+  return (image.byteorder == nifti_short_order() ? "<" : ">") + type->second;
+}
+
+Bytes inflate(const ArraySource& source, std::uint64_t size) {
+  const std::unique_ptr<gzFile_s, decltype(&gzclose)> file(gzopen(source.path.c_str(), "rbe"),
+                                                           gzclose);
+  if (!file) bad_input("cannot read it");
+  gzbuffer(file.get(), 1 << 18);
+  const Writable room = room_to_inflate(source, size);
+  const std::size_t got = gzfread(room.data.get(), 1, size, file.get());
+  // The checksum is compared only by a read that reaches past the end.
+  gzgetc(file.get());
+  int error = Z_OK;
+  gzerror(file.get(), &error);
+  if (got != size || error != Z_OK) bad_input("it is cut off or damaged");
+  return room.bytes();
+}
+
+/// NIfTI-1 holds 0.1 mm as a float. This gives the number that was meant, so that the image and a
+/// grid of that spacing coincide.
+double as_meant(double value) {
+  const auto single = static_cast<float>(value);
+  return single == value ? parse_number(fmt::to_string(single)).value_or(value) : value;
+}
+
+Affine in_millimetres(const nifti_dmat44& matrix, int units) {
+  Affine affine;
+  for (int row = 0; row < 3; ++row) {
+    for (int column = 0; column < 4; ++column) {
+      double& entry = affine[row][column] = as_meant(matrix.m[row][column]);
+      if (!std::isfinite(entry)) bad_input("its affine holds {}", entry);
+      if (units == NIFTI_UNITS_METER) entry *= 1000;
+      if (units == NIFTI_UNITS_MICRON) entry /= 1000;
+    }
+  }
+  return affine;
+}
+
+bool forms_disagree(const nifti_image& image) {
+  if (image.sform_code <= 0 || image.qform_code <= 0) return false;
+  for (int entry = 0; entry < 12; ++entry) {
+    const double by_sform = image.sto_xyz.m[entry / 4][entry % 4];
+    if (std::abs(by_sform - image.qto_xyz.m[entry / 4][entry % 4]) > 1e-3) return true;
+  }
+  return false;
+}
+
+void place_in_world(const nifti_image& image, Array& array) {
+  const bool unit_voxels = image.dx == 1 && image.dy == 1 && image.dz == 1;
+  if (image.sform_code <= 0 && image.qform_code <= 0 && unit_voxels) return;
+  array.affine =
+      in_millimetres(image.sform_code > 0 ? image.sto_xyz : image.qto_xyz, image.xyz_units);
+  if (forms_disagree(image)) array.note = "its qform and sform disagree; the sform was used";
+}
+
+}  // namespace
+
+Array read_nifti(const ArraySource& source) {
+  const Image image = read_header(source.path);
+  const Shape shape(image->dim + 1, image->dim + 1 + image->ndim);
+  const std::string dtype = dtype_of(*image);
+  const auto offset = static_cast<std::uint64_t>(image->iname_offset);
+  const Bytes file = lowercase(source.path.extension().native()) == ".gz"
+                         ? inflate(source, offset + packed_size(shape, Dtype(dtype).size()))
+                         : map_file(source.path);
+  if (offset > file.size()) bad_input("it is cut off before its values");
+  Array array =
+      packed_array(file.slice(offset, file.size() - offset), dtype, shape, Order::fortran);
+  if (image->scl_slope != 0) {
+    array.slope = image->scl_slope;
+    array.intercept = image->scl_inter;
+  }
+  place_in_world(*image, array);
+  return array;
+}
+
+}  // namespace adhex::formats

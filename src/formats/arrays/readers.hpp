@@ -1,0 +1,43 @@
+// One reader for each format. A reader's messages say "it": the caller adds the key and the file.
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/bytes.hpp"
+#include "formats/array.hpp"
+#include "formats/mapping.hpp"
+
+namespace adhex::formats {
+
+struct ArraySource {
+  std::filesystem::path path;
+  std::string member;  ///< Empty if the user named none.
+};
+
+Array read_npy(const ArraySource& source);
+Array read_npz(const ArraySource& source);
+Array read_nifti(const ArraySource& source);
+Array read_hdf5(const ArraySource& source);
+Array read_matlab(const ArraySource& source);
+Array read_csv(const ArraySource& source);
+
+Array parse_npy(const Bytes& bytes);
+Array parse_csv(std::string_view text);
+
+/// The member that the user named, or the only one.
+std::string pick_member(const ArraySource& source, const std::vector<std::string>& names);
+
+/// Room to unpack `size` bytes of a deflated file. A size that the file cannot hold is refused
+/// before any room is taken.
+inline Writable room_to_inflate(const ArraySource& source, std::uint64_t size) {
+  constexpr std::uint64_t best_ratio = 1032;
+  if (size / best_ratio > std::filesystem::file_size(source.path)) {
+    bad_input("it is cut off or damaged: it is too short for the {} bytes that it declares", size);
+  }
+  return make_scratch(size);
+}
+
+}  // namespace adhex::formats

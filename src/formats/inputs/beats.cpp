@@ -1,0 +1,180 @@
+#include "formats/inputs/beats.hpp"
+
+#include <algorithm>
+#include <cmath>
+
+#include "formats/blame.hpp"
+#include "formats/inputs/electrodes.hpp"
+
+namespace adhex::formats {
+namespace {
+
+using model::Observation;
+
+/// The cells that a sphere or a box could cover, with one to spare for rounding.
+Box cells_near(const model::Stimulus& stimulus, const Grid& grid) {
+  const bool sphere = stimulus.shape == model::Stimulus::Shape::sphere;
+  Box box;
+  for (int axis = 0; axis < 3; ++axis) {
+    const auto cell = [&](double position, int spare) {
+      const double place = std::floor((position - grid.origin[axis]) / grid.spacing[axis]) + spare;
+      return static_cast<int>(std::clamp(place, 0.0, 1.0 * grid.shape[axis]));
+    };
+    box.lo[axis] = cell(sphere ? stimulus.center[axis] - stimulus.radius : stimulus.lo[axis], -1);
+    box.hi[axis] = cell(sphere ? stimulus.center[axis] + stimulus.radius : stimulus.hi[axis], 2);
+  }
+  return box;
+}
+
+Spread covered_by_shape(const model::Stimulus& stimulus, const Cells& cells) {
+  Spread covered;
+  cells.for_each(cells_near(stimulus, cells.grid()).intersect(cells.owned()),
+                 [&](Index cell, auto) {
+                   if (stimulus.covers(cells.grid().position(cell))) ++covered.count;
+                 });
+  return covered;
+}
+
+Spread cut_region(const Field& region, const std::string& name, const Block& block) {
+  Spread covered;
+  Values values = region.read(block.cells, block.cells.owned());
+  for (double& value : values) {
+    value = is_set(value) ? 1 : 0;
+    if (value != 0) ++covered.count;
+  }
+  block.emit(name, Bytes::adopt(std::move(values)));
+  return covered;
+}
+
+/// A half goes to the even step, as in Python's and NumPy's round().
+int step_at(double time, const model::Problem& problem) {
+  return static_cast<int>(std::clamp(std::nearbyint(time / problem.dt), 0.0, 1.0 * problem.steps));
+}
+
+/// A table that could be either is a map if it has the grid's shape and no header says otherwise.
+bool holds_electrodes(const ArrayPtr& array, const Grid& grid) {
+  return array &&
+         (array->electrodes || (may_be_electrodes(*array) && !Volume::of(array, grid.shape, 1)));
+}
+
+}  // namespace
+
+BeatCutter::BeatCutter(const JobFile& file, int number, ArrayShelf& shelf,
+                       const model::Problem& problem, const std::optional<Field>& mask, int threads)
+    : spec_(file.beats[number]),
+      number_(number),
+      beat_{.offset = spec_.offset, .fit_offset = spec_.fit_offset, .held_out = file.fit.held_out} {
+  for (const StimulusSpec& stimulus : spec_.stimuli) {
+    Source& source = sources_.emplace_back();
+    source.stimulus = stimulus.stimulus;
+    if (!stimulus.region) continue;
+    source.region.emplace(*stimulus.region, shelf, problem.grid);
+    source.stimulus.region = fmt::format("region_{}_{}", number, sources_.size() - 1);
+  }
+  const auto& field = spec_.observed ? spec_.observed : spec_.cotangent;
+  if (spec_.electrodes) {
+    take_electrodes(*spec_.electrodes, shelf, problem.partition(), mask, threads);
+  } else if (spec_.observed && holds_electrodes(shelf.get(*spec_.observed), problem.grid)) {
+    take_electrodes(*spec_.observed, shelf, problem.partition(), mask, threads);
+  } else if (field) {
+    beat_.observation = spec_.cotangent ? Observation::cotangent : Observation::map;
+    observed_name_ = observed_.emplace(*field, shelf, problem.grid).name();
+    beat_.weighted = spec_.weights.has_value();
+    if (spec_.weights) weights_.emplace(*spec_.weights, shelf, problem.grid);
+  }
+}
+
+void BeatCutter::take_electrodes(const FieldSpec& spec, ArrayShelf& shelf,
+                                 const Partition& partition, const std::optional<Field>& mask,
+                                 int threads) {
+  if (spec_.weights) {
+    bad_input("{} is for a map; electrodes have theirs in a fifth column", spec_.weights->key);
+  }
+  beat_.observation = Observation::electrodes;
+  observed_name_ = describe(spec);
+  const ArrayPtr table = shelf.get(spec);
+  const PlacedElectrodes placed = blaming(observed_name_, [&] {
+    return place_electrodes(table, partition.grid, mask, spec_.electrode_reach, threads);
+  });
+  note_ = placed.note;
+  Spread times;
+  for (const model::Electrode& electrode : placed.electrodes) {
+    electrodes_[partition.block_at(partition.place_of(electrode.element))].push_back(electrode);
+    if (electrode.weight > 0 && !is_held_out(beat_, electrode.number))
+      times.add(electrode.observed);
+  }
+  times_.add(times);
+}
+
+void BeatCutter::cut_map(const Field& map, const Block& block) {
+  const Cells& cells = block.cells;
+  Values observed = map.read(cells, cells.owned());
+  Values weights = weights_ ? weights_->read(cells, cells.owned()) : Values();
+  Spread times;
+  cells.for_each(cells.owned(), [&](Index cell, std::size_t i) {
+    if (is_missing_time(observed[i])) {
+      observed[i] = NAN;
+      if (weights_) weights[i] = 0;
+      return;
+    }
+    if (weights_ && (!std::isfinite(weights[i]) || weights[i] < 0)) {
+      reject_value(*weights_, cells, cells.owned(), i,
+                   fmt::format("has {}, but a weight must be finite and 0 or more", weights[i]));
+    }
+    const bool held_out = beat_.held_out > 0 && is_held_out(beat_, cells.grid().global_index(cell));
+    if ((!weights_ || weights[i] > 0) && !held_out) times.add(observed[i]);
+  });
+  times_.add(times);
+  block.emit(model::observed_name(number_), Bytes::adopt(std::move(observed)));
+  if (weights_) block.emit(model::weights_name(number_), Bytes::adopt(std::move(weights)));
+}
+
+void BeatCutter::cut_cotangent(const Field& cotangent, const Block& block) const {
+  Values values = cotangent.read(block.cells, block.cells.owned());
+  const auto bad = std::ranges::find_if_not(values, [](double v) { return std::isfinite(v); });
+  if (bad != values.end()) {
+    reject_value(cotangent, block.cells, block.cells.owned(), bad - values.begin(),
+                 fmt::format("has {}, but a cotangent must be finite", *bad));
+  }
+  block.emit(model::observed_name(number_), Bytes::adopt(std::move(values)));
+}
+
+void BeatCutter::cut(const Block& block) {
+  for (Source& source : sources_) {
+    source.covered.add(source.region ? cut_region(*source.region, source.stimulus.region, block)
+                                     : covered_by_shape(source.stimulus, block.cells));
+  }
+  if (observed_) spec_.cotangent ? cut_cotangent(*observed_, block) : cut_map(*observed_, block);
+  if (beat_.observation == Observation::electrodes) {
+    const auto held = electrodes_.find(block.id);
+    block.emit(model::observed_name(number_),
+               held == electrodes_.end() ? Bytes() : Bytes::adopt(held->second));
+  }
+}
+
+model::Beat BeatCutter::finish(const model::Problem& problem, Notes& notes) const {
+  model::Beat beat = beat_;
+  for (const StimulusSpec& spec : spec_.stimuli) {
+    const Source& source = sources_[beat.stimuli.size()];
+    if (source.covered.total().count == 0) {
+      bad_input("{} touches no tissue; the grid spans {}",
+                source.region ? source.region->name() : spec.key, describe_extent(problem.grid));
+    }
+    model::Stimulus& stimulus = beat.stimuli.emplace_back(source.stimulus);
+    stimulus.first_step = step_at(spec.start, problem);
+    stimulus.end_step = step_at(spec.start + spec.duration, problem);
+    if (stimulus.first_step < stimulus.end_step) continue;
+    notes.push_back(fmt::format("{} is on at none of the {} steps of {} ms; its times are in ms",
+                                spec.key, problem.steps, problem.dt));
+  }
+  const bool recorded =
+      beat.observation == Observation::map || beat.observation == Observation::electrodes;
+  if (recorded && times().count == 0) {
+    bad_input("{}: no recorded time in the tissue has any weight{}", observed_name_,
+              beat.held_out > 0 ? ", once fit.held_out has taken its share" : "");
+  }
+  if (!note_.empty()) notes.push_back(observed_name_ + ": " + note_);
+  return beat;
+}
+
+}  // namespace adhex::formats

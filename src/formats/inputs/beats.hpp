@@ -1,0 +1,51 @@
+// Checks and cuts one beat's stimuli and observations.
+#pragma once
+
+#include <deque>
+#include <map>
+#include <optional>
+
+#include "formats/inputs/cutting.hpp"
+#include "model/problem.hpp"
+
+namespace adhex::formats {
+
+class BeatCutter {
+ public:
+  /// Opens the beat's arrays, and places its electrodes. `problem` has its grid and partition.
+  BeatCutter(const JobFile& file, int number, ArrayShelf& shelf, const model::Problem& problem,
+             const std::optional<Field>& mask, int threads);
+
+  void cut(const Block& block);
+
+  /// Once all blocks are cut and the time step is known: the beat, if it is sound as a whole.
+  model::Beat finish(const model::Problem& problem, Notes& notes) const;
+
+  /// The recorded times that count in the loss.
+  Spread times() const { return times_.total(); }
+
+ private:
+  struct Source {
+    model::Stimulus stimulus;
+    std::optional<Field> region;
+    Tally covered;
+  };
+
+  void take_electrodes(const FieldSpec& spec, ArrayShelf& shelf, const Partition& partition,
+                       const std::optional<Field>& mask, int threads);
+  void cut_map(const Field& map, const Block& block);
+  void cut_cotangent(const Field& cotangent, const Block& block) const;
+
+  const BeatSpec& spec_;
+  int number_;
+  model::Beat beat_;
+  std::deque<Source> sources_;
+  std::optional<Field> observed_;
+  std::optional<Field> weights_;
+  std::map<BlockId, std::vector<model::Electrode>> electrodes_;
+  std::string observed_name_;
+  std::string note_;
+  Tally times_;
+};
+
+}  // namespace adhex::formats

@@ -1,0 +1,187 @@
+#include "formats/inputs/electrodes.hpp"
+
+#include <algorithm>
+#include <cmath>
+
+#include "formats/limits.hpp"
+#include "formats/parallel.hpp"
+
+namespace adhex::formats {
+namespace {
+
+/// mm. A smaller move is rounding.
+constexpr double no_move = 1e-9;
+
+struct Spot {
+  Index element;
+  Point fraction;
+  double distance;
+};
+
+class Locator {
+ public:
+  Locator(const Grid& grid, const std::optional<Field>& mask) : grid_(grid), mask_(mask) {}
+
+  std::optional<Spot> nearest(const Point& position, double reach) const {
+    reach += no_move;
+    for (double radius = no_move;; radius = std::max(2 * radius, std::ranges::min(grid_.spacing))) {
+      const auto spot = nearest_within(position, std::min(radius, reach));
+      if (spot || radius >= reach) return spot;
+    }
+  }
+
+ private:
+  double in_cells(const Point& position, int axis) const {
+    return (position[axis] - grid_.origin[axis]) / grid_.spacing[axis];
+  }
+
+  Box elements_near(const Point& position, double radius) const {
+    Box box;
+    for (int axis = 0; axis < 3; ++axis) {
+      const double elements = grid_.shape[axis] - (grid_.wraps(axis) ? 0 : 1);
+      // Without a mask the nearest element is known, and only its distance is in doubt.
+      const double cells = mask_ ? radius / grid_.spacing[axis] : 0;
+      const auto element = [&](double shift) {
+        const double place = std::floor(in_cells(position, axis) + shift);
+        return static_cast<int>(std::clamp(place, 0.0, elements - 1));
+      };
+      box.lo[axis] = element(-cells);
+      box.hi[axis] = element(cells) + 1;
+    }
+    return box;
+  }
+
+  Spot spot_in(const Index& element, const Point& position) const {
+    Spot spot{element, {}, 0};
+    Point gap{};
+    for (int axis = 0; axis < 3; ++axis) {
+      const double offset = in_cells(position, axis) - element[axis];
+      spot.fraction[axis] = std::clamp(offset, 0.0, 1.0);
+      gap[axis] = (offset - spot.fraction[axis]) * grid_.spacing[axis];
+      if (grid_.thin(axis)) spot.fraction[axis] = 0;
+    }
+    spot.distance = std::sqrt(squared_distance(gap, {}));
+    return spot;
+  }
+
+  std::optional<Spot> nearest_within(const Point& position, double radius) const {
+    const Box elements = elements_near(position, radius);
+    const Box corners{elements.lo, elements.hi + Index{1, 1, 1}};
+    const Values tissue = mask_ ? mask_->read(corners) : Values(corners.size(), 1.0);
+    std::optional<Spot> best;
+    elements.for_each([&](Index element) {
+      if (!is_set(tissue[corners.index(element)])) return;
+      const Spot spot = spot_in(element, position);
+      if (spot.distance > radius || (best && spot.distance >= best->distance)) return;
+      bool active = true;
+      element_corners.for_each([&](Index corner) {
+        active = active && is_set(tissue[corners.index(element + corner)]);
+      });
+      if (active) best = spot;
+    });
+    return best;
+  }
+
+  const Grid& grid_;
+  const std::optional<Field>& mask_;
+};
+
+/// Names the unit that would bring a far electrode into the grid.
+std::string hint_on_units(const Grid& grid, const Point& position) {
+  for (const auto& [unit, to_mm] :
+       {std::pair{"micrometres", 1e-3}, {"cm", 10.0}, {"metres", 1e3}}) {
+    bool inside = to_mm > 1 || squared_distance(position, {}) > 500 * 500;
+    for (int axis = 0; axis < 3; ++axis) {
+      const double cell = (position[axis] * to_mm - grid.origin[axis]) / grid.spacing[axis];
+      inside = inside && cell > -1 && cell < grid.shape[axis];
+    }
+    if (inside) return fmt::format("; positions are in mm, and these may be in {}", unit);
+  }
+  return {};
+}
+
+struct Recording {
+  std::int32_t number;
+  Point position;
+  double time;
+  double weight;
+};
+
+void check(const Recording& recording) {
+  const auto& [number, position, time, weight] = recording;
+  if (!std::isfinite(squared_distance(position, {}))) {
+    bad_input("electrode {} has a time but no position: {}", number + 1, describe(position));
+  }
+  if (!std::isfinite(weight) || weight < 0) {
+    bad_input("electrode {} has the weight {}; it must be 0 or more", number + 1, weight);
+  }
+}
+
+std::vector<Recording> recordings(const ArrayPtr& listed) {
+  const ArrayPtr& table = listed->trimmed ? listed->trimmed : listed;
+  const Shape& shape = table->view.shape;
+  if (!may_be_electrodes(*table)) {
+    bad_input("it has the shape {}, but electrodes are rows of x, y, z, lat and perhaps weight",
+              to_string(shape));
+  }
+  if (shape[0] > most_electrodes)
+    bad_input("it is past the limit of {} electrodes", most_electrodes);
+  const Box cells{{}, {static_cast<int>(shape[0]), static_cast<int>(shape[1]), 1}};
+  Values values(cells.size());
+  if (const auto volume = Volume::of(table, cells.hi, 1)) volume->read(cells, cells, values.data());
+  std::vector<Recording> found;
+  for (std::int32_t i = 0; i < shape[0]; ++i) {
+    const double* row = &values[i * shape[1]];
+    if (is_missing_time(row[3])) continue;
+    found.push_back({i, {row[0], row[1], row[2]}, row[3], shape[1] == 5 ? row[4] : 1});
+    check(found.back());
+  }
+  return found;
+}
+
+std::string note_on_moves(Values moves, const std::vector<Recording>& recorded) {
+  const auto farthest = recorded[std::ranges::max_element(moves) - moves.begin()].number + 1;
+  std::erase_if(moves, [](double distance) { return distance <= no_move; });
+  if (moves.empty()) return {};
+  std::ranges::sort(moves);
+  return fmt::format(
+      "{} of {} electrodes were moved onto the tissue, by a median of {:.3g} mm and at most "
+      "{:.3g} mm (electrode {})",
+      moves.size(), recorded.size(), moves[moves.size() / 2], moves.back(), farthest);
+}
+
+}  // namespace
+
+bool is_missing_time(double time) {
+  return !std::isfinite(time) || time == -10000 || time == -9999;
+}
+
+bool may_be_electrodes(const Array& array) {
+  const Shape& shape = (array.trimmed ? *array.trimmed : array).view.shape;
+  return !array.affine && shape.size() == 2 && (shape[1] == 4 || shape[1] == 5);
+}
+
+PlacedElectrodes place_electrodes(const ArrayPtr& table, const Grid& grid,
+                                  const std::optional<Field>& mask, double reach, int threads) {
+  const std::vector<Recording> recorded = recordings(table);
+  if (recorded.empty()) bad_input("no electrode has a time");
+  const Locator locator(grid, mask);
+  std::vector<model::Electrode> placed(recorded.size());
+  Values moves(recorded.size());
+  parallel_for(recorded.size(), threads, [&](std::size_t i) {
+    const auto& [number, position, time, weight] = recorded[i];
+    const auto spot = locator.nearest(position, reach);
+    if (!spot) {
+      bad_input(
+          "electrode {} at {} is more than electrode_reach = {} mm from the tissue; the grid "
+          "spans {}{}",
+          number + 1, describe(position), reach, describe_extent(grid),
+          hint_on_units(grid, position));
+    }
+    placed[i] = {spot->element, number, spot->fraction, time, weight};
+    moves[i] = spot->distance;
+  });
+  return {std::move(placed), note_on_moves(std::move(moves), recorded)};
+}
+
+}  // namespace adhex::formats

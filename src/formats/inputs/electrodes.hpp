@@ -1,0 +1,28 @@
+// Puts each electrode in an active element: the one that holds it, or else the nearest.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "formats/inputs/field.hpp"
+#include "model/problem.hpp"
+
+namespace adhex::formats {
+
+/// NaN, the infinities, and the numbers that mapping systems write for "no time".
+bool is_missing_time(double time);
+
+/// Whether it has the form of a list of x, y, z, time and perhaps weight.
+bool may_be_electrodes(const Array& array);
+
+struct PlacedElectrodes {
+  std::vector<model::Electrode> electrodes;  ///< Those with a time, in the user's order.
+  std::string note;                          ///< How many were moved, and how far.
+};
+
+/// An electrode that is farther than `reach` from the tissue is bad input.
+PlacedElectrodes place_electrodes(const ArrayPtr& table, const Grid& grid,
+                                  const std::optional<Field>& mask, double reach, int threads);
+
+}  // namespace adhex::formats

@@ -1,0 +1,143 @@
+#include "formats/inputs/field.hpp"
+
+#include <algorithm>
+#include <cmath>
+
+#include "formats/blame.hpp"
+#include "formats/text.hpp"
+
+namespace adhex::formats {
+namespace {
+
+Shape wanted_shape(const Grid& grid, int components) {
+  Shape shape(grid.shape.begin(), grid.shape.end());
+  if (components > 1) shape.push_back(components);
+  return shape;
+}
+
+std::string hint_on_axes(Shape found, Shape wanted) {
+  std::erase(found, 1);
+  std::erase(wanted, 1);
+  return std::ranges::is_permutation(found, wanted) ? "; its axes seem to be in another order" : "";
+}
+
+}  // namespace
+
+ArrayPtr ArrayShelf::get(const FieldSpec& spec) {
+  if (spec.array() == nullptr) return nullptr;
+  ArrayPtr& array = open_[*spec.array()];
+  if (!array) {
+    array = blaming(describe(spec), [&] { return open_array(folder_ / *spec.array()); });
+    if (!array->note.empty()) notes_.push_back(describe(spec) + ": " + array->note);
+  }
+  return array;
+}
+
+std::string describe(const FieldSpec& spec) {
+  if (spec.array() == nullptr) return spec.key;
+  return fmt::format("{} ({})", spec.key, excerpt(*spec.array(), 200));
+}
+
+std::string describe(const Point& point) {
+  return fmt::format("({:.6g}, {:.6g}, {:.6g})", point[0], point[1], point[2]);
+}
+
+std::string describe(const Grid& grid, const Index& cell) {
+  const Index at = grid.wrap(cell);
+  return fmt::format("cell [{}, {}, {}] at {} mm", at[0], at[1], at[2],
+                     describe(grid.position(at)));
+}
+
+std::string describe_extent(const Grid& grid) {
+  return fmt::format("{} to {} mm", describe(grid.origin),
+                     describe(grid.position(grid.shape - Index{1, 1, 1})));
+}
+
+Field::Field(const FieldSpec& spec, ArrayShelf& shelf, const Grid& grid, int components)
+    : name_(describe(spec)), grid_(grid), components_(components) {
+  const ArrayPtr array = shelf.get(spec);
+  if (!array) {
+    number_ = *spec.number();
+    return;
+  }
+  blaming(name_, [&] { array->affine ? take_image(array, *array->affine) : take_array(array); });
+}
+
+void Field::take_array(const ArrayPtr& array) {
+  volume_ = Volume::of(array, grid_.shape, components_);
+  if (!volume_ && array->trimmed) volume_ = Volume::of(array->trimmed, grid_.shape, components_);
+  if (volume_) return;
+  const Shape wanted = wanted_shape(grid_, components_);
+  bad_input("it has the shape {}, but the grid needs {}{}", to_string(array->view.shape),
+            to_string(wanted), hint_on_axes(array->view.shape, wanted));
+}
+
+void Field::take_image(const ArrayPtr& array, const Affine& affine) {
+  const auto shape = Volume::own_shape(*array, components_);
+  const auto volume = shape ? Volume::of(array, *shape, components_) : std::nullopt;
+  if (!shape || !volume) {
+    bad_input("it has the shape {}, where (x, y, z{}) is needed", to_string(array->view.shape),
+              components_ > 1 ? ", 3" : "");
+  }
+  const ImageFrame& frame = image_.emplace(*volume, affine).frame();
+  coincides_ = frame.coincides(grid_);
+  // An array that was saved with a careless affine would be sampled in one corner only.
+  const Grid own = frame.covering_grid(frame.spacing());
+  const bool in_place = coincides_ && squared_distance(own.origin, grid_.origin) <
+                                          squared_distance(own.spacing, {}) / 100;
+  if (*shape == grid_.shape && !in_place) {
+    bad_input(
+        "it has the grid's shape but not its place: its voxels of {} mm span {}, and the grid's "
+        "cells of {} mm span {}; correct its affine or [grid]",
+        describe(own.spacing), describe_extent(own), describe(grid_.spacing),
+        describe_extent(grid_));
+  }
+}
+
+void Field::sample(const CellRun& run, double* out) const {
+  for (int z = 0; z < run.count; ++z, out += components_) {
+    if (!image_) {
+      std::fill_n(out, components_, number_);
+    } else if (!image_->read(grid_.position(run.first + Index{0, 0, z}), out)) {
+      std::fill_n(out, components_, NAN);
+    }
+  }
+}
+
+Values Field::read(const Box& box) const {
+  Values values(box.size() * components_);
+  if (!volume_) {
+    Box{box.lo, {box.hi[0], box.hi[1], box.lo[2] + 1}}.for_each([&](Index first) {
+      sample({first, box.extent(2)}, &values[box.index(first) * components_]);
+    });
+    return values;
+  }
+  // Each period of the grid that the box meets is one straight read.
+  const Partition whole{grid_};
+  const Index one{1, 1, 1};
+  Box{whole.place_of(box.lo), whole.place_of(box.hi - one) + one}.for_each([&](Index place) {
+    const Box period = whole.box_at(place);
+    volume_->read(box.intersect(period).shifted(-period.lo), box.shifted(-period.lo),
+                  values.data());
+  });
+  return values;
+}
+
+Values Field::read(const Cells& cells, const Box& box) const {
+  Values values = volume_ ? read(box) : Values(box.size() * components_);
+  double* next = values.data();
+  cells.for_each_run(box, [&](const CellRun& run) {
+    const double* dense = &values[box.index(run.first) * components_];
+    const std::size_t count = static_cast<std::size_t>(run.count) * components_;
+    if (!volume_) {
+      sample(run, next);
+    } else if (next != dense) {
+      std::copy_n(dense, count, next);
+    }
+    next += count;
+  });
+  values.resize(next - values.data());
+  return values;
+}
+
+}  // namespace adhex::formats

@@ -1,0 +1,99 @@
+#include "formats/inputs/find_grid.hpp"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <cmath>
+
+#include "formats/blame.hpp"
+#include "formats/inputs/electrodes.hpp"
+#include "formats/limits.hpp"
+
+namespace adhex::formats {
+namespace {
+
+/// An array that could say where the grid is.
+struct Witness {
+  std::string name;
+  ArrayPtr array;
+  Index shape;
+  std::optional<ImageFrame> frame;
+};
+
+std::vector<Witness> witnesses(const JobFile& file, ArrayShelf& shelf) {
+  std::vector<Witness> found;
+  const auto hear = [&](const std::optional<FieldSpec>& spec, int components = 1) {
+    const ArrayPtr array = spec ? shelf.get(*spec) : nullptr;
+    const auto shape = array ? Volume::own_shape(*array, components) : std::nullopt;
+    if (!spec || !shape || array->electrodes) return;
+    Witness& witness = found.emplace_back(Witness{describe(*spec), array, *shape});
+    if (array->affine)
+      blaming(witness.name, [&] { witness.frame.emplace(*array->affine, *shape); });
+  };
+  hear(file.grid.mask);
+  for (const auto& parameter : file.parameters) hear(parameter.second);
+  hear(file.fibres, 3);
+  hear(file.fit.regions);
+  for (const BeatSpec& beat : file.beats) {
+    for (const StimulusSpec& stimulus : beat.stimuli) hear(stimulus.region);
+    hear(beat.weights);
+    hear(beat.cotangent);
+    const ArrayPtr observed = beat.observed ? shelf.get(*beat.observed) : nullptr;
+    if (observed && !may_be_electrodes(*observed)) hear(beat.observed);
+  }
+  return found;
+}
+
+Index shape_from(const Witness& witness, const Grid& grid, bool origin_given) {
+  if (witness.array->trimmed) {
+    bad_input("{} has empty rows or columns, so its shape is {} or {}; give grid.shape",
+              witness.name, to_string(witness.array->view.shape),
+              to_string(witness.array->trimmed->view.shape));
+  }
+  if (!witness.frame) return witness.shape;
+  Grid cover = witness.frame->covering_grid(grid.spacing);
+  for (int axis = 0; origin_given && axis < 3; ++axis) {
+    if (cover.thin(axis)) continue;
+    const double more = std::round((cover.origin[axis] - grid.origin[axis]) / grid.spacing[axis]);
+    cover.shape[axis] = static_cast<int>(std::clamp(cover.shape[axis] + more, 1.0, 1e9));
+  }
+  return cover.shape;
+}
+
+void check_shape(const Index& shape) {
+  if (std::ranges::max(shape) > limits::cells_per_axis || Box{{}, shape}.size() > limits::cells) {
+    bad_input("grid.shape [{}] is past the limit of {} cells, or {} along an axis",
+              fmt::join(shape, ", "), limits::cells, limits::cells_per_axis);
+  }
+}
+
+/// That of the first image that the grid tiles.
+Point origin_from(const std::vector<Witness>& heard, const Grid& grid) {
+  for (const Witness& witness : heard) {
+    if (!witness.frame) continue;
+    const Grid cover = witness.frame->covering_grid(grid.spacing);
+    if (cover.shape == grid.shape) return cover.origin;
+  }
+  return {};
+}
+
+}  // namespace
+
+Grid find_grid(const JobFile& file, ArrayShelf& shelf) {
+  const GridSpec& spec = file.grid;
+  const std::vector<Witness> heard = witnesses(file, shelf);
+  std::optional<Point> spacing = spec.spacing;
+  for (const Witness& witness : heard) {
+    if (!spacing && witness.frame) spacing = witness.frame->spacing();
+  }
+  if (!spacing) bad_input("grid.spacing is missing; it is in mm");
+  if (!spec.shape && heard.empty()) bad_input("grid.shape is missing, and no array gives it");
+  Grid grid{
+      .spacing = *spacing, .origin = spec.origin.value_or(Point{}), .periodic = spec.periodic};
+  grid.shape = spec.shape ? *spec.shape : shape_from(heard.front(), grid, spec.origin.has_value());
+  check_shape(grid.shape);
+  if (!spec.origin) grid.origin = origin_from(heard, grid);
+  return grid;
+}
+
+}  // namespace adhex::formats

@@ -1,0 +1,139 @@
+#include "formats/inputs/image.hpp"
+
+#include <algorithm>
+#include <cmath>
+
+namespace adhex::formats {
+namespace {
+
+/// In voxels. It puts a point on the face between two voxels in the upper one, whatever rounding
+/// has done to it.
+constexpr double slack = 1e-6;
+
+Point transformed(const Affine& m, const Point& p) {
+  const auto row = [&](int i) {
+    return m[i][0] * p[0] + m[i][1] * p[1] + m[i][2] * p[2] + m[i][3];
+  };
+  return {row(0), row(1), row(2)};
+}
+
+Point as_point(const Index& cell) { return {1.0 * cell[0], 1.0 * cell[1], 1.0 * cell[2]}; }
+
+double cofactor(const Affine& m, int row, int column) {
+  const auto at = [&](int down, int right) { return m[(row + down) % 3][(column + right) % 3]; };
+  return at(1, 1) * at(2, 2) - at(1, 2) * at(2, 1);
+}
+
+}  // namespace
+
+double squared_distance(const Point& a, const Point& b) {
+  const auto square = [&](int axis) { return (a[axis] - b[axis]) * (a[axis] - b[axis]); };
+  return square(0) + square(1) + square(2);
+}
+
+ImageFrame::ImageFrame(const Affine& affine, const Index& shape)
+    : to_world_(affine), shape_(shape) {
+  double determinant = 0;
+  for (int j = 0; j < 3; ++j) determinant += affine[0][j] * cofactor(affine, 0, j);
+  if (!std::isnormal(determinant)) bad_input("its affine gives its voxels no volume");
+  for (int i = 0; i < 3; ++i) {
+    for (int j = 0; j < 3; ++j) {
+      to_voxel_[i][j] = cofactor(affine, j, i) / determinant;
+      to_voxel_[i][3] -= to_voxel_[i][j] * affine[j][3];
+    }
+    if (!std::isfinite(to_voxel_[i][3])) bad_input("its affine cannot be inverted");
+  }
+}
+
+Point ImageFrame::position(const Point& voxel) const { return transformed(to_world_, voxel); }
+Point ImageFrame::voxel(const Point& position) const { return transformed(to_voxel_, position); }
+
+Point ImageFrame::spacing() const {
+  Point lengths;
+  for (int axis = 0; axis < 3; ++axis) {
+    const auto& row = to_world_[axis];
+    const auto size = [](double entry) { return std::abs(entry); };
+    const auto j = std::ranges::max_element(row.begin(), row.begin() + 3, {}, size) - row.begin();
+    lengths[axis] =
+        std::sqrt(squared_distance({to_world_[0][j], to_world_[1][j], to_world_[2][j]}, {}));
+  }
+  return lengths;
+}
+
+Grid ImageFrame::covering_grid(const Point& spacing) const {
+  Grid grid{.spacing = spacing};
+  for (int axis = 0; axis < 3; ++axis) {
+    double lowest_centre = to_world_[axis][3];
+    double centres = 0;
+    double voxel = 0;
+    for (int j = 0; j < 3; ++j) {
+      lowest_centre += std::min(to_world_[axis][j] * (shape_[j] - 1), 0.0);
+      centres += std::abs(to_world_[axis][j]) * (shape_[j] - 1);
+      voxel += std::abs(to_world_[axis][j]);
+    }
+    const bool sheet = centres == 0;
+    const double cells = sheet ? 1 : std::round((centres + voxel) / spacing[axis]);
+    grid.shape[axis] = static_cast<int>(std::clamp(cells, 1.0, 1e9));
+    grid.origin[axis] = lowest_centre + (sheet ? 0 : (spacing[axis] - voxel) / 2);
+  }
+  return grid;
+}
+
+bool ImageFrame::coincides(const Grid& grid) const {
+  const Point own = spacing();
+  const Point first = voxel(grid.origin);
+  for (int axis = 0; axis < 3; ++axis) {
+    if (!grid.thin(axis) && std::abs(own[axis] / grid.spacing[axis] - 1) > 1e-5) return false;
+    if (std::abs(first[axis] - std::round(first[axis])) > 1e-2) return false;
+  }
+  return true;
+}
+
+Box ImageFrame::near(const Point& position, double reach) const {
+  const Point centre = voxel(position);
+  Box box;
+  for (int i = 0; i < 3; ++i) {
+    const auto& row = to_voxel_[i];
+    const double voxels = reach * std::sqrt(squared_distance({row[0], row[1], row[2]}, {})) + slack;
+    const auto inside = [&](double place) {
+      return static_cast<int>(place > 0 ? std::min(place, 1.0 * shape_[i]) : 0);
+    };
+    box.lo[i] = inside(std::ceil(centre[i] - voxels));
+    box.hi[i] = inside(std::floor(centre[i] + voxels) + 1);
+  }
+  return box;
+}
+
+bool Image::read(const Point& position, double* out) const {
+  const Point place = frame_.voxel(position);
+  Index voxel;
+  for (int i = 0; i < 3; ++i) {
+    const double from_face = place[i] + (0.5 + slack);
+    if (!(from_face >= 0 && from_face < volume_.box().hi[i] + 2 * slack)) return false;
+    voxel[i] = std::min(static_cast<int>(from_face), volume_.box().hi[i] - 1);
+  }
+  volume_.read(voxel, out);
+  return true;
+}
+
+std::optional<double> Image::read_nearest(const Point& position, double reach,
+                                          bool (*usable)(const double*), Point& out) const {
+  // Nearly every search ends within a voxel or two, so it starts small.
+  for (double radius = std::ranges::min(frame_.spacing()) * 1.5;; radius *= 2) {
+    radius = std::min(radius, reach);
+    std::optional<double> best;
+    frame_.near(position, radius).for_each([&](Index voxel) {
+      const double squared = squared_distance(position, frame_.position(as_point(voxel)));
+      if (squared > radius * radius || (best && squared >= *best)) return;
+      Point values{};
+      volume_.read(voxel, values.data());
+      if (!usable(values.data())) return;
+      best = squared;
+      out = values;
+    });
+    if (best) return std::sqrt(*best);
+    if (radius == reach || radius == 0) return std::nullopt;
+  }
+}
+
+}  // namespace adhex::formats

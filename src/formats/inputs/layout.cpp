@@ -1,0 +1,142 @@
+#include "formats/inputs/layout.hpp"
+
+#include <algorithm>
+#include <span>
+
+#include "formats/limits.hpp"
+#include "formats/parallel.hpp"
+#include "formats/prepare.hpp"
+
+namespace adhex::formats {
+namespace {
+
+model::BlockInfo block_info(const model::Problem& problem, BlockId id, const Cells& cells) {
+  return {id, cells.owned_count(), cells.padded_count(), equation_of(problem).stored_cells(cells)};
+}
+
+int ghost_depth(const model::Problem& problem) {
+  return equation_of(problem).info().radius * problem.round_steps;
+}
+
+/// Empty if the block has no tissue.
+Bytes cut_mask(const model::Problem& problem, BlockId id, const Field& mask) {
+  const Box owned = problem.partition().box(id);
+  const Values values = mask.read(Cells::mask_box(problem.grid, owned, ghost_depth(problem)));
+  if (std::ranges::none_of(values, is_set)) return {};
+  const double* next = values.data();
+  return Cells::pack_mask(problem.grid, owned, ghost_depth(problem),
+                          [&](Index /*in C order*/) { return is_set(*next++); });
+}
+
+/// How many parts of about `side` cells an axis has.
+int parts(int cells, int side) { return std::max((cells + side / 2) / side, 1); }
+
+}  // namespace
+
+void check_partition(const Partition& partition) {
+  Box largest;
+  for (int axis = 0; axis < 3; ++axis) {
+    const int cells = partition.grid.shape[axis];
+    const int count = partition.counts[axis];
+    if (count > cells) {
+      bad_input("grid.blocks cuts {} cells along {} into {} blocks", cells, "xyz"[axis], count);
+    }
+    largest.hi[axis] = (cells + count - 1) / count;
+  }
+  if (partition.blocks().size() > limits::blocks) {
+    bad_input("grid.blocks makes {} blocks, past the limit of {}", partition.blocks().size(),
+              limits::blocks);
+  }
+  if (largest.size() > limits::cells_per_block) {
+    bad_input("grid.blocks makes blocks of {} cells, past the limit of {}", largest.size(),
+              limits::cells_per_block);
+  }
+}
+
+const model::Equation& equation_of(const model::Problem& problem) {
+  const model::Equation* equation = model::find_equation(problem.model);
+  if (equation == nullptr) bad_input("the model \"{}\" is not installed here", problem.model);
+  return *equation;
+}
+
+Cells block_cells(const model::Problem& problem, BlockId block, const Bytes& mask) {
+  return {problem.grid, problem.partition().box(block), ghost_depth(problem), mask};
+}
+
+std::vector<Bytes> find_blocks(model::Problem& problem, const std::optional<Field>& mask,
+                               int threads) {
+  if (!mask) {
+    problem.blocks = solid_blocks(problem);
+    return std::vector<Bytes>(problem.blocks.size());
+  }
+  std::vector<Bytes> masks(problem.partition().blocks().size());
+  problem.blocks.assign(masks.size(), {});
+  parallel_for(masks.size(), threads, [&](std::size_t id) {
+    const Bytes bits = cut_mask(problem, id, *mask);
+    if (bits.empty()) return;
+    problem.blocks[id] = block_info(problem, id, block_cells(problem, id, bits));
+    if (problem.blocks[id].cells != 0) masks[id] = bits;
+  });
+  std::erase_if(problem.blocks, [](const model::BlockInfo& block) { return block.cells == 0; });
+  std::erase_if(masks, [](const Bytes& bits) { return bits.empty(); });
+  if (masks.empty()) {
+    bad_input("{} leaves nothing to simulate in {}: no 2 x 2 x 2 cells are all tissue",
+              mask->name(), describe_extent(problem.grid));
+  }
+  return masks;
+}
+
+std::vector<model::BlockInfo> solid_blocks(const model::Problem& problem) {
+  const Partition partition = problem.partition();
+  std::map<std::array<Index, 3>, model::BlockInfo> known;
+  std::vector<model::BlockInfo> blocks;
+  for (BlockId id = 0; id < partition.blocks().size(); ++id) {
+    const Box owned = partition.box(id);
+    const Box around = Cells::mask_box(problem.grid, owned, ghost_depth(problem));
+    const auto [entry, is_new] =
+        known.try_emplace({owned.shape(), owned.lo - around.lo, around.shape()});
+    if (is_new) entry->second = block_info(problem, id, block_cells(problem, id, {}));
+    blocks.emplace_back(entry->second).id = id;
+  }
+  return blocks;
+}
+
+Index default_blocks(const Index& shape) {
+  // Large blocks spend less on ghosts, and many blocks spread over more cores. So the sides are
+  // the largest that still leave enough blocks, and larger grids ask for more of those.
+  struct Choice {
+    Index sides;
+    std::size_t fewest_blocks;
+  };
+  constexpr std::array<Choice, 8> solids{{{{256, 256, 128}, 2048},
+                                          {{128, 128, 128}, 1024},
+                                          {{128, 128, 64}, 512},
+                                          {{128, 64, 64}, 512},
+                                          {{64, 64, 64}, 32},
+                                          {{64, 32, 64}, 32},
+                                          {{32, 32, 64}, 16},
+                                          {{32, 32, 32}, 0}}};
+  constexpr std::array<Choice, 3> sheets{
+      {{{1024, 1024, 1024}, 512}, {{256, 256, 256}, 128}, {{128, 128, 128}, 0}}};
+  Index counts{};
+  const bool sheet = std::ranges::min(shape) == 1;
+  for (const Choice& choice : sheet ? std::span<const Choice>(sheets) : solids) {
+    for (int axis = 0; axis < 3; ++axis) counts[axis] = parts(shape[axis], choice.sides[axis]);
+    if (Box{{}, counts}.size() >= choice.fewest_blocks) break;
+  }
+  return counts;
+}
+
+int default_round_steps(const model::Problem& problem) {
+  const model::EquationInfo& info = equation_of(problem).info();
+  const Grid& grid = problem.grid;
+  int steps = info.round_steps;
+  for (int axis = 0; axis < 3; ++axis) {
+    if (grid.thin(axis) || (problem.block_counts[axis] == 1 && !grid.periodic[axis])) continue;
+    // The ghosts of both sides together are no deeper than half the block.
+    steps = std::min(steps, grid.shape[axis] / problem.block_counts[axis] / (4 * info.radius));
+  }
+  return std::max(steps, 1);
+}
+
+}  // namespace adhex::formats

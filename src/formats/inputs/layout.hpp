@@ -1,0 +1,22 @@
+// A job's blocks, and which of their cells are simulated.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "formats/inputs/field.hpp"
+#include "model/equation.hpp"
+
+namespace adhex::formats {
+
+/// Refuses a partition that the grid or the limits don't allow.
+void check_partition(const Partition& partition);
+
+const model::Equation& equation_of(const model::Problem& problem);
+Cells block_cells(const model::Problem& problem, BlockId block, const Bytes& mask);
+
+/// Fills Problem::blocks, and gives each one's piece of the mask, empty if there is no mask.
+std::vector<Bytes> find_blocks(model::Problem& problem, const std::optional<Field>& mask,
+                               int threads);
+
+}  // namespace adhex::formats

@@ -1,0 +1,219 @@
+#include "formats/inputs/parameters.hpp"
+
+#include <algorithm>
+#include <cmath>
+
+#include "formats/inputs/fibre.hpp"
+#include "formats/inputs/layout.hpp"
+
+namespace adhex::formats {
+namespace {
+
+/// A fitted value at a bound has been through exp(log(bound)), and may be a first guess again.
+constexpr double bound_slack = 1e-9;
+
+bool is_number(const double* value) { return !std::isnan(*value); }
+bool is_direction(const double* f) { return unit_fibre({f[0], f[1], f[2]}).has_value(); }
+
+fit::Unknown* mover_of(const std::string& parameter, fit::Settings& settings) {
+  for (fit::Unknown& unknown : settings.unknowns) {
+    if (std::ranges::count(unknown.targets, parameter) != 0) return &unknown;
+  }
+  return nullptr;
+}
+
+bool is_factor(const fit::Unknown& unknown) { return unknown.name != unknown.targets.front(); }
+
+/// More conductivity never steadies a step. Of other parameters that is not known.
+bool worst_at_upper_bound(const fit::Unknown& unknown) {
+  return unknown.targets.front().starts_with("sigma_");
+}
+
+std::string advice_on_images(const Field& field, double reach) {
+  if (field.resampled() == nullptr) return {};
+  return fmt::format(
+      " (the image is resampled: a cell outside it or in a {} voxel takes the "
+      "nearest other voxel within wall_reach = {} mm)",
+      field.components() == 1 ? "NaN" : "zero or NaN", reach);
+}
+
+}  // namespace
+
+ParameterCutter::ParameterCutter(const JobFile& file, ArrayShelf& shelf, Job& job)
+    : file_(file), job_(job) {
+  model::Problem& problem = job.problem;
+  if (file.fibres) sources_.emplace_back(Field(*file.fibres, shelf, problem.grid, 3));
+  for (const model::ParameterInfo& info : equation_of(problem).info().parameters) {
+    fit::Unknown* unknown = mover_of(info.name, job.fit);
+    const bool wanted = job.kind != JobKind::fit && job.kind != JobKind::forward &&
+                        std::ranges::count(file.differentiate, info.name) != 0;
+    problem.parameters.push_back({info.name, std::nullopt, wanted || unknown != nullptr});
+    const auto spec = file.parameters.find(info.name);
+    if (spec == file.parameters.end()) continue;
+    if (spec->second.number() != nullptr && unknown == nullptr) {
+      problem.parameters.back().uniform = *spec->second.number();
+    } else {
+      sources_.emplace_back(Field(spec->second, shelf, problem.grid), &info, unknown);
+    }
+  }
+}
+
+void ParameterCutter::borrow_at_walls(Source& source, const Cells& cells, Values& values) const {
+  const int components = source.field.components();
+  const auto usable = components == 1 ? is_number : is_direction;
+  Spread borrowed;
+  cells.for_each(cells.padded(), [&](Index cell, std::size_t i) {
+    if (usable(&values[i * components])) return;
+    Point found{};
+    const auto distance = source.field.resampled()->read_nearest(cells.grid().position(cell),
+                                                                 file_.wall_reach, usable, found);
+    if (!distance) {
+      reject_value(source.field, cells, cells.padded(), i,
+                   "has no value" + advice_on_images(source.field, file_.wall_reach));
+    }
+    std::copy_n(found.begin(), components, &values[i * components]);
+    if (cells.owned().contains(cell)) borrowed.add(*distance);
+  });
+  source.borrowed.add(borrowed);
+}
+
+Values ParameterCutter::read(Source& source, const Cells& cells) const {
+  Values values = source.field.read(cells, cells.padded());
+  if (source.field.resampled() != nullptr) borrow_at_walls(source, cells, values);
+  return values;
+}
+
+Values ParameterCutter::read_scalar(Source& source, const Cells& cells) const {
+  Values values = read(source, cells);
+  const bool positive = source.info->positive || source.unknown != nullptr;
+  const bool bounded = source.unknown != nullptr && !is_factor(*source.unknown);
+  const auto [lower, upper] = bounded ? source.unknown->bounds : std::array<double, 2>{};
+  const auto reject = [&](std::size_t i, const std::string& rule) {
+    reject_value(source.field, cells, cells.padded(), i,
+                 fmt::format("has {}, {}", values[i], rule));
+  };
+  Spread spread;
+  for (std::size_t i = 0; i < values.size(); ++i) {
+    const double value = values[i];
+    if (!std::isfinite(value) || (positive && value <= 0)) {
+      reject(i, fmt::format("but {} must be {}{}", source.info->name,
+                            positive ? "finite and above 0" : "finite",
+                            advice_on_images(source.field, file_.wall_reach)));
+    }
+    if (bounded && (value < lower * (1 - bound_slack) || value > upper * (1 + bound_slack))) {
+      reject(i, fmt::format("which is outside fit.bounds.{} = [{}, {}]", source.info->name, lower,
+                            upper));
+    }
+    spread.add(value);
+  }
+  source.values.add(spread);
+  return values;
+}
+
+void ParameterCutter::cut_fibres(Source& source, const Block& block, Fields& padded) const {
+  const Values vectors = read(source, block.cells);
+  std::array<Values, 3> parts;
+  for (Values& part : parts) part.resize(block.cells.padded_count());
+  for (std::size_t i = 0; i < parts[0].size(); ++i) {
+    const Point given{vectors[3 * i], vectors[3 * i + 1], vectors[3 * i + 2]};
+    const auto fibre = unit_fibre(given);
+    if (!fibre) {
+      reject_value(source.field, block.cells, block.cells.padded(), i,
+                   fmt::format("has {}, but a fibre must be finite and not zero", describe(given)));
+    }
+    for (int axis = 0; axis < 3; ++axis) parts[axis][i] = (*fibre)[axis];
+  }
+  for (int axis = 0; axis < 3; ++axis) {
+    block.emit(fibre_names[axis], Bytes::adopt(block.cells.unpad(parts[axis])));
+    padded[fibre_names[axis]] = std::move(parts[axis]);
+  }
+}
+
+void ParameterCutter::cut(const Block& block) {
+  Fields padded;
+  for (Source& source : sources_) {
+    if (source.info == nullptr) {
+      cut_fibres(source, block, padded);
+      continue;
+    }
+    const std::string& name = source.info->name;
+    const Values& values = padded[name] = read_scalar(source, block.cells);
+    block.emit(source.unknown != nullptr ? fit::guess_name(name) : name,
+               Bytes::adopt(block.cells.unpad(values)));
+  }
+  Spread step;
+  step.add(job_.kind == JobKind::fit
+               ? stable_step_within_bounds(block.cells, padded)
+               : equation_of(job_.problem).stable_step(job_.problem, block.cells, padded));
+  stable_.add(step);
+}
+
+/// The least over the corners of the bounds. Bit u of a corner puts unknown u at its lower bound.
+double ParameterCutter::stable_step_within_bounds(const Cells& cells, const Fields& guess) const {
+  const std::vector<fit::Unknown>& unknowns = job_.fit.unknowns;
+  unsigned needless = 0;
+  for (std::size_t u = 0; u < unknowns.size(); ++u) {
+    if (worst_at_upper_bound(unknowns[u])) needless |= 1U << u;
+  }
+  double least = INFINITY;
+  for (unsigned corner = 0; corner < 1U << unknowns.size(); ++corner) {
+    if ((corner & needless) != 0) continue;
+    Fields fields = guess;
+    for (std::size_t u = 0; u < unknowns.size(); ++u) {
+      const double bound = unknowns[u].bounds[1 - (corner >> u & 1)];
+      const bool factor = is_factor(unknowns[u]);
+      for (const std::string& target : unknowns[u].targets) {
+        for (double& value : fields[target]) value = factor ? value * bound : bound;
+      }
+    }
+    least = std::min(least, equation_of(job_.problem).stable_step(job_.problem, cells, fields));
+  }
+  return least;
+}
+
+void ParameterCutter::bound_scale(const ForEachBlock& for_each_block) {
+  for (Source& source : sources_) {
+    if (source.unknown == nullptr || !is_factor(*source.unknown)) continue;
+    auto& [lower, upper] = source.unknown->bounds;
+    std::string key = source.unknown->name;
+    const auto own = file_.fit.target_bounds.find(source.info->name);
+    if (own != file_.fit.target_bounds.end()) {
+      Source survey(source.field, source.info, source.unknown);
+      for_each_block([&](const Block& block) { read_scalar(survey, block.cells); });
+      lower = std::max(lower, own->second[0] / survey.values.total().least);
+      upper = std::min(upper, own->second[1] / survey.values.total().most);
+      key = own->first;
+    }
+    if (lower > 1 + bound_slack || upper < 1 - bound_slack || lower >= upper) {
+      bad_input(
+          "fit.bounds.{} allows a scale from {:.4g} to {:.4g}, but the first guess is a "
+          "scale of 1",
+          key, lower, upper);
+    }
+  }
+}
+
+Spread ParameterCutter::spread(const std::string& parameter) const {
+  Spread spread;
+  for (const Source& source : sources_) {
+    if (source.info != nullptr && source.info->name == parameter) spread = source.values.total();
+  }
+  for (const model::Parameter& candidate : job_.problem.parameters) {
+    if (candidate.name == parameter && candidate.uniform) spread.add(*candidate.uniform);
+  }
+  return spread;
+}
+
+Notes ParameterCutter::notes() const {
+  Notes notes;
+  for (const Source& source : sources_) {
+    const Spread borrowed = source.borrowed.total();
+    if (borrowed.count == 0) continue;
+    notes.push_back(fmt::format(
+        "{}: {} cells had no value in their own voxel and took the nearest, at most {:.3g} mm away",
+        source.field.name(), borrowed.count, borrowed.most));
+  }
+  return notes;
+}
+
+}  // namespace adhex::formats

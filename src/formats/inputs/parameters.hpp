@@ -1,0 +1,53 @@
+// Checks and cuts the equation's parameters, and finds the largest step that they allow.
+#pragma once
+
+#include <list>
+
+#include "formats/inputs/cutting.hpp"
+#include "model/equation.hpp"
+#include "protocol/job.hpp"
+
+namespace adhex::formats {
+
+class ParameterCutter {
+ public:
+  /// Sets the parameters of `job`, which has its grid and its fit's settings, and outlives this.
+  ParameterCutter(const JobFile& file, ArrayShelf& shelf, Job& job);
+
+  /// Narrows the bounds of "scale" to keep each of its targets inside its own.
+  void bound_scale(const ForEachBlock& for_each_block);
+
+  void cut(const Block& block);
+
+  // These know the blocks that have been cut.
+  double stable_step() const { return stable_.total().least; }
+  /// Empty for a name that the equation lacks.
+  Spread spread(const std::string& parameter) const;
+  Notes notes() const;
+
+ private:
+  /// A parameter that is cut, or the three of the fibre.
+  struct Source {
+    explicit Source(Field field, const model::ParameterInfo* info = nullptr,
+                    fit::Unknown* unknown = nullptr)
+        : field(std::move(field)), info(info), unknown(unknown) {}
+    Field field;
+    const model::ParameterInfo* info;  ///< Null for the fibre.
+    fit::Unknown* unknown;
+    Tally values;
+    Tally borrowed;  ///< How far wall cells looked for a value.
+  };
+
+  Values read(Source& source, const Cells& cells) const;
+  void borrow_at_walls(Source& source, const Cells& cells, Values& values) const;
+  Values read_scalar(Source& source, const Cells& cells) const;
+  void cut_fibres(Source& source, const Block& block, Fields& padded) const;
+  double stable_step_within_bounds(const Cells& cells, const Fields& guess) const;
+
+  const JobFile& file_;
+  Job& job_;
+  std::list<Source> sources_;
+  Tally stable_;
+};
+
+}  // namespace adhex::formats

@@ -1,0 +1,48 @@
+#include "formats/inputs/time_step.hpp"
+
+#include <algorithm>
+#include <cmath>
+
+#include "formats/limits.hpp"
+
+namespace adhex::formats {
+namespace {
+
+/// The step that the engine picks, as a share of the stable one.
+constexpr double chosen_share = 0.9;
+/// ms. On a coarse grid a stable step can still be too long to follow a cell's upstroke.
+constexpr double longest_chosen_step = 0.1;
+
+/// Rounds down to a step that can be typed, and that the limit's last bits rarely move.
+double floor_to_digits(double value, double least_digits) {
+  double scale = 1;
+  while (value * scale < least_digits && scale < 1e22) scale *= 10;
+  return std::floor(value * scale) / scale;
+}
+
+int steps_in(double duration, double dt) {
+  const double steps = std::ceil(duration / dt * (1 - 1e-12));
+  if (!(steps <= limits::steps)) {
+    bad_input("time.duration = {} ms needs {:.3g} steps of {:.3g} ms, past the limit of {}",
+              duration, steps, dt, limits::steps);
+  }
+  return std::max(static_cast<int>(steps), 1);
+}
+
+}  // namespace
+
+void settle_time(const JobFile& file, double stable_step, model::Problem& problem) {
+  const TimeSpec& time = file.time;
+  const double duration = time.duration.value_or(0);
+  const double chosen =
+      floor_to_digits(std::min(chosen_share * stable_step, longest_chosen_step), 10);
+  problem.dt = time.dt.value_or(time.steps ? duration / *time.steps : chosen);
+  if (!(problem.dt > 0 && problem.dt <= stable_step)) {
+    bad_input("time.dt = {} ms is unstable: at this spacing {} allow at most {} ms", problem.dt,
+              file.kind == JobKind::fit ? "the fit's bounds" : "the model's parameters",
+              floor_to_digits(stable_step, 1000));
+  }
+  problem.steps = time.steps ? *time.steps : steps_in(duration, problem.dt);
+}
+
+}  // namespace adhex::formats

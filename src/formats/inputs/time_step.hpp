@@ -1,0 +1,11 @@
+// The time step and the number of steps, from what [time] gives and what the tissue allows.
+#pragma once
+
+#include "formats/job_file.hpp"
+
+namespace adhex::formats {
+
+/// Sets dt and steps. A dt above `stable_step` is bad input.
+void settle_time(const JobFile& file, double stable_step, model::Problem& problem);
+
+}  // namespace adhex::formats

@@ -1,0 +1,92 @@
+#include <cmath>
+
+#include "formats/job/sections.hpp"
+#include "formats/limits.hpp"
+
+namespace adhex::formats {
+namespace {
+
+void read_shape(const Section& table, StimulusSpec& spec) {
+  using Form = model::Stimulus::Shape;
+  model::Stimulus& stimulus = spec.stimulus;
+  const bool sphere = table["center"] || table["radius"];
+  const bool box = table["lo"] || table["hi"];
+  const bool region = static_cast<bool>(table["region"]);
+  if (int{sphere} + int{box} + int{region} != 1) {
+    bad_input("{} needs exactly one of: center and radius, lo and hi, or region", table.key());
+  }
+  if (sphere) {
+    stimulus.center = table["center"].point();
+    stimulus.radius = table["radius"].between(0, INFINITY);
+  } else if (box) {
+    stimulus.shape = Form::box;
+    stimulus.lo = table["lo"].point();
+    stimulus.hi = table["hi"].point();
+  } else {
+    stimulus.shape = Form::region;
+    spec.region = table["region"].array_name();
+  }
+}
+
+StimulusSpec read_stimulus(const Entry& entry) {
+  const Section table =
+      entry.section({"center", "radius", "lo", "hi", "region", "start", "duration", "amplitude"});
+  StimulusSpec spec{.key = table.key()};
+  read_shape(table, spec);
+  if (table["start"]) spec.start = table["start"].number();
+  spec.duration = table["duration"].positive();
+  spec.stimulus.amplitude = table["amplitude"].number();
+  return spec;
+}
+
+void read_observations(const Section& table, JobKind kind, BeatSpec& beat) {
+  if (table["observed"]) beat.observed = table["observed"].field();
+  if (table["electrodes"]) beat.electrodes = table["electrodes"].array_name();
+  if (table["cotangent"]) beat.cotangent = table["cotangent"].field();
+  if (table["weights"]) beat.weights = table["weights"].field();
+  const int given = int{beat.observed.has_value()} + int{beat.electrodes.has_value()} +
+                    int{beat.cotangent.has_value()};
+  if (given > 1) bad_input("{} takes only one of observed, electrodes and cotangent", table.key());
+  if (given == 0 && kind != JobKind::forward) {
+    bad_input("{} is missing: only a forward job can do without recorded times",
+              table["observed"].key());
+  }
+  if (beat.cotangent && kind == JobKind::fit) {
+    bad_input("{}: a fit needs recorded times instead", beat.cotangent->key);
+  }
+  if (beat.weights && !beat.observed) bad_input("{} needs an observed map", beat.weights->key);
+}
+
+BeatSpec read_beat(const Entry& entry, JobKind kind) {
+  const Section table = entry.section(
+      {"observed", "electrodes", "cotangent", "weights", "offset", "electrode_reach", "stimulus"});
+  BeatSpec beat{.key = table.key()};
+  for (const Entry& stimulus : table["stimulus"].list(limits::stimuli_per_beat)) {
+    beat.stimuli.push_back(read_stimulus(stimulus));
+  }
+  if (beat.stimuli.empty()) bad_input("{} has no [[beat.stimulus]]", table.key());
+  read_observations(table, kind, beat);
+  if (const Entry offset = table["offset"]) {
+    beat.fit_offset = offset.is_text();
+    if (beat.fit_offset && offset.text() != "fit") offset.reject("a number or \"fit\"");
+    if (!beat.fit_offset) beat.offset = offset.number();
+    if (beat.cotangent && (beat.fit_offset || beat.offset != 0)) {
+      bad_input("{} has no meaning beside a cotangent", offset.key());
+    }
+  }
+  if (const Entry reach = table["electrode_reach"]) {
+    beat.electrode_reach = reach.between(0, longest_reach);
+  }
+  return beat;
+}
+
+}  // namespace
+
+void read_beats(const Section& root, JobFile& job) {
+  for (const Entry& beat : root["beat"].list(limits::beats)) {
+    job.beats.push_back(read_beat(beat, job.kind));
+  }
+  if (job.beats.empty()) bad_input("a job needs at least one [[beat]]");
+}
+
+}  // namespace adhex::formats

@@ -1,0 +1,103 @@
+// The keys of [model] and [tissue] come from the equation, so a new equation needs nothing here.
+#include <algorithm>
+#include <cmath>
+
+#include "formats/inputs/fibre.hpp"
+#include "formats/job/sections.hpp"
+#include "formats/limits.hpp"
+#include "model/equation.hpp"
+
+namespace adhex::formats {
+namespace {
+
+bool contains(const Names& names, const std::string& name) {
+  return std::ranges::find(names, name) != names.end();
+}
+
+const model::EquationInfo& choose_equation(const Entry& name) {
+  const std::string wanted = name ? name.text() : "mitchell-schaeffer";
+  if (model::find_equation(wanted) == nullptr) {
+    Names names;
+    for (const model::Equation* equation : model::equations())
+      names.push_back(equation->info().name);
+    name.choice(names);
+  }
+  return model::find_equation(wanted)->info();
+}
+
+/// A parameter may stand in either table, but not in both.
+Entry in_either(const Section& model, const Section& tissue, const std::string& name) {
+  if (model[name] && tissue[name]) bad_input("{} is given in both [model] and [tissue]", name);
+  return model[name] ? model[name] : tissue[name];
+}
+
+FieldSpec read_parameter(const Entry& entry, const model::ParameterInfo& info) {
+  if (!entry && info.fallback) return {entry.key(), *info.fallback};
+  if (entry.is_text() && !info.may_vary) entry.reject("a number (it cannot vary in space)");
+  FieldSpec field = entry.field();
+  if (field.number() != nullptr && info.positive) entry.positive();
+  return field;
+}
+
+void read_fibres(const Entry& entry, JobFile& job) {
+  if (entry.is_text()) {
+    job.fibres = entry.array_name();
+    return;
+  }
+  const auto fibre = unit_fibre(entry ? entry.point() : Point{1, 0, 0});
+  if (!fibre) entry.reject("a direction that is not zero");
+  for (int axis = 0; axis < 3; ++axis) {
+    job.parameters[fibre_names[axis]] = {entry.key(), (*fibre)[axis]};
+  }
+}
+
+Names differentiated(const Entry& list, const Names& varying) {
+  Names choices = varying;
+  if (contains(varying, fibre_names[0])) choices.emplace_back("fibres");
+  Names names;
+  for (const Entry& entry : list.list(choices.size())) {
+    const std::string& name = choices[entry.choice(choices)];
+    const Names meant = name == "fibres" ? fibre_names : Names{name};
+    names.insert(names.end(), meant.begin(), meant.end());
+  }
+  if (list && names.empty()) list.reject("a list of one parameter or more");
+  if (list) return names;
+  if (contains(varying, "sigma_l") && contains(varying, "sigma_t")) return {"sigma_l", "sigma_t"};
+  return varying;
+}
+
+}  // namespace
+
+Names varying_parameters(const JobFile& job) {
+  Names names;
+  for (const model::ParameterInfo& info : model::find_equation(job.model)->info().parameters) {
+    if (info.may_vary) names.push_back(info.name);
+  }
+  return names;
+}
+
+void read_model(const Section& root, JobFile& job) {
+  const model::EquationInfo& equation = choose_equation(root["model"].peek("name"));
+  job.model = equation.name;
+  Names keys{"name", "wall_reach"};
+  for (const model::ParameterInfo& info : equation.parameters) {
+    if (!contains(fibre_names, info.name)) keys.push_back(info.name);
+    if (info.name == fibre_names[0]) keys.emplace_back("fibres");
+  }
+  const Section model = root["model"].section(keys);
+  const Section tissue = root["tissue"].section({keys.begin() + 1, keys.end()});
+  for (const model::ParameterInfo& info : equation.parameters) {
+    if (contains(fibre_names, info.name)) continue;
+    job.parameters[info.name] = read_parameter(in_either(model, tissue, info.name), info);
+  }
+  if (contains(keys, "fibres")) read_fibres(in_either(model, tissue, "fibres"), job);
+  if (const Entry reach = in_either(model, tissue, "wall_reach")) {
+    job.wall_reach = reach.between(0, longest_reach);
+  }
+  const Entry gradient = root["gradient"];
+  job.differentiate =
+      differentiated(gradient.is_list() ? gradient : gradient.section({"parameters"})["parameters"],
+                     varying_parameters(job));
+}
+
+}  // namespace adhex::formats

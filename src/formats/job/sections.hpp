@@ -1,0 +1,17 @@
+// The larger parts of a job file. Each reads its tables into a JobFile whose kind is already set.
+#pragma once
+
+#include "formats/job/section.hpp"
+
+namespace adhex::formats {
+
+/// [model], [tissue] and [gradient].
+void read_model(const Section& root, JobFile& job);
+void read_beats(const Section& root, JobFile& job);
+/// It needs the model.
+void read_fit(const Section& root, JobFile& job);
+
+/// The parameters of the job's equation that may be fields.
+Names varying_parameters(const JobFile& job);
+
+}  // namespace adhex::formats

@@ -1,0 +1,113 @@
+#include "formats/job_file.hpp"
+
+#include <cmath>
+
+#include "formats/blame.hpp"
+#include "formats/job/sections.hpp"
+#include "formats/limits.hpp"
+#include "formats/mapping.hpp"
+#include "formats/text.hpp"
+
+namespace adhex::formats {
+namespace {
+
+Index read_counts(const Entry& entry) {
+  const auto parts = entry.three();
+  const auto count = [&](int axis) { return parts[axis].whole(1, limits::cells_per_axis); };
+  return {count(0), count(1), count(2)};
+}
+
+Point read_spacing(const Entry& entry) {
+  const auto parts = entry.is_list() ? entry.three() : std::array{entry, entry, entry};
+  const auto length = [&](int axis) {
+    parts[axis].positive();
+    return parts[axis].between(1e-9, 1e9);
+  };
+  return {length(0), length(1), length(2)};
+}
+
+GridSpec read_grid(const Entry& entry) {
+  const Section table = entry.section({"shape", "spacing", "origin", "blocks", "periodic", "mask"});
+  GridSpec grid;
+  if (table["shape"]) grid.shape = read_counts(table["shape"]);
+  if (table["spacing"]) grid.spacing = read_spacing(table["spacing"]);
+  if (table["origin"]) grid.origin = table["origin"].point();
+  if (table["blocks"]) grid.blocks = read_counts(table["blocks"]);
+  if (table["periodic"]) {
+    const auto parts = table["periodic"].three();
+    grid.periodic = {parts[0].boolean(), parts[1].boolean(), parts[2].boolean()};
+  }
+  if (table["mask"]) grid.mask = table["mask"].array_name();
+  return grid;
+}
+
+TimeSpec read_time(const Entry& entry) {
+  const Section table = entry.section({"dt", "steps", "duration", "round_steps"});
+  TimeSpec time;
+  if (table["dt"]) time.dt = table["dt"].positive();
+  if (table["steps"]) time.steps = table["steps"].whole(1, limits::steps);
+  if (table["duration"]) time.duration = table["duration"].positive();
+  if (table["round_steps"]) time.round_steps = table["round_steps"].whole(1, limits::round_steps);
+  if ((time.dt && time.steps) == time.duration.has_value()) {
+    bad_input("[time] needs dt and steps, or else a duration with at most one of them");
+  }
+  return time;
+}
+
+Resources read_resources(const Entry& entry) {
+  const Section table = entry.section({"memory_per_node", "save_every"});
+  Resources resources;
+  if (const Entry memory = table["memory_per_node"]) {
+    resources.memory_per_node =
+        parse_bytes(memory.is_text() ? memory.text() : fmt::to_string(memory.number()));
+    if (!resources.memory_per_node) memory.reject("a size such as \"2GiB\" or \"500MB\"");
+  }
+  if (table["save_every"]) resources.save_every = table["save_every"].whole(0, limits::steps);
+  return resources;
+}
+
+}  // namespace
+
+JobFile parse_job(std::string_view text, Syntax syntax, Arrays arrays) {
+  const Json document = parse_document(text, syntax);
+  const Section root = Entry(&document, "")
+                           .section({"kind", "name", "grid", "time", "model", "tissue", "gradient",
+                                     "beat", "fit", "resources"});
+  JobFile job{.arrays = std::move(arrays)};
+  if (!root["kind"]) root["kind"].reject(R"("forward", "gradient" or "fit")");
+  job.kind = static_cast<JobKind>(root["kind"].choice({"forward", "gradient", "fit"}));
+  if (root["name"]) job.label = root["name"].text();
+  if (job.label.size() > limits::name_length) {
+    root["name"].reject(fmt::format("at most {} bytes long", limits::name_length));
+  }
+  job.grid = read_grid(root["grid"]);
+  job.time = read_time(root["time"]);
+  read_model(root, job);
+  read_beats(root, job);
+  read_fit(root, job);
+  job.resources = read_resources(root["resources"]);
+  return job;
+}
+
+JobFile read_job_file(const std::filesystem::path& path) {
+  return blaming(path, [&] {
+    const Syntax syntax = path.extension() == ".json" ? Syntax::json : Syntax::toml;
+    return parse_job(map_file(path).view(), syntax, {.folder = path.parent_path()});
+  });
+}
+
+std::optional<std::uint64_t> parse_bytes(std::string_view text) {
+  static const std::map<std::string, double> units{
+      {"", 1},       {"b", 1},        {"kb", 1e3},     {"mb", 1e6},     {"gb", 1e9},
+      {"tb", 1e12},  {"kib", 0x1p10}, {"mib", 0x1p20}, {"gib", 0x1p30}, {"tib", 0x1p40},
+      {"k", 0x1p10}, {"m", 0x1p20},   {"g", 0x1p30},   {"t", 0x1p40}};
+  const std::size_t end = text.find_last_of("0123456789.") + 1;
+  const auto number = parse_number(trimmed(text.substr(0, end)));
+  const auto unit = units.find(lowercase(trimmed(text.substr(end))));
+  if (!number || unit == units.end()) return std::nullopt;
+  const double bytes = *number * unit->second;
+  if (!(bytes >= 1 && bytes < 0x1p62)) return std::nullopt;
+  return static_cast<std::uint64_t>(bytes);
+}
+
+}  // namespace adhex::formats

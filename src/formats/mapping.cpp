@@ -1,0 +1,82 @@
+#include "formats/mapping.hpp"
+
+#include <fcntl.h>
+#include <sys/mman.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <cerrno>
+#include <system_error>
+
+namespace adhex::formats {
+namespace {
+
+constexpr std::uint64_t largest_scratch_in_memory = std::uint64_t{64} << 20;
+
+std::string describe(int error) { return std::generic_category().message(error); }
+
+class Descriptor {
+ public:
+  explicit Descriptor(int number) : number_(number) {}
+  Descriptor(const Descriptor&) = delete;
+  Descriptor& operator=(const Descriptor&) = delete;
+  ~Descriptor() {
+    if (number_ >= 0) ::close(number_);
+  }
+  int number() const { return number_; }
+
+ private:
+  int number_;
+};
+
+std::shared_ptr<char> map(const Descriptor& file, std::uint64_t size, int protection) {
+  if (size == 0) return nullptr;
+  void* data = ::mmap(nullptr, size, protection, MAP_SHARED, file.number(), 0);
+  if (data == MAP_FAILED) fail("cannot map a file of {} bytes: {}", size, describe(errno));
+  return {static_cast<char*>(data), [size](char* start) { ::munmap(start, size); }};
+}
+
+Writable reserve(const Descriptor& file, const std::string& name, std::uint64_t size) {
+  if (file.number() < 0) fail("cannot write {}: {}", name, describe(errno));
+  const int error = size == 0 ? 0 : ::posix_fallocate(file.number(), 0, static_cast<off_t>(size));
+  if (error != 0) fail("cannot write {} bytes to {}: {}", size, name, describe(error));
+  return {map(file, size, PROT_READ | PROT_WRITE), size};
+}
+
+}  // namespace
+
+Bytes map_file(const std::filesystem::path& path) {
+  const Descriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK));
+  struct stat status {};
+  if (file.number() < 0 || ::fstat(file.number(), &status) != 0) {
+    bad_input("cannot read it: {}", describe(errno));
+  }
+  if (!S_ISREG(status.st_mode)) bad_input("it is not an ordinary file");
+  const auto size = static_cast<std::uint64_t>(status.st_size);
+  const auto data = map(file, size, PROT_READ);
+  return {data, data.get(), size};
+}
+
+Writable map_for_writing(const std::filesystem::path& path, std::uint64_t size) {
+  return reserve(Descriptor(::open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0666)), path, size);
+}
+
+Writable make_scratch(std::uint64_t size) {
+  if (size <= largest_scratch_in_memory) {
+    const auto room = std::make_shared<std::vector<char>>(size);
+    return {{room, room->data()}, size};
+  }
+  std::string name = std::filesystem::temp_directory_path() / "adhex-unpacked-XXXXXX";
+  const Descriptor file(::mkostemp(name.data(), O_CLOEXEC));
+  if (file.number() >= 0) ::unlink(name.c_str());
+  return reserve(file, name + " (TMPDIR names the folder for unpacked arrays)", size);
+}
+
+void sync_to_disk(const std::filesystem::path& path) {
+  const Descriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  if (file.number() < 0 || ::fsync(file.number()) != 0) {
+    fail("cannot write {} to the disk: {}", path.string(), describe(errno));
+  }
+}
+
+}  // namespace adhex::formats

@@ -1,0 +1,33 @@
+// Files as memory. The system pages them in and out, so their size is not held against ours.
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <memory>
+
+#include "base/bytes.hpp"
+
+namespace adhex::formats {
+
+/// A whole file, to read. One that cannot be read is bad input.
+Bytes map_file(const std::filesystem::path& path);
+
+/// Memory to write to. Its room on the disk is taken first: a full disk is an error here, where
+/// it would otherwise be a signal at some later store.
+struct Writable {
+  std::shared_ptr<char> data;
+  std::uint64_t size = 0;
+
+  Bytes bytes() const { return {data, data.get(), size}; }
+};
+
+/// The first `size` bytes of a file, which is made or lengthened as needed.
+Writable map_for_writing(const std::filesystem::path& path, std::uint64_t size);
+
+/// Zeroed room for an unpacked array. If large, it is a nameless file in the temporary folder.
+Writable make_scratch(std::uint64_t size);
+
+/// Returns once a file, with what was written through its mappings, or a folder is on the disk.
+void sync_to_disk(const std::filesystem::path& path);
+
+}  // namespace adhex::formats

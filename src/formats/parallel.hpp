@@ -1,0 +1,13 @@
+// A loop on several threads whose failure does not depend on them.
+#pragma once
+
+#include <cstddef>
+#include <functional>
+
+namespace adhex::formats {
+
+/// Calls work(i) for each i < count. With 0 `threads` it uses the cores, up to 16. If calls throw,
+/// it throws what the lowest i threw, so a user sees the same message every time.
+void parallel_for(std::size_t count, int threads, const std::function<void(std::size_t)>& work);
+
+}  // namespace adhex::formats

@@ -1,0 +1,151 @@
+#include "formats/prepare.hpp"
+
+#include <fmt/ranges.h>
+
+#include <list>
+
+#include "base/numerics.hpp"
+#include "formats/inputs/beats.hpp"
+#include "formats/inputs/find_grid.hpp"
+#include "formats/inputs/layout.hpp"
+#include "formats/inputs/parameters.hpp"
+#include "formats/inputs/regions.hpp"
+#include "formats/inputs/time_step.hpp"
+#include "formats/inputs/units.hpp"
+#include "formats/limits.hpp"
+#include "formats/parallel.hpp"
+#include "protocol/piece.hpp"
+
+namespace adhex::formats {
+namespace {
+
+/// Cheap checks come first: every array is opened and its shape checked before any is read.
+class Preparation {
+ public:
+  Preparation(const JobFile& file, const PieceSink& sink, int threads)
+      : file_(file), sink_(sink), threads_(threads), shelf_(file.arrays) {
+    job_ = {.kind = file.kind,
+            .fit = file.fit.settings,
+            .resources = file.resources,
+            .label = file.label};
+  }
+
+  Prepared run(bool as_one_block) {
+    try {
+      lay_out(as_one_block);
+      open_fields();
+      cut();
+      return finish();
+    } catch (const Failure& failure) {
+      if (failure.kind() != FailureKind::bad_input || doubts_.empty()) throw;
+      bad_input("{}. Check the units: {}", failure.what(), fmt::join(doubts_, "; "));
+    }
+  }
+
+ private:
+  bool is_heart_tissue() const { return file_.parameters.contains("sigma_l"); }
+
+  void lay_out(bool as_one_block) {
+    model::Problem& problem = job_.problem;
+    problem.model = file_.model;
+    problem.model_version = equation_of(problem).info().version;
+    problem.grid = find_grid(file_, shelf_);
+    if (!as_one_block) {
+      problem.block_counts = file_.grid.blocks.value_or(default_blocks(problem.grid.shape));
+      check_partition(problem.partition());
+    }
+    problem.round_steps = file_.time.round_steps.value_or(default_round_steps(problem));
+    if (is_heart_tissue()) doubt_spacing(problem.grid, doubts_);
+    if (is_heart_tissue() && file_.time.dt) doubt_step(*file_.time.dt, doubts_);
+  }
+
+  void open_fields() {
+    if (file_.grid.mask) mask_.emplace(*file_.grid.mask, shelf_, job_.problem.grid);
+    parameters_.emplace(file_, shelf_, job_);
+    for (int beat = 0; beat < std::ssize(file_.beats); ++beat) {
+      beats_.emplace_back(file_, beat, shelf_, job_.problem, mask_, threads_);
+    }
+  }
+
+  void emit(const std::string& name, std::uint32_t block, Bytes bytes) {
+    const Hash content = content_hash(bytes);
+    {
+      const std::lock_guard lock(mutex_);
+      job_.inputs.try_emplace(name, masks_.size()).first->second[block] = content;
+      if (job_.inputs.size() > limits::inputs) {
+        bad_input("the job has more fields than the limit of {}", limits::inputs);
+      }
+    }
+    if (sink_) sink_({name, block, content, std::move(bytes)});
+  }
+
+  void for_each_block(const std::function<void(const Block&)>& visit) {
+    parallel_for(masks_.size(), threads_, [&](std::size_t place) {
+      const FlushSubnormals flush;
+      const BlockId id = job_.problem.blocks[place].id;
+      visit({id, block_cells(job_.problem, id, masks_[place]),
+             [&](const std::string& name, Bytes bytes) { emit(name, place, std::move(bytes)); }});
+    });
+  }
+
+  void cut() {
+    masks_ = find_blocks(job_.problem, mask_, threads_);
+    const ForEachBlock blocks = [this](const auto& visit) { for_each_block(visit); };
+    parameters_->bound_scale(blocks);
+    std::optional<RegionCutter> regions;
+    if (file_.fit.regions) {
+      job_.fit.regions =
+          regions.emplace(Field(*file_.fit.regions, shelf_, job_.problem.grid), blocks).count();
+    }
+    for_each_block([&](const Block& block) {
+      parameters_->cut(block);
+      for (BeatCutter& beat : beats_) beat.cut(block);
+      if (regions) regions->cut(block);
+    });
+    if (!mask_) return;
+    parallel_for(masks_.size(), threads_,
+                 [&](std::size_t place) { emit(model::mask_name, place, masks_[place]); });
+  }
+
+  Prepared finish() {
+    model::Problem& problem = job_.problem;
+    doubt_conductivity(parameters_->spread("sigma_l"), doubts_);
+    settle_time(file_, parameters_->stable_step(), problem);
+    Notes notes = shelf_.notes();
+    std::ranges::copy(parameters_->notes(), std::back_inserter(notes));
+    for (const BeatCutter& beat : beats_) {
+      const std::string& key = file_.beats[problem.beats.size()].key;
+      if (is_heart_tissue()) doubt_times(key, beat.times(), problem.dt * problem.steps, doubts_);
+      problem.beats.push_back(beat.finish(problem, notes));
+    }
+    std::ranges::copy(doubts_, std::back_inserter(notes));
+    return {job_, parameters_->stable_step(), notes};
+  }
+
+  const JobFile& file_;
+  const PieceSink& sink_;
+  int threads_;
+  ArrayShelf shelf_;
+  Job job_;
+  std::mutex mutex_;  ///< Guards job_.inputs.
+  std::optional<Field> mask_;
+  std::vector<Bytes> masks_;
+  std::optional<ParameterCutter> parameters_;
+  std::list<BeatCutter> beats_;
+  Notes doubts_;
+};
+
+}  // namespace
+
+Prepared prepare(const JobFile& file, const PieceSink& sink, int threads) {
+  return Preparation(file, sink, threads).run(false);
+}
+
+PreparedWhole prepare_whole(const JobFile& file) {
+  std::map<std::string, Bytes> pieces;
+  const PieceSink keep = [&](InputPiece piece) { pieces[piece.name] = std::move(piece.bytes); };
+  Prepared prepared = Preparation(file, keep, 0).run(true);
+  return {std::move(prepared), std::move(pieces)};
+}
+
+}  // namespace adhex::formats

@@ -1,0 +1,33 @@
+// A new array file of doubles. In every format that is a header and then plain values, so the
+// header is written first, and threads fill in the values through a mapping.
+#pragma once
+
+#include <filesystem>
+#include <memory>
+#include <string>
+
+#include "formats/result_folder.hpp"
+#include "grid/grid.hpp"
+
+namespace adhex::formats {
+
+/// Room for one value for each cell of a grid.
+struct Canvas {
+  std::shared_ptr<void> owner;
+  double* data = nullptr;
+  std::array<std::size_t, 3> strides{};
+
+  static Canvas in_c_order(double* data, const Index& shape);
+  double& operator[](const Index& cell) const {
+    return data[cell[0] * strides[0] + cell[1] * strides[1] + cell[2] * strides[2]];
+  }
+};
+
+/// ".npy"
+std::string extension(ArrayFormat format);
+
+/// Makes the file of the array `name` in `folder`, with its geometry where the format keeps one.
+Canvas create_array_file(const std::filesystem::path& folder, const std::string& name,
+                         const Grid& grid, ArrayFormat format);
+
+}  // namespace adhex::formats

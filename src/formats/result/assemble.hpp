@@ -1,0 +1,23 @@
+// Puts the blocks' pieces of a result together, and checks its digest on the way.
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "formats/result/array_file.hpp"
+#include "grid/cells.hpp"
+
+namespace adhex::formats {
+
+using Canvases = std::map<std::string, Canvas>;
+
+/// Fills the canvas of each output. Throws a refused Failure unless the digest is the Outcome's.
+void assemble(const Result& result, const Canvases& canvases, int threads);
+
+/// The cells of the block at this place in Problem::blocks.
+Cells result_cells(const Result& result, std::uint32_t place);
+
+/// A piece as an owned vector. One of another length is refused.
+Values owned_values(const Bytes& piece, const Cells& cells, const std::string& name);
+
+}  // namespace adhex::formats

@@ -1,0 +1,138 @@
+// result.json. Keys are only ever added; a change of meaning raises `format`.
+#include <nlohmann/json.hpp>
+
+#include "formats/result_folder.hpp"
+
+namespace adhex::formats {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+constexpr int format_version = 1;
+
+Json json_of(Phase phase) {
+  return std::array{"loading", "forward", "reverse", "finishing"}.at(static_cast<int>(phase));
+}
+
+Json json_of(const std::optional<double>& value) { return value ? Json(*value) : Json(); }
+
+Json json_of(const sweep::Receipt& receipt) {
+  return {{"expected", receipt.expected},
+          {"sent", receipt.sent},
+          {"applied", receipt.applied},
+          {"sent_hash", fmt::format("{:016x}", receipt.sent_hash)},
+          {"applied_hash", fmt::format("{:016x}", receipt.applied_hash)},
+          {"balanced", receipt.balanced()}};
+}
+
+Json json_of(const Recovery& recovery) {
+  return {{"cause", recovery.cause},
+          {"evaluation", recovery.position.evaluation},
+          {"beat", recovery.position.beat},
+          {"phase", json_of(recovery.position.phase)},
+          {"step", recovery.position.step},
+          {"saved_evaluation", recovery.saved.evaluation},
+          {"saved_beat", recovery.saved.beat},
+          {"saved_phase", json_of(recovery.saved.phase)},
+          {"saved_step", recovery.saved.step},
+          {"seconds", recovery.seconds},
+          {"redone_cell_steps", recovery.redone_cell_steps}};
+}
+
+Json json_of(const BeatOutcome& beat) {
+  return {{"misfit", beat.misfit},
+          {"offset", beat.offset},
+          {"rms", beat.rms},
+          {"held_out_rms", json_of(beat.held_out_rms)},
+          {"unactivated", beat.unactivated},
+          {"late", beat.late}};
+}
+
+Json json_of(const fit::Iteration& iteration) {
+  return {{"iteration", iteration.number},
+          {"evaluations", iteration.evaluations},
+          {"loss", iteration.loss},
+          {"misfit", iteration.evaluated.misfit},
+          {"rms", iteration.evaluated.rms},
+          {"held_out_rms", json_of(iteration.evaluated.held_out_rms)},
+          {"unreached", iteration.evaluated.unreached},
+          {"gradient_norm", iteration.gradient_norm},
+          {"step", iteration.step}};
+}
+
+Json json_of(const Check& check) {
+  return {{"name", check.name},   {"left", check.left},           {"right", check.right},
+          {"error", check.error}, {"tolerance", check.tolerance}, {"passed", check.passed}};
+}
+
+Json json_of(const Output& output) { return output.name; }
+
+Json json_of(const Effort& effort) {
+  return {{"computing", effort.computing},
+          {"recomputing", effort.recomputing},
+          {"packing", effort.packing},
+          {"saving", effort.saving},
+          {"other", effort.other},
+          {"waiting", effort.waiting},
+          {"cell_steps", effort.cell_steps},
+          {"ghost_bytes", effort.ghost_bytes},
+          {"saved_bytes", effort.saved_bytes}};
+}
+
+Json json_of(const Job& job) {
+  const model::Problem& problem = job.problem;
+  std::uint64_t cells = 0;
+  for (const model::BlockInfo& block : problem.blocks) cells += block.cells;
+  return {{"shape", problem.grid.shape},    {"spacing", problem.grid.spacing},
+          {"origin", problem.grid.origin},  {"periodic", problem.grid.periodic},
+          {"blocks", problem.block_counts}, {"simulated_blocks", problem.blocks.size()},
+          {"simulated_cells", cells},       {"dt", problem.dt},
+          {"steps", problem.steps},         {"round_steps", problem.round_steps},
+          {"model", problem.model},         {"model_version", problem.model_version},
+          {"numerics", job.numerics}};
+}
+
+template <class T>
+Json json_of(const std::vector<T>& items) {
+  Json list = Json::array();
+  for (const T& item : items) list.push_back(json_of(item));
+  return list;
+}
+
+}  // namespace
+
+std::string result_json(const Result& result) {
+  const Outcome& outcome = result.outcome;
+  std::uint64_t unactivated = 0;
+  for (const BeatOutcome& beat : outcome.beats) unactivated += beat.unactivated;
+  const std::array kinds{"forward", "gradient", "fit", "verify"};
+  const Json json{{"format", format_version},
+                  {"id", result.id},
+                  {"sequence", result.sequence},
+                  {"name", result.job.label},
+                  {"kind", kinds.at(static_cast<int>(result.job.kind))},
+                  {"preview", result.preview},
+                  {"loss", outcome.loss},
+                  {"misfit", outcome.misfit},
+                  {"unactivated", unactivated},
+                  {"digest", result.preview ? Json() : Json(outcome.digest.sum.hex())},
+                  {"saved", outcome.saved},
+                  {"seconds", outcome.seconds},
+                  {"load_seconds", outcome.load_seconds},
+                  {"nodes", outcome.nodes},
+                  {"threads", outcome.threads},
+                  {"computed_cells", outcome.computed_cells},
+                  {"outputs", json_of(outcome.outputs)},
+                  {"notes", result.notes},
+                  {"job", json_of(result.job)},
+                  {"beats", json_of(outcome.beats)},
+                  {"receipt", json_of(outcome.receipt)},
+                  {"effort", json_of(outcome.effort)},
+                  {"recoveries", json_of(outcome.recoveries)},
+                  {"checks", json_of(outcome.checks)},
+                  {"verdict", outcome.verdict},
+                  {"history", json_of(outcome.history)}};
+  return json.dump(2, ' ', false, Json::error_handler_t::replace) + '\n';
+}
+
+}  // namespace adhex::formats
