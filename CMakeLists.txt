@@ -20,3 +20,5 @@ if(ADHEX_TESTS)
   enable_testing()
   add_subdirectory(tests)
 endif()
+
+add_subdirectory(bench/kernel)
