@@ -15,6 +15,7 @@ class Holder {
 
   void answer(const Ask& ask, std::function<void(std::vector<PieceId> held)> done);
   void take(const NodeName& from, const Offer& offer, Stored done);
+  bool idle() const { return arriving_.empty(); }
 
  private:
   void obtain(const NodeName& from, const Offer& offer, const Stored& done);

@@ -50,6 +50,7 @@ void NodeStore::Parts::serve(const NodeName& from, const Request& request,
     respond(Ask::Reply{std::move(held), {ring.view().term, ring.view().version}});
   };
   const auto taken = [respond](const auto& error) { respond(Offer::Reply{error}); };
+  if (std::holds_alternative<Offer>(request) && repair.draining()) return taken("it is draining");
   std::visit(Overloaded{[&](const Ask& ask) { holder.answer(ask, answered); },
                         [&](const Offer& offer) { holder.take(from, offer, taken); },
                         [&](const Read& read) { lender.serve(read, respond); }},
@@ -115,7 +116,8 @@ void NodeStore::keep_only(JobId job, Epoch epoch, std::uint32_t save,
 }
 
 bool NodeStore::drained() const {
-  return parts_->repair.draining() && parts_->shelf.listed() && parts_->shelf.entries().empty();
+  return parts_->repair.draining() && parts_->shelf.listed() && parts_->shelf.entries().empty() &&
+         parts_->holder.idle();
 }
 
 Usage NodeStore::usage() const {

@@ -65,6 +65,15 @@ TEST(Repair, ADrainingNodeMayLeaveOnlyOnceTwoOtherMachinesHoldItsPieces) {
   EXPECT_TRUE(cluster.holders(piece).contains("n1") && cluster.holders(piece).contains("n2"));
 }
 
+TEST(Repair, ADrainedNodeTakesNothingFromOneWithAnOlderView) {
+  StoreCluster cluster("abc");
+  const auto older = std::make_shared<View>(cluster.view);
+  cluster.announce(cluster.preferred(piece, 1), Member::State::draining);
+  cluster.stores["n0"]->set_view(older);
+  ASSERT_EQ(cluster.put(piece, bytes), "");
+  EXPECT_EQ(cluster.holders(piece), cluster.first(piece, {0, 2}));
+}
+
 TEST(Repair, NodesWhoseViewsDisagreeNeverLeaveFewerThanTwoCopies) {
   for (std::uint64_t seed = 0; seed < 30; ++seed) {
     StoreCluster cluster("abcde", seed);
