@@ -1,0 +1,138 @@
+// No result unless every owned cell got each contribution exactly once, and none from the wrong
+// step or direction. Each fault is tried in each of the 26 directions, around the middle block.
+#include <gtest/gtest.h>
+
+#include "base/planted.hpp"
+#include "promises/rig.hpp"
+#include "worker/post.hpp"
+
+namespace adhex::testing {
+namespace {
+
+using halo::Parcel;
+using halo::Pass;
+using Parcels = std::vector<Parcel>;
+
+constexpr BlockId middle = 13;
+constexpr Box directions{{-1, -1, -1}, {2, 2, 2}};
+const Scene scene{.grid = {{6, 6, 6}, {0.4, 0.4, 0.4}}, .steps = 44};
+
+const Digest& clean_digest() {
+  static const Digest digest = outcome_of(scene).digest;
+  return digest;
+}
+
+/// Lets `tamper` at a block's message to the middle block, which has one parcel, at step 20.
+/// `earlier` are the parcels that the middle block was sent before. Stops after `times`.
+void tap(Rig& rig, Index direction, Pass pass, int times, int& count,
+         const std::function<void(Parcels& message, const Parcels& earlier)>& tamper) {
+  rig.world.network.tap = [=, &count, earlier = Parcels()](sim::Message& message) mutable {
+    if (message.channel != Channel::ghosts) return true;
+    worker::GhostMessage decoded = worker::decode_ghosts(message.bytes);
+    auto* delivery = std::get_if<worker::Delivery>(&decoded.body);
+    if (delivery == nullptr || delivery->parcels.empty()) return true;
+    const halo::Name name = delivery->parcels[0].name;
+    if (name.target != middle || name.occasion.pass != pass) return true;
+    if (name.direction != direction || name.occasion.step != 20) {
+      earlier.push_back(delivery->parcels[0]);
+    } else if (count < times) {
+      ++count;
+      tamper(delivery->parcels, earlier);
+      message.bytes = worker::encode_ghosts(decoded);
+    }
+    return true;
+  };
+}
+
+const Parcel& last_from(const Parcels& earlier, Index direction) {
+  return *std::find_if(earlier.rbegin(), earlier.rend(),
+                       [&](const Parcel& parcel) { return parcel.name.direction == direction; });
+}
+
+void disguise(Parcel& parcel, const Parcel& other) {
+  parcel = {parcel.name, other.tally, other.values};
+}
+
+struct Fault {
+  const char* name;
+  bool absorbed_if_constant;
+  std::function<void(Parcels&, const Parcels&)> tamper;
+};
+
+const std::vector<Fault> faults{
+    {"dropped", false, [](Parcels& message, auto&) { message.clear(); }},
+    {"repeated", true, [](Parcels& message, auto&) { message.push_back(message[0]); }},
+    {"altered", false,
+     [](Parcels& message, auto&) {
+       std::string bytes(message[0].values.view());
+       bytes.back() ^= 1;
+       message[0].values = Bytes::copy(bytes);
+     }},
+    {"stale", false,
+     [](Parcels& message, auto& earlier) {
+       message[0] = last_from(earlier, message[0].name.direction);
+     }},
+    {"stale, in disguise", false,
+     [](Parcels& message, auto& earlier) {
+       disguise(message[0], last_from(earlier, message[0].name.direction));
+     }},
+    {"opposite, in disguise", false, [](Parcels& message, auto& earlier) {
+       disguise(message[0], last_from(earlier, -message[0].name.direction));
+     }}};
+
+class EachDirection : public ::testing::TestWithParam<int> {
+ protected:
+  static int place() { return GetParam() < 13 ? GetParam() : GetParam() + 1; }
+};
+
+TEST_P(EachDirection, APassingFaultOnTheWireIsRepaired) {
+  for (const Fault& fault : faults) {
+    for (const Pass pass : {Pass::forward, Pass::reverse}) {
+      Rig rig(cut(scene), 27);
+      int count = 0;
+      tap(rig, directions.cell(place()), pass, 1, count, fault.tamper);
+      rig.run();
+      ASSERT_EQ(count, 1);
+      ASSERT_TRUE(rig.outcome) << fault.name;
+      EXPECT_EQ(rig.outcome->digest, clean_digest()) << fault.name;
+    }
+  }
+}
+
+TEST_P(EachDirection, ALastingFaultOnTheWireIsAbsorbedOrRefused) {
+  for (const Fault& fault : faults) {
+    Rig rig(cut(scene), 27);
+    rig.most_troubles = 1;
+    int count = 0;
+    tap(rig, directions.cell(place()), Pass::reverse, 1 << 30, count, fault.tamper);
+    rig.run();
+    ASSERT_GT(count, 0);
+    ASSERT_EQ(rig.outcome.has_value(), fault.absorbed_if_constant) << fault.name;
+    EXPECT_TRUE(rig.outcome ? rig.outcome->digest == clean_digest() : rig.troubles[0].unsound);
+  }
+}
+
+TEST_P(EachDirection, ABugInTheAddingLoopIsRefused) {
+  for (const char* bug : {"add-drops", "add-repeats", "add-alters"}) {
+    const PlantBug plant(bug, place());
+    Rig rig(cut(scene), 1);
+    rig.run();
+    ASSERT_FALSE(rig.outcome) << bug;
+    EXPECT_NE(rig.refusal->find("was not applied as it was sent"), std::string::npos);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(ExactlyOnce, EachDirection, ::testing::Range(0, 26));
+
+TEST(ExactlyOnce, TheReceiptCountsWhatThePlanImplies) {
+  // Two blocks share a face of 6 x 6 cells. Each way, each of 22 rounds carries two layers of v
+  // and one of h, forward and back; five parameters are filled and two gradients added, 2 deep.
+  Scene halves = scene;
+  halves.blocks = {2, 1, 1};
+  const sweep::Receipt receipt = outcome_of(halves, 2).receipt;
+  EXPECT_EQ(receipt.expected, 2 * 36 * (22 * 3 * 2 + (5 + 2) * 2));
+  EXPECT_TRUE(receipt.balanced());
+}
+
+}  // namespace
+}  // namespace adhex::testing

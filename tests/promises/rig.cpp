@@ -1,0 +1,123 @@
+#include "promises/rig.hpp"
+
+#include <gtest/gtest.h>
+
+#include "protocol/footprint.hpp"
+
+namespace adhex::testing {
+
+using namespace std::chrono_literals;
+
+Rig::Rig(CutJob cut_job, int nodes, std::uint64_t seed, int threads)
+    : world(seed), job(std::move(cut_job.job)) {
+  validate(job);
+  for (const auto& [hash, bytes] : cut_job.pieces) pieces_[{.content = hash}] = bytes;
+  for (std::size_t i = 0; std::cmp_less(i, nodes) && i < job.problem.blocks.size(); ++i) {
+    nodes_.push_back("n" + std::to_string(i));
+    store::Pieces& pieces = *this;
+    workers_.push_back(std::make_unique<worker::Worker>(world.add(nodes_.back(), threads), pieces));
+  }
+  driver::Leadership& leadership = *this;
+  drivers_.emplace(world.host(nodes_[0]), leadership);
+}
+
+void Rig::assign() {
+  if (epoch_ > 0) interruptions_.push_back({"the test", standing()});
+  Assignment assignment{.id = 1,
+                        .epoch = ++epoch_,
+                        .job = job,
+                        .placement = {nodes_},
+                        .progress = progress,
+                        .interruptions = interruptions_,
+                        .silence = 2s};
+  const std::size_t blocks = job.problem.blocks.size();
+  for (std::size_t i = 0; i < blocks; ++i) {
+    assignment.placement.node_of_block.push_back((i + epoch_ - 1) % blocks * nodes_.size() /
+                                                 blocks);
+  }
+  assignment.shares.assign(nodes_.size(), {memory, std::uint64_t{1} << 36});
+  drivers_->start(assignment);
+}
+
+void Rig::run(const std::function<bool()>& until) {
+  if (epoch_ == 0) assign();
+  for (;;) {
+    const std::size_t before = troubles.size();
+    const auto ended = [&] { return outcome || refusal || troubles.size() > before || until(); };
+    ASSERT_TRUE(world.run_until(ended, 10h)) << "the job hangs";
+    if (troubles.size() == before) return;
+    if (troubles.size() >= most_troubles) {
+      refusal = troubles.back().cause;
+      return;
+    }
+    assign();
+  }
+}
+
+Standing Rig::standing() const { return drivers_->running().at(0).standing; }
+
+Values Rig::output(const std::string& name) const {
+  const model::Problem& problem = job.problem;
+  Values whole(problem.grid.box().size());
+  for (std::uint32_t i = 0; i < problem.blocks.size(); ++i) {
+    const Box box = problem.partition().box(problem.blocks[i].id);
+    const Cells cells(problem.grid, box, problem.round_steps,
+                      pieces_.at({.content = job.inputs.at(model::mask_name)[i]}));
+    const Manifest& manifest = outcome.value().manifest;
+    const auto values = pieces_.at(manifest.piece(*manifest.find(name), i)).to_vector<double>();
+    cells.for_each(box, [&](Index cell, std::size_t k) {
+      whole[problem.grid.global_index(cell)] = values[k];
+    });
+  }
+  return whole;
+}
+
+void Rig::lose(const std::string& item) {
+  const ItemId* id = progress.value().manifest.find(item);
+  ASSERT_NE(id, nullptr) << item;
+  pieces_.erase(progress->manifest.piece(*id, 1));
+}
+
+void Rig::record(JobId /*job*/, const Progress& saved, Callback recorded) {
+  for (const ItemId& item : saved.manifest.items) {
+    EXPECT_TRUE(pieces_.contains(saved.manifest.piece(item, 0))) << item.name;
+  }
+  progress = saved;
+  interruptions_.clear();
+  std::erase_if(pieces_, [&](const auto& piece) {
+    const ItemId& item = piece.first.item;
+    return !piece.first.is_input() &&
+           std::tie(item.epoch, item.save) <= std::tie(saved.epoch, saved.save) &&
+           std::ranges::count(saved.manifest.items, item) == 0;
+  });
+  world.host(nodes_[0]).after(100us, std::move(recorded));
+}
+
+void Rig::report(JobId /*job*/, Epoch /*epoch*/, const Trouble& trouble) {
+  troubles.push_back(trouble);
+}
+
+void Rig::put(const PieceId& id, Bytes bytes, store::Worth /*worth*/,
+              std::function<void(std::optional<std::string>)> done) {
+  world.host(id.home).after(500us, [this, id, bytes = std::move(bytes), done = std::move(done)] {
+    pieces_[id] = bytes;
+    done(std::nullopt);
+  });
+}
+
+void Rig::get(const PieceId& id, std::function<void(store::Fetched)> done) {
+  world.host(nodes_[0]).after(100us, [this, id, done = std::move(done)] {
+    const auto found = pieces_.find(id);
+    if (found == pieces_.end()) return done({store::Fetched::Status::lost});
+    done({store::Fetched::Status::found, found->second});
+  });
+}
+
+Outcome outcome_of(const Scene& scene, int nodes) {
+  Rig rig(cut(scene), nodes);
+  rig.run();
+  EXPECT_TRUE(rig.outcome) << rig.refusal.value_or("");
+  return rig.outcome.value_or(Outcome());
+}
+
+}  // namespace adhex::testing

@@ -1,0 +1,57 @@
+// Real workers and drivers on simulated hosts. The test plays the leader, and the store is one map
+// that no node's death touches, so each test sees the passes and the exchange on their own.
+#pragma once
+
+#include "driver/drivers.hpp"
+#include "promises/jobs.hpp"
+#include "sim/sim_host.hpp"
+#include "worker/worker.hpp"
+
+namespace adhex::testing {
+
+class Rig : driver::Leadership, store::Pieces {
+ public:
+  Rig(CutJob job, int nodes, std::uint64_t seed = 1, int threads = 1);
+
+  /// Starts a new epoch from the last record, with the blocks dealt out anew.
+  void assign();
+  /// Runs until the job has ended or `until` holds. Each trouble gets a new epoch, up to a limit.
+  void run(const std::function<bool()>& until = [] { return false; });
+
+  Standing standing() const;
+  /// An output on the whole grid, with 0 where no cell is simulated.
+  Values output(const std::string& name) const;
+  /// Loses every copy of the recorded item of this name.
+  void lose(const std::string& item);
+
+  sim::World world;
+  Job job;
+  std::uint64_t memory = std::uint64_t{1} << 32;
+  std::size_t most_troubles = 3;
+
+  std::optional<Progress> progress;
+  std::optional<Outcome> outcome;
+  std::optional<std::string> refusal;
+  std::vector<Trouble> troubles;
+
+ private:
+  void record(JobId /*job*/, const Progress& saved, Callback recorded) override;
+  void finish(JobId /*job*/, Epoch /*epoch*/, const Outcome& result) override { outcome = result; }
+  void give_up(JobId /*job*/, Epoch /*epoch*/, const std::string& why) override { refusal = why; }
+  void report(JobId /*job*/, Epoch /*epoch*/, const Trouble& trouble) override;
+  void put(const PieceId& id, Bytes bytes, store::Worth /*worth*/,
+           std::function<void(std::optional<std::string>)> done) override;
+  void get(const PieceId& id, std::function<void(store::Fetched)> done) override;
+
+  std::map<PieceId, Bytes> pieces_;
+  std::vector<NodeName> nodes_;
+  std::vector<std::unique_ptr<worker::Worker>> workers_;
+  std::optional<driver::Drivers> drivers_;
+  std::vector<Interruption> interruptions_;
+  Epoch epoch_ = 0;
+};
+
+/// The outcome of an undisturbed run. A failure to finish fails the test.
+Outcome outcome_of(const Scene& scene, int nodes = 1);
+
+}  // namespace adhex::testing

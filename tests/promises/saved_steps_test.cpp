@@ -1,0 +1,138 @@
+// A job goes on from its last saved step, on any placement, with the same bits and the same
+// receipt.
+#include <gtest/gtest.h>
+
+#include "base/planted.hpp"
+#include "promises/rig.hpp"
+
+namespace adhex::testing {
+namespace {
+
+Scene two_beats(JobKind kind = JobKind::gradient) {
+  return {.blocks = {3, 2, 2},
+          .steps = 151,
+          .kind = kind,
+          .electrodes = {{{5, 6, 5}, 0, {0.5, 0.25, 0.75}, 3, 1}, {{2, 7, 1}, 1, {0, 1, 0}, 2, 2}},
+          .beats = 2,
+          .fit_offset = true,
+          .resources = {.save_every = 14}};
+}
+
+bool saved_at(const Rig& rig, int beat, Phase phase, int step) {
+  if (!rig.progress) return false;
+  const Position& at = rig.progress->position;
+  return at.beat == beat && at.phase == phase && at.step == step;
+}
+
+void expect_same(const Rig& rig, const Outcome& clean) {
+  ASSERT_TRUE(rig.outcome) << rig.refusal.value_or("");
+  EXPECT_EQ(rig.outcome->digest, clean.digest);
+  EXPECT_EQ(rig.outcome->receipt, clean.receipt);
+}
+
+/// Starts a new epoch right after each save.
+void crash_at_every_save(Rig& rig, int& crashes) {
+  for (;; ++crashes) {
+    const Epoch epoch = crashes + 1;
+    const auto moved_on = [&] {
+      return rig.progress && rig.progress->epoch == epoch && rig.progress->position.step > 0;
+    };
+    rig.run(moved_on);
+    if (rig.outcome || rig.refusal) return;
+    rig.assign();
+  }
+}
+
+TEST(SavedSteps, ACrashAfterEverySaveChangesNothing) {
+  for (const JobKind kind : {JobKind::forward, JobKind::gradient}) {
+    Rig rig(cut(two_beats(kind)), 3);
+    int crashes = 0;
+    crash_at_every_save(rig, crashes);
+    EXPECT_EQ(crashes, kind == JobKind::forward ? 20 : 40);
+    expect_same(rig, outcome_of(two_beats(kind)));
+    EXPECT_EQ(std::ssize(rig.outcome->recoveries), crashes);
+  }
+}
+
+TEST(SavedSteps, AFitSurvivesCrashesInAndBetweenIterations) {
+  Scene scene = two_beats(JobKind::fit);
+  scene.resources.save_every = 100;
+  const Outcome clean = outcome_of(scene);
+  ASSERT_EQ(clean.history.size(), 4U);
+  EXPECT_LT(clean.history.back().loss, clean.history.front().loss);
+  Rig within(cut(scene), 3);
+  int crashes = 0;
+  crash_at_every_save(within, crashes);
+  EXPECT_GE(crashes, 16);
+  expect_same(within, clean);
+
+  Rig between(cut(scene), 3);
+  between.run([&] { return between.progress && between.progress->history.size() == 2; });
+  ASSERT_EQ(between.progress->position.phase, Phase::loading);
+  between.assign();
+  between.run();
+  expect_same(between, clean);
+}
+
+TEST(SavedSteps, TheseTestsSeeABrokenSaveOrRestore) {
+  const Outcome clean = outcome_of(two_beats());
+  for (const char* bug :
+       {"save-forgets-accumulators", "restore-forgets-ledger", "replay-adds-again"}) {
+    const PlantBug plant(bug);
+    Rig rig(cut(two_beats()), 3);
+    rig.run([&] { return saved_at(rig, 1, Phase::reverse, 70); });
+    rig.assign();
+    rig.run();
+    EXPECT_FALSE(rig.outcome && rig.outcome->digest == clean.digest &&
+                 rig.outcome->receipt == clean.receipt)
+        << bug;
+  }
+}
+
+TEST(SavedSteps, WithEveryCopyOfAnItemLostTheJobFallsBack) {
+  const Outcome clean = outcome_of(two_beats());
+  for (const char* item : {"adjoint", "samples", "state.14", "activation_0", "grad_sigma_t"}) {
+    SCOPED_TRACE(item);
+    Rig rig(cut(two_beats()), 3);
+    rig.run([&] { return saved_at(rig, 1, Phase::reverse, 70); });
+    rig.lose(item);
+    rig.assign();
+    rig.run();
+    expect_same(rig, clean);
+    EXPECT_EQ(rig.troubles.size(), 1U);
+  }
+}
+
+TEST(SavedSteps, ASilentNodeIsNamedAndNeverHangsTheJob) {
+  Rig rig(cut(two_beats()), 4);
+  rig.most_troubles = 1;
+  rig.run([&] { return saved_at(rig, 0, Phase::reverse, 70); });
+  rig.world.host("n2").pause();
+  rig.run();
+  ASSERT_EQ(rig.troubles.size(), 1U);
+  ASSERT_FALSE(rig.troubles[0].silences.empty());
+  for (const auto& silence : rig.troubles[0].silences) EXPECT_EQ(silence.suspect, "n2");
+}
+
+TEST(SavedSteps, ByDefaultASlowJobSavesWithinTenSeconds) {
+  Scene scene = two_beats();
+  scene.resources = {};
+  Rig rig(cut(scene), 3);
+  for (const char* node : {"n0", "n1", "n2"}) rig.world.host(node).slowness = 1000;
+  Duration last{};
+  std::uint32_t save = 0;
+  int saves = 0;
+  rig.run([&] {
+    if (rig.progress && rig.progress->save != save) {
+      save = rig.progress->save;
+      last = rig.world.now();
+      ++saves;
+    }
+    return seconds(rig.world.now() - last) > 10;
+  });
+  EXPECT_TRUE(rig.outcome);
+  EXPECT_GT(saves, 10);
+}
+
+}  // namespace
+}  // namespace adhex::testing
