@@ -1,7 +1,6 @@
 #include "fit/curvature.hpp"
 
 #include <cmath>
-#include <ranges>
 
 namespace adhex::fit {
 namespace {
@@ -70,7 +69,7 @@ Direction Curvature::direction(std::span<const double> products, double loss) co
 
   Direction step{Values(count), Values(count + 1)};
   step.by_y[count] = -1;
-  for (const std::size_t i : std::views::reverse(curved)) {
+  for (const std::size_t i : std::vector(curved.rbegin(), curved.rend())) {
     step.by_s[i] = dot(sy[i], step.by_y, i + 1, count + 1) / sy[i][i];
     step.by_y[i] = -step.by_s[i];
   }

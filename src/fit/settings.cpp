@@ -5,8 +5,8 @@ namespace adhex::fit {
 // The misfit and the regulariser are both means, and the slope is taken in mm, so one weight suits
 // every spacing and every size of tissue. Regions are meant to differ, and get none.
 double regulariser_weight(const Settings& settings) {
-  constexpr double smoothness = 0.01;       // ms^2 mm^2
-  constexpr double total_variation = 0.01;  // ms^2 mm
+  constexpr double smoothness = 0.005;      // ms^2 mm^2
+  constexpr double total_variation = 0.03;  // ms^2 mm
   if (settings.weight) return *settings.weight;
   if (settings.regions > 0) return 0;
   return settings.regulariser == Regulariser::smoothness ? smoothness : total_variation;
