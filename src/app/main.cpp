@@ -6,6 +6,7 @@
 #include "app/commands.hpp"
 #include "app/terminal.hpp"
 #include "base/error.hpp"
+#include "os/log.hpp"
 
 namespace {
 
@@ -19,6 +20,7 @@ int report(FailureKind kind, std::string_view message, bool json) {
 }
 
 int run(std::span<char*> arguments) {
+  adhex::os::start_logging("client", spdlog::level::err);
   const bool json = std::ranges::count(arguments, std::string_view("--json")) > 0;
   CLI::App app("Exact gradients of grid simulations, across many machines", "adhex");
   app.set_version_flag("--version", "adhex " ADHEX_VERSION);

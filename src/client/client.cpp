@@ -40,7 +40,9 @@ Client::Client(const os::ClusterConfig& cluster, Patience patience)
     : link_(cluster, std::move(patience)) {}
 
 Client::Client(LocalCluster& cluster, Patience patience)
-    : Client(cluster.config(), hoping_for(cluster, std::move(patience))) {}
+    : Client(cluster.config(), hoping_for(cluster, std::move(patience))) {
+  local_ = &cluster;
+}
 
 Accepted Client::submit(const Submission& submission, const std::string& queue,
                         const std::string& key) {
@@ -59,6 +61,18 @@ JobStatus Client::wait(JobId id, const Watcher& watcher) {
     JobStatus status = link_.call(jobs::Status{id, glance});
     if (watcher) watcher(status);
     if (status.released) return status;
+    forget_ended_nodes();
+  }
+}
+
+/// A temporary cluster's node never comes back, so nothing should wait for the pieces that it had.
+void Client::forget_ended_nodes() {
+  const std::vector<NodeName> ended = local_ ? local_->ended() : std::vector<NodeName>();
+  if (ended.empty()) return;
+  for (const Member& member : link_.call(jobs::GetView{}).members) {
+    if (member.state == Member::State::down && std::ranges::count(ended, member.name) > 0) {
+      change(member.name, jobs::ChangeNode::Action::forget);
+    }
   }
 }
 

@@ -80,7 +80,10 @@ class Client {
  private:
   formats::Result attach_pieces(jobs::Result record);
 
+  void forget_ended_nodes();
+
   Link link_;
+  LocalCluster* local_ = nullptr;
 };
 
 }  // namespace adhex::client

@@ -98,7 +98,7 @@ def test_a_fit_can_be_previewed_stopped_and_removed(
 
 
 def test_a_label_stays_text(shared_cluster: LastingCluster, job: Path, tmp_path: Path) -> None:
-    job.write_text('label = "\\u001b[31mred\\n9 done"\n' + job.read_text())
+    job.write_text('name = "\\u001b[31mred\\n9 done"\n' + job.read_text())
     job_id = shared_cluster.submit(job, "--queue", "/label")
     shared_cluster.result(job_id, tmp_path / "out")
     for command in (["status"], ["status", job_id], ["results", "--queue", "/label"]):

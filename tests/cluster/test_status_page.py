@@ -52,7 +52,7 @@ def test_the_page_shows_a_fit_and_keeps_its_name_as_text(
     shared_cluster: LastingCluster, addresses: dict[str, str], tmp_path: Path
 ) -> None:
     job = write_job(tmp_path / "job", kind="fit")
-    job.write_text(f'label = "{MARKUP}"\n' + job.read_text())
+    job.write_text(f'name = "{MARKUP}"\n' + job.read_text())
     shared_cluster.result(shared_cluster.submit(job), tmp_path / "out")
     page = render(addresses["page"], tmp_path / "profile")
     assert MARKUP.replace("<", "&lt;").replace(">", "&gt;") in page
