@@ -31,7 +31,11 @@ class Block {
     const Range range(op.unknown);
     Values& level = write(level_name(op.unknown));
     if (op.unknown.is_factor()) {
-      std::ranges::fill(level, range.nearest_level(0));
+      const Values& guess = read(guess_name(op.unknown.targets.front()));
+      const Values& start = registers_.contains(continued_name) ? read(continued_name) : guess;
+      for (std::size_t i = 0; i < count_; ++i) {
+        level[i] = range.nearest_level(model::log(start[i] / guess[i]));
+      }
       return (*this)(Expand{op.unknown});
     }
     const Values& guess = read(guess_name(op.unknown.name));

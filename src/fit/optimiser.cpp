@@ -212,7 +212,7 @@ std::unique_ptr<Optimiser> make_optimiser(const Settings& settings, const Grid& 
 int most_registers(const Settings& settings) {
   constexpr int for_unknown = Curvature::most_pairs + 4;  // Two more iterates, levels and slopes.
   constexpr int for_target = 4;                           // Its guess, itself and two values.
-  int count = 3;  // The regions, and the regulariser's two padded vectors.
+  int count = 4;  // Two optional inputs, and the regulariser's two padded vectors.
   for (const Unknown& unknown : settings.unknowns) {
     count += for_unknown + for_target * static_cast<int>(unknown.targets.size());
   }

@@ -38,6 +38,10 @@ struct Settings {
 /// A fit's inputs hold each target's first guess under this name, always as a field.
 inline std::string guess_name(const std::string& parameter) { return "guess_" + parameter; }
 
+/// An optional input for a fit of a factor: its first target, as an earlier fit of the same job
+/// left it. The factor then starts there, and its bounds and its regulariser stay what they were.
+inline const char* const continued_name = "continued";
+
 /// The regulariser's weight: the one given, or the default.
 double regulariser_weight(const Settings& settings);
 

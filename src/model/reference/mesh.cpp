@@ -5,19 +5,11 @@
 namespace adhex::model::reference {
 namespace {
 
-using adhex::operator+;  // That of duals hides it.
-
-/// An offset along the kernel's axes, as one along the grid's.
-Index on_grid(const Grid& grid, Index offset) {
-  const Index axes = kernel_axes(grid);
-  Index turned{};
-  for (int axis = 0; axis < 3; ++axis) turned[axes[axis]] = offset[axis];
-  return turned;
-}
-
 /// The place of the cell at `offset` from `cell`, or the number of cells if it is not simulated.
 std::size_t neighbour(const Cells& cells, Index cell, Index offset) {
-  const Index other = cells.grid().wrap(cell + on_grid(cells.grid(), offset));
+  const Index axes = kernel_axes(cells.grid());
+  for (int axis = 0; axis < 3; ++axis) cell[axes[axis]] += offset[axis];
+  const Index other = cells.grid().wrap(cell);
   return cells.simulated(other) ? cells.owned_index(other) : cells.owned_count();
 }
 

@@ -8,8 +8,6 @@
 namespace adhex::model::reference {
 namespace {
 
-using adhex::operator+;  // That of duals hides it.
-
 /// One recorded time, which is compared with a weighted sum of cells' times.
 struct Reading {
   std::vector<std::pair<std::size_t, double>> shares;
@@ -37,11 +35,13 @@ std::vector<Reading> map_readings(const Problem& problem, int number, const Cell
 Reading electrode_reading(const Beat& beat, const Cells& cells, const Electrode& electrode) {
   Reading reading{{}, electrode.observed, electrode.weight, is_held_out(beat, electrode.number)};
   element_corners.for_each([&](Index corner) {
+    Index cell = electrode.element;
     double share = 1;
     for (int axis = 0; axis < 3; ++axis) {
+      cell[axis] += corner[axis];
       share *= corner[axis] == 1 ? electrode.fraction[axis] : 1 - electrode.fraction[axis];
     }
-    const Index cell = cells.grid().wrap(electrode.element + corner);
+    cell = cells.grid().wrap(cell);
     if (!cells.simulated(cell)) bad_input("electrode {} is outside the tissue", electrode.number);
     reading.shares.emplace_back(cells.owned_index(cell), share);
   });

@@ -135,6 +135,15 @@ TEST(Optimiser, AScaleMovesBothTargetsAlike) {
   EXPECT_EQ(std::ranges::max(fitted), 0.75);
 }
 
+TEST(Optimiser, AContinuedScaleStartsAtTheLossWhereItStopped) {
+  const Settings settings{{{"scale", {"a", "b"}, {0.1, 1.5}}}, 8};
+  Rig first = rig_from(0.5);
+  const double stopped_at = first.fit(settings, travel_times(scar))->history().back().loss;
+  Rig second = rig_from(0.5, {{continued_name, first.gather("a")}});
+  EXPECT_EQ(second.fit(settings, travel_times(scar))->history().front().loss, stopped_at);
+  EXPECT_EQ(std::ranges::max(second.gather("a")), 0.75);
+}
+
 TEST(Optimiser, TotalVariationKeepsAnEdgeThatSmoothnessBlurs) {
   const auto jump = [](Regulariser kind) {
     Rig rig = rig_from(1);
