@@ -88,6 +88,7 @@ void verify(const JobOptions& given) {
   if (options.is_local() && options.nodes == 0) options.nodes = 2;
   formats::JobFile file = formats::read_job_file(options.job);
   file.kind = JobKind::verify;
+  file.fit = {};  // A fit is tested at its first guess.
   const client::Submission submission(std::move(file), terminal_patience());
   print_notes(submission.prepared());
   const formats::Result result = Session(options, submission).wait();

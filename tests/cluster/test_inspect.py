@@ -27,14 +27,13 @@ def test_a_job_that_cannot_fit_is_refused(tmp_path: Path) -> None:
     assert "can't fit" in adhex("run", job, "--out", tmp_path / "out", code=2).stderr
 
 
-def test_control_characters_in_a_message_are_written_out(job: Path) -> None:
-    job.write_text('"\\u001b[2J\\nforged" = 1\n' + job.read_text())
-    message = adhex("check", job, code=2).stderr
+def test_control_characters_in_a_message_are_written_out(tmp_path: Path) -> None:
+    message = adhex("check", tmp_path / "\x1b[2J\nforged.toml", code=2).stderr
     assert "\\x1b[2J\\nforged" in message
     assert message.count("\n") == 1
 
 
-@pytest.mark.parametrize("kind", ["gradient", "fit"])
+@pytest.mark.parametrize("kind", ["forward", "gradient", "fit"])
 def test_verify_holds_across_processes(tmp_path: Path, kind: str) -> None:
     found = adhex_json("verify", write_job(tmp_path, kind=kind), "--nodes", 3, "--threads", 1)
     assert found["passed"]
