@@ -71,8 +71,8 @@ Resources read_resources(const Entry& entry) {
 JobFile parse_job(std::string_view text, Syntax syntax, Arrays arrays) {
   const Json document = parse_document(text, syntax);
   const Section root = Entry(&document, "")
-                           .section({"kind", "name", "grid", "time", "model", "tissue", "gradient",
-                                     "beat", "fit", "resources"});
+                           .section({"kind", "name", "grid", "time", "model", "tissue",
+                                     "differentiate", "beat", "fit", "resources"});
   JobFile job{.arrays = std::move(arrays)};
   if (!root["kind"]) root["kind"].reject(R"("forward", "gradient" or "fit")");
   job.kind = static_cast<JobKind>(root["kind"].choice({"forward", "gradient", "fit"}));

@@ -14,6 +14,7 @@
 #include "formats/inputs/units.hpp"
 #include "formats/limits.hpp"
 #include "formats/parallel.hpp"
+#include "protocol/footprint.hpp"
 #include "protocol/piece.hpp"
 
 namespace adhex::formats {
@@ -24,10 +25,8 @@ class Preparation {
  public:
   Preparation(const JobFile& file, const PieceSink& sink, int threads)
       : file_(file), sink_(sink), threads_(threads), shelf_(file.arrays) {
-    job_ = {.kind = file.kind,
-            .fit = file.fit.settings,
-            .resources = file.resources,
-            .label = file.label};
+    job_ = {.kind = file.kind, .resources = file.resources, .label = file.label};
+    if (file.kind == JobKind::fit) job_.fit = file.fit.settings;
   }
 
   Prepared run(bool as_one_block) {
@@ -93,7 +92,7 @@ class Preparation {
     const ForEachBlock blocks = [this](const auto& visit) { for_each_block(visit); };
     parameters_->bound_scale(blocks);
     std::optional<RegionCutter> regions;
-    if (file_.fit.regions) {
+    if (job_.kind == JobKind::fit && file_.fit.regions) {
       job_.fit.regions =
           regions.emplace(Field(*file_.fit.regions, shelf_, job_.problem.grid), blocks).count();
     }
@@ -138,7 +137,9 @@ class Preparation {
 }  // namespace
 
 Prepared prepare(const JobFile& file, const PieceSink& sink, int threads) {
-  return Preparation(file, sink, threads).run(false);
+  Prepared prepared = Preparation(file, sink, threads).run(false);
+  validate(prepared.job);
+  return prepared;
 }
 
 PreparedWhole prepare_whole(const JobFile& file) {

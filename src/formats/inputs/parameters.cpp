@@ -22,8 +22,6 @@ fit::Unknown* mover_of(const std::string& parameter, fit::Settings& settings) {
   return nullptr;
 }
 
-bool is_factor(const fit::Unknown& unknown) { return unknown.name != unknown.targets.front(); }
-
 /// More conductivity never steadies a step. Of other parameters that is not known.
 bool worst_at_upper_bound(const fit::Unknown& unknown) {
   return unknown.targets.front().starts_with("sigma_");
@@ -86,7 +84,7 @@ Values ParameterCutter::read(Source& source, const Cells& cells) const {
 Values ParameterCutter::read_scalar(Source& source, const Cells& cells) const {
   Values values = read(source, cells);
   const bool positive = source.info->positive || source.unknown != nullptr;
-  const bool bounded = source.unknown != nullptr && !is_factor(*source.unknown);
+  const bool bounded = source.unknown != nullptr && !source.unknown->is_factor();
   const auto [lower, upper] = bounded ? source.unknown->bounds : std::array<double, 2>{};
   const auto reject = [&](std::size_t i, const std::string& rule) {
     reject_value(source.field, cells, cells.padded(), i,
@@ -161,7 +159,7 @@ double ParameterCutter::stable_step_within_bounds(const Cells& cells, const Fiel
     Fields fields = guess;
     for (std::size_t u = 0; u < unknowns.size(); ++u) {
       const double bound = unknowns[u].bounds[1 - (corner >> u & 1)];
-      const bool factor = is_factor(unknowns[u]);
+      const bool factor = unknowns[u].is_factor();
       for (const std::string& target : unknowns[u].targets) {
         for (double& value : fields[target]) value = factor ? value * bound : bound;
       }
@@ -173,7 +171,7 @@ double ParameterCutter::stable_step_within_bounds(const Cells& cells, const Fiel
 
 void ParameterCutter::bound_scale(const ForEachBlock& for_each_block) {
   for (Source& source : sources_) {
-    if (source.unknown == nullptr || !is_factor(*source.unknown)) continue;
+    if (source.unknown == nullptr || !source.unknown->is_factor()) continue;
     auto& [lower, upper] = source.unknown->bounds;
     std::string key = source.unknown->name;
     const auto own = file_.fit.target_bounds.find(source.info->name);

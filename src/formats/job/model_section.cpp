@@ -94,10 +94,7 @@ void read_model(const Section& root, JobFile& job) {
   if (const Entry reach = in_either(model, tissue, "wall_reach")) {
     job.wall_reach = reach.between(0, longest_reach);
   }
-  const Entry gradient = root["gradient"];
-  job.differentiate =
-      differentiated(gradient.is_list() ? gradient : gradient.section({"parameters"})["parameters"],
-                     varying_parameters(job));
+  job.differentiate = differentiated(root["differentiate"], varying_parameters(job));
 }
 
 }  // namespace adhex::formats

@@ -5,7 +5,7 @@
 
 namespace adhex::formats {
 
-/// [model], [tissue] and [gradient].
+/// [model], [tissue] and `differentiate`.
 void read_model(const Section& root, JobFile& job);
 void read_beats(const Section& root, JobFile& job);
 /// It needs the model.
