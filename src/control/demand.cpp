@@ -25,14 +25,14 @@ double evaluations(const Job& job) {
 
 Demand demand_of(const Job& job) {
   const model::Problem& problem = job.problem;
-  Demand demand;
+  Demand demand{.block_shape = problem.partition().box(0).shape()};
   Weight total;
   for (const model::BlockInfo& block : problem.blocks) {
     const Footprint bytes = footprint(job, block);
     const std::uint64_t ample = std::max(bytes.least(), bytes.ample(problem.rounds()));
-    total +=
-        demand.blocks.emplace_back(Weight{estimated_seconds(job, block), bytes.least(), ample});
-    demand.boxes.push_back(problem.partition().box(block.id));
+    total += demand.blocks.emplace_back(
+        Weight{estimated_seconds(job, block), bytes.least(), ample, block.cells});
+    demand.corners.push_back(problem.partition().box(block.id).lo);
   }
   if (nearly_equal(problem.blocks)) {
     const double mean = total.seconds / static_cast<double>(demand.blocks.size());

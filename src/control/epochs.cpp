@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/planted.hpp"
+#include "control/planner.hpp"
 
 namespace adhex::control {
 namespace {
@@ -130,7 +131,7 @@ void Epochs::take(LiveJob& live, const NodeName& from, const Progress& progress)
                       live.progress->save >= progress.save;
   if (!repeat) {
     live.troubles_in_a_row = 0;
-    book_.save(live, progress);
+    if (!book_.save(live, progress)) return;
   }
   recorder_.then([this, from, recorded = Recorded{live.id, progress.epoch, progress.save}] {
     send(host_, from, recorded);
@@ -154,15 +155,19 @@ void Epochs::take(LiveJob& live, const Trouble& trouble) {
   interrupt(live, trouble.cause, trouble.silences.empty() ? Duration{} : watch_.silence());
 }
 
-/// Compares each node's rate, for its offered speed, with that of the job's median node.
+/// Compares each node's rate, for its blocks and its offered speed, with that of the job's median
+/// node.
 void Epochs::measure(const LiveJob& live) {
   const std::vector<NodeName>& nodes = live.run.placement.nodes;
   if (live.standing.rates.size() != nodes.size()) return;
+  const std::vector<Weight> weights = weights_of(live.demand, live.run.placement);
   std::vector<std::pair<double, const NodeName*>> rates;
   for (std::size_t node = 0; node < nodes.size(); ++node) {
     const double offered = roster_.find(nodes[node])->record.offer.capacity.speed;
     if (const double rate = live.standing.rates[node]; rate > 0) {
-      rates.emplace_back(rate / offered, &nodes[node]);
+      const double seconds_per_cell =
+          weights[node].seconds / static_cast<double>(weights[node].cells);
+      rates.emplace_back(rate * seconds_per_cell / offered, &nodes[node]);
     }
   }
   if (rates.size() < 2) return;

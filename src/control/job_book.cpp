@@ -12,8 +12,8 @@
 namespace adhex::control {
 namespace {
 
-/// For a job and its outcome together. The records take transactions of 8 MiB.
-constexpr std::size_t largest_result = 7 * limits::mebibyte;
+/// The records take transactions of 8 MiB. A larger one would stop every leader that tried it.
+constexpr std::size_t largest_record = 7 * limits::mebibyte;
 
 }  // namespace
 
@@ -41,7 +41,7 @@ void JobBook::load(const Record& record) {
   if (is(keys::job)) index(kept_[id] = from_record<JobRecord>(record));
   if (is(keys::progress)) live_.at(id).progress = from_record<Progress>(record);
   if (is(keys::run)) live_.at(id).run = from_record<RunRecord>(record);
-  if (is(keys::spec)) set_job(live_.at(id), from_record<Job>(record));
+  if (is(keys::spec)) specify(live_.at(id), from_record<SpecRecord>(record));
 }
 
 void JobBook::index(const JobRecord& record) {
@@ -56,9 +56,9 @@ void JobBook::index(const JobRecord& record) {
   live.assigning.restart(host_.now());
 }
 
-void JobBook::set_job(LiveJob& live, Job job) {
-  live.demand = demand_of(job);
-  live.job = std::move(job);
+void JobBook::specify(LiveJob& live, SpecRecord spec) {
+  live.job = std::move(spec.job);
+  live.demand = std::move(spec.demand);
   if (live.progress) live.standing.position = live.progress->position;
 }
 
@@ -85,9 +85,10 @@ void JobBook::check_room(const std::string& user, std::size_t bytes) const {
 }
 
 const JobRecord& JobBook::add(const std::string& user, const std::string& token,
-                              const std::string& queue, Job job) {
+                              const std::string& queue, const Job& job) {
   const JobId id = last_id_ + 1;
-  Record spec = to_record(keys::of(keys::spec, id), job);
+  SpecRecord specified{job, demand_of(job)};
+  Record spec = to_record(keys::of(keys::spec, id), specified);
   check_room(user, spec.value.size());
   last_id_ = id;
   const JobRecord& record = kept_[id] = {{id, queue, user, job.label, job.kind},
@@ -96,7 +97,7 @@ const JobRecord& JobBook::add(const std::string& user, const std::string& token,
                                          static_cast<int>(job.problem.beats.size()),
                                          spec.value.size()};
   index(record);
-  set_job(live_.at(id), std::move(job));
+  specify(live_.at(id), std::move(specified));
   recorder_.change(
       {{to_record(keys::count, id), to_record(keys::of(keys::job, id), record), std::move(spec)}});
   changed_();
@@ -130,12 +131,23 @@ void JobBook::end_epoch(LiveJob& live, Interruption interruption) {
   changed_();
 }
 
-void JobBook::save(LiveJob& live, const Progress& progress) {
+bool JobBook::refuse_if_too_large(JobId id, const Record& record) {
+  if (record.value.size() <= largest_record) return false;
+  drop(id, JobState::refused,
+       fmt::format("its record '{}' takes {} bytes, and the limit is {}", record.key,
+                   record.value.size(), largest_record));
+  return true;
+}
+
+bool JobBook::save(LiveJob& live, const Progress& progress) {
+  Record saved = to_record(keys::of(keys::progress, live.id), progress);
+  if (refuse_if_too_large(live.id, saved)) return false;
   live.progress = progress;
   live.run.interruptions.clear();
   live.run.unsound_in_a_row = 0;
-  recorder_.change({{run_record(live), to_record(keys::of(keys::progress, live.id), progress)}});
+  recorder_.change({{run_record(live), std::move(saved)}});
   publisher_.tell(word(live.id));
+  return true;
 }
 
 void JobBook::ask_to_stop(JobId id) {
@@ -145,12 +157,7 @@ void JobBook::ask_to_stop(JobId id) {
 
 void JobBook::finish(JobId id, const Outcome& outcome) {
   Record result = to_record(keys::of(keys::result, id), ResultRecord{live_.at(id).job, outcome});
-  if (result.value.size() > largest_result) {
-    drop(id, JobState::refused,
-         fmt::format("its result's record takes {} bytes, and the limit is {}", result.value.size(),
-                     largest_result));
-    return;
-  }
+  if (refuse_if_too_large(id, result)) return;
   JobRecord& record = kept_.at(id);
   record.summary.loss = outcome.loss;
   record.seconds = outcome.seconds;

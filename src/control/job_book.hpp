@@ -49,10 +49,11 @@ class JobBook {
   const JobRecord* find(const std::string& user, const std::string& token) const;
   /// Throws a Failure if a limit leaves no room for it.
   const JobRecord& add(const std::string& user, const std::string& token, const std::string& queue,
-                       Job job);
+                       const Job& job);
   void begin_epoch(LiveJob& live, Placement placement, std::vector<Share> shares);
   void end_epoch(LiveJob& live, Interruption interruption);
-  void save(LiveJob& live, const Progress& progress);
+  /// Returns false if the save is too large to record, in which case the job has been refused.
+  bool save(LiveJob& live, const Progress& progress);
   void ask_to_stop(JobId id);
   // These two destroy the LiveJob.
   void finish(JobId id, const Outcome& outcome);
@@ -80,8 +81,9 @@ class JobBook {
 
  private:
   void index(const JobRecord& record);
-  void set_job(LiveJob& live, Job job);
+  static void specify(LiveJob& live, SpecRecord spec);
   void check_room(const std::string& user, std::size_t bytes) const;
+  bool refuse_if_too_large(JobId id, const Record& record);
   Record run_record(LiveJob& live);
   void end(JobRecord& record, JobState state, std::optional<Record> result);
 

@@ -49,7 +49,10 @@ void Mover::tick() {
 
 bool Mover::has_settled(const LiveJob& live, Habit& habit) const {
   const Duration rest = first_rest * (1 << habit.moves);
-  if (habit.moves > 0 && host_.now() - habit.moved_at > forgetting + rest) habit.moves = 0;
+  // A move after a fault undoes the fault, and not the move before.
+  if (live.run.epoch > habit.epoch || host_.now() - habit.moved_at > forgetting + rest) {
+    habit.moves = 0;
+  }
   return host_.now() - live.placed_at >= rest;
 }
 
@@ -67,7 +70,7 @@ void Mover::look_at(LiveJob& live, Occupancy& occupancy) {
   const bool pays = gain >= least_gain && gain * live.seconds_left() >= least_seconds_gained;
   habit.looks_in_favour = pays ? habit.looks_in_favour + 1 : 0;
   if (!has_settled(live, habit) || habit.looks_in_favour < looks_to_be_sure) return;
-  habit = {0, std::min(habit.moves + 1, 8), host_.now()};
+  habit = {0, std::min(habit.moves + 1, 8), host_.now(), live.run.epoch + 1};
   epochs_.yield(live, cause_of(live, *plan));
 }
 

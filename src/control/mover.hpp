@@ -19,6 +19,7 @@ class Mover {
     int looks_in_favour = 0;  ///< In a row.
     int moves = 0;
     Duration moved_at{};
+    Epoch epoch = 0;  ///< That its last move began.
   };
   void tick();
   void look_at(LiveJob& live, Occupancy& occupancy);

@@ -25,7 +25,9 @@ std::uint64_t within_limit(const Job& job, std::uint64_t memory) {
 
 }  // namespace
 
-bool is_small(const LiveJob& live) { return live.demand.core_seconds <= small_core_seconds; }
+bool is_small(const LiveJob& live) {
+  return std::max(live.demand.core_seconds, live.run.seconds.value_or(0)) <= small_core_seconds;
+}
 
 bool holds_nodes(const LiveJob& live) { return live.run.epoch > 0 && live.waits_for.empty(); }
 

@@ -11,7 +11,7 @@
 
 namespace adhex::control {
 
-/// It is over so soon that it may start beside any other.
+/// It is over so soon that it may start beside any other, unless it has shown otherwise.
 bool is_small(const LiveJob& live);
 
 class Occupancy {

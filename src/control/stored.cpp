@@ -45,7 +45,7 @@ ADHEX_STORED(JobRecord);
 ADHEX_STORED(NodeRecord);
 ADHEX_STORED(Progress);
 ADHEX_STORED(RunRecord);
-ADHEX_STORED(Job);
+ADHEX_STORED(SpecRecord);
 ADHEX_STORED(ResultRecord);
 
 }  // namespace adhex::control

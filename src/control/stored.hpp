@@ -7,7 +7,7 @@
 //   state/node/NAME     NodeRecord
 //   state/progress/ID   Progress    until the job ends
 //   state/run/ID        RunRecord   until the job ends
-//   state/spec/ID       Job         until the job ends
+//   state/spec/ID       SpecRecord  until the job ends
 //   result/ID           ResultRecord
 #pragma once
 
@@ -15,6 +15,7 @@
 #include <string_view>
 #include <vector>
 
+#include "control/demand.hpp"
 #include "control/messages.hpp"
 #include "protocol/records.hpp"
 
@@ -52,6 +53,13 @@ struct JobRecord {
   Position position;
   double seconds = 0;
   ADHEX_FIELDS(summary, token, steps, beats, bytes, stop, outputs, epoch, position, seconds)
+};
+
+/// With the demand in it, a leader can place a job whose model it lacks itself.
+struct SpecRecord {
+  Job job;
+  Demand demand;
+  ADHEX_FIELDS(job, demand)
 };
 
 struct RunRecord {

@@ -1,0 +1,50 @@
+// Jobs of a given size, for tests that never compute them.
+#pragma once
+
+#include "model/equation.hpp"
+#include "protocol/footprint.hpp"
+
+namespace adhex::control {
+
+inline Job job_of(Index block_counts, Index block_shape = {64, 64, 64}, int steps = 1000) {
+  const model::EquationInfo& equation = model::find_equation("mitchell-schaeffer")->info();
+  Job job{.problem = {.block_counts = block_counts,
+                      .round_steps = 4,
+                      .dt = 0.02,
+                      .steps = steps,
+                      .model = equation.name,
+                      .model_version = equation.version,
+                      .beats = {{}}}};
+  model::Problem& problem = job.problem;
+  for (int axis = 0; axis < 3; ++axis) {
+    problem.grid.shape[axis] = block_counts[axis] * block_shape[axis];
+  }
+  for (const model::ParameterInfo& parameter : equation.parameters) {
+    problem.parameters.push_back({parameter.name, 1.0, parameter.name == "sigma_l"});
+  }
+  for (BlockId id = 0; id < problem.partition().blocks().size(); ++id) {
+    const Box box = problem.partition().box(id);
+    const std::uint64_t padded = problem.grid.pad(box, 4).size();
+    problem.blocks.push_back({id, box.size(), padded, padded});
+  }
+  return job;
+}
+
+/// With as many steps as make each block take about this long.
+inline Job job_taking(double block_seconds, Index block_counts) {
+  Job job = job_of(block_counts);
+  job.problem.steps *= block_seconds / estimated_seconds(job, job.problem.blocks.front());
+  return job;
+}
+
+inline Job as_fit(Job job, int iterations) {
+  job.kind = JobKind::fit;
+  job.fit = {.unknowns = {{"sigma_l", {"sigma_l"}, {0.1, 2}}}, .iterations = iterations};
+  for (model::Parameter& parameter : job.problem.parameters) {
+    if (parameter.differentiate) parameter.uniform.reset();
+  }
+  job.inputs[fit::guess_name("sigma_l")].resize(job.problem.blocks.size());
+  return job;
+}
+
+}  // namespace adhex::control

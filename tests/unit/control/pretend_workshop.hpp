@@ -1,0 +1,82 @@
+// Drivers that compute nothing. A job moves at the pace of its slowest node, whose threads the
+// jobs on it share evenly; it saves at fixed times, and reports the nodes that can't be heard.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "control/planner.hpp"
+#include "control/timing.hpp"
+#include "control/workshop.hpp"
+#include "sim/sim_host.hpp"
+
+namespace adhex::control {
+
+/// What all the pretence shares, and what tests look at.
+struct Stage {
+  struct Start {
+    Duration time;
+    Assignment assignment;
+  };
+  std::map<JobId, std::vector<Start>> starts;
+  /// The threads that each running epoch wants on each node.
+  std::map<NodeName, std::map<std::pair<JobId, const void*>, int>> wants;
+  std::set<Hash> missing_inputs;
+  std::set<JobId> unsound;
+  Duration save_every = 1s;
+  double core_seconds = 0;  ///< Of work done so far.
+};
+
+class PretendWorkshop final : public Workshop {
+ public:
+  PretendWorkshop(sim::World& world, Host& host, Stage& stage);
+  ~PretendWorkshop() override;
+
+  void describe(Offer& offer) const override;
+  void set_view(std::shared_ptr<const View> view) override { view_ = std::move(view); }
+  void obey(const Word& word) override { words[word.job] = word; }
+  void start(const Assignment& assignment) override;
+  void end(JobId job) override;
+  void stop_fit(JobId job) override { runs_.at(job).stop = true; }
+  void yield(JobId job, const std::string& cause) override { runs_.at(job).yield = cause; }
+  std::vector<driver::Drivers::Running> running() const override;
+  void find_inputs(const std::vector<Hash>& contents,
+                   std::function<void(std::vector<Hash>)> done) override;
+  store::Holdings review() override { return held; }
+  void collect(const store::Holdings& garbage) override { collected = garbage; }
+
+  driver::Leadership* leadership = nullptr;
+  std::map<JobId, Word> words;
+  store::Holdings held;
+  store::Holdings collected;
+
+ private:
+  struct Run {
+    Assignment assignment;
+    Demand demand;
+    std::vector<Weight> weights;
+    Standing standing;
+    std::uint32_t saves = 0;
+    Duration saved_at{};
+    Duration moved_at{};
+    bool recording = false;
+    bool over = false;
+    bool stop = false;
+    std::string yield;
+  };
+  void tick(JobId job, Epoch epoch);
+  void advance(Run& run);
+  void save(Run& run);
+  void conclude(Run& run, const std::optional<Trouble>& trouble);
+  void release_threads(const Run& run);
+  std::vector<Trouble::Silence> silences(const Run& run) const;
+
+  sim::World& world_;
+  Host& host_;
+  Stage& stage_;
+  std::shared_ptr<const View> view_;
+  std::map<JobId, Run> runs_;
+  Lifetime lifetime_;
+};
+
+}  // namespace adhex::control
