@@ -1,3 +1,14 @@
 add_library(adhex_sim_host STATIC sim_clock.cpp sim_disk.cpp sim_host.cpp sim_network.cpp)
 target_include_directories(adhex_sim_host PUBLIC ${PROJECT_SOURCE_DIR}/tests)
 target_link_libraries(adhex_sim_host PUBLIC adhex_protocol)
+
+add_library(adhex_simulation STATIC audit.cpp disk_faults.cpp faults.cpp sim_client.cpp
+            sim_cluster.cpp sim_records.cpp simulation.cpp workload.cpp)
+target_link_libraries(adhex_simulation PUBLIC adhex_sim_host adhex_control adhex_formats)
+
+add_executable(adhex_sim main.cpp)
+target_link_libraries(adhex_sim PRIVATE adhex_simulation)
+
+add_executable(test_sim simulation_test.cpp)
+target_link_libraries(test_sim PRIVATE adhex_simulation GTest::gmock_main)
+add_test(NAME sim COMMAND test_sim)

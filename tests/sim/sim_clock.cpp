@@ -25,6 +25,7 @@ void Clock::run_next() {
   now_ = entry.time;
   ++events_;
   note(now_.count());
+  actor = {};
   event();
 }
 

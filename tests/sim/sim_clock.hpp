@@ -51,6 +51,8 @@ class Clock {
   std::uint64_t trace() const { return trace_; }
   void note(std::uint64_t fact) { trace_ = mix(trace_ + fact); }
 
+  std::string_view actor;  ///< Whose event is running, for the log.
+
  private:
   struct Entry {
     Duration time;

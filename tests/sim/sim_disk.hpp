@@ -32,8 +32,10 @@ class SimDisk final : public Disk {
 
   using Files = std::map<std::string, Bytes>;
   Files files;  ///< What is synced.
-  std::uint64_t capacity = std::uint64_t{8} << 30;
-  Duration latency{200};  ///< A write takes up to ten times as long.
+  static constexpr std::uint64_t usual_capacity = std::uint64_t{8} << 30;
+  static constexpr Duration usual_latency{200};
+  std::uint64_t capacity = usual_capacity;
+  Duration latency = usual_latency;  ///< A write takes up to ten times as long.
   double bytes_per_second = 800e6;
 
  private:

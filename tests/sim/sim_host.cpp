@@ -20,7 +20,7 @@ SimHost::SimHost(World& world, NodeName name, int threads)
     : world_(world),
       name_(std::move(name)),
       threads_(threads),
-      process_(world),
+      process_(world, name_),
       disk_(world, world.random, process_) {
   start();
 }
@@ -49,6 +49,7 @@ std::optional<Duration> SimHost::last_heard(const NodeName& node) const {
 void SimHost::serve(Service service, Handler handler) { handlers_[service] = std::move(handler); }
 
 void SimHost::receive(const Message& message) {
+  world_.actor = name_;
   heard_[message.from] = now();
   const auto listener = listeners_.find(message.channel);
   if (listener == listeners_.end() || !listener->second) return;

@@ -10,7 +10,7 @@ namespace adhex::sim {
 
 class Process {
  public:
-  explicit Process(Clock& clock) : clock_(clock) {}
+  Process(Clock& clock, std::string_view name) : clock_(clock), name_(name) {}
 
   bool alive() const { return alive_; }
   bool paused() const { return paused_; }
@@ -28,6 +28,7 @@ class Process {
     if (paused_) {
       held_.push_back(std::move(callback));
     } else if (alive_) {
+      clock_.actor = name_;
       callback();
     }
   }
@@ -46,6 +47,7 @@ class Process {
 
  private:
   Clock& clock_;
+  std::string_view name_;
   bool alive_ = true;
   bool paused_ = false;
   std::uint64_t life_ = 0;

@@ -102,6 +102,7 @@ TEST(Garbage, KeepOnlySparesWhatIsKeptLaterOrAnotherJobs) {
   cluster.stores["n0"]->keep_only(7, 1, 3, {ids[1].item});
   cluster.world.run_for(10ms);
   std::vector<bool> held;
+  held.reserve(ids.size());
   for (const PieceId& id : ids) held.push_back(cluster.file("n0", id).has_value());
   EXPECT_EQ(held, (std::vector{false, true, false, true, true}));
 }

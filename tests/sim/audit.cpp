@@ -1,0 +1,205 @@
+#include "sim/audit.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include "store/copy.hpp"
+
+namespace adhex::sim {
+namespace {
+
+using control::from_record;
+namespace keys = control::keys;
+
+std::vector<PieceId> inputs_of(const Job& job) {
+  std::vector<PieceId> pieces;
+  for (const auto& [name, contents] : job.inputs) {
+    for (const Hash& content : contents) pieces.push_back({.content = content});
+  }
+  return pieces;
+}
+
+bool is_before(const Position& a, const Position& b) {
+  const auto order = [](const Position& at) {
+    return std::tuple(at.evaluation, at.beat, at.phase,
+                      at.phase == Phase::reverse ? -at.step : at.step);
+  };
+  return order(a) < order(b);
+}
+
+std::string name_of(const PieceId& id) {
+  if (id.is_input()) return "input " + id.content.hex();
+  return fmt::format("{} of job {}, epoch {}, save {}, block {}", id.item.name, id.item.job,
+                     id.item.epoch, id.item.save, id.block);
+}
+
+}  // namespace
+
+std::vector<PieceId> pieces_of(const Manifest& manifest, const Job& job) {
+  std::vector<PieceId> pieces;
+  for (const ItemId& item : manifest.items) {
+    for (std::uint32_t block = 0; block < job.problem.blocks.size(); ++block) {
+      pieces.push_back(manifest.piece(item, block));
+    }
+  }
+  return pieces;
+}
+
+Audit::Audit(SimCluster& cluster) : cluster_(cluster) {
+  cluster_.quorum().committed = [this](const Transaction& transaction) { committed(transaction); };
+}
+
+void Audit::excuse(const std::string& file, const std::string& machine) {
+  excused_[store::FileName::parse(file).value().id].insert(machine);
+}
+
+// Runs are taken last, since one transaction may hold a save and then the end of its epoch.
+void Audit::committed(const Transaction& transaction) {
+  const auto for_each = [&](std::string_view prefix, const auto& visit) {
+    for (const Record& put : transaction.puts) {
+      if (put.key.starts_with(prefix)) visit(keys::id_in(put.key), put);
+    }
+  };
+  for_each(keys::job, [&](JobId, auto& put) { check_job(from_record<control::JobRecord>(put)); });
+  for_each(keys::spec, [&](JobId id, const Record& put) {
+    jobs_[id].job = from_record<Job>(put);
+    check_saved(inputs_of(jobs_[id].job), "a submission");
+  });
+  for_each(keys::progress,
+           [&](JobId id, auto& put) { check_save(id, from_record<Progress>(put)); });
+  for_each(keys::result, [&](JobId id, const Record& put) {
+    jobs_[id].result = from_record<control::ResultRecord>(put).outcome.manifest;
+    check_saved(pieces_of(jobs_[id].result, jobs_[id].job), "a result");
+  });
+  for_each(keys::run, [&](JobId id, const Record& put) {
+    const auto run = from_record<control::RunRecord>(put);
+    expect(run.epoch >= jobs_[id].run.epoch, "job {} went back to epoch {}", id, run.epoch);
+    jobs_[id].run = run;
+  });
+  for (const std::string& key : transaction.erases) {
+    if (key.starts_with(keys::job)) jobs_[keys::id_in(key)].removed = true;
+  }
+}
+
+void Audit::check_job(const control::JobRecord& record) {
+  const JobId id = record.summary.id;
+  const JobId first = tokens_.emplace(record.token, id).first->second;
+  expect(first == id, "one submission made jobs {} and {}", first, id);
+  const control::JobRecord& old = jobs_[id].record;
+  expect(old.token.empty() || old.token == record.token, "two submissions became job {}", id);
+  expect(!has_ended(old.summary.state) || old.summary.state == record.summary.state,
+         "job {} changed after it had ended", id);
+  jobs_[id].record = record;
+}
+
+void Audit::check_save(JobId id, const Progress& progress) {
+  History& history = jobs_[id];
+  const Position& at = progress.position;
+  spdlog::debug("job {} saved {}.{}: evaluation {}, beat {}, phase {}, step {}", id, progress.epoch,
+                progress.save, at.evaluation, at.beat, static_cast<int>(at.phase), at.step);
+  expect(progress.epoch == history.run.epoch && history.run.active,
+         "job {} recorded a save of epoch {}, which had ended", id, progress.epoch);
+  check_saved(pieces_of(progress.manifest, history.job), "a save");
+  if (history.furthest_saved && is_before(at, *history.furthest_saved)) {
+    ++fallbacks_;
+  } else {
+    history.furthest_saved = at;
+  }
+  ++saves_;
+}
+
+void Audit::check_saved(const std::vector<PieceId>& pieces, const std::string& what) {
+  Copies held = copies(false);
+  for (const PieceId& id : pieces) {
+    if (excused_.contains(id)) held[id].insert(excused_[id].begin(), excused_[id].end());
+    expect(held[id].size() >= (cluster_.single_machine() ? 1U : 2U),
+           "{} was recorded with {} synced on {} machines", what, name_of(id), held[id].size());
+  }
+}
+
+Audit::Copies Audit::copies(bool sound_only) {
+  Copies held;
+  for (SimNode& node : cluster_.nodes()) {
+    for (const auto& [name, file] : node.host.disk().files) {
+      const PieceId id = store::FileName::parse(name).value().id;
+      std::set<std::string>& machines = held[id];
+      if (!sound_only || store::from_file(id, file)) machines.insert(node.machine);
+    }
+  }
+  return held;
+}
+
+void Audit::saw_submitted(const std::string& token, JobId id) {
+  expect(jobs_[id].record.token == token, "job {} was confirmed before it was recorded", id);
+}
+
+void Audit::saw_status(const JobStatus& status) {
+  const JobId id = status.summary.id;
+  if (status.released) check_released(status.summary);
+  const std::optional<Position>& saved = status.standing.saved;
+  const History& history = jobs_[id];
+  const bool covered = !saved || has_ended(history.record.summary.state) ||
+                       (history.furthest_saved && !is_before(*history.furthest_saved, *saved));
+  expect(covered, "job {} was reported as saved beyond what was recorded", id);
+}
+
+void Audit::check_released(const JobSummary& job) {
+  const JobState recorded = jobs_[job.id].record.summary.state;
+  expect(has_ended(job.state) && recorded == job.state, "job {} was released unrecorded", job.id);
+  for (const auto& [id, history] : jobs_) {
+    const JobSummary& other = history.record.summary;
+    expect(id >= job.id || other.queue != job.queue || has_ended(other.state),
+           "job {} was released before job {} of its queue", job.id, id);
+  }
+}
+
+void Audit::saw_released(const std::string& queue, JobId after,
+                         const std::vector<JobSummary>& jobs) {
+  for (const JobSummary& job : jobs) {
+    check_released(job);
+    expect(job.id > after, "job {} was listed after job {}", job.id, after);
+    for (JobId id = after + 1; id < job.id; ++id) {
+      const History& other = jobs_[id];
+      expect(other.removed || !(queue.empty() || other.record.summary.queue == queue),
+             "job {} was listed before job {}", job.id, id);
+    }
+    after = job.id;
+  }
+}
+
+std::set<PieceId> Audit::kept_pieces() const {
+  std::set<PieceId> kept;
+  for (const auto& [id, history] : jobs_) {
+    if (history.removed || history.record.summary.state != JobState::done) continue;
+    for (const PieceId& piece : inputs_of(history.job)) kept.insert(piece);
+    for (const PieceId& piece : pieces_of(history.result, history.job)) kept.insert(piece);
+  }
+  return kept;
+}
+
+std::string Audit::untidiness(bool inputs_too) {
+  Copies held = copies(true);
+  for (const PieceId& id : kept_pieces()) {
+    if (held[id].size() < std::min<std::size_t>(3, cluster_.machines())) {
+      return fmt::format("{} is sound on only {} machines", name_of(id), held[id].size());
+    }
+    held.erase(id);
+  }
+  for (const auto& [id, machines] : held) {
+    if (inputs_too || !id.is_input()) {
+      return fmt::format("{} is garbage, but still on {}", name_of(id), fmt::join(machines, ", "));
+    }
+  }
+  return "";
+}
+
+std::vector<std::vector<NodeName>> Audit::placements() const {
+  std::vector<std::vector<NodeName>> placements;
+  for (const auto& [id, history] : jobs_) {
+    if (history.run.active && !has_ended(history.record.summary.state)) {
+      placements.push_back(history.run.placement.nodes);
+    }
+  }
+  return placements;
+}
+
+}  // namespace adhex::sim

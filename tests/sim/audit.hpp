@@ -1,0 +1,72 @@
+// Holds a simulated cluster to its promises. It looks at the disks, at each transaction as it takes
+// effect, and at what clients are told, and takes no node's word for anything.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "control/stored.hpp"
+#include "protocol/job_calls.hpp"
+#include "sim/sim_cluster.hpp"
+
+namespace adhex::sim {
+
+class Audit {
+ public:
+  explicit Audit(SimCluster& cluster);
+
+  template <class... Args>
+  void expect(bool holds, fmt::format_string<Args...> format, Args&&... args) {
+    if (!holds && violation_.empty()) violation_ = fmt::format(format, std::forward<Args>(args)...);
+  }
+  /// The first broken promise, or "".
+  const std::string& violation() const { return violation_; }
+
+  /// A fault took this file from the machine, so its lack is not the cluster's doing.
+  void excuse(const std::string& file, const std::string& machine);
+
+  void saw_submitted(const std::string& token, JobId id);
+  void saw_status(const JobStatus& status);
+  /// `queue` is empty for the list of all queues.
+  void saw_released(const std::string& queue, JobId after, const std::vector<JobSummary>& jobs);
+
+  /// What is amiss on the disks of a cluster at rest: garbage, damage, or too few copies.
+  std::string untidiness(bool inputs_too);
+  /// The nodes that hold a job's blocks at present, each job's driver first.
+  std::vector<std::vector<NodeName>> placements() const;
+  std::size_t saves() const { return saves_; }
+  /// How often a job went back behind a step that was saved.
+  std::size_t fallbacks() const { return fallbacks_; }
+
+ private:
+  struct History {
+    control::JobRecord record;
+    Job job;
+    control::RunRecord run;
+    std::optional<Position> furthest_saved;
+    Manifest result;
+    bool removed = false;
+  };
+  using Copies = std::map<PieceId, std::set<std::string>>;  ///< The machines of each piece.
+
+  void committed(const Transaction& transaction);
+  void check_job(const control::JobRecord& record);
+  void check_save(JobId id, const Progress& progress);
+  void check_saved(const std::vector<PieceId>& pieces, const std::string& what);
+  void check_released(const JobSummary& job);
+  Copies copies(bool sound_only);
+  std::set<PieceId> kept_pieces() const;
+
+  SimCluster& cluster_;
+  std::string violation_;
+  std::map<JobId, History> jobs_;
+  std::map<std::string, JobId> tokens_;
+  Copies excused_;
+  std::size_t saves_ = 0;
+  std::size_t fallbacks_ = 0;
+};
+
+/// Each block's piece of each item.
+std::vector<PieceId> pieces_of(const Manifest& manifest, const Job& job);
+
+}  // namespace adhex::sim

@@ -1,0 +1,260 @@
+#include "sim/faults.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+namespace adhex::sim {
+
+using namespace std::chrono_literals;
+
+const std::vector<Faults::Kind>& Faults::all_kinds() {
+  static const std::vector<Kind> kinds{{"kill", &Faults::kill, Harm::local},
+                                       {"power cut", &Faults::cut_power, Harm::local},
+                                       {"pause", &Faults::pause, Harm::local},
+                                       {"slow cores", &Faults::slow_down, Harm::local},
+                                       {"isolation", &Faults::isolate, Harm::local},
+                                       {"one-way cut", &Faults::cut_link, Harm::local},
+                                       {"full disk", &Faults::fill_disk, Harm::local},
+                                       {"slow disk", &Faults::slow_disk, Harm::local},
+                                       {"blackout", &Faults::black_out, Harm::wide},
+                                       {"split", &Faults::split, Harm::wide},
+                                       {"bad network", &Faults::spoil_network, Harm::wide},
+                                       {"bad records", &Faults::spoil_records, Harm::wide},
+                                       {"empty disk", &Faults::empty_disk, Harm::data},
+                                       {"old disk", &Faults::roll_disk_back, Harm::data},
+                                       {"damaged files", &Faults::damage_disk, Harm::data},
+                                       {"lost checkpoint", &Faults::lose_checkpoint, Harm::data},
+                                       {"replaced machine", &Faults::replace_machine, Harm::data},
+                                       {"drain", &Faults::drain, Harm::data}};
+  return kinds;
+}
+
+const Faults::Kind& Faults::any_kind(Harm worst) {
+  const Kind& kind = world_.random.one_of(all_kinds());
+  return kind.harm <= worst ? kind : any_kind(worst);
+}
+
+Faults::Faults(SimCluster& cluster, Audit& audit)
+    : cluster_(cluster), world_(cluster.world()), audit_(audit), disks_(cluster, audit) {}
+
+void Faults::start(Duration mean_gap, Harm worst) {
+  mean_gap_ = mean_gap;
+  for (int count = world_.random.between(2, 12); count > 0; --count) {
+    kinds_.push_back(any_kind(worst));
+  }
+  strike_later();
+}
+
+void Faults::strike_later() {
+  const Duration gap = world_.random.up_to(world_.random.chance(0.2) ? 20ms : 2 * mean_gap_);
+  world_.after(gap, [this] { strike(); });
+}
+
+void Faults::strike_until_healed() {
+  const Kind& kind = any_kind(Harm::local);
+  SimNode& victim = choose_victim();
+  spdlog::info("FAULT {} at {}, which lasts", kind.name, victim.name());
+  endings_[count_++] = (this->*kind.strike)(victim);
+}
+
+void Faults::strike() {
+  if (healed_) return;
+  const Kind& kind = world_.random.one_of(kinds_);
+  SimNode& victim = choose_victim();
+  const Duration lasts =
+      world_.random.up_to(world_.random.one_of(std::array{300ms, 4000ms, 20'000ms}));
+  spdlog::info("FAULT {} at {} for {:.3f} s", kind.name, victim.name(), seconds(lasts));
+  const std::size_t number = count_++;
+  endings_[number] = (this->*kind.strike)(victim);
+  world_.after(lasts, [this, number] {
+    if (const auto ending = endings_.extract(number)) ending.mapped()();
+  });
+  strike_later();
+}
+
+void Faults::heal() {
+  spdlog::info("HEAL");
+  healed_ = true;
+  for (const auto& [number, ending] : std::exchange(endings_, {})) ending();
+}
+
+SimNode& Faults::choose_victim() {
+  Random& random = world_.random;
+  if (SimNode* leader = cluster_.leader(); leader != nullptr && random.chance(0.2)) return *leader;
+  const auto placements = audit_.placements();
+  if (placements.empty() || random.chance(0.2)) return cluster_.any_node();
+  const std::vector<NodeName>& nodes = random.one_of(placements);
+  const NodeName& name = random.chance(0.3) ? nodes.front() : random.one_of(nodes);
+  return *std::ranges::find(cluster_.nodes(), name, &SimNode::name);
+}
+
+Callback Faults::kill(SimNode& node) {
+  cluster_.kill(node);
+  return [this, &node] { cluster_.start(node); };
+}
+
+Callback Faults::cut_power(SimNode& node) {
+  std::vector<SimNode*> struck;
+  for (SimNode& other : cluster_.nodes()) {
+    if (other.machine == node.machine && !other.gone) struck.push_back(&other);
+  }
+  for (SimNode* other : struck) cluster_.cut_power(*other);
+  return [this, struck] {
+    for (SimNode* other : struck) cluster_.start(*other);
+  };
+}
+
+Callback Faults::black_out(SimNode& /*node*/) {
+  for (SimNode& node : cluster_.nodes()) {
+    if (!node.gone) cluster_.cut_power(node);
+  }
+  return [this] {
+    for (SimNode& node : cluster_.nodes()) {
+      world_.after(world_.random.up_to(2s), [this, &node] { cluster_.start(node); });
+    }
+  };
+}
+
+Callback Faults::pause(SimNode& node) {
+  node.host.pause();
+  return [&node] { node.host.resume(); };
+}
+
+Callback Faults::slow_down(SimNode& node) {
+  node.host.slowness = 8 * cluster_.shape().slowness;
+  return [this, &node] { node.host.slowness = cluster_.shape().slowness; };
+}
+
+Callback Faults::isolate(SimNode& node) {
+  const std::size_t way = world_.random.below(3);
+  if (way != 0) world_.network.mute.insert(node.name());
+  if (way != 1) world_.network.deaf.insert(node.name());
+  return [this, &node] {
+    world_.network.mute.erase(node.name());
+    world_.network.deaf.erase(node.name());
+  };
+}
+
+Callback Faults::cut_link(SimNode& node) {
+  const std::pair link(node.name(), choose_victim().name());
+  world_.network.cuts.insert(link);
+  return [this, link] { world_.network.cuts.erase(link); };
+}
+
+Callback Faults::split(SimNode& node) {
+  std::set<NodeName> side{node.name()};
+  for (std::size_t more = world_.random.below(3); more > 0; --more) {
+    side.insert(choose_victim().name());
+  }
+  std::vector<std::pair<NodeName, NodeName>> links;
+  for (const SimNode& other : cluster_.nodes()) {
+    if (side.contains(other.name())) continue;
+    for (const NodeName& name : side) {
+      links.insert(links.end(), {{name, other.name()}, {other.name(), name}});
+    }
+  }
+  world_.network.cuts.insert(links.begin(), links.end());
+  return [this, links] {
+    for (const auto& link : links) world_.network.cuts.erase(link);
+  };
+}
+
+Callback Faults::spoil_network(SimNode& /*node*/) {
+  Network& network = world_.network;
+  network.loss = 0.3 * world_.random.fraction();
+  network.duplication = 0.3 * world_.random.fraction();
+  network.reordering = 0.3 * world_.random.fraction();
+  network.lateness = world_.random.one_of(std::array{10ms, 500ms, 8000ms});
+  return [&network] { network.loss = network.duplication = network.reordering = 0; };
+}
+
+Callback Faults::spoil_records(SimNode& /*node*/) {
+  Quorum& quorum = cluster_.quorum();
+  quorum.unknown = 0.5 * world_.random.fraction();
+  quorum.latency = world_.random.up_to(500ms);
+  return [&quorum] {
+    quorum.unknown = 0;
+    quorum.latency = Quorum().latency;
+  };
+}
+
+Callback Faults::empty_disk(SimNode& node) {
+  Callback restart = kill(node);
+  disks_.replace(node, {});
+  return restart;
+}
+
+// The first time, it takes the backup that the next time is restored.
+Callback Faults::roll_disk_back(SimNode& node) {
+  const auto [backup, is_new] = backups_.emplace(node.name(), node.host.disk().files);
+  if (is_new || node.gone) return [] {};
+  Callback restart = kill(node);
+  disks_.replace(node, backup->second);
+  return restart;
+}
+
+Callback Faults::fill_disk(SimNode& node) {
+  SimDisk& disk = node.host.disk();
+  disk.capacity -=
+      disk.free_bytes() - world_.random.below(std::min(disk.free_bytes(), 20'000UL) + 1);
+  return [&disk] { disk.capacity = SimDisk::usual_capacity; };
+}
+
+Callback Faults::slow_disk(SimNode& node) {
+  SimDisk& disk = node.host.disk();
+  disk.latency = world_.random.up_to(300ms);
+  return [&disk] { disk.latency = SimDisk::usual_latency; };
+}
+
+Callback Faults::damage_disk(SimNode& node) {
+  disks_.damage(node, world_.random.fraction());
+  return [] {};
+}
+
+Callback Faults::lose_checkpoint(SimNode& node) {
+  disks_.lose_checkpoint(node);
+  return kill(node);
+}
+
+bool Faults::is_replaceable(const SimNode& node) const {
+  return !node.gone && !cluster_.single_machine() && !draining_.contains(node.name()) &&
+         std::ranges::count(cluster_.quorum().keepers, node.name()) == 0;
+}
+
+// Nothing tells the cluster that the old machine will never be back.
+Callback Faults::replace_machine(SimNode& node) {
+  Callback restart = kill(node);
+  if (!is_replaceable(node) || !disks_.replace(node, {})) return restart;
+  node.gone = true;
+  return [this] { cluster_.start(cluster_.add_machine()); };
+}
+
+Callback Faults::drain(SimNode& node) {
+  if (!is_replaceable(node)) return [] {};
+  draining_.insert(node.name());
+  retire_when_drained(node, false);
+  return [this] { cluster_.start(cluster_.add_machine()); };
+}
+
+// The node's disk goes with it, and the audit excuses nothing that was on it.
+void Faults::retire_when_drained(SimNode& node, bool asked) {
+  operator_.ask(jobs::GetCluster{}, [=, this, &node](const ClusterStatus& status) {
+    const auto name = [](const NodeStatus& listed) { return listed.member.name; };
+    const auto listed = std::ranges::find(status.nodes, node.name(), name);
+    if (listed != status.nodes.end() && !asked) {
+      operator_.ask(jobs::ChangeNode{node.name(), jobs::ChangeNode::Action::drain},
+                    [this, &node](jobs::Done) { retire_when_drained(node, true); });
+    } else if (listed != status.nodes.end() && listed->note.starts_with("drained")) {
+      spdlog::info("{} is drained, and is thrown away", node.name());
+      cluster_.cut_power(node);
+      node.gone = true;
+      node.host.disk().files.clear();
+      draining_.erase(node.name());
+    } else {
+      world_.after(500ms, [=, this, &node] { retire_when_drained(node, asked); });
+    }
+  });
+}
+
+}  // namespace adhex::sim

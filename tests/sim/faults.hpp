@@ -1,0 +1,74 @@
+// Strikes a cluster with random faults, most often at its leader and at the nodes of running jobs.
+// Each fault ends by itself after a random time. A seed uses only some kinds, which finds more than
+// using all of them every time.
+#pragma once
+
+#include "sim/disk_faults.hpp"
+#include "sim/sim_client.hpp"
+
+namespace adhex::sim {
+
+class Faults {
+ public:
+  Faults(SimCluster& cluster, Audit& audit);
+
+  enum class Harm : std::uint8_t {
+    local,  ///< To one machine or one link. A cluster of three must outlive it.
+    wide,
+    data,
+  };
+  void start(Duration mean_gap, Harm worst);
+  void strike_until_healed();
+  /// Ends all faults, and starts no more.
+  void heal();
+  bool any_draining() const { return !draining_.empty(); }
+  std::size_t count() const { return count_; }
+
+ private:
+  struct Kind {
+    const char* name;
+    Callback (Faults::*strike)(SimNode&);  ///< Returns what ends it.
+    Harm harm;
+  };
+  static const std::vector<Kind>& all_kinds();
+  const Kind& any_kind(Harm worst);
+  void strike_later();
+  void strike();
+  SimNode& choose_victim();
+  bool is_replaceable(const SimNode& node) const;
+
+  Callback kill(SimNode& node);
+  Callback cut_power(SimNode& node);
+  Callback black_out(SimNode& node);
+  Callback pause(SimNode& node);
+  Callback slow_down(SimNode& node);
+  Callback isolate(SimNode& node);
+  Callback cut_link(SimNode& node);
+  Callback split(SimNode& node);
+  Callback spoil_network(SimNode& node);
+  Callback spoil_records(SimNode& node);
+  Callback empty_disk(SimNode& node);
+  Callback roll_disk_back(SimNode& node);
+  Callback fill_disk(SimNode& node);
+  Callback slow_disk(SimNode& node);
+  Callback damage_disk(SimNode& node);
+  Callback lose_checkpoint(SimNode& node);
+  Callback replace_machine(SimNode& node);
+  Callback drain(SimNode& node);
+  void retire_when_drained(SimNode& node, bool asked);
+
+  SimCluster& cluster_;
+  World& world_;
+  Audit& audit_;
+  DiskFaults disks_;
+  SimClient operator_{cluster_, audit_, {"root", true}};
+  std::vector<Kind> kinds_;
+  Duration mean_gap_{};
+  bool healed_ = false;
+  std::size_t count_ = 0;
+  std::map<std::size_t, Callback> endings_;
+  std::map<NodeName, SimDisk::Files> backups_;
+  std::set<NodeName> draining_;
+};
+
+}  // namespace adhex::sim

@@ -1,0 +1,46 @@
+// adhex_sim: runs a range of seeds, and prints a line for each.
+#include <spdlog/spdlog.h>
+
+#include <CLI/CLI.hpp>
+#include <cstdio>
+
+#include "sim/simulation.hpp"
+
+namespace {
+
+using adhex::sim::Scenario;
+using adhex::sim::Verdict;
+
+bool run(const Scenario& scenario) {
+  fmt::print("seed {}: ", scenario.seed);
+  std::fflush(stdout);  // A broken invariant stops the program, and the seed must show.
+  const Verdict verdict = adhex::sim::simulate(scenario);
+  fmt::print(
+      "{} jobs={} faults={} saves={} recoveries={} in_reverse={} widest={} seconds={:.0f} "
+      "events={} trace={:016x} {}\n",
+      verdict.violation.empty() ? "ok" : "FAILED", verdict.jobs, verdict.faults, verdict.saves,
+      verdict.recoveries, verdict.recoveries_in_reverse, verdict.widest_job, verdict.seconds,
+      verdict.events, verdict.trace, verdict.violation);
+  return verdict.violation.empty();
+}
+
+}  // namespace
+
+int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape)
+  Scenario scenario;
+  std::uint64_t count = 1;
+  bool verbose = false;
+  CLI::App app("Runs adhex's protocols under seeded faults.");
+  app.add_option("seed", scenario.seed, "The first seed")->required();
+  app.add_option("--count", count, "How many seeds to run");
+  app.add_option("--machines", scenario.machines, "By default each seed picks 1 to 9")
+      ->check(CLI::Range(1, 1000));
+  app.add_option("--bug", scenario.bug, "A bug to plant");
+  app.add_flag("--verbose", verbose, "Show the faults and the nodes' logs");
+  CLI11_PARSE(app, argc, argv);
+  spdlog::set_level(verbose ? spdlog::level::debug : spdlog::level::off);
+
+  bool passed = true;
+  for (; count > 0; --count, ++scenario.seed) passed = run(scenario) && passed;
+  return passed ? 0 : 1;
+}

@@ -1,0 +1,74 @@
+#include "sim/sim_cluster.hpp"
+
+#include <set>
+
+namespace adhex::sim {
+
+SimCluster::SimCluster(World& world, const ClusterShape& shape) : world_(world), shape_(shape) {
+  const int keepers = shape.machines < 3 ? 1 : shape.machines < 7 ? 3 : 5;
+  for (int machine = 0; machine < shape.machines; ++machine) {
+    const SimNode& first = add_machine();
+    if (machine < keepers) quorum_.keepers.push_back(first.name());
+    for (int more = world_.random.between(1, shape.most_nodes_per_machine); more > 1; --more) {
+      add_node(first.machine);
+    }
+  }
+  first_nodes_ = nodes_.size();
+  for (SimNode& node : nodes_) start(node);
+}
+
+SimNode& SimCluster::add_machine() { return add_node(fmt::format("m{}", nodes_.size())); }
+
+SimNode& SimCluster::add_node(const std::string& machine) {
+  SimHost& host =
+      world_.add(fmt::format("n{}", nodes_.size()), world_.random.between(1, shape_.most_threads));
+  host.slowness = shape_.slowness;
+  return nodes_.emplace_back(SimNode{host, machine});
+}
+
+std::size_t SimCluster::machines() const {
+  std::set<std::string> names;
+  for (const SimNode& node : nodes_) {
+    if (!node.gone) names.insert(node.machine);
+  }
+  return names.size();
+}
+
+SimNode& SimCluster::any_node() {
+  SimNode& node = nodes_[world_.random.below(nodes_.size())];
+  return node.gone ? any_node() : node;
+}
+
+SimNode* SimCluster::leader() {
+  for (SimNode& node : nodes_) {
+    if (node.node && node.node->leads()) return &node;
+  }
+  return nullptr;
+}
+
+void SimCluster::start(SimNode& node) {
+  if (node.node || node.gone) return;
+  control::NodeSettings settings{.address = node.name() + ":1",
+                                 .machine = node.machine,
+                                 .single_machine = single_machine(),
+                                 .expected_nodes = first_nodes_,
+                                 .memory = shape_.memory,
+                                 .speed = 1 / shape_.slowness};
+  for (const NodeName& keeper : quorum_.keepers) settings.seeds[keeper] = keeper + ":1";
+  node.host.start();
+  node.records = std::make_unique<SimRecords>(world_, node.host, quorum_);
+  node.node = std::make_unique<control::Node>(node.host, *node.records, std::move(settings));
+}
+
+void SimCluster::kill(SimNode& node) {
+  node.host.kill();
+  node.node.reset();
+  node.records.reset();
+}
+
+void SimCluster::cut_power(SimNode& node) {
+  node.host.lose_power();
+  kill(node);
+}
+
+}  // namespace adhex::sim

@@ -1,0 +1,60 @@
+// A cluster of the real control::Node on simulated hosts.
+#pragma once
+
+#include <deque>
+
+#include "control/node.hpp"
+#include "sim/sim_records.hpp"
+
+namespace adhex::sim {
+
+struct ClusterShape {
+  int machines = 1;
+  int most_nodes_per_machine = 1;
+  int most_threads = 1;
+  std::uint64_t memory = std::uint64_t{4} << 30;  ///< Of each node.
+  double slowness = 1;  ///< Stretches tiny jobs over the seconds in which faults happen.
+};
+
+struct SimNode {
+  SimHost& host;
+  std::string machine;
+  bool gone = false;  ///< For good, with its disk.
+  std::unique_ptr<SimRecords> records;
+  std::unique_ptr<control::Node> node;  ///< Null while it is not running.
+
+  const NodeName& name() const { return host.name(); }
+};
+
+class SimCluster {
+ public:
+  SimCluster(World& world, const ClusterShape& shape);
+
+  World& world() { return world_; }
+  const ClusterShape& shape() const { return shape_; }
+  Quorum& quorum() { return quorum_; }
+  std::deque<SimNode>& nodes() { return nodes_; }
+  bool single_machine() const { return shape_.machines == 1; }
+  /// Those that are not gone.
+  std::size_t machines() const;
+  SimNode& any_node();
+  /// A node that believes that it leads, or null.
+  SimNode* leader();
+
+  SimNode& add_machine();
+  /// Each does nothing if it is so already.
+  void start(SimNode& node);
+  void kill(SimNode& node);
+  void cut_power(SimNode& node);
+
+ private:
+  SimNode& add_node(const std::string& machine);
+
+  World& world_;
+  ClusterShape shape_;
+  Quorum quorum_;
+  std::deque<SimNode> nodes_;
+  std::uint32_t first_nodes_ = 0;
+};
+
+}  // namespace adhex::sim

@@ -1,0 +1,235 @@
+#include "sim/simulation.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include <cmath>
+
+#include "base/planted.hpp"
+#include "sim/faults.hpp"
+#include "sim/sim_client.hpp"
+#include "sim/sim_log.hpp"
+
+namespace adhex::sim {
+namespace {
+
+using namespace std::chrono_literals;
+using Action = jobs::ChangeJob::Action;
+
+constexpr int many_machines = 27;
+constexpr Duration time_to_finish = 10min;
+constexpr Duration time_to_tidy = 5min;
+/// Neighbouring seeds share their jobs, so that few undisturbed runs are needed.
+constexpr std::uint64_t seeds_sharing_jobs = 100;
+constexpr std::uint64_t shared_jobs = 12;
+
+struct KnownJob {
+  Workload workload;
+  Fingerprint undisturbed;
+};
+
+Fingerprint run_undisturbed(const Workload& workload) {
+  World world(0);
+  const SimLog log(world, false);
+  SimCluster cluster(world, {});
+  Audit audit(cluster);
+  SimClient client(cluster, audit, {"ann"});
+  Errand errand(client, workload, {.token = "undisturbed", .job = workload.job});
+  errand.start();
+  world.run_until([&] { return errand.finished() || !audit.violation().empty(); }, time_to_finish);
+  audit.expect(errand.finished(), "it did not finish");
+  audit.expect(errand.has_gradient() || workload.job.kind != JobKind::gradient, "no gradient");
+  if (!audit.violation().empty()) fail("in an undisturbed run: {}", audit.violation());
+  return errand.fingerprint();
+}
+
+/// `side` is 0 for a small job.
+const KnownJob& known_job(std::uint64_t seed, int side) {
+  static std::map<std::pair<std::uint64_t, int>, KnownJob> known;
+  if (!known.contains({seed, side})) {
+    Workload workload = side == 0 ? small_workload(seed) : wide_workload(seed, side);
+    Fingerprint fingerprint = run_undisturbed(workload);
+    known[{seed, side}] = {std::move(workload), std::move(fingerprint)};
+  }
+  return known[{seed, side}];
+}
+
+enum class Trial : std::uint8_t {
+  storm,           ///< Faults of every kind, and then none.
+  loss,            ///< One fault that lasts. No job may go back behind its last saved step.
+  storm_and_loss,  ///< Faults that spare the data, and then one that lasts.
+};
+
+struct Plan {
+  ClusterShape shape;
+  std::vector<const KnownJob*> jobs;
+  Trial trial = Trial::storm;
+  Duration work{};  ///< How long the jobs would take if they kept all machines busy.
+
+  std::size_t machines_left() const { return shape.machines - (trial == Trial::storm ? 0 : 1); }
+};
+
+void size_machines(Plan& plan, Random& random) {
+  double core_seconds = 0;
+  std::uint64_t memory = 0;
+  for (const KnownJob* known : plan.jobs) {
+    core_seconds += estimated_seconds(known->workload.job);
+    memory = std::max(memory, tight_memory(known->workload.job, plan.machines_left(), random));
+  }
+  plan.shape.slowness = seconds(plan.work) * plan.shape.machines / core_seconds;
+  if (random.chance(0.25)) plan.shape.memory = memory;
+}
+
+Plan make_plan(const Scenario& scenario) {
+  Random random(scenario.seed);
+  const int few = random.one_of(std::array{1, 2, 3, 3, 3, 4, 4, 4, 5, 5, 6, 7, 9});
+  Plan plan{{.machines = scenario.machines == 0 ? few : scenario.machines,
+             .most_nodes_per_machine = scenario.machines == 0 && random.chance(0.25) ? 2 : 1,
+             .most_threads = random.between(1, 3)}};
+  const std::uint64_t first_job = scenario.seed / seeds_sharing_jobs * shared_jobs;
+  if (plan.shape.machines >= many_machines) {
+    plan.shape.most_threads = 1;
+    plan.jobs.push_back(&known_job(first_job, static_cast<int>(std::cbrt(scenario.machines + 1))));
+  }
+  for (int count = random.between(1, 4); count > 0; --count) {
+    plan.jobs.push_back(&known_job(first_job + random.below(shared_jobs), 0));
+  }
+  if (plan.shape.machines >= 3 && random.chance(0.4)) {
+    plan.trial = random.chance(0.5) ? Trial::loss : Trial::storm_and_loss;
+  }
+  plan.work = random.one_of(std::array{1s, 4s, 10s, 20s});
+  size_machines(plan, random);
+  return plan;
+}
+
+class Story {
+ public:
+  Story(std::uint64_t seed, const Plan& plan)
+      : plan_(plan), world_(mix(seed)), cluster_(world_, plan.shape) {}
+
+  Verdict tell() {
+    world_.network.delay = world_.random.one_of(std::array{50us, 500us, 5000us});
+    world_.network.jitter = world_.random.up_to(2 * world_.network.delay);
+    operator_.follow("");
+    operator_.follow("shared");
+    for (const KnownJob* job : plan_.jobs) add_errand(*job);
+    if (plan_.trial != Trial::loss) weather_storm();
+    if (plan_.trial != Trial::storm) {
+      wait_for_errands(world_.random.up_to(plan_.work + 3s));
+      faults_.strike_until_healed();
+    }
+    check_results();
+    faults_.heal();
+    check_tidying();
+    return verdict();
+  }
+
+ private:
+  void add_errand(const KnownJob& known) {
+    Random& random = world_.random;
+    jobs::Submit submit{.token = fmt::format("token-{}", errands_.size()),
+                        .queue = random.chance(0.7) ? "shared" : "",
+                        .job = known.workload.job};
+    submit.job.resources = random_resources(submit.job, plan_.machines_left(), random);
+    const Action change = submit.job.kind == JobKind::fit ? Action::stop : Action::cancel;
+    Errand& errand = errands_.emplace_back(users_[random.below(users_.size())], known.workload,
+                                           std::move(submit));
+    world_.after(random.up_to(3s), [&errand] { errand.start(); });
+    if (random.chance(0.1)) {
+      world_.after(random.up_to(15s), [&errand, change] { errand.change(change); });
+    }
+  }
+
+  void weather_storm() {
+    const bool alone = plan_.trial == Trial::storm;
+    faults_.start(world_.random.one_of(std::array{700ms, 2000ms, 5000ms}),
+                  alone ? Faults::Harm::data : Faults::Harm::wide);
+    wait_for_errands(alone ? 10s + world_.random.up_to(40s) : world_.random.up_to(15s));
+    faults_.heal();
+    world_.run_for(2s);  // The last machines come back from a blackout.
+  }
+
+  bool broken() const { return !audit_.violation().empty(); }
+
+  void wait_for_errands(Duration limit) {
+    world_.run_until([&] { return broken() || std::ranges::all_of(errands_, &Errand::finished); },
+                     limit);
+  }
+
+  void check_results() {
+    wait_for_errands(time_to_finish);
+    for (std::size_t i = 0; i < errands_.size(); ++i) {
+      const Errand& errand = errands_[i];
+      const JobStatus& status = errand.status();
+      audit_.expect(errand.finished(), "token-{} is stuck as job {}, {} in epoch {}: {} {}", i,
+                    status.summary.id, name_of(status.summary.state), status.epoch,
+                    status.waits_for, status.standing.note);
+      audit_.expect(!errand.whole() || errand.fingerprint() == plan_.jobs[i]->undisturbed,
+                    "job {} differs from its undisturbed run", status.summary.id);
+    }
+    audit_.expect(plan_.trial != Trial::loss || audit_.fallbacks() == 0,
+                  "one fault sent a job back behind its last saved step");
+    audit_.expect(world_.rejections.empty(), "a message was rejected: {}",
+                  fmt::join(world_.rejections, "; "));
+  }
+
+  void wait_until_tidy(bool inputs_too, Duration limit) {
+    const Duration end = world_.now() + limit;
+    while (!broken() && world_.now() < end && !audit_.untidiness(inputs_too).empty()) {
+      world_.run_for(2s);
+    }
+    const std::string amiss = audit_.untidiness(inputs_too);
+    audit_.expect(amiss.empty(), "long after the last fault, {}", amiss);
+  }
+
+  /// Waiting for inputs to expire is slow, so only some seeds do.
+  void check_tidying() {
+    world_.run_until([&] { return broken() || !faults_.any_draining(); }, time_to_tidy);
+    audit_.expect(!faults_.any_draining(), "a node never finished draining");
+    wait_until_tidy(false, time_to_tidy);
+    if (broken() || plan_.shape.machines >= many_machines || !world_.random.chance(0.1)) return;
+    for (Errand& errand : errands_) {
+      if (errand.status().summary.state != JobState::done || world_.random.chance(0.5)) {
+        errand.change(Action::remove);
+      }
+    }
+    world_.run_for(input_grace + 1min);
+    wait_until_tidy(true, time_to_tidy);
+  }
+
+  Verdict verdict() const {
+    Verdict verdict{audit_.violation(), world_.trace(),  world_.events(), seconds(world_.now()),
+                    errands_.size(),    faults_.count(), audit_.saves()};
+    for (const Errand& errand : errands_) {
+      verdict.widest_job = std::max<std::size_t>(verdict.widest_job, errand.outcome().nodes);
+      for (const Recovery& recovery : errand.outcome().recoveries) {
+        ++verdict.recoveries;
+        if (recovery.saved.phase == Phase::reverse) ++verdict.recoveries_in_reverse;
+      }
+    }
+    return verdict;
+  }
+
+  const Plan& plan_;
+  World world_;
+  SimLog log_{world_, true};
+  SimCluster cluster_;
+  Audit audit_{cluster_};
+  Faults faults_{cluster_, audit_};
+  SimClient operator_{cluster_, audit_, {"root", true}};
+  std::array<SimClient, 2> users_{{{cluster_, audit_, {"ann"}}, {cluster_, audit_, {"bob"}}}};
+  std::deque<Errand> errands_;
+};
+
+}  // namespace
+
+Verdict simulate(const Scenario& scenario) {
+  try {
+    const Plan plan = make_plan(scenario);
+    const PlantBug bug(scenario.bug);
+    return Story(scenario.seed, plan).tell();
+  } catch (const Failure& failure) {
+    return {.violation = failure.what()};
+  }
+}
+
+}  // namespace adhex::sim

@@ -1,0 +1,31 @@
+// One seed's story: a cluster starts, users submit jobs, faults strike and then heal. Every job
+// must give the bits of its undisturbed run, and the cluster must tidy up. See docs/simulator.md.
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+namespace adhex::sim {
+
+struct Scenario {
+  std::uint64_t seed = 0;
+  int machines = 0;  ///< With 0, the seed picks a few.
+  std::string bug;   ///< To plant, once the undisturbed results are known.
+};
+
+struct Verdict {
+  std::string violation;    ///< The first broken promise, or "".
+  std::uint64_t trace = 0;  ///< Equal for two runs only if they went alike.
+  std::uint64_t events = 0;
+  double seconds = 0;  ///< Simulated.
+  std::size_t jobs = 0;
+  std::size_t faults = 0;
+  std::size_t saves = 0;
+  std::size_t recoveries = 0;
+  std::size_t recoveries_in_reverse = 0;  ///< That went on from a save in the reverse pass.
+  std::size_t widest_job = 0;             ///< In nodes.
+};
+
+Verdict simulate(const Scenario& scenario);
+
+}  // namespace adhex::sim

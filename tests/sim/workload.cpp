@@ -1,0 +1,145 @@
+#include "sim/workload.hpp"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+
+#include "formats/prepare.hpp"
+#include "protocol/footprint.hpp"
+
+namespace adhex::sim {
+namespace {
+
+constexpr double spacing = 0.4;  // mm
+constexpr double dt = 0.2;       // ms
+
+struct Design {
+  const char* kind = "gradient";
+  Index shape;
+  Index blocks;
+  std::array<bool, 3> periodic{};
+  int steps = 0;
+  int round_steps = 1;
+  int beats = 1;
+  bool masked = false;
+  bool electrodes = false;
+};
+
+formats::ArrayPtr array_of(Values values, formats::Shape shape) {
+  const auto owner = std::make_shared<Values>(std::move(values));
+  return formats::make_array({.owner = owner, .data = owner->data(), .shape = std::move(shape)});
+}
+
+template <class Value>
+formats::ArrayPtr field(const Index& shape, Value value) {
+  Values values;
+  Box{{}, shape}.for_each([&](Index cell) { values.push_back(value(cell)); });
+  return array_of(std::move(values), {shape[0], shape[1], shape[2]});
+}
+
+formats::ArrayPtr electrodes(const Design& design, Random& random) {
+  constexpr int count = 12;
+  Values rows;
+  for (int row = 0; row < count; ++row) {
+    for (const int cells : design.shape) rows.push_back(random.fraction() * (cells - 1) * spacing);
+    rows.push_back(random.fraction() * design.steps * dt);
+  }
+  return array_of(std::move(rows), {count, 4});
+}
+
+formats::Arrays arrays(const Design& design, Random& random) {
+  const Index& shape = design.shape;
+  const auto time = [&](Index) { return random.fraction() * design.steps * dt; };
+  const auto tissue = [&](Index cell) {
+    return 3 * cell[0] < 2 * shape[0] || 2 * cell[1] < shape[1];
+  };
+  formats::Arrays arrays;
+  arrays.memory["sigma"] = field(shape, [&](Index) { return 0.15 + 0.1 * random.fraction(); });
+  arrays.memory["mask"] = field(shape, tissue);
+  arrays.memory["observed"] = design.electrodes ? electrodes(design, random) : field(shape, time);
+  return arrays;
+}
+
+std::string job_text(const Design& design) {
+  std::string text = fmt::format(
+      "kind = '{}'\n"
+      "time = {{dt = {}, steps = {}, round_steps = {}}}\n"
+      "tissue = {{sigma_l = 'sigma', sigma_t = 0.1, fibres = [0.8, 0.5, 0.3]}}\n"
+      "grid = {{shape = [{}], spacing = {}, blocks = [{}], periodic = [{}]{}}}\n",
+      design.kind, dt, design.steps, design.round_steps, fmt::join(design.shape, ","), spacing,
+      fmt::join(design.blocks, ","), fmt::join(design.periodic, ","),
+      design.masked ? ", mask = 'mask'" : "");
+  if (design.kind == std::string_view("fit")) {
+    text += "fit = {parameters = ['sigma_l'], bounds = {sigma_l = [0.1, 0.3]}, iterations = 2}\n";
+  }
+  for (int beat = 0; beat < design.beats; ++beat) {
+    text += fmt::format(
+        "[[beat]]\nobserved = 'observed'\n"
+        "stimulus = [{{center = [{}, 0, 0], radius = 1.3, start = 0, duration = 2, amplitude = "
+        "1}}]\n",
+        beat * 0.8);
+  }
+  return text;
+}
+
+Workload build(const Design& design, Random& random) {
+  const auto file = parse_job(job_text(design), formats::Syntax::toml, arrays(design, random));
+  Workload workload;
+  const auto keep = [&](const formats::InputPiece& piece) {
+    workload.inputs[piece.content] = piece.bytes;
+  };
+  workload.job = formats::prepare(file, keep, 1).job;
+  return workload;
+}
+
+}  // namespace
+
+Workload small_workload(std::uint64_t seed) {
+  Random random(seed);
+  const bool sheet = random.chance(0.4);
+  const Design design{
+      .kind = random.one_of(std::array{"forward", "fit", "gradient", "gradient", "gradient"}),
+      .shape = {random.between(12, 16), random.between(6, 9), sheet ? 1 : random.between(3, 5)},
+      .blocks = {random.between(2, 4), random.between(1, 2), sheet ? 1 : random.between(1, 2)},
+      .periodic = {false, random.chance(0.3), false},
+      .steps = random.between(17, 44),
+      .round_steps = random.between(1, 4),
+      .beats = random.chance(0.3) ? 2 : 1,
+      .masked = random.chance(0.4),
+      .electrodes = random.chance(0.25)};
+  return build(design, random);
+}
+
+Workload wide_workload(std::uint64_t seed, int side) {
+  Random random(seed);
+  return build({.shape = {3 * side, 2 * side, 2 * side},
+                .blocks = {side, side, side},
+                .steps = 14,
+                .round_steps = 2},
+               random);
+}
+
+std::uint64_t tight_memory(const Job& job, std::size_t nodes, Random& random) {
+  std::uint64_t block_memory = 0;
+  const std::uint64_t slots = random.below(4);
+  for (const model::BlockInfo& block : job.problem.blocks) {
+    const Footprint needs = footprint(job, block);
+    block_memory = std::max(block_memory, needs.least() + slots * needs.per_slot);
+  }
+  return block_memory * ((job.problem.blocks.size() + nodes - 1) / nodes);
+}
+
+Resources random_resources(const Job& job, std::size_t nodes, Random& random) {
+  Resources resources;
+  if (random.chance(0.8)) resources.save_every = random.between(job.problem.round_steps, 14);
+  if (random.chance(0.5)) resources.memory_per_node = tight_memory(job, nodes, random);
+  return resources;
+}
+
+double estimated_seconds(const Job& job) {
+  double total = 0;
+  for (const model::BlockInfo& block : job.problem.blocks) total += estimated_seconds(job, block);
+  return job.kind == JobKind::fit ? total * (job.fit.iterations + 1) : total;
+}
+
+}  // namespace adhex::sim
