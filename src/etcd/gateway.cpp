@@ -4,15 +4,24 @@
 #include <openssl/evp.h>
 
 namespace adhex::etcd {
+namespace {
+
+using namespace std::chrono_literals;
+using Clock = std::chrono::steady_clock;
+
+constexpr Duration doubt_period = 100ms;
+
+}  // namespace
 
 /// Keeps its socket open between calls.
 class Gateway::Connection {
  public:
-  Connection(Tls& tls, std::atomic<bool>& closed) {
+  explicit Connection(Tls& tls) {
     [[maybe_unused]] static const CURLcode ready = curl_global_init(CURL_GLOBAL_DEFAULT);
+    multi_.reset(curl_multi_init());
     handle_.reset(curl_easy_init());
     headers_.reset(curl_slist_append(nullptr, "Expect:"));  // Saves a round trip on large bodies.
-    ADHEX_CHECK(handle_ && headers_);
+    ADHEX_CHECK(multi_ && handle_ && headers_);
     set(CURLOPT_HTTPHEADER, headers_.get());
     set(CURLOPT_PROXY, "");
     set(CURLOPT_NOSIGNAL, 1L);
@@ -22,18 +31,16 @@ class Gateway::Connection {
     set_text(CURLOPT_SSLCERT_BLOB, tls.own.certificate);
     set_text(CURLOPT_SSLKEY_BLOB, tls.own.key);
     set(CURLOPT_WRITEFUNCTION, &append);
-    set(CURLOPT_XFERINFOFUNCTION, &is_set);
-    set(CURLOPT_XFERINFODATA, &closed);
-    set(CURLOPT_NOPROGRESS, 0L);
   }
 
-  std::string post(const std::string& url, const std::string& body, Duration timeout) {
+  std::string post(const std::string& url, const std::string& body, Duration timeout,
+                   const std::function<bool()>& is_pointless) {
     std::string reply;
     set(CURLOPT_URL, url.c_str());
     set(CURLOPT_POSTFIELDS, body.c_str());
     set(CURLOPT_WRITEDATA, &reply);
-    set(CURLOPT_TIMEOUT_MS, std::max(1L, timeout / std::chrono::milliseconds(1)));
-    if (const CURLcode code = curl_easy_perform(handle_.get()); code != CURLE_OK) {
+    set(CURLOPT_TIMEOUT_MS, std::max(1L, timeout / 1ms));
+    if (const CURLcode code = perform(is_pointless); code != CURLE_OK) {
       fail("{}: {}", url, curl_easy_strerror(code));
     }
     long status = 0;
@@ -43,6 +50,23 @@ class Gateway::Connection {
   }
 
  private:
+  CURLcode perform(const std::function<bool()>& is_pointless) {
+    curl_multi_add_handle(multi_.get(), handle_.get());
+    auto asked = Clock::now();
+    int count = 0;
+    while (curl_multi_perform(multi_.get(), &count) == CURLM_OK && count > 0) {
+      if (Clock::now() - asked >= doubt_period) {
+        if (is_pointless()) break;
+        asked = Clock::now();
+      }
+      curl_multi_poll(multi_.get(), nullptr, 0, doubt_period / 1ms, nullptr);
+    }
+    const CURLMsg* ending = curl_multi_info_read(multi_.get(), &count);
+    const CURLcode code = ending != nullptr ? ending->data.result : CURLE_ABORTED_BY_CALLBACK;
+    curl_multi_remove_handle(multi_.get(), handle_.get());
+    return code;
+  }
+
   template <class T>
   void set(CURLoption option, T value) {
     const CURLcode code = curl_easy_setopt(handle_.get(), option, value);
@@ -56,12 +80,10 @@ class Gateway::Connection {
     static_cast<std::string*>(text)->append(data, size);
     return size;
   }
-  static int is_set(void* flag, curl_off_t, curl_off_t, curl_off_t, curl_off_t) {
-    return static_cast<std::atomic<bool>*>(flag)->load() ? 1 : 0;
-  }
 
   std::unique_ptr<curl_slist, decltype(&curl_slist_free_all)> headers_{nullptr,
                                                                        curl_slist_free_all};
+  std::unique_ptr<CURLM, decltype(&curl_multi_cleanup)> multi_{nullptr, curl_multi_cleanup};
   std::unique_ptr<CURL, decltype(&curl_easy_cleanup)> handle_{nullptr, curl_easy_cleanup};
 };
 
@@ -80,11 +102,24 @@ Gateway::Gateway(const os::Address& address, Tls tls)
 Gateway::~Gateway() = default;
 
 Json Gateway::call(std::string_view method, const Json& request, Duration timeout) {
+  return post(method, request, timeout, [this] { return closed_.load(); });
+}
+
+Json Gateway::call_in_term(std::string_view method, const Json& request, Duration timeout) {
+  return post(method, request, timeout, [this, term = term_.load()] {
+    return closed_ || (has_leader(*this) && term_ != term);
+  });
+}
+
+Json Gateway::post(std::string_view method, const Json& request, Duration timeout,
+                   const std::function<bool()>& is_pointless) {
   if (closed_) fail("the node is stopping");
   std::unique_ptr<Connection> connection = take_connection();
-  Json reply = Json::parse(connection->post(url_ + std::string(method), request.dump(), timeout),
-                           nullptr, /*allow_exceptions=*/false);
-  if (!reply.contains("header") && !reply.empty()) fail("etcd's answer to {} is garbled", method);
+  Json reply = Json::parse(
+      connection->post(url_ + std::string(method), request.dump(), timeout, is_pointless), nullptr,
+      /*allow_exceptions=*/false);
+  if (!reply.is_object()) fail("etcd's answer to {} is garbled", method);
+  if (reply.contains("header")) term_ = number_at(reply["header"], "raft_term");
   const std::lock_guard lock(mutex_);
   spare_.push_back(std::move(connection));
   return reply;
@@ -92,7 +127,7 @@ Json Gateway::call(std::string_view method, const Json& request, Duration timeou
 
 std::unique_ptr<Gateway::Connection> Gateway::take_connection() {
   const std::lock_guard lock(mutex_);
-  if (spare_.empty()) return std::make_unique<Connection>(tls_, closed_);
+  if (spare_.empty()) return std::make_unique<Connection>(tls_);
   std::unique_ptr<Connection> connection = std::move(spare_.back());
   spare_.pop_back();
   return connection;
@@ -100,8 +135,7 @@ std::unique_ptr<Gateway::Connection> Gateway::take_connection() {
 
 bool has_leader(Gateway& gateway) {
   try {
-    return gateway.call("maintenance/status", Json::object(), std::chrono::seconds(1))
-        .contains("leader");
+    return gateway.call("maintenance/status", Json::object(), 1s).contains("leader");
   } catch (const Failure&) {
     return false;
   }

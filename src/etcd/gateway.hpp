@@ -38,16 +38,22 @@ class Gateway {
 
   /// `method` is a path such as "kv/range". Throws a Failure unless etcd answers with success.
   Json call(std::string_view method, const Json& request, Duration timeout);
+  /// Also fails as soon as there is a new raft leader, since etcd says nothing of a request that
+  /// it has passed on to a dead one.
+  Json call_in_term(std::string_view method, const Json& request, Duration timeout);
   /// Fails the calls under way, and all later ones.
   void close() { closed_ = true; }
 
  private:
   class Connection;
   std::unique_ptr<Connection> take_connection();
+  Json post(std::string_view method, const Json& request, Duration timeout,
+            const std::function<bool()>& is_pointless);
 
   std::string url_;
   Tls tls_;
   std::atomic<bool> closed_ = false;
+  std::atomic<std::int64_t> term_ = 0;  ///< Of the latest answer.
   std::mutex mutex_;
   std::vector<std::unique_ptr<Connection>> spare_;
 };

@@ -298,7 +298,10 @@ void Guard::seed_if_all_entered() {
 void Guard::adopt(const Roster& roster) {
   if (roster.seats != life_.launch.roster.seats) {
     spdlog::info("records: the keepers are {}", fmt::join(nodes_of(roster.seats), ", "));
-    survey_.forget();  // An older answer may be from the life before a new seat's.
+  }
+  for (const Seat& seat : roster.seats) {
+    // An older answer may be from the life before a new seat's.
+    if (!life_.launch.roster.has(seat.life)) survey_.forget(seat.node);
   }
   life_.launch.roster = roster;
   life_.launch.founding = false;
@@ -306,12 +309,17 @@ void Guard::adopt(const Roster& roster) {
 }
 
 void Guard::tend(const Standing& standing) {
-  const Situation now{host_.name(), life_.launch, standing.members, survey_.reports(),
-                      survey_.silent_for(settings_.patience)};
+  const Situation now{host_.name(),           life_.launch,
+                      standing.members,       survey_.reports(),
+                      survey_.silent_for(1s), survey_.silent_for(settings_.patience)};
   if (const auto change = next_change(now, view_, settings_.origin)) {
-    replica_.change(*change, standing, in_this_life([this](const std::optional<Roster>& roster) {
-      if (roster) adopt(*roster);
-    }));
+    replica_.change(*change, standing,
+                    in_this_life([this, change](const std::optional<Roster>& roster) {
+                      if (!roster) return;
+                      adopt(*roster);
+                      if (change->kind == Change::Kind::add)
+                        survey_.tell(change->seat.node, life_.launch);
+                    }));
   }
 }
 

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <thread>
+
 namespace adhex::etcd {
 namespace {
 
@@ -11,6 +13,12 @@ constexpr Duration call_timeout = 3s;
 constexpr Duration election_limit = 20s;
 constexpr Duration tidy_period = 10min;
 constexpr std::int64_t tolerable_waste = std::int64_t{256} << 20;
+
+/// A founding member first asks its peers whether it has run before. Those that start at the same
+/// moment listen without answering, and all then wait for a second.
+void wait_for_turn(const Seat& self, const std::vector<Seat>& seats) {
+  std::this_thread::sleep_for(80ms * (std::ranges::find(seats, self) - seats.begin()));
+}
 
 /// For work of which only a failure matters.
 auto log_failure(const char* what) {
@@ -61,6 +69,7 @@ void RealReplica::start(const Seat& self, const Launch& launch) {
   const auto work = [this, self, launch] {
     member_folder_ = folder_.member(launch.roster.position.generation, self.life);
     tidied_at_.reset();
+    if (launch.founding) wait_for_turn(self, launch.roster.seats);
     try {
       folder_.write_roster("entered", launch.roster);
       process_.emplace(server_.member(self, launch, tls_));

@@ -59,7 +59,8 @@ void Survey::forget() {
 Reports Survey::reports() const {
   Reports reports{{host_.name(), hooks_.own()}};
   for (const auto& [node, heard] : heard_) {
-    if (host_.now() - heard.asked <= freshness) reports.emplace(node, heard.report);
+    if (heard.report && host_.now() - heard.asked <= freshness)
+      reports.emplace(node, *heard.report);
   }
   return reports;
 }
@@ -92,11 +93,11 @@ void Survey::receive(const NodeName& from, const Bytes& bytes) {
 }
 
 void Survey::take(const NodeName& from, Heard heard) {
-  if (const auto old = heard_.find(from); old != heard_.end() && old->second.asked > heard.asked) {
+  if (const auto old = heard_.find(from); old != heard_.end() && old->second.asked >= heard.asked) {
     return;
   }
   silence_.erase(from);
-  const Holding& holding = heard.report.holding;
+  const Holding& holding = heard.report->holding;
   if (holding.copy) introduce(*holding.copy);
   introduce(holding.entered);
   hooks_.heard_of(holding.known);

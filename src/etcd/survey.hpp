@@ -23,8 +23,9 @@ class Survey {
   /// `period` is the time since the last round of questions, which counts as silence.
   void ask(const std::set<NodeName>& nodes, Duration period);
   void tell(const NodeName& node, const Launch& launch);
-  /// Ignores the answers to all questions so far.
+  /// Ignores the answers to all questions so far, or only those of `node`.
   void forget();
+  void forget(const NodeName& node) { heard_[node] = {host_.now()}; }
 
   /// With this node's own.
   Reports reports() const;
@@ -38,7 +39,7 @@ class Survey {
  private:
   struct Heard {
     Duration asked{};
-    Report report;
+    std::optional<Report> report;
   };
   void receive(const NodeName& from, const Bytes& bytes);
   void take(const NodeName& from, Heard heard);

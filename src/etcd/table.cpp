@@ -121,14 +121,17 @@ std::optional<Copy> Table::dump() {
   return copy;
 }
 
-/// Reads page after page as of `revision`, or if that is 0, as of the first page.
+/// Reads page after page as of `revision`, or if that is 0, as of the first page, which alone
+/// needs the leader.
 Table::Range Table::read(const std::string& prefix, std::int64_t revision, Duration timeout) {
   Range range;
   Json request = {{"key", to_base64(prefix)}, {"range_end", to_base64(end_of(prefix))}};
   for (std::size_t limit = 16;;) {
     request["limit"] = std::to_string(limit);
     request["revision"] = std::to_string(revision);
-    Json page = gateway_.call("kv/range", request, timeout);
+    request["serializable"] = revision != 0;
+    Json page = revision == 0 ? gateway_.call_in_term("kv/range", request, timeout)
+                              : gateway_.call("kv/range", request, bulk_timeout);
     if (range.header.is_null()) range.header = page.at("header");
     if (revision == 0) revision = number_at(range.header, "revision");
     std::size_t bytes = 1;
@@ -136,7 +139,6 @@ Table::Range Table::read(const std::string& prefix, std::int64_t revision, Durat
       bytes += range.records.emplace_back(open(pair)).value.size();
     if (!page.value("more", false)) return range;
     request["key"] = to_base64(range.records.back().key + '\0');
-    request["serializable"] = true;
     limit =
         std::clamp<std::size_t>(limit * page_bytes / bytes, 1, std::min(8 * limit, largest_page));
   }
@@ -163,7 +165,7 @@ std::optional<VersionedRoster> Table::roster_in(const Range& range) const {
 
 Json Table::transact(Json conditions, Json operations, Duration timeout) {
   conditions.push_back(compare(generation_key(generation_), "GREATER", 0));
-  return gateway_.call(
+  return gateway_.call_in_term(
       "kv/txn", {{"compare", std::move(conditions)}, {"success", std::move(operations)}}, timeout);
 }
 

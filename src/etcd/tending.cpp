@@ -47,7 +47,9 @@ std::size_t wanted(const Roster& roster, const View& view, const Origin& origin)
 
 bool is_my_turn(const Situation& now, const View& view) {
   for (const Seat& seat : staying(now.launch.roster, view)) {
-    if (state_of(seat, now.reports) == State::serving) return seat.node == now.self;
+    if (seat.node == now.self) return true;
+    const bool asked_just_now = !now.reports.contains(seat.node) && !now.silent.contains(seat.node);
+    if (asked_just_now || state_of(seat, now.reports) == State::serving) return false;
   }
   return true;
 }

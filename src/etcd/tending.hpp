@@ -26,7 +26,8 @@ struct Situation {
   Launch launch;
   std::vector<Life> members;  ///< By etcd's own list.
   Reports reports;
-  std::set<NodeName> lost;  ///< Silent for longer than the cluster's patience.
+  std::set<NodeName> silent;  ///< For a second or more.
+  std::set<NodeName> lost;    ///< Silent for longer than the cluster's patience.
 };
 
 /// The nodes that could take a seat, on machines that have none.
