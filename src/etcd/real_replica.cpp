@@ -152,6 +152,11 @@ void RealReplica::change(const Change& change, const Standing& basis,
 
 std::optional<Roster> RealReplica::apply(Table& table, const Change& change,
                                          const Standing& basis) {
+  const std::map<Life, std::string> ids = member_ids();
+  // etcd's changes of members take no conditions, so this is as late as the basis can be checked.
+  if (!std::ranges::equal(ids, basis.members, {}, [](const auto& id) { return id.first; })) {
+    return std::nullopt;
+  }
   std::vector<Seat> seats = basis.roster->seats;
   if (change.kind == Change::Kind::add) {
     const auto add_member = [&] {
@@ -167,8 +172,7 @@ std::optional<Roster> RealReplica::apply(Table& table, const Change& change,
     return roster;
   }
   if (change.kind == Change::Kind::remove) {
-    gateway_.call("cluster/member/remove", {{"ID", member_ids().at(change.seat.life)}},
-                  call_timeout);
+    gateway_.call("cluster/member/remove", {{"ID", ids.at(change.seat.life)}}, call_timeout);
   }
   if (std::erase(seats, change.seat) == 0) return std::nullopt;
   return table.set_seats(seats, basis.roster_version);

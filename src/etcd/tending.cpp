@@ -42,7 +42,9 @@ std::size_t wanted(const Roster& roster, const View& view, const Origin& origin)
     if (!is_leaving(view, node)) machines.insert(machine_of(view, node));
   }
   const std::size_t first = origin.keepers.size();
-  return std::max(os::keepers_for(machines.size()), first <= machines.size() ? first : 1);
+  // A cluster that began with its records on several disks never goes down to one.
+  const std::size_t least = first <= machines.size() ? first : std::min<std::size_t>(first, 2);
+  return std::max(os::keepers_for(machines.size()), least);
 }
 
 bool is_my_turn(const Situation& now, const View& view) {

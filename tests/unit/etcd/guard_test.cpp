@@ -84,6 +84,13 @@ TEST_F(GuardStory, LostAndDrainingKeepersAreReplaced) {
   EXPECT_EQ(cluster->generation(), 1);
 }
 
+TEST_F(GuardStory, DrainingNeverLeavesTheRecordsOnOneDisk) {
+  begin(3);
+  node(0).state = node(1).state = Member::State::draining;
+  pass(40s);
+  EXPECT_THAT(cluster->keepers(), UnorderedElementsAre(testing::_, "n2"));
+}
+
 TEST_F(GuardStory, TheRosterFollowsTheNumberOfMachines) {
   begin(16, 1);
   pass(30s);

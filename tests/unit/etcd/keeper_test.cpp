@@ -1,6 +1,7 @@
 // The Records contract, and the guard, on real etcd.
 #include <gmock/gmock.h>
 
+#include "base/planted.hpp"
 #include "etcd/orders.hpp"
 #include "etcd/server.hpp"
 #include "real_cluster.hpp"
@@ -34,6 +35,28 @@ fs::path image_of(RealCluster& cluster, int index) {
 void roll_back(RealCluster& cluster, int index, const fs::path& image) {
   fs::remove_all(cluster.data(index));
   fs::rename(image, cluster.data(index));
+}
+
+int raft_leader(const RealCluster& cluster) {
+  for (int index = 0; index < 3; ++index) {
+    const auto address = os::Address::parse(cluster.config.nodes[index].address);
+    const Json status = Gateway(address, make_tls(cluster.config.etcd_authority, address))
+                            .call("maintenance/status", Json::object(), 30s);
+    if (status.value("leader", "") == status.at("header").at("member_id")) return index;
+  }
+  return 0;
+}
+
+/// Cuts the power just after a write, and empties the one disk that knew it to be committed.
+bool last_write_outlasts_a_power_cut() {
+  RealCluster cluster(3);
+  for (int index = 0; index < 3; ++index) cluster.contents(index);
+  const int leader = raft_leader(cluster);
+  cluster.put(leader, "last", "1");
+  for (int step = 1; step <= 3; ++step) cluster.kill((leader + step) % 3);
+  fs::remove_all(cluster.data(leader));
+  for (int index = 0; index < 3; ++index) cluster.start(index);
+  return cluster.contents(leader).contains("last");
 }
 
 TEST(Keeper, TransactionsAreConditionalAndWhole) {
@@ -105,16 +128,15 @@ TEST(Keeper, AnOldDiskCannotOutvoteAWrite) {
 }
 
 TEST(Keeper, APowerCutWithOneEmptiedDiskLosesNothing) {
-  RealCluster cluster(3);
-  Texts written;
-  for (int emptied = 0; emptied < 3; ++emptied) {
-    for (int index = 0; index < 3; ++index) EXPECT_EQ(cluster.contents(index), written);
-    cluster.put(emptied, std::to_string(emptied), written[std::to_string(emptied)] = "last");
-    for (int index = 0; index < 3; ++index) cluster.kill(index);
-    fs::remove_all(cluster.data(emptied));
-    for (int index = 0; index < 3; ++index) cluster.start(index);
-  }
-  EXPECT_EQ(cluster.contents(0), written);
+  EXPECT_TRUE(last_write_outlasts_a_power_cut());
+}
+
+// A follower that lives a tenth of a second longer saves the write anyway, hence several tries.
+TEST(Keeper, WithoutTheSecondWriteItWould) {
+  const PlantBug plant("answer_unconfirmed");
+  int tries = 0;
+  while (tries < 20 && last_write_outlasts_a_power_cut()) ++tries;
+  EXPECT_LT(tries, 20);
 }
 
 TEST(Keeper, ALostKeeperIsReplacedAndNotWaitedFor) {
