@@ -23,6 +23,7 @@ inline void add_commands(CLI::App& app) {
   add_membership_commands(app);
   add_node_command(app);
   add_user_commands(app);
+  add_records_commands(app);
 }
 
 }  // namespace adhex::app

@@ -206,6 +206,10 @@ void Guard::consider_founding(const Reports& reports, Duration period) {
   const Verdict& verdict = life_.verdict;
   if (verdict.kind == Verdict::Kind::canvass) life_.canvassed += period;
   if (verdict.kind == Verdict::Kind::served) life_.canvassed = {};
+  life_.unserved = verdict.kind == Verdict::Kind::lost ? life_.unserved + period : Duration{};
+  if (holding_.damaged && life_.unserved > longest_backoff) {
+    return begin_life({});  // To read the disk again: it may only have been full.
+  }
   if (verdict.kind != Verdict::Kind::found || verdict.source != host_.name()) return;
 
   Launch launch{{.position = {next_generation(reports)}}, life_.id, true};
@@ -221,6 +225,7 @@ void Guard::enter(const Launch& launch) {
   life_.state = State::waiting;
   life_.launch = launch;
   life_.verdict = {};
+  life_.unserved = {};
   survey_.forget();
   survey_.introduce(launch.roster);
   replica_.start(report().seat, launch);
