@@ -33,6 +33,7 @@ struct Lifeline {
 /// The leader's comes first.
 os::ClusterConfig temporary_cluster(const std::vector<os::Descriptor>& listeners) {
   std::vector<os::ListedNode> nodes;
+  nodes.reserve(listeners.size());
   for (const os::Descriptor& listener : listeners) {
     nodes.push_back({nodes.empty() ? leader_name : local_node_name(nodes.size() - 1),
                      os::Address{loopback, os::port_of(listener)}.text()});

@@ -86,7 +86,7 @@ void Link::write() {
 
 void Link::close(const Failure& why) {
   if (!socket_.is_open()) return;
-  if (dynamic_cast<const Unreachable*>(&why) == nullptr) wire_.abandon(why);
+  wire_.abandon(why);
   std::error_code ignored;
   socket_.close(ignored);
   timer_.cancel();

@@ -129,8 +129,8 @@ void Peers::lost(const NodeName& node, const Link& link, const Failure& why) {
   Peer& peer = peers_[node];
   if (peer.link.lock().get() == &link) peer.link.reset();
   // A silent node is the failure detector's to report. Any other cause needs the operator, once.
-  const bool needs_operator = dynamic_cast<const Unreachable*>(&why) == nullptr &&
-                              std::exchange(peer.complaint, why.what()) != why.what();
+  const bool needs_operator =
+      !is_unreachable(why) && std::exchange(peer.complaint, why.what()) != why.what();
   spdlog::log(needs_operator ? spdlog::level::warn : spdlog::level::debug, "lost a link to {}: {}",
               node, why.what());
 }

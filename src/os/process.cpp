@@ -90,8 +90,8 @@ pid_t spawn(const Launch& launch) {
   sigset_t before;
   sigfillset(&all);
   ::pthread_sigmask(SIG_SETMASK, &all, &before);
-  const pid_t child = ::vfork();   // NOLINT(clang-analyzer-security.insecureAPI.vfork)
-  if (child == 0) become(launch);  // NOLINT(clang-analyzer-unix.Vfork)
+  const pid_t child = ::vfork();
+  if (child == 0) become(launch);
   ::pthread_sigmask(SIG_SETMASK, &before, nullptr);
   return child;
 }

@@ -15,6 +15,10 @@ class Unreachable : public Failure {
   explicit Unreachable(const std::string& message) : Failure(FailureKind::other, message) {}
 };
 
+inline bool is_unreachable(const Failure& failure) {
+  return dynamic_cast<const Unreachable*>(&failure) != nullptr;
+}
+
 /// With port 0 the system picks one. Throws a Failure if the port is taken.
 Descriptor listen_on(const Address& address);
 std::uint16_t port_of(const Descriptor& socket);

@@ -10,8 +10,8 @@ namespace adhex::os {
 void tune_process_for_node() {
   constexpr int largest_reused = 32 << 20;  // The most that glibc takes.
   constexpr int most_kept_free = 128 << 20;
-  ::mallopt(M_MMAP_THRESHOLD, largest_reused);  // NOLINT(concurrency-mt-unsafe)
-  ::mallopt(M_TRIM_THRESHOLD, most_kept_free);  // NOLINT(concurrency-mt-unsafe)
+  ::mallopt(M_MMAP_THRESHOLD, largest_reused);
+  ::mallopt(M_TRIM_THRESHOLD, most_kept_free);
 
   rlimit descriptors{};
   if (::getrlimit(RLIMIT_NOFILE, &descriptors) == 0) {

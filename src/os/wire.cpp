@@ -1,6 +1,7 @@
 #include "os/wire.hpp"
 
 #include "base/numerics.hpp"
+#include "os/socket.hpp"
 
 namespace adhex::os {
 namespace {
@@ -112,8 +113,8 @@ Wire::Output Wire::transmit() {
 }
 
 void Wire::abandon(const Failure& failure) {
-  if (secure_) write_now(failure_message(failure));
-  tls_.flush();
+  if (secure_ && !is_unreachable(failure)) write_now(failure_message(failure));
+  tls_.flush();  // A failed handshake leaves its alert here.
 }
 
 }  // namespace adhex::os

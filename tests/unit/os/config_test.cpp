@@ -14,6 +14,7 @@ using testing::HasSubstr;
 
 ClusterConfig cluster_of(int hosts) {
   std::vector<ListedNode> nodes;
+  nodes.reserve(hosts);
   for (int i = 0; i < hosts; ++i) {
     nodes.push_back({fmt::format("host{}", i), fmt::format("host{}.example:7460", i)});
   }

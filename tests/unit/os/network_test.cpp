@@ -96,9 +96,9 @@ TEST_F(Network, AListenersFailureDropsOnlyItsMessage) {
 
 TEST_F(Network, CallsFromManyThreadsGetTheirOwnReplies) {
   Caller caller(cluster);
-  std::vector<std::jthread> threads;
+  std::array<std::jthread, 6> threads;
   for (int seed = 0; seed < 6; ++seed) {
-    threads.emplace_back([&, seed] {
+    threads.at(seed) = std::jthread([&, seed] {
       std::mt19937_64 random(seed);
       for (int i = 0; i < 20; ++i) {
         const std::string request = random_text(random, random() % (1 << random() % 22));
