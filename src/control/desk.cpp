@@ -137,12 +137,15 @@ Desk::Served Desk::serve(Open& open, const jobs::Submit& call) {
 /// A retry may have made the job while this call's inputs were looked for.
 jobs::Reply Desk::take(const Open& open, std::vector<Hash> missing) {
   const auto& call = std::get<jobs::Submit>(open.request);
+  const std::string queue = resolve_queue(open.user, call.queue);
   const JobRecord* record = the_.book.find(open.user.name, call.token);
   if (record == nullptr) {
     if (!missing.empty()) return jobs::Submitted{.missing = std::move(missing)};
-    record =
-        &the_.book.add(open.user.name, call.token, resolve_queue(open.user, call.queue), call.job);
+    record = &the_.book.add(open.user.name, call.token, queue, call.job);
     the_.census.add(call.job);
+  } else if (record->checksum != checksum_of(call.job) || record->summary.queue != queue) {
+    bad_input("the key was used for job {}, which is another job or in another queue",
+              record->summary.id);
   }
   return jobs::Submitted{record->summary.id, record->summary.queue, !the_.settings.single_machine};
 }

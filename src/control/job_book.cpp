@@ -96,6 +96,7 @@ const JobRecord& JobBook::add(const std::string& user, const std::string& token,
                                          job.problem.steps,
                                          static_cast<int>(job.problem.beats.size()),
                                          spec.value.size()};
+  kept_[id].checksum = checksum_of(job);
   index(record);
   specify(live_.at(id), std::move(specified));
   recorder_.change(

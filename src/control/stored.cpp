@@ -17,6 +17,8 @@ JobId keys::id_in(std::string_view key) {
   return id;
 }
 
+Hash checksum_of(const Job& job) { return checksum(encode(job).view()); }
+
 template <class T>
 Record to_record(std::string key, const T& value) {
   return {std::move(key), encode(std::tuple(record_format, encode(value)))};

@@ -52,7 +52,9 @@ struct JobRecord {
   Epoch epoch = 0;
   Position position;
   double seconds = 0;
-  ADHEX_FIELDS(summary, token, steps, beats, bytes, stop, outputs, epoch, position, seconds)
+  Hash checksum;  ///< Of the job, to tell a retry from another job with the same token.
+  ADHEX_FIELDS(summary, token, steps, beats, bytes, stop, outputs, epoch, position, seconds,
+               checksum)
 };
 
 /// With the demand in it, a leader can place a job whose model it lacks itself.
@@ -95,6 +97,8 @@ inline constexpr const char* result = "result/";
 std::string of(std::string_view prefix, JobId id);
 JobId id_in(std::string_view key);
 }  // namespace keys
+
+Hash checksum_of(const Job& job);
 
 template <class T>
 Record to_record(std::string key, const T& value);

@@ -82,6 +82,7 @@ TEST_F(Calls, ATokenMakesOneJobForEachUserAcrossLeaders) {
   kill(leader());
   EXPECT_EQ(ask(alice, call).id, 1U);
   EXPECT_EQ(ask(bob, call).id, 2U);
+  EXPECT_THAT(rejection(alice, jobs::Submit{"token", "", long_job}), HasSubstr("another job"));
   const PlantBug bug("submit-retry-duplicates");
   EXPECT_GT(ask(alice, call).id, 2U);
 }
