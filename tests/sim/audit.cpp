@@ -61,7 +61,7 @@ void Audit::committed(const Transaction& transaction) {
   };
   for_each(keys::job, [&](JobId, auto& put) { check_job(from_record<control::JobRecord>(put)); });
   for_each(keys::spec, [&](JobId id, const Record& put) {
-    jobs_[id].job = from_record<Job>(put);
+    jobs_[id].job = from_record<control::SpecRecord>(put).job;
     check_saved(inputs_of(jobs_[id].job), "a submission");
   });
   for_each(keys::progress,

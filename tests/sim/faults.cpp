@@ -128,6 +128,7 @@ Callback Faults::slow_down(SimNode& node) {
 
 Callback Faults::isolate(SimNode& node) {
   const std::size_t way = world_.random.below(3);
+  spdlog::info("{} is {}", node.name(), std::array{"deaf", "mute", "deaf and mute"}.at(way));
   if (way != 0) world_.network.mute.insert(node.name());
   if (way != 1) world_.network.deaf.insert(node.name());
   return [this, &node] {
@@ -138,6 +139,7 @@ Callback Faults::isolate(SimNode& node) {
 
 Callback Faults::cut_link(SimNode& node) {
   const std::pair link(node.name(), choose_victim().name());
+  spdlog::info("nothing goes from {} to {}", link.first, link.second);
   world_.network.cuts.insert(link);
   return [this, link] { world_.network.cuts.erase(link); };
 }

@@ -29,16 +29,17 @@ bool run(const Scenario& scenario) {
 int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape)
   Scenario scenario;
   std::uint64_t count = 1;
-  bool verbose = false;
+  int verbosity = 0;
   CLI::App app("Runs adhex's protocols under seeded faults.");
   app.add_option("seed", scenario.seed, "The first seed")->required();
   app.add_option("--count", count, "How many seeds to run");
   app.add_option("--machines", scenario.machines, "By default each seed picks 1 to 9")
       ->check(CLI::Range(1, 1000));
   app.add_option("--bug", scenario.bug, "A bug to plant");
-  app.add_flag("--verbose", verbose, "Show the faults and the nodes' logs");
+  app.add_flag("-v,--verbose", verbosity, "Show the faults and the logs; twice, every message");
   CLI11_PARSE(app, argc, argv);
-  spdlog::set_level(verbose ? spdlog::level::debug : spdlog::level::off);
+  spdlog::set_level(std::array{spdlog::level::off, spdlog::level::debug, spdlog::level::trace}.at(
+      std::min(verbosity, 2)));
 
   bool passed = true;
   for (; count > 0; --count, ++scenario.seed) passed = run(scenario) && passed;

@@ -1,3 +1,5 @@
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 #include "sim/sim_host.hpp"
@@ -31,6 +33,8 @@ void World::deliver(Message message) {
 void World::transmit(SimHost& from, Message message) {
   ++messages;
   note(message.bytes.size());
+  spdlog::trace("sends {} bytes to {} on channel {}", message.bytes.size(), message.to,
+                static_cast<int>(message.channel));
   if ((network.tap && !network.tap(message)) || !hosts_.contains(message.to)) return;
   SimHost& to = host(message.to);
   if (&to == &from) return arrive(to, now(), std::move(message));

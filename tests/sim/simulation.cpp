@@ -101,6 +101,14 @@ Plan make_plan(const Scenario& scenario) {
   return plan;
 }
 
+std::string describe(const JobStatus& status) {
+  const Position& at = status.standing.position;
+  return fmt::format("job {} is {} in epoch {}, phase {}, step {}, on [{}] under {}. {} {}",
+                     status.summary.id, name_of(status.summary.state), status.epoch,
+                     static_cast<int>(at.phase), at.step, fmt::join(status.nodes, " "),
+                     status.leader, status.waits_for, status.standing.note);
+}
+
 class Story {
  public:
   Story(std::uint64_t seed, const Plan& plan)
@@ -160,9 +168,7 @@ class Story {
     for (std::size_t i = 0; i < errands_.size(); ++i) {
       const Errand& errand = errands_[i];
       const JobStatus& status = errand.status();
-      audit_.expect(errand.finished(), "token-{} is stuck as job {}, {} in epoch {}: {} {}", i,
-                    status.summary.id, name_of(status.summary.state), status.epoch,
-                    status.waits_for, status.standing.note);
+      audit_.expect(errand.finished(), "token-{} is stuck: {}", i, describe(status));
       audit_.expect(!errand.whole() || errand.fingerprint() == plan_.jobs[i]->undisturbed,
                     "job {} differs from its undisturbed run", status.summary.id);
     }
