@@ -44,21 +44,25 @@ void Link::watch(Duration patience) {
 
 void Link::read() {
   if (!socket_.is_open()) return;
-  const std::uint64_t before = wire_.received();
   bool more = false;
   try {
     more = wire_.receive([this](const Message& message) {
-      if (events_.heard) events_.heard();
+      report_heard();
       events_.deliver(message);
       if (!socket_.is_open()) throw Unreachable("closed by its handler");
     });
+    report_heard();
   } catch (const Failure& failure) {
     return close(failure);
   }
-  if (wire_.received() != before && events_.heard) events_.heard();
   write_soon();  // The handshake answers what it reads.
   auto again = [self = shared_from_this()](std::error_code = {}) { self->read(); };
   more ? asio::post(socket_.get_executor(), again) : socket_.async_wait(Socket::wait_read, again);
+}
+
+void Link::report_heard() {
+  const std::uint64_t bytes = wire_.received() - std::exchange(reported_, wire_.received());
+  if (bytes != 0) events_.heard(bytes);
 }
 
 bool Link::send(Message message) {

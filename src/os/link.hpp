@@ -15,10 +15,10 @@ namespace adhex::os {
 
 class Link : public std::enable_shared_from_this<Link> {
  public:
-  /// Whoever takes a link's events. If `deliver` throws a Failure, the link closes.
+  /// Whoever takes a link's events. If `deliver` or `heard` throws a Failure, the link closes.
   struct Events {
     Wire::Deliver deliver;
-    Callback heard;  ///< Bytes came, perhaps only part of a message.
+    std::function<void(std::uint64_t bytes)> heard;  ///< Perhaps only part of a message.
     std::function<void(const Failure& why)> closed;
   };
   /// Sees who is at the other end, and either calls hand_to() or throws a Failure.
@@ -38,6 +38,7 @@ class Link : public std::enable_shared_from_this<Link> {
 
  private:
   void read();
+  void report_heard();
   void write();
   void write_soon();
   void watch(Duration patience);
@@ -46,7 +47,8 @@ class Link : public std::enable_shared_from_this<Link> {
   asio::steady_timer timer_;
   Wire wire_;
   Events events_;
-  bool writing_ = false;  ///< A write() is on its way.
+  std::uint64_t reported_ = 0;  ///< Of the bytes received.
+  bool writing_ = false;        ///< A write() is on its way.
 };
 
 }  // namespace adhex::os

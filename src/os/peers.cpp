@@ -101,7 +101,7 @@ void Peers::connect(const NodeName& node, const std::optional<Address>& resolved
 void Peers::adopt(const NodeName& node, Link& link) {
   Peer& peer = peers_[node];
   // Not before it has carried something: the other end may yet find that it dialled the wrong node.
-  const auto heard = [&peer, &link, is_new = true]() mutable {
+  const auto heard = [&peer, &link, is_new = true](std::uint64_t /*bytes*/) mutable {
     peer.heard = monotonic_now();
     if (std::exchange(is_new, false)) peer.link = link.weak_from_this();
   };

@@ -40,7 +40,7 @@ struct RealHost::Parts {
         tls(cluster.authority.certificate, issue(cluster.authority, {Role::node, settings.name})),
         disk(io, settings.data),
         peers(io, tls, patience_with_nodes(cluster)),
-        services(io, cluster.revoked_users),
+        services(io, cluster.revoked_users, settings.limits),
         pool(std::max(settings.threads, 1), [this](Task task, Duration spent) {
           asio::post(io, [task = std::move(task), spent] {
             if (task.done) task.done(spent);

@@ -11,6 +11,7 @@
 
 #include "os/config.hpp"
 #include "os/files.hpp"
+#include "os/user_limits.hpp"
 #include "protocol/host.hpp"
 
 namespace adhex::os {
@@ -21,6 +22,7 @@ struct HostSettings {
   std::filesystem::path data;
   int threads = 1;      ///< With 0, threads() says so, and Tasks still run on one thread.
   Descriptor listener;  ///< A socket that listens already.
+  UserLimits limits;
 };
 
 class RealHost final : public Host {

@@ -15,18 +15,32 @@ void Services::adopt(const Holder& client, Link& link) {
   }
   ++account.connections;
   const User user{client.name, client.role == Role::cluster_operator};
-  const auto session = std::make_shared<Session>(Session{user, link.weak_from_this()});
+  const auto session = std::make_shared<Session>(Session{user, link.weak_from_this(), account});
   link.hand_to({
       .deliver = [this, session](const Message& request) { accept(session, request); },
-      .closed = [&account](const Failure& /*why*/) { --account.connections; },
+      .heard = [this, session](std::uint64_t bytes) { charge(*session, bytes); },
+      .closed =
+          [session](const Failure& /*why*/) {
+            session->settle();
+            --session->account.connections;
+          },
   });
+}
+
+void Services::charge(Session& session, std::uint64_t bytes) const {
+  session.unanswered += bytes;
+  session.account.unanswered += bytes;
+  if (session.account.unanswered > limits_.unanswered_bytes) {
+    fail("'{}' has over {} bytes of requests waiting at this node, which is the limit",
+         session.user.name, limits_.unanswered_bytes);
+  }
 }
 
 void Services::accept(const std::shared_ptr<Session>& session, const Message& request) {
   if (std::exchange(session->owed_a_reply, true)) fail("a request came before the last reply");
   const auto now = std::chrono::steady_clock::now();
   const Duration burst = std::chrono::seconds(1);
-  auto& paid_until = accounts_[session->user.name].paid_until;
+  auto& paid_until = session->account.paid_until;
   paid_until = std::max(paid_until, now - burst) + burst / limits_.requests_a_second;
   if (paid_until <= now) return answer(session, request);
   auto timer = std::make_shared<asio::steady_timer>(io_, paid_until);
@@ -37,7 +51,7 @@ void Services::answer(const std::shared_ptr<Session>& session, const Message& re
   const auto link = session->link.lock();
   if (!link) return;
   const auto reply = [session](Bytes bytes) {
-    session->owed_a_reply = false;
+    session->settle();
     if (const auto open = session->link.lock()) open->send({{Kind::Type::reply}, std::move(bytes)});
   };
   try {

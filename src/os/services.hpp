@@ -9,18 +9,13 @@
 #include <vector>
 
 #include "os/link.hpp"
+#include "os/user_limits.hpp"
 
 namespace adhex::os {
 
-/// For one user on one node.
-struct UserLimits {
-  int connections = 256;
-  int requests_a_second = 2000;  ///< A second's worth may come at once. Any more are delayed.
-};
-
 class Services {
  public:
-  Services(asio::io_context& io, std::vector<std::string> revoked_users, UserLimits limits = {})
+  Services(asio::io_context& io, std::vector<std::string> revoked_users, UserLimits limits)
       : io_(io), revoked_users_(std::move(revoked_users)), limits_(limits) {}
 
   void serve(Service service, Host::Handler handler) { handlers_[service] = std::move(handler); }
@@ -31,14 +26,23 @@ class Services {
  private:
   struct Account {
     int connections = 0;
+    std::uint64_t unanswered = 0;
     std::chrono::steady_clock::time_point paid_until;
   };
   struct Session {
     User user;
     std::weak_ptr<Link> link;
+    Account& account;
     bool owed_a_reply = false;
+    std::uint64_t unanswered = 0;  ///< Its part of the account's.
+
+    void settle() {
+      account.unanswered -= std::exchange(unanswered, 0);
+      owed_a_reply = false;
+    }
   };
 
+  void charge(Session& session, std::uint64_t bytes) const;
   void accept(const std::shared_ptr<Session>& session, const Message& request);
   void answer(const std::shared_ptr<Session>& session, const Message& request);
 

@@ -1,6 +1,7 @@
 #include "os/tuning.hpp"
 
 #include <malloc.h>
+#include <sys/prctl.h>
 #include <sys/resource.h>
 
 #include <csignal>
@@ -9,7 +10,7 @@ namespace adhex::os {
 
 void tune_process_for_node() {
   constexpr int largest_reused = 32 << 20;  // The most that glibc takes.
-  constexpr int most_kept_free = 128 << 20;
+  constexpr int most_kept_free = 64 << 20;
   ::mallopt(M_MMAP_THRESHOLD, largest_reused);
   ::mallopt(M_TRIM_THRESHOLD, most_kept_free);
 
@@ -18,6 +19,9 @@ void tune_process_for_node() {
     descriptors.rlim_cur = descriptors.rlim_max;
     ::setrlimit(RLIMIT_NOFILE, &descriptors);
   }
+
+  // A paused node would never see that the process it belongs to has gone.
+  ::prctl(PR_SET_PDEATHSIG, SIGCONT);
 
   // A log that nobody reads, or a file past its size limit, is an error to report, not an end.
   std::signal(SIGPIPE, SIG_IGN);

@@ -96,7 +96,8 @@ def test_a_run_that_is_killed_leaves_no_process_and_no_file(
     with start("run", job, "--out", tmp_path / "out", "--nodes", 3, "--threads", 1) as run:
         try:
             wait_until(lambda: any(scratch.glob("*/nodes/*/data/*/*")))
-            assert len(processes_naming(scratch)) == 3
+            paused, _, _ = processes_naming(scratch)
+            os.kill(paused, signal.SIGSTOP)
         finally:
             os.killpg(run.pid, number)
         wait_until(lambda: not processes_naming(scratch) and not any(scratch.iterdir()))

@@ -165,6 +165,25 @@ TEST_F(Network, ARevokedUserIsTurnedAway) {
               HasSubstr("revoked"));
 }
 
+TEST_F(Network, RequestsPastAUsersRateAreDelayedButAnswered) {
+  const TestNode strict(cluster, "c", 0, {.requests_a_second = 20});
+  Caller caller(cluster);
+  const auto start = std::chrono::steady_clock::now();
+  for (int i = 0; i < 30; ++i) caller.call(strict.address(), Service::pieces, {}, hang);
+  EXPECT_GE(std::chrono::steady_clock::now() - start, std::chrono::milliseconds(500));
+}
+
+TEST_F(Network, OnlyUnansweredBytesCountAgainstAUser) {
+  const TestNode strict(cluster, "c", 0, {.unanswered_bytes = 100'000});
+  Caller caller(cluster);
+  const auto echo = [&](std::size_t size) {
+    const Bytes request = Bytes::adopt(std::string(size, 'x'));
+    return failure_of([&] { caller.call(strict.address(), Service::pieces, request, hang); });
+  };
+  EXPECT_THAT(echo(100'001), HasSubstr("the limit"));
+  for (int i = 0; i < 5; ++i) EXPECT_EQ(echo(90'000), "");
+}
+
 TEST_F(Network, AResearcherCannotIssueCertificates) {
   ClusterConfig forged = for_researcher(cluster, "ada");
   const Credential own = forged.user.value();
