@@ -10,6 +10,7 @@ using namespace std::chrono_literals;
 
 constexpr Duration eager_period = 50ms;
 constexpr Duration calm_period = 500ms;
+constexpr Duration short_silence = 1s;
 constexpr Duration gossip_period = 2s;
 constexpr Duration remember_period = 30s;
 constexpr Duration canvass_time = 3s;
@@ -21,19 +22,20 @@ constexpr Duration catch_up_limit = 120s;
 /// An override also outranks the generations that only unreachable nodes have seen.
 constexpr std::int64_t override_leap = 100;
 
-std::string risk_of(const Roster& roster, const Reports& reports) {
+std::string risk_of(const Launch& launch, const Reports& reports,
+                    const std::set<NodeName>& silent) {
+  const Roster& roster = launch.roster;
   if (roster.seats.size() == 1) {
     return fmt::format(
         "only {} keeps the records: the cluster waits while it is down, and loses its queues and "
         "results with that disk. Three machines are needed to avoid that",
         roster.seats.front().node);
   }
-  const std::size_t serving = std::ranges::count_if(roster.seats, [&](const Seat& seat) {
-    return state_of(seat, reports) == Report::State::serving;
+  const std::size_t alive = std::ranges::count_if(roster.seats, [&](const Seat& seat) {
+    return !silent.contains(seat.node) && !has_ended(seat, launch.founder, reports);
   });
-  if (serving > roster.seats.size() / 2 + 1) return "";
-  return fmt::format("{} keepers serve the records, and the cluster waits if one more is lost",
-                     serving);
+  if (alive > roster.seats.size() / 2 + 1) return "";
+  return fmt::format("only {} keepers are left, and the cluster waits if one more is lost", alive);
 }
 
 }  // namespace
@@ -138,9 +140,12 @@ Report Guard::report() const {
 }
 
 std::string Guard::warning(const Reports& reports) const {
-  if (life_.state == State::serving) return risk_of(life_.launch.roster, reports);
-  if (!failure_.empty())
+  if (life_.state == State::serving) {
+    return risk_of(life_.launch, reports, survey_.silent_for(short_silence));
+  }
+  if (!failure_.empty()) {
     return fmt::format("{} can't keep the records: {}", host_.name(), failure_);
+  }
   if (!life_.verdict.reason.empty()) return life_.verdict.reason;
   for (const auto& [node, report] : reports) {
     if (report.state == State::serving) return report.warning;
@@ -314,9 +319,12 @@ void Guard::adopt(const Roster& roster) {
 }
 
 void Guard::tend(const Standing& standing) {
-  const Situation now{host_.name(),           life_.launch,
-                      standing.members,       survey_.reports(),
-                      survey_.silent_for(1s), survey_.silent_for(settings_.patience)};
+  const Situation now{host_.name(),
+                      life_.launch,
+                      standing.members,
+                      survey_.reports(),
+                      survey_.silent_for(short_silence),
+                      survey_.silent_for(settings_.patience)};
   if (const auto change = next_change(now, view_, settings_.origin)) {
     replica_.change(*change, standing,
                     in_this_life([this, change](const std::optional<Roster>& roster) {

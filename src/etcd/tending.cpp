@@ -76,8 +76,9 @@ std::optional<Change> repair(const Situation& now) {
 
 std::optional<Change> recruit(const Situation& now, const View& view, const Origin& origin) {
   std::vector<NodeName> nodes = candidates(now.launch.roster, view);
-  std::ranges::stable_partition(
-      nodes, [&](const NodeName& node) { return std::ranges::count(origin.keepers, node) > 0; });
+  std::stable_partition(nodes.begin(), nodes.end(), [&](const NodeName& node) {
+    return std::ranges::count(origin.keepers, node) > 0;
+  });
   for (const NodeName& node : nodes) {
     const auto found = now.reports.find(node);
     if (found != now.reports.end() && found->second.state == State::idle) {

@@ -89,6 +89,7 @@ TEST_F(GuardStory, DrainingNeverLeavesTheRecordsOnOneDisk) {
   node(0).state = node(1).state = Member::State::draining;
   pass(40s);
   EXPECT_THAT(cluster->keepers(), UnorderedElementsAre(testing::_, "n2"));
+  EXPECT_THAT(warning(2), HasSubstr("only 2 keepers are left"));
 }
 
 TEST_F(GuardStory, TheRosterFollowsTheNumberOfMachines) {
