@@ -10,6 +10,15 @@ namespace {
 
 using namespace std::chrono_literals;
 
+bool in_a_pass(const Position& at) {
+  return at.phase == Phase::forward || at.phase == Phase::reverse;
+}
+
+std::string place(const Position& at) {
+  if (in_a_pass(at)) return fmt::format("{} step {}", client::name_of(at.phase), at.step);
+  return at.phase == Phase::loading ? "the start" : "the end";
+}
+
 std::string describe_queued(const JobStatus& status) {
   std::string text = "queued";
   if (status.place_in_line) text += fmt::format(", number {} in line", *status.place_in_line);
@@ -23,13 +32,9 @@ std::string describe_running(const JobStatus& status) {
   std::string text;
   if (status.summary.kind == JobKind::fit) text += fmt::format("evaluation {}, ", at.evaluation);
   if (status.beats > 1) text += fmt::format("beat {}, ", at.beat);
-  text += client::name_of(at.phase);
-  if (at.phase == Phase::forward || at.phase == Phase::reverse) {
-    text += fmt::format(" step {} of {}", at.step, status.steps);
-  }
-  if (const auto& saved = standing.saved) {
-    text += fmt::format(", saved at {} step {}", client::name_of(saved->phase), saved->step);
-  }
+  text += in_a_pass(at) ? fmt::format("{} of {}", place(at), status.steps)
+                        : std::string(client::name_of(at.phase));
+  if (standing.saved) text += ", saved at " + place(*standing.saved);
   text += fmt::format(", {:.0f}%, {:.0f} s", 100 * standing.fraction_done, status.seconds);
   for (const std::string& delay : {standing.note, status.waits_for}) {
     if (!delay.empty()) text += fmt::format(": {}", delay);
@@ -84,9 +89,8 @@ std::string describe(const JobStatus& status) {
 }
 
 std::string describe(const Recovery& recovery) {
-  return fmt::format("recovery at {} step {}, from {} step {}: {}",
-                     client::name_of(recovery.position.phase), recovery.position.step,
-                     client::name_of(recovery.saved.phase), recovery.saved.step, recovery.cause);
+  return fmt::format("recovery at {}, from {}: {}", place(recovery.position), place(recovery.saved),
+                     recovery.cause);
 }
 
 std::string iteration_heading() {

@@ -5,6 +5,8 @@
 
 #include <cstdlib>
 #include <future>
+#include <map>
+#include <mutex>
 #include <regex>
 
 #include "app/metrics.hpp"
@@ -64,19 +66,54 @@ void harden(httplib::Server& server) {
   });
 }
 
-std::string status_text(const ClusterStatus& cluster) {
-  Json json = client::to_json(cluster);
-  for (std::size_t i = 0; i < cluster.jobs.size(); ++i) {
-    json["jobs"][i]["description"] = describe(cluster.jobs[i]);
-  }
-  return client::to_text(json);
-}
+/// The leader's overview leaves out a finished job's history and recoveries, which it would have to
+/// load. They never change, so they are asked for once.
+class Overview {
+ public:
+  explicit Overview(client::Client& client) : client_(client) {}
 
-httplib::Server::Handler showing(client::Client& client, std::string (*text)(const ClusterStatus&),
-                                 const char* type) {
-  return [&client, text, type](const Request&, Response& response) {
+  std::string json() {
+    ClusterStatus cluster = client_.status();
+    add_stories(cluster.jobs);
+    Json json = client::to_json(cluster);
+    for (std::size_t i = 0; i < cluster.jobs.size(); ++i) {
+      json["jobs"][i]["description"] = describe(cluster.jobs[i]);
+    }
+    return client::to_text(json);
+  }
+
+  std::string metrics() { return metrics_text(client_.status()); }
+
+ private:
+  void add_stories(std::vector<JobStatus>& jobs) {
+    const std::scoped_lock lock(mutex_);
+    std::map<JobId, JobStatus> shown;
+    for (JobStatus& job : jobs) {
+      if (!job.released) continue;
+      const JobId id = job.summary.id;
+      job = shown[id] = released_.contains(id) ? released_.at(id) : in_full(job);
+    }
+    released_ = std::move(shown);
+  }
+
+  JobStatus in_full(const JobStatus& job) {
     try {
-      response.set_content(text(client.status()), type);
+      return client_.status(job.summary.id);
+    } catch (const Failure& failure) {
+      if (failure.kind() != FailureKind::bad_input) throw;
+      return job;  // It has just been removed.
+    }
+  }
+
+  client::Client& client_;
+  std::mutex mutex_;
+  std::map<JobId, JobStatus> released_;
+};
+
+httplib::Server::Handler showing(std::function<std::string()> text, const char* type) {
+  return [text = std::move(text), type](const Request&, Response& response) {
+    try {
+      response.set_content(text(), type);
     } catch (const Failure& failure) {
       response.status = 503;
       response.set_content(failure.what(), "text/plain; charset=utf-8");
@@ -84,12 +121,10 @@ httplib::Server::Handler showing(client::Client& client, std::string (*text)(con
   };
 }
 
-void add_pages(httplib::Server& server, client::Client& client) {
-  server.Get("/", [](const Request&, Response& response) {
-    response.set_content(status_page, "text/html; charset=utf-8");
-  });
-  server.Get("/status", showing(client, status_text, "application/json"));
-  server.Get("/metrics", showing(client, metrics_text, "text/plain; version=0.0.4"));
+void add_pages(httplib::Server& server, Overview& overview) {
+  server.Get("/", showing([] { return status_page; }, "text/html; charset=utf-8"));
+  server.Get("/status", showing([&] { return overview.json(); }, "application/json"));
+  server.Get("/metrics", showing([&] { return overview.metrics(); }, "text/plain; version=0.0.4"));
 }
 
 int bind(httplib::Server& server, int port) {
@@ -115,10 +150,11 @@ void serve_status(const ClientOptions& options, int port) {
   const std::string token = choose_token();
   client::Client client = connect(options);
   client.status();
+  Overview overview(client);
   httplib::Server server;
   harden(server);
   require_token(server, token);
-  add_pages(server, client);
+  add_pages(server, overview);
   announce(bind(server, port), token, options.json);
 
   const client::Patience patience = terminal_patience();

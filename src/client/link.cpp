@@ -5,57 +5,77 @@
 #include "base/codec.hpp"
 
 namespace adhex::client {
-namespace {
 
-/// A node that works answers sooner, if only to say that it can't help.
-constexpr Duration longest_silence = std::chrono::seconds(8);
+using namespace std::chrono_literals;
 
-using Trouble = std::optional<std::string>;
-
-}  // namespace
+/// One request, over all its tries.
+///
+/// A paused node accepts connections and says nothing, so the first try is given up soon. A busy
+/// node or a slow link looks the same, so each try that gets no answer doubles the next one's time.
+struct Link::Errand {
+  Service service;
+  Bytes request;
+  const Accept& accept;
+  Retry retry;
+  Duration silence;
+  Duration longest_silence;
+  Duration held_back{};  ///< What the request allows the node on top of that.
+};
 
 Link::Link(const os::ClusterConfig& cluster, Patience patience)
     : patience_(std::move(patience)), caller_(cluster, patience_.interrupted), routes_(cluster) {}
 
-Link::Attempt Link::ask(const std::string& address, Service service, const Bytes& request,
-                        Duration held_back) {
+bool Link::attempt(Errand& errand, const std::string& address) {
   patience_.check();
+  Trouble trouble;
   try {
-    Bytes reply = caller_.call(address, service, request, held_back + longest_silence);
+    const Duration timeout = errand.held_back + errand.silence;
+    const Bytes reply = caller_.call(address, errand.service, errand.request, timeout);
     made_contact_ = true;
     routes_.answered(address);
-    return {.address = address, .reply = std::move(reply)};
+    trouble = errand.accept(reply);
   } catch (const os::Unreachable& error) {
-    return {.address = address, .trouble = error.what()};
+    trouble = error.what();
+    errand.silence = std::min(2 * errand.silence, errand.longest_silence);
   }
+  if (!trouble) return true;
+  routes_.failed(address);
+  check_contact(errand.retry, *trouble);
+  errand.retry.after(*trouble);
+  return false;
 }
 
-void Link::try_elsewhere(const Attempt& attempt, Retry& retry) {
+void Link::check_contact(const Retry& retry, const std::string& trouble) const {
   constexpr std::size_t enough_nodes = 5;
-  routes_.failed(attempt.address);
   const bool tried_enough =
-      std::cmp_greater_equal(retry.failures(), std::min(routes_.members(), enough_nodes));
+      std::cmp_greater_equal(retry.failures() + 1, std::min(routes_.members(), enough_nodes));
   if (!made_contact_ && tried_enough && retry.elapsed() >= patience_.first_contact) {
-    fail("no node of the cluster answers. Is it running? The last try: {}", attempt.trouble);
+    fail("no node of the cluster answers. Is it running? The last try: {}", trouble);
   }
-  retry.after(attempt.trouble);
 }
 
-template <class Call, class FindTrouble>
-typename Call::Reply Link::call_pieces(const PieceId& near, const Call& request,
-                                       FindTrouble trouble) {
-  constexpr int tries_for_each_view = 8;
-  const Bytes encoded = encode(PieceRequest(request));
-  for (Retry retry(patience_);;) {
-    Attempt attempt = ask(routes_.for_piece(near), Service::pieces, encoded);
-    if (attempt.reply) {
-      auto reply = decode<typename Call::Reply>(*attempt.reply);
-      const Trouble found = trouble(reply);
-      if (!found) return reply;
-      attempt.trouble = *found;
-    }
-    try_elsewhere(attempt, retry);
-    if (retry.failures() % tries_for_each_view == 0) refresh_view();
+void Link::call_jobs(const jobs::Request& request, const Accept& accept) {
+  Errand errand{.service = Service::jobs,
+                .request = jobs::encode_request(request),
+                .accept = accept,
+                .retry = Retry(patience_),
+                .silence = 1s,
+                .longest_silence = 16s,
+                .held_back = jobs::patience_of(request)};
+  while (!attempt(errand, routes_.for_jobs())) {
+  }
+}
+
+void Link::call_pieces(const PieceId& near, const PieceRequest& request, const Accept& accept) {
+  constexpr int tries_for_each_view = 4;
+  Errand errand{.service = Service::pieces,
+                .request = encode(request),
+                .accept = accept,
+                .retry = Retry(patience_),
+                .silence = 4s,
+                .longest_silence = 64s};
+  while (!attempt(errand, routes_.for_piece(near))) {
+    if (errand.retry.failures() % tries_for_each_view == 0) refresh_view();
   }
 }
 
@@ -63,7 +83,8 @@ void Link::refresh_view() { routes_.learn(call(jobs::GetView{})); }
 
 void Link::put_input(const Hash& content, const Bytes& bytes) {
   using Status = PutInput::Reply::Status;
-  call_pieces({.content = content}, PutInput{content, bytes}, [](const PutInput::Reply& reply) {
+  call_pieces({.content = content}, PutInput{content, bytes}, [](const Bytes& encoded) {
+    const auto reply = decode<PutInput::Reply>(encoded);
     if (reply.status == Status::mismatch) fail("an input was damaged before it was sent");
     return reply.status == Status::stored ? Trouble() : "storing inputs: " + reply.reason;
   });
@@ -73,20 +94,22 @@ void Link::keep_inputs(const std::vector<Hash>& contents) {
   for (auto first = contents.begin(); first != contents.end();) {
     const auto last = std::ranges::next(first, most_inputs_to_find, contents.end());
     call_pieces({.content = *first}, FindInputs{{first, last}},
-                [](const FindInputs::Reply&) { return Trouble(); });
+                [](const Bytes& /*reply*/) { return Trouble(); });
     first = last;
   }
 }
 
 Bytes Link::get_piece(const PieceId& id, const std::string& what) {
   using Status = GetPiece::Reply::Status;
-  const auto trouble = [&](const GetPiece::Reply& reply) {
+  GetPiece::Reply reply;
+  call_pieces(id, GetPiece{id}, [&](const Bytes& encoded) {
+    reply = decode<GetPiece::Reply>(encoded);
     if (reply.status == Status::lost) throw PieceLost(fmt::format("no machine has {}", what));
     if (reply.status == Status::forbidden) fail("these credentials may not read {}", what);
     return reply.status == Status::found ? Trouble()
                                          : "the machines that hold the result are silent";
-  };
-  return call_pieces(id, GetPiece{id}, trouble).bytes;
+  });
+  return reply.bytes;
 }
 
 int Link::streams() const {

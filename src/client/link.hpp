@@ -27,16 +27,13 @@ class Link {
   /// Throws the leader's rejection as a Failure.
   template <class Call>
   typename Call::Reply call(const Call& request) {
-    const Bytes encoded = jobs::encode_request(request);
-    const Duration held_back = jobs::patience_of(request);
-    for (Retry retry(patience_);;) {
-      Attempt attempt = ask(routes_.for_jobs(), Service::jobs, encoded, held_back);
-      if (attempt.reply) {
-        auto reply = jobs::read_reply<Call>(*attempt.reply, &attempt.trouble);
-        if (reply) return std::move(*reply);
-      }
-      try_elsewhere(attempt, retry);
-    }
+    std::optional<typename Call::Reply> reply;
+    call_jobs(request, [&](const Bytes& bytes) {
+      std::string reason;
+      reply = jobs::read_reply<Call>(bytes, &reason);
+      return reply ? Trouble() : reason;
+    });
+    return std::move(*reply);
   }
 
   /// Learns where pieces belong now.
@@ -54,18 +51,16 @@ class Link {
   const Patience& patience() const { return patience_; }
 
  private:
-  struct Attempt {
-    std::string address;
-    std::optional<Bytes> reply;
-    std::string trouble;
-  };
-  Attempt ask(const std::string& address, Service service, const Bytes& request,
-              Duration held_back = {});
-  void try_elsewhere(const Attempt& attempt, Retry& retry);
+  /// Why a try failed; nothing if it did not.
+  using Trouble = std::optional<std::string>;
+  using Accept = std::function<Trouble(const Bytes& reply)>;
+  struct Errand;
 
-  /// `trouble` gives the reason why a reply won't do, or nothing if it will.
-  template <class Call, class FindTrouble>
-  typename Call::Reply call_pieces(const PieceId& near, const Call& request, FindTrouble trouble);
+  void call_jobs(const jobs::Request& request, const Accept& accept);
+  void call_pieces(const PieceId& near, const PieceRequest& request, const Accept& accept);
+  /// Returns whether the errand is done. If not, it has paused for the next try.
+  bool attempt(Errand& errand, const std::string& address);
+  void check_contact(const Retry& retry, const std::string& trouble) const;
 
   Patience patience_;
   os::Caller caller_;

@@ -126,6 +126,16 @@ def test_the_client_outlasts_the_leader(cluster: LastingCluster, job: Path, tmp_
     cluster.result(cluster.submit(write_job(tmp_path / "new", seed=1)), tmp_path / "after")
 
 
+def test_the_client_passes_over_a_paused_node(
+    cluster: LastingCluster, job: Path, tmp_path: Path
+) -> None:
+    job_id = cluster.submit(job)
+    digest = cluster.result(job_id, tmp_path / "before")["digest"]
+    cluster.signal(cluster.nodes[0], signal.SIGSTOP)
+    assert cluster.result(job_id, tmp_path / "after")["digest"] == digest
+    cluster.signal(cluster.nodes[0], signal.SIGCONT)
+
+
 def test_a_killed_submit_can_be_run_again(cluster: LastingCluster, job: Path) -> None:
     """The nodes are paused, so the command is killed with its fate unknown."""
     arguments = ("submit", job, "--key", "once", "--cluster", cluster.file)
