@@ -5,7 +5,7 @@ function(adhex_add_vector_builds target)
   set(AVX512_flags -mavx2 -mfma -mavx512f -mavx512dq)
   # Kernels rely on inlining in every build type. Without traps, uniform terms can leave a loop.
   set_source_files_properties(${ARGN} PROPERTIES
-    COMPILE_OPTIONS "-O2;-ffp-contract=off;-fno-trapping-math;-fno-math-errno")
+    COMPILE_OPTIONS "-O2;-ffp-contract=off;-fno-trapping-math;-fno-math-errno;--param=early-inlining-insns=100000;--param=max-early-inliner-iterations=8")
   foreach(set AVX2 AVX512)
     set(objects ${target}_${set})
     add_library(${objects} OBJECT ${ARGN})

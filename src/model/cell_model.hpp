@@ -16,6 +16,10 @@
 // The first state is the voltage, which diffuses and is stimulated. step() is instantiated for
 // doubles, vectors and duals, each number with a type of its own, so it declares them `auto`.
 // stiffness() bounds how fast the voltage decays by itself, in 1/ms, for the stability limit.
+//
+// If every other state is a gate, whose step is affine in itself and depends only on itself and the
+// voltage, add fastest_gate(parameter): a bound on their rates, in 1/ms. The reverse pass then runs
+// slow gates backwards through a round instead of reading them from the tape.
 #pragma once
 
 #include <array>
@@ -54,6 +58,11 @@ struct CellParameter {
 ADHEX_INLINE auto rush_larsen(const auto& gate, const auto& limit, const auto& tau, double dt) {
   return fma(gate - limit, exp(-dt / tau), limit);
 }
+
+template <class Model>
+concept HasRewindableGates = requires(std::array<double, Model::parameters.size()> values) {
+  Model::fastest_gate(values);
+};
 
 /// A number that is known at compile time, as an argument.
 template <int n>
@@ -106,6 +115,8 @@ struct ScalarCell {
   void (*retreat)(const double* state, const double* parameters, double dt, double* adjoint,
                   double* gradient);
   double (*stiffness)(const double* parameters);
+  /// Null unless the gates are rewindable.
+  double (*fastest_gate)(const double* parameters);
 };
 
 template <class Model>
@@ -138,7 +149,15 @@ struct OnScalars {
     return Model::stiffness(plain<parameters>(parameter));
   }
 
-  static constexpr ScalarCell cell{step, retreat, stiffness};
+  static constexpr ScalarCell cell() {
+    if constexpr (HasRewindableGates<Model>) {
+      return {step, retreat, stiffness, [](const double* parameter) -> double {
+                return Model::fastest_gate(plain<parameters>(parameter));
+              }};
+    } else {
+      return {step, retreat, stiffness, nullptr};
+    }
+  }
 };
 
 }  // namespace adhex::model

@@ -6,7 +6,22 @@
 // in cmake/Vectors.cmake. Each build adds its kernels, and the portable one gathers them.
 #pragma once
 
-#include "model/kernel/kernels.hpp"
+#include "model/kernel/advance.hpp"
+#include "model/kernel/retreat.hpp"
+
+namespace adhex::model {
+inline namespace ADHEX_VECTORS_NAME {
+
+template <class Model>
+inline constexpr Kernels compiled_kernels{
+    advance_slice<Model, Lanes, UniformParameters<Model>>,
+    retreat_slice<Model, UniformParameters<Model>>,
+    advance_slice<Model, Lanes, VaryingParameters<Model>>,
+    retreat_slice<Model, VaryingParameters<Model>>,
+    advance_slice<Model, Tangent<Lanes>, VaryingParameters<Model>>};
+
+}  // namespace ADHEX_VECTORS_NAME
+}  // namespace adhex::model
 
 #define ADHEX_CELL_KERNELS(Model)                          \
   inline namespace ADHEX_VECTORS_NAME {                    \
@@ -35,7 +50,7 @@
     return {Model::summary,                                                                  \
             Model::states,                                                                   \
             Model::parameters,                                                               \
-            OnScalars<Model>::cell,                                                          \
+            OnScalars<Model>::cell(),                                                        \
             {&portable::Model##_kernels, &avx2::Model##_kernels, &avx512::Model##_kernels}}; \
   }
 // NOLINTEND(bugprone-macro-parentheses)

@@ -128,12 +128,12 @@ ADHEX_INLINE Tensor<N> subtract_sensitivity(const Tensor<N>& sum, const Modes<N>
   const N all = (third * third) * p.xyz * v.xyz;
   const N with_xy = fma(xy, v.xy, all);
   const N with_xz = fma(xz, v.xz, all);
-  return {.xx = fma(-p.x, v.x, fma(-xz, v.xz, sum.xx - with_xy)),
-          .yy = fma(-p.y, v.y, fma(-yz, v.yz, sum.yy - with_xy)),
-          .zz = fma(-p.z, v.z, fma(-yz, v.yz, sum.zz - with_xz)),
-          .xy = fma(-p.x, v.y, fma(-p.y, v.x, fma(-xz, v.yz, fma(-yz, v.xz, sum.xy)))),
-          .xz = fma(-p.x, v.z, fma(-p.z, v.x, fma(-xy, v.yz, fma(-yz, v.xy, sum.xz)))),
-          .yz = fma(-p.y, v.z, fma(-p.z, v.y, fma(-xy, v.xz, fma(-xz, v.xy, sum.yz))))};
+  return {.xx = fnma(p.x, v.x, fnma(xz, v.xz, sum.xx - with_xy)),
+          .yy = fnma(p.y, v.y, fnma(yz, v.yz, sum.yy - with_xy)),
+          .zz = fnma(p.z, v.z, fnma(yz, v.yz, sum.zz - with_xz)),
+          .xy = fnma(p.x, v.y, fnma(p.y, v.x, fnma(xz, v.yz, fnma(yz, v.xz, sum.xy)))),
+          .xz = fnma(p.x, v.z, fnma(p.z, v.x, fnma(xy, v.yz, fnma(yz, v.xy, sum.xz)))),
+          .yz = fnma(p.y, v.z, fnma(p.z, v.y, fnma(xy, v.xz, fnma(xz, v.xy, sum.yz))))};
 }
 
 }  // namespace adhex::model

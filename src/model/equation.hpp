@@ -73,7 +73,7 @@ class Stepper {
 
   /// Takes the adjoint, with zero ghosts, from the end of a recorded round to its start, and adds
   /// to the accumulators. `seeds` are those of this round's steps, sorted by (step, cell). The
-  /// state is left alone.
+  /// state is left alone. The slot is used up: it must be recorded again before another retreat().
   virtual void retreat(Round round, std::size_t tape_slot, std::span<const Sample> seeds) = 0;
 
   /// Adds the accumulators' part of each differentiated parameter's gradient to its padded vector,

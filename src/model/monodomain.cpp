@@ -43,22 +43,41 @@ std::unique_ptr<Stepper> Monodomain::stepper(const Problem& problem, const Cells
                                  &ParameterInfo::name));
   ADHEX_CHECK(cells.depth() == problem.round_steps);
   const Kernels& kernels = *cell_.kernels[static_cast<int>(usable_vectors())];
-  return std::make_unique<MonodomainStepper>(info_, kernels, problem, cells);
+  const bool uniform = suits_uniform_kernels(problem);
+  const KernelChoice choice{uniform ? kernels.advance_uniform : kernels.advance,
+                            kernels.advance_tangent,
+                            uniform ? kernels.retreat_uniform : kernels.retreat, rewinds(problem)};
+  return std::make_unique<MonodomainStepper>(info_, choice, problem, cells);
 }
 
 std::uint64_t Monodomain::stored_cells(const Cells& cells) const { return Pencils(cells).size(); }
 
 StepperMemory Monodomain::memory(const Problem& problem, const BlockInfo& block) const {
-  return MonodomainStepper::memory(info_, problem, block);
+  return MonodomainStepper::memory(info_, rewinds(problem), problem, block);
 }
 
 double Monodomain::stable_step(const Problem& problem, const Cells& cells,
                                const Fields& padded) const {
   const Pencils pencils(cells);
-  Pages coefficients(coefficient_lines * pencils.size());
+  Pages coefficients(tensor_lines * pencils.size());
   Elements(pencils).assemble(tissue_values(problem, cells, padded), coefficients.data());
   return 2 /
          (4 * largest_eigenvalue(coefficients.span()) + largest_stiffness(problem, cells, padded));
+}
+
+// Running a gate backwards magnifies its rounding errors by about exp(rate * time).
+bool Monodomain::suits_uniform_kernels(const Problem& problem) const {
+  Values values;
+  for (const Parameter& parameter : std::span(problem.parameters).subspan(first_cell_parameter)) {
+    if (!parameter.uniform || parameter.differentiate) return false;
+    values.push_back(*parameter.uniform);
+  }
+  return cell_.scalar.fastest_gate == nullptr ||
+         cell_.scalar.fastest_gate(values.data()) * problem.dt * problem.round_steps <= 0.5;
+}
+
+bool Monodomain::rewinds(const Problem& problem) const {
+  return cell_.scalar.fastest_gate != nullptr && suits_uniform_kernels(problem);
 }
 
 double Monodomain::largest_stiffness(const Problem& problem, const Cells& cells,

@@ -7,7 +7,7 @@
 namespace adhex::model {
 namespace {
 
-constexpr std::uint64_t known_digest = 0x926953d5198c1b30;
+constexpr std::uint64_t known_digest = 0x3bd873151ce47192;
 
 Problem known_problem(const Equation& equation) {
   Problem problem{.grid = {.shape = {5, 6, 11}, .spacing = {0.2, 0.25, 0.3}},

@@ -38,6 +38,11 @@ struct MitchellSchaeffer {
     const auto& [tau_in, tau_out, tau_open, tau_close, v_gate, gate_width] = parameter;
     return (1 - v_gate) / tau_in;
   }
+
+  static double fastest_gate(const auto& parameter) {
+    const auto& [tau_in, tau_out, tau_open, tau_close, v_gate, gate_width] = parameter;
+    return 1 / std::min(tau_open, tau_close);
+  }
 };
 
 ADHEX_CELL_MODEL(MitchellSchaeffer)

@@ -4,23 +4,18 @@
 #include <ranges>
 
 #include "model/cell_model.hpp"
+#include "model/kernel/rates.hpp"
 
 namespace adhex::model {
 namespace {
 
 constexpr int first_fibre = 2;
 constexpr int tensor_size = tensor_lines * pencil_width;
-using Line = std::array<double, pencil_width>;
 
-/// An array of records whose first lines are a Tensor.
-struct Records {
-  double* data;
-  int lines;
-
-  double* at(std::ptrdiff_t offset, int y) const {
-    return data + (offset + std::ptrdiff_t{y} * pencil_width) * lines;
-  }
-};
+/// Row y of the run at `offset`, in an array of Tensors.
+double* row_of(double* tensors, std::ptrdiff_t offset, int y) {
+  return tensors + (offset + std::ptrdiff_t{y} * pencil_width) * tensor_lines;
+}
 
 /// The two may be the same.
 void add_tensor(double* to, const double* from) {
@@ -45,9 +40,9 @@ void add_to_successors(double* from, double* next) {
 }
 
 /// Calls visit(place in a padded vector, the cell's first line) for each simulated cell.
-void for_each_cell(const Pencils& pencils, Records records, const auto& visit) {
+void for_each_cell(const Pencils& pencils, double* tensors, const auto& visit) {
   pencils.for_each_segment([&](const Segment& segment) {
-    double* record = records.data + in_record(segment.offset, records.lines);
+    double* record = tensors + tensor_offset(segment.offset);
     for (int i = 0; i < segment.count; ++i) visit(segment.index + i, record + i);
   });
 }
@@ -68,7 +63,7 @@ std::array<T, tissue_parameters> reordered(const std::array<T, tissue_parameters
 
 /// Differentiates by the first `count` of diffusivity()'s arguments.
 template <int count>
-[[gnu::flatten]] void pull_back_cells(const Pencils& pencils, Records sensitivities,
+[[gnu::flatten]] void pull_back_cells(const Pencils& pencils, double* sensitivities,
                                       const TissueValues& tissue,
                                       const TissueGradients& gradients) {
   for_each_cell(pencils, sensitivities, [&](std::size_t index, const double* record) {
@@ -101,10 +96,6 @@ bool bounds_eigenvalues(double bound, const Tensor<double>& t) {
 
 }  // namespace
 
-double thin_factor(const Grid& grid) {
-  return (grid.thin(0) ? 2 : 1) * (grid.thin(1) ? 2 : 1) * (grid.thin(2) ? 2 : 1);
-}
-
 Elements::Elements(const Pencils& pencils)
     : pencils_(pencils),
       active_(pencils.size() / pencil_width),
@@ -128,17 +119,16 @@ Elements::Elements(const Pencils& pencils)
 
 void Elements::assemble(const TissueValues& tissue, double* coefficients) const {
   const TissueValues values = reordered(tissue, order_);
-  for_each_cell(
-      pencils_, {coefficients, coefficient_lines}, [&](std::size_t index, double* record) {
-        const auto tensor = diffusivity_of([&](int i) { return values[i][index]; });
-        unroll<tensor_lines>([&](auto m) { record[m * pencil_width] = std::get<m>(tensor); });
-      });
+  for_each_cell(pencils_, coefficients, [&](std::size_t index, double* record) {
+    const auto tensor = diffusivity_of([&](int i) { return values[i][index]; });
+    unroll<tensor_lines>([&](auto m) { record[m * pencil_width] = std::get<m>(tensor); });
+  });
   sum_corners(coefficients);
 }
 
 void Elements::assemble_changes(const TissueValues& tissue, const TissueValues& direction,
                                 double* changes) const {
-  for_each_cell(pencils_, {changes, coefficient_lines}, [&](std::size_t index, double* record) {
+  for_each_cell(pencils_, changes, [&](std::size_t index, double* record) {
     const auto tensor = diffusivity_of([&](int i) {
       return Tangent<double>{tissue[order_[i]][index], {{direction[order_[i]][index]}}};
     });
@@ -154,52 +144,50 @@ void Elements::fold(const TissueValues& tissue, double* sensitivities,
   const bool only_sigmas = std::all_of(gradients.begin() + first_fibre, gradients.end(),
                                        [](const double* gradient) { return gradient == nullptr; });
   (only_sigmas ? pull_back_cells<first_fibre>
-               : pull_back_cells<tissue_parameters>)(pencils_, {sensitivities, tensor_lines},
+               : pull_back_cells<tissue_parameters>)(pencils_, sensitivities,
                                                      reordered(tissue, order_),
                                                      reordered(gradients, order_));
 }
 
 // In place: a sum reads only what follows it in memory.
 void Elements::sum_corners(double* coefficients) const {
-  const Records records{coefficients, coefficient_lines};
   for (int x = 0; x < pencils_.planes(); ++x) {
     const auto add_along = [&](const auto& add, const auto& next) {
       for (const Run& run : pencils_.plane(x)) {
         for (int y = run.y_begin; y < run.y_end; ++y) {
-          add(records.at(run.here, y), records.at(next(run), y));
+          add(row_of(coefficients, run.here, y), row_of(coefficients, next(run), y));
         }
       }
     };
     add_along(add_tensor, [](const Run& run) { return run.next_x; });
     add_along(add_tensor, [&](const Run& run) { return run.here + pencils_.next_y(); });
     add_along(add_successors, [](const Run& run) { return run.next_z; });
-    for (const Run& run : pencils_.plane(x)) scale(run, coefficients, coefficient_lines, 1);
+    for (const Run& run : pencils_.plane(x)) scale(run, coefficients, 1);
   }
 }
 
 // The transpose of sum_corners(). What goes to a neighbour that is not stored is zero.
 void Elements::spread_to_corners(double* sensitivities) const {
-  const Records records{sensitivities, tensor_lines};
   const double factor = 1 / thin_factor(pencils_.cells().grid());
   const auto add_to_next = [](const double* from, double* next) { add_tensor(next, from); };
   for (int x = pencils_.planes() - 1; x >= 0; --x) {
     const auto add_along = [&](const auto& add, const auto& next) {
       for (const Run& run : pencils_.plane(x) | std::views::reverse) {
         for (int y = run.y_end - 1; y >= run.y_begin; --y) {
-          add(records.at(run.here, y), records.at(next(run), y));
+          add(row_of(sensitivities, run.here, y), row_of(sensitivities, next(run), y));
         }
       }
     };
-    for (const Run& run : pencils_.plane(x)) scale(run, sensitivities, tensor_lines, factor);
+    for (const Run& run : pencils_.plane(x)) scale(run, sensitivities, factor);
     add_along(add_to_successors, [](const Run& run) { return run.next_z; });
     add_along(add_to_next, [&](const Run& run) { return run.here + pencils_.next_y(); });
     add_along(add_to_next, [](const Run& run) { return run.next_x; });
   }
 }
 
-void Elements::scale(const Run& run, double* records, int lines, double factor) const {
+void Elements::scale(const Run& run, double* tensors, double factor) const {
   for (int y = run.y_begin; y < run.y_end; ++y) {
-    double* record = Records{records, lines}.at(run.here, y);
+    double* record = row_of(tensors, run.here, y);
     const unsigned active = active_[run.here / pencil_width + y];
     for (int m = 0; m < tensor_lines; ++m) {
       const double scale = scales_[m] * factor;
@@ -214,8 +202,8 @@ void Elements::scale(const Run& run, double* records, int lines, double factor) 
 double largest_eigenvalue(std::span<const double> coefficients) {
   constexpr double slack = 1e-12;
   double bound = std::numeric_limits<double>::min();
-  for (std::size_t offset = 0; offset < coefficients.size() / coefficient_lines; ++offset) {
-    const double* record = &coefficients[in_record(offset, coefficient_lines)];
+  for (std::size_t offset = 0; offset < coefficients.size() / tensor_lines; ++offset) {
+    const double* record = &coefficients[tensor_offset(offset)];
     // A coefficient is half of D[a][b] / (h_a h_b).
     const auto line = [&](int m) { return 2 * record[m * pencil_width]; };
     const Tensor<double> tensor{line(0), line(1), line(2), line(3), line(4), line(5)};

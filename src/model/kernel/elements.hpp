@@ -23,10 +23,6 @@ struct PaddedValues {
 using TissueValues = std::array<PaddedValues, tissue_parameters>;
 using TissueGradients = std::array<double*, tissue_parameters>;
 
-/// A thin axis makes each cell two corners of one element. The kernel counts one of them, and this
-/// factor in the rate makes up for the others, exactly.
-double thin_factor(const Grid& grid);
-
 class Elements {
  public:
   explicit Elements(const Pencils& pencils);
@@ -36,7 +32,7 @@ class Elements {
     return (active_[offset / pencil_width] >> offset % pencil_width & 1) != 0;
   }
 
-  /// Each writes the tensors of an array of coefficients, and leaves the rates alone.
+  /// Each writes an array of Tensors.
   void assemble(const TissueValues& tissue, double* coefficients) const;
   void assemble_changes(const TissueValues& tissue, const TissueValues& direction,
                         double* changes) const;
@@ -48,7 +44,7 @@ class Elements {
  private:
   void sum_corners(double* coefficients) const;
   void spread_to_corners(double* sensitivities) const;
-  void scale(const Run& run, double* records, int lines, double factor) const;
+  void scale(const Run& run, double* tensors, double factor) const;
 
   const Pencils& pencils_;
   std::vector<std::uint8_t> active_;  ///< A bit for each lane.

@@ -12,6 +12,11 @@ std::size_t accumulator_fields(const Problem& problem) {
   return tensor_lines + Parameters::differentiated_in_cell(problem);
 }
 
+/// The voltage before each step, and then the gates.
+std::size_t taped_fields(const EquationInfo& info, bool rewinds, const Problem& problem) {
+  return problem.round_steps + (rewinds ? 1 : problem.round_steps) * (info.states.size() - 1);
+}
+
 /// Makes `pages` hold `count` zeros. Memory that is already there is quicker than new memory.
 void zero(Pages& pages, std::size_t count) {
   if (pages.size() == count) {
@@ -30,48 +35,40 @@ struct SampleAndTangent {
 
 }  // namespace
 
-MonodomainStepper::MonodomainStepper(const EquationInfo& info, const Kernels& kernels,
+MonodomainStepper::MonodomainStepper(const EquationInfo& info, const KernelChoice& kernels,
                                      const Problem& problem, const Cells& cells)
     : info_(info),
       kernels_(kernels),
       problem_(problem),
       pencils_(cells),
+      rates_(pencils_, problem.dt),
       elements_(pencils_),
       parameters_(problem, pencils_),
       stimuli_(problem, pencils_),
-      forward_(vector_size() + coefficient_lines * pencils_.size()),
+      forward_(vector_size() + tensor_lines * pencils_.size()),
       arrays_{.stride = static_cast<std::ptrdiff_t>(pencils_.size()),
               .next_y = pencils_.next_y(),
               .dt = problem.dt,
               .threshold = problem.parameters[threshold_parameter].uniform.value(),
               .state = forward_.data(),
+              .distinct_rates = rates_.distinct(),
+              .rate_places = rates_.places(),
               .coefficients = forward_.data() + vector_size(),
-              .parameters = parameters_.cell().data()} {
-  std::array<double, 9> rates{};
-  for (int corners = 1; corners <= 8; ++corners) {
-    rates[corners] = diffusion_rate(problem.dt, corners) * thin_factor(cells.grid());
-  }
-  pencils_.for_each_segment([&](const Segment& segment) {
-    double* lanes = &rate(segment.offset);
-    for (int i = 0; i < segment.count; ++i) {
-      lanes[i] = rates[cells.corners(segment.first + Index{0, 0, i})];
-    }
-  });
-}
+              .parameters = parameters_.cell().data()} {}
 
-StepperMemory MonodomainStepper::memory(const EquationInfo& info, const Problem& problem,
-                                        const BlockInfo& block) {
+StepperMemory MonodomainStepper::memory(const EquationInfo& info, bool rewinds,
+                                        const Problem& problem, const BlockInfo& block) {
   constexpr std::uint64_t page = 4096;
   const auto bytes = [](std::uint64_t doubles) {
     return (doubles * sizeof(double) + page - 1) / page * page;
   };
   const std::uint64_t vector = info.states.size() * block.stored;
-  const std::uint64_t with_coefficients = bytes(vector + coefficient_lines * block.stored);
-  const std::uint64_t tables = page + block.stored;  // Runs, stimuli and bits: about a byte a cell.
+  const std::uint64_t with_coefficients = bytes(vector + tensor_lines * block.stored);
+  const std::uint64_t tables = page + 2 * block.stored;  // Runs, rates, stimuli and bits.
   return {.forward = with_coefficients + bytes(Parameters::values_size(problem, block)) + tables,
           .reverse = bytes(vector + accumulator_fields(problem) * block.stored),
           .tangent = with_coefficients + bytes(Parameters::direction_size(problem, block)),
-          .taped_round = problem.round_steps * vector * sizeof(double),
+          .taped_round = taped_fields(info, rewinds, problem) * block.stored * sizeof(double),
           .accumulators = accumulator_fields(problem) * block.padded * sizeof(double)};
 }
 
@@ -99,7 +96,8 @@ void MonodomainStepper::start(int beat, std::span<const Sample> sampled) {
 }
 
 void MonodomainStepper::reserve_tape(std::size_t rounds) {
-  const std::size_t size = rounds * pencils_.cells().depth() * vector_size();
+  const std::size_t size =
+      rounds * taped_fields(info_, kernels_.rewinds, problem_) * pencils_.size();
   if (size != tape_.size()) tape_ = Pages(size);
 }
 
@@ -125,9 +123,7 @@ void MonodomainStepper::advance_tangent(Round round, std::vector<Sample>& sample
 
 void MonodomainStepper::run_forward(Pass pass, Round round, std::size_t tape_slot,
                                     std::vector<Sample>* samples, std::vector<Sample>* tangents) {
-  const AdvanceKernel kernel = pass == Pass::tangent   ? kernels_.advance_tangent
-                               : parameters_.uniform() ? kernels_.advance_uniform
-                                                       : kernels_.advance;
+  const AdvanceKernel kernel = pass == Pass::tangent ? kernels_.advance_tangent : kernels_.advance;
   const Box& owned = pencils_.cells().owned();
   Wavefront wavefront(pencils_, pass, round.steps, states());
   const auto crossings = std::make_unique_for_overwrite<Crossing[]>(
@@ -136,7 +132,7 @@ void MonodomainStepper::run_forward(Pass pass, Round round, std::size_t tape_slo
   wavefront.for_each([&](Slice& slice) {
     const int step = round.first_step + slice.step;
     stimuli_.force(slice, step);
-    if (pass == Pass::taped) slice.tape = tape(tape_slot, slice.step);
+    if (pass == Pass::taped) slice.tape = tape(tape_slot, round, slice.step);
     Crossing* end = kernel(arrays_, slice, crossings.get());
     if (samples == nullptr) return;
     for (const Crossing& crossing : std::span(crossings.get(), end)) {
@@ -163,12 +159,11 @@ void MonodomainStepper::start_adjoint() {
 }
 
 void MonodomainStepper::retreat(Round round, std::size_t tape_slot, std::span<const Sample> seeds) {
-  const RetreatKernel kernel = parameters_.constant() ? kernels_.retreat_uniform : kernels_.retreat;
-  const Seeds filed(pencils_, arrays_, round, seeds);
+  const Seeds filed(pencils_, rates_, arrays_.adjoint, round, seeds);
   for (int x = 0; x < pencils_.planes(); ++x) filed.add(round.steps, x, {0, pencils_.rows()});
   Wavefront(pencils_, Pass::reverse, round.steps, states()).for_each([&](Slice& slice) {
-    slice.tape = tape(tape_slot, slice.step);
-    kernel(arrays_, slice);
+    slice.tape = tape(tape_slot, round, slice.step);
+    kernels_.retreat(arrays_, slice);
     filed.add(slice.step, slice.x, slice.rows);
   });
 }
@@ -191,7 +186,7 @@ void MonodomainStepper::fold(Fields& padded_gradient) {
     const double* from = parameters_.cell()[i].sensitivity;
     pencils_.for_each_segment([&](const Segment& segment) {
       for (int lane = 0; lane < segment.count; ++lane) {
-        to[segment.index + lane] += from[segment.offset + lane] / rate(segment.offset + lane);
+        to[segment.index + lane] += from[segment.offset + lane] / rates_[segment.offset + lane];
       }
     });
   }
@@ -203,7 +198,7 @@ void MonodomainStepper::fold(Fields& padded_gradient) {
 void MonodomainStepper::for_each_accumulator(const auto& visit) const {
   pencils_.for_each_segment([&](const Segment& segment) {
     for (std::size_t offset = segment.offset; offset < segment.offset + segment.count; ++offset) {
-      double* record = arrays_.sensitivities + in_record(offset, tensor_lines);
+      double* record = arrays_.sensitivities + tensor_offset(offset);
       const bool active = elements_.active(offset);
       for (int m = 0; m < tensor_lines; ++m) visit(record[m * pencil_width], active);
       for (std::size_t at = tensor_lines * pencils_.size(); at < sums().size();
@@ -233,15 +228,12 @@ std::span<double> MonodomainStepper::sums() const {
   return {arrays_.sensitivities, reverse_.size() - vector_size()};
 }
 
-double& MonodomainStepper::rate(std::size_t offset) {
-  return forward_
-      .data()[vector_size() + in_record(offset, coefficient_lines) + tensor_lines * pencil_width];
-}
-
-double* MonodomainStepper::tape(std::size_t slot, int step) {
-  const std::size_t offset = (slot * pencils_.cells().depth() + step) * vector_size();
-  ADHEX_CHECK(offset < tape_.size());
-  return tape_.data() + offset;
+Tape MonodomainStepper::tape(std::size_t slot, Round round, int step) {
+  const std::size_t size = taped_fields(info_, kernels_.rewinds, problem_) * pencils_.size();
+  ADHEX_CHECK((slot + 1) * size <= tape_.size() && round.steps <= problem_.round_steps);
+  double* first = tape_.data() + slot * size;
+  const int gates = problem_.round_steps + (kernels_.rewinds ? 0 : step * (states() - 1));
+  return {first + step * pencils_.size(), first + gates * pencils_.size(), step == round.steps - 1};
 }
 
 }  // namespace adhex::model

@@ -5,17 +5,26 @@
 #include "model/equation.hpp"
 #include "model/kernel/elements.hpp"
 #include "model/kernel/parameters.hpp"
+#include "model/kernel/rates.hpp"
 #include "model/kernel/stimuli.hpp"
 #include "model/kernel/wavefront.hpp"
 
 namespace adhex::model {
 
+/// The kernels that suit a problem's parameters and this processor.
+struct KernelChoice {
+  AdvanceKernel advance;
+  AdvanceKernel advance_tangent;
+  RetreatKernel retreat;
+  bool rewinds;
+};
+
 class MonodomainStepper final : public Stepper {
  public:
-  MonodomainStepper(const EquationInfo& info, const Kernels& kernels, const Problem& problem,
+  MonodomainStepper(const EquationInfo& info, const KernelChoice& kernels, const Problem& problem,
                     const Cells& cells);
 
-  static StepperMemory memory(const EquationInfo& info, const Problem& problem,
+  static StepperMemory memory(const EquationInfo& info, bool rewinds, const Problem& problem,
                               const BlockInfo& block);
 
   std::size_t offset(Index cell) const override { return pencils_.offset(pencils_.local(cell)); }
@@ -39,16 +48,16 @@ class MonodomainStepper final : public Stepper {
   int states() const { return static_cast<int>(info_.states.size()); }
   std::size_t vector_size() const { return states() * pencils_.size(); }
   std::span<double> sums() const;
-  double& rate(std::size_t offset);
-  double* tape(std::size_t slot, int step);
+  Tape tape(std::size_t slot, Round round, int step);
   void run_forward(Pass pass, Round round, std::size_t tape_slot, std::vector<Sample>* samples,
                    std::vector<Sample>* tangents);
   void for_each_accumulator(const auto& visit) const;
 
   const EquationInfo& info_;
-  const Kernels& kernels_;
+  KernelChoice kernels_;
   const Problem& problem_;
   Pencils pencils_;
+  Rates rates_;
   Elements elements_;
   Parameters parameters_;
   Stimuli stimuli_;

@@ -49,10 +49,7 @@ Parameters::Parameters(const Problem& problem, const Pencils& pencils)
     : problem_(problem),
       pencils_(pencils),
       values_(values_size(problem, sizes(pencils))),
-      cell_(of_cell(problem).size()),
-      uniform_(std::ranges::all_of(of_cell(problem), [](const Parameter& parameter) {
-        return parameter.uniform.has_value();
-      })) {}
+      cell_(of_cell(problem).size()) {}
 
 std::size_t Parameters::values_size(const Problem& problem, const BlockInfo& block) {
   std::size_t size = 0;

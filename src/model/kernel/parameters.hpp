@@ -32,9 +32,6 @@ class Parameters {
 
   const TissueValues& tissue() const { return tissue_; }
   std::span<const CellParameterArrays> cell() const { return cell_; }
-  /// Whether the cell model's parameters are all uniform, and whether none is differentiated too.
-  bool uniform() const { return uniform_; }
-  bool constant() const { return uniform_ && differentiated_in_cell(problem_) == 0; }
 
  private:
   CellValues lay_out(PaddedValues values, double*& room) const;
@@ -45,7 +42,6 @@ class Parameters {
   Pages direction_;
   TissueValues tissue_;
   std::vector<CellParameterArrays> cell_;
-  bool uniform_ = true;
 };
 
 }  // namespace adhex::model

@@ -22,9 +22,9 @@ struct Segment {
   std::size_t offset;
 };
 
-/// Where line 0 of `offset` is in an array that has `lines` lines for each line of a field.
-constexpr std::size_t in_record(std::size_t offset, int lines) {
-  return (offset - offset % pencil_width) * lines + offset % pencil_width;
+/// Where the first member for the cell at `offset` is in an array of Tensors.
+constexpr std::size_t tensor_offset(std::size_t offset) {
+  return (offset - offset % pencil_width) * tensor_lines + offset % pencil_width;
 }
 
 class Pencils {

@@ -15,6 +15,11 @@ ADHEX_INLINE void prefetch(const void* array, std::ptrdiff_t bytes) {
   __builtin_prefetch(reinterpret_cast<void*>(reinterpret_cast<std::intptr_t>(array) + bytes), 0, 2);
 }
 
+/// Row y of a field, from the offset of a run's row 0.
+ADHEX_INLINE void prefetch_row(const double* field, std::ptrdiff_t run, int y) {
+  prefetch(field, run * std::ptrdiff_t{sizeof(double)} + y * line_bytes);
+}
+
 /// The run that stands in another plane where run `number` stands in this one.
 ADHEX_INLINE const Run& counterpart(std::span<const Run> runs, std::size_t number) {
   return runs[std::min(number, runs.size() - 1)];
@@ -22,7 +27,7 @@ ADHEX_INLINE const Run& counterpart(std::span<const Run> runs, std::size_t numbe
 
 class Prefetcher {
  public:
-  Prefetcher(const Lookahead& lookahead, std::size_t number) : pace_(lookahead.pace) {
+  ADHEX_INLINE Prefetcher(const Lookahead& lookahead, std::size_t number) : pace_(lookahead.pace) {
     const Run& run = counterpart(lookahead.runs, number);
     const int begin = std::max(run.y_begin, lookahead.rows.begin);
     const int end = std::min(run.y_end, lookahead.rows.end);
@@ -33,17 +38,26 @@ class Prefetcher {
 
   /// The coupled field is read one plane further on than the others.
   template <int states>
-  void fields(const double* vector, std::ptrdiff_t stride) const {
-    prefetch(vector, at_ + next_x_);
-    for (int i = 1; i < states; ++i) prefetch(vector + i * stride, at_);
+  ADHEX_INLINE void vector(const double* fields, std::ptrdiff_t stride) const {
+    prefetch(fields, at_ + next_x_);
+    for (int i = 1; i < states; ++i) field(fields + i * stride);
   }
 
-  void records(const double* array, int lines) const {
-    prefetch(array, at_ * lines);
-    prefetch(array, at_ * lines + line_bytes);
+  ADHEX_INLINE void field(const double* values) const { prefetch(values, at_); }
+
+  ADHEX_INLINE void tensors(const double* array) const {
+    prefetch(array, at_ * tensor_lines);
+    prefetch(array, at_ * tensor_lines + line_bytes);
   }
 
-  void next() { at_ += pace_; }
+  /// Once for each strip.
+  ADHEX_INLINE void rates(const Arrays& arrays) const {
+    const std::ptrdiff_t bytes = at_ / line_bytes * std::ptrdiff_t{sizeof(*arrays.rate_places)};
+    prefetch(arrays.rate_places, bytes);
+    prefetch(arrays.rate_places, bytes + line_bytes / 2);
+  }
+
+  ADHEX_INLINE void next() { at_ += pace_; }
 
  private:
   std::ptrdiff_t at_;  ///< Bytes into a field.

@@ -8,9 +8,8 @@ namespace adhex::model {
 /// The cells along z that a pencil holds side by side: one cache line, whatever the vector width.
 inline constexpr int pencil_width = 8;
 
-/// The doubles of one `offset` in the array of coefficients: a Tensor's six lines, then the rate's.
+/// An array of Tensors has these lines, one after the other, for each line of a field.
 inline constexpr int tensor_lines = 6;
-inline constexpr int coefficient_lines = tensor_lines + 1;
 
 /// A stretch of one pencil along y, over which it and its three upper neighbours are contiguous.
 /// Row y of each is at its offset plus y * pencil_width. Where a neighbour is not stored, that is

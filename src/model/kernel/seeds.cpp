@@ -6,12 +6,9 @@
 
 namespace adhex::model {
 
-Seeds::Seeds(const Pencils& pencils, const Arrays& arrays, Round round,
+Seeds::Seeds(const Pencils& pencils, const Rates& rates, double* adjoint, Round round,
              std::span<const Sample> seeds)
-    : planes_(pencils.planes()),
-      adjoint_(arrays.adjoint),
-      rates_(arrays.coefficients + tensor_lines * pencil_width),
-      starts_((round.steps + 1) * planes_ + 2) {
+    : planes_(pencils.planes()), adjoint_(adjoint), starts_((round.steps + 1) * planes_ + 2) {
   std::vector<Seed> unsorted;
   unsorted.reserve(2 * seeds.size());
   for (const Sample& seed : seeds) {
@@ -19,8 +16,9 @@ Seeds::Seeds(const Pencils& pencils, const Arrays& arrays, Round round,
     ADHEX_CHECK(step >= 0 && step < round.steps);
     const Index local = pencils.local(pencils.cells().owned().cell(seed.cell));
     const std::size_t offset = pencils.offset(local);
-    unsorted.push_back({offset, seed.before, local[1], step * planes_ + local[0]});
-    unsorted.push_back({offset, seed.after, local[1], (step + 1) * planes_ + local[0]});
+    unsorted.push_back({offset, seed.before * rates[offset], local[1], step * planes_ + local[0]});
+    unsorted.push_back(
+        {offset, seed.after * rates[offset], local[1], (step + 1) * planes_ + local[0]});
   }
   for (const Seed& seed : unsorted) ++starts_[seed.list + 2];
   std::partial_sum(starts_.begin(), starts_.end(), starts_.begin());
@@ -32,8 +30,7 @@ void Seeds::add(int step, int x, Range rows) const {
   const int list = step * planes_ + x;
   for (std::uint32_t i = starts_[list]; i < starts_[list + 1]; ++i) {
     const Seed& seed = seeds_[i];
-    if (!rows.contains(seed.y)) continue;
-    adjoint_[seed.offset] += seed.value * rates_[in_record(seed.offset, coefficient_lines)];
+    if (rows.contains(seed.y)) adjoint_[seed.offset] += seed.value;
   }
 }
 

@@ -5,14 +5,15 @@
 #include <vector>
 
 #include "model/equation.hpp"
-#include "model/kernel/pencils.hpp"
+#include "model/kernel/rates.hpp"
 #include "model/kernel/slice.hpp"
 
 namespace adhex::model {
 
 class Seeds {
  public:
-  Seeds(const Pencils& pencils, const Arrays& arrays, Round round, std::span<const Sample> seeds);
+  Seeds(const Pencils& pencils, const Rates& rates, double* adjoint, Round round,
+        std::span<const Sample> seeds);
 
   /// Adds those of the voltage before `step` of the round, in some rows of one plane.
   void add(int step, int x, Range rows) const;
@@ -27,7 +28,6 @@ class Seeds {
 
   int planes_;
   double* adjoint_;
-  const double* rates_;
   std::vector<Seed> seeds_;            ///< Sorted by list: step * planes + x.
   std::vector<std::uint32_t> starts_;  ///< Each list's first seed, and the end.
 };

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
 #include <span>
 
 #include "model/kernel/run.hpp"
@@ -29,6 +30,8 @@ struct Arrays {
   double* state = nullptr;
   double* tangent = nullptr;
   double* adjoint = nullptr;  ///< Times each cell's rate, which makes the step's K symmetric again.
+  const double* distinct_rates = nullptr;  ///< See Rates.
+  const std::uint32_t* rate_places = nullptr;
   const double* coefficients = nullptr;
   const double* coefficient_changes = nullptr;
   double* sensitivities = nullptr;  ///< A Tensor for each element.
@@ -50,6 +53,14 @@ struct Lookahead {
   int pace;     ///< Bytes of a field to fetch for each row that is computed.
 };
 
+/// One step's place on the tape. "Gates" are all states but the voltage. Where they are rewound,
+/// the round's steps share one copy of them: it is recorded after the last step, and is taken back.
+struct Tape {
+  double* voltage = nullptr;  ///< Before the step.
+  double* gates = nullptr;
+  bool last = false;  ///< Whether the step ends the round.
+};
+
 struct Slice {
   int x;
   int step;  ///< Within the round.
@@ -58,7 +69,7 @@ struct Slice {
   Range rows;
   int box_row;  ///< The box's lowest row, where nothing is carried in.
 
-  /// Going forward, only cells in these rows whose rate is above bars[z] change. So a ghost that
+  /// The forward step changes only cells in these rows whose rate is above bars[z]. So a ghost that
   /// the step cannot compute keeps a sound value, and no bit depends on a stale one.
   Range live_rows;
   const double* bars;
@@ -73,7 +84,7 @@ struct Slice {
 
   const double* forcing = nullptr;
   std::ptrdiff_t forcing_stride = 0;  ///< From pencil to pencil. It is 0 if all is zero.
-  double* tape = nullptr;             ///< The state before this step.
+  Tape tape;
 };
 
 /// A cell of a slice whose voltage rose through the threshold.
@@ -90,8 +101,8 @@ struct Crossing {
 using AdvanceKernel = Crossing* (*)(const Arrays&, const Slice&, Crossing* crossings);
 using RetreatKernel = void (*)(const Arrays&, const Slice&);
 
-/// One cell model on one instruction set. The first two need all of its parameters uniform, and
-/// differentiate none.
+/// One cell model on one instruction set. The first two need all of its parameters uniform,
+/// differentiate none, and rewind the gates if the model allows it.
 struct Kernels {
   AdvanceKernel advance_uniform;
   RetreatKernel retreat_uniform;

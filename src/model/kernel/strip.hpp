@@ -5,6 +5,7 @@
 #pragma once
 
 #include <algorithm>
+#include <limits>
 
 #include "model/diffusion.hpp"
 #include "model/kernel/slice.hpp"
@@ -25,9 +26,11 @@ struct Strip {
   std::ptrdiff_t lane;
   std::ptrdiff_t here, next_x, next_z, next_xz;  ///< As in a Run.
 
-  /// Where row y is in an array that has `lines` lines for each line of a field.
-  std::ptrdiff_t record(int y, int lines) const {
-    return (here - lane + std::ptrdiff_t{y} * pencil_width) * lines + lane;
+  std::ptrdiff_t offset(int y) const { return here + std::ptrdiff_t{y} * pencil_width; }
+  std::ptrdiff_t tensor(int y) const { return (offset(y) - lane) * tensor_lines + lane; }
+  Lanes rate(const Arrays& arrays, int y) const {
+    return load(arrays.distinct_rates + lane +
+                arrays.rate_places[(here - lane) / pencil_width + y]);
   }
 };
 
@@ -49,6 +52,24 @@ ADHEX_INLINE void for_each_strip(const Slice& slice, const auto& visit) {
     }
   }
 }
+
+/// The cells of a strip that the forward step changes.
+class LiveCells {
+ public:
+  ADHEX_INLINE LiveCells(const Slice& slice, const Strip& strip)
+      : rows_(slice.live_rows), bars_(slice.bars + strip.number * lane_count) {}
+
+  bool row(int y) const { return rows_.contains(y); }
+  LaneMask lanes(int y, Lanes rate) const {
+    constexpr double infinity = std::numeric_limits<double>::infinity();
+    static constexpr Lanes barred = Lanes{} + infinity;
+    return below(load(row(y) ? bars_ : reinterpret_cast<const double*>(&barred)), rate);
+  }
+
+ private:
+  Range rows_;
+  const double* bars_;
+};
 
 /// An array of N. A Tangent's changes are in an array of their own.
 template <class N>
@@ -94,15 +115,14 @@ ADHEX_INLINE Tangent<Lanes> predecessors(const Tangent<Lanes>& previous, const T
 template <class N>
 class ModeReader {
  public:
-  ModeReader(Source<N> field, const Strip& strip, std::ptrdiff_t next_y)
+  ADHEX_INLINE ModeReader(Source<N> field, const Strip& strip, std::ptrdiff_t next_y)
       : field_(field),
         strip_(strip),
         next_y_(next_y),
         lower_(read(std::ptrdiff_t{strip.rows.begin} * pencil_width)) {}
 
-  /// `row` is y * pencil_width.
-  Modes<N> next(std::ptrdiff_t row) {
-    const Face<N> upper = read(row + next_y_);
+  Modes<N> next(int y) {
+    const Face<N> upper = read(std::ptrdiff_t{y} * pencil_width + next_y_);
     return modes(std::exchange(lower_, upper), upper);
   }
 
@@ -124,7 +144,7 @@ class ModeReader {
 template <class N>
 class Assembler {
  public:
-  Assembler(const Slice& slice, const Strip& strip)
+  ADHEX_INLINE Assembler(const Slice& slice, const Strip& strip)
       : y_slot_(static_cast<Face<N>*>(slice.y_carries) + strip.number),
         x_carry_(static_cast<Edge<N>*>(slice.x_carries) + strip.number * slice.tile_rows +
                  (strip.rows.begin - slice.tile_row)),

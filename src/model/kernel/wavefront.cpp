@@ -24,8 +24,8 @@ std::size_t cache_bytes() {
 /// The most rows for which the planes that a wavefront spans fit into the cache.
 int fitting_rows(const Pencils& pencils, Pass pass, int steps, int states) {
   const bool reverse = pass == Pass::reverse;
-  const int kept = states + coefficient_lines + (reverse ? tensor_lines : 0);
-  const int for_each_step = x_carry_lines + (reverse ? 2 * states + 1 : 0);
+  const int kept = (reverse ? 2 : 1) * (states + tensor_lines);
+  const int for_each_step = x_carry_lines + (reverse ? 3 : 0);
   const std::size_t lines = (steps + 1) * kept + steps * for_each_step;
   const std::size_t row_bytes = lines * pencils.per_plane() * line_bytes;
   return std::max(static_cast<int>(cache_bytes() * 3 / 4 / row_bytes), least_tile_rows);

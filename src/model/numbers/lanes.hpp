@@ -20,6 +20,7 @@ using LaneMask = __mmask8;
 #define ADHEX_SLEEF(name) Sleef_cinz_##name##d8_u10avx512fnofma
 
 ADHEX_INLINE Lanes fused(Lanes a, Lanes b, Lanes c) { return _mm512_fmadd_pd(a, b, c); }
+ADHEX_INLINE Lanes fnma(Lanes a, Lanes b, Lanes c) { return _mm512_fnmadd_pd(a, b, c); }
 ADHEX_INLINE Lanes root(Lanes a) { return _mm512_maskz_sqrt_pd(0xff, a); }
 ADHEX_INLINE Lanes smaller(Lanes a, Lanes b) { return _mm512_maskz_min_pd(0xff, a, b); }
 ADHEX_INLINE Lanes larger(Lanes a, Lanes b) { return _mm512_maskz_max_pd(0xff, a, b); }
@@ -29,6 +30,7 @@ ADHEX_INLINE unsigned rising(LaneMask among, Lanes before, Lanes level, Lanes af
   const LaneMask low = _mm512_mask_cmp_pd_mask(among, before, level, _CMP_LT_OQ);
   return _mm512_mask_cmp_pd_mask(low, level, after, _CMP_LE_OQ);
 }
+ADHEX_INLINE Lanes blend(LaneMask mask, Lanes a, Lanes b) { return _mm512_mask_mov_pd(b, mask, a); }
 ADHEX_INLINE void store_where(LaneMask mask, double* to, Lanes a) {
   _mm512_mask_store_pd(to, mask, a);
 }
@@ -43,6 +45,7 @@ using Lanes = double __attribute__((vector_size(32)));
 #define ADHEX_SLEEF(name) Sleef_cinz_##name##d4_u10avx
 
 ADHEX_INLINE Lanes fused(Lanes a, Lanes b, Lanes c) { return _mm256_fmadd_pd(a, b, c); }
+ADHEX_INLINE Lanes fnma(Lanes a, Lanes b, Lanes c) { return _mm256_fnmadd_pd(a, b, c); }
 ADHEX_INLINE Lanes root(Lanes a) { return _mm256_sqrt_pd(a); }
 ADHEX_INLINE Lanes smaller(Lanes a, Lanes b) { return _mm256_min_pd(a, b); }
 ADHEX_INLINE Lanes larger(Lanes a, Lanes b) { return _mm256_max_pd(a, b); }
@@ -60,6 +63,7 @@ using Lanes = double __attribute__((vector_size(16)));
 ADHEX_INLINE Lanes fused(Lanes a, Lanes b, Lanes c) {
   return Lanes{__builtin_fma(a[0], b[0], c[0]), __builtin_fma(a[1], b[1], c[1])};
 }
+ADHEX_INLINE Lanes fnma(Lanes a, Lanes b, Lanes c) { return fused(-a, b, c); }
 ADHEX_INLINE Lanes root(Lanes a) { return _mm_sqrt_pd(a); }
 ADHEX_INLINE Lanes smaller(Lanes a, Lanes b) { return _mm_min_pd(a, b); }
 ADHEX_INLINE Lanes larger(Lanes a, Lanes b) { return _mm_max_pd(a, b); }
@@ -76,9 +80,10 @@ ADHEX_INLINE LaneMask below(Lanes a, Lanes b) { return a < b; }
 ADHEX_INLINE unsigned rising(LaneMask among, Lanes before, Lanes level, Lanes after) {
   return sign_bits(__builtin_bit_cast(Lanes, among & (before < level) & (level <= after)));
 }
+ADHEX_INLINE Lanes blend(LaneMask mask, Lanes a, Lanes b) { return mask ? a : b; }
 ADHEX_INLINE void store_where(LaneMask mask, double* to, Lanes a) {
   Lanes& target = *reinterpret_cast<Lanes*>(to);
-  target = mask ? a : target;
+  target = blend(mask, a, target);
 }
 
 #endif

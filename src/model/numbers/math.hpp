@@ -27,6 +27,8 @@ ADHEX_INLINE To widen(From a) {
 }
 
 ADHEX_INLINE double fused(double a, double b, double c) { return __builtin_fma(a, b, c); }
+/// c - a b, rounded once.
+ADHEX_INLINE double fnma(double a, double b, double c) { return fused(-a, b, c); }
 ADHEX_INLINE double root(double a) { return __builtin_sqrt(a); }
 ADHEX_INLINE double smaller(double a, double b) { return a < b ? a : b; }
 ADHEX_INLINE double larger(double a, double b) { return a > b ? a : b; }

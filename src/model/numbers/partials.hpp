@@ -15,8 +15,8 @@ using Inputs = std::uint64_t;
 
 template <class N, Inputs inputs>
 struct Partials {
-  static constexpr int count = std::popcount(inputs);
-  N of[count];
+  static constexpr Inputs all = inputs;
+  N of[std::popcount(inputs)];
 
   static constexpr bool has(int input) { return (inputs >> input & 1) != 0; }
 

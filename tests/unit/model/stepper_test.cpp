@@ -39,6 +39,23 @@ Bits gradient_bits(SteppedBlocks& blocks, bool restart = false) {
   return bits;
 }
 
+/// The inner-product test, with y = L x. Returns the product.
+long double expect_transposes(const TissueCase& given) {
+  SteppedBlocks blocks(given);
+  const Fields direction = given.direction();
+  const Samples tangents = blocks.tangents(direction);
+  blocks.forward(true);
+  long double forward = 0;
+  for (const auto& [cell, s] : tangents) forward += s.before * s.before + s.after * s.after;
+  long double reverse = 0;
+  for (const auto& [name, gradient] : blocks.gradient(tangents)) {
+    for (std::size_t i = 0; i < gradient.size(); ++i)
+      reverse += gradient[i] * direction.at(name)[i];
+  }
+  EXPECT_LE(std::abs(forward - reverse), 1e-12 * forward);
+  return forward;
+}
+
 class CapVectors {
  public:
   explicit CapVectors(std::string_view name) { setenv("ADHEX_VECTORS", name.data(), 1); }
@@ -72,21 +89,7 @@ TEST_P(EachModel, ForwardBitsDependOnNeitherBlocksNorDepthNorTape) {
 
 TEST_P(EachModel, AdjointIsTheTransposeOfTheTangent) {
   int checked = 0;
-  for_each_case(24, [&](TissueCase& given) {
-    SteppedBlocks blocks(given);
-    const Fields direction = given.direction();
-    const Samples tangents = blocks.tangents(direction);
-    blocks.forward(true);
-    long double forward = 0;
-    for (const auto& [cell, s] : tangents) forward += s.before * s.before + s.after * s.after;
-    long double reverse = 0;
-    for (const auto& [name, gradient] : blocks.gradient(tangents)) {
-      for (std::size_t i = 0; i < gradient.size(); ++i)
-        reverse += gradient[i] * direction.at(name)[i];
-    }
-    EXPECT_LE(std::abs(forward - reverse), 1e-12 * forward);
-    checked += forward > 0 ? 1 : 0;
-  });
+  for_each_case(24, [&](TissueCase& given) { checked += expect_transposes(given) > 0 ? 1 : 0; });
   EXPECT_GE(checked, 3);
 }
 
@@ -150,6 +153,19 @@ INSTANTIATE_TEST_SUITE_P(Stepper, EachModel, ::testing::ValuesIn(equations()),
                            std::ranges::replace(name, '-', '_');
                            return name;
                          });
+
+TEST(Rewinding, GatesTooFastToRunBackwardsGoOnTheTape) {
+  TissueCase given(3);
+  const BlockInfo block{.stored = 1};
+  const auto taped_round = [&] { return given.equation->memory(given.problem, block).taped_round; };
+  ASSERT_EQ(given.problem.round_steps, 4);
+  EXPECT_EQ(taped_round(), 5 * sizeof(double));
+  // This step forgets the gate's old value altogether.
+  std::ranges::find(given.problem.parameters, "tau_open", &Parameter::name)->uniform =
+      given.problem.dt;
+  EXPECT_EQ(taped_round(), 8 * sizeof(double));
+  EXPECT_GT(expect_transposes(given), 0);
+}
 
 TEST(Vectors, EveryWidthGivesTheKnownGradient) {
   for (const std::string_view name : vectors_names) {

@@ -1,0 +1,120 @@
+// The forward step on one slice, for any cell model. It works in place: a cell is finished by the
+// last element that reads it. N is Lanes, or Tangent<Lanes> to take the tangent along.
+#pragma once
+
+#include "model/kernel/cell_parameters.hpp"
+#include "model/kernel/prefetch.hpp"
+
+namespace adhex::model {
+inline namespace ADHEX_VECTORS_NAME {
+
+template <class N>
+Crossing* append_crossings(Crossing* end, unsigned lanes, int y, int z, const N& before,
+                           const N& after) {
+  for (; lanes != 0; lanes &= lanes - 1) {
+    const int lane = std::countr_zero(lanes);
+    *end++ = {y,
+              z + lane,
+              value_of(before)[lane],
+              value_of(after)[lane],
+              change_of(before)[lane],
+              change_of(after)[lane]};
+  }
+  return end;
+}
+
+template <class Model, class N, class Parameters>
+class AdvancingStrip {
+ public:
+  ADHEX_INLINE AdvancingStrip(const Arrays& arrays, const Parameters& parameters,
+                              const Slice& slice, const Strip& strip)
+      : arrays_(arrays),
+        parameters_(parameters),
+        strip_(strip),
+        tape_(slice.tape),
+        reader_({arrays.state, arrays.tangent}, strip, arrays.next_y),
+        assembler_(slice, strip),
+        live_(slice, strip),
+        forcing_(slice.forcing + strip.number / strips_per_pencil * slice.forcing_stride +
+                 (strip.rows.begin - slice.tile_row) * pencil_width + strip.lane) {}
+
+  ADHEX_INLINE Crossing* run(Prefetcher prefetcher, Crossing* crossings) {
+    prefetcher.rates(arrays_);
+    for (int y = strip_.rows.begin; y < strip_.rows.end; ++y, prefetcher.next()) {
+      prefetcher.vector<states>(arrays_.state, arrays_.stride);
+      prefetcher.tensors(arrays_.coefficients);
+      crossings = advance_row(y, crossings);
+    }
+    assembler_.finish();
+    return crossings;
+  }
+
+ private:
+  static constexpr int states = Model::states.size();
+
+  ADHEX_INLINE Crossing* advance_row(int y, Crossing* crossings) {
+    const Source<N> state{arrays_.state, arrays_.tangent};
+    const Source<N> coefficients{arrays_.coefficients, arrays_.coefficient_changes};
+    const std::ptrdiff_t at = strip_.offset(y);
+    const N kv = assembler_.next(fluxes(coefficients.tensor(strip_.tensor(y)), reader_.next(y)));
+    const Lanes rate = strip_.rate(arrays_, y);
+
+    const auto now = tuple_of<states>([&](int i) { return state[at + i * arrays_.stride]; });
+    auto next = Model::step(now, parameters_.template at<N>(at), arrays_.dt);
+    const N& before = std::get<0>(now);
+    N& after = std::get<0>(next);
+    after = diffuse(after, N{load(std::exchange(forcing_, forcing_ + pencil_width))}, rate, kv);
+
+    const LaneMask live = live_.lanes(y, rate);
+    keep(live, at, next);
+    if (tape_.voltage != nullptr) record(y, live, now, next);
+    const Lanes threshold = widen<Lanes>(arrays_.threshold);
+    const unsigned lanes = rising(live, value_of(before), threshold, value_of(after));
+    if (lanes == 0) [[likely]]
+      return crossings;
+    return append_crossings(crossings, lanes, y, strip_.number * lane_count, before, after);
+  }
+
+  ADHEX_INLINE void keep(LaneMask live, std::ptrdiff_t at, const auto& next) const {
+    unroll<states>([&](auto i) {
+      const std::ptrdiff_t place = at + i * arrays_.stride;
+      store_where(live, arrays_.state + place, widen<Lanes>(value_of(std::get<i>(next))));
+      if (is_dual<N>) store_where(live, arrays_.tangent + place, change_of(std::get<i>(next)));
+    });
+  }
+
+  ADHEX_INLINE void record(int y, LaneMask live, const auto& now, const auto& next) const {
+    const std::ptrdiff_t at = strip_.offset(y);
+    stream(tape_.voltage + at, value_of(std::get<0>(now)));
+    const bool last_visit = tape_.last || !live_.row(y);
+    if (Parameters::rewinds && !last_visit) return;
+    unroll<states - 1>([&](auto i) {
+      Lanes gate = value_of(std::get<i + 1>(now));
+      if constexpr (Parameters::rewinds) gate = blend(live, std::get<i + 1>(next), gate);
+      stream(tape_.gates + at + i * arrays_.stride, gate);
+    });
+  }
+
+  Arrays arrays_;  ///< Stores cannot alias a copy, so it stays in registers.
+  Parameters parameters_;
+  Strip strip_;
+  Tape tape_;
+  ModeReader<N> reader_;
+  Assembler<N> assembler_;
+  LiveCells live_;
+  const double* forcing_;
+};
+
+template <class Model, class N, class Parameters>
+[[gnu::flatten]] Crossing* advance_slice(const Arrays& arrays, const Slice& slice,
+                                         Crossing* crossings) {
+  const Parameters parameters(arrays);
+  for_each_strip(slice, [&](const Strip& strip, std::size_t run) {
+    crossings = AdvancingStrip<Model, N, Parameters>(arrays, parameters, slice, strip)
+                    .run({slice.lookahead, run}, crossings);
+  });
+  return crossings;
+}
+
+}  // namespace ADHEX_VECTORS_NAME
+}  // namespace adhex::model

@@ -1,0 +1,37 @@
+// Each cell's dt over its mass, and 0 at empty lanes. Only cells at the tissue's surface differ, so
+// each distinct line is stored once, and a pass over the block reads 4 bytes a line instead of 64.
+#pragma once
+
+#include <array>
+#include <vector>
+
+#include "model/kernel/pencils.hpp"
+
+namespace adhex::model {
+
+/// A thin axis makes each cell two corners of one element. The kernel counts one of them, and this
+/// factor in the rate makes up for the others, exactly.
+double thin_factor(const Grid& grid);
+
+class Rates {
+ public:
+  Rates(const Pencils& pencils, double dt);
+
+  double operator[](std::size_t offset) const {
+    return distinct()[places_[offset / pencil_width] + offset % pencil_width];
+  }
+
+  const double* distinct() const { return distinct_.front().lanes.data(); }
+  /// For each line of a field, where its rates start in distinct().
+  const std::uint32_t* places() const { return places_.data(); }
+
+ private:
+  struct alignas(pencil_width * sizeof(double)) Line {
+    std::array<double, pencil_width> lanes;
+  };
+
+  std::vector<Line> distinct_;
+  std::vector<std::uint32_t> places_;
+};
+
+}  // namespace adhex::model
