@@ -70,6 +70,7 @@ struct FitSpec {
   fit::Settings settings;
   /// Bounds on the targets of "scale", where it has none itself. Its own then follow from these.
   std::map<std::string, std::array<double, 2>> target_bounds;
+  std::optional<FieldSpec> continued;  ///< See fit::continued_name.
   std::optional<FieldSpec> regions;
   double held_out = 0;
 };

@@ -9,6 +9,7 @@
 
 #include "formats/blame.hpp"
 #include "formats/mapping.hpp"
+#include "formats/report/report.hpp"
 #include "formats/result/assemble.hpp"
 
 namespace adhex::formats {
@@ -98,6 +99,7 @@ void write_result_folder(const fs::path& folder, const Result& result, ArrayForm
     }
     assemble(result, canvases, threads);
     draft.write("result.json", result_json(result));
+    draft.write("report.html", report_html(result, canvases, threads));
     canvases.clear();
     draft.publish();
   } catch (const fs::filesystem_error& error) {

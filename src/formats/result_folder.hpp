@@ -44,6 +44,10 @@ void check_result_folder(const std::filesystem::path& folder);
 void write_result_folder(const std::filesystem::path& folder, const Result& result,
                          ArrayFormat format = ArrayFormat::npy, int threads = 0);
 
+/// As result.json spells them.
+std::string_view name_of(JobKind kind);
+std::string_view name_of(Phase phase);
+
 /// The text of result.json.
 std::string result_json(const Result& result);
 

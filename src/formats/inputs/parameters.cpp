@@ -53,6 +53,9 @@ ParameterCutter::ParameterCutter(const JobFile& file, ArrayShelf& shelf, Job& jo
     } else {
       sources_.emplace_back(Field(spec->second, shelf, problem.grid), &info, unknown);
     }
+    if (file.fit.continued && unknown != nullptr && unknown->is_factor() && !continued_) {
+      continued_.emplace(Field(*file.fit.continued, shelf, problem.grid), &info, unknown);
+    }
   }
 }
 
@@ -138,6 +141,10 @@ void ParameterCutter::cut(const Block& block) {
     const Values& values = padded[name] = read_scalar(source, block.cells);
     block.emit(source.unknown != nullptr ? fit::guess_name(name) : name,
                Bytes::adopt(block.cells.unpad(values)));
+  }
+  if (continued_) {
+    block.emit(fit::continued_name,
+               Bytes::adopt(block.cells.unpad(read_scalar(*continued_, block.cells))));
   }
   Spread step;
   step.add(job_.kind == JobKind::fit

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <list>
+#include <optional>
 
 #include "formats/inputs/cutting.hpp"
 #include "model/equation.hpp"
@@ -47,6 +48,7 @@ class ParameterCutter {
   const JobFile& file_;
   Job& job_;
   std::list<Source> sources_;
+  std::optional<Source> continued_;
   Tally stable_;
 };
 

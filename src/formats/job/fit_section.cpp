@@ -51,18 +51,23 @@ void read_unknowns(const Section& table, JobFile& job) {
   if (moved.empty()) table["parameters"].reject("a list of one parameter or more");
 }
 
-/// Takes the first guess from the fields in an earlier result's folder.
-void continue_from(const Entry& entry, JobFile& job) {
+FieldSpec earlier_field(const Entry& folder, const std::string& parameter, const Arrays& arrays) {
+  const std::string stem = std::filesystem::path(folder.text()) / parameter;
+  for (const ArrayFormat format : {ArrayFormat::npy, ArrayFormat::nifti, ArrayFormat::hdf5}) {
+    const std::string name = stem + extension(format);
+    if (exists(arrays.folder / name)) return {folder.key(), name};
+  }
+  bad_input("{}: there is no {}.npy, .nii or .h5", folder.key(), stem);
+}
+
+/// A factor keeps the first guess that it multiplies, or its bounds and regulariser would move.
+void continue_from(const Entry& folder, JobFile& job) {
   for (const fit::Unknown& unknown : job.fit.settings.unknowns) {
-    for (const std::string& target : unknown.targets) {
-      const std::string stem = std::filesystem::path(entry.text()) / target;
-      std::optional<std::string> name;
-      for (const ArrayFormat format : {ArrayFormat::hdf5, ArrayFormat::nifti, ArrayFormat::npy}) {
-        const std::string candidate = stem + extension(format);
-        if (exists(job.arrays.folder / candidate)) name = candidate;
-      }
-      if (!name) bad_input("{}: there is no {}.npy, .nii or .h5", entry.key(), stem);
-      job.parameters[target] = {entry.key(), *name};
+    const FieldSpec field = earlier_field(folder, unknown.targets.front(), job.arrays);
+    if (unknown.is_factor()) {
+      job.fit.continued = field;
+    } else {
+      job.parameters[unknown.name] = field;
     }
   }
 }

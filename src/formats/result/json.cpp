@@ -10,10 +10,6 @@ using Json = nlohmann::ordered_json;
 
 constexpr int format_version = 1;
 
-Json json_of(Phase phase) {
-  return std::array{"loading", "forward", "reverse", "finishing"}.at(static_cast<int>(phase));
-}
-
 Json json_of(const std::optional<double>& value) { return value ? Json(*value) : Json(); }
 
 Json json_of(const sweep::Receipt& receipt) {
@@ -29,11 +25,11 @@ Json json_of(const Recovery& recovery) {
   return {{"cause", recovery.cause},
           {"evaluation", recovery.position.evaluation},
           {"beat", recovery.position.beat},
-          {"phase", json_of(recovery.position.phase)},
+          {"phase", name_of(recovery.position.phase)},
           {"step", recovery.position.step},
           {"saved_evaluation", recovery.saved.evaluation},
           {"saved_beat", recovery.saved.beat},
-          {"saved_phase", json_of(recovery.saved.phase)},
+          {"saved_phase", name_of(recovery.saved.phase)},
           {"saved_step", recovery.saved.step},
           {"seconds", recovery.seconds},
           {"redone_cell_steps", recovery.redone_cell_steps}};
@@ -101,16 +97,23 @@ Json json_of(const std::vector<T>& items) {
 
 }  // namespace
 
+std::string_view name_of(JobKind kind) {
+  return std::array{"forward", "gradient", "fit", "verify"}.at(static_cast<int>(kind));
+}
+
+std::string_view name_of(Phase phase) {
+  return std::array{"loading", "forward", "reverse", "finishing"}.at(static_cast<int>(phase));
+}
+
 std::string result_json(const Result& result) {
   const Outcome& outcome = result.outcome;
   std::uint64_t unactivated = 0;
   for (const BeatOutcome& beat : outcome.beats) unactivated += beat.unactivated;
-  const std::array kinds{"forward", "gradient", "fit", "verify"};
   const Json json{{"format", format_version},
                   {"id", result.id},
                   {"sequence", result.sequence},
                   {"name", result.job.label},
-                  {"kind", kinds.at(static_cast<int>(result.job.kind))},
+                  {"kind", name_of(result.job.kind)},
                   {"preview", result.preview},
                   {"loss", outcome.loss},
                   {"misfit", outcome.misfit},

@@ -1,0 +1,106 @@
+"""Maps and electrodes as spreadsheets and scripts save them."""
+
+from pathlib import Path
+
+import numpy as np
+import pytest
+from slab import digest, refusal
+
+ELECTRODES = "x,y,z,lat\n0.5,0.25,0,1.5\n1,0.75,0,-2.25\n0.25,1,0,NaN\n1.25,0.5,0,3\n"
+MAP = "1.5,2,2.5\n2,NaN,3.25\n2.5,3,3.5\n3,3.5,4\n4,4.5,5\n5,5.5,-6\n"
+
+
+def write_sheet(folder: Path, table: str, shape: str = "shape = [6, 3, 1]") -> Path:
+    (folder / "lat.csv").write_bytes(table.encode())
+    job = folder / "job.toml"
+    job.write_text(f"""kind = "gradient"
+time = {{ dt = 0.05, steps = 80 }}
+tissue = {{ sigma_l = 0.2, sigma_t = 0.1 }}
+[grid]
+spacing = 0.5
+{shape}
+[[beat]]
+observed = "lat.csv"
+stimulus = [{{ center = [0, 0, 0], radius = 1.2, duration = 2, amplitude = 0.5 }}]
+""")
+    return job
+
+
+def respellings(table: str) -> list[str]:
+    semicolons = table.replace(",", ";")
+    marks = ["", "NA", "#N/A", "n/a", "nan", "-", "inf", "-Inf", "-10000", "NULL"]
+    return [
+        "\ufeff" + table,
+        table.replace("\n", "\r\n"),
+        table.replace("\n", "\r"),
+        table.rstrip(),
+        table.replace("\n", "\n\n"),
+        table.replace("\n", ",\n"),
+        table.replace(",", ", "),
+        table.replace(",", "\t"),
+        table.replace(",", "  "),
+        table.replace("-", "\u2212"),
+        table + ",,\n",
+        "Pacing, day 2\n\n" + table,
+        "sep=;\n" + semicolons,
+        "Aufnahme 3;;\n" + semicolons.replace(".", ","),
+        "".join(f'"{line}"\n' for line in table.replace(",", '","').split()).replace(".5", ".50"),
+        *(table.replace("NaN", mark) for mark in marks),
+    ]
+
+
+@pytest.mark.parametrize("table", [ELECTRODES, MAP], ids=["electrodes", "map"])
+def test_respellings_give_the_clean_digest(tmp_path: Path, table: str) -> None:
+    clean = digest(write_sheet(tmp_path, table))
+    assert digest(write_sheet(tmp_path, table.replace("1.5", "1.6"))) != clean
+    for text in respellings(table):
+        assert digest(write_sheet(tmp_path, text)) == clean, text
+
+
+def test_electrode_columns_are_found_by_name(tmp_path: Path) -> None:
+    clean = digest(write_sheet(tmp_path, ELECTRODES))
+    for text in [
+        ELECTRODES.split("\n", 1)[1],
+        "# " + ELECTRODES,
+        "# " + ELECTRODES.replace(",", " "),
+        "LAT (ms),Name,Z,Y,X\n1.5,A,0,0.25,0.5\n-2.25,B,0,0.75,1\n3,D,0,0.5,1.25\n",
+        "x [\u00b5m],y_um,z,t_us,weight\n500,250,0,1500,1\n1000,750,0,-2250,1\n1250,500,0,3000,1\n",
+    ]:
+        assert digest(write_sheet(tmp_path, text)) == clean, text
+
+
+def test_a_map_is_read_as_numpy_reads_it(tmp_path: Path) -> None:
+    job = write_sheet(tmp_path, MAP, shape="")
+    from_text = digest(job)
+    np.save(tmp_path / "lat.npy", np.loadtxt(tmp_path / "lat.csv", delimiter=","))
+    job.write_text(job.read_text().replace("lat.csv", "lat.npy"))
+    assert digest(job) == from_text
+    numbered = ",0,1,2\n" + "".join(f"{i},{line}\n" for i, line in enumerate(MAP.split()))
+    assert digest(write_sheet(tmp_path, numbered, shape="")) == from_text
+
+
+@pytest.mark.parametrize(
+    ("table", "cause"),
+    [
+        (ELECTRODES.replace("-2.25", "2.2.5"), 'line 3, column 4: "2.2.5" is not a number'),
+        (ELECTRODES.replace(",3\n", ',"1,234"\n'), "one decimal mark"),
+        (ELECTRODES.replace(".", ","), "more cells than the header"),
+        (ELECTRODES.replace("lat", "voltage"), 'no column "lat"'),
+        (ELECTRODES.replace("lat", "lat,time"), "two columns of lat"),
+        (ELECTRODES.replace("1.25,0.5,0,3\n", "1.25,0."), "line 5 is cut off"),
+        (ELECTRODES.replace("1,0.75", ",0.75"), "electrode 2 has a time but no position"),
+        (MAP.replace("1.5,", "1.5x,"), 'line 1, column 1: "1.5x"'),
+        (MAP.replace("3,3.5,4", "3,3.5"), "line 4 has 2 cells"),
+        (MAP + "1,2,3\n", "(7, 3), but the grid needs (6, 3, 1)"),
+        (MAP.encode("utf-16-le").decode(), "UTF-16"),
+        ("", "no row of numbers"),
+    ],
+)
+def test_a_doubtful_table_is_refused(tmp_path: Path, table: str, cause: str) -> None:
+    message = refusal(write_sheet(tmp_path, table))
+    assert "lat.csv" in message
+    assert cause in message
+
+
+def test_empty_rows_cannot_give_the_shape(tmp_path: Path) -> None:
+    assert "give grid.shape" in refusal(write_sheet(tmp_path, MAP + ",,\n", shape=""))

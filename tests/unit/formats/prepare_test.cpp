@@ -1,0 +1,254 @@
+#include "formats/prepare.hpp"
+
+#include <cmath>
+#include <random>
+
+#include "base/hash.hpp"
+#include "formats/inputs/layout.hpp"
+#include "unit/formats/jobs.hpp"
+
+namespace adhex::formats::testing {
+namespace {
+
+double conductivity(Index cell) { return 0.1 + 0.01 * cell[0] + 1e-3 * cell[1] + 1e-5 * cell[2]; }
+
+/// The value that `input` holds at each simulated cell.
+std::map<Index, double> values_of(const Cut& cut, const std::string& input) {
+  const model::Problem& problem = cut.job.problem;
+  std::map<Index, double> found;
+  for (const auto& [place, piece] : cut.pieces.at(input)) {
+    const Bytes mask = cut.pieces.contains("mask") ? cut.pieces.at("mask").at(place) : Bytes();
+    const Cells cells = block_cells(problem, problem.blocks[place].id, mask);
+    const Values values = piece.to_vector<double>();
+    EXPECT_EQ(values.size(), problem.blocks[place].cells);
+    cells.for_each(cells.owned(), [&](Index cell, std::size_t i) { found[cell] = values.at(i); });
+  }
+  return found;
+}
+
+ArrayPtr uniform_but(Index odd, double value) {
+  return array_of(small_shape, [=](Index cell) { return cell == odd ? value : 0.2; });
+}
+
+TEST(Prepare, PiecesHoldEachSimulatedCellOfAnyPartition) {
+  std::mt19937 random(1);
+  const auto tissue = [](Index cell) { return cell[0] < 8 && cell != Index{5, 5, 5} ? 3 : 0; };
+  const Memory arrays{{"m", array_of(small_shape, tissue)},
+                      {"s", array_of(small_shape, [&](Index cell) {
+                         return tissue(cell) != 0 ? conductivity(cell) : NAN;
+                       })}};
+  for (int trial = 0; trial < 20; ++trial) {
+    const std::string text = job_text(fmt::format(
+        R"({{"grid": {{"mask": "m", "blocks": [{}, {}, {}], "periodic": [{}, {}, {}]}},
+             "time": {{"round_steps": {}}}, "tissue": {{"sigma_l": "s"}}}})",
+        1 + random() % 12, 1 + random() % 4, 1 + random() % 3, random() % 2 == 0, random() % 2 == 0,
+        random() % 2 == 0, 1 + random() % 8));
+    const Cut found = cut(text, arrays, 3);
+    const auto values = values_of(found, "sigma_l");
+    EXPECT_EQ(values.size(), 8 * 10 * 6 - 1) << text;
+    for (const auto& [cell, value] : values) ASSERT_EQ(value, conductivity(cell)) << text;
+    EXPECT_EQ(cut(text, arrays, 1).job.inputs, found.job.inputs);
+  }
+}
+
+TEST(Prepare, StridesDoNotMatter) {
+  const Values backwards = [] {
+    Values values;
+    Box{{}, {6, 10, 12}}.for_each([&](Index c) {
+      values.push_back(conductivity({c[2], 9 - c[1], c[0]}));
+    });
+    return values;
+  }();
+  const ArrayPtr strided =
+      make_array({.data = &backwards[9 * 12], .shape = {12, 10, 6}, .strides = {8, -96, 960}});
+  const std::string text = job_text(R"({"tissue": {"sigma_l": "s"}})");
+  EXPECT_EQ(cut(text, {{"s", strided}}).job.inputs,
+            cut(text, {{"s", array_of(small_shape, conductivity)}}).job.inputs);
+}
+
+TEST(Prepare, BadValuesAreRefusedWithTheirCell) {
+  const std::string text = job_text(R"({"tissue": {"sigma_l": "s"}})");
+  for (const double bad : {-0.1, 0.0, 1.0 * NAN, 1.0 * INFINITY}) {
+    EXPECT_THAT(refusal(text, {{"s", uniform_but({9, 7, 2}, bad)}}),
+                AllOf(HasSubstr("tissue.sigma_l (s)"), HasSubstr("cell [9, 7, 2]")));
+  }
+  EXPECT_THAT(refusal(text, {{"s", array_of({6, 10, 12}, conductivity)}}),
+              HasSubstr("(6, 10, 12), but the grid needs (12, 10, 6); its axes seem"));
+  EXPECT_THAT(refusal(job_text("{}", R"({"weights": "w"})"), {{"w", uniform_but({1, 2, 3}, -1)}}),
+              AllOf(HasSubstr("beat[0].weights"), HasSubstr("cell [1, 2, 3]")));
+  Values fibres(12 * 10 * 6 * 3, 1.0);
+  std::fill_n(&fibres[3 * 7], 3, 0.0);
+  EXPECT_THAT(refusal(job_text(R"({"tissue": {"fibres": "f"}})"),
+                      {{"f", array_from(fibres, {12, 10, 6, 3})}}),
+              AllOf(HasSubstr("tissue.fibres"), HasSubstr("cell [0, 1, 1]")));
+}
+
+TEST(Prepare, AJobWithNothingToDoIsRefused) {
+  const Memory arrays{
+      {"none", array_of(small_shape, [](Index) { return 0; })},
+      {"far", array_of(small_shape, [](Index cell) { return cell[0] > 8; })},
+      {"missing", array_of(small_shape, [](Index c) { return c[0] > 5 ? NAN : -10000; })}};
+  EXPECT_THAT(refusal(job_text(R"({"grid": {"mask": "none"}})"), arrays),
+              HasSubstr("nothing to simulate"));
+  EXPECT_THAT(refusal(job_text(R"({"grid": {"mask": "far"}})"), arrays),
+              HasSubstr("beat[0].stimulus[0] touches no tissue"));
+  EXPECT_THAT(refusal(job_text("{}", R"({"weights": "none"})"), arrays), HasSubstr("any weight"));
+  EXPECT_THAT(refusal(job_text("{}", R"({"observed": "missing"})"), arrays),
+              HasSubstr("any weight"));
+}
+
+TEST(Prepare, TheStepIsHeldToTheStabilityLimit) {
+  const std::string fine = R"("grid": {"spacing": 0.125}, "tissue": {"sigma_l": 0.35})";
+  EXPECT_NEAR(cut(job_text("{" + fine + R"(, "time": {"dt": 0.0298}})")).stable_step, 0.0299, 1e-5);
+  EXPECT_THAT(refusal(job_text("{" + fine + R"(, "time": {"dt": 0.03}})")),
+              AllOf(HasSubstr("time.dt"), HasSubstr("0.02989")));
+  const model::Problem chosen =
+      cut(job_text("{" + fine + R"(, "time": {"dt": null, "steps": null, "duration": 13}})"))
+          .job.problem;
+  EXPECT_EQ(chosen.dt, 0.026);
+  EXPECT_EQ(chosen.steps, 500);
+  EXPECT_EQ(chosen.beats[0].stimuli[0].first_step, 19);
+  EXPECT_EQ(chosen.beats[0].stimuli[0].end_step, 58);
+}
+
+TEST(Prepare, OtherUnitsAreNamed) {
+  EXPECT_THAT(refusal(job_text(R"({"tissue": {"sigma_l": 3}})")), HasSubstr("mS/cm"));
+  EXPECT_THAT(refusal(job_text(R"({"time": {"dt": 25}})")), HasSubstr("microseconds"));
+  EXPECT_THAT(refusal(job_text(R"({"grid": {"spacing": 250}})")), HasSubstr("micrometres"));
+  EXPECT_THAT(cut(job_text()).notes, ::testing::IsEmpty());
+}
+
+std::string fit_text(const std::string& table) {
+  return job_text(R"({"kind": "fit", "fit": )" + table + "}");
+}
+
+TEST(Prepare, AFitIsHeldToItsBounds) {
+  const auto bounded = [](const std::string& name, const std::string& bounds) {
+    return fit_text(
+        fmt::format(R"({{"parameters": ["{0}"], "bounds": {{"{0}": {1}}}}})", name, bounds));
+  };
+  EXPECT_EQ(values_of(cut(bounded("sigma_l", "[0.1, 0.4]")), "guess_sigma_l").at({1, 2, 3}), 0.3);
+  EXPECT_THAT(refusal(bounded("sigma_l", "[0.1, 2]")), HasSubstr("the fit's bounds allow at most"));
+  EXPECT_THAT(refusal(bounded("scale", "[0.1, 7]")), HasSubstr("the fit's bounds allow at most"));
+  EXPECT_THAT(refusal(bounded("tau_in", "[0.001, 1]")),
+              HasSubstr("the fit's bounds allow at most"));
+  EXPECT_THAT(refusal(bounded("sigma_l", "[0.1, 0.2]")), HasSubstr("outside fit.bounds.sigma_l"));
+  EXPECT_THAT(refusal(bounded("scale", "[0.1, 0.5]")), HasSubstr("a scale of 1"));
+  const Cut scaled = cut(fit_text(
+      R"({"parameters": ["scale"], "bounds": {"sigma_l": [0.03, 0.6], "sigma_t": [0.05, 0.4]}})"));
+  EXPECT_EQ(scaled.job.fit.unknowns[0].bounds, (std::array{0.5, 2.0}));
+}
+
+TEST(Prepare, RegionsAreRanked) {
+  const std::string text =
+      fit_text(R"({"parameters": ["scale"], "bounds": {"scale": [0.5, 2]}, "regions": "r"})");
+  const Cut found =
+      cut(text, {{"r", array_of(small_shape, [](Index c) { return 70 - c[0] / 4 * 50; })}});
+  EXPECT_EQ(found.job.fit.regions, 3);
+  for (const auto& [cell, rank] : values_of(found, "regions")) ASSERT_EQ(rank, 2 - cell[0] / 4);
+  EXPECT_THAT(refusal(text, {{"r", uniform_but({}, 1)}}), HasSubstr("whole number"));
+}
+
+TEST(Prepare, AnImageIsSampledInTheWorld) {
+  // Voxels of 0.5 mm, with x and y swapped and the world's x running backwards.
+  const Affine affine{{{0, -0.5, 0, 3}, {0.5, 0, 0, 0}, {0, 0, 0.5, 0}}};
+  const Memory arrays{{"s", with_affine(array_of({5, 6, 3}, conductivity), affine)}};
+  const Cut found =
+      cut(job_text(R"({"grid": {"shape": null}, "tissue": {"sigma_l": "s"}})"), arrays);
+  EXPECT_EQ(found.job.problem.grid.shape, small_shape);
+  EXPECT_EQ(found.job.problem.grid.origin, (Point{0.375, -0.125, -0.125}));
+  for (const auto& [c, value] : values_of(found, "sigma_l")) {
+    ASSERT_EQ(value, conductivity({c[1] / 2, 5 - c[0] / 2, c[2] / 2}));
+  }
+}
+
+TEST(Prepare, AWallCellTakesTheNearestFibreWithinReach) {
+  Values fibres;
+  Box{{}, {6, 5, 3}}.for_each([&](Index c) {
+    fibres.insert(fibres.end(), {0, c[0] == 3 ? 2.0 : 0, c[0] < 3 ? 2.0 : 0});
+  });
+  const Affine affine{{{0.5, 0, 0, 0}, {0, 0.5, 0, 0}, {0, 0, 0.5, 0}}};
+  const Memory arrays{{"f", with_affine(array_from(fibres, {6, 5, 3, 1, 3}), affine)}};
+  const Cut found = cut(job_text(R"({"tissue": {"fibres": "f"}})"), arrays);
+  for (const auto& [cell, y] : values_of(found, "fibre_y")) ASSERT_EQ(y, cell[0] >= 6 ? 1 : 0);
+  EXPECT_THAT(found.notes, ::testing::Contains(HasSubstr("240 cells")));
+  EXPECT_THAT(refusal(job_text(R"({"tissue": {"fibres": "f", "wall_reach": 1}})"), arrays),
+              AllOf(HasSubstr("cell [11, "), HasSubstr("wall_reach = 1 mm")));
+}
+
+TEST(Prepare, AnImageWithTheGridsShapeMustHaveItsPlace) {
+  const Affine identity{{{1, 0, 0, 0}, {0, 1, 0, 0}, {0, 0, 1, 0}}};
+  EXPECT_THAT(refusal(job_text(R"({"tissue": {"sigma_l": "s"}})"),
+                      {{"s", with_affine(array_of(small_shape, conductivity), identity)}}),
+              HasSubstr("not its place"));
+}
+
+/// The distance to the nearest active element, by trying them all.
+double distance_to_tissue(const Cells& cells, const Point& point) {
+  double least = INFINITY;
+  cells.owned().for_each([&](Index element) {
+    Point nearest = cells.grid().position(element);
+    for (int a = 0; a < 3; ++a) nearest[a] = std::clamp(point[a], nearest[a], nearest[a] + 0.25);
+    if (cells.element_active(element)) least = std::min(least, squared_distance(point, nearest));
+  });
+  return std::sqrt(least);
+}
+
+TEST(Prepare, ElectrodesGoToTheNearestPointOfTissue) {
+  const auto tissue = [](Index c) { return mix(Box{{}, small_shape}.index(c)) % 5 != 0; };
+  Values rows;
+  for (std::uint64_t i = 0; i < 4 * 300; ++i) rows.push_back(1.2 + 2 * seeded_uniform(1, i));
+  const Cut found = cut(job_text(R"({"grid": {"mask": "m", "periodic": [false, true, false]}})",
+                                 R"({"observed": "e"})"),
+                        {{"m", array_of(small_shape, tissue)}, {"e", array_from(rows, {300, 4})}});
+  const model::Problem& problem = found.job.problem;
+  const Grid& grid = problem.grid;
+  const Cells whole(grid, grid.box(), 1, Cells::pack_mask(grid, grid.box(), 1, tissue));
+  int count = 0;
+  for (const auto& [place, piece] : found.pieces.at("observed_0")) {
+    for (const model::Electrode& electrode : piece.to_vector<model::Electrode>()) {
+      const double* row = &rows[4 * electrode.number];
+      const Point given{row[0], row[1], row[2]};
+      Point placed = grid.position(electrode.element);
+      for (int axis = 0; axis < 3; ++axis) placed[axis] += 0.25 * electrode.fraction[axis];
+      EXPECT_TRUE(problem.partition().box(problem.blocks[place].id).contains(electrode.element));
+      EXPECT_TRUE(whole.element_active(electrode.element));
+      EXPECT_NEAR(std::sqrt(squared_distance(given, placed)), distance_to_tissue(whole, given),
+                  1e-12);
+      EXPECT_EQ(electrode.observed, row[3]);
+      ++count;
+    }
+  }
+  EXPECT_EQ(count, 300);
+  EXPECT_THAT(found.notes, ::testing::Contains(HasSubstr("of 300 electrodes were moved")));
+}
+
+TEST(Prepare, AFarElectrodeIsRefused) {
+  EXPECT_THAT(refusal(job_text("{}", R"({"observed": "e"})"),
+                      {{"e", array_from({1, 1, 1, 5, 1500, 900, 400, 6}, {2, 4})}}),
+              AllOf(HasSubstr("electrode 2"), HasSubstr("micrometres")));
+}
+
+TEST(Prepare, SolidBlocksAreThoseOfAFullMask) {
+  const std::string grid =
+      R"({"time": {"round_steps": 3}, "grid": {"blocks": [7, 3, 2], "periodic": [false, true, false])";
+  const auto solid = cut(job_text(grid + "}}")).job.problem.blocks;
+  const auto masked =
+      cut(job_text(grid + R"(, "mask": "m"}})"), {{"m", uniform_but({}, 1)}}).job.problem.blocks;
+  ASSERT_EQ(solid.size(), masked.size());
+  for (std::size_t i = 0; i < solid.size(); ++i) EXPECT_EQ(solid[i].fields(), masked[i].fields());
+}
+
+TEST(Prepare, DefaultBlocksGrowWithTheGrid) {
+  EXPECT_EQ(default_blocks({20, 20, 20}), (Index{1, 1, 1}));
+  EXPECT_EQ(default_blocks({256, 256, 128}), (Index{4, 4, 2}));
+  EXPECT_EQ(default_blocks({1024, 1024, 512}), (Index{8, 8, 8}));
+  EXPECT_EQ(default_blocks({512, 1, 256}), (Index{4, 1, 2}));
+  for (const Index shape :
+       {Index{4096, 4096, 4096}, {65536, 65536, 1}, {65536, 65536, 16}, {65536, 2, 2}}) {
+    EXPECT_NO_THROW(check_partition({{shape}, default_blocks(shape)}));
+  }
+}
+
+}  // namespace
+}  // namespace adhex::formats::testing
