@@ -9,7 +9,8 @@ namespace {
 std::vector<std::string> datasets(const Hdf5Id& file) {
   std::vector<std::string> names;
   const auto visit = [](hid_t group, const char* name, const H5L_info_t* link, void* found) {
-    if (link->type != H5L_TYPE_HARD) return 0;
+    // MATLAB keeps the contents of cell arrays under "#refs#".
+    if (link->type != H5L_TYPE_HARD || name[0] == '#') return 0;
     const Hdf5Id object(H5Oopen(group, name, H5P_DEFAULT));
     if (object && H5Iget_type(*object) == H5I_DATASET) {
       static_cast<std::vector<std::string>*>(found)->emplace_back(name);

@@ -1,7 +1,7 @@
-// MATLAB's .mat files, versions 4 to 7.3, indexed as MATLAB indexes them.
+// MATLAB's .mat files, versions 5 to 7.3, indexed as MATLAB indexes them.
 #include <matio.h>
 
-#include <climits>
+#include <algorithm>
 #include <map>
 
 #include "formats/arrays/dtype.hpp"
@@ -12,7 +12,6 @@ namespace adhex::formats {
 namespace {
 
 using File = std::unique_ptr<mat_t, decltype(&Mat_Close)>;
-using Variable = std::unique_ptr<matvar_t, decltype(&Mat_VarFree)>;
 
 /// matio tells of some damage only in its log, and returns as if all were well.
 bool& complained() {
@@ -62,27 +61,34 @@ void require_whole(const Bytes& file) {
   if (end > file.size()) bad_input("it is cut off: it has {} of {} bytes", file.size(), end);
 }
 
-}  // namespace
-
-Array read_matlab(const ArraySource& source) {
+/// The format holds a variable to 2 GiB, so it is read whole.
+Array read_version_5(const ArraySource& source, const Bytes& bytes) {
+  require_whole(bytes);
   const auto lock = lock_hdf5();
   listen_to_matio();
   const File file(Mat_Open(source.path.c_str(), MAT_ACC_RDONLY), Mat_Close);
-  if (!file) bad_input("it is cut off, or is not a MATLAB file");
-  if (Mat_GetVersion(file.get()) == MAT_FT_MAT5) require_whole(map_file(source.path));
+  if (!file) bad_input("it is damaged, or is not a MATLAB file");
   const std::string name = pick_member(source, variables(file));
-  const Variable variable(Mat_VarReadInfo(file.get(), name.c_str()), Mat_VarFree);
+  const std::shared_ptr<matvar_t> variable(Mat_VarReadInfo(file.get(), name.c_str()), Mat_VarFree);
   if (!variable || variable->dims == nullptr) bad_input("it is damaged");
   const std::string dtype = dtype_of(*variable);
   const Shape shape(variable->dims, variable->dims + variable->rank);
-  const Writable room = room_to_inflate(source, packed_size(shape, Dtype(dtype).size()));
-  std::vector<int> first(shape.size(), 0);
-  std::vector<int> step(shape.size(), 1);
-  std::vector<int> count(shape.begin(), shape.end());
-  const int error = Mat_VarReadData(file.get(), variable.get(), room.data.get(), first.data(),
-                                    step.data(), count.data());
-  if (error != 0 || complained()) bad_input("it is cut off or damaged");
-  return packed_array(room.bytes(), dtype, shape, Order::fortran);
+  require_inflatable(source, packed_size(shape, 1));
+  if (Mat_VarReadDataAll(file.get(), variable.get()) != 0 || complained())
+    bad_input("it is damaged");
+  return packed_array({variable, variable->data, variable->nbytes}, dtype, shape, Order::fortran);
+}
+
+}  // namespace
+
+Array read_matlab(const ArraySource& source) {
+  const Bytes bytes = map_file(source.path);
+  if (!bytes.view().starts_with("MATLAB 7.3")) return read_version_5(source, bytes);
+  // Version 7.3 is HDF5 with the axes reversed.
+  Array array = read_hdf5(source);
+  std::ranges::reverse(array.view.shape);
+  std::ranges::reverse(array.view.strides);
+  return array;
 }
 
 }  // namespace adhex::formats

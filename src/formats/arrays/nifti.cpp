@@ -43,7 +43,8 @@ Bytes inflate(const ArraySource& source, std::uint64_t size) {
                                                            gzclose);
   if (!file) bad_input("cannot read it");
   gzbuffer(file.get(), 1 << 18);
-  const Writable room = room_to_inflate(source, size);
+  require_inflatable(source, size);
+  const Writable room = make_scratch(size);
   const std::size_t got = gzfread(room.data.get(), 1, size, file.get());
   // The checksum is compared only by a read that reaches past the end.
   gzgetc(file.get());

@@ -71,7 +71,8 @@ Bytes unpack(const Zip& zip, const std::string& name, const ArraySource& source)
   if (!file || zip_stat(zip.get(), name.c_str(), 0, &status) != 0) {
     bad_input("it is damaged: {}", zip_strerror(zip.get()));
   }
-  const Writable room = room_to_inflate(source, status.size);
+  require_inflatable(source, status.size);
+  const Writable room = make_scratch(status.size);
   // The checksum is compared only by a read that reaches past the end.
   char beyond = 0;
   if (zip_fread(file.get(), room.data.get(), room.size) != static_cast<zip_int64_t>(room.size) ||

@@ -30,14 +30,12 @@ Array parse_csv(std::string_view text);
 /// The member that the user named, or the only one.
 std::string pick_member(const ArraySource& source, const std::vector<std::string>& names);
 
-/// Room to unpack `size` bytes of a deflated file. A size that the file cannot hold is refused
-/// before any room is taken.
-inline Writable room_to_inflate(const ArraySource& source, std::uint64_t size) {
+/// Refuses a deflated file that is too short to hold `size` bytes, before any room is taken.
+inline void require_inflatable(const ArraySource& source, std::uint64_t size) {
   constexpr std::uint64_t best_ratio = 1032;
   if (size / best_ratio > std::filesystem::file_size(source.path)) {
     bad_input("it is cut off or damaged: it is too short for the {} bytes that it declares", size);
   }
-  return make_scratch(size);
 }
 
 }  // namespace adhex::formats

@@ -108,7 +108,8 @@ Index default_blocks(const Index& shape) {
     Index sides;
     std::size_t fewest_blocks;
   };
-  constexpr std::array<Choice, 8> solids{{{{256, 256, 128}, 2048},
+  constexpr std::array<Choice, 9> solids{{{{512, 512, 128}, 8192},
+                                          {{256, 256, 128}, 2048},
                                           {{128, 128, 128}, 1024},
                                           {{128, 128, 64}, 512},
                                           {{128, 64, 64}, 512},
