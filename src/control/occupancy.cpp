@@ -67,9 +67,9 @@ void Occupancy::count(const LiveJob& live, int sign) {
   for (std::size_t node = 0; node < blocks.size(); ++node) {
     Use& use = uses_.at(placement.nodes[node]);
     const int busy = sign * std::min(blocks[node], use.capacity().threads);
-    use.jobs += sign;
+    use.jobs[live.id] = {&live, busy};
+    if (sign < 0) use.jobs.erase(live.id);
     use.busy += busy;
-    use.busy_by_user[live.user] += busy;
     use.reserved += sign * live.run.shares[node].memory;
     use.needed += sign * weights[node].least;
   }
@@ -84,13 +84,48 @@ std::vector<Candidate> Occupancy::candidates(const Job& job, Scope scope) const 
       candidates.push_back({name, 1.0 * threads, use.speed, within_limit(job, memory)});
     } else if (use.up() && (scope != Scope::idle || use.busy < threads)) {
       const std::uint64_t taken = scope == Scope::squeezed ? use.needed : use.reserved;
-      candidates.push_back({name, std::max<double>(threads - use.busy, threads / (use.jobs + 1.0)),
-                            use.speed, within_limit(job, minus(memory, taken))});
+      candidates.push_back(
+          {name, std::max<double>(threads - use.busy, 1.0 * threads / (use.jobs.size() + 1)),
+           use.speed, within_limit(job, minus(memory, taken))});
     }
   }
   // The leader has other work, and losing it together with a driver costs more than either.
   std::ranges::stable_partition(candidates, [&](const Candidate& c) { return c.name != leader_; });
   return candidates;
+}
+
+/// A job goes at the pace of its most crowded node, and so do all its threads. The harm is the
+/// threads' worth of time that they would lose. One job's nodes sort together, since a second of
+/// them costs it nothing more.
+std::set<NodeName> Occupancy::least_harmed(std::size_t blocks, double threads) const {
+  struct Gait {
+    double pace = 1;
+    int busy = 0;
+  };
+  std::map<JobId, Gait> gaits;
+  for (const auto& [name, use] : uses_) {
+    for (const auto& [id, guest] : use.jobs) {
+      gaits[id] = {std::min(gaits[id].pace, use.pace()), gaits[id].busy + guest.busy};
+    }
+  }
+  std::vector<std::tuple<double, int, JobId, NodeName>> order;
+  for (const auto& [name, use] : uses_) {
+    const double pace = use.pace(std::min(static_cast<int>(blocks), use.capacity().threads));
+    double harm = 0;
+    for (const auto& [id, guest] : use.jobs) {
+      harm += gaits[id].busy * std::max(gaits[id].pace - pace, 0.0);
+    }
+    if (use.up())
+      order.emplace_back(harm, use.busy, use.jobs.empty() ? 0 : use.jobs.begin()->first, name);
+  }
+  std::ranges::sort(order);
+  std::set<NodeName> nodes;
+  for (const auto& [harm, busy, job, name] : order) {
+    if (threads <= 0) break;
+    nodes.insert(name);
+    threads -= of(name).capacity().threads;
+  }
+  return nodes;
 }
 
 std::vector<Share> Occupancy::shares(const LiveJob& live, const Plan& plan,
@@ -105,7 +140,7 @@ std::vector<Share> Occupancy::shares(const LiveJob& live, const Plan& plan,
     if (!is_small(live)) spare = minus(spare, capacity.memory / headroom_divisor);
     if (wanted.contains(name)) spare = minus(spare, wanted.at(name)) / 2;
     shares.push_back({within_limit(live.job, std::min(weight.ample, weight.least + spare)),
-                      capacity.free_disk / (use.jobs + 1), capacity.threads});
+                      capacity.free_disk / (use.jobs.size() + 1), capacity.threads});
   }
   return shares;
 }
@@ -127,10 +162,7 @@ double Occupancy::idle_threads() const {
 std::map<std::string, double> Occupancy::holdings() const {
   std::map<std::string, double> holdings;
   for (const auto& [name, use] : uses_) {
-    const double threads = use.capacity().threads;
-    for (const auto& [user, busy] : use.busy_by_user) {
-      holdings[user] += busy * threads / std::max<double>(threads, use.busy);
-    }
+    for (const auto& [id, guest] : use.jobs) holdings[guest.live->user] += guest.busy * use.pace();
   }
   return holdings;
 }

@@ -2,8 +2,8 @@
 // them, but its memory is reserved.
 #pragma once
 
-#include <functional>
 #include <map>
+#include <set>
 
 #include "control/job_book.hpp"
 #include "control/planner.hpp"
@@ -31,6 +31,9 @@ class Occupancy {
     empty,     ///< Every node that has not left, with no job on it.
   };
   std::vector<Candidate> candidates(const Job& job, Scope scope) const;
+  /// The first of the nodes that are up, as many as have `threads` threads, in the order in which a
+  /// job of `blocks` blocks would slow the others least.
+  std::set<NodeName> least_harmed(std::size_t blocks, double threads) const;
   /// What the nodes give to a plan. `wanted` is memory that a waiting job needs.
   std::vector<Share> shares(const LiveJob& live, const Plan& plan,
                             const std::map<NodeName, std::uint64_t>& wanted) const;
@@ -40,16 +43,23 @@ class Occupancy {
   /// The threads' worth of time that each user's jobs get.
   std::map<std::string, double> holdings() const;
 
+  struct Guest {
+    const LiveJob* live;
+    int busy;
+  };
   struct Use {
     const Enrolled* node = nullptr;
     double speed = 1;
-    int jobs = 0;
+    std::map<JobId, Guest> jobs;
     int busy = 0;  ///< Threads that its jobs could keep busy, which may be more than it has.
     std::uint64_t reserved = 0;
     std::uint64_t needed = 0;
-    std::map<std::string, int> busy_by_user;
 
     const Capacity& capacity() const { return node->record.offer.capacity; }
+    /// The part of the time that a job gets, of what it would alone.
+    double pace(int more_busy = 0) const {
+      return 1.0 * capacity().threads / std::max(capacity().threads, busy + more_busy);
+    }
     bool up() const { return node->state() == Member::State::up; }
   };
   const Use& of(const NodeName& node) const { return uses_.at(node); }

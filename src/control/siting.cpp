@@ -27,7 +27,10 @@ double mebibytes(std::uint64_t bytes) { return static_cast<double>(bytes) / (1 <
 
 std::optional<Plan> Siting::plan(const LiveJob& live, const Occupancy& occupancy,
                                  Occupancy::Scope scope) const {
-  std::vector<Candidate> candidates = occupancy.candidates(live.job, scope);
+  return plan_on(live, occupancy.candidates(live.job, scope));
+}
+
+std::optional<Plan> Siting::plan_on(const LiveJob& live, std::vector<Candidate> candidates) const {
   const std::vector<Link> cuts = watch_.cuts();
   while (true) {
     std::optional<Plan> plan = make_plan(live.demand, candidates, live.run.placement, spread_);
@@ -39,9 +42,16 @@ std::optional<Plan> Siting::plan(const LiveJob& live, const Occupancy& occupancy
 
 std::optional<Plan> Siting::best(const LiveJob& live, const Occupancy& occupancy,
                                  double entitled) const {
+  const std::size_t blocks = live.demand.blocks.size();
+  const double threads = std::min<double>(entitled, blocks);
   std::optional<Plan> best;
-  if (occupancy.idle_threads() >= std::min<double>(entitled, live.demand.blocks.size())) {
+  if (occupancy.idle_threads() >= threads) {
     best = plan(live, occupancy, Occupancy::Scope::idle);
+  } else {
+    std::set<NodeName> nodes = occupancy.least_harmed(blocks, threads);
+    std::vector<Candidate> candidates = occupancy.candidates(live.job, Occupancy::Scope::up);
+    std::erase_if(candidates, [&](const Candidate& node) { return !nodes.contains(node.name); });
+    best = plan_on(live, std::move(candidates));
   }
   return best ? best : plan(live, occupancy, Occupancy::Scope::up);
 }

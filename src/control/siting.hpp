@@ -22,6 +22,8 @@ class Siting {
   std::optional<std::string> never_fits(const LiveJob& live, const Occupancy& occupancy) const;
 
  private:
+  std::optional<Plan> plan_on(const LiveJob& live, std::vector<Candidate> candidates) const;
+
   const Watch& watch_;
   Spread spread_;
 };
