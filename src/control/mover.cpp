@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "control/scheduler.hpp"
-
 namespace adhex::control {
 namespace {
 
@@ -56,14 +54,17 @@ bool Mover::has_settled(const LiveJob& live, Habit& habit) const {
   return host_.now() - live.placed_at >= rest;
 }
 
-void Mover::look_at(LiveJob& live, Occupancy& occupancy) {
-  const std::optional<Plan> plan = siting_.best(live, occupancy, fair_share(book_, occupancy));
-  if (!plan) return;
+/// For speed, a job moves only to idle nodes. Onto others it would gain what their jobs lose.
+void Mover::look_at(LiveJob& live, const Occupancy& occupancy) {
   for (const NodeName& node : live.run.placement.nodes) {
-    if (!roster_.find(node)->record.draining) continue;
-    epochs_.yield(live, node + " is being drained");
-    return;
+    if (roster_.find(node)->record.draining &&
+        siting_.plan(live, occupancy, Occupancy::Scope::up)) {
+      epochs_.yield(live, node + " is being drained");
+      return;
+    }
   }
+  const std::optional<Plan> plan = siting_.plan(live, occupancy, Occupancy::Scope::idle);
+  if (!plan) return;
   const std::vector<Candidate> nodes = occupancy.candidates(live.job, Occupancy::Scope::up);
   const double gain = 1 - plan->seconds / seconds_of(live.demand, nodes, live.run.placement);
   Habit& habit = habits_[live.id];

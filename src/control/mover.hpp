@@ -22,7 +22,7 @@ class Mover {
     Epoch epoch = 0;  ///< That its last move began.
   };
   void tick();
-  void look_at(LiveJob& live, Occupancy& occupancy);
+  void look_at(LiveJob& live, const Occupancy& occupancy);
   bool has_settled(const LiveJob& live, Habit& habit) const;
   std::string cause_of(const LiveJob& live, const Plan& plan) const;
 

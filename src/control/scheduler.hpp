@@ -11,9 +11,6 @@
 
 namespace adhex::control {
 
-/// The threads that are due to each user who has a job.
-double fair_share(const JobBook& book, const Occupancy& occupancy);
-
 class Scheduler {
  public:
   Scheduler(Host& host, const NodeSettings& settings, const Roster& roster, const Watch& watch,
