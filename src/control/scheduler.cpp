@@ -99,7 +99,7 @@ bool Scheduler::is_due(const LiveJob& live, const Pass& pass) const {
     return true;
   }
   const double idle = pass.occupancy.idle_threads();
-  const double room = idle;
+  const double room = std::max(pass.fair - pass.occupancy.holdings()[live.user], idle);
   return room >= std::min<double>(live.demand.blocks.size(), pass.fair) / 2 ||
          idle > tolerated_idleness * pass.occupancy.threads();
 }
