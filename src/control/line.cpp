@@ -6,6 +6,12 @@
 
 namespace adhex::control {
 
+double fair_share(const JobBook& book, const Occupancy& occupancy) {
+  std::set<std::string_view> users;
+  for (const auto& [id, live] : book.live()) users.insert(live.user);
+  return occupancy.threads() / std::max<double>(users.size(), 1);
+}
+
 std::vector<JobId> waiting_line(const JobBook& book, const Occupancy& occupancy) {
   std::map<std::string, double> holdings = occupancy.holdings();
   const double threads = occupancy.threads();

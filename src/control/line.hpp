@@ -9,6 +9,9 @@
 
 namespace adhex::control {
 
+/// The threads that are due to each user who has a job.
+double fair_share(const JobBook& book, const Occupancy& occupancy);
+
 /// The jobs that have never had nodes.
 std::vector<JobId> waiting_line(const JobBook& book, const Occupancy& occupancy);
 

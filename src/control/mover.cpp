@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "control/line.hpp"
+
 namespace adhex::control {
 namespace {
 
@@ -54,7 +56,17 @@ bool Mover::has_settled(const LiveJob& live, Habit& habit) const {
   return host_.now() - live.placed_at >= rest;
 }
 
-/// For speed, a job moves only to idle nodes. Onto others it would gain what their jobs lose.
+/// On nodes that are not idle a job gains what others lose, so it goes there only if its user has
+/// far less than their share. It can't wait for idle ones then: the waiting jobs take those first.
+std::optional<Plan> Mover::better_site(const LiveJob& live, const Occupancy& others) const {
+  const double due = fair_share(book_, others) - others.holdings()[live.user];
+  double held = 0;
+  for (const Share& share : live.run.shares) held += share.threads;
+  if (2 * held <= std::min<double>(due, live.demand.blocks.size()))
+    return siting_.best(live, others, due);
+  return siting_.plan(live, others, Occupancy::Scope::idle);
+}
+
 void Mover::look_at(LiveJob& live, const Occupancy& occupancy) {
   for (const NodeName& node : live.run.placement.nodes) {
     if (roster_.find(node)->record.draining &&
@@ -63,7 +75,7 @@ void Mover::look_at(LiveJob& live, const Occupancy& occupancy) {
       return;
     }
   }
-  const std::optional<Plan> plan = siting_.plan(live, occupancy, Occupancy::Scope::idle);
+  const std::optional<Plan> plan = better_site(live, occupancy);
   if (!plan) return;
   const std::vector<Candidate> nodes = occupancy.candidates(live.job, Occupancy::Scope::up);
   const double gain = 1 - plan->seconds / seconds_of(live.demand, nodes, live.run.placement);

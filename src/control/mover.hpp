@@ -23,6 +23,7 @@ class Mover {
   };
   void tick();
   void look_at(LiveJob& live, const Occupancy& occupancy);
+  std::optional<Plan> better_site(const LiveJob& live, const Occupancy& others) const;
   bool has_settled(const LiveJob& live, Habit& habit) const;
   std::string cause_of(const LiveJob& live, const Plan& plan) const;
 

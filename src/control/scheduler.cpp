@@ -19,13 +19,6 @@ constexpr Duration gathering_time = 5s;
 /// A cluster that lives for one job does not get its nodes back, unless they were only paused.
 constexpr Duration passing_absence = 60s;
 
-/// The threads that are due to each user who has a job.
-double fair_share(const JobBook& book, const Occupancy& occupancy) {
-  std::set<std::string_view> users;
-  for (const auto& [id, live] : book.live()) users.insert(live.user);
-  return occupancy.threads() / std::max<double>(users.size(), 1);
-}
-
 }  // namespace
 
 Scheduler::Scheduler(Host& host, const NodeSettings& settings, const Roster& roster,

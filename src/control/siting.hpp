@@ -17,6 +17,7 @@ class Siting {
   std::optional<Plan> plan(const LiveJob& live, const Occupancy& occupancy,
                            Occupancy::Scope scope) const;
   /// On idle nodes alone if they have at least `entitled` threads, or all that the job can use.
+  /// Otherwise on nodes with that many, where it slows others least.
   std::optional<Plan> best(const LiveJob& live, const Occupancy& occupancy, double entitled) const;
   /// Why the job could not run even if it had the cluster to itself, if it could not.
   std::optional<std::string> never_fits(const LiveJob& live, const Occupancy& occupancy) const;

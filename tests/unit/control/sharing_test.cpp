@@ -31,6 +31,20 @@ TEST(Sharing, ASweepWaitsItsTurnWhileOthersAndSmallJobsStartAtOnce) {
   EXPECT_TRUE(cluster.wait(25, 20min).released);
 }
 
+TEST(Sharing, AJobThatBeganInACrowdGrowsToItsShareBesideAnEndlessSweep) {
+  PretendCluster cluster({.nodes = 16});
+  for (int job = 0; job < 200; ++job) cluster.submit(alice, job_taking(40 + job % 9, {2, 1, 1}));
+  for (int user = 0; user < 6; ++user)
+    cluster.submit({std::to_string(user)}, job_taking(20, {2, 1, 1}));
+  const JobId id = cluster.submit(bob, job_taking(1000, {4, 4, 2}));
+  EXPECT_EQ(cluster.start_of(id).assignment.placement.nodes.size(), 2U);
+  cluster.world.run_for(5min);
+  const double before = cluster.status(id).standing.fraction_done;
+  cluster.world.run_for(100s);
+  const double threads = (cluster.status(id).standing.fraction_done - before) * 32 * 1000 / 100;
+  EXPECT_NEAR(threads, 8, 2.7);
+}
+
 TEST(Sharing, ALargeJobThatWaitsForMemoryIsNotStarvedBySmallerOnes) {
   const Job large = job_taking(20, {4, 1, 1});
   PretendCluster cluster({.nodes = 4, .memory = room_for(1.2, large)});
