@@ -33,7 +33,12 @@ void Branches::hear(const NodeName& child, Report report) {
   if (found == children_.end()) return;
   found->heard = host_.now();
   const auto age = [](const Report& of) { return std::pair(of.stage, of.done); };
-  if (!found->report || age(report) >= age(*found->report)) found->report = std::move(report);
+  if (!found->report || age(report) >= age(*found->report)) {
+    found->report = std::move(report);
+  } else {  // A subtree in which only some have begun the next stage looks older, and may be stuck.
+    found->report->silences = std::move(report.silences);
+    found->report->fault = std::move(report.fault);
+  }
 }
 
 Report Branches::report_of(const Child& child) const {
