@@ -132,6 +132,8 @@ void Epochs::take(LiveJob& live, const NodeName& from, const Progress& progress)
   if (!repeat) {
     live.troubles_in_a_row = 0;
     if (!book_.save(live, progress)) return;
+  } else {
+    watch_.doubt(from, {});  // It may be unable to hear the answer.
   }
   recorder_.then([this, from, recorded = Recorded{live.id, progress.epoch, progress.save}] {
     send(host_, from, recorded);

@@ -67,6 +67,8 @@ void Relay::tick() {
     const Duration silent = host_.now() - child.heard;
     if (silent > board_.silence() / 2) suspects.silent[name] = silent;
   }
+  // Its parent may still hear a node that can't hear, so only the node itself can tell.
+  if (orphaned()) suspects.silent[host_.name()] = {};
   if (!suspects.silent.empty()) send(host_, board_.leader().name, suspects);
 }
 
