@@ -99,10 +99,11 @@ void Audit::check_save(JobId id, const Progress& progress) {
   expect(progress.epoch == history.run.epoch && history.run.active,
          "job {} recorded a save of epoch {}, which had ended", id, progress.epoch);
   check_saved(pieces_of(progress.manifest, history.job), "a save");
-  if (history.furthest_saved && is_before(at, *history.furthest_saved)) {
-    ++fallbacks_;
-  } else {
+  if (!history.furthest_saved || is_before(*history.furthest_saved, at)) {
     history.furthest_saved = at;
+    ++advances_;
+  } else if (is_before(at, *history.furthest_saved)) {
+    ++fallbacks_;
   }
   ++saves_;
 }

@@ -35,6 +35,8 @@ class Audit {
   /// The nodes that hold a job's blocks at present, each job's driver first.
   std::vector<std::vector<NodeName>> placements() const;
   std::size_t saves() const { return saves_; }
+  /// How often a job saved a step beyond all that it had saved.
+  std::size_t advances() const { return advances_; }
   /// How often a job went back behind a step that was saved.
   std::size_t fallbacks() const { return fallbacks_; }
 
@@ -63,6 +65,7 @@ class Audit {
   std::map<std::string, JobId> tokens_;
   Copies excused_;
   std::size_t saves_ = 0;
+  std::size_t advances_ = 0;
   std::size_t fallbacks_ = 0;
 };
 

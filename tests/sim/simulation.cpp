@@ -164,7 +164,11 @@ class Story {
   }
 
   void check_results() {
-    wait_for_errands(time_to_finish);
+    // A job that keeps getting further is slow, and not stuck.
+    for (std::optional<std::size_t> advances; advances != audit_.advances();) {
+      advances = audit_.advances();
+      wait_for_errands(time_to_finish);
+    }
     for (std::size_t i = 0; i < errands_.size(); ++i) {
       const Errand& errand = errands_[i];
       const JobStatus& status = errand.status();
