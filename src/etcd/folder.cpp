@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <random>
+
 #include "base/codec.hpp"
 #include "base/hash.hpp"
 #include "os/files.hpp"
@@ -20,6 +22,14 @@ struct Envelope {
   Bytes body;
   ADHEX_FIELDS(format, sum, body)
 };
+
+std::uint64_t identity(const fs::path& file) {
+  if (!fs::exists(file)) {
+    std::random_device random;
+    os::write_file(file, fmt::format("{:08x}{:08x}", random(), random()));
+  }
+  return checksum(os::read_file(file).view()).low;
+}
 
 void describe(const Copy& copy, Holding& holding) {
   holding.copy = copy.roster;
@@ -74,6 +84,7 @@ Holding Folder::read() const {
       return std::nullopt;
     }
   };
+  holding.disk = identity(file("identity"));
   if (const auto copy = read_file("copy")) describe(*copy, holding);
   holding.entered = read_file("entered").value_or(Copy{}).roster;
   holding.known = read_file("known").value_or(Copy{}).roster;

@@ -2,7 +2,7 @@
 //
 //   member-<generation>-<life>/   etcd's own data; that of an ended life is read once, then removed
 //   copy                          the best copy that ended lives have left; it only moves forward
-//   entered, known                two Rosters (see Holding)
+//   entered, known, identity      see Holding
 //   address                       the node's, for a backup to find the member
 //   order, answer, backup         to and from the operator (see orders.hpp)
 #pragma once

@@ -41,11 +41,11 @@ std::size_t count_heard(const Origin& origin, const Reports& reports) {
 std::size_t bad_disks_survived(std::size_t seats) { return seats >= 5 ? 2 : seats >= 2 ? 1 : 0; }
 
 std::vector<NodeName> bad_disks(const Roster& roster, const Reports& reports) {
-  std::vector<NodeName> nodes = nodes_of(roster.seats);
-  std::erase_if(nodes, [&](const NodeName& node) {
-    const Holding& holding = reports.at(node).holding;
-    return holding.copy && !holding.damaged;
-  });
+  std::vector<NodeName> nodes;
+  for (const Seat& seat : roster.seats) {
+    const Holding& holding = reports.at(seat.node).holding;
+    if (holding.damaged || holding.disk != seat.disk) nodes.push_back(seat.node);
+  }
   return nodes;
 }
 

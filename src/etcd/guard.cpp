@@ -132,7 +132,7 @@ std::set<NodeName> Guard::whom_to_ask(const Reports& reports) {
 }
 
 Report Guard::report() const {
-  return {{host_.name(), settings_.address, life_.id},
+  return {{host_.name(), settings_.address, life_.id, holding_.disk},
           life_.state,
           life_.launch.founder,
           holding_,

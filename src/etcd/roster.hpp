@@ -22,7 +22,8 @@ struct Seat {
   NodeName node;
   std::string address;  ///< The node's.
   Life life = 0;
-  ADHEX_FIELDS(node, address, life)
+  std::uint64_t disk = 0;  ///< See Holding.
+  ADHEX_FIELDS(node, address, life, disk)
   bool operator==(const Seat&) const = default;
 };
 
@@ -53,7 +54,9 @@ struct Holding {
   bool damaged = false;        ///< Something that may be newer than the copy can't be read.
   Roster entered;              ///< What the latest life to start a member was told.
   Roster known;                ///< The latest that anyone has been heard to serve.
-  ADHEX_FIELDS(copy, has_records, damaged, entered, known)
+  /// Drawn when the folder is made. It tells an emptied disk from one that has got nothing yet.
+  std::uint64_t disk = 0;
+  ADHEX_FIELDS(copy, has_records, damaged, entered, known, disk)
 };
 
 /// Tells the lives in `roster` to start their members.

@@ -22,7 +22,8 @@ void ModelReplica::open(std::function<void(std::optional<Holding>, std::string)>
         (!disk_.copy || disk_.copy->roster.position < left->roster.position)) {
       disk_.copy = left;
     }
-    Holding holding{.entered = disk_.entered, .known = disk_.known};
+    if (disk_.identity == 0) disk_.identity = mix(world_.events());
+    Holding holding{.entered = disk_.entered, .known = disk_.known, .disk = disk_.identity};
     if (disk_.copy) holding.copy = disk_.copy->roster;
     holding.has_records = disk_.copy && !disk_.copy->writes.empty();
     done(holding, "");

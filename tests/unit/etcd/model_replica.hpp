@@ -25,6 +25,7 @@ struct ModelDisk {
   std::optional<Contents> member;
   Roster entered;
   Roster known;
+  std::uint64_t identity = 0;
 };
 
 class ModelReplica;
