@@ -47,6 +47,7 @@ Client::Client(LocalCluster& cluster, Patience patience)
 Accepted Client::submit(const Submission& submission, const std::string& queue,
                         const std::string& key) {
   const jobs::Submit request{key.empty() ? random_key() : key, queue, submission.job()};
+  link_.refresh_view();  // It also finds a node that answers, sooner than the long call would.
   Accepted accepted{link_.call(request)};
   for (Retry retry(link_.patience()); accepted.id == 0;) {
     accepted.uploaded_bytes += upload(link_, submission, accepted.missing);

@@ -55,12 +55,14 @@ void Link::check_contact(const Retry& retry, const std::string& trouble) const {
 }
 
 void Link::call_jobs(const jobs::Request& request, const Accept& accept) {
+  // The leader has a submission's inputs looked for on the nodes' disks before it answers.
+  const bool laborious = std::holds_alternative<jobs::Submit>(request);
   Errand errand{.service = Service::jobs,
                 .request = jobs::encode_request(request),
                 .accept = accept,
                 .retry = Retry(patience_),
-                .silence = 1s,
-                .longest_silence = 16s,
+                .silence = laborious ? 8s : 1s,
+                .longest_silence = laborious ? 64s : 16s,
                 .held_back = jobs::patience_of(request)};
   while (!attempt(errand, routes_.for_jobs())) {
   }
