@@ -28,6 +28,14 @@ class Bytes {
     return {owner, owner->data(), owner->size() * sizeof(typename Container::value_type)};
   }
 
+  /// Room that is not initialised, and where to fill it before the Bytes are shared.
+  template <class T>
+  static std::pair<Bytes, T*> allocate(std::size_t count) {
+    T* first = std::allocator<T>().allocate(count);
+    const std::shared_ptr<T> owner(first, [count](T* at) { std::allocator<T>().deallocate(at, count); });
+    return {Bytes(owner, first, count * sizeof(T)), first};
+  }
+
   static Bytes copy(std::string_view text) {
     return adopt(std::vector<char>(text.begin(), text.end()));
   }

@@ -1,7 +1,6 @@
 #include "halo/exchange.hpp"
 
 #include <algorithm>
-#include <memory>
 
 #include "base/hash.hpp"
 #include "base/planted.hpp"
@@ -60,15 +59,13 @@ std::vector<Parcel> Exchange::send(const Occasion& occasion, std::span<const Str
   std::size_t total = 0;
   for (const Routes& link : links_) total += link.outgoing(occasion.pass).size(strands);
   ledger.expected_sent += total;
-  double* next = std::allocator<double>().allocate(total);
-  const std::shared_ptr<const void> buffer(
-      next, [total](double* first) { std::allocator<double>().deallocate(first, total); });
+  auto [buffer, next] = Bytes::allocate<double>(total);
+  std::size_t used = 0;
 
   std::vector<Parcel> parcels;
   parcels.reserve(links_.size());
   for (const Routes& link : links_) {
     Parcel parcel{{occasion, block_, link.neighbour, -link.direction}};
-    const double* first = next;
     for (std::size_t s = 0; s < strands.size(); ++s) {
       const Route& route = link.outgoing(occasion.pass).of(strands[s]);
       const std::uint64_t key = salt(occasion, -link.direction, s);
@@ -76,7 +73,8 @@ std::vector<Parcel> Exchange::send(const Occasion& occasion, std::span<const Str
                                                  : route.read(strands[s].values, next, key));
       next += route.size();
     }
-    parcel.values = Bytes(buffer, first, (next - first) * sizeof(double));
+    parcel.values = buffer.slice(used, link.outgoing(occasion.pass).size(strands) * sizeof(double));
+    used += parcel.values.size();
     ledger.sent.add(parcel.tally);
     parcels.push_back(std::move(parcel));
   }

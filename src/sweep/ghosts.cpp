@@ -28,9 +28,11 @@ Ghosts::Ghosts(const model::Problem& problem, BlockId block, const Cells& cells,
           [&](Index cell) { return stepper.offset(cell); }, has_cells(problem)),
       of_vectors_(
           problem.partition(), block, cells, 0,
-          [&](Index cell) { return cells.padded_index(cell); }, has_cells(problem)) {}
+          [&](Index cell) { return cells.padded_index(cell); }, has_cells(problem)),
+ round_steps_(problem.round_steps), streams_(round_steps_) {}
 
 void Ghosts::reset() {
+  streams_ = halo::Streams(round_steps_);
   occasion_ = {};
   ledger_ = {};
 }
@@ -69,9 +71,21 @@ Routine Ghosts::trade(const halo::Exchange& exchange, halo::Occasion occasion,
   halo::Ledger uncounted;
   halo::Ledger& ledger = occasion.pass == Pass::recomputation ? uncounted : ledger_;
   Trade trade{.occasion = occasion, .expected = exchange.expected(occasion)};
-  desk_.timed(&Spent::packing, [&] { trade.out = exchange.send(occasion, strands, ledger); });
+  desk_.timed(&Spent::packing, [&] {
+    trade.out = exchange.send(occasion, strands, ledger);
+    streams_.begin(occasion);
+    for (halo::Parcel& parcel : trade.out) {
+      if (desk_.is_remote(parcel.name.target)) streams_.encode(parcel);
+    }
+  });
   co_await desk_.port.ask(&trade);
-  desk_.timed(&Spent::packing, [&] { exchange.receive(occasion, trade.in, strands, ledger); });
+  desk_.timed(&Spent::packing, [&] {
+    for (std::size_t link = 0; link < trade.in.size(); ++link) {
+      if (!desk_.is_remote(trade.expected[link].source)) continue;
+      streams_.decode(trade.in[link], exchange.incoming(link, occasion.pass, strands));
+    }
+    exchange.receive(occasion, trade.in, strands, ledger);
+  });
 }
 
 }  // namespace adhex::sweep

@@ -4,6 +4,7 @@
 #include <string_view>
 
 #include "halo/exchange.hpp"
+#include "halo/streams.hpp"
 #include "model/equation.hpp"
 #include "sweep/requests.hpp"
 
@@ -40,6 +41,8 @@ class Ghosts {
   Desk& desk_;
   halo::Exchange of_stepper_;
   halo::Exchange of_vectors_;
+  int round_steps_;
+  halo::Streams streams_;
   halo::Occasion occasion_;
   halo::Ledger ledger_;
 };

@@ -57,6 +57,8 @@ struct Spent {
 struct Desk {
   Port<Request> port;
   SavePlan save_plan;
+  /// Whether a neighbour is on another node. Both must say the same throughout an epoch.
+  std::function<bool(BlockId)> is_remote = [](BlockId) { return false; };
   int tick = 0;
   Spent spent;
   std::function<double()> clock = [] { return 0.0; };  ///< Seconds; for `spent` only.

@@ -48,14 +48,17 @@ Crew::Crew(Host& host, store::Pieces& pieces, JobId job, Epoch epoch, const Setu
       archive_(host, pieces, job, epoch, setup, count_here(setup, host.name()), std::move(changed)),
       last_tick_(host.now()) {
   const auto problem = std::make_shared<const model::Problem>(setup.job.problem);
+  const auto here = std::make_shared<std::set<BlockId>>();
   fault_ = guarded([&] {
     for (std::size_t index = 0; index < problem->blocks.size(); ++index) {
       if (setup.placement.of(index) != host.name()) continue;
+      here->insert(problem->blocks[index].id);
       const auto kept = earlier.find(index);
       auto block =
           kept == earlier.end() ? std::make_shared<sweep::Block>(problem, index) : kept->second;
       block->reset();
       block->desk().clock = [&host] { return seconds(host.now()); };
+      block->desk().is_remote = [here](BlockId id) { return !here->contains(id); };
       members_[index].block = std::move(block);
     }
   });

@@ -1,0 +1,45 @@
+// Lossless coding of a stream of parcels, from each value's own past.
+//
+// Ahead of a front a value grows exponentially, and behind it it decays so. It is therefore
+// extrapolated in logarithms, as a product of ratios, ratios of ratios and so on, and only the
+// distance between the guess's bits and the value's is sent. Both ends run the same IEEE
+// arithmetic; if they ever disagreed, the parcel's tally would show it.
+#pragma once
+
+#include <vector>
+
+#include "base/bytes.hpp"
+
+namespace adhex::halo {
+
+/// One end of one stream. The two ends must see the same parcels in the same order.
+class Predictor {
+ public:
+  /// Starts again with no past.
+  void forget() { seen_ = 0; }
+
+  /// `values` are doubles, as many as last time unless the past was forgotten.
+  Bytes encode(const Bytes& values);
+  /// Throws Unsound unless `coded` holds `count` values.
+  Bytes decode(const Bytes& coded, std::size_t count);
+
+  static constexpr std::size_t group = 8;
+
+  /// The past of `group` values: the last, its ratio to the one before, the ratio of the last two
+  /// ratios, and so on.
+  struct alignas(64) Past {
+    double value[group];
+    double ratio[group];
+    double second[group];
+    float third[group];  ///< Less 1, like `fourth`.
+    float fourth[group];
+  };
+
+ private:
+  int begin(std::size_t count);
+
+  std::vector<Past> past_;
+  int seen_ = 0;
+};
+
+}  // namespace adhex::halo
