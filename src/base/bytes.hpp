@@ -32,7 +32,8 @@ class Bytes {
   template <class T>
   static std::pair<Bytes, T*> allocate(std::size_t count) {
     T* first = std::allocator<T>().allocate(count);
-    const std::shared_ptr<T> owner(first, [count](T* at) { std::allocator<T>().deallocate(at, count); });
+    const std::shared_ptr<T> owner(first,
+                                   [count](T* at) { std::allocator<T>().deallocate(at, count); });
     return {Bytes(owner, first, count * sizeof(T)), first};
   }
 

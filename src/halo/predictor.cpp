@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <array>
 #include <bit>
-#include <span>
 #include <cstring>
+#include <span>
 
 #include "halo/exchange.hpp"
 
@@ -12,21 +12,25 @@ namespace adhex::halo {
 namespace {
 
 constexpr std::size_t group = Predictor::group;
-static const int order = getenv("ORDER") ? atoi(getenv("ORDER")) : 5;
-#ifdef LINEAR
-#define NEUTRAL 0.0
-#define OP +
-#define INVERSE -
-#else
-#define NEUTRAL 1.0
-#define OP *
-#define INVERSE /
-#endif
+constexpr int order = 5;
 /// A wider miss would not fit one unaligned word, and is sent whole.
 constexpr unsigned widest_packed = 56;
 
 using Past = Predictor::Past;
 using Words = std::array<std::uint64_t, group>;
+
+constexpr std::size_t most_bytes = 1 + sizeof(Words);
+/// Eight more bytes at the end let the decoder read whole words.
+constexpr std::size_t padding = sizeof(std::uint64_t);
+
+[[gnu::always_inline]] inline std::uint64_t bits(double value) {
+  return std::bit_cast<std::uint64_t>(value);
+}
+
+[[gnu::always_inline]] inline void fetch_ahead(const Past& past) {
+  const auto* ahead = static_cast<const char*>(static_cast<const void*>(&past + 32));
+  for (std::size_t line = 0; line < sizeof past; line += 64) __builtin_prefetch(ahead + line, 1, 2);
+}
 
 /// One value's past, a step on.
 struct Guess {
@@ -37,98 +41,138 @@ struct Guess {
   double value;
 
   [[gnu::always_inline]] Guess(const Past& past, std::size_t i)
-      : fourth(NEUTRAL + double{past.fourth[i]}),
-        third(fourth OP (NEUTRAL + double{past.third[i]})),
-        second(third OP past.second[i]),
-        ratio(second OP past.ratio[i]),
-        value(ratio OP past.value[i]) {}
+      : fourth(1 + double{past.fourth[i]}),
+        third(fourth * (1 + double{past.third[i]})),
+        second(third * past.second[i]),
+        ratio(second * past.ratio[i]),
+        value(ratio * past.value[i]) {}
 
   /// Corrects each term that `seen` earlier values determine. A wild miss starts the value anew.
   [[gnu::always_inline]] void learn(double truth, double seen, Past& past, std::size_t i) const {
-    const double miss = truth INVERSE value;
-    const double depth = NEUTRAL == 0 || ((miss > 0x1p-40) & (miss < 0x1p40)) ? seen : 0;
+    const double miss = truth / value;
+    const double depth = miss > 0x1p-40 && miss < 0x1p40 ? seen : 0;
     past.value[i] = truth;
-    past.ratio[i] = depth < 1 ? NEUTRAL : ratio OP miss;
-    past.second[i] = depth < 2 ? NEUTRAL : second OP miss;
-    past.third[i] = static_cast<float>(depth < 3 ? 0 : (third OP miss) - NEUTRAL);
-    past.fourth[i] = static_cast<float>(depth < 4 ? 0 : (fourth OP miss) - NEUTRAL);
+    past.ratio[i] = depth < 1 ? 1 : ratio * miss;
+    past.second[i] = depth < 2 ? 1 : second * miss;
+    past.third[i] = static_cast<float>(depth < 3 ? 0 : third * miss - 1);
+    past.fourth[i] = static_cast<float>(depth < 4 ? 0 : fourth * miss - 1);
   }
 };
 
 /// A group is one byte with a width, then eight misses of that many bits.
 [[gnu::always_inline]] inline char* pack(const Words& misses, char* out) {
   std::uint64_t any = 0;
-  for (std::size_t i = 0; i < group; ++i) any |= misses[i];
-  const unsigned needed = std::bit_width(any);
-  const unsigned width = needed > widest_packed ? 64 : needed;
+  for (const std::uint64_t miss : misses) any |= miss;
+  const unsigned width = std::bit_width(any);
+  if (width > widest_packed) {
+    *out = 64;
+    std::memcpy(out + 1, misses.data(), sizeof misses);
+    return out + most_bytes;
+  }
   *out++ = static_cast<char>(width);
   if (width == 0) return out;
   std::uint64_t pending = 0;
-  for (unsigned i = 0, bit = 0; i < group; ++i, bit += width) {
+#pragma GCC unroll 8
+  for (unsigned i = 0; i < group; ++i) {
+    const unsigned bit = i * width;
     pending |= misses[i] << bit % 8;
     std::memcpy(out + bit / 8, &pending, sizeof pending);
-    pending = width == 64 ? 0 : pending >> ((bit % 8 + width) & ~7U);
+    pending >>= (bit % 8 + width) & ~7U;
   }
   return out + width;
 }
 
-[[gnu::always_inline]] inline const char* unpack(const char* in, Words& misses) {
+/// Null if the group does not end by `end`.
+[[gnu::always_inline]] inline const char* unpack(const char* in, const char* end, Words& misses) {
   const unsigned width = static_cast<unsigned char>(*in++);
+  if (width > 64 || width > end - in) return nullptr;
   const std::uint64_t mask = width == 64 ? ~0ULL : (1ULL << width) - 1;
-  for (unsigned i = 0, bit = 0; i < group; ++i, bit += width) {
+#pragma GCC unroll 8
+  for (unsigned i = 0; i < group; ++i) {
     std::uint64_t word = 0;
-    std::memcpy(&word, in + bit / 8, sizeof word);
-    misses[i] = word >> bit % 8 & mask;
+    std::memcpy(&word, in + i * width / 8, sizeof word);
+    misses[i] = word >> i * width % 8 & mask;
   }
   return in + width;
 }
 
-constexpr std::size_t most_bytes = 1 + sizeof(Words);
+// The arithmetic and the bits are done in turn for a batch of groups, since a vector that is loaded
+// just after its lanes were stored one by one stalls the processor.
+constexpr std::size_t batch = 32;
 
-[[gnu::target_clones("avx512f", "avx2", "default")]] char* encode_groups(
-    const char* values, std::size_t count, std::span<Predictor::Past> pasts, int seen, char* out) {
-  for (Predictor::Past& past : pasts) {
-    __builtin_prefetch(&past + 4);
-    std::array<double, group> truth{};
-    if (count >= group) {
-      std::memcpy(&truth, values, sizeof truth);
-    } else {
-      std::memcpy(&truth, values, count * sizeof(double));
-    }
-    Words misses;
+struct Encoding {
+  const char* values;
+  std::size_t count;
+  char* out;
+
+  [[gnu::always_inline]] void run(std::span<Past> pasts, double seen) {
+    std::array<double, batch * group> truth;
+    std::array<Words, batch> misses;
+    const std::size_t taken = std::min(count, pasts.size() * group);
+    std::fill_n(&truth[(pasts.size() - 1) * group], group, 0);
+    std::memcpy(truth.data(), values, taken * sizeof(double));
+    values += taken * sizeof(double);
+    count -= taken;
+    for (std::size_t g = 0; g < pasts.size(); ++g) {
+      fetch_ahead(pasts[g]);
 #pragma omp simd
-    for (std::size_t i = 0; i < group; ++i) {
-      const Guess guess(past, i);
-      const auto distance = __builtin_bit_cast(std::uint64_t, truth[i]) - __builtin_bit_cast(std::uint64_t, guess.value);
-      misses[i] = distance << 1 ^ -(distance >> 63);
-      guess.learn(truth[i], seen, past, i);
+      for (std::size_t i = 0; i < group; ++i) {
+        const Guess guess(pasts[g], i);
+        const std::uint64_t distance = bits(truth[g * group + i]) - bits(guess.value);
+        misses[g][i] = distance << 1 ^ -(distance >> 63);
+        guess.learn(truth[g * group + i], seen, pasts[g], i);
+      }
     }
-    out = pack(misses, out);
-    values += sizeof truth;
-    count -= group;
+    for (std::size_t g = 0; g < pasts.size(); ++g) out = pack(misses[g], out);
   }
-  return out;
+};
+
+struct Decoding {
+  const char* in;
+  const char* end;
+  double* values;
+
+  [[gnu::always_inline]] void run(std::span<Past> pasts, double seen) {
+    std::array<Words, batch> misses;
+    for (std::size_t g = 0; g < pasts.size() && in != nullptr; ++g) in = unpack(in, end, misses[g]);
+    for (std::size_t g = 0; g < pasts.size() && in != nullptr; ++g, values += group) {
+      fetch_ahead(pasts[g]);
+#pragma omp simd
+      for (std::size_t i = 0; i < group; ++i) {
+        const Guess guess(pasts[g], i);
+        const std::uint64_t distance = misses[g][i] >> 1 ^ -(misses[g][i] & 1);
+        values[i] = std::bit_cast<double>(bits(guess.value) + distance);
+        guess.learn(values[i], seen, pasts[g], i);
+      }
+    }
+  }
+};
+
+template <class Coding>
+[[gnu::always_inline]] inline Coding run(Coding coding, std::span<Past> pasts, double seen) {
+  for (std::size_t first = 0; first < pasts.size(); first += batch) {
+    coding.run(pasts.subspan(first, std::min(batch, pasts.size() - first)), seen);
+  }
+  return coding;
 }
 
-[[gnu::target_clones("avx512f", "avx2", "default")]] bool decode_groups(
-    std::string_view coded, std::span<Predictor::Past> pasts, int seen, double* values) {
-  const char* in = coded.data();
-  const char* end = in + coded.size() - sizeof(std::uint64_t);
-  for (Predictor::Past& past : pasts) {
-    __builtin_prefetch(&past + 4);
-    if (in >= end || static_cast<unsigned char>(*in) > std::min<std::ptrdiff_t>(64, end - in - 1)) return false;
-    Words misses;
-    in = unpack(in, misses);
-#pragma omp simd
-    for (std::size_t i = 0; i < group; ++i) {
-      const Guess guess(past, i);
-      const std::uint64_t distance = misses[i] >> 1 ^ -(misses[i] & 1);
-      values[i] = __builtin_bit_cast(double, __builtin_bit_cast(std::uint64_t, guess.value) + distance);
-      guess.learn(values[i], seen, past, i);
-    }
-    values += group;
-  }
-  return in == end;
+template <class Coding>
+[[gnu::target("avx512f,avx512dq,avx512vl,bmi2,prefer-vector-width=512")]] Coding run_avx512(
+    Coding coding, std::span<Past> pasts, double seen) {
+  return run(coding, pasts, seen);
+}
+
+template <class Coding>
+[[gnu::target("avx2,bmi2")]] Coding run_avx2(Coding coding, std::span<Past> pasts, double seen) {
+  return run(coding, pasts, seen);
+}
+
+template <class Coding>
+Coding run_widest(Coding coding, std::span<Past> pasts, double seen) {
+  if (__builtin_cpu_supports("avx512vl")) return run_avx512(coding, pasts, seen);
+  if (__builtin_cpu_supports("avx2") && __builtin_cpu_supports("bmi2"))
+    return run_avx2(coding, pasts, seen);
+  return run(coding, pasts, seen);
 }
 
 }  // namespace
@@ -145,17 +189,18 @@ int Predictor::begin(std::size_t count) {
 Bytes Predictor::encode(const Bytes& values) {
   const std::size_t count = values.size() / sizeof(double);
   const int seen = begin(count);
-  auto [bytes, first] = Bytes::allocate<char>(past_.size() * most_bytes + sizeof(std::uint64_t));
-  char* end = encode_groups(values.data(), count, past_, seen, first);
-  // Eight more bytes let the decoder read whole words.
-  std::fill_n(end, sizeof(std::uint64_t), 0);
-  return bytes.slice(0, end - first + sizeof(std::uint64_t));
+  auto [bytes, first] = Bytes::allocate<char>(past_.size() * most_bytes + padding);
+  char* end = run_widest(Encoding{values.data(), count, first}, past_, seen).out;
+  std::fill_n(end, padding, 0);
+  return bytes.slice(0, end - first + padding);
 }
 
 Bytes Predictor::decode(const Bytes& coded, std::size_t count) {
   const int seen = begin(count);
   auto [bytes, first] = Bytes::allocate<double>(past_.size() * group);
-  if (coded.size() < sizeof(std::uint64_t) || !decode_groups(coded.view(), past_, seen, first)) {
+  const char* end = coded.data() + std::max(coded.size(), padding) - padding;
+  if (coded.size() < padding ||
+      run_widest(Decoding{coded.data(), end, first}, past_, seen).in != end) {
     throw Unsound("a contribution could not be decoded");
   }
   return bytes.slice(0, count * sizeof(double));

@@ -5,7 +5,6 @@ namespace adhex::halo {
 void Streams::begin(const Occasion& occasion) {
   track_ = nullptr;
   if (occasion.pass == Pass::field || occasion.pass == Pass::field_gradient) return;
-  if (getenv("RAW")) return;
   const bool reverse = occasion.pass == Pass::reverse;
   track_ = &tracks_[reverse ? 1 : 0];
   const auto last = std::exchange(track_->last, occasion);

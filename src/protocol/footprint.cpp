@@ -41,7 +41,7 @@ Footprint footprint(const Job& job, const model::BlockInfo& block) {
   const std::uint64_t geometry =
       problem.partition().box(block.id).size() * 2 + owned / 2 + 3 * ghosts;
   // Two exchanges' parcels each way, and each way's history for predicting them.
-  const std::uint64_t parcels = 12 * ghosts * equation.info().states.size();
+  const std::uint64_t parcels = 16 * ghosts * equation.info().states.size();
   const std::uint64_t registers = owned * (inputs + outputs + kept + 1);
   Footprint print{.fixed = kernel.forward + geometry + parcels + registers + samples};
   // A save is held until it is written, and so is a neighbour's that arrives here.

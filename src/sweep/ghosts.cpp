@@ -29,7 +29,8 @@ Ghosts::Ghosts(const model::Problem& problem, BlockId block, const Cells& cells,
       of_vectors_(
           problem.partition(), block, cells, 0,
           [&](Index cell) { return cells.padded_index(cell); }, has_cells(problem)),
- round_steps_(problem.round_steps), streams_(round_steps_) {}
+      round_steps_(problem.round_steps),
+      streams_(round_steps_) {}
 
 void Ghosts::reset() {
   streams_ = halo::Streams(round_steps_);

@@ -65,7 +65,7 @@ const std::vector<Fault> faults{
     {"altered", false,
      [](Parcels& message, auto&) {
        std::string bytes(message[0].values.view());
-       bytes.back() ^= 1;
+       bytes[1] ^= 1;
        message[0].values = Bytes::copy(bytes);
      }},
     {"stale", false,
