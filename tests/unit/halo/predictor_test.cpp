@@ -34,7 +34,8 @@ TEST(Predictor, AGrowingFootTakesFewBits) {
     for (int i = 0; i < 800; ++i) values[i] = std::exp(-(900.0 + i) / (20 + 0.1 * round));
     coded = sender.encode(Bytes::adopt(values));
   }
-  EXPECT_LT(coded.size(), 800 * 3);
+  // The exponent's fifth difference is about 2e-8, which is 27 bits of a double.
+  EXPECT_LT(coded.size(), 800 * 4);
 }
 
 TEST(Predictor, RefusesEveryCutOffParcel) {
