@@ -124,6 +124,7 @@ void Agent::step_down(std::uint64_t term, const std::string& obstacle) {
     if (!leader_ || leader_->term() != term) return;
     spdlog::warn("{} leads no more {}", host_.name(), obstacle);
     leader_.reset();
+    applicant_.resign();
     gateway_.set_obstacle(obstacle);
     election_.stand(obstacle.empty() ? Duration{} : 10 * settings_.silence);
   }));

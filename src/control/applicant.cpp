@@ -22,6 +22,7 @@ Applicant::Applicant(Host& host, const NodeSettings& settings, const Records& re
 void Applicant::hear_of(const LeaderId& leader) {
   if (leader.term <= leader_.term) return;
   leader_ = leader;
+  resigned_ = false;
   leader_heard_ = host_.now();
   host_.learn_address(leader.name, leader.address);
   joining_.restart(host_.now());
@@ -74,7 +75,7 @@ void Applicant::tick() {
     join_again();
   }
   const bool unanswered = leader_.term == 0 || host_.now() - leader_heard_ > settings_.silence;
-  if (unanswered && (outside || relay_.orphaned())) seek();
+  if (unanswered && (outside || resigned_ || relay_.orphaned())) seek();
   host_.after(pause_, lifetime_.bind([this] { tick(); }));
   pause_ = std::min<Duration>(pause_ + pause_ / 2, 250ms);
 }

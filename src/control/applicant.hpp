@@ -21,6 +21,8 @@ class Applicant {
   std::uint64_t incarnation() const { return incarnation_; }
 
   void hear_of(const LeaderId& leader);
+  /// This node leads no more. As the root of its tree it would never miss a parent, so it seeks.
+  void resign() { resigned_ = leader_.name == host_.name(); }
   void receive(const NodeName& from, const Seek& seek);
   void receive(const NodeName& from, const Challenge& challenge);
 
@@ -41,6 +43,7 @@ class Applicant {
   std::uint64_t incarnation_;
   LeaderId leader_;
   Duration leader_heard_{};
+  bool resigned_ = false;
   Offer offered_;
   Duration offered_at_{};
   Duration pause_ = 5ms;

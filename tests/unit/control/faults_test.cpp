@@ -105,6 +105,17 @@ TEST_F(Faults, ALeaderThatLostTheRecordsConfirmsNothingAndDeniesNothing) {
   EXPECT_EQ(ask_once(old, alice, jobs::Status{taken}).value().summary.user, "alice");
 }
 
+TEST_F(Faults, ALeaderThatWasCutOffUntilItWasNoKeeperRejoins) {
+  const NodeName old = leader();
+  world.network.mute = world.network.deaf = {old};
+  world.run_for(20s);
+  std::erase(records.keepers, old);
+  world.run_for(1s);
+  world.network.mute = world.network.deaf = {};
+  world.run_for(3s);
+  EXPECT_EQ(state_of(old), Member::State::up);
+}
+
 TEST_F(Faults, APausedLeaderWakesToFollow) {
   const NodeName old = leader();
   world.host(old).pause();
