@@ -122,7 +122,8 @@ void Agent::lead(const LeaderId& self, const NodeName& previous) {
 void Agent::step_down(std::uint64_t term, const std::string& obstacle) {
   host_.after({}, lifetime_.bind([this, term, obstacle] {
     if (!leader_ || leader_->term() != term) return;
-    spdlog::warn("{} leads no more {}", host_.name(), obstacle);
+    spdlog::warn("{} leads no more: {}", host_.name(),
+                 obstacle.empty() ? "it lost the claim, or the records" : obstacle);
     leader_.reset();
     applicant_.resign();
     gateway_.set_obstacle(obstacle);

@@ -174,7 +174,8 @@ void JobBook::drop(JobId id, JobState state, const std::string& reason) {
 
 void JobBook::end(JobRecord& record, JobState state, std::optional<Record> result) {
   const JobId id = record.summary.id;
-  spdlog::info("job {} is {} {}", id, name_of(state), record.summary.reason);
+  spdlog::info("job {} is {}{}{}", id, name_of(state), record.summary.reason.empty() ? "" : ": ",
+               record.summary.reason);
   record.summary.state = state;
   record.epoch = live_.at(id).run.epoch;
   record.position = live_.at(id).standing.position;

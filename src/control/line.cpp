@@ -24,6 +24,7 @@ std::vector<JobId> waiting_line(const JobBook& book, const Occupancy& occupancy)
   }
   std::ranges::sort(turns);
   std::vector<JobId> line;
+  line.reserve(turns.size());
   for (const auto& [holding, id] : turns) line.push_back(id);
   return line;
 }

@@ -90,7 +90,7 @@ void Mover::look_at(LiveJob& live, const Occupancy& occupancy) {
 std::string Mover::cause_of(const LiveJob& live, const Plan& plan) const {
   const auto pace = [this](const NodeName& node) { return roster_.pace(*roster_.find(node)); };
   const NodeName& slowest = *std::ranges::min_element(live.run.placement.nodes, {}, pace);
-  if (pace(slowest) < Roster::slow) {
+  if (pace(slowest) < Roster::slow && plan.weights.size() <= live.run.shares.size()) {
     return fmt::format("{} runs at {:.0f}% of its speed", slowest, 100 * pace(slowest));
   }
   return fmt::format("it runs faster on {} nodes as they are now", plan.placement.nodes.size());

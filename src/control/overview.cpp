@@ -1,7 +1,6 @@
 #include "control/overview.hpp"
 
 #include <algorithm>
-#include <ranges>
 
 #include "control/queues.hpp"
 #include "protocol/limits.hpp"
@@ -96,7 +95,8 @@ ClusterStatus Overview::cluster(const User& user) const {
   }
   const std::map<JobId, Forecast> forecasts = forecast(book_, occupancy);
   std::size_t released = 0;
-  for (const auto& [id, record] : std::views::reverse(book_.kept())) {
+  for (auto at = book_.kept().rbegin(); at != book_.kept().rend(); ++at) {
+    const JobRecord& record = at->second;
     if (!may_use(user, record.summary.queue)) continue;
     if (book_.released(record.summary) && ++released > released_jobs_shown) continue;
     status.jobs.push_back(job(record, forecasts));

@@ -5,7 +5,6 @@
 #include <map>
 #include <numeric>
 #include <queue>
-#include <ranges>
 #include <span>
 #include <tuple>
 
@@ -181,8 +180,9 @@ Deal on_fewest(const Deal& start, std::size_t nodes) {
   const auto too_slow = [&](std::size_t count) { return start.greedy(count).seconds() > goal; };
   // One node pays nothing for exchanges, so it may be quicker than two.
   if (!too_slow(1)) return start.greedy(1);
-  return start.greedy(
-      *std::ranges::partition_point(std::views::iota(std::size_t{1}, nodes + 1), too_slow));
+  std::vector<std::size_t> counts(nodes);
+  std::iota(counts.begin(), counts.end(), 1);
+  return start.greedy(*std::partition_point(counts.begin(), counts.end() - 1, too_slow));
 }
 
 /// The job's own nodes come first, and then the quickest.

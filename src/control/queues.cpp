@@ -1,7 +1,6 @@
 #include "control/queues.hpp"
 
 #include <algorithm>
-#include <ranges>
 
 #include "protocol/limits.hpp"
 
@@ -9,9 +8,9 @@ namespace adhex::control {
 
 bool may_use(const User& user, std::string_view queue) {
   const std::string_view owners = queue.substr(0, queue.find('/'));
-  const auto is_user = [&](const auto& owner) { return std::ranges::equal(owner, user.name); };
-  return user.is_operator || owners == "shared" ||
-         std::ranges::any_of(std::views::split(owners, '+'), is_user);
+  const bool is_owner =
+      fmt::format("+{}+", owners).find('+' + user.name + '+') != std::string::npos;
+  return user.is_operator || owners == "shared" || is_owner;
 }
 
 std::string resolve_queue(const User& user, const std::string& asked) {

@@ -12,6 +12,7 @@ using ::testing::Each;
 
 std::vector<Candidate> equal_nodes(int count, double threads = 1) {
   std::vector<Candidate> nodes;
+  nodes.reserve(count);
   for (int node = 0; node < count; ++node) {
     nodes.push_back({"n" + std::to_string(node), threads, 1, std::uint64_t{1} << 50});
   }

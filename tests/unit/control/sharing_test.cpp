@@ -5,9 +5,7 @@
 namespace adhex::control {
 namespace {
 
-using ::testing::Contains;
 using ::testing::HasSubstr;
-using ::testing::Not;
 
 const Job small_job = job_taking(0.5, {1, 1, 1});
 
