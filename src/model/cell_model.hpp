@@ -54,9 +54,9 @@ struct CellParameter {
   std::string_view meaning;
 };
 
-/// A gate's exact step towards `limit` with time constant `tau`, both held for the step.
-ADHEX_INLINE auto rush_larsen(const auto& gate, const auto& limit, const auto& tau, double dt) {
-  return fma(gate - limit, exp(-dt / tau), limit);
+/// A gate's exact step towards `limit` at `rate`, in 1/ms. Both are held for the step.
+ADHEX_INLINE auto rush_larsen(const auto& gate, const auto& limit, const auto& rate, double dt) {
+  return fma(gate - limit, exp(-dt * rate), limit);
 }
 
 template <class Model>

@@ -7,10 +7,14 @@ namespace adhex::model {
 
 // Each is made by ADHEX_CELL_MODEL in cell_models/.
 CompiledCell compiled_MitchellSchaeffer();
+CompiledCell compiled_AlievPanfilov();
+CompiledCell compiled_TenTusscher();
 
 std::vector<const Equation*> equations() {
   static const Monodomain mitchell_schaeffer(compiled_MitchellSchaeffer());
-  return {&mitchell_schaeffer};
+  static const Monodomain aliev_panfilov(compiled_AlievPanfilov());
+  static const Monodomain ten_tusscher(compiled_TenTusscher());
+  return {&mitchell_schaeffer, &aliev_panfilov, &ten_tusscher};
 }
 
 const Equation* find_equation(std::string_view name) {

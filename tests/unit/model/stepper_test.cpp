@@ -6,6 +6,7 @@
 #include <cstdlib>
 
 #include "base/error.hpp"
+#include "model/reference.hpp"
 #include "model/tissue.hpp"
 #include "model/vectors.hpp"
 #include "unit/model/stepped_blocks.hpp"
@@ -111,6 +112,34 @@ TEST_P(EachModel, TangentAgreesWithCentralDifferences) {
     const double scale = std::max(-std::ranges::min(above), std::ranges::max(above));
     for (std::size_t i = 0; i < tangent.size(); ++i) {
       ASSERT_NEAR(tangent[i], (above[i] - below[i]) / (2 * distance), 1e-6 * scale);
+    }
+  });
+}
+
+// The reference runs the cell model on doubles.
+TEST_P(EachModel, ActivationHasTheBitsOfTheReference) {
+  for_each_case(16, [](TissueCase& given) {
+    const Samples samples = SteppedBlocks(given).forward();
+    const Grid& grid = given.problem.grid;
+    given.problem.block_counts = {1, 1, 1};
+    const int k = given.problem.round_steps;
+    ReferenceInputs inputs{{mask_name, Cells::pack_mask(grid, grid.box(), k, given.tissue)}};
+    const Cells cells(grid, grid.box(), k, inputs.at(mask_name));
+    for (const auto& field : given.fields) {
+      Values owned;
+      cells.for_each(grid.box(), [&](Index cell, std::size_t) {
+        owned.push_back(field.second[grid.global_index(cell)]);
+      });
+      inputs[field.first] = Bytes::adopt(std::move(owned));
+    }
+    const Values times =
+        run_reference(given.problem, inputs, ReferencePass::forward).outputs.at(activation_name(0));
+    EXPECT_EQ(std::ranges::count_if(times, [](double t) { return !std::isnan(t); }),
+              samples.size());
+    const double threshold = given.value(threshold_parameter, {});
+    for (const auto& [cell, s] : samples) {
+      ASSERT_EQ(times[cells.owned_index(grid.box().cell(cell))],
+                given.problem.dt * (s.step + (threshold - s.before) / (s.after - s.before)));
     }
   });
 }

@@ -1,0 +1,59 @@
+#include <gtest/gtest.h>
+
+#include <cmath>
+
+#include "base/hash.hpp"
+#include "model/cell_model.hpp"
+
+namespace adhex::model {
+namespace {
+
+/// Uses every operation, with each input on each side.
+auto everything(const auto& x, const auto& y) {
+  const auto smooth = exp(x) * log(y) / tanh(x + y) - sqrt(y) * pow(x, y) + pow(2.0, x) / y;
+  const auto kinked = where(x < y, fma(x, y, -x), 1 / y) + clamp(x - y, -0.3, 0.3) * pow(y, 1.5);
+  return rush_larsen(smooth, kinked, x, 0.1);
+}
+
+TEST(Dual, DerivativesAgreeWithCentralDifferencesAndValuesKeepTheirBits) {
+  constexpr double h = 1e-6;
+  for (std::uint64_t i = 0; i < 200; ++i) {
+    const double x = 1.1 + seeded_uniform(1, i);
+    const double y = 1.1 + seeded_uniform(2, i);
+    const auto z = everything(input<0>(x), input<5>(y));
+    EXPECT_EQ(z.value, everything(x, y));
+    EXPECT_NEAR((derivative<0, double>(z)), (everything(x + h, y) - everything(x - h, y)) / (2 * h),
+                1e-6);
+    EXPECT_NEAR((derivative<5, double>(z)), (everything(x, y + h) - everything(x, y - h)) / (2 * h),
+                1e-6);
+    static_assert(sizeof(z) == 3 * sizeof(double), "only the two inputs take room");
+  }
+}
+
+TEST(Dual, ABranchThatIsNotTakenLeavesNoTrace) {
+  const auto x = input<0>(0.0);
+  const auto y = where(x < 1.0, 2 * x, log(x) / x);
+  EXPECT_EQ(y.value, 0);
+  EXPECT_EQ((derivative<0, double>(y)), 2);
+}
+
+TEST(Math, LanesHaveTheBitsOfDoubles) {
+  for (std::uint64_t i = 0; i < 2000; ++i) {
+    const double x = 1.1 + seeded_uniform(1, i);
+    const double y = 1.1 + seeded_uniform(2, i);
+    EXPECT_EQ(everything(widen<Lanes>(x), widen<Lanes>(y))[lane_count - 1], everything(x, y));
+  }
+}
+
+TEST(Math, AgreesWithTheCLibrary) {
+  for (std::uint64_t i = 0; i < 2000; ++i) {
+    const double x = 30 * seeded_uniform(3, i);
+    EXPECT_DOUBLE_EQ(exp(x), std::exp(x));
+    EXPECT_DOUBLE_EQ(tanh(x), std::tanh(x));
+    EXPECT_DOUBLE_EQ(log(x * x), std::log(x * x));
+    EXPECT_DOUBLE_EQ(pow(x * x, x), std::pow(x * x, x));
+  }
+}
+
+}  // namespace
+}  // namespace adhex::model
