@@ -21,7 +21,7 @@ class _Function:
 
     def __init__(self, job: JobLike, parameters: Sequence[str], cluster: Cluster | None) -> None:
         self.parameters = (parameters,) if isinstance(parameters, str) else tuple(parameters)
-        self._job = as_job(job).replace(kind="forward", fit=None, gradient=None)
+        self._job = as_job(job).replace(kind="forward", fit=None, differentiate=None)
         self._size = self._job.check()
         self.grid_shape: tuple[int, ...] = tuple(self._size["shape"])
         self._cluster = Cluster() if cluster is None else cluster
@@ -34,7 +34,7 @@ class _Function:
         return self._cluster.run(job, queue=self._queue)
 
     def _differentiate(self, fields: Sequence[ArrayLike], **changes: Any) -> tuple[float, Array]:
-        result = self._evaluate(fields, kind="gradient", gradient=self.parameters, **changes)
+        result = self._evaluate(fields, kind="gradient", differentiate=self.parameters, **changes)
         return result.loss, np.stack([result.gradient(name) for name in self.parameters])
 
 

@@ -8,12 +8,6 @@
 namespace adhex::client {
 namespace {
 
-template <class Enum, std::size_t count>
-std::string_view pick(const std::array<const char*, count>& names, Enum value) {
-  const auto index = static_cast<std::size_t>(value);
-  return index < count ? names.at(index) : "unknown";
-}
-
 template <class T>
 Json or_null(const std::optional<T>& value) {
   return value ? Json(*value) : Json();
@@ -90,16 +84,8 @@ Json standing_json(const Standing& standing, JobKind kind) {
 
 }  // namespace
 
-std::string_view name_of(JobKind kind) {
-  return pick(std::array{"forward", "gradient", "fit", "verify"}, kind);
-}
-
-std::string_view name_of(Phase phase) {
-  return pick(std::array{"loading", "forward", "reverse", "finishing"}, phase);
-}
-
 std::string_view name_of(Member::State state) {
-  return pick(std::array{"up", "draining", "down", "left"}, state);
+  return std::array{"up", "draining", "down", "left"}.at(static_cast<std::size_t>(state));
 }
 
 Json to_json(const Accepted& accepted) {

@@ -12,8 +12,7 @@ namespace adhex::client {
 
 using Json = nlohmann::ordered_json;
 
-std::string_view name_of(JobKind kind);
-std::string_view name_of(Phase phase);
+using formats::name_of;
 std::string_view name_of(Member::State state);
 
 Json to_json(const Accepted& accepted);

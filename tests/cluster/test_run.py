@@ -123,6 +123,15 @@ def test_an_ended_run_leaves_nothing_behind(
     assert sorted(path.name for path in tmp_path.iterdir()) == ["job", "scratch"]
 
 
+def test_a_run_outlives_a_lost_node(tmp_path: Path) -> None:
+    process, nodes = start_endless_run(tmp_path, nodes=3)
+    os.kill(nodes[0], signal.SIGKILL)
+    assert process.stderr is not None
+    assert any(line.startswith("recovery at forward step") for line in process.stderr)
+    process.terminate()
+    finish(process, 1)
+
+
 @pytest.mark.parametrize(("nodes", "lost"), [(1, 1), (2, 1), (3, 3)])
 def test_a_run_that_has_lost_too_many_nodes_is_refused(
     tmp_path: Path, nodes: int, lost: int
