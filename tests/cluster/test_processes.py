@@ -7,7 +7,7 @@ import tomllib
 from pathlib import Path
 
 import pytest
-from harness import LastingCluster, adhex, adhex_json, start, wait_until, write_job
+from harness import LastingCluster, adhex, adhex_json, finish, start, wait_until, write_job
 
 
 def processes_naming(folder: Path) -> list[int]:
@@ -71,6 +71,19 @@ def test_a_data_folder_serves_one_node_only(cluster: LastingCluster) -> None:
     assert "is using" in cluster.run("node", "--name", "n1", "--data", data, code=1).stderr
     adhex("cluster", "down", "--dir", cluster.folder)
     assert "node n0" in cluster.run("node", "--name", "n1", "--data", data, code=2).stderr
+
+
+def test_an_unlisted_node_joins_by_its_address(cluster: LastingCluster, tmp_path: Path) -> None:
+    node = ["node", "--cluster", cluster.file, "--name", "extra", "--data", tmp_path / "extra"]
+    assert "--address" in adhex(*node, code=2).stderr
+    # Another loopback address, so that the ports of a running node are known to be free on it.
+    taken = tomllib.loads(cluster.file.read_text())["nodes"][0]["address"]
+    extra = start(*node, "--threads", 1, "--address", taken.replace("127.0.0.1", "127.0.0.2"))
+    try:
+        wait_until(lambda: "extra" in cluster.run("status").stdout)
+    finally:
+        extra.terminate()
+        finish(extra)
 
 
 def test_init_names_nodes_after_hosts_and_never_overwrites(tmp_path: Path) -> None:
