@@ -36,8 +36,9 @@ struct Array {
   double slope = 1;              ///< A value is slope * stored + intercept.
   double intercept = 0;
   bool electrodes = false;  ///< Whether a header says that the rows are x, y, z, time and weight.
-  ArrayPtr trimmed;         ///< A table without its empty rows and columns, if it has any.
-  std::string note;         ///< What its user should know about how it was read.
+  bool unknown_headings = false;  ///< Whether a table's columns have names that mean nothing here.
+  ArrayPtr trimmed;               ///< A table without its empty rows and columns, if it has any.
+  std::string note;               ///< What its user should know about how it was read.
 };
 
 /// Copies nothing. A dtype that is neither real nor boolean is bad input.

@@ -5,13 +5,17 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <atomic>
 #include <cerrno>
+#include <map>
+#include <mutex>
 #include <system_error>
 
 namespace adhex::formats {
 namespace {
 
 constexpr std::uint64_t largest_scratch_in_memory = std::uint64_t{64} << 20;
+constexpr std::uint64_t traffic_between_releases = std::uint64_t{256} << 20;
 
 std::string describe(int error) { return std::generic_category().message(error); }
 
@@ -29,11 +33,40 @@ class Descriptor {
   int number_;
 };
 
+class Mappings {
+ public:
+  /// Never destroyed, since a mapping may outlive main().
+  static Mappings& all() {
+    static auto* mappings = new Mappings;
+    return *mappings;
+  }
+  void add(char* start, std::uint64_t size) {
+    const std::lock_guard lock(mutex_);
+    sizes_[start] = size;
+  }
+  void unmap(char* start) {
+    const std::lock_guard lock(mutex_);
+    ::munmap(start, sizes_.extract(start).mapped());
+  }
+  void note_traffic(std::uint64_t bytes) {
+    const std::uint64_t before = traffic_.fetch_add(bytes);
+    if (before / traffic_between_releases == (before + bytes) / traffic_between_releases) return;
+    const std::lock_guard lock(mutex_);
+    for (const auto& [start, size] : sizes_) ::madvise(start, size, MADV_DONTNEED);
+  }
+
+ private:
+  std::atomic<std::uint64_t> traffic_ = 0;
+  std::mutex mutex_;
+  std::map<char*, std::uint64_t> sizes_;
+};
+
 std::shared_ptr<char> map(const Descriptor& file, std::uint64_t size, int protection) {
   if (size == 0) return nullptr;
   void* data = ::mmap(nullptr, size, protection, MAP_SHARED, file.number(), 0);
   if (data == MAP_FAILED) fail("cannot map a file of {} bytes: {}", size, describe(errno));
-  return {static_cast<char*>(data), [size](char* start) { ::munmap(start, size); }};
+  Mappings::all().add(static_cast<char*>(data), size);
+  return {static_cast<char*>(data), [](char* start) { Mappings::all().unmap(start); }};
 }
 
 Writable reserve(const Descriptor& file, const std::string& name, std::uint64_t size) {
@@ -71,6 +104,8 @@ Writable make_scratch(std::uint64_t size) {
   if (file.number() >= 0) ::unlink(name.c_str());
   return reserve(file, name + " (TMPDIR names the folder for unpacked arrays)", size);
 }
+
+void note_traffic(std::uint64_t bytes) { Mappings::all().note_traffic(bytes); }
 
 void sync_to_disk(const std::filesystem::path& path) {
   const Descriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));

@@ -89,6 +89,8 @@ def test_a_map_is_read_as_numpy_reads_it(tmp_path: Path) -> None:
         (ELECTRODES.replace("lat", "lat,time"), "two columns of lat"),
         (ELECTRODES.replace("1.25,0.5,0,3\n", "1.25,0."), "line 5 is cut off"),
         (ELECTRODES.replace("1,0.75", ",0.75"), "electrode 2 has a time but no position"),
+        (ELECTRODES.replace("x,y,z,lat", "when,a,b,c"), "which column is which"),
+        (ELECTRODES.replace("x,y,z,lat", "0,1,2,3"), "may number the columns"),
         (MAP.replace("1.5,", "1.5x,"), 'line 1, column 1: "1.5x"'),
         (MAP.replace("3,3.5,4", "3,3.5"), "line 4 has 2 cells"),
         (MAP + "1,2,3\n", "(7, 3), but the grid needs (6, 3, 1)"),

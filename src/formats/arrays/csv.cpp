@@ -1,4 +1,6 @@
 // A table is a list of electrodes if its header names their columns, and otherwise a matrix.
+#include <fmt/ranges.h>
+
 #include <algorithm>
 #include <cmath>
 #include <map>
@@ -97,6 +99,13 @@ Columns electrode_columns(const Row& row) {
   return {found.begin(), found.end()};
 }
 
+std::string note_on_unused(Row header, const Columns& columns) {
+  for (const auto& column : columns) header.cells[column.second.place].clear();
+  std::erase(header.cells, std::string());
+  if (header.cells.empty()) return {};
+  return "columns not used: " + excerpt(fmt::to_string(fmt::join(header.cells, ", ")), 200);
+}
+
 Array electrodes(const Row& header, const Columns& columns, std::span<const Row> rows) {
   NumberReader numbers;
   std::vector<double> values;
@@ -113,21 +122,21 @@ Array electrodes(const Row& header, const Columns& columns, std::span<const Row>
   }
   Array array = matrix(std::move(values), columns.size());
   array.electrodes = true;
+  array.note = note_on_unused(header, columns);
   return array;
 }
 
 // Matrices.
 
+std::ptrdiff_t names_in(const Row& row) {
+  return std::ranges::count_if(row.cells,
+                               [](const std::string& cell) { return !cell_value(cell); });
+}
+
 /// A title or a header. One odd cell among numbers is a mistake in the data, not a title.
 bool is_text(const Row& row) {
-  std::ptrdiff_t balance = 0;
-  bool text = false;
-  for (const std::string& cell : row.cells) {
-    const bool number = cell_value(cell).has_value();
-    text = text || !number;
-    if (!cell.empty()) balance += number ? -1 : 1;
-  }
-  return text && balance >= 0;
+  const auto filled = std::ssize(row.cells) - std::ranges::count(row.cells, std::string());
+  return is_remark(row) || 2 * names_in(row) >= filled;
 }
 
 /// Whether cell(i) is 0, 1, 2, ... or 1, 2, 3, ... for i < count.
@@ -148,7 +157,8 @@ void drop_numbering(std::vector<Row>& rows) {
       counts_up(rows.size() - 1, [&](auto i) { return rows[i + 1].cells[0]; })) {
     rows.erase(rows.begin());
     for (Row& row : rows) row.cells.erase(row.cells.begin());
-  } else if (top.size() > 5 && rows.size() > 1 && rows[1].cells != top &&
+  } else if (rows.size() > 1 && rows[1].cells != top && (top.size() > 5 || top[0] == "0") &&
+
              counts_up(top.size(), [&](auto i) { return top[i]; })) {
     bad_input("line {} may number the columns: remove it, or if it holds values write 1 as 1.0",
               rows.front().line);
@@ -190,14 +200,7 @@ std::vector<Row> without_blanks(std::vector<Row> rows) {
 
 /// An empty row is a spreadsheet's padding, or a row of pixels that recorded nothing. Both
 /// readings are kept, and the grid's shape decides.
-Array plain_matrix(std::vector<Row> rows) {
-  std::erase_if(rows, is_remark);
-  auto first = rows.begin();
-  for (auto row = rows.begin(); row != rows.end() && (row->blank() || is_text(*row)); ++row) {
-    if (!row->blank()) first = row + 1;
-  }
-  rows.erase(rows.begin(), first);
-  if (rows.empty()) bad_input("it holds no row of numbers");
+Array both_readings(std::vector<Row> rows) {
   drop_numbering(rows);
   Array tight = numbers_in(without_blanks(rows));
   const std::size_t width = rows.front().cells.size();
@@ -207,6 +210,22 @@ Array plain_matrix(std::vector<Row> rows) {
   Array whole = numbers_in(rows);
   if (whole.view.shape != tight.view.shape) whole.trimmed = std::make_shared<Array>(tight);
   return whole;
+}
+
+Array plain_matrix(std::vector<Row> rows) {
+  auto first = rows.begin();
+  bool headings = false;
+  for (auto row = first; row != rows.end() && (row->blank() || is_text(*row)); ++row) {
+    if (row->blank()) continue;
+    first = row + 1;
+    headings = names_in(*row) >= 4 && rows.back().cells.size() == row->cells.size();
+  }
+  rows.erase(rows.begin(), first);
+  std::erase_if(rows, is_remark);
+  if (rows.empty()) bad_input("it holds no row of numbers");
+  Array array = both_readings(std::move(rows));
+  array.unknown_headings = headings;
+  return array;
 }
 
 }  // namespace

@@ -124,6 +124,9 @@ std::vector<Recording> recordings(const ArrayPtr& listed) {
     bad_input("it has the shape {}, but electrodes are rows of x, y, z, lat and perhaps weight",
               to_string(shape));
   }
+  if (listed->unknown_headings) {
+    bad_input("its header does not say which column is which; call them x, y, z, lat and weight");
+  }
   if (shape[0] > most_electrodes)
     bad_input("it is past the limit of {} electrodes", most_electrodes);
   const Box cells{{}, {static_cast<int>(shape[0]), static_cast<int>(shape[1]), 1}};

@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "formats/blame.hpp"
+#include "formats/mapping.hpp"
 #include "formats/text.hpp"
 
 namespace adhex::formats {
@@ -106,6 +107,7 @@ void Field::sample(const CellRun& run, double* out) const {
 
 Values Field::read(const Box& box) const {
   Values values(box.size() * components_);
+  note_traffic(values.size() * sizeof(double));
   if (!volume_) {
     Box{box.lo, {box.hi[0], box.hi[1], box.lo[2] + 1}}.for_each([&](Index first) {
       sample({first, box.extent(2)}, &values[box.index(first) * components_]);
@@ -125,6 +127,7 @@ Values Field::read(const Box& box) const {
 
 Values Field::read(const Cells& cells, const Box& box) const {
   Values values = volume_ ? read(box) : Values(box.size() * components_);
+  if (!volume_) note_traffic(values.size() * sizeof(double));
   double* next = values.data();
   cells.for_each_run(box, [&](const CellRun& run) {
     const double* dense = &values[box.index(run.first) * components_];

@@ -21,7 +21,7 @@ th{color:#566074;font-weight:500;white-space:nowrap}
 figure{display:inline-block;vertical-align:top;width:320px;margin:.5em 24px .8em 0}
 figure.chart{width:492px;max-width:100%}
 figcaption{font-weight:600}
-img{display:block;image-rendering:pixelated;outline:1px solid #d5dae3;margin-top:.5em}
+img{display:block;image-rendering:pixelated;background:#14171c;margin-top:.5em}
 small,.ends,svg text{color:#566074;fill:#566074;font-size:12px}
 .bar{height:10px;margin-top:.3em}
 .ends{display:flex;justify-content:space-between}

@@ -5,6 +5,7 @@
 #include <mutex>
 
 #include "formats/inputs/layout.hpp"
+#include "formats/mapping.hpp"
 #include "formats/parallel.hpp"
 
 namespace adhex::formats {
@@ -40,6 +41,7 @@ Digest paint(const Canvas& canvas, const std::string& name, const Cells& cells,
 Digest assemble_block(const Result& result, const Canvases& canvases, BlockId id) {
   const model::Problem& problem = result.job.problem;
   const Box box = problem.partition().box(id);
+  note_traffic(canvases.size() * box.size() * sizeof(double));
   const auto info = std::ranges::lower_bound(problem.blocks, id, {}, &model::BlockInfo::id);
   const bool empty = info == problem.blocks.end() || info->id != id;
   for (const auto& [name, canvas] : canvases) {
