@@ -179,8 +179,9 @@ std::set<PieceId> Audit::kept_pieces() const {
 
 std::string Audit::untidiness(bool inputs_too) {
   Copies held = copies(true);
+  const std::size_t wanted = std::min<std::size_t>(3, cluster_.machines());
   for (const PieceId& id : kept_pieces()) {
-    if (held[id].size() < std::min<std::size_t>(3, cluster_.machines())) {
+    if (held[id].size() < wanted) {
       return fmt::format("{} is sound on only {} machines", name_of(id), held[id].size());
     }
     held.erase(id);

@@ -14,6 +14,10 @@ SimCluster::SimCluster(World& world, const ClusterShape& shape) : world_(world),
     }
   }
   first_nodes_ = nodes_.size();
+  if (shape.outside_leader) {
+    quorum_.keepers = {"leader"};
+    start(outside_leader_.emplace(SimNode{world_.add("leader"), "m0"}));
+  }
   for (SimNode& node : nodes_) start(node);
 }
 
@@ -46,18 +50,23 @@ SimNode* SimCluster::leader() {
   return nullptr;
 }
 
-void SimCluster::start(SimNode& node) {
-  if (node.node || node.gone) return;
+control::NodeSettings SimCluster::settings_of(const SimNode& node) const {
   control::NodeSettings settings{.address = node.name() + ":1",
                                  .machine = node.machine,
+                                 .computes = node.name() != "leader",
                                  .single_machine = single_machine(),
                                  .expected_nodes = first_nodes_,
                                  .memory = shape_.memory,
                                  .speed = 1 / shape_.slowness};
   for (const NodeName& keeper : quorum_.keepers) settings.seeds[keeper] = keeper + ":1";
+  return settings;
+}
+
+void SimCluster::start(SimNode& node) {
+  if (node.node || node.gone) return;
   node.host.start();
   node.records = std::make_unique<SimRecords>(world_, node.host, quorum_);
-  node.node = std::make_unique<control::Node>(node.host, *node.records, std::move(settings));
+  node.node = std::make_unique<control::Node>(node.host, *node.records, settings_of(node));
 }
 
 void SimCluster::kill(SimNode& node) {

@@ -12,6 +12,8 @@ struct ClusterShape {
   int machines = 1;
   int most_nodes_per_machine = 1;
   int most_threads = 1;
+  /// As in `adhex run`: one more host, which computes nothing and never fails, keeps the records.
+  bool outside_leader = false;
   std::uint64_t memory = std::uint64_t{4} << 30;  ///< Of each node.
   double slowness = 1;  ///< Stretches tiny jobs over the seconds in which faults happen.
 };
@@ -48,12 +50,14 @@ class SimCluster {
   void cut_power(SimNode& node);
 
  private:
+  control::NodeSettings settings_of(const SimNode& node) const;
   SimNode& add_node(const std::string& machine);
 
   World& world_;
   ClusterShape shape_;
   Quorum quorum_;
   std::deque<SimNode> nodes_;
+  std::optional<SimNode> outside_leader_;
   std::uint32_t first_nodes_ = 0;
 };
 

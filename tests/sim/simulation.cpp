@@ -88,13 +88,16 @@ Plan make_plan(const Scenario& scenario) {
   const std::uint64_t first_job = scenario.seed / seeds_sharing_jobs * shared_jobs;
   if (plan.shape.machines >= many_machines) {
     plan.shape.most_threads = 1;
-    plan.jobs.push_back(&known_job(first_job, static_cast<int>(std::cbrt(scenario.machines + 1))));
-  }
-  for (int count = random.between(1, 4); count > 0; --count) {
-    plan.jobs.push_back(&known_job(first_job + random.below(shared_jobs), 0));
+    const auto side = static_cast<int>(std::cbrt(scenario.machines + 1));
+    plan.jobs = {&known_job(first_job, side), &known_job(first_job, 3)};
+  } else {
+    plan.jobs.resize(random.between(1, 4));
+    for (const KnownJob*& job : plan.jobs)
+      job = &known_job(first_job + random.below(shared_jobs), 0);
   }
   if (plan.shape.machines >= 3 && random.chance(0.4)) {
     plan.trial = random.chance(0.5) ? Trial::loss : Trial::storm_and_loss;
+    plan.shape.outside_leader = plan.trial == Trial::loss && random.chance(0.3);
   }
   plan.work = random.one_of(std::array{1s, 4s, 10s, 20s});
   size_machines(plan, random);

@@ -39,8 +39,8 @@ formats::ArrayPtr field(const Index& shape, Value value) {
 
 formats::ArrayPtr electrodes(const Design& design, Random& random) {
   constexpr int count = 12;
-  Values rows;
-  for (int row = 0; row < count; ++row) {
+  Values rows{1.5, 0.1, 0, 0};  // One that the front is sure to reach.
+  for (int row = 1; row < count; ++row) {
     for (const int cells : design.shape) rows.push_back(random.fraction() * (cells - 1) * spacing);
     rows.push_back(random.fraction() * design.steps * dt);
   }
