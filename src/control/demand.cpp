@@ -7,7 +7,8 @@
 namespace adhex::control {
 namespace {
 
-constexpr double seconds_per_exchange = 1e-4;
+/// Small virtual machines, and a busy host, take 2 ms. A quiet network takes far less.
+constexpr double seconds_per_exchange = 5e-4;
 
 /// Blocks at a wall have fewer ghosts, and some are a cell longer. Chasing such differences would
 /// give ragged groups, whose surface costs more than the balance gains.

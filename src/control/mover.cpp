@@ -19,17 +19,23 @@ constexpr Duration forgetting = 2min;
 
 Mover::Mover(Host& host, const Roster& roster, JobBook& book, Epochs& epochs, const Siting& siting)
     : host_(host), roster_(roster), book_(book), epochs_(epochs), siting_(siting) {
-  lifetime_.repeat(host, 500ms, [this] { tick(); });
+  tick();
+}
+
+/// Planning takes time in step with the blocks, and must stay a small part of the leader's.
+void Mover::tick() {
+  const Duration pause = std::max<Duration>(500ms, look_around() * 200us);
+  host_.after(pause, lifetime_.bind([this] { tick(); }));
 }
 
 /// Small jobs are neither moved nor counted: they are over before a move would be.
-void Mover::tick() {
+int Mover::look_around() {
   std::erase_if(habits_, [this](const auto& habit) { return !book_.live().contains(habit.first); });
   std::vector<LiveJob*> movable;
   for (auto& [id, live] : book_.live()) {
     if (live.run.active && live.yield.empty() && !is_small(live)) movable.push_back(&live);
   }
-  if (movable.empty()) return;
+  if (movable.empty()) return 0;
   Occupancy occupancy(roster_, host_.name());
   for (const auto& [id, live] : book_.live()) {
     if (holds_nodes(live) && !is_small(live)) occupancy.add(live);
@@ -37,14 +43,17 @@ void Mover::tick() {
   std::ranges::rotate(movable,
                       std::ranges::upper_bound(movable, last_looked_at_, {}, &LiveJob::id));
   movable.resize(std::min(movable.size(), looks_per_tick));
+  int blocks = 0;
   for (LiveJob* live : movable) {
+    blocks += static_cast<int>(live->demand.blocks.size());
     occupancy.subtract(*live);
     look_at(*live, occupancy);
     occupancy.add(*live);
     last_looked_at_ = live->id;
     // Two jobs that moved at once would both go for the same nodes.
-    if (!live->yield.empty()) return;
+    if (!live->yield.empty()) break;
   }
+  return blocks;
 }
 
 bool Mover::has_settled(const LiveJob& live, Habit& habit) const {

@@ -22,6 +22,8 @@ class Mover {
     Epoch epoch = 0;  ///< That its last move began.
   };
   void tick();
+  /// Looks at the next few jobs, and returns how many blocks they have.
+  int look_around();
   void look_at(LiveJob& live, const Occupancy& occupancy);
   std::optional<Plan> better_site(const LiveJob& live, const Occupancy& others) const;
   bool has_settled(const LiveJob& live, Habit& habit) const;

@@ -41,6 +41,7 @@ bool Scheduler::gathering() const {
 }
 
 void Scheduler::run() {
+  blocks_held_ = 0;
   const auto waits = [](const auto& live) { return !live.second.run.active; };
   if (!book_.live().contains(wanted_by_) || book_.live().at(wanted_by_).run.active) wanted_.clear();
   if (std::ranges::none_of(book_.live(), waits) || gathering()) return;
@@ -115,6 +116,7 @@ bool Scheduler::place(LiveJob& live, Pass& pass) {
 
 /// Finds out why a job does not fit, and what would help.
 void Scheduler::hold(LiveJob& live, Pass& pass) {
+  blocks_held_ += live.demand.blocks.size();
   const bool all_known = roster_.nodes().size() >= settings_.expected_nodes;
   const std::optional<std::string> never = siting_.never_fits(live, pass.occupancy);
   if (never && all_known && live.run.epoch == 0) refusals_[live.id] = *never;

@@ -16,7 +16,8 @@ class Scheduler {
   Scheduler(Host& host, const NodeSettings& settings, const Roster& roster, const Watch& watch,
             JobBook& book, Epochs& epochs, const Siting& siting);
 
-  void reconsider() { trigger_.pull(roster_.nodes().size() * 20us); }
+  /// Passes are spaced by what they cost: the nodes, and the blocks that were planned in vain.
+  void reconsider() { trigger_.pull((roster_.nodes().size() + blocks_held_) * 20us); }
 
  private:
   /// What one pass has found so far.
@@ -44,6 +45,7 @@ class Scheduler {
   Epochs& epochs_;
   const Siting& siting_;
   Duration began_;
+  std::size_t blocks_held_ = 0;
   /// The memory that the first job to wait for some needs on each node, and that job.
   std::map<NodeName, std::uint64_t> wanted_;
   JobId wanted_by_ = 0;
