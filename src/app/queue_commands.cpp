@@ -44,8 +44,9 @@ void result(const ResultOptions& options) {
   client::Client client = connect(options);
   if (!options.preview) watch(client, options.id);
   const client::Download download{.preview = options.preview, .format = options.output.format()};
-  print_result(client.write_result(options.id, options.output.folder, download), options.output,
-               options.json);
+  const formats::Result written = client.write_result(options.id, options.output.folder, download);
+  print_result(written, options.output, options.json);
+  require_passed(written);
 }
 
 void print_job(const JobSummary& job, bool json) {

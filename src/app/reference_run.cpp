@@ -48,11 +48,11 @@ formats::FetchPiece fetch_from(std::map<std::string, Bytes> pieces) {
 
 }  // namespace
 
-formats::Result reference_result(formats::JobFile file) {
+formats::Result reference_result(const formats::JobFile& file) {
   if (file.kind == JobKind::fit) bad_input("--reference runs forward and gradient jobs, not fits");
   const auto pass = file.kind == JobKind::forward ? model::ReferencePass::forward
                                                   : model::ReferencePass::gradient;
-  const formats::PreparedWhole whole = formats::prepare_whole(std::move(file));
+  const formats::PreparedWhole whole = formats::prepare_whole(file);
   print_notes(whole);
   const auto start = std::chrono::steady_clock::now();
   model::ReferenceResult found = model::run_reference(whole.job.problem, whole.pieces, pass);

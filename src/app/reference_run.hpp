@@ -6,6 +6,6 @@
 
 namespace adhex::app {
 
-formats::Result reference_result(formats::JobFile file);
+formats::Result reference_result(const formats::JobFile& file);
 
 }  // namespace adhex::app

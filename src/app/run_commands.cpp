@@ -20,16 +20,16 @@ struct RunOptions : JobOptions {
   bool reference = false;
 };
 
-formats::Result run_on_nodes(const RunOptions& options, formats::JobFile file) {
-  const client::Submission submission(std::move(file), terminal_patience());
+formats::Result run_on_nodes(const RunOptions& options, const formats::JobFile& file) {
+  const client::Submission submission(file, terminal_patience());
   print_notes(submission.prepared());
   Session session(options, submission);
   session.wait();
   return session.write_result(options.output.folder, options.output.format());
 }
 
-formats::Result run_reference(const RunOptions& options, formats::JobFile file) {
-  formats::Result result = reference_result(std::move(file));
+formats::Result run_reference(const RunOptions& options, const formats::JobFile& file) {
+  formats::Result result = reference_result(file);
   // Until now Ctrl-C could end the process. From here it would leave a half-written folder.
   terminal_patience();
   formats::write_result_folder(options.output.folder, result, options.output.format());
@@ -37,10 +37,10 @@ formats::Result run_reference(const RunOptions& options, formats::JobFile file) 
 }
 
 void run(const RunOptions& options) {
-  formats::JobFile file = formats::read_job_file(options.job);
+  const formats::JobFile file = formats::read_job_file(options.job);
   options.output.check();
   const auto runner = options.reference ? run_reference : run_on_nodes;
-  print_result(runner(options, std::move(file)), options.output, options.json);
+  print_result(runner(options, file), options.output, options.json);
 }
 
 Table size_rows(const formats::Prepared& prepared) {

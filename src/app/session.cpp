@@ -53,8 +53,7 @@ void add_node_options(CLI::App& command, SessionOptions& options) {
 Session::Session(const SessionOptions& options, const client::Submission& submission)
     : local_(start_if_local(options, submission.job())),
       config_(local_ ? local_->config() : os::read_config(options.cluster_file())),
-      client_(connect_to(local_.get(), options)),
-      notes_(submission.prepared().notes) {
+      client_(connect_to(local_.get(), options)) {
   if (local_) client_.await_nodes(options.local_nodes().count);
   id_ = client_.submit(submission, local_ ? "" : client::private_queue()).id;
 }
@@ -78,7 +77,7 @@ formats::Result Session::wait() {
 
 formats::Result Session::write_result(const std::filesystem::path& folder,
                                       formats::ArrayFormat format) {
-  return client_.write_result(id_, folder, {.format = format, .notes = notes_});
+  return client_.write_result(id_, folder, {.format = format});
 }
 
 }  // namespace adhex::app

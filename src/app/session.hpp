@@ -40,7 +40,6 @@ class Session {
   std::unique_ptr<client::LocalCluster> local_;
   os::ClusterConfig config_;
   client::Client client_;
-  std::vector<std::string> notes_;
   JobId id_ = 0;
 };
 

@@ -95,6 +95,7 @@ formats::Result Client::attach_pieces(jobs::Result record) {
           .outcome = shared->outcome,
           .input = input,
           .output = output,
+          .notes = shared->job.notes,
           .preview = shared->preview};
 }
 
@@ -115,7 +116,6 @@ formats::Result Client::write_result(JobId id, const std::filesystem::path& fold
                                      const Download& download) {
   formats::Result written;
   with_result(id, download.preview, [&](formats::Result& result) {
-    result.notes = download.notes;
     formats::write_result_folder(folder, result, download.format, streams());
     written = std::move(result);
   });

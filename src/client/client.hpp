@@ -26,7 +26,6 @@ struct Download {
   /// Take a running fit's last finished iteration.
   bool preview = false;
   formats::ArrayFormat format = formats::ArrayFormat::npy;
-  std::vector<std::string> notes;  ///< Prepared::notes, if the caller has them.
 };
 
 /// 128 random bits, in hexadecimal.

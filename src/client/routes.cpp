@@ -8,7 +8,7 @@ namespace adhex::client {
 
 Routes::Routes(const os::ClusterConfig& cluster) : listed_(cluster.nodes) {
   if (listed_.empty()) bad_input("the cluster's file lists no node");
-  std::ranges::stable_partition(listed_, [&](const os::ListedNode& node) {
+  std::stable_partition(listed_.begin(), listed_.end(), [&](const os::ListedNode& node) {
     return std::ranges::count(cluster.keepers, node.name) > 0;
   });
 }

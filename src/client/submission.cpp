@@ -16,6 +16,7 @@ Submission::Submission(formats::JobFile file, const Patience& patience, std::siz
       kept_bytes -= piece.bytes.size();
     }
   });
+  prepared_.job.notes = prepared_.notes;
   validate(job());
 }
 

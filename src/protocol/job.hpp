@@ -39,7 +39,9 @@ struct Job {
   std::optional<std::uint64_t> larchmont_seed;
   std::string label;  ///< The user's name for it.
   std::uint32_t numerics = numerics_version;
-  ADHEX_FIELDS(kind, problem, fit, resources, inputs, larchmont_seed, label, numerics)
+  /// What the client found worth saying of the inputs, kept for whoever fetches the result.
+  std::vector<std::string> notes;
+  ADHEX_FIELDS(kind, problem, fit, resources, inputs, larchmont_seed, label, numerics, notes)
 };
 
 }  // namespace adhex

@@ -47,10 +47,20 @@ def test_only_what_the_cluster_lacks_is_uploaded(
     assert shared_cluster.json("submit", job)["uploaded_bytes"] == 8 * 8 * 4 * 8
 
 
+def test_a_result_keeps_the_notes_on_its_inputs(shared_cluster: LastingCluster, job: Path) -> None:
+    (job.parent / "points.csv").write_text("x,y,z,lat\n1,1,1,3\n1,1,2.25,4\n")
+    job.write_text(job.read_text().replace("lat.npy", "points.csv"))
+    notes = shared_cluster.json("check", job)["notes"]
+    assert any("moved" in note for note in notes)
+    assert shared_cluster.result(shared_cluster.submit(job), job.parent / "out")["notes"] == notes
+
+
 def test_one_key_makes_one_job(shared_cluster: LastingCluster, job: Path) -> None:
     first = shared_cluster.submit(job, "--key", "monday")
     assert shared_cluster.submit(job, "--key", "monday") == first
     assert shared_cluster.submit(job, "--key", "tuesday") != first
+    write_job(job.parent, steps=301)
+    shared_cluster.run("submit", job, "--key", "monday", code=2)
 
 
 def test_a_result_waits_for_earlier_jobs_of_its_queue_only(

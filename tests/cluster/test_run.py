@@ -3,11 +3,13 @@
 import os
 import signal
 import subprocess
+import termios
 from pathlib import Path
 
 import numpy as np
 import pytest
 from harness import (
+    PROGRAM,
     adhex,
     adhex_json,
     finish,
@@ -121,6 +123,21 @@ def test_an_ended_run_leaves_nothing_behind(
     wait_until(lambda: not any(map(is_running, nodes)))
     assert not list(scratch.iterdir())
     assert sorted(path.name for path in tmp_path.iterdir()) == ["job", "scratch"]
+
+
+def test_a_terminal_gets_one_line_of_progress_that_fits_it(tmp_path: Path) -> None:
+    screen, terminal = os.openpty()
+    termios.tcsetwinsize(terminal, (24, 20))
+    command = [PROGRAM, "run", write_endless_job(tmp_path), "--out", tmp_path / "out"]
+    with subprocess.Popen([*command, "--threads", "1"], stderr=terminal) as process:
+        os.close(terminal)
+        shown = b""
+        while shown.count(b"forward step") < 3:
+            shown += os.read(screen, 4096)
+        process.terminate()
+    os.close(screen)
+    lines = [line for line in shown.split(b"\r\x1b[K") if b"forward step" in line]
+    assert all(len(line) < 20 and b"\n" not in line for line in lines)
 
 
 def test_a_run_outlives_a_lost_node(tmp_path: Path) -> None:
