@@ -1,0 +1,75 @@
+"""Fits through the real program."""
+
+import subprocess
+import sys
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+import pytest
+from harness import PROGRAM, ROOT, adhex, read_result
+
+SHAPE = (40, 16, 1)
+
+
+def run_strip(folder: Path, sigma: object, fit: str = "") -> Any:
+    """Runs a 10 mm strip that is paced at one end: forward, or as a fit to "truth"."""
+    job = folder.with_suffix(".toml")
+    job.write_text(f"""kind = "{"fit" if fit else "forward"}"
+grid = {{ shape = {list(SHAPE)}, spacing = 0.25, blocks = [2, 1, 1] }}
+time = {{ dt = 0.04, steps = 900 }}
+tissue = {{ sigma_l = {sigma!r}, sigma_t = {sigma!r} }}
+[[beat]]
+{'observed = "truth/activation_0.npy"' if fit else ""}
+stimulus = [{{ center = [0, 0, 0], radius = 1.5, start = 0, duration = 2, amplitude = 0.5 }}]
+[fit]
+parameters = ["scale"]
+{fit}
+""")
+    adhex("run", job, "--out", folder, "--nodes", 1, "--threads", 1)
+    return read_result(folder)
+
+
+@pytest.fixture
+def truth(tmp_path: Path) -> Any:
+    """The strip has a slow band across it."""
+    sigma = np.full(SHAPE, 0.3)
+    sigma[18:28] = 0.12
+    np.save(tmp_path / "sigma.npy", sigma)
+    np.save(tmp_path / "labels.npy", np.where(sigma < 0.3, 7, 2))
+    assert run_strip(tmp_path / "truth", "sigma.npy")["unactivated"] == 0
+    return sigma
+
+
+def test_regions_recover_the_true_values(tmp_path: Path, truth: Any) -> None:
+    run_strip(tmp_path / "fit", 0.2, 'bounds.scale = [0.1, 2]\nregions = "labels.npy"')
+    np.testing.assert_allclose(np.load(tmp_path / "fit/sigma_l.npy"), truth, rtol=1e-4)
+
+
+def test_a_guess_that_does_not_conduct_converges(tmp_path: Path, truth: Any) -> None:
+    fit = run_strip(tmp_path / "fit", 0.002, "bounds.scale = [0.5, 200]\niterations = 30")
+    assert fit["history"][0]["unreached"] > 0.8
+    assert fit["unactivated"] == 0
+    assert fit["history"][-1]["rms"] < 0.05
+
+
+def test_bounds_that_are_too_slow_are_named(tmp_path: Path, truth: Any) -> None:
+    fit = run_strip(tmp_path / "fit", 0.01, "bounds.scale = [0.5, 2]\niterations = 10")
+    assert "too slow" in fit["verdict"]
+
+
+def test_a_continued_fit_starts_where_it_stopped(tmp_path: Path, truth: Any) -> None:
+    settings = "bounds.scale = [0.1, 2]\niterations = 4"
+    first = run_strip(tmp_path / "first", 0.2, settings)
+    second = run_strip(tmp_path / "second", 0.2, settings + '\ncontinue_from = "first"')
+    assert second["history"][0]["loss"] == first["loss"]
+    assert second["loss"] < first["loss"]
+
+
+def test_an_example_refuses_a_folder_that_is_in_use(tmp_path: Path) -> None:
+    (tmp_path / "job.toml").write_text("mine")
+    demo = [sys.executable, ROOT / "examples/demo.py", "--out", tmp_path]
+    done = subprocess.run(demo, capture_output=True, text=True, env={"ADHEX_PROGRAM": PROGRAM})
+    assert done.returncode != 0
+    assert "new or empty" in done.stderr
+    assert (tmp_path / "job.toml").read_text() == "mine"
