@@ -41,6 +41,7 @@ void JobBook::load(const Record& record) {
   if (is(keys::job)) index(kept_[id] = from_record<JobRecord>(record));
   if (is(keys::progress)) live_.at(id).progress = from_record<Progress>(record);
   if (is(keys::run)) live_.at(id).run = from_record<RunRecord>(record);
+  if (is(keys::token)) spend(from_record<Token>(record), id);
   if (is(keys::spec)) specify(live_.at(id), from_record<SpecRecord>(record));
 }
 
@@ -65,6 +66,9 @@ void JobBook::specify(LiveJob& live, SpecRecord spec) {
 const JobRecord* JobBook::find(const std::string& user, const std::string& token) const {
   const auto made = tokens_.find({user, token});
   if (made == tokens_.end() || planted("submit-retry-duplicates")) return nullptr;
+  if (!kept_.contains(made->second)) {
+    bad_input("the key was used for job {}, which has just been removed", made->second);
+  }
   return &kept_.at(made->second);
 }
 
@@ -194,13 +198,34 @@ void JobBook::end(JobRecord& record, JobState state, std::optional<Record> resul
 void JobBook::remove(JobId id) {
   const JobRecord record = std::move(kept_.extract(id).mapped());
   ++gone_;
-  tokens_.erase({record.summary.user, record.token});
   Queue& queue = queues_.at(record.summary.queue);
   queue.kept.erase(id);
   if (queue.kept.empty()) queues_.erase(record.summary.queue);
   bytes_ -= record.bytes;
-  recorder_.change({{}, {keys::of(keys::job, id), keys::of(keys::result, id)}});
+  const Token token{record.summary.user, record.token};
+  Change change{{to_record(keys::of(keys::token, id), token)},
+                {keys::of(keys::job, id), keys::of(keys::result, id)}};
+  forget_old_tokens(change);
+  spend(token, id);
+  recorder_.change(std::move(change));
   publisher_.tell(word(id));
+}
+
+void JobBook::spend(const Token& token, JobId id) {
+  tokens_[token] = id;
+  spent_tokens_.emplace_back(host_.now(), token);
+}
+
+void JobBook::forget_old_tokens(Change& change) {
+  constexpr Duration latest_copy = 10min;
+  constexpr std::size_t most_at_once = 100;
+  while (!spent_tokens_.empty() && host_.now() - spent_tokens_.front().first > latest_copy &&
+         change.erases.size() < most_at_once) {
+    if (const auto spent = tokens_.extract(spent_tokens_.front().second)) {
+      change.erases.push_back(keys::of(keys::token, spent.mapped()));
+    }
+    spent_tokens_.pop_front();
+  }
 }
 
 std::optional<JobId> JobBook::release_waits_for(const JobSummary& job) const {

@@ -5,6 +5,7 @@
 // recorded states alone, so every leader gives the same order, and a release is never taken back.
 #pragma once
 
+#include <deque>
 #include <map>
 #include <set>
 
@@ -45,7 +46,7 @@ class JobBook {
   /// Takes the records in the order of their keys, and ignores those of others.
   void load(const Record& record);
 
-  /// The job that this user's token made, if any.
+  /// The job that this user's token made, if any. Throws a Failure if it was removed lately.
   const JobRecord* find(const std::string& user, const std::string& token) const;
   /// Throws a Failure if a limit leaves no room for it.
   const JobRecord& add(const std::string& user, const std::string& token, const std::string& queue,
@@ -84,6 +85,8 @@ class JobBook {
   static void specify(LiveJob& live, SpecRecord spec);
   void check_room(const std::string& user, std::size_t bytes) const;
   bool refuse_if_too_large(JobId id, const Record& record);
+  void spend(const Token& token, JobId id);
+  void forget_old_tokens(Change& change);
   Record run_record(LiveJob& live);
   void end(JobRecord& record, JobState state, std::optional<Record> result);
 
@@ -95,7 +98,9 @@ class JobBook {
   std::map<JobId, JobRecord> kept_;
   std::map<JobId, LiveJob> live_;
   std::map<std::string, Queue> queues_;
-  std::map<std::pair<std::string, std::string>, JobId> tokens_;
+  std::map<Token, JobId> tokens_;
+  /// The tokens of removed jobs, oldest first, against a late copy of their submission.
+  std::deque<std::pair<Duration, Token>> spent_tokens_;
   std::uint64_t bytes_ = 0;
   std::size_t gone_ = 0;
 };

@@ -43,6 +43,7 @@ T from_record(const Record& record) {
 
 ADHEX_STORED(Claim);
 ADHEX_STORED(JobId);
+ADHEX_STORED(Token);
 ADHEX_STORED(JobRecord);
 ADHEX_STORED(NodeRecord);
 ADHEX_STORED(Progress);

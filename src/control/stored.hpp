@@ -8,6 +8,7 @@
 //   state/progress/ID   Progress    until the job ends
 //   state/run/ID        RunRecord   until the job ends
 //   state/spec/ID       SpecRecord  until the job ends
+//   state/token/ID      Token       for some minutes after the job was removed
 //   result/ID           ResultRecord
 #pragma once
 
@@ -39,6 +40,9 @@ struct NodeRecord {
   bool left = false;
   ADHEX_FIELDS(offer, slot, down, draining, left)
 };
+
+/// A user, and what made their submission unique.
+using Token = std::pair<std::string, std::string>;
 
 struct JobRecord {
   JobSummary summary;
@@ -91,6 +95,7 @@ inline constexpr const char* node = "state/node/";
 inline constexpr const char* progress = "state/progress/";
 inline constexpr const char* run = "state/run/";
 inline constexpr const char* spec = "state/spec/";
+inline constexpr const char* token = "state/token/";
 inline constexpr const char* result = "result/";
 
 /// Ids have one width, so that keys sort as ids do, and none is a prefix of another.

@@ -87,6 +87,16 @@ TEST_F(Calls, ATokenMakesOneJobForEachUserAcrossLeaders) {
   EXPECT_GT(ask(alice, call).id, 2U);
 }
 
+TEST_F(Calls, ALateCopyOfASubmissionDoesNotBringARemovedJobBack) {
+  const jobs::Submit call{"token", "", tiny_job};
+  ask(alice, jobs::ChangeJob{wait(ask(alice, call).id).summary.id, Action::remove});
+  kill(leader());
+  EXPECT_THAT(rejection(alice, call), HasSubstr("job 1, which has just been removed"));
+  world.run_for(11min);
+  ask(alice, jobs::ChangeJob{wait(submit(alice, tiny_job)).summary.id, Action::remove});
+  EXPECT_EQ(records.table.load(keys::token).size(), 1U);
+}
+
 TEST_F(Calls, AJobIsTakenOnlyWithItsInputs) {
   jobs::Submit call{"token", "", tiny_job};
   call.job.inputs["mask"] = {{7, 7}};
