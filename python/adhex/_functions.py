@@ -21,8 +21,12 @@ class _Function:
 
     def __init__(self, job: JobLike, parameters: Sequence[str], cluster: Cluster | None) -> None:
         self.parameters = (parameters,) if isinstance(parameters, str) else tuple(parameters)
-        self._job = as_job(job).replace(kind="forward", fit=None, differentiate=None)
-        self._size = self._job.check()
+        given = as_job(job)
+        forward = given.replace(kind="forward", fit=None, differentiate=None)
+        self._size = (given if given.keys.get("kind") == "fit" else forward).check()
+        # A dt that followed the fields would make the function jump. A fit's suits its bounds.
+        time = {"dt": self._size["dt"], "steps": self._size["steps"], "duration": None}
+        self._job = forward.replace(time=time)
         self.grid_shape: tuple[int, ...] = tuple(self._size["shape"])
         self._cluster = Cluster() if cluster is None else cluster
         self._queue = _core.private_queue()

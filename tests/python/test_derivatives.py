@@ -41,6 +41,14 @@ def test_the_gradient_of_whole_fields_matches_differences(local: adhex.Cluster) 
         objective(x[:5])
 
 
+def test_a_fits_time_step_is_kept_for_all_fields(local: adhex.Cluster) -> None:
+    bounds = {"parameters": ["sigma_l"], "bounds": {"sigma_l": [0.05, 2.0]}}
+    fit = adhex.Job(tiny_job(kind="fit", time={"duration": 5}, fit=bounds))
+    size = fit.check()
+    same = tiny_job(time={"dt": size["dt"], "steps": size["steps"]})
+    assert adhex.value_and_grad(fit, ["sigma_l"], local)(SIGMA_L)[0] == local.run(same).loss
+
+
 def test_jax_checks_the_gradient(local: adhex.Cluster) -> None:
     maps = adhex.jax.activation_maps(tiny_job(), cluster=local)
     assert maps(SIGMA_L, 0.1).shape == (2, *SHAPE)
