@@ -2,10 +2,12 @@
 # and for AVX-512, and adds the objects to it. See src/model/compile_cell_model.hpp.
 function(adhex_add_vector_builds target)
   set(AVX2_flags -mavx2 -mfma)
-  set(AVX512_flags -mavx2 -mfma -mavx512f -mavx512dq)
-  # Kernels rely on inlining in every build type. Without traps, uniform terms can leave a loop.
-  set_source_files_properties(${ARGN} PROPERTIES
-    COMPILE_OPTIONS "-O2;-ffp-contract=off;-fno-trapping-math;-fno-math-errno;--param=early-inlining-insns=100000;--param=max-early-inliner-iterations=8")
+  set(AVX512_flags -mavx2 -mfma -mavx512f -mavx512dq -mtune=icelake-server)
+  # A model's step must be inlined early in every build type, and free of traps, for the terms of
+  # uniform parameters to leave the kernel's loop.
+  set(options -O2 -ffp-contract=off -fno-trapping-math -fno-math-errno
+      --param=early-inlining-insns=100000 --param=max-early-inliner-iterations=8)
+  set_source_files_properties(${ARGN} PROPERTIES COMPILE_OPTIONS "${options}")
   foreach(set AVX2 AVX512)
     set(objects ${target}_${set})
     add_library(${objects} OBJECT ${ARGN})

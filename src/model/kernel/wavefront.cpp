@@ -1,6 +1,5 @@
 #include "model/kernel/wavefront.hpp"
 
-#include <unistd.h>
 #include <xmmintrin.h>
 
 #include <algorithm>
@@ -15,11 +14,8 @@ constexpr int line_bytes = pencil_width * sizeof(double);
 constexpr int x_carry_lines = 2;
 constexpr int y_carry_lines = 4;
 constexpr int least_tile_rows = 12;
-
-std::size_t cache_bytes() {
-  static const long size = sysconf(_SC_LEVEL2_CACHE_SIZE);
-  return size > 0 ? size : 1 << 20;
-}
+/// Half of a recent Xeon's second-level cache, and all of a Zen's, whose third level is quick.
+constexpr std::size_t cache_bytes = 1 << 20;
 
 /// The most rows for which the planes that a wavefront spans fit into the cache.
 int fitting_rows(const Pencils& pencils, Pass pass, int steps, int states) {
@@ -28,7 +24,7 @@ int fitting_rows(const Pencils& pencils, Pass pass, int steps, int states) {
   const int for_each_step = x_carry_lines + (reverse ? 3 : 0);
   const std::size_t lines = (steps + 1) * kept + steps * for_each_step;
   const std::size_t row_bytes = lines * pencils.per_plane() * line_bytes;
-  return std::max(static_cast<int>(cache_bytes() * 3 / 4 / row_bytes), least_tile_rows);
+  return std::max(static_cast<int>(cache_bytes / row_bytes), least_tile_rows);
 }
 
 }  // namespace

@@ -2,7 +2,7 @@
 //
 // The block is cut along y into tiles. A wavefront moves through each tile along x, with every step
 // one plane and one row behind the step before it, and the planes between stay in the cache. No bit
-// depends on the tiles' height, which follows the size of this processor's cache.
+// depends on the tiles' height.
 #pragma once
 
 #include <functional>

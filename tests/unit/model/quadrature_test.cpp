@@ -142,6 +142,12 @@ TEST(Kernel, AgreesWithAssemblyByQuadrature) {
   EXPECT_GT(crossings, 1000);
 }
 
+TEST(Kernel, AgreesWithAssemblyAcrossTiles) {
+  std::size_t crossings = 0;
+  expect_agreement(TissueCase::tiled(1), crossings);
+  EXPECT_GT(crossings, 100);
+}
+
 TEST(Kernel, AgreesWithAssemblyOnEverySetOfThinAxes) {
   std::size_t crossings = 0;
   element_corners.for_each([&](Index thin) {

@@ -6,6 +6,7 @@
 #include <cstdlib>
 
 #include "base/error.hpp"
+#include "model/kernel/wavefront.hpp"
 #include "model/reference.hpp"
 #include "model/tissue.hpp"
 #include "model/vectors.hpp"
@@ -182,6 +183,19 @@ INSTANTIATE_TEST_SUITE_P(Stepper, EachModel, ::testing::ValuesIn(equations()),
                            std::ranges::replace(name, '-', '_');
                            return name;
                          });
+
+TEST(Tiles, ChangeNeitherTheForwardBitsNorTheTranspose) {
+  for (const std::uint64_t seed : {0, 1}) {
+    TissueCase given = TissueCase::tiled(seed);
+    const Cells cells(given.problem.grid, given.problem.partition().box(0), 4, {});
+    const Pencils pencils(cells);
+    ASSERT_LT(Wavefront(pencils, Pass::forward, 4, 2).tile_rows(), pencils.rows() / 2);
+    EXPECT_GT(expect_transposes(given), 0);
+    const Bits in_tiles = forward_bits(given, false);
+    given.problem.round_steps = 1;
+    EXPECT_TRUE(forward_bits(given, false) == in_tiles);
+  }
+}
 
 TEST(Rewinding, GatesTooFastToRunBackwardsGoOnTheTape) {
   TissueCase given(3);

@@ -40,16 +40,30 @@ Beat paced(const Grid& grid, double amplitude) {
                .amplitude = amplitude / 3}}};
 }
 
+Partition small_partition(std::uint64_t seed) {
+  Partition partition = testing::random_partition(seed);
+  for (const int axis : {1, 2}) {
+    if (seed % 4 == 1 && !partition.grid.thin(axis)) partition.grid.shape[axis] += 14;
+  }
+  return partition;
+}
+
 }  // namespace
 
 TissueCase::TissueCase(std::uint64_t seed, std::string_view model)
+    : TissueCase(seed, model, small_partition(seed)) {}
+
+TissueCase TissueCase::tiled(std::uint64_t seed) {
+  const Grid grid{{4, 44, 300}, {0.2, 0.25, 0.3}, {}, {false, seed % 2 == 1, false}};
+  TissueCase given(seed, "mitchell-schaeffer", {grid, {2, 1, 1}});
+  given.problem.round_steps = 4;
+  given.problem.steps = 23;
+  return given;
+}
+
+TissueCase::TissueCase(std::uint64_t seed, std::string_view model, const Partition& partition)
     : seed(seed), equation(find_equation(model)) {
-  Partition partition = testing::random_partition(seed);
-  Grid& grid = partition.grid;
-  if (seed % 4 == 1) {
-    if (!grid.thin(1)) grid.shape[1] += 14;
-    if (!grid.thin(2)) grid.shape[2] += 14;
-  }
+  const Grid& grid = partition.grid;
   tissue = seed % 8 == 1 ? slotted(grid, seed) : testing::random_tissue(grid, seed);
   const EquationInfo& info = equation->info();
   const double rise = *info.parameters[threshold_parameter].fallback - info.states[0].initial;

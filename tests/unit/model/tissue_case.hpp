@@ -10,7 +10,11 @@ namespace adhex::model {
 
 struct TissueCase {
   /// Conductivities and fibres are fields, and are differentiated.
-  TissueCase(std::uint64_t seed, std::string_view model = "mitchell-schaeffer");
+  explicit TissueCase(std::uint64_t seed, std::string_view model = "mitchell-schaeffer");
+  TissueCase(std::uint64_t seed, std::string_view model, const Partition& partition);
+
+  /// A case whose blocks are so wide along z that a pass cuts them into several tiles along y.
+  static TissueCase tiled(std::uint64_t seed);
 
   /// Makes the parameter a differentiated field that varies by a tenth around `middle`.
   void vary(std::size_t parameter, double middle);
