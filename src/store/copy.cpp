@@ -1,9 +1,12 @@
 #include "store/copy.hpp"
 
+#include <xxhash.h>
+
 #include <algorithm>
 #include <charconv>
 
 #include "base/codec.hpp"
+#include "base/pages.hpp"
 #include "base/planted.hpp"
 
 namespace adhex::store {
@@ -40,9 +43,48 @@ void read_number(std::string_view digits, Number& number, int base = 10) {
   std::from_chars(digits.data(), digits.data() + digits.size(), number, base);
 }
 
+std::vector<Bytes> cut_into_chunks(const Bytes& bytes) {
+  std::vector<Bytes> chunks;
+  for (std::size_t first = 0; first == 0 || first < bytes.size(); first += chunk_size) {
+    chunks.push_back(bytes.slice(first, std::min(chunk_size, bytes.size() - first)));
+  }
+  return chunks;
+}
+
+/// The checksum() of the chunks, were they joined.
+Hash checksum_of(const std::vector<Bytes>& chunks) {
+  const std::unique_ptr<XXH3_state_t, decltype(&XXH3_freeState)> state(XXH3_createState(),
+                                                                       XXH3_freeState);
+  ADHEX_CHECK(XXH3_128bits_reset(state.get()) == XXH_OK);
+  for (const Bytes& chunk : chunks) XXH3_128bits_update(state.get(), chunk.data(), chunk.size());
+  const XXH128_hash_t hash = XXH3_128bits_digest(state.get());
+  return {hash.high64, hash.low64};
+}
+
 }  // namespace
 
-bool Copy::sound() const { return planted("skip-checksum") || checksum(bytes.view()) == sum; }
+std::size_t Copy::size() const {
+  std::size_t total = 0;
+  for (const Bytes& chunk : chunks) total += chunk.size();
+  return total;
+}
+
+Copy Copy::seal(const Bytes& bytes, Worth worth) {
+  return {worth, checksum(bytes.view()), cut_into_chunks(bytes)};
+}
+
+bool Copy::sound() const { return planted("skip-checksum") || checksum_of(chunks) == sum; }
+
+Bytes Copy::joined() const {
+  const auto apart = [](const Bytes& a, const Bytes& b) { return a.data() + a.size() != b.data(); };
+  if (std::ranges::adjacent_find(chunks, apart) == chunks.end()) {
+    return {std::make_shared<std::vector<Bytes>>(chunks), chunks.front().data(), size()};
+  }
+  const auto pages = std::make_shared<Pages>(size() / sizeof(double) + 1);
+  auto* end = reinterpret_cast<char*>(pages->data());
+  for (const Bytes& chunk : chunks) end = std::copy_n(chunk.data(), chunk.size(), end);
+  return {pages, pages->data(), size()};
+}
 
 std::string FileName::text() const {
   if (id.is_input()) {
@@ -77,7 +119,9 @@ std::optional<FileName> FileName::parse(std::string_view text) {
 std::vector<Bytes> to_file(const PieceId& id, const Copy& copy) {
   const Bytes label = encode(Label{.id = id, .worth = copy.worth, .sum = copy.sum});
   const Tail tail{label.size(), checksum(label.view()).low};
-  return {copy.bytes, label, Bytes::adopt(std::vector{tail})};
+  std::vector<Bytes> parts = copy.chunks;
+  parts.insert(parts.end(), {label, Bytes::adopt(std::vector{tail})});
+  return parts;
 }
 
 std::optional<Copy> from_file(const PieceId& id, const Bytes& file) {
@@ -89,7 +133,7 @@ std::optional<Copy> from_file(const PieceId& id, const Bytes& file) {
   const Bytes encoded = file.slice(size, tail.label_size);
   if (checksum(encoded.view()).low != tail.label_sum) return std::nullopt;
   const auto label = decode<Label>(encoded);
-  const Copy copy{label.worth, label.sum, file.slice(0, size)};
+  const Copy copy{label.worth, label.sum, cut_into_chunks(file.slice(0, size))};
   if (label.version != format_version || label.id != id || !copy.sound()) return std::nullopt;
   return copy;
 }

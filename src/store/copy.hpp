@@ -13,14 +13,22 @@
 
 namespace adhex::store {
 
+/// A piece crosses the network in chunks, so that other traffic passes in between.
+inline constexpr std::size_t chunk_size = std::size_t{512} << 10;
+
 struct Copy {
   Worth worth = Worth::recomputable;
   Hash sum;
-  Bytes bytes;
-  ADHEX_FIELDS(worth, sum, bytes)
+  /// At least one. They go from the network to the disk as they came, without being joined.
+  std::vector<Bytes> chunks;
+  ADHEX_FIELDS(worth, sum, chunks)
 
-  /// Reads all the bytes: call it through process().
+  std::size_t size() const;
+
+  // These may read all the bytes: call them through process().
+  static Copy seal(const Bytes& bytes, Worth worth);
   bool sound() const;
+  Bytes joined() const;
 };
 
 /// Named for the format's version, so that no version takes another's files for damaged ones.

@@ -34,7 +34,7 @@ class Downloads {
   };
   void request_chunks(const NodeName& from);
   void receive(const NodeName& from, const Wanted& wanted, const std::optional<Read::Reply>& reply);
-  void keep(Source& source, const Wanted& wanted, const Copy& chunk, std::uint64_t size);
+  void keep(Source& source, const Wanted& wanted, const Read::Reply& reply);
   static void give_up(Download& download);
 
   Host& host_;

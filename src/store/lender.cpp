@@ -1,7 +1,5 @@
 #include "store/lender.hpp"
 
-#include <algorithm>
-
 namespace adhex::store {
 namespace {
 
@@ -39,12 +37,10 @@ void Lender::loaded(const PieceId& id, const std::optional<Copy>& copy) {
 
 Read::Reply Lender::next_chunk(Open& open, const Read& read) {
   const auto copy = open.copy.lock();
-  if (!copy || read.offset > copy->bytes.size()) return {};
-  const std::size_t left = copy->bytes.size() - read.offset;
+  if (!copy || read.chunk >= copy->chunks.size()) return {};
   open.used_at = host_.now();
-  if (left <= chunk_size) open.from_disk.reset();
-  const Bytes chunk = copy->bytes.slice(read.offset, std::min(left, chunk_size));
-  return {Copy{copy->worth, copy->sum, chunk}, copy->bytes.size()};
+  if (read.chunk + 1 == copy->chunks.size()) open.from_disk.reset();
+  return {copy->chunks.size(), copy->worth, copy->sum, copy->chunks[read.chunk]};
 }
 
 void Lender::close_idle() {

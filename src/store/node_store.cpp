@@ -58,8 +58,8 @@ void NodeStore::Parts::serve(const NodeName& from, const Request& request,
 }
 
 void NodeStore::Parts::replicate(const PieceId& id, const Copy& copy, const Stored& done) {
-  const auto lent = copy.bytes.size() > chunk_size ? lender.lend(id, copy) : nullptr;
-  const Offer offer{.id = id, .worth = copy.worth, .size = copy.bytes.size(), .enclosed = copy};
+  const auto lent = copy.size() > chunk_size ? lender.lend(id, copy) : nullptr;
+  const Offer offer{.id = id, .worth = copy.worth, .size = copy.size(), .enclosed = copy};
   const std::size_t copies = planted("one-copy-counts") ? 1 : copies_needed(ring.view());
   replicator.replicate(offer, copies, [=, this, loan = lent](const auto& error) {
     if (!error && copy.worth == Worth::precious) repair.top_up(id);
@@ -81,15 +81,21 @@ NodeStore::NodeStore(Host& host, MayRead may_read)
 NodeStore::~NodeStore() = default;
 
 void NodeStore::put(const PieceId& id, Bytes bytes, Worth worth, Stored done) {
-  const auto seal = [=] { return Copy{worth, checksum(bytes.view()), bytes}; };
+  const auto seal = [=] { return Copy::seal(bytes, worth); };
   process(parts_->host, bytes.size(), seal, parts_->lifetime.bind([=, this](const Copy& copy) {
     parts_->replicate(id, copy, done);
   }));
 }
 
 void NodeStore::get(const PieceId& id, std::function<void(Fetched)> done) {
-  const auto found = [done = std::move(done)](Fetched::Status status, const Copy& copy) {
-    done({status, copy.bytes});
+  const auto found = [this, done = std::move(done)](Fetched::Status status, const Copy& copy) {
+    if (status != Fetched::Status::found) return done({status});
+    process(
+        parts_->host, copy.size(),
+        [=] {
+          return Fetched{status, copy.joined()};
+        },
+        parts_->lifetime.bind(done));
   };
   parts_->later([=, this] { parts_->finder.find(id, found); });
 }

@@ -11,9 +11,6 @@
 
 namespace adhex::store {
 
-/// A piece crosses the network in chunks, so that other traffic passes in between.
-inline constexpr std::size_t chunk_size = std::size_t{512} << 10;
-
 /// Which of these do you hold?
 struct Ask {
   std::vector<PieceId> ids;
@@ -42,15 +39,17 @@ struct Offer {
   };
 };
 
-/// Send me the chunk that starts at `offset`.
+/// Send me one chunk.
 struct Read {
   PieceId id;
-  std::uint64_t offset = 0;
-  ADHEX_FIELDS(id, offset)
+  std::size_t chunk = 0;
+  ADHEX_FIELDS(id, chunk)
   struct Reply {
-    std::optional<Copy> chunk;  ///< With the worth and the checksum of the whole.
-    std::uint64_t size = 0;     ///< Of the whole.
-    ADHEX_FIELDS(chunk, size)
+    std::size_t chunks = 0;  ///< Of the whole piece; 0 if I have no sound copy.
+    Worth worth = Worth::recomputable;
+    Hash sum;  ///< Of the whole piece.
+    Bytes bytes;
+    ADHEX_FIELDS(chunks, worth, sum, bytes)
   };
 };
 

@@ -70,7 +70,7 @@ std::optional<std::string> Shelf::refusal(std::uint64_t size, Worth worth) const
 
 void Shelf::write(const PieceId& id, const Copy& copy, Stored done) {
   const FileName name{id, copy.worth};
-  const std::uint64_t size = copy.bytes.size();
+  const std::uint64_t size = copy.size();
   if (auto reason = refusal(size, copy.worth)) return done(std::move(reason));
   if (planted("ack-before-sync")) {
     add(name, size);

@@ -119,7 +119,7 @@ TEST(Get, SaysLostOnlyWhenEveryMemberHasAnswered) {
 
 TEST(File, EveryFlippedBitAndEveryCutIsNoticed) {
   std::string file;
-  for (const Bytes& part : to_file(piece, {Worth::precious, checksum(small.view()), small})) {
+  for (const Bytes& part : to_file(piece, Copy::seal(small, Worth::precious))) {
     file += part.view();
   }
   ASSERT_TRUE(from_file(piece, Bytes::copy(file)));
