@@ -40,8 +40,8 @@ int Mover::look_around() {
   for (const auto& [id, live] : book_.live()) {
     if (holds_nodes(live) && !is_small(live)) occupancy.add(live);
   }
-  std::ranges::rotate(movable,
-                      std::ranges::upper_bound(movable, last_looked_at_, {}, &LiveJob::id));
+  const auto next = std::ranges::upper_bound(movable, last_looked_at_, {}, &LiveJob::id);
+  std::rotate(movable.begin(), next, movable.end());
   movable.resize(std::min(movable.size(), looks_per_tick));
   int blocks = 0;
   for (LiveJob* live : movable) {

@@ -90,7 +90,8 @@ std::vector<Candidate> Occupancy::candidates(const Job& job, Scope scope) const 
     }
   }
   // The leader has other work, and losing it together with a driver costs more than either.
-  std::ranges::stable_partition(candidates, [&](const Candidate& c) { return c.name != leader_; });
+  std::stable_partition(candidates.begin(), candidates.end(),
+                        [&](const Candidate& c) { return c.name != leader_; });
   return candidates;
 }
 
