@@ -1,0 +1,33 @@
+# A user below their share starts at once, on shared nodes
+
+## The problem
+Forty users share the cluster, and fits run for hours. Nobody should wait for the end of another's fit, and the cores should be 85%
+busy while work waits. A job goes at the pace of its most crowded node, so sharing one node idles all its others.
+
+## Options
+Each was run on one simulated day of 60 minutes and 3,286 jobs (`tests/unit/control/lab_day_test.cpp`), undisturbed and with the
+leader's machine lost. Jobs are pretended: loading and moving cost nothing, and a job can't use time that a slowed one leaves. In all
+of them, 99% of light users' small jobs started within 0.008 s.
+
+| option | commit | cores busy, % | 99% of light users' larger jobs start within, s | epochs |
+|---|---|---|---|---|
+| share the least loaded nodes | 61ffa01 | 88.5, 87.6 | 419, 545 | 3,492, 3,509 |
+| share the nodes where others are slowed least | 0296b6f | 90.4, 89.1 | 10.5, 2.3 | 4,100, 4,141 |
+| and move for speed only onto idle nodes | b1a26ac | 89.5, 86.5 | 5.0, 5.1 | 3,545, 3,528 |
+| large jobs wait for idle threads | 80e8eb5 | 94.0, 93.9 | 67, 111 | 3,368, 3,372 |
+| the third, and jobs grow to their user's share (chosen) | d4bc6f6 | 89.3, 90.0 | 8.5, 5.0 | 3,515, 3,406 |
+
+Waiting for idle threads keeps the cores busiest. It lost because its wait has no bound: this day's longest jobs take minutes, and
+behind one real fit on every node a second user would wait for hours. Differences of a point or two are within what unrelated changes
+to the code have caused on the same day.
+
+## What failed
+- The first option looked like the obvious one, and missed the target on a day of 10 minutes (82.7%). It spread each newcomer thinly
+  over many jobs' nodes, and so slowed all of them.
+- The second made about 600 more epochs: a job moved onto others' nodes for its own gain, and they then moved too.
+- The third left a job that began in a crowd at its first size for good, since waiting jobs took every thread that came free. Beside
+  a long sweep it had 1.9 threads of the 8 that were its due. The day's figures did not show that; a test of its own does.
+- At first the day drew its arrivals from the simulation's own random numbers, so each option met another day. The table is from after
+  that was changed.
+
+Nothing here has been measured with real jobs on real machines.
