@@ -135,9 +135,9 @@ def test_a_cut_off_file_is_refused(tmp_path: Path, form: str) -> None:
 def test_damage_that_a_checksum_covers_is_refused(tmp_path: Path, form: str) -> None:
     WRITERS[form](tmp_path / form, ARRAYS["observed"])
     whole = (tmp_path / form).read_bytes()
-    for place in range(len(whole) // 2, len(whole) // 2 + 40, 4):
+    for place in range(len(whole) // 2, len(whole) - 100, 8):
         damaged = bytearray(whole)
-        damaged[place] ^= 1
+        damaged[place] ^= 16
         (tmp_path / form).write_bytes(damaged)
         assert form in refusal(write_slab(tmp_path, observed=form))
 

@@ -1,5 +1,6 @@
 // MATLAB's .mat files, versions 5 to 7.3, indexed as MATLAB indexes them.
 #include <matio.h>
+#include <zlib.h>
 
 #include <algorithm>
 #include <map>
@@ -48,17 +49,35 @@ std::string dtype_of(const matvar_t& variable) {
   return type->second;
 }
 
-/// Version 5 has no total length. Its elements' lengths must add up to the file's.
+/// matio stops inflating at the last value, and so never reaches the stream's checksum.
+void require_checksum(const Bytes& deflated) {
+  z_stream stream{.next_in = static_cast<const Bytef*>(static_cast<const void*>(deflated.data())),
+                  .avail_in = static_cast<uInt>(deflated.size())};
+  std::vector<Bytef> discarded(std::size_t{1} << 16);
+  int status = inflateInit(&stream);
+  while (status == Z_OK) {
+    stream.next_out = discarded.data();
+    stream.avail_out = discarded.size();
+    status = inflate(&stream, Z_NO_FLUSH);
+  }
+  inflateEnd(&stream);
+  if (status != Z_STREAM_END) bad_input("it is damaged: its checksum does not match");
+}
+
+/// Version 5 is a header and elements, each with its type and length.
 void require_whole(const Bytes& file) {
   constexpr std::size_t header = 128;
   constexpr std::size_t tag = 8;
-  std::uint64_t end = header;
-  while (end + tag <= file.size()) {
-    std::uint32_t length = 0;
-    std::memcpy(&length, file.data() + end + 4, sizeof length);
-    end += tag + (file.data()[header - 2] == 'I' ? length : __builtin_bswap32(length));
+  if (file.size() < header + tag) bad_input("it is cut off: it has {} bytes", file.size());
+  const auto word = [&](std::size_t at) {
+    std::uint32_t value = 0;
+    std::memcpy(&value, file.data() + at, sizeof value);
+    return file.data()[header - 2] == 'I' ? value : __builtin_bswap32(value);
+  };
+  for (std::size_t at = header; at + tag <= file.size(); at += tag + word(at + 4)) {
+    if (word(at + 4) > file.size() - at - tag) bad_input("it is cut off, or is not a MATLAB file");
+    if (word(at) == MAT_T_COMPRESSED) require_checksum(file.slice(at + tag, word(at + 4)));
   }
-  if (end > file.size()) bad_input("it is cut off: it has {} of {} bytes", file.size(), end);
 }
 
 /// The format holds a variable to 2 GiB, so it is read whole.
