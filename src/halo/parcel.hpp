@@ -16,9 +16,13 @@ constexpr bool transposed(Pass pass) {
   return pass == Pass::reverse || pass == Pass::field_gradient;
 }
 
+/// A block has at most one exchange under way in each lane.
+inline constexpr std::size_t lanes = 2;
+constexpr std::size_t lane_of(Pass pass) { return pass == Pass::reverse ? 1 : 0; }
+
 /// One exchange, as all blocks of a job name it.
 struct Occasion {
-  std::uint64_t place = 0;  ///< How many exchanges came before it in this epoch.
+  std::uint64_t place = 0;  ///< How many exchanges came before it in its lane and epoch.
   int evaluation = 0;
   int beat = 0;
   Pass pass = Pass::forward;

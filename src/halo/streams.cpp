@@ -2,25 +2,30 @@
 
 namespace adhex::halo {
 
+namespace {
+bool is_stream(Pass pass) { return pass != Pass::field && pass != Pass::field_gradient; }
+}  // namespace
+
 void Streams::begin(const Occasion& occasion) {
-  track_ = nullptr;
-  if (occasion.pass == Pass::field || occasion.pass == Pass::field_gradient) return;
-  const bool reverse = occasion.pass == Pass::reverse;
-  track_ = &tracks_[reverse ? 1 : 0];
-  const auto last = std::exchange(track_->last, occasion);
-  if (last && last->step + (reverse ? -round_steps_ : round_steps_) == occasion.step) return;
-  for (auto& stream : track_->out) stream.second.forget();
-  for (auto& stream : track_->in) stream.second.forget();
+  if (!is_stream(occasion.pass)) return;
+  Track& track = tracks_[lane_of(occasion.pass)];
+  const int stride = transposed(occasion.pass) ? -round_steps_ : round_steps_;
+  const auto last = std::exchange(track.last, occasion);
+  if (last && last->step + stride == occasion.step) return;
+  for (auto& stream : track.out) stream.second.forget();
+  for (auto& stream : track.in) stream.second.forget();
 }
 
 void Streams::encode(Parcel& parcel) {
-  if (track_ == nullptr) return;
-  parcel.values = track_->out[parcel.name.direction].encode(parcel.values);
+  const Pass pass = parcel.name.occasion.pass;
+  if (!is_stream(pass)) return;
+  parcel.values = tracks_[lane_of(pass)].out[parcel.name.direction].encode(parcel.values);
 }
 
 void Streams::decode(Parcel& parcel, std::size_t count) {
-  if (track_ == nullptr) return;
-  parcel.values = track_->in[parcel.name.direction].decode(parcel.values, count);
+  const Pass pass = parcel.name.occasion.pass;
+  if (!is_stream(pass)) return;
+  parcel.values = tracks_[lane_of(pass)].in[parcel.name.direction].decode(parcel.values, count);
 }
 
 }  // namespace adhex::halo

@@ -29,8 +29,7 @@ class Streams {
   };
 
   int round_steps_;
-  std::array<Track, 2> tracks_;
-  Track* track_ = nullptr;
+  std::array<Track, lanes> tracks_;
 };
 
 }  // namespace adhex::halo

@@ -34,15 +34,17 @@ Ghosts::Ghosts(const model::Problem& problem, BlockId block, const Cells& cells,
 
 void Ghosts::reset() {
   streams_ = halo::Streams(round_steps_);
-  occasion_ = {};
+  lanes_ = {};
+  fresh_.clear();
+  evaluation_ = beat_ = 0;
   ledger_ = {};
 }
 
-halo::Occasion Ghosts::next(Pass pass, int step, std::uint32_t field) {
-  return {occasion_.place++, occasion_.evaluation, occasion_.beat, pass, step, field};
+halo::Ledger& Ghosts::ledger_for(Pass pass) {
+  return pass == Pass::recomputation ? uncounted_ : ledger_;
 }
 
-Routine Ghosts::exchange(Pass pass, int step) {
+void Ghosts::begin(Pass pass, int step) {
   std::vector<halo::Strand> strands;
   const auto add = [&](Vector vector) {
     for (int field = 0; field < std::ssize(equation_.states); ++field) {
@@ -51,7 +53,7 @@ Routine Ghosts::exchange(Pass pass, int step) {
   };
   add(pass == Pass::reverse ? Vector::adjoint : Vector::state);
   if (pass == Pass::tangent) add(Vector::tangent);
-  return trade(of_stepper_, next(pass, step, 0), std::move(strands));
+  begin(of_stepper_, {.pass = pass, .step = step}, std::move(strands));
 }
 
 Routine Ghosts::fill(std::string_view name, Values& padded) {
@@ -64,28 +66,43 @@ Routine Ghosts::scatter_add(std::string_view name, Values& padded) {
 
 Routine Ghosts::trade_field(Pass pass, std::string_view name, Values& padded) {
   const auto field = static_cast<std::uint32_t>(checksum(name).low);
-  return trade(of_vectors_, next(pass, 0, field), {{padded.data()}});
+  begin(of_vectors_, {.pass = pass, .field = field}, {{padded.data()}});
+  return finish(pass);
 }
 
-Routine Ghosts::trade(const halo::Exchange& exchange, halo::Occasion occasion,
-                      std::vector<halo::Strand> strands) {
-  halo::Ledger uncounted;
-  halo::Ledger& ledger = occasion.pass == Pass::recomputation ? uncounted : ledger_;
-  Trade trade{.occasion = occasion, .expected = exchange.expected(occasion)};
+void Ghosts::begin(const halo::Exchange& exchange, halo::Occasion occasion,
+                   std::vector<halo::Strand> strands) {
+  Lane& lane = lanes_[halo::lane_of(occasion.pass)];
+  ADHEX_CHECK(lane.exchange == nullptr);
+  occasion.place = lane.places++;
+  occasion.evaluation = evaluation_;
+  occasion.beat = beat_;
+  lane.exchange = &exchange;
+  lane.strands = std::move(strands);
   desk_.timed(&Spent::packing, [&] {
-    trade.out = exchange.send(occasion, strands, ledger);
+    lane.trade = {occasion, exchange.send(occasion, lane.strands, ledger_for(occasion.pass)),
+                  exchange.expected(occasion)};
     streams_.begin(occasion);
-    for (halo::Parcel& parcel : trade.out) {
+    for (halo::Parcel& parcel : lane.trade.out) {
       if (desk_.is_remote(parcel.name.target)) streams_.encode(parcel);
     }
   });
-  co_await desk_.port.ask(&trade);
+  fresh_.push_back(&lane.trade);
+}
+
+Routine Ghosts::finish(Pass pass) {
+  Swap swap{std::exchange(fresh_, {}), halo::lane_of(pass)};
+  Lane& lane = lanes_[swap.lane];
+  if (lane.exchange != nullptr || !swap.fresh.empty()) co_await desk_.port.ask(&swap);
+  if (lane.exchange == nullptr) co_return;
+  const halo::Exchange& exchange = *std::exchange(lane.exchange, nullptr);
+  Trade trade = std::move(lane.trade);
   desk_.timed(&Spent::packing, [&] {
     for (std::size_t link = 0; link < trade.in.size(); ++link) {
       if (!desk_.is_remote(trade.expected[link].source)) continue;
-      streams_.decode(trade.in[link], exchange.incoming(link, occasion.pass, strands));
+      streams_.decode(trade.in[link], exchange.incoming(link, pass, lane.strands));
     }
-    exchange.receive(occasion, trade.in, strands, ledger);
+    exchange.receive(trade.occasion, trade.in, lane.strands, ledger_for(pass));
   });
 }
 

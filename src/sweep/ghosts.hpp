@@ -17,11 +17,14 @@ class Ghosts {
 
   /// Starts a new epoch.
   void reset();
-  void set_evaluation(int evaluation) { occasion_.evaluation = evaluation; }
-  void set_beat(int beat) { occasion_.beat = beat; }
+  void set_evaluation(int evaluation) { evaluation_ = evaluation; }
+  void set_beat(int beat) { beat_ = beat; }
 
-  /// Fills the ghosts of the stepper's vectors for this pass, or in reverse scatter-adds them.
-  Routine exchange(halo::Pass pass, int step);
+  /// Fills the ghosts of the stepper's vectors for this pass, or in reverse scatter-adds them, in
+  /// two halves. What begin() packs leaves at the next finish() of any pass. Until its own, the
+  /// pass's vectors must be left alone. With nothing begun, finish() only sends.
+  void begin(halo::Pass pass, int step);
+  Routine finish(halo::Pass pass);
 
   /// The same two for a padded vector.
   Routine fill(std::string_view name, Values& padded);
@@ -31,10 +34,17 @@ class Ghosts {
   halo::Ledger& ledger() { return ledger_; }
 
  private:
-  Routine trade(const halo::Exchange& exchange, halo::Occasion occasion,
-                std::vector<halo::Strand> strands);
+  struct Lane {
+    std::uint64_t places = 0;
+    const halo::Exchange* exchange = nullptr;  ///< Null unless a trade is under way.
+    std::vector<halo::Strand> strands;
+    Trade trade;
+  };
+
+  void begin(const halo::Exchange& exchange, halo::Occasion occasion,
+             std::vector<halo::Strand> strands);
   Routine trade_field(halo::Pass pass, std::string_view name, Values& padded);
-  halo::Occasion next(halo::Pass pass, int step, std::uint32_t field);
+  halo::Ledger& ledger_for(halo::Pass pass);
 
   const model::EquationInfo& equation_;
   model::Stepper& stepper_;
@@ -43,8 +53,12 @@ class Ghosts {
   halo::Exchange of_vectors_;
   int round_steps_;
   halo::Streams streams_;
-  halo::Occasion occasion_;
+  std::array<Lane, halo::lanes> lanes_;
+  std::vector<Trade*> fresh_;
+  int evaluation_ = 0;
+  int beat_ = 0;
   halo::Ledger ledger_;
+  halo::Ledger uncounted_;
 };
 
 }  // namespace adhex::sweep

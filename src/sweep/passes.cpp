@@ -1,8 +1,7 @@
 #include "sweep/passes.hpp"
 
 #include <algorithm>
-
-#include "base/planted.hpp"
+#include <numeric>
 
 namespace adhex::sweep {
 
@@ -38,6 +37,9 @@ Routine Passes::forward(Forward op) {
     stepper_.reserve_tape(op_.shape->tape);
     reserved_ = *op_.shape;
   }
+  taped_.clear();
+  free_tape_.resize(op_.shape ? op_.shape->tape : 0);
+  std::iota(free_tape_.begin(), free_tape_.end(), 0);
   if (op_.from > 0) co_await restore_samples();
   if (op_.from < problem_.rounds()) co_await first_sweep();
 }
@@ -53,30 +55,37 @@ Routine Passes::first_sweep() {
   if (op_.shape) cursor_.emplace(op_.from, rounds, *op_.shape);
   for (int round = op_.from; round < rounds;) {
     const auto action = cursor_ ? *cursor_->next() : schedule::Action{Kind::advance, round, 0};
-    co_await follow(action, true);
-    if (action.kind != Kind::advance && action.kind != Kind::record) continue;
+    if (action.kind == Kind::store) {
+      move_checkpoint(action);
+      continue;
+    }
+    ghosts_.begin(Pass::forward, steps_of(round).first_step);
+    co_await ghosts_.finish(Pass::forward);
+    compute(action, &samples_);
     desk_.tick = ++round;
     if (round < rounds && wants_save(round)) co_await save_forward(round);
   }
 }
 
-Routine Passes::follow(schedule::Action action, bool first_time) {
-  if (action.kind == Kind::advance) co_await compute(action.round, std::nullopt, first_time);
-  if (action.kind == Kind::record) co_await compute(action.round, action.slot, first_time);
-  at_segment_end_ = action.kind == Kind::record;
+void Passes::move_checkpoint(schedule::Action action) {
   desk_.timed(&Spent::recomputing, [&] {
     if (action.kind == Kind::store) snapshots_.store(action.round, action.slot);
     if (action.kind == Kind::restore) snapshots_.restore(action.round, action.slot);
   });
 }
 
-Routine Passes::compute(int round, std::optional<std::size_t> tape_slot, bool first_time) {
-  const model::Round steps = steps_of(round);
-  co_await ghosts_.exchange(first_time ? Pass::forward : Pass::recomputation, steps.first_step);
-  desk_.timed(first_time ? &Spent::computing : &Spent::recomputing, [&] {
-    stepper_.advance(steps, tape_slot, first_time ? &samples_ : nullptr);
+void Passes::compute(schedule::Action action, std::vector<Sample>* samples) {
+  const model::Round steps = steps_of(action.round);
+  std::optional<std::size_t> place;
+  if (action.kind == Kind::record) {
+    ADHEX_CHECK(!free_tape_.empty());
+    place = taped_[action.round] = free_tape_.back();
+    free_tape_.pop_back();
+  }
+  desk_.timed(samples != nullptr ? &Spent::computing : &Spent::recomputing, [&] {
+    stepper_.advance(steps, place, samples);
     // Segments move when a recovery plans anew, so some checks are at rounds that the job fixes.
-    if (op_.shape && (round + 1) % fold_rounds == 0) snapshots_.check(round + 1);
+    if (op_.shape && (action.round + 1) % fold_rounds == 0) snapshots_.check(action.round + 1);
   });
   desk_.spent.cell_steps += cells_.owned_count() * steps.steps;
 }
@@ -86,46 +95,11 @@ Routine Passes::tangent(int beat, std::vector<Sample>& tangents) {
   samples_.clear();
   for (int round = 0; round < problem_.rounds(); ++round) {
     const model::Round steps = steps_of(round);
-    co_await ghosts_.exchange(Pass::tangent, steps.first_step);
+    ghosts_.begin(Pass::tangent, steps.first_step);
+    co_await ghosts_.finish(Pass::tangent);
     desk_.timed(&Spent::computing, [&] { stepper_.advance_tangent(steps, samples_, tangents); });
     desk_.tick = round + 1;
   }
-}
-
-Routine Passes::reverse(Reverse op, std::vector<Sample> seeds, Fields& gradient) {
-  stepper_.start_adjoint();
-  if (op.from < problem_.rounds()) co_await restore_adjoint(gradient);
-  if (op.from < problem_.rounds() && planted("replay-adds-again")) ++op.from;
-  for (int position = op.from; position > 0;) {
-    const auto action = cursor_ ? cursor_->next() : std::nullopt;
-    if (!action) {
-      const auto later = std::ranges::lower_bound(op.bases, position);
-      const int base = later == op.bases.begin() ? 0 : *std::prev(later);
-      co_await start_at(base);
-      cursor_.emplace(base, position, *op_.shape);
-    } else if (action->kind == Kind::reverse) {
-      co_await retreat(*action, seeds, gradient);
-      position = action->round;
-      if (position > 0 && wants_save(position)) co_await save_reverse(position, gradient);
-    } else {
-      co_await follow(*action, false);
-    }
-  }
-}
-
-Routine Passes::retreat(schedule::Action action, std::span<const Sample> seeds, Fields& gradient) {
-  const model::Round steps = steps_of(action.round);
-  const auto first = std::ranges::lower_bound(seeds, steps.first_step, {}, &Sample::step);
-  const auto end =
-      std::ranges::lower_bound(seeds, steps.first_step + steps.steps, {}, &Sample::step);
-  desk_.timed(&Spent::computing, [&] {
-    if (std::exchange(at_segment_end_, false)) snapshots_.check(action.round + 1);
-    stepper_.retreat(steps, action.slot, {first, end});
-    if (action.round % fold_rounds == 0) stepper_.fold(gradient);
-  });
-  desk_.spent.cell_steps += cells_.owned_count() * steps.steps;
-  co_await ghosts_.exchange(Pass::reverse, steps.first_step);
-  desk_.tick = 2 * problem_.rounds() - action.round;
 }
 
 }  // namespace adhex::sweep

@@ -29,9 +29,15 @@ class Passes {
   model::Round steps_of(int round) const;
   Routine start_at(int round);
   Routine first_sweep();
-  Routine follow(schedule::Action action, bool first_time);
-  Routine compute(int round, std::optional<std::size_t> tape_slot, bool first_time);
-  Routine retreat(schedule::Action action, std::span<const model::Sample> seeds, Fields& gradient);
+  void move_checkpoint(schedule::Action action);
+  /// Does an `advance` or a `record`, whose ghosts have been filled.
+  void compute(schedule::Action action, std::vector<model::Sample>* samples);
+
+  // In passes_reverse.cpp.
+  struct Recomputation;
+  Routine launch(Recomputation& next);
+  Routine land(Recomputation& next);
+  void retreat(int round, std::span<const model::Sample> seeds, Fields& gradient);
 
   // In passes_saving.cpp.
   bool wants_save(int round) const;
@@ -55,8 +61,8 @@ class Passes {
   schedule::Shape reserved_{0, 0};
   std::optional<schedule::Cursor> cursor_;
   std::vector<model::Sample> samples_;
-  /// Whether the state is still that at the end of the segment that was last recorded.
-  bool at_segment_end_ = false;
+  std::map<int, std::size_t> taped_;  ///< The place on the tape of each recorded round.
+  std::vector<std::size_t> free_tape_;
   bool samples_saved_ = false;
 };
 

@@ -12,12 +12,19 @@
 
 namespace adhex::sweep {
 
-/// Deliver `out`, and answer with the parcels that `expected` names, in that order.
+/// One exchange: parcels to deliver, and room for those that `expected` names, in that order.
 struct Trade {
   halo::Occasion occasion;
   std::vector<halo::Parcel> out;
   std::vector<halo::Name> expected;
   std::vector<halo::Parcel> in;
+};
+
+/// Start the `fresh` trades, and answer once the trade in `lane`, if there is one, is complete.
+/// A trade stays in place until then, and may be filled while the block computes.
+struct Swap {
+  std::vector<Trade*> fresh;
+  std::size_t lane = 0;
 };
 
 /// Answer with this block's piece of each input or saved item.
@@ -42,7 +49,7 @@ struct Save {
   std::vector<std::pair<std::string, Bytes>> pieces;
 };
 
-using Request = std::variant<Trade*, Fetch*, Flush*, Save*>;
+using Request = std::variant<Swap*, Fetch*, Flush*, Save*>;
 
 /// Seconds that a block has spent, and the cell-steps that it has computed.
 struct Spent {

@@ -105,7 +105,7 @@ void Crew::resume(std::size_t index) {
 
 void Crew::serve(std::size_t index, const sweep::Request& request) {
   const auto go_on = [this, index] { resume(index); };
-  std::visit(Overloaded{[&](sweep::Trade* trade) { post_.trade(index, *trade); },
+  std::visit(Overloaded{[&](sweep::Swap* swap) { post_.swap(index, *swap); },
                         [&](sweep::Fetch* fetch) { archive_.fetch(index, *fetch, go_on); },
                         [&](sweep::Flush*) { archive_.flush(index, go_on); },
                         [&](sweep::Save* save) {

@@ -21,7 +21,8 @@ Post::Post(Host& host, JobId job, Epoch epoch, const Setup& setup,
            std::function<void(std::size_t)> complete)
     : host_(host), job_(job), epoch_(epoch), setup_(setup), complete_(std::move(complete)) {
   for (std::size_t block = 0; block < setup.job.problem.blocks.size(); ++block) {
-    if (setup.placement.of(block) == host.name()) mailboxes_[block];
+    if (setup.placement.of(block) != host.name()) continue;
+    for (std::size_t lane = 0; lane < halo::lanes; ++lane) mailboxes_[{block, lane}];
   }
 }
 
@@ -32,9 +33,10 @@ std::optional<std::size_t> Post::index_of(BlockId block) const {
   return found - blocks.begin();
 }
 
-Post::Mailbox* Post::mailbox_of(BlockId block) {
+Post::Mailbox* Post::mailbox_of(BlockId block, const halo::Occasion& occasion) {
   const auto index = index_of(block);
-  const auto found = index ? mailboxes_.find(*index) : mailboxes_.end();
+  const auto found =
+      index ? mailboxes_.find({*index, halo::lane_of(occasion.pass)}) : mailboxes_.end();
   return found == mailboxes_.end() ? nullptr : &found->second;
 }
 
@@ -44,19 +46,24 @@ void Post::send(const NodeName& to, std::variant<Delivery, Query> body) {
   host_.send(to, Channel::ghosts, std::move(message));
 }
 
-void Post::trade(std::size_t block, sweep::Trade& trade) {
-  Mailbox& mailbox = mailboxes_.at(block);
+void Post::swap(std::size_t block, const sweep::Swap& swap) {
+  for (sweep::Trade* trade : swap.fresh) start(block, *trade);
+  Mailbox& mailbox = mailboxes_.at({block, swap.lane});
+  mailbox.awaited = mailbox.waiting != nullptr;
+  if (!mailbox.awaited) complete_(block);
+}
+
+void Post::start(std::size_t block, sweep::Trade& trade) {
+  if (trade.expected.empty()) return;
+  Mailbox& mailbox = mailboxes_.at({block, halo::lane_of(trade.occasion.pass)});
   trade.in.resize(trade.expected.size());
   mailbox.waiting = &trade;
   mailbox.arrived.assign(trade.expected.size(), false);
   mailbox.missing = trade.expected.size();
   mailbox.since = host_.now();
   mailbox.repeats = 0;
-  if (trade.expected.empty()) return complete_(block);
-  // The last delivery lets the block run on, so the trade is not touched after this line.
-  std::vector<halo::Parcel> out = std::move(trade.out);
   for (halo::Parcel& parcel : std::exchange(mailbox.early, {})) deliver(std::move(parcel));
-  dispatch(std::move(out), mailbox);
+  dispatch(std::move(trade.out), mailbox);
 }
 
 void Post::dispatch(std::vector<halo::Parcel> parcels, Mailbox& from) {
@@ -75,7 +82,7 @@ void Post::dispatch(std::vector<halo::Parcel> parcels, Mailbox& from) {
   for (auto& [node, delivery] : remote) send(node, std::move(delivery));
 }
 
-std::optional<std::size_t> Post::awaited(const Mailbox& mailbox, const halo::Name& name) {
+std::optional<std::size_t> Post::missing_link(const Mailbox& mailbox, const halo::Name& name) {
   if (mailbox.waiting == nullptr) return std::nullopt;
   const auto& expected = mailbox.waiting->expected;
   const auto found = std::ranges::lower_bound(expected, name.direction, {}, &halo::Name::direction);
@@ -86,9 +93,9 @@ std::optional<std::size_t> Post::awaited(const Mailbox& mailbox, const halo::Nam
 
 void Post::deliver(halo::Parcel parcel) {
   const BlockId target = parcel.name.target;
-  Mailbox* mailbox = mailbox_of(target);
+  Mailbox* mailbox = mailbox_of(target, parcel.name.occasion);
   if (mailbox == nullptr) return;
-  const auto link = awaited(*mailbox, parcel.name);
+  const auto link = missing_link(*mailbox, parcel.name);
   if (!link) {
     const std::uint64_t first = mailbox->next_place + (mailbox->waiting == nullptr ? 0 : 1);
     const std::uint64_t place = parcel.name.occasion.place;
@@ -100,7 +107,7 @@ void Post::deliver(halo::Parcel parcel) {
   if (--mailbox->missing > 0) return;
   mailbox->waiting = nullptr;
   ++mailbox->next_place;
-  complete_(*index_of(target));
+  if (std::exchange(mailbox->awaited, false)) complete_(*index_of(target));
 }
 
 void Post::hear(const NodeName& from, GhostMessage message) {
@@ -112,7 +119,7 @@ void Post::hear(const NodeName& from, GhostMessage message) {
 }
 
 const halo::Parcel* Post::find_sent(const halo::Name& name) {
-  const Mailbox* mailbox = mailbox_of(name.source);
+  const Mailbox* mailbox = mailbox_of(name.source, name.occasion);
   if (mailbox == nullptr) return nullptr;
   for (const auto& parcels : mailbox->sent) {
     const auto found = std::ranges::find(parcels, name, &halo::Parcel::name);
@@ -126,8 +133,8 @@ void Post::answer(const NodeName& from, const Query& query) {
   Delivery again;
   for (const halo::Name& name : query.names) {
     if (query.kind == Query::Kind::these_were_sent) {
-      Mailbox* mailbox = mailbox_of(name.target);
-      if (mailbox == nullptr || !awaited(*mailbox, name)) continue;
+      Mailbox* mailbox = mailbox_of(name.target, name.occasion);
+      if (mailbox == nullptr || !missing_link(*mailbox, name)) continue;
       ++mailbox->repeats;
       reply.names.push_back(name);
     } else if (const halo::Parcel* parcel = find_sent(name)) {
@@ -169,7 +176,7 @@ void Post::add_to(Report& report) const {
     report.fault = {
         Fault::Kind::unsound,
         fmt::format("at step {}, a contribution to block {} never arrived",
-                    mailbox.waiting->occasion.step, setup_.job.problem.blocks[block].id)};
+                    mailbox.waiting->occasion.step, setup_.job.problem.blocks[block.first].id)};
   }
 }
 

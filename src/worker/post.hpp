@@ -1,6 +1,6 @@
 // Carries parcels between blocks, on this node and off it, and makes up for an unreliable network.
 //
-// A block is never more than one exchange ahead of a neighbour, so keeping each block's last two
+// A block is never more than one exchange ahead of a neighbour in a lane, so keeping the last two
 // trades is enough to send again whatever can still be missed. A block that has waited asks its
 // peers which of its parcels they have sent, and asks for those again that did not come before the
 // answer. So nothing is sent twice merely because a link is slow.
@@ -40,12 +40,11 @@ GhostMessage decode_ghosts(const Bytes& bytes);
 
 class Post {
  public:
-  /// complete(block) is called when a block's trade has all its parcels. `setup` must outlive it.
+  /// complete(block) is called to answer a block's Swap. `setup` must outlive it.
   Post(Host& host, JobId job, Epoch epoch, const Setup& setup,
        std::function<void(std::size_t block)> complete);
 
-  /// Sends the trade's parcels, and starts to gather its answer. `trade` must stay in place.
-  void trade(std::size_t block, sweep::Trade& trade);
+  void swap(std::size_t block, const sweep::Swap& swap);
   void hear(const NodeName& from, GhostMessage message);
 
   /// Asks after overdue parcels. Call it periodically.
@@ -57,6 +56,7 @@ class Post {
  private:
   struct Mailbox {
     sweep::Trade* waiting = nullptr;
+    bool awaited = false;  ///< Whether the block can't go on without that trade.
     std::size_t missing = 0;
     std::vector<bool> arrived;
     Duration since{};
@@ -68,8 +68,9 @@ class Post {
 
   std::optional<std::size_t> index_of(BlockId block) const;
   const NodeName& node_of(BlockId block) const { return setup_.placement.of(*index_of(block)); }
-  Mailbox* mailbox_of(BlockId block);
-  static std::optional<std::size_t> awaited(const Mailbox& mailbox, const halo::Name& name);
+  Mailbox* mailbox_of(BlockId block, const halo::Occasion& occasion);
+  void start(std::size_t block, sweep::Trade& trade);
+  static std::optional<std::size_t> missing_link(const Mailbox& mailbox, const halo::Name& name);
   void deliver(halo::Parcel parcel);
   void dispatch(std::vector<halo::Parcel> parcels, Mailbox& from);
   void answer(const NodeName& from, const Query& query);
@@ -81,7 +82,7 @@ class Post {
   Epoch epoch_;
   const Setup& setup_;
   std::function<void(std::size_t)> complete_;
-  std::map<std::size_t, Mailbox> mailboxes_;
+  std::map<std::pair<std::size_t, std::size_t>, Mailbox> mailboxes_;  ///< By block and lane.
   /// For each peer that blocks are waiting for, since when.
   std::map<NodeName, Duration> overdue_;
   std::uint64_t bytes_sent_ = 0;

@@ -1,0 +1,91 @@
+// The reverse pass. While one segment is reversed, the one before it is recomputed, a round of each
+// in turn, into the places on the tape that come free. Neither depends on the other, so each one's
+// parcels travel while the other computes, and no more memory is needed.
+#include <algorithm>
+
+#include "base/planted.hpp"
+#include "sweep/passes.hpp"
+
+namespace adhex::sweep {
+
+using halo::Pass;
+using model::Sample;
+using Kind = schedule::Action::Kind;
+
+/// The work on the segment that is reversed next.
+struct Passes::Recomputation {
+  std::span<const int> bases;
+  int end;  ///< The round after that segment.
+  /// The round whose ghosts are on their way. Without one, the segment is on the tape.
+  std::optional<schedule::Action> action;
+};
+
+/// Follows the schedule as far as its next exchange, and begins that.
+Routine Passes::launch(Recomputation& next) {
+  for (next.action.reset(); next.end > 0 && !next.action;) {
+    const auto action = cursor_ ? cursor_->next() : std::nullopt;
+    if (!action) {
+      const auto later = std::ranges::lower_bound(next.bases, next.end);
+      const int base = later == next.bases.begin() ? 0 : *std::prev(later);
+      co_await start_at(base);
+      cursor_.emplace(base, next.end, *op_.shape);
+    } else if (action->kind == Kind::reverse) {
+      desk_.timed(&Spent::recomputing, [&] { snapshots_.check(next.end); });
+      // The segment's other `reverse` actions say no more than the tape does.
+      for (int round = action->round; round > taped_.begin()->first; --round) cursor_->next();
+      co_return;
+    } else if (action->kind == Kind::store || action->kind == Kind::restore) {
+      move_checkpoint(*action);
+    } else {
+      next.action = action;
+      ghosts_.begin(Pass::recomputation, steps_of(action->round).first_step);
+    }
+  }
+}
+
+Routine Passes::land(Recomputation& next) {
+  co_await ghosts_.finish(Pass::recomputation);
+  compute(*next.action, nullptr);
+  co_await launch(next);
+}
+
+void Passes::retreat(int round, std::span<const Sample> seeds, Fields& gradient) {
+  const model::Round steps = steps_of(round);
+  const auto from = [&](int step) {
+    return std::ranges::lower_bound(seeds, step, {}, &Sample::step);
+  };
+  free_tape_.push_back(taped_.extract(round).mapped());
+  desk_.timed(&Spent::computing, [&] {
+    stepper_.retreat(steps, free_tape_.back(),
+                     {from(steps.first_step), from(steps.first_step + steps.steps)});
+    if (round % fold_rounds == 0) stepper_.fold(gradient);
+  });
+  desk_.spent.cell_steps += cells_.owned_count() * steps.steps;
+  desk_.tick = 2 * problem_.rounds() - round;
+  ghosts_.begin(Pass::reverse, steps.first_step);
+}
+
+Routine Passes::reverse(Reverse op, std::vector<Sample> seeds, Fields& gradient) {
+  stepper_.start_adjoint();
+  if (op.from < problem_.rounds()) co_await restore_adjoint(gradient);
+  if (op.from < problem_.rounds() && planted("replay-adds-again")) ++op.from;
+  Recomputation next{op.bases, op.from};
+  co_await launch(next);
+  for (int round = op.from - 1; round >= 0; --round) {
+    if (round < next.end) {
+      while (next.action) co_await land(next);
+      next.end = taped_.begin()->first;
+      co_await launch(next);
+    }
+    co_await ghosts_.finish(Pass::reverse);
+    retreat(round, seeds, gradient);
+    if (round > 0 && wants_save(round)) {
+      co_await ghosts_.finish(Pass::reverse);
+      co_await save_reverse(round, gradient);
+    }
+    if (next.action) co_await land(next);
+  }
+  co_await ghosts_.finish(Pass::reverse);
+}
+
+}  // namespace adhex::sweep
