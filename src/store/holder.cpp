@@ -3,6 +3,15 @@
 #include <algorithm>
 
 namespace adhex::store {
+namespace {
+
+/// Jobs in quick succession share their inputs, and reading large ones again would delay each.
+bool is_trusted(const Shelf::Entry& entry, Duration now) {
+  return entry.size > chunk_size && entry.sound_at &&
+         now - *entry.sound_at < std::chrono::minutes(1);
+}
+
+}  // namespace
 
 void Holder::answer(const Ask& ask, std::function<void(std::vector<PieceId>)> done) {
   const auto held = std::make_shared<std::vector<PieceId>>();
@@ -13,11 +22,11 @@ void Holder::answer(const Ask& ask, std::function<void(std::vector<PieceId>)> do
   for (const PieceId& id : ask.ids) {
     Shelf::Entry* entry = shelf_.find(id);
     if (entry == nullptr) continue;
-    if (!ask.for_job) {
+    if (ask.for_job) entry->wanted_at = host_.now();
+    if (!ask.for_job || is_trusted(*entry, host_.now())) {
       held->push_back(id);
       continue;
     }
-    entry->wanted_at = host_.now();
     ++*unfinished;
     shelf_.read(id, [=](const std::optional<Copy>& copy) {
       if (copy) held->push_back(id);

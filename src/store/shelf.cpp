@@ -82,6 +82,7 @@ void Shelf::write(const PieceId& id, const Copy& copy, Stored done) {
     bytes_writing_ -= size;
     if (error) return done("its disk failed: " + *error);
     add(name, size);
+    find(name.id)->sound_at = host_.now();
     done(std::nullopt);
   };
   host_.disk().write(name.text(), to_file(id, copy), lifetime_.bind(synced));
@@ -114,11 +115,13 @@ void Shelf::check(const Reading& reading, const std::optional<Bytes>& file) {
 void Shelf::end_read(const Reading& reading, std::optional<Copy> copy, bool readable) {
   bytes_reading_ -= reading.entry.size;
   start_reads();
-  const Entry* entry = find(reading.id);
+  Entry* entry = find(reading.id);
   if (entry == nullptr || entry->serial != reading.entry.serial) {
     return read(reading.id, reading.done);
   }
-  if (!copy) {
+  if (copy) {
+    entry->sound_at = host_.now();
+  } else {
     spdlog::warn("{} is {}", FileName{reading.id, entry->worth}.text(),
                  readable ? "damaged" : "missing or unreadable");
     if (readable) {

@@ -21,6 +21,7 @@ class Shelf {
     std::uint64_t serial = 0;  ///< Tells a file from a later one of the same name.
     Duration wanted_at{};      ///< When it was last put or found for a job, here or elsewhere.
     Duration review_due{};
+    std::optional<Duration> sound_at;  ///< When it was written, or last passed its checksum.
     bool leaving = false;  ///< It may be about to go as surplus, so no one else may count on it.
   };
   using Entries = std::map<PieceId, Entry>;

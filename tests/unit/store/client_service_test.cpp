@@ -31,6 +31,16 @@ TEST_F(ClientCalls, AnInputIsMissingUnlessTwoMachinesHaveSoundCopies) {
   EXPECT_EQ(call(FindInputs{contents}).missing, contents);
 }
 
+TEST_F(ClientCalls, ALargeInputIsNotReadAgainWithinAMinute) {
+  const Bytes large = some_bytes(2 * chunk_size);
+  const std::vector contents{content_hash(large)};
+  ASSERT_EQ(call(PutInput{contents[0], large}).status, PutInput::Reply::Status::stored);
+  for (const Member& member : cluster.view.members) cluster.disk(member.name).latency = 1h;
+  EXPECT_TRUE(call(FindInputs{contents}).missing.empty());
+  cluster.world.run_for(61s);
+  EXPECT_FALSE(send(encode(PieceRequest(FindInputs{contents}))).reply) << "it read no disk";
+}
+
 TEST_F(ClientCalls, AnInputUnderAnothersHashIsNotStored) {
   EXPECT_EQ(call(PutInput{input.content, some_bytes(9)}).status, PutInput::Reply::Status::mismatch);
   EXPECT_EQ(cluster.holders(input), Names());
