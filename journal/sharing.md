@@ -29,5 +29,10 @@ to the code have caused on the same day.
   a long sweep it had 1.9 threads of the 8 that were its due. The day's figures did not show that; a test of its own does.
 - At first the day drew its arrivals from the simulation's own random numbers, so each option met another day. The table is from after
   that was changed.
+- Moves were far too eager for real machines: any gain of 10% on two looks half a second apart. On 16 virtual machines, whose rates
+  swing by a factor of two and start low from page faults, a job of 100 s was moved twice for nothing, and one with `save_every = 0`
+  was restarted from step 0 three times. The pretended jobs hid this, since their rates are steady and their moves free. Now only a
+  rate under 45% counts as slow, the gain must last 8 s and pay twice the move's cost, and a job that saves nothing stays. The day
+  then has 3,320 and 3,314 epochs, with the cores 89.2% and 88.3% busy. The costs in that rule are estimates, not measurements.
 
-Nothing here has been measured with real jobs on real machines.
+The day itself has not been run with real jobs on real machines.

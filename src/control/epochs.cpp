@@ -161,7 +161,8 @@ void Epochs::take(LiveJob& live, const Trouble& trouble) {
 /// node.
 void Epochs::measure(const LiveJob& live) {
   const std::vector<NodeName>& nodes = live.run.placement.nodes;
-  if (live.standing.rates.size() != nodes.size()) return;
+  // At first, rates are low from page faults.
+  if (live.standing.rates.size() != nodes.size() || host_.now() - live.placed_at < 2s) return;
   const std::vector<Weight> weights = weights_of(live.demand, live.run.placement);
   std::vector<std::pair<double, const NodeName*>> rates;
   for (std::size_t node = 0; node < nodes.size(); ++node) {

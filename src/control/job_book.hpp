@@ -37,6 +37,8 @@ struct LiveJob {
   /// Brings the times in `run` up to `now`.
   void age(Duration now);
   double seconds_left() const;
+  /// A job that saves nothing would start again from its inputs.
+  bool can_yield() const { return run.active && yield.empty() && job.resources.save_every != 0; }
 };
 
 class JobBook {

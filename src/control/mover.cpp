@@ -8,12 +8,26 @@ namespace adhex::control {
 namespace {
 
 constexpr std::size_t looks_per_tick = 8;
-constexpr int looks_to_be_sure = 2;
-/// A move must shorten an evaluation by this part, and the job by these seconds.
-constexpr double least_gain = 0.1;
-constexpr double least_seconds_gained = 5;
-constexpr Duration first_rest = 2s;
+/// A move must promise to shorten an evaluation by this part, at every look for this long.
+constexpr double least_gain = 0.15;
+constexpr Duration time_to_be_sure = 8s;
 constexpr Duration forgetting = 2min;
+
+/// Seconds lost to a move. Every block loads again, and in reverse rebuilds its forward states.
+double cost_of_moving(const LiveJob& live, double evaluation_seconds) {
+  return 2 + evaluation_seconds * (live.standing.position.phase == Phase::reverse ? 0.3 : 0.05);
+}
+
+/// `rate` is the part of the job that was done in each second lately.
+bool pays_twice(const LiveJob& live, double gain, double rate) {
+  if (rate <= 0) return false;
+  Weight evaluation;
+  for (const Weight& block : live.demand.blocks) evaluation += block;
+  const double evaluation_seconds =
+      evaluation.seconds / live.demand.core_seconds * (1 - gain) / rate;
+  const double gained = gain * (1 - live.standing.fraction_done) / rate;
+  return gained >= 2 * cost_of_moving(live, evaluation_seconds);
+}
 
 }  // namespace
 
@@ -33,7 +47,7 @@ int Mover::look_around() {
   std::erase_if(habits_, [this](const auto& habit) { return !book_.live().contains(habit.first); });
   std::vector<LiveJob*> movable;
   for (auto& [id, live] : book_.live()) {
-    if (live.run.active && live.yield.empty() && !is_small(live)) movable.push_back(&live);
+    if (live.can_yield() && !is_small(live)) movable.push_back(&live);
   }
   if (movable.empty()) return 0;
   Occupancy occupancy(roster_, host_.name());
@@ -56,15 +70,6 @@ int Mover::look_around() {
   return blocks;
 }
 
-bool Mover::has_settled(const LiveJob& live, Habit& habit) const {
-  const Duration rest = first_rest * (1 << habit.moves);
-  // A move after a fault undoes the fault, and not the move before.
-  if (live.run.epoch > habit.epoch || host_.now() - habit.moved_at > forgetting + rest) {
-    habit.moves = 0;
-  }
-  return host_.now() - live.placed_at >= rest;
-}
-
 /// On nodes that are not idle a job gains what others lose, so it goes there only if its user has
 /// far less than their share. It can't wait for idle ones then: the waiting jobs take those first.
 std::optional<Plan> Mover::better_site(const LiveJob& live, const Occupancy& others) const {
@@ -85,21 +90,33 @@ void Mover::look_at(LiveJob& live, const Occupancy& occupancy) {
     }
   }
   const std::optional<Plan> plan = better_site(live, occupancy);
-  if (!plan) return;
   const std::vector<Candidate> nodes = occupancy.candidates(live.job, Occupancy::Scope::up);
-  const double gain = 1 - plan->seconds / seconds_of(live.demand, nodes, live.run.placement);
+  const double gain =
+      plan ? 1 - plan->seconds / seconds_of(live.demand, nodes, live.run.placement) : 0;
+  if (is_convinced(live, gain) && plan) epochs_.yield(live, cause_of(live, *plan));
+}
+
+bool Mover::is_convinced(const LiveJob& live, double gain) {
+  const Duration now = host_.now();
   Habit& habit = habits_[live.id];
-  const bool pays = gain >= least_gain && gain * live.seconds_left() >= least_seconds_gained;
-  habit.looks_in_favour = pays ? habit.looks_in_favour + 1 : 0;
-  if (!has_settled(live, habit) || habit.looks_in_favour < looks_to_be_sure) return;
-  habit = {0, std::min(habit.moves + 1, 8), host_.now(), live.run.epoch + 1};
-  epochs_.yield(live, cause_of(live, *plan));
+  const Duration wait = time_to_be_sure * (1 << habit.moves);
+  // A move after a fault undoes the fault, and not the move before.
+  if (live.run.epoch > habit.epoch || now - habit.moved_at > forgetting + wait) habit.moves = 0;
+  if (gain < least_gain || habit.since < live.placed_at) {
+    habit.since = now;
+    habit.done_since = live.standing.fraction_done;
+  }
+  if (now - habit.since < wait) return false;
+  const double rate = (live.standing.fraction_done - habit.done_since) / seconds(now - habit.since);
+  if (!pays_twice(live, gain, rate)) return false;
+  habit = {now, 0, std::min(habit.moves + 1, 6), now, live.run.epoch + 1};
+  return true;
 }
 
 std::string Mover::cause_of(const LiveJob& live, const Plan& plan) const {
   const auto pace = [this](const NodeName& node) { return roster_.pace(*roster_.find(node)); };
   const NodeName& slowest = *std::ranges::min_element(live.run.placement.nodes, {}, pace);
-  if (pace(slowest) < Roster::slow && plan.weights.size() <= live.run.shares.size()) {
+  if (pace(slowest) < 1 && plan.weights.size() <= live.run.shares.size()) {
     return fmt::format("{} runs at {:.0f}% of its speed", slowest, 100 * pace(slowest));
   }
   return fmt::format("it runs faster on {} nodes as they are now", plan.placement.nodes.size());

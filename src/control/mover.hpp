@@ -1,5 +1,5 @@
 // Moves running jobs: off a node that drains or is slow, and onto nodes that have become free. A
-// move is a new epoch, begun right after a save. It must pay for itself several times over, and
+// move is a new epoch, begun right after a save. It must pay for itself twice over, and
 // each one makes the job's next wait longer, so that work does not flap.
 #pragma once
 
@@ -16,7 +16,8 @@ class Mover {
 
  private:
   struct Habit {
-    int looks_in_favour = 0;  ///< In a row.
+    Duration since{};       ///< Every look after this was in favour of a move.
+    double done_since = 0;  ///< The job's fraction_done then.
     int moves = 0;
     Duration moved_at{};
     Epoch epoch = 0;  ///< That its last move began.
@@ -26,7 +27,8 @@ class Mover {
   int look_around();
   void look_at(LiveJob& live, const Occupancy& occupancy);
   std::optional<Plan> better_site(const LiveJob& live, const Occupancy& others) const;
-  bool has_settled(const LiveJob& live, Habit& habit) const;
+  /// Takes one look's predicted gain, and says whether to move now.
+  bool is_convinced(const LiveJob& live, double gain);
   std::string cause_of(const LiveJob& live, const Plan& plan) const;
 
   Host& host_;

@@ -19,7 +19,7 @@ std::string note_on(const Enrolled& node, double pace) {
   if (node.state() == Member::State::draining && node.record.offer.drained) {
     return "drained: it can be stopped and forgotten";
   }
-  return pace < Roster::slow ? fmt::format("slow: {:.0f}% of its speed", 100 * pace) : "";
+  return pace < 1 ? fmt::format("slow: {:.0f}% of its speed", 100 * pace) : "";
 }
 
 }  // namespace

@@ -9,6 +9,12 @@
 #include "protocol/limits.hpp"
 
 namespace adhex::control {
+namespace {
+
+/// The rates of healthy virtual machines swing by a factor of two.
+constexpr double slow = 0.45;
+
+}  // namespace
 
 Member::State Enrolled::state() const {
   if (record.left) return Member::State::left;
@@ -93,14 +99,14 @@ void Roster::change(const jobs::ChangeNode& change) {
 void Roster::measure(const NodeName& name, double pace) {
   constexpr double weight = 0.3;
   Enrolled& node = nodes_.at(name);
-  const double before = this->pace(node);
+  const double before = host_.now() < node.paced_until ? node.pace : 1;
   node.pace = before + weight * (pace - before);
   if (node.pace < slow && before >= slow) ++node.times_slow;
   node.paced_until = host_.now() + 30s * (1 << std::min(node.times_slow, 6));
 }
 
 double Roster::pace(const Enrolled& node) const {
-  return host_.now() < node.paced_until ? node.pace : 1;
+  return host_.now() < node.paced_until && node.pace < slow ? node.pace : 1;
 }
 
 const Enrolled* Roster::find(const NodeName& name) const {

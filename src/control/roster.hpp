@@ -31,9 +31,6 @@ class Roster {
     std::function<void(Duration ago)> returned;
     Callback changed;
   };
-  /// A node is called slow below this pace.
-  static constexpr double slow = 0.75;
-
   Roster(Host& host, Recorder& recorder, Publisher& publisher, Events events);
 
   void load(const Record& record);
@@ -48,6 +45,7 @@ class Roster {
   /// Null if there is none of this name.
   const Enrolled* find(const NodeName& name) const;
   bool answers(const NodeName& name) const;
+  /// 1, unless the node has been measured to be far slower than its fellows.
   double pace(const Enrolled& node) const;
   std::size_t count(Member::State state) const;
   /// It stops counting at `most`.

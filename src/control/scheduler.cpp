@@ -155,8 +155,7 @@ void Scheduler::squeeze(const LiveJob& live, const Plan& plan, const Occupancy& 
   }
   for (auto& [id, other] : book_.live()) {
     const RunRecord& run = other.run;
-    if (!run.active || !other.yield.empty() || other.seconds_left() < worth_waiting_seconds)
-      continue;
+    if (!other.can_yield() || other.seconds_left() < worth_waiting_seconds) continue;
     const std::vector<Weight> weights = weights_of(other.demand, run.placement);
     for (std::size_t node = 0; node < weights.size() && other.yield.empty(); ++node) {
       if (tight.contains(run.placement.nodes[node]) &&

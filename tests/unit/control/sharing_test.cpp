@@ -90,7 +90,7 @@ class Moving : public ::testing::Test, public PretendCluster {
  protected:
   Moving() : PretendCluster({.nodes = 4, .keepers = 1}) { start_of(id); }
   std::size_t blocks_on(const NodeName& node, std::size_t start) {
-    const Placement placement = start_of(id, start, 10s).assignment.placement;
+    const Placement placement = start_of(id, start, 15s).assignment.placement;
     const auto place = std::ranges::find(placement.nodes, node) - placement.nodes.begin();
     return std::ranges::count(placement.node_of_block, place);
   }
@@ -98,9 +98,25 @@ class Moving : public ::testing::Test, public PretendCluster {
 };
 
 TEST_F(Moving, NothingMovesWithoutCause) {
-  world.host("n2").slowness = 1.2;
-  world.run_for(5min);
+  for (int swing = 0; swing < 20; ++swing) {
+    world.host(name(swing % 4)).slowness = swing % 3 == 0 ? 4 : 2;
+    world.run_for(swing % 3 == 0 ? 5s : 20s);
+    world.host(name(swing % 4)).slowness = 1;
+  }
   EXPECT_EQ(stage.starts[id].size(), 1U);
+}
+
+TEST_F(Moving, AJobThatSavesNothingOrIsNearlyDoneStays) {
+  ask(alice, jobs::ChangeJob{id});
+  Job unsaved = job_taking(10, {4, 4, 4});
+  unsaved.resources.save_every = 0;
+  for (const Job& job : {unsaved, job_taking(1.5, {4, 4, 4})}) {
+    const JobId other = submit(alice, job);
+    const std::size_t nodes = start_of(other).assignment.placement.nodes.size();
+    world.run_for(2s);
+    add(name(static_cast<int>(nodes)));
+    EXPECT_EQ(wait(other).epoch, 1U);
+  }
 }
 
 TEST_F(Moving, WorkLeavesASlowNodeOnceAndReturnsWhenItRecovers) {
