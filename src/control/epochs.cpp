@@ -84,9 +84,12 @@ void Epochs::tick() {
 void Epochs::lose(const NodeName& node, const std::string& cause, Duration ago) {
   for (auto& [id, live] : book_.live()) {
     const std::vector<NodeName>& nodes = live.run.placement.nodes;
-    if (live.run.active && std::ranges::find(nodes, node) != nodes.end()) {
-      interrupt(live, cause, ago);
+    if (!live.run.active || std::ranges::find(nodes, node) == nodes.end()) continue;
+    // After a power cut, each node that came back would otherwise cost an epoch of its own.
+    if (host_.now() - live.placed_at < watch_.silence()) {
+      for (const NodeName& other : nodes) watch_.doubt(other, {});
     }
+    interrupt(live, cause, ago);
   }
 }
 
