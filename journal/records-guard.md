@@ -41,7 +41,7 @@ side remains as the planted bug `answer_unconfirmed`.
 
 ## What the seeded model found
 
-The first 60 seeds passed, and hid both of these.
+The first 60 seeds passed, and hid all of these.
 
 - **Shrinking to one keeper.** With two machines left after a drain, the roster went down to one, as for a cluster made with two.
   Of 1,500 seeds, eleven ended refusing to serve (the six that I traced all had this cause), and one **lost a write**: the lone voter's
@@ -49,6 +49,10 @@ The first 60 seeds passed, and hid both of these.
 - **A newcomer looked like an emptied disk.** "Has no copy" was the test for a bad disk, so a keeper that had a seat but no
   records yet, plus one really empty disk, stopped the cluster (seeds 2953 and 3136). Each folder now draws an identity, which
   its seat names.
+- **Two removals at once.** etcd's changes of members take no conditions, so two keepers that both believed it their turn could
+  remove one member each. I had seen this race, thought it too narrow to matter, and listed it as a limit. In 10,000 seeds with two
+  emptied disks, one left a lone voter and **lost a write**. A removal now first marks its seat in the roster, conditionally, and no
+  other is chosen until that seat is gone. The steps of a change are now pure logic, which the model and the real code share.
 
 ## What real etcd found
 

@@ -146,36 +146,24 @@ void RealReplica::change(const Change& change, const Standing& basis,
   background_.run([this, table = table_, change, basis] { return apply(*table, change, basis); },
                   [done = std::move(done)](const auto& roster, const std::string& failure) {
                     log_failure("change the keepers")(roster, failure);
-                    done(roster.value_or(std::nullopt));
+                    done(roster);
                   });
 }
 
-std::optional<Roster> RealReplica::apply(Table& table, const Change& change,
-                                         const Standing& basis) {
+Roster RealReplica::apply(Table& table, const Change& change, const Standing& basis) {
+  // Read now, so that a late removal can't hit the same life added again.
   const std::map<Life, std::string> ids = member_ids();
-  // etcd's changes of members take no conditions, so this is as late as the basis can be checked.
-  if (!std::ranges::equal(ids, basis.members, {}, [](const auto& id) { return id.first; })) {
-    return std::nullopt;
-  }
-  std::vector<Seat> seats = basis.roster->seats;
-  if (change.kind == Change::Kind::add) {
-    const auto add_member = [&] {
+  VersionedRoster current{*basis.roster, basis.roster_version};
+  for (const Step& step : steps_of(change, *basis.roster)) {
+    if (step.kind == Step::Kind::set_seats) {
+      current = table.set_seats(step.seats, current.version);
+    } else if (step.kind == Step::Kind::add_member) {
       gateway_.call("cluster/member/add", {{"peerURLs", {peer_url(change.seat)}}}, call_timeout);
-    };
-    // The roster comes second, so that no other keeper can unseat the life in between. But a lone
-    // member has no rival, and no quorum once it has added another.
-    const bool alone = seats.size() == 1;
-    seats.push_back(change.seat);
-    if (!alone) add_member();
-    Roster roster = table.set_seats(seats, basis.roster_version);
-    if (alone) add_member();
-    return roster;
+    } else if (const auto id = ids.find(change.seat.life); id != ids.end()) {
+      gateway_.call("cluster/member/remove", {{"ID", id->second}}, call_timeout);
+    }
   }
-  if (change.kind == Change::Kind::remove) {
-    gateway_.call("cluster/member/remove", {{"ID", ids.at(change.seat.life)}}, call_timeout);
-  }
-  if (std::erase(seats, change.seat) == 0) return std::nullopt;
-  return table.set_seats(seats, basis.roster_version);
+  return current.roster;
 }
 
 void RealReplica::remember(const Roster& known) {

@@ -31,7 +31,7 @@ class RealReplica final : public Replica {
   Holding read_disk();
   Standing look(Table& table);
   std::map<Life, std::string> member_ids();
-  std::optional<Roster> apply(Table& table, const Change& change, const Standing& basis);
+  Roster apply(Table& table, const Change& change, const Standing& basis);
   void tidy();
 
   const Server server_;

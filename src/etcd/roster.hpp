@@ -23,7 +23,10 @@ struct Seat {
   std::string address;  ///< The node's.
   Life life = 0;
   std::uint64_t disk = 0;  ///< See Holding.
-  ADHEX_FIELDS(node, address, life, disk)
+  /// Set before the member is removed, on one seat at most. etcd's changes of members take no
+  /// conditions, so two keepers could otherwise remove one each, and leave a lone voter.
+  bool doomed = false;
+  ADHEX_FIELDS(node, address, life, disk, doomed)
   bool operator==(const Seat&) const = default;
 };
 

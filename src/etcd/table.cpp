@@ -86,12 +86,13 @@ std::optional<VersionedRoster> Table::roster() {
   return roster_in(range);
 }
 
-Roster Table::set_seats(const std::vector<Seat>& seats, std::int64_t version) {
+VersionedRoster Table::set_seats(const std::vector<Seat>& seats, std::int64_t version) {
   const Json reply = transact(Json::array({compare(roster_key, "EQUAL", version)}),
                               Json::array({put(roster_key, encode(seats).view())}), call_timeout);
   if (!succeeded(reply)) fail("another keeper has changed the roster");
   confirm(reply.at("header"), call_timeout);
-  return {{generation_, number_at(reply.at("header"), "revision")}, seats};
+  const std::int64_t revision = number_at(reply.at("header"), "revision");
+  return {{{generation_, revision}, seats}, revision};
 }
 
 void Table::seed(const Copy& copy, const std::vector<Seat>& seats) {

@@ -40,7 +40,7 @@ class Table {
   /// Nothing until the generation is seeded.
   std::optional<VersionedRoster> roster();
   /// Fails if the roster is no longer at `version`.
-  Roster set_seats(const std::vector<Seat>& seats, std::int64_t version);
+  VersionedRoster set_seats(const std::vector<Seat>& seats, std::int64_t version);
 
   void seed(const Copy& copy, const std::vector<Seat>& seats);
   /// Nothing if the generation was never seeded.

@@ -63,7 +63,9 @@ std::optional<Change> repair(const Situation& now) {
     if (!roster.has(life)) return Change{Kind::remove, {.life = life}};
   }
   for (const Seat& seat : roster.seats) {
-    if (std::ranges::count(now.members, seat.life) == 0) return Change{Kind::unseat, seat};
+    if (seat.doomed || std::ranges::count(now.members, seat.life) == 0) {
+      return Change{Kind::remove, seat};
+    }
   }
   if (roster.seats.size() < 3) return std::nullopt;  // Both of two answered just now.
   for (const Seat& seat : roster.seats) {
@@ -100,6 +102,24 @@ std::optional<Change> dismiss(const Situation& now, const View& view, std::size_
 }
 
 }  // namespace
+
+std::vector<Step> steps_of(const Change& change, const Roster& roster) {
+  using enum Step::Kind;
+  std::vector<Seat> seats = roster.seats;
+  if (change.kind == Kind::add) {
+    seats.push_back(change.seat);
+    // The roster comes second, so that no other keeper can unseat the life in between. But a lone
+    // member has no rival, and no quorum once it has added another.
+    if (roster.seats.size() == 1) return {{set_seats, seats}, {add_member}};
+    return {{add_member}, {set_seats, seats}};
+  }
+  // Even if the life has no seat, the first step keeps whoever is adding it from giving it one.
+  for (Seat& seat : seats) seat.doomed |= seat.life == change.seat.life;
+  std::vector<Step> steps{{set_seats, seats}, {remove_member}};
+  const auto is_removed = [&](const Seat& seat) { return seat.life == change.seat.life; };
+  if (std::erase_if(seats, is_removed) > 0) steps.push_back({set_seats, seats});
+  return steps;
+}
 
 std::vector<NodeName> candidates(const Roster& roster, const View& view) {
   std::set<std::string> taken;

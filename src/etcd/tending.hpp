@@ -11,14 +11,24 @@
 namespace adhex::etcd {
 
 struct Change {
-  enum class Kind : std::uint8_t {
-    add,     ///< Makes the life a member of etcd, and gives it a seat.
-    remove,  ///< Takes the life out of etcd.
-    unseat,  ///< Takes a life that is out of etcd off the roster.
-  };
+  enum class Kind : std::uint8_t { add, remove };
   Kind kind = Kind::add;
   Seat seat;
 };
+
+/// A change as the calls that make it. They are made in order, and the first failure ends them.
+struct Step {
+  enum class Kind : std::uint8_t {
+    add_member,
+    remove_member,  ///< If it is one.
+    set_seats,      ///< If nobody else has changed the roster since the change was chosen.
+  };
+  Kind kind = Kind::set_seats;
+  std::vector<Seat> seats;
+};
+
+/// Whichever step is the last to happen, the roster still covers the members that have started.
+std::vector<Step> steps_of(const Change& change, const Roster& roster);
 
 /// What a serving keeper knows.
 struct Situation {

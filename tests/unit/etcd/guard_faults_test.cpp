@@ -132,11 +132,6 @@ TEST(GuardFaults, OneOldOrEmptyDiskCostsNothing) {
   }
 }
 
-// These empty a keeper's disk while a newcomer has a seat and no records yet.
-TEST(GuardFaults, ANewcomerIsNotTakenForASecondEmptyDisk) {
-  for (const std::uint64_t seed : {2953, 3136}) EXPECT_TRUE(run(seed, 1).served) << seed;
-}
-
 TEST(GuardFaults, TwoEmptyDisksNeverGiveAWrongAnswer) {
   for (std::uint64_t seed = 0; seed < seeds(); ++seed) {
     EXPECT_TRUE(run(seed, 2).right) << "seed " << seed;

@@ -84,6 +84,29 @@ TEST_F(GuardStory, LostAndDrainingKeepersAreReplaced) {
   EXPECT_EQ(cluster->generation(), 1);
 }
 
+// Both removals were chosen on the same basis, as by two keepers that tend at once.
+TEST_F(GuardStory, TwoRemovalsAtOnceLeaveTwoVoters) {
+  begin(3);
+  std::optional<Standing> basis;
+  while (!basis || !basis->roster) {
+    node(2).replica->inspect([&](Standing standing) { basis = std::move(standing); });
+    pass(1s);
+  }
+  int done = 0;
+  for (const int index : {0, 1}) {
+    node(2).replica->change({Change::Kind::remove, basis->roster->seats[index]}, *basis,
+                            [&](const auto& roster) { done += roster.has_value(); });
+  }
+  std::size_t fewest = 3;
+  const auto watch = [&] {
+    fewest = std::min(fewest, node(2).replica->voters());
+    return false;
+  };
+  cluster->world.run_until(watch, 10s);
+  EXPECT_LE(done, 1);
+  EXPECT_EQ(fewest, 2);
+}
+
 TEST_F(GuardStory, DrainingNeverLeavesTheRecordsOnOneDisk) {
   begin(3);
   node(0).state = node(1).state = Member::State::draining;
@@ -110,6 +133,17 @@ TEST_F(GuardStory, WithoutAQuorumAllMustReturn) {
   start({2});
   EXPECT_TRUE(cluster->takes_a_write());
   EXPECT_EQ(cluster->generation(), 2);
+}
+
+TEST_F(GuardStory, ANewcomerIsNotTakenForASecondEmptyDisk) {
+  begin(4);
+  kill({0});
+  ASSERT_TRUE(cluster->world.run_until([&] { return !node(3).disk.entered.seats.empty(); }, 60s));
+  ASSERT_FALSE(node(3).disk.member);
+  kill({2, 3});
+  empty({1});
+  start({1, 2, 3});
+  EXPECT_TRUE(cluster->takes_a_write());
 }
 
 TEST_F(GuardStory, FormerKeepersDoNotReviveTheirRoster) {

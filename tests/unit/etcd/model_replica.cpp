@@ -102,31 +102,30 @@ void ModelReplica::seed(Seed /*seed*/, std::function<void(bool)> done) {
 
 void ModelReplica::change(const Change& change, const Standing& basis,
                           std::function<void(std::optional<Roster>)> done) {
-  const auto change_members = [change](ModelGeneration& all) {
-    if (change.kind == Change::Kind::add) all.members.insert(change.seat.life);
-    if (change.kind == Change::Kind::remove) all.members.erase(change.seat.life);
-  };
-  std::vector<Seat> seats = basis.roster->seats;
-  const bool alone = seats.size() == 1 && change.kind == Change::Kind::add;
-  if (change.kind == Change::Kind::add) {
-    seats.push_back(change.seat);
-  } else {
-    std::erase(seats, change.seat);
-  }
-  const auto change_roster = [seats](ModelGeneration& all) {
-    all.contents.roster.seats = seats;
+  take_steps(change.seat.life, steps_of(change, *basis.roster), *basis.roster, basis.roster_version,
+             std::move(done));
+}
+
+void ModelReplica::take_steps(Life life, std::vector<Step> steps, Roster roster,
+                              std::int64_t version,
+                              std::function<void(std::optional<Roster>)> done) {
+  if (steps.empty()) return done(roster);
+  const Step step = steps.front();
+  steps.erase(steps.begin());
+  const auto edit = [step, life](ModelGeneration& all) {
+    if (step.kind == Step::Kind::add_member) all.members.insert(life);
+    if (step.kind == Step::Kind::remove_member) all.members.erase(life);
+    if (step.kind != Step::Kind::set_seats) return;
+    all.contents.roster.seats = step.seats;
     ++all.contents.roster_version;
   };
   later([=, this] {
-    if (!alone && !commit(change_members)) return done({});
-    later([=, this] {
-      if (generation_ == nullptr || generation_->contents.roster_version != basis.roster_version ||
-          !commit(change_roster)) {
-        return done({});
-      }
-      const Roster roster = generation_->contents.roster;
-      done(!alone || commit(change_members) ? std::optional(roster) : std::nullopt);
-    });
+    const bool sets = step.kind == Step::Kind::set_seats;
+    if (generation_ == nullptr || (sets && generation_->contents.roster_version != version) ||
+        !commit(edit)) {
+      return done({});
+    }
+    take_steps(life, steps, sets ? generation_->contents.roster : roster, version + sets, done);
   });
 }
 

@@ -55,11 +55,14 @@ class ModelReplica final : public Replica {
 
   /// Appends `value`. Gives all that is then held, if that is confirmed.
   std::optional<Contents> write(int value);
+  std::size_t voters() const { return generation_->members.size(); }
   /// The member's process ends.
   void crash();
 
  private:
   void later(Callback step);
+  void take_steps(Life life, std::vector<Step> steps, Roster roster, std::int64_t version,
+                  std::function<void(std::optional<Roster>)> done);
   /// The members that this one can reach, if they are a majority.
   std::vector<ModelReplica*> quorum() const;
   bool commit(const std::function<void(ModelGeneration&)>& edit);
