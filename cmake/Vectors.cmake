@@ -7,6 +7,11 @@ function(adhex_add_vector_builds target)
   # uniform parameters to leave the kernel's loop.
   set(options -O2 -ffp-contract=off -fno-trapping-math -fno-math-errno
       --param=early-inlining-insns=100000 --param=max-early-inliner-iterations=8)
+  if(ADHEX_SANITIZE)
+    # These checks keep every temporary in memory, and a large model then takes minutes to compile.
+    list(APPEND options -fno-sanitize-address-use-after-scope
+         -fno-sanitize=null,alignment,object-size,pointer-overflow,vptr)
+  endif()
   set_source_files_properties(${ARGN} PROPERTIES COMPILE_OPTIONS "${options}")
   foreach(set AVX2 AVX512)
     set(objects ${target}_${set})

@@ -1,7 +1,7 @@
 #include "model/kernel/elements.hpp"
 
 #include <algorithm>
-#include <ranges>
+#include <limits>
 
 #include "model/cell_model.hpp"
 #include "model/kernel/rates.hpp"
@@ -172,7 +172,8 @@ void Elements::spread_to_corners(double* sensitivities) const {
   const auto add_to_next = [](const double* from, double* next) { add_tensor(next, from); };
   for (int x = pencils_.planes() - 1; x >= 0; --x) {
     const auto add_along = [&](const auto& add, const auto& next) {
-      for (const Run& run : pencils_.plane(x) | std::views::reverse) {
+      for (std::size_t left = pencils_.plane(x).size(); left > 0; --left) {
+        const Run& run = pencils_.plane(x)[left - 1];
         for (int y = run.y_end - 1; y >= run.y_begin; --y) {
           add(row_of(sensitivities, run.here, y), row_of(sensitivities, next(run), y));
         }

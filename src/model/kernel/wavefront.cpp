@@ -132,9 +132,11 @@ void Wavefront::visit_slice(int tile_row, int front, int n,
 
 Lookahead Wavefront::lookahead(int tile_row, int front, int n) const {
   const int steps = static_cast<int>(stages_.size());
+  const bool last = front + 1 >= pencils_.planes();
+  if (last) tile_row += tile_rows_;  // The next tile comes next. A sheet has no other plane.
   const Range rows{tile_row - (steps - 1), tile_row + tile_rows_ + 1};
   const int computed = steps * tile_rows_;
-  return {.runs = pencils_.plane(front + 1),
+  return {.runs = pencils_.plane(last ? 0 : front + 1),
           .rows = rows,
           .skipped = line_bytes * n / steps,
           .pace = (line_bytes * (rows.end - rows.begin) + computed - 1) / computed};

@@ -18,7 +18,7 @@ using adhex::operator-;
 template <class N, Inputs inputs>
 struct Dual {
   N value;
-  Partials<N, inputs> partials;
+  Partials<N, inputs> partials{};
 };
 
 template <class N, Inputs inputs>

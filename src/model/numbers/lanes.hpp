@@ -34,7 +34,7 @@ ADHEX_INLINE Lanes blend(LaneMask mask, Lanes a, Lanes b) { return _mm512_mask_m
 ADHEX_INLINE void store_where(LaneMask mask, double* to, Lanes a) {
   _mm512_mask_store_pd(to, mask, a);
 }
-#define ADHEX_LANES_FROM(n) n, n + 1, n + 2, n + 3, n + 4, n + 5, n + 6, n + 7
+#define ADHEX_LANES_FROM(n) (n), (n) + 1, (n) + 2, (n) + 3, (n) + 4, (n) + 5, (n) + 6, (n) + 7
 
 #else
 #if defined(ADHEX_VECTORS_AVX2)
@@ -49,9 +49,8 @@ ADHEX_INLINE Lanes fnma(Lanes a, Lanes b, Lanes c) { return _mm256_fnmadd_pd(a, 
 ADHEX_INLINE Lanes root(Lanes a) { return _mm256_sqrt_pd(a); }
 ADHEX_INLINE Lanes smaller(Lanes a, Lanes b) { return _mm256_min_pd(a, b); }
 ADHEX_INLINE Lanes larger(Lanes a, Lanes b) { return _mm256_max_pd(a, b); }
-ADHEX_INLINE void stream(double* to, Lanes a) { _mm256_stream_pd(to, a); }
 ADHEX_INLINE unsigned sign_bits(Lanes a) { return _mm256_movemask_pd(a); }
-#define ADHEX_LANES_FROM(n) n, n + 1, n + 2, n + 3
+#define ADHEX_LANES_FROM(n) (n), (n) + 1, (n) + 2, (n) + 3
 
 #else
 
@@ -67,14 +66,15 @@ ADHEX_INLINE Lanes fnma(Lanes a, Lanes b, Lanes c) { return fused(-a, b, c); }
 ADHEX_INLINE Lanes root(Lanes a) { return _mm_sqrt_pd(a); }
 ADHEX_INLINE Lanes smaller(Lanes a, Lanes b) { return _mm_min_pd(a, b); }
 ADHEX_INLINE Lanes larger(Lanes a, Lanes b) { return _mm_max_pd(a, b); }
-ADHEX_INLINE void stream(double* to, Lanes a) { _mm_stream_pd(to, a); }
 ADHEX_INLINE unsigned sign_bits(Lanes a) { return _mm_movemask_pd(a); }
-#define ADHEX_LANES_FROM(n) n, n + 1
+#define ADHEX_LANES_FROM(n) (n), (n) + 1
 
 #endif
 
 using LaneMask = decltype(Lanes{} < Lanes{});
 
+/// Only a whole line should bypass the cache.
+ADHEX_INLINE void stream(double* to, Lanes a) { *reinterpret_cast<Lanes*>(to) = a; }
 ADHEX_INLINE LaneMask below(Lanes a, Lanes b) { return a < b; }
 /// A bit for each lane `among` those given where before < level <= after.
 ADHEX_INLINE unsigned rising(LaneMask among, Lanes before, Lanes level, Lanes after) {
