@@ -9,7 +9,7 @@ prepare_checks() {
 
 # The project's files, committed or not, among PATH... whose names match the pattern.
 files_like() {
-  git ls-files --cached --others --exclude-standard -- "${@:2}" | grep -E "$1" |
+  git ls-files --cached --others --exclude-standard -- "${@:2}" | { grep -E "$1" || true; } |
     while read -r file; do [[ ! -f $file ]] || echo "$file"; done
 }
 

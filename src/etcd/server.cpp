@@ -22,7 +22,8 @@ const std::vector<std::string> common_flags = {
     // A peer may call from any of its machine's addresses. The authority vouches for it.
     "--experimental-peer-skip-client-san-verification",
     "--logger=zap",
-    "--log-level=warn",
+    // At "warn" it writes a line for every call through the gateway.
+    "--log-level=error",
     "--max-txn-ops=2048",
     "--max-request-bytes=16777216",
     "--quota-backend-bytes=8589934592",
