@@ -1,14 +1,68 @@
 #include "base/pages.hpp"
 
+#include <malloc.h>
 #include <sys/mman.h>
 
+#include <algorithm>
+#include <map>
+#include <mutex>
 #include <new>
 #include <utility>
 
 namespace adhex {
+namespace {
+
+/// Freed arrays, by their size. They never make the process larger than it has been in use.
+class Spares {
+ public:
+  static Spares& all() {
+    static Spares& spares = *new Spares;  // Threads may still free Pages while the process ends.
+    return spares;
+  }
+
+  void add(double* data, std::size_t count) {
+    const std::lock_guard lock(mutex_);
+    arrays_.emplace(count, data);
+  }
+
+  /// One of exactly this size. If there is none, as much is released to make room for a new one.
+  double* take(std::size_t count) {
+    {
+      const std::lock_guard lock(mutex_);
+      if (const auto array = arrays_.extract(count)) return array.mapped();
+    }
+    release(count);
+    return nullptr;
+  }
+
+  void release(std::size_t count) {
+    const std::lock_guard lock(mutex_);
+    for (std::size_t released = 0; released < count && !arrays_.empty();) {
+      const auto array = arrays_.extract(arrays_.begin());
+      munmap(array.mapped(), array.key() * sizeof(double));
+      released += array.key();
+    }
+  }
+
+ private:
+  std::mutex mutex_;
+  std::multimap<std::size_t, double*> arrays_;
+};
+
+}  // namespace
+
+void release_spare_memory() {
+  Spares::all().release(SIZE_MAX);
+  malloc_trim(0);
+}
 
 Pages::Pages(std::size_t count) : size_(count) {
   if (count == 0) return;
+  data_ = Spares::all().take(count);
+  if (data_ != nullptr) {
+    std::fill_n(data_, count, 0.0);
+    return;
+  }
   const std::size_t bytes = count * sizeof(double);
   void* memory = mmap(nullptr, bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
   if (memory == MAP_FAILED) throw std::bad_alloc();
@@ -26,7 +80,7 @@ Pages& Pages::operator=(Pages&& other) noexcept {
 }
 
 Pages::~Pages() {
-  if (data_ != nullptr) munmap(data_, size_ * sizeof(double));
+  if (data_ != nullptr) Spares::all().add(data_, size_);
 }
 
 }  // namespace adhex

@@ -1,4 +1,8 @@
 // Large arrays of doubles, on huge pages where the system has them.
+//
+// On a virtual machine the first touch of memory can be fifty times slower than the second. So
+// memory that is freed stays with the process, for the next save or the next job of the same size,
+// until release_spare_memory().
 #pragma once
 
 #include <cstddef>
@@ -6,7 +10,7 @@
 
 namespace adhex {
 
-/// Zeroed, aligned to 64 bytes, and given back to the system when it dies.
+/// Zeroed, and aligned to 64 bytes.
 class Pages {
  public:
   Pages() = default;
@@ -25,5 +29,8 @@ class Pages {
   double* data_ = nullptr;
   std::size_t size_ = 0;
 };
+
+/// Gives all freed memory back to the system: that of Pages, and the heap's.
+void release_spare_memory();
 
 }  // namespace adhex

@@ -7,11 +7,11 @@ namespace {
 
 // In seconds.
 constexpr double least_interval = 2;
-constexpr double most_interval = 6;
+constexpr double most_interval = 7;
 constexpr double interval_per_save_second = 10;
 /// Reports are up to a few periods old, and the order has yet to travel.
 constexpr double lead = 1;
-constexpr double worth_waiting_for_fold = 2.5;
+constexpr double worth_moving_to_fold = 2;
 constexpr double given_up_after = 15;
 
 }  // namespace
@@ -29,8 +29,8 @@ int SavePacer::choose_tick(int fastest) const {
   if (tick < rounds_) return tick;
   const int round = std::min(2 * rounds_ - tick, rounds_ - 1);
   const int to_fold = round % sweep::fold_rounds;
-  const bool wait = !hurried_ && to_fold < ticks_per_second_ * worth_waiting_for_fold;
-  return 2 * rounds_ - (wait ? round - to_fold : round);
+  const bool near = to_fold < ticks_per_second_ * worth_moving_to_fold;
+  return 2 * rounds_ - (near && !hurried_ ? round - to_fold : round);
 }
 
 std::uint32_t SavePacer::plan(Duration now, std::uint32_t first_save, const Report& report,
@@ -49,9 +49,11 @@ std::uint32_t SavePacer::plan(Duration now, std::uint32_t first_save, const Repo
   const double overdue = std::clamp(4 * report.save_seconds, most_interval, given_up_after);
   const bool finished = next_ <= recorded || std::ranges::binary_search(report.saves, next_);
   if (next_ != 0 && !finished && (!reached_ || waited < overdue)) return next_;
-  if (waited + lead < interval && !hurried_) return next_;
   const int tick = choose_tick(report.fastest_tick);
-  if (tick >= 2 * rounds_) return next_;
+  // A save at a fold is half the size, so it may come somewhat early too.
+  const bool at_fold = tick > rounds_ && (2 * rounds_ - tick) % sweep::fold_rounds == 0;
+  const double early = at_fold ? std::min(worth_moving_to_fold, interval / 3) : 0;
+  if (tick >= 2 * rounds_ || (waited + lead + early < interval && !hurried_)) return next_;
   reached_ = false;
   return next_ = first_save + tick;
 }

@@ -16,8 +16,9 @@ namespace {
 
 namespace fs = std::filesystem;
 
-/// Writing one file may hold this many dirty bytes in the page cache.
-constexpr std::size_t most_unsynced = std::size_t{64} << 20;
+/// Writing one file holds this many bytes in the page cache. So it uses the same few pages again
+/// and again, where fresh ones would be slow to touch.
+constexpr std::size_t most_unsynced = std::size_t{4} << 20;
 
 /// Smaller files stay cached: they take little room, and reading them again costs a seek each.
 constexpr std::size_t least_evicted = std::size_t{256} << 10;
@@ -43,13 +44,16 @@ void evict(const Descriptor& opened, std::size_t size) {
 void write_synced(const fs::path& file, std::span<const Bytes> parts) {
   const Descriptor opened = open_file(file, O_WRONLY | O_CREAT | O_EXCL);
   std::size_t unsynced = 0;
-  const auto settle = [&] {
-    sync(opened, file);
+  const auto write_back = [&] {
+    constexpr unsigned and_wait =
+        SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE | SYNC_FILE_RANGE_WAIT_AFTER;
+    if (::sync_file_range(opened.get(), 0, 0, and_wait) != 0)
+      fail_with_errno("write", file.native());
     evict(opened, std::exchange(unsynced, 0));
   };
   for (const Bytes& part : parts) {
     for (std::string_view rest = part.view(); !rest.empty();) {
-      if (unsynced >= most_unsynced) settle();
+      if (unsynced >= most_unsynced) write_back();
       const ssize_t written =
           ::write(opened.get(), rest.data(), std::min(rest.size(), most_unsynced));
       if (written < 0) fail_with_errno("write", file.native());
@@ -57,7 +61,8 @@ void write_synced(const fs::path& file, std::span<const Bytes> parts) {
       unsynced += written;
     }
   }
-  settle();
+  sync(opened, file);
+  evict(opened, unsynced);
 }
 
 }  // namespace

@@ -9,10 +9,10 @@
 namespace adhex::os {
 
 void tune_process_for_node() {
-  constexpr int largest_reused = 32 << 20;  // The most that glibc takes.
-  constexpr int most_kept_free = 64 << 20;
-  ::mallopt(M_MMAP_THRESHOLD, largest_reused);
-  ::mallopt(M_TRIM_THRESHOLD, most_kept_free);
+  // One heap that only release_spare_memory() shrinks: see base/pages.hpp.
+  ::mallopt(M_ARENA_MAX, 1);
+  ::mallopt(M_MMAP_MAX, 0);
+  ::mallopt(M_TRIM_THRESHOLD, -1);
 
   rlimit descriptors{};
   if (::getrlimit(RLIMIT_NOFILE, &descriptors) == 0) {

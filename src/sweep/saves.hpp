@@ -21,7 +21,7 @@ namespace adhex::sweep {
 
 /// The gradient's accumulators are folded at every multiple of this many rounds. A reverse save
 /// there is half the size, since they are zero.
-inline constexpr int fold_rounds = 64;
+inline constexpr int fold_rounds = 32;
 
 inline const char* const samples_item = "samples";
 inline const char* const adjoint_item = "adjoint";

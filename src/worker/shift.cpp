@@ -21,6 +21,12 @@ Shift::Shift(Host& host, store::Pieces& pieces, NodeName parent, const Order& or
   lifetime_.repeat(host, order_period, [this] { tick(); });
 }
 
+Hash Shift::sizes() const {
+  const model::Problem& problem = setup_.job.problem;
+  return checksum(
+      encode(std::tuple(setup_.job.kind, problem.model, problem.steps, problem.blocks)).view());
+}
+
 void Shift::obey(const Order& order) {
   last_order_ = host_.now();
   if (order.stage_number < order_.stage_number && !order.dismiss) return;

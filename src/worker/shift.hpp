@@ -15,6 +15,8 @@ class Shift {
   Epoch epoch() const { return order_.epoch; }
   void obey(const Order& order);
   void hear(const NodeName& child, Report report);
+  /// Equal for two jobs that allocate alike.
+  Hash sizes() const;
   Crew& crew() { return crew_; }
 
   /// Whether the driver has been silent for so long that the epoch must be over.

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "base/pages.hpp"
 #include "worker/shift.hpp"
 
 namespace adhex::worker {
@@ -10,6 +11,8 @@ namespace {
 constexpr Duration tidy_period = std::chrono::seconds(1);
 /// How long an ended epoch's blocks are kept for the next, which then need not load them again.
 constexpr Duration blocks_kept = std::chrono::seconds(5);
+/// How long an idle node keeps freed memory for a next job.
+constexpr Duration memory_kept = std::chrono::seconds(60);
 /// Longer than any message can be on its way.
 constexpr Duration fence_kept = std::chrono::hours(1);
 
@@ -64,12 +67,16 @@ class Worker::Jobs {
   }
 
   void hear(const NodeName& from, const Order& order) {
+    last_busy_ = host_.now();
     fence(order.job, order.epoch);
     Ended& ended = ended_[order.job];
     if (order.epoch < ended.below) return;
     if (!shifts_.contains(order.job) && !order.setup.empty()) {
       shifts_[order.job] =
           std::make_unique<Shift>(host_, pieces_, from, order, std::exchange(ended.blocks, {}));
+      // Another job would not fit the holes that the last one left, and must not pay for them.
+      const Hash sizes = shifts_[order.job]->sizes();
+      if (std::exchange(last_sizes_, sizes) != sizes) release_memory();
     }
     if (Shift* shift = find(order.job, order.epoch)) shift->obey(order);
     if (!order.dismiss) return;
@@ -77,7 +84,15 @@ class Worker::Jobs {
     if (order.job_over) ended.blocks.clear();
   }
 
+  void release_memory() {
+    host_.compute({release_spare_memory, [](Duration) {}});
+  }
+
   void tidy() {
+    if (last_busy_ && host_.now() - *last_busy_ > memory_kept) {
+      last_busy_.reset();
+      release_memory();
+    }
     for (const JobId job : running()) {
       if (shifts_[job]->abandoned()) fence(job, shifts_[job]->epoch() + 1);
     }
@@ -92,6 +107,8 @@ class Worker::Jobs {
   store::Pieces& pieces_;
   std::map<JobId, std::unique_ptr<Shift>> shifts_;
   std::map<JobId, Ended> ended_;
+  Hash last_sizes_;
+  std::optional<Duration> last_busy_;
   Lifetime lifetime_;
 };
 
