@@ -3,11 +3,12 @@
 #include "base/hash.hpp"
 #include "base/numerics.hpp"
 #include "model/equation.hpp"
+#include "model/numbers/math.hpp"
 
 namespace adhex::model {
 namespace {
 
-constexpr std::uint64_t known_digest = 0x3bd873151ce47192;
+constexpr std::uint64_t known_digest = 0xcf63d593f220431f;
 
 Problem known_problem(const Equation& equation) {
   Problem problem{.grid = {.shape = {5, 6, 11}, .spacing = {0.2, 0.25, 0.3}},
@@ -34,6 +35,14 @@ Fields known_fields(const Problem& problem, const Cells& cells) {
   return fields;
 }
 
+/// These come from a shared library, which may differ between machines.
+void add_known_functions(Digest& digest) {
+  for (std::uint64_t i = 0; i < 1000; ++i) {
+    const double x = 20 * seeded_uniform(2, i);
+    for (const double y : {exp(x), log(x * x), tanh(x / 8), pow(x * x, x)}) digest.add(0, i, y);
+  }
+}
+
 std::uint64_t digest_of_known_gradient() {
   const Equation& equation = *find_equation("mitchell-schaeffer");
   const Problem problem = known_problem(equation);
@@ -51,6 +60,7 @@ std::uint64_t digest_of_known_gradient() {
   stepper->fold(gradient);
 
   Digest digest;
+  add_known_functions(digest);
   for (const auto& [name, values] : gradient) {
     for (std::size_t i = 0; i < values.size(); ++i) digest.add(Digest::key(name), i, values[i]);
   }
