@@ -21,6 +21,9 @@ constexpr double settled_gain = 1e-6;
 constexpr double lift_above = 0.05;
 constexpr double longest_lift = 4;  // Doublings in one step.
 
+/// Fewer unreached observations are those that the run's end cuts off by chance.
+constexpr double mention_above = 0.001;
+
 /// The change in the loss that the slope at a step's start promised.
 double promised(std::span<const double> record) { return record[Record::sg] - record[Record::sy]; }
 
@@ -109,7 +112,7 @@ Search::Next Search::finish(std::string reason) {
 
 std::string Search::verdict() const {
   const double unreached = history_.empty() ? 0 : history_.back().evaluated.unreached;
-  if (unreached == 0) return reason_;
+  if (unreached <= mention_above) return reason_;
   return fmt::format(
       "{} No front reached {:.3g}% of the observations, so they were not fitted: the tissue is too "
       "slow or the run too short. Raise the first guess or its upper bound, lengthen the run, or "
