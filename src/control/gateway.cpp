@@ -13,7 +13,7 @@ constexpr Duration grace = 5s;
 }  // namespace
 
 Gateway::Gateway(Host& host, const Applicant& applicant, const Records& records)
-    : host_(host), applicant_(applicant), records_(records) {
+    : host_(host), applicant_(applicant), records_(records), started_(host.now()) {
   host.serve(Service::jobs,
              lifetime_.bind([this](const User& user, const Bytes& request, Host::Reply reply) {
                ask(user, request, std::move(reply));
@@ -38,7 +38,9 @@ void Gateway::ask(const User& user, const Bytes& request, Host::Reply reply) {
 void Gateway::pursue(std::uint64_t id) {
   const auto open = open_.find(id);
   if (open == open_.end()) return;
-  if (host_.now() >= open->second.deadline) {
+  // A node that has never found a leader says why at once, before a caller's short timeout.
+  const bool stranded = applicant_.leader().term == 0 && host_.now() >= started_ + grace;
+  if (stranded || host_.now() >= open->second.deadline) {
     receive({id, unavailable()});
     return;
   }

@@ -37,6 +37,7 @@ class Gateway {
   Host& host_;
   const Applicant& applicant_;
   const Records& records_;
+  Duration started_;
   std::map<std::uint64_t, Open> open_;
   std::map<std::string, std::size_t> open_of_user_;
   std::string obstacle_;
