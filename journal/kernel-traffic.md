@@ -38,8 +38,20 @@ the reverse pass slows well before that:
 | reverse | 4.17 | 4.37 | 4.65 | 5.13 | 6.08 | 8.37 |
 
 Low tiles have a price too, since each reads k rows of the tile before it again: with z = 16, tiles of 68, 34
-and 20 rows took 4.38, 4.59 and 4.98. A block 64 cells thick sits between the two, at 5.5 to 6. The 1 MiB is a
-constant. It has not been measured on AMD.
+and 20 rows took 4.38, 4.59 and 4.98. A block 64 cells thick sits between the two, at 5.5 to 6.
+
+**Tiles of 3 MiB on AMD.** The same sweep on two 4-core Zen 5 guests (1 MiB of L2 a core), with four threads on
+128 x 128 x 64 blocks with ghosts, one run each. The figures are the sum of the three passes:
+
+| rows of a tile | 10 | 14 | 20 | 28 | 36 | 48 | 72 | 150 |
+|---|---|---|---|---|---|---|---|---|
+| quiet host | 16.3 | 14.3 | 13.7 | 13.2 | 12.2 | 13.1 | 12.2 | 12.0 |
+| busy host | 37.4 | 31.7 | 27.0 | 24.9 | 25.0 | 23.5 | 24.4 | 30.8 |
+
+Sizing tiles by the L2, as the first kernel did, gave these machines 12 rows: nearly the worst choice. 3 MiB gives
+this block 46 rows in reverse and about 68 forward. That budget is read off the table, and has not itself been run
+there. We expected k = 8 to win once tiles were tall. It did not: the best for k = 6 and 8 were 16.7 and 17.9 on
+the quiet host, and 26.9 and 31.4 on the busy one.
 
 ## What failed
 | idea | result |

@@ -14,8 +14,9 @@ constexpr int line_bytes = pencil_width * sizeof(double);
 constexpr int x_carry_lines = 2;
 constexpr int y_carry_lines = 4;
 constexpr int least_tile_rows = 12;
-/// Half of a recent Xeon's second-level cache, and all of a Zen's, whose third level is quick.
-constexpr std::size_t cache_bytes = 1 << 20;
+/// What a wavefront may span. A Xeon's third-level cache is slow, so it stays well within the
+/// second. A Zen's is quick, and there taller tiles win because they read fewer rows twice.
+std::size_t cache_bytes() { return (__builtin_cpu_is("amd") ? 3 : 1) << 20; }
 
 /// The most rows for which the planes that a wavefront spans fit into the cache.
 int fitting_rows(const Pencils& pencils, Pass pass, int steps, int states) {
@@ -24,7 +25,7 @@ int fitting_rows(const Pencils& pencils, Pass pass, int steps, int states) {
   const int for_each_step = x_carry_lines + (reverse ? 3 : 0);
   const std::size_t lines = (steps + 1) * kept + steps * for_each_step;
   const std::size_t row_bytes = lines * pencils.per_plane() * line_bytes;
-  return std::max(static_cast<int>(cache_bytes / row_bytes), least_tile_rows);
+  return std::max(static_cast<int>(cache_bytes() / row_bytes), least_tile_rows);
 }
 
 }  // namespace

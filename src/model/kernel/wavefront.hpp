@@ -2,7 +2,7 @@
 //
 // The block is cut along y into tiles. A wavefront moves through each tile along x, with every step
 // one plane and one row behind the step before it, and the planes between stay in the cache. No bit
-// depends on the tiles' height.
+// depends on the tiles' height, which differs between processors.
 #pragma once
 
 #include <functional>

@@ -189,7 +189,7 @@ TEST(Tiles, ChangeNeitherTheForwardBitsNorTheTranspose) {
     TissueCase given = TissueCase::tiled(seed);
     const Cells cells(given.problem.grid, given.problem.partition().box(0), 4, {});
     const Pencils pencils(cells);
-    ASSERT_LT(Wavefront(pencils, Pass::forward, 4, 2).tile_rows(), pencils.rows() / 2);
+    ASSERT_LT(Wavefront(pencils, Pass::forward, 4, 2).tile_rows(), pencils.rows() * 2 / 3);
     EXPECT_GT(expect_transposes(given), 0);
     const Bits in_tiles = forward_bits(given, false);
     given.problem.round_steps = 1;
