@@ -22,3 +22,9 @@ be written in JAX, and a test holds its gradient to the engine's on a run that l
 
 The backward pass is a whole gradient job, which repeats the forward pass. Keeping the forward job's checkpoints on the cluster until
 a cotangent comes would save that, but nothing tells us when JAX or PyTorch has decided not to send one.
+
+## Disk under an optimiser
+We expected that removing each result would keep the disk flat from the first evaluation. It doesn't: each evaluation's fields are
+inputs, and the store keeps an input for five minutes after its job has gone. At two evaluations a second of a 36-cell job on two
+nodes, the disk grew to 3,618 files and 14.8 MB at 300 s, and was still there at 720 s. The process's peak memory went from 47 to
+49 MiB, and stopped growing at 480 s. We left the grace alone, since it is what protects an upload that no job names yet.
