@@ -54,6 +54,10 @@ The first 60 seeds passed, and hid all of these.
   emptied disks, one left a lone voter and **lost a write**. A removal now first marks its seat in the roster, conditionally, and no
   other is chosen until that seat is gone. The steps of a change are now pure logic, which the model and the real code share.
 
+The fixes are 6e0d23e, 2a78dd6 and 19e3a53. After the last, 6,000 seeds passed with one old or empty disk a round, and 6,000 with
+two empty ones. The double removal had shown in about one seed of 10,000, so that alone proves little; a story in `guard_test.cpp`
+now forces it.
+
 ## What real etcd found
 
 - A start took about 2.3 s, and I expected the election to be the cause. etcd's log showed 1.0 s before that: founding members
@@ -63,6 +67,7 @@ The first 60 seeds passed, and hid all of these.
   A waiting call now watches the raft term, and the cost is 1.0 to 1.8 s.
 - Two keepers undid each other's changes. After each change of roster they dropped all reports, and each took that for the other's
   silence. The model allowed it, since it is safe; only the log showed the waste.
+- At the level `warn`, etcd logs a line for every call through its gateway with a named certificate. The level is now `error`.
 
 With a 1 s election timeout and pre-vote, three members and 16 spinning threads on two cores had no election in 40 s, and the
 slowest write took 0.18 s.
