@@ -141,4 +141,13 @@ void Agent::may_read(const User& user, JobId job, std::function<void(bool)> answ
   });
 }
 
+void Agent::fetch_view(std::function<void(std::optional<View>)> answer) {
+  const Bytes request = jobs::encode_request(jobs::GetView{});
+  gateway_.ask({host_.name()}, request, [answer = std::move(answer)](const Bytes& bytes) {
+    jobs::Reply reply = jobs::decode_reply(bytes);
+    auto* view = std::get_if<View>(&reply);
+    answer(view == nullptr ? std::nullopt : std::optional(std::move(*view)));
+  });
+}
+
 }  // namespace adhex::control

@@ -8,7 +8,6 @@ namespace adhex::store {
 namespace {
 
 constexpr std::size_t likely_holders = 3;
-/// A copy that moves from a member yet to answer to one that has answered escapes one canvass.
 constexpr int canvasses_before_lost = 2;
 
 struct InputTally {
@@ -53,9 +52,12 @@ void Finder::advance(const Shared& search) {
   if (search->waiting.empty() || search->pulling) return;
   if (!search->sources.empty()) return pull_next(search);
   if (search->unanswered > 0) return;
-  if (search->in_doubt || ring_.size() == 0) return finish(search, Fetched::Status::unreachable);
+  if (search->in_doubt) return finish(search, Fetched::Status::unreachable);
   if (search->canvasses == canvasses_before_lost) return finish(search, Fetched::Status::lost);
-  canvass(search);
+  if (search->canvasses == 0) return canvass(search, ring_.view());
+  fetch_view_(lifetime_.bind([this, search](const std::optional<View>& view) {
+    view ? canvass(search, *view) : finish(search, Fetched::Status::unreachable);
+  }));
 }
 
 void Finder::pull_next(const Shared& search) {
@@ -70,16 +72,16 @@ void Finder::pull_next(const Shared& search) {
   });
 }
 
-void Finder::canvass(const Shared& search) {
+void Finder::canvass(const Shared& search, const View& view) {
   ++search->canvasses;
-  const std::pair view(ring_.view().term, ring_.view().version);
-  for (const Member& member : ring_.view().members) {
+  const std::pair version(view.term, view.version);
+  for (const Member& member : view.members) {
     if (member.state == Member::State::left) continue;
     ++search->unanswered;
     peers_.call(member.name, Ask{{search->id}}, [=, this, name = member.name](const auto& reply) {
       --search->unanswered;
       // A later view may have members that were not asked.
-      if (!reply || reply->view > view) search->in_doubt = true;
+      if (!reply || reply->view > version) search->in_doubt = true;
       if (reply && !reply->held.empty()) search->sources.push_back(name);
       advance(search);
     });

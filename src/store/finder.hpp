@@ -1,18 +1,28 @@
 // Finds copies. It tries the local disk, then the nodes where the piece belongs, and at last asks
 // every member, since a copy may be anywhere after faults.
+//
+// A piece is lost only if a second canvass fails too, of the members that the leader names at that
+// moment. This node's own view may lack the holders, and a moving copy can escape one canvass.
 #pragma once
 
 #include <map>
 
 #include "protocol/ring.hpp"
 #include "store/downloads.hpp"
+#include "store/node_store.hpp"
 
 namespace adhex::store {
 
 class Finder {
  public:
-  Finder(Host& host, Shelf& shelf, Peers& peers, Downloads& downloads, const Ring& ring)
-      : host_(host), shelf_(shelf), peers_(peers), downloads_(downloads), ring_(ring) {}
+  Finder(Host& host, Shelf& shelf, Peers& peers, Downloads& downloads, const Ring& ring,
+         FetchView fetch_view)
+      : host_(host),
+        shelf_(shelf),
+        peers_(peers),
+        downloads_(downloads),
+        ring_(ring),
+        fetch_view_(std::move(fetch_view)) {}
 
   /// The copy is empty unless it was found.
   using Found = std::function<void(Fetched::Status, const Copy&)>;
@@ -31,7 +41,7 @@ class Finder {
   using Shared = std::shared_ptr<Search>;
   void advance(const Shared& search);
   void pull_next(const Shared& search);
-  void canvass(const Shared& search);
+  void canvass(const Shared& search, const View& view);
   void finish(const Shared& search, Fetched::Status status, const Copy& copy = {});
 
   Host& host_;
@@ -39,7 +49,9 @@ class Finder {
   Peers& peers_;
   Downloads& downloads_;
   const Ring& ring_;
+  FetchView fetch_view_;
   std::map<PieceId, Shared> searches_;
+  Lifetime lifetime_;
 };
 
 /// Finds which inputs lack sound copies on enough machines, among those where they belong.

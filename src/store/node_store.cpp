@@ -12,8 +12,10 @@
 namespace adhex::store {
 
 struct NodeStore::Parts {
-  Parts(Host& node, NodeStore& store, MayRead may_read)
-      : host(node), clients(host, store, std::move(may_read)) {}
+  Parts(Host& node, NodeStore& store, MayRead may_read, FetchView fetch_view)
+      : host(node),
+        finder(host, shelf, peers, downloads, ring, std::move(fetch_view)),
+        clients(host, store, std::move(may_read)) {}
 
   void serve(const NodeName& from, const Request& request, const Peers::Respond& respond);
   void replicate(const PieceId& id, const Copy& copy, const Stored& done);
@@ -35,7 +37,7 @@ struct NodeStore::Parts {
   Downloads downloads{host, peers};
   Holder holder{host, shelf, downloads};
   Replicator replicator{host, peers, ring};
-  Finder finder{host, shelf, peers, downloads, ring};
+  Finder finder;
   Repair repair{host, shelf, peers, replicator, ring};
   Scrub scrub{host, shelf};
   Collector collector{host, shelf};
@@ -75,8 +77,8 @@ void NodeStore::Parts::replace_damaged(const PieceId& id) {
   });
 }
 
-NodeStore::NodeStore(Host& host, MayRead may_read)
-    : parts_(std::make_unique<Parts>(host, *this, std::move(may_read))) {}
+NodeStore::NodeStore(Host& host, MayRead may_read, FetchView fetch_view)
+    : parts_(std::make_unique<Parts>(host, *this, std::move(may_read), std::move(fetch_view))) {}
 
 NodeStore::~NodeStore() = default;
 

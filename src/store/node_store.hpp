@@ -16,6 +16,9 @@ namespace adhex::store {
 /// leader can't be reached. The store remembers a yes for a while, and never asks for an operator.
 using MayRead = std::function<void(const User&, JobId, std::function<void(bool)> answer)>;
 
+/// Asks the leader for the present view. `answer` gets nothing if no leader confirms one.
+using FetchView = std::function<void(std::function<void(std::optional<View>)> answer)>;
+
 struct Usage {
   std::uint64_t pieces = 0;
   std::uint64_t bytes = 0;
@@ -27,7 +30,7 @@ struct Usage {
 
 class NodeStore final : public Pieces {
  public:
-  NodeStore(Host& host, MayRead may_read);
+  NodeStore(Host& host, MayRead may_read, FetchView fetch_view);
   ~NodeStore() override;
 
   void put(const PieceId& id, Bytes bytes, Worth worth,

@@ -38,6 +38,12 @@ bool Repair::draining() const {
   return self != nullptr && self->state == Member::State::draining;
 }
 
+// Then it is either cut off or about to get a later view, and its copies only look like surplus.
+bool Repair::is_taken_for_down() const {
+  const Member* self = ring_.find(host_.name());
+  return self == nullptr || self->state == Member::State::down;
+}
+
 void Repair::survey_soon() { survey_within(draining() ? Duration() : settling_time); }
 
 void Repair::survey_within(Duration delay) {
@@ -53,16 +59,14 @@ void Repair::survey_within(Duration delay) {
 }
 
 void Repair::survey() {
-  // A node that the view has as down is either cut off, or about to get a later view.
-  const Member* self = ring_.find(host_.name());
-  if (self == nullptr || self->state == Member::State::down) return;
+  if (is_taken_for_down()) return;
   const auto survey = std::make_shared<Survey>();
   std::map<NodeName, std::vector<PieceId>> questions;
   for (const auto& [id, entry] : shelf_.entries()) {
     Survey::Tally& tally = survey->pieces[id];
     for (const Member* member : ring_.holders(id, copies_wanted(entry.worth))) {
       ++tally.wanted;
-      tally.belongs_here = tally.belongs_here || member == self;
+      tally.belongs_here = tally.belongs_here || member->name == host_.name();
       std::vector<PieceId>& ids = questions[member->name];
       if (ids.size() == most_ids_asked) ask(survey, member->name, std::exchange(ids, {}));
       ids.push_back(id);
@@ -129,7 +133,7 @@ void Repair::start_chores() {
 
 void Repair::perform(const Chore& chore, const Shelf::Entry& entry, Callback done) {
   const auto holders = ring_.holders(chore.id, copies_wanted(entry.worth));
-  if (holders.empty()) return done();
+  if (holders.empty() || is_taken_for_down()) return done();
   const bool surplus = holders.size() >= copies_needed(ring_.view()) &&
                        std::ranges::find(holders, host_.name(), &Member::name) == holders.end();
   shelf_.find(chore.id)->leaving = surplus;

@@ -32,6 +32,7 @@ class Repair {
     bool urgent = false;  ///< Others are paced, to leave the links to running jobs.
   };
   struct Survey;
+  bool is_taken_for_down() const;
   void survey_within(Duration delay);
   void survey();
   void ask(const std::shared_ptr<Survey>& survey, const NodeName& node, std::vector<PieceId> ids);

@@ -117,6 +117,16 @@ TEST(Get, SaysLostOnlyWhenEveryMemberHasAnswered) {
   EXPECT_EQ(cluster.get("n0", piece).status, Fetched::Status::lost);
 }
 
+TEST(Get, LooksBeyondAViewThatLacksTheHolders) {
+  StoreCluster cluster("abc");
+  ASSERT_EQ(cluster.put(piece, small), "");
+  const NodeName stale = cluster.preferred(piece, 2);
+  View alone = cluster.view;
+  std::erase_if(alone.members, [&](const Member& member) { return member.name != stale; });
+  cluster.stores[stale]->set_view(std::make_shared<View>(alone));
+  EXPECT_TRUE(cluster.get(stale, piece).bytes == small);
+}
+
 TEST(File, EveryFlippedBitAndEveryCutIsNoticed) {
   std::string file;
   for (const Bytes& part : to_file(piece, Copy::seal(small, Worth::precious))) {

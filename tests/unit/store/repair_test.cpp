@@ -43,6 +43,14 @@ TEST(Repair, KeepsASurplusCopyUntilTheOthersAreSound) {
   EXPECT_EQ(cluster.holders(piece), cluster.first(piece, {0, 1}));
 }
 
+TEST(Repair, ANodeThatIsTakenForDownKeepsItsCopies) {
+  StoreCluster cluster("abc");
+  ASSERT_EQ(cluster.put(piece, bytes, Worth::precious), "");
+  cluster.announce("n0", Member::State::down);
+  cluster.world.run_for(10s);
+  EXPECT_EQ(cluster.holders(piece).size(), 3U);
+}
+
 TEST(Repair, TheScrubFindsDamageThatNoOneReads) {
   StoreCluster cluster("abc");
   ASSERT_EQ(cluster.put(piece, bytes), "");

@@ -41,7 +41,8 @@ struct StoreCluster {
     world.host(name).start();
     stores[name] = std::make_unique<NodeStore>(
         world.host(name),
-        [](const User& user, JobId /*job*/, const auto& answer) { answer(user.name == "ann"); });
+        [](const User& user, JobId /*job*/, const auto& answer) { answer(user.name == "ann"); },
+        [this](const auto& answer) { answer(view); });
     announce(name, Member::State::up);
   }
 
