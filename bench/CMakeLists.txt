@@ -5,3 +5,5 @@ foreach(source IN LISTS sources)
   add_executable(${name} EXCLUDE_FROM_ALL ${source})
   target_link_libraries(${name} PRIVATE adhex_os)
 endforeach()
+
+add_subdirectory(kernel)

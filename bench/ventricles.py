@@ -97,7 +97,9 @@ def run(options: argparse.Namespace, job: Path) -> Path:
 def relative_error(values: NDArray[np.float64], truth: NDArray[np.float64]) -> float:
     assert np.array_equal(np.isnan(values), np.isnan(truth))
     error, truth = np.nan_to_num(values - truth), np.nan_to_num(truth)
-    return float(max(abs(error).max() / abs(truth).max(), np.linalg.norm(error) / np.linalg.norm(truth)))
+    return float(
+        max(abs(error).max() / abs(truth).max(), np.linalg.norm(error) / np.linalg.norm(truth))
+    )
 
 
 def main() -> None:

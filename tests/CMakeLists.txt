@@ -1,4 +1,11 @@
 find_package(GTest REQUIRED)
+include(GoogleTest)
+
+# Each of a program's tests is a process of its own, so that they run side by side.
+function(adhex_register_tests name)
+  gtest_discover_tests(test_${name} TEST_PREFIX ${name}. NO_PRETTY_VALUES
+                       DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 300)
+endfunction()
 
 # adhex_test(NAME FOLDER [LIBRARY...]) makes the program test_NAME from the sources in FOLDER.
 function(adhex_test name folder)
@@ -7,15 +14,12 @@ function(adhex_test name folder)
     add_executable(test_${name} ${sources})
     target_include_directories(test_${name} PRIVATE ${PROJECT_SOURCE_DIR}/tests)
     target_link_libraries(test_${name} PRIVATE ${ARGN} GTest::gmock_main)
-    add_test(NAME ${name} COMMAND test_${name})
+    adhex_register_tests(${name})
   endif()
 endfunction()
 
-foreach(folder sim promises)
-  if(EXISTS ${CMAKE_CURRENT_SOURCE_DIR}/${folder}/CMakeLists.txt)
-    add_subdirectory(${folder})
-  endif()
-endforeach()
+add_subdirectory(sim)
+add_subdirectory(promises)
 
 foreach(layer IN LISTS ADHEX_LAYERS)
   adhex_test(${layer} unit/${layer} adhex_${layer} $<TARGET_NAME_IF_EXISTS:adhex_sim_host>)

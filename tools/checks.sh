@@ -2,9 +2,9 @@
 # The parts of ./run test. Each is a function check_PART that stops at its first failure.
 
 prepare_checks() {
-  need_packages
-  need_python
-  configure build
+  need_packages packages.txt packages-dev.txt
+  need_python requirements-dev.txt
+  configure build -DADHEX_TESTS=ON
 }
 
 # The project's files, committed or not, among PATH... whose names match the pattern.
@@ -27,8 +27,8 @@ check_lint() {
   files_like '(^|/)run$|\.sh$|^tools/bundle$' "$@" | xargs -r shellcheck -x || failed=1
   files_like '\.pyi?$' "$@" | xargs -r ruff format --quiet --diff || failed=1
   files_like '\.pyi?$' "$@" | xargs -r ruff check --quiet || failed=1
-  files_like '^(python|tools)/.*\.py$' "$@" | xargs -r mypy --no-error-summary || failed=1
-  compiled_files "$@" | xargs -r -P "$jobs" -n 1 clang-tidy -p build --quiet 2>&1 |
+  files_like '^(bench|examples|python|tools)/.*\.py$' "$@" | xargs -r mypy --no-error-summary || failed=1
+  compiled_files "$@" | xargs -r -P "$jobs" -n 1 clang-tidy-16 -p build --quiet 2>&1 |
     sed '/^[0-9]* warnings\? generated\.$/d' || failed=1
   return $failed
 }
@@ -47,7 +47,7 @@ check_release() {
 # The C++ tests, then a gradient on three node processes.
 check_sanitized() {
   local folder=build-$1
-  configure "$folder" -DADHEX_SANITIZE="$2"
+  configure "$folder" -DADHEX_TESTS=ON -DADHEX_SANITIZE="$2"
   compile "$folder"
   export ADHEX_PROGRAM=$PWD/$folder/bin/adhex
   export TSAN_OPTIONS="halt_on_error=1 ${TSAN_OPTIONS:-}"

@@ -19,18 +19,21 @@ default_jobs() {
 }
 jobs=${ADHEX_JOBS:-$(default_jobs)}
 
+listed_in() { grep -hEv '^(#|$)' "$@"; }
+
 missing_packages() {
-  comm -23 <(grep -Ev '^(#|$)' packages.txt | sort -u) \
+  comm -23 <(listed_in "$@" | sort -u) \
     <(dpkg-query -W -f '${db:Status-Status} ${Package}\n' | sed -n 's/^installed //p' | sort -u)
 }
 
+# need_packages LIST...
 need_packages() {
   if ! command -v dpkg-query >/dev/null; then
-    say "This is not Debian: assuming that the likes of packages.txt are installed"
+    say "This is not Debian: assuming that the likes of $* are installed"
     return
   fi
   local missing as_root=(env DEBIAN_FRONTEND=noninteractive)
-  mapfile -t missing < <(missing_packages)
+  mapfile -t missing < <(missing_packages "$@")
   ((${#missing[@]})) || return 0
   if ((EUID != 0)); then
     command -v sudo >/dev/null || die "As root, run: apt-get install ${missing[*]}"
@@ -38,17 +41,18 @@ need_packages() {
   fi
   say "Installing with apt: ${missing[*]}"
   "${as_root[@]}" apt-get update -qq
-  "${as_root[@]}" apt-get install -y -qq --no-install-recommends "${missing[@]}"
+  "${as_root[@]}" apt-get install -y -qq --no-install-recommends "${missing[@]}" >/dev/null
 }
 
-# Puts the project's Python tools first on PATH. ADHEX_VENV names an environment that has them.
+# need_python LIST puts an environment with those packages first on PATH: ADHEX_VENV, or else .venv.
 need_python() {
   local venv=${ADHEX_VENV:-$PWD/.venv}
-  if [[ -z ${ADHEX_VENV:-} ]] && ! cmp -s requirements-dev.txt "$venv/installed.txt"; then
-    say "Installing into .venv: $(grep -Ev '^(#|$)' requirements-dev.txt | xargs)"
+  local installed=$venv/installed-${1##*/}
+  if [[ -z ${ADHEX_VENV:-} ]] && ! cmp -s "$1" "$installed"; then
+    say "Installing into .venv: $(listed_in "$1" | xargs)"
     python3 -m venv "$venv"
-    "$venv/bin/pip" install --quiet --disable-pip-version-check -r requirements-dev.txt
-    cp requirements-dev.txt "$venv/installed.txt"
+    "$venv/bin/pip" install --quiet --disable-pip-version-check -r "$1"
+    cp "$1" "$installed"
   fi
   export PATH=$venv/bin:$PATH
 }

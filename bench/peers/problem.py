@@ -59,7 +59,7 @@ class Problem:
     def weights(self) -> Field:
         """Each cell's share of the misfit; they sum to 1."""
         recorded = ~np.isnan(self.observed)
-        return recorded / recorded.sum()
+        return np.asarray(recorded / recorded.sum())
 
     @property
     def inverse_lengths(self) -> list[Field]:
@@ -110,7 +110,7 @@ def stencil_terms(offset: Offset) -> list[tuple[Offset, int, float]]:
     """(a, c, k) such that K[cell, cell + offset] = sum of k * D_element[c][cell - a]."""
     terms = []
     for a in CORNERS:
-        b = tuple(i + d for i, d in zip(a, offset))
+        b = tuple(i + d for i, d in zip(a, offset, strict=False))
         if b in CORNERS:
             terms += [(a, c, element_stiffness(a, b, pq)) for c, pq in enumerate(COMPONENTS)]
     return [term for term in terms if term[2] != 0]

@@ -11,4 +11,4 @@ target_link_libraries(adhex_sim PRIVATE adhex_simulation)
 
 add_executable(test_sim simulation_test.cpp)
 target_link_libraries(test_sim PRIVATE adhex_simulation GTest::gmock_main)
-add_test(NAME sim COMMAND test_sim)
+adhex_register_tests(sim)
