@@ -34,6 +34,10 @@ class Result:
         """Times in ms; NaN where there is no tissue, or where no front came."""
         return self[f"activation_{beat}"]
 
+    def traces(self, beat: int = 0) -> Array:
+        """Of a stencil model: a row for each receiver, and a column for each step."""
+        return self[f"traces_{beat}"]
+
     def gradient(self, parameter: str) -> Array:
         """The derivative of the loss with respect to the parameter's value in each cell."""
         return self[f"grad_{parameter}"]

@@ -6,6 +6,7 @@
 
 #include "client/status_json.hpp"
 #include "core/connection.hpp"
+#include "model/readout.hpp"
 #include "os/log.hpp"
 
 namespace adhex::python {
@@ -47,12 +48,13 @@ Submission prepare(const std::string& json, const std::filesystem::path& folder,
 /// Makes a NumPy array in `arrays` for each output, and returns their memory.
 std::map<std::string, std::span<double>> allocate(const formats::Result& result, py::dict& arrays) {
   const py::gil_scoped_acquire gil;
-  const Grid& grid = result.job.problem.grid;
   std::map<std::string, std::span<double>> memory;
   for (const Output& output : result.outcome.outputs) {
-    const py::buffer array = py::module_::import("numpy").attr("empty")(grid.shape);
+    const py::buffer array = py::module_::import("numpy").attr("empty")(
+        model::array_shape(result.job.problem, output.name));
     arrays[output.name.c_str()] = array;
-    memory[output.name] = {static_cast<double*>(array.request(true).ptr), grid.box().size()};
+    const py::buffer_info info = array.request(true);
+    memory[output.name] = {static_cast<double*>(info.ptr), static_cast<std::size_t>(info.size)};
   }
   return memory;
 }

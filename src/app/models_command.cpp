@@ -16,8 +16,13 @@ Json to_json(const model::EquationInfo& info) {
   }
   Json states = Json::array();
   for (const auto& state : info.states) states.push_back(state.name);
-  return {{"name", info.name},     {"version", info.version}, {"summary", info.summary},
-          {"radius", info.radius}, {"states", states},        {"parameters", parameters}};
+  return {{"name", info.name},
+          {"version", info.version},
+          {"summary", info.summary},
+          {"radius", info.radius},
+          {"readout", info.readout == model::ReadoutKind::traces ? "traces" : "activation"},
+          {"states", states},
+          {"parameters", parameters}};
 }
 
 void print_model(const model::EquationInfo& info) {

@@ -3,7 +3,7 @@
 #include <chrono>
 
 #include "app/result_output.hpp"
-#include "model/equation.hpp"
+#include "model/readout.hpp"
 #include "model/reference.hpp"
 
 namespace adhex::app {
@@ -17,11 +17,8 @@ Digest digest_of(const model::ReferenceResult& found, const formats::PreparedWho
   const Cells cells(grid, grid.box(), depth, mask == whole.pieces.end() ? Bytes() : mask->second);
   Digest digest;
   digest.add(Digest::key("loss"), 0, found.loss);
-  for (const auto& output : found.outputs) {
-    const std::uint64_t key = Digest::key(output.first);
-    cells.for_each(cells.owned(), [&](Index cell, std::size_t i) {
-      digest.add(key, grid.global_index(cell), output.second[i]);
-    });
+  for (const auto& [name, values] : found.outputs) {
+    digest.add(model::digest_of(problem, name, cells, values));
   }
   return digest;
 }

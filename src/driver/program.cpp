@@ -4,6 +4,7 @@
 
 #include "halo/exchange.hpp"
 #include "model/loss.hpp"
+#include "model/readout.hpp"
 
 namespace adhex::driver {
 namespace {
@@ -64,7 +65,7 @@ Routine Program::run() {
   } else {
     co_await evaluate(Ops(), kind == JobKind::gradient);
     outcome_.loss = misfit();
-    sweep::Names outputs = activation_names(problem_.beats.size());
+    sweep::Names outputs = readout_names(problem_.beats.size());
     for (const std::string& name : differentiated()) {
       if (kind == JobKind::gradient) outputs.push_back(model::gradient_name(name));
     }
@@ -113,10 +114,10 @@ Routine Program::load() {
   position_.phase = Phase::forward;
 }
 
-sweep::Names Program::activation_names(std::size_t beats) const {
+sweep::Names Program::readout_names(std::size_t beats) const {
   sweep::Names names;
   for (int beat = 0; std::cmp_less(beat, beats); ++beat)
-    names.push_back(model::activation_name(beat));
+    names.push_back(model::readout_name(problem_, beat));
   return names;
 }
 
@@ -132,7 +133,7 @@ sweep::Names Program::differentiated() const {
 sweep::Names Program::carried(bool reverse) const {
   const std::size_t finished = state_.evaluation.beats.size();
   const bool maps_wanted = assignment_.job.kind != JobKind::fit || !reverse;
-  sweep::Names names = activation_names(maps_wanted ? finished : 0);
+  sweep::Names names = readout_names(maps_wanted ? finished : 0);
   for (const std::string& name : differentiated()) {
     if (reverse && finished > 0) names.push_back(model::gradient_name(name));
   }

@@ -60,7 +60,7 @@ class Program {
   Routine await_kept();
   void plan_evaluation(bool reverse);
   sweep::Names carried(bool reverse) const;
-  sweep::Names activation_names(std::size_t beats) const;
+  sweep::Names readout_names(std::size_t beats) const;
   sweep::Names differentiated() const;
   Progress point() const;
   double misfit() const;
@@ -94,7 +94,7 @@ class Program {
   Port<Need> port_;
 };
 
-/// The register with d loss / d activation time.
+/// The register with d loss / d readout.
 inline std::string pull_name(int beat) { return "pull_" + std::to_string(beat); }
 
 }  // namespace adhex::driver

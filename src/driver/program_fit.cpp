@@ -76,7 +76,7 @@ Routine Program::fit() {
   outcome_.history = optimiser_->history();
   outcome_.verdict = optimiser_->verdict();
   outcome_.loss = outcome_.history.empty() ? misfit() : outcome_.history.back().loss;
-  sweep::Names outputs = activation_names(problem_.beats.size());
+  sweep::Names outputs = readout_names(problem_.beats.size());
   std::ranges::copy(differentiated(), std::back_inserter(outputs));
   co_await finish(std::move(outputs));
 }

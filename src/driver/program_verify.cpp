@@ -1,6 +1,6 @@
 // `verify`: the inner-product tests of the exchange and of the whole linearised run, the gradient
 // against the tangent run, and a Taylor test. L is the map from a change of the parameters to the
-// change of the activation times.
+// change of the readouts.
 #include <algorithm>
 #include <cmath>
 

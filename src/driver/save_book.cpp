@@ -14,7 +14,8 @@ enum class Role : std::uint8_t { base, sweep, carried, kept };
 Role role_of(const std::string& name) {
   if (name.starts_with("state.")) return Role::base;
   if (name == sweep::samples_item || name == sweep::adjoint_item) return Role::sweep;
-  const bool carried = name.starts_with("activation_") || name.starts_with("grad_");
+  const bool carried =
+      name.starts_with("activation_") || name.starts_with("traces_") || name.starts_with("grad_");
   return carried ? Role::carried : Role::kept;
 }
 

@@ -35,15 +35,19 @@ struct StimulusSpec {
   std::optional<FieldSpec> region;
   double start = 0;
   double duration = 0;
+  std::optional<double> frequency;   ///< The peak of a Ricker wavelet, in 1/ms.
+  std::optional<FieldSpec> wavelet;  ///< A factor for each step.
 };
 
 struct BeatSpec {
   std::string key;
   std::vector<StimulusSpec> stimuli;
-  std::optional<FieldSpec> observed;    ///< A map, or electrodes.
+  std::optional<FieldSpec> observed;    ///< A map, electrodes, or traces.
   std::optional<FieldSpec> electrodes;  ///< Electrodes, where `observed` could be read either way.
   std::optional<FieldSpec> weights;
   std::optional<FieldSpec> cotangent;
+  /// For a model that yields traces: their positions, or the name of an array of them.
+  std::variant<std::monostate, std::vector<Point>, FieldSpec> receivers;
   double offset = 0;
   bool fit_offset = false;
   double electrode_reach = 5;  ///< mm: how far an electrode may be moved onto the tissue.

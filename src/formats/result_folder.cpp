@@ -94,8 +94,8 @@ void write_result_folder(const fs::path& folder, const Result& result, ArrayForm
     const Draft draft(resolved(folder));
     Canvases canvases;
     for (const Output& output : result.outcome.outputs) {
-      canvases[output.name] =
-          create_array_file(draft.path(), checked_name(output), result.job.problem.grid, format);
+      canvases[output.name] = create_array_file(draft.path(), checked_name(output),
+                                                frame_of(result.job.problem, output.name), format);
     }
     assemble(result, canvases, threads);
     draft.write("result.json", result_json(result));

@@ -51,8 +51,8 @@ std::string_view name_of(Phase phase);
 /// The text of result.json.
 std::string result_json(const Result& result);
 
-/// Writes every output to the memory under its name, which has the grid's size, in C order. It
-/// checks the digest as write_result_folder() does.
+/// Writes every output to the memory under its name, which has its model::array_shape(), in C
+/// order. It checks the digest as write_result_folder() does.
 void assemble_outputs(const Result& result, const std::map<std::string, std::span<double>>& arrays,
                       int threads = 0);
 

@@ -2,5 +2,5 @@ pkg_check_modules(sleef REQUIRED IMPORTED_TARGET GLOBAL sleef)
 adhex_layer(model adhex_grid PkgConfig::sleef)
 
 include(${PROJECT_SOURCE_DIR}/cmake/Vectors.cmake)
-file(GLOB cell_models CONFIGURE_DEPENDS cell_models/*.cpp)
+file(GLOB cell_models CONFIGURE_DEPENDS cell_models/*.cpp stencil_models/*.cpp)
 adhex_add_vector_builds(adhex_model ${cell_models})

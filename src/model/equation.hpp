@@ -21,6 +21,7 @@ namespace adhex::model {
 
 /// The observed field at an owned cell before and after one step. The same shape carries the
 /// tangents of these two values, and seeds: the loss's derivatives with respect to them.
+/// For traces, `cell` is a receiver's place in receivers_in(), and `after` is not used.
 struct Sample {
   std::uint32_t cell;  ///< Cells::owned().index(cell), which counts empty cells too.
   std::int32_t step;
@@ -57,7 +58,7 @@ class Stepper {
 
   /// Takes the state, with filled ghosts, through one round. Records into `tape_slot` what
   /// retreat() needs. Appends to `samples`, sorted by (step, cell), the owned cells that cross the
-  /// threshold for the first time. A recomputation passes no `samples`.
+  /// threshold for the first time, or else every receiver. A recomputation passes no `samples`.
   virtual void advance(Round round, std::optional<std::size_t> tape_slot,
                        std::vector<Sample>* samples) = 0;
 
@@ -104,12 +105,16 @@ struct ParameterInfo {
   std::string meaning;
 };
 
+/// What a beat yields: see readout.hpp.
+enum class ReadoutKind : std::uint8_t { activation, traces };
+
 struct EquationInfo {
   std::string name;
   std::string version;  ///< Changes with the arithmetic. A plug-in's is the hash of its file.
   std::string summary;
   int radius = 1;       ///< How far one step reaches.
   int round_steps = 1;  ///< The k that suits it.
+  ReadoutKind readout = ReadoutKind::activation;
   std::vector<StateInfo> states;
   std::vector<ParameterInfo> parameters;
 };
@@ -124,6 +129,7 @@ struct StepperMemory {
 };
 
 struct ScalarCell;
+struct ScalarStencil;
 
 class Equation {
  public:
@@ -143,6 +149,8 @@ class Equation {
 
   /// A cardiac equation's cell model on plain doubles (see cell_model.hpp), and otherwise null.
   virtual const ScalarCell* scalar_cell() const { return nullptr; }
+  /// The same for a stencil model (see stencil_model.hpp).
+  virtual const ScalarStencil* scalar_stencil() const { return nullptr; }
 };
 
 /// The built-in or installed equation of this name, or null.

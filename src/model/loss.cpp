@@ -4,6 +4,8 @@
 #include <cmath>
 #include <limits>
 
+#include "model/readout.hpp"
+
 namespace adhex::model {
 namespace {
 
@@ -76,10 +78,14 @@ struct BeatLoss::Term {
   bool held_out;
   double time = 0;
   bool reached = true;
+  double scale = 1;  ///< What its weight is multiplied by in the sum of the weights.
 };
 
 BeatLoss::BeatLoss(const Problem& problem, int beat, const Cells& cells, const Fields& inputs)
-    : beat_(problem.beats[beat]), cells_(cells), end_time_(problem.dt * problem.steps) {
+    : beat_(problem.beats[beat]),
+      cells_(cells),
+      steps_(problem.steps),
+      end_time_(problem.dt * problem.steps) {
   if (beat_.observation == Observation::none) return;
   const Values& observed = input(inputs, observed_name(beat));
   if (!reads_ghosts()) {
@@ -96,7 +102,24 @@ BeatLoss::BeatLoss(const Problem& problem, int beat, const Cells& cells, const F
 }
 
 template <class Visit>
+void BeatLoss::for_each_trace_term(const Values& traces, Visit visit) const {
+  const double whole = 1;
+  std::size_t i = 0;
+  for (const int receiver : receivers_in(beat_, cells_.owned())) {
+    const bool held_out = is_held_out(beat_, receiver);
+    for (const std::size_t end = i + steps_; i < end; ++i) {
+      const double given = (*observed_)[i];
+      if (std::isnan(given)) continue;
+      visit(beat_.observation == Observation::cotangent
+                ? Term{{&i, 1}, {&whole, 1}, 0, given, false, traces[i]}
+                : Term{{&i, 1}, {&whole, 1}, given, 1, held_out, traces[i], true, given * given});
+    }
+  }
+}
+
+template <class Visit>
 void BeatLoss::for_each_term(const Values& times, Visit visit) const {
+  if (beat_.traced() && observed_ != nullptr) return for_each_trace_term(times, visit);
   const auto interpolate = [&](Term term) {
     for (std::size_t i = 0; i < term.places.size(); ++i) {
       const double time = times[term.places[i]];
@@ -108,16 +131,11 @@ void BeatLoss::for_each_term(const Values& times, Visit visit) const {
   for (const Electrode& electrode : electrodes_) {
     std::array<std::size_t, 8> places{};
     std::array<double, 8> shares{};
-    element_corners.for_each([&](Index corner) {
-      Index cell = electrode.element;
-      double share = 1;
-      for (int axis = 0; axis < 3; ++axis) {
-        if (!cells_.grid().thin(axis)) cell[axis] += corner[axis];
-        share *= corner[axis] == 1 ? electrode.fraction[axis] : 1 - electrode.fraction[axis];
-      }
-      places[element_corners.index(corner)] = cells_.padded_index(cell);
-      shares[element_corners.index(corner)] = share;
-    });
+    const auto corners = shares_of(cells_.grid(), electrode.element, electrode.fraction);
+    for (std::size_t i = 0; i < corners.size(); ++i) {
+      places[i] = cells_.padded_index(corners[i].first);
+      shares[i] = corners[i].second;
+    }
     interpolate({places, shares, electrode.observed, electrode.weight,
                  is_held_out(beat_, electrode.number)});
   }
@@ -141,7 +159,7 @@ std::vector<ExactSum> BeatLoss::sums(const Values& times, double offset) const {
   std::vector<ExactSum> sums(loss_sums);
   for_each_term(times, [&](const Term& term) {
     const double residual = term.time + offset - term.observed;
-    sums[term.held_out ? sum_held_out_weight : sum_weight].add(term.weight);
+    sums[term.held_out ? sum_held_out_weight : sum_weight].add(term.weight * term.scale);
     sums[term.held_out ? sum_held_out_square : sum_square].add(term.weight * residual * residual);
     if (term.held_out) return;
     sums[sum_residual].add(term.weight * residual);

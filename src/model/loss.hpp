@@ -1,7 +1,4 @@
-// One block's share of a beat's loss, and its derivative.
-//
-//   samples --activation_times--> times --BeatLoss--> sums
-//   seeds <--activation_seeds-- pull <--BeatLoss::pull--
+// One block's share of a beat's loss, and its derivative. `times` are a readout: see readout.hpp.
 #pragma once
 
 #include <span>
@@ -25,7 +22,9 @@ std::vector<Sample> activation_seeds(const Problem& problem, const Cells& cells,
                                      std::span<const Sample> samples, const Values& pull);
 
 /// The sums over a beat's observations, with the residual r = time + offset - observed. A
-/// cotangent counts as the weight of a residual that is the time itself.
+/// cotangent counts as the weight of a residual that is the time itself. Traces have no
+/// natural unit, so the weights are summed times the recorded values' squares: their misfit is
+/// relative.
 enum LossSum : std::size_t {
   sum_weight,
   sum_residual,  ///< w r
@@ -54,9 +53,12 @@ class BeatLoss {
   struct Term;
   template <class Visit>
   void for_each_term(const Values& times, Visit visit) const;
+  template <class Visit>
+  void for_each_trace_term(const Values& traces, Visit visit) const;
 
   const Beat& beat_;
   const Cells& cells_;
+  int steps_;
   double end_time_;
   const Values* observed_ = nullptr;
   const Values* weights_ = nullptr;

@@ -4,6 +4,20 @@
 
 namespace adhex::model {
 
+Box Stimulus::bounds(const Grid& grid, const Box& among) const {
+  Box found{among.hi, among.lo};
+  for (int axis = 0; axis < 3; ++axis) {
+    Point nearest = shape == Shape::sphere ? center : lo;
+    for (Index cell = among.lo; cell[axis] < among.hi[axis]; ++cell[axis]) {
+      nearest[axis] = grid.position(cell)[axis];
+      if (!covers(nearest)) continue;
+      found.lo[axis] = std::min(found.lo[axis], cell[axis]);
+      found.hi[axis] = cell[axis] + 1;
+    }
+  }
+  return found;
+}
+
 bool is_held_out(const Beat& beat, std::uint64_t place) {
   return beat.held_out > 0 && (seeded_uniform(0x401d, place) + 1) / 2 < beat.held_out;
 }

@@ -31,7 +31,17 @@ struct Stimulus {
   int first_step = 0;  ///< On while first_step <= n < end_step.
   int end_step = 0;
   double amplitude = 0;
-  ADHEX_FIELDS(shape, center, radius, lo, hi, region, first_step, end_step, amplitude)
+  /// If not empty, a factor for each step that it is on. Only stencil models take one.
+  std::vector<double> wavelet;
+  ADHEX_FIELDS(shape, center, radius, lo, hi, region, first_step, end_step, amplitude, wavelet)
+
+  double amplitude_at(int step) const {
+    if (step < first_step || step >= end_step) return 0;
+    return wavelet.empty() ? amplitude : amplitude * wavelet[step - first_step];
+  }
+
+  /// A box around the unwrapped cells of `among` that a sphere or a box covers.
+  Box bounds(const Grid& grid, const Box& among) const;
 
   /// Whether a sphere or a box covers a cell at `position`.
   bool covers(const Point& position) const {
@@ -49,7 +59,8 @@ enum class Observation : std::uint8_t {
   none,
   map,         ///< observed_name(beat) is a time for each cell, NaN where none was recorded.
   electrodes,  ///< observed_name(beat) holds each block's Electrodes, as they lie in memory.
-  cotangent,   ///< The loss is the sum of observed_name(beat) times the activation time.
+  cotangent,   ///< The loss is the sum of observed_name(beat) times the readout.
+  traces,      ///< observed_name(beat) is each receiver's value at each step, or NaN.
 };
 
 /// An electrode belongs to the block that owns its element's lowest corner.
@@ -61,6 +72,13 @@ struct Electrode {
   double weight;
 };
 
+/// A place whose value is read at each step. It belongs to a block as an Electrode does.
+struct Receiver {
+  Index element{};
+  Point fraction{};
+  ADHEX_FIELDS(element, fraction)
+};
+
 struct Beat {
   std::vector<Stimulus> stimuli;
   Observation observation = Observation::none;
@@ -69,7 +87,10 @@ struct Beat {
   bool fit_offset = false;
   /// The share of the observations that the loss leaves out: see is_held_out().
   double held_out = 0;
-  ADHEX_FIELDS(stimuli, observation, weighted, offset, fit_offset, held_out)
+  std::vector<Receiver> receivers;  ///< There are some if, and only if, the equation yields traces.
+  ADHEX_FIELDS(stimuli, observation, weighted, offset, fit_offset, held_out, receivers)
+
+  bool traced() const { return !receivers.empty(); }
 };
 
 /// A block that has simulated cells.
@@ -101,14 +122,17 @@ struct Problem {
 };
 
 // Every input but the mask and the electrodes is an owned vector of doubles for each block, and so
-// is every output. Without the input "mask" (see Cells), all is tissue.
+// is every output; for traces see traced_beat(). Without the input "mask" (see Cells), all is
+// tissue.
 inline const char* const mask_name = "mask";
 inline std::string observed_name(int beat) { return "observed_" + std::to_string(beat); }
 inline std::string weights_name(int beat) { return "weights_" + std::to_string(beat); }
 inline std::string activation_name(int beat) { return "activation_" + std::to_string(beat); }
+inline std::string traces_name(int beat) { return "traces_" + std::to_string(beat); }
 inline std::string gradient_name(const std::string& parameter) { return "grad_" + parameter; }
 
-/// Whether the observation at `place` (a map's global cell, an electrode's number) is held out.
+/// Whether the observation at `place` (a map's global cell, an electrode's or a receiver's number)
+/// is held out.
 bool is_held_out(const Beat& beat, std::uint64_t place);
 
 }  // namespace adhex::model

@@ -6,6 +6,7 @@
 #include "base/numerics.hpp"
 #include "model/reference/misfit.hpp"
 #include "model/reference/simulation.hpp"
+#include "model/reference/stencil_reference.hpp"
 
 namespace adhex::model {
 namespace {
@@ -111,9 +112,9 @@ class BeatRun {
   std::vector<State> checkpoints_;
 };
 
-const Equation& cardiac_equation(const Problem& problem) {
+const Equation& known_equation(const Problem& problem) {
   const Equation* equation = find_equation(problem.model);
-  if (equation == nullptr || equation->scalar_cell() == nullptr) {
+  if (equation == nullptr) {
     bad_input("the single-rank reference has no model \"{}\"", problem.model);
   }
   return *equation;
@@ -125,9 +126,12 @@ ReferenceResult run_reference(const Problem& problem, const ReferenceInputs& inp
                               ReferencePass pass) {
   ADHEX_CHECK(problem.partition().blocks().size() == 1);
   const FlushSubnormals flush;
-  const Equation& equation = cardiac_equation(problem);
+  const Equation& equation = known_equation(problem);
   const Cells cells(problem.grid, problem.grid.box(), equation.info().radius * problem.round_steps,
                     inputs.contains(mask_name) ? inputs.at(mask_name) : Bytes{});
+  if (equation.scalar_stencil() != nullptr) {
+    return reference::run_stencil(problem, equation, cells, inputs, pass);
+  }
   Simulation simulation(problem, equation, cells, inputs);
   ReferenceResult result;
   for (int beat = 0; beat < std::ssize(problem.beats); ++beat) {

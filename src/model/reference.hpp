@@ -29,7 +29,7 @@ struct ReferenceBeat {
 struct ReferenceResult {
   double loss = 0;
   std::vector<ReferenceBeat> beats;
-  Fields outputs;  ///< Owned vectors, under activation_name() and gradient_name().
+  Fields outputs;  ///< Under readout_name() and gradient_name().
 };
 
 /// The piece of each input, for a problem that has one block.

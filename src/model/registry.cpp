@@ -2,6 +2,7 @@
 
 #include "model/equation.hpp"
 #include "model/monodomain.hpp"
+#include "model/stencil_equation.hpp"
 
 namespace adhex::model {
 
@@ -9,12 +10,15 @@ namespace adhex::model {
 CompiledCell compiled_MitchellSchaeffer();
 CompiledCell compiled_AlievPanfilov();
 CompiledCell compiled_TenTusscher();
+// And by ADHEX_STENCIL_MODEL in stencil_models/.
+CompiledStencil compiled_Acoustic();
 
 std::vector<const Equation*> equations() {
   static const Monodomain mitchell_schaeffer(compiled_MitchellSchaeffer());
   static const Monodomain aliev_panfilov(compiled_AlievPanfilov());
   static const Monodomain ten_tusscher(compiled_TenTusscher());
-  return {&mitchell_schaeffer, &aliev_panfilov, &ten_tusscher};
+  static const StencilEquation acoustic(compiled_Acoustic());
+  return {&mitchell_schaeffer, &aliev_panfilov, &ten_tusscher, &acoustic};
 }
 
 const Equation* find_equation(std::string_view name) {

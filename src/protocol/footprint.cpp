@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
-#include "model/equation.hpp"
+#include "model/readout.hpp"
 
 namespace adhex {
 namespace {
@@ -31,7 +31,9 @@ Footprint footprint(const Job& job, const model::BlockInfo& block) {
   const std::uint64_t padded = block.padded * word;
   const std::uint64_t ghosts = padded - owned;
   const std::uint64_t state = owned * equation.info().states.size();
-  const std::uint64_t samples = block.cells * sizeof(model::Sample);
+  const std::uint64_t readout = model::readout_size(problem, block);
+  const std::uint64_t samples = readout * sizeof(model::Sample);
+  const std::uint64_t longest = std::max(owned, readout * word);
   const std::uint64_t wanted =
       std::ranges::count(problem.parameters, true, &model::Parameter::differentiate);
   const std::uint64_t inputs = job.larchmont_seed ? 6 : job.inputs.size();
@@ -42,11 +44,11 @@ Footprint footprint(const Job& job, const model::BlockInfo& block) {
       problem.partition().box(block.id).size() * 2 + owned / 2 + 3 * ghosts;
   // Two exchanges' parcels each way, and each way's history for predicting them.
   const std::uint64_t parcels = 16 * ghosts * equation.info().states.size();
-  const std::uint64_t registers = owned * (inputs + outputs + kept + 1);
+  const std::uint64_t registers = longest * (inputs + outputs + 1) + owned * kept;
   Footprint print{.fixed = kernel.forward + geometry + parcels + registers + samples};
   // A save is held until it is written, and so is a neighbour's that arrives here.
-  std::uint64_t save = std::max({state + samples, owned * outputs, padded * inputs / 2});
-  print.disk = owned * (inputs + outputs + kept) + 2 * save;
+  std::uint64_t save = std::max({state + samples, longest * outputs, padded * inputs / 2});
+  print.disk = longest * (inputs + outputs) + owned * kept + 2 * save;
   if (job.kind != JobKind::forward) {
     const std::uint64_t reverse_save = state + padded * wanted + kernel.accumulators;
     print.fixed += kernel.reverse + padded * wanted + samples;
@@ -55,7 +57,7 @@ Footprint footprint(const Job& job, const model::BlockInfo& block) {
     print.disk += 2 * reverse_save;
     save = std::max(save, reverse_save);
   }
-  if (job.kind == JobKind::verify) print.fixed += kernel.tangent + owned * (2 * wanted + 2);
+  if (job.kind == JobKind::verify) print.fixed += kernel.tangent + longest * (2 * wanted + 2);
   print.fixed += 2 * save + (std::uint64_t{64} << 10);
   return print;
 }

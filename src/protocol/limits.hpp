@@ -19,6 +19,9 @@ inline constexpr int steps = 10'000'000;
 inline constexpr int round_steps = 16;
 inline constexpr std::size_t beats = 64;
 inline constexpr std::size_t stimuli_per_beat = 4096;
+inline constexpr std::size_t receivers_per_beat = 1 << 15;
+/// Receivers times steps. One block's samples of a beat still fit a piece.
+inline constexpr std::uint64_t trace_values = std::uint64_t{1} << 25;
 inline constexpr std::size_t inputs = 512;
 inline constexpr int iterations = 5000;
 inline constexpr int regions = 4096;

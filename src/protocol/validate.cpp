@@ -73,7 +73,34 @@ void validate_parameters(const Job& job, const model::EquationInfo& equation) {
   }
 }
 
-void validate_beats(const Job& job) {
+void validate_readout(const model::Problem& problem, const model::Beat& beat, bool traced) {
+  using enum model::Observation;
+  const std::size_t receivers = beat.receivers.size();
+  within("a beat's number of receivers", receivers, std::size_t{traced},
+         traced ? limits::receivers_per_beat : 0);
+  within("receivers times steps", receivers * problem.steps, std::uint64_t{0},
+         limits::trace_values);
+  const bool of_times = beat.observation == map || beat.observation == electrodes ||
+                        beat.weighted || beat.fit_offset || beat.offset != 0;
+  if (beat.observation > traces || (traced ? of_times : beat.observation == traces)) {
+    bad_input("a beat's observations do not suit the model {}", problem.model);
+  }
+  const Partition partition = problem.partition();
+  for (const auto& [element, fraction] : beat.receivers) {
+    if (!problem.grid.box().contains(element) ||
+        !std::ranges::binary_search(problem.blocks, partition.block_at(partition.place_of(element)),
+                                    {}, &model::BlockInfo::id)) {
+      bad_input("a receiver lies in no simulated block");
+    }
+  }
+  for (const model::Stimulus& stimulus : beat.stimuli) {
+    const std::int64_t steps = std::int64_t{stimulus.end_step} - stimulus.first_step;
+    if (stimulus.wavelet.empty() || (traced && std::ssize(stimulus.wavelet) == steps)) continue;
+    bad_input("a wavelet does not suit its stimulus, or the model {}", problem.model);
+  }
+}
+
+void validate_beats(const Job& job, const model::EquationInfo& equation) {
   within("the number of beats", job.problem.beats.size(), std::size_t{1}, limits::beats);
   int number = 0;
   for (const model::Beat& beat : job.problem.beats) {
@@ -84,6 +111,7 @@ void validate_beats(const Job& job) {
     }
     if (beat.observation != model::Observation::none)
       require_input(job, model::observed_name(number));
+    validate_readout(job.problem, beat, equation.readout == model::ReadoutKind::traces);
     if (beat.weighted) require_input(job, model::weights_name(number));
     ++number;
   }
@@ -129,7 +157,7 @@ void validate(const Job& job) {
     if (pieces.size() != job.problem.blocks.size()) bad_input("an input lacks a block's piece");
   }
   validate_parameters(job, equation->info());
-  validate_beats(job);
+  validate_beats(job, equation->info());
   if (job.kind == JobKind::fit) validate_fit(job);
 }
 

@@ -78,9 +78,9 @@ void Block::check_size(const std::string& input, const Values& values) const {
     const bool listed = problem_->beats[beat].observation == model::Observation::electrodes;
     if (listed && input == model::observed_name(beat)) return;
   }
-  if (values.size() != info_.cells) {
-    bad_input("{} has {} values for the {} cells of block {}", input, values.size(), info_.cells,
-              info_.id);
+  const std::size_t size = model::piece_size(*problem_, input, *cells_);
+  if (values.size() != size) {
+    bad_input("{} has {} values in block {}, which needs {}", input, values.size(), info_.id, size);
   }
 }
 
@@ -149,24 +149,24 @@ Routine Block::run(const Prepare& op) {
 
 Routine Block::run(const Forward& op) {
   co_await passes_->forward(op);
-  const std::string name = model::activation_name(op.beat);
-  registers_[name] = model::activation_times(*problem_, *cells_, passes_->samples());
+  const std::string name = model::readout_name(*problem_, op.beat);
+  readout_ = model::make_readout(*problem_, op.beat, *cells_);
+  registers_[name] = readout_->values(passes_->samples());
   loss_.emplace(*problem_, op.beat, *cells_, registers_);
   padded_times_.clear();
   if (loss_->reads_ghosts()) co_await pad(name, get(name), padded_times_);
 }
 
 const Values& Block::loss_times() const {
-  const std::string name = model::activation_name(passes_->beat());
+  const std::string name = model::readout_name(*problem_, passes_->beat());
   return loss_->reads_ghosts() ? padded_times_.at(name) : get(name);
 }
 
 Routine Block::run(const Measure& op) {
-  const auto& samples = passes_->samples();
-  const int late_from = problem_->steps - (problem_->steps + 19) / 20;
+  const model::Stragglers stragglers = readout_->stragglers(passes_->samples());
   add_sums(loss_->sums(loss_times(), op.offset));
-  add_count(info_.cells - samples.size());
-  add_count(samples.end() - std::ranges::lower_bound(samples, late_from, {}, &model::Sample::step));
+  add_count(stragglers.never);
+  add_count(stragglers.late);
   co_return;
 }
 
@@ -184,7 +184,7 @@ Routine Block::run(const Reverse& op) {
   for (const model::Parameter& parameter : problem_->parameters) {
     if (parameter.differentiate) gradient[parameter.name].resize(info_.padded);
   }
-  auto seeds = model::activation_seeds(*problem_, *cells_, passes_->samples(), get(op.pull));
+  auto seeds = readout_->seeds(passes_->samples(), get(op.pull));
   co_await passes_->reverse(op, std::move(seeds), gradient);
   for (auto& entry : gradient) {
     co_await ghosts_->scatter_add(entry.first, entry.second);
@@ -209,10 +209,7 @@ Routine Block::run(const Seal& op) {
   std::size_t broken = 0;
   for (const std::string& name : op.registers) {
     const Values& values = get(name);
-    const std::uint64_t key = Digest::key(name);
-    cells_->for_each(cells_->owned(), [&](Index cell, std::size_t i) {
-      totals_.digest.add(key, problem_->grid.box().index(cell), values[i]);
-    });
+    totals_.digest.add(model::digest_of(*problem_, name, *cells_, values));
     if (name.starts_with("activation_")) continue;
     broken += std::ranges::count_if(values, [](double value) { return !std::isfinite(value); });
   }

@@ -7,6 +7,7 @@
 #include <set>
 
 #include "model/loss.hpp"
+#include "model/readout.hpp"
 #include "sweep/passes.hpp"
 
 namespace adhex::sweep {
@@ -71,6 +72,7 @@ class Block {
   std::unique_ptr<model::Stepper> stepper_;
   std::optional<Ghosts> ghosts_;
   std::optional<Passes> passes_;
+  std::unique_ptr<model::Readout> readout_;
   std::optional<model::BeatLoss> loss_;
   Fields padded_times_;
 };

@@ -54,7 +54,8 @@ Routine Block::run(const Tangent& op) {
   stepper_->start_tangent(direction);
   std::vector<model::Sample> tangents;
   co_await passes_->tangent(op.beat, tangents);
-  registers_[op.into] = model::activation_tangent(*problem_, *cells_, passes_->samples(), tangents);
+  registers_[op.into] =
+      model::make_readout(*problem_, op.beat, *cells_)->tangent(passes_->samples(), tangents);
 }
 
 Routine Block::run(const Dot& op) {

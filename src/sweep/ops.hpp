@@ -49,7 +49,7 @@ struct Prepare {
   ADHEX_FIELDS(evaluation, shift)
 };
 
-/// A beat's forward pass. Writes its activation register.
+/// A beat's forward pass. Writes its readout's register.
 struct Forward {
   int beat = 0;
   int from = 0;  ///< The round that it goes on from, with the saved samples and state.
@@ -66,7 +66,7 @@ struct Measure {
   ADHEX_FIELDS(offset)
 };
 
-/// Writes d loss / d activation time into a register.
+/// Writes d loss / d readout into a register.
 struct Pull {
   double offset = 0;
   double total_weight = 0;
@@ -89,7 +89,7 @@ struct Direct {
   ADHEX_FIELDS()
 };
 
-/// Writes the change of a beat's activation times along the direction into a register.
+/// Writes the change of a beat's readout along the direction into a register.
 struct Tangent {
   int beat = 0;
   std::string into;

@@ -67,12 +67,17 @@ BeatCutter::BeatCutter(const JobFile& file, int number, ArrayShelf& shelf,
   for (const StimulusSpec& stimulus : spec_.stimuli) {
     Source& source = sources_.emplace_back();
     source.stimulus = stimulus.stimulus;
+    if (stimulus.wavelet) source.wavelet = shelf.get(*stimulus.wavelet);
     if (!stimulus.region) continue;
     source.region.emplace(*stimulus.region, shelf, problem.grid);
     source.stimulus.region = fmt::format("region_{}_{}", number, sources_.size() - 1);
   }
   const auto& field = spec_.observed ? spec_.observed : spec_.cotangent;
-  if (spec_.electrodes) {
+  beat_.receivers = find_receivers(spec_, shelf, problem.grid, mask);
+  if (beat_.traced() && field) {
+    beat_.observation = spec_.cotangent ? Observation::cotangent : Observation::traces;
+    traces_.emplace(*field, shelf, beat_);
+  } else if (spec_.electrodes) {
     take_electrodes(*spec_.electrodes, shelf, problem.partition(), mask, threads);
   } else if (spec_.observed && holds_electrodes(shelf.get(*spec_.observed), problem.grid)) {
     take_electrodes(*spec_.observed, shelf, problem.partition(), mask, threads);
@@ -145,6 +150,7 @@ void BeatCutter::cut(const Block& block) {
                                      : covered_by_shape(source.stimulus, block.cells));
   }
   if (observed_) spec_.cotangent ? cut_cotangent(*observed_, block) : cut_map(*observed_, block);
+  if (traces_) block.emit(model::observed_name(number_), traces_->cut(block.cells));
   if (beat_.observation == Observation::electrodes) {
     const auto held = electrodes_.find(block.id);
     block.emit(model::observed_name(number_),
@@ -163,10 +169,12 @@ model::Beat BeatCutter::finish(const model::Problem& problem, Notes& notes) cons
     model::Stimulus& stimulus = beat.stimuli.emplace_back(source.stimulus);
     stimulus.first_step = step_at(spec.start, problem);
     stimulus.end_step = step_at(spec.start + spec.duration, problem);
+    shape_in_time(spec, source.wavelet, problem, stimulus);
     if (stimulus.first_step < stimulus.end_step) continue;
     notes.push_back(fmt::format("{} is on at none of the {} steps of {} ms; its times are in ms",
                                 spec.key, problem.steps, problem.dt));
   }
+  if (traces_) traces_->check_steps(problem);
   const bool recorded =
       beat.observation == Observation::map || beat.observation == Observation::electrodes;
   if (recorded && times().count == 0) {

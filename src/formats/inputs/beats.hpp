@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "formats/inputs/cutting.hpp"
+#include "formats/inputs/traces.hpp"
 #include "model/problem.hpp"
 
 namespace adhex::formats {
@@ -28,6 +29,7 @@ class BeatCutter {
   struct Source {
     model::Stimulus stimulus;
     std::optional<Field> region;
+    ArrayPtr wavelet;
     Tally covered;
   };
 
@@ -43,6 +45,7 @@ class BeatCutter {
   std::optional<Field> observed_;
   std::optional<Field> weights_;
   std::map<BlockId, std::vector<model::Electrode>> electrodes_;
+  std::optional<TraceCutter> traces_;
   std::string observed_name_;
   std::string note_;
   Tally times_;

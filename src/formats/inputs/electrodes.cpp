@@ -187,4 +187,21 @@ PlacedElectrodes place_electrodes(const ArrayPtr& table, const Grid& grid,
   return {std::move(placed), note_on_moves(std::move(moves), recorded)};
 }
 
+std::vector<model::Receiver> place_receivers(const std::vector<Point>& positions, const Grid& grid,
+                                             const std::optional<Field>& mask) {
+  const Locator locator(grid, mask);
+  std::vector<model::Receiver> placed;
+  for (const Point& position : positions) {
+    const auto spot =
+        std::isfinite(squared_distance(position, {})) ? locator.nearest(position, 0) : std::nullopt;
+    if (!spot) {
+      bad_input("receiver {} at {} lies outside the simulated cells; the grid spans {}{}",
+                placed.size() + 1, describe(position), describe_extent(grid),
+                hint_on_units(grid, position));
+    }
+    placed.push_back({spot->element, spot->fraction});
+  }
+  return placed;
+}
+
 }  // namespace adhex::formats

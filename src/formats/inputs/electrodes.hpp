@@ -25,4 +25,8 @@ struct PlacedElectrodes {
 PlacedElectrodes place_electrodes(const ArrayPtr& table, const Grid& grid,
                                   const std::optional<Field>& mask, double reach, int threads);
 
+/// Unlike an electrode, a receiver is never moved: one outside the active elements is bad input.
+std::vector<model::Receiver> place_receivers(const std::vector<Point>& positions, const Grid& grid,
+                                             const std::optional<Field>& mask);
+
 }  // namespace adhex::formats

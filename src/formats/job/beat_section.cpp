@@ -2,6 +2,7 @@
 
 #include "formats/job/sections.hpp"
 #include "formats/limits.hpp"
+#include "model/equation.hpp"
 
 namespace adhex::formats {
 namespace {
@@ -28,13 +29,24 @@ void read_shape(const Section& table, StimulusSpec& spec) {
   }
 }
 
-StimulusSpec read_stimulus(const Entry& entry) {
-  const Section table =
-      entry.section({"center", "radius", "lo", "hi", "region", "start", "duration", "amplitude"});
+/// A wavelet brings its own duration.
+void read_course(const Section& table, StimulusSpec& spec) {
+  if (int{!!table["duration"]} + int{!!table["frequency"]} + int{!!table["wavelet"]} > 1) {
+    bad_input("{} takes only one of duration, frequency and wavelet", table.key());
+  }
+  if (table["frequency"]) spec.frequency = table["frequency"].positive();
+  if (table["wavelet"]) spec.wavelet = table["wavelet"].array_name();
+  if (!spec.frequency && !spec.wavelet) spec.duration = table["duration"].positive();
+}
+
+StimulusSpec read_stimulus(const Entry& entry, bool traced) {
+  Names keys{"center", "radius", "lo", "hi", "region", "start", "duration", "amplitude"};
+  if (traced) keys.insert(keys.end(), {"frequency", "wavelet"});
+  const Section table = entry.section(keys);
   StimulusSpec spec{.key = table.key()};
   read_shape(table, spec);
   if (table["start"]) spec.start = table["start"].number();
-  spec.duration = table["duration"].positive();
+  read_course(table, spec);
   spec.stimulus.amplitude = table["amplitude"].number();
   return spec;
 }
@@ -48,23 +60,37 @@ void read_observations(const Section& table, JobKind kind, BeatSpec& beat) {
                     int{beat.cotangent.has_value()};
   if (given > 1) bad_input("{} takes only one of observed, electrodes and cotangent", table.key());
   if (given == 0 && kind != JobKind::forward) {
-    bad_input("{} is missing: only a forward job can do without recorded times",
+    bad_input("{} is missing: only a forward job can do without a recording",
               table["observed"].key());
   }
   if (beat.cotangent && kind == JobKind::fit) {
-    bad_input("{}: a fit needs recorded times instead", beat.cotangent->key);
+    bad_input("{}: a fit needs a recording instead", beat.cotangent->key);
   }
   if (beat.weights && !beat.observed) bad_input("{} needs an observed map", beat.weights->key);
 }
 
-BeatSpec read_beat(const Entry& entry, JobKind kind) {
-  const Section table = entry.section(
-      {"observed", "electrodes", "cotangent", "weights", "offset", "electrode_reach", "stimulus"});
+void read_receivers(const Entry& entry, BeatSpec& beat) {
+  if (entry.is_text()) {
+    beat.receivers = entry.array_name();
+    return;
+  }
+  std::vector<Point> positions;
+  for (const Entry& one : entry.list(limits::receivers_per_beat)) positions.push_back(one.point());
+  if (positions.empty()) entry.reject("a list of positions, or the name of an array of them");
+  beat.receivers = std::move(positions);
+}
+
+BeatSpec read_beat(const Entry& entry, JobKind kind, bool traced) {
+  const Section table =
+      entry.section(traced ? Names{"observed", "cotangent", "receivers", "stimulus"}
+                           : Names{"observed", "electrodes", "cotangent", "weights", "offset",
+                                   "electrode_reach", "stimulus"});
   BeatSpec beat{.key = table.key()};
   for (const Entry& stimulus : table["stimulus"].list(limits::stimuli_per_beat)) {
-    beat.stimuli.push_back(read_stimulus(stimulus));
+    beat.stimuli.push_back(read_stimulus(stimulus, traced));
   }
   if (beat.stimuli.empty()) bad_input("{} has no [[beat.stimulus]]", table.key());
+  if (traced) read_receivers(table["receivers"], beat);
   read_observations(table, kind, beat);
   if (const Entry offset = table["offset"]) {
     beat.fit_offset = offset.is_text();
@@ -83,8 +109,9 @@ BeatSpec read_beat(const Entry& entry, JobKind kind) {
 }  // namespace
 
 void read_beats(const Section& root, JobFile& job) {
+  const bool traced = model::find_equation(job.model)->info().readout == model::ReadoutKind::traces;
   for (const Entry& beat : root["beat"].list(limits::beats)) {
-    job.beats.push_back(read_beat(beat, job.kind));
+    job.beats.push_back(read_beat(beat, job.kind, traced));
   }
   if (job.beats.empty()) bad_input("a job needs at least one [[beat]]");
 }

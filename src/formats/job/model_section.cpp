@@ -63,7 +63,7 @@ Names differentiated(const Entry& list, const Names& varying) {
   if (list && names.empty()) list.reject("a list of one parameter or more");
   if (list) return names;
   if (contains(varying, "sigma_l") && contains(varying, "sigma_t")) return {"sigma_l", "sigma_t"};
-  return varying;
+  return {varying.begin(), varying.begin() + (varying.empty() ? 0 : 1)};
 }
 
 }  // namespace

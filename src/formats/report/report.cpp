@@ -7,6 +7,8 @@
 #include "formats/inputs/layout.hpp"
 #include "formats/report/figure.hpp"
 #include "formats/report/html.hpp"
+#include "formats/report/traces.hpp"
+#include "model/readout.hpp"
 
 namespace adhex::formats {
 namespace {
@@ -14,6 +16,8 @@ namespace {
 constexpr int most_beats_drawn = 8;
 
 std::string number(double value) { return fmt::format("{:.6g}", value); }
+
+bool is_traced(const Result& result) { return result.job.problem.beats.front().traced(); }
 
 std::string summary(const Result& result) {
   const model::Problem& problem = result.job.problem;
@@ -38,11 +42,15 @@ std::string beats_table(const Result& result) {
                     beat.held_out_rms ? number(*beat.held_out_rms) : "", number(beat.offset),
                     std::to_string(beat.unactivated)});
   }
+  if (is_traced(result)) {
+    for (auto& row : rows) row.resize(3);
+    return table({"beat", "relative RMS residual", "held out"}, rows);
+  }
   return table({"beat", "RMS residual, ms", "held out, ms", "offset, ms", "cells never activated"},
                rows);
 }
 
-std::string history_charts(const std::vector<fit::Iteration>& history) {
+std::string history_charts(const std::vector<fit::Iteration>& history, bool traced) {
   if (history.empty()) return {};
   std::vector<Curve> losses{{"with the regulariser"}, {"misfit alone"}};
   std::vector<Curve> residuals{{"fitted"}, {"held out"}};
@@ -53,7 +61,9 @@ std::string history_charts(const std::vector<fit::Iteration>& history) {
     if (const auto rms = iteration.evaluated.held_out_rms) residuals[1].values.push_back(*rms);
   }
   if (residuals[1].values.empty()) residuals.pop_back();
-  return chart("Loss by iteration", losses) + chart("RMS residual by iteration, ms", residuals);
+  return chart("Loss by iteration", losses) +
+         chart(traced ? "Relative RMS residual by iteration" : "RMS residual by iteration, ms",
+               residuals);
 }
 
 /// Recorded and simulated times on one scale and on the recording's clock, and their difference.
@@ -118,11 +128,13 @@ std::string pictures(const Result& result, const Canvases& canvases, int threads
                              parameter_figures(result, slices, canvases));
   const auto beats = std::min<std::size_t>(result.job.problem.beats.size(), most_beats_drawn);
   for (int beat = 0; std::cmp_less(beat, beats); ++beat) {
-    const auto times = canvases.find(model::activation_name(beat));
+    const auto times = canvases.find(model::readout_name(result.job.problem, beat));
     if (times == canvases.end()) continue;
-    html +=
-        section(fmt::format("Beat {}", beat), beat_figures(result, slices, beat, times->second));
+    html += section(fmt::format("Beat {}", beat),
+                    is_traced(result) ? trace_figure(result, beat, times->second)
+                                      : beat_figures(result, slices, beat, times->second));
   }
+  if (is_traced(result)) return html;
   return html +
          "<p><small>Grey is tissue with no value: not recorded, or never activated.</small></p>";
 }
@@ -178,7 +190,7 @@ std::string effort_table(const Outcome& outcome) {
 std::string report_html(const Result& result, const Canvases& canvases, int threads) {
   const Outcome& outcome = result.outcome;
   std::string html = summary(result) + beats_table(result) +
-                     section("Iterations", history_charts(outcome.history)) +
+                     section("Iterations", history_charts(outcome.history, is_traced(result))) +
                      pictures(result, canvases, threads);
   if (!result.preview) {
     html += section("Receipt", receipt_table(outcome)) +

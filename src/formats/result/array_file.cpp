@@ -30,10 +30,10 @@ std::string padding(std::size_t length) {
   return fmt::format("{:{}}", "", 63 - (length + 63) % 64);
 }
 
-Wrapping npy_wrapping(const Grid& grid) {
+Wrapping npy_wrapping(const Frame& frame) {
   constexpr std::string_view magic("\x93NUMPY\x01\x00", 8);
   std::string header = fmt::format("{{'descr': '<f8', 'fortran_order': False, 'shape': ({}), }}",
-                                   fmt::join(grid.shape, ", "));
+                                   fmt::join(std::span(frame.grid.shape).first(frame.axes), ", "));
   header += padding(magic.size() + sizeof(std::uint16_t) + header.size() + 1) + '\n';
   return {std::string(magic) + bytes_of(static_cast<std::uint16_t>(header.size())) + header};
 }
@@ -93,7 +93,8 @@ bool attach(const Hdf5Id& dataset, const char* name, const Point& point) {
 
 /// Makes the file with one contiguous dataset, and gives the place of its values.
 std::uint64_t create_hdf5(const std::filesystem::path& path, const std::string& name,
-                          const Grid& grid) {
+                          const Frame& frame) {
+  const Grid& grid = frame.grid;
   const auto lock = lock_hdf5();
   const Hdf5Id access(H5Pcreate(H5P_FILE_ACCESS));
   H5Pset_alignment(*access, 1, sizeof(double));
@@ -102,7 +103,7 @@ std::uint64_t create_hdf5(const std::filesystem::path& path, const std::string& 
   H5Pset_fill_time(*layout, H5D_FILL_TIME_NEVER);
   H5Pset_obj_track_times(*layout, false);
   const std::vector<hsize_t> shape(grid.shape.begin(), grid.shape.end());
-  const Hdf5Id space(H5Screate_simple(3, shape.data(), nullptr));
+  const Hdf5Id space(H5Screate_simple(static_cast<int>(frame.axes), shape.data(), nullptr));
   const Hdf5Id file(H5Fcreate(path.c_str(), H5F_ACC_EXCL, H5P_DEFAULT, *access));
   const Hdf5Id dataset(
       H5Dcreate2(*file, name.c_str(), H5T_IEEE_F64LE, *space, H5P_DEFAULT, *layout, H5P_DEFAULT));
@@ -147,13 +148,14 @@ ArrayFormat parse_array_format(std::string_view name) {
 }
 
 Canvas create_array_file(const std::filesystem::path& folder, const std::string& name,
-                         const Grid& grid, ArrayFormat format) {
+                         const Frame& frame, ArrayFormat format) {
+  const Grid& grid = frame.grid;
   const std::filesystem::path path = folder / (name + extension(format));
   if (format == ArrayFormat::hdf5) {
-    const std::uint64_t offset = create_hdf5(path, name, grid);
+    const std::uint64_t offset = create_hdf5(path, name, frame);
     return canvas_at(map_for_writing(path, offset + value_bytes(grid)), offset, grid.shape, false);
   }
-  const auto [head, tail] = format == ArrayFormat::npy     ? npy_wrapping(grid)
+  const auto [head, tail] = format == ArrayFormat::npy     ? npy_wrapping(frame)
                             : format == ArrayFormat::nifti ? nifti_wrapping(grid)
                                                            : vti_wrapping(grid, name);
   const Writable file = map_for_writing(path, head.size() + value_bytes(grid) + tail.size());

@@ -26,8 +26,14 @@ struct Canvas {
 /// ".npy"
 std::string extension(ArrayFormat format);
 
+/// An array that does not lie on the job's grid has a grid of its own, and may have fewer axes.
+struct Frame {
+  Grid grid;
+  std::size_t axes = 3;
+};
+
 /// Makes the file of the array `name` in `folder`, with its geometry where the format keeps one.
 Canvas create_array_file(const std::filesystem::path& folder, const std::string& name,
-                         const Grid& grid, ArrayFormat format);
+                         const Frame& frame, ArrayFormat format);
 
 }  // namespace adhex::formats

@@ -7,6 +7,7 @@
 #include "formats/inputs/layout.hpp"
 #include "formats/mapping.hpp"
 #include "formats/parallel.hpp"
+#include "model/readout.hpp"
 
 namespace adhex::formats {
 namespace {
@@ -18,24 +19,28 @@ double value_outside_tissue(const Result& result, const std::string& output) {
   return 0;
 }
 
+Values values_of(const Bytes& piece, std::size_t count, const std::string& name) {
+  if (piece.size() != count * sizeof(double)) {
+    refuse("a piece of {} has {} bytes for {} values, so the result is refused", name, piece.size(),
+           count);
+  }
+  return piece.to_vector<double>();
+}
+
 void fill(const Canvas& canvas, const Box& box, double value) {
   box.for_each([&](Index cell) { canvas[cell] = value; });
 }
 
-Digest paint(const Canvas& canvas, const std::string& name, const Cells& cells,
-             const Values& values) {
-  const std::uint64_t key = Digest::key(name);
+Digest paint(const Canvas& canvas, const model::Problem& problem, const std::string& name,
+             const Cells& cells, const Bytes& piece) {
+  const Values values = values_of(piece, model::piece_size(problem, name, cells), name);
+  const Frame frame = frame_of(problem, name);
   const double* next = values.data();
-  Digest digest;
-  cells.for_each_run(cells.owned(), [&](const CellRun& run) {
-    double* out = &canvas[run.first];
-    const std::uint64_t first = cells.grid().global_index(run.first);
-    for (int z = 0; z < run.count; ++z, ++next) {
-      out[z * canvas.strides[2]] = *next;
-      digest.add(key, first + z, *next);
-    }
+  model::for_each_run(problem, name, cells, [&](std::uint64_t first, int count) {
+    double* out = &canvas[frame.grid.box().cell(first)];
+    for (int i = 0; i < count; ++i) out[i * canvas.strides[frame.axes - 1]] = *next++;
   });
-  return digest;
+  return model::digest_of(problem, name, cells, values);
 }
 
 Digest assemble_block(const Result& result, const Canvases& canvases, BlockId id) {
@@ -45,6 +50,7 @@ Digest assemble_block(const Result& result, const Canvases& canvases, BlockId id
   const auto info = std::ranges::lower_bound(problem.blocks, id, {}, &model::BlockInfo::id);
   const bool empty = info == problem.blocks.end() || info->id != id;
   for (const auto& [name, canvas] : canvases) {
+    if (model::traced_beat(problem, name) != nullptr) continue;
     if (empty || info->cells != box.size()) fill(canvas, box, value_outside_tissue(result, name));
   }
   if (empty || canvases.empty()) return {};
@@ -52,12 +58,18 @@ Digest assemble_block(const Result& result, const Canvases& canvases, BlockId id
   const Cells cells = result_cells(result, place);
   Digest digest;
   for (const auto& [name, canvas] : canvases) {
-    digest.add(paint(canvas, name, cells, owned_values(result.output(name, place), cells, name)));
+    digest.add(paint(canvas, problem, name, cells, result.output(name, place)));
   }
   return digest;
 }
 
 }  // namespace
+
+Frame frame_of(const model::Problem& problem, const std::string& output) {
+  if (model::traced_beat(problem, output) == nullptr) return {problem.grid};
+  const std::vector<int> shape = model::array_shape(problem, output);
+  return {{.shape = {shape[0], shape[1], 1}, .spacing = {1, problem.dt, 1}}, 2};
+}
 
 Cells result_cells(const Result& result, std::uint32_t place) {
   const bool masked = result.job.inputs.contains(model::mask_name);
@@ -66,11 +78,7 @@ Cells result_cells(const Result& result, std::uint32_t place) {
 }
 
 Values owned_values(const Bytes& piece, const Cells& cells, const std::string& name) {
-  if (piece.size() != cells.owned_count() * sizeof(double)) {
-    refuse("a piece of {} has {} bytes for {} cells, so the result is refused", name, piece.size(),
-           cells.owned_count());
-  }
-  return piece.to_vector<double>();
+  return values_of(piece, cells.owned_count(), name);
 }
 
 void assemble(const Result& result, const Canvases& canvases, int threads) {
@@ -89,10 +97,10 @@ void assemble(const Result& result, const Canvases& canvases, int threads) {
 
 void assemble_outputs(const Result& result, const std::map<std::string, std::span<double>>& arrays,
                       int threads) {
-  const Grid& grid = result.job.problem.grid;
   Canvases canvases;
   for (const Output& output : result.outcome.outputs) {
     const std::span<double> array = arrays.at(output.name);
+    const Grid grid = frame_of(result.job.problem, output.name).grid;
     ADHEX_CHECK(array.size() == grid.box().size());
     canvases[output.name] = Canvas::in_c_order(array.data(), grid.shape);
   }

@@ -11,6 +11,9 @@ namespace adhex::formats {
 
 using Canvases = std::map<std::string, Canvas>;
 
+/// The job's grid, or for traces a row for each receiver and a column for each step.
+Frame frame_of(const model::Problem& problem, const std::string& output);
+
 /// Fills the canvas of each output. Throws a refused Failure unless the digest is the Outcome's.
 void assemble(const Result& result, const Canvases& canvases, int threads);
 

@@ -100,6 +100,29 @@ Misfit linear(Values cotangent, const Values& times) {
   return {{.misfit = sum.value()}, std::move(cotangent)};
 }
 
+Misfit relative(const Beat& beat, const Values& recorded, const Values& traces) {
+  const std::size_t steps = traces.size() / beat.receivers.size();
+  std::array<ExactSum, 2> errors;  // In the loss, and held out.
+  std::array<ExactSum, 2> sizes;
+  Values residuals(traces.size());
+  for (std::size_t i = 0; i < traces.size(); ++i) {
+    if (std::isnan(recorded[i])) continue;
+    const int part = is_held_out(beat, i / steps) ? 1 : 0;
+    const double residual = traces[i] - recorded[i];
+    errors[part].add(residual * residual);
+    sizes[part].add(recorded[i] * recorded[i]);
+    if (part == 0) residuals[i] = residual;
+  }
+  const double size = sizes[0].value();
+  for (double& residual : residuals) residual /= size;
+  const double variance = errors[0].value() / size;
+  Misfit misfit{{variance / 2, 0, std::sqrt(variance)}, std::move(residuals)};
+  if (sizes[1].value() > 0) {
+    misfit.summary.held_out_rms = std::sqrt(errors[1].value() / sizes[1].value());
+  }
+  return misfit;
+}
+
 }  // namespace
 
 Misfit beat_misfit(const Problem& problem, int beat, const Cells& cells,
@@ -111,7 +134,9 @@ Misfit beat_misfit(const Problem& problem, int beat, const Cells& cells,
     case Observation::electrodes:
       return least_squares(settings, electrode_readings(problem, beat, cells, inputs), times);
     case Observation::cotangent:
-      return linear(input_field(inputs, observed_name(beat), cells), times);
+      return linear(inputs.at(observed_name(beat)).to_vector<double>(), times);
+    case Observation::traces:
+      return relative(settings, inputs.at(observed_name(beat)).to_vector<double>(), times);
     case Observation::none:
       break;
   }

@@ -7,10 +7,10 @@ namespace adhex::model::reference {
 
 struct Misfit {
   ReferenceBeat summary;  ///< Without its counts of cells.
-  Values by_time;         ///< The derivative by each cell's activation time.
+  Values by_time;         ///< The derivative by each value of the readout.
 };
 
-/// `times` holds the run's end for a cell that was not activated.
+/// `times` is the readout. It holds the run's end for a cell that was not activated.
 Misfit beat_misfit(const Problem& problem, int beat, const Cells& cells,
                    const ReferenceInputs& inputs, const Values& times);
 

@@ -5,19 +5,6 @@
 namespace adhex::model::reference {
 namespace {
 
-Values parameters_by_cell(const Problem& problem, const Cells& cells,
-                          const ReferenceInputs& inputs) {
-  const std::size_t width = problem.parameters.size();
-  Values table(cells.owned_count() * width);
-  for (std::size_t p = 0; p < width; ++p) {
-    const Parameter& parameter = problem.parameters[p];
-    const Values field = parameter.uniform ? Values(cells.owned_count(), *parameter.uniform)
-                                           : input_field(inputs, parameter.name, cells);
-    for (std::size_t i = 0; i < field.size(); ++i) table[i * width + p] = field[i];
-  }
-  return table;
-}
-
 auto diffusivity_of(const auto& parameter) {
   return diffusivity(parameter(Constant<0>{}), parameter(Constant<1>{}), parameter(Constant<2>{}),
                      parameter(Constant<3>{}), parameter(Constant<4>{}), parameter(Constant<5>{}),
@@ -35,6 +22,62 @@ Values input_field(const ReferenceInputs& inputs, const std::string& name, const
               cells.owned_count());
   }
   return values;
+}
+
+Values parameters_by_cell(const Problem& problem, const Cells& cells,
+                          const ReferenceInputs& inputs) {
+  const std::size_t width = problem.parameters.size();
+  Values table(cells.owned_count() * width);
+  for (std::size_t p = 0; p < width; ++p) {
+    const Parameter& parameter = problem.parameters[p];
+    const Values field = parameter.uniform ? Values(cells.owned_count(), *parameter.uniform)
+                                           : input_field(inputs, parameter.name, cells);
+    for (std::size_t i = 0; i < field.size(); ++i) table[i * width + p] = field[i];
+  }
+  return table;
+}
+
+Fields gradient_fields(const Problem& problem, const Values& table) {
+  const std::size_t width = problem.parameters.size();
+  Fields fields;
+  for (std::size_t p = 0; p < width; ++p) {
+    if (!problem.parameters[p].differentiate) continue;
+    Values& field = fields[gradient_name(problem.parameters[p].name)];
+    for (std::size_t i = p; i < table.size(); i += width) field.push_back(table[i]);
+  }
+  return fields;
+}
+
+State initial_state(const EquationInfo& info, const Cells& cells) {
+  State state;
+  for (std::size_t i = 0; i < cells.owned_count(); ++i) {
+    for (const StateInfo& field : info.states) state.push_back(field.initial);
+  }
+  return state;
+}
+
+std::vector<Source> sources_of(const Beat& beat, const Cells& cells,
+                               const ReferenceInputs& inputs) {
+  std::vector<Source> sources;
+  for (const Stimulus& stimulus : beat.stimuli) {
+    const bool by_region = stimulus.shape == Stimulus::Shape::region;
+    const Values region = by_region ? input_field(inputs, stimulus.region, cells) : Values{};
+    Source& source = sources.emplace_back(Source{stimulus, {}});
+    cells.for_each(cells.owned(), [&](Index cell, std::size_t i) {
+      if (by_region ? region[i] != 0 : stimulus.covers(cells.grid().position(cell))) {
+        source.cells.push_back(i);
+      }
+    });
+  }
+  return sources;
+}
+
+Values amplitudes(const std::vector<Source>& sources, std::size_t cells, int step) {
+  Values sums(cells);
+  for (const auto& [stimulus, covered] : sources) {
+    for (const std::size_t i : covered) sums[i] += stimulus.amplitude_at(step);
+  }
+  return sums;
 }
 
 Simulation::Simulation(const Problem& problem, const Equation& equation, const Cells& cells,
@@ -70,22 +113,8 @@ std::vector<Components> Simulation::diffusivities() const {
 }
 
 State Simulation::start(const Beat& beat) {
-  sources_.clear();
-  for (const Stimulus& stimulus : beat.stimuli) {
-    const bool by_region = stimulus.shape == Stimulus::Shape::region;
-    const Values region = by_region ? input_field(inputs_, stimulus.region, cells_) : Values{};
-    Source& source = sources_.emplace_back(Source{stimulus, {}});
-    cells_.for_each(cells_.owned(), [&](Index cell, std::size_t i) {
-      if (by_region ? region[i] != 0 : stimulus.covers(problem_.grid.position(cell))) {
-        source.cells.push_back(i);
-      }
-    });
-  }
-  State state;
-  for (std::size_t i = 0; i < rates_.size(); ++i) {
-    for (const StateInfo& field : info_.states) state.push_back(field.initial);
-  }
-  return state;
+  sources_ = sources_of(beat, cells_, inputs_);
+  return initial_state(info_, cells_);
 }
 
 Values Simulation::voltages(const State& state) const {
@@ -94,18 +123,9 @@ Values Simulation::voltages(const State& state) const {
   return v;
 }
 
-Values Simulation::amplitudes(int step) const {
-  Values sums(rates_.size());
-  for (const auto& [stimulus, covered] : sources_) {
-    if (step < stimulus.first_step || step >= stimulus.end_step) continue;
-    for (const std::size_t i : covered) sums[i] += stimulus.amplitude;
-  }
-  return sums;
-}
-
 void Simulation::advance(State& state, int step) {
   const Values& kv = mesh_.multiply(voltages(state));
-  const Values amplitude = amplitudes(step);
+  const Values amplitude = amplitudes(sources_, rates_.size(), step);
   for (std::size_t i = 0; i < rates_.size(); ++i) {
     double* cell = &state[voltage(i)];
     cell_model_.step(cell, parameters(i) + first_cell_parameter, problem_.dt);
@@ -134,13 +154,7 @@ Fields Simulation::gradients() const {
     unroll<tissue_parameters>(
         [&](auto p) { table[i * width_ + order[p]] = pull_back<p>(d, by_d[i].data()); });
   }
-  Fields fields;
-  for (std::size_t p = 0; p < width_; ++p) {
-    if (!problem_.parameters[p].differentiate) continue;
-    Values& field = fields[gradient_name(problem_.parameters[p].name)];
-    for (std::size_t i = 0; i < by_d.size(); ++i) field.push_back(table[i * width_ + p]);
-  }
-  return fields;
+  return gradient_fields(problem_, table);
 }
 
 }  // namespace adhex::model::reference

@@ -16,6 +16,22 @@ Values input_field(const ReferenceInputs& inputs, const std::string& name, const
 /// For each cell, its cell model's states, or their adjoints. The voltage comes first.
 using State = Values;
 
+State initial_state(const EquationInfo& info, const Cells& cells);
+
+/// For each cell, all of the parameters.
+Values parameters_by_cell(const Problem& problem, const Cells& cells,
+                          const ReferenceInputs& inputs);
+/// The differentiated parameters' columns of such a table.
+Fields gradient_fields(const Problem& problem, const Values& table);
+
+struct Source {
+  Stimulus stimulus;
+  std::vector<std::size_t> cells;
+};
+std::vector<Source> sources_of(const Beat& beat, const Cells& cells, const ReferenceInputs& inputs);
+/// Each cell's sum of the stimuli.
+Values amplitudes(const std::vector<Source>& sources, std::size_t cells, int step);
+
 class Simulation {
  public:
   /// All arguments must outlive it. `cells` own the whole grid.
@@ -36,16 +52,10 @@ class Simulation {
   Fields gradients() const;
 
  private:
-  struct Source {
-    Stimulus stimulus;
-    std::vector<std::size_t> cells;
-  };
-
   const double* parameters(std::size_t cell) const { return &parameters_[cell * width_]; }
   std::array<int, tissue_parameters> tissue_order() const;
   std::vector<Components> diffusivities() const;
   Values voltages(const State& state) const;
-  Values amplitudes(int step) const;
 
   const Problem& problem_;
   const EquationInfo& info_;

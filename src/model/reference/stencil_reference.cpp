@@ -1,0 +1,159 @@
+#include "model/reference/stencil_reference.hpp"
+
+#include <cmath>
+
+#include "model/readout.hpp"
+#include "model/reference/misfit.hpp"
+#include "model/reference/simulation.hpp"
+#include "model/stencil_equation.hpp"
+
+namespace adhex::model::reference {
+namespace {
+
+/// A weighted sum of the first state at some cells: a cell's stencil, or a receiver.
+using Terms = std::vector<std::pair<std::size_t, double>>;
+
+class StencilRun {
+ public:
+  StencilRun(const Problem& problem, const Equation& equation, const Cells& cells,
+             const ReferenceInputs& inputs)
+      : problem_(problem),
+        info_(equation.info()),
+        model_(*equation.scalar_stencil()),
+        cells_(cells),
+        inputs_(inputs),
+        taps_(taps_of(model_, info_.radius, problem.grid)),
+        width_(problem.parameters.size()),
+        parameters_(parameters_by_cell(problem, cells, inputs)),
+        gradient_(parameters_.size()),
+        segment_(static_cast<int>(std::sqrt(problem.steps)) + 1) {}
+
+  /// Returns the traces, and keeps the state at the start of each segment.
+  Values forward(const Beat& beat) {
+    sources_ = sources_of(beat, cells_, inputs_);
+    receivers_.clear();
+    for (const auto& [element, fraction] : beat.receivers) {
+      Terms& terms = receivers_.emplace_back();
+      for (const auto& [cell, share] : shares_of(problem_.grid, element, fraction)) {
+        terms.emplace_back(first_state(problem_.grid.wrap(cell)), share);
+      }
+    }
+    checkpoints_.clear();
+    State state = initial_state(info_, cells_);
+    Values traces(receivers_.size() * problem_.steps);
+    for (int step = 0; step < problem_.steps; ++step) {
+      if (step % segment_ == 0) checkpoints_.push_back(state);
+      for (std::size_t r = 0; r < receivers_.size(); ++r) {
+        for (const auto& [at, share] : receivers_[r]) {
+          traces[r * problem_.steps + step] += share * state[at];
+        }
+      }
+      state = advanced(state, step);
+    }
+    return traces;
+  }
+
+  void reverse(const Values& by_trace) {
+    State adjoint(checkpoints_[0].size());
+    for (; !checkpoints_.empty(); checkpoints_.pop_back()) {
+      const int first = static_cast<int>(checkpoints_.size() - 1) * segment_;
+      const int last = std::min(first + segment_, problem_.steps) - 1;
+      std::vector<State> states{checkpoints_.back()};
+      for (int step = first; step < last; ++step) states.push_back(advanced(states.back(), step));
+      for (int step = last; step >= first; --step) {
+        retreat(states[step - first], step, adjoint);
+        for (std::size_t r = 0; r < receivers_.size(); ++r) {
+          for (const auto& [at, share] : receivers_[r]) {
+            adjoint[at] += share * by_trace[r * problem_.steps + step];
+          }
+        }
+      }
+    }
+  }
+
+  Fields gradients() const { return gradient_fields(problem_, gradient_); }
+
+ private:
+  std::size_t first_state(Index cell) const {
+    return cells_.owned_index(cell) * info_.states.size();
+  }
+
+  /// Calls visit(i, terms, inputs) for each cell, with its stencil and its Pointwise's inputs.
+  void for_each_cell(const State& state, int step, const auto& visit) const {
+    const Values sources = amplitudes(sources_, cells_.owned_count(), step);
+    Terms terms;
+    Values inputs(stencil_inputs + width_);
+    cells_.for_each(cells_.owned(), [&](Index cell, std::size_t i) {
+      terms.clear();
+      double sum = 0;
+      for (const Tap& tap : taps_) {
+        const Index other = problem_.grid.wrap(cell + tap.offset);
+        if (!cells_.simulated(other)) continue;
+        sum = fma(tap.weight, state[terms.emplace_back(first_state(other), tap.weight).first], sum);
+      }
+      inputs[stencil_input] = sum;
+      inputs[source_input] = sources[i];
+      std::copy_n(&parameters_[i * width_], width_, &inputs[stencil_inputs]);
+      visit(i, terms, inputs.data());
+    });
+  }
+
+  State advanced(const State& state, int step) const {
+    State next = state;
+    for_each_cell(state, step, [&](std::size_t i, const Terms& /*terms*/, const double* inputs) {
+      model_.step(&next[i * info_.states.size()], inputs, problem_.dt);
+    });
+    return next;
+  }
+
+  void retreat(const State& state, int step, State& adjoint) {
+    State scattered(adjoint.size());
+    Values by_input;
+    for_each_cell(state, step, [&](std::size_t i, const Terms& terms, const double* inputs) {
+      const std::size_t own = i * info_.states.size();
+      by_input.assign(stencil_inputs + width_, 0);
+      model_.retreat(&state[own], inputs, problem_.dt, &adjoint[own], by_input.data());
+      for (const auto& [at, weight] : terms) scattered[at] += weight * by_input[stencil_input];
+      for (std::size_t p = 0; p < width_; ++p) {
+        gradient_[i * width_ + p] += by_input[stencil_inputs + p];
+      }
+    });
+    std::ranges::transform(adjoint, scattered, adjoint.begin(), std::plus());
+  }
+
+  const Problem& problem_;
+  const EquationInfo& info_;
+  const ScalarStencil& model_;
+  const Cells& cells_;
+  const ReferenceInputs& inputs_;
+  std::vector<Tap> taps_;
+  std::size_t width_;
+  Values parameters_;
+  Values gradient_;
+  int segment_;
+  std::vector<Source> sources_;
+  std::vector<Terms> receivers_;
+  std::vector<State> checkpoints_;
+};
+
+}  // namespace
+
+ReferenceResult run_stencil(const Problem& problem, const Equation& equation, const Cells& cells,
+                            const ReferenceInputs& inputs, ReferencePass pass) {
+  StencilRun run(problem, equation, cells, inputs);
+  ReferenceResult result;
+  for (int beat = 0; beat < std::ssize(problem.beats); ++beat) {
+    const Values& traces = result.outputs[traces_name(beat)] = run.forward(problem.beats[beat]);
+    if (!std::ranges::all_of(traces, [](double x) { return std::isfinite(x); })) {
+      refuse("the simulation blew up: some traces are no longer finite");
+    }
+    const auto [summary, by_trace] = beat_misfit(problem, beat, cells, inputs, traces);
+    if (pass == ReferencePass::gradient) run.reverse(by_trace);
+    result.loss += summary.misfit;
+    result.beats.push_back(summary);
+  }
+  if (pass == ReferencePass::gradient) result.outputs.merge(run.gradients());
+  return result;
+}
+
+}  // namespace adhex::model::reference

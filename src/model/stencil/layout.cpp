@@ -1,0 +1,52 @@
+#include "model/stencil/layout.hpp"
+
+#include "model/tissue.hpp"
+
+namespace adhex::model::stencil {
+namespace {
+
+constexpr std::ptrdiff_t cache_line = 8;
+constexpr std::ptrdiff_t tile_cells = 8192;
+
+std::ptrdiff_t round_up(std::ptrdiff_t count, std::ptrdiff_t unit) {
+  return (count + unit - 1) / unit * unit;
+}
+
+}  // namespace
+
+Layout::Layout(const Grid& grid, const Box& owned, int radius, int round_steps)
+    : axes_(kernel_axes(grid)) {
+  for (int left = 0; left <= round_steps; ++left) boxes_.push_back(grid.pad(owned, left * radius));
+  const Box& padded = boxes_.back();
+  const auto radius_along = [&](int axis) { return grid.thin(axes_[axis]) ? 0 : radius; };
+  corner_ = padded.lo;
+  row_ = round_up(padded.extent(axes_[2]) + radius, cache_line);
+  reach_ = round_up(radius_along(1) * row_ + radius, group);
+  plane_ = round_up(padded.extent(axes_[1]) * row_, group) + 2 * reach_;
+  plane_reach_ = radius_along(0);
+  planes_ = padded.extent(axes_[0]) + 2 * plane_reach_;
+}
+
+std::ptrdiff_t Layout::tile() const {
+  const std::ptrdiff_t whole = plane_ - reach_;
+  const std::ptrdiff_t tiles =
+      std::max<std::ptrdiff_t>(whole / std::max(tile_cells, 4 * reach_), 1);
+  return round_up((whole + tiles - 1) / tiles, group);
+}
+
+Extent Layout::extent(int left) const {
+  const std::ptrdiff_t first = offset(box(left).lo);
+  const std::ptrdiff_t last = offset(box(left).hi - Index{1, 1, 1});
+  return {{plane_of(first), plane_of(last) + 1},
+          {first % plane_ / group * group, round_up(last % plane_ + 1, group)}};
+}
+
+std::vector<std::uint8_t> Layout::live(const Cells& cells, int left) const {
+  std::vector<std::uint8_t> bits(size() / 8);
+  cells.for_each(box(left), [&](Index cell, std::size_t /*i*/) {
+    bits[offset(cell) / 8] |= 1U << offset(cell) % 8;
+  });
+  return bits;
+}
+
+}  // namespace adhex::model::stencil

@@ -1,0 +1,37 @@
+// The acoustic wave equation, p_tt + damping p_t = speed^2 (laplacian p + source), to eighth order
+// in space. The step is the leapfrog, with p[n] - p[n-1] as the second state, since that one is
+// updated in place.
+#include "model/compile_stencil_model.hpp"
+
+namespace adhex::model {
+
+struct Acoustic {
+  static constexpr StencilSummary summary{"acoustic", "1", "Acoustic waves", 4, /*linear=*/true};
+  static constexpr std::array states{CellState{"pressure", 0}, CellState{"rise", 0}};
+  static constexpr std::array parameters{
+      CellParameter{"speed", "mm/ms", 1500, positive, "speed of sound"},
+      CellParameter{"damping", "1/ms", 0, any_sign, "absorption, as in a layer at the walls"}};
+
+  static double weight(Index offset, Point spacing) {
+    return laplacian({-205.0 / 72, 8.0 / 5, -1.0 / 5, 8.0 / 315, -1.0 / 560}, offset, spacing);
+  }
+
+  static auto step(const auto& state, const auto& stencil, const auto& source,
+                   const auto& parameter, double dt) {
+    const auto& [pressure, rise] = state;
+    const auto& [speed, damping] = parameter;
+    const auto reach = speed * dt;
+    const auto next_rise = fma(reach * reach, stencil + source, fma(-dt, damping, 1) * rise);
+    return std::tuple{pressure + next_rise, next_rise};
+  }
+
+  /// The root of norm (speed dt)^2 + 2 damping dt = 4. With negative damping no step is stable.
+  static double stable_step(const auto& parameter, double norm) {
+    const auto& [speed, damping] = parameter;
+    return damping < 0 ? 0 : 4 / (damping + sqrt(damping * damping + 4 * norm * speed * speed));
+  }
+};
+
+ADHEX_STENCIL_MODEL(Acoustic)
+
+}  // namespace adhex::model
