@@ -44,6 +44,7 @@ void Driver::begin() {
   const Job& job = assignment_.job;
   if (!work_) work_.emplace(assignment_);
   list_recoveries();
+  pacer_.expect(work_->plan.save_seconds());
   const auto& every = job.resources.save_every;
   saving_ = !assignment_.single_machine && job.kind != JobKind::verify && every != 0;
   if (saving_ && every) order_.save_plan.every = std::max(*every / job.problem.round_steps, 1);

@@ -34,6 +34,7 @@ Plan::Plan(const Assignment& assignment) : problem_(assignment.job.problem) {
     }
     budgets.push_back({share.memory - nodes[i].fixed, nodes[i].per_slot, nodes[i].per_taped_round});
     if (nodes[i].per_slot == 0) continue;
+    largest_state_ = std::max(largest_state_, nodes[i].per_slot);
     // A node holds about as much for others as for itself, and half of what is left stays free.
     const std::uint64_t spare = share.disk - std::min(share.disk, 2 * nodes[i].disk);
     most_bases_ = std::min(most_bases_, spare / (4 * nodes[i].per_slot));

@@ -27,6 +27,9 @@ class Plan {
   /// How many forward states the disks can keep for a recovery in reverse.
   std::size_t most_bases() const { return most_bases_; }
 
+  /// A guess at how long the largest node takes to save.
+  double save_seconds() const { return static_cast<double>(largest_state_) / 50e6; }
+
   /// The cell-steps from `from` to the end of its beat, recomputation included.
   std::uint64_t cell_steps(const Resumption& from, bool reverse) const;
 
@@ -37,6 +40,7 @@ class Plan {
  private:
   const model::Problem& problem_;
   std::uint64_t cells_ = 0;
+  std::uint64_t largest_state_ = 0;
   std::optional<schedule::Shape> shape_;
   std::size_t most_bases_ = 64;
 };

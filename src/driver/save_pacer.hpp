@@ -19,14 +19,17 @@ class SavePacer {
 
   /// A save of another kind makes the next one less urgent.
   void saved(Duration now) { last_save_ = now; }
+  /// What a save is taken to cost until one has been timed.
+  void expect(double seconds) { expected_seconds_ = seconds; }
   void hurry() { hurried_ = true; }
 
  private:
   void measure(Duration now, std::uint32_t save);
-  int choose_tick(int fastest) const;
+  std::optional<int> choose_tick(int fastest, double waited, double interval) const;
 
   int rounds_;
   Duration last_save_;
+  double expected_seconds_ = 0;
   std::uint32_t next_ = 0;
   bool reached_ = false;
   bool hurried_ = false;
