@@ -9,8 +9,7 @@ namespace adhex::halo {
 namespace {
 
 /// Ties a tally to its step, pass, strand and direction, so that no value passes for another's.
-std::uint64_t salt(Occasion occasion, Index direction, std::size_t strand) {
-  if (occasion.pass == Pass::recomputation) occasion.pass = Pass::forward;
+std::uint64_t salt(const Occasion& occasion, Index direction, std::size_t strand) {
   std::uint64_t salt = mix(occasion.field + (strand << 32));
   for (const int part : {occasion.evaluation, occasion.beat, static_cast<int>(occasion.pass),
                          occasion.step, direction[0], direction[1], direction[2]}) {

@@ -3,10 +3,7 @@
 namespace adhex::halo {
 
 namespace {
-bool is_stream(Pass pass) {
-  static const bool raw = std::getenv("RAW") != nullptr;
-  return !raw && pass != Pass::field && pass != Pass::field_gradient;
-}
+bool is_stream(Pass pass) { return pass != Pass::field && pass != Pass::field_gradient; }
 }  // namespace
 
 void Streams::begin(const Occasion& occasion) {

@@ -10,8 +10,6 @@ namespace {
 using halo::Pass;
 using model::Vector;
 
-const bool logging = std::getenv("LOGS") != nullptr;
-
 auto has_cells(const model::Problem& problem) {
   return [&problem](BlockId block) {
     return std::ranges::binary_search(problem.blocks, block, {}, &model::BlockInfo::id);
@@ -85,10 +83,6 @@ void Ghosts::begin(const halo::Exchange& exchange, halo::Occasion occasion,
     lane.trade = {occasion, exchange.send(occasion, lane.strands, ledger_for(occasion.pass)),
                   exchange.expected(occasion)};
     streams_.begin(occasion);
-    if (occasion.pass == Pass::recomputation && log_.contains(occasion.step)) {
-      std::erase_if(lane.trade.out, [&](auto& out) { return desk_.is_remote(out.name.target); });
-      std::erase_if(lane.trade.expected, [&](auto& name) { return desk_.is_remote(name.source); });
-    }
     for (halo::Parcel& parcel : lane.trade.out) {
       if (desk_.is_remote(parcel.name.target)) streams_.encode(parcel);
     }
@@ -103,17 +97,6 @@ Routine Ghosts::finish(Pass pass) {
   if (lane.exchange == nullptr) co_return;
   const halo::Exchange& exchange = *std::exchange(lane.exchange, nullptr);
   Trade trade = std::move(lane.trade);
-  if (pass == Pass::forward && logging) {
-    for (const halo::Parcel& parcel : trade.in) {
-      if (desk_.is_remote(parcel.name.source)) log_[trade.occasion.step].push_back(parcel);
-    }
-  }
-  if (auto logged = log_.extract(pass == Pass::recomputation ? trade.occasion.step : -1)) {
-    trade.in.insert(trade.in.end(), logged.mapped().begin(), logged.mapped().end());
-    std::ranges::sort(trade.in, {}, [](const auto& parcel) { return parcel.name.direction; });
-    for (halo::Parcel& parcel : trade.in) parcel.name.occasion = trade.occasion;
-    trade.expected = exchange.expected(trade.occasion);
-  }
   desk_.timed(&Spent::packing, [&] {
     for (std::size_t link = 0; link < trade.in.size(); ++link) {
       if (!desk_.is_remote(trade.expected[link].source)) continue;

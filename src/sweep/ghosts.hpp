@@ -17,7 +17,6 @@ class Ghosts {
 
   /// Starts a new epoch.
   void reset();
-  void restart_streams() { streams_ = halo::Streams(round_steps_); }
   void set_evaluation(int evaluation) { evaluation_ = evaluation; }
   void set_beat(int beat) { beat_ = beat; }
 
@@ -56,7 +55,6 @@ class Ghosts {
   halo::Streams streams_;
   std::array<Lane, halo::lanes> lanes_;
   std::vector<Trade*> fresh_;
-  std::map<int, std::vector<halo::Parcel>> log_;
   int evaluation_ = 0;
   int beat_ = 0;
   halo::Ledger ledger_;

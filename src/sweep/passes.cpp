@@ -57,7 +57,6 @@ Routine Passes::first_sweep() {
     const auto action = cursor_ ? *cursor_->next() : schedule::Action{Kind::advance, round, 0};
     if (action.kind == Kind::store) {
       move_checkpoint(action);
-      if (std::getenv("LOGS") != nullptr) ghosts_.restart_streams();
       continue;
     }
     ghosts_.begin(Pass::forward, steps_of(round).first_step);
