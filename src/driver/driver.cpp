@@ -8,7 +8,8 @@
 namespace adhex::driver {
 namespace {
 
-constexpr Duration longest_yield = std::chrono::seconds(10);
+/// A move waits this long for a save, or half as long as the work that it would throw away took.
+constexpr Duration yield_patience = std::chrono::seconds(10);
 
 }  // namespace
 
@@ -20,7 +21,8 @@ Driver::Driver(Host& host, Leadership& leadership, Assignment assignment)
       pacer_(assignment_.job.problem.rounds(), host.now()),
       late_(host.now()),
       order_{.job = assignment_.id, .epoch = assignment_.epoch},
-      started_(host.now()) {
+      started_(host.now()),
+      last_record_(host.now()) {
   host.after({}, lifetime_.bind([this] { guarded([this] { begin(); }); }));
   lifetime_.repeat(host, order_period, [this] { guarded([this] { tick(); }); });
 }
@@ -111,6 +113,7 @@ void Driver::record(Progress progress, const Callback& then) {
     recording_ = false;
     work_->saves.recorded(progress);
     order_.recorded = progress.save;
+    last_record_ = host_.now();
     if (progress.position.phase == Phase::loading) pacer_.saved(host_.now());
     guarded(then);
   }));
@@ -189,7 +192,8 @@ void Driver::stop_fit() {
 void Driver::yield(const std::string& cause) {
   if (yielding_) return;
   yielding_ = cause;
-  yield_by_ = host_.now() + (saving_ && loaded_ ? longest_yield : Duration());
+  const Duration patience = std::max(yield_patience, (host_.now() - last_record_) / 2);
+  yield_by_ = host_.now() + (saving_ && loaded_ ? patience : Duration());
   pacer_.hurry();
 }
 

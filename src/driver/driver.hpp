@@ -69,6 +69,7 @@ class Driver {
   std::optional<Duration> missing_since_;
 
   Duration started_;
+  Duration last_record_;
   std::optional<Duration> loaded_;
   std::vector<Recovery> recoveries_;
   /// Those of recoveries_ that the job has not yet made up, with when each began.
