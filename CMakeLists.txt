@@ -7,6 +7,7 @@ set(ADHEX_SANITIZE "" CACHE STRING "Sanitizers, as for -fsanitize=")
 
 include(cmake/Settings.cmake)
 include(cmake/Layers.cmake)
+include(cmake/Package.cmake)
 
 foreach(layer IN LISTS ADHEX_LAYERS)
   add_subdirectory(src/${layer})

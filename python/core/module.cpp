@@ -8,6 +8,7 @@
 #include "core/connection.hpp"
 #include "model/readout.hpp"
 #include "os/log.hpp"
+#include "os/plugins.hpp"
 
 namespace adhex::python {
 namespace {
@@ -142,6 +143,7 @@ void bind_connection(py::module_& module) {
 void bind(py::module_& module) {
   os::start_logging("client", spdlog::level::err);
   py::register_exception_translator(raise_failure);
+  os::load_plugins();
   module.attr("version") = ADHEX_VERSION;
   module.def("private_queue", client::private_queue);
   py::class_<Submission>(module, "Submission")

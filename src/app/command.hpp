@@ -36,7 +36,9 @@ Command<Options> add_command(CLI::App& parent, const std::string& name, const st
   auto options = std::make_shared<Options>();
   CLI::App* command = parent.add_subcommand(name, summary);
   command->add_flag("--json", options->json, "Print JSON");
-  command->callback([options, run] { run(*options); });
+  command->callback([command, options, run] {
+    if (command->get_subcommands().empty()) run(*options);
+  });
   return {*command, *options};
 }
 

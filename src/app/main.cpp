@@ -7,6 +7,7 @@
 #include "app/terminal.hpp"
 #include "base/error.hpp"
 #include "os/log.hpp"
+#include "os/plugins.hpp"
 
 namespace {
 
@@ -19,6 +20,11 @@ int report(FailureKind kind, std::string_view message, bool json) {
   return code;
 }
 
+bool builds_model(std::span<char*> arguments) {
+  constexpr std::array<std::string_view, 2> words{"models", "build"};
+  return arguments.size() > 2 && std::ranges::equal(arguments.subspan(1, 2), words);
+}
+
 int run(std::span<char*> arguments) {
   adhex::os::start_logging("client", spdlog::level::err);
   const bool json = std::ranges::count(arguments, std::string_view("--json")) > 0;
@@ -27,6 +33,8 @@ int run(std::span<char*> arguments) {
   app.require_subcommand(1);
   adhex::app::add_commands(app);
   try {
+    // A plug-in that no longer loads must not stand in the way of building it again.
+    if (!builds_model(arguments)) adhex::os::load_plugins();
     app.parse(static_cast<int>(arguments.size()), arguments.data());
     return 0;
   } catch (const CLI::Success& help) {

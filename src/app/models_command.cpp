@@ -1,9 +1,17 @@
+#include <chrono>
+#include <thread>
+
 #include "app/commands.hpp"
 #include "app/terminal.hpp"
 #include "model/equation.hpp"
+#include "os/files.hpp"
+#include "os/plugins.hpp"
+#include "os/process.hpp"
 
 namespace adhex::app {
 namespace {
+
+namespace fs = std::filesystem;
 
 Json to_json(const model::EquationInfo& info) {
   Json parameters = Json::array();
@@ -42,10 +50,65 @@ void list_models(const CommonOptions& options) {
   }
 }
 
+struct BuildOptions : CommonOptions {
+  fs::path source;
+  fs::path folder;
+};
+
+void run_cmake(std::vector<std::string> arguments, const fs::path& log) {
+  const auto cmake = os::find_program("cmake");
+  if (!cmake) fail("building a model needs cmake and a C++ compiler, and there is no cmake");
+  os::Process process(
+      {.program = *cmake, .arguments = std::move(arguments), .log = log, .dies_with_parent = true});
+  while (!process.exit_code()) std::this_thread::sleep_for(std::chrono::milliseconds(20));
+  if (process.exit_code() != 0)
+    bad_input("the model does not build:\n{}", os::read_file(log).view());
+}
+
+/// Returns the plug-in, which lies somewhere in `work`.
+fs::path compile(const fs::path& source, const fs::path& work) {
+  const fs::path prefix = fs::canonical(os::this_program()).parent_path().parent_path();
+  const fs::path package = prefix / "lib/cmake/adhex";
+  if (!fs::exists(package)) {
+    fail("this adhex came without its headers ({}): use one from `cmake --install`",
+         package.string());
+  }
+  os::write_file(work / "CMakeLists.txt", R"(cmake_minimum_required(VERSION 3.25)
+project(model CXX)
+find_package(adhex REQUIRED)
+adhex_add_model(model "${source}")
+)");
+  run_cmake({"-S", work, "-B", work / "build", "-Dadhex_DIR=" + package.string(),
+             "-Dsource=" + fs::absolute(source).string()},
+            work / "configure.log");
+  run_cmake({"--build", work / "build", "--parallel", "3"}, work / "build.log");
+  return work / "build/model.so";
+}
+
+void build_model(const BuildOptions& options) {
+  const os::TemporaryFolder work;
+  const fs::path built = compile(options.source, work.path());
+  const model::EquationInfo& info = os::load_plugin(built).info();
+  const fs::path file = options.folder / (info.name + ".so");
+  fs::create_directories(options.folder);
+  os::write_file(file, os::read_file(built).view());
+  fs::permissions(file, fs::perms::group_read | fs::perms::others_read, fs::perm_options::add);
+  if (options.json) return print_json(to_json(info));
+  print_table({{"model", info.name}, {"version", info.version}, {"written to", file.string()}});
+}
+
 }  // namespace
 
 void add_models_command(CLI::App& app) {
-  add_command(app, "models", "List the models, with their parameters and units", list_models);
+  CLI::App& models =
+      add_command(app, "models", "List the models, with their parameters and units", list_models)
+          .command;
+  auto [build, options] =
+      add_command(models, "build", "Compile a model into a plug-in", build_model);
+  build.add_option("source", options.source, "The model's C++ file")
+      ->required()
+      ->check(CLI::ExistingFile);
+  build.add_option("--out", options.folder, "The folder of plug-ins")->required()->type_name("DIR");
 }
 
 }  // namespace adhex::app

@@ -1,31 +1,82 @@
-#include <algorithm>
+#include "model/registry.hpp"
 
-#include "model/equation.hpp"
-#include "model/monodomain.hpp"
-#include "model/stencil_equation.hpp"
+#include <algorithm>
+#include <regex>
+#include <set>
 
 namespace adhex::model {
 
-// Each is made by ADHEX_CELL_MODEL in cell_models/.
+// Each is made by ADHEX_CELL_MODEL in cell_models/, or by ADHEX_STENCIL_MODEL in stencil_models/.
 CompiledCell compiled_MitchellSchaeffer();
 CompiledCell compiled_AlievPanfilov();
 CompiledCell compiled_TenTusscher();
-// And by ADHEX_STENCIL_MODEL in stencil_models/.
 CompiledStencil compiled_Acoustic();
 
+namespace {
+
+std::unique_ptr<Equation> equation_of(const CompiledModel& model) {
+  if (const auto* cell = std::get_if<CompiledCell>(&model)) {
+    return std::make_unique<Monodomain>(*cell);
+  }
+  return std::make_unique<StencilEquation>(std::get<CompiledStencil>(model));
+}
+
+std::vector<std::unique_ptr<Equation>>& installed() {
+  static auto all = [] {
+    std::vector<std::unique_ptr<Equation>> built_in;
+    for (const CompiledModel& model : std::initializer_list<CompiledModel>{
+             compiled_MitchellSchaeffer(), compiled_AlievPanfilov(), compiled_TenTusscher(),
+             compiled_Acoustic()}) {
+      built_in.push_back(equation_of(model));
+    }
+    return built_in;
+  }();
+  return all;
+}
+
+/// A parameter's name is a key in a job file, and names registers, saved items and files.
+void check_names(const EquationInfo& info) {
+  const std::regex reserved(
+      "name|fibres|wall_reach|scale|mask|regions|samples|adjoint|"
+      "(grad|guess|direction|activation|traces|observed|weights|region|pull|change)_.*");
+  if (!std::regex_match(info.name, std::regex("[a-z][a-z0-9_-]{0,63}"))) {
+    bad_input("a model's name has lower-case letters, digits, '-' and '_', unlike \"{}\"",
+              info.name);
+  }
+  if (find_equation(info.name) != nullptr) bad_input("there is already a model {}", info.name);
+  std::set<std::string> seen;
+  for (const ParameterInfo& parameter : info.parameters) {
+    const std::string& name = parameter.name;
+    if (!std::regex_match(name, std::regex("[A-Za-z]\\w{0,63}"))) {
+      bad_input("a parameter's name has letters, digits and '_', unlike \"{}\"", name);
+    }
+    if (!seen.insert(name).second || std::regex_match(name, reserved)) {
+      bad_input("the name of the parameter {} is taken", name);
+    }
+  }
+}
+
+}  // namespace
+
+std::string_view interface_hash() { return ADHEX_INTERFACE_HASH; }
+
+const Equation& install(CompiledModel model, std::string_view version) {
+  std::visit([&](auto& compiled) { compiled.summary.version = version; }, model);
+  std::unique_ptr<Equation> equation = equation_of(model);
+  check_names(equation->info());
+  return *installed().emplace_back(std::move(equation));
+}
+
 std::vector<const Equation*> equations() {
-  static const Monodomain mitchell_schaeffer(compiled_MitchellSchaeffer());
-  static const Monodomain aliev_panfilov(compiled_AlievPanfilov());
-  static const Monodomain ten_tusscher(compiled_TenTusscher());
-  static const StencilEquation acoustic(compiled_Acoustic());
-  return {&mitchell_schaeffer, &aliev_panfilov, &ten_tusscher, &acoustic};
+  std::vector<const Equation*> all;
+  for (const auto& equation : installed()) all.push_back(equation.get());
+  return all;
 }
 
 const Equation* find_equation(std::string_view name) {
-  const std::vector<const Equation*> all = equations();
   const auto found = std::ranges::find_if(
-      all, [&](const Equation* equation) { return equation->info().name == name; });
-  return found == all.end() ? nullptr : *found;
+      installed(), [&](const auto& equation) { return equation->info().name == name; });
+  return found == installed().end() ? nullptr : found->get();
 }
 
 }  // namespace adhex::model

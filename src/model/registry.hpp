@@ -1,0 +1,20 @@
+// How a model joins equations().
+#pragma once
+
+#include <variant>
+
+#include "model/monodomain.hpp"
+#include "model/stencil_equation.hpp"
+
+namespace adhex::model {
+
+using CompiledModel = std::variant<CompiledCell, CompiledStencil>;
+
+/// A hash of the headers that a model is compiled with. A plug-in's must equal the engine's.
+std::string_view interface_hash();
+
+/// Adds a model under `version`, in place of its own. Call it before any other thread starts.
+/// Throws a bad-input Failure if its name is taken, or if a name in it can't serve in a job.
+const Equation& install(CompiledModel model, std::string_view version);
+
+}  // namespace adhex::model
