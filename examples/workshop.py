@@ -63,9 +63,13 @@ class Workshop:
         job["kind"] = "forward"
         job["tissue"] = self.job["tissue"] | tissue
         job["beat"] = [{"stimulus": beat["stimulus"]} for beat in self.job["beat"]]
-        (self.folder / "truth.json").write_text(json.dumps(job))
-        self._run(self.folder / "truth.json", "truth")
+        self.run(job, "truth")
         return [self.load(f"truth/activation_{beat}") for beat in range(len(job["beat"]))]
+
+    def run(self, job: dict[str, Any], out: str) -> None:
+        """Runs a variant of the job into the folder `out`."""
+        (self.folder / f"{out}.json").write_text(json.dumps(job))
+        self._run(self.folder / f"{out}.json", out)
 
     def fit(self) -> None:
         """Runs the job into the folder "fit", and prints the residuals before and after."""

@@ -1,4 +1,4 @@
-"""The Niederer benchmark's nine times at several spacings, and the gradient of the last corner's."""
+"""The Niederer benchmark's nine times at several spacings, and the gradient of P8."""
 
 import argparse
 import json

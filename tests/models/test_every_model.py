@@ -36,7 +36,7 @@ def test_one_digest_across_nodes_and_vectors(
 
 
 def crash_in_reverse(cluster: LastingCluster, job: Path) -> Any:
-    """The result of a job that loses a node once its reverse pass is saved, unless it ends first."""
+    """The result of a job that loses a node after a save in reverse, unless it ends first."""
     job_id = cluster.submit(job)
 
     def ripe() -> Any:

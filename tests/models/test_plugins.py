@@ -8,7 +8,16 @@ from typing import Any
 
 import numpy as np
 import pytest
-from harness import PATIENCE, PROGRAM, ROOT, adhex, adhex_json, lasting_cluster, read_result
+from harness import (
+    PATIENCE,
+    PROGRAM,
+    ROOT,
+    adhex,
+    adhex_json,
+    lasting_cluster,
+    read_result,
+    wait_until,
+)
 from model_jobs import assert_matches_reference, gradient_job, write
 
 CUBIC = "v * (v - a) * (1 - v)"
@@ -104,16 +113,19 @@ def test_only_nodes_with_the_jobs_version_take_it(
     with lasting_cluster(tmp_path / "cluster", nodes=3) as cluster:
         monkeypatch.setenv("ADHEX_MODELS", str(tmp_path / "new"))
         job = write(tmp_path, "job", gradient_job(tmp_path, new))
-        waiting = cluster.submit(job)
-        monkeypatch.setenv("ADHEX_MODELS", str(tmp_path / "old"))
-        overtaking = cluster.result(cluster.submit(job, "--queue", "other"), tmp_path / "as old")
-        assert overtaking["job"]["model_version"] == old["version"]
-        assert cluster.json("status", waiting)["state"] == "queued"
+        refused = cluster.run("result", cluster.submit(job), "--out", tmp_path / "none", code=3)
+        assert f"no node has the model 'fitzhugh' in version '{new['version']}'" in refused.stderr
 
-        monkeypatch.setenv("ADHEX_MODELS", str(tmp_path / "new"))
         cluster.signal("n2")
         cluster.restart("n2")
-        result = cluster.result(waiting, tmp_path / "as new")
+
+        def finished() -> Any:
+            """Jobs are refused until the restarted node has joined."""
+            job_id = cluster.submit(job)
+            wait_until(lambda: cluster.json("status", job_id)["state"] != "queued")
+            return cluster.json("status", job_id)["state"] != "refused" and job_id
+
+        result = cluster.result(wait_until(finished), tmp_path / "as new")
         assert (result["job"]["model_version"], result["nodes"]) == (new["version"], 1)
         assert result["digest"] == adhex_json("run", job, "--out", tmp_path / "alone")["digest"]
 

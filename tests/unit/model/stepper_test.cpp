@@ -177,7 +177,13 @@ TEST_P(EachModel, UniformFieldsGiveTheBitsOfNumbers) {
   EXPECT_EQ(forward_bits(given, false), expected);
 }
 
-INSTANTIATE_TEST_SUITE_P(Stepper, EachModel, ::testing::ValuesIn(equations()),
+std::vector<const Equation*> cardiac_equations() {
+  std::vector<const Equation*> all = equations();
+  std::erase_if(all, [](const Equation* equation) { return equation->scalar_cell() == nullptr; });
+  return all;
+}
+
+INSTANTIATE_TEST_SUITE_P(Stepper, EachModel, ::testing::ValuesIn(cardiac_equations()),
                          [](const auto& test) {
                            std::string name = test.param->info().name;
                            std::ranges::replace(name, '-', '_');
