@@ -11,7 +11,7 @@ bool DiskFaults::is_expendable(const SimNode& node, const std::string& file) {
   return name.worth == store::Worth::recomputable ||
          std::ranges::any_of(cluster_.nodes(), [&](const SimNode& other) {
            const SimDisk::Files& files = other.host.disk().files;
-           return other.machine != node.machine && files.contains(file) &&
+           return other.machine != node.machine && !other.retiring && files.contains(file) &&
                   store::from_file(name.id, files.at(file));
          });
 }

@@ -220,7 +220,7 @@ Callback Faults::lose_checkpoint(SimNode& node) {
 }
 
 bool Faults::is_replaceable(const SimNode& node) const {
-  return !node.gone && !cluster_.single_machine() && !draining_.contains(node.name()) &&
+  return !node.gone && !cluster_.single_machine() && !node.retiring &&
          std::ranges::count(cluster_.quorum().keepers, node.name()) == 0;
 }
 
@@ -234,7 +234,8 @@ Callback Faults::replace_machine(SimNode& node) {
 
 Callback Faults::drain(SimNode& node) {
   if (!is_replaceable(node)) return [] {};
-  draining_.insert(node.name());
+  node.retiring = true;
+  ++draining_;
   retire_when_drained(node, false);
   return [this] { cluster_.start(cluster_.add_machine()); };
 }
@@ -252,7 +253,7 @@ void Faults::retire_when_drained(SimNode& node, bool asked) {
       cluster_.cut_power(node);
       node.gone = true;
       node.host.disk().files.clear();
-      draining_.erase(node.name());
+      --draining_;
     } else {
       world_.after(500ms, [=, this, &node] { retire_when_drained(node, asked); });
     }

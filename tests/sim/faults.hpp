@@ -21,7 +21,7 @@ class Faults {
   void strike_until_healed();
   /// Ends all faults, and starts no more.
   void heal();
-  bool any_draining() const { return !draining_.empty(); }
+  bool any_draining() const { return draining_ > 0; }
   std::size_t count() const { return count_; }
 
  private:
@@ -66,9 +66,9 @@ class Faults {
   Duration mean_gap_{};
   bool healed_ = false;
   std::size_t count_ = 0;
+  std::size_t draining_ = 0;
   std::map<std::size_t, Callback> endings_;
   std::map<NodeName, SimDisk::Files> backups_;
-  std::set<NodeName> draining_;
 };
 
 }  // namespace adhex::sim

@@ -21,7 +21,8 @@ struct ClusterShape {
 struct SimNode {
   SimHost& host;
   std::string machine;
-  bool gone = false;  ///< For good, with its disk.
+  bool retiring = false;  ///< It is being drained, to be thrown away.
+  bool gone = false;      ///< For good, with its disk.
   std::unique_ptr<SimRecords> records;
   std::unique_ptr<control::Node> node;  ///< Null while it is not running.
 

@@ -14,7 +14,7 @@ struct Workload {
   std::map<Hash, Bytes> inputs;
 };
 
-/// A forward job, a gradient or a fit of up to 27 blocks, with or without a mask, seams,
+/// A forward job, a gradient or a fit of up to 16 blocks, with or without a mask, seams,
 /// electrodes and a second beat.
 Workload small_workload(std::uint64_t seed);
 /// A gradient of `side` cubed blocks.

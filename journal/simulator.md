@@ -1,0 +1,59 @@
+# The simulator, and what it found
+
+## The problem
+The promises are about rare orders of events: a save that races a fence, a power cut between a write
+and its sync. A test on real processes spends seconds on each such order, and can't replay the one
+that failed.
+
+## Choices
+**Real jobs, not a model of one.** The nodes run the real kernel on grids of at most 720 cells, made by
+the real job parser. A stand-in for the blocks would be faster, but three of the planted bugs (a
+contribution added again, accumulators left out of a save, a ledger not restored) show only in the
+result's bits or receipt. A seed costs about 0.08 s of one core all the same. Tasks are slowed in
+simulated time, so that a job of milliseconds spans the seconds in which faults happen.
+
+**The audit reads disks and records, not nodes.** "Saved" is checked at the moment when the
+transaction takes effect, against the files that are synced then. Waiting for a lost copy to spoil a
+result would need two more faults to line up.
+
+**etcd is modelled.** The records are one linearizable table with delays, outages and late commits.
+The guard against etcd's old disks is tested on real etcd instead.
+
+## The wrong guess: heal, then wait
+The first version struck random faults, healed all of them, and then asked that every job finish. It
+ran 5,000 seeds and found nothing in the product, which looked like good news. But healing rescues a
+cluster that is only waiting for the fault to go away. The second version lets one fault last until
+the jobs are done, in 40% of the seeds with three machines or more. It found the first two bugs below
+within 200 seeds.
+
+## Bugs found
+| bug | how often | fix |
+|---|---|---|
+| A subtree between two stages reported the earlier stage, not done. That looked older than its last report and was dropped, with its silences, and the job waited for ever. | with the next, about 1 seed in 500 | silences and faults are taken from every report |
+| A node that could speak but not hear was never doubted. A driver on it waited for ever for its save to be confirmed. | | an orphan names itself as suspect, and a repeated save raises doubt |
+| A late copy of a submission, after its job was removed, made a second job. | 2 in 12,000 | the leader remembers removed jobs' tokens |
+| After a power cut to the cluster, each returning node ended an epoch. One job on 64 nodes took 91 epochs. | seen in the counts of recoveries | a loss just after a start has all the job's nodes probed: 17 epochs |
+| On a slow node, a job that was asked to move did not reach its next save in the 10 s that it had, and lost all its unsaved work at each move. | 1 in 30,000 | a move waits longer for a slow job's save |
+| A node with an old view told a client that a saved result was lost. | 1 in 30,000 | see [store-placement.md](store-placement.md) |
+| A node that was taken for down dropped its copies as surplus. | 1 in 30,000 | the same |
+
+Any change to the code changes what a seed does, so a seed that passes after a fix proves little. The
+last two have unit tests of their own.
+
+## Failures that were the simulator's
+- It wanted each reported saved step to have a record of its own. The leader merges a save and the
+  job's end into one transaction, which covers the step as well.
+- Slowdowns of one node multiplied, so a task could outlast the healing by hours.
+- It called a job stuck after 10 minutes, though a job with one checkpoint slot was still getting
+  further. A job is now stuck when it saves no new step for that long.
+- It destroyed three disks because a fourth still had the piece. That one was a drained node's, where a
+  power cut had brought the removed file back, and it was then thrown away as planned.
+- A user cancelled a job that they had removed, and one random job had no electrode that the front
+  reached, and so no gradient.
+
+The digest alone did not catch the ledger that was not restored within 180 seeds, because the
+gradient is still right. With the receipt compared too, 38 of 200 seeds catch it.
+
+## Seen, and left
+On 1,000 healthy nodes with tasks of seconds, whose times vary by half, the leader moved one job six
+times, mostly for a node that only seemed slow. The result was right.
