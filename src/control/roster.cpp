@@ -106,7 +106,7 @@ void Roster::measure(const NodeName& name, double pace) {
 }
 
 double Roster::pace(const Enrolled& node) const {
-  return host_.now() < node.paced_until && (node.pace < slow || std::getenv("PACE") != nullptr) ? node.pace : 1;
+  return host_.now() < node.paced_until && node.pace < slow ? node.pace : 1;
 }
 
 const Enrolled* Roster::find(const NodeName& name) const {
