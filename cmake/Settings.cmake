@@ -27,3 +27,6 @@ find_package(PkgConfig REQUIRED)
 find_package(Threads REQUIRED)
 find_package(fmt REQUIRED)
 find_package(spdlog REQUIRED)
+# Debian's libspdlog exports an older fmt's templates, which abort on text that is not UTF-8.
+# Whichever library is loaded first supplies them to both.
+add_link_options(LINKER:--push-state,--no-as-needed,$<TARGET_FILE:fmt::fmt>,--pop-state)
