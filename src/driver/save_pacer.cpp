@@ -57,6 +57,8 @@ std::uint32_t SavePacer::plan(Duration now, std::uint32_t first_save, const Repo
   const double overdue = std::clamp(4 * report.save_seconds, most_interval, given_up_after);
   const bool finished = next_ <= recorded || std::ranges::binary_search(report.saves, next_);
   if (next_ != 0 && !finished && (!reached_ || waited < overdue)) return next_;
+  // A tick that is chosen before the blocks' speed is known is likely to be missed.
+  if (ticks_per_second_ == 0 && seconds(now - seen_->first) < lead) return next_;
   const auto tick = choose_tick(report.fastest_tick, waited, interval);
   if (!tick || *tick >= 2 * rounds_) return next_;
   reached_ = false;
