@@ -33,9 +33,6 @@ const std::map<std::string, JobKind>& kinds() {
 }
 
 void cut_into_blocks(model::Problem& problem, const BenchOptions& options) {
-  if (Box{{}, options.shape}.size() > limits::cells) {
-    bad_input("--shape has more than the limit of {} cells", limits::cells);
-  }
   if (options.blocks != Index{}) {
     problem.block_counts = options.blocks;
   } else if (options.shape != model::larchmont_shape) {
@@ -61,6 +58,9 @@ Resources resources_of(const BenchOptions& options) {
 }
 
 Job larchmont_job(const BenchOptions& options) {
+  if (Box{{}, options.shape}.size() > limits::cells) {
+    bad_input("--shape has more than the limit of {} cells", limits::cells);
+  }
   Job job{.kind = kinds().at(options.kind),
           .problem = model::larchmont_problem(options.shape, options.steps, options.seed),
           .resources = resources_of(options),

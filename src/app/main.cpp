@@ -25,6 +25,12 @@ bool builds_model(std::span<char*> arguments) {
   return arguments.size() > 2 && std::ranges::equal(arguments.subspan(1, 2), words);
 }
 
+/// A mistyped word is the cause of whatever is missing as a result.
+std::string complaint(const CLI::App& app, const CLI::ParseError& error) {
+  const std::vector<std::string> strays = app.remaining(true);
+  return strays.empty() ? error.what() : fmt::format("'{}' is not expected here", strays.front());
+}
+
 int run(std::span<char*> arguments) {
   adhex::os::start_logging("client", spdlog::level::err);
   const bool json = std::ranges::count(arguments, std::string_view("--json")) > 0;
@@ -40,7 +46,7 @@ int run(std::span<char*> arguments) {
   } catch (const CLI::Success& help) {
     return app.exit(help);
   } catch (const CLI::ParseError& error) {
-    return report(FailureKind::bad_input, fmt::format("{} (see --help)", error.what()), json);
+    return report(FailureKind::bad_input, complaint(app, error) + " (see --help)", json);
   } catch (const adhex::app::Reported& failure) {
     return report(failure.kind(), failure.what(), false);
   } catch (const adhex::Failure& failure) {

@@ -21,7 +21,7 @@ struct RunOptions : JobOptions {
 };
 
 formats::Result run_on_nodes(const RunOptions& options, const formats::JobFile& file) {
-  const client::Submission submission(file, terminal_patience());
+  const client::Submission submission = options.prepare(file);
   print_notes(submission.prepared());
   Session session(options, submission);
   session.wait();
@@ -89,7 +89,7 @@ void verify(const JobOptions& given) {
   formats::JobFile file = formats::read_job_file(options.job);
   file.kind = JobKind::verify;
   file.fit = {};  // A fit is tested at its first guess.
-  const client::Submission submission(std::move(file), terminal_patience());
+  const client::Submission submission = options.prepare(std::move(file));
   print_notes(submission.prepared());
   const formats::Result result = Session(options, submission).wait();
   const std::vector<Check>& checks = result.outcome.checks;

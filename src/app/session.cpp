@@ -42,6 +42,13 @@ std::vector<Capacity> SessionOptions::capacities() const {
   return all;
 }
 
+client::Submission SessionOptions::prepare(formats::JobFile file) const {
+  const auto vet = [this](const Job& job) {
+    if (is_local()) client::check_fits(job, capacities());
+  };
+  return {std::move(file), terminal_patience(), client::Submission::default_kept_bytes, vet};
+}
+
 void add_node_options(CLI::App& command, SessionOptions& options) {
   command.add_option("--nodes", options.nodes, "Node processes to start on this machine")
       ->check(CLI::Range(1, static_cast<int>(limits::nodes)));

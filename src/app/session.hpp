@@ -19,6 +19,8 @@ struct SessionOptions : ClientOptions {
   client::LocalNodes local_nodes() const;
   /// What each node has that would run a job.
   std::vector<Capacity> capacities() const;
+  /// Reads the job's inputs, unless its grid alone shows that it can't fit on this machine.
+  client::Submission prepare(formats::JobFile file) const;
 };
 
 /// Adds --nodes and --threads.

@@ -35,13 +35,13 @@ void check_fits(const Job& job, const std::vector<Capacity>& nodes) {
   const Estimate needs = estimate(job);
   if (needs.largest_block > largest) {
     bad_input(
-        "the job can't fit: its largest block needs {} of memory, and a node gives it {}. "
+        "the job can't fit: its largest block needs at least {} of memory, and a node gives it {}. "
         "Use more grid.blocks, or more resources.memory_per_node",
         format_bytes(needs.largest_block), format_bytes(largest));
   }
   if (!nodes.empty() && needs.least_memory > total) {
     bad_input(
-        "the job can't fit: it needs {} of memory, and the nodes give it {} in all. "
+        "the job can't fit: it needs at least {} of memory, and the nodes give it {} in all. "
         "Use more machines, or more resources.memory_per_node",
         format_bytes(needs.least_memory), format_bytes(total));
   }

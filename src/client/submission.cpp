@@ -6,16 +6,18 @@
 
 namespace adhex::client {
 
-Submission::Submission(formats::JobFile file, const Patience& patience, std::size_t kept_bytes)
+Submission::Submission(formats::JobFile file, const Patience& patience, std::size_t kept_bytes,
+                       const formats::Vet& vet)
     : file_(std::move(file)) {
   std::mutex mutex;
-  prepared_ = formats::prepare(*file_, [&](const formats::InputPiece& piece) {
+  const auto keep = [&](const formats::InputPiece& piece) {
     patience.check();
     const std::scoped_lock lock(mutex);
     if (piece.bytes.size() <= kept_bytes && kept_.emplace(piece.content, piece.bytes).second) {
       kept_bytes -= piece.bytes.size();
     }
-  });
+  };
+  prepared_ = formats::prepare(*file_, keep, 0, vet);
   prepared_.job.notes = prepared_.notes;
   validate(job());
 }

@@ -29,10 +29,12 @@ class Preparation {
     if (file.kind == JobKind::fit) job_.fit = file.fit.settings;
   }
 
-  Prepared run(bool as_one_block) {
+  Prepared run(bool as_one_block, const Vet& vet = {}) {
     try {
       lay_out(as_one_block);
       open_fields();
+      masks_ = find_blocks(job_.problem, mask_, threads_);
+      if (vet) vet(job_);
       cut();
       return finish();
     } catch (const Failure& failure) {
@@ -88,7 +90,6 @@ class Preparation {
   }
 
   void cut() {
-    masks_ = find_blocks(job_.problem, mask_, threads_);
     const ForEachBlock blocks = [this](const auto& visit) { for_each_block(visit); };
     parameters_->bound_scale(blocks);
     std::optional<RegionCutter> regions;
@@ -136,8 +137,8 @@ class Preparation {
 
 }  // namespace
 
-Prepared prepare(const JobFile& file, const PieceSink& sink, int threads) {
-  Prepared prepared = Preparation(file, sink, threads).run(false);
+Prepared prepare(const JobFile& file, const PieceSink& sink, int threads, const Vet& vet) {
+  Prepared prepared = Preparation(file, sink, threads).run(false, vet);
   validate(prepared.job);
   return prepared;
 }

@@ -24,6 +24,10 @@ struct InputPiece {
 /// pieces mean nothing until prepare() returns. What it throws, prepare() throws.
 using PieceSink = std::function<void(InputPiece)>;
 
+/// Sees the job once it has its blocks and before its fields are read, when its footprint is a
+/// lower bound. It may throw, to spare the user the reading of a grid that is far too large.
+using Vet = std::function<void(const Job&)>;
+
 struct Prepared {
   Job job;
   double stable_step = 0;          ///< The largest stable dt; for a fit, at its upper bounds.
@@ -32,7 +36,7 @@ struct Prepared {
 
 /// Throws a bad-input Failure that names the key or file, the cause and a cell. `sink` may be
 /// null. With 0 `threads`, it uses the machine's cores. Equal inputs give equal pieces.
-Prepared prepare(const JobFile& file, const PieceSink& sink, int threads = 0);
+Prepared prepare(const JobFile& file, const PieceSink& sink, int threads = 0, const Vet& vet = {});
 
 struct PreparedWhole : Prepared {
   std::map<std::string, Bytes> pieces;

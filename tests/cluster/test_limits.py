@@ -1,0 +1,110 @@
+"""Input past a stated limit is refused by name, within a little memory and processor time."""
+
+import json
+import os
+import resource
+import subprocess
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+import pytest
+from harness import PATIENCE, PROGRAM
+from tiny import tiny_job
+
+MEBIBYTE = 1 << 20
+STIMULUS = {"center": [0, 0, 0], "radius": 1, "duration": 2, "amplitude": 1}
+BEAT = {"observed": 1, "stimulus": [STIMULUS]}
+FIT = {"parameters": ["scale"], "bounds": {"scale": [0.5, 1]}}
+
+
+def refusal(*arguments: object) -> str:
+    def cap() -> None:
+        resource.setrlimit(resource.RLIMIT_DATA, (512 * MEBIBYTE,) * 2)
+        resource.setrlimit(resource.RLIMIT_CPU, (5, 5))
+
+    command = [str(word) for word in (PROGRAM, *arguments)]
+    environment = {"PATH": os.environ["PATH"]}
+    done = subprocess.run(
+        command, preexec_fn=cap, env=environment, capture_output=True, text=True, timeout=PATIENCE
+    )
+    assert done.returncode == 2, done.stderr
+    return done.stderr.replace(",", "")
+
+
+def write_tiny(folder: Path, **changes: Any) -> Path:
+    plain = {"tissue": {"sigma_l": 0.2, "sigma_t": 0.1}, "beat": [BEAT]}
+    (folder / "job.json").write_text(json.dumps(tiny_job(**plain | changes)))
+    return folder / "job.json"
+
+
+def grid(shape: list[int], **more: Any) -> dict[str, Any]:
+    return {"grid": {"shape": shape, "spacing": 0.25, **more}}
+
+
+PAST_A_LIMIT = {
+    "axis": (grid([65_537, 2, 2]), 65_536),
+    "cells": (grid([8192, 4096, 2049]), 2**36),
+    "blocks": (grid([1024] * 3, blocks=[32, 32, 33]), 32_768),
+    "one block": (grid([512] * 3, blocks=[1, 1, 1]), 2**25),
+    "steps": ({"time": {"dt": 0.05, "steps": 10_000_001}}, 10_000_000),
+    "duration": ({"time": {"duration": 1e12}}, 10_000_000),
+    "round": ({"time": {"duration": 1, "round_steps": 17}}, 16),
+    "beats": ({"beat": [BEAT] * 65}, 64),
+    "stimuli": ({"beat": [BEAT | {"stimulus": [STIMULUS] * 4097}]}, 4096),
+    "iterations": ({"kind": "fit", "fit": FIT | {"iterations": 5001}}, 5000),
+    "name": ({"name": "n" * 201}, 200),
+}
+
+
+@pytest.mark.parametrize("case", PAST_A_LIMIT)
+def test_a_job_past_a_limit(case: str, tmp_path: Path) -> None:
+    changes, limit = PAST_A_LIMIT[case]
+    assert str(limit) in refusal("run", write_tiny(tmp_path, **changes), "--out", tmp_path / "out")
+    assert not (tmp_path / "out").exists()
+
+
+def test_a_job_within_the_limits_that_cannot_fit(tmp_path: Path) -> None:
+    job = write_tiny(tmp_path, **grid([4096, 4096, 4096]))
+    assert "memory" in refusal("run", job, "--out", tmp_path / "out", "--threads", 1)
+
+
+def test_a_benchmark_past_a_limit() -> None:
+    assert str(2**36) in refusal("bench", "larchmont", "--shape", 65_536, 65_536, 65_536)
+
+
+def test_a_huge_job_file(tmp_path: Path) -> None:
+    with (tmp_path / "job.toml").open("wb") as file:
+        file.truncate(1 << 36)
+    assert str(8 * MEBIBYTE) in refusal("check", tmp_path / "job.toml")
+
+
+def huge_table(file: Path) -> None:
+    with file.open("wb") as table:
+        table.truncate(1 << 36)
+
+
+def many_electrodes(file: Path) -> None:
+    np.lib.format.open_memmap(file, "w+", np.float32, (1_000_001, 4))
+
+
+def boastful_header(file: Path) -> None:
+    header = {"descr": "<f8", "fortran_order": False, "shape": (1 << 20,) * 3}
+    with file.open("wb") as array:
+        np.lib.format.write_array_header_1_0(array, header)
+
+
+@pytest.mark.parametrize(
+    ("name", "write", "limit"),
+    [
+        ("lat.csv", huge_table, str(64 * MEBIBYTE)),
+        ("lat.npy", many_electrodes, "1000000"),
+        ("lat.npy", boastful_header, str(3 * 2**36)),
+    ],
+)
+def test_an_input_past_a_limit(
+    name: str, write: Callable[[Path], None], limit: str, tmp_path: Path
+) -> None:
+    write(tmp_path / name)
+    assert limit in refusal("check", write_tiny(tmp_path, beat=[BEAT | {"observed": name}]))
