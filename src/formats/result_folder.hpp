@@ -15,6 +15,9 @@
 
 namespace adhex::formats {
 
+/// In result.json. Keys may be added without raising it.
+inline constexpr int result_format = 1;
+
 /// Gives a block's piece by name; `block` is its place in Problem::blocks. It is called from
 /// several threads at once, and once for each output's piece.
 using FetchPiece = std::function<Bytes(const std::string& name, std::uint32_t block)>;

@@ -8,8 +8,6 @@ namespace {
 
 using Json = nlohmann::ordered_json;
 
-constexpr int format_version = 1;
-
 Json json_of(const std::optional<double>& value) { return value ? Json(*value) : Json(); }
 
 Json json_of(const sweep::Receipt& receipt) {
@@ -109,7 +107,7 @@ std::string result_json(const Result& result) {
   const Outcome& outcome = result.outcome;
   std::uint64_t unactivated = 0;
   for (const BeatOutcome& beat : outcome.beats) unactivated += beat.unactivated;
-  const Json json{{"format", format_version},
+  const Json json{{"format", result_format},
                   {"id", result.id},
                   {"sequence", result.sequence},
                   {"name", result.job.label},

@@ -1,0 +1,65 @@
+"""Writes the archive that test_stored.py opens. Run it with PYTHONPATH=tests/support.
+
+Once a format has been released its archive stays as it is, and a new format gets a new one.
+"""
+
+import json
+import shutil
+import signal
+import tarfile
+import tempfile
+import tomllib
+from pathlib import Path
+
+from harness import LastingCluster, adhex, lasting_cluster, wait_until, write_job
+
+ARCHIVE = Path(__file__).with_name("format-1.tar.xz")
+# The records remember addresses. Nothing listens on this one when they are opened again.
+OLD_HOST = "127.86.0.1"
+# Keys, logs, and the space that etcd sets aside for its next log.
+LEFT_OUT = ("*.pem", "cluster.toml", "pid", "log", "etcd.log", "*.tmp", ".lock")
+
+
+def use(cluster: LastingCluster, root: Path) -> None:
+    """Leaves a gradient, a fit, a cancelled job, and a job that has saved in its reverse pass."""
+
+    def job(name: str, kind: str, steps: int, extra: str = "") -> Path:
+        return write_job(
+            root / name, kind=kind, shape=(10, 6, 4), blocks=(3, 1, 1), steps=steps, extra=extra
+        )
+
+    def saved_in_reverse(job_id: int) -> bool:
+        return bool(cluster.json("status", job_id)["saved_phase"] == "reverse")
+
+    cluster.result(cluster.submit(job("gradient", "gradient", 200)), root / "result-1")
+    cluster.result(cluster.submit(job("fit", "fit", 200), "--key", "monday"), root / "result-2")
+    cluster.run("cancel", cluster.submit(job("cancelled", "forward", 10_000_000)))
+    cut_short = cluster.submit(
+        job("unfinished", "gradient", 20_000, "[resources]\nsave_every=8000")
+    )
+    wait_until(lambda: saved_in_reverse(cut_short))
+    for node in cluster.nodes:
+        cluster.signal(node, signal.SIGKILL)
+
+
+def make(root: Path) -> None:
+    file = root / "cluster/cluster.toml"
+    with lasting_cluster(file.parent, nodes=3):
+        pass
+    shutil.rmtree(file.parent / "nodes")
+    file.write_text(file.read_text().replace("127.0.0.1", OLD_HOST))
+    with lasting_cluster(file.parent, nodes=3) as cluster:
+        use(cluster, root)
+    about = {"id": tomllib.loads(file.read_text())["id"], "by": adhex("--version").stdout.strip()}
+    (root / "about.json").write_text(json.dumps(about))
+
+
+def published(member: tarfile.TarInfo) -> tarfile.TarInfo | None:
+    return None if any(Path(member.name).match(name) for name in LEFT_OUT) else member
+
+
+if __name__ == "__main__":
+    with tempfile.TemporaryDirectory() as folder:
+        make(Path(folder))
+        with tarfile.open(ARCHIVE, "w:xz") as archive:
+            archive.add(folder, ".", filter=published)

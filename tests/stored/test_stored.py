@@ -1,0 +1,85 @@
+"""What an earlier adhex stored still opens, and what a later one stored is refused by name."""
+
+import json
+import shutil
+import subprocess
+import tomllib
+from pathlib import Path
+
+import numpy as np
+import pytest
+from harness import adhex, lasting_cluster, read_result
+
+
+@pytest.fixture
+def stored(tmp_path: Path) -> Path:
+    """The archive that make.py wrote. It has no keys, so its cluster gets new ones, and ports."""
+    folder = tmp_path / "stored"
+    folder.mkdir()
+    subprocess.run(
+        ["tar", "-xf", Path(__file__).with_name("format-1.tar.xz")], cwd=folder, check=True
+    )
+    with lasting_cluster(tmp_path / "new", nodes=3) as new:
+        text = new.file.read_text()
+    old_id = json.loads((folder / "about.json").read_text())["id"]
+    (folder / "cluster/cluster.toml").write_text(text.replace(tomllib.loads(text)["id"], old_id))
+    return folder
+
+
+def replace_in(file: Path, old: bytes, new: bytes) -> None:
+    content = file.read_bytes()
+    assert old in content
+    file.write_bytes(content.replace(old, new, 1))
+
+
+def assert_same_result(old: Path, new: Path) -> None:
+    before, after = read_result(old), read_result(new)
+    for key in ("id", "sequence", "digest", "loss", "receipt", "beats", "outputs"):
+        assert after[key] == before[key]
+    for name in before["outputs"]:
+        np.testing.assert_array_equal(np.load(new / f"{name}.npy"), np.load(old / f"{name}.npy"))
+
+
+def test_a_stored_cluster_opens_whole(stored: Path, tmp_path: Path) -> None:
+    with lasting_cluster(stored / "cluster", nodes=3) as cluster:
+        for job_id in (1, 2):
+            cluster.result(job_id, tmp_path / f"result-{job_id}")
+            assert_same_result(stored / f"result-{job_id}", tmp_path / f"result-{job_id}")
+        assert cluster.json("status", 3)["state"] == "cancelled"
+        resumed = cluster.result(4, tmp_path / "resumed")
+        assert cluster.submit(stored / "fit/job.toml", "--key", "monday") == "2"
+        assert cluster.submit(stored / "unfinished/job.toml") == "5"
+        assert resumed["digest"] == cluster.result(5, tmp_path / "again")["digest"]
+    assert resumed["recoveries"][0]["phase"] == "reverse"
+
+
+def continued(stored: Path) -> Path:
+    job = stored / "fit/job.toml"
+    job.write_text(job.read_text() + '\ncontinue_from = "../result-2"\n')
+    return job
+
+
+def test_a_stored_fit_can_be_continued(stored: Path, tmp_path: Path) -> None:
+    adhex("run", continued(stored), "--out", tmp_path / "more", "--threads", 1)
+    first_loss = read_result(tmp_path / "more")["history"][0]["loss"]
+    assert first_loss == pytest.approx(read_result(stored / "result-2")["loss"], rel=1e-9)
+
+
+def test_a_newer_result_is_refused(stored: Path) -> None:
+    replace_in(stored / "result-2/result.json", b'"format": 1', b'"format": 2')
+    assert "format 2" in adhex("check", continued(stored), code=2).stderr
+
+
+def test_a_newer_cluster_file_is_refused(stored: Path) -> None:
+    replace_in(stored / "cluster/cluster.toml", b"format = 1", b"format = 2")
+    assert "format 2" in adhex("cluster", "up", "--dir", stored / "cluster", code=2).stderr
+
+
+def test_a_newer_data_folder_is_refused_and_left_alone(stored: Path, tmp_path: Path) -> None:
+    data = stored / "cluster/nodes/n0/data"
+    replace_in(data / "identity", b"format 1", b"format 2")
+    before = shutil.copytree(data, tmp_path / "before")
+    file = stored / "cluster/cluster.toml"
+    refusal = adhex("node", "--cluster", file, "--name", "n0", "--data", data, code=2)
+    assert "format 2" in refusal.stderr
+    subprocess.run(["diff", "--recursive", "--exclude=.lock", before, data], check=True)
