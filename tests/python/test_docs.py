@@ -1,4 +1,4 @@
-"""The examples of docs/python.md and docs/commands.md work as they stand."""
+"""The examples of the manual work as they stand."""
 
 import os
 import re
@@ -7,6 +7,7 @@ import sys
 from pathlib import Path
 
 import adhex
+import pytest
 from harness import PATIENCE, PROGRAM, ROOT, LastingCluster
 
 
@@ -17,6 +18,15 @@ def examples(page: str, language: str) -> str:
     return "\n".join(blocks)
 
 
+def run_shell(page: str, folder: Path, **environment: str) -> str:
+    """What the page's commands print."""
+    path = f"{PROGRAM.parent}:{Path(sys.executable).parent}:{os.environ['PATH']}"
+    command = ["bash", "-ec", examples(page, "sh")]
+    return subprocess.check_output(
+        command, cwd=folder, env={"PATH": path, **environment}, text=True, timeout=PATIENCE
+    )
+
+
 def test_the_python_page(tmp_path: Path) -> None:
     environment = os.environ | {"PYTHONPATH": str(Path(adhex.__file__).parents[1])}
     command = [sys.executable, "-c", examples("python.md", "python")]
@@ -24,8 +34,16 @@ def test_the_python_page(tmp_path: Path) -> None:
 
 
 def test_the_commands_page(cluster: LastingCluster, job: Path) -> None:
-    path = f"{PROGRAM.parent}{os.pathsep}{os.environ['PATH']}"
-    environment = os.environ | {"PATH": path, "ADHEX_CLUSTER": str(cluster.file)}
-    command = ["bash", "-ec", examples("commands.md", "sh")]
-    subprocess.run(command, check=True, cwd=job.parent, env=environment, timeout=PATIENCE)
+    run_shell("commands.md", job.parent, ADHEX_CLUSTER=str(cluster.file))
     assert (job.parent / "kept" / "result.json").exists()
+
+
+def test_the_first_fit(tmp_path: Path) -> None:
+    try:
+        printed = run_shell("first-fit.md", tmp_path)
+    finally:
+        subprocess.run([PROGRAM, "cluster", "down", "--dir", tmp_path / "lab"], check=False)
+    found = re.search(r"in the scar (\S+) S/m, elsewhere (\S+)", printed)
+    assert found
+    assert float(found[1]) == pytest.approx(0.09, rel=0.15)
+    assert float(found[2]) == pytest.approx(0.3, rel=0.03)
