@@ -87,7 +87,7 @@ def alternate(programs: list[Devito | Adhex], runs: int, scale: float) -> list[f
     figures: list[list[float]] = [[] for _ in programs]
     truth = None
     for _ in range(runs):
-        for program, so_far in zip(programs, figures):
+        for program, so_far in zip(programs, figures, strict=False):
             run = program.run()
             truth = truth or run
             error = disagreement(run, truth)
@@ -116,7 +116,7 @@ def main() -> None:
     scale = 1e9 * len(CORES) / (float(np.prod(shape)) * options.steps)
     medians = alternate(programs, options.runs, scale)
     best_peer = min(medians[: len(options.forms)])
-    for program, median in zip(programs, medians):
+    for program, median in zip(programs, medians, strict=False):
         print(f"median of {program.name}: {median:.1f}, {best_peer / median:.2f} times Devito")
 
 

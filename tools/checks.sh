@@ -21,13 +21,15 @@ compiled_files() {
 
 # Unlike the other parts it goes on after a finding, to show them all.
 check_lint() {
-  local failed=0
+  local failed=0 folder
   python tools/check_layers.py || failed=1
   files_like '\.[ch]pp$' "$@" | xargs -r clang-format --dry-run --Werror || failed=1
   files_like '(^|/)run$|\.sh$|^tools/bundle$' "$@" | xargs -r shellcheck -x || failed=1
   files_like '\.pyi?$' "$@" | xargs -r ruff format --quiet --diff || failed=1
   files_like '\.pyi?$' "$@" | xargs -r ruff check --quiet || failed=1
-  files_like '^(bench|examples|python|tools)/.*\.py$' "$@" | xargs -r mypy --no-error-summary || failed=1
+  for folder in bench examples python tools; do
+    files_like "^$folder/.*\.py$" "$@" | xargs -r mypy --no-error-summary || failed=1
+  done
   compiled_files "$@" | xargs -r -P "$jobs" -n 1 clang-tidy-16 -p build --quiet 2>&1 |
     sed '/^[0-9]* warnings\? generated\.$/d' || failed=1
   return $failed

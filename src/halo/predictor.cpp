@@ -157,8 +157,9 @@ template <class Coding>
 }
 
 template <class Coding>
-[[gnu::target("avx512f,avx512dq,avx512vl,bmi2,prefer-vector-width=512")]] Coding run_avx512(
-    Coding coding, std::span<Past> pasts, double seen) {
+[[gnu::target("avx512f,avx512dq,avx512vl,bmi2")]] Coding run_avx512(Coding coding,
+                                                                    std::span<Past> pasts,
+                                                                    double seen) {
   return run(coding, pasts, seen);
 }
 

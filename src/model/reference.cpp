@@ -69,7 +69,8 @@ class BeatRun {
       const int last = std::min(first + segment_, problem_.steps) - 1;
       std::vector<State> states{checkpoints_.back()};
       for (int step = first; step < last; ++step) {
-        simulation_.advance(states.emplace_back(State(states.back())), step);
+        states.push_back(states.back());
+        simulation_.advance(states.back(), step);
       }
       for (int step = last; step >= first; --step) {
         seed(step, End::after, by_time, adjoint);

@@ -22,7 +22,7 @@ class Worker::Jobs {
  public:
   Jobs(Host& host, store::Pieces& pieces) : host_(host), pieces_(pieces) {
     host.listen(Channel::work, lifetime_.bind([this](const NodeName& from, const Bytes& bytes) {
-      std::visit([&](auto&& message) { hear(from, std::move(message)); }, decode_work(bytes));
+      std::visit([&](auto message) { hear(from, std::move(message)); }, decode_work(bytes));
     }));
     host.listen(Channel::ghosts, lifetime_.bind([this](const NodeName& from, const Bytes& bytes) {
       GhostMessage message = decode_ghosts(bytes);

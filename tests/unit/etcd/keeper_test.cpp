@@ -42,7 +42,8 @@ int raft_leader(const RealCluster& cluster) {
     const auto address = os::Address::parse(cluster.config.nodes[index].address);
     const Json status = Gateway(address, make_tls(cluster.config.etcd_authority, address))
                             .call("maintenance/status", Json::object(), 30s);
-    if (status.value("leader", "") == status.at("header").at("member_id")) return index;
+    if (status.value("leader", "") == status.at("header").at("member_id").get<std::string>())
+      return index;
   }
   return 0;
 }
