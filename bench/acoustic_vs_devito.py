@@ -17,7 +17,7 @@ from typing import Any
 import numpy as np
 
 PROGRAM = os.environ.get("ADHEX_PROGRAM", str(Path(__file__).parents[1] / "build/bin/adhex"))
-SPACING, DT = 0.5, 1.3e-4
+SPACING, DT = 0.5, 1.2e-4
 
 
 class Problem:
@@ -49,10 +49,10 @@ class Devito:
         a.data[:], b.data[:] = (problem.speed * DT) ** 2, 1 - problem.damping * DT
         self.u = u = self.new_wavefield()
         self.v = v = dv.TimeFunction(name="v", grid=grid, time_order=2, space_order=8)
-        source = self.points("source", problem.source[None])
+        source = self.sparse("source", problem.source[None])
         source.data[1:-1, 0] = problem.wavelet
-        self.traces = self.points("traces", problem.receivers)
-        self.seeds = self.points("seeds", problem.receivers)
+        self.traces = self.sparse("traces", problem.receivers)
+        self.seeds = self.sparse("seeds", problem.receivers)
 
         def operator(*equations: Any) -> Any:
             return dv.Operator(list(equations), subs=grid.spacing_map)
@@ -83,9 +83,11 @@ class Devito:
         keys = {"time_order": 2, "space_order": 8, "save": self.problem.steps + 2}
         return self.dv.TimeFunction(name="u", grid=self.grid, **keys)
 
-    def points(self, name: str, positions: Any) -> Any:
-        keys = {"npoint": len(positions), "nt": self.problem.steps + 2, "coordinates": positions}
-        return self.dv.SparseTimeFunction(name=name, grid=self.grid, **keys)
+    def sparse(self, name: str, positions: Any) -> Any:
+        keys = {"npoint": len(positions), "nt": self.problem.steps + 2}
+        points = self.dv.SparseTimeFunction(name=name, grid=self.grid, **keys)
+        points.coordinates.data[:] = positions
+        return points
 
     def apply(self, which: int, last: int) -> float:
         """The seconds inside the operator, without those that Python takes to call it."""
