@@ -22,7 +22,25 @@ void yield_to_event_thread() {
 }  // namespace
 
 ComputePool::ComputePool(int threads, Finished finished) : finished_(std::move(finished)) {
-  for (int i = 0; i < threads; ++i) threads_.emplace_back([this] { work(); });
+  for (int i = 0; i < threads; ++i) add_thread();
+}
+
+void ComputePool::add_thread() {
+  Thread& added = threads_.emplace_back();
+  added.thread = std::thread([this, &added] { work(added); });
+}
+
+std::vector<Callback> ComputePool::age(Duration elapsed) {
+  const std::lock_guard lock(mutex_);
+  std::vector<Callback> overdue;
+  for (Thread& thread : threads_) {
+    if (!thread.patience || (*thread.patience -= elapsed) > Duration()) continue;
+    thread.patience.reset();
+    thread.replaced = true;
+    overdue.push_back(std::move(thread.overdue));
+  }
+  for (std::size_t i = 0; i < overdue.size(); ++i) add_thread();
+  return overdue;
 }
 
 void ComputePool::add(Task task) {
@@ -39,7 +57,7 @@ void ComputePool::stop() {
     stopping_ = true;
   }
   changed_.notify_all();
-  for (std::thread& thread : threads_) thread.join();
+  for (Thread& thread : threads_) thread.thread.join();
   threads_.clear();
   groups_.clear();
 }
@@ -62,17 +80,19 @@ void ComputePool::charge(std::uint64_t group, Duration spent) {
   });
 }
 
-void ComputePool::work() {
+void ComputePool::work(Thread& self) {
   ::pthread_setname_np(::pthread_self(), "adhex-compute");
   yield_to_event_thread();
   const FlushSubnormals flush;
   std::unique_lock lock(mutex_);
-  while (true) {
+  while (!self.replaced) {
     Group* group = nullptr;
     changed_.wait(lock, [&] { return stopping_ || (group = neediest()) != nullptr; });
     if (stopping_) return;
     Task task = std::exchange(group->waiting.begin()->second, {});
     group->waiting.erase(group->waiting.begin());
+    self.patience = task.patience();
+    self.overdue = std::move(task.overdue);
     lock.unlock();
     const std::uint64_t id = task.group;
     const auto start = Clock::now();
@@ -80,6 +100,7 @@ void ComputePool::work() {
     const auto spent = std::chrono::ceil<Duration>(Clock::now() - start);
     finished_(std::move(task), spent);
     lock.lock();
+    self.patience.reset();
     charge(id, spent);
   }
 }

@@ -5,6 +5,7 @@
 #include <chrono>
 #include <condition_variable>
 #include <functional>
+#include <list>
 #include <map>
 #include <mutex>
 #include <thread>
@@ -24,6 +25,9 @@ class ComputePool {
   ~ComputePool() { stop(); }
 
   void add(Task task);
+  /// Counts `elapsed` against the running tasks. Replaces the threads of those whose patience that
+  /// ends, and returns their `overdue` callbacks.
+  std::vector<Callback> age(Duration elapsed);
   /// Waits for the running tasks. The waiting ones never run.
   void stop();
 
@@ -35,7 +39,15 @@ class ComputePool {
     Duration used{};
   };
 
-  void work();
+  struct Thread {
+    std::thread thread;
+    std::optional<Duration> patience;  ///< What is left of it, while a task runs.
+    Callback overdue;
+    bool replaced = false;
+  };
+
+  void add_thread();
+  void work(Thread& self);
   Group* neediest();
   void charge(std::uint64_t group, Duration spent);
 
@@ -45,7 +57,7 @@ class ComputePool {
   std::map<std::uint64_t, Group> groups_;
   Clock::time_point next_halving_;
   bool stopping_ = false;
-  std::vector<std::thread> threads_;
+  std::list<Thread> threads_;
 };
 
 }  // namespace adhex::os

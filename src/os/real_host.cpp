@@ -5,6 +5,7 @@
 #include <asio/post.hpp>
 #include <asio/signal_set.hpp>
 
+#include <cstdlib>
 #include <random>
 
 #include "base/numerics.hpp"
@@ -21,6 +22,7 @@ using Waitable = asio::posix::stream_descriptor;
 
 constexpr std::chrono::seconds patience_with_clients(60);
 constexpr std::chrono::milliseconds pause_after_failed_accept(100);
+constexpr std::chrono::seconds task_watch_period(1);
 
 /// Longer than the failure detector's, so that a link never loses messages over a silence that
 /// would otherwise have done no harm.
@@ -50,6 +52,18 @@ struct RealHost::Parts {
   void after(Duration delay, Callback callback) {
     auto timer = std::make_shared<asio::steady_timer>(io, delay);
     timer->async_wait([timer, callback = std::move(callback)](std::error_code) { callback(); });
+  }
+
+  /// It counts its own ticks, so that the time for which the process was paused does not count.
+  void watch_tasks() {
+    for (const Callback& overdue : pool.age(task_watch_period)) {
+      if (!overdue) {
+        spdlog::critical("a checksum or the like has not ended, so this machine is unfit for work");
+        std::_Exit(EXIT_FAILURE);
+      }
+      overdue();
+    }
+    after(task_watch_period, [this] { watch_tasks(); });
   }
 
   void accept() {
@@ -101,6 +115,7 @@ void RealHost::run() {
   };
   try {
     parts_->accept();
+    parts_->watch_tasks();
     parts_->io.run();
   } catch (...) {
     end_threads();

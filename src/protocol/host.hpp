@@ -44,6 +44,15 @@ struct Task {
   std::uint64_t group = 0;
   std::int64_t rank = 0;
   double cost = 0;  ///< Estimated seconds, by which a simulated clock moves.
+  /// Called if `work` outlasts the patience. Nothing can stop it, so another thread takes its
+  /// place, and `done` may still follow. Without this callback, the node stops.
+  Callback overdue;
+
+  /// So long that no slow or crowded machine comes near it.
+  Duration patience() const {
+    return std::chrono::minutes(1) +
+           std::chrono::duration_cast<Duration>(std::chrono::duration<double>(500 * cost));
+  }
 };
 
 /// Whole files under the node's data folder. Names are relative, and may hold '/'. Operations on

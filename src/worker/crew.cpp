@@ -100,7 +100,13 @@ void Crew::resume(std::size_t index) {
   const model::Problem& problem = setup_.job.problem;
   const double cost = estimated_seconds(setup_.job, problem.blocks[index]) /
                       (3.0 * problem.rounds() * static_cast<double>(problem.beats.size()));
-  host_.compute({work, done, job_, member.turns++, cost});
+  host_.compute(
+      {work, done, job_, member.turns++, cost, lifetime_.bind([this] { give_up_turn(); })});
+}
+
+void Crew::give_up_turn() {
+  fault_ = {Fault::Kind::unsound, fmt::format("a computation on {} never ended", host_.name())};
+  changed_();
 }
 
 void Crew::serve(std::size_t index, const sweep::Request& request) {

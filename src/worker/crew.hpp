@@ -45,6 +45,7 @@ class Crew {
   struct Turn;
 
   void resume(std::size_t index);
+  void give_up_turn();
   void account(sweep::Spent spent, Duration took);
   void serve(std::size_t index, const sweep::Request& request);
 

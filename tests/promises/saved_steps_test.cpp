@@ -114,6 +114,16 @@ TEST(SavedSteps, ASilentNodeIsNamedAndNeverHangsTheJob) {
   for (const auto& silence : rig.troubles[0].silences) EXPECT_EQ(silence.suspect, "n2");
 }
 
+TEST(SavedSteps, AComputationThatNeverEndsCostsOneEpoch) {
+  Rig rig(cut(two_beats()), 4);
+  rig.run([&] { return saved_at(rig, 0, Phase::reverse, 70); });
+  rig.world.host("n2").tasks_to_hang = 1;
+  rig.run();
+  expect_same(rig, outcome_of(two_beats()));
+  ASSERT_EQ(rig.troubles.size(), 1U);
+  EXPECT_EQ(rig.troubles[0].cause, "a computation on n2 never ended");
+}
+
 TEST(SavedSteps, ByDefaultASlowJobSavesWithinTenSeconds) {
   Scene scene = two_beats();
   scene.resources = {};

@@ -78,11 +78,25 @@ Task SimHost::take_task() {
   return task;
 }
 
+void SimHost::hang(Task task) {
+  --tasks_to_hang;
+  ++running_;
+  after(task.patience(), [this, overdue = std::move(task.overdue)] {
+    --running_;
+    overdue();
+    start_tasks();
+  });
+}
+
 // A real task works all through its time. Here it works at the start or at the end, by chance, so
 // that the event thread can't rely on either.
 void SimHost::start_tasks() {
   while (running_ < threads_ && !waiting_.empty()) {
     Task task = take_task();
+    if (tasks_to_hang > 0 && task.overdue) {
+      hang(std::move(task));
+      continue;
+    }
     const double cost = task.cost * slowness * (0.5 + world_.random.fraction());
     const Duration spent = from_seconds(cost) + world_.random.up_to(Duration(20));
     const bool early = world_.random.chance(0.5);

@@ -57,12 +57,15 @@ class SimHost final : public Host {
 
   /// A task takes its cost times this, give or take a half.
   double slowness = 1;
+  /// So many of the next tasks that have an `overdue` callback never end.
+  int tasks_to_hang = 0;
 
  private:
   friend class World;
   void receive(const Message& message);
   void start_tasks();
   Task take_task();
+  void hang(Task task);
 
   World& world_;
   NodeName name_;

@@ -50,6 +50,18 @@ TEST_F(OneThread, RunsTheGroupThatHasHadLeastTimeFirst) {
   EXPECT_EQ(ran.take(), 1);
 }
 
+TEST_F(OneThread, IsReplacedOnceWhenItsTaskOutlastsThePatience) {
+  const Duration patience = Task().patience();
+  EXPECT_TRUE(pool.age(2 * patience).empty());
+  hold(1);
+  add(1, 1, 0);
+  EXPECT_TRUE(pool.age(patience / 2).empty());
+  EXPECT_EQ(pool.age(patience / 2).size(), 1U);
+  EXPECT_EQ(ran.take(), 1);
+  EXPECT_TRUE(pool.age(patience / 2).empty());
+  gate.put(true);
+}
+
 TEST(RealHost, RunsTasksWithoutThreadsOfItsOwnAndFlushesSubnormals) {
   const TemporaryFolder folder;
   RealHost host(

@@ -1,0 +1,157 @@
+// Faults at instants that real processes can't be made to hit, on a whole simulated cluster.
+#include <gmock/gmock.h>
+#include <spdlog/spdlog.h>
+
+#include "sim/sim_client.hpp"
+#include "worker/post.hpp"
+
+namespace adhex::sim {
+namespace {
+
+using namespace std::chrono_literals;
+using halo::Pass;
+using testing::HasSubstr;
+
+constexpr int machines = 5;
+
+/// One gradient of 27 blocks, which saves at every round and takes about ten seconds.
+class Scene {
+ public:
+  explicit Scene(std::uint64_t seed, std::optional<std::uint64_t> memory = {}) : world(seed) {
+    spdlog::set_level(spdlog::level::off);
+    jobs::Submit submit{.token = "one", .job = workload().job};
+    submit.job.resources.save_every = submit.job.problem.round_steps;
+    submit.job.resources.memory_per_node = memory;
+    errand.emplace(client_, workload(), std::move(submit));
+    errand->start();
+  }
+
+  static const Workload& workload() {
+    static const Workload workload = wide_workload(1, 3);
+    return workload;
+  }
+
+  /// Runs until a node sends ghosts of this pass and step, and returns that message.
+  Message run_to(Pass pass, int step) {
+    std::optional<Message> seen;
+    world.network.tap = [&](const Message& message) {
+      if (seen || message.channel != Channel::ghosts) return true;
+      const auto body = worker::decode_ghosts(message.bytes).body;
+      const auto* delivery = std::get_if<worker::Delivery>(&body);
+      if (delivery == nullptr || delivery->parcels.empty()) return true;
+      const halo::Occasion& occasion = delivery->parcels[0].name.occasion;
+      if (occasion.pass == pass && occasion.step == step) seen = message;
+      return true;
+    };
+    world.run_until([&] { return seen.has_value(); }, 10min);
+    world.network.tap = {};
+    return seen.value();
+  }
+
+  SimNode& node(const NodeName& name) {
+    return *std::ranges::find(cluster.nodes(), name, &SimNode::name);
+  }
+
+  bool holds_a_result() {
+    return std::ranges::any_of(cluster.nodes(), [](const SimNode& node) {
+      const auto first = node.host.disk().files.lower_bound("pieces-1/precious");
+      return first != node.host.disk().files.end() && first->first.starts_with("pieces-1/precious");
+    });
+  }
+
+  Fingerprint finish() {
+    EXPECT_TRUE(world.run_until([&] { return errand->finished(); }, 30min));
+    EXPECT_EQ(audit.violation(), "");
+    EXPECT_TRUE(errand->has_gradient());
+    return errand->fingerprint();
+  }
+
+  /// Also expects that one fault has sent the job back behind no saved step.
+  void expect_undisturbed_result() {
+    static const Fingerprint undisturbed = Scene(0).finish();
+    EXPECT_TRUE(finish() == undisturbed);
+    EXPECT_EQ(audit.fallbacks(), 0U);
+  }
+
+  World world;
+  SimCluster cluster{
+      world, {.machines = machines, .slowness = 10 * machines / estimated_seconds(workload().job)}};
+  Audit audit{cluster};
+  std::optional<Errand> errand;
+
+ private:
+  SimClient client_{cluster, audit, {"ann"}};
+};
+
+TEST(TimedFaults, ANodeIsKilledInARecomputationWithMemoryFull) {
+  for (std::uint64_t seed = 0; seed < 5; ++seed) {
+    SCOPED_TRACE(seed);
+    Random random(seed);
+    Scene scene(seed, tight_memory(Scene::workload().job, machines - 1, random));
+    scene.cluster.kill(scene.node(scene.run_to(Pass::recomputation, 2).from));
+    scene.expect_undisturbed_result();
+    EXPECT_FALSE(scene.errand->outcome().recoveries.empty());
+  }
+}
+
+TEST(TimedFaults, ALinkIsCutOneWayForGood) {
+  for (const Pass pass : {Pass::forward, Pass::reverse}) {
+    for (std::uint64_t seed = 0; seed < 5; ++seed) {
+      SCOPED_TRACE(seed);
+      Scene scene(seed);
+      const Message message = scene.run_to(pass, 8);
+      scene.world.network.cuts.emplace(message.from, message.to);
+      scene.expect_undisturbed_result();
+      EXPECT_FALSE(scene.errand->outcome().recoveries.empty());
+    }
+  }
+}
+
+/// From the result's first file until its client has it, the same run is struck ever later.
+TEST(TimedFaults, TheDriverOrTheLeaderLosesPowerAtEachInstantOfTheRelease) {
+  for (const bool leader : {false, true}) {
+    int recomputed = 0;
+    for (Duration delay{};; delay += 500us + delay / 4) {
+      SCOPED_TRACE(delay.count());
+      Scene scene(1);
+      ASSERT_TRUE(scene.world.run_until([&] { return scene.holds_a_result(); }, 10min));
+      SimNode& driver = scene.node(scene.audit.placements().at(0).front());
+      scene.world.run_for(delay);
+      if (scene.errand->finished()) break;
+      scene.cluster.cut_power(leader ? *scene.cluster.leader() : driver);
+      scene.expect_undisturbed_result();
+      recomputed += scene.errand->outcome().recoveries.empty() ? 0 : 1;
+    }
+    EXPECT_TRUE(leader || recomputed > 0);
+  }
+}
+
+TEST(TimedFaults, FullDisksDelayTheResultAndAreNamed) {
+  Scene scene(1);
+  scene.run_to(Pass::reverse, 8);
+  for (SimNode& node : scene.cluster.nodes()) node.host.disk().capacity = 0;
+  scene.world.run_for(5min);
+  EXPECT_FALSE(scene.errand->status().released);
+  EXPECT_THAT(scene.errand->status().standing.note, HasSubstr("its disk is full"));
+  for (SimNode& node : scene.cluster.nodes()) node.host.disk().capacity = SimDisk::usual_capacity;
+  scene.expect_undisturbed_result();
+}
+
+TEST(TimedFaults, AComputationThatNeverEndsIsDoneAgain) {
+  Scene scene(1);
+  scene.node(scene.run_to(Pass::reverse, 8).from).host.tasks_to_hang = 1;
+  scene.expect_undisturbed_result();
+  EXPECT_THAT(scene.errand->outcome().recoveries.at(0).cause, HasSubstr("never ended"));
+}
+
+TEST(TimedFaults, AJobWhoseComputationsNeverEndIsRefused) {
+  Scene scene(1);
+  scene.run_to(Pass::reverse, 8);
+  for (SimNode& node : scene.cluster.nodes()) node.host.tasks_to_hang = 1'000'000;
+  ASSERT_TRUE(scene.world.run_until([&] { return scene.errand->finished(); }, 1h));
+  EXPECT_EQ(scene.errand->status().summary.state, JobState::refused);
+  EXPECT_THAT(scene.errand->status().summary.reason, HasSubstr("never ended"));
+}
+
+}  // namespace
+}  // namespace adhex::sim
