@@ -16,8 +16,23 @@ std::vector<Footprint> node_footprints(const Assignment& assignment) {
     node.per_slot += block.per_slot;
     node.per_taped_round += block.per_taped_round;
     node.disk += block.disk;
+    node.save = std::max(node.save, block.save);
   }
   return nodes;
+}
+
+/// `memory_per_node` also covers the process itself, with its buffers, and the copy that each
+/// thread makes while it encodes a save. Those get at most half of what is spare, so that a small
+/// limit still leaves room for checkpoints.
+std::uint64_t usable_memory(const Assignment& assignment, std::size_t node,
+                            const Footprint& needs) {
+  constexpr std::uint64_t process = std::uint64_t{40} << 20;
+  const Share& share = assignment.shares[node];
+  const auto& limit = assignment.job.resources.memory_per_node;
+  if (!limit || *limit < needs.least()) return share.memory;
+  const auto blocks = std::ranges::count(assignment.placement.node_of_block, node);
+  const std::uint64_t copies = needs.save * std::min<std::int64_t>(share.threads, blocks);
+  return std::min(share.memory, *limit - std::min(process + copies, (*limit - needs.least()) / 2));
 }
 
 }  // namespace
@@ -32,7 +47,8 @@ Plan::Plan(const Assignment& assignment) : problem_(assignment.job.problem) {
       refuse("the blocks on {} need at least {} MiB of memory, and may use {} MiB",
              assignment.placement.nodes[i], (nodes[i].least() >> 20) + 1, share.memory >> 20);
     }
-    budgets.push_back({share.memory - nodes[i].fixed, nodes[i].per_slot, nodes[i].per_taped_round});
+    const std::uint64_t memory = usable_memory(assignment, i, nodes[i]);
+    budgets.push_back({memory - nodes[i].fixed, nodes[i].per_slot, nodes[i].per_taped_round});
     if (nodes[i].per_slot == 0) continue;
     largest_state_ = std::max(largest_state_, nodes[i].per_slot);
     // A node holds about as much for others as for itself, and half of what is left stays free.

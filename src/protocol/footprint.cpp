@@ -58,6 +58,7 @@ Footprint footprint(const Job& job, const model::BlockInfo& block) {
     save = std::max(save, reverse_save);
   }
   if (job.kind == JobKind::verify) print.fixed += kernel.tangent + longest * (2 * wanted + 2);
+  print.save = save;
   print.fixed += 2 * save + (std::uint64_t{64} << 10);
   return print;
 }

@@ -13,6 +13,7 @@ struct Footprint {
   std::uint64_t per_slot = 0;  ///< For each checkpoint in memory.
   std::uint64_t per_taped_round = 0;
   std::uint64_t disk = 0;  ///< For one copy of its saves and results, at the least.
+  std::uint64_t save = 0;  ///< Its largest save.
 
   /// The least with which it runs at all.
   std::uint64_t least() const { return fixed + per_slot + per_taped_round; }
