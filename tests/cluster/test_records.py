@@ -1,25 +1,16 @@
 """A lasting cluster's records outlast its nodes and their disks, through the real program."""
 
 import shutil
-import signal
 from pathlib import Path
 
-from harness import LastingCluster, adhex, wait_until
-
-
-def data(cluster: LastingCluster, node: str) -> Path:
-    return cluster.folder / "nodes" / node / "data"
+from harness import LastingCluster, wait_until
 
 
 def cut_power(cluster: LastingCluster, emptied: list[str]) -> None:
     """Kills all nodes, and restarts them, some with empty disks."""
-    for node in cluster.nodes:
-        cluster.signal(node, signal.SIGSTOP)
-    for node in cluster.nodes:
-        cluster.signal(node)
-    adhex("cluster", "down", "--dir", cluster.folder)
+    cluster.cut_power()
     for node in emptied:
-        shutil.rmtree(data(cluster, node))
+        shutil.rmtree(cluster.data(node))
     for node in cluster.nodes:
         cluster.restart(node)
 
@@ -38,12 +29,12 @@ def test_two_empty_disks_stop_the_cluster_until_the_loss_is_accepted(
 ) -> None:
     job_id = cluster.submit(job)
     digest = cluster.result(job_id, tmp_path / "before")["digest"]
-    refused = cluster.run("records", "accept-loss", "--data", data(cluster, "n2"), code=1)
+    refused = cluster.run("records", "accept-loss", "--data", cluster.data("n2"), code=1)
     assert "no loss to accept" in refused.stderr
 
     cut_power(cluster, emptied=["n0", "n1"])
     wait_until(lambda: "too much is lost" in cluster.run("status", "--timeout", 3, code=1).stderr)
-    cluster.run("records", "accept-loss", "--data", data(cluster, "n2"))
+    cluster.run("records", "accept-loss", "--data", cluster.data("n2"))
     assert cluster.result(cluster.submit(job), tmp_path / "after")["digest"] == digest
 
 
@@ -53,9 +44,9 @@ def test_a_backup_brings_back_the_queues_of_its_time(
     first = cluster.submit(job)
     digest = cluster.result(first, tmp_path / "before")["digest"]
     backup = tmp_path / "backup"
-    assert cluster.json("records", "backup", backup, "--data", data(cluster, "n0"))["records"] > 0
+    assert cluster.json("records", "backup", backup, "--data", cluster.data("n0"))["records"] > 0
     cluster.result(cluster.submit(job), tmp_path / "second")
 
-    cluster.run("records", "restore", backup, "--data", data(cluster, "n1"))
+    cluster.run("records", "restore", backup, "--data", cluster.data("n1"))
     wait_until(lambda: len(cluster.run("results", "--json").stdout.splitlines()) == 1)
     assert cluster.result(first, tmp_path / "after")["digest"] == digest

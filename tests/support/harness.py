@@ -63,7 +63,7 @@ def wait_until(condition: Callable[[], T | None]) -> T:
     deadline = time.monotonic() + PATIENCE
     while not (value := condition()):
         assert time.monotonic() < deadline, "the condition never held"
-        time.sleep(0.02)
+        time.sleep(0.01)
     return value
 
 
@@ -74,6 +74,8 @@ def write_job(
     shape: tuple[int, int, int] = (24, 16, 8),
     blocks: tuple[int, int, int] = (3, 2, 2),
     steps: int = 300,
+    round_steps: int | None = None,
+    mask: Any = None,
     iterations: int = 3,
     seed: int = 0,
     extra: str = "",
@@ -87,6 +89,8 @@ def write_job(
     np.save(folder / "sigma_l.npy", random.uniform(0.25, 0.3, shape))
     x, y, z = 0.25 * np.indices(shape)
     np.save(folder / "lat.npy", np.sqrt((x / 0.5) ** 2 + (y / 0.3) ** 2 + (z / 0.3) ** 2))
+    if mask is not None:
+        np.save(folder / "mask.npy", mask)
     fit = f"""
 [fit]
 parameters = ["sigma_l", "sigma_t"]
@@ -100,10 +104,12 @@ iterations = {iterations}
 shape = {list(shape)}
 spacing = 0.25
 blocks = {list(blocks)}
+{"" if mask is None else 'mask = "mask.npy"'}
 
 [time]
 dt = 0.025
 steps = {steps}
+{f"round_steps = {round_steps}" if round_steps else ""}
 
 [model]
 name = "mitchell-schaeffer"
@@ -130,6 +136,19 @@ amplitude = 0.5
 def write_endless_job(folder: Path) -> Path:
     """A job that outlasts any test."""
     return write_job(folder, kind="forward", steps=10_000_000)
+
+
+def write_long_fit(folder: Path, iterations: int = 5000, extra: str = "", **size: Any) -> Path:
+    """A fit that outlasts any test: with no regulariser, it closes in on a rough true field."""
+    size = {"steps": 300, "round_steps": 2} | size
+    truth = write_job(folder / "truth", kind="forward", seed=1, **size)
+    adhex("run", truth, "--out", folder / "truth/out", "--threads", 1)
+    times = np.load(folder / "truth/out/activation_0.npy")
+    job = write_job(
+        folder, kind="fit", iterations=iterations, extra=f"smoothness = 0\n{extra}", **size
+    )
+    np.save(folder / "lat.npy", np.where(times < 0.9 * np.nanmax(times), times, np.nan))
+    return job
 
 
 @dataclass(frozen=True)
@@ -161,8 +180,25 @@ class LastingCluster:
         self.run("result", job_id, "--out", out)
         return read_result(out)
 
+    def member(self, node: str) -> Any:
+        """A node's entry in the cluster's status."""
+        return next(entry for entry in self.json("status")["nodes"] if entry["name"] == node)
+
+    def data(self, node: str) -> Path:
+        return self.folder / "nodes" / node / "data"
+
+    def pid(self, node: str) -> int:
+        return int((self.folder / "nodes" / node / "pid").read_text())
+
     def signal(self, node: str, number: int = signal.SIGKILL) -> None:
-        os.kill(int((self.folder / "nodes" / node / "pid").read_text()), number)
+        os.kill(self.pid(node), number)
+
+    def cut_power(self) -> None:
+        """Ends all nodes at one instant."""
+        for number in signal.SIGSTOP, signal.SIGKILL:
+            for node in self.nodes:
+                self.signal(node, number)
+        adhex("cluster", "down", "--dir", self.folder)
 
     def restart(self, node: str) -> None:
         adhex("cluster", "restart-node", node, "--dir", self.folder)

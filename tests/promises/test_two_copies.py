@@ -1,0 +1,94 @@
+"""A step is saved only on the disks of two machines, and a job outlives the loss of both."""
+
+import resource
+from pathlib import Path
+from typing import Any
+
+import disks
+import pytest
+from harness import LastingCluster, adhex, finish, lasting_cluster, start, wait_until
+from strips import SMALL, assert_same
+
+
+def limit_files(cluster: LastingCluster, nodes: list[str], size: int) -> None:
+    """Their disks then take no file of more than `size` bytes."""
+    for node in nodes:
+        resource.prlimit(cluster.pid(node), resource.RLIMIT_FSIZE, (size, resource.RLIM_INFINITY))
+
+
+@pytest.mark.parametrize(
+    ("item", "harm"), [("adjoint", "damaged"), ("samples", "removed"), ("state", "removed")]
+)
+def test_with_both_copies_gone_the_job_falls_back(
+    clean: Path, cluster: LastingCluster, tmp_path: Path, item: str, harm: str
+) -> None:
+    job_id = cluster.submit(SMALL.write(tmp_path / "job"))
+    SMALL.halt(cluster, cluster.nodes, "reverse", 2000)
+    cluster.cut_power()
+    lost = [c.path for c in disks.copies(cluster) if c.item.startswith(item) and c.block == 7]
+    assert len(lost) >= 2
+    for path in lost:
+        if harm == "removed":
+            path.unlink()
+        else:
+            path.write_bytes(bytes([path.read_bytes()[0] ^ 1]) + path.read_bytes()[1:])
+    for node in cluster.nodes:
+        cluster.restart(node)
+    result = cluster.result(job_id, tmp_path / "out")
+    assert_same(result, clean)
+    assert any(item in recovery["cause"] for recovery in result["recoveries"])
+
+
+def test_with_one_disk_that_works_nothing_is_saved_or_released(
+    clean: Path, cluster: LastingCluster, tmp_path: Path
+) -> None:
+    """The inputs are on the disks from an earlier job, before two of those fail."""
+    cluster.result(cluster.submit(SMALL.write(tmp_path / "short", steps=2)), tmp_path / "first")
+    limit_files(cluster, cluster.nodes[1:], 0)
+    job_id = cluster.submit(SMALL.write(tmp_path / "job"))
+
+    def waits_for_a_disk() -> bool:
+        status = cluster.json("status", job_id)
+        assert status["saved_step"] is None
+        assert not status["released"]
+        return "only 1 of the 2 machines" in status["note"] and status["step"] > 0
+
+    wait_until(waits_for_a_disk)
+    assert any(copy.job == job_id for copy in disks.copies(cluster)), "not even one copy"
+    limit_files(cluster, cluster.nodes[1:], resource.RLIM_INFINITY)
+    assert_same(cluster.result(job_id, tmp_path / "out"), clean)
+
+
+def test_nodes_on_one_host_count_as_one_machine(
+    cluster: LastingCluster, job: Path, tmp_path: Path
+) -> None:
+    """Only a rehearsal declares each node a machine, so its nodes are started again without."""
+    adhex("cluster", "down", "--dir", cluster.folder)
+    real = LastingCluster(tmp_path)
+    real.file.touch(0o600)
+    real.file.write_text(cluster.file.read_text().replace("rehearsal = true", "rehearsal = false"))
+    nodes = [
+        start("node", "--cluster", real.file, "--name", node, "--data", cluster.data(node))
+        for node in cluster.nodes
+    ]
+    try:
+        wait_until(lambda: len({node["machine"] for node in real.json("status")["nodes"]}) == 1)
+        wait_until(lambda: "machine" in real.run("submit", job, "--timeout", 2, code=1).stderr)
+        assert not real.json("status")["jobs"]
+    finally:
+        for node in nodes:
+            node.kill()
+            node.communicate()
+
+
+def test_a_cluster_that_has_shrunk_to_one_machine_waits(job: Path, tmp_path: Path) -> None:
+    """The node that is left keeps the records and leads, so only the second copy is lacking."""
+    with lasting_cluster(tmp_path / "cluster", nodes=2) as cluster:
+        cluster.signal("n1")
+        submit = start("submit", job, "--cluster", cluster.file)
+        assert submit.stderr is not None
+        wait_until(lambda: cluster.member("n1")["state"] == "down")
+        assert submit.stderr.readline().startswith("waiting: ")
+        assert not cluster.json("status")["jobs"]
+        cluster.restart("n1")
+        assert cluster.result(finish(submit).stdout.split()[0], tmp_path / "out")["saved"]

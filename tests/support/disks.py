@@ -1,0 +1,61 @@
+"""Reads a local cluster's disks as docs/storage.md describes them, and takes no node's word."""
+
+import os
+import re
+from collections.abc import Iterator
+from dataclasses import dataclass
+from pathlib import Path
+
+import msgpack
+import numpy as np
+from harness import LastingCluster
+
+NAME = re.compile(r"(checkpoint|precious)-(\d+)-(\d+)-(\d+)-(.+)-(\d+)-(n\d+)")
+
+
+@dataclass(frozen=True)
+class Copy:
+    """One node's copy of a computed piece."""
+
+    path: Path
+    kind: str
+    job: str
+    epoch: int
+    save: int
+    item: str
+    block: int
+
+    def data(self) -> bytes:
+        file = self.path.read_bytes()
+        return file[: -16 - int.from_bytes(file[-16:-8], "little")]
+
+
+def files(cluster: LastingCluster) -> Iterator[tuple[Path, str]]:
+    """The folder and name of every piece's every copy."""
+    for node in cluster.nodes:
+        folder = cluster.data(node) / "pieces-1"
+        for name in os.listdir(folder) if folder.exists() else []:
+            yield folder, name
+
+
+def copies(cluster: LastingCluster) -> Iterator[Copy]:
+    for folder, name in files(cluster):
+        if match := NAME.fullmatch(name):
+            kind, job, epoch, save, item, block, _ = match.groups()
+            yield Copy(folder / name, kind, job, int(epoch), int(save), item, int(block))
+
+
+def assert_reverse_is_alive(cluster: LastingCluster) -> None:
+    """The latest saves hold an adjoint and a partial gradient that are not zero."""
+    adjoint = gradient = 0.0
+    for copy in copies(cluster):
+        if copy.item != "adjoint":
+            continue
+        try:
+            _, _, values, fields, _ = msgpack.unpackb(copy.data(), strict_map_key=False)
+        except FileNotFoundError:  # A later save has made it garbage.
+            continue
+        adjoint += abs(np.frombuffer(values)).sum()
+        gradient += abs(np.frombuffer(b"".join(fields.values()))).sum()
+    assert adjoint > 1e-6
+    assert gradient > 1e-6
