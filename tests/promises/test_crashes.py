@@ -12,9 +12,10 @@ from strips import SMALL, assert_same, placed
 
 
 def begin(cluster: LastingCluster, tmp_path: Path) -> tuple[str, dict[str, str]]:
-    """Submits the strip. Returns its id, and a node for each role."""
+    """Submits the strip. Returns its id, and a node for each role. The worker is no keeper."""
     job_id = cluster.submit(SMALL.write(tmp_path / "job"))
     status = placed(cluster, job_id)
+    assert len(status["nodes"]) == len(cluster.nodes)
     worker = max(set(status["nodes"][1:]) - {status["leader"]})
     return job_id, {"driver": status["nodes"][0], "leader": status["leader"], "worker": worker}
 
@@ -22,8 +23,11 @@ def begin(cluster: LastingCluster, tmp_path: Path) -> tuple[str, dict[str, str]]
 def give_inputs_a_third_copy(cluster: LastingCluster, tmp_path: Path) -> None:
     """The third copy follows the submission, and only then may any two nodes be lost."""
     cluster.result(cluster.submit(SMALL.write(tmp_path / "short", steps=2)), tmp_path / "short/out")
-    cluster.run("status")
-    wait_until(lambda: min(Counter(name for _, name in disks.files(cluster)).values()) >= 3)
+
+    def copies_of_inputs() -> Counter[str]:
+        return Counter(name for _, name in disks.files(cluster) if name.startswith("input-"))
+
+    wait_until(lambda: min(copies_of_inputs().values()) >= 3)
 
 
 def has_begun(cluster: LastingCluster, job_id: str, epoch: int) -> bool:
@@ -41,13 +45,11 @@ def test_a_node_is_killed_in_a_save(
     clean: Path, five: LastingCluster, tmp_path: Path, phase: str, role: str
 ) -> None:
     job_id, roles = begin(five, tmp_path)
-    had_blocks = roles[role] in five.json("status", job_id)["nodes"]
     SMALL.halt(five, [roles[role]], phase, 2500)
     five.signal(roles[role])
     result = five.result(job_id, tmp_path / "out")
     assert_same(result, clean)
-    if had_blocks:
-        assert any(saved[0] == phase and saved[1] > 0 for saved in went_on_from(result))
+    assert any(saved[0] == phase and saved[1] > 0 for saved in went_on_from(result))
 
 
 def test_a_second_node_is_killed_in_the_recovery(
@@ -55,9 +57,9 @@ def test_a_second_node_is_killed_in_the_recovery(
 ) -> None:
     give_inputs_a_third_copy(five, tmp_path)
     job_id, _ = begin(five, tmp_path)
-    first, second = sorted(five.json("status", job_id)["nodes"])[-2:]
-    SMALL.halt(five, [first], "reverse", 2500)
+    first, second = five.nodes[-2:]
     epoch = five.json("status", job_id)["epoch"]
+    SMALL.halt(five, [first], "reverse", 2500)
     five.signal(first)
     wait_until(lambda: has_begun(five, job_id, epoch + 1))
     five.signal(second)
@@ -87,15 +89,11 @@ def test_a_paused_node_wakes_in_a_later_epoch(
 ) -> None:
     job_id, roles = begin(five, tmp_path)
     epoch = five.json("status", job_id)["epoch"]
-    # The worker makes sure of a new epoch where the leader holds no blocks.
-    paused = [roles[role]] if roles[role] in five.json("status", job_id)["nodes"] else []
-    paused = paused or [roles[role], roles["worker"]]
-    SMALL.halt(five, paused, "reverse", 3000)
+    SMALL.halt(five, [roles[role]], "reverse", 3000)
     wait_until(lambda: any(copy.epoch > epoch for copy in disks.copies(five)))
-    for node in paused:
-        five.signal(node, signal.SIGCONT)
+    five.signal(roles[role], signal.SIGCONT)
     assert_same(five.result(job_id, tmp_path / "out"), clean)
-    wait_until(lambda: all(node["state"] == "up" for node in five.json("status")["nodes"]))
+    wait_until(lambda: five.count_up() == 5)
 
 
 def test_the_driver_and_the_client_are_killed_in_the_release(

@@ -25,7 +25,6 @@ def crash(cluster: LastingCluster, job: Path, out: Path) -> tuple[Any, Any]:
     assert recovery["phase"] == recovery["saved_phase"] == "reverse"
     assert 0 <= recovery["saved_step"] - recovery["step"] <= 500
     assert abs(recovery["saved_step"] - KILLED_AT) <= 500
-    print(result["recoveries"], result["effort"])
     return result, recovery
 
 
@@ -36,7 +35,6 @@ def test_it_costs_under_a_fifth_of_the_work(tmp_path: Path, cache: Path) -> None
     work = read_result(BRIEF.undisturbed(cache))["effort"]["cell_steps"]
     measured = result["effort"]["cell_steps"] - work
     reported = sum(recovery["redone_cell_steps"] for recovery in result["recoveries"])
-    print(work, measured / work, reported / work)
     assert 0 < measured < 0.2 * work
     assert 0 < reported < 0.2 * work
     assert abs(reported - measured) < 0.03 * work

@@ -54,7 +54,6 @@ def test_the_peak_is_within_the_budget(tmp_path: Path, save_every: int, job: Any
     with lasting_cluster(tmp_path / "cluster", nodes=2, threads=4) as cluster:
         assert cluster.result(cluster.submit(path), tmp_path / "out")["beats"][0]["late"] > 0
         peak = resident(cluster, cluster.nodes, "VmHWM")
-    print(peak / MIB, budget / MIB)
     assert budget / 2 < peak <= budget
 
 
@@ -67,7 +66,6 @@ def test_the_survivors_of_a_crash_keep_within_the_budget(tmp_path: Path) -> None
         cluster.signal(victim)
         assert cluster.result(job_id, tmp_path / "out")["recoveries"]
         peak = resident(cluster, survivors, "VmHWM")
-    print(peak / MIB, budget / MIB)
     assert budget / 2 < peak <= budget
 
 
@@ -91,7 +89,6 @@ def test_200_iterations_take_no_more_than_40(cluster: LastingCluster, tmp_path: 
         return resident(cluster, cluster.nodes), min(counts)
 
     early, late = after(40), after(200)
-    print(early, late)
     assert late[0] < early[0] + 4 * MIB
     assert 0 < late[1] < 1.5 * early[1]
 
@@ -109,5 +106,4 @@ def test_many_gradients_leave_nothing_behind(cluster: LastingCluster, tmp_path: 
         return resident(cluster, cluster.nodes)
 
     early, late = after(15), after(45)
-    print(early, late)
     assert late < early + 8 * MIB

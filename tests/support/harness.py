@@ -184,6 +184,9 @@ class LastingCluster:
         """A node's entry in the cluster's status."""
         return next(entry for entry in self.json("status")["nodes"] if entry["name"] == node)
 
+    def count_up(self) -> int:
+        return [entry["state"] for entry in self.json("status")["nodes"]].count("up")
+
     def data(self, node: str) -> Path:
         return self.folder / "nodes" / node / "data"
 
@@ -209,7 +212,9 @@ def lasting_cluster(folder: Path, nodes: int, threads: int = 1) -> Iterator[Last
     """A cluster that is taken down whatever happens."""
     try:
         adhex("cluster", "up", "--nodes", nodes, "--threads", threads, "--dir", folder)
-        yield LastingCluster(folder)
+        cluster = LastingCluster(folder)
+        wait_until(lambda: cluster.count_up() == nodes)
+        yield cluster
     finally:
         if (folder / "cluster.toml").exists():
             adhex("cluster", "down", "--dir", folder)
