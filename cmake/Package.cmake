@@ -16,7 +16,12 @@ configure_file(cmake/Vectors.cmake ${package}/Vectors.cmake COPYONLY)
 
 set(adhex_headers "\${CMAKE_CURRENT_FUNCTION_LIST_DIR}/../../../include/adhex")
 configure_file(cmake/adhexConfig.cmake.in installed/adhexConfig.cmake @ONLY)
+if(SKBUILD)
+  # pip puts these beside the environment's bin/.
+  set(prefix ${SKBUILD_DATA_DIR}/)
+  set(component COMPONENT wheel)
+endif()
 install(FILES ${PROJECT_BINARY_DIR}/installed/adhexConfig.cmake cmake/Vectors.cmake
-        DESTINATION ${package})
-install(DIRECTORY src/base src/grid src/model DESTINATION include/adhex
+        DESTINATION ${prefix}${package} ${component})
+install(DIRECTORY src/base src/grid src/model DESTINATION ${prefix}include/adhex ${component}
         FILES_MATCHING PATTERN "*.hpp")
