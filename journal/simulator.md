@@ -9,7 +9,7 @@ that failed.
 **Real jobs, not a model of one.** The nodes run the real kernel on grids of at most 720 cells, made by
 the real job parser. A stand-in for the blocks would be faster, but three of the planted bugs (a
 contribution added again, accumulators left out of a save, a ledger not restored) show only in the
-result's bits or receipt. A seed costs about 0.08 s of one core all the same. Tasks are slowed in
+result's bits or receipt. A seed costs about 0.1 s of one core all the same. Tasks are slowed in
 simulated time, so that a job of milliseconds spans the seconds in which faults happen.
 
 **The audit reads disks and records, not nodes.** "Saved" is checked at the moment when the
@@ -29,8 +29,8 @@ within 200 seeds.
 ## Bugs found
 | bug | how often | fix |
 |---|---|---|
-| A subtree between two stages reported the earlier stage, not done. That looked older than its last report and was dropped, with its silences, and the job waited for ever. | with the next, about 1 seed in 500 | silences and faults are taken from every report |
-| A node that could speak but not hear was never doubted. A driver on it waited for ever for its save to be confirmed. | | an orphan names itself as suspect, and a repeated save raises doubt |
+| A subtree between two stages reported the earlier stage, not done. That looked older than its last report and was dropped, with its silences, and the job waited for ever. | 8 in 4,000, with this fix alone taken out | silences and faults are taken from every report |
+| A node that could speak but not hear was never doubted. A driver on it waited for ever for its save to be confirmed. | with the first, 10 in 5,000 | an orphan names itself as suspect, and a repeated save raises doubt |
 | A late copy of a submission, after its job was removed, made a second job. | 2 in 12,000 | the leader remembers removed jobs' tokens |
 | After a power cut to the cluster, each returning node ended an epoch. One job on 64 nodes took 91 epochs. | seen in the counts of recoveries | a loss just after a start has all the job's nodes probed: 17 epochs |
 | On a slow node, a job that was asked to move did not reach its next save in the 10 s that it had, and lost all its unsaved work at each move. | 1 in 30,000 | a move waits longer for a slow job's save |

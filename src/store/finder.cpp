@@ -26,6 +26,7 @@ struct InputTally {
   void finish_if_known() {
     if (!done || (unanswered > 0 && !machines.empty())) return;
     std::vector<Hash> missing;
+    missing.reserve(machines.size());
     for (const auto& [content, found] : machines) missing.push_back(content);
     std::exchange(done, nullptr)(std::move(missing));
   }
