@@ -1,8 +1,8 @@
 """One acoustic gradient in adhex and in Devito, in alternating runs, checked to be the same.
 
-Both work in double and keep the whole forward wavefield in memory. Devito's block sizes are tuned
-and its operators compiled before it is timed. It is timed twice: in a new wavefield, as a job of
-adhex must, and again in the one whose pages it has then touched.
+Both work in double. Devito keeps the whole forward wavefield, while adhex checkpoints and
+recomputes. Devito's operators are compiled, its block sizes tuned and its memory touched before it
+is timed. Processor time is for a busy machine, and for adhex includes reading and writing files.
 """
 
 import argparse
@@ -47,7 +47,10 @@ class Devito:
         self.grid = grid = dv.Grid(problem.shape, extent, dtype=np.float64)
         a, b, self.sum = (dv.Function(name=n, grid=grid, space_order=8) for n in ("a", "b", "g"))
         a.data[:], b.data[:] = (problem.speed * DT) ** 2, 1 - problem.damping * DT
-        self.u = u = self.new_wavefield()
+        u = dv.TimeFunction(
+            name="u", grid=grid, time_order=2, space_order=8, save=problem.steps + 2
+        )
+        u.data[:] = 0
         self.v = v = dv.TimeFunction(name="v", grid=grid, time_order=2, space_order=8)
         source = self.sparse("source", problem.source[None])
         source.data[1:-1, 0] = problem.wavelet
@@ -79,10 +82,6 @@ class Devito:
         self.blocks: list[dict[str, int]] = [{}, {}]
         self.tune()
 
-    def new_wavefield(self) -> Any:
-        keys = {"time_order": 2, "space_order": 8, "save": self.problem.steps + 2}
-        return self.dv.TimeFunction(name="u", grid=self.grid, **keys)
-
     def sparse(self, name: str, positions: Any) -> Any:
         keys = {"npoint": len(positions), "nt": self.problem.steps + 2}
         points = self.dv.SparseTimeFunction(name=name, grid=self.grid, **keys)
@@ -92,7 +91,7 @@ class Devito:
     def apply(self, which: int, last: int) -> float:
         """The seconds inside the operator, without those that Python takes to call it."""
         operator = (self.forward, self.reverse)[which]
-        keys = {"u": self.u, "time_m": 1, "time_M": last, "nthreads": self.threads}
+        keys = {"time_m": 1, "time_M": last, "nthreads": self.threads}
         arguments = operator.arguments(**keys, **self.blocks[which])
         call = operator.cfunction
         start = time.perf_counter()
@@ -109,19 +108,16 @@ class Devito:
                 tried.append((self.apply(which, 6), self.blocks[which]))
             self.blocks[which] = min(tried, key=lambda entry: entry[0])[1]
 
-    def gradient(self, fresh: bool) -> tuple[float, Any]:
+    def gradient(self) -> tuple[float, float, Any]:
         problem = self.problem
         self.v.data[:], self.sum.data[:] = 0, 0
-        if fresh:
-            self.u._data = None
-            self.u = self.new_wavefield()
-        start = time.perf_counter()
-        self.u.data[:2] = 0
-        seconds = time.perf_counter() - start + self.apply(0, problem.steps)
+        start = time.process_time()
+        seconds = self.apply(0, problem.steps)
         residual = self.traces.data[1:-1] - problem.observed.T
         self.seeds.data[1:-1] = residual / np.sum(problem.observed**2)
         seconds += self.apply(1, problem.steps)
-        return seconds, 2 * np.array(self.sum.data) / (problem.speed**3 * DT**2)
+        busy = time.process_time() - start
+        return seconds, busy, 2 * np.array(self.sum.data) / (problem.speed**3 * DT**2)
 
 
 def write_job(problem: Problem, folder: Path, blocks: list[int] | None) -> Path:
@@ -140,33 +136,35 @@ def write_job(problem: Problem, folder: Path, blocks: list[int] | None) -> Path:
     return folder / "job.json"
 
 
-def run_adhex(job: Path, threads: int) -> tuple[float, Any]:
+def run_adhex(job: Path, threads: int) -> tuple[float, float, Any]:
+    start = sum(os.times()[2:4])
     with tempfile.TemporaryDirectory() as out:
         command = [PROGRAM, "run", str(job), "--nodes", "1", "--threads", str(threads), "--json"]
         result = json.loads(subprocess.check_output([*command, "--out", out]))
-        return result["seconds"], np.load(Path(out, "grad_speed.npy"))
+        busy = sum(os.times()[2:4]) - start
+        return result["seconds"], busy, np.load(Path(out, "grad_speed.npy"))
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--side", type=int, default=192)
-    parser.add_argument("--steps", type=int, default=100)
+    parser.add_argument("--side", type=int, default=160)
+    parser.add_argument("--steps", type=int, default=300)
     parser.add_argument("--threads", type=int, default=1)
     parser.add_argument("--blocks", type=int, nargs=3, help="by default adhex chooses")
     parser.add_argument("--repeats", type=int, default=5)
     options = parser.parse_args()
     os.environ |= {"DEVITO_LANGUAGE": "openmp", "DEVITO_LOGGING": "ERROR"}
-    os.environ |= {"DEVITO_FIRST_TOUCH": "1", "OMP_NUM_THREADS": str(options.threads)}
+    os.environ |= {"OMP_NUM_THREADS": str(options.threads)}
     problem = Problem(options.side, options.steps)
     devito = Devito(problem, options.threads)
     rows = []
-    print("seconds: adhex, Devito in new memory, Devito in used memory")
+    print("seconds of adhex and of Devito, then their processor seconds")
     with tempfile.TemporaryDirectory() as folder:
         job = write_job(problem, Path(folder), options.blocks)
         for _ in range(options.repeats):
-            ours, found = run_adhex(job, options.threads)
-            fresh, expected = devito.gradient(fresh=True)
-            rows.append((ours, fresh, devito.gradient(fresh=False)[0]))
+            ours, our_busy, found = run_adhex(job, options.threads)
+            theirs, their_busy, expected = devito.gradient()
+            rows.append((ours, theirs, our_busy, their_busy))
             error = np.abs(found - expected).max() / np.abs(expected).max()
             print(np.round(rows[-1], 3), f"gradients differ by {error:.1e}", flush=True)
             if not error < 1e-10:

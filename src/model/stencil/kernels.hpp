@@ -2,6 +2,7 @@
 // for. No lane's arithmetic depends on another's, so neither does it on the width.
 #pragma once
 
+#include "model/kernel/prefetch.hpp"
 #include "model/stencil/stretch.hpp"
 #include "model/stencil_model.hpp"
 
@@ -10,10 +11,14 @@ inline namespace ADHEX_VECTORS_NAME {
 
 /// Vectors whose stencils are summed together, to hide the latency of one sum.
 inline constexpr int chains = 4;
+inline constexpr std::ptrdiff_t bytes_ahead = 2048;
 
 ADHEX_INLINE Lanes read(const Line& line, std::ptrdiff_t i) {
   return load(line.data + (i & line.wrap));
 }
+
+/// One core keeps too few reads in flight by itself, so each array is fetched some way ahead.
+ADHEX_INLINE void fetch_ahead(const double* values) { prefetch(values, bytes_ahead); }
 
 /// `a` in the live lanes of the vector at cell i, and 0 in the others.
 ADHEX_INLINE Lanes if_live(const Stretch& stretch, std::ptrdiff_t i, Lanes a) {
@@ -32,7 +37,8 @@ ADHEX_INLINE void for_each_sum(const Gather& gather, std::ptrdiff_t count, const
       const Lanes weight = widen<Lanes>(gather.weights[tap]);
       unroll<chains>([&](auto c) { sums[c] = fused(weight, values[c], sums[c]); });
     }
-    unroll<chains>([&](auto c) { visit(i + c * lane_count, sums[c]); });
+#pragma GCC unroll 4
+    for (int c = 0; c < chains; ++c) visit(i + c * lane_count, sums[c]);
   }
 }
 
@@ -86,12 +92,18 @@ struct Compiled {
   }
 
   ADHEX_INLINE static void record(const Stretch& stretch, std::ptrdiff_t i, const auto& input_at) {
-    const auto next = step_with_partials(input_at, stretch.dt);
     double* tape = tape_at(stretch, i);
     unroll<taped_inputs>([&](auto n) { stream(std::exchange(tape, tape + group), input_at(n)); });
     for_each_taped(stretch.wanted, [&](auto p, auto s) {
+      const auto along_p = [&](auto n) {
+        if constexpr (n == first_parameter + p) {
+          return input<0>(input_at(n));
+        } else {
+          return input_at(n);
+        }
+      };
       stream(std::exchange(tape, tape + group),
-             derivative<first_parameter + p, Lanes>(std::get<s>(next)));
+             derivative<0, Lanes>(std::get<s>(step(along_p, stretch.dt))));
     });
   }
 
@@ -100,10 +112,20 @@ struct Compiled {
     store((s == 0 ? lines.next : lines.states[s]) + i, if_live(stretch, i, widen<Lanes>(value)));
   }
 
+  ADHEX_INLINE static void fetch_lines(const Stretch& stretch, std::ptrdiff_t i) {
+    unroll<states>([&](auto s) { fetch_ahead(stretch.states[s] + i); });
+    unroll<parameters>([&](auto p) {
+      fetch_ahead(stretch.parameters[p].data + (i & stretch.parameters[p].wrap));
+    });
+  }
+
   [[gnu::flatten]] static void advance(const Stretch& given) {
     const Stretch stretch = given;
     for_each_sum(stretch.stencil, stretch.count, [&](std::ptrdiff_t i, Lanes sum) {
       const auto input_at = [&](auto n) { return input_of<n>(stretch, stretch.source, i, sum); };
+      fetch_lines(stretch, i);
+      fetch_ahead(stretch.stencil.values[stretch.stencil.taps - 1] + i);
+      fetch_ahead(stretch.next + i);
       const auto next = step(input_at, stretch.dt);
       if (stretch.tape != nullptr) record(stretch, i, input_at);
       unroll<states>([&](auto s) { write(stretch, stretch, i, s, std::get<s>(next)); });
@@ -128,16 +150,19 @@ struct Compiled {
 
   ADHEX_INLINE static void retreat_vector(const Stretch& stretch, std::ptrdiff_t i) {
     const double* inputs = tape_at(stretch, i);
+    fetch_lines(stretch, i);
     const auto input_at = [&](auto n) {
       if constexpr (n >= first_parameter) return read(stretch.parameters[n - first_parameter], i);
       return n < taped_inputs ? load(inputs + n * group) : Lanes{};
     };
-    const auto next = step_with_partials(input_at, stretch.dt);
-    Lanes adjoint[states];  // NOLINT(*-avoid-c-arrays)
+    auto next = step_with_partials(input_at, stretch.dt);  // If const, GCC 12 keeps it in memory.
+    Lanes adjoint[states];                                 // NOLINT(*-avoid-c-arrays)
     unroll<states>([&](auto s) { adjoint[s] = load(stretch.states[s] + i); });
     const double* slopes = inputs + taped_inputs * group;
     for_each_taped(stretch.wanted, [&](auto p, auto s) {
       double* sum = stretch.gradients[p] + i;
+      fetch_ahead(sum);
+      fetch_ahead(slopes);
       const Lanes slope = if_live(stretch, i, load(std::exchange(slopes, slopes + group)));
       store(sum, fused(adjoint[s], slope, load(sum)));
     });

@@ -1,0 +1,115 @@
+"""The acoustic model against the wave equation's own solution, and what its jobs refuse."""
+
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+import pytest
+from harness import adhex, adhex_json, read_result
+from model_jobs import Job, assert_matches_reference, save, write
+
+SPEED, FREQUENCY, SPACING = 1500.0, 250.0, 0.5
+
+
+def ricker(time: Any) -> Any:
+    phase = np.pi * (FREQUENCY * time - 1.5)
+    return (1 - 2 * phase**2) * np.exp(-(phase**2))
+
+
+def pulse_job(shape: list[int], dt: float, steps: int, receivers: Any) -> Job:
+    """A point source in the middle."""
+    center = [n // 2 * SPACING for n in shape]
+    pulse = {"center": center, "radius": 0.1, "frequency": FREQUENCY, "amplitude": 1.0}
+    return {
+        "kind": "forward",
+        "grid": {"shape": shape, "spacing": SPACING},
+        "time": {"dt": dt, "steps": steps},
+        "model": {"name": "acoustic", "speed": SPEED},
+        "beat": [{"receivers": receivers, "stimulus": [pulse]}],
+    }
+
+
+def traces(folder: Path, name: str, job: Job) -> Any:
+    adhex("run", write(folder, name, job), "--threads", 2, "--out", folder / name)
+    return np.load(folder / name / "traces_0.npy")
+
+
+def test_a_point_source_gives_the_spherical_wave(tmp_path: Path) -> None:
+    dt, steps, distance = 4e-5, 330, 5.0
+    receivers = [[16 + distance, 16, 16], [16, 13, 12]]
+    found = traces(tmp_path, "out", pulse_job([65] * 3, dt, steps, receivers))
+    delayed = ricker(dt * np.arange(steps) - distance / SPEED)
+    exact = SPACING**3 * delayed / (4 * np.pi * distance)
+    assert np.abs(found - exact).max() < 0.01 * exact.max()
+
+
+def test_a_wavelet_from_a_file_acts_as_a_frequency_does(tmp_path: Path) -> None:
+    job = pulse_job([20, 20, 1], 1e-4, 150, save(tmp_path, "at", [[3.0, 4.2, 0.0]]))
+    expected = traces(tmp_path, "by frequency", job)
+    pulse = job["beat"][0]["stimulus"][0]
+    del pulse["frequency"]
+    pulse["wavelet"] = save(tmp_path, "wavelet", ricker(1e-4 * np.arange(200)))
+    assert np.abs(traces(tmp_path, "by file", job) - expected).max() < 1e-6 * expected.max()
+
+
+@pytest.mark.parametrize("shape", [[9, 150, 170], [210, 190, 1]], ids=["slab", "sheet"])
+def test_planes_of_several_tiles_match_the_reference(shape: list[int], tmp_path: Path) -> None:
+    random = np.random.default_rng(0)
+    receivers = random.uniform(0, (np.array(shape) - 1) * SPACING, (400, 3))
+    job = pulse_job(shape, 1e-4, 7, save(tmp_path, "at", receivers))
+    job |= {"kind": "gradient", "differentiate": ["speed"]}
+    job["time"]["round_steps"] = 3
+    job["grid"]["blocks"] = [1, 1, 1]
+    everywhere = {"region": save(tmp_path, "region", random.random(shape) < 0.5)}
+    job["beat"][0]["stimulus"] = [everywhere | {"duration": 1.0, "amplitude": 1.0}]
+    job["beat"][0]["cotangent"] = save(tmp_path, "cotangent", random.normal(size=(400, 7)))
+    assert_matches_reference(tmp_path, job)
+
+
+def test_a_fit_finds_the_speed_from_traces_with_gaps(tmp_path: Path) -> None:
+    angles = np.linspace(0, 2 * np.pi, 16, endpoint=False)
+    ring = np.stack([8 + 6 * np.cos(angles), 8 + 6 * np.sin(angles), 0 * angles], axis=1)
+    job = pulse_job([32, 32, 1], 1e-4, 200, ring.tolist())
+    job["grid"]["blocks"] = [2, 2, 1]
+    recorded = traces(tmp_path, "truth", job | {"model": {"name": "acoustic", "speed": 1540.0}})
+    recorded[::3, 100:120] = np.nan
+    job["beat"][0]["observed"] = save(tmp_path, "recorded", recorded)
+    fit = {"parameters": ["speed"], "bounds": {"speed": [1300, 1800]}, "held_out": 0.25}
+    job |= {"kind": "fit", "fit": fit | {"iterations": 25}}
+    adhex("run", write(tmp_path, "fit", job), "--nodes", 2, "--threads", 1, "--out", tmp_path / "o")
+    first, *_, last = read_result(tmp_path / "o")["history"]
+    assert last["rms"] < first["rms"] / 20
+    assert last["held_out_rms"] < first["held_out_rms"] / 10
+    assert np.median(np.load(tmp_path / "o/speed.npy")) == pytest.approx(1540, abs=5)
+    assert "recorded in red" in (tmp_path / "o/report.html").read_text()
+
+
+@pytest.mark.parametrize(
+    ("beat", "message"),
+    [
+        ({"receivers": []}, "receivers"),
+        ({"receivers": [[1, 1, 0], [1, 99, 0]]}, "receiver 2 at"),
+        ({"receivers": np.zeros((2, 2))}, "rows of x, y and z"),
+        ({"observed": np.ones((2, 9))}, "each of the 10 steps"),
+        ({"observed": np.ones((10, 2))}, "a row for each of the 2 receivers"),
+        ({"observed": np.zeros((2, 10))}, "relative"),
+        ({"observed": np.full((2, 10), np.inf)}, "receiver 1 has inf"),
+        ({"observed": 1.0}, "not a number"),
+        ({"offset": "fit"}, "offset"),
+    ],
+)
+def test_a_bad_beat_is_refused_by_name(beat: Job, message: str, tmp_path: Path) -> None:
+    job = pulse_job([12, 12, 1], 1e-4, 10, [[1, 1, 0], [2, 2, 0]])
+    for key, value in beat.items():
+        job["beat"][0][key] = save(tmp_path, key, value) if isinstance(value, np.ndarray) else value
+    file = write(tmp_path, "job", job)
+    assert message in adhex_json("run", file, "--out", tmp_path / "out", code=2)["error"]
+
+
+def test_steps_are_stable_up_to_the_limit(tmp_path: Path) -> None:
+    limit = 2 / (SPEED * np.sqrt(2 * 6.501587) / SPACING)
+    job = pulse_job([40, 40, 1], 0.9999 * limit, 5000, [[5, 5, 0]])
+    assert np.abs(traces(tmp_path, "stable", job)).max() < 1
+    job["time"]["dt"] = 1.0001 * limit
+    refused = adhex("run", write(tmp_path, "job", job), "--out", tmp_path / "out", code=2)
+    assert "unstable" in refused.stderr
