@@ -1,0 +1,66 @@
+"""Holds a record from load.py against every promise. Exits with 1 if one is broken."""
+
+import argparse
+import json
+import shlex
+import sys
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import Any
+
+from history import History
+from promises import PROMISES, violations
+from recorder import Call, read_record
+from undisturbed import run_undisturbed
+
+
+def expectations(
+    program: list[str], calls: list[Call], known: dict[str, Any], jobs: int = 2
+) -> Any:
+    """`known`, and the undisturbed runs of the record's other recipes."""
+    recipes = sorted({call["recipe"] for call in calls if "recipe" in call} - known.keys())
+    with ThreadPoolExecutor(jobs) as pool:
+        runs = pool.map(lambda recipe: run_undisturbed(program, recipe), recipes)
+        return known | dict(zip(recipes, runs, strict=True))
+
+
+def extent(history: History) -> dict[str, Any]:
+    """How much the record exercised, since an idle one breaks no promise."""
+    folders = [call["folder"] for call in history.honest("result") if call["folder"]]
+    summaries = {f["summary"]["id"]: f["summary"] for f in folders if f["summary"]}.values()
+    return {
+        "calls": Counter(f"{call['verb']} {call['code']}" for call in history.calls),
+        "jobs": Counter(f"{line['kind']} {line['state']}" for line in history.final),
+        "downloads": len(folders),
+        "recoveries": Counter(r["phase"] for s in summaries for r in s["recoveries"]),
+        "longest job's seconds": max((s["seconds"] for s in summaries), default=0),
+        "trespasses": sum("trespass" in call for call in history.calls),
+        "bad jobs": sum("bad" in call for call in history.calls),
+        "distance from the reference": max(e["distance"] or 0 for e in history.expected.values()),
+    }
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("record", type=Path)
+    parser.add_argument("--program", type=shlex.split, required=True, help="the adhex command")
+    parser.add_argument("--expected", type=Path, help="a file that keeps the undisturbed runs")
+    parser.add_argument("--jobs", type=int, default=2, help="undisturbed runs at a time")
+    options = parser.parse_args()
+    calls, kept = read_record(options.record), options.expected
+    known = json.loads(kept.read_text()) if kept and kept.exists() else {}
+    history = History(calls, expectations(options.program, calls, known, options.jobs))
+    if kept:
+        kept.write_text(json.dumps(history.expected))
+    broken = violations(history)
+    print(json.dumps(extent(history), indent=1, sort_keys=True))
+    for name in PROMISES:
+        print(
+            f"{name}: {'BROKEN' if name in broken else 'kept'}", *broken.get(name, []), sep="\n  "
+        )
+    return 1 if broken else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,190 @@
+"""Ways to falsify a sound record, each with the promise that must notice."""
+
+import math
+from collections.abc import Callable
+from typing import Any
+
+from history import History
+from recorder import Call
+
+Doctor = Callable[[History], None]
+DOCTORS: dict[str, tuple[str, Doctor]] = {}
+LATER = 1e12
+
+
+def breaks(promise: str) -> Callable[[Doctor], Doctor]:
+    def register(doctor: Doctor) -> Doctor:
+        DOCTORS[doctor.__name__] = (promise, doctor)
+        return doctor
+
+    return register
+
+
+def download(history: History) -> Call:
+    return next(c for c in history.honest("result") if c.get("final") and c["code"] == 0)
+
+
+def final_lines(history: History) -> Any:
+    return next(call for call in history.honest("results") if call.get("final"))["lines"]
+
+
+def add(history: History, verb: str, later: int = 0, **fields: object) -> None:
+    """Adds a call after all the true ones."""
+    times = {"began": LATER + later, "ended": LATER + later}
+    plain = {"user": "ana", "verb": verb, "arguments": ["1"], "code": 0, "lines": []}
+    history.calls.append(plain | times | {"interrupted": False} | fields)
+
+
+def add_status(history: History, later: int = 0, **said: object) -> None:
+    add(history, "status", later, lines=[history.final[0] | said])
+
+
+def add_progress(history: History, later: int, phase: str, step: int, **said: object) -> None:
+    running = {"kind": "gradient", "state": "running", "recoveries": []}
+    add_status(history, later, saved_phase=phase, saved_step=step, **running | said)
+
+
+@breaks("right_bits")
+def another_array(history: History) -> None:
+    arrays = download(history)["folder"]["arrays"]
+    arrays[min(arrays)] = "0" * 64
+
+
+@breaks("right_bits")
+def last_bit_of_the_loss(history: History) -> None:
+    summary = download(history)["folder"]["summary"]
+    summary["loss"] = math.nextafter(summary["loss"], math.inf)
+
+
+@breaks("matches_reference")
+def far_from_the_reference(history: History) -> None:
+    next(iter(history.expected.values()))["distance"] = 2e-12
+
+
+@breaks("whole_or_nothing")
+def killed_download_lacks_an_array(history: History) -> None:
+    call = download(history)
+    call["folder"]["arrays"].popitem()
+    call.update(code=-9, interrupted=True)
+
+
+@breaks("whole_or_nothing")
+def refusal_writes_a_folder(history: History) -> None:
+    download(history)["code"] = 3
+
+
+@breaks("whole_or_nothing")
+def contribution_applied_twice(history: History) -> None:
+    download(history)["folder"]["summary"]["receipt"]["applied"] += 1
+
+
+@breaks("saved_steps_hold")
+def saved_step_goes_back(history: History) -> None:
+    add_progress(history, 0, "reverse", 100)
+    add_progress(history, 1, "reverse", 200)
+
+
+@breaks("saved_steps_hold")
+def recovery_starts_afresh(history: History) -> None:
+    add_progress(history, 0, "reverse", 100)
+    afresh = {"phase": "reverse", "step": 90, "saved_step": 0}
+    add_progress(history, 1, "reverse", 0, state="done", recoveries=[afresh])
+
+
+@breaks("confirmed_is_kept")
+def confirmed_on_one_machine(history: History) -> None:
+    history.confirmed[0]["lines"][0]["saved"] = False
+
+
+@breaks("confirmed_is_kept")
+def job_forgotten(history: History) -> None:
+    add(history, "status", code=2)
+
+
+@breaks("confirmed_is_kept")
+def result_lost(history: History) -> None:
+    download(history).update(code=1, folder=None)
+
+
+@breaks("one_job_for_each_submission")
+def retry_makes_a_second_job(history: History) -> None:
+    final_lines(history).append(history.final[0] | {"id": "9999", "sequence": 9999})
+
+
+@breaks("sequences_follow_submission")
+def sequence_given_twice(history: History) -> None:
+    history.final[1]["sequence"] = history.final[0]["sequence"]
+
+
+@breaks("sequences_follow_submission")
+def later_job_goes_first(history: History) -> None:
+    for call in history.submissions:
+        if call["label"] == history.final[0]["label"]:
+            call.update(began=LATER, ended=LATER)
+
+
+@breaks("released_in_order")
+def job_overtakes(history: History) -> None:
+    job = next(job for job in history.jobs if history.ahead_of(job))
+    slow = history.ahead_of(job)[0]
+    history.calls[:] = [c for c in history.calls if c["verb"] == "submit"]
+    add_status(history, 0, id=job, released=True)
+    add_status(history, 1, id=slow, state="running", released=False)
+
+
+@breaks("listings_have_no_gaps")
+def listing_out_of_order(history: History) -> None:
+    final_lines(history).reverse()
+
+
+@breaks("listings_have_no_gaps")
+def cancelled_job_loses_its_place(history: History) -> None:
+    last = next(line for line in reversed(history.final) if history.ahead_of(line["id"]))
+    first, *rest = [line for line in history.final if line["queue"] == last["queue"]]
+    first["state"] = "cancelled"
+    add(history, "results", user=last["user"], arguments=["--queue", last["queue"]], lines=rest)
+
+
+@breaks("listings_have_no_gaps")
+def stream_repeats_a_job(history: History) -> None:
+    add(history, "follow", lines=history.final[:1] * 2)
+
+
+@breaks("queues_are_independent")
+def waits_for_another_queue(history: History) -> None:
+    other = next(line for line in history.final if line["queue"] != history.final[0]["queue"])
+    add_status(history, released=False, release_waits_for=int(other["id"]))
+
+
+@breaks("endings_are_final_and_earned")
+def ended_job_runs_again(history: History) -> None:
+    add_status(history, state="running")
+
+
+@breaks("endings_are_final_and_earned")
+def fault_refuses_a_job(history: History) -> None:
+    job = download(history)["arguments"][0]
+    history.calls[:] = [c for c in history.calls if c["verb"] == "submit"]
+    add_status(history, id=job, state="refused")
+
+
+@breaks("queues_are_private")
+def stranger_cancels(history: History) -> None:
+    add(history, "cancel", trespass=True)
+
+
+@breaks("bad_jobs_are_turned_away")
+def bad_job_taken(history: History) -> None:
+    add(history, "submit", bad=True)
+
+
+@breaks("every_job_ends")
+def job_never_released(history: History) -> None:
+    final_lines(history).remove(
+        next(line for line in history.final if line["id"] == history.confirmed[0]["lines"][0]["id"])
+    )
+
+
+@breaks("every_job_ends")
+def command_hangs(history: History) -> None:
+    add(history, "status", code=-9)

@@ -1,0 +1,192 @@
+"""Several users work on a cluster at once, and every call is recorded for check.py.
+
+Uses only the standard library, so that it runs on a bare machine. Faults must stop within
+`--seconds`. The load then waits for every job, and downloads every result once more.
+"""
+
+import argparse
+import json
+import random
+import shlex
+import shutil
+import tempfile
+import time
+from collections.abc import Iterable
+from concurrent.futures import Future, ThreadPoolExecutor
+from dataclasses import dataclass
+from pathlib import Path
+
+from catalogue import FLAWS, SIZES, draw_recipe, write_job
+from recorder import OPERATOR, Call, Client, Recorder, describe_result
+
+OPEN_JOBS_PER_USER = 6
+
+
+@dataclass(frozen=True)
+class Load:
+    recorder: Recorder
+    operator: Client
+    users: list[Client]
+    sizes: list[str]
+    scratch: Path
+    ends: float
+
+    def call(self, client: Client, verb: str, *arguments: object, **notes: object) -> Call:
+        return self.recorder.add(client.call(verb, *arguments) | notes)
+
+    def download(
+        self, client: Client, job: str, kill_after: float | None = None, **notes: object
+    ) -> Call:
+        with tempfile.TemporaryDirectory(dir=self.scratch) as parent:
+            out = Path(parent) / "result"
+            call = client.call("result", job, "--out", out, kill_after=kill_after)
+            return self.recorder.add(call | notes | {"folder": describe_result(out)})
+
+
+class Errand:
+    """One user's dealings over one job, which `label` names in the cluster's listings."""
+
+    def __init__(self, load: Load, client: Client, label: str) -> None:
+        self.load, self.client, self.label = load, client, label
+        self.chance = random.Random(label)
+        self.recipe = draw_recipe(self.chance, load.sizes)
+        self.queue = self.chance.choice([client.user] * 3 + [f"{client.user}/sweep", "shared"])
+        self.key = ["--key", label] if self.happens(0.7) else []
+        self.file = load.scratch / label / "job.toml"
+
+    def happens(self, probability: float) -> bool:
+        return self.chance.random() < probability
+
+    def run(self) -> None:
+        save_every = self.chance.choice([None, 100, 100, 250])
+        write_job(self.file.parent, self.recipe, self.label, save_every)
+        if self.happens(0.05):
+            self.submit_edited(*self.chance.choice(list(FLAWS.values())))
+        elif job := self.submit():
+            self.meddle(job)
+            self.await_result(job)
+            if self.key and self.happens(0.3):
+                self.submit_once()
+            if self.key and self.happens(0.1):
+                self.submit_edited("sigma_t = 0.1", "sigma_t = 0.11")
+        shutil.rmtree(self.file.parent)
+
+    def submit_once(self, kill_after: float | None = None) -> Call:
+        arguments = [self.file, "--queue", self.queue, *self.key]
+        call = self.client.call("submit", *arguments, kill_after=kill_after)
+        notes = {"label": self.label, "recipe": self.recipe, "queue": self.queue}
+        return self.load.recorder.add(call | notes)
+
+    def submit(self) -> str | None:
+        if self.key and self.happens(0.4):
+            self.submit_once(kill_after=self.chance.uniform(0.01, 0.2))
+        call = self.submit_once()
+        while call["code"] == 1 and self.key:
+            call = self.submit_once()
+        return call["lines"][0]["id"] if call["code"] == 0 else None
+
+    def submit_edited(self, old: str, new: str) -> None:
+        self.file.write_text(self.file.read_text().replace(old, new))
+        self.load.call(self.client, "submit", self.file, "--queue", self.queue, *self.key, bad=True)
+
+    def meddle(self, job: str) -> None:
+        if self.queue != "shared" and self.happens(0.15):
+            self.trespass(job)
+        if self.happens(0.1):
+            time.sleep(self.chance.expovariate(2))
+            self.load.call(self.client, "cancel", job)
+
+    def trespass(self, job: str) -> None:
+        other = self.chance.choice([user for user in self.load.users if user != self.client])
+        verb, *arguments = self.chance.choice(
+            [[verb, job] for verb in ("status", "cancel", "stop", "remove")]
+            + [["result", job, "--out", str(self.file.parent / "taken")]]
+            + [["results", "--queue", self.queue]]
+            + [["submit", str(self.file), "--queue", self.queue]]
+        )
+        self.load.call(other, verb, *arguments, trespass=True)
+
+    def await_result(self, job: str) -> None:
+        if self.happens(0.2):
+            self.load.download(self.client, job, kill_after=self.chance.uniform(0.02, 0.3))
+        with ThreadPoolExecutor(1) as pool:
+            download = pool.submit(self.load.download, self.client, job)
+            while not download.done():
+                self.load.call(self.client, "status", job)
+                time.sleep(self.chance.uniform(0.2, 1.5))
+        download.result()
+        if self.happens(0.3):
+            self.load.call(
+                self.client, "results", *self.chance.choice([[], ["--queue", self.queue]])
+            )
+
+
+def work(load: Load, client: Client, seed: int) -> None:
+    """Starts one user's errands, singly and in bursts."""
+    chance = random.Random(f"{seed}-{client.user}")
+    errands: list[Future[None]] = []
+    with ThreadPoolExecutor(OPEN_JOBS_PER_USER) as pool:
+        while time.monotonic() < load.ends:
+            room = OPEN_JOBS_PER_USER - sum(not errand.done() for errand in errands)
+            for _ in range(min(room, chance.choice([1, 1, 1, 1, OPEN_JOBS_PER_USER]))):
+                label = f"{client.user}-{seed}-{len(errands)}"
+                errands.append(pool.submit(Errand(load, client, label).run))
+            time.sleep(chance.uniform(0.2, 3))
+    for errand in errands:
+        errand.result()
+
+
+def follow(load: Load, lines: Iterable[str]) -> None:
+    """Records the merged list as it is streamed."""
+    for line in lines:
+        now = time.monotonic()
+        call = {"user": OPERATOR, "verb": "follow", "arguments": [], "code": 0}
+        load.recorder.add(call | {"began": 0, "ended": now, "lines": [json.loads(line)]})
+
+
+def take_stock(load: Load) -> None:
+    """With the faults over, lists every job and fetches every result."""
+    load.call(load.operator, "status", final=True)
+    listing = load.call(load.operator, "results", final=True)
+    jobs = [line["id"] for line in listing["lines"] if "id" in line]
+    with ThreadPoolExecutor(4) as pool:
+        list(pool.map(lambda job: load.download(load.operator, job, final=True), jobs))
+
+
+def run(load: Load, seed: int) -> None:
+    follower = load.operator.start("results", "--follow")
+    with ThreadPoolExecutor(len(load.users) + 1) as pool:
+        following = pool.submit(follow, load, follower.stdout or [])
+        try:
+            list(pool.map(lambda user: work(load, user, seed), load.users))
+            take_stock(load)
+        finally:
+            follower.kill()
+            follower.wait()
+        following.result()
+
+
+def main(command_line: list[str] | None = None) -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--program", type=shlex.split, required=True, help="the adhex command")
+    parser.add_argument("--cluster", type=Path, required=True, help="of a cluster without jobs")
+    parser.add_argument(
+        "--users", type=Path, nargs="+", required=True, help="two or more NAME.toml"
+    )
+    parser.add_argument("--seconds", type=float, required=True, help="how long to start new jobs")
+    parser.add_argument("--patience", type=float, default=300, help="how long to wait after that")
+    parser.add_argument("--sizes", nargs="+", choices=SIZES, default=list(SIZES))
+    parser.add_argument("--seed", type=int, required=True)
+    parser.add_argument("--record", type=Path, required=True)
+    options = parser.parse_args(command_line)
+    ends = time.monotonic() + options.seconds
+    deadline = ends + options.patience
+    operator = Client(options.program, OPERATOR, options.cluster, deadline + options.patience)
+    users = [Client(options.program, file.stem, file, deadline) for file in options.users]
+    with tempfile.TemporaryDirectory() as scratch:
+        recorder = Recorder(options.record)
+        run(Load(recorder, operator, users, options.sizes, Path(scratch), ends), options.seed)
+
+
+if __name__ == "__main__":
+    main()

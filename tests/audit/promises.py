@@ -1,0 +1,227 @@
+"""The promises, as users read them. Each yields one sentence for each violation in a history."""
+
+from collections import Counter
+from collections.abc import Callable, Iterator
+from itertools import permutations
+from typing import Any
+
+from history import ENDED, History
+from recorder import OPERATOR
+
+TOLERANCE = 1e-12
+BAD_INPUT = 2
+
+Promise = Callable[[History], Iterator[str]]
+PROMISES: dict[str, Promise] = {}
+
+
+def promise(check: Promise) -> Promise:
+    PROMISES[check.__name__] = check
+    return check
+
+
+def violations(history: History) -> dict[str, list[str]]:
+    """Those of each broken promise."""
+    found = {name: sorted(set(check(history))) for name, check in PROMISES.items()}
+    return {name: sentences for name, sentences in found.items() if sentences}
+
+
+def bits(folder: dict[str, Any] | None) -> object:
+    if not folder or not folder["summary"]:
+        return None
+    return folder["arrays"], [folder["summary"][key] for key in ("loss", "digest", "history")]
+
+
+@promise
+def right_bits(history: History) -> Iterator[str]:
+    """A result has the bits of an undisturbed run on one node."""
+    for call in history.honest("result"):
+        job = call["arguments"][0]
+        expected = history.expectation(job)
+        if call["folder"] and expected and bits(call["folder"]) != bits(expected["folder"]):
+            yield f"job {job} differs from its undisturbed run"
+
+
+@promise
+def matches_reference(history: History) -> Iterator[str]:
+    for recipe, expected in history.expected.items():
+        if (expected["distance"] or 0) > TOLERANCE:
+            yield f"{recipe} is {expected['distance']:.1e} from the reference"
+
+
+@promise
+def whole_or_nothing(history: History) -> Iterator[str]:
+    """Success leaves a whole folder, failure none, and a killed download either."""
+    for call in history.honest("result"):
+        job, folder = call["arguments"][0], call["folder"]
+        if call["code"] >= 0 and (call["code"] == 0) != bool(folder):
+            yield f"job {job}: exit code {call['code']} disagrees with what was written"
+        summary = folder and folder["summary"]
+        if folder and not (summary and len(summary["outputs"]) == len(folder["arrays"])):
+            yield f"job {job}: the folder is partial"
+        if summary and summary["receipt"]["applied"] != summary["receipt"]["expected"]:
+            yield f"job {job}: the receipt does not balance"
+
+
+def saved_position(said: dict[str, Any]) -> tuple[int, int]:
+    """Grows as an evaluation goes on."""
+    step = said["saved_step"] or 0
+    return (1, -step) if said["saved_phase"] == "reverse" else (0, step)
+
+
+@promise
+def saved_steps_hold(history: History) -> Iterator[str]:
+    """No job goes back behind a step that was shown as saved, while one disk is lost at a time.
+
+    A fit's status does not say which evaluation its saved step is of, so fits are left out.
+    """
+    for job, sightings in history.sightings.items():
+        polls = [s for s in sightings if "saved_step" in s.said and s.said["kind"] != "fit"]
+        for early, late in permutations(polls, 2):
+            if early.ended > late.began or early.said["saved_step"] is None:
+                continue
+            since = late.said["recoveries"][len(early.said["recoveries"]) :]
+            if late.said["state"] == "running":
+                went_back = saved_position(late.said) < saved_position(early.said)
+            else:
+                went_back = any(resumed_behind(recovery, early.said) for recovery in since)
+            if went_back:
+                yield f"job {job} went back behind {saved_position(early.said)}"
+
+
+def resumed_behind(recovery: dict[str, Any], said: dict[str, Any]) -> bool:
+    """A status gives a recovery's saved step without its phase, so the later reading is taken."""
+    could_be_reverse = recovery["phase"] == "reverse" and recovery["saved_step"] >= recovery["step"]
+    phase = "reverse" if could_be_reverse else "forward"
+    return saved_position(recovery | {"saved_phase": phase}) < saved_position(said)
+
+
+@promise
+def confirmed_is_kept(history: History) -> Iterator[str]:
+    """A confirmed job is saved and never unknown, and its result can be had at the end."""
+    for call in history.confirmed:
+        if not call["lines"][0]["saved"]:
+            yield f"{call['label']} was confirmed unsaved"
+    for call in history.honest("status", "result", "cancel"):
+        if call["code"] == BAD_INPUT:
+            yield f"{call['verb']} {call['arguments'][:1]} was turned away: {call['lines']}"
+    fetched = {
+        c["arguments"][0] for c in history.honest("result") if c.get("final") and c["folder"]
+    }
+    for line in history.final:
+        if line["state"] == "done" and line["id"] not in fetched:
+            yield f"job {line['id']} is done, but its result can't be had"
+
+
+@promise
+def one_job_for_each_submission(history: History) -> Iterator[str]:
+    for label, count in Counter(job["label"] for job in history.jobs.values()).items():
+        if count > 1 or label not in history.recipes:
+            yield f"{label!r} names {count} jobs"
+    for call in history.submissions:
+        if call["code"] >= BAD_INPUT:
+            yield f"{call['label']} is sound, but was turned away: {call['lines']}"
+
+
+@promise
+def sequences_follow_submission(history: History) -> Iterator[str]:
+    """Each job keeps a sequence of its own, above those that were confirmed before it was sent."""
+    answers = [call["lines"][0] | {"label": call["label"]} for call in history.confirmed]
+    names = {(a["sequence"], a["id"], a["queue"], a["label"]) for a in answers + history.final}
+    for sequence, count in Counter(name[0] for name in names).items():
+        if count > 1:
+            yield f"sequence {sequence} was given {count} times"
+    sent = {call["label"]: call["began"] for call in reversed(history.submissions)}
+    for call in history.confirmed:
+        sequence = call["lines"][0]["sequence"]
+        for job in history.jobs.values():
+            if sent.get(job["label"], 0) > call["ended"] and job["sequence"] <= sequence:
+                yield f"job {job['id']} was sent after sequence {sequence} was confirmed"
+
+
+@promise
+def released_in_order(history: History) -> Iterator[str]:
+    """Once a job is released, it and all before it in its queue stay released."""
+    for job in history.jobs:
+        times = [s.ended for s in history.sightings[job] if s.released]
+        released = min(times, default=float("inf"))
+        for other in [*history.ahead_of(job), job]:
+            if any(s.released is False and s.began > released for s in history.sightings[other]):
+                yield f"job {other} was not released after job {job} had been"
+
+
+def may_read(user: str, queue: str) -> bool:
+    return user == OPERATOR or queue.split("/")[0] in (user, "shared")
+
+
+@promise
+def listings_have_no_gaps(history: History) -> Iterator[str]:
+    """A listing is a beginning of its jobs in sequence, with the cancelled and refused ones."""
+    streamed = [line for call in history.honest("follow") for line in call["lines"]]
+    stream = {"user": OPERATOR, "arguments": ["--follow"], "lines": streamed}
+    in_sequence = sorted(history.jobs.values(), key=lambda job: job["sequence"])
+    for call in [*history.honest("results"), stream]:
+        asked = call["arguments"][1:]
+        due = [
+            job["id"]
+            for job in in_sequence
+            if may_read(call["user"], job["queue"]) and asked in ([], [job["queue"]])
+        ]
+        listed = [line["id"] for line in call["lines"] if "id" in line]
+        if listed != due[: len(listed)]:
+            yield f"{call['user']}'s listing {call['arguments']} is out of order or has a gap"
+
+
+@promise
+def queues_are_independent(history: History) -> Iterator[str]:
+    """An ended job waits only for an earlier job of its own queue that has not ended."""
+    for job in history.jobs:
+        for seen in history.sightings[job]:
+            if seen.released is False and seen.said["state"] in ENDED:
+                unended = [j for j in history.ahead_of(job) if history.known_ended(j) > seen.began]
+                if not unended or str(seen.said["release_waits_for"]) not in history.ahead_of(job):
+                    yield f"job {job} was held up by job {seen.said['release_waits_for']}"
+
+
+@promise
+def endings_are_final_and_earned(history: History) -> Iterator[str]:
+    """A job ends once. Faults never refuse or cancel it."""
+    cancelled = {call["arguments"][0] for call in history.honest("cancel")}
+    for job in history.jobs:
+        sightings = [s for s in history.sightings[job] if "state" in s.said]
+        endings = {s.said["state"] for s in sightings} & set(ENDED)
+        ended = history.known_ended(job)
+        revived = any(s.began > ended and s.said["state"] not in ENDED for s in sightings)
+        if len(endings) > 1 or revived:
+            yield f"job {job} changed its state after it had ended"
+        expected = history.expectation(job)
+        earned = {"done" if not expected or expected["folder"] else "refused"}
+        for ending in endings - earned - ({"cancelled"} if job in cancelled else set()):
+            yield f"job {job} is {ending} without cause"
+
+
+@promise
+def queues_are_private(history: History) -> Iterator[str]:
+    for call in history.calls:
+        if call.get("trespass") and call["code"] in (0, 3):
+            yield f"{call['user']} could {call['verb']} {call['arguments']}"
+
+
+@promise
+def bad_jobs_are_turned_away(history: History) -> Iterator[str]:
+    """So is another job under a used key. Exit code 1 is an outage."""
+    for call in history.calls:
+        if call.get("bad") and call["code"] not in (1, BAD_INPUT):
+            yield f"a bad job gave exit code {call['code']}: {call['arguments']}"
+
+
+@promise
+def every_job_ends(history: History) -> Iterator[str]:
+    """Once faults stop, every job is released, and no command hangs or crashes."""
+    for job in history.jobs.keys() - {line["id"] for line in history.final}:
+        yield f"job {job} was never released"
+    for call in history.calls:
+        if call["code"] < 0 and not call["interrupted"]:
+            yield f"{call['verb']} {call['arguments'][:1]} hung or crashed ({call['code']})"
+    if not history.final:
+        yield "the record has no final listing"

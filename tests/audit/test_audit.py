@@ -1,0 +1,54 @@
+"""A local cluster keeps every promise under faults, and the checker notices when one is broken."""
+
+import copy
+import os
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import load
+import pytest
+from check import expectations, extent
+from doctors import DOCTORS
+from harness import PROGRAM, lasting_cluster
+from history import History
+from local_faults import torment
+from promises import PROMISES, violations
+from recorder import read_record
+
+SEED = int(os.environ.get("ADHEX_AUDIT_SEED", "1"))
+SECONDS = float(os.environ.get("ADHEX_AUDIT_SECONDS", "25"))
+
+
+@pytest.fixture(scope="module")
+def history(tmp_path_factory: pytest.TempPathFactory) -> History:
+    folder = tmp_path_factory.mktemp("audit")
+    record = folder / "record.jsonl"
+    users = [folder / f"{name}.toml" for name in ("ana", "ben", "cy")]
+    with lasting_cluster(folder / "cluster", nodes=5) as cluster, ThreadPoolExecutor(1) as pool:
+        for file in users:
+            cluster.run("user", "add", file.stem, "--out", file)
+        faults = pool.submit(torment, cluster, SEED, time.monotonic() + SECONDS)
+        options = ["--program", PROGRAM, "--cluster", cluster.file, "--users", *users]
+        options += ["--seconds", SECONDS, "--seed", SEED, "--record", record]
+        load.main([*map(str, options), "--sizes", "tiny", "small"])
+        (folder / "faults.txt").write_text("\n".join(faults.result()))
+    calls = read_record(record)
+    return History(calls, expectations([str(PROGRAM)], calls, {}))
+
+
+def test_every_promise_is_kept_under_faults(history: History) -> None:
+    assert violations(history) == {}
+    assert extent(history)["downloads"] > 0
+
+
+def test_every_promise_has_a_doctor() -> None:
+    assert {promise for promise, _ in DOCTORS.values()} == set(PROMISES)
+
+
+@pytest.mark.parametrize("name", DOCTORS)
+def test_a_doctored_record_fails(history: History, name: str) -> None:
+    promise, doctor = DOCTORS[name]
+    doctored = copy.deepcopy(history)
+    doctor(doctored)
+    found = set(PROMISES[promise](History(doctored.calls, doctored.expected)))
+    assert found - set(PROMISES[promise](history))
