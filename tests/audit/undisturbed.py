@@ -7,9 +7,10 @@ import tempfile
 from pathlib import Path
 from typing import Any
 
-from catalogue import read_array, write_job
+from catalogue import CRAMPED, read_array, write_job
 from recorder import describe_result
 
+BAD_INPUT = 2
 REFUSED = 3
 
 
@@ -27,16 +28,21 @@ def distance(result: Path, reference: Path) -> float:
     return max(errors)
 
 
+def has_reference(recipe: str) -> bool:
+    """A fit has none, and that of the large gradient takes over ten minutes."""
+    return "-fit-" not in recipe and not recipe.startswith("large-gradient")
+
+
 def run_undisturbed(program: list[str], recipe: str) -> dict[str, Any]:
     """`folder` is None for a job that is refused, and `distance` for one without a reference."""
     with tempfile.TemporaryDirectory() as scratch:
         result, reference = Path(scratch) / "result", Path(scratch) / "reference"
         run = [*program, "run", str(write_job(Path(scratch) / "job", recipe)), "--out"]
         ran = subprocess.run([*run, str(result), "--threads=1"], capture_output=True, text=True)
-        if ran.returncode not in (0, REFUSED):
+        if ran.returncode not in ((BAD_INPUT,) if recipe == CRAMPED else (0, REFUSED)):
             raise RuntimeError(f"{recipe} can't be run: {ran.stderr}")
         expected = {"folder": describe_result(result), "distance": None}
-        if ran.returncode == 0 and "-fit-" not in recipe:
+        if ran.returncode == 0 and has_reference(recipe):
             subprocess.run([*run, str(reference), "--reference"], capture_output=True, check=True)
             return expected | {"distance": distance(result, reference)}
         return expected
