@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <random>
 
+#include "client/estimate.hpp"
 #include "client/upload.hpp"
 #include "protocol/limits.hpp"
 
@@ -46,6 +47,7 @@ Client::Client(LocalCluster& cluster, Patience patience)
 
 Accepted Client::submit(const Submission& submission, const std::string& queue,
                         const std::string& key) {
+  check_fits(submission.job(), {});
   const jobs::Submit request{key.empty() ? random_key() : key, queue, submission.job()};
   link_.refresh_view();  // It also finds a node that answers, sooner than the long call would.
   Accepted accepted{link_.call(request)};

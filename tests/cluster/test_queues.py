@@ -55,6 +55,14 @@ def test_a_result_keeps_the_notes_on_its_inputs(shared_cluster: LastingCluster, 
     assert shared_cluster.result(shared_cluster.submit(job), job.parent / "out")["notes"] == notes
 
 
+def test_a_job_that_fits_on_no_cluster_takes_no_sequence(
+    shared_cluster: LastingCluster, tmp_path: Path
+) -> None:
+    job = write_job(tmp_path, extra="[resources]\nmemory_per_node = 1000")
+    assert "can't fit" in shared_cluster.run("submit", job, "--queue", "/unfit", code=2).stderr
+    assert "/unfit" not in shared_cluster.run("status").stdout
+
+
 def test_one_key_makes_one_job(shared_cluster: LastingCluster, job: Path) -> None:
     first = shared_cluster.submit(job, "--key", "monday")
     assert shared_cluster.submit(job, "--key", "monday") == first
