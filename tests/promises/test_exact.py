@@ -68,6 +68,8 @@ def test_one_digest_for_any_nodes_threads_vectors_and_memory(
     job = write("ample")
     first = run(job, 1, 1)
     assert first["beats"][0]["late"] > 0
+    sweep = first["job"]["simulated_cells"] * first["job"]["steps"]
+    assert first["effort"]["cell_steps"] <= 3 * sweep, "it recomputed twice with memory to spare"
     least = adhex_json("check", job)["least_memory"]
     tight = run(write("tight", f"memory_per_node = {least * 11 // 10}"), 1, 3)
     assert tight["effort"]["cell_steps"] > 1.2 * first["effort"]["cell_steps"]
