@@ -10,6 +10,8 @@ namespace {
 
 /// A move waits this long for a save, or half as long as the work that it would throw away took.
 constexpr Duration yield_patience = std::chrono::seconds(10);
+/// Long enough for a restart or a short cut in the network.
+constexpr Duration least_wait_for_holders = std::chrono::seconds(30);
 
 }  // namespace
 
@@ -139,12 +141,20 @@ void Driver::watch() {
       {fmt::format("{} heard nothing from {}", first.witness, first.suspect), report_.silences});
 }
 
+/// Machines that hold a saved step usually come back. Waiting for as long as it would take to do
+/// the evaluation's work again at most doubles the cost if they don't.
+double Driver::seconds_to_wait_for_holders() const {
+  const double evaluation = assignment_.seconds_so_far / (position().evaluation + 1);
+  return std::max(evaluation, seconds(least_wait_for_holders));
+}
+
 void Driver::handle(const Fault& fault) {
   if (fault.kind == Fault::Kind::refused) refuse("{}", fault.message);
   if (fault.kind == Fault::Kind::unsound) throw halo::Unsound(fault.message);
   if (!missing_since_) missing_since_ = host_.now();
-  if (recording_ || host_.now() - *missing_since_ < assignment_.silence) return;
   const bool lost = fault.kind == Fault::Kind::lost;
+  const double patience = lost ? seconds(assignment_.silence) : seconds_to_wait_for_holders();
+  if (recording_ || seconds(host_.now() - *missing_since_) < patience) return;
   if (fault.item.empty() && lost) refuse("{}; submit the job again", fault.message);
   if (fault.item.empty() || (!lost && work_->saves.is_precious(fault.item))) return;
   record(work_->saves.fallback(fault.item), [this, cause = fault.message] { end_epoch({cause}); });

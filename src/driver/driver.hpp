@@ -39,6 +39,7 @@ class Driver {
   void finish();
   void dismiss();
   void watch();
+  double seconds_to_wait_for_holders() const;
   void handle(const Fault& fault);
   void pace_saves();
   void record(Progress progress, const Callback& then);

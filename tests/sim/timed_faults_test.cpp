@@ -107,6 +107,29 @@ TEST(TimedFaults, ALinkIsCutOneWayForGood) {
   }
 }
 
+/// Some pairs hold both copies of a piece.
+TEST(TimedFaults, TwoMachinesThatAreAwayForTwentySecondsCostNoSavedStep) {
+  for (int first = 0; first < machines; ++first) {
+    for (int second = 0; second < first; ++second) {
+      SCOPED_TRACE(fmt::format("n{} and n{}", first, second));
+      Scene scene(1);
+      scene.run_to(Pass::reverse, 8);
+      for (const int node : {first, second}) scene.cluster.cut_power(scene.cluster.nodes()[node]);
+      scene.world.run_for(20s);
+      for (const int node : {first, second}) scene.cluster.start(scene.cluster.nodes()[node]);
+      scene.expect_undisturbed_result();
+    }
+  }
+}
+
+TEST(TimedFaults, WhenBothHoldersStayAwayTheJobFallsBack) {
+  Scene scene(1);
+  scene.run_to(Pass::reverse, 8);
+  for (const char* name : {"n3", "n4"}) scene.cluster.cut_power(scene.node(name));
+  EXPECT_TRUE(scene.finish() == Scene(0).finish());
+  EXPECT_GT(scene.audit.fallbacks(), 0U);
+}
+
 /// From the result's first file until its client has it, the same run is struck ever later.
 TEST(TimedFaults, TheDriverOrTheLeaderLosesPowerAtEachInstantOfTheRelease) {
   for (const bool leader : {false, true}) {
