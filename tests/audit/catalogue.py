@@ -30,16 +30,16 @@ FLAWS = {
     "unstable": ("dt = 0.025", "dt = 5.0"),
     "negative": ("sigma_t = 0.1", "sigma_t = -0.1"),
     "missing file": ("sigma_l.npy", "absent.npy"),
+    "no memory": ("[resources]", "[resources]\nmemory_per_node = 1000"),
 }
 
-# Jobs that are taken and then refused: one's numbers overflow, and the other can't fit in memory.
+# Valid input whose numbers overflow, so that the job is taken and then refused.
 OVERFLOW = "tiny-overflow-0"
-CRAMPED = "tiny-cramped-0"
 
 
 def draw_recipe(chance: random.Random, sizes: list[str]) -> str:
     if chance.random() < 0.04:
-        return chance.choice([OVERFLOW, CRAMPED])
+        return OVERFLOW
     [size] = chance.choices(sizes, [SIZES[name].weight for name in sizes])
     kind = chance.choice(["forward", "gradient", "gradient", "fit"])
     if (size, kind) == ("large", "fit"):
@@ -74,7 +74,7 @@ def write_job(folder: Path, recipe: str, label: str = "", save_every: int | None
     folder.mkdir(parents=True)
     write_inputs(folder, recipe, size.shape)
     path = folder / "job.toml"
-    path.write_text(f"""kind = "{"gradient" if recipe in (OVERFLOW, CRAMPED) else kind}"
+    path.write_text(f"""kind = "{"gradient" if recipe == OVERFLOW else kind}"
 name = "{label}"
 [grid]
 shape = {list(size.shape)}
@@ -100,7 +100,6 @@ parameters = ["sigma_l", "sigma_t"]
 bounds = {{ sigma_l = [0.02, 0.6], sigma_t = [0.005, 0.35] }}
 iterations = 3
 [resources]
-{"memory_per_node = 1000" if recipe == CRAMPED else ""}
 {"" if save_every is None else f"save_every = {save_every}"}
 """)
     return path

@@ -7,10 +7,9 @@ import tempfile
 from pathlib import Path
 from typing import Any
 
-from catalogue import CRAMPED, read_array, write_job
+from catalogue import read_array, write_job
 from recorder import describe_result
 
-BAD_INPUT = 2
 REFUSED = 3
 
 
@@ -39,7 +38,7 @@ def run_undisturbed(program: list[str], recipe: str) -> dict[str, Any]:
         result, reference = Path(scratch) / "result", Path(scratch) / "reference"
         run = [*program, "run", str(write_job(Path(scratch) / "job", recipe)), "--out"]
         ran = subprocess.run([*run, str(result), "--threads=1"], capture_output=True, text=True)
-        if ran.returncode not in ((BAD_INPUT,) if recipe == CRAMPED else (0, REFUSED)):
+        if ran.returncode not in (0, REFUSED):
             raise RuntimeError(f"{recipe} can't be run: {ran.stderr}")
         expected = {"folder": describe_result(result), "distance": None}
         if ran.returncode == 0 and has_reference(recipe):
