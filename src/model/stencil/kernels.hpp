@@ -150,6 +150,7 @@ struct Compiled {
 
   ADHEX_INLINE static void retreat_vector(const Stretch& stretch, std::ptrdiff_t i) {
     const double* inputs = tape_at(stretch, i);
+    fetch_lines(stretch, i);
     const auto input_at = [&](auto n) {
       if constexpr (n >= first_parameter) return read(stretch.parameters[n - first_parameter], i);
       return n < taped_inputs ? load(inputs + n * group) : Lanes{};
@@ -160,6 +161,8 @@ struct Compiled {
     const double* slopes = inputs + taped_inputs * group;
     for_each_taped(stretch.wanted, [&](auto p, auto s) {
       double* sum = stretch.gradients[p] + i;
+      fetch_ahead(sum);
+      fetch_ahead(slopes);
       const Lanes slope = if_live(stretch, i, load(std::exchange(slopes, slopes + group)));
       store(sum, fused(adjoint[s], slope, load(sum)));
     });
@@ -174,12 +177,10 @@ struct Compiled {
     for (std::ptrdiff_t i = 0; i < stretch.count; i += lane_count) retreat_vector(stretch, i);
   }
 
-  [[gnu::flatten]] static void gather(const Stretch& given,
-                                      std::span<const double* const> upcoming) {
+  [[gnu::flatten]] static void gather(const Stretch& given) {
     const Stretch stretch = given;
     double* into = stretch.states[0];
     for_each_sum(stretch.stencil, stretch.count, [&](std::ptrdiff_t i, Lanes sum) {
-      for (const double* array : upcoming) prefetch(array + i, 0);
       store(into + i, if_live(stretch, i, load(into + i) + sum));
     });
   }

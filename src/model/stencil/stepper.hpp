@@ -58,7 +58,6 @@ class StencilStepper final : public Stepper {
   // In stepper_reverse.cpp.
   void retreat_tile(std::size_t slot, int left, Interval tile);
   void retreat_cells(std::size_t slot, int left, std::ptrdiff_t plane, Interval tile);
-  void list_upcoming(std::size_t slot, int left, std::ptrdiff_t plane, Interval tile);
   void gather_cells(int left, std::ptrdiff_t plane, Interval tile);
   double* window(std::ptrdiff_t plane);
 
@@ -82,7 +81,6 @@ class StencilStepper final : public Stepper {
   std::array<Arrays, 3> arrays_;
   Pages tape_;
   std::vector<double*> gradients_at_;
-  std::vector<const double*> upcoming_;
   Pages windows_;
   Pages seams_;
 };

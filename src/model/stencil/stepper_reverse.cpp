@@ -44,25 +44,6 @@ void StencilStepper::retreat_cells(std::size_t slot, int left, std::ptrdiff_t pl
   kernels_.retreat(stretch);
 }
 
-/// What retreat_cells() will read from memory.
-void StencilStepper::list_upcoming(std::size_t slot, int left, std::ptrdiff_t plane,
-                                   Interval tile) {
-  const auto [planes, whole] = layout_.extent(left);
-  const Interval line = tile.within(whole);
-  upcoming_.clear();
-  if (!planes.contains(plane) || line.size() == 0) return;
-  Arrays& adjoint = of(Vector::adjoint);
-  for (const auto* arrays : {&adjoint.fields, &adjoint.parameters, &of(Vector::state).parameters}) {
-    for (const Pages& array : *arrays) {
-      if (array.size() > group)
-        upcoming_.push_back(array.data() + layout_.offset(plane, line.begin));
-    }
-  }
-  for (std::ptrdiff_t part = 0; part < tape_lines_; ++part) {
-    upcoming_.push_back(tape_at(slot, left, plane, line.begin) + part * line.size());
-  }
-}
-
 void StencilStepper::gather_cells(int left, std::ptrdiff_t plane, Interval tile) {
   const auto [planes, whole] = layout_.extent(left + 1);
   const Interval line = whole.within({tile.begin - layout_.reach(), tile.end - layout_.reach()});
@@ -72,7 +53,7 @@ void StencilStepper::gather_cells(int left, std::ptrdiff_t plane, Interval tile)
     return window(plane - layout_.planes_apart(tap.offset)) + (line.begin - tile.begin) -
            layout_.places_apart(tap.offset);
   });
-  kernels_.gather(stretch, upcoming_);
+  kernels_.gather(stretch);
 }
 
 void StencilStepper::retreat_tile(std::size_t slot, int left, Interval tile) {
@@ -90,7 +71,6 @@ void StencilStepper::retreat_tile(std::size_t slot, int left, Interval tile) {
     if (tile.end < whole.end + layout_.reach()) {
       std::copy_n(window(plane) + tile.size() - length, length, seam);
     }
-    list_upcoming(slot, left, plane + 1, tile);
     gather_cells(left, plane - trail, tile);
   }
 }

@@ -55,9 +55,8 @@ struct Kernels {
   void (*advance_tangent)(const Stretch& stretch, const Change& change);
   /// The transpose of advance() but for the stencil, which then needs gather().
   void (*retreat)(const Stretch& stretch);
-  /// Adds the stencil to the first state. It works in the cache, so meanwhile it fetches as many
-  /// values of each `upcoming` array.
-  void (*gather)(const Stretch& stretch, std::span<const double* const> upcoming);
+  /// Adds the stencil to the first state.
+  void (*gather)(const Stretch& stretch);
   std::ptrdiff_t (*tape_lines)(std::uint64_t wanted);
 };
 
