@@ -25,18 +25,16 @@ Layout::Layout(const Grid& grid, const Box& owned, int radius, int round_steps)
   plane_ = round_up(padded.extent(axes_[1]) * row_, group) + 2 * reach_;
   plane_reach_ = radius_along(0);
   planes_ = padded.extent(axes_[0]) + 2 * plane_reach_;
+  const std::ptrdiff_t swept = plane_ + (round_steps - 2) * reach_;
+  const std::ptrdiff_t wanted = std::max(tile_cells / round_steps, 4 * reach_);
+  const std::ptrdiff_t tiles = std::max<std::ptrdiff_t>(swept / wanted, 1);
+  tile_ = round_up((swept + tiles - 1) / tiles, group);
+  for (const Box& box : boxes_) extents_.push_back(extent_of(box));
 }
 
-std::ptrdiff_t Layout::tile() const {
-  const std::ptrdiff_t whole = plane_ - reach_;
-  const std::ptrdiff_t tiles =
-      std::max<std::ptrdiff_t>(whole / std::max(tile_cells, 4 * reach_), 1);
-  return round_up((whole + tiles - 1) / tiles, group);
-}
-
-Extent Layout::extent(int left) const {
-  const std::ptrdiff_t first = offset(box(left).lo);
-  const std::ptrdiff_t last = offset(box(left).hi - Index{1, 1, 1});
+Extent Layout::extent_of(const Box& box) const {
+  const std::ptrdiff_t first = offset(box.lo);
+  const std::ptrdiff_t last = offset(box.hi - Index{1, 1, 1});
   return {{plane_of(first), plane_of(last) + 1},
           {first % plane_ / group * group, round_up(last % plane_ + 1, group)}};
 }

@@ -17,6 +17,7 @@ struct Interval {
 
   std::ptrdiff_t size() const { return std::max<std::ptrdiff_t>(end - begin, 0); }
   bool contains(std::ptrdiff_t i) const { return begin <= i && i < end; }
+  Interval shifted(std::ptrdiff_t by) const { return {begin + by, end + by}; }
   Interval within(Interval other) const {
     return {std::max(begin, other.begin), std::min(end, other.end)};
   }
@@ -54,11 +55,27 @@ class Layout {
   std::ptrdiff_t reach() const { return reach_; }
 
   /// How much of each plane is swept at a time, so that the planes which taps read stay in cache.
-  std::ptrdiff_t tile() const;
+  std::ptrdiff_t tile() const { return tile_; }
+
+  /// Calls visit(stage, plane, tile) for all tiles of all planes, for each of a round's steps. Each
+  /// stage trails the last by a stencil's reach, across the planes and within them. So it finds
+  /// what it reads complete and still in the cache, and overwrites nothing that the last needs.
+  void sweep(int stages, const auto& visit) const {
+    const Interval whole = extent(stages).line;
+    for (auto first = whole.begin; first < whole.end + stages * reach_; first += tile_) {
+      for (std::ptrdiff_t front = 0; front < planes_ + stages * plane_reach_; ++front) {
+        for (int stage = 0; stage < stages; ++stage) {
+          const std::ptrdiff_t plane = front - stage * plane_reach_;
+          if (plane < 0 || plane >= planes_) continue;
+          visit(stage, plane, Interval{first, first + tile_}.shifted(-stage * reach_));
+        }
+      }
+    }
+  }
 
   /// The cells whose first state is known when `left` steps of a round remain.
   const Box& box(int left) const { return boxes_[left]; }
-  Extent extent(int left) const;
+  const Extent& extent(int left) const { return extents_[left]; }
 
   /// A bit for each simulated cell of box(left).
   std::vector<std::uint8_t> live(const Cells& cells, int left) const;
@@ -69,6 +86,8 @@ class Layout {
   }
 
  private:
+  Extent extent_of(const Box& box) const;
+
   Index axes_;
   std::vector<Box> boxes_;
   Index corner_;
@@ -77,6 +96,8 @@ class Layout {
   std::ptrdiff_t plane_;
   std::ptrdiff_t plane_reach_;
   std::ptrdiff_t planes_;
+  std::ptrdiff_t tile_;
+  std::vector<Extent> extents_;
 };
 
 }  // namespace adhex::model::stencil

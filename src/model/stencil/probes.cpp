@@ -1,11 +1,15 @@
 #include "model/stencil/probes.hpp"
 
+#include <numeric>
+
 #include "model/readout.hpp"
 
 namespace adhex::model::stencil {
 
 Sources::Sources(const Problem& problem, const Cells& cells, const Layout& layout)
-    : problem_(problem), cells_(cells), layout_(layout), sums_(layout.size()) {}
+    : problem_(problem), cells_(cells), layout_(layout), stages_(problem.round_steps) {
+  for (Stage& stage : stages_) stage.sums = Pages(layout.size());
+}
 
 Sources::Cover Sources::cover(const Stimulus& stimulus, const Fields& padded) const {
   Cover cover;
@@ -29,17 +33,21 @@ void Sources::locate(const Fields& padded) {
   }
 }
 
-void Sources::set_step(int beat, int step) {
-  for (const Cover* cover : std::exchange(applied_, {})) {
-    for (const std::ptrdiff_t offset : *cover) sums_.data()[offset] = 0;
+void Sources::set_round(int beat, Round round) {
+  for (int i = 0; i < round.steps; ++i) set_step(beat, round.first_step + i, stages_[i]);
+}
+
+void Sources::set_step(int beat, int step, Stage& stage) const {
+  for (const Cover* cover : std::exchange(stage.applied, {})) {
+    for (const std::ptrdiff_t offset : *cover) stage.sums.data()[offset] = 0;
   }
-  is_on_.assign(layout_.planes(), false);
+  stage.is_on.assign(layout_.planes(), false);
   for (const Stimulus& stimulus : problem_.beats[beat].stimuli) {
     const double amplitude = stimulus.amplitude_at(step);
     if (amplitude == 0) continue;
-    for (const std::ptrdiff_t offset : *applied_.emplace_back(&covers_.at(&stimulus))) {
-      sums_.data()[offset] += amplitude;
-      is_on_[layout_.plane_of(offset)] = true;
+    for (const std::ptrdiff_t offset : *stage.applied.emplace_back(&covers_.at(&stimulus))) {
+      stage.sums.data()[offset] += amplitude;
+      stage.is_on[layout_.plane_of(offset)] = true;
     }
   }
 }
@@ -50,26 +58,40 @@ Receivers::Receivers(const Beat& beat, const Cells& cells, const Layout& layout)
     if (!cells.element_active(receiver.element)) {
       bad_input("receiver {} lies in no active element", number + 1);
     }
-    auto* corner = receivers_.emplace_back().data();
+    const auto place = static_cast<std::uint32_t>(corners_.size() / 8);
     for (const auto& [cell, share] : shares_of(cells.grid(), receiver.element, receiver.fraction)) {
-      *corner++ = {layout.offset(cell), share};
+      corners_.push_back({layout.offset(cell), place, share, corners_.size()});
+    }
+  }
+  std::ranges::stable_sort(corners_, {}, &Corner::offset);
+}
+
+std::span<const Receivers::Corner> Receivers::corners_in(Interval offsets) const {
+  return {std::ranges::lower_bound(corners_, offsets.begin, {}, &Corner::offset),
+          std::ranges::lower_bound(corners_, offsets.end, {}, &Corner::offset)};
+}
+
+void Receivers::note(int stage, const double* field, Interval offsets, Values& noted) const {
+  noted.resize(std::max(noted.size(), (stage + 1) * corners_.size()));
+  for (const Corner& corner : corners_in(offsets)) {
+    noted[stage * corners_.size() + corner.number] = corner.share * field[corner.offset];
+  }
+}
+
+void Receivers::read(Round round, const Values& noted, std::vector<Sample>& samples) const {
+  const double* terms = noted.data();
+  for (int step = round.first_step; step < round.first_step + round.steps; ++step) {
+    for (std::uint32_t place = 0; place < corners_.size() / 8; ++place, terms += 8) {
+      samples.push_back({place, step, std::accumulate(terms, terms + 8, 0.0), 0});
     }
   }
 }
 
-void Receivers::read(const double* field, int step, std::vector<Sample>& samples) const {
-  for (std::uint32_t place = 0; place < receivers_.size(); ++place) {
-    double value = 0;
-    for (const Corner& corner : receivers_[place]) value += corner.share * field[corner.offset];
-    samples.push_back({place, step, value, 0});
-  }
-}
-
-void Receivers::add(std::span<const Sample> seeds, int step, double* adjoint) const {
-  for (const Sample& seed : std::ranges::equal_range(seeds, step, {}, &Sample::step)) {
-    for (const Corner& corner : receivers_[seed.cell]) {
-      adjoint[corner.offset] += corner.share * seed.before;
-    }
+void Receivers::add(int stage, std::span<const Sample> seeds, Interval offsets,
+                    double* adjoint) const {
+  for (const Corner& corner : corners_in(offsets)) {
+    adjoint[corner.offset] +=
+        corner.share * seeds[stage * corners_.size() / 8 + corner.receiver].before;
   }
 }
 

@@ -61,9 +61,10 @@ StepperMemory StencilStepper::memory(const EquationInfo& info, const Kernels& ke
   const std::uint64_t tape =
       tape_starts(layout, problem.round_steps, kernels.tape_lines(wanted_parameters(problem)))
           .back();
-  // Beside the states: the next value of the first, the sources, and the bits.
-  return {.forward = array * (states + fields + 2) + array * (problem.round_steps + 1) / 64,
-          .reverse = array * (states + wanted + 2),
+  // Beside the states: the next value of the first, and each step's sources and bits.
+  return {.forward = array * (states + fields + 1 + problem.round_steps) +
+                     array * (problem.round_steps + 1) / 64,
+          .reverse = array * (states + wanted + 2 * problem.round_steps),
           .tangent = array * (states + wanted + 1),
           .taped_round = std::max<std::uint64_t>(tape, 1) * sizeof(double),
           .accumulators = block.padded * wanted * sizeof(double)};
@@ -129,9 +130,10 @@ double* StencilStepper::tape_at(std::size_t slot, int left, std::ptrdiff_t plane
   return tape_.data() + slot * tape_starts_.back() + tape_starts_[left] + cell * tape_lines_;
 }
 
-void StencilStepper::aim(Arrays& arrays, std::ptrdiff_t offset) const {
+void StencilStepper::aim(Arrays& arrays, int stage, std::ptrdiff_t offset) const {
   std::ranges::transform(arrays.fields, arrays.fields_at.begin(),
                          [&](Pages& field) { return field.data() + offset; });
+  arrays.fields_at[0] = arrays.first(stage) + offset;
   std::ranges::transform(distances_, arrays.taps_at.begin(),
                          [&](std::ptrdiff_t distance) { return arrays.fields_at[0] + distance; });
   std::ranges::transform(arrays.parameters, arrays.parameters_at.begin(), [&](const Pages& line) {
@@ -139,10 +141,11 @@ void StencilStepper::aim(Arrays& arrays, std::ptrdiff_t offset) const {
   });
 }
 
-Stretch StencilStepper::stretch_at(Vector vector, int left, std::ptrdiff_t plane, Interval line) {
+Stretch StencilStepper::stretch_at(Vector vector, int stage, int left, std::ptrdiff_t plane,
+                                   Interval line) {
   const std::ptrdiff_t offset = layout_.offset(plane, line.begin);
-  aim(of(Vector::state), offset);
-  if (vector != Vector::state) aim(of(vector), offset);
+  aim(of(Vector::state), stage, offset);
+  if (vector != Vector::state) aim(of(vector), stage, offset);
   return {.count = line.size(),
           .live = &live_[left][offset / 8],
           .dt = problem_.dt,
@@ -154,51 +157,54 @@ Stretch StencilStepper::stretch_at(Vector vector, int left, std::ptrdiff_t plane
           .wanted = wanted_};
 }
 
-void StencilStepper::step(int number, int left, std::optional<std::size_t> tape_slot,
-                          bool with_tangent) {
-  sources_.set_step(beat_, number);
-  Arrays& state = of(Vector::state);
+void StencilStepper::advance_tangent_cells(const Stretch& stretch, int stage,
+                                           std::ptrdiff_t offset) {
   Arrays& tangent = of(Vector::tangent);
-  const auto [planes, whole] = layout_.extent(left);
-  for (std::ptrdiff_t first = whole.begin; first < whole.end; first += layout_.tile()) {
-    const Interval line = whole.within({first, first + layout_.tile()});
-    for (std::ptrdiff_t plane = planes.begin; plane < planes.end; ++plane) {
-      const std::ptrdiff_t offset = layout_.offset(plane, first);
-      Stretch stretch = stretch_at(Vector::state, left, plane, line);
-      stretch.next = state.next.data() + offset;
-      if (const double* sums = sources_.sums(plane)) stretch.source = {sums + offset, -1};
-      if (tape_slot) stretch.tape = tape_at(*tape_slot, left, plane, first);
-      if (with_tangent) {
-        aim(tangent, offset);
-        kernels_.advance_tangent(stretch, {{tangent.taps_at.data(), weights_.data(), taps_.size()},
-                                           tangent.parameters_at.data(),
-                                           tangent.fields_at.data(),
-                                           tangent.next.data() + offset});
-      }
-      kernels_.advance(stretch);
-    }
+  aim(tangent, stage, offset);
+  kernels_.advance_tangent(stretch, {{tangent.taps_at.data(), weights_.data(), taps_.size()},
+                                     tangent.parameters_at.data(),
+                                     tangent.fields_at.data(),
+                                     tangent.first(stage + 1) + offset});
+}
+
+void StencilStepper::take_round(Round round, std::optional<std::size_t> tape_slot,
+                                std::span<const Vector> vectors) {
+  const auto note = [&](int stage, Interval offsets) {
+    for (const Vector v : vectors) receivers_.note(stage, of(v).first(stage), offsets, of(v).noted);
+  };
+  sources_.set_round(beat_, round);
+  note(0, {0, layout_.offset(layout_.planes(), 0)});
+  layout_.sweep(round.steps, [&](int stage, std::ptrdiff_t plane, Interval tile) {
+    const int left = round.steps - 1 - stage;
+    const Interval line = tile.within(layout_.extent(left).line);
+    if (!layout_.extent(left).planes.contains(plane) || line.size() == 0) return;
+    const std::ptrdiff_t offset = layout_.offset(plane, line.begin);
+    Stretch stretch = stretch_at(Vector::state, stage, left, plane, line);
+    stretch.next = of(Vector::state).first(stage + 1) + offset;
+    if (const double* sums = sources_.sums(stage, plane)) stretch.source = {sums + offset, -1};
+    if (tape_slot) stretch.tape = tape_at(*tape_slot, left, plane, line.begin);
+    if (vectors.back() == Vector::tangent) advance_tangent_cells(stretch, stage, offset);
+    kernels_.advance(stretch);
+    if (left > 0) note(stage + 1, {offset, offset + line.size()});
+  });
+  for (const Vector vector : vectors) {
+    if (round.steps % 2 == 1) std::swap(of(vector).fields[0], of(vector).next);
   }
-  std::swap(state.fields[0], state.next);
-  if (with_tangent) std::swap(tangent.fields[0], tangent.next);
 }
 
 void StencilStepper::advance(Round round, std::optional<std::size_t> tape_slot,
                              std::vector<Sample>* samples) {
-  for (int left = round.steps - 1, number = round.first_step; left >= 0; --left, ++number) {
-    if (samples != nullptr) receivers_.read(values(Vector::state, 0), number, *samples);
-    step(number, left, tape_slot, false);
-  }
+  take_round(round, tape_slot, std::array{Vector::state});
+  if (samples != nullptr) receivers_.read(round, of(Vector::state).noted, *samples);
   // The tape is written past the cache, and another thread may be the one to read it.
   if (tape_slot) _mm_sfence();
 }
 
 void StencilStepper::advance_tangent(Round round, std::vector<Sample>& samples,
                                      std::vector<Sample>& tangents) {
-  for (int left = round.steps - 1, number = round.first_step; left >= 0; --left, ++number) {
-    receivers_.read(values(Vector::state, 0), number, samples);
-    receivers_.read(values(Vector::tangent, 0), number, tangents);
-    step(number, left, std::nullopt, true);
-  }
+  take_round(round, std::nullopt, std::array{Vector::state, Vector::tangent});
+  receivers_.read(round, of(Vector::state).noted, samples);
+  receivers_.read(round, of(Vector::tangent).noted, tangents);
 }
 
 }  // namespace adhex::model::stencil

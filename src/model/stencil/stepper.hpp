@@ -44,22 +44,29 @@ class StencilStepper final : public Stepper {
     std::vector<double*> fields_at;
     std::vector<Line> parameters_at;
     std::vector<const double*> taps_at;
+    Values noted;  ///< By the receivers.
+
+    /// The first field before a step of the round. It and `next` take turns.
+    double* first(int stage) { return (stage % 2 == 0 ? fields[0] : next).data(); }
   };
 
   Arrays& of(Vector vector) { return arrays_[static_cast<int>(vector)]; }
   void clear(Vector vector);
   Pages lay_out(const Values& padded) const;
   /// Points the arrays' `_at` members to this offset.
-  void aim(Arrays& arrays, std::ptrdiff_t offset) const;
-  Stretch stretch_at(Vector vector, int left, std::ptrdiff_t plane, Interval line);
+  void aim(Arrays& arrays, int stage, std::ptrdiff_t offset) const;
+  Stretch stretch_at(Vector vector, int stage, int left, std::ptrdiff_t plane, Interval line);
   double* tape_at(std::size_t slot, int left, std::ptrdiff_t plane, std::ptrdiff_t place);
-  void step(int number, int left, std::optional<std::size_t> tape_slot, bool with_tangent);
+  /// Takes the state, and the tangent if it is among `vectors`, through a round.
+  void take_round(Round round, std::optional<std::size_t> tape_slot,
+                  std::span<const Vector> vectors);
+  void advance_tangent_cells(const Stretch& stretch, int stage, std::ptrdiff_t offset);
 
   // In stepper_reverse.cpp.
-  void retreat_tile(std::size_t slot, int left, Interval tile);
   void retreat_cells(std::size_t slot, int left, std::ptrdiff_t plane, Interval tile);
-  void gather_cells(int left, std::ptrdiff_t plane, Interval tile);
-  double* window(std::ptrdiff_t plane);
+  /// Returns the offsets whose adjoint it has completed.
+  Interval gather_cells(int left, std::ptrdiff_t plane, Interval tile);
+  double* window(int left, std::ptrdiff_t plane);
 
   const EquationInfo& info_;
   const Kernels& kernels_;

@@ -14,26 +14,28 @@ void StencilStepper::start_adjoint() {
   }
   gradients_at_.resize(sums.size());
   if (windows_.size() > 0) return;
-  windows_ = Pages((2 * layout_.plane_reach() + 1) * (2 * layout_.reach() + layout_.tile()));
-  seams_ = Pages(layout_.planes() * 2 * layout_.reach());
+  windows_ = Pages(problem_.round_steps * (2 * layout_.plane_reach() + 1) *
+                   (2 * layout_.reach() + layout_.tile()));
+  seams_ = Pages(problem_.round_steps * layout_.planes() * 2 * layout_.reach());
 }
 
 /// The plane's values from the start of the tile on. Two reaches of the last tile's lie before.
-double* StencilStepper::window(std::ptrdiff_t plane) {
+double* StencilStepper::window(int left, std::ptrdiff_t plane) {
+  const std::ptrdiff_t ring = 2 * layout_.plane_reach() + 1;
   const std::ptrdiff_t seam = 2 * layout_.reach();
-  return windows_.data() + plane % (2 * layout_.plane_reach() + 1) * (seam + layout_.tile()) + seam;
+  return windows_.data() + (left * ring + plane % ring) * (seam + layout_.tile()) + seam;
 }
 
 void StencilStepper::retreat_cells(std::size_t slot, int left, std::ptrdiff_t plane,
                                    Interval tile) {
   const auto [planes, whole] = layout_.extent(left);
   const Interval line = tile.within(whole);
-  double* values = window(plane);
+  double* values = window(left, plane);
   if (!planes.contains(plane) || line.size() == 0) {
     std::fill_n(values, tile.size(), 0);
     return;
   }
-  Stretch stretch = stretch_at(Vector::adjoint, left, plane, line);
+  Stretch stretch = stretch_at(Vector::adjoint, 0, left, plane, line);
   stretch.next = std::fill_n(values, line.begin - tile.begin, 0);
   std::fill_n(stretch.next + line.size(), tile.end - line.end, 0);
   stretch.tape = tape_at(slot, left, plane, line.begin);
@@ -44,45 +46,32 @@ void StencilStepper::retreat_cells(std::size_t slot, int left, std::ptrdiff_t pl
   kernels_.retreat(stretch);
 }
 
-void StencilStepper::gather_cells(int left, std::ptrdiff_t plane, Interval tile) {
+Interval StencilStepper::gather_cells(int left, std::ptrdiff_t plane, Interval tile) {
   const auto [planes, whole] = layout_.extent(left + 1);
-  const Interval line = whole.within({tile.begin - layout_.reach(), tile.end - layout_.reach()});
-  if (!planes.contains(plane) || line.size() == 0) return;
-  const Stretch stretch = stretch_at(Vector::adjoint, left + 1, plane, line);
+  const Interval line = whole.within(tile.shifted(-layout_.reach()));
+  if (!planes.contains(plane) || line.size() == 0) return {};
+  const Stretch stretch = stretch_at(Vector::adjoint, 0, left + 1, plane, line);
   std::ranges::transform(taps_, of(Vector::adjoint).taps_at.begin(), [&](const Tap& tap) {
-    return window(plane - layout_.planes_apart(tap.offset)) + (line.begin - tile.begin) -
+    return window(left, plane - layout_.planes_apart(tap.offset)) + (line.begin - tile.begin) -
            layout_.places_apart(tap.offset);
   });
   kernels_.gather(stretch);
-}
-
-void StencilStepper::retreat_tile(std::size_t slot, int left, Interval tile) {
-  const auto [planes, whole] = layout_.extent(left + 1);
-  const std::ptrdiff_t trail = layout_.plane_reach();
-  const std::ptrdiff_t length = 2 * layout_.reach();
-  for (std::ptrdiff_t plane = planes.begin - trail; plane < planes.end + trail; ++plane) {
-    double* seam = seams_.data() + plane * length;
-    if (tile.begin == whole.begin) {
-      std::fill_n(window(plane) - length, length, 0);
-    } else {
-      std::copy_n(seam, length, window(plane) - length);
-    }
-    retreat_cells(slot, left, plane, tile);
-    if (tile.end < whole.end + layout_.reach()) {
-      std::copy_n(window(plane) + tile.size() - length, length, seam);
-    }
-    gather_cells(left, plane - trail, tile);
-  }
+  return line.shifted(layout_.offset(plane, 0));
 }
 
 void StencilStepper::retreat(Round round, std::size_t tape_slot, std::span<const Sample> seeds) {
-  for (int left = 0; left < round.steps; ++left) {
-    const Interval whole = layout_.extent(left + 1).line;
-    for (auto first = whole.begin; first < whole.end + layout_.reach(); first += layout_.tile()) {
-      retreat_tile(tape_slot, left, {first, first + layout_.tile()});
-    }
-    receivers_.add(seeds, round.first_step + round.steps - 1 - left, values(Vector::adjoint, 0));
-  }
+  const std::ptrdiff_t length = 2 * layout_.reach();
+  layout_.sweep(round.steps, [&](int left, std::ptrdiff_t plane, Interval tile) {
+    const Interval line = layout_.extent(left).line;
+    double* seam = seams_.data() + (left * layout_.planes() + plane) * length;
+    double* before = window(left, plane) - length;
+    if (tile.begin <= line.begin) std::fill_n(seam, length, 0);
+    std::copy_n(seam, length, before);
+    retreat_cells(tape_slot, left, plane, tile);
+    std::copy_n(before + tile.size(), length, seam);
+    const Interval done = gather_cells(left, plane - layout_.plane_reach(), tile);
+    receivers_.add(round.steps - 1 - left, seeds, done, values(Vector::adjoint, 0));
+  });
 }
 
 void StencilStepper::fold(Fields& padded_gradient) {
