@@ -50,7 +50,9 @@ class Devito:
         u = dv.TimeFunction(
             name="u", grid=grid, time_order=2, space_order=8, save=problem.steps + 2
         )
-        u.data[:] = 0
+        start = time.perf_counter()
+        u.data[:2] = 0
+        print(f"Devito's wavefield took {time.perf_counter() - start:.1f} s to allocate and clear")
         self.v = v = dv.TimeFunction(name="v", grid=grid, time_order=2, space_order=8)
         source = self.sparse("source", problem.source[None])
         source.data[1:-1, 0] = problem.wavelet
@@ -120,7 +122,7 @@ class Devito:
         return seconds, busy, 2 * np.array(self.sum.data) / (problem.speed**3 * DT**2)
 
 
-def write_job(problem: Problem, folder: Path, blocks: list[int] | None) -> Path:
+def write_job(problem: Problem, folder: Path, blocks: list[int] | None, k: int) -> Path:
     for name in "speed", "damping", "receivers", "wavelet", "observed":
         np.save(folder / f"{name}.npy", getattr(problem, name))
     pulse = {"center": list(problem.source), "radius": 0.1, "wavelet": "wavelet.npy"}
@@ -128,7 +130,7 @@ def write_job(problem: Problem, folder: Path, blocks: list[int] | None) -> Path:
     job = {
         "kind": "gradient",
         "grid": {"spacing": SPACING} | ({"blocks": blocks} if blocks else {}),
-        "time": {"dt": DT, "steps": problem.steps},
+        "time": {"dt": DT, "steps": problem.steps, "round_steps": k},
         "model": {"name": "acoustic", "speed": "speed.npy", "damping": "damping.npy"},
         "beat": [beat | {"stimulus": [pulse | {"amplitude": 1.0}]}],
     }
@@ -151,6 +153,7 @@ def main() -> None:
     parser.add_argument("--steps", type=int, default=300)
     parser.add_argument("--threads", type=int, default=1)
     parser.add_argument("--blocks", type=int, nargs=3, help="by default adhex chooses")
+    parser.add_argument("--round-steps", type=int, default=1)
     parser.add_argument("--repeats", type=int, default=5)
     options = parser.parse_args()
     os.environ |= {"DEVITO_LANGUAGE": "openmp", "DEVITO_LOGGING": "ERROR"}
@@ -160,7 +163,7 @@ def main() -> None:
     rows = []
     print("seconds of adhex and of Devito, then their processor seconds")
     with tempfile.TemporaryDirectory() as folder:
-        job = write_job(problem, Path(folder), options.blocks)
+        job = write_job(problem, Path(folder), options.blocks, options.round_steps)
         for _ in range(options.repeats):
             ours, our_busy, found = run_adhex(job, options.threads)
             theirs, their_busy, expected = devito.gradient()

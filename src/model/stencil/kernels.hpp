@@ -112,11 +112,12 @@ struct Compiled {
     store((s == 0 ? lines.next : lines.states[s]) + i, if_live(stretch, i, widen<Lanes>(value)));
   }
 
+  /// Plain loops: GCC drops the call of a lambda that does nothing but prefetch.
   ADHEX_INLINE static void fetch_lines(const Stretch& stretch, std::ptrdiff_t i) {
-    unroll<states>([&](auto s) { fetch_ahead(stretch.states[s] + i); });
-    unroll<parameters>([&](auto p) {
+    for (int s = 0; s < states; ++s) fetch_ahead(stretch.states[s] + i);
+    for (int p = 0; p < parameters; ++p) {
       fetch_ahead(stretch.parameters[p].data + (i & stretch.parameters[p].wrap));
-    });
+    }
   }
 
   [[gnu::flatten]] static void advance(const Stretch& given) {
