@@ -35,7 +35,7 @@ def add(history: History, verb: str, later: int = 0, **fields: object) -> None:
     history.calls.append(plain | times | {"interrupted": False} | fields)
 
 
-def add_status(history: History, later: int = 0, **said: object) -> None:
+def add_status(history: History, later: int = 0, **said: Any) -> None:
     add(history, "status", later, lines=[history.final[0] | said])
 
 
@@ -82,6 +82,18 @@ def contribution_applied_twice(history: History) -> None:
 def saved_step_goes_back(history: History) -> None:
     add_progress(history, 0, "reverse", 100)
     add_progress(history, 1, "reverse", 200)
+
+
+@breaks("saved_steps_hold")
+def fit_repeats_its_evaluation(history: History) -> None:
+    fit = {"kind": "fit", "evaluation": 2, "phase": "reverse", "step": 90}
+    history.calls[:] = [c for c in history.calls if c["verb"] == "submit"]
+    add_status(
+        history, 0, state="running", saved_phase="reverse", saved_step=99, recoveries=[], **fit
+    )
+    add_status(
+        history, 1, state="running", saved_phase="forward", saved_step=0, recoveries=[{}], **fit
+    )
 
 
 @breaks("saved_steps_hold")

@@ -71,22 +71,30 @@ def saved_position(said: dict[str, Any]) -> tuple[int, int]:
 
 @promise
 def saved_steps_hold(history: History) -> Iterator[str]:
-    """No job goes back behind a step that was shown as saved, while one disk is lost at a time.
-
-    A fit's status does not say which evaluation its saved step is of, so fits are left out.
-    """
+    """No job goes back behind a step that was shown as saved, while one disk is lost at a time."""
     for job, sightings in history.sightings.items():
-        polls = [s for s in sightings if "saved_step" in s.said and s.said["kind"] != "fit"]
+        polls = [s for s in sightings if "saved_step" in s.said]
         for early, late in permutations(polls, 2):
-            if early.ended > late.began or early.said["saved_step"] is None:
-                continue
-            since = late.said["recoveries"][len(early.said["recoveries"]) :]
-            if late.said["state"] == "running":
-                went_back = saved_position(late.said) < saved_position(early.said)
-            else:
-                went_back = any(resumed_behind(recovery, early.said) for recovery in since)
-            if went_back:
+            if early.ended < late.began and went_back(early.said, late.said):
                 yield f"job {job} went back behind {saved_position(early.said)}"
+
+
+def went_back(early: dict[str, Any], late: dict[str, Any]) -> bool:
+    if early["saved_step"] is None:
+        return False
+    since = late["recoveries"][len(early["recoveries"]) :]
+    behind = late["state"] == "running" and saved_position(late) < saved_position(early)
+    if early["kind"] == "fit":
+        return behind and bool(since) and saved_in_same_evaluation(early, late)
+    if late["state"] == "running":
+        return behind
+    return any(resumed_behind(recovery, early) for recovery in since)
+
+
+def saved_in_same_evaluation(early: dict[str, Any], late: dict[str, Any]) -> bool:
+    """A fit's saved step is of an earlier evaluation if it lies ahead of the fit's own step."""
+    reached = saved_position({"saved_phase": early["phase"], "saved_step": early["step"]})
+    return early["evaluation"] == late["evaluation"] and saved_position(early) <= reached
 
 
 def resumed_behind(recovery: dict[str, Any], said: dict[str, Any]) -> bool:
