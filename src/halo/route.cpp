@@ -10,11 +10,17 @@ namespace adhex::halo {
 namespace {
 
 constexpr std::uint64_t cell_stride = 0x9e3779b97f4a7c15;
-constexpr std::size_t runs_ahead = 24;
+constexpr std::size_t runs_ahead = 48;
+constexpr std::uint32_t line_values = 8;
 
 std::uint64_t term(std::uint64_t key, double value) {
   const auto product = __uint128_t{key ^ std::bit_cast<std::uint64_t>(value)} * 0xe7037ed1a0b428db;
   return static_cast<std::uint64_t>(product) ^ static_cast<std::uint64_t>(product >> 64);
+}
+
+/// Into the second-level cache, which can wait for more lines at once than the first.
+[[gnu::always_inline]] inline void prefetch(const double* value) {
+  __builtin_prefetch(value, 0, 2);
 }
 
 }  // namespace
@@ -36,39 +42,50 @@ Route::Route(const Cells& cells, const Box& box, const Layout& layout) {
 }
 
 /// Calls move(cell's value in the field, its place in the route, note), where note(value) tallies.
+/// Both the field and `values` are fetched ahead, since one core's misses set the pace.
 template <class Field, class Move>
-Tally Route::walk(Field* field, std::uint64_t salt, Move move) const {
+Tally Route::walk(Field* field, const double* values, std::uint64_t salt, Move move) const {
   Tally tally;
   std::size_t place = 0;
-  for (std::size_t r = 0; r < runs_.size(); ++r) {
-    __builtin_prefetch(field + runs_[std::min(r + runs_ahead, runs_.size() - 1)].offset);
-    const Run run = runs_[r];
+  const auto walk_run = [&](const Run& run, auto count) {
     std::uint64_t key = salt + run.cell * cell_stride;
-    for (Field *cell = field + run.offset, *end = cell + run.count; cell != end; ++cell) {
-      move(*cell, place++, [&](double value) {
+    Field* cells = field + run.offset;
+#pragma GCC unroll 8
+    for (std::size_t i = 0; i < count; ++i, key += cell_stride) {
+      move(cells[i], place++, [&](double value) {
         ++tally.count;
         tally.hash += term(key, value);
       });
-      key += cell_stride;
+    }
+  };
+  for (std::size_t r = 0; r < runs_.size(); ++r) {
+    prefetch(field + runs_[std::min(r + runs_ahead, runs_.size() - 1)].offset);
+    if (values != nullptr) prefetch(values + std::min(place + runs_ahead * line_values, size_));
+    if (runs_[r].count == line_values) {
+      walk_run(runs_[r], std::integral_constant<std::size_t, line_values>());
+    } else {
+      walk_run(runs_[r], runs_[r].count);
     }
   }
   return tally;
 }
 
 Tally Route::hash(const double* field, std::uint64_t salt) const {
-  return walk(field, salt, [](double cell, std::size_t, auto note) { note(cell); });
+  return walk(field, nullptr, salt, [](double cell, std::size_t, auto note) { note(cell); });
 }
 
 Tally Route::read(const double* field, double* values, std::uint64_t salt) const {
-  return walk(field, salt, [=](double cell, std::size_t i, auto note) { note(values[i] = cell); });
+  return walk(field, values, salt,
+              [=](double cell, std::size_t i, auto note) { note(values[i] = cell); });
 }
 
 Tally Route::write(double* field, const double* values, std::uint64_t salt) const {
-  return walk(field, salt, [=](double& cell, std::size_t i, auto note) { note(cell = values[i]); });
+  return walk(field, values, salt,
+              [=](double& cell, std::size_t i, auto note) { note(cell = values[i]); });
 }
 
 Tally Route::take(double* field, double* values, std::uint64_t salt) const {
-  return walk(field, salt, [=](double& cell, std::size_t i, auto note) {
+  return walk(field, values, salt, [=](double& cell, std::size_t i, auto note) {
     note(values[i] = cell);
     cell = 0;
   });
@@ -80,10 +97,10 @@ Tally Route::add(double* field, const double* values, std::uint64_t salt, bool e
     note(value);
   };
   if (!exposed) {
-    return walk(field, salt,
+    return walk(field, values, salt,
                 [=](double& cell, std::size_t i, auto note) { add_one(cell, values[i], note); });
   }
-  return walk(field, salt, [&](double& cell, std::size_t i, auto note) {
+  return walk(field, values, salt, [&](double& cell, std::size_t i, auto note) {
     const bool victim = i == size_ / 2;
     if (victim && planted("add-drops")) return;
     if (victim && planted("add-repeats")) add_one(cell, values[i], note);

@@ -52,7 +52,7 @@ class Route {
   };
 
   template <class Field, class Move>
-  Tally walk(Field* field, std::uint64_t salt, Move move) const;
+  Tally walk(Field* field, const double* values, std::uint64_t salt, Move move) const;
 
   std::vector<Run> runs_;
   std::size_t size_ = 0;
