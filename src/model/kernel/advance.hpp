@@ -35,15 +35,23 @@ class AdvancingStrip {
         reader_({arrays.state, arrays.tangent}, strip, arrays.next_y),
         assembler_(slice, strip),
         live_(slice, strip),
-        forcing_(slice.forcing + strip.number / strips_per_pencil * slice.forcing_stride +
-                 (strip.rows.begin - slice.tile_row) * pencil_width + strip.lane) {}
+        forcing_(slice.forcing + strip.pencil * slice.forcing_stride +
+                 (strip.rows.begin - slice.tile_row) * pencil_width) {}
 
   ADHEX_INLINE Crossing* run(Prefetcher prefetcher, Crossing* crossings) {
     prefetcher.rates(arrays_);
-    for (int y = strip_.rows.begin; y < strip_.rows.end; ++y, prefetcher.next()) {
+    for (std::ptrdiff_t y = strip_.rows.begin; y < strip_.rows.end; ++y, prefetcher.next()) {
       prefetcher.vector<states>(arrays_.state, arrays_.stride);
       prefetcher.tensors(arrays_.coefficients);
-      crossings = advance_row(y, crossings);
+      const Row row{y, strip_.rates(arrays_, y), live_.bars(y)};
+      if (tape_.voltage != nullptr) record(tape_.voltage, 0, y);
+      const bool records_gates = tape_.voltage != nullptr && !Parameters::rewinds;
+      if (records_gates) record_gates(y);
+      for_each_part<Model>([&](int part)
+                               ADHEX_INLINE_LAMBDA { crossings = advance(row, part, crossings); });
+      if (Parameters::rewinds && tape_.voltage != nullptr && (tape_.last || !live_.row(y))) {
+        record_gates(y);
+      }
     }
     assembler_.finish();
     return crossings;
@@ -52,27 +60,28 @@ class AdvancingStrip {
  private:
   static constexpr int states = Model::states.size();
 
-  ADHEX_INLINE Crossing* advance_row(int y, Crossing* crossings) {
+  ADHEX_INLINE Crossing* advance(const Row& row, int part, Crossing* crossings) {
     const Source<N> state{arrays_.state, arrays_.tangent};
     const Source<N> coefficients{arrays_.coefficients, arrays_.coefficient_changes};
-    const std::ptrdiff_t at = strip_.offset(y);
-    const N kv = assembler_.next(fluxes(coefficients.tensor(strip_.tensor(y)), reader_.next(y)));
-    const Lanes rate = strip_.rate(arrays_, y);
+    const std::ptrdiff_t at = strip_.offset(row.y, part);
+    const Tensor<N> tensor = coefficients.tensor(strip_.tensor(row.y, part));
+    const N kv = assembler_.next(fluxes(tensor, reader_.next(row.y, part)), part);
+    const Lanes rate = part_of(row.rates, part);
 
     const auto now = tuple_of<states>([&](int i) { return state[at + i * arrays_.stride]; });
     auto next = Model::step(now, parameters_.template at<N>(at), arrays_.dt);
     const N& before = std::get<0>(now);
     N& after = std::get<0>(next);
-    after = diffuse(after, N{load(std::exchange(forcing_, forcing_ + pencil_width))}, rate, kv);
+    after = diffuse(after, N{load(std::exchange(forcing_, forcing_ + lane_count))}, rate, kv);
 
-    const LaneMask live = live_.lanes(y, rate);
+    const LaneMask live = below(part_of(row.bars, part), rate);
     keep(live, at, next);
-    if (tape_.voltage != nullptr) record(y, live, now, next);
     const Lanes threshold = widen<Lanes>(arrays_.threshold);
     const unsigned lanes = rising(live, value_of(before), threshold, value_of(after));
     if (lanes == 0) [[likely]]
       return crossings;
-    return append_crossings(crossings, lanes, y, strip_.number * lane_count, before, after);
+    const int z = strip_.pencil * pencil_width + part * lane_count;
+    return append_crossings(crossings, lanes, static_cast<int>(row.y), z, before, after);
   }
 
   ADHEX_INLINE void keep(LaneMask live, std::ptrdiff_t at, const auto& next) const {
@@ -83,16 +92,16 @@ class AdvancingStrip {
     });
   }
 
-  ADHEX_INLINE void record(int y, LaneMask live, const auto& now, const auto& next) const {
-    const std::ptrdiff_t at = strip_.offset(y);
-    stream(tape_.voltage + at, value_of(std::get<0>(now)));
-    const bool last_visit = tape_.last || !live_.row(y);
-    if (Parameters::rewinds && !last_visit) return;
-    unroll<states - 1>([&](auto i) {
-      Lanes gate = value_of(std::get<i + 1>(now));
-      if constexpr (Parameters::rewinds) gate = blend(live, std::get<i + 1>(next), gate);
-      stream(tape_.gates + at + i * arrays_.stride, gate);
+  /// A whole line at once, so that it can bypass the cache.
+  ADHEX_INLINE void record(double* taped, int field, std::ptrdiff_t y) const {
+    unroll<line_parts>([&](int part) {
+      const std::ptrdiff_t at = strip_.offset(y, part);
+      bypass_cache(taped + at, load(arrays_.state + at + field * arrays_.stride));
     });
+  }
+
+  ADHEX_INLINE void record_gates(std::ptrdiff_t y) const {
+    unroll<states - 1>([&](int i) { record(tape_.gates + i * arrays_.stride, i + 1, y); });
   }
 
   Arrays arrays_;  ///< Stores cannot alias a copy, so it stays in registers.

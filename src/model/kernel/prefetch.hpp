@@ -16,7 +16,7 @@ ADHEX_INLINE void prefetch(const void* array, std::ptrdiff_t bytes) {
 }
 
 /// Row y of a field, from the offset of a run's row 0.
-ADHEX_INLINE void prefetch_row(const double* field, std::ptrdiff_t run, int y) {
+ADHEX_INLINE void prefetch_row(const double* field, std::ptrdiff_t run, std::ptrdiff_t y) {
   prefetch(field, run * std::ptrdiff_t{sizeof(double)} + y * line_bytes);
 }
 

@@ -31,7 +31,7 @@ class RetreatingStrip {
     const std::ptrdiff_t next_gates = next_run.here;
     prefetcher.rates(arrays_);
     prefetch_row(tape_.voltage, next_voltage, strip_.rows.end);
-    for (int y = strip_.rows.begin; y < strip_.rows.end; ++y, prefetcher.next()) {
+    for (std::ptrdiff_t y = strip_.rows.begin; y < strip_.rows.end; ++y, prefetcher.next()) {
       prefetcher.vector<states>(arrays_.adjoint, arrays_.stride);
       prefetcher.tensors(arrays_.coefficients);
       prefetcher.tensors(arrays_.sensitivities);
@@ -40,7 +40,8 @@ class RetreatingStrip {
         const double* gate = tape_.gates + i * arrays_.stride;
         Parameters::rewinds ? prefetcher.field(gate) : prefetch_row(gate, next_gates, y);
       });
-      retreat_row(y);
+      const Row row{y, strip_.rates(arrays_, y), live_.bars(y)};
+      for_each_part<Model>([&](int part) ADHEX_INLINE_LAMBDA { retreat(row, part); });
     }
     assembler_.finish();
   }
@@ -49,22 +50,22 @@ class RetreatingStrip {
   static constexpr int states = Model::states.size();
 
   /// Returns K p.
-  ADHEX_INLINE Lanes retreat_elements(int y) {
-    const std::ptrdiff_t at = strip_.tensor(y);
-    const Modes<Lanes> p = adjoint_reader_.next(y);
+  ADHEX_INLINE Lanes retreat_elements(std::ptrdiff_t y, int part) {
+    const std::ptrdiff_t at = strip_.tensor(y, part);
+    const Modes<Lanes> p = adjoint_reader_.next(y, part);
     const Tensor<Lanes> sum = Source<Lanes>{arrays_.sensitivities}.tensor(at);
-    store(arrays_.sensitivities + at, subtract_sensitivity(sum, p, voltage_reader_.next(y)));
-    return assembler_.next(fluxes(Source<Lanes>{arrays_.coefficients}.tensor(at), p));
+    store(arrays_.sensitivities + at, subtract_sensitivity(sum, p, voltage_reader_.next(y, part)));
+    return assembler_.next(fluxes(Source<Lanes>{arrays_.coefficients}.tensor(at), p), part);
   }
 
   // The long chain of the rewinding starts first, so that the elements' work overlaps it.
-  ADHEX_INLINE void retreat_row(int y) {
-    const std::ptrdiff_t at = strip_.offset(y);
-    const Lanes rate = strip_.rate(arrays_, y);
+  ADHEX_INLINE void retreat(const Row& row, int part) {
+    const std::ptrdiff_t at = strip_.offset(row.y, part);
+    const Lanes rate = part_of(row.rates, part);
     Lanes state[states];
     unroll<states>([&](int i) { state[i] = load(i == 0 ? tape_.voltage + at : gate(at, i)); });
-    if constexpr (Parameters::rewinds) rewind(at, live_.lanes(y, rate), state);
-    const Lanes kp = retreat_elements(y);
+    if constexpr (Parameters::rewinds) rewind(at, below(part_of(row.bars, part), rate), state);
+    const Lanes kp = retreat_elements(row.y, part);
 
     const auto now = tuple_of<states>([&](auto i) { return input<i>(state[i]); });
     const auto next = Model::step(now, parameters_.inputs(at), arrays_.dt);

@@ -1,4 +1,5 @@
-// diffusion.hpp on vectors. A strip is one vector's share of a run, within a slice's rows.
+// diffusion.hpp on vectors. A strip is a run's share of a slice's rows. Each row is one line, and
+// is computed in as many parts as it has vectors.
 //
 // A carry is read by the next row, plane or pencil that is stored. Across a gap it is zero, since
 // the elements before a gap are inactive, so the carries need no clearing there.
@@ -7,6 +8,7 @@
 #include <algorithm>
 #include <limits>
 
+#include "model/cell_model.hpp"
 #include "model/diffusion.hpp"
 #include "model/kernel/slice.hpp"
 
@@ -17,20 +19,33 @@ using model::predecessors;
 using model::store;
 using model::successors;
 
-inline constexpr int strips_per_pencil = pencil_width / lane_count;
+inline constexpr int line_parts = pencil_width / lane_count;
+
+/// Calls visit(part) for each part of a line. Parts that share their code would also keep their
+/// carries in memory, which only a large model can afford.
+template <class Model>
+ADHEX_INLINE void for_each_part(const auto& visit) {
+  if constexpr (Model::states.size() <= 4) {
+    unroll<line_parts>(visit);
+  } else {
+    for (int part = 0; part < line_parts; ++part) visit(part);
+  }
+}
 
 struct Strip {
-  int number;  ///< Within the plane.
+  int pencil;
   Range rows;
-  bool continues;  ///< Whether a carry comes from the row before.
-  std::ptrdiff_t lane;
+  bool continues;                                ///< Whether a carry comes from the row before.
   std::ptrdiff_t here, next_x, next_z, next_xz;  ///< As in a Run.
 
-  std::ptrdiff_t offset(int y) const { return here + std::ptrdiff_t{y} * pencil_width; }
-  std::ptrdiff_t tensor(int y) const { return (offset(y) - lane) * tensor_lines + lane; }
-  Lanes rate(const Arrays& arrays, int y) const {
-    return load(arrays.distinct_rates + lane +
-                arrays.rate_places[(here - lane) / pencil_width + y]);
+  std::ptrdiff_t offset(std::ptrdiff_t y, int part) const {
+    return here + y * pencil_width + part * lane_count;
+  }
+  std::ptrdiff_t tensor(std::ptrdiff_t y, int part) const {
+    return offset(y, 0) * tensor_lines + part * lane_count;
+  }
+  const double* rates(const Arrays& arrays, std::ptrdiff_t y) const {
+    return arrays.distinct_rates + arrays.rate_places[here / pencil_width + y];
   }
 };
 
@@ -42,14 +57,7 @@ ADHEX_INLINE void for_each_strip(const Slice& slice, const auto& visit) {
     if (rows.begin >= rows.end) continue;
     const bool continues =
         rows.begin > slice.box_row && (rows.begin > run.y_begin || run.continues);
-    for (int lane = 0; lane < pencil_width; lane += lane_count) {
-      const int next = lane + lane_count;
-      const bool last = next == pencil_width;
-      visit(Strip{run.pencil * strips_per_pencil + lane / lane_count, rows, continues, lane,
-                  run.here + lane, run.next_x + lane, last ? run.next_z : run.here + next,
-                  last ? run.next_xz : run.next_x + next},
-            r);
-    }
+    visit(Strip{run.pencil, rows, continues, run.here, run.next_x, run.next_z, run.next_xz}, r);
   }
 }
 
@@ -57,19 +65,30 @@ ADHEX_INLINE void for_each_strip(const Slice& slice, const auto& visit) {
 class LiveCells {
  public:
   ADHEX_INLINE LiveCells(const Slice& slice, const Strip& strip)
-      : rows_(slice.live_rows), bars_(slice.bars + strip.number * lane_count) {}
+      : rows_(slice.live_rows), bars_(slice.bars + strip.pencil * pencil_width) {}
 
-  bool row(int y) const { return rows_.contains(y); }
-  LaneMask lanes(int y, Lanes rate) const {
-    constexpr double infinity = std::numeric_limits<double>::infinity();
-    static constexpr Lanes barred = Lanes{} + infinity;
-    return below(load(row(y) ? bars_ : reinterpret_cast<const double*>(&barred)), rate);
+  bool row(std::ptrdiff_t y) const { return rows_.contains(static_cast<int>(y)); }
+
+  /// A cell of row y is live if its rate is above its bar.
+  const double* bars(std::ptrdiff_t y) const {
+    constexpr double all = std::numeric_limits<double>::infinity();
+    alignas(Lanes) static constexpr std::array barred{all, all, all, all, all, all, all, all};
+    static_assert(barred.size() == pencil_width);
+    return row(y) ? bars_ : barred.data();
   }
 
  private:
   Range rows_;
   const double* bars_;
 };
+
+struct Row {
+  std::ptrdiff_t y;
+  const double* rates;
+  const double* bars;  ///< See LiveCells.
+};
+
+ADHEX_INLINE Lanes part_of(const double* line, int part) { return load(line + part * lane_count); }
 
 /// An array of N. A Tangent's changes are in an array of their own.
 template <class N>
@@ -79,9 +98,9 @@ struct Source {
 
   N operator[](std::ptrdiff_t offset) const {
     if constexpr (is_dual<N>) {
-      return {load(values + offset), {{load(changes + offset)}}};
+      return {load_unaligned(values + offset), {{load_unaligned(changes + offset)}}};
     } else {
-      return load(values + offset);
+      return load_unaligned(values + offset);
     }
   }
 
@@ -116,28 +135,31 @@ template <class N>
 class ModeReader {
  public:
   ADHEX_INLINE ModeReader(Source<N> field, const Strip& strip, std::ptrdiff_t next_y)
-      : field_(field),
-        strip_(strip),
-        next_y_(next_y),
-        lower_(read(std::ptrdiff_t{strip.rows.begin} * pencil_width)) {}
+      : field_(field), strip_(strip), next_y_(next_y) {
+    const std::ptrdiff_t row = std::ptrdiff_t{strip.rows.begin} * pencil_width;
+    unroll<line_parts>([&](int part) { lower_[part] = read(row, part); });
+  }
 
-  Modes<N> next(int y) {
-    const Face<N> upper = read(std::ptrdiff_t{y} * pencil_width + next_y_);
-    return modes(std::exchange(lower_, upper), upper);
+  Modes<N> next(std::ptrdiff_t y, int part) {
+    const Face<N> upper = read(y * pencil_width + next_y_, part);
+    return modes(std::exchange(lower_[part], upper), upper);
   }
 
  private:
-  Face<N> read(std::ptrdiff_t row) const {
-    const N near = field_[strip_.here + row];
-    const N far = field_[strip_.next_x + row];
-    return face(edge(near, successors(near, field_[strip_.next_z + row])),
-                edge(far, successors(far, field_[strip_.next_xz + row])));
+  Face<N> read(std::ptrdiff_t row, int part) const {
+    const auto edge_of = [&](std::ptrdiff_t line, std::ptrdiff_t next_line) {
+      const std::ptrdiff_t at = line + row + part * lane_count;
+      const N cells = field_[at];
+      const bool last = part == line_parts - 1;
+      return edge(cells, last ? successors(cells, field_[next_line + row]) : field_[at + 1]);
+    };
+    return face(edge_of(strip_.here, strip_.next_z), edge_of(strip_.next_x, strip_.next_xz));
   }
 
   Source<N> field_;
   Strip strip_;
   std::ptrdiff_t next_y_;
-  Face<N> lower_;
+  std::array<Face<N>, line_parts> lower_;
 };
 
 /// Sums the fluxes of a strip's elements into K v at its cells, row after row.
@@ -145,27 +167,32 @@ template <class N>
 class Assembler {
  public:
   ADHEX_INLINE Assembler(const Slice& slice, const Strip& strip)
-      : y_slot_(static_cast<Face<N>*>(slice.y_carries) + strip.number),
-        x_carry_(static_cast<Edge<N>*>(slice.x_carries) + strip.number * slice.tile_rows +
-                 (strip.rows.begin - slice.tile_row)),
+      : y_slots_(static_cast<Face<N>*>(slice.y_carries) + strip.pencil * line_parts),
+        x_carry_(static_cast<Edge<N>*>(slice.x_carries) +
+                 (strip.pencil * slice.tile_rows + strip.rows.begin - slice.tile_row) * line_parts),
         z_carry_(static_cast<N*>(slice.z_carries) + (strip.rows.begin - slice.tile_row)) {
-    if (strip.continues) y_carry_ = *y_slot_;
+    if (strip.continues) unroll<line_parts>([&](int part) { y_carries_[part] = y_slots_[part]; });
   }
 
-  N next(const Modes<N>& fluxes) {
-    const Face<N> a = lower_face(y_carry_, fluxes);
-    y_carry_ = upper_face(fluxes);
+  N next(const Modes<N>& fluxes, int part) {
+    const Face<N> a = lower_face(y_carries_[part], fluxes);
+    y_carries_[part] = upper_face(fluxes);
     const Edge<N> b = lower_edge(*x_carry_, a);
     *x_carry_++ = upper_edge(a);
-    const N upper = upper_cell(b);
-    return lower_cell(predecessors(std::exchange(*z_carry_++, upper), upper), b);
+    const N below = part == 0 ? *z_carry_ : upper_;
+    upper_ = upper_cell(b);
+    if (part == line_parts - 1) *z_carry_++ = upper_;
+    return lower_cell(predecessors(below, upper_), b);
   }
 
-  void finish() const { *y_slot_ = y_carry_; }
+  void finish() const {
+    unroll<line_parts>([&](int part) { y_slots_[part] = y_carries_[part]; });
+  }
 
  private:
-  Face<N> y_carry_{};
-  Face<N>* y_slot_;
+  std::array<Face<N>, line_parts> y_carries_{};
+  N upper_{};
+  Face<N>* y_slots_;
   Edge<N>* x_carry_;
   N* z_carry_;
 };

@@ -68,8 +68,10 @@ void Wavefront::allot_scratch(Pass pass) {
   const std::size_t numbers = pass == Pass::tangent ? 2 : 1;
   const std::size_t column = tile_rows_ * pencil_width;
   const std::size_t x_size = numbers * x_carry_lines * width * tile_rows_;
-  y_plane_ = numbers * y_carry_lines * width;
-  const std::size_t y_size = y_plane_ * (pencils_.planes() + 1);
+  const std::size_t y_plane = numbers * y_carry_lines * width;
+  // With one tile no carry outlasts its slice, so all planes share one place in the cache.
+  y_stride_ = tile_rows_ < rows_.end - rows_.begin ? y_plane : 0;
+  const std::size_t y_size = y_plane + y_stride_ * pencils_.planes();
   const std::size_t tile_size = (numbers + 1) * column + stages_.size() * x_size;
 
   double* next = scratch(Scratch::wavefront, tile_size + stages_.size() * (y_size + width));
@@ -107,7 +109,7 @@ void Wavefront::visit_slice(int tile_row, int front, int n,
   if (runs.empty()) return;
 
   const bool live = x >= stage.live.lo[0] && x < stage.live.hi[0];
-  double* y_carries = stage.y_carries + x * y_plane_;
+  double* y_carries = stage.y_carries + x * y_stride_;
   Slice slice{.x = x,
               .step = stage.step,
               .runs = runs,
@@ -125,8 +127,8 @@ void Wavefront::visit_slice(int tile_row, int front, int n,
               .forcing = zeros_};
   if (slice.next_runs.empty()) slice.next_runs = runs;
   if (slice.lookahead.runs.empty()) slice.lookahead.runs = runs;
-  for (std::size_t i = 0; i < y_plane_; i += pencil_width) {
-    __builtin_prefetch(y_carries + y_plane_ + i, 0, 2);
+  for (std::size_t i = 0; i < y_stride_; i += pencil_width) {
+    __builtin_prefetch(y_carries + y_stride_ + i, 0, 2);
   }
   visit(slice);
 }

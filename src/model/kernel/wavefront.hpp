@@ -45,7 +45,7 @@ class Wavefront {
   std::vector<Stage> stages_;
   Range rows_;  ///< Those that the first stage's tiles must cover, for every stage to be covered.
   int tile_rows_ = 0;
-  std::size_t y_plane_ = 0;  ///< The doubles of one plane's y carries.
+  std::size_t y_stride_ = 0;  ///< From one plane's y carries to the next one's.
   std::span<double> tile_carries_;
   const double* zeros_ = nullptr;
 };

@@ -8,6 +8,7 @@
 /// A function that is compiled for several instruction sets must leave no copy of itself, or the
 /// linker might hand the widest copy to a CPU that lacks it.
 #define ADHEX_INLINE [[gnu::always_inline]] inline
+#define ADHEX_INLINE_LAMBDA __attribute__((always_inline))
 
 namespace adhex::model {
 
@@ -24,7 +25,7 @@ ADHEX_INLINE Lanes fnma(Lanes a, Lanes b, Lanes c) { return _mm512_fnmadd_pd(a, 
 ADHEX_INLINE Lanes root(Lanes a) { return _mm512_maskz_sqrt_pd(0xff, a); }
 ADHEX_INLINE Lanes smaller(Lanes a, Lanes b) { return _mm512_maskz_min_pd(0xff, a, b); }
 ADHEX_INLINE Lanes larger(Lanes a, Lanes b) { return _mm512_maskz_max_pd(0xff, a, b); }
-ADHEX_INLINE void stream(double* to, Lanes a) { _mm512_stream_pd(to, a); }
+ADHEX_INLINE void bypass_cache(double* to, Lanes a) { _mm512_stream_pd(to, a); }
 ADHEX_INLINE LaneMask below(Lanes a, Lanes b) { return _mm512_cmp_pd_mask(a, b, _CMP_LT_OQ); }
 ADHEX_INLINE unsigned rising(LaneMask among, Lanes before, Lanes level, Lanes after) {
   const LaneMask low = _mm512_mask_cmp_pd_mask(among, before, level, _CMP_LT_OQ);
@@ -49,6 +50,7 @@ ADHEX_INLINE Lanes fnma(Lanes a, Lanes b, Lanes c) { return _mm256_fnmadd_pd(a, 
 ADHEX_INLINE Lanes root(Lanes a) { return _mm256_sqrt_pd(a); }
 ADHEX_INLINE Lanes smaller(Lanes a, Lanes b) { return _mm256_min_pd(a, b); }
 ADHEX_INLINE Lanes larger(Lanes a, Lanes b) { return _mm256_max_pd(a, b); }
+ADHEX_INLINE void bypass_cache(double* to, Lanes a) { _mm256_stream_pd(to, a); }
 ADHEX_INLINE unsigned sign_bits(Lanes a) { return _mm256_movemask_pd(a); }
 #define ADHEX_LANES_FROM(n) (n), (n) + 1, (n) + 2, (n) + 3
 
@@ -66,6 +68,7 @@ ADHEX_INLINE Lanes fnma(Lanes a, Lanes b, Lanes c) { return fused(-a, b, c); }
 ADHEX_INLINE Lanes root(Lanes a) { return _mm_sqrt_pd(a); }
 ADHEX_INLINE Lanes smaller(Lanes a, Lanes b) { return _mm_min_pd(a, b); }
 ADHEX_INLINE Lanes larger(Lanes a, Lanes b) { return _mm_max_pd(a, b); }
+ADHEX_INLINE void bypass_cache(double* to, Lanes a) { _mm_stream_pd(to, a); }
 ADHEX_INLINE unsigned sign_bits(Lanes a) { return _mm_movemask_pd(a); }
 #define ADHEX_LANES_FROM(n) (n), (n) + 1
 
@@ -73,8 +76,6 @@ ADHEX_INLINE unsigned sign_bits(Lanes a) { return _mm_movemask_pd(a); }
 
 using LaneMask = decltype(Lanes{} < Lanes{});
 
-/// Only a whole line should bypass the cache.
-ADHEX_INLINE void stream(double* to, Lanes a) { *reinterpret_cast<Lanes*>(to) = a; }
 ADHEX_INLINE LaneMask below(Lanes a, Lanes b) { return a < b; }
 /// A bit for each lane `among` those given where before < level <= after.
 ADHEX_INLINE unsigned rising(LaneMask among, Lanes before, Lanes level, Lanes after) {
@@ -92,13 +93,34 @@ ADHEX_INLINE void store_where(LaneMask mask, double* to, Lanes a) {
 ADHEX_INLINE Lanes load(const double* from) { return *reinterpret_cast<const Lanes*>(from); }
 ADHEX_INLINE void store(double* to, Lanes a) { *reinterpret_cast<Lanes*>(to) = a; }
 
-/// Each lane's successor, where `next` follows `a`.
-ADHEX_INLINE Lanes successors(Lanes a, Lanes next) {
-  return __builtin_shufflevector(a, next, ADHEX_LANES_FROM(1));
+ADHEX_INLINE Lanes load_unaligned(const double* from) {
+  using Unaligned = Lanes __attribute__((aligned(sizeof(double))));
+  return *reinterpret_cast<const Unaligned*>(from);
 }
+
+/// For a vector whose line's other parts do not follow at once. Only a whole line should bypass the
+/// cache.
+ADHEX_INLINE void stream(double* to, Lanes a) {
+  lane_count == 8 ? bypass_cache(to, a) : store(to, a);
+}
+
+/// The lanes from the n-th of `a` on, where `next` follows `a`.
+template <int n>
+ADHEX_INLINE Lanes shifted(Lanes a, Lanes next) {
+#if defined(ADHEX_VECTORS_AVX512)
+  // The compiler would pick a permutation, which takes a register and overwrites an operand.
+  return _mm512_castsi512_pd(
+      _mm512_maskz_alignr_epi64(0xff, _mm512_castpd_si512(next), _mm512_castpd_si512(a), n));
+#else
+  return __builtin_shufflevector(a, next, ADHEX_LANES_FROM(n));
+#endif
+}
+
+/// Each lane's successor, where `next` follows `a`.
+ADHEX_INLINE Lanes successors(Lanes a, Lanes next) { return shifted<1>(a, next); }
 /// Each lane's predecessor, where `a` follows `previous`.
 ADHEX_INLINE Lanes predecessors(Lanes previous, Lanes a) {
-  return __builtin_shufflevector(previous, a, ADHEX_LANES_FROM(lane_count - 1));
+  return shifted<lane_count - 1>(previous, a);
 }
 
 }  // namespace adhex::model
