@@ -90,6 +90,9 @@ def run(options: argparse.Namespace, job: Path) -> Path:
     assert process.returncode == 0, command
     result = json.loads((out / "result.json").read_text())
     print(f"{job.stem}: {time.monotonic() - start:.1f} s in all, peak {peak / 2**30:.2f} GiB")
+    cell_steps = result["job"]["simulated_cells"] * result["job"]["steps"]
+    cost = 1e9 * result["seconds"] * result["threads"] / cell_steps
+    print(f"{job.stem}: {cost:.1f} ns of one core for a tissue cell-step")
     print(json.dumps(result), flush=True)
     return out
 

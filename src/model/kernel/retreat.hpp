@@ -11,6 +11,32 @@
 namespace adhex::model {
 inline namespace ADHEX_VECTORS_NAME {
 
+/// Adds to the elements' sensitivities, and leaves K p in the slice's products. `next_run` is the
+/// one at the next x, whose tape is fetched meanwhile.
+ADHEX_INLINE void retreat_elements(const Arrays& arrays, const Slice& slice, const Strip strip, Prefetcher prefetcher, const Run& next_run) {
+  const Source<Lanes> coefficients{arrays.coefficients};
+  double* const sums = arrays.sensitivities;
+  const double* const taped = slice.tape.voltage;
+  const std::ptrdiff_t next_voltage = next_run.next_x;
+  ModeReader<Lanes> adjoint({arrays.adjoint}, strip, arrays.next_y);
+  ModeReader<Lanes> voltage({taped}, strip, arrays.next_y);
+  Assembler<Lanes> assembler(slice, strip);
+  Lanes* products = static_cast<Lanes*>(slice.products);
+  prefetch_row(taped, next_voltage, strip.rows.end);
+  for (std::ptrdiff_t y = strip.rows.begin; y < strip.rows.end; ++y, prefetcher.next()) {
+    prefetcher.tensors(coefficients.values);
+    prefetcher.tensors(sums);
+    prefetch_row(taped, next_voltage, y);
+    unroll<line_parts>([&](int part) ADHEX_INLINE_LAMBDA {
+      const std::ptrdiff_t at = strip.tensor(y, part);
+      const Modes<Lanes> p = adjoint.next(y, part);
+      store(sums + at, subtract_sensitivity(Source<Lanes>{sums}.tensor(at), p, voltage.next(y, part)));
+      *products++ = assembler.next(fluxes(coefficients.tensor(at), p), part);
+    });
+  }
+  assembler.finish();
+}
+
 template <class Model, class Parameters>
 class RetreatingStrip {
  public:
@@ -20,22 +46,14 @@ class RetreatingStrip {
         parameters_(parameters),
         strip_(strip),
         tape_(slice.tape),
-        adjoint_reader_({arrays.adjoint}, strip, arrays.next_y),
-        voltage_reader_({slice.tape.voltage}, strip, arrays.next_y),
-        assembler_(slice, strip),
-        live_(slice, strip) {}
+        live_(slice, strip), products_(static_cast<const Lanes*>(slice.products)) {}
 
   /// `next_run` is the one at the next x, whose tape is fetched meanwhile.
   ADHEX_INLINE void run(Prefetcher prefetcher, const Run& next_run) {
-    const std::ptrdiff_t next_voltage = next_run.next_x;
     const std::ptrdiff_t next_gates = next_run.here;
     prefetcher.rates(arrays_);
-    prefetch_row(tape_.voltage, next_voltage, strip_.rows.end);
     for (std::ptrdiff_t y = strip_.rows.begin; y < strip_.rows.end; ++y, prefetcher.next()) {
       prefetcher.vector<states>(arrays_.adjoint, arrays_.stride);
-      prefetcher.tensors(arrays_.coefficients);
-      prefetcher.tensors(arrays_.sensitivities);
-      prefetch_row(tape_.voltage, next_voltage, y);
       unroll<states - 1>([&](int i) {
         const double* gate = tape_.gates + i * arrays_.stride;
         Parameters::rewinds ? prefetcher.field(gate) : prefetch_row(gate, next_gates, y);
@@ -43,29 +61,18 @@ class RetreatingStrip {
       const Row row{y, strip_.rates(arrays_, y), live_.bars(y)};
       for_each_part<Model>([&](int part) ADHEX_INLINE_LAMBDA { retreat(row, part); });
     }
-    assembler_.finish();
   }
 
  private:
   static constexpr int states = Model::states.size();
 
-  /// Returns K p.
-  ADHEX_INLINE Lanes retreat_elements(std::ptrdiff_t y, int part) {
-    const std::ptrdiff_t at = strip_.tensor(y, part);
-    const Modes<Lanes> p = adjoint_reader_.next(y, part);
-    const Tensor<Lanes> sum = Source<Lanes>{arrays_.sensitivities}.tensor(at);
-    store(arrays_.sensitivities + at, subtract_sensitivity(sum, p, voltage_reader_.next(y, part)));
-    return assembler_.next(fluxes(Source<Lanes>{arrays_.coefficients}.tensor(at), p), part);
-  }
-
-  // The long chain of the rewinding starts first, so that the elements' work overlaps it.
   ADHEX_INLINE void retreat(const Row& row, int part) {
     const std::ptrdiff_t at = strip_.offset(row.y, part);
     const Lanes rate = part_of(row.rates, part);
     Lanes state[states];
     unroll<states>([&](int i) { state[i] = load(i == 0 ? tape_.voltage + at : gate(at, i)); });
     if constexpr (Parameters::rewinds) rewind(at, below(part_of(row.bars, part), rate), state);
-    const Lanes kp = retreat_elements(row.y, part);
+    const Lanes kp = *products_++;
 
     const auto now = tuple_of<states>([&](auto i) { return input<i>(state[i]); });
     const auto next = Model::step(now, parameters_.inputs(at), arrays_.dt);
@@ -103,16 +110,15 @@ class RetreatingStrip {
   Parameters parameters_;
   Strip strip_;
   Tape tape_;
-  ModeReader<Lanes> adjoint_reader_;
-  ModeReader<Lanes> voltage_reader_;
-  Assembler<Lanes> assembler_;
   LiveCells live_;
+  const Lanes* products_;
 };
 
 template <class Model, class Parameters>
 [[gnu::flatten]] void retreat_slice(const Arrays& arrays, const Slice& slice) {
   const Parameters parameters(arrays);
   for_each_strip(slice, [&](const Strip& strip, std::size_t run) {
+    retreat_elements(arrays, slice, strip, {slice.lookahead, run}, counterpart(slice.next_runs, run));
     RetreatingStrip<Model, Parameters>(arrays, parameters, slice, strip)
         .run({slice.lookahead, run}, counterpart(slice.next_runs, run));
   });

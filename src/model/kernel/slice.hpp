@@ -80,6 +80,7 @@ struct Slice {
   void* x_carries;
   void* y_carries;  ///< One for each pencil, from tile to tile.
   void* z_carries;  ///< For one pencil at a time.
+  void* products;   ///< K v on one strip.
   Lookahead lookahead;
 
   const double* forcing = nullptr;

@@ -72,11 +72,12 @@ void Wavefront::allot_scratch(Pass pass) {
   // With one tile no carry outlasts its slice, so all planes share one place in the cache.
   y_stride_ = tile_rows_ < rows_.end - rows_.begin ? y_plane : 0;
   const std::size_t y_size = y_plane + y_stride_ * pencils_.planes();
-  const std::size_t tile_size = (numbers + 1) * column + stages_.size() * x_size;
+  const std::size_t tile_size = (2 * numbers + 1) * column + stages_.size() * x_size;
 
   double* next = scratch(Scratch::wavefront, tile_size + stages_.size() * (y_size + width));
   const auto take = [&](std::size_t count) { return std::exchange(next, next + count); };
   tile_carries_ = {take(numbers * column), tile_size};
+  products_ = take(numbers * column);
   zeros_ = take(column);
   for (Stage& stage : stages_) stage.x_carries = take(x_size);
   for (Stage& stage : stages_) {
@@ -123,6 +124,7 @@ void Wavefront::visit_slice(int tile_row, int front, int n,
               .x_carries = stage.x_carries,
               .y_carries = y_carries,
               .z_carries = tile_carries_.data(),
+              .products = products_,
               .lookahead = lookahead(tile_row, front, n),
               .forcing = zeros_};
   if (slice.next_runs.empty()) slice.next_runs = runs;

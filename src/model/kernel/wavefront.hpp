@@ -47,6 +47,7 @@ class Wavefront {
   int tile_rows_ = 0;
   std::size_t y_stride_ = 0;  ///< From one plane's y carries to the next one's.
   std::span<double> tile_carries_;
+  double* products_ = nullptr;
   const double* zeros_ = nullptr;
 };
 
