@@ -13,7 +13,8 @@ inline namespace ADHEX_VECTORS_NAME {
 
 /// Adds to the elements' sensitivities, and leaves K p in the slice's products. `next_run` is the
 /// one at the next x, whose tape is fetched meanwhile.
-ADHEX_INLINE void retreat_elements(const Arrays& arrays, const Slice& slice, const Strip strip, Prefetcher prefetcher, const Run& next_run) {
+ADHEX_INLINE void retreat_elements(const Arrays& arrays, const Slice& slice, const Strip strip,
+                                   Prefetcher prefetcher, const Run& next_run) {
   const Source<Lanes> coefficients{arrays.coefficients};
   double* const sums = arrays.sensitivities;
   const double* const taped = slice.tape.voltage;
@@ -30,7 +31,8 @@ ADHEX_INLINE void retreat_elements(const Arrays& arrays, const Slice& slice, con
     unroll<line_parts>([&](int part) ADHEX_INLINE_LAMBDA {
       const std::ptrdiff_t at = strip.tensor(y, part);
       const Modes<Lanes> p = adjoint.next(y, part);
-      store(sums + at, subtract_sensitivity(Source<Lanes>{sums}.tensor(at), p, voltage.next(y, part)));
+      store(sums + at,
+            subtract_sensitivity(Source<Lanes>{sums}.tensor(at), p, voltage.next(y, part)));
       *products++ = assembler.next(fluxes(coefficients.tensor(at), p), part);
     });
   }
@@ -46,7 +48,8 @@ class RetreatingStrip {
         parameters_(parameters),
         strip_(strip),
         tape_(slice.tape),
-        live_(slice, strip), products_(static_cast<const Lanes*>(slice.products)) {}
+        live_(slice, strip),
+        products_(static_cast<const Lanes*>(slice.products)) {}
 
   /// `next_run` is the one at the next x, whose tape is fetched meanwhile.
   ADHEX_INLINE void run(Prefetcher prefetcher, const Run& next_run) {
@@ -118,7 +121,8 @@ template <class Model, class Parameters>
 [[gnu::flatten]] void retreat_slice(const Arrays& arrays, const Slice& slice) {
   const Parameters parameters(arrays);
   for_each_strip(slice, [&](const Strip& strip, std::size_t run) {
-    retreat_elements(arrays, slice, strip, {slice.lookahead, run}, counterpart(slice.next_runs, run));
+    retreat_elements(arrays, slice, strip, {slice.lookahead, run},
+                     counterpart(slice.next_runs, run));
     RetreatingStrip<Model, Parameters>(arrays, parameters, slice, strip)
         .run({slice.lookahead, run}, counterpart(slice.next_runs, run));
   });
