@@ -13,7 +13,7 @@ RECEIVERS = 64
 
 def ring(count: int, turn: float = 0.0) -> Array:
     angles = 2 * np.pi * (np.arange(count) + turn) / count
-    return RING_MM * np.stack([np.cos(angles), np.sin(angles), 0 * angles], axis=1)
+    return np.asarray(RING_MM * np.stack([np.cos(angles), np.sin(angles), 0 * angles], axis=1))
 
 
 def main() -> None:

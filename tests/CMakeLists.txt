@@ -1,6 +1,9 @@
 find_package(GTest REQUIRED)
 include(GoogleTest)
 
+add_library(adhex_test_main STATIC support/main.cpp)
+target_link_libraries(adhex_test_main PUBLIC GTest::gmock spdlog::spdlog)
+
 # Each of a program's tests is a process of its own, so that they run side by side.
 function(adhex_register_tests name)
   gtest_discover_tests(test_${name} TEST_PREFIX ${name}. NO_PRETTY_VALUES
@@ -13,7 +16,7 @@ function(adhex_test name folder)
   if(sources)
     add_executable(test_${name} ${sources})
     target_include_directories(test_${name} PRIVATE ${PROJECT_SOURCE_DIR}/tests)
-    target_link_libraries(test_${name} PRIVATE ${ARGN} GTest::gmock_main)
+    target_link_libraries(test_${name} PRIVATE ${ARGN} adhex_test_main)
     adhex_register_tests(${name})
   endif()
 endfunction()

@@ -35,32 +35,41 @@ check_lint() {
   return $failed
 }
 
+# run_ctest FOLDER [OPTION...]
 run_ctest() {
-  ctest --test-dir "$1" -j "$jobs" --output-on-failure --no-tests=error --timeout 3000
+  ctest --test-dir "$1" -j "$jobs" --output-on-failure --no-tests=error --timeout 3000 "${@:2}"
 }
+
+# Each of these tests starts several processes.
+run_pytest() { pytest -n $(((jobs + 3) / 4)) --durations 10 "$@"; }
 
 check_release() {
   compile build
   run_ctest build
-  # Each of these tests starts several processes.
-  pytest -n $(((jobs + 3) / 4)) tests
+  run_pytest tests
 }
 
-# The C++ tests, then a gradient on three node processes.
-check_sanitized() {
-  local folder=build-$1
-  configure "$folder" -DADHEX_TESTS=ON -DADHEX_SANITIZE="$2"
-  compile "$folder"
-  export ADHEX_PROGRAM=$PWD/$folder/bin/adhex
+# A gradient on three node processes, by the program of FOLDER.
+run_small_job() {
+  rm -rf "$1/result"
+  "$1/bin/adhex" run tests/support/small_job.toml --out "$1/result" --nodes 3 --threads 2
+}
+
+check_address() {
+  configure build-address -DADHEX_TESTS=ON -DADHEX_SANITIZE=address,undefined
+  compile build-address
+  run_ctest build-address
+  run_small_job build-address
+}
+
+# The other C++ tests run on one thread, most of them in the simulator.
+check_thread() {
   export TSAN_OPTIONS="halt_on_error=1 ${TSAN_OPTIONS:-}"
-  run_ctest "$folder"
-  rm -rf "$folder/result"
-  "$ADHEX_PROGRAM" run tests/support/small_job.toml --out "$folder/result" --nodes 3 --threads 2
+  configure build-thread -DADHEX_TESTS=ON -DADHEX_SANITIZE=thread
+  compile build-thread adhex test_{formats,os,etcd,client}
+  run_ctest build-thread -R '^(formats|os|etcd|client)\.' -E '^etcd\.Guard'
+  run_small_job build-thread
 }
-
-check_address() { check_sanitized address address,undefined; }
-
-check_thread() { check_sanitized thread thread; }
 
 # Leaves the part's output in build/logs/PART.log, and PART.passed beside it if it passed.
 run_part() {

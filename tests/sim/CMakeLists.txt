@@ -10,5 +10,5 @@ add_executable(adhex_sim main.cpp)
 target_link_libraries(adhex_sim PRIVATE adhex_simulation)
 
 add_executable(test_sim simulation_test.cpp timed_faults_test.cpp)
-target_link_libraries(test_sim PRIVATE adhex_simulation GTest::gmock_main)
+target_link_libraries(test_sim PRIVATE adhex_simulation adhex_test_main)
 adhex_register_tests(sim)
