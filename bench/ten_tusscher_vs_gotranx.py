@@ -27,6 +27,7 @@ def build_peers(ode: Path, folder: Path) -> list[Path]:
     options = [
         "--scheme",
         "hybrid_rush_larsen",
+        "--no-remove-singularities",
         "--format",
         "none",
         "-o",

@@ -69,7 +69,13 @@ def extrapolate(spacings: list[float], times: list[float]) -> tuple[float, float
     return times[2] - (times[1] - times[2]) / (ratio - 1), order
 
 
-def show_gradient(runner: Runner, spacing: float) -> None:
+def p8_with(runner: Runner, job: dict[str, Any], name: str, factor: float) -> float:
+    tissue = job["tissue"] | {name: job["tissue"][name] * factor}
+    runner.run(f"{name}-{factor}", job | {"tissue": tissue})
+    return float(runner.load(f"{name}-{factor}", "activation_0")[-1, -1, -1])
+
+
+def show_gradient(runner: Runner, spacing: float, steps: list[float]) -> None:
     """How P8 answers to each conductivity, by the adjoint and by central differences."""
     job = job_at(spacing)
     cotangent = np.zeros(job["grid"]["shape"])
@@ -78,17 +84,12 @@ def show_gradient(runner: Runner, spacing: float) -> None:
     beat = {**job["beat"][0], "cotangent": "p8.npy"}
     seconds = runner.run("gradient", {**job, "kind": "gradient", "beat": [beat]})
     print(f"The gradient of P8 at {spacing} mm took {seconds:.1f} s.", flush=True)
-    step = 1e-4
     for name in ("sigma_l", "sigma_t"):
-        value = job["tissue"][name]
-        ends = []
-        for sign in (-1, 1):
-            tissue = {**job["tissue"], name: value * (1 + sign * step)}
-            runner.run(f"{name}{sign}", {**job, "tissue": tissue})
-            ends.append(runner.load(f"{name}{sign}", "activation_0")[-1, -1, -1])
-        adjoint = value * runner.load("gradient", f"grad_{name}").sum()
-        differences = (ends[1] - ends[0]) / (2 * step)
-        print(f"d P8 / d log {name}: {adjoint:.5f} ms; by differences {differences:.5f} ms")
+        adjoint = job["tissue"][name] * runner.load("gradient", f"grad_{name}").sum()
+        print(f"d P8 / d log {name} = {adjoint:.4f} ms", flush=True)
+        for step in steps:
+            rise = p8_with(runner, job, name, 1 + step) - p8_with(runner, job, name, 1 - step)
+            print(f"  by differences of {step:g}: {rise / (2 * step):.4f} ms", flush=True)
 
 
 def main() -> None:
@@ -96,6 +97,7 @@ def main() -> None:
     known = list(DURATIONS_MS)
     parser.add_argument("--spacings", type=float, nargs="*", choices=known, default=known)
     parser.add_argument("--gradient-at", type=float, choices=known, help="a spacing, in mm")
+    parser.add_argument("--differences", type=float, nargs="*", default=[], help="relative steps")
     parser.add_argument("--threads", type=int, default=10)
     parser.add_argument("--program", default=str(HERE.parents[1] / "build/bin/adhex"))
     options = parser.parse_args()
@@ -106,7 +108,7 @@ def main() -> None:
             limit, order = extrapolate(options.spacings[-3:], last[-3:])
             print(f"P8 tends to {limit:.2f} ms, at order {order:.2f}.", flush=True)
         if options.gradient_at:
-            show_gradient(runner, options.gradient_at)
+            show_gradient(runner, options.gradient_at, options.differences)
 
 
 if __name__ == "__main__":
