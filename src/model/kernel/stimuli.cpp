@@ -1,0 +1,94 @@
+#include "model/kernel/stimuli.hpp"
+
+#include <algorithm>
+
+#include "base/error.hpp"
+#include "model/kernel/wavefront.hpp"
+
+namespace adhex::model {
+
+// Only thin axes change places, so C order is also the order of local coordinates.
+Stimuli::Cover Stimuli::cover(const Box& box, const auto& covers) const {
+  Cover cover;
+  pencils_.cells().for_each(box, [&](Index cell, std::size_t i) {
+    if (!covers(cell, i)) return;
+    const auto [x, y, z] = pencils_.local(cell);
+    if (cover.empty() || cover.back().x != x || cover.back().y != y || cover.back().z.end != z) {
+      cover.push_back({x, y, {z, z}});
+    }
+    ++cover.back().z.end;
+  });
+  return cover;
+}
+
+void Stimuli::set_regions(const Fields& padded) {
+  regions_.clear();
+  for (const Beat& beat : problem_.beats) {
+    for (const Stimulus& stimulus : beat.stimuli) {
+      if (stimulus.shape != Stimulus::Shape::region || regions_.contains(stimulus.region)) continue;
+      const auto region = padded.find(stimulus.region);
+      ADHEX_CHECK(region != padded.end() &&
+                  region->second.size() == pencils_.cells().padded_count());
+      regions_[stimulus.region] = cover(
+          pencils_.cells().padded(), [&](Index, std::size_t i) { return region->second[i] != 0; });
+    }
+  }
+}
+
+/// A box around the padded cells that a sphere or a box covers.
+Box Stimuli::bounds(const Stimulus& stimulus) const {
+  const Box& padded = pencils_.cells().padded();
+  Box bounds{padded.hi, padded.lo};
+  for (int axis = 0; axis < 3; ++axis) {
+    Point nearest = stimulus.shape == Stimulus::Shape::sphere ? stimulus.center : stimulus.lo;
+    for (Index cell = padded.lo; cell[axis] < padded.hi[axis]; ++cell[axis]) {
+      nearest[axis] = problem_.grid.position(cell)[axis];
+      if (!stimulus.covers(nearest)) continue;
+      bounds.lo[axis] = std::min(bounds.lo[axis], cell[axis]);
+      bounds.hi[axis] = cell[axis] + 1;
+    }
+  }
+  return bounds;
+}
+
+void Stimuli::start(int beat) {
+  covers_.clear();
+  for (const Stimulus& stimulus : problem_.beats[beat].stimuli) {
+    const auto covers = [&](Index cell, std::size_t) {
+      return stimulus.covers(problem_.grid.position(cell));
+    };
+    Cover cells = stimulus.shape == Stimulus::Shape::region ? regions_.at(stimulus.region)
+                                                            : cover(bounds(stimulus), covers);
+    if (!cells.empty()) covers_.emplace_back(&stimulus, std::move(cells));
+  }
+}
+
+void Stimuli::force(Slice& slice, int step) const {
+  const std::ptrdiff_t stride = slice.tile_rows * pencil_width;
+  const std::size_t size = stride * pencils_.per_plane();
+  double* forcing = nullptr;
+  for (const auto& [stimulus, cover] : covers_) {
+    if (step < stimulus->first_step || step >= stimulus->end_step) continue;
+    auto stretch = std::ranges::lower_bound(cover, std::pair{slice.x, slice.rows.begin}, {},
+                                            [](const Stretch& s) {
+                                              return std::pair{s.x, s.y};
+                                            });
+    for (; stretch != cover.end() && stretch->x == slice.x && stretch->y < slice.rows.end;
+         ++stretch) {
+      if (forcing == nullptr) std::fill_n(forcing = scratch(Scratch::forcing, size), size, 0);
+      double* row = forcing + (stretch->y - slice.tile_row) * pencil_width;
+      for (int z = stretch->z.begin; z < stretch->z.end; ++z) {
+        row[z / pencil_width * stride + z % pencil_width] += stimulus->amplitude;
+      }
+    }
+  }
+  if (forcing == nullptr) return;
+  const double dt = problem_.dt;
+  for (double* line = forcing; line != forcing + size; line += pencil_width) {
+    for (int lane = 0; lane < pencil_width; ++lane) line[lane] *= dt;
+  }
+  slice.forcing = forcing;
+  slice.forcing_stride = stride;
+}
+
+}  // namespace adhex::model
