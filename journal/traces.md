@@ -1,0 +1,32 @@
+# Losses on traces
+
+## The problem
+A block's passes hand out samples and take seeds, and know nothing of the loss. Everything above them assumed one activation time
+for each cell: the block's ops, the driver's names, the digest, the memory plan and the result's files. A trace has a value for each
+receiver and step, and a receiver's eight corners can lie in eight blocks.
+
+## Where a receiver's corners come from
+| option | cost |
+|---|---|
+| each block samples its own corners, and partial traces are added up | a new exchange whose sums depend on the partition, and its transpose |
+| move each receiver to the nearest cell | an error of up to half a cell |
+| read the field *before* each step, ghosts included | nothing |
+
+We weighed the first two on paper and built the third. Before any step of a round, the ghosts are valid at least one radius deep, and
+their bits do not depend on the block. So the block that owns the element's lowest corner has all eight values. In reverse, a seed
+that lands on a ghost goes home with the adjoint's ordinary scatter-add, and the ledger counts it. The price is that a trace runs from
+time 0 to the last step but one, so the last step's result is never read.
+
+## The seam
+`model::Readout` has four functions: values, their tangent, its transpose, and the counts of late cells. `model/readout.hpp` also says
+how a named array is laid out. The passes and the schedule did not change, and the saves only learned the traces' name. A stepper's
+samples are saved as before, at 24 bytes for each value of a trace, which is what limits a beat to 2^25 values.
+
+The cardiac models have no traces. Their kernel finds crossings inside its vector loop, and would need a second kind of sample there.
+
+## A relative misfit
+The default weight of the regulariser was chosen for a misfit in ms^2. A trace's unit is arbitrary, so with a mean square the same
+recording in another unit would give another fit. The misfit is therefore divided by the recording's own sum of squares. With the
+default weight, `examples/ultrasound.py` goes in 30 iterations from a residual of 7.3% to 0.02%, and 0.04% on held-out receivers. The
+speed's RMS error falls from 15.5 to 0.20 m/s. Its recording has no noise and comes from the same grid, so this shows that the gradient
+leads home, and says nothing on whether that weight suits noisy data.
