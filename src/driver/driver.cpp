@@ -97,6 +97,7 @@ void Driver::advance() {
 }
 
 void Driver::run_program() {
+  need_ = nullptr;  // If the program throws, the frame that the last need pointed into is gone.
   need_ = work_->program.resume();
   if (need_ == nullptr) return finish();
   if (work_->saves.exhausted()) yield("the epoch has run out of numbers for its saves");

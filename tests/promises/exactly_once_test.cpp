@@ -124,6 +124,21 @@ TEST_P(EachDirection, ABugInTheAddingLoopIsRefused) {
 
 INSTANTIATE_TEST_SUITE_P(ExactlyOnce, EachDirection, ::testing::Range(0, 26));
 
+TEST(ExactlyOnce, LedgersThatDisagreeAcrossBlocksAreRefused) {
+  Rig rig(cut(scene), 2);
+  rig.world.network.tap = [](sim::Message& message) {
+    if (message.channel != Channel::driver) return true;
+    auto report = std::get<Report>(decode_work(message.bytes));
+    if (report.totals.receipt.applied > 0) --report.totals.receipt.applied;
+    message.bytes = encode_work(report);
+    return true;
+  };
+  rig.run();
+  ASSERT_FALSE(rig.outcome);
+  EXPECT_NE(rig.refusal->find("the ledgers disagree"), std::string::npos);
+  EXPECT_EQ(rig.standing().position.phase, Phase::forward);
+}
+
 TEST(ExactlyOnce, TheReceiptCountsWhatThePlanImplies) {
   // Two blocks share a face of 6 x 6 cells. Each way, each of 22 rounds carries two layers of v
   // and one of h, forward and back; five parameters are filled and two gradients added, 2 deep.
