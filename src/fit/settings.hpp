@@ -11,6 +11,8 @@
 
 namespace adhex::fit {
 
+inline const char* const scale_name = "scale";
+
 /// One fitted field: a parameter, or a factor that multiplies the first guess of each target.
 struct Unknown {
   std::string name;                  ///< A parameter's name, or "scale".

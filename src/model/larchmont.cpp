@@ -162,7 +162,7 @@ Problem larchmont_problem(Index shape, int steps, std::uint64_t seed) {
   if (std::ranges::min(shape) < 1 || steps < 1) {
     bad_input("the Larchmont run needs at least one cell along each axis, and one step");
   }
-  const EquationInfo& info = find_equation("mitchell-schaeffer")->info();
+  const EquationInfo& info = find_equation(larchmont_model)->info();
   Problem problem{.grid = {.shape = shape, .spacing = {spacing, spacing, spacing}},
                   .round_steps = info.round_steps,
                   .dt = step,

@@ -12,6 +12,7 @@
 
 namespace adhex::model {
 
+inline const char* const larchmont_model = "mitchell-schaeffer";
 inline constexpr Index larchmont_shape{1024, 1024, 512};
 inline constexpr int larchmont_steps = 4000;
 

@@ -37,7 +37,7 @@ std::vector<std::unique_ptr<Equation>>& installed() {
 /// A parameter's name is a key in a job file, and names registers, saved items and files.
 void check_names(const EquationInfo& info) {
   const std::regex reserved(
-      "name|fibres|wall_reach|scale|mask|regions|samples|adjoint|"
+      "name|fibres|wall_reach|scale|mask|regions|continued|samples|adjoint|"
       "(grad|guess|direction|activation|traces|observed|weights|region|pull|change)_.*");
   if (!std::regex_match(info.name, std::regex("[a-z][a-z0-9_-]{0,63}"))) {
     bad_input("a model's name has lower-case letters, digits, '-' and '_', unlike \"{}\"",

@@ -15,6 +15,8 @@ inline constexpr std::uint64_t cells = std::uint64_t{1} << 36;
 inline constexpr std::size_t blocks = 1 << 15;  ///< Empty ones included.
 /// A vector field of the largest block, with its ghosts, still fits a few pieces.
 inline constexpr std::uint64_t cells_per_block = std::uint64_t{1} << 25;
+/// A block's cells times its model's states. MessagePack counts a checkpoint's bytes in 32 bits.
+inline constexpr std::uint64_t state_values_per_block = std::uint64_t{1} << 28;
 inline constexpr int steps = 10'000'000;
 inline constexpr int round_steps = 16;
 inline constexpr std::size_t beats = 64;

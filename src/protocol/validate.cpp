@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "model/equation.hpp"
+#include "model/larchmont.hpp"
 #include "protocol/footprint.hpp"
 #include "protocol/limits.hpp"
 
@@ -40,7 +41,8 @@ void validate_grid(const model::Problem& problem) {
   positive("dt", problem.dt);
 }
 
-void validate_blocks(const model::Problem& problem, int depth) {
+void validate_blocks(const model::Problem& problem, const model::EquationInfo& equation) {
+  const int depth = equation.radius * problem.round_steps;
   if (problem.blocks.empty()) bad_input("the grid has no simulated cell");
   const Partition partition = problem.partition();
   BlockId least = 0;
@@ -53,6 +55,10 @@ void validate_blocks(const model::Problem& problem, int depth) {
     within("a block's simulated cells", block.cells, std::uint64_t{1}, block.padded);
     within("a block's simulated cells and ghosts", block.padded, block.cells, room);
     within("a block's stored cells", block.stored, block.padded, std::uint64_t{1} << 31);
+    if (block.cells * equation.states.size() > limits::state_values_per_block) {
+      bad_input("a block has {} cells of {} states, past the limit of {} values; use more blocks",
+                block.cells, equation.states.size(), limits::state_values_per_block);
+    }
   }
 }
 
@@ -107,7 +113,9 @@ void validate_beats(const Job& job, const model::EquationInfo& equation) {
     within("a beat's number of stimuli", beat.stimuli.size(), std::size_t{0},
            limits::stimuli_per_beat);
     for (const model::Stimulus& stimulus : beat.stimuli) {
-      if (stimulus.shape == model::Stimulus::Shape::region) require_input(job, stimulus.region);
+      if (stimulus.shape != model::Stimulus::Shape::region) continue;
+      if (!stimulus.region.starts_with("region_")) bad_input("a stimulus's input is no region");
+      require_input(job, stimulus.region);
     }
     if (beat.observation != model::Observation::none)
       require_input(job, model::observed_name(number));
@@ -117,22 +125,34 @@ void validate_beats(const Job& job, const model::EquationInfo& equation) {
   }
 }
 
+/// An unknown's name is part of its registers' names, and so of the names of files on the nodes.
+void validate_unknown(const fit::Unknown& unknown, const fit::Settings& settings) {
+  if (unknown.targets.empty()) bad_input("an unknown moves no parameter");
+  const bool named =
+      unknown.name == fit::scale_name || unknown.targets == std::vector{unknown.name};
+  if (!named || std::ranges::count(settings.unknowns, unknown.name, &fit::Unknown::name) > 1) {
+    bad_input("each unknown needs a name of its own: its parameter's, or \"{}\"", fit::scale_name);
+  }
+  positive("a lower bound", unknown.bounds[0]);
+  positive("the distance between two bounds", unknown.bounds[1] - unknown.bounds[0]);
+}
+
 void validate_fit(const Job& job) {
   within("the number of iterations", job.fit.iterations, 0, limits::iterations);
   within("the number of regions", job.fit.regions, 0, limits::regions);
   if (job.fit.regions > 0) require_input(job, "regions");
+  within("the number of unknowns", job.fit.unknowns.size(), std::size_t{1},
+         job.problem.parameters.size());
   std::vector<std::string> targets;
   for (const fit::Unknown& unknown : job.fit.unknowns) {
-    if (unknown.targets.empty()) bad_input("the unknown {} moves no parameter", unknown.name);
-    positive("a lower bound", unknown.bounds[0]);
-    positive("the distance between two bounds", unknown.bounds[1] - unknown.bounds[0]);
+    validate_unknown(unknown, job.fit);
     targets.insert(targets.end(), unknown.targets.begin(), unknown.targets.end());
   }
   std::vector<std::string> differentiated;
   for (const model::Parameter& parameter : job.problem.parameters) {
     if (parameter.differentiate) differentiated.push_back(parameter.name);
   }
-  if (targets.empty() || !std::ranges::is_permutation(targets, differentiated)) {
+  if (!std::ranges::is_permutation(targets, differentiated)) {
     bad_input("a fit's unknowns must move each differentiated parameter once");
   }
 }
@@ -147,10 +167,13 @@ void validate(const Job& job) {
   if (job.kind > JobKind::verify) bad_input("the kind of job is not known");
   const model::Equation* equation = model::find_equation(job.problem.model);
   if (equation == nullptr) bad_input("there is no model named \"{}\"", job.problem.model);
+  if (job.larchmont_seed && job.problem.model != model::larchmont_model) {
+    bad_input("the Larchmont run's inputs do not suit the model {}", job.problem.model);
+  }
   within("the length of the job's name", job.label.size(), std::size_t{0}, limits::name_length);
   within("save_every", job.resources.save_every.value_or(0), 0, limits::steps);
   validate_grid(job.problem);
-  validate_blocks(job.problem, equation->info().radius * job.problem.round_steps);
+  validate_blocks(job.problem, equation->info());
   within("the number of inputs", job.inputs.size(), std::size_t{0}, limits::inputs);
   for (const auto& [name, pieces] : job.inputs) {
     within("the length of an input's name", name.size(), std::size_t{1}, limits::name_length);

@@ -18,7 +18,7 @@ Names fittable(const JobFile& job) {
   std::erase_if(names,
                 [](const std::string& name) { return std::ranges::count(fibre_names, name); });
   if (job.parameters.contains(scaled[0]) && job.parameters.contains(scaled[1])) {
-    names.emplace_back("scale");
+    names.emplace_back(fit::scale_name);
   }
   return names;
 }
@@ -37,16 +37,16 @@ void read_unknowns(const Section& table, JobFile& job) {
   std::set<std::string> moved;
   for (const Entry& entry : table["parameters"].list(most_unknowns)) {
     fit::Unknown unknown{.name = choices[entry.choice(choices)]};
-    unknown.targets = unknown.name == "scale" ? scaled : Names{unknown.name};
+    unknown.targets = unknown.name == fit::scale_name ? scaled : Names{unknown.name};
     for (const std::string& target : unknown.targets) {
       if (!moved.insert(target).second) bad_input("{} moves {} a second time", entry.key(), target);
       if (target != unknown.name && bounds[target]) {
         job.fit.target_bounds[target] = read_bounds(bounds[target]);
       }
     }
-    const bool follows = unknown.name == "scale" && !job.fit.target_bounds.empty();
-    unknown.bounds = follows && !bounds["scale"] ? std::array<double, 2>{0, INFINITY}
-                                                 : read_bounds(bounds[unknown.name]);
+    const bool follows = unknown.name == fit::scale_name && !job.fit.target_bounds.empty();
+    unknown.bounds = follows && !bounds[fit::scale_name] ? std::array<double, 2>{0, INFINITY}
+                                                         : read_bounds(bounds[unknown.name]);
     job.fit.settings.unknowns.push_back(std::move(unknown));
   }
   if (moved.empty()) table["parameters"].reject("a list of one parameter or more");
