@@ -12,7 +12,7 @@ namespace {
 Digest digest_of(const model::ReferenceResult& found, const formats::PreparedWhole& whole) {
   const model::Problem& problem = whole.job.problem;
   const Grid& grid = problem.grid;
-  const int depth = model::find_equation(problem.model)->info().radius * problem.round_steps;
+  const int depth = equation_of(problem).info().radius * problem.round_steps;
   const auto mask = whole.pieces.find(model::mask_name);
   const Cells cells(grid, grid.box(), depth, mask == whole.pieces.end() ? Bytes() : mask->second);
   Digest digest;

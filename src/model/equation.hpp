@@ -155,6 +155,8 @@ class Equation {
 
 /// The built-in or installed equation of this name, or null.
 const Equation* find_equation(std::string_view name);
+/// Throws a bad-input Failure if this process does not have the problem's.
+const Equation& equation_of(const Problem& problem);
 std::vector<const Equation*> equations();
 
 /// Runs a known small gradient on this CPU's kernel, and says whether it gave the known bits.

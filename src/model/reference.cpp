@@ -113,21 +113,13 @@ class BeatRun {
   std::vector<State> checkpoints_;
 };
 
-const Equation& known_equation(const Problem& problem) {
-  const Equation* equation = find_equation(problem.model);
-  if (equation == nullptr) {
-    bad_input("the single-rank reference has no model \"{}\"", problem.model);
-  }
-  return *equation;
-}
-
 }  // namespace
 
 ReferenceResult run_reference(const Problem& problem, const ReferenceInputs& inputs,
                               ReferencePass pass) {
   ADHEX_CHECK(problem.partition().blocks().size() == 1);
   const FlushSubnormals flush;
-  const Equation& equation = known_equation(problem);
+  const Equation& equation = equation_of(problem);
   const Cells cells(problem.grid, problem.grid.box(), equation.info().radius * problem.round_steps,
                     inputs.contains(mask_name) ? inputs.at(mask_name) : Bytes{});
   if (equation.scalar_stencil() != nullptr) {

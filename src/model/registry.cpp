@@ -14,7 +14,7 @@ CompiledStencil compiled_Acoustic();
 
 namespace {
 
-std::unique_ptr<Equation> equation_of(const CompiledModel& model) {
+std::unique_ptr<Equation> make_equation(const CompiledModel& model) {
   if (const auto* cell = std::get_if<CompiledCell>(&model)) {
     return std::make_unique<Monodomain>(*cell);
   }
@@ -27,7 +27,7 @@ std::vector<std::unique_ptr<Equation>>& installed() {
     for (const CompiledModel& model : std::initializer_list<CompiledModel>{
              compiled_MitchellSchaeffer(), compiled_AlievPanfilov(), compiled_TenTusscher(),
              compiled_Acoustic()}) {
-      built_in.push_back(equation_of(model));
+      built_in.push_back(make_equation(model));
     }
     return built_in;
   }();
@@ -62,7 +62,7 @@ std::string_view interface_hash() { return ADHEX_INTERFACE_HASH; }
 
 const Equation& install(CompiledModel model, std::string_view version) {
   std::visit([&](auto& compiled) { compiled.summary.version = version; }, model);
-  std::unique_ptr<Equation> equation = equation_of(model);
+  std::unique_ptr<Equation> equation = make_equation(model);
   check_names(equation->info());
   return *installed().emplace_back(std::move(equation));
 }
@@ -77,6 +77,12 @@ const Equation* find_equation(std::string_view name) {
   const auto found = std::ranges::find_if(
       installed(), [&](const auto& equation) { return equation->info().name == name; });
   return found == installed().end() ? nullptr : found->get();
+}
+
+const Equation& equation_of(const Problem& problem) {
+  const Equation* equation = find_equation(problem.model);
+  if (equation == nullptr) bad_input("there is no model named \"{}\"", problem.model);
+  return *equation;
 }
 
 }  // namespace adhex::model

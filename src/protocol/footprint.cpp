@@ -10,12 +10,6 @@ namespace {
 
 constexpr std::uint64_t word = sizeof(double);
 
-const model::Equation& equation_of(const Job& job) {
-  const model::Equation* equation = model::find_equation(job.problem.model);
-  if (equation == nullptr) bad_input("there is no model named \"{}\"", job.problem.model);
-  return *equation;
-}
-
 }  // namespace
 
 std::uint64_t Footprint::ample(int rounds) const {
@@ -25,7 +19,7 @@ std::uint64_t Footprint::ample(int rounds) const {
 
 Footprint footprint(const Job& job, const model::BlockInfo& block) {
   const model::Problem& problem = job.problem;
-  const model::Equation& equation = equation_of(job);
+  const model::Equation& equation = equation_of(problem);
   const model::StepperMemory kernel = equation.memory(problem, block);
   const std::uint64_t owned = block.cells * word;
   const std::uint64_t padded = block.padded * word;
@@ -68,7 +62,7 @@ double estimated_seconds(const Job& job, const model::BlockInfo& block) {
   constexpr double seconds_per_round = 2e-5;
   const model::Problem& problem = job.problem;
   const double cells = static_cast<double>(block.cells + block.stored) / 2;
-  const auto states = static_cast<double>(equation_of(job).info().states.size());
+  const auto states = static_cast<double>(equation_of(problem).info().states.size());
   const double forward = cells * problem.steps * states * forward_seconds_per_state +
                          problem.rounds() * seconds_per_round;
   return forward * static_cast<double>(problem.beats.size()) *

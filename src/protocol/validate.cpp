@@ -165,22 +165,21 @@ void validate(const Job& job) {
               numerics_version);
   }
   if (job.kind > JobKind::verify) bad_input("the kind of job is not known");
-  const model::Equation* equation = model::find_equation(job.problem.model);
-  if (equation == nullptr) bad_input("there is no model named \"{}\"", job.problem.model);
+  const model::EquationInfo& equation = equation_of(job.problem).info();
   if (job.larchmont_seed && job.problem.model != model::larchmont_model) {
     bad_input("the Larchmont run's inputs do not suit the model {}", job.problem.model);
   }
   within("the length of the job's name", job.label.size(), std::size_t{0}, limits::name_length);
   within("save_every", job.resources.save_every.value_or(0), 0, limits::steps);
   validate_grid(job.problem);
-  validate_blocks(job.problem, equation->info());
+  validate_blocks(job.problem, equation);
   within("the number of inputs", job.inputs.size(), std::size_t{0}, limits::inputs);
   for (const auto& [name, pieces] : job.inputs) {
     within("the length of an input's name", name.size(), std::size_t{1}, limits::name_length);
     if (pieces.size() != job.problem.blocks.size()) bad_input("an input lacks a block's piece");
   }
-  validate_parameters(job, equation->info());
-  validate_beats(job, equation->info());
+  validate_parameters(job, equation);
+  validate_beats(job, equation);
   if (job.kind == JobKind::fit) validate_fit(job);
 }
 

@@ -9,7 +9,7 @@
 namespace adhex::sweep {
 namespace {
 
-const model::Equation& equation_of(const model::Problem& problem) {
+const model::Equation& exact_equation(const model::Problem& problem) {
   const model::Equation* equation = model::find_equation(problem.model);
   if (equation == nullptr || equation->info().version != problem.model_version) {
     refuse("this node lacks version {} of the model {}", problem.model_version, problem.model);
@@ -22,7 +22,7 @@ const model::Equation& equation_of(const model::Problem& problem) {
 Block::Block(std::shared_ptr<const model::Problem> problem, std::size_t index)
     : problem_(std::move(problem)),
       info_(problem_->blocks[index]),
-      equation_(equation_of(*problem_)) {}
+      equation_(exact_equation(*problem_)) {}
 
 void Block::start(std::shared_ptr<const std::vector<Op>> ops) {
   totals_ = {};

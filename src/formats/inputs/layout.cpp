@@ -53,12 +53,6 @@ void check_partition(const Partition& partition) {
   }
 }
 
-const model::Equation& equation_of(const model::Problem& problem) {
-  const model::Equation* equation = model::find_equation(problem.model);
-  if (equation == nullptr) bad_input("the model \"{}\" is not installed here", problem.model);
-  return *equation;
-}
-
 Cells block_cells(const model::Problem& problem, BlockId block, const Bytes& mask) {
   return {problem.grid, problem.partition().box(block), ghost_depth(problem), mask};
 }

@@ -12,7 +12,6 @@ namespace adhex::formats {
 /// Refuses a partition that the grid or the limits don't allow.
 void check_partition(const Partition& partition);
 
-const model::Equation& equation_of(const model::Problem& problem);
 Cells block_cells(const model::Problem& problem, BlockId block, const Bytes& mask);
 
 /// Fills Problem::blocks, and gives each one's piece of the mask, empty if there is no mask.
