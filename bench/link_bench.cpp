@@ -91,7 +91,7 @@ class Trader {
 };
 
 void measure(const Load& load) {
-  os::Descriptor listener = os::listen_on({"127.0.0.1", 0});
+  Descriptor listener = os::listen_on({"127.0.0.1", 0});
   const os::Address address{"127.0.0.1", os::port_of(listener)};
   const os::ClusterConfig cluster = os::make_cluster({{"b", address.text()}}, true);
   const bool leads = ::fork() != 0;

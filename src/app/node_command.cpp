@@ -42,10 +42,10 @@ void start_node(const NodeOptions& options) {
                             .address = address_of(options, cluster),
                             .data = options.data,
                             .threads = options.threads != 0 ? options.threads : os::usable_cores(),
-                            .listener = os::Descriptor(options.listener)};
+                            .listener = Descriptor(options.listener)};
   const std::uint64_t memory = options.memory != 0 ? options.memory : os::memory_for_jobs();
   if (!temporary) return run_node(cluster, std::move(settings), memory);
-  run_temporary_node(cluster, std::move(settings), memory, os::Descriptor(options.lifeline));
+  run_temporary_node(cluster, std::move(settings), memory, Descriptor(options.lifeline));
 }
 
 }  // namespace

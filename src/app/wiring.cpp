@@ -91,7 +91,7 @@ void run_node(const os::ClusterConfig& cluster, os::HostSettings settings, std::
 }
 
 void run_temporary_node(const os::ClusterConfig& cluster, os::HostSettings settings,
-                        std::uint64_t memory, os::Descriptor lifeline) {
+                        std::uint64_t memory, Descriptor lifeline) {
   const auto folder = client::ClusterFolder::around(settings.data);
   os::RealHost host(cluster, std::move(settings));
   host.when_closed(std::move(lifeline), [&] { host.stop(); });

@@ -16,6 +16,6 @@ void run_node(const os::ClusterConfig& cluster, os::HostSettings settings, std::
 
 /// Runs a node of a LocalCluster until `lifeline` closes, and then removes that cluster's files.
 void run_temporary_node(const os::ClusterConfig& cluster, os::HostSettings settings,
-                        std::uint64_t memory, os::Descriptor lifeline);
+                        std::uint64_t memory, Descriptor lifeline);
 
 }  // namespace adhex::app

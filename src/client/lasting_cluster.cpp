@@ -19,7 +19,7 @@ constexpr Duration time_to_start = 60s;
 
 /// Ports for one node, below those that the system hands out. Clusters that start at the same time
 /// can't clash, since the sets don't overlap and a set is taken by listening on its first port.
-os::Descriptor listen_on_free_ports() {
+Descriptor listen_on_free_ports() {
   constexpr int tries = 200;
   constexpr int first_port = 16384;
   constexpr int sets = 16384 / os::ports_per_node;
@@ -28,7 +28,7 @@ os::Descriptor listen_on_free_ports() {
     const auto port = static_cast<std::uint16_t>(first_port + random() % sets * os::ports_per_node);
     const os::Address address{loopback, port};
     try {
-      os::Descriptor listener = os::listen_on(address);
+      Descriptor listener = os::listen_on(address);
       os::listen_on(address.etcd_peer());
       os::listen_on(address.etcd_client());
       return listener;
@@ -38,14 +38,14 @@ os::Descriptor listen_on_free_ports() {
   }
 }
 
-os::ListedNode listing(std::size_t index, const os::Descriptor& listener) {
+os::ListedNode listing(std::size_t index, const Descriptor& listener) {
   return {local_node_name(index), os::Address{loopback, os::port_of(listener)}.text()};
 }
 
 /// For what a process that has just been killed may hold a moment longer.
 template <class Take>
-os::Descriptor once_released(Take take) {
-  os::Descriptor taken;
+Descriptor once_released(Take take) {
+  Descriptor taken;
   const auto succeeds = [&] {
     try {
       taken = take();
@@ -80,10 +80,10 @@ std::optional<Bytes> ask_for_view(os::Caller& caller, const std::string& address
 
 void LastingCluster::create(const fs::path& folder, int nodes) {
   if (fs::exists(ClusterFolder{folder}.config())) return;
-  std::vector<os::Descriptor> listeners(with_defaults({.count = nodes}).count);
-  const os::Descriptor lock = os::lock_folder(folder);
+  std::vector<Descriptor> listeners(with_defaults({.count = nodes}).count);
+  const Descriptor lock = os::lock_folder(folder);
   std::vector<os::ListedNode> listed;
-  for (os::Descriptor& listener : listeners) {
+  for (Descriptor& listener : listeners) {
     listener = listen_on_free_ports();
     listed.push_back(listing(listed.size(), listener));
   }
@@ -142,7 +142,7 @@ void LastingCluster::start(const NodeName& name) {
   if (running(name)) return;
   const os::Address address = os::Address::parse(listed(name).address);
   once_released([&] { return os::lock_folder(folder_.data(name)); });
-  const os::Descriptor listener = once_released([&] { return os::listen_on(address); });
+  const Descriptor listener = once_released([&] { return os::listen_on(address); });
   os::Command command = node_command(folder_, name, sizes(), listener);
   command.log = folder_.node(name) / "log";
   os::Process process(command);

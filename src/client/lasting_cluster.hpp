@@ -49,7 +49,7 @@ class LastingCluster {
 
   ClusterFolder folder_;
   os::ClusterConfig config_;
-  os::Descriptor lock_;
+  Descriptor lock_;
   std::map<NodeName, os::Process> started_;
 };
 

@@ -23,18 +23,18 @@ struct Lifeline {
   Lifeline() {
     std::array<int, 2> ends{};
     if (::pipe2(ends.data(), O_CLOEXEC) != 0) os::fail_with_errno("make", "a pipe");
-    theirs = os::Descriptor(ends[0]);
-    ours = os::Descriptor(ends[1]);
+    theirs = Descriptor(ends[0]);
+    ours = Descriptor(ends[1]);
   }
-  os::Descriptor theirs;
-  os::Descriptor ours;
+  Descriptor theirs;
+  Descriptor ours;
 };
 
 /// The leader's comes first.
-os::ClusterConfig temporary_cluster(const std::vector<os::Descriptor>& listeners) {
+os::ClusterConfig temporary_cluster(const std::vector<Descriptor>& listeners) {
   std::vector<os::ListedNode> nodes;
   nodes.reserve(listeners.size());
-  for (const os::Descriptor& listener : listeners) {
+  for (const Descriptor& listener : listeners) {
     nodes.push_back({nodes.empty() ? leader_name : local_node_name(nodes.size() - 1),
                      os::Address{loopback, os::port_of(listener)}.text()});
   }
@@ -61,8 +61,8 @@ LocalCluster::LocalCluster(const LocalNodes& nodes, const StartLeader& start_lea
     : parts_(std::make_unique<Parts>()) {
   const LocalNodes sized = with_defaults(nodes);
   const ClusterFolder folder{parts_->folder.path()};
-  std::vector<os::Descriptor> listeners(sized.count + 1);
-  for (os::Descriptor& listener : listeners) listener = os::listen_on({loopback, 0});
+  std::vector<Descriptor> listeners(sized.count + 1);
+  for (Descriptor& listener : listeners) listener = os::listen_on({loopback, 0});
   parts_->config = temporary_cluster(listeners);
   os::write_config(folder.config(), parts_->config);
 

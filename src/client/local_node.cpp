@@ -35,7 +35,7 @@ void ClusterFolder::remove(const os::ClusterConfig& cluster) const {
 }
 
 os::Command node_command(const ClusterFolder& folder, const NodeName& name, const LocalNodes& nodes,
-                         const os::Descriptor& listener) {
+                         const Descriptor& listener) {
   return {.program = nodes.program,
           .arguments = {"node", "--cluster", folder.config(), "--name", name, "--data",
                         folder.data(name), "--threads", std::to_string(nodes.threads), "--memory",

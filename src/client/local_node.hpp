@@ -46,6 +46,6 @@ struct ClusterFolder {
 
 /// `nodes` has its defaults filled in.
 os::Command node_command(const ClusterFolder& folder, const NodeName& name, const LocalNodes& nodes,
-                         const os::Descriptor& listener);
+                         const Descriptor& listener);
 
 }  // namespace adhex::client

@@ -11,6 +11,8 @@
 #include <mutex>
 #include <system_error>
 
+#include "base/descriptor.hpp"
+
 namespace adhex::formats {
 namespace {
 
@@ -18,20 +20,6 @@ constexpr std::uint64_t largest_scratch_in_memory = std::uint64_t{64} << 20;
 constexpr std::uint64_t traffic_between_releases = std::uint64_t{256} << 20;
 
 std::string describe(int error) { return std::generic_category().message(error); }
-
-class Descriptor {
- public:
-  explicit Descriptor(int number) : number_(number) {}
-  Descriptor(const Descriptor&) = delete;
-  Descriptor& operator=(const Descriptor&) = delete;
-  ~Descriptor() {
-    if (number_ >= 0) ::close(number_);
-  }
-  int number() const { return number_; }
-
- private:
-  int number_;
-};
 
 class Mappings {
  public:
@@ -63,15 +51,15 @@ class Mappings {
 
 std::shared_ptr<char> map(const Descriptor& file, std::uint64_t size, int protection) {
   if (size == 0) return nullptr;
-  void* data = ::mmap(nullptr, size, protection, MAP_SHARED, file.number(), 0);
+  void* data = ::mmap(nullptr, size, protection, MAP_SHARED, file.get(), 0);
   if (data == MAP_FAILED) fail("cannot map a file of {} bytes: {}", size, describe(errno));
   Mappings::all().add(static_cast<char*>(data), size);
   return {static_cast<char*>(data), [](char* start) { Mappings::all().unmap(start); }};
 }
 
 Writable reserve(const Descriptor& file, const std::string& name, std::uint64_t size) {
-  if (file.number() < 0) fail("cannot write {}: {}", name, describe(errno));
-  const int error = size == 0 ? 0 : ::posix_fallocate(file.number(), 0, static_cast<off_t>(size));
+  if (!file) fail("cannot write {}: {}", name, describe(errno));
+  const int error = size == 0 ? 0 : ::posix_fallocate(file.get(), 0, static_cast<off_t>(size));
   if (error != 0) fail("cannot write {} bytes to {}: {}", size, name, describe(error));
   return {map(file, size, PROT_READ | PROT_WRITE), size};
 }
@@ -81,7 +69,7 @@ Writable reserve(const Descriptor& file, const std::string& name, std::uint64_t 
 Bytes map_file(const std::filesystem::path& path) {
   const Descriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK));
   struct stat status {};
-  if (file.number() < 0 || ::fstat(file.number(), &status) != 0) {
+  if (!file || ::fstat(file.get(), &status) != 0) {
     bad_input("cannot read it: {}", describe(errno));
   }
   if (!S_ISREG(status.st_mode)) bad_input("it is not an ordinary file");
@@ -101,7 +89,7 @@ Writable make_scratch(std::uint64_t size) {
   }
   std::string name = std::filesystem::temp_directory_path() / "adhex-unpacked-XXXXXX";
   const Descriptor file(::mkostemp(name.data(), O_CLOEXEC));
-  if (file.number() >= 0) ::unlink(name.c_str());
+  if (file) ::unlink(name.c_str());
   return reserve(file, name + " (TMPDIR names the folder for unpacked arrays)", size);
 }
 
@@ -109,7 +97,7 @@ void note_traffic(std::uint64_t bytes) { Mappings::all().note_traffic(bytes); }
 
 void sync_to_disk(const std::filesystem::path& path) {
   const Descriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
-  if (file.number() < 0 || ::fsync(file.number()) != 0) {
+  if (!file || ::fsync(file.get()) != 0) {
     fail("cannot write {} to the disk: {}", path.string(), describe(errno));
   }
 }

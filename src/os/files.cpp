@@ -9,8 +9,6 @@
 #include <cstdlib>
 #include <mutex>
 
-#include "os/buffer.hpp"
-
 namespace adhex::os {
 namespace {
 
@@ -67,10 +65,6 @@ void write_synced(const fs::path& file, std::span<const Bytes> parts) {
 
 }  // namespace
 
-Descriptor::~Descriptor() {
-  if (number_ >= 0) ::close(number_);
-}
-
 void fail_with_errno(std::string_view action, std::string_view subject) {
   const int error = errno;
   fail("cannot {} {}: {}", action, subject,
@@ -101,15 +95,15 @@ Bytes read_file(const fs::path& file) {
   const Descriptor opened = open_file(file, O_RDONLY);
   struct stat status {};
   if (::fstat(opened.get(), &status) != 0) fail_with_errno("read", file.native());
-  Buffer buffer(status.st_size);
-  for (std::span<char> rest = buffer.span(); !rest.empty();) {
+  const auto [bytes, room] = Bytes::allocate<char>(status.st_size);
+  for (std::span rest(room, bytes.size()); !rest.empty();) {
     const ssize_t count = ::read(opened.get(), rest.data(), rest.size());
     if (count < 0) fail_with_errno("read", file.native());
     if (count == 0) fail("cannot read {}: it shrank while it was read", file.native());
     rest = rest.subspan(count);
   }
-  evict(opened, buffer.size());
-  return buffer.bytes();
+  evict(opened, bytes.size());
+  return bytes;
 }
 
 void make_folders(const fs::path& folder) {

@@ -69,20 +69,20 @@ void FrameReader::begin_body() {
   current_ = partials_.find(lane);
   if (current_ == partials_.end()) {
     check_(kind, size);
-    current_ = partials_.emplace(lane, Partial{Buffer(size)}).first;
+    const auto [bytes, room] = Bytes::allocate<char>(size);
+    current_ = partials_.emplace(lane, Partial{bytes, room}).first;
   }
   Partial& partial = current_->second;
-  if (partial.buffer.size() != size) fail("a message changed its size between two frames");
-  space_ =
-      partial.buffer.span().subspan(partial.framed, std::min(fragment_size, size - partial.framed));
+  if (partial.bytes.size() != size) fail("a message changed its size between two frames");
+  space_ = {partial.room + partial.framed, std::min(fragment_size, size - partial.framed)};
   partial.framed += space_.size();
 }
 
 std::optional<Message> FrameReader::end_body() {
   const auto ended = std::exchange(current_, partials_.end());
   space_ = header_;
-  if (ended->second.framed < ended->second.buffer.size()) return std::nullopt;
-  Message message{ended->first.first, ended->second.buffer.bytes()};
+  if (ended->second.framed < ended->second.bytes.size()) return std::nullopt;
+  Message message{ended->first.first, ended->second.bytes};
   partials_.erase(ended);
   return message;
 }

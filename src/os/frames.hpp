@@ -16,7 +16,7 @@
 #include <optional>
 #include <span>
 
-#include "os/buffer.hpp"
+#include "base/bytes.hpp"
 
 namespace adhex::os {
 
@@ -86,7 +86,8 @@ class FrameReader {
 
  private:
   struct Partial {
-    Buffer buffer;
+    Bytes bytes;
+    char* room;              ///< Where they are filled in.
     std::size_t framed = 0;  ///< The bytes of its frames so far, the current one included.
   };
   using Partials = std::map<std::pair<Kind, bool>, Partial>;
