@@ -6,6 +6,7 @@
 #include "app/progress.hpp"
 #include "app/result_output.hpp"
 #include "app/terminal.hpp"
+#include "base/sizes.hpp"
 #include "client/estimate.hpp"
 
 namespace adhex::app {
@@ -69,9 +70,8 @@ Table figure_table(const BenchReport& report) {
       {"activated", fmt::format("{:.1f}% of the cells; {:.2g}% in the last twentieth of the steps",
                                 100 * figures.activated, 100 * figures.late)},
       {"receipt", describe(outcome.receipt)},
-      {"moved",
-       fmt::format("{} of ghosts, {} of saves", client::format_bytes(outcome.effort.ghost_bytes),
-                   client::format_bytes(outcome.effort.saved_bytes))}};
+      {"moved", fmt::format("{} of ghosts, {} of saves", format_bytes(outcome.effort.ghost_bytes),
+                            format_bytes(outcome.effort.saved_bytes))}};
   if (const auto& spent = report.download_seconds) {
     rows.push_back({"download", fmt::format("{:.3f} s", *spent)});
   }

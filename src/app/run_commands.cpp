@@ -4,12 +4,11 @@
 #include "app/result_output.hpp"
 #include "app/session.hpp"
 #include "app/terminal.hpp"
+#include "base/sizes.hpp"
 #include "client/estimate.hpp"
 
 namespace adhex::app {
 namespace {
-
-using client::format_bytes;
 
 struct JobOptions : SessionOptions {
   std::string job;

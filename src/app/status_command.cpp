@@ -4,13 +4,12 @@
 #include "app/status_server.hpp"
 #include "app/terminal.hpp"
 #include "app/waiting.hpp"
-#include "client/estimate.hpp"
+#include "base/sizes.hpp"
 
 namespace adhex::app {
 namespace {
 
 using Action = jobs::ChangeNode::Action;
-using client::format_bytes;
 
 struct StatusOptions : ClientOptions {
   JobId id = 0;

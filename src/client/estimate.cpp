@@ -1,10 +1,10 @@
 #include "client/estimate.hpp"
 
 #include <algorithm>
-#include <array>
 #include <limits>
 
 #include "base/error.hpp"
+#include "base/sizes.hpp"
 #include "protocol/footprint.hpp"
 
 namespace adhex::client {
@@ -52,14 +52,6 @@ double estimated_wall_seconds(const Job& job, const std::vector<Capacity>& nodes
   for (const Capacity& node : nodes) cores += node.threads * node.speed;
   const auto blocks = static_cast<double>(job.problem.blocks.size());
   return estimate(job).core_seconds / std::min(cores, blocks);
-}
-
-std::string format_bytes(std::uint64_t bytes) {
-  constexpr std::array units{"B", "KiB", "MiB", "GiB", "TiB", "PiB", "EiB"};
-  auto value = static_cast<double>(bytes);
-  std::size_t unit = 0;
-  for (; value >= 1024; ++unit) value /= 1024;
-  return fmt::format("{:.{}f} {}", value, unit == 0 ? 0 : 1, units.at(unit));
 }
 
 }  // namespace adhex::client

@@ -27,7 +27,4 @@ void check_fits(const Job& job, const std::vector<Capacity>& nodes);
 /// Of one evaluation on these nodes, if each thread has a block to work on.
 double estimated_wall_seconds(const Job& job, const std::vector<Capacity>& nodes);
 
-/// "1.5 GiB"
-std::string format_bytes(std::uint64_t bytes);
-
 }  // namespace adhex::client

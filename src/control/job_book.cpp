@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "base/planted.hpp"
+#include "base/sizes.hpp"
 #include "protocol/limits.hpp"
 
 namespace adhex::control {
@@ -83,8 +84,8 @@ void JobBook::check_room(const std::string& user, std::size_t bytes) const {
     fail("{} has {} unfinished jobs, which is the limit", user, unfinished);
   }
   if (kept_.size() >= limits::kept_jobs || bytes_ + bytes > limits::kept_bytes) {
-    fail("the cluster's records are full, with {} jobs in {} MiB; remove some results",
-         kept_.size(), bytes_ / limits::mebibyte);
+    fail("the cluster's records are full, with {} jobs in {}; remove some results", kept_.size(),
+         format_bytes(bytes_));
   }
 }
 

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/sizes.hpp"
+
 namespace adhex::control {
 namespace {
 
@@ -20,8 +22,6 @@ std::optional<NodeName> most_cut(const Placement& placement, const std::vector<L
   return std::ranges::max_element(counts, {}, [](const auto& count) { return count.second; })
       ->first;
 }
-
-double mebibytes(std::uint64_t bytes) { return static_cast<double>(bytes) / (1 << 20); }
 
 }  // namespace
 
@@ -69,11 +69,11 @@ std::optional<std::string> Siting::never_fits(const LiveJob& live,
   std::uint64_t memory = 0;
   for (const Candidate& node : nodes) memory += node.memory;
   return fmt::format(
-      "it does not fit in memory: its {} blocks need {:.1f} MiB in all and up to {:.1f} MiB each, "
-      "and the {} nodes offer {:.1f} MiB in all and up to {:.1f} MiB each{}",
-      live.demand.blocks.size(), mebibytes(total.least),
-      mebibytes(std::ranges::max(live.demand.blocks, {}, &Weight::least).least), nodes.size(),
-      mebibytes(memory), mebibytes(std::ranges::max(nodes, {}, &Candidate::memory).memory),
+      "it does not fit in memory: its {} blocks need {} in all and up to {} each, and the {} nodes "
+      "offer {} in all and up to {} each{}",
+      live.demand.blocks.size(), format_bytes(total.least),
+      format_bytes(std::ranges::max(live.demand.blocks, {}, &Weight::least).least), nodes.size(),
+      format_bytes(memory), format_bytes(std::ranges::max(nodes, {}, &Candidate::memory).memory),
       live.job.resources.memory_per_node ? " within memory_per_node" : "");
 }
 

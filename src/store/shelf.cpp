@@ -5,11 +5,14 @@
 #include <algorithm>
 
 #include "base/planted.hpp"
+#include "base/sizes.hpp"
+#include "protocol/limits.hpp"
 
 namespace adhex::store {
 namespace {
 
-constexpr std::uint64_t mebibyte = 1 << 20;
+using limits::mebibyte;
+
 constexpr std::uint64_t most_bytes_reading = 128 * mebibyte;
 
 /// The bytes that pieces of this worth leave free, of the `usable` that pieces could fill.
@@ -64,8 +67,8 @@ std::uint64_t Shelf::room(Worth worth) const {
 
 std::optional<std::string> Shelf::refusal(std::uint64_t size, Worth worth) const {
   if (size < room(worth)) return std::nullopt;
-  return fmt::format("its disk is full ({} MiB free, and {} MiB of pieces)",
-                     host_.disk().free_bytes() / mebibyte, bytes_ / mebibyte);
+  return fmt::format("its disk is full ({} free, and {} of pieces)",
+                     format_bytes(host_.disk().free_bytes()), format_bytes(bytes_));
 }
 
 void Shelf::write(const PieceId& id, const Copy& copy, Stored done) {
