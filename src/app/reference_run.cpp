@@ -1,6 +1,8 @@
 #include "app/reference_run.hpp"
 
+#include <algorithm>
 #include <chrono>
+#include <cmath>
 
 #include "app/result_output.hpp"
 #include "model/readout.hpp"
@@ -37,6 +39,15 @@ Outcome outcome_of(const model::ReferenceResult& found, const formats::PreparedW
   return outcome;
 }
 
+void require_finite(const model::ReferenceResult& found) {
+  const auto finite = [](double value) { return std::isfinite(value); };
+  if (!finite(found.loss)) refuse("the computation overflowed: the loss is {}", found.loss);
+  for (const auto& [name, values] : found.outputs) {
+    if (name.starts_with("activation_") || std::ranges::all_of(values, finite)) continue;
+    refuse("the computation overflowed: {} is not finite", name);
+  }
+}
+
 formats::FetchPiece fetch_from(std::map<std::string, Bytes> pieces) {
   return [pieces = std::move(pieces)](const std::string& name, std::uint32_t /*block*/) {
     return pieces.at(name);
@@ -54,6 +65,7 @@ formats::Result reference_result(const formats::JobFile& file) {
   const auto start = std::chrono::steady_clock::now();
   model::ReferenceResult found = model::run_reference(whole.job.problem, whole.pieces, pass);
   const std::chrono::duration<double> spent = std::chrono::steady_clock::now() - start;
+  require_finite(found);
 
   Outcome outcome = outcome_of(found, whole);
   outcome.seconds = spent.count();

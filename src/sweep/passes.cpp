@@ -65,6 +65,12 @@ Routine Passes::first_sweep() {
     desk_.tick = ++round;
     if (round < rounds && wants_save(round)) co_await save_forward(round);
   }
+  // A map of crossings would hide it. A gradient shows it by itself, and a fit then steps back.
+  if (!op_.shape && !snapshots_.state_is_finite()) {
+    refuse(
+        "the simulation blew up: some values are no longer finite. Try a smaller time.dt, or "
+        "weaker stimuli");
+  }
 }
 
 void Passes::move_checkpoint(schedule::Action action) {

@@ -1,5 +1,8 @@
 #include "sweep/snapshots.hpp"
 
+#include <algorithm>
+#include <cmath>
+
 #include "base/hash.hpp"
 #include "halo/exchange.hpp"
 
@@ -49,6 +52,15 @@ void Snapshots::read_state(int round, std::span<double> into) {
 
 void Snapshots::write_state(int round, std::span<const double> from) {
   hold_to(round, write(Vector::state, from));
+}
+
+bool Snapshots::state_is_finite() {
+  Values field(route_.size());
+  for (int f = 0; f < fields_; ++f) {
+    route_.read(stepper_.values(Vector::state, f), field.data(), 0);
+    if (!std::ranges::all_of(field, [](double x) { return std::isfinite(x); })) return false;
+  }
+  return true;
 }
 
 Values Snapshots::read_adjoint() {

@@ -25,6 +25,8 @@ class Snapshots {
   void read_state(int round, std::span<double> into);
   void write_state(int round, std::span<const double> from);
 
+  bool state_is_finite();
+
   Values read_adjoint();
   void write_adjoint(std::span<const double> from);
 

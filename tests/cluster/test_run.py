@@ -95,6 +95,25 @@ def test_a_bad_job_is_refused_and_leaves_no_folder(job: Path, tmp_path: Path) ->
     assert not (tmp_path / "out").exists()
 
 
+@pytest.mark.parametrize("how", [("--nodes", 2, "--threads", 1), ("--reference",)])
+@pytest.mark.parametrize(
+    ("kind", "change"),
+    [
+        ("forward", ("amplitude = 0.5", "amplitude = 1000")),
+        ("gradient", ("amplitude = 0.5", "amplitude = 1000")),
+        ("gradient", ('observed = "lat.npy"', "observed = 1e200")),
+    ],
+)
+def test_a_run_that_overflows_gives_no_result(
+    tmp_path: Path, kind: str, change: tuple[str, str], how: tuple[object, ...]
+) -> None:
+    job = write_job(tmp_path, kind=kind)
+    job.write_text(job.read_text().replace(*change))
+    message = adhex("run", job, "--out", tmp_path / "out", *how, code=3).stderr
+    assert "blew up" in message or "overflowed" in message
+    assert not (tmp_path / "out").exists()
+
+
 def test_an_earlier_result_is_never_replaced(job: Path, tmp_path: Path) -> None:
     (tmp_path / "out").mkdir()
     (tmp_path / "out" / "result.json").write_text("mine")
