@@ -41,6 +41,15 @@ def test_verify_holds_across_processes(tmp_path: Path, kind: str) -> None:
     assert all(check["error"] <= check["tolerance"] for check in found["checks"])
 
 
+def test_verify_exits_with_3_when_a_test_fails(job: Path) -> None:
+    # The loss overflows, which only the tests of the gradient can see.
+    job.write_text(job.read_text().replace('observed = "lat.npy"', "observed = 1e200"))
+    found = adhex_json("verify", job, "--threads", 1, code=3)
+    assert not found["passed"]
+    assert {check["passed"] for check in found["checks"]} == {True, False}
+    assert "FAILS" in adhex("verify", job, "--threads", 1, code=3).stdout
+
+
 def test_bench_has_one_digest_and_live_fronts(tmp_path: Path) -> None:
     one = adhex_json(*BENCH, "--threads", 2)
     three = adhex_json(*BENCH, "--nodes", 3, "--threads", 1, "--out", tmp_path / "out")
