@@ -4,6 +4,7 @@ from pathlib import Path
 
 import numpy as np
 import pytest
+from harness import adhex
 from slab import digest, refusal
 
 ELECTRODES = "x,y,z,lat\n0.5,0.25,0,1.5\n1,0.75,0,-2.25\n0.25,1,0,NaN\n1.25,0.5,0,3\n"
@@ -102,6 +103,12 @@ def test_a_doubtful_table_is_refused(tmp_path: Path, table: str, cause: str) -> 
     message = refusal(write_sheet(tmp_path, table))
     assert "lat.csv" in message
     assert cause in message
+
+
+def test_a_last_number_that_may_be_cut_off_gets_a_note(tmp_path: Path) -> None:
+    whole = ELECTRODES + "1,1,0,12.75\n"
+    assert "last line" not in adhex("check", write_sheet(tmp_path, whole)).stdout
+    assert "last line" in adhex("check", write_sheet(tmp_path, whole[:-2])).stdout
 
 
 def test_empty_rows_cannot_give_the_shape(tmp_path: Path) -> None:

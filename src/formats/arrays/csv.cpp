@@ -158,7 +158,6 @@ void drop_numbering(std::vector<Row>& rows) {
     rows.erase(rows.begin());
     for (Row& row : rows) row.cells.erase(row.cells.begin());
   } else if (rows.size() > 1 && rows[1].cells != top && (top.size() > 5 || top[0] == "0") &&
-
              counts_up(top.size(), [&](auto i) { return top[i]; })) {
     bad_input("line {} may number the columns: remove it, or if it holds values write 1 as 1.0",
               rows.front().line);
@@ -228,18 +227,27 @@ Array plain_matrix(std::vector<Row> rows) {
   return array;
 }
 
+Array array_in(std::vector<Row> rows) {
+  for (std::size_t i = 0; i < std::min(rows.size(), most_title_rows); ++i) {
+    const Columns columns = electrode_columns(rows[i]);
+    if (!columns.empty()) return electrodes(rows[i], columns, std::span(rows).subspan(i + 1));
+  }
+  return plain_matrix(std::move(rows));
+}
+
 }  // namespace
 
 Array parse_csv(std::string_view text) {
   if (text.size() > most_table_bytes) {
     bad_input("it is past the limit of {} bytes for a table; save it as .npy", most_table_bytes);
   }
-  std::vector<Row> rows = split_table(text);
-  for (std::size_t i = 0; i < std::min(rows.size(), most_title_rows); ++i) {
-    const Columns columns = electrode_columns(rows[i]);
-    if (!columns.empty()) return electrodes(rows[i], columns, std::span(rows).subspan(i + 1));
+  Array array = array_in(split_table(text));
+  // Some editors end no last line, and nothing tells that from a file that was cut in a number.
+  if (text.find_last_of("0123456789.") == text.size() - 1) {
+    if (!array.note.empty()) array.note += "; ";
+    array.note += "its last line has no end, so check that its last number is whole";
   }
-  return plain_matrix(std::move(rows));
+  return array;
 }
 
 Array read_csv(const ArraySource& source) { return parse_csv(map_file(source.path).view()); }
