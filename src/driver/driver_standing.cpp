@@ -24,12 +24,7 @@ Standing Driver::standing() const {
 
   const std::uint64_t planned = program.planned_cell_steps();
   standing.cell_steps_left = planned - std::min(planned, report_.effort.cell_steps);
-  const double left = static_cast<double>(*standing.cell_steps_left) /
-                      static_cast<double>(program.evaluation_cell_steps());
-  const int evaluations =
-      assignment_.job.kind == JobKind::fit ? assignment_.job.fit.iterations + 1 : 1;
-  standing.fraction_done =
-      std::clamp((program.iterations_done() + 1 - left) / evaluations, 0.0, 1.0);
+  standing.fraction_done = std::clamp(program.fraction_done(report_.effort.cell_steps), 0.0, 1.0);
 
   standing.rates.resize(assignment_.placement.nodes.size());
   for (const Pace& pace : report_.paces) standing.rates.at(pace.node) = pace.rate;

@@ -164,6 +164,20 @@ void Program::plan_evaluation(bool reverse) {
   planned_ += plan_.cell_steps(saves_.resumption(), reverse) + later * whole_beat;
 }
 
+double Program::fraction_done(std::uint64_t cell_steps) const {
+  const auto done = static_cast<double>(cell_steps);
+  if (assignment_.job.kind == JobKind::verify) {
+    // Two gradients, the tangent run, and the Taylor test's two forward runs.
+    const std::uint64_t beat = 2 * plan_.cell_steps({}, true) + 3 * plan_.cell_steps({}, false);
+    return done / static_cast<double>(beat * problem_.beats.size());
+  }
+  const double left =
+      std::max(static_cast<double>(planned_) - done, 0.0) / static_cast<double>(whole_evaluation_);
+  const int evaluations =
+      assignment_.job.kind == JobKind::fit ? assignment_.job.fit.iterations + 1 : 1;
+  return (iterations_done() + 1 - left) / evaluations;
+}
+
 Routine Program::evaluate(Ops ops, bool reverse, double shift) {
   if (beats_.empty()) planned_ = 0;
   plan_evaluation(reverse);

@@ -41,7 +41,8 @@ class Program {
   /// What this epoch will have computed by the end of the present evaluation, and that one's share.
   std::uint64_t planned_cell_steps() const { return planned_; }
   std::uint64_t evaluation_cell_steps() const { return whole_evaluation_; }
-  int iterations_done() const;
+  /// Of the whole job, once this epoch has computed `cell_steps`.
+  double fraction_done(std::uint64_t cell_steps) const;
   const Effort& earlier_effort() const { return state_.earlier_effort; }
 
   /// Without its times and recoveries.
@@ -67,6 +68,7 @@ class Program {
 
   // In program_fit.cpp.
   Routine fit();
+  int iterations_done() const;
   Routine commit(Ops& ops);
   fit::Evaluated evaluated() const;
 

@@ -104,6 +104,7 @@ Routine Passes::tangent(int beat, std::vector<Sample>& tangents) {
     ghosts_.begin(Pass::tangent, steps.first_step);
     co_await ghosts_.finish(Pass::tangent);
     desk_.timed(&Spent::computing, [&] { stepper_.advance_tangent(steps, samples_, tangents); });
+    desk_.spent.cell_steps += cells_.owned_count() * steps.steps;
     desk_.tick = round + 1;
   }
 }
