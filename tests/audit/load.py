@@ -81,7 +81,8 @@ class Errand:
         if self.key and self.happens(0.4):
             self.submit_once(kill_after=self.chance.uniform(0.01, 0.2))
         call = self.submit_once()
-        while call["code"] == 1 and self.key:
+        while call["code"] == 1 and self.key and time.monotonic() < self.client.deadline:
+            time.sleep(1)
             call = self.submit_once()
         return call["lines"][0]["id"] if call["code"] == 0 else None
 
@@ -154,6 +155,9 @@ def take_stock(load: Load) -> None:
 
 
 def run(load: Load, seed: int) -> None:
+    for client in [load.operator, *load.users]:
+        if (greeting := load.call(client, "status"))["code"] != 0:
+            raise SystemExit(f"{client.cluster} does not reach its cluster: {greeting['stderr']}")
     follower = load.operator.start("results", "--follow")
     with ThreadPoolExecutor(len(load.users) + 1) as pool:
         following = pool.submit(follow, load, follower.stdout or [])
