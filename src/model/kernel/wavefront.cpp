@@ -16,7 +16,7 @@ constexpr int y_carry_lines = 4;
 constexpr int least_tile_rows = 12;
 /// What a wavefront may span. A Xeon's third-level cache is slow, so it stays well within the
 /// second. A Zen's is quick, and there taller tiles win because they read fewer rows twice.
-std::size_t cache_bytes() { return (__builtin_cpu_is("amd") ? 3 : 1) << 20; }
+std::size_t cache_bytes() { return (__builtin_cpu_is("amd") ? 5 : 1) << 20; }
 
 /// The most rows for which the planes that a wavefront spans fit into the cache.
 int fitting_rows(const Pencils& pencils, Pass pass, int steps, int states) {
