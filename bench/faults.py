@@ -1,0 +1,181 @@
+"""What a fault costs a gradient: the table of docs/fault-costs.md. It needs only Python itself.
+
+    python3 bench/faults.py machine NAME --data DIR --plan none kill-forward    on each machine
+    python3 bench/faults.py client --machines 33 --plan none kill-forward       on one more
+
+The client runs one job for each word of the plan. `machine` runs the node NAME, and makes a job's
+fault if that falls to it. So give all the same plan, and a cluster whose next job is --first-job.
+Set ADHEX_CLUSTER, and ADHEX if the program is not on PATH.
+"""
+
+import argparse
+import json
+import signal
+import subprocess
+import sys
+import time
+from collections.abc import Callable, Iterator
+from contextlib import AbstractContextManager, contextmanager
+from typing import Any
+
+from scale import ADHEX, adhex
+
+PERIOD = 20
+OUTAGE = 10
+
+
+class Machine:
+    """One node's process, and the faults that it can be given."""
+
+    def __init__(self, name: str, data: str) -> None:
+        self.name = name
+        self.command = [*ADHEX, "node", "--name", name, "--data", data, "--threads", "1"]
+        self.node = subprocess.Popen(self.command)
+
+    @contextmanager
+    def killed(self) -> Iterator[None]:
+        self.node.kill()
+        self.node.wait()
+        yield
+        self.node = subprocess.Popen(self.command)
+
+    @contextmanager
+    def paused(self) -> Iterator[None]:
+        self.node.send_signal(signal.SIGSTOP)
+        yield
+        self.node.send_signal(signal.SIGCONT)
+
+    @contextmanager
+    def slowed(self) -> Iterator[None]:
+        """Three busy loops leave a one-core machine's node a quarter of it."""
+        loops = [subprocess.Popen([sys.executable, "-c", "while True: pass"]) for _ in range(3)]
+        yield
+        for loop in loops:
+            loop.kill()
+            loop.wait()
+
+
+Harm = Callable[[Machine], AbstractContextManager[None]]
+Fault = Callable[[Machine, Any], None]
+
+
+def running(job: object) -> Any:
+    """The job's status while it runs, or else None."""
+    status = adhex("status", job) or {}
+    return status if status.get("state") in ("queued", "running") else None
+
+
+def bystander(status: Any, turn: int = 0) -> Any:
+    """A node with blocks that neither drives nor leads, and another at each turn."""
+    others = [node for node in status["nodes"][1:] if node != status["leader"]]
+    return others[(int(status["id"]) + 7 * turn) % len(others)]
+
+
+def has_reached(status: Any, phase: str, share: float) -> bool:
+    done = status["step"] if phase == "forward" else status["steps"] - status["step"]
+    return bool(status["phase"] == phase and done >= share * status["steps"])
+
+
+def log(status: Any) -> None:
+    keys = ("id", "seconds", "phase", "step", "saved_phase", "saved_step")
+    print(json.dumps({"fault_at": {key: status[key] for key in keys}}), flush=True)
+
+
+def once(harm: Harm, phase: str, share: float, victim: Callable[[Any], Any] = bystander) -> Fault:
+    """Harms one node from that share of a pass until the job ends."""
+
+    def fault(machine: Machine, start: Any) -> None:
+        if victim(start) != machine.name:
+            return
+        while (status := running(start["id"])) and not has_reached(status, phase, share):
+            time.sleep(1)
+        if status:
+            log(status)
+            with harm(machine):
+                while running(start["id"]):
+                    time.sleep(2)
+
+    return fault
+
+
+def periodic(harm: Harm) -> Fault:
+    """Harms another node in each period, from a time that differs from job to job."""
+
+    def fault(machine: Machine, start: Any) -> None:
+        first = time.monotonic() - start["seconds"] + 5 + 7 * int(start["id"]) % 15
+        for turn in range(len(start["nodes"])):
+            time.sleep(max(0, first + turn * PERIOD - time.monotonic()))
+            if not (status := running(start["id"])):
+                return
+            if bystander(start, turn) == machine.name:
+                log(status)
+                with harm(machine):
+                    time.sleep(OUTAGE)
+
+    return fault
+
+
+FAULTS: dict[str, Fault | None] = {
+    "none": None,
+    "unsaved": None,
+    "kill-forward": once(Machine.killed, "forward", 0.6),
+    "kill-reverse": once(Machine.killed, "reverse", 0.5),
+    "kill-leader": once(Machine.killed, "reverse", 0.5, lambda status: status["leader"]),
+    "kill-driver": once(Machine.killed, "forward", 0.6, lambda status: status["nodes"][0]),
+    "pause": once(Machine.paused, "reverse", 0.3),
+    "slow": once(Machine.slowed, "forward", 0),
+    "pauses": periodic(Machine.paused),
+    "losses": periodic(Machine.killed),
+}
+
+
+def run_machine(options: argparse.Namespace) -> None:
+    machine = Machine(options.name, options.data)
+    for job, word in enumerate(options.plan, options.first_job):
+        while not (start := running(job)) or not start["nodes"]:
+            time.sleep(4)
+        if fault := FAULTS[word]:
+            fault(machine, start)
+    machine.node.wait()
+
+
+def wait_until_up(machines: int) -> None:
+    while sum(n["state"] == "up" for n in (adhex("status") or {}).get("nodes", [])) < machines:
+        time.sleep(0.5)
+
+
+def run_client(options: argparse.Namespace) -> None:
+    job = ["--shape", *options.shape, "--blocks", *options.blocks, "--steps", options.steps]
+    digests = set()
+    for word in options.plan:
+        wait_until_up(options.machines)
+        start = time.monotonic()
+        result = adhex("bench", "larchmont", *job, *["--save-every", 0] * (word == "unsaved"))
+        print(json.dumps({"fault": word, "wall": time.monotonic() - start, **result}), flush=True)
+        digests.add(result["digest"])
+    if len(digests) > 1:
+        sys.exit(f"the digests differ: {digests}")
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    commands = parser.add_subparsers(required=True)
+    machine = commands.add_parser("machine")
+    machine.add_argument("name")
+    machine.add_argument("--data", required=True)
+    machine.add_argument("--first-job", type=int, default=1)
+    machine.set_defaults(run=run_machine)
+    client = commands.add_parser("client")
+    client.add_argument("--machines", type=int, required=True)
+    client.add_argument("--shape", type=int, nargs=3, default=[512, 256, 256])
+    client.add_argument("--blocks", type=int, nargs=3, default=[4, 2, 4])
+    client.add_argument("--steps", type=int, default=400)
+    client.set_defaults(run=run_client)
+    for command in (machine, client):
+        command.add_argument("--plan", nargs="+", choices=FAULTS, required=True)
+    options = parser.parse_args()
+    options.run(options)
+
+
+if __name__ == "__main__":
+    main()
