@@ -1,4 +1,5 @@
 #include <chrono>
+#include <fstream>
 #include <thread>
 
 #include "app/commands.hpp"
@@ -61,8 +62,10 @@ void run_cmake(std::vector<std::string> arguments, const fs::path& log) {
   os::Process process(
       {.program = *cmake, .arguments = std::move(arguments), .log = log, .dies_with_parent = true});
   while (!process.exit_code()) std::this_thread::sleep_for(std::chrono::milliseconds(20));
-  if (process.exit_code() != 0)
-    bad_input("the model does not build:\n{}", os::read_file(log).view());
+  if (process.exit_code() == 0) return;
+  std::ifstream lines(log);
+  for (std::string line; std::getline(lines, line);) print_note(line);
+  bad_input("the model does not build");
 }
 
 /// Returns the plug-in, which lies somewhere in `work`.
