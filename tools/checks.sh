@@ -1,6 +1,9 @@
 # shellcheck shell=bash disable=SC2154  # `jobs` is set in setup.sh.
 # The parts of ./run test. Each is a function check_PART that stops at its first failure.
 
+# Each Python test starts several processes.
+python_jobs=$(((jobs + 3) / 4))
+
 prepare_checks() {
   need_packages packages.txt packages-dev.txt
   need_python requirements-dev.txt
@@ -40,13 +43,10 @@ run_ctest() {
   ctest --test-dir "$1" -j "$jobs" --output-on-failure --no-tests=error --timeout 3000 "${@:2}"
 }
 
-# Each of these tests starts several processes.
-run_pytest() { pytest -n $(((jobs + 3) / 4)) --durations 10 "$@"; }
-
 check_release() {
   compile build
   run_ctest build
-  run_pytest tests
+  pytest -n "$python_jobs" --dist worksteal --durations 10 tests
 }
 
 # A gradient on three node processes, by the program of FOLDER.
@@ -86,7 +86,7 @@ run_part() {
   fi
 }
 
-# With enough cores the parts run side by side.
+# With enough cores the parts run side by side. Each takes half, since they end at different times.
 run_checks() {
   local parts=("$@") part side_by_side=$((jobs >= 8))
   (($#)) || parts=(lint release address thread)
@@ -94,7 +94,7 @@ run_checks() {
     [[ $part =~ ^(lint|release|address|thread)$ ]] || die "There is no check named $part"
   done
   rm -rf build/logs && mkdir build/logs
-  ((!side_by_side)) || jobs=$(((jobs + ${#parts[@]} - 1) / ${#parts[@]}))
+  ((!side_by_side)) || ((${#parts[@]} == 1)) || jobs=$((jobs / 2))
   for part in "${parts[@]}"; do
     run_part "$part" &
     ((side_by_side)) || wait

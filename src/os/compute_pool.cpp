@@ -34,7 +34,9 @@ std::vector<Callback> ComputePool::age(Duration elapsed) {
   const std::lock_guard lock(mutex_);
   std::vector<Callback> overdue;
   for (Thread& thread : threads_) {
-    if (!thread.patience || (*thread.patience -= elapsed) > Duration()) continue;
+    if (!thread.patience) continue;
+    *thread.patience -= elapsed;
+    if (*thread.patience > Duration()) continue;
     thread.patience.reset();
     thread.replaced = true;
     overdue.push_back(std::move(thread.overdue));
