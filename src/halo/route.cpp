@@ -47,7 +47,8 @@ template <class Field, class Move>
 Tally Route::walk(Field* field, const double* values, std::uint64_t salt, Move move) const {
   Tally tally;
   std::size_t place = 0;
-  const auto walk_run = [&](const Run& run, auto count) {
+  const auto walk_run = [&](const Run& run, auto known_count) {
+    const std::size_t count = known_count;
     std::uint64_t key = salt + run.cell * cell_stride;
     Field* cells = field + run.offset;
 #pragma GCC unroll 8
