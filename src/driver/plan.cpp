@@ -1,8 +1,10 @@
 #include "driver/plan.hpp"
 
 #include <algorithm>
+#include <set>
 
 #include "protocol/footprint.hpp"
+#include "sweep/saves.hpp"
 
 namespace adhex::driver {
 namespace {
@@ -35,6 +37,24 @@ std::uint64_t usable_memory(const Assignment& assignment, std::size_t node,
   return std::min(share.memory, *limit - std::min(process + copies, (*limit - needs.least()) / 2));
 }
 
+/// If all that is left of a job is part of a reverse pass, the most rounds between two saved
+/// states.
+std::optional<int> longest_stretch_left(const Assignment& assignment) {
+  const auto& progress = assignment.progress;
+  const model::Problem& problem = assignment.job.problem;
+  if (assignment.job.kind != JobKind::gradient || !progress) return std::nullopt;
+  const Position& at = progress->position;
+  if (at.phase != Phase::reverse || at.beat + 1 < std::ssize(problem.beats)) return std::nullopt;
+  std::set<int> ends{at.step / problem.round_steps};
+  for (const ItemId& item : progress->manifest.items) {
+    if (const auto round = sweep::round_of_state(item.name)) ends.insert(*round);
+  }
+  int longest = 1;
+  int start = 0;
+  for (const int end : ends) longest = std::max(longest, end - std::exchange(start, end));
+  return longest;
+}
+
 }  // namespace
 
 Plan::Plan(const Assignment& assignment) : problem_(assignment.job.problem) {
@@ -57,6 +77,9 @@ Plan::Plan(const Assignment& assignment) : problem_(assignment.job.problem) {
   }
   if (assignment.job.kind == JobKind::forward) {
     most_bases_ = 0;
+  } else if (const auto stretch = longest_stretch_left(assignment)) {
+    // Short stretches need few checkpoints, and a longer tape saves rebuilding them.
+    shape_ = schedule::fewest_rounds(*stretch, budgets);
   } else {
     shape_ = schedule::choose_shape(problem_.rounds(), budgets);
   }

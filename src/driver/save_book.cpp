@@ -12,14 +12,12 @@ namespace {
 enum class Role : std::uint8_t { base, sweep, carried, kept };
 
 Role role_of(const std::string& name) {
-  if (name.starts_with("state.")) return Role::base;
+  if (sweep::round_of_state(name)) return Role::base;
   if (name == sweep::samples_item || name == sweep::adjoint_item) return Role::sweep;
   const bool carried =
       name.starts_with("activation_") || name.starts_with("traces_") || name.starts_with("grad_");
   return carried ? Role::carried : Role::kept;
 }
-
-int round_of(const std::string& base) { return std::stoi(base.substr(base.find('.') + 1)); }
 
 }  // namespace
 
@@ -33,7 +31,7 @@ SaveBook::SaveBook(const Assignment& assignment, const Plan& plan)
   for (const ItemId& id : last_->manifest.items) {
     if (role_of(id.name) == Role::kept) kept_[id.name] = id;
     if (role_of(id.name) == Role::carried) carried_[id.name] = id;
-    if (role_of(id.name) == Role::base) bases_[round_of(id.name)] = id;
+    if (const auto round = sweep::round_of_state(id.name)) bases_[*round] = id;
     if (id.name == sweep::samples_item && resumption_.tick > rounds_) all_samples_ = id;
   }
   for (const auto& base : bases_) resumption_.bases.push_back(base.first);

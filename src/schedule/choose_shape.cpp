@@ -55,6 +55,8 @@ std::optional<Shape> smallest_with_one_recomputation(int rounds, const Budgets& 
   return best;
 }
 
+}  // namespace
+
 /// Walks the shapes in which neither the slots nor the tape can grow.
 std::optional<Shape> fewest_rounds(int rounds, const Budgets& budgets) {
   std::optional<Shape> best;
@@ -67,8 +69,6 @@ std::optional<Shape> fewest_rounds(int rounds, const Budgets& budgets) {
   }
   return best;
 }
-
-}  // namespace
 
 std::optional<Shape> choose_shape(int rounds, const std::vector<Budget>& budgets) {
   const Shape whole{1, std::max(rounds, 1)};

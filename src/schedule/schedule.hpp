@@ -78,6 +78,9 @@ struct Budget {
 /// computing what goes into it, so a larger tape saves nothing over one recomputation.
 inline constexpr std::uint64_t whole_tape_bytes = std::uint64_t{64} << 20;
 
+/// The shape that computes the fewest rounds, with all the memory that the budgets give.
+std::optional<Shape> fewest_rounds(int rounds, const std::vector<Budget>& budgets);
+
 /// The quickest shape that fits all the budgets, or nothing if not even {1, 1} does. That is the
 /// whole run on tape if it is small; otherwise the smallest shape that computes no round more than
 /// twice; otherwise the one that computes the fewest rounds.

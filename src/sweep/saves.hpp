@@ -13,6 +13,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 
 #include "base/fields.hpp"
@@ -26,6 +27,10 @@ inline constexpr int fold_rounds = 32;
 inline const char* const samples_item = "samples";
 inline const char* const adjoint_item = "adjoint";
 inline std::string state_item(int round) { return "state." + std::to_string(round); }
+inline std::optional<int> round_of_state(const std::string& item) {
+  if (!item.starts_with("state.")) return std::nullopt;
+  return std::stoi(item.substr(item.find('.') + 1));
+}
 
 struct SavePlan {
   int every = 0;           ///< If not 0, at each multiple of this many rounds.
