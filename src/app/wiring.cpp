@@ -59,6 +59,11 @@ void claim_data_folder(const os::ClusterConfig& cluster, const NodeName& name,
   if (!std::filesystem::exists(file)) return os::write_file(file, ours);
   const std::string theirs(os::read_file(file).view());
   if (theirs == ours) return;
+  // A damaged disk leaves it cut short or zeroed, and a keeper that stays away can stop a cluster.
+  if (ours.starts_with(theirs.substr(0, theirs.find_last_not_of('\0') + 1))) {
+    spdlog::warn("{} was damaged, and is written again", file.string());
+    return os::write_file(file, ours);
+  }
   const auto line = [](const std::string& text) { return text.substr(0, text.find('\n')); };
   bad_input("{} belongs to {:.200}; this is {}", data.string(), line(theirs), line(ours));
 }

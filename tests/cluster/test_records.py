@@ -24,6 +24,19 @@ def test_a_result_outlasts_a_power_cut_and_an_empty_disk(
     assert cluster.result(job_id, tmp_path / "after")["digest"] == digest
 
 
+def test_a_keeper_whose_small_files_were_cut_short_returns_unattended(
+    cluster: LastingCluster, job: Path, tmp_path: Path
+) -> None:
+    job_id = cluster.submit(job)
+    digest = cluster.result(job_id, tmp_path / "before")["digest"]
+    cluster.cut_power()
+    for name in "identity", "records/identity":
+        (cluster.data("n1") / name).write_bytes(b"")
+    for node in cluster.nodes:
+        cluster.restart(node)
+    assert cluster.result(job_id, tmp_path / "after")["digest"] == digest
+
+
 def test_two_empty_disks_stop_the_cluster_until_the_loss_is_accepted(
     cluster: LastingCluster, job: Path, tmp_path: Path
 ) -> None:
