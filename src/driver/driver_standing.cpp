@@ -27,7 +27,10 @@ Standing Driver::standing() const {
   standing.fraction_done = std::clamp(program.fraction_done(report_.effort.cell_steps), 0.0, 1.0);
 
   standing.rates.resize(assignment_.placement.nodes.size());
-  for (const Pace& pace : report_.paces) standing.rates.at(pace.node) = pace.rate;
+  // Until the job is back where it was, a node that has just come in is touching fresh memory.
+  if (unrecovered_.empty()) {
+    for (const Pace& pace : report_.paces) standing.rates.at(pace.node) = pace.rate;
+  }
   const auto busiest = std::ranges::max_element(report_.paces, {}, &Pace::busy);
   if (busiest != report_.paces.end())
     standing.waiting_for = assignment_.placement.nodes[busiest->node];
