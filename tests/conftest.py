@@ -1,10 +1,18 @@
 """Fixtures that drive the real program. Their helpers are in support/harness.py."""
 
+import signal
 from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
 from harness import LastingCluster, lasting_cluster, write_job
+
+
+@pytest.fixture(scope="session", autouse=True)
+def heed_signals() -> None:
+    """A shell's background jobs ignore SIGINT, and nohup's SIGHUP, which the tests send."""
+    signal.signal(signal.SIGINT, signal.default_int_handler)
+    signal.signal(signal.SIGHUP, signal.SIG_DFL)
 
 
 @pytest.fixture

@@ -71,12 +71,15 @@ check_thread() {
   run_small_job build-thread
 }
 
+# A plain `&` would make the command ignore Ctrl-C.
+in_background() { (trap - INT QUIT; "$@") & }
+
 # Leaves the part's output in build/logs/PART.log, and PART.passed beside it if it passed.
 run_part() {
   local log=build/logs/$1 start=$SECONDS
   say "Checking $1; its output goes to $log.log"
   # In the background, because `set -e` has no effect inside a condition.
-  "check_$1" >"$log.log" 2>&1 &
+  in_background "check_$1" >"$log.log" 2>&1
   if wait $!; then
     touch "$log.passed"
     say "$1 passed in $((SECONDS - start)) s"
@@ -96,7 +99,7 @@ run_checks() {
   rm -rf build/logs && mkdir build/logs
   ((!side_by_side)) || ((${#parts[@]} == 1)) || jobs=$((jobs / 2))
   for part in "${parts[@]}"; do
-    run_part "$part" &
+    in_background run_part "$part"
     ((side_by_side)) || wait
   done
   wait
