@@ -48,7 +48,7 @@ def weak(options: argparse.Namespace) -> None:
 
 def is_due(status: Any, options: argparse.Namespace) -> bool:
     if options.iteration is not None:
-        return len(status.get("history", [])) > options.iteration
+        return bool(len(status.get("history", [])) > options.iteration)
     return bool(status.get("phase") == "reverse" and status["step"] <= options.step)
 
 

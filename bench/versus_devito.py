@@ -41,12 +41,14 @@ class Run:
 
 class Devito:
     def __init__(self, form: str, shape: tuple[int, ...], steps: int) -> None:
+        import devito
         import devito_gradient as peer
+        import problem
 
-        peer.dv.configuration["language"] = "openmp"
-        peer.dv.configuration["log-level"] = "WARNING"
+        devito.configuration["language"] = "openmp"
+        devito.configuration["log-level"] = "WARNING"
         self.name = f"Devito {form}"
-        self.solver: Any = peer.Solver(peer.pb.make_problem(shape, steps), form)
+        self.solver: Any = peer.Solver(problem.make_problem(shape, steps), form)
         for kernel in "advance", "recompute", "adjoint", "accumulate":
             getattr(self.solver, kernel).tune()
         self.solver.gradient()
