@@ -46,6 +46,22 @@ void JobBook::load(const Record& record) {
   if (is(keys::spec)) specify(live_.at(id), from_record<SpecRecord>(record));
 }
 
+void JobBook::skip_forgotten(const Record& setback) {
+  constexpr JobId ids_each = 1'000'000;
+  constexpr Epoch epochs_each = 10'000;
+  const JobId number = keys::id_in(setback.key);
+  for (auto& [id, live] : live_) {
+    live.run.skipped = std::max(live.run.skipped, static_cast<Epoch>(number) * epochs_each);
+    if (live.run.active) {
+      end_epoch(live, {"the records were set back", live.standing});
+    } else {
+      recorder_.change({{run_record(live)}});
+    }
+  }
+  last_id_ = std::max(last_id_, number * ids_each);
+  recorder_.change({{to_record(keys::count, last_id_)}, {setback.key}});
+}
+
 void JobBook::index(const JobRecord& record) {
   const JobSummary& summary = record.summary;
   tokens_[{summary.user, record.token}] = summary.id;
@@ -116,7 +132,7 @@ Record JobBook::run_record(LiveJob& live) {
 }
 
 void JobBook::begin_epoch(LiveJob& live, Placement placement, std::vector<Share> shares) {
-  ++live.run.epoch;
+  live.run.epoch = live.run.last_used() + 1;
   live.run.active = true;
   live.run.placement = std::move(placement);
   live.run.shares = std::move(shares);
@@ -182,7 +198,7 @@ void JobBook::end(JobRecord& record, JobState state, std::optional<Record> resul
   spdlog::info("job {} is {}{}{}", id, name_of(state), record.summary.reason.empty() ? "" : ": ",
                record.summary.reason);
   record.summary.state = state;
-  record.epoch = live_.at(id).run.epoch;
+  record.epoch = live_.at(id).run.last_used();
   record.position = live_.at(id).standing.position;
   bytes_ -= std::exchange(record.bytes, result ? result->value.size() : 0);
   bytes_ += record.bytes;
@@ -243,14 +259,15 @@ Word JobBook::word(JobId id) const {
   if (id > last_id_) return {id};
   if (const auto found = live_.find(id); found != live_.end()) {
     const LiveJob& live = found->second;
-    const Epoch fence = live.run.epoch + (live.run.active ? 0 : 1);
+    const Epoch fence = live.run.last_used() + (live.run.active ? 0 : 1);
     if (!live.progress) return {id, fence};
     return {id, fence, live.progress->epoch, live.progress->save, live.progress->manifest.items};
   }
   constexpr auto all = std::numeric_limits<std::uint32_t>::max();
   const auto record = kept_.find(id);
-  return {id, all, all, all,
-          record == kept_.end() ? std::vector<ItemId>() : record->second.outputs};
+  if (record == kept_.end()) return {id, all, all, all};
+  // No higher a fence than it needs, since a setback of the records may bring the job back.
+  return {id, record->second.epoch + 1, all, all, record->second.outputs};
 }
 
 bool is_garbage(const Word& word, const ItemId& item) {

@@ -48,6 +48,10 @@ class JobBook {
   /// Takes the records in the order of their keys, and ignores those of others.
   void load(const Record& record);
 
+  /// Acts on the record of a setback, once all others are loaded. Nodes still hold the pieces and
+  /// the fences of what was forgotten, and may still run it, so no id or epoch of it is used again.
+  void skip_forgotten(const Record& setback);
+
   /// The job that this user's token made, if any. Throws a Failure if it was removed lately.
   const JobRecord* find(const std::string& user, const std::string& token) const;
   /// Throws a Failure if a limit leaves no room for it.

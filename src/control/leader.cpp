@@ -38,6 +38,9 @@ class Leader::Office {
     for (const Record& record : records) {
       record.key.starts_with(keys::node) ? roster_.load(record) : book_.load(record);
     }
+    for (const Record& record : records) {
+      if (record.key.starts_with(setback_prefix)) book_.skip_forgotten(record);
+    }
     publisher_.set_silence(watch_.silence());
     watch_.doubt(previous, watch_.silence());
     changed();

@@ -7,11 +7,13 @@
 //   state/node/NAME     NodeRecord
 //   state/progress/ID   Progress    until the job ends
 //   state/run/ID        RunRecord   until the job ends
+//   state/setback/N     nothing     until a leader has acted on it; see protocol/records.hpp
 //   state/spec/ID       SpecRecord  until the job ends
 //   state/token/ID      Token       for some minutes after the job was removed
 //   result/ID           ResultRecord
 #pragma once
 
+#include <algorithm>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -77,7 +79,11 @@ struct RunRecord {
   std::optional<double> seconds;  ///< From when the job first had its inputs on its nodes.
   int unsound_in_a_row = 0;
   int unsound = 0;
-  ADHEX_FIELDS(epoch, active, placement, shares, interruptions, seconds, unsound_in_a_row, unsound)
+  Epoch skipped = 0;  ///< Epochs up to this one may have run in records that were set back.
+  ADHEX_FIELDS(epoch, active, placement, shares, interruptions, seconds, unsound_in_a_row, unsound,
+               skipped)
+
+  Epoch last_used() const { return std::max(epoch, skipped); }
 };
 
 struct ResultRecord {

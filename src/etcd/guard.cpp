@@ -63,7 +63,7 @@ void Guard::set_view(const View& view) {
 std::optional<std::string> Guard::obey(Override order) {
   const Reports reports = survey_.reports();
   const bool served = anyone_is(State::serving, reports);
-  if (order.seed == Seed::own_copy) {
+  if (order.seed == Seed::doubtful_copy) {
     if (served) return "the records are being served, so there is no loss to accept";
     const Report* best = best_copy(reports);
     const auto& own = holding_.copy;

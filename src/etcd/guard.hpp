@@ -29,7 +29,7 @@ struct GuardSettings {
 
 /// An operator's word to found a generation on this node alone, whatever that loses.
 struct Override {
-  Seed seed = Seed::own_copy;
+  Seed seed = Seed::doubtful_copy;
   std::int64_t generation = 0;  ///< Of the backup.
 };
 

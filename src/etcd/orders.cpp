@@ -62,7 +62,7 @@ std::optional<Override> take_order(const Folder& folder) {
   const std::string text(os::read_file(file).view());
   fs::remove(file);
   const std::int64_t generation = std::stoll(text);
-  return Override{generation > 0 ? Seed::backup : Seed::own_copy, generation};
+  return Override{generation > 0 ? Seed::backup : Seed::doubtful_copy, generation};
 }
 
 void answer_order(const Folder& folder, const std::optional<std::string>& refusal) {

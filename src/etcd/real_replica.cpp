@@ -126,13 +126,18 @@ void RealReplica::tidy() {
 }
 
 void RealReplica::seed(Seed seed, std::function<void(bool)> done) {
-  const auto work = [this, seed, table = table_, seats = launch_.roster.seats] {
+  const auto work = [this, seed, table = table_, roster = launch_.roster] {
     const auto copy = read_copy(folder_.file(seed == Seed::backup ? "backup" : "copy"));
     const auto can_go_on = [&] {
       return stopping_ || process_->exit_code() || has_leader(gateway_);
     };
     os::wait_until(can_go_on, election_limit);
-    table->seed(copy.value_or(Copy{}), seats);
+    Copy first = copy.value_or(Copy{});
+    if (seed != Seed::own_copy) {
+      first.records.emplace_back(setback_prefix + std::to_string(roster.position.generation),
+                                 Bytes());
+    }
+    table->seed(first, roster.seats);
     return true;
   };
   background_.run(work, [done = std::move(done)](const auto& worked, const std::string& failure) {

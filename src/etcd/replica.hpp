@@ -19,8 +19,8 @@ struct Standing {
   std::vector<Life> members;  ///< By etcd's own list, read after the roster.
 };
 
-/// What a new generation begins with.
-enum class Seed : std::uint8_t { own_copy, backup };
+/// What a new generation begins with. Only `own_copy` is known to have every change.
+enum class Seed : std::uint8_t { own_copy, doubtful_copy, backup };
 
 /// Calls take effect in order, and answer on the event thread.
 class Replica {

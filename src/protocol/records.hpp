@@ -39,6 +39,10 @@ struct Committed {
   std::int64_t revision = 0;  ///< Of the puts, if done.
 };
 
+/// Records that an operator has set back, to a backup or by accepting a loss, come with an empty
+/// record of this prefix and a number. It is at least 100 above that of any earlier one.
+inline constexpr const char* setback_prefix = "state/setback/";
+
 struct RecordsHealth {
   std::vector<NodeName> keepers;
   std::string warning;  ///< For `adhex status`: what is at risk, or why nothing is served.

@@ -3,7 +3,7 @@
 import shutil
 from pathlib import Path
 
-from harness import LastingCluster, wait_until
+from harness import LastingCluster, adhex_json, wait_until, write_endless_job, write_job
 
 
 def cut_power(cluster: LastingCluster, emptied: list[str]) -> None:
@@ -63,3 +63,38 @@ def test_a_backup_brings_back_the_queues_of_its_time(
     cluster.run("records", "restore", backup, "--data", cluster.data("n1"))
     wait_until(lambda: len(cluster.run("results", "--json").stdout.splitlines()) == 1)
     assert cluster.result(first, tmp_path / "after")["digest"] == digest
+
+
+def test_no_job_after_a_restore_is_taken_for_a_forgotten_one(
+    cluster: LastingCluster, job: Path, tmp_path: Path
+) -> None:
+    other = write_job(tmp_path / "other", seed=1)
+    digest = adhex_json("run", other, "--out", tmp_path / "alone", "--threads", 1)["digest"]
+    cluster.run("records", "backup", tmp_path / "backup", "--data", cluster.data("n0"))
+    used = set()
+    for turn in range(2):
+        used.add(forgotten := cluster.submit(job))
+        cluster.result(forgotten, tmp_path / f"forgotten{turn}")
+        cluster.run("records", "restore", tmp_path / "backup", "--data", cluster.data("n1"))
+        wait_until(lambda: not cluster.run("results", "--json").stdout)
+        later = cluster.submit(other)
+        assert cluster.result(later, tmp_path / f"later{turn}")["digest"] == digest
+        assert later not in used
+        used.add(later)
+
+
+def test_a_job_that_has_ended_since_a_backup_runs_again(
+    cluster: LastingCluster, tmp_path: Path
+) -> None:
+    job_id = cluster.submit(write_endless_job(tmp_path / "endless"))
+
+    def status() -> dict[str, object]:
+        return dict(cluster.json("status", job_id))
+
+    wait_until(lambda: status()["step"])
+    cluster.run("records", "backup", tmp_path / "backup", "--data", cluster.data("n0"))
+    cluster.run("cancel", job_id)
+    cluster.run("records", "restore", tmp_path / "backup", "--data", cluster.data("n1"))
+    wait_until(lambda: status()["state"] == "running")
+    step = status()["step"]
+    wait_until(lambda: status()["step"] != step)

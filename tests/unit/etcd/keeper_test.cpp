@@ -188,8 +188,10 @@ TEST(Keeper, ABackupIsRestoredWholeOrRefused) {
 
   restore(cluster.data(1), file);
   cluster.send_view();
+  const auto restored = testing::ElementsAre(
+      testing::Pair("a", "1"), testing::Pair(testing::StartsWith(setback_prefix), ""));
   for (const int index : {1, 0, 2}) {
-    EXPECT_TRUE(eventually([&] { return cluster.contents(index) == Texts{{"a", "1"}}; }));
+    EXPECT_TRUE(eventually([&] { return testing::Value(cluster.contents(index), restored); }));
   }
   EXPECT_GT(cluster.put(2, "c", "3"), revision);
 }
