@@ -37,7 +37,7 @@ committed. Killing all three at that moment and emptying the leader's disk:
 | answer after a second write in the same term | 0 of 20 | 2.7 to 7.2 ms |
 
 The second write carries the commit index to a majority's disks. It also makes copies comparable by revision alone. The losing
-side remains as the planted bug `answer_unconfirmed`.
+side remains as the planted bug `answer-unconfirmed`.
 
 ## What the seeded model found
 

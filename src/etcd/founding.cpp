@@ -73,7 +73,7 @@ Verdict judge_first_start(const Origin& origin, const Reports& reports, bool can
 
 /// Why the best copy may lack an acknowledged write, although all of `roster` has been heard.
 std::optional<std::string> doubt(const Roster& roster, const Reports& reports) {
-  if (planted("trust_bad_disks")) return std::nullopt;
+  if (planted("trust-bad-disks")) return std::nullopt;
   const auto bad = bad_disks(roster, reports);
   if (bad.size() > bad_disks_survived(roster.seats.size())) {
     return fmt::format("the records of {} are gone or damaged", fmt::join(bad, ", "));
@@ -100,7 +100,7 @@ Verdict judge_restart(const Origin& origin, const Reports& reports, bool canvass
   }
 
   const auto missing = absent(verdict.needed, reports);
-  if (planted("found_on_a_majority") && 2 * missing.size() < verdict.needed.size()) {
+  if (planted("found-on-a-majority") && 2 * missing.size() < verdict.needed.size()) {
     for (const NodeName& node : missing) verdict.needed.erase(node);
     return conclude(verdict, Kind::found, "");
   }

@@ -172,7 +172,7 @@ Json Table::transact(Json conditions, Json operations, Duration timeout) {
 
 /// A new leader may take a write before it learns what its predecessor committed. Hence the terms.
 void Table::confirm(Json header, Duration timeout) {
-  if (planted("answer_unconfirmed")) return;
+  if (planted("answer-unconfirmed")) return;
   while (true) {
     const Json reply = transact(Json::array(), Json::array({put(confirmation_key, "")}), timeout);
     if (!succeeded(reply)) fail("generation {} of the records is over", generation_);

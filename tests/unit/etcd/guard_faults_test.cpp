@@ -139,10 +139,10 @@ TEST(GuardFaults, TwoEmptyDisksNeverGiveAWrongAnswer) {
 }
 
 TEST(GuardFaults, AMajorityIsNotEnoughToFound) {
-  EXPECT_TRUE(some_seed_catches("found_on_a_majority", 1));
+  EXPECT_TRUE(some_seed_catches("found-on-a-majority", 1));
 }
 
-TEST(GuardFaults, BadDisksMustBeCounted) { EXPECT_TRUE(some_seed_catches("trust_bad_disks", 2)); }
+TEST(GuardFaults, BadDisksMustBeCounted) { EXPECT_TRUE(some_seed_catches("trust-bad-disks", 2)); }
 
 }  // namespace
 }  // namespace adhex::etcd::test

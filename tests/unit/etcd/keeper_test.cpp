@@ -134,7 +134,7 @@ TEST(Keeper, APowerCutWithOneEmptiedDiskLosesNothing) {
 
 // A follower that lives a tenth of a second longer saves the write anyway, hence several tries.
 TEST(Keeper, WithoutTheSecondWriteItWould) {
-  const PlantBug plant("answer_unconfirmed");
+  const PlantBug plant("answer-unconfirmed");
   int tries = 0;
   while (tries < 20 && last_write_outlasts_a_power_cut()) ++tries;
   EXPECT_LT(tries, 20);
