@@ -25,8 +25,12 @@ void SavePacer::measure(Duration now, std::uint32_t save) {
   seen_ = {now, save};
 }
 
+int SavePacer::soonest_tick(int fastest) const {
+  return fastest + 2 + static_cast<int>(ticks_per_second_ * lead);
+}
+
 std::optional<int> SavePacer::choose_tick(int fastest, double waited, double interval) const {
-  const int tick = fastest + 2 + static_cast<int>(ticks_per_second_ * lead);
+  const int tick = soonest_tick(fastest);
   const int round = std::min(2 * rounds_ - tick, rounds_ - 1);
   const double fold_period = sweep::fold_rounds / ticks_per_second_;
   if (tick < rounds_ || hurried_ || fold_period > longest_interval) {
@@ -53,6 +57,11 @@ std::uint32_t SavePacer::plan(Duration now, std::uint32_t first_save, const Repo
   const double interval =
       std::clamp(cost * interval_per_save_second, least_interval, most_interval);
   const double waited = seconds(now - last_save_);
+  // A fold that was chosen at the forward pass's rate comes far later than was thought.
+  if (next_ != 0 && !reached_ && waited >= longest_interval) {
+    const int tick = soonest_tick(report.fastest_tick);
+    if (tick > rounds_ + 1 && first_save + soonest_tick(tick) < next_) next_ = first_save + tick;
+  }
   // One that was missed never completes, and one on a slow disk must not be followed at once.
   const double overdue = std::clamp(4 * report.save_seconds, most_interval, given_up_after);
   const bool finished = next_ <= recorded || std::ranges::binary_search(report.saves, next_);

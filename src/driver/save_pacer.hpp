@@ -25,6 +25,7 @@ class SavePacer {
 
  private:
   void measure(Duration now, std::uint32_t save);
+  int soonest_tick(int fastest) const;
   std::optional<int> choose_tick(int fastest, double waited, double interval) const;
 
   int rounds_;

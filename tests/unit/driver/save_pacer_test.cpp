@@ -1,0 +1,45 @@
+#include "driver/save_pacer.hpp"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+
+namespace adhex::driver {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// The most seconds between two saves of a beat whose passes go at these ticks a second.
+double longest_gap(int rounds, double forward, double reverse) {
+  constexpr std::uint32_t first_save = 1;
+  constexpr Duration period = 100ms;
+  SavePacer pacer(rounds, {});
+  pacer.expect(1);
+  std::uint32_t recorded = 0;
+  Duration now{};
+  Duration last{};
+  Duration longest{};
+  double tick = 0;
+  while (tick < 2 * rounds) {
+    Report report;
+    report.fastest_tick = static_cast<int>(tick);
+    const std::uint32_t next = pacer.plan(now, first_save, report, recorded);
+    if (next > recorded && first_save + report.fastest_tick >= next) {
+      recorded = next;
+      last = now;
+    }
+    longest = std::max(longest, now - last);
+    now += period;
+    tick += seconds(period) * (tick < rounds ? forward : reverse);
+  }
+  return seconds(longest);
+}
+
+TEST(SavePacer, DoesNotWaitForAFoldThatItChoseAtTheForwardRate) {
+  for (int rounds = 60; rounds <= 200; ++rounds) {
+    EXPECT_LT(longest_gap(rounds, 7.5, 2.5), 13) << rounds;
+  }
+}
+
+}  // namespace
+}  // namespace adhex::driver
