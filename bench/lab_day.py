@@ -84,7 +84,7 @@ def time_start(job: Arrival, sent: float) -> None:
             job.started = time.time() - sent
         if state != "queued" and (state != "running" or status["stage"] != "loading"):
             job.stepping = time.time() - sent
-        time.sleep(0.05)
+        time.sleep(0.05 + (time.time() - sent) / 10)
 
 
 def send(job: Arrival, start: float) -> None:
@@ -124,9 +124,15 @@ def run_day(options: argparse.Namespace) -> None:
     samples = [sample()]
     with ThreadPoolExecutor(len(day)) as pool:
         sends = [pool.submit(send, job, samples[0]["time"]) for job in day]
-        while not all(s.done() for s in sends) or samples[-1]["queued"] + samples[-1]["running"]:
+        while not all(sent.done() for sent in sends):
             time.sleep(1)
             samples.append(sample())
+    # The day asks for more than the cluster can do, so it ends by cancelling what is left.
+    for job in reversed(day):
+        if job.id and job.size not in SMALL:
+            as_user(job.user, "cancel", job.id)
+    while (last := sample())["queued"] + last["running"]:
+        time.sleep(1)
     time.sleep(2)
     for follower in followers:
         follower.terminate()
@@ -192,7 +198,7 @@ def main() -> None:
     commands.add_parser("cpu").set_defaults(run=log_cpu)
     commands.add_parser("idle").set_defaults(run=run_idle)
     command = commands.add_parser("day")
-    command.add_argument("--seconds", type=int, default=150)
+    command.add_argument("--seconds", type=int, default=120)
     command.add_argument("--seed", type=int, default=1)
     command.set_defaults(run=run_day)
     command = commands.add_parser("report")
