@@ -64,8 +64,12 @@ void run_cmake(std::vector<std::string> arguments, const fs::path& log) {
   while (!process.exit_code()) std::this_thread::sleep_for(std::chrono::milliseconds(20));
   if (process.exit_code() == 0) return;
   std::ifstream lines(log);
-  for (std::string line; std::getline(lines, line);) print_note(line);
-  bad_input("the model does not build");
+  std::string first_error;
+  for (std::string line; std::getline(lines, line);) {
+    print_note(line);
+    if (first_error.empty() && line.find("error") != std::string::npos) first_error = line;
+  }
+  bad_input("the model does not build: {}", first_error);
 }
 
 /// Returns the plug-in, which lies somewhere in `work`.
