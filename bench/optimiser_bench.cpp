@@ -50,7 +50,7 @@ void measure() {
     settings.unknowns.push_back({target, {target}, {0.02, 0.35}});
     registers[fit::guess_name(target)] = Values(cells.owned_count(), 0.2);
   }
-  const auto optimiser = fit::make_optimiser(settings, grid);
+  const auto optimiser = fit::make_optimiser(settings);
   auto start = std::chrono::steady_clock::now();
   for (auto request = optimiser->ask(); request.then != fit::Request::Then::finish;
        request = optimiser->ask()) {

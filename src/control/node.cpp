@@ -25,7 +25,7 @@ class Node::Parts final : public Workshop {
     for (const model::Equation* equation : model::equations()) {
       offer.equations[equation->info().name] = equation->info().version;
     }
-    offer.capacity.free_disk = store_.usage().room;
+    offer.capacity.free_disk = store_.room();
     offer.drained = store_.drained() && worker_.jobs().empty();
   }
 

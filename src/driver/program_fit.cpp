@@ -43,7 +43,7 @@ Routine Program::commit(Ops& ops) {
 }
 
 Routine Program::fit() {
-  optimiser_ = fit::make_optimiser(assignment_.job.fit, problem_.grid, state_.optimiser);
+  optimiser_ = fit::make_optimiser(assignment_.job.fit, state_.optimiser);
   bool restored = !state_.optimiser.empty();
   sweep::Totals totals;
   if (restored) {

@@ -194,16 +194,7 @@ class Lbfgs final : public Optimiser {
 
 }  // namespace
 
-std::unique_ptr<Optimiser> make_optimiser(const Settings& settings, const Grid& /*grid*/,
-                                          const Bytes& state) {
-  if (settings.unknowns.empty()) bad_input("a fit needs at least one parameter");
-  for (const Unknown& unknown : settings.unknowns) {
-    const auto [lowest, highest] = unknown.bounds;
-    if (unknown.targets.empty() || !(0 < lowest && lowest <= highest)) {
-      bad_input("the fitted field \"{}\" needs a target, and bounds above 0 that are in order",
-                unknown.name);
-    }
-  }
+std::unique_ptr<Optimiser> make_optimiser(const Settings& settings, const Bytes& state) {
   return std::make_unique<Lbfgs>(settings, state.empty()
                                                ? State{.search = Search(settings.iterations)}
                                                : decode<State>(state));

@@ -72,9 +72,8 @@ class Optimiser {
   virtual std::string verdict() const = 0;
 };
 
-/// A new optimiser, or with `state` a restored one.
-std::unique_ptr<Optimiser> make_optimiser(const Settings& settings, const Grid& grid,
-                                          const Bytes& state = {});
+/// A new optimiser, or with `state` a restored one. `settings` are those of a valid job.
+std::unique_ptr<Optimiser> make_optimiser(const Settings& settings, const Bytes& state = {});
 
 /// The most registers that a fit holds at once, for planning memory.
 int most_registers(const Settings& settings);

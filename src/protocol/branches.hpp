@@ -8,7 +8,7 @@
 
 namespace adhex {
 
-/// The places in the placement of the children of the node at `place`.
+/// The children of the node at `place` in the placement.
 std::vector<NodeName> children_of(const Placement& placement, std::size_t place);
 
 class Branches {

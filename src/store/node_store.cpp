@@ -128,10 +128,8 @@ bool NodeStore::drained() const {
          parts_->holder.idle();
 }
 
-Usage NodeStore::usage() const {
-  const Shelf& shelf = parts_->shelf;
-  return {shelf.entries().size(), shelf.bytes(), shelf.room(Worth::recomputable),
-          parts_->repair.backlog(), parts_->damaged};
-}
+std::uint64_t NodeStore::room() const { return parts_->shelf.room(Worth::recomputable); }
+
+std::uint64_t NodeStore::damaged() const { return parts_->damaged; }
 
 }  // namespace adhex::store

@@ -19,15 +19,6 @@ using MayRead = std::function<void(const User&, JobId, std::function<void(bool)>
 /// Asks the leader for the present view. `answer` gets nothing if no leader confirms one.
 using FetchView = std::function<void(std::function<void(std::optional<View>)> answer)>;
 
-struct Usage {
-  std::uint64_t pieces = 0;
-  std::uint64_t bytes = 0;
-  std::uint64_t room = 0;       ///< The bytes of checkpoints that it would still take.
-  std::uint64_t repairing = 0;  ///< Pieces that wait to be copied to where they belong.
-  std::uint64_t damaged = 0;    ///< Copies that failed their checksum since the node started.
-  ADHEX_FIELDS(pieces, bytes, room, repairing, damaged)
-};
-
 class NodeStore final : public Pieces {
  public:
   NodeStore(Host& host, MayRead may_read, FetchView fetch_view);
@@ -55,7 +46,10 @@ class NodeStore final : public Pieces {
 
   /// Whether this node is draining and has handed all its pieces on, so that it may leave.
   bool drained() const;
-  Usage usage() const;
+  /// The bytes of checkpoints that it would still take.
+  std::uint64_t room() const;
+  /// How many copies have failed their checksum since the node started.
+  std::uint64_t damaged() const;
 
  private:
   struct Parts;

@@ -23,7 +23,6 @@ class Repair {
   /// Makes the third copy of a precious piece that was just put, unless it is soon garbage.
   void top_up(const PieceId& id);
 
-  std::size_t backlog() const { return queued_.size(); }
   bool draining() const;
 
  private:

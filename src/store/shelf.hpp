@@ -35,7 +35,6 @@ class Shelf {
   Entries& entries() { return entries_; }
   const Entries& entries() const { return entries_; }
   Entry* find(const PieceId& id);
-  std::uint64_t bytes() const { return bytes_; }
 
   /// Checkpoints leave room for precious pieces, and those leave room for the cluster's records.
   std::uint64_t room(Worth worth) const;

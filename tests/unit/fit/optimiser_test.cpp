@@ -178,7 +178,7 @@ TEST(Optimiser, StoppingGivesTheLastAcceptedIteration) {
     Rig limited = rig_from(0.7);
     limited.fit({{a}, static_cast<int>(iterations)}, travel_times(scar));
     Rig rig = rig_from(0.7);
-    const auto optimiser = make_optimiser(settings, rod.grid);
+    const auto optimiser = make_optimiser(settings);
     while (optimiser->history().size() <= iterations ||
            optimiser->ask().then != Request::Then::evaluate) {
       rig.serve(*optimiser, settings, travel_times(scar));

@@ -24,10 +24,10 @@ class Rig {
 
   /// With `crash`, everything that need not be kept is lost before each evaluation.
   std::unique_ptr<Optimiser> fit(const Settings& settings, const Loss& loss, bool crash = false) {
-    auto optimiser = make_optimiser(settings, grid_);
+    auto optimiser = make_optimiser(settings);
     while (true) {
       if (crash && optimiser->ask().then != Request::Then::tell_sums) {
-        optimiser = make_optimiser(settings, grid_, optimiser->state());
+        optimiser = make_optimiser(settings, optimiser->state());
         keep_only(optimiser->kept());
       }
       if (!serve(*optimiser, settings, loss)) return optimiser;

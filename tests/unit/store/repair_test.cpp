@@ -57,7 +57,7 @@ TEST(Repair, TheScrubFindsDamageThatNoOneReads) {
   cluster.damage("n0", piece);
   cluster.world.run_for(35s);
   EXPECT_EQ(cluster.holders(piece), cluster.first(piece, {0, 1}));
-  EXPECT_EQ(cluster.stores["n0"]->usage().damaged, 1U);
+  EXPECT_EQ(cluster.stores["n0"]->damaged(), 1U);
 }
 
 TEST(Repair, ADrainingNodeMayLeaveOnlyOnceTwoOtherMachinesHoldItsPieces) {
