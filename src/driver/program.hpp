@@ -69,6 +69,9 @@ class Program {
   // In program_fit.cpp.
   Routine fit();
   int iterations_done() const;
+  Routine recall_kept();
+  Routine iterate(bool restored);
+  Routine tell_sums(Ops ops);
   Routine commit(Ops& ops);
   fit::Evaluated evaluated() const;
 

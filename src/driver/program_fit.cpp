@@ -42,16 +42,26 @@ Routine Program::commit(Ops& ops) {
   ops.emplace_back(saves_.keep(kept, point()));
 }
 
-Routine Program::fit() {
-  optimiser_ = fit::make_optimiser(assignment_.job.fit, state_.optimiser);
-  bool restored = !state_.optimiser.empty();
+Routine Program::recall_kept() {
+  sweep::Recall recall;
+  for (const ItemId& item : saves_.manifest().items) recall.registers.push_back(item.name);
+  Ops ops{std::move(recall)};
   sweep::Totals totals;
-  if (restored) {
-    sweep::Recall recall;
-    for (const ItemId& item : saves_.manifest().items) recall.registers.push_back(item.name);
-    Ops ops{std::move(recall)};
-    co_await stage(std::move(ops), totals, saves_.resumption().tick);
-  }
+  co_await stage(std::move(ops), totals, saves_.resumption().tick);
+}
+
+Routine Program::tell_sums(Ops ops) {
+  ops.emplace_back(sweep::Settle{});
+  sweep::Totals totals;
+  co_await stage(std::move(ops), totals);
+  state_.receipt.add(totals.receipt);
+  std::vector<double> sums;
+  for (const ExactSum& sum : totals.sums) sums.push_back(sum.value());
+  optimiser_->tell(sums);
+}
+
+/// Answers the optimiser's requests, up to the forward pass with its final fields.
+Routine Program::iterate(bool restored) {
   for (;; restored = false) {
     // A saved evaluation is finished first: its checkpoints are of no use to any other.
     const bool can_stop = !restored && iterations_done() > 0;
@@ -60,19 +70,21 @@ Routine Program::fit() {
     Ops ops;
     if (request.then != Then::tell_sums && !restored) co_await commit(ops);
     ops.insert(ops.end(), request.ops.begin(), request.ops.end());
-    if (request.then != Then::tell_sums) {
-      co_await evaluate(std::move(ops), request.then == Then::evaluate);
-      if (request.then == Then::finish) break;
-      optimiser_->tell(evaluated());
+    if (request.then == Then::tell_sums) {
+      co_await tell_sums(std::move(ops));
       continue;
     }
-    ops.emplace_back(sweep::Settle{});
-    co_await stage(std::move(ops), totals);
-    state_.receipt.add(totals.receipt);
-    std::vector<double> sums;
-    for (const ExactSum& sum : totals.sums) sums.push_back(sum.value());
-    optimiser_->tell(sums);
+    co_await evaluate(std::move(ops), request.then == Then::evaluate);
+    if (request.then == Then::finish) co_return;
+    optimiser_->tell(evaluated());
   }
+}
+
+Routine Program::fit() {
+  optimiser_ = fit::make_optimiser(assignment_.job.fit, state_.optimiser);
+  const bool restored = !state_.optimiser.empty();
+  if (restored) co_await recall_kept();
+  co_await iterate(restored);
   outcome_.history = optimiser_->history();
   outcome_.verdict = optimiser_->verdict();
   outcome_.loss = outcome_.history.empty() ? misfit() : outcome_.history.back().loss;
