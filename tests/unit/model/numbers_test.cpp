@@ -4,6 +4,8 @@
 
 #include "base/hash.hpp"
 #include "model/cell_model.hpp"
+#include "model/numbers/fraction.hpp"
+#include "model/numbers/inline_math.hpp"
 
 namespace adhex::model {
 namespace {
@@ -12,7 +14,8 @@ namespace {
 auto everything(const auto& x, const auto& y) {
   const auto smooth = exp(x) * log(y) / tanh(x + y) - sqrt(y) * pow(x, y) + pow(2.0, x) / y;
   const auto kinked = where(x < y, fma(x, y, -x), 1 / y) + clamp(x - y, -0.3, 0.3) * pow(y, 1.5);
-  return rush_larsen(smooth, kinked, x, 0.1);
+  const auto sum = (over(inline_exp(x), y) + over(1.0, x)) * over(inline_log(y), 2.0) + x;
+  return rush_larsen(smooth, kinked, x, 0.1) + sum.top / sum.bottom;
 }
 
 TEST(Dual, DerivativesAgreeWithCentralDifferencesAndValuesKeepTheirBits) {
@@ -53,6 +56,37 @@ TEST(Math, AgreesWithTheCLibrary) {
     EXPECT_DOUBLE_EQ(log(x * x), std::log(x * x));
     EXPECT_DOUBLE_EQ(pow(x * x, x), std::pow(x * x, x));
   }
+}
+
+double ulps_from(double found, long double exact) {
+  return static_cast<double>(std::abs(found - exact) / std::ldexp(1.0L, std::ilogb(exact) - 52));
+}
+
+TEST(InlineMath, KeepsItsErrorBounds) {
+  for (std::uint64_t i = 0; i < 100000; ++i) {
+    const double x = (i % 2 == 0 ? 708 : 1) * seeded_uniform(4, i);
+    const double y = std::exp(x);
+    ASSERT_LT(ulps_from(inline_exp(x), std::exp(static_cast<long double>(x))), 2) << x;
+    ASSERT_LT(ulps_from(inline_log(y), std::log(static_cast<long double>(y))), 3) << y;
+  }
+}
+
+TEST(InlineMath, SaturatesOrGivesNanBeyondItsRange) {
+  constexpr double infinity = std::numeric_limits<double>::infinity();
+  constexpr double nan = std::numeric_limits<double>::quiet_NaN();
+  EXPECT_DOUBLE_EQ(inline_exp(-infinity), std::exp(-708));
+  EXPECT_DOUBLE_EQ(inline_exp(infinity), std::exp(709));
+  EXPECT_TRUE(std::isnan(inline_exp(nan)));
+  EXPECT_TRUE(std::isnan(inline_exp(widen<Lanes>(nan))[0]));
+  for (const double x : {0.0, -1.0, 1e-310, infinity, nan}) {
+    EXPECT_TRUE(std::isnan(inline_log(x))) << x;
+  }
+}
+
+TEST(Fraction, AddsAndMultipliesWithoutDividing) {
+  const auto result = (over(1.0, 2.0) + over(2.0, 3.0) + 1) * over(5.0, 7.0);
+  EXPECT_EQ(result.top, 65);
+  EXPECT_EQ(result.bottom, 42);
 }
 
 }  // namespace
