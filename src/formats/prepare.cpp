@@ -52,7 +52,8 @@ class Preparation {
     problem.model_version = equation_of(problem).info().version;
     problem.grid = find_grid(file_, shelf_);
     if (!as_one_block) {
-      problem.block_counts = file_.grid.blocks.value_or(default_blocks(problem.grid.shape));
+      const int radius = equation_of(problem).info().radius;
+      problem.block_counts = file_.grid.blocks.value_or(default_blocks(problem.grid.shape, radius));
       check_partition(problem.partition());
     }
     problem.round_steps = file_.time.round_steps.value_or(default_round_steps(problem));

@@ -48,6 +48,9 @@ PreparedWhole prepare_whole(const JobFile& file);
 /// The partition of a job that names none. It depends on the grid alone, never on the cluster.
 Index default_blocks(const Index& shape);
 
+/// The same for an equation whose stencil reaches `radius` cells.
+Index default_blocks(const Index& shape, int radius);
+
 /// The k of a job that names none: the equation's own, lowered for very small blocks.
 int default_round_steps(const model::Problem& problem);
 

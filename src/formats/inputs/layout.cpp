@@ -124,6 +124,19 @@ Index default_blocks(const Index& shape) {
   return counts;
 }
 
+Index default_blocks(const Index& shape, int radius) {
+  const Index usual = default_blocks(shape);
+  const bool sheet = std::ranges::min(shape) == 1;
+  if (radius == 1 || sheet || usual[2] == 1 || Box{{}, usual}.size() >= 512) return usual;
+  // Ghosts along z lie in runs as short as the radius, so they cost the most to pack. Columns have
+  // few of them, and are taken if there are enough for a machine's cores.
+  for (const int side : {64, 40}) {
+    const Index columns{parts(shape[0], side), parts(shape[1], side), parts(shape[2], 256)};
+    if (Box{{}, columns}.size() >= 16) return columns;
+  }
+  return usual;
+}
+
 int default_round_steps(const model::Problem& problem) {
   const model::EquationInfo& info = equation_of(problem).info();
   const Grid& grid = problem.grid;

@@ -239,6 +239,15 @@ TEST(Prepare, SolidBlocksAreThoseOfAFullMask) {
   for (std::size_t i = 0; i < solid.size(); ++i) EXPECT_EQ(solid[i].fields(), masked[i].fields());
 }
 
+TEST(Prepare, AWideStencilGetsColumnsIfThereAreEnough) {
+  EXPECT_EQ(default_blocks({256, 256, 256}, 1), (Index{4, 4, 4}));
+  EXPECT_EQ(default_blocks({256, 256, 256}, 4), (Index{4, 4, 1}));
+  EXPECT_EQ(default_blocks({160, 160, 160}, 4), (Index{4, 4, 1}));
+  for (const Index shape : {Index{128, 128, 128}, {4096, 1, 512}, {4096, 4096, 4096}}) {
+    EXPECT_EQ(default_blocks(shape, 4), default_blocks(shape));
+  }
+}
+
 TEST(Prepare, DefaultBlocksGrowWithTheGrid) {
   EXPECT_EQ(default_blocks({20, 20, 20}), (Index{1, 1, 1}));
   EXPECT_EQ(default_blocks({128, 128, 64}), (Index{2, 2, 1}));
