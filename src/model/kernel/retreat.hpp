@@ -25,7 +25,6 @@ ADHEX_INLINE void retreat_elements(const Arrays& arrays, const Slice& slice, con
   Lanes* products = static_cast<Lanes*>(slice.products);
   prefetch_row(taped, next_voltage, strip.rows.end);
   for (std::ptrdiff_t y = strip.rows.begin; y < strip.rows.end; ++y, prefetcher.next()) {
-    prefetcher.tensors(coefficients.values);
     prefetcher.tensors(sums);
     prefetch_row(taped, next_voltage, y);
     unroll<line_parts>([&](int part) ADHEX_INLINE_LAMBDA {
@@ -57,6 +56,7 @@ class RetreatingStrip {
     prefetcher.rates(arrays_);
     for (std::ptrdiff_t y = strip_.rows.begin; y < strip_.rows.end; ++y, prefetcher.next()) {
       prefetcher.vector<states>(arrays_.adjoint, arrays_.stride);
+      prefetcher.tensors(arrays_.coefficients);
       unroll<states - 1>([&](int i) {
         const double* gate = tape_.gates + i * arrays_.stride;
         Parameters::rewinds ? prefetcher.field(gate) : prefetch_row(gate, next_gates, y);
