@@ -1,0 +1,34 @@
+# What the checks run, and what running them whole found
+
+The checks had only been run in parts. The aim was one command that passes in a fresh clone in under 15 minutes on 32 cores. Unless
+said otherwise, times are from a 32-core machine with a load average of 50 to 100.
+
+## The thread sanitizer runs only tests that have threads
+
+| part | all C++ tests, added up | the longest |
+|---|---|---|
+| address and undefined behaviour | 1,576 s | 98 s |
+| thread | 3,592 s | 237 s |
+
+Nearly all of that is the simulator and the promises' rig, which run on one thread, so the thread sanitizer can find nothing in them.
+It now runs the tests of `formats`, `os`, `client` and real etcd, and a gradient on three processes. Fewer seeds under the sanitizers
+was the other option. It would have made the fault tests differ between builds, and was not tried.
+
+The tests of queues, records, the status page and stored data were also run once against the thread-sanitized program: 33 passed in
+146 s, with no report. They are not part of the checks.
+
+## One process for each test
+
+`test_promises` took 74 s as one process, and set the length of the whole run. With `gtest_discover_tests` all 401 C++ tests took 25 s
+on 16 jobs. It also exposed a false race: spdlog makes its registry on first use, behind a guard that the sanitizer can't see in an
+uninstrumented library. One process for all tests had always made it early. The tests' `main` now does, as the program's does.
+
+## Faults that only the whole run showed
+
+| symptom | first guess | cause |
+|---|---|---|
+| Escaping a stray byte aborted, under sanitizers only. | Undefined behaviour in fmt 9.1's decoder. | Debian's `libspdlog.so` exports fmt templates that mishandle such bytes, and they replace fmt's own when it is loaded first. The release test had the good order by chance; the release program had the bad one. fmt is now linked first. |
+| The Python test of Ctrl-C never ended. | | A shell starts background jobs with SIGINT ignored, and Python then installs no handler. |
+| A slow job had saved nothing after 10 s. | | Its first save was planned at a measured speed of zero, for a tick that one block had passed when the order came. The pacer then waited 7 s for a save that could not complete. |
+| `bench` and `run` on a huge grid failed with `bad_alloc` under a 512 MiB cap. | | They checked the size after making the stimuli, and after cutting the inputs. |
+| `adhex models build` failed in a minimal Debian root. | | Nothing else needs `make`, so it was not listed. |
