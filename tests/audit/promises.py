@@ -99,8 +99,8 @@ def saved_in_same_evaluation(early: dict[str, Any], late: dict[str, Any]) -> boo
 
 def resumed_behind(recovery: dict[str, Any], said: dict[str, Any]) -> bool:
     """A status gives a recovery's saved step without its phase, so the later reading is taken."""
-    could_be_reverse = recovery["phase"] == "reverse" and recovery["saved_step"] >= recovery["step"]
-    phase = "reverse" if could_be_reverse else "forward"
+    could_be_reverse = recovery["saved_step"] >= max(recovery["step"], 1)
+    phase = "reverse" if could_be_reverse and recovery["phase"] != "forward" else "forward"
     return saved_position(recovery | {"saved_phase": phase}) < saved_position(said)
 
 
