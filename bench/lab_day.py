@@ -34,13 +34,14 @@ tissue = {{ sigma_l = {2}, sigma_t = 0.03 }}
 cotangent = 1.0
 stimulus = [{{ center = [1.0, 1.0, 1.0], radius = 1.5, duration = 2.0, amplitude = 0.5 }}]
 """
+LITTLE_MEMORY = '[resources]\nmemory_per_node = "100MiB"\n'
 JOBS = {
     "tiny": JOB.format([32, 32, 32], 500, 0.17),
     "small": JOB.format([64, 64, 32], 500, 0.17),
     "medium": JOB.format([128, 128, 64], 2400, 0.17),
     "large": JOB.format([256, 256, 128], 1000, 0.17),
     "negative": JOB.format([32, 32, 32], 500, -1),
-    "huge": JOB.format([4096, 4096, 1024], 500, 0.17),
+    "unfit": JOB.format("[256, 256, 128], blocks = [8, 8, 2]", 500, 0.17) + LITTLE_MEMORY,
 }
 
 
@@ -60,7 +61,7 @@ class Arrival:
 def arrivals(seconds: int, seed: int) -> list[Arrival]:
     """Light users come all day. Each busy one sends a large job and, later, a sweep of 25."""
     draw = random.Random(seed)
-    mix = {"tiny": 60, "small": 30, "medium": 5, "negative": 3, "huge": 2}
+    mix = {"tiny": 60, "small": 30, "medium": 5, "negative": 3, "unfit": 2}
     sizes = draw.choices(list(mix), list(mix.values()), k=2 * seconds)
     day = [(draw.uniform(0, seconds), draw.choice(LIGHT), size) for size in sizes]
     for turn, user in enumerate(BUSY):
