@@ -1,0 +1,46 @@
+# Rolling everything back can stand still, and saves are what slows a weak network
+
+## The problem
+Until now a fault's cost was known from the simulator and from processes on one host. We ran 32 blocks of a million cells on 33
+one-core virtual machines. [docs/fault-costs.md](../docs/fault-costs.md) has the figures, one run each.
+
+## What we expected, and what we saw
+We planned 18 runs of a minute, at 750 steps. The first took 132 s, with the threads waiting for 66% of it: 22 GB of ghosts and 28 GB
+of saves went through tunnels on the same cores. We cut the steps to 400 and then 256, and still finished only eight more runs.
+
+We took the one slow machine for a bad host and left it out. Then the machine that had inherited its place as a keeper became slow.
+etcd had used 60 s of that core in 455 s. We have not shown that this explains a rate of a third. With one spare and two nodes called
+slow, 32 equal blocks need two on some node, and the planner then rightly finds 16 nodes as quick as 31. It does not know that 16
+nodes have half the links to save through. That spoilt the comparison with and without saves.
+
+## The job that stood still
+With a different node paused every 20 s, a 67 s job was at reverse step 376 of 400 after 208 s. There were two causes.
+
+**Three epochs in a row saved nothing.** The pacer chose the first reverse save just as the forward pass ended. At the forward rate the
+next fold was near enough, but reverse is about a third as fast, and a chosen save was never looked at again. An undisturbed run
+showed over 20 s between saves too.
+
+| option | longest gap in `SavePacer.DoesNotWaitForAFold...` | verdict |
+|---|---|---|
+| as it was | 20.1 s, and over 13 s for 76 of 141 lengths | breaks the rule of a save every 10 s |
+| aim again whenever the measured rate falls | not built | the rate in reverse comes in bursts, and each dip would buy a large save |
+| aim again once 9.5 s have really passed (340cc57) | under 13 s for all | chosen |
+
+It has a price, which we saw only after committing it. The new save falls between folds, where it is over twice the size. Such saves
+slow the job until a fold is more than 9.5 s away, and then every save is a large one. Before the change, an undisturbed run of 400
+steps stayed at the folds (67 s, 11 GB), and two other runs slid into large saves by themselves. After it, four of five runs of 256
+steps did (70 to 97 s, 20 to 26 GB), and the fifth took 60 s with 12 GB. These were not alternated. We kept the rule on saves.
+Folding more often would make every save a small one, but it moves the gradient's last bits, and was not tried.
+
+**Then recovery itself outlasted the period.** From the save at reverse 376, every epoch recomputed 156 forward steps from the save at
+220. It gained 8 steps or none before the next fault, six times running, and completed no save. Pacing can't cure that, and we did not
+rerun this case after the change. It needs survivors to keep their checkpoints across epochs, and only the lost blocks to replay.
+
+## The lab's day
+The simulated day has the cores 89% busy, with jobs that cost nothing to exchange or save. With real jobs the scheduler gave out over
+99% of the threads, and the cores were 71 to 74% busy: a job that has a one-core node to itself leaves it idle while it waits for
+ghosts. One large job arrived when the cluster was full, got three nodes, and was a fifth done after 141 s.
+
+Two mistakes were ours. The first day's oversized jobs had 2^34 cells, and `submit` had spent up to 92 s of the client's CPU and 1 GB on each
+when we interrupted it. It does not ask first whether such a job could fit. In the second day each keeper killed itself if it
+led after 60 s, so the successor died 2 s after the leader. The cluster took that well: every queue stayed in order.
