@@ -62,7 +62,9 @@ std::uint32_t SavePacer::plan(Duration now, std::uint32_t first_save, const Repo
     const int tick = soonest_tick(report.fastest_tick);
     if (tick > rounds_ + 1 && first_save + soonest_tick(tick) < next_) next_ = first_save + tick;
   }
-  // One that was missed never completes, and one on a slow disk must not be followed at once.
+  // Blocks would wait for the last save to be written, and one slow disk would hold up the job.
+  if (report.writing) return next_;
+  // One that was missed never completes.
   const double overdue = std::clamp(4 * report.save_seconds, most_interval, given_up_after);
   const bool finished = next_ <= recorded || std::ranges::binary_search(report.saves, next_);
   if (next_ != 0 && !finished && (!reached_ || waited < overdue)) return next_;

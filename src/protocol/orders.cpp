@@ -18,6 +18,7 @@ void Report::merge(const Report& other) {
   fastest_tick = std::max(fastest_tick, other.fastest_tick);
   std::erase_if(saves, [&](auto save) { return !std::ranges::binary_search(other.saves, save); });
   save_seconds = std::max(save_seconds, other.save_seconds);
+  writing = writing || other.writing;
   effort.add(other.effort);
   paces.insert(paces.end(), other.paces.begin(), other.paces.end());
   silences.insert(silences.end(), other.silences.begin(), other.silences.end());

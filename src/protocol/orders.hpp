@@ -85,8 +85,9 @@ struct Report {
   std::vector<Trouble::Silence> silences;
   std::optional<Fault> fault;  ///< The gravest.
   std::string note;
+  bool writing = false;  ///< Whether any checkpoint is still on its way to the disks.
   ADHEX_FIELDS(job, epoch, stage, done, totals, slowest_tick, fastest_tick, saves, save_seconds,
-               effort, paces, silences, fault, note)
+               effort, paces, silences, fault, note, writing)
 
   void merge(const Report& other);
 };

@@ -1,5 +1,7 @@
 #include "worker/archive.hpp"
 
+#include <algorithm>
+
 #include "base/planted.hpp"
 
 namespace adhex::worker {
@@ -116,6 +118,8 @@ void Archive::add_to(Report& report) const {
   report.save_seconds = save_seconds_;
   report.effort.saved_bytes += saved_bytes_;
   report.note = note_;
+  report.writing =
+      std::ranges::any_of(flushing_, [](const auto& of) { return of.second.pending > 0; });
   for (const auto& [id, fault] : missing_) {
     if (!report.fault || report.fault->kind < fault.kind) report.fault = fault;
   }

@@ -41,5 +41,21 @@ TEST(SavePacer, DoesNotWaitForAFoldThatItChoseAtTheForwardRate) {
   }
 }
 
+TEST(SavePacer, OrdersNoSaveWhileASlowDiskWritesTheLast) {
+  SavePacer pacer(10'000, {});
+  Report report;
+  Duration now{};
+  const auto a_second_on = [&] {
+    report.fastest_tick += 10;
+    return pacer.plan(now += 1s, 1, report, 0);
+  };
+  std::uint32_t first = 0;
+  while (first == 0) first = a_second_on();
+  report.writing = true;
+  for (int second = 0; second < 100; ++second) ASSERT_EQ(a_second_on(), first);
+  report.writing = false;
+  EXPECT_GT(a_second_on(), first);
+}
+
 }  // namespace
 }  // namespace adhex::driver
