@@ -36,6 +36,5 @@ which is the rounding of our finite difference on 137 mM. A unit test keeps five
 
 ## exp and log
 SLEEF's FMA functions need the instruction even in their scalar form, so the portable build could not give their bits. We use
-its "cinz" functions, which use no FMA and promise the same bits everywhere. They take 41% of ten Tusscher's
-gradient. Sharing exponentials between gates and merging divisions would be faster, and further from the
-published equations. It has not been done.
+its "cinz" functions, which use no FMA and promise the same bits everywhere. They took 41% of ten Tusscher's
+gradient, so that model [now has its own](ten-tusscher-speed.md). The table above is from before that.

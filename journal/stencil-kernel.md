@@ -45,8 +45,35 @@ of 40 x 40 x 160, two steps a round were slower than one in every part, so one s
 | the same with a wavefront of 4 | 23.9, 28.6, 19.3 s | 24.2, 29.5, 35.7 s |
 | 256^3, 100 steps, 16 threads | 30.5, 39.9, 40.3 s | 19.6, 26.6, 20.1 s |
 
-The aim is met narrowly on one core, where the processor times are 25.0 and 24.0 s, and missed on 16. Devito keeps the whole wavefield
+On that busy machine the aim seemed met on one core, with processor times of 25.0 and 24.0 s, and missed on 16. Devito keeps the whole wavefield
 and makes two passes; adhex makes three, over blocks with 27% of ghosts. Its times also include first touching its memory, which was a
-third of all samples in a shorter run on 16 threads. Devito's own allocation, 12 and 21 s, is left out. The comparison has not been run
-on an idle machine. With Devito's threads left to spin, a first run on 16 gave no row within 100 s; the one above had
+third of all samples in a shorter run on 16 threads. Devito's own allocation, 12 and 21 s, is left out.
+With Devito's threads left to spin, a first run on 16 gave no row within 100 s; the one above had
 `OMP_WAIT_POLICY=passive`.
+
+## Default blocks
+The heart's default cut these grids into cubes. On the busy Xeon, in seconds:
+
+| job | blocks | whole job | packing ghosts, summed over threads |
+|---|---|---|---|
+| 160^3, 300 steps, one thread, side by side | 3 x 3 x 3, the old default | 45.6 | 9.8 |
+| | 3 x 3 x 1 | 36.2 | 5.1 |
+| | 4 x 4 x 1 | 32.6 | 6.2 |
+| | one block, 4 steps a round | 26.7 | 0 |
+| 256^3, 100 steps, 16 threads, in turn | 4 x 4 x 4, the old default | 13.4, 9.8 | 27.0, 29.2 |
+| | 4 x 4 x 1 | 8.5, 7.9 | 10.0, 9.9 |
+
+So a wide stencil now gets columns (104c2a9). One block is better still on one core, but the partition may not depend on the cluster.
+
+## On an idle machine
+The level result on one core did not hold. On an idle Zen 3 guest, with AVX2 only:
+
+| | adhex | Devito |
+|---|---|---|
+| 160^3, one core, default blocks | 37.4, 30.3, 28.6 s | 16.4, 17.8, 15.9 s |
+| the same in one block, with a wavefront of 4 | 30.0, 21.0, 24.7 s | 15.3, 15.3, 17.4 s |
+| 256^3, 16 threads, default blocks | 7.9, 8.6, 6.9 s | 4.3, 4.4, 3.8 s |
+
+An earlier guest, whose run was cut short and of which one pair each was kept, gave 23.2 against 14.5 s for the first row and 19.4
+against 14.5 s for the second. The aim is missed on one core and on 16. We did not shrink the memory that a job first touches: the
+schedule is already the smallest that computes no step more than twice.
