@@ -35,9 +35,17 @@ time. A run with no saves (the first gradient of `verify`) took about 268 s, so 
 
 ## The killed machine
 The node was killed at step 980 of the reverse pass, and the job went on from step 1,152, on the spare. Half a minute later the leader
-moved it again, because the spare seemed to run at 15% of the median. We take that to be its first touch of 10 GB. Speeds are no longer
-judged until a job is back where it was; that change has not been run at this size. The first move redid 11.7% of a run's cell-steps,
+moved it again, because the spare seemed to run at 15% of the median. We took that to be its first touch of 10 GB, and speeds are no longer
+judged until a job is back where it was. That may not be the whole cause: the same machine, which also led the cluster and its etcd, was
+measured at 18% when it came into the fit. The first move redid 11.7% of a run's cell-steps,
 and the second 5.3%.
+
+## A slow save nearly stopped the fit
+In the fit's first evaluation some saves took 20 to 25 s; we did not find out why. The driver gave a save up after 15 s and ordered the
+next, and blocks waited there for the first to be written. That lowered the measured rate, so that folds seemed too far apart, and the
+saves that followed were of 98 MB a block in place of 36. The job gained 92 steps in 140 s. No test had a slow disk at this size. The
+driver now orders no save while any node is writing one. All 129 nodes were restarted with that change, and the fit went on from its
+saved step at 19 steps a second.
 
 ## What to try next
 - Less memory traffic in reverse: the accumulators are about a quarter of the lines that a round moves.
