@@ -35,6 +35,10 @@ The refused jobs were meant to be: they overflow, or can't fit.
 A replaced machine was the same machine with its data folder removed. Five local nodes also ran 25 s of load with one seed and 90 s
 with two more, and showed only the first violation.
 
+A fourth run, at c8c5fcb, had 32 machines, 6 users, 350 s of load, and 17 faults of the same kinds. In it a keeper's machine was also
+really replaced by a fresh one. Of 243 jobs 220 were done, 16 cancelled and 7 refused. All 440 downloads had the undisturbed bits,
+after 130 recoveries, and there was no violation.
+
 ## Violations
 
 1. **A job that could never fit was confirmed.** With `memory_per_node = 1000`, `submit` exited 0 and the job was refused later, where
