@@ -31,4 +31,5 @@ uninstrumented library. One process for all tests had always made it early. The 
 | The Python test of Ctrl-C never ended. | | A shell starts background jobs with SIGINT ignored, and Python then installs no handler. |
 | A slow job had saved nothing after 10 s. | | Its first save was planned at a measured speed of zero, for a tick that one block had passed when the order came. The pacer then waited 7 s for a save that could not complete. |
 | `bench` and `run` on a huge grid failed with `bad_alloc` under a 512 MiB cap. | | They checked the size after making the stimuli, and after cutting the inputs. |
+| One whole run in four failed: a client met another cluster's certificate. | | A test had killed a node, and another cluster took its port. The client gave up, although two of its nodes answered. It now passes over such a node, and each process of the tests has its own ports. |
 | `adhex models build` failed in a minimal Debian root. | | Nothing else needs `make`, so it was not listed. |

@@ -1,5 +1,6 @@
 """Fixtures that drive the real program. Their helpers are in support/harness.py."""
 
+import os
 import signal
 from collections.abc import Iterator
 from pathlib import Path
@@ -13,6 +14,14 @@ def heed_signals() -> None:
     """A shell's background jobs ignore SIGINT, and nohup's SIGHUP, which the tests send."""
     signal.signal(signal.SIGINT, signal.default_int_handler)
     signal.signal(signal.SIGHUP, signal.SIG_DFL)
+
+
+@pytest.fixture(scope="session", autouse=True)
+def own_ports() -> None:
+    """Keeps one process's tests from taking the ports of a node that another's has killed."""
+    count = 16384 // int(os.environ.get("PYTEST_XDIST_WORKER_COUNT", "1"))
+    first = 16384 + count * int(os.environ.get("PYTEST_XDIST_WORKER", "gw0").removeprefix("gw"))
+    os.environ["ADHEX_PORTS"] = f"{first}-{first + count - 1}"
 
 
 @pytest.fixture

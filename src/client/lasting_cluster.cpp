@@ -4,6 +4,7 @@
 #include <csignal>
 #include <fstream>
 #include <random>
+#include <sstream>
 
 #include "os/caller.hpp"
 #include "protocol/job_calls.hpp"
@@ -17,17 +18,34 @@ using namespace std::chrono_literals;
 constexpr Duration time_to_end = 10s;
 constexpr Duration time_to_start = 60s;
 
-/// Ports for one node, below those that the system hands out. Clusters that start at the same time
-/// can't clash, since the sets don't overlap and a set is taken by listening on its first port.
-Descriptor listen_on_free_ports() {
+/// The first and the last port for new nodes: by default, below those that the system hands out.
+std::pair<int, int> port_range() {
+  const char* given = ::secure_getenv("ADHEX_PORTS");
+  std::istringstream text(given != nullptr ? given : "16384-32767");
+  int first = 0;
+  int last = 0;
+  char dash = 0;
+  text >> first >> dash >> last;
+  if (dash != '-' || first < 1 || last > UINT16_MAX || last < first + os::ports_per_node - 1) {
+    bad_input("ADHEX_PORTS must be a range such as 20000-20999, and is '{}'", text.str());
+  }
+  return {first, last};
+}
+
+/// Ports for one node. Clusters that start at the same time can't clash, since the sets don't
+/// overlap and a set is taken by listening on its first port.
+Descriptor listen_on_free_ports(const std::vector<os::ListedNode>& listed) {
   constexpr int tries = 200;
-  constexpr int first_port = 16384;
-  constexpr int sets = 16384 / os::ports_per_node;
+  const auto [first_port, last_port] = port_range();
+  const int sets = (last_port + 1 - first_port) / os::ports_per_node;
   std::random_device random;
   for (int left = tries;; --left) {
     const auto port = static_cast<std::uint16_t>(first_port + random() % sets * os::ports_per_node);
     const os::Address address{loopback, port};
     try {
+      if (std::ranges::count(listed, address.text(), &os::ListedNode::address) > 0) {
+        fail("{} belongs to a node that is listed already", address.text());
+      }
       Descriptor listener = os::listen_on(address);
       os::listen_on(address.etcd_peer());
       os::listen_on(address.etcd_client());
@@ -84,7 +102,7 @@ void LastingCluster::create(const fs::path& folder, int nodes) {
   const Descriptor lock = os::lock_folder(folder);
   std::vector<os::ListedNode> listed;
   for (Descriptor& listener : listeners) {
-    listener = listen_on_free_ports();
+    listener = listen_on_free_ports(listed);
     listed.push_back(listing(listed.size(), listener));
   }
   os::write_config(ClusterFolder{folder}.config(), os::make_cluster(std::move(listed), true));
@@ -122,7 +140,7 @@ const os::ListedNode& LastingCluster::listed(const NodeName& name) const {
 }
 
 NodeName LastingCluster::add_node() {
-  config_.nodes.push_back(listing(config_.nodes.size(), listen_on_free_ports()));
+  config_.nodes.push_back(listing(config_.nodes.size(), listen_on_free_ports(config_.nodes)));
   os::check_nodes(config_.nodes);
   os::write_config(folder_.config(), config_);
   return config_.nodes.back().name;

@@ -25,8 +25,8 @@ class Caller {
   ~Caller();
 
   /// The reply of the node at `address`. Throws its handler's Failure, Interrupted, or Unreachable
-  /// if the connection breaks or no byte moves for `timeout`. Credentials or versions that don't
-  /// match give a plain Failure.
+  /// if the connection breaks, no byte moves for `timeout`, or the node is another cluster's.
+  /// Versions that don't match give a plain Failure.
   Bytes call(const std::string& address, Service service, const Bytes& request, Duration timeout);
 
   const User& user() const;

@@ -86,7 +86,8 @@ void TlsStream::throw_unless_waiting(int result) {
   const int reason = ERR_GET_REASON(ERR_peek_last_error());
   const std::string text = take_openssl_error();
   if (reason == SSL_R_CERTIFICATE_VERIFY_FAILED || reason == SSL_R_TLSV1_ALERT_UNKNOWN_CA) {
-    fail("the two ends' credentials are not from the same cluster ({})", text);
+    // A lost node's address may have passed to another cluster, while its fellows still answer.
+    throw Unreachable("the two ends' credentials are not from the same cluster (" + text + ")");
   }
   throw Unreachable("TLS failed: " + text);
 }

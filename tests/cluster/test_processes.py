@@ -7,7 +7,16 @@ import tomllib
 from pathlib import Path
 
 import pytest
-from harness import LastingCluster, adhex, adhex_json, finish, start, wait_until, write_job
+from harness import (
+    LastingCluster,
+    adhex,
+    adhex_json,
+    finish,
+    lasting_cluster,
+    start,
+    wait_until,
+    write_job,
+)
 
 
 def processes_naming(folder: Path) -> list[int]:
@@ -114,3 +123,16 @@ def test_a_run_that_is_killed_leaves_no_process_and_no_file(
         finally:
             os.killpg(run.pid, number)
         wait_until(lambda: not processes_naming(scratch) and not any(scratch.iterdir()))
+
+
+def test_a_client_passes_over_a_node_of_another_cluster(
+    cluster: LastingCluster, tmp_path: Path
+) -> None:
+    def first_address(file: Path) -> str:
+        return str(tomllib.loads(file.read_text())["nodes"][0]["address"])
+
+    with lasting_cluster(tmp_path / "other", nodes=1) as other:
+        ours, theirs = first_address(cluster.file), first_address(other.file)
+        (tmp_path / "stale.toml").write_text(cluster.file.read_text().replace(ours, theirs))
+        for _ in range(20):
+            adhex("status", "--cluster", tmp_path / "stale.toml")

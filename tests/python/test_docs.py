@@ -23,7 +23,11 @@ def run_shell(page: str, folder: Path, **environment: str) -> str:
     path = f"{PROGRAM.parent}:{Path(sys.executable).parent}:{os.environ['PATH']}"
     command = ["bash", "-ec", examples(page, "sh")]
     return subprocess.check_output(
-        command, cwd=folder, env={"PATH": path, **environment}, text=True, timeout=PATIENCE
+        command,
+        cwd=folder,
+        env=os.environ | {"PATH": path, **environment},
+        text=True,
+        timeout=PATIENCE,
     )
 
 
@@ -47,3 +51,12 @@ def test_the_first_fit(tmp_path: Path) -> None:
     assert found
     assert float(found[1]) == pytest.approx(0.09, rel=0.15)
     assert float(found[2]) == pytest.approx(0.3, rel=0.03)
+
+
+def test_links_lead_somewhere() -> None:
+    pages = [*ROOT.glob("*.md"), *ROOT.glob("docs/*.md"), *ROOT.glob("journal/*.md")]
+    links = [
+        (page, to) for page in pages for to in re.findall(r"\]\(([\w./-]+)[#)]", page.read_text())
+    ]
+    assert len(links) > 50
+    assert [(page.name, to) for page, to in links if not (page.parent / to).exists()] == []
