@@ -47,6 +47,11 @@ saves that followed were of 98 MB a block in place of 36. The job gained 92 step
 driver now orders no save while any node is writing one. All 129 nodes were restarted with that change, and the fit went on from its
 saved step at 19 steps a second.
 
+It did not keep that pace. Its second evaluation took 695 s, and in all the leader moved it at least eight times for speed, mostly for
+a machine at 31 to 44% of the median. With 128 machines whose speeds drift, some machine is nearly always that slow for a while, and
+the one spare was slow too. The mover's rule, that a move must gain twice its estimated cost, assumes that the slowness lasts. Rarer
+saves made each move dearer: one lost 2,900 forward steps. This is unsolved, and is the first thing to mend for long jobs.
+
 ## What to try next
 - Less memory traffic in reverse: the accumulators are about a quarter of the lines that a round moves.
 - A few percent of spare machines, swapped for the slowest at a save.
