@@ -35,30 +35,16 @@ void Stimuli::set_regions(const Fields& padded) {
   }
 }
 
-/// A box around the padded cells that a sphere or a box covers.
-Box Stimuli::bounds(const Stimulus& stimulus) const {
-  const Box& padded = pencils_.cells().padded();
-  Box bounds{padded.hi, padded.lo};
-  for (int axis = 0; axis < 3; ++axis) {
-    Point nearest = stimulus.shape == Stimulus::Shape::sphere ? stimulus.center : stimulus.lo;
-    for (Index cell = padded.lo; cell[axis] < padded.hi[axis]; ++cell[axis]) {
-      nearest[axis] = problem_.grid.position(cell)[axis];
-      if (!stimulus.covers(nearest)) continue;
-      bounds.lo[axis] = std::min(bounds.lo[axis], cell[axis]);
-      bounds.hi[axis] = cell[axis] + 1;
-    }
-  }
-  return bounds;
-}
-
 void Stimuli::start(int beat) {
   covers_.clear();
+  const Box& padded = pencils_.cells().padded();
   for (const Stimulus& stimulus : problem_.beats[beat].stimuli) {
     const auto covers = [&](Index cell, std::size_t) {
       return stimulus.covers(problem_.grid.position(cell));
     };
-    Cover cells = stimulus.shape == Stimulus::Shape::region ? regions_.at(stimulus.region)
-                                                            : cover(bounds(stimulus), covers);
+    Cover cells = stimulus.shape == Stimulus::Shape::region
+                      ? regions_.at(stimulus.region)
+                      : cover(stimulus.bounds(problem_.grid, padded), covers);
     if (!cells.empty()) covers_.emplace_back(&stimulus, std::move(cells));
   }
 }

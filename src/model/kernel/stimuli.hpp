@@ -33,7 +33,6 @@ class Stimuli {
   using Cover = std::vector<Stretch>;
 
   Cover cover(const Box& box, const auto& covers) const;
-  Box bounds(const Stimulus& stimulus) const;
 
   const Problem& problem_;
   const Pencils& pencils_;
