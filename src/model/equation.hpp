@@ -21,7 +21,8 @@ namespace adhex::model {
 
 /// The observed field at an owned cell before and after one step. The same shape carries the
 /// tangents of these two values, and seeds: the loss's derivatives with respect to them.
-/// For traces, `cell` is a receiver's place in receivers_in(), and `after` is not used.
+/// For a receiver, `cell` is first_receiver_sample() plus its place in receivers_in(), and `after`
+/// is not used.
 struct Sample {
   std::uint32_t cell;  ///< Cells::owned().index(cell), which counts empty cells too.
   std::int32_t step;
@@ -58,7 +59,7 @@ class Stepper {
 
   /// Takes the state, with filled ghosts, through one round. Records into `tape_slot` what
   /// retreat() needs. Appends to `samples`, sorted by (step, cell), the owned cells that cross the
-  /// threshold for the first time, or else every receiver. A recomputation passes no `samples`.
+  /// threshold for the first time, and every receiver. A recomputation passes no `samples`.
   virtual void advance(Round round, std::optional<std::size_t> tape_slot,
                        std::vector<Sample>* samples) = 0;
 

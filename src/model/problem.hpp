@@ -60,7 +60,7 @@ enum class Observation : std::uint8_t {
   map,         ///< observed_name(beat) is a time for each cell, NaN where none was recorded.
   electrodes,  ///< observed_name(beat) holds each block's Electrodes, as they lie in memory.
   cotangent,   ///< The loss is the sum of observed_name(beat) times the readout.
-  traces,      ///< observed_name(beat) is each receiver's value at each step, or NaN.
+  traces,      ///< observed_traces_name() is each receiver's value at each step, or NaN.
 };
 
 /// An electrode belongs to the block that owns its element's lowest corner.
@@ -87,10 +87,24 @@ struct Beat {
   bool fit_offset = false;
   /// The share of the observations that the loss leaves out: see is_held_out().
   double held_out = 0;
-  std::vector<Receiver> receivers;  ///< There are some if, and only if, the equation yields traces.
-  ADHEX_FIELDS(stimuli, observation, weighted, offset, fit_offset, held_out, receivers)
+  std::vector<Receiver> receivers;
+  /// Set if the beat has receivers beside its activation times, which `observation` is then about.
+  std::optional<Observation> trace_observation;
+  double trace_weight = 1;  ///< What the traces' misfit is multiplied by.
+  ADHEX_FIELDS(stimuli, observation, weighted, offset, fit_offset, held_out, receivers,
+               trace_observation, trace_weight)
 
+  /// Whether it yields traces, and whether it yields activation times.
   bool traced() const { return !receivers.empty(); }
+  bool timed() const { return !traced() || trace_observation.has_value(); }
+
+  Observation of_times() const { return timed() ? observation : Observation::none; }
+  Observation of_traces() const {
+    return traced() ? trace_observation.value_or(observation) : Observation::none;
+  }
+  bool observed() const {
+    return of_times() != Observation::none || of_traces() != Observation::none;
+  }
 };
 
 /// A block that has simulated cells.
@@ -129,6 +143,9 @@ inline std::string observed_name(int beat) { return "observed_" + std::to_string
 inline std::string weights_name(int beat) { return "weights_" + std::to_string(beat); }
 inline std::string activation_name(int beat) { return "activation_" + std::to_string(beat); }
 inline std::string traces_name(int beat) { return "traces_" + std::to_string(beat); }
+inline std::string observed_traces_name(const Problem& problem, int beat) {
+  return problem.beats[beat].timed() ? "observed_" + traces_name(beat) : observed_name(beat);
+}
 inline std::string gradient_name(const std::string& parameter) { return "grad_" + parameter; }
 
 /// Whether the observation at `place` (a map's global cell, an electrode's or a receiver's number)

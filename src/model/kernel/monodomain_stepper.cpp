@@ -91,8 +91,11 @@ void MonodomainStepper::start(int beat, std::span<const Sample> sampled) {
     std::fill_n(values(Vector::state, field), pencils_.size(), info_.states[field].initial);
   }
   stimuli_.start(beat);
+  probes_.start(problem_.beats[beat]);
   crossed_.assign(pencils_.cells().owned().size(), false);
-  for (const Sample& sample : sampled) crossed_[sample.cell] = true;
+  for (const Sample& sample : sampled) {
+    if (sample.cell < crossed_.size()) crossed_[sample.cell] = true;
+  }
 }
 
 void MonodomainStepper::reserve_tape(std::size_t rounds) {
@@ -129,12 +132,14 @@ void MonodomainStepper::run_forward(Pass pass, Round round, std::size_t tape_slo
   const auto crossings = std::make_unique_for_overwrite<Crossing[]>(
       wavefront.tile_rows() * pencils_.per_plane() * pencil_width);
   std::vector<SampleAndTangent> found;
+  probes_.begin(arrays_.state, pass == Pass::tangent ? arrays_.tangent : nullptr);
   wavefront.for_each([&](Slice& slice) {
     const int step = round.first_step + slice.step;
     stimuli_.force(slice, step);
     if (pass == Pass::taped) slice.tape = tape(tape_slot, round, slice.step);
     Crossing* end = kernel(arrays_, slice, crossings.get());
     if (samples == nullptr) return;
+    probes_.note(slice);
     for (const Crossing& crossing : std::span(crossings.get(), end)) {
       const Index cell = pencils_.cell({slice.x, crossing.y, crossing.z});
       if (!owned.contains(cell) || crossed_[owned.index(cell)]) continue;
@@ -149,6 +154,7 @@ void MonodomainStepper::run_forward(Pass pass, Round round, std::size_t tape_slo
     samples->push_back(sample);
     if (tangents != nullptr) tangents->push_back(tangent);
   }
+  if (samples != nullptr) probes_.finish(round, *samples, tangents);
 }
 
 void MonodomainStepper::start_adjoint() {
@@ -159,12 +165,13 @@ void MonodomainStepper::start_adjoint() {
 }
 
 void MonodomainStepper::retreat(Round round, std::size_t tape_slot, std::span<const Sample> seeds) {
-  const Seeds filed(pencils_, rates_, arrays_.adjoint, round, seeds);
+  const Seeds filed(pencils_, rates_, arrays_.adjoint, round, probes_.take_seeds(seeds));
   for (int x = 0; x < pencils_.planes(); ++x) filed.add(round.steps, x, {0, pencils_.rows()});
   Wavefront(pencils_, Pass::reverse, round.steps, states()).for_each([&](Slice& slice) {
     slice.tape = tape(tape_slot, round, slice.step);
     kernels_.retreat(arrays_, slice);
     filed.add(slice.step, slice.x, slice.rows);
+    probes_.seed(slice, arrays_.adjoint);
   });
 }
 

@@ -5,6 +5,7 @@
 #include "model/equation.hpp"
 #include "model/kernel/elements.hpp"
 #include "model/kernel/parameters.hpp"
+#include "model/kernel/probes.hpp"
 #include "model/kernel/rates.hpp"
 #include "model/kernel/stimuli.hpp"
 #include "model/kernel/wavefront.hpp"
@@ -61,6 +62,7 @@ class MonodomainStepper final : public Stepper {
   Elements elements_;
   Parameters parameters_;
   Stimuli stimuli_;
+  Probes probes_{pencils_, rates_};
   std::vector<bool> crossed_;  ///< By Sample::cell.
 
   Pages forward_;  ///< The state, then the coefficients.

@@ -1,4 +1,4 @@
-// The few cells where a beat meets a stencil stepper: its sources and its receivers.
+// The few cells where a beat meets a stencil stepper: its sources.
 #pragma once
 
 #include <map>
@@ -39,32 +39,6 @@ class Sources {
   const Layout& layout_;
   std::map<const Stimulus*, Cover> covers_;
   std::vector<Stage> stages_;
-};
-
-/// A receiver reads the field before each step. Its element may reach into the ghosts, which are
-/// still valid then, and which pass their part of a seed on with the rest of the adjoint.
-class Receivers {
- public:
-  Receivers() = default;
-  Receivers(const Beat& beat, const Cells& cells, const Layout& layout);
-
-  /// Notes the field's values at these offsets, as they are before a step of the round.
-  void note(int stage, const double* field, Interval offsets, Values& noted) const;
-  /// Appends a round's samples, once all offsets are noted for each of its steps.
-  void read(Round round, const Values& noted, std::vector<Sample>& samples) const;
-  /// The transpose of the two, for the seeds of a round.
-  void add(int stage, std::span<const Sample> seeds, Interval offsets, double* adjoint) const;
-
- private:
-  struct Corner {
-    std::ptrdiff_t offset;
-    std::uint32_t receiver;
-    double share;
-    std::size_t number;  ///< Eight for each receiver, in the order of their sum.
-  };
-  std::span<const Corner> corners_in(Interval offsets) const;
-
-  std::vector<Corner> corners_;  ///< Sorted by offset.
 };
 
 }  // namespace adhex::model::stencil

@@ -100,7 +100,9 @@ void StencilStepper::set_parameters(const Fields& padded) {
 
 void StencilStepper::start(int beat, std::span<const Sample> /*sampled*/) {
   beat_ = beat;
-  receivers_ = Receivers(problem_.beats[beat], cells_, layout_);
+  receivers_ = Receivers(problem_.beats[beat], cells_, [&](Index cell) {
+    return Receivers::Place{layout_.offset(cell), layout_.offset(cell)};
+  });
   clear(Vector::state);
   for (int field = 0; field < std::ssize(info_.states); ++field) {
     const double initial = info_.states[field].initial;
@@ -169,7 +171,7 @@ void StencilStepper::advance_tangent_cells(const Stretch& stretch, int stage,
 
 void StencilStepper::take_round(Round round, std::optional<std::size_t> tape_slot,
                                 std::span<const Vector> vectors) {
-  const auto note = [&](int stage, Interval offsets) {
+  const auto note = [&](int stage, Receivers::Ranks offsets) {
     for (const Vector v : vectors) receivers_.note(stage, of(v).first(stage), offsets, of(v).noted);
   };
   sources_.set_round(beat_, round);

@@ -4,6 +4,7 @@
 
 #include <array>
 
+#include "model/receivers.hpp"
 #include "model/stencil/probes.hpp"
 #include "model/stencil_equation.hpp"
 

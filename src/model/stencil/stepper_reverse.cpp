@@ -70,7 +70,8 @@ void StencilStepper::retreat(Round round, std::size_t tape_slot, std::span<const
     retreat_cells(tape_slot, left, plane, tile);
     std::copy_n(before + tile.size(), length, seam);
     const Interval done = gather_cells(left, plane - layout_.plane_reach(), tile);
-    receivers_.add(round.steps - 1 - left, seeds, done, values(Vector::adjoint, 0));
+    receivers_.add(round.steps - 1 - left, seeds, {done.begin, done.end},
+                   values(Vector::adjoint, 0));
   });
 }
 

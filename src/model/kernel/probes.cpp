@@ -1,0 +1,64 @@
+#include "model/kernel/probes.hpp"
+
+#include <algorithm>
+
+namespace adhex::model {
+
+void Probes::start(const Beat& beat) {
+  receivers_ = Receivers(beat, pencils_.cells(), [&](Index cell) {
+    const Index local = pencils_.local(cell);
+    const std::size_t offset = pencils_.offset(local);
+    return Receivers::Place{static_cast<std::ptrdiff_t>(offset),
+                            std::ptrdiff_t{local[0]} * pencils_.rows() + local[1], rates_[offset]};
+  });
+}
+
+Receivers::Ranks Probes::ranks_of(const Slice& slice) const {
+  const std::ptrdiff_t plane = std::ptrdiff_t{slice.x} * pencils_.rows();
+  return {plane + slice.rows.begin, plane + slice.rows.end};
+}
+
+void Probes::note(int stage, Receivers::Ranks ranks) {
+  for (std::size_t i = 0; i < fields_.size(); ++i) {
+    if (fields_[i] != nullptr) receivers_.note(stage, fields_[i], ranks, noted_[i]);
+  }
+}
+
+void Probes::begin(const double* voltage, const double* tangent) {
+  fields_ = {voltage, tangent};
+  note(0, {});
+}
+
+void Probes::note(const Slice& slice) {
+  if (receivers_.count() > 0) note(slice.step + 1, ranks_of(slice));
+}
+
+void Probes::finish(Round round, std::vector<Sample>& samples,
+                    std::vector<Sample>* tangents) const {
+  if (receivers_.count() == 0) return;
+  const auto merge = [&](const Values& noted, std::vector<Sample>& list) {
+    const auto crossings = std::ssize(list);
+    receivers_.read(round, noted, list);
+    const auto middle = list.begin() + crossings;
+    const auto first =
+        std::ranges::lower_bound(list.begin(), middle, round.first_step, {}, &Sample::step);
+    std::ranges::inplace_merge(first, middle, list.end(), {}, &Sample::step);
+  };
+  merge(noted_[0], samples);
+  if (tangents != nullptr) merge(noted_[1], *tangents);
+}
+
+std::span<const Sample> Probes::take_seeds(std::span<const Sample> seeds) {
+  if (receivers_.count() == 0) return seeds;
+  seeds_.clear();
+  other_seeds_.clear();
+  const std::uint64_t cells = pencils_.cells().owned().size();
+  for (const Sample& seed : seeds) (seed.cell < cells ? other_seeds_ : seeds_).push_back(seed);
+  return other_seeds_;
+}
+
+void Probes::seed(const Slice& slice, double* adjoint) const {
+  if (receivers_.count() > 0) receivers_.add(slice.step, seeds_, ranks_of(slice), adjoint);
+}
+
+}  // namespace adhex::model

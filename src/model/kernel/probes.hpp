@@ -1,0 +1,42 @@
+// A beat's receivers inside the wavefront. The kernels know nothing of them: a corner is read, or
+// seeded, between the slice that finishes its cell and the slice that next changes it.
+#pragma once
+
+#include "model/kernel/rates.hpp"
+#include "model/kernel/slice.hpp"
+#include "model/receivers.hpp"
+
+namespace adhex::model {
+
+class Probes {
+ public:
+  Probes(const Pencils& pencils, const Rates& rates) : pencils_(pencils), rates_(rates) {}
+
+  void start(const Beat& beat);
+
+  /// Notes the voltage before a round, and its tangent unless that is null.
+  void begin(const double* voltage, const double* tangent);
+  /// Notes them again where a slice has just taken its step.
+  void note(const Slice& slice);
+  /// Merges the round's samples into those of its crossings, which end the two lists.
+  void finish(Round round, std::vector<Sample>& samples, std::vector<Sample>* tangents) const;
+
+  /// Keeps the receivers' seeds of a round, and returns the others until the next call.
+  std::span<const Sample> take_seeds(std::span<const Sample> seeds);
+  /// Adds those of the voltage before a slice's step, once the slice has been reversed.
+  void seed(const Slice& slice, double* adjoint) const;
+
+ private:
+  Receivers::Ranks ranks_of(const Slice& slice) const;
+  void note(int stage, Receivers::Ranks ranks);
+
+  const Pencils& pencils_;
+  const Rates& rates_;
+  Receivers receivers_;
+  std::array<const double*, 2> fields_{};  ///< The voltage and its tangent.
+  std::array<Values, 2> noted_;
+  std::vector<Sample> seeds_;
+  std::vector<Sample> other_seeds_;
+};
+
+}  // namespace adhex::model
