@@ -52,6 +52,20 @@ def turned_nifti(path: Path, array: Any) -> None:
     nib.save(turned, path)
 
 
+def patched(writer: Writer, place: int, patch: bytes) -> Writer:
+    def write(path: Path, array: Any) -> None:
+        writer(path, array)
+        with path.open("r+b") as file:
+            file.seek(place)
+            file.write(patch)
+
+    return write
+
+
+def matlab_hdf5(path: Path, array: Any) -> None:
+    hdf5storage.savemat(str(path), {"values": array})
+
+
 WRITERS: dict[str, Writer] = {
     "fortran.npy": lambda path, array: np.save(path, np.asfortranarray(array)),
     "big.npy": lambda path, array: np.save(path, array.astype(">f8")),
@@ -66,11 +80,17 @@ WRITERS: dict[str, Writer] = {
     "chunked.hdf5": hdf5(">f4", chunks=True, compression="gzip", shuffle=True),
     "five.mat": lambda path, array: scipy.io.savemat(path, {"values": array}),
     "seven.mat": lambda path, array: scipy.io.savemat(path, {"v": array}, do_compression=True),
-    "seven_three.mat": lambda path, array: hdf5storage.savemat(str(path), {"values": array}),
+    "seven_three.mat": matlab_hdf5,
+    # The first releases that wrote HDF5 said so only in the header's version field.
+    "early_seven_three.mat": patched(matlab_hdf5, 0, b"MATLAB 7.0"),
     "one.nii": nifti(),
     "one.nii.gz": nifti(),
     "two.nii.gz": nifti(nib.Nifti2Image),
     "big.nii": nifti(order=">"),
+    "big_two.nii": nifti(nib.Nifti2Image, order=">"),
+    # A vox_offset that is too small means "after the header and its four bytes of extension flags".
+    "no_offset.nii": patched(nifti(), 108, bytes(4)),
+    "no_offset_two.nii": patched(nifti(nib.Nifti2Image), 168, bytes(8)),
     "micron.nii": nifti(unit="micron"),
     "turned.nii.gz": turned_nifti,
 }
@@ -146,6 +166,25 @@ def test_damage_that_a_checksum_covers_is_refused(tmp_path: Path, form: str) -> 
 def test_other_types_are_refused(tmp_path: Path, dtype: Any) -> None:
     np.save(tmp_path / "other.npy", np.zeros(SIGMA.shape, dtype))
     assert "(other.npy): it holds" in refusal(write_slab(tmp_path, sigma_l="other.npy"))
+
+
+@pytest.mark.parametrize("magic", [b"ni1\0", bytes(4)], ids=["pair", "analyze"])
+def test_a_header_whose_values_lie_in_another_file_is_refused(tmp_path: Path, magic: bytes) -> None:
+    patched(patched(nifti(), 108, bytes(4)), 344, magic)(tmp_path / "lat.nii", ARRAYS["observed"])
+    assert "NIfTI" in refusal(write_slab(tmp_path, observed="lat.nii"))
+
+
+def test_a_virtual_dataset_needs_its_sources(tmp_path: Path, clean: str) -> None:
+    layout = h5py.VirtualLayout(SIGMA.shape, float)
+    for x, plane in enumerate(ARRAYS["observed"]):
+        with h5py.File(tmp_path / f"{x}.h5", "w") as file:
+            file["plane"] = plane
+        layout[x] = h5py.VirtualSource(f"{x}.h5", "plane", plane.shape)
+    with h5py.File(tmp_path / "lat.h5", "w") as file:
+        file.create_virtual_dataset("lat", layout)
+    assert digest(write_slab(tmp_path, observed="lat.h5")) == clean
+    (tmp_path / "3.h5").unlink()
+    assert "3.h5" in refusal(write_slab(tmp_path, observed="lat.h5"))
 
 
 def test_a_missing_file_is_named(tmp_path: Path) -> None:

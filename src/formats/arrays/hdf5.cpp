@@ -37,10 +37,39 @@ void require_numbers(const Hdf5Id& type) {
   }
 }
 
+std::string name_in(const Hdf5Id& layout, std::size_t source,
+                    decltype(&H5Pget_virtual_filename) get) {
+  std::string name(std::max<ssize_t>(get(*layout, source, nullptr, 0), 0), '\0');
+  get(*layout, source, name.data(), name.size() + 1);
+  return name;
+}
+
+/// A virtual dataset reads as its fill value wherever it can't open a source, with no error.
+std::string check_sources(const Hdf5Id& layout, const Shape& shape,
+                          const std::filesystem::path& path) {
+  std::size_t sources = 0;
+  H5Pget_virtual_count(*layout, &sources);
+  std::uint64_t mapped = 0;
+  for (std::size_t source = 0; source < sources; ++source) {
+    const std::string file = name_in(layout, source, H5Pget_virtual_filename);
+    const std::string name = name_in(layout, source, H5Pget_virtual_dsetname);
+    const std::filesystem::path found = file == "." ? path : path.parent_path() / file;
+    const Hdf5Id opened(H5Fopen(found.c_str(), H5F_ACC_RDONLY, H5P_DEFAULT));
+    if (!opened || !Hdf5Id(H5Dopen2(*opened, name.c_str(), H5P_DEFAULT))) {
+      bad_input("it is virtual, and its source {}:{} can't be opened", found.string(), name);
+    }
+    mapped += H5Sget_select_npoints(*Hdf5Id(H5Pget_virtual_vspace(*layout, source)));
+  }
+  if (mapped >= packed_size(shape, 1)) return {};
+  return "it is virtual, and what its sources don't cover was read as its fill value";
+}
+
 /// What was never written reads as the fill value, with no error. That is how a sparse mask may
 /// be stored, and also what an interrupted writer leaves.
-std::string note_on_gaps(const Hdf5Id& dataset, const Shape& shape) {
+std::string note_on_gaps(const Hdf5Id& dataset, const Shape& shape,
+                         const std::filesystem::path& path) {
   const Hdf5Id layout(H5Dget_create_plist(*dataset));
+  if (H5Pget_layout(*layout) == H5D_VIRTUAL) return check_sources(layout, shape, path);
   std::array<hsize_t, H5S_MAX_RANK> chunk{};
   hsize_t wanted = 1;
   hsize_t written = H5Dget_storage_size(*dataset) == 0 ? 0 : 1;
@@ -90,7 +119,7 @@ Array read_hdf5(const ArraySource& source) {
   const Shape shape = shape_of(dataset);
   require_numbers(type);
   Array array = packed_array(values_of(dataset, type, shape, source), "<f8", shape, Order::c);
-  array.note = note_on_gaps(dataset, shape);
+  array.note = note_on_gaps(dataset, shape, source.path);
   return array;
 }
 

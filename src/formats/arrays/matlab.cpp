@@ -98,11 +98,18 @@ Array read_version_5(const ArraySource& source, const Bytes& bytes) {
   return packed_array({variable, variable->data, variable->nbytes}, dtype, shape, Order::fortran);
 }
 
+/// By the header's version field, in either byte order. Its text may name any version.
+bool is_hdf5(std::string_view file) {
+  using namespace std::string_view_literals;
+  const std::string_view version = file.substr(std::min<std::size_t>(file.size(), 124), 4);
+  return version == "\0\2IM"sv || version == "\2\0MI"sv;
+}
+
 }  // namespace
 
 Array read_matlab(const ArraySource& source) {
   const Bytes bytes = map_file(source.path);
-  if (!bytes.view().starts_with("MATLAB 7.3")) return read_version_5(source, bytes);
+  if (!is_hdf5(bytes.view())) return read_version_5(source, bytes);
   // Version 7.3 is HDF5 with the axes reversed.
   Array array = read_hdf5(source);
   std::ranges::reverse(array.view.shape);

@@ -26,6 +26,22 @@ Image read_header(const std::filesystem::path& path) {
   return image;
 }
 
+/// libnifti2 takes a header whose values are in another file for a whole image, and lets the values
+/// start in the four bytes that follow a header. The standard does neither.
+std::uint64_t offset_of_values(const nifti_image& image) {
+  constexpr std::int64_t extension_flags = 4;
+  int version = 0;
+  const std::unique_ptr<void, decltype(&std::free)> header(
+      nifti_read_header(image.fname, &version, 0), std::free);
+  const bool second = version == 2;
+  if (!header || (second ? static_cast<nifti_2_header*>(header.get())->magic
+                         : static_cast<nifti_1_header*>(header.get())->magic)[1] != '+') {
+    bad_input("it is an ANALYZE image or half of a pair, and not a NIfTI image in one file");
+  }
+  const std::int64_t size = second ? sizeof(nifti_2_header) : sizeof(nifti_1_header);
+  return std::max(image.iname_offset, size + extension_flags);
+}
+
 std::string dtype_of(const nifti_image& image) {
   static const std::map<int, std::string> types{
       {DT_UINT8, "u1"},   {DT_INT8, "i1"},   {DT_UINT16, "u2"}, {DT_INT16, "i2"},
@@ -97,7 +113,7 @@ Array read_nifti(const ArraySource& source) {
   const Image image = read_header(source.path);
   const Shape shape(image->dim + 1, image->dim + 1 + image->ndim);
   const std::string dtype = dtype_of(*image);
-  const auto offset = static_cast<std::uint64_t>(image->iname_offset);
+  const std::uint64_t offset = offset_of_values(*image);
   const Bytes file = lowercase(source.path.extension().native()) == ".gz"
                          ? inflate(source, offset + packed_size(shape, Dtype(dtype).size()))
                          : map_file(source.path);
