@@ -15,6 +15,10 @@ constexpr std::size_t read_ahead = std::size_t{128} << 10;
 /// Copying up to this much costs less than sealing a record of its own.
 constexpr std::size_t longest_gathered = 4096;
 
+/// One AES-GCM key may seal about 2^24 records (RFC 8446, 5.5), which a busy link passes within
+/// hours, and OpenSSL never changes keys by itself. This is low enough for a test to reach.
+constexpr std::uint64_t seals_for_each_key = 4096;
+
 TlsStream& stream_of(BIO* bio) { return *static_cast<TlsStream*>(BIO_get_data(bio)); }
 
 }  // namespace
@@ -102,6 +106,7 @@ bool TlsStream::handshake() {
 Holder TlsStream::peer() const { return holder_of(*SSL_get0_peer_certificate(ssl_.get())); }
 
 std::size_t TlsStream::read(std::span<char> into) {
+  ERR_clear_error();  // SSL_get_error() would blame this call for an earlier one's error.
   std::size_t count = 0;
   const int result = SSL_read_ex(ssl_.get(), into.data(), into.size(), &count);
   if (result != 1) throw_unless_waiting(result);
@@ -118,6 +123,7 @@ void TlsStream::write(std::string_view bytes) {
 }
 
 void TlsStream::seal(std::string_view bytes) {
+  if (++seals_ % seals_for_each_key == 0) SSL_key_update(ssl_.get(), SSL_KEY_UPDATE_NOT_REQUESTED);
   std::size_t count = 0;
   if (SSL_write_ex(ssl_.get(), bytes.data(), bytes.size(), &count) != 1) {
     broken_ = "TLS failed: " + take_openssl_error();

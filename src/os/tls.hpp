@@ -56,7 +56,8 @@ class TlsStream {
   std::string gathered_;
   std::string sealed_;
   std::size_t sent_ = 0;  ///< Of sealed_.
-  std::string broken_;    ///< Why, once the connection has ended.
+  std::uint64_t seals_ = 0;
+  std::string broken_;  ///< Why, once the connection has ended.
 };
 
 }  // namespace adhex::os

@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <openssl/err.h>
 
 #include "mutation.hpp"
 #include "os/caller.hpp"
@@ -62,6 +63,20 @@ TEST_F(Network, AShortMessageOvertakesALongOneThatArrivesWhole) {
   });
   EXPECT_EQ(b->inbox().take().bytes.size(), 5);
   EXPECT_TRUE(b->inbox().take().bytes == piece);
+}
+
+TEST_F(Network, ALinkOutlivesItsKeys) {
+  const std::string message(5000, 'x');
+  for (int i = 0; i < 5000; ++i) a.send("b", message);
+  for (int i = 0; i < 5000; ++i) ASSERT_TRUE(b->inbox().take().bytes.view() == message);
+}
+
+TEST_F(Network, AnotherCallersErrorInOpenSslBreaksNoCall) {
+  serve_jobs([](const User&, const Bytes& request, const Host::Reply& reply) { reply(request); });
+  Caller caller(cluster);
+  call(caller, Service::jobs, "first");
+  ERR_raise(ERR_LIB_PEM, ERR_R_INTERNAL_ERROR);
+  EXPECT_EQ(call(caller, Service::jobs, "second").view(), "second");
 }
 
 TEST_F(Network, ARestartedNodeIsReachedAgain) {
