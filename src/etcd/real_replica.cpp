@@ -4,6 +4,8 @@
 
 #include <thread>
 
+#include "etcd/space.hpp"
+
 namespace adhex::etcd {
 namespace {
 
@@ -12,7 +14,6 @@ using namespace std::chrono_literals;
 constexpr Duration call_timeout = 3s;
 constexpr Duration election_limit = 20s;
 constexpr Duration tidy_period = 10min;
-constexpr std::int64_t tolerable_waste = std::int64_t{256} << 20;
 
 /// A founding member first asks its peers whether it has run before. Those that start at the same
 /// moment listen without answering, and all then wait for a second.
@@ -60,6 +61,7 @@ Holding RealReplica::read_disk() {
     if (copy) folder_.keep_if_better(*copy, holding);
     folder_.remove(leftover.path);
   }
+  reported_ = holding.copy.value_or(Roster{}).position;
   return holding;
 }
 
@@ -92,6 +94,7 @@ Standing RealReplica::look(Table& table) {
   if (!process_) return {.failure = start_failure_};
   if (const auto code = process_->exit_code()) return {.failure = server_.obituary(*code)};
   if (table.is_damaged()) return {.failure = "etcd's database is damaged"};
+  relieve_quota(gateway_);
   const auto found = table.roster();
   if (!found) return {};
   Standing standing{.roster = found->roster, .roster_version = found->version};
@@ -117,22 +120,26 @@ void RealReplica::tidy() {
   for (const Folder::Leftover& leftover : folder_.members()) {
     if (leftover.path != member_folder_) folder_.remove(leftover.path);
   }
-  // etcd reuses freed pages, so its file needs shrinking only after a large removal.
-  const Json status = gateway_.call("maintenance/status", Json::object(), call_timeout);
-  const std::int64_t used = number_at(status, "dbSizeInUse");
-  if (number_at(status, "dbSize") - used > std::max(used, tolerable_waste)) {
-    gateway_.call("maintenance/defragment", Json::object(), 1min);
+  shrink_if_wasteful(gateway_);
+}
+
+/// The node may have waited for hours since it read its disk, and was chosen for what it said then.
+Copy RealReplica::read_seed(Seed seed) const {
+  const bool restoring = seed == Seed::backup;
+  std::optional<Copy> copy = read_copy(folder_.file(restoring ? "backup" : "copy"));
+  if (restoring ? !copy : (copy ? copy->roster.position : Position{}) != reported_) {
+    fail("the copy of the records on this node's disk has been removed or replaced");
   }
+  return std::move(copy).value_or(Copy{});
 }
 
 void RealReplica::seed(Seed seed, std::function<void(bool)> done) {
   const auto work = [this, seed, table = table_, roster = launch_.roster] {
-    const auto copy = read_copy(folder_.file(seed == Seed::backup ? "backup" : "copy"));
+    Copy first = read_seed(seed);
     const auto can_go_on = [&] {
       return stopping_ || process_->exit_code() || has_leader(gateway_);
     };
     os::wait_until(can_go_on, election_limit);
-    Copy first = copy.value_or(Copy{});
     if (seed != Seed::own_copy) {
       first.records.emplace_back(setback_prefix + std::to_string(roster.position.generation),
                                  Bytes());

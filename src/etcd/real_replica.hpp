@@ -29,6 +29,7 @@ class RealReplica final : public Replica {
 
  private:
   Holding read_disk();
+  Copy read_seed(Seed seed) const;
   Standing look(Table& table);
   std::map<Life, std::string> member_ids();
   Roster apply(Table& table, const Change& change, const Standing& basis);
@@ -47,6 +48,7 @@ class RealReplica final : public Replica {
   // Of the background thread.
   std::optional<os::Process> process_;
   std::filesystem::path member_folder_;
+  Position reported_;  ///< Of the copy that the last open() found.
   std::string start_failure_;
   std::optional<std::chrono::steady_clock::time_point> tidied_at_;
 

@@ -4,6 +4,7 @@
 
 #include <charconv>
 
+#include "etcd/space.hpp"
 #include "os/files.hpp"
 
 namespace adhex::etcd {
@@ -26,7 +27,7 @@ const std::vector<std::string> common_flags = {
     "--log-level=error",
     "--max-txn-ops=2048",
     "--max-request-bytes=16777216",
-    "--quota-backend-bytes=8589934592",
+    "--quota-backend-bytes=" + std::to_string(quota_bytes),
     "--auto-compaction-mode=revision",
     "--auto-compaction-retention=10000",
     "--snapshot-count=10000",
@@ -75,6 +76,8 @@ os::Command Server::command(const fs::path& data, const Tls& tls) const {
   os::Command command{.program = program_,
                       .arguments = common_flags,
                       .environment = {"NO_PROXY=*", "GOMAXPROCS=4"},
+                      // etcd takes any flag from these, even one that moves its log elsewhere.
+                      .withheld_prefix = "ETCD_",
                       .log = folder_.file("etcd.log"),
                       .dies_with_parent = true};
   rotate(command.log);

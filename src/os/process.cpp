@@ -27,10 +27,12 @@ std::vector<char*> pointers_to(std::vector<std::string>& texts) {
   return pointers;
 }
 
-std::vector<std::string> environment_with(const std::vector<std::string>& additions) {
+std::vector<std::string> environment_of(const Command& command) {
+  const std::vector<std::string>& additions = command.environment;
   std::vector<std::string> all = additions;
   for (char** entry = environ; *entry != nullptr; ++entry) {
     const std::string_view ours = *entry;
+    if (!command.withheld_prefix.empty() && ours.starts_with(command.withheld_prefix)) continue;
     const std::string_view name = ours.substr(0, ours.find('=') + 1);
     const auto overrides = [&](const std::string& added) { return added.starts_with(name); };
     if (std::none_of(additions.begin(), additions.end(), overrides)) all.emplace_back(ours);
@@ -104,7 +106,7 @@ Process::Process(const Command& command) {
   if (!is_runnable(command.program)) fail_with_errno("run", command.program.native());
   std::vector<std::string> arguments = command.arguments;
   arguments.insert(arguments.begin(), command.program);
-  std::vector<std::string> environment = environment_with(command.environment);
+  std::vector<std::string> environment = environment_of(command);
   pid_ = spawn({pointers_to(arguments), pointers_to(environment), child_descriptors(command),
                 command.dies_with_parent, ::getpid()});
   if (pid_ < 0) fail_with_errno("start", command.program.native());

@@ -37,11 +37,16 @@ void roll_back(RealCluster& cluster, int index, const fs::path& image) {
   fs::rename(image, cluster.data(index));
 }
 
+Json call_etcd(const RealCluster& cluster, int index, std::string_view method,
+               const Json& request = Json::object()) {
+  const auto address = os::Address::parse(cluster.config.nodes[index].address);
+  return Gateway(address, make_tls(cluster.config.etcd_authority, address))
+      .call(method, request, 30s);
+}
+
 int raft_leader(const RealCluster& cluster) {
   for (int index = 0; index < 3; ++index) {
-    const auto address = os::Address::parse(cluster.config.nodes[index].address);
-    const Json status = Gateway(address, make_tls(cluster.config.etcd_authority, address))
-                            .call("maintenance/status", Json::object(), 30s);
+    const Json status = call_etcd(cluster, index, "maintenance/status");
     if (status.value("leader", "") == status.at("header").at("member_id").get<std::string>())
       return index;
   }
@@ -138,6 +143,47 @@ TEST(Keeper, WithoutTheSecondWriteItWould) {
   int tries = 0;
   while (tries < 20 && last_write_outlasts_a_power_cut()) ++tries;
   EXPECT_LT(tries, 20);
+}
+
+TEST(Keeper, ADiskThatIsEmptiedWhileItsNodeWaitsSeedsNothing) {
+  RealCluster cluster(3);
+  cluster.put(0, "a", "1");
+  for (const int index : {0, 1, 2}) cluster.contents(index);
+  for (const int index : {2, 1, 0}) cluster.kill(index);
+  for (const int index : {0, 1}) cluster.start(index);
+  for (const int index : {0, 1}) EXPECT_TRUE(comes_to_warn(cluster, index, "wait for n2."));
+  const int source = cluster.health(0).warning.ends_with("n0") ? 0 : 1;
+  fs::remove_all(cluster.data(source));
+  cluster.start(2);
+  EXPECT_EQ(cluster.contents(2), (Texts{{"a", "1"}}));
+}
+
+// With a keeper down, the others can't escape the alarm by founding a new generation.
+TEST(Keeper, AnAlarmOverTheQuotaIsCleared) {
+  RealCluster cluster(3);
+  for (const int index : {0, 1, 2}) cluster.contents(index);
+  const Json dead = call_etcd(cluster, 2, "maintenance/status").at("header").at("member_id");
+  cluster.kill(2);
+  cluster.put(0, "a", "1");
+  call_etcd(cluster, 0, "maintenance/alarm",
+            {{"action", "ACTIVATE"}, {"alarm", "NOSPACE"}, {"memberID", dead}});
+  cluster.put(0, "b", "2");
+  EXPECT_EQ(cluster.contents(1), (Texts{{"a", "1"}, {"b", "2"}}));
+}
+
+TEST(Keeper, TheMachinesOwnSettingsForEtcdDoNotApply) {
+  const os::TemporaryFolder elsewhere;
+  // NOLINTBEGIN(concurrency-mt-unsafe): no other thread runs at either call.
+  ::setenv("ETCD_WAL_DIR", (elsewhere.path() / "wal").c_str(), 1);
+  {
+    RealCluster cluster(1);
+    cluster.put(0, "a", "1");
+    cluster.kill(0);
+    cluster.start(0);
+    EXPECT_EQ(cluster.contents(0), (Texts{{"a", "1"}}));
+  }
+  ::unsetenv("ETCD_WAL_DIR");
+  // NOLINTEND(concurrency-mt-unsafe)
 }
 
 TEST(Keeper, ALostKeeperIsReplacedAndNotWaitedFor) {
