@@ -13,7 +13,10 @@ from ._job import Job, JobLike, as_job
 from ._result import Array, Result
 
 CONDUCTIVITIES = ("sigma_l", "sigma_t")
-_OBSERVATION_KEYS = ("observed", "electrodes", "weights", "offset", "cotangent")
+_OBSERVATION_KEYS = (
+    *("observed", "electrodes", "weights", "offset", "cotangent"),
+    *("receivers", "observed_traces", "trace_cotangent", "trace_weight"),
+)
 
 
 class _Function:

@@ -35,7 +35,7 @@ class Result:
         return self[f"activation_{beat}"]
 
     def traces(self, beat: int = 0) -> Array:
-        """Of a stencil model: a row for each receiver, and a column for each step."""
+        """Of a beat with receivers: a row for each receiver, and a column for each step."""
         return self[f"traces_{beat}"]
 
     def gradient(self, parameter: str) -> Array:

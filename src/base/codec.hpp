@@ -48,7 +48,16 @@ MSGPACK_API_VERSION_NAMESPACE(MSGPACK_DEFAULT_API_NS) {
   struct pack<T, std::enable_if_t<adhex::codec_detail::HasFields<T>>> {
     template <class Stream>
     packer<Stream>& operator()(packer<Stream>& out, const T& value) const {
-      return out.pack(value.fields());
+      std::uint32_t left = std::tuple_size_v<decltype(value.fields())>;
+      if constexpr (requires { value.unwritten_fields(); }) left -= value.unwritten_fields();
+      out.pack_array(left);
+      [[maybe_unused]] auto write = [&](const auto& field) {
+        if (left == 0) return;
+        out.pack(field);
+        --left;
+      };
+      std::apply([&](const auto&... fields) { (write(fields), ...); }, value.fields());
+      return out;
     }
   };
 

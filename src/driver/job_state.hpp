@@ -1,8 +1,11 @@
 // The scalars that a driver needs, beside the saved pieces, to go on with a job.
 #pragma once
 
+#include <span>
 #include <vector>
 
+#include "base/exact_sum.hpp"
+#include "model/problem.hpp"
 #include "protocol/outcome.hpp"
 
 namespace adhex::driver {
@@ -15,6 +18,9 @@ struct BeatState {
   double unreached_weight = 0;
   ADHEX_FIELDS(outcome, weight, held_out_weight, unreached_weight)
 };
+
+/// From the sums of a Measure with this offset.
+BeatState beat_state(const model::Beat& beat, std::span<const ExactSum> sums, double offset);
 
 /// Of the evaluation that is under way.
 struct EvaluationState {

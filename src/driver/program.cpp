@@ -7,32 +7,8 @@
 #include "model/readout.hpp"
 
 namespace adhex::driver {
-namespace {
 
 using model::Observation;
-
-BeatState beat_state(const model::Beat& beat, const std::vector<ExactSum>& sums, double offset) {
-  BeatState state{.weight = sums[model::sum_weight].value(),
-                  .held_out_weight = sums[model::sum_held_out_weight].value(),
-                  .unreached_weight = sums[model::sum_unreached_weight].value()};
-  BeatOutcome& outcome = state.outcome;
-  outcome.offset = offset;
-  outcome.unactivated = static_cast<std::uint64_t>(sums[model::loss_sums].value());
-  outcome.late = static_cast<std::uint64_t>(sums[model::loss_sums + 1].value());
-  if (beat.observation == Observation::cotangent) {
-    outcome.misfit = sums[model::sum_residual].value();
-  } else if (state.weight > 0) {
-    outcome.misfit = sums[model::sum_square].value() / state.weight / 2;
-    outcome.rms = std::sqrt(2 * outcome.misfit);
-  }
-  if (state.held_out_weight > 0) {
-    outcome.held_out_rms =
-        std::sqrt(sums[model::sum_held_out_square].value() / state.held_out_weight);
-  }
-  return state;
-}
-
-}  // namespace
 
 Job job_as_run(Job job) {
   for (model::Parameter& parameter : job.problem.parameters) {
@@ -117,7 +93,7 @@ Routine Program::load() {
 sweep::Names Program::readout_names(std::size_t beats) const {
   sweep::Names names;
   for (int beat = 0; std::cmp_less(beat, beats); ++beat)
-    names.push_back(model::readout_name(problem_, beat));
+    std::ranges::copy(model::readout_names(problem_, beat), std::back_inserter(names));
   return names;
 }
 
@@ -216,7 +192,8 @@ Routine Program::run_beat(bool reverse) {
 
   const int tick = std::max(from.tick, rounds);
   if (reverse) {
-    ops.emplace_back(sweep::Pull{offset, weight > 0 ? weight : 1, pull_name(number)});
+    const double traces = first_sums[model::loss_sums + model::sum_weight].value();
+    ops.emplace_back(sweep::Pull{offset, weight > 0 ? weight : 1, pull_name(number), traces});
     ops.emplace_back(sweep::Reverse{pull_name(number), 2 * rounds - tick, from.bases});
   }
   if (assignment_.job.kind != JobKind::verify) ops.emplace_back(fit::Drop{{pull_name(number)}});

@@ -8,6 +8,24 @@ namespace adhex::driver {
 
 using Then = fit::Request::Then;
 
+namespace {
+
+/// Each beat's traces count alike, as they do in the loss.
+std::optional<double> pooled(const std::vector<BeatState>& beats,
+                             std::optional<double> BeatOutcome::*rms) {
+  double square = 0;
+  int count = 0;
+  for (const BeatState& beat : beats) {
+    const std::optional<double>& value = beat.outcome.*rms;
+    if (!value) continue;
+    square += *value * *value;
+    ++count;
+  }
+  return count > 0 ? std::optional(std::sqrt(square / count)) : std::nullopt;
+}
+
+}  // namespace
+
 int Program::iterations_done() const {
   return optimiser_ ? static_cast<int>(optimiser_->history().size()) : 0;
 }
@@ -26,9 +44,16 @@ fit::Evaluated Program::evaluated() const {
     held_out_weight += beat.held_out_weight;
     held_out_square += beat.held_out_weight * held_out_rms * held_out_rms;
   }
-  fit::Evaluated result{.misfit = misfit()};
-  if (weight > 0) result.rms = std::sqrt(square / weight);
-  if (weight > 0) result.unreached = unreached / weight;
+  fit::Evaluated result{.misfit = misfit(),
+                        .trace_rms = pooled(beats_, &BeatOutcome::trace_rms),
+                        .held_out_trace_rms = pooled(beats_, &BeatOutcome::held_out_trace_rms)};
+  if (weight == 0) {
+    result.rms = result.trace_rms.value_or(0);
+    result.held_out_rms = result.held_out_trace_rms;
+    return result;
+  }
+  result.rms = std::sqrt(square / weight);
+  result.unreached = unreached / weight;
   if (held_out_weight > 0) result.held_out_rms = std::sqrt(held_out_square / held_out_weight);
   return result;
 }

@@ -30,9 +30,7 @@ std::string change_name(int beat) { return "change_" + std::to_string(beat); }
 Routine Program::verify() {
   co_await verify_exchange(true);
   co_await verify_exchange(false);
-  const bool observed = std::ranges::any_of(problem_.beats, [](const model::Beat& beat) {
-    return beat.observation != model::Observation::none;
-  });
+  const bool observed = std::ranges::any_of(problem_.beats, &model::Beat::observed);
   co_await evaluate(Ops(), observed);
   const std::vector<BeatState> beats = beats_;
   outcome_.loss = misfit();

@@ -17,10 +17,13 @@ namespace adhex::fit {
 /// What a gradient evaluation found.
 struct Evaluated {
   double misfit = 0;
-  double rms = 0;                      ///< ms, weighted, over the observations in the loss.
-  std::optional<double> held_out_rms;  ///< ms
-  double unreached = 0;                ///< The share of observations that no front reached.
-  ADHEX_FIELDS(misfit, rms, held_out_rms, unreached)
+  /// Weighted, over the recorded times in the loss, in ms. With no times, it is the traces'.
+  double rms = 0;
+  std::optional<double> held_out_rms;
+  double unreached = 0;             ///< The share of observations that no front reached.
+  std::optional<double> trace_rms;  ///< Relative.
+  std::optional<double> held_out_trace_rms;
+  ADHEX_FIELDS(misfit, rms, held_out_rms, unreached, trace_rms, held_out_trace_rms)
 };
 
 /// One line of a fit's history. Iteration 0 is the first guess.

@@ -42,15 +42,19 @@ struct StimulusSpec {
 struct BeatSpec {
   std::string key;
   std::vector<StimulusSpec> stimuli;
-  std::optional<FieldSpec> observed;    ///< A map, electrodes, or traces.
+  std::optional<FieldSpec> observed;    ///< A map, or electrodes.
   std::optional<FieldSpec> electrodes;  ///< Electrodes, where `observed` could be read either way.
   std::optional<FieldSpec> weights;
   std::optional<FieldSpec> cotangent;
-  /// For a model that yields traces: their positions, or the name of an array of them.
+  /// Their positions, or the name of an array of them.
   std::variant<std::monostate, std::vector<Point>, FieldSpec> receivers;
+  bool timed = true;  ///< Whether it yields activation times.
+  std::optional<FieldSpec> observed_traces;
+  std::optional<FieldSpec> trace_cotangent;
+  double trace_weight = 1;
   double offset = 0;
   bool fit_offset = false;
-  double electrode_reach = 5;  ///< mm: how far an electrode may be moved onto the tissue.
+  double electrode_reach = 5;  ///< mm: how far an electrode or a receiver may be moved.
 };
 
 struct GridSpec {

@@ -1,29 +1,12 @@
 #include "model/loss.hpp"
 
-#include <algorithm>
 #include <cmath>
-#include <limits>
+#include <span>
 
 #include "model/readout.hpp"
 
 namespace adhex::model {
 namespace {
-
-double threshold_of(const Problem& problem) {
-  return *std::ranges::find(problem.parameters, "threshold", &Parameter::name)->uniform;
-}
-
-std::size_t place_of(const Cells& cells, const Sample& sample) {
-  return cells.owned_index(cells.owned().cell(sample.cell));
-}
-
-/// The derivatives of a crossing's time with respect to the two values around it.
-Sample slopes(const Sample& sample, double threshold, double dt) {
-  const double rise = sample.after - sample.before;
-  const double scale = dt / (rise * rise);
-  return {sample.cell, sample.step, scale * (threshold - sample.after),
-          scale * (sample.before - threshold)};
-}
 
 const Values& input(const Fields& inputs, const std::string& name) {
   const auto found = inputs.find(name);
@@ -33,44 +16,8 @@ const Values& input(const Fields& inputs, const std::string& name) {
 
 }  // namespace
 
-Values activation_times(const Problem& problem, const Cells& cells,
-                        std::span<const Sample> samples) {
-  const double threshold = threshold_of(problem);
-  Values times(cells.owned_count(), std::numeric_limits<double>::quiet_NaN());
-  for (const Sample& sample : samples) {
-    const double fraction = (threshold - sample.before) / (sample.after - sample.before);
-    times[place_of(cells, sample)] = problem.dt * (sample.step + fraction);
-  }
-  return times;
-}
-
-Values activation_tangent(const Problem& problem, const Cells& cells,
-                          std::span<const Sample> samples, std::span<const Sample> tangents) {
-  const double threshold = threshold_of(problem);
-  Values change(cells.owned_count());
-  for (std::size_t i = 0; i < samples.size(); ++i) {
-    const Sample slope = slopes(samples[i], threshold, problem.dt);
-    change[place_of(cells, slope)] =
-        slope.before * tangents[i].before + slope.after * tangents[i].after;
-  }
-  return change;
-}
-
-std::vector<Sample> activation_seeds(const Problem& problem, const Cells& cells,
-                                     std::span<const Sample> samples, const Values& pull) {
-  const double threshold = threshold_of(problem);
-  std::vector<Sample> seeds;
-  seeds.reserve(samples.size());
-  for (const Sample& sample : samples) {
-    const double factor = pull[place_of(cells, sample)];
-    const Sample slope = slopes(sample, threshold, problem.dt);
-    seeds.push_back({sample.cell, sample.step, factor * slope.before, factor * slope.after});
-  }
-  return seeds;
-}
-
 /// One observation: a weighted mean of the times at one place, or at eight.
-struct BeatLoss::Term {
+struct TimeLoss::Term {
   std::span<const std::size_t> places;
   std::span<const double> shares;
   double observed;
@@ -78,15 +25,11 @@ struct BeatLoss::Term {
   bool held_out;
   double time = 0;
   bool reached = true;
-  double scale = 1;  ///< What its weight is multiplied by in the sum of the weights.
 };
 
-BeatLoss::BeatLoss(const Problem& problem, int beat, const Cells& cells, const Fields& inputs)
-    : beat_(problem.beats[beat]),
-      cells_(cells),
-      steps_(problem.steps),
-      end_time_(problem.dt * problem.steps) {
-  if (beat_.observation == Observation::none) return;
+TimeLoss::TimeLoss(const Problem& problem, int beat, const Cells& cells, const Fields& inputs)
+    : beat_(problem.beats[beat]), cells_(cells), end_time_(problem.dt * problem.steps) {
+  if (beat_.of_times() == Observation::none) return;
   const Values& observed = input(inputs, observed_name(beat));
   if (!reads_ghosts()) {
     observed_ = &observed;
@@ -102,24 +45,7 @@ BeatLoss::BeatLoss(const Problem& problem, int beat, const Cells& cells, const F
 }
 
 template <class Visit>
-void BeatLoss::for_each_trace_term(const Values& traces, Visit visit) const {
-  const double whole = 1;
-  std::size_t i = 0;
-  for (const int receiver : receivers_in(beat_, cells_.owned())) {
-    const bool held_out = is_held_out(beat_, receiver);
-    for (const std::size_t end = i + steps_; i < end; ++i) {
-      const double given = (*observed_)[i];
-      if (std::isnan(given)) continue;
-      visit(beat_.observation == Observation::cotangent
-                ? Term{{&i, 1}, {&whole, 1}, 0, given, false, traces[i]}
-                : Term{{&i, 1}, {&whole, 1}, given, 1, held_out, traces[i], true, given * given});
-    }
-  }
-}
-
-template <class Visit>
-void BeatLoss::for_each_term(const Values& times, Visit visit) const {
-  if (beat_.traced() && observed_ != nullptr) return for_each_trace_term(times, visit);
+void TimeLoss::for_each_term(const Values& times, Visit visit) const {
   const auto interpolate = [&](Term term) {
     for (std::size_t i = 0; i < term.places.size(); ++i) {
       const double time = times[term.places[i]];
@@ -155,11 +81,11 @@ void BeatLoss::for_each_term(const Values& times, Visit visit) const {
   });
 }
 
-std::vector<ExactSum> BeatLoss::sums(const Values& times, double offset) const {
+std::vector<ExactSum> TimeLoss::sums(const Values& times, double offset) const {
   std::vector<ExactSum> sums(loss_sums);
   for_each_term(times, [&](const Term& term) {
     const double residual = term.time + offset - term.observed;
-    sums[term.held_out ? sum_held_out_weight : sum_weight].add(term.weight * term.scale);
+    sums[term.held_out ? sum_held_out_weight : sum_weight].add(term.weight);
     sums[term.held_out ? sum_held_out_square : sum_square].add(term.weight * residual * residual);
     if (term.held_out) return;
     sums[sum_residual].add(term.weight * residual);
@@ -168,7 +94,7 @@ std::vector<ExactSum> BeatLoss::sums(const Values& times, double offset) const {
   return sums;
 }
 
-Values BeatLoss::pull(const Values& times, double offset, double total_weight) const {
+Values TimeLoss::pull(const Values& times, double offset, double total_weight) const {
   Values pull(times.size());
   for_each_term(times, [&](const Term& term) {
     if (term.held_out) return;
@@ -178,6 +104,48 @@ Values BeatLoss::pull(const Values& times, double offset, double total_weight) c
     for (std::size_t i = 0; i < term.places.size(); ++i) {
       pull[term.places[i]] += slope * term.shares[i];
     }
+  });
+  return pull;
+}
+
+TraceLoss::TraceLoss(const Problem& problem, int beat, const Cells& cells, const Fields& inputs)
+    : beat_(problem.beats[beat]), cells_(cells), steps_(problem.steps) {
+  if (beat_.of_traces() == Observation::none) return;
+  observed_ = &input(inputs, observed_traces_name(beat_, beat));
+}
+
+/// Calls visit(place, observed, held_out).
+template <class Visit>
+void TraceLoss::for_each_observed(Visit visit) const {
+  if (observed_ == nullptr) return;
+  std::size_t i = 0;
+  for (const int receiver : receivers_in(beat_, cells_.owned())) {
+    const bool held_out = is_held_out(beat_, receiver);
+    for (const std::size_t end = i + steps_; i < end; ++i) {
+      if (!std::isnan((*observed_)[i])) visit(i, (*observed_)[i], held_out);
+    }
+  }
+}
+
+std::vector<ExactSum> TraceLoss::sums(const Values& traces) const {
+  std::vector<ExactSum> sums(loss_sums);
+  for_each_observed([&](std::size_t i, double observed, bool held_out) {
+    if (beat_.of_traces() == Observation::cotangent) {
+      return sums[sum_residual].add(observed * traces[i]);
+    }
+    const double residual = traces[i] - observed;
+    sums[held_out ? sum_held_out_weight : sum_weight].add(observed * observed);
+    sums[held_out ? sum_held_out_square : sum_square].add(residual * residual);
+  });
+  return sums;
+}
+
+Values TraceLoss::pull(const Values& traces, double total_weight) const {
+  const bool linear = beat_.of_traces() == Observation::cotangent;
+  Values pull(traces.size());
+  for_each_observed([&](std::size_t i, double observed, bool held_out) {
+    if (held_out && !linear) return;
+    pull[i] += beat_.trace_weight * (linear ? observed : (traces[i] - observed) / total_weight);
   });
   return pull;
 }

@@ -1,7 +1,7 @@
-// One block's share of a beat's loss, and its derivative. `times` are a readout: see readout.hpp.
+// One block's share of a beat's loss, and its derivative. The loss has a part on the activation
+// times and a part on the traces. Each is zero for a beat with no such observation.
 #pragma once
 
-#include <span>
 #include <vector>
 
 #include "base/exact_sum.hpp"
@@ -9,22 +9,8 @@
 
 namespace adhex::model {
 
-/// An owned vector: NaN where a cell never crossed the threshold.
-Values activation_times(const Problem& problem, const Cells& cells,
-                        std::span<const Sample> samples);
-
-/// The tangent of activation_times(): 0 where a cell never crossed.
-Values activation_tangent(const Problem& problem, const Cells& cells,
-                          std::span<const Sample> samples, std::span<const Sample> tangents);
-
-/// The transpose of activation_tangent(): one seed for each sample, from d loss / d time.
-std::vector<Sample> activation_seeds(const Problem& problem, const Cells& cells,
-                                     std::span<const Sample> samples, const Values& pull);
-
-/// The sums over a beat's observations, with the residual r = time + offset - observed. A
-/// cotangent counts as the weight of a residual that is the time itself. Traces have no
-/// natural unit, so the weights are summed times the recorded values' squares: their misfit is
-/// relative.
+/// The sums over one part's observations, with the residual r = value + offset - observed. A
+/// cotangent counts as the weight of a residual that is the value itself.
 enum LossSum : std::size_t {
   sum_weight,
   sum_residual,  ///< w r
@@ -35,13 +21,13 @@ enum LossSum : std::size_t {
   loss_sums
 };
 
-class BeatLoss {
+class TimeLoss {
  public:
   /// `inputs` must outlive it. Throws a bad-input Failure if they do not fit the block.
-  BeatLoss(const Problem& problem, int beat, const Cells& cells, const Fields& inputs);
+  TimeLoss(const Problem& problem, int beat, const Cells& cells, const Fields& inputs);
 
   /// If so, times and pulls are padded vectors. If not, they are owned ones.
-  bool reads_ghosts() const { return beat_.observation == Observation::electrodes; }
+  bool reads_ghosts() const { return beat_.of_times() == Observation::electrodes; }
 
   /// Indexed by LossSum.
   std::vector<ExactSum> sums(const Values& times, double offset) const;
@@ -53,16 +39,36 @@ class BeatLoss {
   struct Term;
   template <class Visit>
   void for_each_term(const Values& times, Visit visit) const;
-  template <class Visit>
-  void for_each_trace_term(const Values& traces, Visit visit) const;
 
   const Beat& beat_;
   const Cells& cells_;
-  int steps_;
   double end_time_;
   const Values* observed_ = nullptr;
   const Values* weights_ = nullptr;
   std::vector<Electrode> electrodes_;
+};
+
+/// Traces have no natural unit, so their misfit is relative: in the sums of the weights, each
+/// recorded value counts with its square.
+class TraceLoss {
+ public:
+  /// `inputs` must outlive it.
+  TraceLoss(const Problem& problem, int beat, const Cells& cells, const Fields& inputs);
+
+  /// Indexed by LossSum, and without Beat::trace_weight.
+  std::vector<ExactSum> sums(const Values& traces) const;
+
+  /// d loss / d trace. `total_weight` is that of all blocks.
+  Values pull(const Values& traces, double total_weight) const;
+
+ private:
+  template <class Visit>
+  void for_each_observed(Visit visit) const;
+
+  const Beat& beat_;
+  const Cells& cells_;
+  int steps_;
+  const Values* observed_ = nullptr;
 };
 
 }  // namespace adhex::model

@@ -93,6 +93,8 @@ struct Beat {
   double trace_weight = 1;  ///< What the traces' misfit is multiplied by.
   ADHEX_FIELDS(stimuli, observation, weighted, offset, fit_offset, held_out, receivers,
                trace_observation, trace_weight)
+  /// A job that needs neither keeps the checksum by which a stored key knows it.
+  std::uint32_t unwritten_fields() const { return trace_observation ? 0 : 2; }
 
   /// Whether it yields traces, and whether it yields activation times.
   bool traced() const { return !receivers.empty(); }
@@ -143,8 +145,8 @@ inline std::string observed_name(int beat) { return "observed_" + std::to_string
 inline std::string weights_name(int beat) { return "weights_" + std::to_string(beat); }
 inline std::string activation_name(int beat) { return "activation_" + std::to_string(beat); }
 inline std::string traces_name(int beat) { return "traces_" + std::to_string(beat); }
-inline std::string observed_traces_name(const Problem& problem, int beat) {
-  return problem.beats[beat].timed() ? "observed_" + traces_name(beat) : observed_name(beat);
+inline std::string observed_traces_name(const Beat& beat, int number) {
+  return beat.timed() ? "observed_" + traces_name(number) : observed_name(number);
 }
 inline std::string gradient_name(const std::string& parameter) { return "grad_" + parameter; }
 

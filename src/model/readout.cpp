@@ -1,79 +1,102 @@
 #include "model/readout.hpp"
 
 #include <algorithm>
+#include <limits>
 
-#include "model/loss.hpp"
+#include "base/error.hpp"
+#include "model/receivers.hpp"
 
 namespace adhex::model {
-namespace {
 
-class ActivationTimes final : public Readout {
- public:
-  ActivationTimes(const Problem& problem, const Cells& cells) : problem_(problem), cells_(cells) {}
-
-  Values values(std::span<const Sample> samples) const override {
-    return activation_times(problem_, cells_, samples);
-  }
-  Values tangent(std::span<const Sample> samples, std::span<const Sample> tangents) const override {
-    return activation_tangent(problem_, cells_, samples, tangents);
-  }
-  std::vector<Sample> seeds(std::span<const Sample> samples, const Values& pull) const override {
-    return activation_seeds(problem_, cells_, samples, pull);
-  }
-  Stragglers stragglers(std::span<const Sample> samples) const override {
-    const int late_from = problem_.steps - (problem_.steps + 19) / 20;
-    const auto late = std::ranges::lower_bound(samples, late_from, {}, &Sample::step);
-    return {cells_.owned_count() - samples.size(), static_cast<std::size_t>(samples.end() - late)};
-  }
-
- private:
-  const Problem& problem_;
-  const Cells& cells_;
-};
-
-class Traces final : public Readout {
- public:
-  explicit Traces(int steps) : steps_(steps) {}
-
-  Values values(std::span<const Sample> samples) const override {
-    Values traces(samples.size());
-    for (const Sample& sample : samples) traces[place_of(sample)] = sample.before;
-    return traces;
-  }
-  Values tangent(std::span<const Sample> /*samples*/,
-                 std::span<const Sample> tangents) const override {
-    return values(tangents);
-  }
-  std::vector<Sample> seeds(std::span<const Sample> samples, const Values& pull) const override {
-    std::vector<Sample> seeds(samples.begin(), samples.end());
-    for (Sample& seed : seeds) seed.before = pull[place_of(seed)];
-    return seeds;
-  }
-  Stragglers stragglers(std::span<const Sample> /*samples*/) const override { return {}; }
-
- private:
-  std::size_t place_of(const Sample& sample) const { return sample.cell * steps_ + sample.step; }
-
-  std::size_t steps_;
-};
-
-}  // namespace
-
-std::unique_ptr<Readout> make_readout(const Problem& problem, int beat, const Cells& cells) {
-  if (problem.beats[beat].traced()) return std::make_unique<Traces>(problem.steps);
-  return std::make_unique<ActivationTimes>(problem, cells);
+Readout::Readout(const Problem& problem, int beat, const Cells& cells)
+    : problem_(problem),
+      beat_(beat),
+      cells_(cells),
+      first_receiver_(first_receiver_sample(problem.beats[beat], cells)),
+      time_count_(problem.beats[beat].timed() ? cells.owned_count() : 0),
+      size_(time_count_ + receivers_in(problem.beats[beat], cells.owned()).size() * problem.steps) {
+  if (!problem.beats[beat].timed()) return;
+  threshold_ = *std::ranges::find(problem.parameters, "threshold", &Parameter::name)->uniform;
 }
 
-std::string readout_name(const Problem& problem, int beat) {
-  return problem.beats[beat].traced() ? traces_name(beat) : activation_name(beat);
+std::size_t Readout::place_of(const Sample& sample) const {
+  if (is_crossing(sample)) return cells_.owned_index(cells_.owned().cell(sample.cell));
+  return time_count_ + std::size_t{sample.cell - first_receiver_} * problem_.steps + sample.step;
+}
+
+double Readout::value_of(const Sample& sample) const {
+  if (!is_crossing(sample)) return sample.before;
+  const double fraction = (threshold_ - sample.before) / (sample.after - sample.before);
+  return problem_.dt * (sample.step + fraction);
+}
+
+/// The derivatives of value_of() with respect to the sample's two values.
+Sample Readout::slopes_of(const Sample& sample) const {
+  if (!is_crossing(sample)) return {sample.cell, sample.step, 1, 0};
+  const double rise = sample.after - sample.before;
+  const double scale = problem_.dt / (rise * rise);
+  return {sample.cell, sample.step, scale * (threshold_ - sample.after),
+          scale * (sample.before - threshold_)};
+}
+
+Fields Readout::values(std::span<const Sample> samples) const {
+  Values times(time_count_, std::numeric_limits<double>::quiet_NaN());
+  Values traces(size_ - time_count_);
+  for (const Sample& sample : samples) {
+    const std::size_t place = place_of(sample);
+    (is_crossing(sample) ? times[place] : traces[place - time_count_]) = value_of(sample);
+  }
+  Fields values;
+  if (problem_.beats[beat_].timed()) values[activation_name(beat_)] = std::move(times);
+  if (problem_.beats[beat_].traced()) values[traces_name(beat_)] = std::move(traces);
+  return values;
+}
+
+Values Readout::tangent(std::span<const Sample> samples, std::span<const Sample> tangents) const {
+  Values change(size_);
+  for (std::size_t i = 0; i < samples.size(); ++i) {
+    const Sample slope = slopes_of(samples[i]);
+    change[place_of(slope)] = slope.before * tangents[i].before + slope.after * tangents[i].after;
+  }
+  return change;
+}
+
+std::vector<Sample> Readout::seeds(std::span<const Sample> samples, const Values& pull) const {
+  ADHEX_CHECK(pull.size() == size_);
+  std::vector<Sample> seeds;
+  seeds.reserve(samples.size());
+  for (const Sample& sample : samples) {
+    const double factor = pull[place_of(sample)];
+    const Sample slope = slopes_of(sample);
+    seeds.push_back({sample.cell, sample.step, factor * slope.before, factor * slope.after});
+  }
+  return seeds;
+}
+
+Stragglers Readout::stragglers(std::span<const Sample> samples) const {
+  const int late_from = problem_.steps - (problem_.steps + 19) / 20;
+  Stragglers found{.never = time_count_};
+  for (const Sample& sample : samples) {
+    if (!is_crossing(sample)) continue;
+    --found.never;
+    if (sample.step >= late_from) ++found.late;
+  }
+  return found;
+}
+
+std::vector<std::string> readout_names(const Problem& problem, int beat) {
+  std::vector<std::string> names;
+  if (problem.beats[beat].timed()) names.push_back(activation_name(beat));
+  if (problem.beats[beat].traced()) names.push_back(traces_name(beat));
+  return names;
 }
 
 std::uint64_t readout_size(const Problem& problem, const BlockInfo& block) {
   const Box owned = problem.partition().box(block.id);
   std::uint64_t most = 0;
   for (const Beat& beat : problem.beats) {
-    most = std::max(most,
-                    beat.traced() ? receivers_in(beat, owned).size() * problem.steps : block.cells);
+    const std::uint64_t times = beat.timed() ? block.cells : 0;
+    most = std::max(most, times + receivers_in(beat, owned).size() * problem.steps);
   }
   return most;
 }
@@ -81,7 +104,8 @@ std::uint64_t readout_size(const Problem& problem, const BlockInfo& block) {
 const Beat* traced_beat(const Problem& problem, std::string_view array) {
   for (int beat = 0; beat < std::ssize(problem.beats); ++beat) {
     if (!problem.beats[beat].traced()) continue;
-    if (array == traces_name(beat) || array == observed_name(beat)) return &problem.beats[beat];
+    if (array == traces_name(beat) || array == observed_traces_name(problem.beats[beat], beat))
+      return &problem.beats[beat];
   }
   return nullptr;
 }

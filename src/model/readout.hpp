@@ -1,8 +1,8 @@
-// A readout is the array that a beat yields and that its loss reads: an activation time for each
-// cell, or a trace for each receiver. All that depends on which it is stands here.
+// A beat's readout is what it yields and what its loss reads: an activation time for each cell, a
+// trace for each receiver, or both.
 //
-//   samples --values--> readout --BeatLoss--> sums
-//   seeds <--seeds-- pull <--BeatLoss::pull--
+//   samples --values--> readout --loss.hpp--> sums
+//   seeds <--seeds-- pull <--loss.hpp--
 #pragma once
 
 #include <functional>
@@ -21,23 +21,37 @@ struct Stragglers {
   std::size_t late = 0;
 };
 
-/// One block's part of one beat's readout.
+/// One block's part of one beat's readout. A change of it, or a pull on it, is one vector: the
+/// owned cells' times if the beat yields them, and then the rows of the block's receivers.
 class Readout {
  public:
-  virtual ~Readout() = default;
-  virtual Values values(std::span<const Sample> samples) const = 0;
-  virtual Values tangent(std::span<const Sample> samples,
-                         std::span<const Sample> tangents) const = 0;
-  /// The transpose of tangent(): one seed for each sample, from d loss / d values.
-  virtual std::vector<Sample> seeds(std::span<const Sample> samples, const Values& pull) const = 0;
-  virtual Stragglers stragglers(std::span<const Sample> samples) const = 0;
+  /// `problem` and `cells` must outlive it.
+  Readout(const Problem& problem, int beat, const Cells& cells);
+
+  /// Under readout_names(). A time is NaN where a cell never crossed the threshold.
+  Fields values(std::span<const Sample> samples) const;
+  Values tangent(std::span<const Sample> samples, std::span<const Sample> tangents) const;
+  /// The transpose of tangent(): one seed for each sample, from d loss / d readout.
+  std::vector<Sample> seeds(std::span<const Sample> samples, const Values& pull) const;
+  Stragglers stragglers(std::span<const Sample> samples) const;
+
+ private:
+  bool is_crossing(const Sample& sample) const { return sample.cell < first_receiver_; }
+  std::size_t place_of(const Sample& sample) const;
+  double value_of(const Sample& sample) const;
+  Sample slopes_of(const Sample& sample) const;
+
+  const Problem& problem_;
+  int beat_;
+  const Cells& cells_;
+  std::uint32_t first_receiver_;
+  std::size_t time_count_;
+  std::size_t size_;
+  double threshold_ = 0;
 };
 
-/// `problem` and `cells` must outlive the result.
-std::unique_ptr<Readout> make_readout(const Problem& problem, int beat, const Cells& cells);
-
-/// activation_name() or traces_name().
-std::string readout_name(const Problem& problem, int beat);
+/// activation_name(), traces_name() or both.
+std::vector<std::string> readout_names(const Problem& problem, int beat);
 
 /// The most values, and so samples, that the block has of any beat's readout.
 std::uint64_t readout_size(const Problem& problem, const BlockInfo& block);

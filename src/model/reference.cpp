@@ -5,7 +5,7 @@
 
 #include "base/numerics.hpp"
 #include "model/reference/misfit.hpp"
-#include "model/reference/simulation.hpp"
+#include "model/reference/recorder.hpp"
 #include "model/reference/stencil_reference.hpp"
 
 namespace adhex::model {
@@ -25,9 +25,11 @@ struct Crossing {
 /// reverse pass recomputes one segment at a time.
 class BeatRun {
  public:
-  BeatRun(const Problem& problem, Simulation& simulation, std::size_t cells)
+  BeatRun(const Problem& problem, Simulation& simulation, std::size_t cells,
+          reference::Recorder& recorder)
       : problem_(problem),
         simulation_(simulation),
+        recorder_(recorder),
         segment_(static_cast<int>(std::sqrt(problem.steps)) + 1),
         crossings_(cells) {}
 
@@ -36,6 +38,7 @@ class BeatRun {
     for (int step = 0; step < problem_.steps; ++step) {
       const State before = state;
       if (pass == ReferencePass::gradient && step % segment_ == 0) checkpoints_.push_back(state);
+      recorder_.read(step, state);
       simulation_.advance(state, step);
       note_crossings(step, before, state);
     }
@@ -62,7 +65,7 @@ class BeatRun {
     }
   }
 
-  void reverse(const Values& by_time) {
+  void reverse(const Values& by_time, const Values& by_trace) {
     State adjoint(simulation_.voltage(crossings_.size()));
     for (; !checkpoints_.empty(); checkpoints_.pop_back()) {
       const int first = static_cast<int>(checkpoints_.size() - 1) * segment_;
@@ -76,6 +79,7 @@ class BeatRun {
         seed(step, End::after, by_time, adjoint);
         simulation_.retreat(states[step - first], adjoint);
         seed(step, End::before, by_time, adjoint);
+        recorder_.seed(step, by_trace, adjoint);
       }
     }
   }
@@ -108,6 +112,7 @@ class BeatRun {
 
   const Problem& problem_;
   Simulation& simulation_;
+  reference::Recorder& recorder_;
   int segment_;
   std::vector<Crossing> crossings_;
   std::vector<State> checkpoints_;
@@ -128,15 +133,18 @@ ReferenceResult run_reference(const Problem& problem, const ReferenceInputs& inp
   Simulation simulation(problem, equation, cells, inputs);
   ReferenceResult result;
   for (int beat = 0; beat < std::ssize(problem.beats); ++beat) {
-    BeatRun run(problem, simulation, cells.owned_count());
+    reference::Recorder recorder(problem, problem.beats[beat], cells,
+                                 equation.info().states.size());
+    BeatRun run(problem, simulation, cells.owned_count(), recorder);
     run.forward(problem.beats[beat], pass);
-    auto [summary, by_time] =
-        reference::beat_misfit(problem, beat, cells, inputs, run.times(problem.dt * problem.steps));
+    auto [summary, by_time, by_trace] = reference::beat_misfit(
+        problem, beat, cells, inputs, run.times(problem.dt * problem.steps), recorder.traces());
     run.count_cells(summary);
-    if (pass == ReferencePass::gradient) run.reverse(by_time);
+    if (pass == ReferencePass::gradient) run.reverse(by_time, by_trace);
     result.loss += summary.misfit;
     result.beats.push_back(summary);
     result.outputs[activation_name(beat)] = run.times(std::numeric_limits<double>::quiet_NaN());
+    if (problem.beats[beat].traced()) result.outputs[traces_name(beat)] = recorder.traces();
   }
   if (pass == ReferencePass::gradient) result.outputs.merge(simulation.gradients());
   return result;

@@ -24,12 +24,14 @@ struct ReferenceBeat {
   std::optional<double> held_out_rms;
   std::uint64_t unactivated = 0;
   std::uint64_t late = 0;
+  std::optional<double> trace_rms;
+  std::optional<double> held_out_trace_rms;
 };
 
 struct ReferenceResult {
   double loss = 0;
   std::vector<ReferenceBeat> beats;
-  Fields outputs;  ///< Under readout_name() and gradient_name().
+  Fields outputs;  ///< Under readout_names() and gradient_name().
 };
 
 /// The piece of each input, for a problem that has one block.

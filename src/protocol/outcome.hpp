@@ -90,7 +90,9 @@ struct BeatOutcome {
   std::optional<double> held_out_rms;
   std::uint64_t unactivated = 0;
   std::uint64_t late = 0;  ///< Cells that crossed the threshold in the last 5% of the steps.
-  ADHEX_FIELDS(misfit, offset, rms, held_out_rms, unactivated, late)
+  std::optional<double> trace_rms;  ///< Relative. Set if traces were recorded.
+  std::optional<double> held_out_trace_rms;
+  ADHEX_FIELDS(misfit, offset, rms, held_out_rms, unactivated, late, trace_rms, held_out_trace_rms)
 };
 
 /// One of `verify`'s tests.

@@ -79,16 +79,25 @@ void validate_parameters(const Job& job, const model::EquationInfo& equation) {
   }
 }
 
-void validate_readout(const model::Problem& problem, const model::Beat& beat, bool traced) {
+/// Whether its readout and its observations are those of the equation's kind.
+bool suits(const model::Beat& beat, model::ReadoutKind readout) {
   using enum model::Observation;
+  const model::Observation of_traces = beat.of_traces();
+  if (of_traces != none && of_traces != cotangent && of_traces != traces) return false;
+  if (readout == model::ReadoutKind::activation) return beat.timed() && beat.of_times() < traces;
+  return !beat.timed() && !beat.weighted && !beat.fit_offset && beat.offset == 0;
+}
+
+void validate_readout(const model::Problem& problem, const model::Beat& beat,
+                      model::ReadoutKind readout) {
+  const bool traced = readout == model::ReadoutKind::traces;
   const std::size_t receivers = beat.receivers.size();
   within("a beat's number of receivers", receivers, std::size_t{traced},
-         traced ? limits::receivers_per_beat : 0);
+         limits::receivers_per_beat);
   within("receivers times steps", receivers * problem.steps, std::uint64_t{0},
          limits::trace_values);
-  const bool of_times = beat.observation == map || beat.observation == electrodes ||
-                        beat.weighted || beat.fit_offset || beat.offset != 0;
-  if (beat.observation > traces || (traced ? of_times : beat.observation == traces)) {
+  positive("the traces' weight", beat.trace_weight);
+  if (!suits(beat, readout)) {
     bad_input("a beat's observations do not suit the model {}", problem.model);
   }
   const Partition partition = problem.partition();
@@ -117,9 +126,12 @@ void validate_beats(const Job& job, const model::EquationInfo& equation) {
       if (!stimulus.region.starts_with("region_")) bad_input("a stimulus's input is no region");
       require_input(job, stimulus.region);
     }
-    if (beat.observation != model::Observation::none)
+    if (beat.of_times() != model::Observation::none)
       require_input(job, model::observed_name(number));
-    validate_readout(job.problem, beat, equation.readout == model::ReadoutKind::traces);
+    if (beat.of_traces() != model::Observation::none) {
+      require_input(job, model::observed_traces_name(beat, number));
+    }
+    validate_readout(job.problem, beat, equation.readout);
     if (beat.weighted) require_input(job, model::weights_name(number));
     ++number;
   }

@@ -9,6 +9,8 @@
 namespace adhex::sweep {
 namespace {
 
+const Values no_values;
+
 const model::Equation& exact_equation(const model::Problem& problem) {
   const model::Equation* equation = model::find_equation(problem.model);
   if (equation == nullptr || equation->info().version != problem.model_version) {
@@ -32,7 +34,8 @@ void Block::start(std::shared_ptr<const std::vector<Op>> ops) {
 void Block::reset() {
   desk_.port.start({});
   desk_.spent = {};
-  loss_.reset();
+  time_loss_.reset();
+  trace_loss_.reset();
   std::erase_if(registers_, [&](const auto& entry) { return !inputs_.contains(entry.first); });
   if (ghosts_) ghosts_->reset();
 }
@@ -149,33 +152,45 @@ Routine Block::run(const Prepare& op) {
 
 Routine Block::run(const Forward& op) {
   co_await passes_->forward(op);
-  const std::string name = model::readout_name(*problem_, op.beat);
-  readout_ = model::make_readout(*problem_, op.beat, *cells_);
-  registers_[name] = readout_->values(passes_->samples());
-  loss_.emplace(*problem_, op.beat, *cells_, registers_);
+  readout_.emplace(*problem_, op.beat, *cells_);
+  for (auto& entry : readout_->values(passes_->samples())) {
+    registers_[entry.first] = std::move(entry.second);
+  }
+  time_loss_.emplace(*problem_, op.beat, *cells_, registers_);
+  trace_loss_.emplace(*problem_, op.beat, *cells_, registers_);
   padded_times_.clear();
-  if (loss_->reads_ghosts()) co_await pad(name, get(name), padded_times_);
+  const std::string name = model::activation_name(op.beat);
+  if (time_loss_->reads_ghosts()) co_await pad(name, get(name), padded_times_);
 }
 
 const Values& Block::loss_times() const {
-  const std::string name = model::readout_name(*problem_, passes_->beat());
-  return loss_->reads_ghosts() ? padded_times_.at(name) : get(name);
+  if (!problem_->beats[passes_->beat()].timed()) return no_values;
+  const std::string name = model::activation_name(passes_->beat());
+  return time_loss_->reads_ghosts() ? padded_times_.at(name) : get(name);
+}
+
+const Values& Block::loss_traces() const {
+  const int beat = passes_->beat();
+  return problem_->beats[beat].traced() ? get(model::traces_name(beat)) : no_values;
 }
 
 Routine Block::run(const Measure& op) {
   const model::Stragglers stragglers = readout_->stragglers(passes_->samples());
-  add_sums(loss_->sums(loss_times(), op.offset));
+  add_sums(time_loss_->sums(loss_times(), op.offset));
+  add_sums(trace_loss_->sums(loss_traces()));
   add_count(stragglers.never);
   add_count(stragglers.late);
   co_return;
 }
 
 Routine Block::run(const Pull& op) {
-  Values pull = loss_->pull(loss_times(), op.offset, op.total_weight);
-  if (loss_->reads_ghosts()) {
+  Values pull = time_loss_->pull(loss_times(), op.offset, op.total_weight);
+  if (time_loss_->reads_ghosts()) {
     co_await ghosts_->scatter_add(op.into, pull);
     pull = cells_->unpad(pull);
   }
+  const Values by_trace = trace_loss_->pull(loss_traces(), op.total_trace_weight);
+  pull.insert(pull.end(), by_trace.begin(), by_trace.end());
   registers_[op.into] = std::move(pull);
 }
 

@@ -57,7 +57,9 @@ class Block {
   Routine pad(std::string name, const Values& owned, Fields& padded);
   void add_sums(const std::vector<ExactSum>& sums);
   void add_count(std::size_t count) { totals_.sums.emplace_back(static_cast<double>(count)); }
+  /// The last Forward's, as its losses read them. Each is empty if the beat yields none.
   const Values& loss_times() const;
+  const Values& loss_traces() const;
 
   std::shared_ptr<const model::Problem> problem_;
   model::BlockInfo info_;
@@ -72,8 +74,9 @@ class Block {
   std::unique_ptr<model::Stepper> stepper_;
   std::optional<Ghosts> ghosts_;
   std::optional<Passes> passes_;
-  std::unique_ptr<model::Readout> readout_;
-  std::optional<model::BeatLoss> loss_;
+  std::optional<model::Readout> readout_;
+  std::optional<model::TimeLoss> time_loss_;
+  std::optional<model::TraceLoss> trace_loss_;
   Fields padded_times_;
 };
 

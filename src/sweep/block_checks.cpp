@@ -55,7 +55,7 @@ Routine Block::run(const Tangent& op) {
   std::vector<model::Sample> tangents;
   co_await passes_->tangent(op.beat, tangents);
   registers_[op.into] =
-      model::make_readout(*problem_, op.beat, *cells_)->tangent(passes_->samples(), tangents);
+      model::Readout(*problem_, op.beat, *cells_).tangent(passes_->samples(), tangents);
 }
 
 Routine Block::run(const Dot& op) {

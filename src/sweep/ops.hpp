@@ -49,7 +49,7 @@ struct Prepare {
   ADHEX_FIELDS(evaluation, shift)
 };
 
-/// A beat's forward pass. Writes its readout's register.
+/// A beat's forward pass. Writes its readout's registers.
 struct Forward {
   int beat = 0;
   int from = 0;  ///< The round that it goes on from, with the saved samples and state.
@@ -60,7 +60,8 @@ struct Forward {
   ADHEX_FIELDS(beat, from, shape, first_save, carried)
 };
 
-/// Sums: model::LossSum's, then the cells that never crossed, and those that crossed late.
+/// Sums: model::LossSum's for the times and for the traces, then the cells that never crossed, and
+/// those that crossed late.
 struct Measure {
   double offset = 0;
   ADHEX_FIELDS(offset)
@@ -71,7 +72,8 @@ struct Pull {
   double offset = 0;
   double total_weight = 0;
   std::string into;
-  ADHEX_FIELDS(offset, total_weight, into)
+  double total_trace_weight = 0;
+  ADHEX_FIELDS(offset, total_weight, into, total_trace_weight)
 };
 
 /// The last Forward's reverse pass, seeded by the register `pull`. Writes the gradient's

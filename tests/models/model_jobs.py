@@ -34,6 +34,22 @@ def cardiac_job(model: Any, shape: tuple[int, ...], sigma_l: str) -> Job:
     }
 
 
+def awkward_receivers(shape: tuple[int, ...]) -> list[list[float]]:
+    """For gradient_job's blocks: in the elements that span a face, an edge and an eight-block
+    corner, on that corner's own cell, in the periodic seam, at a wall and beside the hole."""
+    y, z = shape[1] // 2, shape[2] // 2
+    cells = [(7.3, 1.2, 0), (7.6, y - 0.3, 0), (7.5, y - 0.5, max(z - 0.5, 0)), (8, y, z)]
+    cells += [(2.4, shape[1] - 0.4, 0.3 * z), (0, 2, shape[2] - 1), (8, 3.5, 0.6 * z)]
+    return [[0.25 * place for place in cell] for cell in cells]
+
+
+def add_receivers(job: Job, shape: tuple[int, ...]) -> None:
+    """Gives a cardiac job's beat traces beside its times, and adds a beat of traces alone."""
+    (beat,) = job["beat"]
+    beat |= {"receivers": awkward_receivers(shape)}
+    job["beat"].append(beat | {"stimulus": [beat["stimulus"][0] | {"start": 0.5}]})
+
+
 def stencil_job(model: Any, shape: tuple[int, ...], field: str) -> Job:
     """Two beats. The receivers lie between blocks, in the periodic seam and at a wall."""
     first, *_ = names = [parameter["name"] for parameter in model["parameters"]]
@@ -61,6 +77,8 @@ def gradient_job(folder: Path, model: Any, shape: tuple[int, ...] = (24, 12, 7))
     mask[9:11, 3:6, :4] = False
     field = save(folder, "field", typical * random.uniform(0.8, 1, shape))
     job = (stencil_job if traced else cardiac_job)(model, shape, field)
+    if model.get("receivers"):
+        add_receivers(job, shape)
     job["model"] = {"name": model["name"]}
     job["grid"] = {
         "shape": shape,
@@ -72,6 +90,10 @@ def gradient_job(folder: Path, model: Any, shape: tuple[int, ...] = (24, 12, 7))
     adhex("run", write(folder, "truth", job | {"kind": "forward"}), "--out", folder / "truth")
     for number, beat in enumerate(job["beat"]):
         beat["observed"] = f"truth/{model['readout']}_{number}.npy"
+        if model.get("receivers"):
+            beat |= {"observed_traces": f"truth/traces_{number}.npy", "trace_weight": 30.0}
+    if model.get("receivers"):
+        del job["beat"][1]["observed"]
     save(folder, "field", typical * random.uniform(0.7, 0.9, shape))
     return job | {"kind": "gradient"}
 
@@ -82,7 +104,8 @@ def assert_matches_reference(folder: Path, job: Job) -> None:
     adhex("run", file, "--nodes", 2, "--threads", 1, "--out", folder / "blocks")
     adhex("run", file, "--reference", "--out", folder / "reference")
     arrays = sorted((folder / "reference").glob("*.npy"))
-    assert len(arrays) == len(job["beat"]) + len(job["differentiate"])
+    readouts = sum(1 + bool({"observed_traces", "trace_cotangent"} & set(b)) for b in job["beat"])
+    assert len(arrays) == readouts + len(job["differentiate"])
     for path in arrays:
         expected, found = np.load(path), np.load(folder / "blocks" / path.name)
         assert np.nanmax(np.abs(expected)) > 0, path.name

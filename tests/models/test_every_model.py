@@ -9,7 +9,10 @@ from harness import LastingCluster, adhex, adhex_json, wait_until
 from model_jobs import assert_matches_reference, gradient_job, write
 
 MODELS = [json.loads(line) for line in adhex("models", "--json").stdout.splitlines()]
-pytestmark = pytest.mark.parametrize("model", MODELS, ids=lambda model: model["name"])
+MODELS += [model | {"receivers": True} for model in MODELS if model["readout"] == "activation"]
+pytestmark = pytest.mark.parametrize(
+    "model", MODELS, ids=lambda model: model["name"] + "-traces" * ("receivers" in model)
+)
 
 
 def test_verify_holds(model: Any, tmp_path: Path) -> None:

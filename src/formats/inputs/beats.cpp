@@ -57,6 +57,13 @@ bool holds_electrodes(const ArrayPtr& array, const Grid& grid) {
          (array->electrodes || (may_be_electrodes(*array) && !Volume::of(array, grid.shape, 1)));
 }
 
+/// Whether recorded times, which it cannot be, were probably meant as traces.
+bool holds_traces(const ArrayPtr& array, const model::Beat& beat, const Grid& grid) {
+  const Shape& shape = array->view.shape;
+  return shape.size() == 2 && shape[0] == std::ssize(beat.receivers) && !array->affine &&
+         !array->trimmed && !holds_electrodes(array, grid) && !Volume::of(array, grid.shape, 1);
+}
+
 }  // namespace
 
 BeatCutter::BeatCutter(const JobFile& file, int number, ArrayShelf& shelf,
@@ -72,12 +79,9 @@ BeatCutter::BeatCutter(const JobFile& file, int number, ArrayShelf& shelf,
     source.region.emplace(*stimulus.region, shelf, problem.grid);
     source.stimulus.region = fmt::format("region_{}_{}", number, sources_.size() - 1);
   }
+  take_receivers(shelf, problem.grid, mask);
   const auto& field = spec_.observed ? spec_.observed : spec_.cotangent;
-  beat_.receivers = find_receivers(spec_, shelf, problem.grid, mask);
-  if (beat_.traced() && field) {
-    beat_.observation = spec_.cotangent ? Observation::cotangent : Observation::traces;
-    traces_.emplace(*field, shelf, beat_);
-  } else if (spec_.electrodes) {
+  if (spec_.electrodes) {
     take_electrodes(*spec_.electrodes, shelf, problem.partition(), mask, threads);
   } else if (spec_.observed && holds_electrodes(shelf.get(*spec_.observed), problem.grid)) {
     take_electrodes(*spec_.observed, shelf, problem.partition(), mask, threads);
@@ -86,6 +90,25 @@ BeatCutter::BeatCutter(const JobFile& file, int number, ArrayShelf& shelf,
     observed_name_ = observed_.emplace(*field, shelf, problem.grid).name();
     beat_.weighted = spec_.weights.has_value();
     if (spec_.weights) weights_.emplace(*spec_.weights, shelf, problem.grid);
+  }
+}
+
+void BeatCutter::take_receivers(ArrayShelf& shelf, const Grid& grid,
+                                const std::optional<Field>& mask) {
+  PlacedReceivers placed = find_receivers(spec_, shelf, grid, mask);
+  beat_.receivers = std::move(placed.receivers);
+  if (!beat_.traced()) return;
+  if (!placed.note.empty()) notes_.push_back(spec_.key + ".receivers: " + placed.note);
+  Observation& observation = spec_.timed ? beat_.trace_observation.emplace() : beat_.observation;
+  if (spec_.observed_traces) observation = Observation::traces;
+  if (spec_.trace_cotangent) observation = Observation::cotangent;
+  beat_.trace_weight = spec_.trace_weight;
+  const auto& field = spec_.observed_traces ? spec_.observed_traces : spec_.trace_cotangent;
+  if (field) traces_.emplace(*field, shelf, beat_);
+  const ArrayPtr times = spec_.observed ? shelf.get(*spec_.observed) : nullptr;
+  if (times && holds_traces(times, beat_, grid)) {
+    bad_input("{} has a row for each receiver; a heart's recorded traces are its observed_traces",
+              describe(*spec_.observed));
   }
 }
 
@@ -101,7 +124,7 @@ void BeatCutter::take_electrodes(const FieldSpec& spec, ArrayShelf& shelf,
   const PlacedElectrodes placed = blaming(observed_name_, [&] {
     return place_electrodes(table, partition.grid, mask, spec_.electrode_reach, threads);
   });
-  note_ = placed.note;
+  if (!placed.note.empty()) notes_.push_back(observed_name_ + ": " + placed.note);
   Spread times;
   for (const model::Electrode& electrode : placed.electrodes) {
     electrodes_[partition.block_at(partition.place_of(electrode.element))].push_back(electrode);
@@ -150,7 +173,7 @@ void BeatCutter::cut(const Block& block) {
                                      : covered_by_shape(source.stimulus, block.cells));
   }
   if (observed_) spec_.cotangent ? cut_cotangent(*observed_, block) : cut_map(*observed_, block);
-  if (traces_) block.emit(model::observed_name(number_), traces_->cut(block.cells));
+  if (traces_) block.emit(model::observed_traces_name(beat_, number_), traces_->cut(block.cells));
   if (beat_.observation == Observation::electrodes) {
     const auto held = electrodes_.find(block.id);
     block.emit(model::observed_name(number_),
@@ -181,7 +204,7 @@ model::Beat BeatCutter::finish(const model::Problem& problem, Notes& notes) cons
     bad_input("{}: no recorded time in the tissue has any weight{}", observed_name_,
               beat.held_out > 0 ? ", once fit.held_out has taken its share" : "");
   }
-  if (!note_.empty()) notes.push_back(observed_name_ + ": " + note_);
+  notes.insert(notes.end(), notes_.begin(), notes_.end());
   return beat;
 }
 

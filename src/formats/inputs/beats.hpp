@@ -33,6 +33,7 @@ class BeatCutter {
     Tally covered;
   };
 
+  void take_receivers(ArrayShelf& shelf, const Grid& grid, const std::optional<Field>& mask);
   void take_electrodes(const FieldSpec& spec, ArrayShelf& shelf, const Partition& partition,
                        const std::optional<Field>& mask, int threads);
   void cut_map(const Field& map, const Block& block);
@@ -47,7 +48,7 @@ class BeatCutter {
   std::map<BlockId, std::vector<model::Electrode>> electrodes_;
   std::optional<TraceCutter> traces_;
   std::string observed_name_;
-  std::string note_;
+  Notes notes_;
   Tally times_;
 };
 

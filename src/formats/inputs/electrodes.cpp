@@ -142,15 +142,17 @@ std::vector<Recording> recordings(const ArrayPtr& listed) {
   return found;
 }
 
-std::string note_on_moves(Values moves, const std::vector<Recording>& recorded) {
-  const auto farthest = recorded[std::ranges::max_element(moves) - moves.begin()].number + 1;
+/// number(i) is the place in the user's list of the one that made the i-th move.
+std::string note_on_moves(std::string_view what, Values moves, const auto& number) {
+  const std::size_t count = moves.size();
+  const auto farthest = number(std::ranges::max_element(moves) - moves.begin()) + 1;
   std::erase_if(moves, [](double distance) { return distance <= no_move; });
   if (moves.empty()) return {};
   std::ranges::sort(moves);
   return fmt::format(
-      "{} of {} electrodes were moved onto the tissue, by a median of {:.3g} mm and at most "
-      "{:.3g} mm (electrode {})",
-      moves.size(), recorded.size(), moves[moves.size() / 2], moves.back(), farthest);
+      "{} of {} {}s were moved onto the tissue, by a median of {:.3g} mm and at most "
+      "{:.3g} mm ({} {})",
+      moves.size(), count, what, moves[moves.size() / 2], moves.back(), what, farthest);
 }
 
 }  // namespace
@@ -184,24 +186,28 @@ PlacedElectrodes place_electrodes(const ArrayPtr& table, const Grid& grid,
     placed[i] = {spot->element, number, spot->fraction, time, weight};
     moves[i] = spot->distance;
   });
-  return {std::move(placed), note_on_moves(std::move(moves), recorded)};
+  return {std::move(placed),
+          note_on_moves("electrode", std::move(moves), [&](auto i) { return recorded[i].number; })};
 }
 
-std::vector<model::Receiver> place_receivers(const std::vector<Point>& positions, const Grid& grid,
-                                             const std::optional<Field>& mask) {
+PlacedReceivers place_receivers(const std::vector<Point>& positions, const Grid& grid,
+                                const std::optional<Field>& mask, double reach) {
   const Locator locator(grid, mask);
   std::vector<model::Receiver> placed;
+  Values moves;
   for (const Point& position : positions) {
-    const auto spot =
-        std::isfinite(squared_distance(position, {})) ? locator.nearest(position, 0) : std::nullopt;
+    const bool finite = std::isfinite(squared_distance(position, {}));
+    const auto spot = finite ? locator.nearest(position, reach) : std::nullopt;
     if (!spot) {
-      bad_input("receiver {} at {} lies outside the simulated cells; the grid spans {}{}",
-                placed.size() + 1, describe(position), describe_extent(grid),
-                hint_on_units(grid, position));
+      bad_input("receiver {} at {} lies {}outside the simulated cells; the grid spans {}{}",
+                placed.size() + 1, describe(position),
+                reach > 0 ? fmt::format("more than electrode_reach = {} mm ", reach) : "",
+                describe_extent(grid), hint_on_units(grid, position));
     }
     placed.push_back({spot->element, spot->fraction});
+    moves.push_back(spot->distance);
   }
-  return placed;
+  return {std::move(placed), note_on_moves("receiver", std::move(moves), std::identity())};
 }
 
 }  // namespace adhex::formats

@@ -25,8 +25,13 @@ struct PlacedElectrodes {
 PlacedElectrodes place_electrodes(const ArrayPtr& table, const Grid& grid,
                                   const std::optional<Field>& mask, double reach, int threads);
 
-/// Unlike an electrode, a receiver is never moved: one outside the active elements is bad input.
-std::vector<model::Receiver> place_receivers(const std::vector<Point>& positions, const Grid& grid,
-                                             const std::optional<Field>& mask);
+struct PlacedReceivers {
+  std::vector<model::Receiver> receivers;
+  std::string note;
+};
+
+/// The same for receivers.
+PlacedReceivers place_receivers(const std::vector<Point>& positions, const Grid& grid,
+                                const std::optional<Field>& mask, double reach);
 
 }  // namespace adhex::formats

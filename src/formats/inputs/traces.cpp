@@ -5,7 +5,6 @@
 #include <numbers>
 
 #include "formats/blame.hpp"
-#include "formats/inputs/electrodes.hpp"
 #include "formats/limits.hpp"
 #include "model/numbers/math.hpp"
 #include "model/readout.hpp"
@@ -51,16 +50,18 @@ double ricker(double periods) {
 
 }  // namespace
 
-std::vector<model::Receiver> find_receivers(const BeatSpec& spec, ArrayShelf& shelf,
-                                            const Grid& grid, const std::optional<Field>& mask) {
+PlacedReceivers find_receivers(const BeatSpec& spec, ArrayShelf& shelf, const Grid& grid,
+                               const std::optional<Field>& mask) {
+  const double reach = spec.timed ? spec.electrode_reach : 0;
   if (const auto* listed = std::get_if<std::vector<Point>>(&spec.receivers)) {
-    return blaming(spec.key + ".receivers", [&] { return place_receivers(*listed, grid, mask); });
+    return blaming(spec.key + ".receivers",
+                   [&] { return place_receivers(*listed, grid, mask, reach); });
   }
   const auto* file = std::get_if<FieldSpec>(&spec.receivers);
   if (file == nullptr) return {};
   const ArrayPtr array = shelf.get(*file);
   return blaming(describe(*file),
-                 [&] { return place_receivers(read_positions(array), grid, mask); });
+                 [&] { return place_receivers(read_positions(array), grid, mask, reach); });
 }
 
 void shape_in_time(const StimulusSpec& spec, const ArrayPtr& wavelet, const model::Problem& problem,
@@ -96,7 +97,7 @@ TraceCutter::TraceCutter(const FieldSpec& spec, ArrayShelf& shelf, const model::
 }
 
 void TraceCutter::check_values() const {
-  const bool recorded = beat_.observation == model::Observation::traces;
+  const bool recorded = beat_.of_traces() == model::Observation::traces;
   double squares = 0;
   for (std::size_t i = 0; i < values_.size(); ++i) {
     const double value = values_[i];

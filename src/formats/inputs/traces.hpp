@@ -1,19 +1,18 @@
-// What a beat of a stencil model has in place of recorded times: receivers, their recorded traces,
-// and sources that change with time.
+// What changes with time in a beat: its receivers' recorded traces, and a stencil model's sources.
 #pragma once
 
 #include <optional>
 #include <string>
 #include <vector>
 
-#include "formats/inputs/field.hpp"
+#include "formats/inputs/electrodes.hpp"
 #include "model/problem.hpp"
 
 namespace adhex::formats {
 
-/// Empty if the beat names none.
-std::vector<model::Receiver> find_receivers(const BeatSpec& spec, ArrayShelf& shelf,
-                                            const Grid& grid, const std::optional<Field>& mask);
+/// Empty if the beat names none. A heart's are moved onto the tissue, as its electrodes are.
+PlacedReceivers find_receivers(const BeatSpec& spec, ArrayShelf& shelf, const Grid& grid,
+                               const std::optional<Field>& mask);
 
 /// Gives a stimulus with a frequency or a `wavelet` its factors and its last step.
 void shape_in_time(const StimulusSpec& spec, const ArrayPtr& wavelet, const model::Problem& problem,

@@ -51,7 +51,19 @@ StimulusSpec read_stimulus(const Entry& entry, bool traced) {
   return spec;
 }
 
-void read_observations(const Section& table, JobKind kind, BeatSpec& beat) {
+void read_offset(const Entry& offset, BeatSpec& beat) {
+  beat.fit_offset = offset.is_text();
+  if (beat.fit_offset && offset.text() != "fit") offset.reject("a number or \"fit\"");
+  if (!beat.fit_offset) beat.offset = offset.number();
+  if (!beat.fit_offset && beat.offset == 0) return;
+  if (beat.cotangent) bad_input("{} has no meaning beside a cotangent", offset.key());
+  if (beat.observed_traces && !beat.observed && !beat.electrodes) {
+    bad_input("{} shifts activation times, and not traces; move the stimuli's start instead",
+              offset.key());
+  }
+}
+
+void read_times(const Section& table, BeatSpec& beat) {
   if (table["observed"]) beat.observed = table["observed"].field();
   if (table["electrodes"]) beat.electrodes = table["electrodes"].array_name();
   if (table["cotangent"]) beat.cotangent = table["cotangent"].field();
@@ -59,14 +71,11 @@ void read_observations(const Section& table, JobKind kind, BeatSpec& beat) {
   const int given = int{beat.observed.has_value()} + int{beat.electrodes.has_value()} +
                     int{beat.cotangent.has_value()};
   if (given > 1) bad_input("{} takes only one of observed, electrodes and cotangent", table.key());
-  if (given == 0 && kind != JobKind::forward) {
-    bad_input("{} is missing: only a forward job can do without a recording",
-              table["observed"].key());
-  }
-  if (beat.cotangent && kind == JobKind::fit) {
-    bad_input("{}: a fit needs a recording instead", beat.cotangent->key);
-  }
   if (beat.weights && !beat.observed) bad_input("{} needs an observed map", beat.weights->key);
+  if (table["offset"]) read_offset(table["offset"], beat);
+  if (const Entry reach = table["electrode_reach"]) {
+    beat.electrode_reach = reach.between(0, longest_reach);
+  }
 }
 
 void read_receivers(const Entry& entry, BeatSpec& beat) {
@@ -80,29 +89,50 @@ void read_receivers(const Entry& entry, BeatSpec& beat) {
   beat.receivers = std::move(positions);
 }
 
+/// A stencil model yields nothing else, so its traces go by the plain keys.
+void read_traces(const Section& table, BeatSpec& beat) {
+  const Entry observed = table[beat.timed ? "observed_traces" : "observed"];
+  const Entry cotangent = table[beat.timed ? "trace_cotangent" : "cotangent"];
+  if (observed && cotangent)
+    bad_input("give only one of {} and {}", observed.key(), cotangent.key());
+  if (observed) beat.observed_traces = observed.field();
+  if (cotangent) beat.trace_cotangent = cotangent.field();
+  if (const Entry weight = table["trace_weight"]) {
+    if (!observed) bad_input("{} needs {}", weight.key(), observed.key());
+    beat.trace_weight = weight.positive();
+  }
+  if (!beat.timed || observed || cotangent || table["receivers"]) {
+    read_receivers(table["receivers"], beat);
+  }
+}
+
+void require_recording(const Section& table, JobKind kind, const BeatSpec& beat) {
+  const auto& cotangent = beat.cotangent ? beat.cotangent : beat.trace_cotangent;
+  if (cotangent && kind == JobKind::fit) {
+    bad_input("{}: a fit needs a recording instead", cotangent->key);
+  }
+  const bool recorded = beat.observed || beat.electrodes || beat.observed_traces;
+  if (!recorded && !cotangent && kind != JobKind::forward) {
+    bad_input("{} is missing: only a forward job can do without a recording",
+              table["observed"].key());
+  }
+}
+
 BeatSpec read_beat(const Entry& entry, JobKind kind, bool traced) {
-  const Section table =
-      entry.section(traced ? Names{"observed", "cotangent", "receivers", "stimulus"}
-                           : Names{"observed", "electrodes", "cotangent", "weights", "offset",
-                                   "electrode_reach", "stimulus"});
-  BeatSpec beat{.key = table.key()};
+  Names keys{"observed", "cotangent", "receivers", "stimulus"};
+  if (!traced) {
+    keys.insert(keys.end(), {"electrodes", "weights", "offset", "electrode_reach",
+                             "observed_traces", "trace_cotangent", "trace_weight"});
+  }
+  const Section table = entry.section(keys);
+  BeatSpec beat{.key = table.key(), .timed = !traced};
   for (const Entry& stimulus : table["stimulus"].list(limits::stimuli_per_beat)) {
     beat.stimuli.push_back(read_stimulus(stimulus, traced));
   }
   if (beat.stimuli.empty()) bad_input("{} has no [[beat.stimulus]]", table.key());
-  if (traced) read_receivers(table["receivers"], beat);
-  read_observations(table, kind, beat);
-  if (const Entry offset = table["offset"]) {
-    beat.fit_offset = offset.is_text();
-    if (beat.fit_offset && offset.text() != "fit") offset.reject("a number or \"fit\"");
-    if (!beat.fit_offset) beat.offset = offset.number();
-    if (beat.cotangent && (beat.fit_offset || beat.offset != 0)) {
-      bad_input("{} has no meaning beside a cotangent", offset.key());
-    }
-  }
-  if (const Entry reach = table["electrode_reach"]) {
-    beat.electrode_reach = reach.between(0, longest_reach);
-  }
+  read_traces(table, beat);
+  if (beat.timed) read_times(table, beat);
+  require_recording(table, kind, beat);
   return beat;
 }
 

@@ -8,7 +8,7 @@
 #include "formats/report/figure.hpp"
 #include "formats/report/html.hpp"
 #include "formats/report/traces.hpp"
-#include "model/readout.hpp"
+#include "model/equation.hpp"
 
 namespace adhex::formats {
 namespace {
@@ -17,7 +17,9 @@ constexpr int most_beats_drawn = 8;
 
 std::string number(double value) { return fmt::format("{:.6g}", value); }
 
-bool is_traced(const Result& result) { return result.job.problem.beats.front().traced(); }
+std::string number(const std::optional<double>& value) { return value ? number(*value) : ""; }
+
+bool is_timed(const Result& result) { return result.job.problem.beats.front().timed(); }
 
 std::string summary(const Result& result) {
   const model::Problem& problem = result.job.problem;
@@ -35,35 +37,54 @@ std::string summary(const Result& result) {
   return table({}, rows);
 }
 
-std::string beats_table(const Result& result) {
-  TextRows rows;
+std::string beats_tables(const Result& result) {
+  TextRows times;
+  TextRows traces;
   for (const BeatOutcome& beat : result.outcome.beats) {
-    rows.push_back({std::to_string(rows.size()), number(beat.rms),
-                    beat.held_out_rms ? number(*beat.held_out_rms) : "", number(beat.offset),
-                    std::to_string(beat.unactivated)});
+    const std::string name = std::to_string(times.size());
+    times.push_back({name, number(beat.rms), number(beat.held_out_rms), number(beat.offset),
+                     std::to_string(beat.unactivated)});
+    if (!is_timed(result)) {
+      traces.push_back({name, number(beat.rms), number(beat.held_out_rms)});
+    } else if (beat.trace_rms) {
+      traces.push_back({name, number(beat.trace_rms), number(beat.held_out_trace_rms)});
+    }
   }
-  if (is_traced(result)) {
-    for (auto& row : rows) row.resize(3);
-    return table({"beat", "relative RMS residual", "held out"}, rows);
+  std::string html;
+  if (is_timed(result)) {
+    html = table(
+        {"beat", "RMS residual, ms", "held out, ms", "offset, ms", "cells never activated"}, times);
   }
-  return table({"beat", "RMS residual, ms", "held out, ms", "offset, ms", "cells never activated"},
-               rows);
+  if (traces.empty()) return html;
+  return html + table({"beat", "traces' relative RMS residual", "held out"}, traces);
 }
 
-std::string history_charts(const std::vector<fit::Iteration>& history, bool traced) {
-  if (history.empty()) return {};
+/// Leaves out a curve that has no values.
+std::string history_chart(const std::string& title, std::vector<Curve> curves) {
+  std::erase_if(curves, [](const Curve& curve) { return curve.values.empty(); });
+  return curves.empty() ? "" : chart(title, curves);
+}
+
+std::string history_charts(const Result& result) {
+  const bool of_times = std::ranges::any_of(result.job.problem.beats, [](const model::Beat& beat) {
+    return beat.of_times() != model::Observation::none;
+  });
   std::vector<Curve> losses{{"with the regulariser"}, {"misfit alone"}};
-  std::vector<Curve> residuals{{"fitted"}, {"held out"}};
-  for (const fit::Iteration& iteration : history) {
-    losses[0].values.push_back(iteration.loss);
-    losses[1].values.push_back(iteration.evaluated.misfit);
-    residuals[0].values.push_back(iteration.evaluated.rms);
-    if (const auto rms = iteration.evaluated.held_out_rms) residuals[1].values.push_back(*rms);
+  std::vector<Curve> times{{"fitted"}, {"held out"}};
+  std::vector<Curve> traces = times;
+  const auto add = [](std::vector<Curve>& curves, double first, std::optional<double> second) {
+    curves[0].values.push_back(first);
+    if (second) curves[1].values.push_back(*second);
+  };
+  for (const fit::Iteration& iteration : result.outcome.history) {
+    const fit::Evaluated& found = iteration.evaluated;
+    add(losses, iteration.loss, found.misfit);
+    add(of_times ? times : traces, found.rms, found.held_out_rms);
+    if (of_times && found.trace_rms) add(traces, *found.trace_rms, found.held_out_trace_rms);
   }
-  if (residuals[1].values.empty()) residuals.pop_back();
-  return chart("Loss by iteration", losses) +
-         chart(traced ? "Relative RMS residual by iteration" : "RMS residual by iteration, ms",
-               residuals);
+  return history_chart("Loss by iteration", losses) +
+         history_chart("RMS residual by iteration, ms", times) +
+         history_chart("Traces' relative RMS residual by iteration", traces);
 }
 
 /// Recorded and simulated times on one scale and on the recording's clock, and their difference.
@@ -128,13 +149,14 @@ std::string pictures(const Result& result, const Canvases& canvases, int threads
                              parameter_figures(result, slices, canvases));
   const auto beats = std::min<std::size_t>(result.job.problem.beats.size(), most_beats_drawn);
   for (int beat = 0; std::cmp_less(beat, beats); ++beat) {
-    const auto times = canvases.find(model::readout_name(result.job.problem, beat));
-    if (times == canvases.end()) continue;
-    html += section(fmt::format("Beat {}", beat),
-                    is_traced(result) ? trace_figure(result, beat, times->second)
-                                      : beat_figures(result, slices, beat, times->second));
+    const auto times = canvases.find(model::activation_name(beat));
+    const auto traces = canvases.find(model::traces_name(beat));
+    std::string figures;
+    if (times != canvases.end()) figures += beat_figures(result, slices, beat, times->second);
+    if (traces != canvases.end()) figures += trace_figure(result, beat, traces->second);
+    html += section(fmt::format("Beat {}", beat), figures);
   }
-  if (is_traced(result)) return html;
+  if (!is_timed(result)) return html;
   return html +
          "<p><small>Grey is tissue with no value: not recorded, or never activated.</small></p>";
 }
@@ -189,8 +211,8 @@ std::string effort_table(const Outcome& outcome) {
 
 std::string report_html(const Result& result, const Canvases& canvases, int threads) {
   const Outcome& outcome = result.outcome;
-  std::string html = summary(result) + beats_table(result) +
-                     section("Iterations", history_charts(outcome.history, is_traced(result))) +
+  std::string html = summary(result) + beats_tables(result) +
+                     section("Iterations", history_charts(result)) +
                      pictures(result, canvases, threads);
   if (!result.preview) {
     html += section("Receipt", receipt_table(outcome)) +

@@ -18,13 +18,14 @@ constexpr int row_height = 40;
 Values recorded_trace(const Result& result, int number, int receiver) {
   const model::Problem& problem = result.job.problem;
   const model::Beat& beat = problem.beats[number];
-  if (beat.observation != model::Observation::traces) return {};
+  if (beat.of_traces() != model::Observation::traces) return {};
   const Partition partition = problem.partition();
   const BlockId id = partition.block_at(partition.place_of(beat.receivers[receiver].element));
   const auto block = std::ranges::lower_bound(problem.blocks, id, {}, &model::BlockInfo::id);
   const std::vector<int> rows = model::receivers_in(beat, partition.box(id));
-  const auto piece = result.input(model::observed_name(number), block - problem.blocks.begin())
-                         .to_vector<double>();
+  const auto piece =
+      result.input(model::observed_traces_name(beat, number), block - problem.blocks.begin())
+          .to_vector<double>();
   if (piece.size() != rows.size() * problem.steps) return {};
   const auto first =
       piece.begin() + (std::ranges::find(rows, receiver) - rows.begin()) * problem.steps;

@@ -33,25 +33,35 @@ Json json_of(const Recovery& recovery) {
           {"redone_cell_steps", recovery.redone_cell_steps}};
 }
 
+/// Adds the residuals of a beat's or an iteration's recorded traces, if it has any.
+Json with_traces(Json json, const auto& found) {
+  if (!found.trace_rms) return json;
+  json["trace_rms"] = *found.trace_rms;
+  json["held_out_trace_rms"] = json_of(found.held_out_trace_rms);
+  return json;
+}
+
 Json json_of(const BeatOutcome& beat) {
-  return {{"misfit", beat.misfit},
-          {"offset", beat.offset},
-          {"rms", beat.rms},
-          {"held_out_rms", json_of(beat.held_out_rms)},
-          {"unactivated", beat.unactivated},
-          {"late", beat.late}};
+  return with_traces({{"misfit", beat.misfit},
+                      {"offset", beat.offset},
+                      {"rms", beat.rms},
+                      {"held_out_rms", json_of(beat.held_out_rms)},
+                      {"unactivated", beat.unactivated},
+                      {"late", beat.late}},
+                     beat);
 }
 
 Json json_of(const fit::Iteration& iteration) {
-  return {{"iteration", iteration.number},
-          {"evaluations", iteration.evaluations},
-          {"loss", iteration.loss},
-          {"misfit", iteration.evaluated.misfit},
-          {"rms", iteration.evaluated.rms},
-          {"held_out_rms", json_of(iteration.evaluated.held_out_rms)},
-          {"unreached", iteration.evaluated.unreached},
-          {"gradient_norm", iteration.gradient_norm},
-          {"step", iteration.step}};
+  return with_traces({{"iteration", iteration.number},
+                      {"evaluations", iteration.evaluations},
+                      {"loss", iteration.loss},
+                      {"misfit", iteration.evaluated.misfit},
+                      {"rms", iteration.evaluated.rms},
+                      {"held_out_rms", json_of(iteration.evaluated.held_out_rms)},
+                      {"unreached", iteration.evaluated.unreached},
+                      {"gradient_norm", iteration.gradient_norm},
+                      {"step", iteration.step}},
+                     iteration.evaluated);
 }
 
 Json json_of(const Check& check) {

@@ -8,6 +8,12 @@
 namespace adhex::model::reference {
 namespace {
 
+/// The misfit of the times or of the traces, and its derivative by each of them.
+struct Part {
+  ReferenceBeat summary;
+  Values slopes;
+};
+
 /// One recorded time, which is compared with a weighted sum of cells' times.
 struct Reading {
   std::vector<std::pair<std::size_t, double>> shares;
@@ -66,7 +72,7 @@ double total(const std::vector<Reading>& readings, bool held_out, const auto& te
   return sum.value();
 }
 
-Misfit least_squares(const Beat& beat, std::vector<Reading> readings, const Values& times) {
+Part least_squares(const Beat& beat, std::vector<Reading> readings, const Values& times) {
   for (Reading& reading : readings) {
     for (const auto& [cell, share] : reading.shares) reading.error += share * times[cell];
     reading.error -= reading.observed;
@@ -79,19 +85,19 @@ Misfit least_squares(const Beat& beat, std::vector<Reading> readings, const Valu
   const auto squared = [&](const Reading& r) { return (r.error + offset) * (r.error + offset); };
   const double variance = total(readings, false, squared) / weight;
 
-  Misfit misfit{{variance / 2, offset, std::sqrt(variance)}, Values(times.size())};
+  Part misfit{{variance / 2, offset, std::sqrt(variance)}, Values(times.size())};
   if (const double held = total(readings, true, one); held > 0) {
     misfit.summary.held_out_rms = std::sqrt(total(readings, true, squared) / held);
   }
   // A fitted offset is at its minimum, so its own change adds nothing to the derivative.
   for (const Reading& reading : readings) {
     const double slope = reading.held_out ? 0 : reading.weight * (reading.error + offset) / weight;
-    for (const auto& [cell, share] : reading.shares) misfit.by_time[cell] += share * slope;
+    for (const auto& [cell, share] : reading.shares) misfit.slopes[cell] += share * slope;
   }
   return misfit;
 }
 
-Misfit linear(Values cotangent, const Values& times) {
+Part linear(Values cotangent, const Values& times) {
   ExactSum sum;
   for (std::size_t i = 0; i < times.size(); ++i) {
     if (std::isnan(cotangent[i])) cotangent[i] = 0;
@@ -100,7 +106,7 @@ Misfit linear(Values cotangent, const Values& times) {
   return {{.misfit = sum.value()}, std::move(cotangent)};
 }
 
-Misfit relative(const Beat& beat, const Values& recorded, const Values& traces) {
+Part relative(const Beat& beat, const Values& recorded, const Values& traces) {
   const std::size_t steps = traces.size() / beat.receivers.size();
   std::array<ExactSum, 2> errors;  // In the loss, and held out.
   std::array<ExactSum, 2> sizes;
@@ -116,31 +122,50 @@ Misfit relative(const Beat& beat, const Values& recorded, const Values& traces) 
   const double size = sizes[0].value();
   for (double& residual : residuals) residual /= size;
   const double variance = errors[0].value() / size;
-  Misfit misfit{{variance / 2, 0, std::sqrt(variance)}, std::move(residuals)};
+  Part misfit{{variance / 2, 0, std::sqrt(variance)}, std::move(residuals)};
   if (sizes[1].value() > 0) {
     misfit.summary.held_out_rms = std::sqrt(errors[1].value() / sizes[1].value());
   }
   return misfit;
 }
 
-}  // namespace
-
-Misfit beat_misfit(const Problem& problem, int beat, const Cells& cells,
-                   const ReferenceInputs& inputs, const Values& times) {
+Part of_times(const Problem& problem, int beat, const Cells& cells, const ReferenceInputs& inputs,
+              const Values& times) {
   const Beat& settings = problem.beats[beat];
-  switch (settings.observation) {
+  switch (settings.of_times()) {
     case Observation::map:
       return least_squares(settings, map_readings(problem, beat, cells, inputs), times);
     case Observation::electrodes:
       return least_squares(settings, electrode_readings(problem, beat, cells, inputs), times);
     case Observation::cotangent:
       return linear(inputs.at(observed_name(beat)).to_vector<double>(), times);
-    case Observation::traces:
-      return relative(settings, inputs.at(observed_name(beat)).to_vector<double>(), times);
-    case Observation::none:
-      break;
+    default:
+      return {{}, Values(times.size())};
   }
-  return {{}, Values(times.size())};
+}
+
+Part of_traces(const Problem& problem, int beat, const ReferenceInputs& inputs,
+               const Values& traces) {
+  const Beat& settings = problem.beats[beat];
+  if (settings.of_traces() == Observation::none) return {{}, Values(traces.size())};
+  const Values given = inputs.at(observed_traces_name(settings, beat)).to_vector<double>();
+  return settings.of_traces() == Observation::cotangent ? linear(given, traces)
+                                                        : relative(settings, given, traces);
+}
+
+}  // namespace
+
+Misfit beat_misfit(const Problem& problem, int beat, const Cells& cells,
+                   const ReferenceInputs& inputs, const Values& times, const Values& traces) {
+  const Beat& settings = problem.beats[beat];
+  auto [timed, by_time] = of_times(problem, beat, cells, inputs, times);
+  auto [traced, by_trace] = of_traces(problem, beat, inputs, traces);
+  ReferenceBeat summary = settings.timed() ? timed : traced;
+  summary.misfit = timed.misfit + settings.trace_weight * traced.misfit;
+  if (settings.of_traces() == Observation::traces) summary.trace_rms = traced.rms;
+  summary.held_out_trace_rms = traced.held_out_rms;
+  for (double& slope : by_trace) slope *= settings.trace_weight;
+  return {summary, std::move(by_time), std::move(by_trace)};
 }
 
 }  // namespace adhex::model::reference

@@ -7,11 +7,12 @@ namespace adhex::model::reference {
 
 struct Misfit {
   ReferenceBeat summary;  ///< Without its counts of cells.
-  Values by_time;         ///< The derivative by each value of the readout.
+  Values by_time;         ///< The derivative by each activation time.
+  Values by_trace;        ///< And by each value of the traces.
 };
 
-/// `times` is the readout. It holds the run's end for a cell that was not activated.
+/// `times` holds the run's end for a cell that was not activated. It or `traces` may be empty.
 Misfit beat_misfit(const Problem& problem, int beat, const Cells& cells,
-                   const ReferenceInputs& inputs, const Values& times);
+                   const ReferenceInputs& inputs, const Values& times, const Values& traces);
 
 }  // namespace adhex::model::reference

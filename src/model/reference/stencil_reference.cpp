@@ -2,16 +2,12 @@
 
 #include <cmath>
 
-#include "model/readout.hpp"
 #include "model/reference/misfit.hpp"
-#include "model/reference/simulation.hpp"
+#include "model/reference/recorder.hpp"
 #include "model/stencil_equation.hpp"
 
 namespace adhex::model::reference {
 namespace {
-
-/// A weighted sum of the first state at some cells: a cell's stencil, or a receiver.
-using Terms = std::vector<std::pair<std::size_t, double>>;
 
 class StencilRun {
  public:
@@ -31,26 +27,15 @@ class StencilRun {
   /// Returns the traces, and keeps the state at the start of each segment.
   Values forward(const Beat& beat) {
     sources_ = sources_of(beat, cells_, inputs_);
-    receivers_.clear();
-    for (const auto& [element, fraction] : beat.receivers) {
-      Terms& terms = receivers_.emplace_back();
-      for (const auto& [cell, share] : shares_of(problem_.grid, element, fraction)) {
-        terms.emplace_back(first_state(problem_.grid.wrap(cell)), share);
-      }
-    }
+    recorder_.emplace(problem_, beat, cells_, info_.states.size());
     checkpoints_.clear();
     State state = initial_state(info_, cells_);
-    Values traces(receivers_.size() * problem_.steps);
     for (int step = 0; step < problem_.steps; ++step) {
       if (step % segment_ == 0) checkpoints_.push_back(state);
-      for (std::size_t r = 0; r < receivers_.size(); ++r) {
-        for (const auto& [at, share] : receivers_[r]) {
-          traces[r * problem_.steps + step] += share * state[at];
-        }
-      }
+      recorder_->read(step, state);
       state = advanced(state, step);
     }
-    return traces;
+    return recorder_->traces();
   }
 
   void reverse(const Values& by_trace) {
@@ -62,11 +47,7 @@ class StencilRun {
       for (int step = first; step < last; ++step) states.push_back(advanced(states.back(), step));
       for (int step = last; step >= first; --step) {
         retreat(states[step - first], step, adjoint);
-        for (std::size_t r = 0; r < receivers_.size(); ++r) {
-          for (const auto& [at, share] : receivers_[r]) {
-            adjoint[at] += share * by_trace[r * problem_.steps + step];
-          }
-        }
+        recorder_->seed(step, by_trace, adjoint);
       }
     }
   }
@@ -132,7 +113,7 @@ class StencilRun {
   Values gradient_;
   int segment_;
   std::vector<Source> sources_;
-  std::vector<Terms> receivers_;
+  std::optional<Recorder> recorder_;
   std::vector<State> checkpoints_;
 };
 
@@ -147,7 +128,7 @@ ReferenceResult run_stencil(const Problem& problem, const Equation& equation, co
     if (!std::ranges::all_of(traces, [](double x) { return std::isfinite(x); })) {
       refuse("the simulation blew up: some traces are no longer finite");
     }
-    const auto [summary, by_trace] = beat_misfit(problem, beat, cells, inputs, traces);
+    const auto [summary, by_time, by_trace] = beat_misfit(problem, beat, cells, inputs, {}, traces);
     if (pass == ReferencePass::gradient) run.reverse(by_trace);
     result.loss += summary.misfit;
     result.beats.push_back(summary);

@@ -25,6 +25,16 @@ TEST(Codec, RoundTripsNestedData) {
   EXPECT_TRUE(std::signbit(*back.job.problem.parameters[0].uniform));
 }
 
+TEST(Codec, ABeatOfTimesAloneIsWrittenAsInTheFirstRelease) {
+  model::Beat beat{.observation = model::Observation::map, .offset = 2};
+  EXPECT_EQ(encode(beat).view(), encode(std::tuple(beat.stimuli, beat.observation, false, 2.0,
+                                                   false, 0.0, beat.receivers))
+                                     .view());
+  beat.trace_observation = model::Observation::traces;
+  beat.trace_weight = 3;
+  EXPECT_EQ(decode<model::Beat>(encode(beat)).trace_weight, 3);
+}
+
 TEST(Codec, RoundTripsVariants) {
   using Message = std::variant<Empty, ExactSum>;
   EXPECT_EQ(decode<Message>(encode(Message(Empty{}))).index(), 0U);

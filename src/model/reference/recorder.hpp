@@ -1,0 +1,29 @@
+// The reference's receivers: their traces from the states, and the transpose of that.
+#pragma once
+
+#include "model/reference/simulation.hpp"
+
+namespace adhex::model::reference {
+
+/// A weighted sum of places in a State: a cell's stencil, or a receiver.
+using Terms = std::vector<std::pair<std::size_t, double>>;
+
+class Recorder {
+ public:
+  /// `cells` own the whole grid, and each has this many states.
+  Recorder(const Problem& problem, const Beat& beat, const Cells& cells, std::size_t states);
+
+  /// Reads the state before `step`.
+  void read(int step, const State& state);
+  /// Adds the loss's derivative by that state, from its derivative by the traces.
+  void seed(int step, const Values& by_trace, State& adjoint) const;
+
+  const Values& traces() const { return traces_; }
+
+ private:
+  std::size_t steps_;
+  std::vector<Terms> receivers_;
+  Values traces_;
+};
+
+}  // namespace adhex::model::reference
