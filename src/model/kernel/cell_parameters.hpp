@@ -54,7 +54,7 @@ class VaryingParameters {
   }
 
   void accumulate(std::ptrdiff_t offset, const auto& next, const Lanes* adjoint) const {
-    unroll<count>([&](auto i) {
+    unroll<count>([&](auto i) ADHEX_INLINE_LAMBDA {
       if (double* sum = arrays_[i].sensitivity) {
         store(sum + offset, load(sum + offset) + pull_back<first + i>(next, adjoint));
       }

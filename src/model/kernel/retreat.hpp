@@ -77,12 +77,13 @@ class RetreatingStrip {
     if constexpr (Parameters::rewinds) rewind(at, below(part_of(row.bars, part), rate), state);
     const Lanes kp = *products_++;
 
-    const auto now = tuple_of<states>([&](auto i) { return input<i>(state[i]); });
-    const auto next = Model::step(now, parameters_.inputs(at), arrays_.dt);
+    // GCC would keep a const tuple in memory.
+    auto now = tuple_of<states>([&](auto i) { return input<i>(state[i]); });
+    auto next = Model::step(now, parameters_.inputs(at), arrays_.dt);
     Lanes adjoint[states];
     unroll<states>([&](int i) { adjoint[i] = load(arrays_.adjoint + at + i * arrays_.stride); });
     parameters_.accumulate(at, next, adjoint);
-    unroll<states>([&](auto i) {
+    unroll<states>([&](auto i) ADHEX_INLINE_LAMBDA {
       const Lanes reacted = pull_back<i>(next, adjoint);
       store(arrays_.adjoint + at + i * arrays_.stride,
             i == 0 ? diffuse(reacted, Lanes{}, rate, kp) : reacted);
