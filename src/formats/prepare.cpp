@@ -33,8 +33,9 @@ class Preparation {
     try {
       lay_out(as_one_block);
       open_fields();
-      masks_ = find_blocks(job_.problem, mask_, threads_);
-      if (vet) vet(job_);
+      masks_ = find_blocks(job_.problem, mask_, threads_, [&] {
+        if (vet) vet(job_);
+      });
       cut();
       return finish();
     } catch (const Failure& failure) {

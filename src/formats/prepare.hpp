@@ -24,8 +24,9 @@ struct InputPiece {
 /// pieces mean nothing until prepare() returns. What it throws, prepare() throws.
 using PieceSink = std::function<void(InputPiece)>;
 
-/// Sees the job once it has its blocks and before its fields are read, when its footprint is a
-/// lower bound. It may throw, to spare the user the reading of a grid that is far too large.
+/// Sees the job a few times as its blocks are found, and before its fields are read, when its
+/// footprint is a lower bound. It may throw, to spare the user the reading of a grid that is far
+/// too large.
 using Vet = std::function<void(const Job&)>;
 
 struct Prepared {

@@ -28,6 +28,25 @@ Bytes cut_mask(const model::Problem& problem, BlockId id, const Field& mask) {
                           [&](Index /*in C order*/) { return is_set(*next++); });
 }
 
+struct MaskedBlock {
+  model::BlockInfo info;
+  Bytes bits;
+};
+
+/// Those with simulated cells, of the `count` blocks from `first` on.
+std::vector<MaskedBlock> masked_blocks(const model::Problem& problem, const Field& mask,
+                                       BlockId first, std::size_t count, int threads) {
+  std::vector<MaskedBlock> blocks(count);
+  parallel_for(count, threads, [&](std::size_t place) {
+    const BlockId id = first + place;
+    const Bytes bits = cut_mask(problem, id, mask);
+    if (bits.empty()) return;
+    blocks[place] = {block_info(problem, id, block_cells(problem, id, bits)), bits};
+  });
+  std::erase_if(blocks, [](const MaskedBlock& block) { return block.info.cells == 0; });
+  return blocks;
+}
+
 /// How many parts of about `side` cells an axis has.
 int parts(int cells, int side) { return std::max((cells + side / 2) / side, 1); }
 
@@ -58,21 +77,22 @@ Cells block_cells(const model::Problem& problem, BlockId block, const Bytes& mas
 }
 
 std::vector<Bytes> find_blocks(model::Problem& problem, const std::optional<Field>& mask,
-                               int threads) {
+                               int threads, const std::function<void()>& grown) {
   if (!mask) {
     problem.blocks = solid_blocks(problem);
+    grown();
     return std::vector<Bytes>(problem.blocks.size());
   }
-  std::vector<Bytes> masks(problem.partition().blocks().size());
-  problem.blocks.assign(masks.size(), {});
-  parallel_for(masks.size(), threads, [&](std::size_t id) {
-    const Bytes bits = cut_mask(problem, id, *mask);
-    if (bits.empty()) return;
-    problem.blocks[id] = block_info(problem, id, block_cells(problem, id, bits));
-    if (problem.blocks[id].cells != 0) masks[id] = bits;
-  });
-  std::erase_if(problem.blocks, [](const model::BlockInfo& block) { return block.cells == 0; });
-  std::erase_if(masks, [](const Bytes& bits) { return bits.empty(); });
+  std::vector<Bytes> masks;
+  const std::size_t count = problem.partition().blocks().size();
+  for (std::size_t first = 0; first < count; first = 2 * first + 1) {
+    const std::size_t batch = std::min(first + 1, count - first);
+    for (auto& [info, bits] : masked_blocks(problem, *mask, first, batch, threads)) {
+      problem.blocks.push_back(info);
+      masks.push_back(std::move(bits));
+    }
+    grown();
+  }
   if (masks.empty()) {
     bad_input("{} leaves nothing to simulate in {}: no 2 x 2 x 2 cells are all tissue",
               mask->name(), describe_extent(problem.grid));

@@ -1,6 +1,7 @@
 // A job's blocks, and which of their cells are simulated.
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <vector>
 
@@ -14,8 +15,9 @@ void check_partition(const Partition& partition);
 
 Cells block_cells(const model::Problem& problem, BlockId block, const Bytes& mask);
 
-/// Fills Problem::blocks, and gives each one's piece of the mask, empty if there is no mask.
+/// Fills Problem::blocks, and gives each one's piece of the mask, empty if there is no mask. It
+/// calls `grown` a few times as the list grows, and once it is whole.
 std::vector<Bytes> find_blocks(model::Problem& problem, const std::optional<Field>& mask,
-                               int threads);
+                               int threads, const std::function<void()>& grown);
 
 }  // namespace adhex::formats
