@@ -47,21 +47,17 @@ class Cluster:
 
     def submit(self, job: JobLike, *, queue: str = "", key: str = "") -> Future:
         """Returns once the job and its inputs are on the cluster. One `key` makes one job."""
-        submission = prepare(as_job(job))
-        for note in json.loads(submission.describe())["notes"]:
-            if note not in self._notes:
-                self._notes.add(note)
-                _log.warning("%s", note)
-        accepted = json.loads(self._connection.submit(submission, queue, key))
-        return self.future(accepted["sequence"])
+        return self._submit(prepare(as_job(job), self._connection), queue, key)
 
     def run(self, job: JobLike, *, queue: str | None = None) -> Result:
         """The job's result. The cluster keeps nothing of it, and Ctrl-C cancels it.
 
         By default it gets a new queue, so that it waits for no other job's release.
         """
-        future = self.submit(job, queue=_core.private_queue() if queue is None else queue)
+        submission = prepare(as_job(job), self._connection)
+        future = self._submit(submission, _core.private_queue() if queue is None else queue, "")
         try:
+            self._connection.wait(future.id, None, submission)
             return future.result()
         finally:
             self._discard(future)
@@ -77,6 +73,14 @@ class Cluster:
     def status(self) -> dict[str, Any]:
         """Nodes, queues and jobs, as `adhex status --json` gives them."""
         return dict(json.loads(self._connection.status(None)))
+
+    def _submit(self, submission: _core.Submission, queue: str, key: str) -> Future:
+        for note in json.loads(submission.describe())["notes"]:
+            if note not in self._notes:
+                self._notes.add(note)
+                _log.warning("%s", note)
+        accepted = json.loads(self._connection.submit(submission, queue, key))
+        return self.future(accepted["sequence"])
 
     def _discard(self, future: Future) -> None:
         try:

@@ -29,7 +29,7 @@ class Future:
 
     def wait(self, timeout: float | None = None) -> None:
         """Waits for the release. After a TimeoutError or Ctrl-C, the job goes on."""
-        self._connection.wait(self.id, timeout)
+        self._connection.wait(self.id, timeout, None)
 
     def result(self, timeout: float | None = None) -> Result:
         """Waits, then downloads the result. Raises RefusedError if the job gives none."""

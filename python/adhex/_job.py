@@ -58,11 +58,11 @@ def as_job(job: JobLike) -> Job:
     return Job(job) if isinstance(job, Mapping) else Job.load(job)
 
 
-def prepare(job: Job) -> _core.Submission:
-    """Has the engine check the job and cut up its arrays."""
+def prepare(job: Job, connection: _core.Connection | None = None) -> _core.Submission:
+    """Has the engine check the job, also against a cluster's size, and cut up its arrays."""
     arrays: dict[str, NDArray[Any]] = {}
     keys = _set_arrays_aside(job.keys, "", arrays)
-    return _core.Submission(json.dumps(keys), job.folder, arrays)
+    return _core.Submission(json.dumps(keys), job.folder, arrays, connection)
 
 
 def _merge(table: Mapping[str, Any], changes: Mapping[str, Any]) -> dict[str, Any]:

@@ -35,14 +35,16 @@ formats::ArrayPtr borrow_array(const py::buffer& array) {
                               .strides = info->strides});
 }
 
+/// For the cluster of `connection`, or if that is null, for any.
 Submission prepare(const std::string& json, const std::filesystem::path& folder,
-                   const std::map<std::string, py::buffer>& arrays) {
+                   const std::map<std::string, py::buffer>& arrays, Connection* connection) {
   formats::Arrays found{.folder = folder};
   for (const auto& [name, array] : arrays) found.memory[name] = borrow_array(array);
+  const auto parse = [&] { return formats::parse_job(json, formats::Syntax::json, found); };
+  if (connection != nullptr) return connection->call([&](Client& c) { return c.prepare(parse()); });
   std::atomic<bool> interrupt = false;
   return interruptibly(interrupt, {}, [&] {
-    return Submission(formats::parse_job(json, formats::Syntax::json, found),
-                      {.interrupted = [&] { return interrupt.load(); }});
+    return Submission(parse(), {.interrupted = [&] { return interrupt.load(); }});
   });
 }
 
@@ -96,8 +98,9 @@ std::vector<std::string> results(Connection& connection, const std::optional<std
   return lines;
 }
 
-void wait(Connection& connection, JobId id, std::optional<double> timeout) {
-  connection.call([&](Client& client) { client.wait(id); }, timeout);
+void wait(Connection& connection, JobId id, std::optional<double> timeout,
+          const Submission* source) {
+  connection.call([&](Client& client) { client.wait(id, {}, source); }, timeout);
 }
 
 template <jobs::ChangeJob::Action action>

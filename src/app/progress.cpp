@@ -107,9 +107,10 @@ std::string iteration_row(const fit::Iteration& iteration) {
                      iteration.gradient_norm, iteration.step);
 }
 
-JobStatus watch(client::Client& client, JobId id) {
+JobStatus watch(client::Client& client, JobId id, const client::Submission* source) {
   Display display;
-  return client.wait(id, [&](const JobStatus& status) { display.show(status); });
+  return client.wait(
+      id, [&](const JobStatus& status) { display.show(status); }, source);
 }
 
 }  // namespace adhex::app

@@ -34,7 +34,7 @@ struct ResultsOptions : ClientOptions {
 void submit(const SubmitOptions& options) {
   formats::JobFile file = formats::read_job_file(options.job);
   client::Client client = connect(options);
-  const client::Submission submission(std::move(file), terminal_patience());
+  const client::Submission submission = client.prepare(std::move(file));
   print_notes(submission.prepared());
   print_accepted(client.submit(submission, options.queue, options.key), options);
 }

@@ -62,11 +62,15 @@ Table size_rows(const formats::Prepared& prepared) {
 }
 
 void check(const JobOptions& options) {
-  const client::Submission submission(formats::read_job_file(options.job), terminal_patience(), 0);
+  formats::JobFile file = formats::read_job_file(options.job);
   const std::vector<Capacity> nodes = options.capacities();
   // With no machines named, the job may be meant for larger ones than this.
   const bool named = options.nodes > 0 || !options.cluster.empty();
-  client::check_fits(submission.job(), named ? nodes : std::vector<Capacity>());
+  const auto vet = [limit = named ? nodes : std::vector<Capacity>()](const Job& job) {
+    client::check_fits(job, limit);
+  };
+  const client::Submission submission(std::move(file), terminal_patience(), 0, vet);
+  vet(submission.job());
   const double seconds = client::estimated_wall_seconds(submission.job(), nodes);
   if (options.json) {
     Json json = client::to_json(submission.prepared());

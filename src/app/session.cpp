@@ -43,9 +43,8 @@ std::vector<Capacity> SessionOptions::capacities() const {
 }
 
 client::Submission SessionOptions::prepare(formats::JobFile file) const {
-  const auto vet = [this](const Job& job) {
-    if (is_local()) client::check_fits(job, capacities());
-  };
+  if (!is_local()) return connect(*this).prepare(std::move(file));
+  const auto vet = [nodes = capacities()](const Job& job) { client::check_fits(job, nodes); };
   return {std::move(file), terminal_patience(), client::Submission::default_kept_bytes, vet};
 }
 
@@ -58,7 +57,8 @@ void add_node_options(CLI::App& command, SessionOptions& options) {
 }
 
 Session::Session(const SessionOptions& options, const client::Submission& submission)
-    : local_(start_if_local(options, submission.job())),
+    : submission_(submission),
+      local_(start_if_local(options, submission.job())),
       config_(local_ ? local_->config() : os::read_config(options.cluster_file())),
       client_(connect_to(local_.get(), options)) {
   if (local_) client_.await_nodes(options.local_nodes().count);
@@ -76,7 +76,7 @@ Session::~Session() {
 }
 
 formats::Result Session::wait() {
-  watch(client_, id_);
+  watch(client_, id_, &submission_);
   formats::Result found;
   client_.with_result(id_, false, [&](formats::Result& result) { found = std::move(result); });
   return found;

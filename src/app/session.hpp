@@ -19,7 +19,7 @@ struct SessionOptions : ClientOptions {
   client::LocalNodes local_nodes() const;
   /// What each node has that would run a job.
   std::vector<Capacity> capacities() const;
-  /// Reads the job's inputs, unless its grid alone shows that it can't fit on this machine.
+  /// Reads the job's inputs, unless its grid alone shows that it can't fit.
   client::Submission prepare(formats::JobFile file) const;
 };
 
@@ -29,6 +29,7 @@ void add_node_options(CLI::App& command, SessionOptions& options);
 class Session {
  public:
   /// Submits the job. On a lasting cluster it gets a queue of its own, so it waits for no other.
+  /// `submission` must outlive the session.
   Session(const SessionOptions& options, const client::Submission& submission);
   Session(const Session&) = delete;
   Session& operator=(const Session&) = delete;
@@ -39,6 +40,7 @@ class Session {
   formats::Result write_result(const std::filesystem::path& folder, formats::ArrayFormat format);
 
  private:
+  const client::Submission& submission_;
   std::unique_ptr<client::LocalCluster> local_;
   os::ClusterConfig config_;
   client::Client client_;

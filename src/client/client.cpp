@@ -15,6 +15,9 @@ using namespace std::chrono_literals;
 /// The leader answers a waiting call at once when there is news, so this delays nothing.
 constexpr Duration glance = 250ms;
 
+/// A job that needs less memory is read within about a second, and is left to the leader to judge.
+constexpr std::uint64_t large_job = std::uint64_t{4} << 30;
+
 PieceId output_piece(const Outcome& outcome, const std::string& name, std::uint32_t block) {
   const auto output = std::ranges::find(outcome.outputs, name, &Output::name);
   const ItemId* item =
@@ -38,11 +41,32 @@ std::string random_key() {
 std::string private_queue() { return "/" + random_key().substr(0, 12); }
 
 Client::Client(const os::ClusterConfig& cluster, Patience patience)
-    : link_(cluster, std::move(patience)) {}
+    : link_(cluster, std::move(patience)), first_nodes_(cluster.nodes.size()) {}
 
 Client::Client(LocalCluster& cluster, Patience patience)
     : Client(cluster.config(), hoping_for(cluster, std::move(patience))) {
   local_ = &cluster;
+  --first_nodes_;
+}
+
+Submission Client::prepare(formats::JobFile file) {
+  std::optional<std::vector<Capacity>> nodes;
+  const auto vet = [&](const Job& job) {
+    if (!nodes && estimate(job).least_memory > large_job) nodes = capacities();
+    check_fits(job, nodes.value_or(std::vector<Capacity>()));
+  };
+  return {std::move(file), link_.patience(), Submission::default_kept_bytes, vet};
+}
+
+/// Of the nodes that are down too, since a job would wait for them. None, until all have joined.
+std::vector<Capacity> Client::capacities() {
+  const std::vector<NodeStatus> nodes = status().nodes;
+  std::vector<Capacity> all;
+  if (nodes.size() < first_nodes_) return all;
+  for (const NodeStatus& node : nodes) {
+    if (node.member.state != Member::State::left) all.push_back(node.capacity);
+  }
+  return all;
 }
 
 Accepted Client::submit(const Submission& submission, const std::string& queue,
@@ -59,21 +83,23 @@ Accepted Client::submit(const Submission& submission, const std::string& queue,
   return accepted;
 }
 
-JobStatus Client::wait(JobId id, const Watcher& watcher) {
+JobStatus Client::wait(JobId id, const Watcher& watcher, const Submission* source) {
   for (;;) {
     JobStatus status = link_.call(jobs::Status{id, glance});
     if (watcher) watcher(status);
     if (status.released) return status;
-    forget_ended_nodes();
+    forget_ended_nodes(source);
   }
 }
 
 /// A temporary cluster's node never comes back, so nothing should wait for the pieces that it had.
-void Client::forget_ended_nodes() {
+/// No input counts as lost until its holders are forgotten, so it is sent again before that.
+void Client::forget_ended_nodes(const Submission* source) {
   const std::vector<NodeName> ended = local_ ? local_->ended() : std::vector<NodeName>();
   if (ended.empty()) return;
   for (const Member& member : link_.call(jobs::GetView{}).members) {
     if (member.state == Member::State::down && std::ranges::count(ended, member.name) > 0) {
+      if (source != nullptr) upload_again(link_, *source);
       change(member.name, jobs::ChangeNode::Action::forget);
     }
   }

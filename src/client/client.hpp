@@ -1,7 +1,7 @@
 // What a user can do with a cluster. The command and the Python package both go through here.
 //
 //   Client client(os::read_config("cluster.toml"), patience);
-//   const JobId id = client.submit(Submission(formats::read_job_file("job.toml"), patience)).id;
+//   const JobId id = client.submit(client.prepare(formats::read_job_file("job.toml"))).id;
 //   client.wait(id);
 //   client.write_result(id, "result");
 #pragma once
@@ -40,6 +40,9 @@ class Client {
   /// Its waits end once the cluster's processes can't finish a job. `cluster` must outlive it.
   Client(LocalCluster& cluster, Patience patience);
 
+  /// Reads and checks the job's inputs, unless its grid shows that this cluster is far too small.
+  Submission prepare(formats::JobFile file);
+
   /// Returns once the job and its inputs are on two machines. One `key` never makes two jobs, so a
   /// submission whose answer was lost can be made again. Without one, each call is a new job.
   Accepted submit(const Submission& submission, const std::string& queue = {},
@@ -47,7 +50,8 @@ class Client {
 
   using Watcher = std::function<void(const JobStatus&)>;
   /// Returns as soon as the job is released. `watcher` hears of it a few times a second.
-  JobStatus wait(JobId id, const Watcher& watcher = {});
+  /// Inputs that a temporary cluster loses with its nodes are sent again from `source`.
+  JobStatus wait(JobId id, const Watcher& watcher = {}, const Submission* source = nullptr);
 
   /// Lends `use` a released job's result, whose pieces are fetched as they are asked for. A preview
   /// that a later iteration overtakes is lent again. Throws a refused Failure if there is none.
@@ -79,9 +83,11 @@ class Client {
  private:
   formats::Result attach_pieces(jobs::Result record);
 
-  void forget_ended_nodes();
+  std::vector<Capacity> capacities();
+  void forget_ended_nodes(const Submission* source);
 
   Link link_;
+  std::size_t first_nodes_;  ///< Those that the cluster was made with, and that compute.
   LocalCluster* local_ = nullptr;
 };
 

@@ -92,13 +92,17 @@ void Link::put_input(const Hash& content, const Bytes& bytes) {
   });
 }
 
-void Link::keep_inputs(const std::vector<Hash>& contents) {
+std::vector<Hash> Link::find_missing(const std::vector<Hash>& contents) {
+  std::vector<Hash> missing;
   for (auto first = contents.begin(); first != contents.end();) {
     const auto last = std::ranges::next(first, most_inputs_to_find, contents.end());
-    call_pieces({.content = *first}, FindInputs{{first, last}},
-                [](const Bytes& /*reply*/) { return Trouble(); });
+    call_pieces({.content = *first}, FindInputs{{first, last}}, [&](const Bytes& reply) {
+      std::ranges::copy(decode<FindInputs::Reply>(reply).missing, std::back_inserter(missing));
+      return Trouble();
+    });
     first = last;
   }
+  return missing;
 }
 
 Bytes Link::get_piece(const PieceId& id, const std::string& what) {

@@ -41,8 +41,8 @@ class Link {
 
   /// Returns once the input is on two machines.
   void put_input(const Hash& content, const Bytes& bytes);
-  /// Tells the nodes that these inputs are still wanted.
-  void keep_inputs(const std::vector<Hash>& contents);
+  /// The inputs that are not on two machines. The others are kept for another `input_grace`.
+  std::vector<Hash> find_missing(const std::vector<Hash>& contents);
   /// `what` names the piece in messages.
   Bytes get_piece(const PieceId& id, const std::string& what);
 

@@ -52,20 +52,24 @@ class Transfers {
   asio::thread_pool pool_;  // Last, so that its threads end before the rest does.
 };
 
+std::vector<Hash> inputs_of(const Job& job) {
+  std::vector<Hash> contents;
+  for (const auto& [name, pieces] : job.inputs) {
+    contents.insert(contents.end(), pieces.begin(), pieces.end());
+  }
+  return contents;
+}
+
 /// No job names the inputs yet, so a long upload must keep its early pieces from being collected.
 class Lease {
  public:
-  Lease(Link& link, const Job& job) : link_(link) {
-    for (const auto& [name, pieces] : job.inputs) {
-      contents_.insert(contents_.end(), pieces.begin(), pieces.end());
-    }
-  }
+  Lease(Link& link, const Job& job) : link_(link), contents_(inputs_of(job)) {}
 
   void renew_if_due() {
     const std::unique_lock lock(mutex_, std::try_to_lock);
     if (!lock || Clock::now() - renewed_ < input_grace / 4) return;
     renewed_ = Clock::now();
-    link_.keep_inputs(contents_);
+    link_.find_missing(contents_);
   }
 
  private:
@@ -91,6 +95,11 @@ std::uint64_t upload(Link& link, const Submission& submission, const std::vector
   });
   transfers.finish();
   return sent;
+}
+
+void upload_again(Link& link, const Submission& submission) {
+  link.refresh_view();
+  upload(link, submission, link.find_missing(inputs_of(submission.job())));
 }
 
 }  // namespace adhex::client

@@ -12,4 +12,7 @@ namespace adhex::client {
 /// Returns the bytes sent, once all of `missing` are on two machines.
 std::uint64_t upload(Link& link, const Submission& submission, const std::vector<Hash>& missing);
 
+/// Sends those of a submitted job's inputs that are no longer on two machines.
+void upload_again(Link& link, const Submission& submission);
+
 }  // namespace adhex::client

@@ -10,7 +10,7 @@ from typing import Any
 
 import numpy as np
 import pytest
-from harness import PATIENCE, PROGRAM
+from harness import PATIENCE, PROGRAM, LastingCluster
 from tiny import tiny_job
 
 MEBIBYTE = 1 << 20
@@ -65,9 +65,22 @@ def test_a_job_past_a_limit(case: str, tmp_path: Path) -> None:
     assert not (tmp_path / "out").exists()
 
 
-def test_a_job_within_the_limits_that_cannot_fit(tmp_path: Path) -> None:
+@pytest.mark.parametrize("command", ["run", "check", "verify", "submit"])
+def test_a_job_within_the_limits_that_cannot_fit(
+    command: str, shared_cluster: LastingCluster, tmp_path: Path
+) -> None:
     job = write_tiny(tmp_path, **grid([4096, 4096, 4096]))
-    assert "memory" in refusal("run", job, "--out", tmp_path / "out", "--threads", 1)
+    where = ["--cluster", shared_cluster.file]
+    options = ["--out", tmp_path / "out", "--threads", 1] if command == "run" else where
+    assert "can't fit" in refusal(command, job, *options)
+
+
+def test_a_huge_mask_is_read_only_until_the_job_cannot_fit(tmp_path: Path) -> None:
+    mask = np.lib.format.open_memmap(tmp_path / "mask.npy", "w+", bool, (4096, 4096, 1024))
+    mask[:64, :128, :128] = True
+    huge = grid(list(mask.shape), mask="mask.npy", blocks=[32, 32, 8])
+    job = write_tiny(tmp_path, **huge, resources={"memory_per_node": "64MiB"})
+    assert "can't fit" in refusal("check", job)
 
 
 def test_a_benchmark_past_a_limit() -> None:

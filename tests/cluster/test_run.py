@@ -1,5 +1,6 @@
 """`adhex run`, through the real program."""
 
+import itertools
 import os
 import signal
 import subprocess
@@ -162,6 +163,27 @@ def test_a_terminal_gets_one_line_of_progress_that_fits_it(tmp_path: Path) -> No
 def test_a_run_outlives_a_lost_node(tmp_path: Path) -> None:
     process, nodes = start_endless_run(tmp_path, nodes=3)
     os.kill(nodes[0], signal.SIGKILL)
+    assert process.stderr is not None
+    assert any(line.startswith("recovery at forward step") for line in process.stderr)
+    process.terminate()
+    finish(process, 1)
+
+
+def test_a_run_sends_again_the_inputs_that_died_with_its_nodes(
+    tmp_path: Path, scratch: Path
+) -> None:
+    process, nodes = start_endless_run(tmp_path, nodes=6)
+
+    def inputs_on(pids: list[int]) -> set[str]:
+        names = [f"n{nodes.index(pid)}" for pid in pids]
+        return {file.name for name in names for file in scratch.glob(f"*/*/{name}/*/*/input-*")}
+
+    for pid in nodes:
+        os.kill(pid, signal.SIGSTOP)
+    left = min(map(list, itertools.combinations(nodes, 2)), key=lambda two: len(inputs_on(two)))
+    assert inputs_on(left) < inputs_on(nodes)
+    for pid in nodes:
+        os.kill(pid, signal.SIGCONT if pid in left else signal.SIGKILL)
     assert process.stderr is not None
     assert any(line.startswith("recovery at forward step") for line in process.stderr)
     process.terminate()

@@ -47,6 +47,14 @@ def test_bad_input_names_its_key(local: adhex.Cluster, bad: Any) -> None:
         local.submit(adhex.Job(tiny_job()).replace(tissue={"sigma_l": bad}))
 
 
+def test_a_grid_that_cannot_fit_is_not_read(local: adhex.Cluster) -> None:
+    plain = {"sigma_l": 0.2, "sigma_t": 0.1}
+    huge = tiny_job(grid={"shape": [4096] * 3, "spacing": 0.25}, tissue=plain)
+    huge["beat"][0]["observed"] = 1
+    with pytest.raises(adhex.BadInputError, match="can't fit"):
+        local.submit(huge)
+
+
 def test_a_future_waits_for_its_turn(local: adhex.Cluster, tmp_path: Path) -> None:
     endless = local.submit(write_endless_job(tmp_path), queue="/turn")
     held = local.submit(tiny_job(), queue="/turn")
