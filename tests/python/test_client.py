@@ -50,7 +50,8 @@ def test_bad_input_names_its_key(local: adhex.Cluster, bad: Any) -> None:
 def test_a_grid_that_cannot_fit_is_not_read(local: adhex.Cluster) -> None:
     plain = {"sigma_l": 0.2, "sigma_t": 0.1}
     huge = tiny_job(grid={"shape": [4096] * 3, "spacing": 0.25}, tissue=plain)
-    huge["beat"][0]["observed"] = 1
+    for beat in huge["beat"]:
+        beat["observed"] = 1
     with pytest.raises(adhex.BadInputError, match="can't fit"):
         local.submit(huge)
 
