@@ -28,6 +28,7 @@
 #include <utility>
 
 #include "model/numbers/dual.hpp"
+#include "model/numbers/unroll.hpp"
 
 namespace adhex::model {
 
@@ -63,32 +64,6 @@ template <class Model>
 concept HasRewindableGates = requires(std::array<double, Model::parameters.size()> values) {
   Model::fastest_gate(values);
 };
-
-/// A number that is known at compile time, as an argument.
-template <int n>
-using Constant = std::integral_constant<int, n>;
-
-template <int... n>
-ADHEX_INLINE auto tuple_of(const auto& make, std::integer_sequence<int, n...> /*numbers*/) {
-  return std::tuple<decltype(make(Constant<n>{}))...>{make(Constant<n>{})...};
-}
-
-/// The tuple of make(0) ... make(count - 1).
-template <int count>
-ADHEX_INLINE auto tuple_of(const auto& make) {
-  return tuple_of(make, std::make_integer_sequence<int, count>{});
-}
-
-template <int... n>
-ADHEX_INLINE void unroll(const auto& visit, std::integer_sequence<int, n...> /*numbers*/) {
-  (visit(Constant<n>{}), ...);
-}
-
-/// Calls visit(0) ... visit(count - 1).
-template <int count>
-ADHEX_INLINE void unroll(const auto& visit) {
-  unroll(visit, std::make_integer_sequence<int, count>{});
-}
 
 /// The sum over the outputs i of weights[i] times their derivative by input `number`: one entry of
 /// the transposed Jacobian's product. Outputs that do not depend on the input cost nothing.

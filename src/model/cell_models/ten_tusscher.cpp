@@ -2,8 +2,8 @@
 // 2006: the epicardial cell, from the initial state of the Niederer benchmark. Units are mV, ms, mM
 // and pA/pF. Gates take Rush-Larsen steps, and the rest Euler steps. A stimulus moves no ions.
 #include "model/compile_cell_model.hpp"
-#include "model/numbers/fraction.hpp"
 #include "model/numbers/inline_math.hpp"
+#include "model/numbers/tabulated.hpp"
 
 namespace adhex::model {
 namespace ten_tusscher {
@@ -40,173 +40,174 @@ auto power(const auto& x) {
   }
 }
 
-/// 1 + exp((v - half) / width): one over a sigmoid, which falls with v if `width` is positive.
-auto boltzmann(const auto& v, double half, double width) {
-  return 1 + inline_exp(fma(v, 1 / width, -half / width));
-}
+/// It falls with v if `width` is positive.
+auto sigmoid(const auto& v, double half, double width) { return 1 / (1 + exp((v - half) / width)); }
 
-/// Most sigmoids of the voltage have a width that divides this, in mV.
-constexpr int common_width = 840;
-
-/// exp(v / common_width) and its inverse.
-template <class N>
-struct Growth {
-  N rising, falling;
-};
-
-template <class N>
-Growth<N> growth_at(const N& v) {
-  const auto rising = inline_exp(v * (1.0 / common_width));
-  return {rising, 1 / rising};
-}
-
-/// The same as above, by a power in place of an exponential.
-template <int width>
-auto boltzmann(const auto& growth, double half) {
-  static_assert(common_width % width == 0);
-  constexpr int n = common_width / (width > 0 ? width : -width);
-  return fma(inline_exp(-half / width), power<n>(width > 0 ? growth.rising : growth.falling), 1);
-}
-
-auto bell(const auto& v, double center, double spread) {
-  return inline_exp(square(v - center) * (-1 / spread));
-}
+auto bell(const auto& v, double center, double spread) { return exp(-square(v - center) / spread); }
 
 /// z / (exp(z) - 1), by its series where that is nearly 0 / 0.
-auto bernoulli(const auto& z, const auto& exp_z) {
+auto bernoulli(const auto& z) {
   const auto z2 = z * z;
   const auto even = fma(fma(fma(z2, -1.0 / 1209600, 1.0 / 30240), z2, -1.0 / 720), z2, 1.0 / 12);
-  return where(z2 < 0.01, fma(even, z2, fma(z, -0.5, 1)), z / (exp_z - 1));
+  return where(z2 < 0.01, fma(even, z2, fma(z, -0.5, 1)), z / (exp(z) - 1));
 }
 
-/// The Rush-Larsen step, with one division for the two fractions.
-auto relax(const auto& gate, const auto& limit, const auto& tau, double dt) {
-  const auto inverse = 1 / (limit.bottom * tau.top);
-  const auto target = limit.top * tau.top * inverse;
-  return fma(gate - target, inline_exp(-dt * tau.bottom * (limit.bottom * inverse)), target);
+/// The limit and the rate of m, of h and of j.
+auto sodium_gates(const auto& v) {
+  const auto tau_m = sigmoid(v, -60, -5) * (0.1 * sigmoid(v, -35, 5) + 0.1 * sigmoid(v, 50, 200));
+  const auto rate_h_low =
+      0.057 * exp(-(v + 80) / 6.8) + 2.7 * exp(0.079 * v) + 310000 * exp(0.3485 * v);
+  const auto rate_h_high = 0.77 / 0.13 * sigmoid(v, -10.66, -11.1);
+  const auto rate_j_low = (-25428 * exp(0.2444 * v) - 6.948e-6 * exp(-0.04391 * v)) * (v + 37.78) *
+                              sigmoid(v, -79.23, 1 / 0.311) +
+                          0.02424 * exp(-0.01052 * v) * sigmoid(v, -40.14, -1 / 0.1378);
+  const auto rate_j_high = 0.6 * exp(0.057 * v) * sigmoid(v, -32, -10);
+  const auto available = square(sigmoid(v, -71.55, 7.43));
+  return std::tuple_cat(std::tuple{square(sigmoid(v, -56.86, -9.03)), 1 / tau_m},
+                        std::tuple{available, where(v < -40.0, rate_h_low, rate_h_high)},
+                        std::tuple{available, where(v < -40.0, rate_j_low, rate_j_high)});
 }
 
-auto sodium_gates(const auto& state, const auto& e, double dt) {
-  const auto& v = get<voltage>(state);
-  const auto tau_m = (over(0.1, boltzmann<5>(e, -35)) + over(0.1, boltzmann(v, 50, 200))) *
-                     over(1.0, boltzmann<-5>(e, -60));
-  const auto rate_h_low = 0.057 * inline_exp((v + 80) * (-1 / 6.8)) + 2.7 * inline_exp(0.079 * v) +
-                          310000 * inline_exp(0.3485 * v);
-  const auto rate_j_low =
-      over((-25428 * inline_exp(0.2444 * v) - 6.948e-6 * inline_exp(-0.04391 * v)) * (v + 37.78),
-           boltzmann(v, -79.23, 1 / 0.311)) +
-      over(0.02424 * inline_exp(-0.01052 * v), boltzmann(v, -40.14, -1 / 0.1378));
-  const auto rate_j_high = over(0.6 * inline_exp(0.057 * v), boltzmann<-10>(e, -32));
-  const auto rate_j = where(v < -40.0, rate_j_low, rate_j_high);
-  const auto tau_h =
-      where(v < -40.0, over(1.0, rate_h_low), over(boltzmann(v, -10.66, -11.1), 0.77 / 0.13));
-  const auto available = over(1.0, square(boltzmann(v, -71.55, 7.43)));
-  return std::tuple{
-      relax(get<gate_m>(state), over(1.0, square(boltzmann(v, -56.86, -9.03))), tau_m, dt),
-      relax(get<gate_h>(state), available, tau_h, dt),
-      relax(get<gate_j>(state), available, over(rate_j.bottom, rate_j.top), dt)};
+/// Those of xr1, xr2, xs, r and s.
+auto potassium_gates(const auto& v) {
+  const auto tau_xr1 = 450 * sigmoid(v, -45, -10) * 6 * sigmoid(v, -30, 11.5);
+  const auto tau_xr2 = 3 * sigmoid(v, -60, -20) * 1.12 * sigmoid(v, 60, 20);
+  const auto tau_xs = 1400 * sqrt(sigmoid(v, 5, -6)) * sigmoid(v, 35, 15) + 80;
+  const auto tau_r = 9.5 * bell(v, -40, 1800) + 0.8;
+  const auto tau_s = 85 * bell(v, -45, 320) + 5 * sigmoid(v, 20, 5) + 3;
+  return std::tuple_cat(
+      std::tuple{sigmoid(v, -26, -7), 1 / tau_xr1}, std::tuple{sigmoid(v, -88, 24), 1 / tau_xr2},
+      std::tuple{sigmoid(v, -5, -14), 1 / tau_xs}, std::tuple{sigmoid(v, 20, -6), 1 / tau_r},
+      std::tuple{sigmoid(v, -20, 5), 1 / tau_s});
 }
 
-auto potassium_gates(const auto& state, const auto& e, double dt) {
-  const auto& v = get<voltage>(state);
-  const auto tau_xr1 = over(450.0 * 6, boltzmann<-10>(e, -45) * boltzmann(v, -30, 11.5));
-  const auto tau_xr2 = over(3 * 1.12, boltzmann<-20>(e, -60) * boltzmann<20>(e, 60));
-  const auto tau_xs = over(1400.0, sqrt(boltzmann<-6>(e, 5)) * boltzmann<15>(e, 35)) + 80;
-  const auto tau_r = over(9.5 * bell(v, -40, 1800) + 0.8, 1.0);
-  const auto tau_s = over(5.0, boltzmann<5>(e, 20)) + (85 * bell(v, -45, 320) + 3);
-  return std::tuple{relax(get<gate_xr1>(state), over(1.0, boltzmann<-7>(e, -26)), tau_xr1, dt),
-                    relax(get<gate_xr2>(state), over(1.0, boltzmann<24>(e, -88)), tau_xr2, dt),
-                    relax(get<gate_xs>(state), over(1.0, boltzmann<-14>(e, -5)), tau_xs, dt),
-                    relax(get<gate_r>(state), over(1.0, boltzmann<-6>(e, 20)), tau_r, dt),
-                    relax(get<gate_s>(state), over(1.0, boltzmann<5>(e, -20)), tau_s, dt)};
+/// Those of d, f and f2.
+auto calcium_gates(const auto& v) {
+  const auto tau_d =
+      (1.4 * sigmoid(v, -35, -13) + 0.25) * 1.4 * sigmoid(v, -5, 5) + sigmoid(v, 50, -20);
+  const auto late = sigmoid(v, -30, 10);
+  const auto tau_f = 1102.5 * bell(v, -27, 225) + 200 * sigmoid(v, 13, -10) + 180 * late + 20;
+  const auto tau_f2 = 562 * bell(v, -27, 240) + 31 * sigmoid(v, 25, -10) + 80 * late;
+  return std::tuple_cat(std::tuple{sigmoid(v, -8, -7.5), 1 / tau_d},
+                        std::tuple{sigmoid(v, -20, 7), 1 / tau_f},
+                        std::tuple{0.67 * sigmoid(v, -35, 7) + 0.33, 1 / tau_f2});
 }
 
-auto calcium_gates(const auto& state, const auto& e, double dt) {
-  const auto& v = get<voltage>(state);
-  const auto tau_d = (over(1.4, boltzmann(v, -35, -13)) + 0.25) * over(1.4, boltzmann<5>(e, -5)) +
-                     over(1.0, boltzmann<-20>(e, 50));
-  const auto late = boltzmann<10>(e, -30);
-  const auto tau_f =
-      over(200.0, boltzmann<-10>(e, 13)) + over(180.0, late) + (1102.5 * bell(v, -27, 225) + 20);
-  const auto tau_f2 =
-      over(31.0, boltzmann<-10>(e, 25)) + over(80.0, late) + 562 * bell(v, -27, 240);
+constexpr int voltage_gates = gate_f2 - gate_m + 1;
+
+/// The places in VoltageTerms after the gates' limits and rates.
+enum Term : std::uint8_t {
+  plateau = 2 * voltage_gates,  // I_pK's open fraction.
+  pumping,                      // I_NaK's factor.
+  exchange_in,                  // I_NaCa's factors, for calcium's way in and out.
+  exchange_out,
+  l_type_entry  // I_CaL's factor for calcium's way in.
+};
+
+auto l_type_drive(const auto& v) { return (v - 15) * (2 / thermal); }
+
+/// All that depends on the voltage alone.
+struct VoltageTerms {
+  static constexpr Pieces pieces{.lo = -128, .hi = 128, .width = 0.5};
+
+  static auto at(const auto& v) {
+    const auto u = v / thermal;
+    const auto inward = exp(0.35 * u);
+    const auto outward = exp((0.35 - 1) * u);
+    const auto saturation = 1 + 0.1 * outward;
+    return std::tuple_cat(
+        sodium_gates(v), potassium_gates(v), calcium_gates(v),
+        std::tuple{sigmoid(v, 25, -5.98), 1 / (1 + 0.1245 * exp(-0.1 * u) + 0.0353 * exp(-u)),
+                   inward / saturation, outward / saturation, bernoulli(l_type_drive(v))});
+  }
+};
+
+/// The Rush-Larsen step.
+auto relax(const auto& gate, const auto& limit, const auto& rate, double dt) {
+  return fma(gate - limit, inline_exp_near_zero(-dt * rate), limit);
+}
+
+/// The next values of the gates that follow the voltage.
+auto gates(const auto& state, const auto& terms, double dt) {
+  return tuple_of<voltage_gates>([&](auto i) {
+    return relax(get<gate_m + i>(state), get<2 * i>(terms), get<2 * i + 1>(terms), dt);
+  });
+}
+
+/// The one gate that follows calcium, with a time constant of 80 / bound + 2.
+auto calcium_inactivation(const auto& state, double dt) {
   const auto bound = 1 + square(get<calcium_ss>(state) * (1 / 0.05));
-  return std::tuple{
-      relax(get<gate_d>(state), over(1.0, boltzmann(v, -8, -7.5)), tau_d, dt),
-      relax(get<gate_f>(state), over(1.0, boltzmann<7>(e, -20)), tau_f, dt),
-      relax(get<gate_f2>(state), over(0.67, boltzmann<7>(e, -35)) + 0.33, tau_f2, dt),
-      relax(get<gate_f_cass>(state), over(0.6, bound) + 0.4, over(80.0, bound) + 2, dt)};
+  return relax(get<gate_f_cass>(state), 0.6 / bound + 0.4, bound / (80 + 2 * bound), dt);
 }
 
-/// The reversal potential of an ion with one charge. The first logarithm can leave the loop.
+/// The reversal potential of an ion with one charge. The division can leave the loop.
 auto nernst(const auto& outside, const auto& inside) {
-  return thermal * (inline_log(outside) - inline_log(inside));
+  return -thermal * inline_log(inside * (1 / outside));
+}
+
+/// V - E_K, V - E_Ks, V - E_Na and V - E_Ca
+auto driving_forces(const auto& state, const auto& p) {
+  constexpr double permeability = 0.03;  // Of the slow potassium channel, to sodium.
+  const auto& v = get<voltage>(state);
+  return std::tuple{v - nernst(get<k_o>(p), get<potassium>(state)),
+                    v - nernst(get<k_o>(p) + permeability * get<na_o>(p),
+                               get<potassium>(state) + permeability * get<sodium>(state)),
+                    v - nernst(get<na_o>(p), get<sodium>(state)),
+                    v - 0.5 * nernst(get<ca_o>(p), get<calcium>(state))};
 }
 
 /// I_K1's open fraction.
 auto inward_rectifier(const auto& drive) {
   const auto e = inline_exp(0.02 * drive);
-  const auto alpha = over(0.1, fma(inline_exp(-0.06 * 200), power<3>(e), 1));
   const auto steep = power<25>(e);
-  const auto beta =
-      over((3 * inline_exp(0.0002 * (drive + 100)) + inline_exp(-0.1 * 10) * power<5>(e)) * steep,
-           steep + 1);
-  return alpha.top * beta.bottom / (alpha + beta).top;
+  // alpha / (alpha + beta), with both over their common denominator.
+  const auto alpha = 0.1 * (steep + 1);
+  const auto beta = (3 * inline_exp(0.0002 * (drive + 100)) + inline_exp(-0.1 * 10) * power<5>(e)) *
+                    steep * fma(inline_exp(-0.06 * 200), power<3>(e), 1);
+  return alpha / (alpha + beta);
 }
 
-/// I_Na + I_bNa
-auto sodium_current(const auto& state, const auto& p) {
+/// Of I_Na + I_bNa.
+auto sodium_conductance(const auto& state, const auto& p) {
   const auto open = cube(get<gate_m>(state)) * get<gate_h>(state) * get<gate_j>(state);
-  const auto reversal = nernst(get<na_o>(p), get<sodium>(state));
-  return (get<g_na>(p) * open + get<g_bna>(p)) * (get<voltage>(state) - reversal);
+  return get<g_na>(p) * open + get<g_bna>(p);
 }
 
-/// I_K1 + I_Kr + I_to + I_pK + I_Ks
-auto potassium_current(const auto& state, const auto& p) {
-  constexpr double permeability = 0.03;  // Of the slow channel, to sodium.
-  const auto& v = get<voltage>(state);
-  const auto drive = v - nernst(get<k_o>(p), get<potassium>(state));
-  const auto slow_drive = v - nernst(get<k_o>(p) + permeability * get<na_o>(p),
-                                     get<potassium>(state) + permeability * get<sodium>(state));
-  const auto rectifiers = get<g_k1>(p) * inward_rectifier(drive) +
-                          get<g_kr>(p) * get<gate_xr1>(state) * get<gate_xr2>(state);
-  const auto conductance = sqrt(get<k_o>(p) / 5.4) * rectifiers +
-                           get<g_to>(p) * get<gate_r>(state) * get<gate_s>(state) +
-                           get<g_pk>(p) / boltzmann(v, 25, -5.98);
-  return conductance * drive + get<g_ks>(p) * square(get<gate_xs>(state)) * slow_drive;
+/// Of I_K1 + I_Kr + I_to + I_pK.
+auto potassium_conductance(const auto& state, const auto& p, const auto& terms,
+                           const auto& k1_open) {
+  const auto rectifiers =
+      get<g_k1>(p) * k1_open + get<g_kr>(p) * get<gate_xr1>(state) * get<gate_xr2>(state);
+  return sqrt(get<k_o>(p) / 5.4) * rectifiers +
+         get<g_to>(p) * get<gate_r>(state) * get<gate_s>(state) +
+         get<g_pk>(p) * get<plateau>(terms);
 }
 
 /// I_CaL
-auto l_type_current(const auto& state, const auto& p) {
-  const auto z = (get<voltage>(state) - 15) * (2 / thermal);
-  const auto exp_z = inline_exp(z);
+auto l_type_current(const auto& state, const auto& p, const auto& terms) {
   const auto open =
       get<gate_d>(state) * get<gate_f>(state) * get<gate_f2>(state) * get<gate_f_cass>(state);
-  const auto gradient = 0.25 * get<calcium_ss>(state) * exp_z - get<ca_o>(p);
-  return 2 * faraday * get<g_cal>(p) * open * bernoulli(z, exp_z) * gradient;
+  // z exp(z) / (exp(z) - 1) = z / (exp(z) - 1) + z
+  const auto& inward = get<l_type_entry>(terms);
+  const auto outward = inward + l_type_drive(get<voltage>(state));
+  const auto net = 0.25 * get<calcium_ss>(state) * outward - get<ca_o>(p) * inward;
+  return 2 * faraday * get<g_cal>(p) * open * net;
 }
 
 /// I_bCa + I_pCa
-auto calcium_leak_and_pump(const auto& state, const auto& p) {
+auto calcium_leak_and_pump(const auto& state, const auto& p, const auto& drive) {
   const auto& ca = get<calcium>(state);
-  const auto reversal = 0.5 * nernst(get<ca_o>(p), ca);
-  return get<g_bca>(p) * (get<voltage>(state) - reversal) + get<g_pca>(p) * ca / (ca + 0.0005);
+  return get<g_bca>(p) * drive + get<g_pca>(p) * ca / (ca + 0.0005);
 }
 
 /// I_NaK and I_NaCa
-auto exchangers(const auto& state, const auto& p) {
+auto exchangers(const auto& state, const auto& p, const auto& terms) {
   const auto& na = get<sodium>(state);
-  const auto u = get<voltage>(state) * (1 / thermal);
-  const auto slowly_falling = inline_exp(-0.1 * u);
-  const auto falling = power<10>(slowly_falling);
-  const auto pump = get<p_nak>(p) * get<k_o>(p) / (get<k_o>(p) + 1) * na /
-                    ((na + 40) * (1 + 0.1245 * slowly_falling + 0.0353 * falling));
-  const auto inward = inline_exp(0.35 * u);
-  const auto outward = inward * falling;
+  const auto pump = get<p_nak>(p) * get<k_o>(p) / (get<k_o>(p) + 1) * na / (na + 40);
   const auto most = get<k_naca>(p) / ((cube(87.5) + cube(get<na_o>(p))) * (1.38 + get<ca_o>(p)));
-  const auto net =
-      get<ca_o>(p) * inward * cube(na) - 2.5 * cube(get<na_o>(p)) * outward * get<calcium>(state);
-  return std::tuple{pump, most * net / (1 + 0.1 * outward)};
+  const auto net = get<ca_o>(p) * get<exchange_in>(terms) * cube(na) -
+                   2.5 * cube(get<na_o>(p)) * get<exchange_out>(terms) * get<calcium>(state);
+  return std::tuple{pump * get<pumping>(terms), most * net};
 }
 
 /// The free concentration after `added` has joined it and a buffer that binds at once.
@@ -241,7 +242,7 @@ auto calcium_handling(const auto& state, const auto& p, const auto& bulk_current
 }  // namespace ten_tusscher
 
 struct TenTusscher {
-  static constexpr CellSummary summary{"ten-tusscher", "2",
+  static constexpr CellSummary summary{"ten-tusscher", "3",
                                        "ten Tusscher-Panfilov 2006 human epicardial cells", 0, 1};
   static constexpr auto states = std::to_array<CellState>({{"v", -85.23},
                                                            {"m", 0.00172},
@@ -283,18 +284,25 @@ struct TenTusscher {
 
   static auto step(const auto& state, const auto& parameter, double dt) {
     using namespace ten_tusscher;
-    const auto [pump, exchanger] = exchangers(state, parameter);
-    const auto l_type = l_type_current(state, parameter);
-    const auto by_sodium = sodium_current(state, parameter) + 3 * (pump + exchanger);
-    const auto by_potassium = potassium_current(state, parameter) - 2 * pump;
-    const auto by_calcium = calcium_leak_and_pump(state, parameter) - 2 * exchanger;
-    const auto growth = growth_at(get<voltage>(state));
+    // In this order, each long chain of operations has independent work beside it. GCC would keep
+    // a const tuple in memory.
+    auto [k_drive, ks_drive, na_drive, ca_drive] = driving_forces(state, parameter);
+    auto terms = tabulated<VoltageTerms>(get<voltage>(state));
+    const auto k1_open = inward_rectifier(k_drive);
+    const auto f_cass = calcium_inactivation(state, dt);
+    auto moved = gates(state, terms, dt);
+    auto [pump, exchanger] = exchangers(state, parameter, terms);
+    const auto l_type = l_type_current(state, parameter, terms);
+    const auto by_calcium = calcium_leak_and_pump(state, parameter, ca_drive) - 2 * exchanger;
+    auto stores = calcium_handling(state, parameter, by_calcium, l_type, dt);
+    const auto slow = get<g_ks>(parameter) * square(get<gate_xs>(state)) * ks_drive;
+    const auto by_sodium = sodium_conductance(state, parameter) * na_drive + 3 * (pump + exchanger);
+    const auto by_potassium =
+        potassium_conductance(state, parameter, terms, k1_open) * k_drive + slow - 2 * pump;
     const double dilution = dt * amount_per_charge / cytoplasm;
     return std::tuple_cat(
         std::tuple{fma(-dt, by_sodium + by_potassium + by_calcium + l_type, get<voltage>(state))},
-        sodium_gates(state, growth, dt), potassium_gates(state, growth, dt),
-        calcium_gates(state, growth, dt),
-        calcium_handling(state, parameter, by_calcium, l_type, dt),
+        moved, std::tuple{f_cass}, stores,
         std::tuple{fma(-dilution, by_sodium, get<sodium>(state)),
                    fma(-dilution, by_potassium, get<potassium>(state))});
   }

@@ -63,6 +63,17 @@ ADHEX_INLINE N inline_exp(N a) {
   return fma(fma(tail, r2, r), scale, scale);
 }
 
+/// The same, in half the operations where |a| < 1/16 in every lane, as in the step of a slow gate.
+template <Plain N>
+ADHEX_INLINE N inline_exp_near_zero(N a) {
+  using namespace inline_math;
+  constexpr double reach = 1.0 / 16;
+  const N a2 = a * a;
+  const N series = 1.0 + fma(fma(exp_series<3, 7>(a2), a, exp_series<2, 8>(a2)), a2, a);
+  if (all_below(a2, reach * reach)) return series;
+  return where(a2 < reach * reach, series, inline_exp(a));
+}
+
 /// Within 3 ulp for a positive normal number, and NaN for any other.
 template <Plain N>
 ADHEX_INLINE N inline_log(N a) {
@@ -85,6 +96,12 @@ ADHEX_INLINE N inline_log(N a) {
 template <AnyDual A>
 ADHEX_INLINE auto inline_exp(const A& a) {
   const auto value = inline_exp(a.value);
+  return chain(value, value, a);
+}
+
+template <AnyDual A>
+ADHEX_INLINE auto inline_exp_near_zero(const A& a) {
+  const auto value = inline_exp_near_zero(a.value);
   return chain(value, value, a);
 }
 

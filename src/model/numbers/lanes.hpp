@@ -27,6 +27,7 @@ ADHEX_INLINE Lanes smaller(Lanes a, Lanes b) { return _mm512_maskz_min_pd(0xff, 
 ADHEX_INLINE Lanes larger(Lanes a, Lanes b) { return _mm512_maskz_max_pd(0xff, a, b); }
 ADHEX_INLINE void bypass_cache(double* to, Lanes a) { _mm512_stream_pd(to, a); }
 ADHEX_INLINE LaneMask below(Lanes a, Lanes b) { return _mm512_cmp_pd_mask(a, b, _CMP_LT_OQ); }
+ADHEX_INLINE bool all_lanes(LaneMask mask) { return mask == 0xff; }
 ADHEX_INLINE unsigned rising(LaneMask among, Lanes before, Lanes level, Lanes after) {
   const LaneMask low = _mm512_mask_cmp_pd_mask(among, before, level, _CMP_LT_OQ);
   return _mm512_mask_cmp_pd_mask(low, level, after, _CMP_LE_OQ);
@@ -77,6 +78,9 @@ ADHEX_INLINE unsigned sign_bits(Lanes a) { return _mm_movemask_pd(a); }
 using LaneMask = decltype(Lanes{} < Lanes{});
 
 ADHEX_INLINE LaneMask below(Lanes a, Lanes b) { return a < b; }
+ADHEX_INLINE bool all_lanes(LaneMask mask) {
+  return sign_bits(__builtin_bit_cast(Lanes, mask)) == (1U << lane_count) - 1;
+}
 /// A bit for each lane `among` those given where before < level <= after.
 ADHEX_INLINE unsigned rising(LaneMask among, Lanes before, Lanes level, Lanes after) {
   return sign_bits(__builtin_bit_cast(Lanes, among & (before < level) & (level <= after)));

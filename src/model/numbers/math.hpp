@@ -26,12 +26,24 @@ ADHEX_INLINE To widen(From a) {
   }
 }
 
+/// The inverse of widen().
+template <Plain To>
+ADHEX_INLINE To narrow(Lanes a) {
+  if constexpr (std::same_as<To, Lanes>) {
+    return a;
+  } else {
+    return a[0];
+  }
+}
+
 ADHEX_INLINE double fused(double a, double b, double c) { return __builtin_fma(a, b, c); }
 /// c - a b, rounded once.
 ADHEX_INLINE double fnma(double a, double b, double c) { return fused(-a, b, c); }
 ADHEX_INLINE double root(double a) { return __builtin_sqrt(a); }
 ADHEX_INLINE double smaller(double a, double b) { return a < b ? a : b; }
 ADHEX_INLINE double larger(double a, double b) { return a > b ? a : b; }
+ADHEX_INLINE bool all_below(double a, double b) { return a < b; }
+ADHEX_INLINE bool all_below(Lanes a, double b) { return all_lanes(below(a, widen<Lanes>(b))); }
 
 /// a b + c, rounded once. The compiler fuses nothing by itself.
 template <Plain A, Plain B, Plain C>

@@ -4,7 +4,6 @@
 
 #include "base/hash.hpp"
 #include "model/cell_model.hpp"
-#include "model/numbers/fraction.hpp"
 #include "model/numbers/inline_math.hpp"
 
 namespace adhex::model {
@@ -14,8 +13,8 @@ namespace {
 auto everything(const auto& x, const auto& y) {
   const auto smooth = exp(x) * log(y) / tanh(x + y) - sqrt(y) * pow(x, y) + pow(2.0, x) / y;
   const auto kinked = where(x < y, fma(x, y, -x), 1 / y) + clamp(x - y, -0.3, 0.3) * pow(y, 1.5);
-  const auto sum = (over(inline_exp(x), y) + over(1.0, x)) * over(inline_log(y), 2.0) + x;
-  return rush_larsen(smooth, kinked, x, 0.1) + sum.top / sum.bottom;
+  const auto inlined = inline_exp(x) * inline_log(y) + inline_exp_near_zero(0.1 * (x - y));
+  return rush_larsen(smooth, kinked, x, 0.1) + inlined;
 }
 
 TEST(Dual, DerivativesAgreeWithCentralDifferencesAndValuesKeepTheirBits) {
@@ -83,10 +82,15 @@ TEST(InlineMath, SaturatesOrGivesNanBeyondItsRange) {
   }
 }
 
-TEST(Fraction, AddsAndMultipliesWithoutDividing) {
-  const auto result = (over(1.0, 2.0) + over(2.0, 3.0) + 1) * over(5.0, 7.0);
-  EXPECT_EQ(result.top, 65);
-  EXPECT_EQ(result.bottom, 42);
+TEST(InlineMath, ExpNearZeroIsAsAccurateAndIgnoresTheOtherLanes) {
+  for (std::uint64_t i = 0; i < 100000; ++i) {
+    const double x = (i % 2 == 0 ? 2 : 0.07) * seeded_uniform(5, i);
+    const double alone = inline_exp_near_zero(x);
+    ASSERT_LT(ulps_from(alone, std::exp(static_cast<long double>(x))), 2) << x;
+    const Lanes mixed = inline_exp_near_zero(Lanes{x, -5});
+    ASSERT_EQ(mixed[0], alone) << x;
+    ASSERT_EQ(mixed[1], inline_exp(-5.0));
+  }
 }
 
 }  // namespace
