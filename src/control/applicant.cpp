@@ -54,7 +54,8 @@ Offer Applicant::offer() const {
               incarnation_,
               {.threads = host_.threads(), .memory = settings_.memory, .speed = settings_.speed}};
   workshop_.describe(offer);
-  offer.drained = offer.drained && !records_.is_keeper();
+  offer.keeper = records_.is_keeper();
+  offer.drained = offer.drained && !offer.keeper;
   return offer;
 }
 
@@ -63,7 +64,8 @@ bool Applicant::offer_changed() const {
   const Offer now = offer();
   const auto [less, more] = std::minmax(now.capacity.free_disk, offered_.capacity.free_disk);
   const bool worth_repeating = now.drained || less < more - more / 4;
-  return now.drained != offered_.drained || (worth_repeating && host_.now() - offered_at_ > 10s);
+  return now.drained != offered_.drained || now.keeper != offered_.keeper ||
+         (worth_repeating && host_.now() - offered_at_ > 10s);
 }
 
 void Applicant::tick() {

@@ -17,12 +17,12 @@ bool nearly_equal(const std::vector<model::BlockInfo>& blocks) {
   return 4 * most.cells <= 5 * least.cells;
 }
 
+}  // namespace
+
 double evaluations(const Job& job) {
   if (job.kind == JobKind::fit) return 1.2 * job.fit.iterations + 1;
   return job.kind == JobKind::verify ? 4 : 1;
 }
-
-}  // namespace
 
 Demand demand_of(const Job& job) {
   const model::Problem& problem = job.problem;

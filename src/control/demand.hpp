@@ -34,6 +34,8 @@ struct Demand {
   ADHEX_FIELDS(blocks, corners, block_shape, exchange_seconds, core_seconds)
 };
 
+/// About how many the whole job takes.
+double evaluations(const Job& job);
 Demand demand_of(const Job& job);
 
 }  // namespace adhex::control

@@ -29,7 +29,8 @@ struct Offer {
   std::uint32_t numerics = numerics_version;
   std::map<std::string, std::string> equations;  ///< Their versions, by name.
   bool drained = false;                          ///< It has handed everything on.
-  ADHEX_FIELDS(address, machine, incarnation, capacity, numerics, equations, drained)
+  bool keeper = false;
+  ADHEX_FIELDS(address, machine, incarnation, capacity, numerics, equations, drained, keeper)
 };
 
 /// A moment on a leader's clock. A message that repeats it was sent later.

@@ -89,9 +89,11 @@ std::vector<Candidate> Occupancy::candidates(const Job& job, Scope scope) const 
            use.speed, within_limit(job, minus(memory, taken))});
     }
   }
-  // The leader has other work, and losing it together with a driver costs more than either.
-  std::stable_partition(candidates.begin(), candidates.end(),
-                        [&](const Candidate& c) { return c.name != leader_; });
+  // Keepers have other work, and losing the leader together with a driver costs more than either.
+  std::ranges::stable_sort(candidates, {}, [this](const Candidate& candidate) {
+    const Enrolled& node = *of(candidate.name).node;
+    return std::tuple(candidate.name == leader_, node.record.offer.keeper, -node.gauge.usual());
+  });
   return candidates;
 }
 
@@ -158,6 +160,14 @@ double Occupancy::idle_threads() const {
     if (use.up()) idle += std::max(use.capacity().threads - use.busy, 0);
   }
   return idle;
+}
+
+std::set<NodeName> Occupancy::idle_nodes() const {
+  std::set<NodeName> nodes;
+  for (const auto& [name, use] : uses_) {
+    if (use.up() && use.busy < use.capacity().threads) nodes.insert(nodes.end(), name);
+  }
+  return nodes;
 }
 
 std::map<std::string, double> Occupancy::holdings() const {

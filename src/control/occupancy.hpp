@@ -40,6 +40,8 @@ class Occupancy {
 
   double threads() const;
   double idle_threads() const;
+  /// Those that are up, and have a thread to spare.
+  std::set<NodeName> idle_nodes() const;
   /// The threads' worth of time that each user's jobs get.
   std::map<std::string, double> holdings() const;
 

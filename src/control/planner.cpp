@@ -5,6 +5,7 @@
 #include <map>
 #include <numeric>
 #include <queue>
+#include <set>
 #include <span>
 #include <tuple>
 
@@ -57,6 +58,17 @@ class Deal {
     }
     const auto used = std::ranges::count_if(weights_, [](const Weight& w) { return w.least > 0; });
     return slowest + (used > 1 ? demand_->exchange_seconds : 0);
+  }
+
+  /// The same, if the nodes that it uses all took their mean time.
+  double mean_seconds() const {
+    double sum = 0;
+    int used = 0;
+    for (std::uint32_t node = 0; node < nodes_.size(); ++node) {
+      sum += seconds(node);
+      used += static_cast<int>(weights_[node].least > 0);
+    }
+    return sum / std::max(used, 1) + (used > 1 ? demand_->exchange_seconds : 0);
   }
 
   /// Longest first.
@@ -174,26 +186,68 @@ Deal stay(const Demand& demand, std::span<const Candidate> nodes, const Placemen
   return deal;
 }
 
-/// The greedy deal on the fewest nodes that are about as quick as all.
+/// The greedy deal on the fewest nodes that are about as quick as all. That goes for the mean node
+/// too: 32 blocks need two on some of 30 nodes, but on 16 nodes any slow one would hold them up.
 Deal on_fewest(const Deal& start, std::size_t nodes) {
-  const double goal = start.greedy(nodes).seconds() * worth_a_node;
-  const auto too_slow = [&](std::size_t count) { return start.greedy(count).seconds() > goal; };
+  const Deal all = start.greedy(nodes);
+  const auto too_slow = [&](std::size_t count) {
+    const Deal deal = start.greedy(count);
+    return deal.seconds() > all.seconds() * worth_a_node ||
+           deal.mean_seconds() > all.mean_seconds() * worth_a_node;
+  };
   // One node pays nothing for exchanges, so it may be quicker than two.
-  if (!too_slow(1)) return start.greedy(1);
+  Deal alone = start.greedy(1);
+  if (alone.seconds() <= all.seconds() * worth_a_node) return alone;
   std::vector<std::size_t> counts(nodes);
   std::iota(counts.begin(), counts.end(), 1);
   return start.greedy(*std::partition_point(counts.begin(), counts.end() - 1, too_slow));
 }
 
-/// The job's own nodes come first, and then the quickest.
-void rank(std::vector<Candidate>& candidates, const Placement& previous) {
-  std::map<std::string_view, std::size_t> places;
-  for (const NodeName& name : previous.nodes) places.emplace(name, places.size());
-  std::ranges::stable_sort(candidates, {}, [&](const Candidate& candidate) {
-    const auto place = places.find(candidate.name);
-    return std::pair(place == places.end() ? places.size() : place->second,
-                     -candidate.threads * candidate.speed);
+bool touch(const Demand& demand, std::size_t a, std::size_t b) {
+  for (int axis = 0; axis < 3; ++axis) {
+    const int apart = std::abs(demand.corners[a][axis] - demand.corners[b][axis]);
+    if (apart > demand.block_shape[axis] + 1) return false;
+  }
+  return true;
+}
+
+/// The nodes with a block that touches one which has no home. If many have none, all are near one.
+std::set<std::string_view> neighbours_of_lost(const Demand& demand, const Placement& previous,
+                                              const std::vector<std::uint32_t>& home) {
+  constexpr std::ptrdiff_t many = 256;
+  std::set<std::string_view> neighbours;
+  if (std::ranges::count(home, nowhere) > many) return neighbours;
+  for (std::size_t lost = 0; lost < home.size(); ++lost) {
+    if (home[lost] != nowhere) continue;
+    for (std::size_t block = 0; block < home.size(); ++block) {
+      if (touch(demand, lost, block)) neighbours.insert(previous.of(block));
+    }
+  }
+  return neighbours;
+}
+
+/// The job's own nodes come first, with the neighbours of its lost blocks at their head, and then
+/// the quickest.
+void rank(std::vector<Candidate>& candidates, const Demand& demand, const Placement& previous) {
+  const std::set<std::string_view> own(previous.nodes.begin(), previous.nodes.end());
+  const auto neighbours = neighbours_of_lost(demand, previous, homes(candidates, previous));
+  std::ranges::stable_sort(candidates, std::greater(), [&](const Candidate& candidate) {
+    return std::tuple(own.contains(candidate.name), neighbours.contains(candidate.name),
+                      candidate.threads * candidate.speed);
   });
+}
+
+/// The driver stays where it was, if its node does.
+void keep_driver(Plan& plan, const Placement& previous) {
+  std::vector<NodeName>& nodes = plan.placement.nodes;
+  const auto driver = std::ranges::find(nodes, previous.nodes.front());
+  if (driver == nodes.end()) return;
+  const auto place = static_cast<std::uint32_t>(driver - nodes.begin());
+  std::swap(nodes[0], nodes[place]);
+  std::swap(plan.weights[0], plan.weights[place]);
+  for (std::uint32_t& node : plan.placement.node_of_block) {
+    if (node == 0 || node == place) node = place - node;
+  }
 }
 
 std::optional<Plan> complete(const Deal& start, std::size_t nodes, Spread spread) {
@@ -208,13 +262,27 @@ std::optional<Plan> complete(const Deal& start, std::size_t nodes, Spread spread
 std::optional<Plan> make_plan(const Demand& demand, std::vector<Candidate> candidates,
                               const Placement& previous, Spread spread) {
   if (candidates.empty()) return std::nullopt;
-  rank(candidates, previous);
+  rank(candidates, demand, previous);
   std::optional<Plan> fresh = complete(Deal(demand, candidates), candidates.size(), spread);
   if (!fresh || previous.nodes.empty()) return fresh;
   const double exchange = fresh->weights.size() > 1 ? demand.exchange_seconds : 0;
   const Deal staying = stay(demand, candidates, previous, fresh->seconds - exchange);
   std::optional<Plan> kept = complete(staying, candidates.size(), spread);
-  return kept && kept->seconds <= fresh->seconds * tolerated_lag ? kept : fresh;
+  // Only a job that does best on one node gains much by moving more blocks than it must.
+  const bool gathers =
+      fresh->weights.size() == 1 && kept && kept->seconds > fresh->seconds * tolerated_lag;
+  Plan& plan = kept && !gathers ? *kept : *fresh;
+  keep_driver(plan, previous);
+  return plan;
+}
+
+std::optional<Plan> mend_plan(const Demand& demand, std::vector<Candidate> candidates,
+                              const Placement& previous) {
+  rank(candidates, demand, previous);
+  const Deal survivors = deal_as(demand, candidates, homes(candidates, previous));
+  std::optional<Plan> plan = complete(survivors, candidates.size(), Spread::all);
+  if (plan) keep_driver(*plan, previous);
+  return plan;
 }
 
 std::vector<Weight> weights_of(const Demand& demand, const Placement& placement) {

@@ -28,7 +28,7 @@ struct Plan {
 };
 
 enum class Spread : std::uint8_t {
-  useful,  ///< The fewest nodes that are about as quick as all.
+  useful,  ///< The fewest nodes that are about as quick as all, and as lightly loaded.
   all,     ///< Every node, where there are that many blocks.
 };
 
@@ -36,6 +36,11 @@ enum class Spread : std::uint8_t {
 /// earlier. Blocks stay where `previous` has them, unless their node is gone or would lag.
 std::optional<Plan> make_plan(const Demand& demand, std::vector<Candidate> candidates,
                               const Placement& previous, Spread spread);
+
+/// After a fault. Every block stays whose node is still a candidate, and the others go to as many
+/// nodes as will have them done soonest. Nothing if they don't fit.
+std::optional<Plan> mend_plan(const Demand& demand, std::vector<Candidate> candidates,
+                              const Placement& previous);
 
 std::vector<Weight> weights_of(const Demand& demand, const Placement& placement);
 

@@ -11,8 +11,8 @@
 namespace adhex::control {
 namespace {
 
-/// The rates of healthy virtual machines swing by a factor of two.
-constexpr double slow = 0.45;
+/// The part of a core that a keeper's etcd takes, which is no sign of a slow machine.
+constexpr double etcd_threads = 0.15;
 
 }  // namespace
 
@@ -94,20 +94,14 @@ void Roster::change(const jobs::ChangeNode& change) {
   store(change.node, node);
 }
 
-/// A node that loses all its blocks is measured no more, so a verdict runs out. It lasts longer
-/// each time, or a machine that stays slow would be tried again and again.
 void Roster::measure(const NodeName& name, double pace) {
-  constexpr double weight = 0.3;
   Enrolled& node = nodes_.at(name);
-  const double before = host_.now() < node.paced_until ? node.pace : 1;
-  node.pace = before + weight * (pace - before);
-  if (node.pace < slow && before >= slow) ++node.times_slow;
-  node.paced_until = host_.now() + 30s * (1 << std::min(node.times_slow, 6));
+  const Offer& offer = node.record.offer;
+  node.gauge.measure(host_.now(),
+                     offer.keeper ? pace / (1 - etcd_threads / offer.capacity.threads) : pace);
 }
 
-double Roster::pace(const Enrolled& node) const {
-  return host_.now() < node.paced_until && node.pace < slow ? node.pace : 1;
-}
+double Roster::pace(const Enrolled& node) const { return node.gauge.pace(host_.now()); }
 
 const Enrolled* Roster::find(const NodeName& name) const {
   const auto node = nodes_.find(name);

@@ -4,6 +4,7 @@
 #include <functional>
 #include <map>
 
+#include "control/gauge.hpp"
 #include "control/publisher.hpp"
 #include "protocol/job_calls.hpp"
 
@@ -12,10 +13,7 @@ namespace adhex::control {
 struct Enrolled {
   NodeRecord record;
   std::optional<Duration> marked_down;  ///< When this leader last did so.
-  /// How its speed in running jobs compared with what its offer says, and until when that counts.
-  double pace = 1;
-  Duration paced_until{};
-  int times_slow = 0;
+  Gauge gauge;
 
   Member::State state() const;
   bool answers() const { return !record.down && !record.left; }

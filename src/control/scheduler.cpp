@@ -105,7 +105,8 @@ bool Scheduler::may_pass(const LiveJob& live, const Pass& pass) const {
 }
 
 bool Scheduler::place(LiveJob& live, Pass& pass) {
-  std::optional<Plan> plan = siting_.best(live, pass.occupancy, pass.fair);
+  std::optional<Plan> plan = live.run.epoch == 0 ? siting_.best(live, pass.occupancy, pass.fair)
+                                                 : siting_.next(live, pass.occupancy, pass.fair);
   if (!plan) return false;
   if (live.id == wanted_by_) wanted_.clear();
   std::vector<Share> shares = pass.occupancy.shares(live, *plan, wanted_);

@@ -23,6 +23,16 @@ std::optional<NodeName> most_cut(const Placement& placement, const std::vector<L
       ->first;
 }
 
+/// The job's own nodes that are up, and `others`.
+std::vector<Candidate> own_and(const std::set<NodeName>& others, const LiveJob& live,
+                               const Occupancy& occupancy) {
+  std::set<NodeName> nodes = others;
+  nodes.insert(live.run.placement.nodes.begin(), live.run.placement.nodes.end());
+  std::vector<Candidate> candidates = occupancy.candidates(live.job, Occupancy::Scope::up);
+  std::erase_if(candidates, [&](const Candidate& node) { return !nodes.contains(node.name); });
+  return candidates;
+}
+
 }  // namespace
 
 std::optional<Plan> Siting::plan(const LiveJob& live, const Occupancy& occupancy,
@@ -30,10 +40,13 @@ std::optional<Plan> Siting::plan(const LiveJob& live, const Occupancy& occupancy
   return plan_on(live, occupancy.candidates(live.job, scope));
 }
 
-std::optional<Plan> Siting::plan_on(const LiveJob& live, std::vector<Candidate> candidates) const {
+std::optional<Plan> Siting::plan_on(const LiveJob& live, std::vector<Candidate> candidates,
+                                    Aim aim) const {
   const std::vector<Link> cuts = watch_.cuts();
   while (true) {
-    std::optional<Plan> plan = make_plan(live.demand, candidates, live.run.placement, spread_);
+    std::optional<Plan> plan = aim == Aim::speed
+                                   ? make_plan(live.demand, candidates, live.run.placement, spread_)
+                                   : mend_plan(live.demand, candidates, live.run.placement);
     const std::optional<NodeName> unwanted = plan ? most_cut(plan->placement, cuts) : std::nullopt;
     if (!unwanted) return plan;
     std::erase_if(candidates, [&](const Candidate& node) { return node.name == *unwanted; });
@@ -48,12 +61,36 @@ std::optional<Plan> Siting::best(const LiveJob& live, const Occupancy& occupancy
   if (occupancy.idle_threads() >= threads) {
     best = plan(live, occupancy, Occupancy::Scope::idle);
   } else {
-    std::set<NodeName> nodes = occupancy.least_harmed(blocks, threads);
-    std::vector<Candidate> candidates = occupancy.candidates(live.job, Occupancy::Scope::up);
-    std::erase_if(candidates, [&](const Candidate& node) { return !nodes.contains(node.name); });
-    best = plan_on(live, std::move(candidates));
+    best = plan_on(live, own_and(occupancy.least_harmed(blocks, threads), live, occupancy));
   }
   return best ? best : plan(live, occupancy, Occupancy::Scope::up);
+}
+
+std::optional<Plan> Siting::next(const LiveJob& live, const Occupancy& others, double fair) const {
+  const auto is_up = [&](const NodeName& node) { return others.of(node).up(); };
+  const std::vector<NodeName>& nodes = live.run.placement.nodes;
+  std::optional<Plan> plan;
+  if (!live.yield.empty() && std::ranges::all_of(nodes, is_up)) plan = better(live, others, fair);
+  if (!plan && std::ranges::any_of(nodes, is_up)) {
+    plan = plan_on(live, own_and(others.idle_nodes(), live, others), Aim::least_change);
+    if (!plan) {
+      plan = plan_on(live, others.candidates(live.job, Occupancy::Scope::up), Aim::least_change);
+    }
+  }
+  return plan ? plan : best(live, others, fair);
+}
+
+/// On nodes that are not idle a job gains what others lose, so it goes there only if its user has
+/// far less than their share. It can't wait for idle ones then: the waiting jobs take those first.
+std::optional<Plan> Siting::better(const LiveJob& live, const Occupancy& others,
+                                   double fair) const {
+  const std::size_t blocks = live.demand.blocks.size();
+  const double due = std::min<double>(fair - others.holdings()[live.user], blocks);
+  double held = 0;
+  for (const Share& share : live.run.shares) held += share.threads;
+  const bool claims = 2 * held <= due && others.idle_threads() < due;
+  return plan_on(
+      live, own_and(claims ? others.least_harmed(blocks, due) : others.idle_nodes(), live, others));
 }
 
 std::optional<std::string> Siting::never_fits(const LiveJob& live,

@@ -96,6 +96,43 @@ TEST_F(Larchmont, LeavesOutANodeWhoseOneBlockWouldHoldUpTheRest) {
   EXPECT_FALSE(counts(place(nodes, before)).contains("n5"));
 }
 
+TEST(Planner, KeepsAllNodesThatLightenTheLoadThoughSomeMustTakeTwoBlocks) {
+  const auto plan = make_plan(demand_of(job_of({4, 2, 4})), equal_nodes(30), {}, Spread::useful);
+  EXPECT_EQ(plan.value().weights.size(), 30U);
+}
+
+TEST(Mending, GivesLostBlocksToIdleNodesFirstAndThenToNeighbours) {
+  const Demand demand = demand_of(job_of({24, 1, 1}));
+  const Placement before = make_plan(demand, equal_nodes(8), {}, Spread::all).value().placement;
+  std::vector<Candidate> nodes = equal_nodes(9);
+  std::erase_if(nodes, [&](const Candidate& node) { return node.name == before.of(15); });
+  nodes.back().threads = 0.3;  // Enough for one block.
+  const std::map<NodeName, int> after = counts(mend_plan(demand, nodes, before).value().placement);
+  EXPECT_EQ(after.at("n8"), 1);
+  EXPECT_EQ(after.at(before.of(14)), 4);
+  EXPECT_EQ(after.at(before.of(18)), 4);
+}
+
+TEST(Mending, MovesNoBlockOfASurvivorWhateverItsSpeedAndStaysWithinMemory) {
+  for (std::uint64_t seed = 0; seed < 200; ++seed) {
+    sim::Random random(seed);
+    const Demand demand = demand_of(job_of({random.between(3, 8), random.between(2, 8), 2}));
+    std::vector<Candidate> nodes = equal_nodes(random.between(4, 12));
+    const Placement before = make_plan(demand, nodes, {}, Spread::all).value().placement;
+    const NodeName lost = before.of(random.below(demand.blocks.size()));
+    std::erase_if(nodes, [&](const Candidate& node) { return node.name == lost; });
+    const std::uint64_t largest = std::ranges::max(demand.blocks, {}, &Weight::least).least;
+    const std::uint64_t memory = largest * (demand.blocks.size() / nodes.size() + 2);
+    for (Candidate& node : nodes) node = {node.name, 1, 0.1 + random.fraction(), memory};
+    const Plan plan = mend_plan(demand, nodes, before).value();
+    EXPECT_EQ(moved(before, plan.placement), counts(before).at(lost)) << seed;
+    EXPECT_TRUE(before.nodes[0] == lost || plan.placement.nodes[0] == before.nodes[0]) << seed;
+    for (const Weight& weight : weights_of(demand, plan.placement)) {
+      EXPECT_LE(weight.least, memory) << seed;
+    }
+  }
+}
+
 TEST(Planner, CutsInThirdsWhereThoseDivideEvenly) {
   const Job job = job_of({6, 6, 6});
   const auto plan = make_plan(demand_of(job), equal_nodes(27), {}, Spread::useful);

@@ -8,6 +8,7 @@ namespace adhex::control {
 namespace {
 
 constexpr Duration period = 50ms;
+constexpr std::chrono::duration<double> rate_memory = 2s;  ///< As a real worker's.
 /// A Position's step stands for this part of the job.
 constexpr double fraction_per_step = 1e-6;
 
@@ -61,6 +62,8 @@ void PretendWorkshop::start(const Assignment& assignment) {
   Run& run = runs_[assignment.id] = {assignment, demand_of(assignment.job)};
   run.weights = weights_of(run.demand, assignment.placement);
   run.saved_at = run.moved_at = host_.now();
+  run.ready_at = host_.now() + (assignment.epoch > 1 ? stage_.restart_takes : Duration{});
+  run.standing.rates.assign(run.weights.size(), 0);
   if (assignment.progress) {
     run.standing.fraction_done = assignment.progress->position.step * fraction_per_step;
   }
@@ -113,6 +116,8 @@ void PretendWorkshop::tick(JobId job, Epoch epoch) {
     if (host_.now() - run.moved_at > run.assignment.silence) conclude(run, {{"silence", silent}});
     return;
   }
+  run.moved_at = host_.now();
+  if (host_.now() < run.ready_at) return;
   advance(run);
   if (stage_.unsound.contains(job)) {
     conclude(run, Trouble{.cause = "the ledger is off", .unsound = true});
@@ -126,14 +131,14 @@ void PretendWorkshop::tick(JobId job, Epoch epoch) {
 void PretendWorkshop::advance(Run& run) {
   double slowest = 0;
   double work = 0;
-  run.standing.rates.clear();
   for (std::size_t node = 0; node < run.weights.size(); ++node) {
     const sim::SimHost& host = world_.host(run.assignment.placement.nodes[node]);
     const auto& wants = stage_.wants[host.name()];
     const double threads = share_of(host.threads(), wants.at({run.assignment.id, this}), wants);
     slowest = std::max(slowest, run.weights[node].seconds * host.slowness / threads);
     work += run.weights[node].seconds;
-    run.standing.rates.push_back(static_cast<float>(1 / host.slowness));
+    float& rate = run.standing.rates[node];
+    rate += static_cast<float>((rate == 0 ? 1 : period / rate_memory) * (1 / host.slowness - rate));
   }
   double& done = run.standing.fraction_done;
   const double more =
@@ -142,7 +147,6 @@ void PretendWorkshop::advance(Run& run) {
   stage_.core_seconds += more * run.demand.core_seconds;
   run.standing.position = {.phase = Phase::forward,
                            .step = static_cast<int>(done / fraction_per_step)};
-  run.moved_at = host_.now();
 }
 
 void PretendWorkshop::save(Run& run) {

@@ -24,7 +24,8 @@ struct Stage {
   std::set<Hash> missing_inputs;
   std::set<JobId> unsound;
   Duration save_every = 1s;
-  double core_seconds = 0;  ///< Of work done so far.
+  Duration restart_takes{};  ///< For which a job stands still in each later epoch.
+  double core_seconds = 0;   ///< Of work done so far.
 };
 
 class PretendWorkshop final : public Workshop {
@@ -59,6 +60,7 @@ class PretendWorkshop final : public Workshop {
     std::uint32_t saves = 0;
     Duration saved_at{};
     Duration moved_at{};
+    Duration ready_at{};
     bool recording = false;
     bool over = false;
     bool stop = false;

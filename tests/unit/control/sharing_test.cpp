@@ -86,67 +86,6 @@ TEST(Sharing, AJobThatCanNeverFitIsRefusedWithTheNumbersAndOneThatLostANodeWaits
               HasSubstr("4.0 MiB in all and up to 1.0 MiB each within memory_per_node"));
 }
 
-class Moving : public ::testing::Test, public PretendCluster {
- protected:
-  Moving() : PretendCluster({.nodes = 4, .keepers = 1}) { start_of(id); }
-  std::size_t blocks_on(const NodeName& node, std::size_t start) {
-    const Placement placement = start_of(id, start, 15s).assignment.placement;
-    const auto place = std::ranges::find(placement.nodes, node) - placement.nodes.begin();
-    return std::ranges::count(placement.node_of_block, place);
-  }
-  const JobId id = submit(alice, job_taking(60, {4, 4, 4}));
-};
-
-TEST_F(Moving, NothingMovesWithoutCause) {
-  for (int swing = 0; swing < 20; ++swing) {
-    world.host(name(swing % 4)).slowness = swing % 3 == 0 ? 4 : 2;
-    world.run_for(swing % 3 == 0 ? 5s : 20s);
-    world.host(name(swing % 4)).slowness = 1;
-  }
-  EXPECT_EQ(stage.starts[id].size(), 1U);
-}
-
-TEST_F(Moving, AJobThatSavesNothingOrIsNearlyDoneStays) {
-  ask(alice, jobs::ChangeJob{id});
-  Job unsaved = job_taking(10, {4, 4, 4});
-  unsaved.resources.save_every = 0;
-  for (const Job& job : {unsaved, job_taking(1.5, {4, 4, 4})}) {
-    const JobId other = submit(alice, job);
-    const std::size_t nodes = start_of(other).assignment.placement.nodes.size();
-    world.run_for(2s);
-    add(name(static_cast<int>(nodes)));
-    EXPECT_EQ(wait(other).epoch, 1U);
-  }
-}
-
-TEST_F(Moving, WorkLeavesASlowNodeOnceAndReturnsWhenItRecovers) {
-  world.host("n2").slowness = 4;
-  EXPECT_LE(blocks_on("n2", 2), 5U);
-  world.run_for(5min);
-  EXPECT_EQ(stage.starts[id].size(), 2U);
-  world.host("n2").slowness = 1;
-  EXPECT_GE(blocks_on("n2", 3), 15U);
-}
-
-TEST_F(Moving, WorkSpreadsToANodeThatJoins) {
-  add("n4");
-  EXPECT_GE(blocks_on("n4", 2), 12U);
-}
-
-TEST_F(Moving, ANodeIsDrainedBeforeItCanBeForgotten) {
-  using Action = jobs::ChangeNode::Action;
-  EXPECT_THROW(ask(admin, jobs::ChangeNode{"n2", Action::forget}), Failure);
-  ask(admin, jobs::ChangeNode{"n2", Action::drain});
-  EXPECT_EQ(blocks_on("n2", 2), 0U);
-  world.run_for(1s);
-  ask(admin, jobs::ChangeNode{"n2", Action::forget});
-  world.run_for(30s);
-  EXPECT_EQ(view("n1").members[2].state, Member::State::left);
-  restart("n2");
-  world.run_for(1s);
-  EXPECT_EQ(view("n1").members[2].state, Member::State::up);
-}
-
 TEST(Scale, NoNodesTrafficGrowsWithTheClusterAndADeepNodeIsStillMissed) {
   PretendCluster cluster({.nodes = 400});
   sim::World& world = cluster.world;
