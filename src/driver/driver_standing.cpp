@@ -31,6 +31,10 @@ Standing Driver::standing() const {
   if (unrecovered_.empty()) {
     for (const Pace& pace : report_.paces) standing.rates.at(pace.node) = pace.rate;
   }
+  if (report_.paces.size() == standing.rates.size() && loaded_ && unrecovered_.empty()) {
+    standing.busy.resize(report_.paces.size());
+    for (const Pace& pace : report_.paces) standing.busy.at(pace.node) = pace.busy;
+  }
   const auto busiest = std::ranges::max_element(report_.paces, {}, &Pace::busy);
   if (busiest != report_.paces.end())
     standing.waiting_for = assignment_.placement.nodes[busiest->node];

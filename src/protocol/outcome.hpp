@@ -50,7 +50,10 @@ struct Standing {
   std::vector<float> rates;
   /// What the plan still has to compute for this evaluation, once there is a plan.
   std::optional<std::uint64_t> cell_steps_left;
-  ADHEX_FIELDS(position, saved, fraction_done, waiting_for, note, effort, rates, cell_steps_left)
+  /// For each node, the share of its threads' time that the job used lately; empty if unknown.
+  std::vector<float> busy;
+  ADHEX_FIELDS(position, saved, fraction_done, waiting_for, note, effort, rates, cell_steps_left,
+               busy)
 };
 
 struct Recovery {
