@@ -136,6 +136,7 @@ void JobBook::begin_epoch(LiveJob& live, Placement placement, std::vector<Share>
   live.run.active = true;
   live.run.placement = std::move(placement);
   live.run.shares = std::move(shares);
+  live.standing.busy.clear();
   JobRecord& record = kept_.at(live.id);
   record.summary.state = JobState::running;
   recorder_.change({{run_record(live), to_record(keys::of(keys::job, live.id), record)}});

@@ -10,6 +10,9 @@ constexpr double small_core_seconds = 30;
 constexpr std::uint64_t headroom_divisor = 10;
 /// Speeds within this factor of the median count as equal: measurements are noisier than that.
 constexpr double speed_noise = 1.3;
+/// Jobs that wait for something other than each other would leave time unused, however many came.
+constexpr int most_crowding = 4;
+constexpr double nearly_full = 0.85;
 
 std::uint64_t minus(std::uint64_t a, std::uint64_t b) { return a > b ? a - b : 0; }
 
@@ -30,6 +33,12 @@ bool is_small(const LiveJob& live) {
 }
 
 bool holds_nodes(const LiveJob& live) { return live.run.epoch > 0 && live.waits_for.empty(); }
+
+double Occupancy::Use::slack() const {
+  const int threads = capacity().threads;
+  const bool has_room = up() && busy < most_crowding * threads && used < nearly_full * threads;
+  return has_room ? threads - used : 0;
+}
 
 Occupancy::Occupancy(const Roster& roster, NodeName leader) : leader_(std::move(leader)) {
   for (const auto& [name, node] : roster.nodes()) {
@@ -64,12 +73,15 @@ void Occupancy::count(const LiveJob& live, int sign) {
   std::vector<int> blocks(placement.nodes.size());
   for (const std::uint32_t node : placement.node_of_block) ++blocks[node];
   const std::vector<Weight> weights = weights_of(live.demand, placement);
+  const std::vector<float>& shares = live.standing.busy;
+  const bool measured = live.run.active && shares.size() == blocks.size();
   for (std::size_t node = 0; node < blocks.size(); ++node) {
     Use& use = uses_.at(placement.nodes[node]);
     const int busy = sign * std::min(blocks[node], use.capacity().threads);
     use.jobs[live.id] = {&live, busy};
     if (sign < 0) use.jobs.erase(live.id);
     use.busy += busy;
+    use.used += measured ? sign * 1.0 * shares[node] * use.capacity().threads : busy;
     use.reserved += sign * live.run.shares[node].memory;
     use.needed += sign * weights[node].least;
   }
@@ -82,6 +94,10 @@ std::vector<Candidate> Occupancy::candidates(const Job& job, Scope scope) const 
     if (!can_run(use.node->record.offer, job) || use.node->record.left) continue;
     if (scope == Scope::empty) {
       candidates.push_back({name, 1.0 * threads, use.speed, within_limit(job, memory)});
+    } else if (scope == Scope::slack) {
+      const std::uint64_t spare = minus(memory, use.reserved + memory / headroom_divisor);
+      if (use.slack() > 0)
+        candidates.push_back({name, use.slack(), use.speed, within_limit(job, spare)});
     } else if (use.up() && (scope != Scope::idle || use.busy < threads)) {
       const std::uint64_t taken = scope == Scope::squeezed ? use.needed : use.reserved;
       candidates.push_back(
@@ -160,6 +176,12 @@ double Occupancy::idle_threads() const {
     if (use.up()) idle += std::max(use.capacity().threads - use.busy, 0);
   }
   return idle;
+}
+
+double Occupancy::slack_threads() const {
+  double slack = 0;
+  for (const auto& [name, use] : uses_) slack += use.slack();
+  return slack;
 }
 
 std::set<NodeName> Occupancy::idle_nodes() const {

@@ -26,6 +26,7 @@ class Occupancy {
 
   enum class Scope : std::uint8_t {
     idle,      ///< The nodes that have a thread to spare.
+    slack,     ///< Those whose jobs leave time unused, with that time and the memory to spare.
     up,        ///< All that are up.
     squeezed,  ///< The same, if every job had only the memory that it needs.
     empty,     ///< Every node that has not left, with no job on it.
@@ -40,6 +41,7 @@ class Occupancy {
 
   double threads() const;
   double idle_threads() const;
+  double slack_threads() const;
   /// Those that are up, and have a thread to spare.
   std::set<NodeName> idle_nodes() const;
   /// The threads' worth of time that each user's jobs get.
@@ -53,7 +55,8 @@ class Occupancy {
     const Enrolled* node = nullptr;
     double speed = 1;
     std::map<JobId, Guest> jobs;
-    int busy = 0;  ///< Threads that its jobs could keep busy, which may be more than it has.
+    int busy = 0;     ///< Threads that its jobs could keep busy, which may be more than it has.
+    double used = 0;  ///< The threads' worth of time that they were measured to take.
     std::uint64_t reserved = 0;
     std::uint64_t needed = 0;
 
@@ -62,6 +65,8 @@ class Occupancy {
     double pace(int more_busy = 0) const {
       return 1.0 * capacity().threads / std::max(capacity().threads, busy + more_busy);
     }
+    /// The threads' worth of time that one more job could take from nobody.
+    double slack() const;
     bool up() const { return node->state() == Member::State::up; }
   };
   const Use& of(const NodeName& node) const { return uses_.at(node); }

@@ -10,14 +10,28 @@ namespace {
 
 using Scope = Occupancy::Scope;
 
-/// Small jobs that a user may run whatever else they hold.
-constexpr int free_small_jobs = 2;
+/// Small jobs that a user may run whatever else they hold: so many, of so much work in all.
+constexpr int free_small_jobs = 8;
+constexpr double free_core_seconds = 60;
 /// The part of the threads that may stay idle while a job waits for its user's turn.
 constexpr double tolerated_idleness = 0.1;
+/// The same for the time that running jobs leave unused.
+constexpr double tolerated_slack = 0.05;
 /// How long a new leader waits for the nodes that the cluster starts with.
 constexpr Duration gathering_time = 5s;
 /// A cluster that lives for one job does not get its nodes back, unless they were only paused.
 constexpr Duration passing_absence = 60s;
+
+bool is_free(const LiveJob& small, const JobBook& book) {
+  int jobs = 1;
+  double core_seconds = small.demand.core_seconds;
+  for (const auto& [id, other] : book.live()) {
+    if (other.user != small.user || !holds_nodes(other) || !is_small(other)) continue;
+    ++jobs;
+    core_seconds += other.demand.core_seconds;
+  }
+  return jobs <= free_small_jobs && core_seconds <= free_core_seconds;
+}
 
 }  // namespace
 
@@ -63,7 +77,7 @@ void Scheduler::resume(LiveJob& live, Pass& pass) {
     return;
   }
   if (holds_nodes(live)) pass.occupancy.subtract(live);
-  if (!place(live, pass)) hold(live, pass);
+  if (!place(live, siting_.next(live, pass.occupancy, pass.fair), pass)) hold(live, pass);
 }
 
 /// Once one of a user's jobs has to wait, so do their later ones of its size.
@@ -75,10 +89,11 @@ void Scheduler::admit(Pass& pass) {
     if (first_to_wait.contains(lane)) {
       live.waits_for = fmt::format("job {} to start", first_to_wait.at(lane));
     } else if (!is_due(live, pass)) {
+      if (fill_gaps(live, pass)) continue;
       live.waits_for = fmt::format("its turn: {} holds a fair share of the threads", live.user);
     } else if (!may_pass(live, pass)) {
       live.waits_for = fmt::format("job {}, which waits for memory", pass.blocked->first);
-    } else if (!place(live, pass)) {
+    } else if (!place(live, siting_.best(live, pass.occupancy, pass.fair), pass)) {
       hold(live, pass);
     }
     if (!live.run.active) first_to_wait.emplace(lane, id);
@@ -86,12 +101,7 @@ void Scheduler::admit(Pass& pass) {
 }
 
 bool Scheduler::is_due(const LiveJob& live, const Pass& pass) const {
-  const auto is_own_small = [&](const auto& other) {
-    return other.second.user == live.user && holds_nodes(other.second) && is_small(other.second);
-  };
-  if (is_small(live) && std::ranges::count_if(book_.live(), is_own_small) < free_small_jobs) {
-    return true;
-  }
+  if (is_small(live) && is_free(live, book_)) return true;
   const double idle = pass.occupancy.idle_threads();
   const double room = std::max(pass.fair - pass.occupancy.holdings()[live.user], idle);
   return room >= std::min<double>(live.demand.blocks.size(), pass.fair) / 2 ||
@@ -104,9 +114,17 @@ bool Scheduler::may_pass(const LiveJob& live, const Pass& pass) const {
   return !pass.blocked || live.demand.core_seconds / threads < pass.blocked->second;
 }
 
-bool Scheduler::place(LiveJob& live, Pass& pass) {
-  std::optional<Plan> plan = live.run.epoch == 0 ? siting_.best(live, pass.occupancy, pass.fair)
-                                                 : siting_.next(live, pass.occupancy, pass.fair);
+/// A job on several nodes leaves them idle while it waits for ghosts, or for its most crowded node.
+bool Scheduler::fill_gaps(LiveJob& live, Pass& pass) {
+  const Occupancy& occupancy = pass.occupancy;
+  if (occupancy.slack_threads() <= tolerated_slack * occupancy.threads() || !may_pass(live, pass))
+    return false;
+  if (place(live, siting_.in_gaps(live, occupancy, pass.fair), pass)) return true;
+  blocks_held_ += live.demand.blocks.size();
+  return false;
+}
+
+bool Scheduler::place(LiveJob& live, std::optional<Plan> plan, Pass& pass) {
   if (!plan) return false;
   if (live.id == wanted_by_) wanted_.clear();
   std::vector<Share> shares = pass.occupancy.shares(live, *plan, wanted_);

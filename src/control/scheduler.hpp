@@ -33,7 +33,8 @@ class Scheduler {
   void admit(Pass& pass);
   bool is_due(const LiveJob& live, const Pass& pass) const;
   bool may_pass(const LiveJob& live, const Pass& pass) const;
-  bool place(LiveJob& live, Pass& pass);
+  bool fill_gaps(LiveJob& live, Pass& pass);
+  bool place(LiveJob& live, std::optional<Plan> plan, Pass& pass);
   void hold(LiveJob& live, Pass& pass);
   void squeeze(const LiveJob& live, const Plan& plan, const Occupancy& occupancy);
 

@@ -66,6 +66,17 @@ std::optional<Plan> Siting::best(const LiveJob& live, const Occupancy& occupancy
   return best ? best : plan(live, occupancy, Occupancy::Scope::up);
 }
 
+std::optional<Plan> Siting::in_gaps(const LiveJob& live, const Occupancy& occupancy,
+                                    double entitled) const {
+  std::vector<Candidate> nodes = occupancy.candidates(live.job, Occupancy::Scope::slack);
+  std::ranges::stable_sort(nodes, std::greater(), &Candidate::threads);
+  auto end = nodes.begin();
+  for (; end != nodes.end() && entitled > 0; ++end)
+    entitled -= occupancy.of(end->name).capacity().threads;
+  nodes.erase(end, nodes.end());
+  return plan_on(live, std::move(nodes));
+}
+
 std::optional<Plan> Siting::next(const LiveJob& live, const Occupancy& others, double fair) const {
   const auto is_up = [&](const NodeName& node) { return others.of(node).up(); };
   const std::vector<NodeName>& nodes = live.run.placement.nodes;

@@ -19,6 +19,9 @@ class Siting {
   /// On idle nodes alone if they have at least `entitled` threads, or all that the job can use.
   /// Otherwise on nodes with that many, where it slows others least.
   std::optional<Plan> best(const LiveJob& live, const Occupancy& occupancy, double entitled) const;
+  /// In the time that other jobs leave unused, on the slackest nodes that have `entitled` threads.
+  std::optional<Plan> in_gaps(const LiveJob& live, const Occupancy& occupancy,
+                              double entitled) const;
   /// For a job whose epoch has ended. After a fault its surviving nodes keep their blocks, if the
   /// lost ones fit anywhere. A job that was asked to give way goes to the better() place.
   std::optional<Plan> next(const LiveJob& live, const Occupancy& others, double fair) const;

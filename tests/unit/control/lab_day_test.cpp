@@ -145,9 +145,10 @@ class LabDay : public PretendCluster {
   double offered_seconds_ = 0;
 };
 
-void check_day(const std::function<void(LabDay&)>& at_peak) {
+void check_day(const std::function<void(LabDay&)>& at_peak, double duty = 1) {
   const char* minutes = std::getenv("ADHEX_LAB_MINUTES");  // NOLINT(concurrency-mt-unsafe)
   LabDay day;
+  day.stage.duty = duty;
   day.run(std::chrono::minutes(minutes == nullptr ? 10 : std::stoi(minutes)),
           [&] { at_peak(day); });
   fmt::print("{}\n", day.figures());
@@ -162,6 +163,10 @@ TEST(ALabsDay, StartsSmallJobsAtOnceAndKeepsTheCoresBusy) {
 
 TEST(ALabsDay, DoesSoWithTheLeadersMachineLostAtThePeak) {
   check_day([](LabDay& day) { day.kill(day.view("n9").leader); });
+}
+
+TEST(ALabsDay, DoesSoThoughJobsWaitForGhostsAThirdOfTheTime) {
+  check_day([](LabDay& /*day*/) {}, 0.67);
 }
 
 }  // namespace

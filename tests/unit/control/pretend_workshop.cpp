@@ -12,14 +12,15 @@ constexpr std::chrono::duration<double> rate_memory = 2s;  ///< As a real worker
 /// A Position's step stands for this part of the job.
 constexpr double fraction_per_step = 1e-6;
 
-/// The threads that a job which wants `own` gets, when the pool evens out the jobs' times.
-double share_of(double threads, int own,
-                const std::map<std::pair<JobId, const void*>, int>& wants) {
-  std::multiset<int> sorted;
-  for (const auto& [run, want] : wants) sorted.insert(want);
+/// The threads that `job` gets if it wants `own`, when the pool evens out the jobs' times.
+double share_of(double threads, Stage::RunId job, double own, const Stage::Wants& wants) {
+  std::multiset<double> sorted{own};
+  for (const auto& [run, want] : wants) {
+    if (run != job) sorted.insert(want);
+  }
   auto left = static_cast<double>(sorted.size());
-  for (const int want : sorted) {
-    const double share = std::min<double>(want, threads / left--);
+  for (const double want : sorted) {
+    const double share = std::min(want, threads / left--);
     if (want == own) return share;
     threads -= share;
   }
@@ -67,8 +68,12 @@ void PretendWorkshop::start(const Assignment& assignment) {
   if (assignment.progress) {
     run.standing.fraction_done = assignment.progress->position.step * fraction_per_step;
   }
-  for (std::size_t block = 0; block < run.demand.blocks.size(); ++block) {
-    ++stage_.wants[assignment.placement.of(block)][{assignment.id, this}];
+  const Placement& placement = assignment.placement;
+  for (std::size_t node = 0; node < placement.nodes.size(); ++node) {
+    const double threads = std::min<double>(std::ranges::count(placement.node_of_block, node),
+                                            assignment.shares[node].threads);
+    run.most_threads.push_back(threads * (placement.nodes.size() > 1 ? stage_.duty : 1));
+    stage_.wants[placement.nodes[node]][{assignment.id, this}] = run.most_threads.back();
   }
   host_.after(period, lifetime_.bind(std::bind_front(&PretendWorkshop::tick, this, assignment.id,
                                                      assignment.epoch)));
@@ -133,13 +138,14 @@ void PretendWorkshop::advance(Run& run) {
   double work = 0;
   for (std::size_t node = 0; node < run.weights.size(); ++node) {
     const sim::SimHost& host = world_.host(run.assignment.placement.nodes[node]);
-    const auto& wants = stage_.wants[host.name()];
-    const double threads = share_of(host.threads(), wants.at({run.assignment.id, this}), wants);
+    const double threads = share_of(host.threads(), {run.assignment.id, this},
+                                    run.most_threads[node], stage_.wants[host.name()]);
     slowest = std::max(slowest, run.weights[node].seconds * host.slowness / threads);
     work += run.weights[node].seconds;
     float& rate = run.standing.rates[node];
     rate += static_cast<float>((rate == 0 ? 1 : period / rate_memory) * (1 / host.slowness - rate));
   }
+  use_threads(run, slowest);
   double& done = run.standing.fraction_done;
   const double more =
       std::min(seconds(period) / slowest * work / run.demand.core_seconds, 1 - done);
@@ -147,6 +153,17 @@ void PretendWorkshop::advance(Run& run) {
   stage_.core_seconds += more * run.demand.core_seconds;
   run.standing.position = {.phase = Phase::forward,
                            .step = static_cast<int>(done / fraction_per_step)};
+}
+
+/// What a job leaves of a node, because another holds it back, is there for the other jobs.
+void PretendWorkshop::use_threads(Run& run, double evaluation_seconds) {
+  run.standing.busy.clear();
+  for (std::size_t node = 0; node < run.weights.size(); ++node) {
+    const sim::SimHost& host = world_.host(run.assignment.placement.nodes[node]);
+    const double threads = run.weights[node].seconds * host.slowness / evaluation_seconds;
+    stage_.wants[host.name()][{run.assignment.id, this}] = threads;
+    run.standing.busy.push_back(static_cast<float>(threads / host.threads()));
+  }
 }
 
 void PretendWorkshop::save(Run& run) {

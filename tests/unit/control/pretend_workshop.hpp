@@ -14,18 +14,21 @@ namespace adhex::control {
 
 /// What all the pretence shares, and what tests look at.
 struct Stage {
+  using RunId = std::pair<JobId, const void*>;
+  using Wants = std::map<RunId, double>;
   struct Start {
     Duration time;
     Assignment assignment;
   };
   std::map<JobId, std::vector<Start>> starts;
   /// The threads that each running epoch wants on each node.
-  std::map<NodeName, std::map<std::pair<JobId, const void*>, int>> wants;
+  std::map<NodeName, Wants> wants;
   std::set<Hash> missing_inputs;
   std::set<JobId> unsound;
   Duration save_every = 1s;
   Duration restart_takes{};  ///< For which a job stands still in each later epoch.
-  double core_seconds = 0;   ///< Of work done so far.
+  double duty = 1;  ///< The part of the time in which a job on several nodes waits for no ghosts.
+  double core_seconds = 0;  ///< Of work done so far.
 };
 
 class PretendWorkshop final : public Workshop {
@@ -56,6 +59,7 @@ class PretendWorkshop final : public Workshop {
     Assignment assignment;
     Demand demand;
     std::vector<Weight> weights;
+    std::vector<double> most_threads;  ///< That it could use on each node.
     Standing standing;
     std::uint32_t saves = 0;
     Duration saved_at{};
@@ -68,6 +72,7 @@ class PretendWorkshop final : public Workshop {
   };
   void tick(JobId job, Epoch epoch);
   void advance(Run& run);
+  void use_threads(Run& run, double evaluation_seconds);
   void save(Run& run);
   void conclude(Run& run, const std::optional<Trouble>& trouble);
   void release_threads(const Run& run);

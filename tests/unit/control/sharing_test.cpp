@@ -29,6 +29,14 @@ TEST(Sharing, ASweepWaitsItsTurnWhileOthersAndSmallJobsStartAtOnce) {
   EXPECT_TRUE(cluster.wait(25, 20min).released);
 }
 
+TEST(Sharing, AUsersBurstOfTinyJobsStartsAtOnceOnAFullCluster) {
+  PretendCluster cluster({.nodes = 4});
+  for (int user = 0; user < 4; ++user)
+    cluster.submit({std::to_string(user)}, job_taking(99, {1, 1, 1}));
+  for (int job = 0; job < 8; ++job) cluster.start_of(cluster.submit(alice, small_job), 1, 100ms);
+  EXPECT_THAT(cluster.status(cluster.submit(alice, small_job)).waits_for, HasSubstr("its turn"));
+}
+
 TEST(Sharing, AJobThatBeganInACrowdGrowsToItsShareBesideAnEndlessSweep) {
   PretendCluster cluster({.nodes = 16});
   for (int job = 0; job < 200; ++job) cluster.submit(alice, job_taking(40 + job % 9, {2, 1, 1}));
