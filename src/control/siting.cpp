@@ -66,9 +66,19 @@ std::optional<Plan> Siting::best(const LiveJob& live, const Occupancy& occupancy
   return best ? best : plan(live, occupancy, Occupancy::Scope::up);
 }
 
+/// A pool divides its time evenly, so a newcomer takes more than the gaps. It therefore keeps off
+/// the nodes of other users who have no more than their share.
 std::optional<Plan> Siting::in_gaps(const LiveJob& live, const Occupancy& occupancy,
                                     double entitled) const {
   std::vector<Candidate> nodes = occupancy.candidates(live.job, Occupancy::Scope::slack);
+  std::map<std::string, double> holdings = occupancy.holdings();
+  const auto is_spared = [&](const auto& guest) {
+    const LiveJob& other = *guest.second.live;
+    return other.user != live.user && !is_small(other) && holdings[other.user] <= entitled;
+  };
+  std::erase_if(nodes, [&](const Candidate& node) {
+    return std::ranges::any_of(occupancy.of(node.name).jobs, is_spared);
+  });
   std::ranges::stable_sort(nodes, std::greater(), &Candidate::threads);
   auto end = nodes.begin();
   for (; end != nodes.end() && entitled > 0; ++end)
