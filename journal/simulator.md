@@ -51,6 +51,19 @@ last two have unit tests of their own.
 - A user cancelled a job that they had removed, and one random job had no electrode that the front
   reached, and so no gradient.
 
+A later review held the loosened checks against the promises.
+
+- **The reported step** was compared with the furthest that had ever been saved. A leader that went on
+  reporting that step after a fallback, a lie about what a crash would cost, passed 300 of 300 seeds.
+  It is now compared with the saves that stood during the call, and 20 of those 300 catch that leader.
+- **Stuck** was counted in whole windows, so 20 minutes could pass, and for all jobs together, where
+  the manual said each. It is now 10 minutes from the last advance. It still counts all jobs together,
+  since one may rightly wait for another. A job that never advances is caught once the others have ended.
+- **Sparing copies** on draining nodes weakens the faults and not the checks: no seed makes a draining
+  node the last holder of a result by destroying the others. It was left.
+
+Seeds 0 to 2,999 pass the stricter checks.
+
 The digest alone did not catch the ledger that was not restored within 180 seeds, because the
 gradient is still right. With the receipt compared too, 38 of 200 seeds catch it.
 

@@ -88,6 +88,9 @@ void Audit::check_job(const control::JobRecord& record) {
   expect(old.token.empty() || old.token == record.token, "two submissions became job {}", id);
   expect(!has_ended(old.summary.state) || old.summary.state == record.summary.state,
          "job {} changed after it had ended", id);
+  if (has_ended(record.summary.state) && !has_ended(old.summary.state)) {
+    last_advance_ = cluster_.world().now();
+  }
   jobs_[id].record = record;
 }
 
@@ -101,10 +104,11 @@ void Audit::check_save(JobId id, const Progress& progress) {
   check_saved(pieces_of(progress.manifest, history.job), "a save");
   if (!history.furthest_saved || is_before(*history.furthest_saved, at)) {
     history.furthest_saved = at;
-    ++advances_;
+    last_advance_ = cluster_.world().now();
   } else if (is_before(at, *history.furthest_saved)) {
     ++fallbacks_;
   }
+  history.saves.emplace_back(cluster_.world().now(), at);
   ++saves_;
 }
 
@@ -133,13 +137,18 @@ void Audit::saw_submitted(const std::string& token, JobId id) {
   expect(jobs_[id].record.token == token, "job {} was confirmed before it was recorded", id);
 }
 
-void Audit::saw_status(const JobStatus& status) {
+// One transaction may hold a save and a later one, or the job's end, and then only the last shows.
+// A save that was given up before the call was made covers nothing.
+void Audit::saw_status(const JobStatus& status, Duration asked) {
   const JobId id = status.summary.id;
   if (status.released) check_released(status.summary);
   const std::optional<Position>& saved = status.standing.saved;
   const History& history = jobs_[id];
-  const bool covered = !saved || has_ended(history.record.summary.state) ||
-                       (history.furthest_saved && !is_before(*history.furthest_saved, *saved));
+  bool covered = !saved || has_ended(history.record.summary.state);
+  for (auto save = history.saves.rbegin(); !covered && save != history.saves.rend(); ++save) {
+    covered = !is_before(save->second, *saved);
+    if (save->first < asked) break;
+  }
   expect(covered, "job {} was reported as saved beyond what was recorded", id);
 }
 

@@ -26,7 +26,8 @@ class Audit {
   void excuse(const std::string& file, const std::string& machine);
 
   void saw_submitted(const std::string& token, JobId id);
-  void saw_status(const JobStatus& status);
+  /// `asked` is when the call was first made.
+  void saw_status(const JobStatus& status, Duration asked);
   /// `queue` is empty for the list of all queues.
   void saw_released(const std::string& queue, JobId after, const std::vector<JobSummary>& jobs);
 
@@ -35,8 +36,8 @@ class Audit {
   /// The nodes that hold a job's blocks at present, each job's driver first.
   std::vector<std::vector<NodeName>> placements() const;
   std::size_t saves() const { return saves_; }
-  /// How often a job saved a step beyond all that it had saved.
-  std::size_t advances() const { return advances_; }
+  /// When a job last ended, or saved a step beyond all that it had saved.
+  Duration last_advance() const { return last_advance_; }
   /// How often a job went back behind a step that was saved.
   std::size_t fallbacks() const { return fallbacks_; }
 
@@ -45,6 +46,7 @@ class Audit {
     control::JobRecord record;
     Job job;
     control::RunRecord run;
+    std::vector<std::pair<Duration, Position>> saves;  ///< When each was recorded.
     std::optional<Position> furthest_saved;
     Manifest result;
     bool removed = false;
@@ -65,7 +67,7 @@ class Audit {
   std::map<std::string, JobId> tokens_;
   Copies excused_;
   std::size_t saves_ = 0;
-  std::size_t advances_ = 0;
+  Duration last_advance_{};
   std::size_t fallbacks_ = 0;
 };
 

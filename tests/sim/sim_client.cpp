@@ -54,16 +54,18 @@ void Errand::upload(const std::vector<Hash>& missing) {
 }
 
 void Errand::watch() {
-  client_.ask(jobs::Status{id_, client_.world().random.up_to(2s)}, [this](const JobStatus& status) {
-    status_ = status;
-    client_.audit().saw_status(status);
-    if (!status.released) return watch();
-    if (status.summary.state == JobState::done) return fetch();
-    client_.audit().expect(!whole_ && status.summary.state == JobState::cancelled,
-                           "job {} was {}: {}", id_, name_of(status.summary.state),
-                           status.summary.reason);
-    finished_ = true;
-  });
+  const Duration asked = client_.world().now();
+  client_.ask(jobs::Status{id_, client_.world().random.up_to(2s)},
+              [=, this](const JobStatus& status) {
+                status_ = status;
+                client_.audit().saw_status(status, asked);
+                if (!status.released) return watch();
+                if (status.summary.state == JobState::done) return fetch();
+                client_.audit().expect(!whole_ && status.summary.state == JobState::cancelled,
+                                       "job {} was {}: {}", id_, name_of(status.summary.state),
+                                       status.summary.reason);
+                finished_ = true;
+              });
 }
 
 void Errand::change(jobs::ChangeJob::Action action) {

@@ -168,9 +168,10 @@ class Story {
 
   void check_results() {
     // A job that keeps getting further is slow, and not stuck.
-    for (std::optional<std::size_t> advances; advances != audit_.advances();) {
-      advances = audit_.advances();
-      wait_for_errands(time_to_finish);
+    wait_for_errands(time_to_finish);
+    for (std::optional<Duration> advance; advance != audit_.last_advance();) {
+      advance = audit_.last_advance();
+      wait_for_errands(std::max(*advance + time_to_finish - world_.now(), Duration{}));
     }
     for (std::size_t i = 0; i < errands_.size(); ++i) {
       const Errand& errand = errands_[i];
