@@ -131,21 +131,15 @@ class Table {
     const Lanes offset = x - fma(number, pieces.width, pieces.width / 2);
     using Places = int __attribute__((vector_size(lane_count * sizeof(int))));
     const Places places = __builtin_convertvector(number - first, Places);
-    const Places starts = places * static_cast<int>(sizeof(Piece) / sizeof(double));
-    unroll<count>([&](auto i) {
-      Polynomial<Lanes> polynomial;
-      unroll<polynomial_terms>([&](int k) {
-        const auto* from = reinterpret_cast<const double*>(&pieces_[0][i / lane_count][k]);
-        from += i % lane_count;
-#if defined(ADHEX_VECTORS_AVX512)
-        polynomial[k] = _mm512_mask_i32gather_pd(Lanes{}, 0xff, (__m256i)starts, from, 8);
-#elif defined(ADHEX_VECTORS_AVX2)
-        polynomial[k] = _mm256_i32gather_pd(from, (__m128i)starts, 8);
-#else
-        polynomial[k] = Lanes{from[starts[0]], from[starts[1]]};
-#endif
+    unroll<groups>([&](auto g) {
+      std::array<N, lane_count> square;
+      unroll<lane_count>([&](int lane) {
+        square[lane] = horner(pieces_[places[lane]][g], variable<N>(widen<Lanes>(offset[lane])));
       });
-      results[i] = horner(polynomial, variable<N>(offset));
+      transpose(square);
+      unroll<lane_count>([&](auto i) {
+        if constexpr (g * lane_count + i < count) results[g * lane_count + i] = square[i];
+      });
     });
   }
 
