@@ -1,23 +1,28 @@
 """ten Tusscher on one core, in alternating runs: adhex against the C that gotranx generates.
 
 The peer steps cells alone, with no diffusion, activation times or checks. Its time is processor
-time, and adhex's is the whole job's on the wall.
+time, and adhex's is the whole job's on the wall. Most cells of so short a run are at rest, which
+suits adhex's table, so adhex also takes a front through the whole Niederer slab.
 """
 
 import argparse
 import json
+import math
 import os
 import subprocess
 import sys
 import tempfile
 import tomllib
 from pathlib import Path
+from typing import Any
 
 import numpy as np
 
 ROOT = Path(__file__).resolve().parents[1]
 PROGRAM = os.environ.get("ADHEX_PROGRAM", str(ROOT / "build/bin/adhex"))
 SHAPE = [32, 32, 64]
+SLAB = {"shape": [101, 36, 16], "spacing": 0.2}
+SLAB_STEPS = 6500
 GATES = ["m", "h", "j", "Xr1", "Xr2", "Xs", "r", "s", "d", "f", "f2", "fCass"]
 
 
@@ -44,22 +49,27 @@ def build_peers(ode: Path, folder: Path) -> list[Path]:
     return programs
 
 
+def ns_a_cell_step(seconds: float, shape: list[int], steps: int) -> float:
+    return seconds * 1e9 / (math.prod(shape) * steps)
+
+
 def run_peer(program: Path, steps: int) -> float:
     seconds, voltage = map(float, subprocess.check_output([program, str(steps)]).split())
     if not 0 < voltage < 60:
         raise SystemExit(f"an excited cell of {program.name} ended at {voltage} mV")
-    return seconds
+    return ns_a_cell_step(seconds, SHAPE, steps)
 
 
-def run_adhex(kind: str, steps: int, folder: Path) -> float:
+def run_adhex(kind: str, grid: dict[str, Any], steps: int, folder: Path) -> float:
     job = tomllib.loads((ROOT / "examples/niederer/job.toml").read_text())
     job |= {"kind": kind, "time": {"dt": 0.01, "steps": steps}}
-    job["grid"] |= {"shape": SHAPE, "blocks": [1, 1, 1]}
+    job["grid"] |= grid | {"blocks": [1, 1, 1]}
     job["beat"][0]["observed"] = 1.0
     (folder / "job.json").write_text(json.dumps(job))
     with tempfile.TemporaryDirectory() as out:
         command = [PROGRAM, "run", str(folder / "job.json"), "--threads", "1", "--json"]
-        return float(json.loads(subprocess.check_output([*command, "--out", out]))["seconds"])
+        seconds = json.loads(subprocess.check_output([*command, "--out", out]))["seconds"]
+    return ns_a_cell_step(seconds, grid["shape"], steps)
 
 
 def main() -> None:
@@ -70,13 +80,18 @@ def main() -> None:
     options = parser.parse_args()
     rows = []
     with tempfile.TemporaryDirectory() as name:
-        peers = build_peers(options.ode, Path(name))
-        print("ns a cell-step: adhex forward, adhex gradient, gotranx, gotranx vectorised")
+        folder = Path(name)
+        peers = build_peers(options.ode, folder)
+        print("ns a cell-step: adhex forward, gradient, whole slab; gotranx plain, vectorised")
         for _ in range(options.repeats):
-            row = [run_adhex(kind, options.steps, Path(name)) for kind in ("forward", "gradient")]
-            row += [run_peer(peer, options.steps) for peer in peers]
-            rows.append(np.array(row) * 1e9 / (np.prod(SHAPE) * options.steps))
-            print(rows[-1].round(1), flush=True)
+            row = [
+                run_adhex("forward", {"shape": SHAPE}, options.steps, folder),
+                run_adhex("gradient", {"shape": SHAPE}, options.steps, folder),
+                run_adhex("forward", SLAB, SLAB_STEPS, folder),
+                *(run_peer(peer, options.steps) for peer in peers),
+            ]
+            rows.append(row)
+            print(np.round(row, 1), flush=True)
     print("median", np.median(rows, axis=0).round(1))
 
 
