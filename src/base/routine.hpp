@@ -71,6 +71,25 @@ class Port {
     return Wait{{}, this};
   }
 
+  /// Where a routine waits, and for what.
+  struct Bookmark {
+    std::coroutine_handle<> asker;
+    Request request{};
+  };
+  Bookmark bookmark() const { return {waiting_, request_}; }
+
+  /// Awaits a routine whose first caller was abandoned. It asks again what it asked at `bookmark`.
+  auto rejoin(Routine& routine, Bookmark bookmark) {
+    struct Rejoin : std::suspend_always {
+      Routine* routine;
+      void await_suspend(std::coroutine_handle<> caller) const { routine->await_suspend(caller); }
+      void await_resume() const { routine->await_resume(); }
+    };
+    waiting_ = bookmark.asker;
+    request_ = bookmark.request;
+    return Rejoin{{}, &routine};
+  }
+
   /// Abandons any routine that was running. The new one starts at the next resume().
   void start(Routine routine) {
     routine_ = std::move(routine);

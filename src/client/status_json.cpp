@@ -29,9 +29,13 @@ Json iteration_json(const fit::Iteration& iteration) {
 }
 
 Json recovery_json(const Recovery& recovery) {
-  return {{"cause", recovery.cause},        {"phase", name_of(recovery.position.phase)},
-          {"step", recovery.position.step}, {"saved_step", recovery.saved.step},
-          {"seconds", recovery.seconds},    {"redone_cell_steps", recovery.redone_cell_steps}};
+  return {{"cause", recovery.cause},
+          {"phase", name_of(recovery.position.phase)},
+          {"step", recovery.position.step},
+          {"saved_step", recovery.saved.step},
+          {"seconds", recovery.seconds},
+          {"redone_cell_steps", recovery.redone_cell_steps},
+          {"replayed_blocks", or_null(recovery.replayed_blocks)}};
 }
 
 Json node_json(const NodeStatus& node) {

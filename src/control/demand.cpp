@@ -32,7 +32,7 @@ Demand demand_of(const Job& job) {
     const Footprint bytes = footprint(job, block);
     const std::uint64_t ample = std::max(bytes.least(), bytes.ample(problem.rounds()));
     total += demand.blocks.emplace_back(
-        Weight{estimated_seconds(job, block), bytes.least(), ample, block.cells});
+        Weight{estimated_seconds(job, block), bytes.least(), ample, block.cells, bytes.log});
     demand.corners.push_back(problem.partition().box(block.id).lo);
   }
   if (nearly_equal(problem.blocks)) {

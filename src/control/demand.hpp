@@ -13,13 +13,15 @@ struct Weight {
   std::uint64_t least = 0;
   std::uint64_t ample = 0;
   std::uint64_t cells = 0;
-  ADHEX_FIELDS(seconds, least, ample, cells)
+  std::uint64_t log = 0;  ///< More memory, with which a recovery is local.
+  ADHEX_FIELDS(seconds, least, ample, cells, log)
 
   Weight& operator+=(const Weight& other) {
     seconds += other.seconds;
     least += other.least;
     ample += other.ample;
     cells += other.cells;
+    log += other.log;
     return *this;
   }
 };

@@ -93,9 +93,9 @@ void Epochs::lose(const NodeName& node, const std::string& cause, Duration ago) 
   }
 }
 
-void Epochs::interrupt(LiveJob& live, const std::string& cause, Duration ago) {
+void Epochs::interrupt(LiveJob& live, const std::string& cause, Duration ago, bool unsound) {
   spdlog::warn("job {} ends epoch {}: {}", live.id, live.run.epoch, cause);
-  book_.end_epoch(live, {cause, live.standing, seconds(ago)});
+  book_.end_epoch(live, {cause, live.standing, seconds(ago), unsound});
 }
 
 void Epochs::receive(const NodeName& from, const Report& report) {
@@ -157,7 +157,8 @@ void Epochs::take(LiveJob& live, const Trouble& trouble) {
   // A trouble that no new epoch cures must not keep the cluster busy with new epochs.
   const int excess = std::clamp(++live.troubles_in_a_row - 2, 0, 10);
   live.not_before = host_.now() + excess * 300ms;
-  interrupt(live, trouble.cause, trouble.silences.empty() ? Duration{} : watch_.silence());
+  interrupt(live, trouble.cause, trouble.silences.empty() ? Duration{} : watch_.silence(),
+            trouble.unsound);
 }
 
 /// Compares each node's rate, for its blocks and its offered speed, with that of the job's median

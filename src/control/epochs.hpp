@@ -24,7 +24,7 @@ class Epochs {
  private:
   void tick();
   void assign(JobId id, Epoch epoch);
-  void interrupt(LiveJob& live, const std::string& cause, Duration ago);
+  void interrupt(LiveJob& live, const std::string& cause, Duration ago, bool unsound = false);
   void hear(LiveJob& live, const Standing& standing);
   void take(LiveJob& live, const NodeName& from, const Progress& progress);
   void take(LiveJob& live, const Trouble& trouble);

@@ -158,7 +158,9 @@ std::vector<Share> Occupancy::shares(const LiveJob& live, const Plan& plan,
     std::uint64_t spare = minus(capacity.memory, use.reserved + weight.least);
     if (!is_small(live)) spare = minus(spare, capacity.memory / headroom_divisor);
     if (wanted.contains(name)) spare = minus(spare, wanted.at(name)) / 2;
-    shares.push_back({within_limit(live.job, std::min(weight.ample, weight.least + spare)),
+    const std::uint64_t most = within_limit(live.job, weight.least + spare);
+    const bool logs = plan.weights.size() > 1 && weight.ample + weight.log <= most;
+    shares.push_back({logs ? weight.ample + weight.log : std::min(weight.ample, most),
                       capacity.free_disk / (use.jobs.size() + 1), capacity.threads});
   }
   return shares;

@@ -50,11 +50,12 @@ void Driver::begin() {
   list_recoveries();
   pacer_.expect(work_->plan.save_seconds());
   const auto& every = job.resources.save_every;
-  saving_ = !assignment_.single_machine && job.kind != JobKind::verify && every != 0;
-  if (saving_ && every) order_.save_plan.every = std::max(*every / job.problem.round_steps, 1);
+  if (work_->plan.saves() && every)
+    order_.save_plan.every = std::max(*every / job.problem.round_steps, 1);
   const auto& progress = assignment_.progress;
   order_.setup = encode(Setup{job_as_run(job), assignment_.placement,
-                              progress ? progress->manifest : Manifest(), assignment_.silence});
+                              progress ? progress->manifest : Manifest(), assignment_.silence,
+                              work_->plan.log_room()});
   run_program();
 }
 
@@ -103,6 +104,8 @@ void Driver::run_program() {
   if (work_->saves.exhausted()) yield("the epoch has run out of numbers for its saves");
   auto* const* dispatch = std::get_if<Dispatch*>(need_);
   if (dispatch == nullptr) return advance();
+  if ((*dispatch)->stage.handover) credit_survivors(*(*dispatch)->stage.handover);
+  skip_passed_saves();
   order_.stage = encode((*dispatch)->stage);
   order_.stage_number = (*dispatch)->stage.number;
   root_.send(order_);
@@ -116,15 +119,30 @@ void Driver::record(Progress progress, const Callback& then) {
     recording_ = false;
     work_->saves.recorded(progress);
     order_.recorded = progress.save;
+    order_.settled = work_->plan.place_of(progress.position);
     last_record_ = host_.now();
     if (progress.position.phase == Phase::loading) pacer_.saved(host_.now());
     guarded(then);
   }));
 }
 
+/// In the epoch's first beat, a save needs the blocks that replay and those that are ahead.
+void Driver::skip_passed_saves() {
+  const auto first_save = work_->saves.first_save();
+  const auto& handover = work_->program.handover();
+  if (!first_save || !handover || order_.save_plan.first != 0) return;
+  order_.save_plan.first = *first_save + sweep::tick_at(handover->fastest) + 1;
+}
+
+bool Driver::replaying() const {
+  const auto& handover = work_->program.handover();
+  return handover && work_->plan.place_of(position()) + 1 < handover->slowest;
+}
+
 void Driver::pace_saves() {
   const auto first_save = work_->saves.first_save();
-  if (!saving_ || !first_save || report_.stage != order_.stage_number) return;
+  if (!work_->plan.saves() || !first_save || report_.stage != order_.stage_number) return;
+  if (replaying()) return;
   if (order_.save_plan.every != 0 && !yielding_) return;
   order_.save_plan.next = pacer_.plan(host_.now(), *first_save, report_, order_.recorded);
 }
@@ -204,7 +222,7 @@ void Driver::yield(const std::string& cause) {
   if (yielding_) return;
   yielding_ = cause;
   const Duration patience = std::max(yield_patience, (host_.now() - last_record_) / 2);
-  yield_by_ = host_.now() + (saving_ && loaded_ ? patience : Duration());
+  yield_by_ = host_.now() + (loaded_ && work_->plan.saves() ? patience : Duration());
   pacer_.hurry();
 }
 

@@ -41,6 +41,8 @@ class Driver {
   void watch();
   double seconds_to_wait_for_holders() const;
   void handle(const Fault& fault);
+  void skip_passed_saves();
+  bool replaying() const;
   void pace_saves();
   void record(Progress progress, const Callback& then);
   void end_epoch(const Trouble& trouble);
@@ -48,6 +50,7 @@ class Driver {
   // In driver_standing.cpp.
   Position position() const;
   void list_recoveries();
+  void credit_survivors(const Handover& handover);
   void time_recoveries();
 
   Host& host_;
@@ -61,7 +64,6 @@ class Driver {
   Report report_;
   const Need* need_ = nullptr;
 
-  bool saving_ = false;
   bool recording_ = false;
   bool ended_ = false;
   std::optional<std::string> yielding_;
@@ -73,6 +75,7 @@ class Driver {
   Duration last_record_;
   std::optional<Duration> loaded_;
   std::vector<Recovery> recoveries_;
+  std::uint64_t spared_ = 0;  ///< Cell-steps of the plan that surviving blocks have done already.
   /// Those of recoveries_ that the job has not yet made up, with when each began.
   std::map<std::size_t, Duration> unrecovered_;
   Lifetime lifetime_;

@@ -23,8 +23,13 @@ Standing Driver::standing() const {
   if (saved && !assignment_.single_machine) standing.saved = saved->position;
 
   const std::uint64_t planned = program.planned_cell_steps();
-  standing.cell_steps_left = planned - std::min(planned, report_.effort.cell_steps);
-  standing.fraction_done = std::clamp(program.fraction_done(report_.effort.cell_steps), 0.0, 1.0);
+  const std::uint64_t done = report_.effort.cell_steps + spared_;
+  // Until the blocks have loaded, it is not known which of them must replay.
+  const auto& ended = assignment_.interruptions;
+  standing.cell_steps_left = program.handover() || ended.empty()
+                                 ? planned - std::min(planned, done)
+                                 : ended.back().standing.cell_steps_left;
+  standing.fraction_done = std::clamp(program.fraction_done(done), 0.0, 1.0);
 
   standing.rates.resize(assignment_.placement.nodes.size());
   // Until the job is back where it was, a node that has just come in is touching fresh memory.
@@ -45,7 +50,7 @@ Standing Driver::standing() const {
 void Driver::list_recoveries() {
   const Program& program = work_->program;
   const Position saved = assignment_.progress ? assignment_.progress->position : Position();
-  if (assignment_.progress) recoveries_ = assignment_.progress->recoveries;
+  recoveries_ = assignment_.progress ? assignment_.progress->recoveries : std::vector<Recovery>();
   for (const Interruption& ended : assignment_.interruptions) {
     const Standing& was = ended.standing;
     const std::uint64_t evaluations = std::max(was.position.evaluation - saved.evaluation, 0);
@@ -55,7 +60,28 @@ void Driver::list_recoveries() {
         started_ -
         std::chrono::duration_cast<Duration>(std::chrono::duration<double>(ended.seconds_ago));
     recoveries_.push_back({ended.cause, was.position, saved, ended.seconds_ago,
-                           left - std::min(left, was.cell_steps_left.value_or(left))});
+                           left - std::min(left, was.cell_steps_left.value_or(left)),
+                           static_cast<std::uint32_t>(assignment_.job.problem.blocks.size())});
+  }
+}
+
+/// Only the cells of the blocks that replay redo anything.
+void Driver::credit_survivors(const Handover& handover) {
+  if (handover.kept.empty() || assignment_.interruptions.empty()) return;
+  const auto& blocks = assignment_.job.problem.blocks;
+  double all = 0;
+  double kept = 0;
+  for (std::size_t block = 0; block < blocks.size(); ++block) {
+    all += static_cast<double>(blocks[block].cells);
+    kept += handover.keeps(block) ? static_cast<double>(blocks[block].cells) : 0;
+  }
+  list_recoveries();  // The plan has changed, since this beat is logged.
+  const std::size_t first = recoveries_.size() - assignment_.interruptions.size();
+  for (Recovery& recovery : std::span(recoveries_).subspan(first)) {
+    spared_ =
+        static_cast<std::uint64_t>(static_cast<double>(recovery.redone_cell_steps) * kept / all);
+    recovery.redone_cell_steps -= spared_;
+    recovery.replayed_blocks = static_cast<std::uint32_t>(blocks.size() - handover.kept.size());
   }
 }
 

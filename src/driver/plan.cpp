@@ -3,11 +3,13 @@
 #include <algorithm>
 #include <set>
 
-#include "protocol/footprint.hpp"
 #include "sweep/saves.hpp"
 
 namespace adhex::driver {
 namespace {
+
+/// More than raw parcels would take.
+constexpr double most_log_room = 4;
 
 std::vector<Footprint> node_footprints(const Assignment& assignment) {
   std::vector<Footprint> nodes(assignment.placement.nodes.size());
@@ -18,6 +20,7 @@ std::vector<Footprint> node_footprints(const Assignment& assignment) {
     node.per_slot += block.per_slot;
     node.per_taped_round += block.per_taped_round;
     node.disk += block.disk;
+    node.log += block.log;
     node.save = std::max(node.save, block.save);
   }
   return nodes;
@@ -57,7 +60,10 @@ std::optional<int> longest_stretch_left(const Assignment& assignment) {
 
 }  // namespace
 
-Plan::Plan(const Assignment& assignment) : problem_(assignment.job.problem) {
+Plan::Plan(const Assignment& assignment)
+    : problem_(assignment.job.problem),
+      saves_(!assignment.single_machine && assignment.job.kind != JobKind::verify &&
+             assignment.job.resources.save_every != 0) {
   for (const model::BlockInfo& block : problem_.blocks) cells_ += block.cells;
   const std::vector<Footprint> nodes = node_footprints(assignment);
   std::vector<schedule::Budget> budgets;
@@ -83,9 +89,32 @@ Plan::Plan(const Assignment& assignment) : problem_(assignment.job.problem) {
   } else {
     shape_ = schedule::choose_shape(problem_.rounds(), budgets);
   }
+  // After a failed check nothing that was in memory is trusted, and the logs may have been the
+  // cause.
+  const bool sound = std::ranges::none_of(assignment.interruptions, &Interruption::unsound);
+  if (saves_ && sound && nodes.size() > 1) plan_logs(std::move(budgets), nodes);
 }
 
-std::uint64_t Plan::cell_steps(const Resumption& from, bool reverse) const {
+/// Logs get only memory that would not have spared a recomputation.
+void Plan::plan_logs(std::vector<schedule::Budget> budgets, const std::vector<Footprint>& nodes) {
+  for (std::size_t i = 0; i < nodes.size(); ++i) {
+    if (budgets[i].bytes < nodes[i].log) return;
+    budgets[i].bytes -= nodes[i].log;
+  }
+  const int rounds = problem_.rounds();
+  const auto shape = shape_ ? schedule::choose_shape(rounds, budgets) : schedule::Shape{0, 0};
+  if (!shape || (shape_ && shape->tape * (shape->slots + 1) < rounds)) return;
+  if (shape_) logged_shape_ = shape;
+  log_room_ = most_log_room;
+  for (std::size_t i = 0; i < nodes.size(); ++i) {
+    const std::uint64_t spare = budgets[i].bytes - shape->slots * budgets[i].per_slot -
+                                shape->tape * budgets[i].per_taped_round;
+    log_room_ = std::min(log_room_, 1 + static_cast<double>(spare) /
+                                            static_cast<double>(std::max(nodes[i].log, 1UL)));
+  }
+}
+
+std::uint64_t Plan::cell_steps(const Resumption& from, bool reverse, bool logged) const {
   const int rounds = problem_.rounds();
   std::uint64_t total = rounds - std::min(from.tick, rounds);
   if (reverse) {
@@ -93,10 +122,10 @@ std::uint64_t Plan::cell_steps(const Resumption& from, bool reverse) const {
     total = end;
     for (auto base = from.bases.rbegin(); base != from.bases.rend(); ++base) {
       if (*base >= end) continue;
-      total += schedule::computed_rounds(end - *base, *shape_);
+      total += schedule::computed_rounds(end - *base, *shape(logged));
       end = *base;
     }
-    total += schedule::computed_rounds(end, *shape_);
+    total += schedule::computed_rounds(end, *shape(logged));
   }
   const double steps_per_round = static_cast<double>(problem_.steps) / rounds;
   return static_cast<std::uint64_t>(static_cast<double>(total) * steps_per_round) * cells_;
@@ -105,6 +134,11 @@ std::uint64_t Plan::cell_steps(const Resumption& from, bool reverse) const {
 int Plan::tick_of(const Position& position) const {
   const int round = position.step / problem_.round_steps;
   return position.phase == Phase::reverse ? 2 * problem_.rounds() - round : round;
+}
+
+std::uint64_t Plan::place_of(const Position& position) const {
+  const auto beats = static_cast<int>(problem_.beats.size());
+  return sweep::first_place(position.evaluation * beats + position.beat) + tick_of(position);
 }
 
 Position Plan::at_tick(Position beat, int tick) const {

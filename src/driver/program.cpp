@@ -2,6 +2,7 @@
 
 #include <cmath>
 
+#include "driver/handover.hpp"
 #include "halo/exchange.hpp"
 #include "model/loss.hpp"
 #include "model/readout.hpp"
@@ -55,6 +56,7 @@ Routine Program::run() {
 Routine Program::stage(Ops ops, sweep::Totals& totals, int first_tick) {
   Dispatch dispatch;
   dispatch.stage = {++stages_, std::move(ops), first_tick};
+  if (stages_ == 2) dispatch.stage.handover = handover_;
   co_await port_.ask(&dispatch);
   totals = std::move(dispatch.totals);
   if (!totals.receipt.balanced()) {
@@ -87,7 +89,21 @@ Routine Program::load() {
   sweep::Totals totals;
   co_await stage(std::move(ops), totals);
   outcome_.computed_cells = static_cast<std::uint64_t>(totals.sums[0].value());
+  if (plan_.log_room() == 0) totals.survivors.clear();
+  handover_ = choose_handover(totals.survivors, mark_at(saves_.resumption().tick));
   position_.phase = Phase::forward;
+}
+
+/// In the beat that is under way, or is next.
+sweep::Mark Program::mark_at(int tick) const {
+  const Position beat{state_.evaluations, static_cast<int>(state_.evaluation.beats.size())};
+  return {plan_.place_of(beat) + tick, checksum(state_.optimiser.view())};
+}
+
+/// A gradient's log is of no use without its first rounds, unless other blocks have those.
+bool Program::logs_beat(bool reverse) const {
+  const bool replays = handover_ && !handover_->kept.empty();
+  return plan_.log_room() > 0 && (!reverse || saves_.resumption().tick == 0 || replays);
 }
 
 sweep::Names Program::readout_names(std::size_t beats) const {
@@ -134,17 +150,19 @@ double Program::misfit() const {
 }
 
 void Program::plan_evaluation(bool reverse) {
-  const std::uint64_t whole_beat = plan_.cell_steps({}, reverse);
+  const std::uint64_t whole_beat = plan_.cell_steps({}, reverse, plan_.log_room() > 0);
   const std::size_t later = problem_.beats.size() - state_.evaluation.beats.size() - 1;
   whole_evaluation_ = whole_beat * problem_.beats.size();
-  planned_ += plan_.cell_steps(saves_.resumption(), reverse) + later * whole_beat;
+  planned_ +=
+      plan_.cell_steps(saves_.resumption(), reverse, logs_beat(reverse)) + later * whole_beat;
 }
 
 double Program::fraction_done(std::uint64_t cell_steps) const {
   const auto done = static_cast<double>(cell_steps);
   if (assignment_.job.kind == JobKind::verify) {
     // Two gradients, the tangent run, and the Taylor test's two forward runs.
-    const std::uint64_t beat = 2 * plan_.cell_steps({}, true) + 3 * plan_.cell_steps({}, false);
+    const std::uint64_t beat =
+        2 * plan_.cell_steps({}, true, false) + 3 * plan_.cell_steps({}, false, false);
     return done / static_cast<double>(beat * problem_.beats.size());
   }
   const double left =
@@ -177,7 +195,9 @@ Routine Program::run_beat(bool reverse) {
   const int rounds = problem_.rounds();
   const Resumption from = saves_.resumption();
   sweep::Forward forward{number, std::min(from.tick, rounds)};
-  if (reverse) forward.shape = plan_.shape();
+  bool logged = logs_beat(reverse);
+  if (logged) forward.log = mark_at(0);
+  if (reverse) forward.shape = plan_.shape(logged);
   saves_.begin_beat(point(), carried(reverse), forward);
 
   const bool given = !beat.fit_offset && beat.observation != Observation::cotangent;
@@ -185,6 +205,7 @@ Routine Program::run_beat(bool reverse) {
   Ops ops{std::move(forward), sweep::Measure{offset}};
   sweep::Totals totals;
   co_await stage(std::exchange(ops, Ops()), totals, from.tick);
+  logged = logged && !totals.log_dropped;
   const double weight = totals.sums[model::sum_weight].value();
   if (beat.fit_offset && weight > 0) offset = -totals.sums[model::sum_residual].value() / weight;
   if (beat.fit_offset) ops.emplace_back(sweep::Measure{offset});
@@ -194,7 +215,7 @@ Routine Program::run_beat(bool reverse) {
   if (reverse) {
     const double traces = first_sums[model::loss_sums + model::sum_weight].value();
     ops.emplace_back(sweep::Pull{offset, weight > 0 ? weight : 1, pull_name(number), traces});
-    ops.emplace_back(sweep::Reverse{pull_name(number), 2 * rounds - tick, from.bases});
+    ops.emplace_back(sweep::Reverse{pull_name(number), 2 * rounds - tick, from.bases, logged});
   }
   if (assignment_.job.kind != JobKind::verify) ops.emplace_back(fit::Drop{{pull_name(number)}});
   ops.emplace_back(sweep::Settle{});

@@ -45,6 +45,9 @@ class Program {
   double fraction_done(std::uint64_t cell_steps) const;
   const Effort& earlier_effort() const { return state_.earlier_effort; }
 
+  /// Null until the blocks have loaded.
+  const std::optional<Handover>& handover() const { return handover_; }
+
   /// Without its times and recoveries.
   Outcome& outcome() { return outcome_; }
 
@@ -64,6 +67,8 @@ class Program {
   sweep::Names readout_names(std::size_t beats) const;
   sweep::Names differentiated() const;
   Progress point() const;
+  sweep::Mark mark_at(int tick) const;
+  bool logs_beat(bool reverse) const;
   double misfit() const;
 
   // In program_fit.cpp.
@@ -91,6 +96,7 @@ class Program {
   std::unique_ptr<fit::Optimiser> optimiser_;
   std::vector<BeatState> beats_;
   Position position_;
+  std::optional<Handover> handover_;
   std::uint32_t stages_ = 0;
   std::uint64_t planned_ = 0;
   std::uint64_t whole_evaluation_ = 0;

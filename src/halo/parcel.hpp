@@ -16,21 +16,30 @@ constexpr bool transposed(Pass pass) {
   return pass == Pass::reverse || pass == Pass::field_gradient;
 }
 
-/// A block has at most one exchange under way in each lane.
-inline constexpr std::size_t lanes = 2;
-constexpr std::size_t lane_of(Pass pass) { return pass == Pass::reverse ? 1 : 0; }
-
 /// One exchange, as all blocks of a job name it.
 struct Occasion {
-  std::uint64_t place = 0;  ///< How many exchanges came before it in its lane and epoch.
+  /// How many exchanges came before it in its lane and epoch. For a logged one, its tick's place in
+  /// the job, which no epoch changes.
+  std::uint64_t place = 0;
   int evaluation = 0;
   int beat = 0;
   Pass pass = Pass::forward;
   int step = 0;
   std::uint32_t field = 0;  ///< A hash of the field's name; 0 for the equation's own.
-  ADHEX_FIELDS(place, evaluation, beat, pass, step, field)
+  bool logged = false;      ///< Whether its parcels are kept, for a replay.
+  ADHEX_FIELDS(place, evaluation, beat, pass, step, field, logged)
   bool operator==(const Occasion&) const = default;
 };
+
+/// A block has at most one exchange under way in each lane. The last two are the logged ones.
+inline constexpr std::size_t lanes = 4;
+inline constexpr std::size_t first_logged_lane = 2;
+constexpr std::size_t lane_of(Pass pass, bool logged) {
+  return (logged ? first_logged_lane : 0) + (pass == Pass::reverse ? 1 : 0);
+}
+constexpr std::size_t lane_of(const Occasion& occasion) {
+  return lane_of(occasion.pass, occasion.logged);
+}
 
 /// The job and the epoch are on the message that carries the parcel.
 struct Name {
@@ -46,7 +55,11 @@ struct Parcel {
   Name name;
   Tally tally;  ///< The sender's, of the decoded values.
   Bytes values;
-  ADHEX_FIELDS(name, tally, values)
+  bool coded = false;  ///< Whether `values` are a Predictor's, or plain doubles.
+  ADHEX_FIELDS(name, tally, values, coded)
 };
+
+/// What a parcel takes in a log beside its values, with its share of the containers.
+inline constexpr std::size_t parcel_overhead = 2 * sizeof(Parcel);
 
 }  // namespace adhex::halo

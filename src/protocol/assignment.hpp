@@ -1,5 +1,6 @@
 // The leader gives a job to nodes for one epoch. Every recovery, and every move, is a new epoch
-// with a new driver that starts from the job's recorded Progress.
+// with a new driver that starts from the job's recorded Progress. Blocks that stay on their nodes
+// may be further than that, and then wait for the others.
 #pragma once
 
 #include <cstdint>
@@ -24,7 +25,8 @@ struct Interruption {
   std::string cause;
   Standing standing;  ///< The last that the leader heard.
   double seconds_ago = 0;
-  ADHEX_FIELDS(cause, standing, seconds_ago)
+  bool unsound = false;  ///< See Trouble::unsound.
+  ADHEX_FIELDS(cause, standing, seconds_ago, unsound)
 };
 
 struct Assignment {

@@ -3,12 +3,33 @@
 #include <algorithm>
 #include <cmath>
 
+#include "halo/parcel.hpp"
 #include "model/readout.hpp"
 
 namespace adhex {
 namespace {
 
 constexpr std::uint64_t word = sizeof(double);
+
+/// A gradient logs the whole forward pass both ways. Besides, a block keeps what it has sent since
+/// the last save. Coded parcels seldom take more than these shares of their raw size.
+std::uint64_t log_bytes(const Job& job, std::uint64_t raw_round) {
+  constexpr double forward_share = 0.35;
+  constexpr double reverse_share = 0.5;
+  constexpr int rounds_between_saves = 48;
+  const model::Problem& problem = job.problem;
+  int neighbours = 1;
+  for (const int axis : {0, 1, 2}) {
+    neighbours *= problem.block_counts[axis] > 1 || problem.grid.periodic[axis] ? 3 : 1;
+  }
+  const auto round = [&](double share) {
+    return share * static_cast<double>(raw_round) + (neighbours - 1.0) * halo::parcel_overhead;
+  };
+  const int rounds = problem.rounds();
+  const double whole = job.kind == JobKind::forward ? 0 : 2 * rounds * round(forward_share);
+  return static_cast<std::uint64_t>(whole +
+                                    std::min(rounds, rounds_between_saves) * round(reverse_share));
+}
 
 }  // namespace
 
@@ -53,6 +74,7 @@ Footprint footprint(const Job& job, const model::BlockInfo& block) {
   }
   if (job.kind == JobKind::verify) print.fixed += kernel.tangent + longest * (2 * wanted + 2);
   print.save = save;
+  print.log = log_bytes(job, ghosts * equation.info().states.size());
   print.fixed += 2 * save + (std::uint64_t{64} << 10);
   return print;
 }

@@ -14,6 +14,7 @@ struct Footprint {
   std::uint64_t per_taped_round = 0;
   std::uint64_t disk = 0;  ///< For one copy of its saves and results, at the least.
   std::uint64_t save = 0;  ///< Its largest save.
+  std::uint64_t log = 0;   ///< A guess at the log of a beat, which it can do without.
 
   /// The least with which it runs at all.
   std::uint64_t least() const { return fixed + per_slot + per_taped_round; }

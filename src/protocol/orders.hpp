@@ -3,6 +3,7 @@
 // lost.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <optional>
 #include <string>
@@ -23,7 +24,19 @@ struct Setup {
   Placement placement;
   Manifest saved;  ///< What it can fetch.
   Duration silence{};
-  ADHEX_FIELDS(job, placement, saved, silence)
+  double log_room = 0;  ///< A block's log may take this many times its Footprint::log.
+  ADHEX_FIELDS(job, placement, saved, silence, log_room)
+};
+
+/// Which blocks go on where an earlier epoch left them. The others replay from the saved step.
+struct Handover {
+  std::vector<std::uint32_t> kept;  ///< Sorted places in Problem::blocks.
+  /// Where the first and the last of them stand (see sweep/saves.hpp), or 0 if there are none.
+  std::uint64_t slowest = 0;
+  std::uint64_t fastest = 0;
+  ADHEX_FIELDS(kept, slowest, fastest)
+
+  bool keeps(std::size_t block) const { return std::ranges::binary_search(kept, block); }
 };
 
 /// The ops that every block runs before the driver hears from all of them.
@@ -31,7 +44,8 @@ struct Stage {
   std::uint32_t number = 0;  ///< From 1.
   std::vector<sweep::Op> ops;
   int first_tick = 0;
-  ADHEX_FIELDS(number, ops, first_tick)
+  std::optional<Handover> handover;  ///< With the stage that follows the Load.
+  ADHEX_FIELDS(number, ops, first_tick, handover)
 };
 
 struct Order {
@@ -44,7 +58,9 @@ struct Order {
   std::uint32_t recorded = 0;  ///< Saves up to this one need no more reports.
   bool dismiss = false;        ///< The epoch is over.
   bool job_over = false;       ///< And no other will follow.
-  ADHEX_FIELDS(job, epoch, setup, stage, stage_number, save_plan, recorded, dismiss, job_over)
+  std::uint64_t settled = 0;   ///< The place of the recorded save. No replay starts before it.
+  ADHEX_FIELDS(job, epoch, setup, stage, stage_number, save_plan, recorded, dismiss, job_over,
+               settled)
 };
 
 /// Why blocks have stopped.

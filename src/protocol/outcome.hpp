@@ -62,7 +62,9 @@ struct Recovery {
   Position saved;      ///< Where it went on from.
   double seconds = 0;  ///< From the fault until the job was back at `position`.
   std::uint64_t redone_cell_steps = 0;
-  ADHEX_FIELDS(cause, position, saved, seconds, redone_cell_steps)
+  /// How many blocks went back to `saved`; the others waited for them. Older results don't say.
+  std::optional<std::uint32_t> replayed_blocks;
+  ADHEX_FIELDS(cause, position, saved, seconds, redone_cell_steps, replayed_blocks)
 };
 
 /// An array of a result: for each block, an owned vector.

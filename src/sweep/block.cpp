@@ -32,6 +32,7 @@ void Block::start(std::shared_ptr<const std::vector<Op>> ops) {
 }
 
 void Block::reset() {
+  if (passes_) passes_->park();
   desk_.port.start({});
   desk_.spent = {};
   time_loss_.reset();
@@ -147,6 +148,8 @@ Routine Block::run(const Prepare& op) {
       co_await pad(stimulus.region, get(stimulus.region), padded);
     }
   }
+  if (passes_->parked()) co_return;
+  passes_->discard();
   stepper_->set_parameters(padded);
 }
 

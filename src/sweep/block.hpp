@@ -26,8 +26,13 @@ class Block {
   /// check fails, and a Failure if the job can't be run at all.
   const Request* resume() { return desk_.port.resume(); }
 
-  /// Abandons the ops, and all but its inputs, so that a new epoch can use it.
+  /// Abandons the ops, and all but its inputs and any logged passes, for a new epoch.
   void reset();
+  /// Where those passes stand. The epoch's first Forward goes on with them, unless discarded.
+  std::optional<Mark> mark() const { return passes_ ? passes_->mark() : std::nullopt; }
+  void discard_passes() {
+    if (passes_) passes_->discard();
+  }
 
   Desk& desk() { return desk_; }
   const Totals& totals() const { return totals_; }

@@ -16,11 +16,27 @@ auto has_cells(const model::Problem& problem) {
   };
 }
 
+bool is_field(Pass pass) { return pass == Pass::field || pass == Pass::field_gradient; }
+
+/// Moves the values into one buffer of just their size. A predictor leaves room for the worst case.
+void compact(std::vector<halo::Parcel>& parcels) {
+  std::size_t total = 0;
+  for (const halo::Parcel& parcel : parcels) total += parcel.values.size();
+  const auto [buffer, first] = Bytes::allocate<char>(total);
+  std::size_t used = 0;
+  for (halo::Parcel& parcel : parcels) {
+    std::ranges::copy(parcel.values.view(), first + used);
+    parcel.values = buffer.slice(used, parcel.values.size());
+    used += parcel.values.size();
+  }
+}
+
 }  // namespace
 
 Ghosts::Ghosts(const model::Problem& problem, BlockId block, const Cells& cells,
                const model::EquationInfo& equation, model::Stepper& stepper, Desk& desk)
-    : equation_(equation),
+    : problem_(problem),
+      equation_(equation),
       stepper_(stepper),
       desk_(desk),
       of_stepper_(
@@ -28,23 +44,54 @@ Ghosts::Ghosts(const model::Problem& problem, BlockId block, const Cells& cells,
           [&](Index cell) { return stepper.offset(cell); }, has_cells(problem)),
       of_vectors_(
           problem.partition(), block, cells, 0,
-          [&](Index cell) { return cells.padded_index(cell); }, has_cells(problem)),
-      round_steps_(problem.round_steps),
-      streams_(round_steps_) {}
+          [&](Index cell) { return cells.padded_index(cell); }, has_cells(problem)) {}
 
 void Ghosts::reset() {
-  streams_ = halo::Streams(round_steps_);
-  lanes_ = {};
-  fresh_.clear();
+  std::erase_if(fresh_, [](const Trade* trade) { return !trade->occasion.logged; });
+  std::fill_n(lanes_.begin(), halo::first_logged_lane, Lane());
   evaluation_ = beat_ = 0;
   ledger_ = {};
+}
+
+void Ghosts::start_log(std::uint64_t first_place, bool recomputed) {
+  stop_log();
+  log_ = {first_place, recomputed, std::vector<bool>(problem_.rounds())};
+}
+
+void Ghosts::stop_log() {
+  std::erase_if(fresh_, [](const Trade* trade) { return trade->occasion.logged; });
+  std::fill(lanes_.begin() + halo::first_logged_lane, lanes_.end(), Lane());
+  log_.reset();
 }
 
 halo::Ledger& Ghosts::ledger_for(Pass pass) {
   return pass == Pass::recomputation ? uncounted_ : ledger_;
 }
 
-void Ghosts::begin(Pass pass, int step) {
+std::size_t Ghosts::lane_of(Pass pass) const {
+  return halo::lane_of(pass, log_ && !is_field(pass));
+}
+
+/// Without a log, a chapter lasts for as long as the rounds follow each other.
+Trade Ghosts::next_trade(Pass pass, int round) {
+  const bool back = pass == Pass::reverse;
+  Trade trade{{.pass = pass, .step = round * problem_.round_steps, .logged = log_.has_value()}};
+  if (!log_) {
+    const Trade& last = lanes_[lane_of(pass)].trade;
+    const int last_step = (back ? round + 1 : round - 1) * problem_.round_steps;
+    const bool follows = last.occasion.pass == pass && last.occasion.step == last_step;
+    trade.age = follows && !last.expected.empty() ? last.age + 1 : 0;
+    return trade;
+  }
+  const int rounds = problem_.rounds();
+  trade.occasion.pass = back ? Pass::reverse : Pass::forward;
+  trade.occasion.place = log_->first_place + (back ? 2 * rounds - round : round);
+  trade.age = (back ? rounds - 1 - round : round) % halo::chapter_rounds;
+  trade.needed_again = log_->recomputed && !back;
+  return trade;
+}
+
+void Ghosts::begin(Pass pass, int round) {
   std::vector<halo::Strand> strands;
   const auto add = [&](Vector vector) {
     for (int field = 0; field < std::ssize(equation_.states); ++field) {
@@ -53,7 +100,10 @@ void Ghosts::begin(Pass pass, int step) {
   };
   add(pass == Pass::reverse ? Vector::adjoint : Vector::state);
   if (pass == Pass::tangent) add(Vector::tangent);
-  begin(of_stepper_, {.pass = pass, .step = step}, std::move(strands));
+  const bool logs_fill = log_ && pass != Pass::reverse;
+  begin(pass, of_stepper_, next_trade(pass, round), std::move(strands),
+        !logs_fill || !log_->sent[round]);
+  if (logs_fill) log_->sent[round] = true;
 }
 
 Routine Ghosts::fill(std::string_view name, Values& padded) {
@@ -66,43 +116,68 @@ Routine Ghosts::scatter_add(std::string_view name, Values& padded) {
 
 Routine Ghosts::trade_field(Pass pass, std::string_view name, Values& padded) {
   const auto field = static_cast<std::uint32_t>(checksum(name).low);
-  begin(of_vectors_, {.pass = pass, .field = field}, {{padded.data()}});
+  begin(pass, of_vectors_, {{.pass = pass, .field = field}}, {{padded.data()}});
   return finish(pass);
 }
 
-void Ghosts::begin(const halo::Exchange& exchange, halo::Occasion occasion,
-                   std::vector<halo::Strand> strands) {
-  Lane& lane = lanes_[halo::lane_of(occasion.pass)];
+void Ghosts::begin(Pass pass, const halo::Exchange& exchange, Trade trade,
+                   std::vector<halo::Strand> strands, bool sends) {
+  Lane& lane = lanes_[lane_of(pass)];
   ADHEX_CHECK(lane.exchange == nullptr);
-  occasion.place = lane.places++;
-  occasion.evaluation = evaluation_;
-  occasion.beat = beat_;
   lane.exchange = &exchange;
   lane.strands = std::move(strands);
+  lane.trade = std::move(trade);
+  halo::Occasion& occasion = lane.trade.occasion;
+  if (!occasion.logged) occasion.place = lane.places++;
+  occasion.evaluation = evaluation_;
+  occasion.beat = beat_;
   desk_.timed(&Spent::packing, [&] {
-    lane.trade = {occasion, exchange.send(occasion, lane.strands, ledger_for(occasion.pass)),
-                  exchange.expected(occasion)};
-    streams_.begin(occasion);
-    for (halo::Parcel& parcel : lane.trade.out) {
-      if (desk_.is_remote(parcel.name.target)) streams_.encode(parcel);
-    }
+    lane.trade.expected = exchange.expected(occasion);
+    if (sends) lane.trade.out = exchange.send(occasion, lane.strands, ledger_for(pass));
+    encode(lane);
   });
   fresh_.push_back(&lane.trade);
 }
 
+bool Ghosts::is_coded(const halo::Occasion& occasion, BlockId neighbour) const {
+  return occasion.logged || (!is_field(occasion.pass) && desk_.is_remote(neighbour));
+}
+
+void Ghosts::encode(Lane& lane) {
+  Trade& trade = lane.trade;
+  for (halo::Parcel& parcel : trade.out) {
+    if (is_coded(trade.occasion, parcel.name.target)) lane.streams.encode(parcel, trade.age);
+  }
+  if (!trade.occasion.logged) return;
+  compact(trade.out);
+  for (std::size_t link = 0; link < trade.expected.size(); ++link) {
+    if (!lane.streams.can_decode(trade.expected[link], trade.age)) trade.earlier[link] = {};
+  }
+}
+
+void Ghosts::decode(Lane& lane, const halo::Exchange& exchange) {
+  Trade& trade = lane.trade;
+  for (std::size_t link = 0; link < trade.in.size(); ++link) {
+    if (!is_coded(trade.occasion, trade.expected[link].source)) continue;
+    const std::size_t count = exchange.incoming(link, trade.occasion.pass, lane.strands);
+    if (auto earlier = trade.earlier.extract(link)) {
+      int age = 0;
+      for (halo::Parcel& parcel : earlier.mapped()) lane.streams.decode(parcel, age++, count);
+    }
+    lane.streams.decode(trade.in[link], trade.age, count);
+  }
+}
+
 Routine Ghosts::finish(Pass pass) {
-  Swap swap{std::exchange(fresh_, {}), halo::lane_of(pass)};
+  Swap swap{std::exchange(fresh_, {}), lane_of(pass)};
   Lane& lane = lanes_[swap.lane];
   if (lane.exchange != nullptr || !swap.fresh.empty()) co_await desk_.port.ask(&swap);
   if (lane.exchange == nullptr) co_return;
   const halo::Exchange& exchange = *std::exchange(lane.exchange, nullptr);
-  Trade trade = std::move(lane.trade);
   desk_.timed(&Spent::packing, [&] {
-    for (std::size_t link = 0; link < trade.in.size(); ++link) {
-      if (!desk_.is_remote(trade.expected[link].source)) continue;
-      streams_.decode(trade.in[link], exchange.incoming(link, pass, lane.strands));
-    }
-    exchange.receive(trade.occasion, trade.in, lane.strands, ledger_for(pass));
+    decode(lane, exchange);
+    exchange.receive(lane.trade.occasion, std::exchange(lane.trade.in, {}), lane.strands,
+                     ledger_for(pass));
   });
 }
 

@@ -15,15 +15,21 @@ class Ghosts {
   Ghosts(const model::Problem& problem, BlockId block, const Cells& cells,
          const model::EquationInfo& equation, model::Stepper& stepper, Desk& desk);
 
-  /// Starts a new epoch.
+  /// Starts a new epoch. The logged exchanges stay as they are.
   void reset();
   void set_evaluation(int evaluation) { evaluation_ = evaluation; }
   void set_beat(int beat) { beat_ = beat; }
 
+  /// Logs the passes of the beat that has this first place. A recomputation then takes the forward
+  /// pass's parcels, and sends only those of rounds that this block has not computed before.
+  void start_log(std::uint64_t first_place, bool recomputed);
+  /// Abandons the logged exchanges that are under way.
+  void stop_log();
+
   /// Fills the ghosts of the stepper's vectors for this pass, or in reverse scatter-adds them, in
   /// two halves. What begin() packs leaves at the next finish() of any pass. Until its own, the
   /// pass's vectors must be left alone. With nothing begun, finish() only sends.
-  void begin(halo::Pass pass, int step);
+  void begin(halo::Pass pass, int round);
   Routine finish(halo::Pass pass);
 
   /// The same two for a padded vector.
@@ -39,21 +45,32 @@ class Ghosts {
     const halo::Exchange* exchange = nullptr;  ///< Null unless a trade is under way.
     std::vector<halo::Strand> strands;
     Trade trade;
+    halo::Streams streams;
+  };
+  struct Log {
+    std::uint64_t first_place;
+    bool recomputed;
+    std::vector<bool> sent;  ///< By round of the forward pass.
   };
 
-  void begin(const halo::Exchange& exchange, halo::Occasion occasion,
-             std::vector<halo::Strand> strands);
+  std::size_t lane_of(halo::Pass pass) const;
+  Trade next_trade(halo::Pass pass, int round);
+  void begin(halo::Pass pass, const halo::Exchange& exchange, Trade trade,
+             std::vector<halo::Strand> strands, bool sends = true);
+  bool is_coded(const halo::Occasion& occasion, BlockId neighbour) const;
+  void encode(Lane& lane);
+  void decode(Lane& lane, const halo::Exchange& exchange);
   Routine trade_field(halo::Pass pass, std::string_view name, Values& padded);
   halo::Ledger& ledger_for(halo::Pass pass);
 
+  const model::Problem& problem_;
   const model::EquationInfo& equation_;
   model::Stepper& stepper_;
   Desk& desk_;
   halo::Exchange of_stepper_;
   halo::Exchange of_vectors_;
-  int round_steps_;
-  halo::Streams streams_;
   std::array<Lane, halo::lanes> lanes_;
+  std::optional<Log> log_;
   std::vector<Trade*> fresh_;
   int evaluation_ = 0;
   int beat_ = 0;

@@ -49,7 +49,15 @@ struct Prepare {
   ADHEX_FIELDS(evaluation, shift)
 };
 
-/// A beat's forward pass. Writes its readout's registers.
+/// A place in a beat whose exchanges are logged.
+struct Mark {
+  std::uint64_t place = 0;  ///< See saves.hpp.
+  Hash parameters;          ///< Tells apart the fields that a fit might try in one evaluation.
+  ADHEX_FIELDS(place, parameters)
+};
+
+/// A beat's forward pass. Writes its readout's registers. A block that has kept its passes from an
+/// earlier epoch goes on where it was, here and in Reverse.
 struct Forward {
   int beat = 0;
   int from = 0;  ///< The round that it goes on from, with the saved samples and state.
@@ -57,7 +65,8 @@ struct Forward {
   /// The save at tick t (see saves.hpp) is number first_save + t.
   std::uint32_t first_save = 0;
   Names carried;  ///< Earlier beats' registers, which go with the first save, as first_save.
-  ADHEX_FIELDS(beat, from, shape, first_save, carried)
+  std::optional<Mark> log;  ///< The beat's start, if its exchanges are to be logged.
+  ADHEX_FIELDS(beat, from, shape, first_save, carried, log)
 };
 
 /// Sums: model::LossSum's for the times and for the traces, then the cells that never crossed, and
@@ -83,7 +92,8 @@ struct Reverse {
   int from = 0;  ///< The round that it goes on from, with the saved adjoint.
   /// The rounds, in order, whose states were saved by an earlier epoch.
   std::vector<int> bases;
-  ADHEX_FIELDS(pull, from, bases)
+  bool logged = false;  ///< Whether every block has logged the forward pass.
+  ADHEX_FIELDS(pull, from, bases, logged)
 };
 
 /// Writes a seeded direction for each differentiated parameter, uphill if there is a gradient.
@@ -129,18 +139,30 @@ using Op = std::variant<Load, Recall, Keep, Prepare, Forward, Measure, Pull, Rev
 
 inline std::string direction_name(const std::string& parameter) { return "direction_" + parameter; }
 
+/// A block that has kept its passes from an earlier epoch.
+struct Survivor {
+  std::uint32_t block = 0;  ///< Its place in Problem::blocks.
+  Mark mark;
+  std::uint64_t floor = 0;  ///< Its log serves a replay from any saved step at or after this place.
+  ADHEX_FIELDS(block, mark, floor)
+};
+
 /// What a list of ops hands back. It is added up over the blocks, in any order.
 struct Totals {
   std::vector<ExactSum> sums;
   Receipt receipt;
   Digest digest;
-  ADHEX_FIELDS(sums, receipt, digest)
+  std::vector<Survivor> survivors;  ///< After a Load.
+  bool log_dropped = false;         ///< Whether a block's log of this beat outgrew its memory.
+  ADHEX_FIELDS(sums, receipt, digest, survivors, log_dropped)
 
   void add(const Totals& other) {
     sums.resize(std::max(sums.size(), other.sums.size()));
     for (std::size_t i = 0; i < other.sums.size(); ++i) sums[i].add(other.sums[i]);
     receipt.add(other.receipt);
     digest.add(other.digest);
+    survivors.insert(survivors.end(), other.survivors.begin(), other.survivors.end());
+    log_dropped = log_dropped || other.log_dropped;
   }
 };
 

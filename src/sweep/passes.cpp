@@ -25,13 +25,25 @@ model::Round Passes::steps_of(int round) const {
 }
 
 Routine Passes::forward(Forward op) {
+  ghosts_.set_beat(op.beat);
+  samples_saved_ = op.from == problem_.rounds();
+  if (parked_) {
+    co_await take_over(std::move(op));
+    co_return;
+  }
+  start_beat(std::move(op));
+  if (op_.from > 0) co_await restore_samples();
+  if (op_.from < problem_.rounds()) co_await run(first_sweep());
+}
+
+void Passes::start_beat(Forward op) {
+  discard();
   op_ = std::move(op);
-  ghosts_.set_beat(op_.beat);
+  if (op_.log) ghosts_.start_log(op_.log->place, op_.shape.has_value());
   cursor_.reset();
   samples_.clear();
   samples_.reserve(cells_.owned_count());
   snapshots_.hashes().clear();
-  samples_saved_ = op_.from == problem_.rounds();
   if (op_.shape && *op_.shape != reserved_) {
     snapshots_.set_slots(op_.shape->slots);
     stepper_.reserve_tape(op_.shape->tape);
@@ -40,8 +52,6 @@ Routine Passes::forward(Forward op) {
   taped_.clear();
   free_tape_.resize(op_.shape ? op_.shape->tape : 0);
   std::iota(free_tape_.begin(), free_tape_.end(), 0);
-  if (op_.from > 0) co_await restore_samples();
-  if (op_.from < problem_.rounds()) co_await first_sweep();
 }
 
 Routine Passes::start_at(int round) {
@@ -53,18 +63,23 @@ Routine Passes::first_sweep() {
   const int rounds = problem_.rounds();
   co_await start_at(op_.from);
   if (op_.shape) cursor_.emplace(op_.from, rounds, *op_.shape);
+  reach(op_.from);
+  // A neighbour that replays in reverse needs the ghosts of every round.
+  if (op_.log && (op_.from == 0 || !op_.shape)) stand_ = Stand::forward;
   for (int round = op_.from; round < rounds;) {
     const auto action = cursor_ ? *cursor_->next() : schedule::Action{Kind::advance, round, 0};
     if (action.kind == Kind::store) {
       move_checkpoint(action);
       continue;
     }
-    ghosts_.begin(Pass::forward, steps_of(round).first_step);
+    ghosts_.begin(Pass::forward, round);
     co_await ghosts_.finish(Pass::forward);
     compute(action, &samples_);
-    desk_.tick = ++round;
+    reach(++round);
     if (round < rounds && wants_save(round)) co_await save_forward(round);
   }
+  if (stand_ == Stand::forward) stand_ = Stand::turning;
+  ledger_ = ghosts_.ledger();
   // A map of crossings would hide it. A gradient shows it by itself, and a fit then steps back.
   if (!op_.shape && !snapshots_.state_is_finite()) {
     refuse(
@@ -101,7 +116,7 @@ Routine Passes::tangent(int beat, std::vector<Sample>& tangents) {
   samples_.clear();
   for (int round = 0; round < problem_.rounds(); ++round) {
     const model::Round steps = steps_of(round);
-    ghosts_.begin(Pass::tangent, steps.first_step);
+    ghosts_.begin(Pass::tangent, round);
     co_await ghosts_.finish(Pass::tangent);
     desk_.timed(&Spent::computing, [&] { stepper_.advance_tangent(steps, samples_, tangents); });
     desk_.spent.cell_steps += cells_.owned_count() * steps.steps;

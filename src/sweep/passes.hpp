@@ -1,5 +1,8 @@
 // One block's forward, tangent and reverse passes through a beat. They know nothing of the
 // equation or the loss: samples go out, and seeds come in.
+//
+// Logged passes outlive their epoch. They are parked where they wait, and the next epoch's
+// forward() and reverse() go on with them.
 #pragma once
 
 #include <optional>
@@ -22,10 +25,23 @@ class Passes {
   /// Reverses the last forward(), and leaves each differentiated parameter's padded gradient.
   Routine reverse(Reverse op, std::vector<model::Sample> seeds, Fields& gradient);
 
+  /// Call it before the ops that run these passes are abandoned.
+  void park();
+  /// Where parked passes stand, if they can go on.
+  std::optional<Mark> mark() const;
+  /// Has the next forward() start afresh.
+  void discard();
+  bool parked() const { return parked_; }
+
   int beat() const { return op_.beat; }
   const std::vector<model::Sample>& samples() const { return samples_; }
 
  private:
+  /// How far passes that can outlive their epoch have come.
+  enum class Stand : std::uint8_t { nowhere, forward, turning, reverse };
+
+  void start_beat(Forward op);
+  void reach(int tick) { desk_.tick = tick_ = tick; }
   model::Round steps_of(int round) const;
   Routine start_at(int round);
   Routine first_sweep();
@@ -33,21 +49,27 @@ class Passes {
   /// Does an `advance` or a `record`, whose ghosts have been filled.
   void compute(schedule::Action action, std::vector<model::Sample>* samples);
 
+  // In passes_parking.cpp.
+  Routine run(Routine pass);
+  Routine go_on();
+  Routine take_over(Forward op);
+
   // In passes_reverse.cpp.
   struct Recomputation;
+  Routine reverse_sweep(Reverse op, std::vector<model::Sample> seeds);
   Routine launch(Recomputation& next);
   Routine land(Recomputation& next);
-  void retreat(int round, std::span<const model::Sample> seeds, Fields& gradient);
+  void retreat(int round, std::span<const model::Sample> seeds);
 
   // In passes_saving.cpp.
   bool wants_save(int round) const;
   Routine save_forward(int round);
-  Routine save_reverse(int round, const Fields& gradient);
+  Routine save_reverse(int round);
   Routine save_carried();
   Bytes samples_piece();
   Routine restore_samples();
   Routine restore_state(int round);
-  Routine restore_adjoint(Fields& gradient);
+  Routine restore_adjoint();
 
   const model::Problem& problem_;
   const Cells& cells_;
@@ -64,6 +86,16 @@ class Passes {
   std::map<int, std::size_t> taped_;  ///< The place on the tape of each recorded round.
   std::vector<std::size_t> free_tape_;
   bool samples_saved_ = false;
+  Fields gradient_;
+
+  Routine pass_;
+  bool in_pass_ = false;  ///< Whether the block's ops are waiting for pass_.
+  bool parked_ = false;
+  Stand stand_ = Stand::nowhere;
+  int tick_ = 0;
+  Port<Request>::Bookmark bookmark_;
+  halo::Ledger ledger_;  ///< As the passes left it.
+  Flush in_place_of_a_save_;
 };
 
 }  // namespace adhex::sweep

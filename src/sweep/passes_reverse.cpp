@@ -38,7 +38,7 @@ Routine Passes::launch(Recomputation& next) {
       move_checkpoint(*action);
     } else {
       next.action = action;
-      ghosts_.begin(Pass::recomputation, steps_of(action->round).first_step);
+      ghosts_.begin(Pass::recomputation, action->round);
     }
   }
 }
@@ -49,7 +49,7 @@ Routine Passes::land(Recomputation& next) {
   co_await launch(next);
 }
 
-void Passes::retreat(int round, std::span<const Sample> seeds, Fields& gradient) {
+void Passes::retreat(int round, std::span<const Sample> seeds) {
   const model::Round steps = steps_of(round);
   const auto from = [&](int step) {
     return std::ranges::lower_bound(seeds, step, {}, &Sample::step);
@@ -58,16 +58,30 @@ void Passes::retreat(int round, std::span<const Sample> seeds, Fields& gradient)
   desk_.timed(&Spent::computing, [&] {
     stepper_.retreat(steps, free_tape_.back(),
                      {from(steps.first_step), from(steps.first_step + steps.steps)});
-    if (round % fold_rounds == 0) stepper_.fold(gradient);
+    if (round % fold_rounds == 0) stepper_.fold(gradient_);
   });
   desk_.spent.cell_steps += cells_.owned_count() * steps.steps;
-  desk_.tick = 2 * problem_.rounds() - round;
-  ghosts_.begin(Pass::reverse, steps.first_step);
+  reach(2 * problem_.rounds() - round);
+  ghosts_.begin(Pass::reverse, round);
 }
 
 Routine Passes::reverse(Reverse op, std::vector<Sample> seeds, Fields& gradient) {
+  if (stand_ == Stand::reverse) {
+    ADHEX_CHECK(op.logged);
+    co_await go_on();
+  } else {
+    if (!op.logged) discard();
+    if (stand_ == Stand::turning) stand_ = Stand::reverse;
+    gradient_ = std::move(gradient);
+    co_await run(reverse_sweep(std::move(op), std::move(seeds)));
+  }
+  gradient = std::move(gradient_);
+  discard();
+}
+
+Routine Passes::reverse_sweep(Reverse op, std::vector<Sample> seeds) {
   stepper_.start_adjoint();
-  if (op.from < problem_.rounds()) co_await restore_adjoint(gradient);
+  if (op.from < problem_.rounds()) co_await restore_adjoint();
   if (op.from < problem_.rounds() && planted("replay-adds-again")) ++op.from;
   Recomputation next{op.bases, op.from};
   co_await launch(next);
@@ -78,10 +92,10 @@ Routine Passes::reverse(Reverse op, std::vector<Sample> seeds, Fields& gradient)
       co_await launch(next);
     }
     co_await ghosts_.finish(Pass::reverse);
-    retreat(round, seeds, gradient);
+    retreat(round, seeds);
     if (round > 0 && wants_save(round)) {
       co_await ghosts_.finish(Pass::reverse);
-      co_await save_reverse(round, gradient);
+      co_await save_reverse(round);
     }
     if (next.action) co_await land(next);
   }

@@ -79,7 +79,7 @@ Routine Passes::save_forward(int round) {
   co_await desk_.port.ask(&save);
 }
 
-Routine Passes::save_reverse(int round, const Fields& gradient) {
+Routine Passes::save_reverse(int round) {
   co_await save_carried();
   if (!std::exchange(samples_saved_, true)) {
     Save samples{op_.first_save + problem_.rounds(), Save::Kind::prerequisite};
@@ -91,7 +91,7 @@ Routine Passes::save_reverse(int round, const Fields& gradient) {
   desk_.timed(&Spent::saving, [&] {
     AdjointPiece piece{.ledger = ghosts_.ledger(),
                        .adjoint = Bytes::adopt(snapshots_.read_adjoint())};
-    for (const auto& [name, values] : gradient) piece.gradient[name] = borrow(values);
+    for (const auto& [name, values] : gradient_) piece.gradient[name] = borrow(values);
     if (round % fold_rounds != 0 && !planted("save-forgets-accumulators")) {
       piece.accumulators = Bytes::adopt(stepper_.accumulators());
     }
@@ -115,12 +115,12 @@ Routine Passes::restore_state(int round) {
   snapshots_.write_state(round, piece.to_vector<double>());
 }
 
-Routine Passes::restore_adjoint(Fields& gradient) {
+Routine Passes::restore_adjoint() {
   AdjointPiece piece;
   co_await fetch(desk_, adjoint_item, piece);
   if (!planted("restore-forgets-ledger")) ghosts_.ledger() = piece.ledger;
   snapshots_.write_adjoint(piece.adjoint.to_vector<double>());
-  for (auto& [name, values] : gradient) values = piece.gradient.at(name).to_vector<double>();
+  for (auto& [name, values] : gradient_) values = piece.gradient.at(name).to_vector<double>();
   if (!piece.accumulators.empty())
     stepper_.set_accumulators(piece.accumulators.to_vector<double>());
 }

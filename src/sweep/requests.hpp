@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <string>
 #include <variant>
 #include <vector>
@@ -18,10 +19,17 @@ struct Trade {
   std::vector<halo::Parcel> out;
   std::vector<halo::Name> expected;
   std::vector<halo::Parcel> in;
+
+  int age = 0;  ///< See halo/streams.hpp.
+  /// Whether a recomputation will ask for the same parcels again.
+  bool needed_again = false;
+  /// For each link on which the block has not followed this chapter, by its place in `expected`:
+  /// room for the chapter's earlier parcels. It may stay empty if the link's own is not coded.
+  std::map<std::size_t, std::vector<halo::Parcel>> earlier;
 };
 
-/// Start the `fresh` trades, and answer once the trade in `lane`, if there is one, is complete.
-/// A trade stays in place until then, and may be filled while the block computes.
+/// Take and start the `fresh` trades, and answer once the trade in `lane`, if there is one, is
+/// complete. A trade stays in place until then, and may be filled while the block computes.
 struct Swap {
   std::vector<Trade*> fresh;
   std::size_t lane = 0;

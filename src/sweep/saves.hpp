@@ -32,13 +32,22 @@ inline std::optional<int> round_of_state(const std::string& item) {
   return std::stoi(item.substr(item.find('.') + 1));
 }
 
+/// A tick's place in the whole job is its beat's first place plus the tick.
+constexpr std::uint64_t first_place(int beats_before) {
+  return (static_cast<std::uint64_t>(beats_before) + 1) << 32;
+}
+constexpr int tick_at(std::uint64_t place) { return static_cast<int>(place & 0xffffffff); }
+/// The first place of the same beat.
+constexpr std::uint64_t beat_at(std::uint64_t place) { return place - tick_at(place); }
+
 struct SavePlan {
-  int every = 0;           ///< If not 0, at each multiple of this many rounds.
-  std::uint32_t next = 0;  ///< If not 0, at the tick that has this save number.
-  ADHEX_FIELDS(every, next)
+  int every = 0;            ///< If not 0, at each multiple of this many rounds.
+  std::uint32_t next = 0;   ///< If not 0, at the tick that has this save number.
+  std::uint32_t first = 0;  ///< Some blocks have already passed the saves before this one.
+  ADHEX_FIELDS(every, next, first)
 
   bool wants(int round, std::uint32_t save) const {
-    return (every != 0 && round % every == 0) || save == next;
+    return save >= first && ((every != 0 && round % every == 0) || save == next);
   }
   bool operator==(const SavePlan&) const = default;
 };

@@ -30,6 +30,11 @@ std::optional<Fault> guarded(Work&& work) {
   }
 }
 
+void release(Seat& seat, bool broken) {
+  seat.broken = seat.broken || broken;
+  if (seat.freed) std::exchange(seat.freed, {})();
+}
+
 }  // namespace
 
 /// What one run of a block on the pool came to.
@@ -44,24 +49,16 @@ Crew::Crew(Host& host, store::Pieces& pieces, JobId job, Epoch epoch, const Setu
       job_(job),
       setup_(setup),
       changed_(changed),
+      problem_(std::make_shared<const model::Problem>(setup.job.problem)),
       post_(host, job, epoch, setup, [this](std::size_t index) { resume(index); }),
       archive_(host, pieces, job, epoch, setup, count_here(setup, host.name()), std::move(changed)),
       last_tick_(host.now()) {
-  const auto problem = std::make_shared<const model::Problem>(setup.job.problem);
-  const auto here = std::make_shared<std::set<BlockId>>();
-  fault_ = guarded([&] {
-    for (std::size_t index = 0; index < problem->blocks.size(); ++index) {
-      if (setup.placement.of(index) != host.name()) continue;
-      here->insert(problem->blocks[index].id);
-      const auto kept = earlier.find(index);
-      auto block =
-          kept == earlier.end() ? std::make_shared<sweep::Block>(problem, index) : kept->second;
-      block->reset();
-      block->desk().clock = [&host] { return seconds(host.now()); };
-      block->desk().is_remote = [here](BlockId id) { return !here->contains(id); };
-      members_[index].block = std::move(block);
-    }
-  });
+  for (std::size_t index = 0; index < problem_->blocks.size(); ++index) {
+    if (setup.placement.of(index) != host.name()) continue;
+    here_->insert(problem_->blocks[index].id);
+    const auto kept = earlier.find(index);
+    members_[index].seat = kept == earlier.end() ? std::make_shared<Seat>() : kept->second;
+  }
 }
 
 void Crew::begin(Stage stage) {
@@ -69,39 +66,98 @@ void Crew::begin(Stage stage) {
   stage_ = stage.number;
   totals_ = {};
   unfinished_ = members_.size();
-  const auto ops = std::make_shared<const std::vector<sweep::Op>>(std::move(stage.ops));
+  ops_ = std::make_shared<const std::vector<sweep::Op>>(std::move(stage.ops));
+  if (stage.handover) hand_over(*stage.handover);
   for (auto& [index, member] : members_) {
-    member.tick = member.block->desk().tick = stage.first_tick;
-    member.block->start(ops);
-    resume(index);
+    member.tick = stage.first_tick;
+    stage_ == 1 ? take_seat(index) : start(index);
   }
+}
+
+void Crew::take_seat(std::size_t index) {
+  std::shared_ptr<Seat>& seat = members_.at(index).seat;
+  if (seat->broken) seat = std::make_shared<Seat>();
+  if (seat->running) {
+    seat->freed = lifetime_.bind([this, index] { take_seat(index); });
+    return;
+  }
+  const auto fault = guarded([&] {
+    if (!seat->block) seat->block = std::make_shared<sweep::Block>(problem_, index);
+    seat->block->reset();
+    seat->block->desk().clock = [&host = host_] { return seconds(host.now()); };
+    seat->block->desk().is_remote = [here = here_](BlockId id) { return !here->contains(id); };
+    post_.serve(index, seat->log);
+  });
+  if (fault) {
+    fault_ = fault;
+  } else {
+    start(index);
+  }
+}
+
+void Crew::hand_over(const Handover& handover) {
+  post_.set_handover(handover);
+  for (auto& [index, member] : members_) {
+    if (handover.keeps(index)) continue;
+    member.seat->log.clear();
+    member.seat->block->discard_passes();
+  }
+}
+
+void Crew::settle(std::uint64_t place) {
+  for (auto& [index, member] : members_) member.seat->log.settle(place, problem_->rounds());
+}
+
+void Crew::start(std::size_t index) {
+  const Member& member = members_.at(index);
+  member.seat->block->desk().tick = member.tick;
+  member.seat->block->start(ops_);
+  resume(index);
 }
 
 void Crew::resume(std::size_t index) {
   Member& member = members_.at(index);
-  member.running = true;
-  member.block->desk().save_plan = save_plan_;
+  const std::shared_ptr<Seat> seat = member.seat;
+  seat->running = true;
+  seat->block->desk().save_plan = save_plan_;
   const auto turn = std::make_shared<Turn>();
-  const auto work = [turn, block = member.block] {
+  const auto work = [turn, block = seat->block] {
     turn->fault = guarded([&] { turn->request = block->resume(); });
   };
-  const auto done = lifetime_.bind([this, turn, index, &member](Duration took) {
-    member.running = false;
-    member.tick = member.block->desk().tick;
-    account(std::exchange(member.block->desk().spent, {}), took);
-    if (turn->request != nullptr) return serve(index, *turn->request);
-    if (turn->fault) {
-      fault_ = turn->fault;
-      return changed_();
-    }
-    totals_.add(member.block->totals());
-    if (--unfinished_ == 0) changed_();
-  });
-  const model::Problem& problem = setup_.job.problem;
-  const double cost = estimated_seconds(setup_.job, problem.blocks[index]) /
-                      (3.0 * problem.rounds() * static_cast<double>(problem.beats.size()));
-  host_.compute(
-      {work, done, job_, member.turns++, cost, lifetime_.bind([this] { give_up_turn(); })});
+  auto ended = lifetime_.bind([=, this](Duration took) { end_turn(index, *turn, took); });
+  const auto done = [=](Duration took) mutable {
+    seat->running = false;
+    release(*seat, turn->fault.has_value());
+    ended(took);
+  };
+  const auto overdue = [seat, give_up = lifetime_.bind([this] { give_up_turn(); })]() mutable {
+    release(*seat, true);
+    give_up();
+  };
+  const double cost = estimated_seconds(setup_.job, problem_->blocks[index]) /
+                      (3.0 * problem_->rounds() * static_cast<double>(problem_->beats.size()));
+  host_.compute({work, done, job_, member.turns++, cost, overdue});
+}
+
+void Crew::end_turn(std::size_t index, const Turn& turn, Duration took) {
+  Member& member = members_.at(index);
+  sweep::Desk& desk = member.seat->block->desk();
+  member.tick = desk.tick;
+  account(std::exchange(desk.spent, {}), took);
+  if (turn.request != nullptr) return serve(index, *turn.request);
+  if (!turn.fault) return finish(index);
+  fault_ = turn.fault;
+  changed_();
+}
+
+void Crew::finish(std::size_t index) {
+  const Seat& seat = *members_.at(index).seat;
+  totals_.add(seat.block->totals());
+  totals_.log_dropped = totals_.log_dropped || seat.log.dropped();
+  if (const auto mark = seat.block->mark(); mark && stage_ == 1) {
+    totals_.survivors.push_back({static_cast<std::uint32_t>(index), *mark, seat.log.floor()});
+  }
+  if (--unfinished_ == 0) changed_();
 }
 
 void Crew::give_up_turn() {
@@ -164,10 +220,10 @@ Report Crew::report() const {
   return report;
 }
 
-Blocks Crew::idle_blocks() const {
+Blocks Crew::blocks() const {
   Blocks blocks;
   for (const auto& [index, member] : members_) {
-    if (!member.running && !fault_) blocks[index] = member.block;
+    if (!fault_) blocks[index] = member.seat;
   }
   return blocks;
 }

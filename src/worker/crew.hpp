@@ -11,8 +11,16 @@
 
 namespace adhex::worker {
 
+/// What a node has of one block. It may outlive an epoch, even in the middle of a turn on the pool.
+struct Seat {
+  std::shared_ptr<sweep::Block> block;
+  Log log;
+  bool running = false;
+  bool broken = false;  ///< A turn has failed, or never ended.
+  Callback freed;       ///< For the next epoch, which waits for the last one's turn to end.
+};
 /// By their place in Problem::blocks.
-using Blocks = std::map<std::size_t, std::shared_ptr<sweep::Block>>;
+using Blocks = std::map<std::size_t, std::shared_ptr<Seat>>;
 
 class Crew {
  public:
@@ -24,6 +32,8 @@ class Crew {
   void begin(Stage stage);
   std::uint32_t stage() const { return stage_; }
   void set_save_plan(const sweep::SavePlan& plan) { save_plan_ = plan; }
+  /// Tells it the place of the last recorded save.
+  void settle(std::uint64_t place);
 
   Post& post() { return post_; }
   Archive& archive() { return archive_; }
@@ -33,18 +43,22 @@ class Crew {
   Report report() const;
 
   /// The blocks that a later epoch can use again.
-  Blocks idle_blocks() const;
+  Blocks blocks() const;
 
  private:
   struct Member {
-    std::shared_ptr<sweep::Block> block;
-    bool running = false;
+    std::shared_ptr<Seat> seat;
     int tick = 0;
     std::int64_t turns = 0;
   };
   struct Turn;
 
+  void take_seat(std::size_t index);
+  void hand_over(const Handover& handover);
+  void start(std::size_t index);
   void resume(std::size_t index);
+  void end_turn(std::size_t index, const Turn& turn, Duration took);
+  void finish(std::size_t index);
   void give_up_turn();
   void account(sweep::Spent spent, Duration took);
   void serve(std::size_t index, const sweep::Request& request);
@@ -53,11 +67,14 @@ class Crew {
   JobId job_;
   const Setup& setup_;
   Callback changed_;
+  std::shared_ptr<const model::Problem> problem_;
+  std::shared_ptr<std::set<BlockId>> here_ = std::make_shared<std::set<BlockId>>();
   std::map<std::size_t, Member> members_;
   Post post_;
   Archive archive_;
 
   std::uint32_t stage_ = 0;
+  std::shared_ptr<const std::vector<sweep::Op>> ops_;
   std::size_t unfinished_ = 0;
   sweep::SavePlan save_plan_;
   sweep::Totals totals_;

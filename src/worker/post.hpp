@@ -1,18 +1,17 @@
 // Carries parcels between blocks, on this node and off it, and makes up for an unreliable network.
 //
-// A block is never more than one exchange ahead of a neighbour in a lane, so keeping the last two
-// trades is enough to send again whatever can still be missed. A block that has waited asks its
-// peers which of its parcels they have sent, and asks for those again that did not come before the
-// answer. So nothing is sent twice merely because a link is slow.
+// A block that has waited asks its peers which of its parcels they have sent, and asks for those
+// again that did not come before the answer. So nothing is sent twice merely because a link is
+// slow. A block that replays asks at once, and ahead, for what its neighbours have in their logs.
 #pragma once
 
-#include <deque>
 #include <functional>
 #include <map>
+#include <memory>
 #include <variant>
 
 #include "protocol/orders.hpp"
-#include "sweep/requests.hpp"
+#include "worker/log.hpp"
 
 namespace adhex::worker {
 
@@ -44,7 +43,11 @@ class Post {
   Post(Host& host, JobId job, Epoch epoch, const Setup& setup,
        std::function<void(std::size_t block)> complete);
 
-  void swap(std::size_t block, const sweep::Swap& swap);
+  /// Carries the parcels of a block on this node. `log` must outlive it.
+  void serve(std::size_t block, Log& log);
+  void set_handover(Handover handover) { handover_ = std::move(handover); }
+
+  void swap(std::size_t block, sweep::Swap& swap);
   void hear(const NodeName& from, GhostMessage message);
 
   /// Asks after overdue parcels. Call it periodically.
@@ -54,38 +57,48 @@ class Post {
   void forgive();
 
  private:
-  struct Mailbox {
-    sweep::Trade* waiting = nullptr;
-    bool awaited = false;  ///< Whether the block can't go on without that trade.
-    std::size_t missing = 0;
-    std::vector<bool> arrived;
+  /// A block's wait for one lane's trade.
+  struct Wait {
+    bool awaited = false;  ///< Whether the block can't go on without it.
     Duration since{};
     int repeats = 0;
-    std::uint64_t next_place = 0;  ///< The first exchange that is not complete.
-    std::vector<halo::Parcel> early;
-    std::deque<std::vector<halo::Parcel>> sent;
+    std::uint64_t first_asked = 0;  ///< The places that it has asked for ahead.
+    std::uint64_t end_asked = 0;
   };
+  struct Customer {
+    Log* log;
+    std::uint64_t room;  ///< Bytes for the log.
+    std::array<Wait, halo::lanes> waits;
+  };
+  using Queries = std::map<NodeName, Query>;
 
-  std::optional<std::size_t> index_of(BlockId block) const;
-  const NodeName& node_of(BlockId block) const { return setup_.placement.of(*index_of(block)); }
-  Mailbox* mailbox_of(BlockId block, const halo::Occasion& occasion);
+  std::size_t index_of(BlockId block) const;
+  const NodeName& node_of(BlockId block) const { return setup_.placement.of(index_of(block)); }
+  Customer* customer_of(BlockId block);
   void start(std::size_t block, sweep::Trade& trade);
-  static std::optional<std::size_t> missing_link(const Mailbox& mailbox, const halo::Name& name);
+  void limit_log(const Customer& customer, const sweep::Trade& trade);
+  void dispatch(std::vector<halo::Parcel> parcels);
   void deliver(halo::Parcel parcel);
-  void dispatch(std::vector<halo::Parcel> parcels, Mailbox& from);
+  void finish_trade(std::size_t block, std::size_t lane);
+  void send(const NodeName& to, std::variant<Delivery, Query> body);
+
+  // In post_queries.cpp.
+  void ask_ahead(Customer& customer, const sweep::Trade& trade);
   void answer(const NodeName& from, const Query& query);
   const halo::Parcel* find_sent(const halo::Name& name);
-  void send(const NodeName& to, std::variant<Delivery, Query> body);
+  bool still_lacks(const halo::Name& name);
 
   Host& host_;
   JobId job_;
   Epoch epoch_;
   const Setup& setup_;
   std::function<void(std::size_t)> complete_;
-  std::map<std::pair<std::size_t, std::size_t>, Mailbox> mailboxes_;  ///< By block and lane.
+  std::map<std::size_t, Customer> customers_;
+  Handover handover_;
   /// For each peer that blocks are waiting for, since when.
   std::map<NodeName, Duration> overdue_;
   std::uint64_t bytes_sent_ = 0;
+  bool out_of_room_ = false;
 };
 
 }  // namespace adhex::worker

@@ -34,6 +34,7 @@ void Shift::obey(const Order& order) {
   const bool news = new_stage || order.dismiss || order.save_plan != order_.save_plan;
   order_.save_plan = order.save_plan;
   order_.recorded = std::max(order_.recorded, order.recorded);
+  order_.settled = std::max(order_.settled, order.settled);
   order_.dismiss = order.dismiss;
   order_.job_over = order.job_over;
   if (new_stage) {
@@ -43,6 +44,7 @@ void Shift::obey(const Order& order) {
   if (news) branches_.send(order_);
   crew_.set_save_plan(order_.save_plan);
   crew_.archive().forget_up_to(order_.recorded);
+  crew_.settle(order_.settled);
   if (new_stage) crew_.begin(decode<Stage>(order.stage));
 }
 

@@ -9,8 +9,8 @@ namespace adhex::worker {
 namespace {
 
 constexpr Duration tidy_period = std::chrono::seconds(1);
-/// How long an ended epoch's blocks are kept for the next, which then need not load them again.
-constexpr Duration blocks_kept = std::chrono::seconds(5);
+/// How long an ended epoch's blocks are kept for the next, which may go on where they are.
+constexpr Duration blocks_kept = std::chrono::seconds(15);
 /// How long an idle node keeps freed memory for a next job.
 constexpr Duration memory_kept = std::chrono::seconds(60);
 /// Longer than any message can be on its way.
@@ -45,7 +45,7 @@ class Worker::Jobs {
     if (ended.blocks.empty()) ended.when = host_.now();
     if (shift == shifts_.end() || shift->second->epoch() >= epoch) return;
     ended.when = host_.now();
-    ended.blocks = shift->second->crew().idle_blocks();
+    ended.blocks = shift->second->crew().blocks();
     shifts_.erase(shift);
   }
 

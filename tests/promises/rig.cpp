@@ -22,20 +22,38 @@ Rig::Rig(CutJob cut_job, int nodes, std::uint64_t seed, int threads)
 }
 
 void Rig::assign() {
-  if (epoch_ > 0) interruptions_.push_back({"the test", standing()});
+  const std::size_t blocks = job.problem.blocks.size();
+  std::vector<std::uint32_t> node_of_block;
+  for (std::size_t i = 0; i < blocks; ++i) {
+    node_of_block.push_back((i + epoch_) % blocks * nodes_.size() / blocks);
+  }
+  assign(std::move(node_of_block));
+}
+
+void Rig::restart(std::size_t node) {
+  store::Pieces& pieces = *this;
+  workers_[node] = std::make_unique<worker::Worker>(world.host(nodes_[node]), pieces);
+}
+
+void Rig::assign(std::vector<std::uint32_t> node_of_block) {
+  if (epoch_ > 0)
+    interruptions_.push_back({"the test", standing(), 0, std::exchange(unsound_, false)});
   Assignment assignment{.id = 1,
                         .epoch = ++epoch_,
                         .job = job,
-                        .placement = {nodes_},
                         .progress = progress,
                         .interruptions = interruptions_,
                         .silence = 2s};
-  const std::size_t blocks = job.problem.blocks.size();
-  for (std::size_t i = 0; i < blocks; ++i) {
-    assignment.placement.node_of_block.push_back((i + epoch_ - 1) % blocks * nodes_.size() /
-                                                 blocks);
+  for (std::uint32_t node = 0; node < nodes_.size(); ++node) {
+    if (std::ranges::count(node_of_block, node) > 0)
+      assignment.placement.nodes.push_back(nodes_[node]);
   }
-  assignment.shares.assign(nodes_.size(), {memory, std::uint64_t{1} << 36});
+  for (const std::uint32_t node : node_of_block) {
+    const auto& used = assignment.placement.nodes;
+    assignment.placement.node_of_block.push_back(std::ranges::find(used, nodes_[node]) -
+                                                 used.begin());
+  }
+  assignment.shares.assign(assignment.placement.nodes.size(), {memory, std::uint64_t{1} << 36});
   drivers_->start(assignment);
 }
 
@@ -95,6 +113,7 @@ void Rig::record(JobId /*job*/, const Progress& saved, Callback recorded) {
 
 void Rig::report(JobId /*job*/, Epoch /*epoch*/, const Trouble& trouble) {
   troubles.push_back(trouble);
+  unsound_ = trouble.unsound;
 }
 
 void Rig::put(const PieceId& id, Bytes bytes, store::Worth /*worth*/,

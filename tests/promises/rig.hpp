@@ -15,6 +15,10 @@ class Rig : driver::Leadership, store::Pieces {
 
   /// Starts a new epoch from the last record, with the blocks dealt out anew.
   void assign();
+  /// The same, with each block on the node of this number. The first node drives.
+  void assign(std::vector<std::uint32_t> node_of_block);
+  /// Loses all that the node has in memory.
+  void restart(std::size_t node);
   /// Runs until the job has ended or `until` holds. Each trouble gets a new epoch, up to a limit.
   void run(const std::function<bool()>& until = [] { return false; });
 
@@ -48,6 +52,7 @@ class Rig : driver::Leadership, store::Pieces {
   std::vector<std::unique_ptr<worker::Worker>> workers_;
   std::optional<driver::Drivers> drivers_;
   std::vector<Interruption> interruptions_;
+  bool unsound_ = false;
   Epoch epoch_ = 0;
 };
 

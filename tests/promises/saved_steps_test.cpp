@@ -96,6 +96,7 @@ TEST(SavedSteps, WithEveryCopyOfAnItemLostTheJobFallsBack) {
     Rig rig(cut(two_beats()), 3);
     rig.run([&] { return saved_at(rig, 1, Phase::reverse, 70); });
     rig.lose(item);
+    for (std::size_t node = 0; node < 3; ++node) rig.restart(node);  // A survivor needs no copy.
     rig.assign();
     rig.run();
     expect_same(rig, clean);

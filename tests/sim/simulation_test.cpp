@@ -57,7 +57,8 @@ INSTANTIATE_TEST_SUITE_P(Simulation, Planted,
                                          "missing-epoch-check", "release-out-of-order",
                                          "submit-retry-duplicates", "save-reported-early",
                                          "save-forgets-accumulators", "restore-forgets-ledger",
-                                         "replay-adds-again"),
+                                         "replay-adds-again", "survivor-forgets-ledger",
+                                         "log-forgets-chapter"),
                          test_name);
 
 }  // namespace

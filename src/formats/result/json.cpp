@@ -8,7 +8,10 @@ namespace {
 
 using Json = nlohmann::ordered_json;
 
-Json json_of(const std::optional<double>& value) { return value ? Json(*value) : Json(); }
+template <class T>
+Json json_of(const std::optional<T>& value) {
+  return value ? Json(*value) : Json();
+}
 
 Json json_of(const sweep::Receipt& receipt) {
   return {{"expected", receipt.expected},
@@ -30,7 +33,8 @@ Json json_of(const Recovery& recovery) {
           {"saved_phase", name_of(recovery.saved.phase)},
           {"saved_step", recovery.saved.step},
           {"seconds", recovery.seconds},
-          {"redone_cell_steps", recovery.redone_cell_steps}};
+          {"redone_cell_steps", recovery.redone_cell_steps},
+          {"replayed_blocks", json_of(recovery.replayed_blocks)}};
 }
 
 /// Adds the residuals of a beat's or an iteration's recorded traces, if it has any.

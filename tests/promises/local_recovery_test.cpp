@@ -1,0 +1,199 @@
+// Blocks that survive a fault go on where they are, and only the lost ones replay, from their
+// neighbours' logs. The bits and the receipt are those of the undisturbed run.
+#include <gtest/gtest.h>
+
+#include <random>
+
+#include "base/codec.hpp"
+#include "base/planted.hpp"
+#include "promises/rig.hpp"
+#include "protocol/footprint.hpp"
+#include "protocol/orders.hpp"
+
+namespace adhex::testing {
+namespace {
+
+using namespace std::chrono_literals;
+using Nodes = std::vector<std::uint32_t>;
+
+/// Twelve blocks on six nodes. The seventh is a spare.
+constexpr int nodes = 7;
+const Nodes at_first{0, 0, 1, 1, 2, 2, 3, 3, 4, 4, 5, 5};
+
+Scene scene_of(JobKind kind = JobKind::gradient, int beats = 1) {
+  return {.blocks = {3, 2, 2},
+          .steps = 151,
+          .kind = kind,
+          .beats = beats,
+          .resources = {.save_every = 22}};
+}
+
+/// Slow enough that a report can tell each round.
+class Trial : public Rig {
+ public:
+  explicit Trial(const Scene& scene, std::uint64_t seed = 1) : Rig(cut(scene), nodes, seed) {
+    for (int node = 0; node < nodes; ++node) world.host(fmt::format("n{}", node)).slowness = 5000;
+  }
+
+  void run_to(Phase phase, int step) {
+    run([&] {
+      const Position at = standing().position;
+      return at.phase == phase && (phase == Phase::forward ? at.step >= step : at.step <= step);
+    });
+  }
+
+  /// The node's two blocks go to the spare and to the first node.
+  void lose_node(std::uint32_t node) {
+    restart(node);
+    Nodes next = at_first;
+    next[2 * std::size_t{node}] = nodes - 1;
+    next[2 * std::size_t{node} + 1] = 0;
+    assign(next);
+  }
+
+  bool ends_like(const Outcome& clean) {
+    run();
+    return outcome && outcome->digest == clean.digest && outcome->receipt == clean.receipt;
+  }
+};
+
+TEST(LocalRecovery, OnlyTheLostBlocksReplay) {
+  for (const auto& [kind, phase] : {std::pair(JobKind::forward, Phase::forward),
+                                    {JobKind::gradient, Phase::forward},
+                                    {JobKind::gradient, Phase::reverse}}) {
+    const Outcome clean = outcome_of(scene_of(kind), 6);
+    Trial local(scene_of(kind));
+    Trial global(scene_of(kind));
+    for (Trial* run : {&local, &global}) {
+      run->assign(at_first);
+      run->run_to(phase, phase == Phase::forward ? 80 : 70);
+      for (int node = 0; run == &global && node < nodes; ++node) run->restart(node);
+      run->lose_node(3);
+      ASSERT_TRUE(run->ends_like(clean));
+      ASSERT_TRUE(run->troubles.empty());
+    }
+    const auto redone = [&](const Trial& run) {
+      return static_cast<double>(run.outcome->effort.cell_steps) -
+             static_cast<double>(clean.effort.cell_steps);
+    };
+    EXPECT_EQ(local.outcome->recoveries.at(0).replayed_blocks, 2U);
+    EXPECT_EQ(global.outcome->recoveries.at(0).replayed_blocks, 12U);
+    EXPECT_LT(redone(local), redone(global) / 3);
+  }
+}
+
+/// Epochs end at random instants, replays included. Each moves some blocks, or loses a node.
+bool survives_random_faults(const Scene& scene, const Outcome& clean, std::uint64_t seed,
+                            int& local_recoveries) {
+  std::mt19937_64 random(seed);
+  Trial run(scene, seed);
+  Nodes placement = at_first;
+  run.assign(placement);
+  for (int fault = 0; fault < 8; ++fault) {
+    const Duration until =
+        run.world.now() + Duration(random() % (fault % 2 == 0 ? 15'000'000 : 1'500'000));
+    run.run([&] { return run.world.now() > until; });
+    if (run.outcome || run.refusal) break;
+    if (random() % 2 == 0) run.restart(random() % nodes);
+    if (random() % 3 == 0) placement = at_first;
+    for (auto moves = random() % 3; moves > 0; --moves)
+      placement[1 + random() % 11] = random() % nodes;
+    run.assign(placement);
+  }
+  if (!run.ends_like(clean) || !run.troubles.empty()) return false;
+  for (const Recovery& recovery : run.outcome->recoveries) {
+    local_recoveries += recovery.replayed_blocks < 12U ? 1 : 0;
+  }
+  return true;
+}
+
+TEST(LocalRecovery, FaultsAtAnyInstantChangeNothing) {
+  for (const JobKind kind : {JobKind::forward, JobKind::gradient, JobKind::fit}) {
+    const Scene scene = scene_of(kind, kind == JobKind::fit ? 1 : 2);
+    const Outcome clean = outcome_of(scene);
+    int local_recoveries = 0;
+    for (std::uint64_t seed = 0; seed < 12; ++seed) {
+      EXPECT_TRUE(survives_random_faults(scene, clean, seed, local_recoveries)) << seed;
+    }
+    EXPECT_GT(local_recoveries, 12);
+  }
+}
+
+TEST(LocalRecovery, TheseTestsSeeASurvivorThatForgetsItsLedger) {
+  const Outcome clean = outcome_of(scene_of());
+  const PlantBug plant("survivor-forgets-ledger");
+  Trial run(scene_of());
+  run.assign(at_first);
+  run.run_to(Phase::forward, 70);
+  run.lose_node(3);
+  EXPECT_FALSE(run.ends_like(clean) && run.troubles.empty());
+}
+
+TEST(LocalRecovery, AnOriginalThatComesBackTakesOverFromItsDuplicate) {
+  const Outcome clean = outcome_of(scene_of());
+  for (Duration race = 1ms; race < 4s; race *= 3) {
+    Trial run(scene_of());
+    run.assign(at_first);
+    run.run_to(Phase::reverse, 80);
+    Nodes without = at_first;
+    without[6] = without[7] = nodes - 1;
+    run.assign(without);
+    const Duration until = run.world.now() + race;
+    run.run([&] { return run.world.now() > until; });
+    run.assign(at_first);
+    ASSERT_TRUE(run.ends_like(clean)) << race.count();
+    EXPECT_TRUE(run.troubles.empty());
+    EXPECT_TRUE(race > 100ms || run.outcome->recoveries.back().replayed_blocks == 0U);
+  }
+}
+
+TEST(LocalRecovery, AFallBehindWhatTheLogsHoldRollsAllBlocksBack) {
+  Trial run(scene_of());
+  run.assign(at_first);
+  run.run_to(Phase::reverse, 40);
+  run.lose("adjoint");
+  run.restart(0);
+  run.assign(at_first);
+  ASSERT_TRUE(run.ends_like(outcome_of(scene_of())));
+  EXPECT_EQ(run.troubles.size(), 1U);
+  EXPECT_EQ(run.outcome->recoveries.back().replayed_blocks, 12U);
+}
+
+TEST(LocalRecovery, WithoutMemoryForLogsAllBlocksRollBack) {
+  Trial run(scene_of());
+  const Footprint block = footprint(run.job, run.job.problem.blocks[5]);
+  run.memory = 3 * block.ample(run.job.problem.rounds());
+  run.assign(at_first);
+  run.run_to(Phase::reverse, 70);
+  run.lose_node(3);
+  ASSERT_TRUE(run.ends_like(outcome_of(scene_of())));
+  EXPECT_EQ(run.outcome->recoveries.at(0).replayed_blocks, 12U);
+}
+
+/// The logs get a part of the room that they were planned with, in the first epoch or the second.
+TEST(LocalRecovery, LogsThatOutgrowTheirMemoryAreGivenUp) {
+  const Outcome clean = outcome_of(scene_of());
+  for (const Epoch tight : {1, 2}) {
+    Trial run(scene_of());
+    run.world.network.tap = [tight](sim::Message& message) {
+      if (message.channel != Channel::work) return true;
+      WorkMessage work = decode_work(message.bytes);
+      auto* order = std::get_if<Order>(&work);
+      if (order == nullptr || order->setup.empty() || order->epoch != tight) return true;
+      auto setup = decode<adhex::Setup>(order->setup);
+      setup.log_room = 0.2;
+      order->setup = encode(setup);
+      message.bytes = encode_work(work);
+      return true;
+    };
+    run.assign(at_first);
+    run.run_to(tight == 1 ? Phase::reverse : Phase::forward, 70);
+    run.lose_node(3);
+    ASSERT_TRUE(run.ends_like(clean));
+    EXPECT_EQ(run.troubles.size(), tight - 1);
+    EXPECT_EQ(run.outcome->recoveries.back().replayed_blocks, 12U);
+  }
+}
+
+}  // namespace
+}  // namespace adhex::testing
