@@ -6,7 +6,6 @@
 
 #include "client/status_json.hpp"
 #include "core/connection.hpp"
-#include "model/readout.hpp"
 #include "os/log.hpp"
 #include "os/plugins.hpp"
 
@@ -52,9 +51,8 @@ Submission prepare(const std::string& json, const std::filesystem::path& folder,
 std::map<std::string, std::span<double>> allocate(const formats::Result& result, py::dict& arrays) {
   const py::gil_scoped_acquire gil;
   std::map<std::string, std::span<double>> memory;
-  for (const Output& output : result.outcome.outputs) {
-    const py::buffer array = py::module_::import("numpy").attr("empty")(
-        model::array_shape(result.job.problem, output.name));
+  for (const formats::ResultArray& output : formats::arrays_of(result)) {
+    const py::buffer array = py::module_::import("numpy").attr("empty")(output.shape);
     arrays[output.name.c_str()] = array;
     const py::buffer_info info = array.request(true);
     memory[output.name] = {static_cast<double*>(info.ptr), static_cast<std::size_t>(info.size)};

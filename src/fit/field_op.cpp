@@ -1,6 +1,7 @@
 #include "fit/field_op.hpp"
 
 #include "base/numerics.hpp"
+#include "fit/fibre.hpp"
 #include "fit/memory.hpp"
 #include "fit/registers.hpp"
 #include "fit/regulariser.hpp"
@@ -10,11 +11,28 @@ namespace adhex::fit {
 namespace {
 
 using Sums = std::vector<ExactSum>;
+using Names = std::vector<std::string>;
+
+Names level_names(const Unknown& unknown) {
+  Names names = unknown.components();
+  for (std::string& name : names) name = level_name(name);
+  return names;
+}
+
+Sums over_components(const Unknown& unknown, const auto& sums_of) {
+  Sums total;
+  for (const std::string& name : unknown.components()) {
+    const Sums sums = sums_of(name);
+    total.resize(sums.size());
+    for (std::size_t i = 0; i < sums.size(); ++i) total[i].add(sums[i]);
+  }
+  return total;
+}
 
 /// One block's ops.
 class Block {
  public:
-  Block(const Cells& cells, Fields& registers, const Values& padded)
+  Block(const Cells& cells, Fields& registers, Fields& padded)
       : cells_(cells), registers_(registers), padded_(padded), count_(cells.owned_count()) {}
 
   Sums operator()(const Drop& op) {
@@ -28,32 +46,28 @@ class Block {
   }
 
   Sums operator()(const Start& op) {
+    if (op.unknown.is_factor()) return start_factor(op.unknown);
     const Range range(op.unknown);
-    Values& level = write(level_name(op.unknown));
-    if (op.unknown.is_factor()) {
-      const Values& guess = read(guess_name(op.unknown.targets.front()));
-      const Values& start = registers_.contains(continued_name) ? read(continued_name) : guess;
+    for (const std::string& name : op.unknown.targets) {
+      const Values& guess = read(guess_name(name));
+      Values& level = write(level_name(name));
+      Values& target = write(name);
       for (std::size_t i = 0; i < count_; ++i) {
-        level[i] = range.nearest_level(model::log(start[i] / guess[i]));
+        target[i] = range.nearest_value(guess[i]);
+        level[i] = range.nearest_level(range.level(target[i]));
       }
-      return (*this)(Expand{op.unknown});
-    }
-    const Values& guess = read(guess_name(op.unknown.name));
-    Values& target = write(op.unknown.name);
-    for (std::size_t i = 0; i < count_; ++i) {
-      target[i] = range.nearest_value(guess[i]);
-      level[i] = range.nearest_level(model::log(target[i]));
     }
     return {};
   }
 
   Sums operator()(const SumRegions& op) {
     const Values& values = read(op.name);
+    const Values* factors = op.times ? &read(*op.times) : nullptr;
     const Values* labels = op.regions > 0 ? &read(regions_name) : nullptr;
     Sums sums(2 * static_cast<std::size_t>(std::max(op.regions, 1)));
     for (std::size_t i = 0; i < count_; ++i) {
       const std::size_t r = labels == nullptr ? 0 : region((*labels)[i], op.regions);
-      sums[2 * r].add(values[i]);
+      sums[2 * r].add(factors == nullptr ? values[i] : values[i] * (*factors)[i]);
       sums[2 * r + 1].add(1.0);
     }
     return sums;
@@ -69,8 +83,12 @@ class Block {
   }
 
   Sums operator()(const Expand& op) {
+    if (op.unknown.is_fibre()) {
+      normalise<double>(op.unknown, op.unknown.targets);
+      return {};
+    }
     const Range range(op.unknown);
-    Values values = read(level_name(op.unknown));
+    Values values = read(level_name(op.unknown.name));
     for (double& value : values) value = range.value(value);
     if (!op.unknown.is_factor()) {
       write(op.unknown.name) = values;
@@ -85,35 +103,78 @@ class Block {
   }
 
   Sums operator()(const Differentiate& op) {
-    Penalty penalty{ExactSum{}, Values(count_)};
-    if (op.cell_weight > 0) penalty = regularise(op.regulariser, op.cell_weight, cells_, padded_);
-    for (const std::string& name : op.unknown.targets) {
-      const Values& target = read(name);
-      const Values& gradient = read(model::gradient_name(name));
-      for (std::size_t i = 0; i < count_; ++i) penalty.slopes[i] += gradient[i] * target[i];
+    const Range range(op.unknown);
+    const Names components = op.unknown.components();
+    Penalty penalty = penalty_of(op);
+    for (std::size_t t = 0; t < op.unknown.targets.size(); ++t) {
+      const Values& target = read(op.unknown.targets[t]);
+      const Values& gradient = read(model::gradient_name(op.unknown.targets[t]));
+      Values& slopes = penalty.slopes[op.unknown.is_fibre() ? t : 0];
+      for (std::size_t i = 0; i < count_; ++i) slopes[i] += gradient[i] * range.rate(target[i]);
     }
-    registers_[slope_name(op.unknown)] = std::move(penalty.slopes);
+    for (std::size_t c = 0; c < components.size(); ++c) {
+      registers_[slope_name(components[c])] = std::move(penalty.slopes[c]);
+    }
     return {penalty.value};
   }
 
   Sums operator()(const Record& op) {
-    const Values& level = read(level_name(op.unknown));
-    const Values& slope = read(slope_name(op.unknown));
-    Values& iterates = write(iterate_name(op.unknown, op.evaluation));
-    for (std::size_t i = 0; i < count_; ++i) {
-      iterates[i] = Iterate{static_cast<float>(level[i]), static_cast<float>(slope[i])}.pack();
-    }
-    return compare(Range(op.unknown), read(iterate_name(op.unknown, op.previous)), iterates);
+    return over_components(op.unknown, [&](const std::string& name) {
+      const Values& level = read(level_name(name));
+      const Values& slope = read(slope_name(name));
+      Values& iterates = write(iterate_name(name, op.evaluation));
+      for (std::size_t i = 0; i < count_; ++i) {
+        iterates[i] = Iterate{static_cast<float>(level[i]), static_cast<float>(slope[i])}.pack();
+      }
+      return compare(Range(op.unknown), read(iterate_name(name, op.previous)), iterates);
+    });
   }
 
-  Sums operator()(const Products& op) { return products(op, registers_); }
+  Sums operator()(const Products& op) {
+    return over_components(op.unknown,
+                           [&](const std::string& name) { return products(op, name, registers_); });
+  }
 
   Sums operator()(const Move& op) {
-    move_levels(op, registers_, write(level_name(op.unknown)));
+    for (const std::string& name : op.unknown.components()) {
+      move_levels(op, name, registers_, write(level_name(name)));
+    }
+    if (op.unknown.is_fibre()) normalise<float>(op.unknown, level_names(op.unknown));
     return {};
   }
 
  private:
+  Sums start_factor(const Unknown& unknown) {
+    const Range range(unknown);
+    const Values& guess = read(guess_name(unknown.targets.front()));
+    const Values& start = registers_.contains(continued_name) ? read(continued_name) : guess;
+    Values& level = write(level_name(unknown.name));
+    for (std::size_t i = 0; i < count_; ++i) {
+      level[i] = range.nearest_level(range.level(start[i] / guess[i]));
+    }
+    return (*this)(Expand{unknown});
+  }
+
+  /// Writes the unit fibres of the levels to three registers, rounded to a Number.
+  template <class Number>
+  void normalise(const Unknown& fibre, const Names& to) {
+    const Names from = level_names(fibre);
+    const std::array levels{read(from[0]).data(), read(from[1]).data(), read(from[2]).data()};
+    const std::array parts{write(to[0]).data(), write(to[1]).data(), write(to[2]).data()};
+    for (std::size_t i = 0; i < count_; ++i) {
+      const Point f = normalised({levels[0][i], levels[1][i], levels[2][i]});
+      for (int c = 0; c < 3; ++c) parts[c][i] = static_cast<Number>(f[c]);
+    }
+  }
+
+  Penalty penalty_of(const Differentiate& op) {
+    std::vector<Values> padded;
+    for (const std::string& name : reads_ghosts_of(op))
+      padded.push_back(std::move(padded_.at(name)));
+    if (padded.empty()) return {{}, std::vector(op.unknown.components().size(), Values(count_))};
+    return regularise(op.regulariser, op.cell_weight, cells_, padded);
+  }
+
   const Values& read(const std::string& name) const {
     const Values& values = read_register(registers_, name);
     if (values.size() != count_) bad_input("the field \"{}\" does not fit its block", name);
@@ -133,20 +194,21 @@ class Block {
 
   const Cells& cells_;
   Fields& registers_;
-  const Values& padded_;
+  Fields& padded_;
   std::size_t count_;
 };
 
 }  // namespace
 
-std::optional<std::string> reads_ghosts_of(const FieldOp& op) {
+std::vector<std::string> reads_ghosts_of(const FieldOp& op) {
   const auto* differentiate = std::get_if<Differentiate>(&op);
-  if (differentiate == nullptr || differentiate->cell_weight <= 0) return std::nullopt;
-  return level_name(differentiate->unknown);
+  if (differentiate == nullptr || differentiate->cell_weight <= 0) return {};
+  const Unknown& unknown = differentiate->unknown;
+  return unknown.is_fibre() ? unknown.targets : level_names(unknown);
 }
 
 std::vector<ExactSum> apply(const FieldOp& op, const Cells& cells, Fields& registers,
-                            const Values& padded) {
+                            Fields padded) {
   const FlushSubnormals flush;
   return std::visit(Block(cells, registers, padded), op);
 }

@@ -1,5 +1,7 @@
 // Arithmetic on registers, which every block does for its own cells. Sums are exact or in an order
 // that the job fixes, so no bit depends on where a block is. registers.hpp names the registers.
+//
+// An op on an unknown acts on each of its components, and adds up their sums.
 #pragma once
 
 #include <optional>
@@ -35,7 +37,8 @@ struct Start {
 struct SumRegions {
   std::string name;
   int regions = 0;
-  ADHEX_FIELDS(name, regions)
+  std::optional<std::string> times;  ///< Another register, which multiplies the first.
+  ADHEX_FIELDS(name, regions, times)
 };
 
 /// Writes a register with one value for each region.
@@ -89,7 +92,8 @@ struct Products {
   ADHEX_FIELDS(unknown, memory)
 };
 
-/// A change of the levels: lift + sum of by_s s + D sum of by_y y, with y as in Products.
+/// A change of the levels: lift + sum of by_s s + D sum of by_y y, with y as in Products. Only
+/// logarithms are lifted.
 struct Direction {
   Values by_s;
   Values by_y;
@@ -109,12 +113,12 @@ struct Move {
 using FieldOp = std::variant<Drop, Copy, Start, SumRegions, FillRegions, Expand, Differentiate,
                              Record, Products, Move>;
 
-/// The register, if any, whose ghosts the op reads.
-std::optional<std::string> reads_ghosts_of(const FieldOp& op);
+/// The registers whose ghosts the op reads.
+std::vector<std::string> reads_ghosts_of(const FieldOp& op);
 
-/// Does the op on one block, and returns that block's share of its sums. `padded` is the register
-/// that reads_ghosts_of() names, with its ghosts filled.
+/// Does the op on one block, and returns that block's share of its sums. `padded` has the registers
+/// that reads_ghosts_of() names, with their ghosts filled.
 std::vector<ExactSum> apply(const FieldOp& op, const Cells& cells, Fields& registers,
-                            const Values& padded);
+                            Fields padded);
 
 }  // namespace adhex::fit

@@ -5,9 +5,6 @@
 namespace adhex::fit {
 namespace {
 
-/// No iteration changes a cell's level by more, since times are far from linear in it beyond that.
-constexpr double longest_move = 1;
-
 /// Cells are taken this many at a time, so that all their pairs stay in the cache.
 constexpr std::size_t chunk = 128;
 using Row = std::array<double, chunk>;
@@ -74,11 +71,12 @@ class Pairs {
   Row diagonal{};
   Row level{};
 
-  Pairs(const Unknown& unknown, const Memory& memory, const Fields& registers)
-      : s(memory.weights.size()), y(memory.evaluations.size()), range_(unknown), memory_(memory) {
+  Pairs(const Range& range, const std::string& component, const Memory& memory,
+        const Fields& registers)
+      : s(memory.weights.size()), y(memory.evaluations.size()), range_(range), memory_(memory) {
     ADHEX_CHECK(y.size() == s.size() + 1);
     for (const int evaluation : memory.evaluations) {
-      packed_.push_back(&read_register(registers, iterate_name(unknown, evaluation)));
+      packed_.push_back(&read_register(registers, iterate_name(component, evaluation)));
     }
   }
 
@@ -134,8 +132,9 @@ std::vector<ExactSum> compare(const Range& range, const Values& earlier, const V
   return sums;
 }
 
-std::vector<ExactSum> products(const Products& op, const Fields& registers) {
-  Pairs pairs(op.unknown, op.memory, registers);
+std::vector<ExactSum> products(const Products& op, const std::string& component,
+                               const Fields& registers) {
+  Pairs pairs(Range(op.unknown), component, op.memory, registers);
   const std::size_t rows = pairs.y.size();
   std::vector<ExactSum> sums(rows * (rows + 1) - 1);
   for (std::size_t first = 0; first < pairs.cells(); first += chunk) {
@@ -150,17 +149,19 @@ std::vector<ExactSum> products(const Products& op, const Fields& registers) {
   return sums;
 }
 
-void move_levels(const Move& op, const Fields& registers, Values& levels) {
+void move_levels(const Move& op, const std::string& component, const Fields& registers,
+                 Values& levels) {
   const Range range(op.unknown);
-  Pairs pairs(op.unknown, op.memory, registers);
+  const double longest = range.longest_move();
+  const double lift = op.unknown.is_logarithmic() ? op.direction.lift : 0;
+  Pairs pairs(range, component, op.memory, registers);
   for (std::size_t first = 0; first < pairs.cells(); first += chunk) {
     pairs.load(first);
     const Row along_s = combination(op.direction.by_s, pairs.s);
     const Row along_y = times(combination(op.direction.by_y, pairs.y), pairs.diagonal);
     for (std::size_t i = 0; i < std::min(chunk, pairs.cells() - first); ++i) {
-      const double move = std::clamp(along_s[i] + along_y[i], -longest_move, longest_move);
-      levels[first + i] =
-          range.nearest_level(pairs.level[i] + op.length * (move + op.direction.lift));
+      const double move = std::clamp(along_s[i] + along_y[i], -longest, longest);
+      levels[first + i] = range.nearest_level(pairs.level[i] + op.length * (move + lift));
     }
   }
 }

@@ -9,8 +9,10 @@ namespace adhex::fit {
 /// The sums of a Record.
 std::vector<ExactSum> compare(const Range& range, const Values& earlier, const Values& later);
 
-std::vector<ExactSum> products(const Products& op, const Fields& registers);
+std::vector<ExactSum> products(const Products& op, const std::string& component,
+                               const Fields& registers);
 
-void move_levels(const Move& op, const Fields& registers, Values& levels);
+void move_levels(const Move& op, const std::string& component, const Fields& registers,
+                 Values& levels);
 
 }  // namespace adhex::fit

@@ -1,6 +1,7 @@
 #include "fit/optimiser.hpp"
 
 #include "base/codec.hpp"
+#include "fit/means.hpp"
 #include "fit/registers.hpp"
 #include "fit/search.hpp"
 #include "model/problem.hpp"
@@ -15,7 +16,7 @@ struct State {
   Stage stage = Stage::survey;
   Search search;
   double cells = 0;
-  /// For each unknown and region: the first guess's mean level, and later the mean slope.
+  /// For each component and region: the first guess's mean level, and later the mean slope.
   std::vector<Values> means;
   Evaluated evaluated;
   double penalty = 0;
@@ -23,15 +24,25 @@ struct State {
   ADHEX_FIELDS(stage, search, cells, means, evaluated, penalty, stale)
 };
 
+std::vector<std::string> components_of(const Settings& settings) {
+  std::vector<std::string> names;
+  for (const Unknown& unknown : settings.unknowns) {
+    std::ranges::copy(unknown.components(), std::back_inserter(names));
+  }
+  return names;
+}
+
 /// Turns the Search's decisions into ops, and the ops' sums into its inputs.
 class Lbfgs final : public Optimiser {
  public:
   Lbfgs(Settings settings, State state)
-      : settings_(std::move(settings)), state_(std::move(state)) {}
+      : settings_(std::move(settings)),
+        components_(components_of(settings_)),
+        state_(std::move(state)) {}
 
   Request ask() const override {
     Request request{{Drop{state_.stale}}};
-    for (std::size_t u = 0; u < settings_.unknowns.size(); ++u) add_ops(u, request.ops);
+    for (const Unknown& unknown : settings_.unknowns) add_ops(unknown, request.ops);
     if (state_.stage == Stage::evaluate) request.then = Request::Then::evaluate;
     if (state_.stage == Stage::finish) request.then = Request::Then::finish;
     return request;
@@ -40,12 +51,11 @@ class Lbfgs final : public Optimiser {
   void tell(const std::vector<double>& sums) override {
     switch (state_.stage) {
       case Stage::survey:
-        take_means(sums, 0);
+        take_means(sums);
         state_.stage = Stage::evaluate;
         return;
       case Stage::average:
-        state_.penalty = over_unknowns(sums)[0];
-        take_means(sums, 1);
+        take_means(sums);
         state_.stage = Stage::judge;
         return;
       case Stage::judge:
@@ -70,7 +80,9 @@ class Lbfgs final : public Optimiser {
     std::vector<std::string> names;
     if (past().empty()) return names;
     for (const Unknown& unknown : settings_.unknowns) {
-      for (const int evaluation : past()) names.push_back(iterate_name(unknown, evaluation));
+      for (const std::string& name : unknown.components()) {
+        for (const int evaluation : past()) names.push_back(iterate_name(name, evaluation));
+      }
       for (const std::string& target : unknown.targets) names.push_back(accepted(target));
     }
     return names;
@@ -93,27 +105,28 @@ class Lbfgs final : public Optimiser {
   bool by_region() const { return settings_.regions > 0; }
   const std::vector<int>& past() const { return state_.search.curvature().evaluations(); }
   Memory memory() const {
-    return state_.search.curvature().memory(state_.cells *
-                                            static_cast<double>(settings_.unknowns.size()));
+    return state_.search.curvature().memory(state_.cells * static_cast<double>(components_.size()));
   }
   Differentiate differentiate(const Unknown& unknown) const {
     return {unknown, settings_.regulariser, regulariser_weight(settings_) / state_.cells};
   }
 
-  void add_ops(std::size_t u, Ops& ops) const {
-    const Unknown& unknown = settings_.unknowns[u];
+  const Values& means(const std::string& component) const {
+    return state_.means[std::ranges::find(components_, component) - components_.begin()];
+  }
+
+  void add_ops(const Unknown& unknown, Ops& ops) const {
     switch (state_.stage) {
       case Stage::survey:
-        ops.insert(ops.end(), {Start{unknown}, SumRegions{level_name(unknown), settings_.regions}});
-        return;
+        ops.emplace_back(Start{unknown});
+        return sum_levels(unknown, settings_.regions, ops);
       case Stage::evaluate:
-        return add_trial(unknown, state_.means[u], ops);
+        return add_trial(unknown, ops);
       case Stage::average:
-        ops.insert(ops.end(),
-                   {differentiate(unknown), SumRegions{slope_name(unknown), settings_.regions}});
-        return;
+        ops.emplace_back(differentiate(unknown));
+        return sum_slopes(unknown, settings_.regions, ops);
       case Stage::judge:
-        return add_record(unknown, state_.means[u], ops);
+        return add_record(unknown, ops);
       case Stage::aim:
         ops.emplace_back(Products{unknown, memory()});
         return;
@@ -124,26 +137,34 @@ class Lbfgs final : public Optimiser {
     }
   }
 
-  void add_trial(const Unknown& unknown, Values mean_levels, Ops& ops) const {
+  void add_trial(const Unknown& unknown, Ops& ops) const {
     const Search& search = state_.search;
     if (!past().empty()) {
       ops.insert(ops.end(),
                  {Move{unknown, memory(), search.direction(), search.length()}, Expand{unknown}});
     } else if (by_region()) {
-      for (double& level : mean_levels) level = Range(unknown).nearest_level(level);
-      ops.insert(ops.end(), {FillRegions{level_name(unknown), mean_levels}, Expand{unknown}});
+      for (const std::string& name : unknown.components()) {
+        Values levels = means(name);
+        for (double& level : levels) level = Range(unknown).nearest_level(level);
+        ops.emplace_back(FillRegions{level_name(name), levels});
+      }
+      ops.emplace_back(Expand{unknown});
     } else {
       ops.emplace_back(Start{unknown});
     }
   }
 
   /// With equal slopes throughout a region, every step keeps its levels equal too.
-  void add_record(const Unknown& unknown, const Values& mean_slopes, Ops& ops) const {
+  void add_record(const Unknown& unknown, Ops& ops) const {
     const int evaluation = state_.search.evaluations();
-    ops.push_back(by_region() ? FieldOp{FillRegions{slope_name(unknown), mean_slopes}}
-                              : FieldOp{differentiate(unknown)});
+    Drop slopes;
+    for (const std::string& name : unknown.components()) {
+      if (by_region()) ops.emplace_back(FillRegions{slope_name(name), means(name)});
+      slopes.names.push_back(slope_name(name));
+    }
+    if (!by_region()) ops.emplace_back(differentiate(unknown));
     ops.emplace_back(Record{unknown, evaluation, past().empty() ? evaluation : past().back()});
-    ops.emplace_back(Drop{{slope_name(unknown)}});
+    ops.emplace_back(std::move(slopes));
     for (const std::string& target : unknown.targets) {
       ops.emplace_back(Drop{{model::gradient_name(target)}});
       ops.emplace_back(Copy{target, value_name(target, evaluation)});
@@ -157,24 +178,26 @@ class Lbfgs final : public Optimiser {
     return total;
   }
 
-  /// Reads each unknown's SumRegions, which follows `skipped` other sums.
-  void take_means(const Values& sums, std::size_t skipped) {
-    const std::size_t each = sums.size() / settings_.unknowns.size();
+  /// Of the levels in the survey. Later they are of the slopes, and each follows a penalty.
+  void take_means(std::span<const double> sums) {
+    const bool survey = state_.stage == Stage::survey;
     state_.means.clear();
-    for (std::size_t first = 0; first < sums.size(); first += each) {
-      Values& means = state_.means.emplace_back();
-      state_.cells = 0;
-      for (std::size_t i = first + skipped; i < first + each; i += 2) {
-        means.push_back(sums[i] / std::max(sums[i + 1], 1.0));
-        state_.cells += sums[i + 1];
-      }
+    state_.penalty = 0;
+    for (const Unknown& unknown : settings_.unknowns) {
+      if (!survey) state_.penalty += std::exchange(sums, sums.subspan(1)).front();
+      const Means means =
+          (survey ? take_mean_levels : take_mean_slopes)(unknown, settings_.regions, sums);
+      std::ranges::copy(means.by_component, std::back_inserter(state_.means));
+      state_.cells = means.cells;
     }
   }
 
   void judge(const Values& sums) {
     state_.stale = kept();
     for (const Unknown& unknown : settings_.unknowns) {
-      state_.stale.push_back(iterate_name(unknown, state_.search.evaluations()));
+      for (const std::string& name : unknown.components()) {
+        state_.stale.push_back(iterate_name(name, state_.search.evaluations()));
+      }
       for (const std::string& target : unknown.targets) {
         state_.stale.push_back(value_name(target, state_.search.evaluations()));
       }
@@ -189,25 +212,29 @@ class Lbfgs final : public Optimiser {
   }
 
   Settings settings_;
+  std::vector<std::string> components_;
   State state_;
 };
 
 }  // namespace
 
 std::unique_ptr<Optimiser> make_optimiser(const Settings& settings, const Bytes& state) {
-  return std::make_unique<Lbfgs>(settings, state.empty()
-                                               ? State{.search = Search(settings.iterations)}
-                                               : decode<State>(state));
+  if (!state.empty()) return std::make_unique<Lbfgs>(settings, decode<State>(state));
+  const bool liftable = std::ranges::any_of(settings.unknowns, &Unknown::is_logarithmic);
+  return std::make_unique<Lbfgs>(settings, State{.search = Search(settings.iterations, liftable)});
 }
 
 int most_registers(const Settings& settings) {
-  constexpr int for_unknown = Curvature::most_pairs + 4;  // Two more iterates, levels and slopes.
-  constexpr int for_target = 4;                           // Its guess, itself and two values.
-  int count = 4;  // Two optional inputs, and the regulariser's two padded vectors.
+  constexpr int for_component = Curvature::most_pairs + 4;  // Two more iterates, levels and slopes.
+  constexpr int for_target = 4;                             // Its guess, itself and two values.
+  int count = 2;                                            // Optional inputs.
+  int widest = 0;
   for (const Unknown& unknown : settings.unknowns) {
-    count += for_unknown + for_target * static_cast<int>(unknown.targets.size());
+    const auto components = static_cast<int>(unknown.components().size());
+    count += for_component * components + for_target * static_cast<int>(unknown.targets.size());
+    widest = std::max(widest, components);
   }
-  return count;
+  return count + 2 * widest;  // The regulariser's padded vectors.
 }
 
 }  // namespace adhex::fit

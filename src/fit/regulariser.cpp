@@ -2,8 +2,36 @@
 
 #include <cmath>
 
+#include "fit/fibre.hpp"
+
 namespace adhex::fit {
 namespace {
+
+/// How two neighbours differ: a square, and half its derivative by each one's components.
+template <std::size_t components>
+struct Gap {
+  double squared = 0;
+  std::array<double, components> by_here{};
+  std::array<double, components> by_next{};
+};
+
+Gap<1> gap(const std::array<double, 1>& here, const std::array<double, 1>& next) {
+  const double rise = next[0] - here[0];
+  return {rise * rise, {-rise}, {rise}};
+}
+
+/// The squared sine of the angle between two unit fibres.
+Gap<3> gap(const Point& here, const Point& next) {
+  const double cosine = dot(here, next);
+  const Point towards_next = across(here, next);
+  const Point towards_here = across(next, here);
+  Gap<3> gap{dot(towards_next, towards_next)};
+  for (int c = 0; c < 3; ++c) {
+    gap.by_here[c] = -cosine * towards_next[c];
+    gap.by_next[c] = -cosine * towards_here[c];
+  }
+  return gap;
+}
 
 /// A cell's term, and twice its derivative by the squared gradient.
 std::pair<double, double> term(Regulariser kind, double squared) {
@@ -12,45 +40,69 @@ std::pair<double, double> term(Regulariser kind, double squared) {
   return {squared / (length + gentle_gradient), 1 / length};
 }
 
-/// The place of the next cell along each axis, or `here` where there is none.
-std::array<std::size_t, 3> next_places(const Cells& cells, Index cell, std::size_t here) {
-  std::array<std::size_t, 3> places{here, here, here};
-  for (int axis = 0; axis < 3; ++axis) {
-    Index next = cell;
-    ++next[axis];
-    if (cells.simulated(next)) places[axis] = cells.padded_index(next);
+template <std::size_t components>
+class Terms {
+ public:
+  Terms(Regulariser kind, double cell_weight, const Cells& cells, std::span<const Values> padded)
+      : kind_(kind), cell_weight_(cell_weight), cells_(cells), padded_(padded) {
+    const Point& h = cells.grid().spacing;
+    inverse_square_ = {1 / (h[0] * h[0]), 1 / (h[1] * h[1]), 1 / (h[2] * h[2])};
   }
-  return places;
-}
+
+  Penalty sum() const {
+    Penalty penalty{{}, std::vector(components, Values(cells_.padded_count()))};
+    // The terms of the ghosts below the block reach into it. Their values count in their own
+    // blocks.
+    const Box reaching{cells_.owned().lo - Index{1, 1, 1}, cells_.owned().hi};
+    cells_.for_each(reaching, [&](Index cell, std::size_t /*i*/) { add(cell, penalty); });
+    for (Values& slopes : penalty.slopes) slopes = cells_.unpad(slopes);
+    return penalty;
+  }
+
+ private:
+  std::array<double, components> at(std::size_t place) const {
+    std::array<double, components> value{};
+    for (std::size_t c = 0; c < components; ++c) value[c] = padded_[c][place];
+    return value;
+  }
+
+  void add(Index cell, Penalty& penalty) const {
+    const std::size_t here = cells_.padded_index(cell);
+    std::array<std::size_t, 3> next{here, here, here};
+    std::array<Gap<components>, 3> gaps;
+    double squared = 0;
+    for (int axis = 0; axis < 3; ++axis) {
+      Index neighbour = cell;
+      ++neighbour[axis];
+      if (!cells_.simulated(neighbour)) continue;
+      next[axis] = cells_.padded_index(neighbour);
+      gaps[axis] = gap(at(here), at(next[axis]));
+      squared += gaps[axis].squared * inverse_square_[axis];
+    }
+    const auto [cost, stiffness] = term(kind_, squared);
+    if (cells_.owned().contains(cell)) penalty.value.add(cell_weight_ * cost);
+    const double weight = cell_weight_ * stiffness;
+    for (int axis = 0; axis < 3; ++axis) {
+      for (std::size_t c = 0; c < components; ++c) {
+        penalty.slopes[c][next[axis]] += weight * gaps[axis].by_next[c] * inverse_square_[axis];
+        penalty.slopes[c][here] += weight * gaps[axis].by_here[c] * inverse_square_[axis];
+      }
+    }
+  }
+
+  Regulariser kind_;
+  double cell_weight_;
+  const Cells& cells_;
+  std::span<const Values> padded_;
+  Point inverse_square_{};
+};
 
 }  // namespace
 
 Penalty regularise(Regulariser kind, double cell_weight, const Cells& cells,
-                   const Values& padded_levels) {
-  const Point& h = cells.grid().spacing;
-  const Point inverse_square{1 / (h[0] * h[0]), 1 / (h[1] * h[1]), 1 / (h[2] * h[2])};
-  ExactSum value;
-  Values slopes(padded_levels.size());
-  // The terms of the ghosts below the block reach into it. Their values count in their own blocks.
-  const Box reaching{cells.owned().lo - Index{1, 1, 1}, cells.owned().hi};
-  cells.for_each(reaching, [&](Index cell, std::size_t /*i*/) {
-    const std::size_t here = cells.padded_index(cell);
-    const std::array<std::size_t, 3> next = next_places(cells, cell, here);
-    Point rise{};
-    double squared = 0;
-    for (int axis = 0; axis < 3; ++axis) {
-      rise[axis] = padded_levels[next[axis]] - padded_levels[here];
-      squared += rise[axis] * rise[axis] * inverse_square[axis];
-    }
-    const auto [cost, stiffness] = term(kind, squared);
-    if (cells.owned().contains(cell)) value.add(cell_weight * cost);
-    for (int axis = 0; axis < 3; ++axis) {
-      const double pull = cell_weight * stiffness * rise[axis] * inverse_square[axis];
-      slopes[next[axis]] += pull;
-      slopes[here] -= pull;
-    }
-  });
-  return {value, cells.unpad(slopes)};
+                   std::span<const Values> padded) {
+  return padded.size() == 1 ? Terms<1>(kind, cell_weight, cells, padded).sum()
+                            : Terms<3>(kind, cell_weight, cells, padded).sum();
 }
 
 }  // namespace adhex::fit

@@ -47,7 +47,7 @@ Search::Next Search::judge(const Evaluated& evaluated, double penalty,
 }
 
 Search::Next Search::accept(Iteration iteration, std::span<const double> record) {
-  const bool may_lift = history_.empty() || lifting();
+  const bool may_lift = liftable_ && (history_.empty() || lifting());
   history_.push_back(iteration);
   curvature_.add(evaluations_ - 1, record);
   if (lifting()) curvature_.forget();

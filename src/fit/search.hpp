@@ -24,7 +24,7 @@ class Search {
   };
 
   Search() = default;
-  explicit Search(int iterations) : iterations_(iterations) {}
+  Search(int iterations, bool liftable) : iterations_(iterations), liftable_(liftable) {}
 
   /// `record` has the sums of the evaluation's Record.
   Next judge(const Evaluated& evaluated, double penalty, std::span<const double> record);
@@ -56,10 +56,11 @@ class Search {
   double length_ = 0;
   std::vector<Iteration> history_;
   std::string reason_;
+  bool liftable_ = true;  ///< Whether a lift moves any unknown.
 
  public:
   ADHEX_FIELDS(iterations_, evaluations_, rejected_, curvature_, direction_, length_, history_,
-               reason_)
+               reason_, liftable_)
 };
 
 }  // namespace adhex::fit

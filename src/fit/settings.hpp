@@ -12,17 +12,26 @@
 namespace adhex::fit {
 
 inline const char* const scale_name = "scale";
+inline const char* const fibres_name = "fibres";
 
-/// One fitted field: a parameter, or a factor that multiplies the first guess of each target.
+/// One fitted field: a parameter, a factor that multiplies the first guess of each target, or the
+/// unit fibre whose components are the targets.
 struct Unknown {
-  std::string name;                  ///< A parameter's name, or "scale".
+  std::string name;                  ///< A parameter's name, "scale" or "fibres".
   std::vector<std::string> targets;  ///< The parameters that it moves.
-  /// Of the parameter itself, or of the factor for "scale".
+  /// Of the parameter itself, or of the factor for "scale". A fibre's are fibre_bounds.
   std::array<double, 2> bounds{};
   ADHEX_FIELDS(name, targets, bounds)
 
-  bool is_factor() const { return name != targets.front(); }
+  bool is_fibre() const { return name == fibres_name && targets.size() == 3; }
+  bool is_factor() const { return name != targets.front() && !is_fibre(); }
+  bool is_logarithmic() const { return is_factor() || bounds[0] > 0; }
+
+  /// The name of each of its fields of levels.
+  std::vector<std::string> components() const { return is_fibre() ? targets : std::vector{name}; }
 };
+
+inline constexpr std::array<double, 2> fibre_bounds{-1, 1};
 
 enum class Regulariser : std::uint8_t { smoothness, total_variation };
 

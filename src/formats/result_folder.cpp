@@ -63,12 +63,12 @@ class Draft {
 };
 
 /// An output's name comes from the cluster, and becomes a file's.
-const std::string& checked_name(const Output& output) {
+const std::string& checked_name(const ResultArray& array) {
   const auto plain = [](unsigned char c) { return std::isalnum(c) != 0 || c == '_' || c == '-'; };
-  if (output.name.empty() || !std::ranges::all_of(output.name, plain)) {
+  if (array.name.empty() || !std::ranges::all_of(array.name, plain)) {
     refuse("the result has an output whose name cannot be a file's");
   }
-  return output.name;
+  return array.name;
 }
 
 }  // namespace
@@ -93,9 +93,10 @@ void write_result_folder(const fs::path& folder, const Result& result, ArrayForm
   try {
     const Draft draft(resolved(folder));
     Canvases canvases;
-    for (const Output& output : result.outcome.outputs) {
-      canvases[output.name] = create_array_file(draft.path(), checked_name(output),
-                                                frame_of(result.job.problem, output.name), format);
+    for (const ResultArray& array : arrays_of(result)) {
+      const Frame frame = frame_of(result.job.problem, array);
+      add_canvases(array, create_array_file(draft.path(), checked_name(array), frame, format),
+                   canvases);
     }
     assemble(result, canvases, threads);
     draft.write("result.json", result_json(result));

@@ -34,6 +34,14 @@ struct Result {
   bool preview = false;
 };
 
+/// One of a result's files: an output, or the three components of fitted fibres as its last axis.
+struct ResultArray {
+  std::string name;
+  std::vector<std::string> outputs;
+  std::vector<int> shape;
+};
+std::vector<ResultArray> arrays_of(const Result& result);
+
 enum class ArrayFormat : std::uint8_t { npy, nifti, hdf5, vti };
 
 /// "npy", "nifti", "hdf5" or "vti". Anything else is bad input.
@@ -54,8 +62,8 @@ std::string_view name_of(Phase phase);
 /// The text of result.json.
 std::string result_json(const Result& result);
 
-/// Writes every output to the memory under its name, which has its model::array_shape(), in C
-/// order. It checks the digest as write_result_folder() does.
+/// Writes each of arrays_of() to the memory under its name, in C order. It checks the digest as
+/// write_result_folder() does.
 void assemble_outputs(const Result& result, const std::map<std::string, std::span<double>>& arrays,
                       int threads = 0);
 

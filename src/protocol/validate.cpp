@@ -140,12 +140,14 @@ void validate_beats(const Job& job, const model::EquationInfo& equation) {
 /// An unknown's name is part of its registers' names, and so of the names of files on the nodes.
 void validate_unknown(const fit::Unknown& unknown, const fit::Settings& settings) {
   if (unknown.targets.empty()) bad_input("an unknown moves no parameter");
-  const bool named =
-      unknown.name == fit::scale_name || unknown.targets == std::vector{unknown.name};
+  const bool named = unknown.name == fit::scale_name || unknown.is_fibre() ||
+                     unknown.targets == std::vector{unknown.name};
   if (!named || std::ranges::count(settings.unknowns, unknown.name, &fit::Unknown::name) > 1) {
-    bad_input("each unknown needs a name of its own: its parameter's, or \"{}\"", fit::scale_name);
+    bad_input("each unknown needs a name of its own: its parameter's, \"{}\" or \"{}\"",
+              fit::scale_name, fit::fibres_name);
   }
-  positive("a lower bound", unknown.bounds[0]);
+  if (unknown.is_fibre() && unknown.bounds != fit::fibre_bounds) bad_input("a fibre has no bounds");
+  if (unknown.is_factor()) positive("a lower bound", unknown.bounds[0]);
   positive("the distance between two bounds", unknown.bounds[1] - unknown.bounds[0]);
 }
 

@@ -237,9 +237,9 @@ Routine Block::run(const Seal& op) {
 
 Routine Block::run(const fit::FieldOp& op) {
   Fields padded;
-  const auto name = fit::reads_ghosts_of(op);
-  if (name) co_await pad(*name, get(*name), padded);
-  add_sums(fit::apply(op, *cells_, registers_, padded[name.value_or("")]));
+  const Names names = fit::reads_ghosts_of(op);
+  for (const std::string& name : names) co_await pad(name, get(name), padded);
+  add_sums(fit::apply(op, *cells_, registers_, std::move(padded)));
 }
 
 }  // namespace adhex::sweep

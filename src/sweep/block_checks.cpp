@@ -37,7 +37,10 @@ Routine Block::run(const Direct& /*op*/) {
     for (std::size_t i = 0; i < direction.size(); ++i) {
       // Uphill, so that gradient times direction does not cancel.
       const bool falls = gradient != registers_.end() && gradient->second[i] < 0;
-      direction[i] = (falls ? -1 : 1) * std::abs(values[i]) * (0.75 + direction[i] / 4);
+      // A share of the value would leave a 0 where it is, and only stretch a fibre along an axis.
+      const bool absolute = values[i] == 0 || parameter.name.starts_with("fibre_");
+      direction[i] =
+          (falls ? -1 : 1) * (absolute ? 1 : std::abs(values[i])) * (0.75 + direction[i] / 4);
     }
     registers_[direction_name(parameter.name)] = std::move(direction);
   }

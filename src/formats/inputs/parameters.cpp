@@ -27,6 +27,26 @@ bool worst_at_upper_bound(const fit::Unknown& unknown) {
   return unknown.targets.front().starts_with("sigma_");
 }
 
+/// Turns each fibre so that the cell conducts best along the finest axis. No other fibres give any
+/// element a larger eigenvalue.
+void turn_to_worst(const model::Problem& problem, Fields& fields) {
+  const Grid& grid = problem.grid;
+  const int finest = std::ranges::min(
+      Index{0, 1, 2}, {}, [&](int axis) { return std::pair(grid.thin(axis), grid.spacing[axis]); });
+  const auto value = [&](const model::Parameter& parameter, std::size_t i) {
+    return parameter.uniform ? *parameter.uniform : fields.at(parameter.name)[i];
+  };
+  const auto& along = *std::ranges::find(problem.parameters, "sigma_l", &model::Parameter::name);
+  const auto& across = *std::ranges::find(problem.parameters, "sigma_t", &model::Parameter::name);
+  for (int axis = 0; axis < 3; ++axis) {
+    Values& part = fields.at(fibre_names[axis]);
+    for (std::size_t i = 0; i < part.size(); ++i) {
+      const int worst = value(along, i) >= value(across, i) ? finest : (finest + 1) % 3;
+      part[i] = axis == worst ? 1 : 0;
+    }
+  }
+}
+
 std::string advice_on_images(const Field& field, double reach) {
   if (field.resampled() == nullptr) return {};
   return fmt::format(
@@ -40,7 +60,10 @@ std::string advice_on_images(const Field& field, double reach) {
 ParameterCutter::ParameterCutter(const JobFile& file, ArrayShelf& shelf, Job& job)
     : file_(file), job_(job) {
   model::Problem& problem = job.problem;
-  if (file.fibres) sources_.emplace_back(Field(*file.fibres, shelf, problem.grid, 3));
+  if (file.fibres) {
+    sources_.emplace_back(Field(*file.fibres, shelf, problem.grid, 3), nullptr,
+                          mover_of(fibre_names[0], job.fit));
+  }
   for (const model::ParameterInfo& info : equation_of(problem).info().parameters) {
     fit::Unknown* unknown = mover_of(info.name, job.fit);
     const bool wanted = job.kind != JobKind::fit && job.kind != JobKind::forward &&
@@ -86,7 +109,7 @@ Values ParameterCutter::read(Source& source, const Cells& cells) const {
 
 Values ParameterCutter::read_scalar(Source& source, const Cells& cells) const {
   Values values = read(source, cells);
-  const bool positive = source.info->positive || source.unknown != nullptr;
+  const bool positive = source.info->positive;
   const bool bounded = source.unknown != nullptr && !source.unknown->is_factor();
   const auto [lower, upper] = bounded ? source.unknown->bounds : std::array<double, 2>{};
   const auto reject = [&](std::size_t i, const std::string& rule) {
@@ -101,7 +124,8 @@ Values ParameterCutter::read_scalar(Source& source, const Cells& cells) const {
                             positive ? "finite and above 0" : "finite",
                             advice_on_images(source.field, file_.wall_reach)));
     }
-    if (bounded && (value < lower * (1 - bound_slack) || value > upper * (1 + bound_slack))) {
+    if (bounded && (value < lower - bound_slack * std::abs(lower) ||
+                    value > upper + bound_slack * std::abs(upper))) {
       reject(i, fmt::format("which is outside fit.bounds.{} = [{}, {}]", source.info->name, lower,
                             upper));
     }
@@ -125,7 +149,7 @@ void ParameterCutter::cut_fibres(Source& source, const Block& block, Fields& pad
     for (int axis = 0; axis < 3; ++axis) parts[axis][i] = (*fibre)[axis];
   }
   for (int axis = 0; axis < 3; ++axis) {
-    block.emit(fibre_names[axis], Bytes::adopt(block.cells.unpad(parts[axis])));
+    block.emit(source.input(fibre_names[axis]), Bytes::adopt(block.cells.unpad(parts[axis])));
     padded[fibre_names[axis]] = std::move(parts[axis]);
   }
 }
@@ -139,8 +163,7 @@ void ParameterCutter::cut(const Block& block) {
     }
     const std::string& name = source.info->name;
     const Values& values = padded[name] = read_scalar(source, block.cells);
-    block.emit(source.unknown != nullptr ? fit::guess_name(name) : name,
-               Bytes::adopt(block.cells.unpad(values)));
+    block.emit(source.input(name), Bytes::adopt(block.cells.unpad(values)));
   }
   if (continued_) {
     block.emit(fit::continued_name,
@@ -158,7 +181,7 @@ double ParameterCutter::stable_step_within_bounds(const Cells& cells, const Fiel
   const std::vector<fit::Unknown>& unknowns = job_.fit.unknowns;
   unsigned needless = 0;
   for (std::size_t u = 0; u < unknowns.size(); ++u) {
-    if (worst_at_upper_bound(unknowns[u])) needless |= 1U << u;
+    if (worst_at_upper_bound(unknowns[u]) || unknowns[u].is_fibre()) needless |= 1U << u;
   }
   double least = INFINITY;
   for (unsigned corner = 0; corner < 1U << unknowns.size(); ++corner) {
@@ -171,6 +194,7 @@ double ParameterCutter::stable_step_within_bounds(const Cells& cells, const Fiel
         for (double& value : fields[target]) value = factor ? value * bound : bound;
       }
     }
+    if (mover_of(fibre_names[0], job_.fit) != nullptr) turn_to_worst(job_.problem, fields);
     least = std::min(least, equation_of(job_.problem).stable_step(job_.problem, cells, fields));
   }
   return least;

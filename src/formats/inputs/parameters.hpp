@@ -32,6 +32,10 @@ class ParameterCutter {
     explicit Source(Field field, const model::ParameterInfo* info = nullptr,
                     fit::Unknown* unknown = nullptr)
         : field(std::move(field)), info(info), unknown(unknown) {}
+    std::string input(const std::string& parameter) const {
+      return unknown != nullptr ? fit::guess_name(parameter) : parameter;
+    }
+
     Field field;
     const model::ParameterInfo* info;  ///< Null for the fibre.
     fit::Unknown* unknown;

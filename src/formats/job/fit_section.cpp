@@ -1,55 +1,76 @@
 #include <algorithm>
 #include <cmath>
-#include <set>
 
 #include "formats/job/sections.hpp"
 #include "formats/limits.hpp"
 #include "formats/mapping.hpp"
 #include "formats/result/array_file.hpp"
+#include "model/equation.hpp"
 
 namespace adhex::formats {
 namespace {
 
 const Names scaled{"sigma_l", "sigma_t"};
 
-/// A fit works in logarithms, which a direction has none of.
+/// A fibre's components move only together.
 Names fittable(const JobFile& job) {
   Names names = varying_parameters(job);
-  std::erase_if(names,
-                [](const std::string& name) { return std::ranges::count(fibre_names, name); });
+  const auto components = std::erase_if(
+      names, [](const std::string& name) { return std::ranges::count(fibre_names, name); });
+  if (components > 0) names.emplace_back(fit::fibres_name);
   if (job.parameters.contains(scaled[0]) && job.parameters.contains(scaled[1])) {
     names.emplace_back(fit::scale_name);
   }
   return names;
 }
 
-std::array<double, 2> read_bounds(const Entry& entry) {
-  const std::vector<Entry> ends = entry.list(3);
-  if (ends.size() != 2 || ends[0].positive() >= ends[1].positive()) {
-    entry.reject("[lower, upper], with 0 < lower < upper");
+bool may_be_zero(const JobFile& job, const std::string& name) {
+  const auto& parameters = model::find_equation(job.model)->info().parameters;
+  const auto info = std::ranges::find(parameters, name, &model::ParameterInfo::name);
+  return info != parameters.end() && !info->positive;
+}
+
+std::array<double, 2> read_bounds(const Section& bounds, const JobFile& job,
+                                  const std::string& name) {
+  const std::vector<Entry> ends = bounds[name].list(3);
+  const bool any_sign = may_be_zero(job, name);
+  if (ends.size() != 2 || (any_sign ? ends[0].number() : ends[0].positive()) >= ends[1].number()) {
+    bounds[name].reject(
+        fmt::format("[lower, upper], with {}lower < upper", any_sign ? "" : "0 < "));
   }
   return {ends[0].number(), ends[1].number()};
 }
 
-void read_unknowns(const Section& table, JobFile& job) {
+fit::Unknown read_unknown(const std::string& name, const Section& bounds, JobFile& job) {
+  if (name == fit::fibres_name) {
+    if (bounds[name]) bad_input("{}: a direction has no bounds", bounds[name].key());
+    return {name, fibre_names, fit::fibre_bounds};
+  }
+  if (name != fit::scale_name) return {name, {name}, read_bounds(bounds, job, name)};
+  for (const std::string& target : scaled) {
+    if (bounds[target]) job.fit.target_bounds[target] = read_bounds(bounds, job, target);
+  }
+  if (!bounds[name] && !job.fit.target_bounds.empty()) return {name, scaled, {0, INFINITY}};
+  return {name, scaled, read_bounds(bounds, job, name)};
+}
+
+/// Returns the parameters that they move.
+Names read_unknowns(const Section& table, JobFile& job) {
   const Names choices = fittable(job);
   const Section bounds = table["bounds"].section(choices);
-  std::set<std::string> moved;
+  Names moved;
   for (const Entry& entry : table["parameters"].list(most_unknowns)) {
-    fit::Unknown unknown{.name = choices[entry.choice(choices)]};
-    unknown.targets = unknown.name == fit::scale_name ? scaled : Names{unknown.name};
+    fit::Unknown unknown = read_unknown(choices[entry.choice(choices)], bounds, job);
     for (const std::string& target : unknown.targets) {
-      if (!moved.insert(target).second) bad_input("{} moves {} a second time", entry.key(), target);
-      if (target != unknown.name && bounds[target]) {
-        job.fit.target_bounds[target] = read_bounds(bounds[target]);
+      if (std::ranges::count(moved, target) > 0) {
+        bad_input("{} moves {} a second time", entry.key(), target);
       }
+      moved.push_back(target);
     }
-    const bool follows = unknown.name == fit::scale_name && !job.fit.target_bounds.empty();
-    unknown.bounds = follows && !bounds[fit::scale_name] ? std::array<double, 2>{0, INFINITY}
-                                                         : read_bounds(bounds[unknown.name]);
     job.fit.settings.unknowns.push_back(std::move(unknown));
   }
   if (moved.empty()) table["parameters"].reject("a list of one parameter or more");
+  return moved;
 }
 
 FieldSpec earlier_field(const Entry& folder, const std::string& parameter, const Arrays& arrays) {
@@ -79,11 +100,13 @@ void check_earlier_format(const Entry& folder, const Arrays& arrays) {
 void continue_from(const Entry& folder, JobFile& job) {
   check_earlier_format(folder, job.arrays);
   for (const fit::Unknown& unknown : job.fit.settings.unknowns) {
-    const FieldSpec field = earlier_field(folder, unknown.targets.front(), job.arrays);
     if (unknown.is_factor()) {
-      job.fit.continued = field;
+      job.fit.continued = earlier_field(folder, unknown.targets.front(), job.arrays);
+    } else if (unknown.is_fibre()) {
+      job.fibres = earlier_field(folder, unknown.name, job.arrays);
+      for (const std::string& name : fibre_names) job.parameters.erase(name);
     } else {
-      job.parameters[unknown.name] = field;
+      job.parameters[unknown.name] = earlier_field(folder, unknown.name, job.arrays);
     }
   }
 }
@@ -96,7 +119,8 @@ void read_fit(const Section& root, JobFile& job) {
                            "regions", "held_out", "continue_from"});
   // One file may serve as a fit and, with only its kind changed, as a forward job.
   if (job.kind != JobKind::fit) return;
-  read_unknowns(table, job);
+  const Names moved = read_unknowns(table, job);
+  if (!root["differentiate"]) job.differentiate = moved;  // For `verify`.
   fit::Settings& settings = job.fit.settings;
   if (table["iterations"]) settings.iterations = table["iterations"].whole(0, limits::iterations);
   if (table["smoothness"]) settings.weight = table["smoothness"].between(0, INFINITY);

@@ -3,8 +3,11 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <cmath>
+#include <numbers>
 
 #include "formats/inputs/layout.hpp"
+#include "formats/job_file.hpp"
 #include "formats/report/figure.hpp"
 #include "formats/report/html.hpp"
 #include "formats/report/traces.hpp"
@@ -126,11 +129,31 @@ std::string beat_figures(const Result& result, const Slices& slices, int beat,
                     slices.of_readings(readings, &Reading::simulated), offset, " at electrodes");
 }
 
+/// Their angle from each plane's horizontal axis, which is the same for f and -f.
+std::string fibre_figure(const Slices& slices, const Canvases& canvases) {
+  std::array<Picture, 3> parts;
+  for (int axis = 0; axis < 3; ++axis)
+    parts[axis] = slices.of_output(canvases.at(fibre_names[axis]));
+  Picture angles = parts[0];
+  for (std::size_t plane = 0; plane < angles.size(); ++plane) {
+    const auto [across, up] = slices.planes()[plane].axes;
+    for (std::size_t i = 0; i < angles[plane].size(); ++i) {
+      angles[plane][i] =
+          std::atan(parts[up][plane][i] / parts[across][plane][i]) * 180 / std::numbers::pi;
+    }
+  }
+  return figure("The fibres' angle in each plane, degrees", slices, angles,
+                Scale::about_zero(angles));
+}
+
 std::string parameter_figures(const Result& result, const Slices& slices,
                               const Canvases& canvases) {
   std::string html;
   for (const model::ParameterInfo& info : equation_of(result.job.problem).info().parameters) {
-    if (const auto field = canvases.find(info.name); field != canvases.end()) {
+    if (std::ranges::count(fibre_names, info.name) > 0) {
+      if (info.name == fibre_names[0] && canvases.contains(info.name))
+        html += fibre_figure(slices, canvases);
+    } else if (const auto field = canvases.find(info.name); field != canvases.end()) {
       const Picture picture = slices.of_output(field->second);
       html += figure(info.name + ", " + info.unit, slices, picture, Scale::spanning({&picture}));
     }

@@ -23,7 +23,7 @@ std::string bytes_of(const T& value) {
   return {static_cast<const char*>(static_cast<const void*>(&value)), sizeof value};
 }
 
-std::uint64_t value_bytes(const Grid& grid) { return grid.box().size() * sizeof(double); }
+std::uint64_t value_bytes(const Frame& frame) { return frame.size() * sizeof(double); }
 
 /// Spaces that bring `length` to a multiple of 64, so that the values are aligned.
 std::string padding(std::size_t length) {
@@ -33,20 +33,23 @@ std::string padding(std::size_t length) {
 Wrapping npy_wrapping(const Frame& frame) {
   constexpr std::string_view magic("\x93NUMPY\x01\x00", 8);
   std::string header = fmt::format("{{'descr': '<f8', 'fortran_order': False, 'shape': ({}), }}",
-                                   fmt::join(std::span(frame.grid.shape).first(frame.axes), ", "));
+                                   fmt::join(frame.shape(), ", "));
   header += padding(magic.size() + sizeof(std::uint16_t) + header.size() + 1) + '\n';
   return {std::string(magic) + bytes_of(static_cast<std::uint16_t>(header.size())) + header};
 }
 
 template <class Header>
-Wrapping nifti_wrapping(Header* (*make)(const std::int64_t*, int), const Grid& grid) {
-  const std::array<std::int64_t, 8> dims{3, grid.shape[0], grid.shape[1], grid.shape[2], 1, 1, 1,
-                                         1};
+Wrapping nifti_wrapping(Header* (*make)(const std::int64_t*, int), const Frame& frame) {
+  const Grid& grid = frame.grid;
+  const bool vectors = frame.components > 1;
+  const std::array<std::int64_t, 8> dims{
+      vectors ? 5 : 3, grid.shape[0], grid.shape[1], grid.shape[2], 1, frame.components, 1, 1};
   const std::unique_ptr<Header, decltype(&std::free)> header(make(dims.data(), DT_FLOAT64),
                                                              std::free);
   ADHEX_CHECK(header != nullptr);
   const std::string no_extensions(4, '\0');
   header->vox_offset = sizeof(Header) + no_extensions.size();
+  if (vectors) header->intent_code = NIFTI_INTENT_VECTOR;
   header->xyzt_units = NIFTI_UNITS_MM | NIFTI_UNITS_MSEC;
   header->qform_code = header->sform_code = NIFTI_XFORM_SCANNER_ANAT;
   header->pixdim[0] = 1;
@@ -61,25 +64,28 @@ Wrapping nifti_wrapping(Header* (*make)(const std::int64_t*, int), const Grid& g
 }
 
 /// NIfTI-1 opens everywhere, but counts an axis in 16 bits.
-Wrapping nifti_wrapping(const Grid& grid) {
-  return std::ranges::max(grid.shape) <= INT16_MAX ? nifti_wrapping(nifti_make_new_n1_header, grid)
-                                                   : nifti_wrapping(nifti_make_new_n2_header, grid);
+Wrapping nifti_wrapping(const Frame& frame) {
+  return std::ranges::max(frame.grid.shape) <= INT16_MAX
+             ? nifti_wrapping(nifti_make_new_n1_header, frame)
+             : nifti_wrapping(nifti_make_new_n2_header, frame);
 }
 
 /// VTK's XML image, with the values appended raw.
-Wrapping vti_wrapping(const Grid& grid, const std::string& name) {
+Wrapping vti_wrapping(const Frame& frame, const std::string& name) {
+  const Grid& grid = frame.grid;
   const std::string head = fmt::format(
       R"(<?xml version="1.0"?>
 <VTKFile type="ImageData" version="1.0" byte_order="LittleEndian" header_type="UInt64">
 <ImageData WholeExtent="0 {0}" Origin="{1}" Spacing="{2}">
-<Piece Extent="0 {0}"><PointData Scalars="{3}">
-<DataArray type="Float64" Name="{3}" format="appended" offset="0"/>
+<Piece Extent="0 {0}"><PointData {4}="{3}">
+<DataArray type="Float64" Name="{3}" NumberOfComponents="{5}" format="appended" offset="0"/>
 </PointData></Piece>
 </ImageData>
 <AppendedData encoding="raw">)",
       fmt::join(grid.shape - Index{1, 1, 1}, " 0 "), fmt::join(grid.origin, " "),
-      fmt::join(grid.spacing, " "), name);
-  const std::string start = "_" + bytes_of(value_bytes(grid));
+      fmt::join(grid.spacing, " "), name, frame.components > 1 ? "Vectors" : "Scalars",
+      frame.components);
+  const std::string start = "_" + bytes_of(value_bytes(frame));
   return {head + padding(head.size() + start.size()) + start, "\n</AppendedData>\n</VTKFile>\n"};
 }
 
@@ -102,8 +108,9 @@ std::uint64_t create_hdf5(const std::filesystem::path& path, const std::string& 
   H5Pset_alloc_time(*layout, H5D_ALLOC_TIME_EARLY);
   H5Pset_fill_time(*layout, H5D_FILL_TIME_NEVER);
   H5Pset_obj_track_times(*layout, false);
-  const std::vector<hsize_t> shape(grid.shape.begin(), grid.shape.end());
-  const Hdf5Id space(H5Screate_simple(static_cast<int>(frame.axes), shape.data(), nullptr));
+  const std::vector<int> extents = frame.shape();
+  const std::vector<hsize_t> shape(extents.begin(), extents.end());
+  const Hdf5Id space(H5Screate_simple(static_cast<int>(shape.size()), shape.data(), nullptr));
   const Hdf5Id file(H5Fcreate(path.c_str(), H5F_ACC_EXCL, H5P_DEFAULT, *access));
   const Hdf5Id dataset(
       H5Dcreate2(*file, name.c_str(), H5T_IEEE_F64LE, *space, H5P_DEFAULT, *layout, H5P_DEFAULT));
@@ -115,12 +122,17 @@ std::uint64_t create_hdf5(const std::filesystem::path& path, const std::string& 
   return offset;
 }
 
-Canvas canvas_at(const Writable& file, std::uint64_t offset, const Index& shape, bool x_fastest) {
+/// Images have x fastest. VTK keeps a cell's components together, and NIfTI a volume for each.
+Canvas canvas_at(const Writable& file, std::uint64_t offset, const Frame& frame,
+                 ArrayFormat format) {
   Canvas canvas =
-      Canvas::in_c_order(static_cast<double*>(static_cast<void*>(file.data.get() + offset)), shape);
+      Canvas::in_c_order(static_cast<double*>(static_cast<void*>(file.data.get() + offset)), frame);
   canvas.owner = file.data;
-  const auto row = static_cast<std::size_t>(shape[0]);
-  if (x_fastest) canvas.strides = {1, row, row * shape[1]};
+  if (format != ArrayFormat::nifti && format != ArrayFormat::vti) return canvas;
+  const Index& shape = frame.grid.shape;
+  const std::size_t cell = format == ArrayFormat::vti ? frame.components : 1;
+  canvas.strides = {cell, cell * shape[0], cell * shape[0] * shape[1]};
+  if (format == ArrayFormat::nifti) canvas.component_stride = frame.grid.box().size();
   return canvas;
 }
 
@@ -129,9 +141,16 @@ constexpr std::array<std::array<const char*, 2>, 4> names_and_extensions{
 
 }  // namespace
 
-Canvas Canvas::in_c_order(double* data, const Index& shape) {
-  const auto row = static_cast<std::size_t>(shape[2]);
-  return {nullptr, data, {row * shape[1], row, 1}};
+std::vector<int> Frame::shape() const {
+  std::vector<int> extents(grid.shape.begin(), grid.shape.begin() + axes);
+  if (components > 1) extents.push_back(components);
+  return extents;
+}
+
+Canvas Canvas::in_c_order(double* data, const Frame& frame) {
+  const auto cell = static_cast<std::size_t>(frame.components);
+  const std::size_t row = cell * frame.grid.shape[2];
+  return {nullptr, data, {row * frame.grid.shape[1], row, cell}};
 }
 
 std::string extension(ArrayFormat format) {
@@ -149,19 +168,18 @@ ArrayFormat parse_array_format(std::string_view name) {
 
 Canvas create_array_file(const std::filesystem::path& folder, const std::string& name,
                          const Frame& frame, ArrayFormat format) {
-  const Grid& grid = frame.grid;
   const std::filesystem::path path = folder / (name + extension(format));
   if (format == ArrayFormat::hdf5) {
     const std::uint64_t offset = create_hdf5(path, name, frame);
-    return canvas_at(map_for_writing(path, offset + value_bytes(grid)), offset, grid.shape, false);
+    return canvas_at(map_for_writing(path, offset + value_bytes(frame)), offset, frame, format);
   }
   const auto [head, tail] = format == ArrayFormat::npy     ? npy_wrapping(frame)
-                            : format == ArrayFormat::nifti ? nifti_wrapping(grid)
-                                                           : vti_wrapping(grid, name);
-  const Writable file = map_for_writing(path, head.size() + value_bytes(grid) + tail.size());
+                            : format == ArrayFormat::nifti ? nifti_wrapping(frame)
+                                                           : vti_wrapping(frame, name);
+  const Writable file = map_for_writing(path, head.size() + value_bytes(frame) + tail.size());
   std::ranges::copy(head, file.data.get());
   std::ranges::copy(tail, file.data.get() + file.size - tail.size());
-  return canvas_at(file, head.size(), grid.shape, format != ArrayFormat::npy);
+  return canvas_at(file, head.size(), frame, format);
 }
 
 }  // namespace adhex::formats

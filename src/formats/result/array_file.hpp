@@ -11,13 +11,24 @@
 
 namespace adhex::formats {
 
+/// An array that does not lie on the job's grid has a grid of its own, and may have fewer axes.
+struct Frame {
+  Grid grid;
+  std::size_t axes = 3;
+  int components = 1;  ///< More than one make a further axis.
+
+  std::vector<int> shape() const;
+  std::uint64_t size() const { return grid.box().size() * components; }
+};
+
 /// Room for one value for each cell of a grid.
 struct Canvas {
   std::shared_ptr<void> owner;
   double* data = nullptr;
   std::array<std::size_t, 3> strides{};
+  std::size_t component_stride = 1;  ///< To the room of the frame's next component.
 
-  static Canvas in_c_order(double* data, const Index& shape);
+  static Canvas in_c_order(double* data, const Frame& frame);
   double& operator[](const Index& cell) const {
     return data[cell[0] * strides[0] + cell[1] * strides[1] + cell[2] * strides[2]];
   }
@@ -25,12 +36,6 @@ struct Canvas {
 
 /// ".npy"
 std::string extension(ArrayFormat format);
-
-/// An array that does not lie on the job's grid has a grid of its own, and may have fewer axes.
-struct Frame {
-  Grid grid;
-  std::size_t axes = 3;
-};
 
 /// Makes the file of the array `name` in `folder`, with its geometry where the format keeps one.
 Canvas create_array_file(const std::filesystem::path& folder, const std::string& name,

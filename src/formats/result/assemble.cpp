@@ -5,6 +5,7 @@
 #include <mutex>
 
 #include "formats/inputs/layout.hpp"
+#include "formats/job_file.hpp"
 #include "formats/mapping.hpp"
 #include "formats/parallel.hpp"
 #include "model/readout.hpp"
@@ -27,6 +28,12 @@ Values values_of(const Bytes& piece, std::size_t count, const std::string& name)
   return piece.to_vector<double>();
 }
 
+Frame frame_of_output(const model::Problem& problem, const std::string& output) {
+  if (model::traced_beat(problem, output) == nullptr) return {problem.grid};
+  const std::vector<int> shape = model::array_shape(problem, output);
+  return {{.shape = {shape[0], shape[1], 1}, .spacing = {1, problem.dt, 1}}, 2};
+}
+
 void fill(const Canvas& canvas, const Box& box, double value) {
   box.for_each([&](Index cell) { canvas[cell] = value; });
 }
@@ -34,7 +41,7 @@ void fill(const Canvas& canvas, const Box& box, double value) {
 Digest paint(const Canvas& canvas, const model::Problem& problem, const std::string& name,
              const Cells& cells, const Bytes& piece) {
   const Values values = values_of(piece, model::piece_size(problem, name, cells), name);
-  const Frame frame = frame_of(problem, name);
+  const Frame frame = frame_of_output(problem, name);
   const double* next = values.data();
   model::for_each_run(problem, name, cells, [&](std::uint64_t first, int count) {
     double* out = &canvas[frame.grid.box().cell(first)];
@@ -65,10 +72,34 @@ Digest assemble_block(const Result& result, const Canvases& canvases, BlockId id
 
 }  // namespace
 
-Frame frame_of(const model::Problem& problem, const std::string& output) {
-  if (model::traced_beat(problem, output) == nullptr) return {problem.grid};
-  const std::vector<int> shape = model::array_shape(problem, output);
-  return {{.shape = {shape[0], shape[1], 1}, .spacing = {1, problem.dt, 1}}, 2};
+std::vector<ResultArray> arrays_of(const Result& result) {
+  const std::vector<Output>& outputs = result.outcome.outputs;
+  const bool has_fibres = std::ranges::all_of(fibre_names, [&](const std::string& name) {
+    return std::ranges::count(outputs, name, &Output::name) > 0;
+  });
+  std::vector<ResultArray> arrays;
+  for (const Output& output : outputs) {
+    std::vector<int> shape = model::array_shape(result.job.problem, output.name);
+    if (!has_fibres || std::ranges::count(fibre_names, output.name) == 0) {
+      arrays.push_back({output.name, {output.name}, shape});
+    } else if (output.name == fibre_names[0]) {
+      shape.push_back(3);
+      arrays.push_back({fit::fibres_name, fibre_names, shape});
+    }
+  }
+  return arrays;
+}
+
+Frame frame_of(const model::Problem& problem, const ResultArray& array) {
+  Frame frame = frame_of_output(problem, array.outputs.front());
+  frame.components = static_cast<int>(array.outputs.size());
+  return frame;
+}
+
+void add_canvases(const ResultArray& array, const Canvas& canvas, Canvases& canvases) {
+  for (std::size_t c = 0; c < array.outputs.size(); ++c) {
+    (canvases[array.outputs[c]] = canvas).data += c * canvas.component_stride;
+  }
 }
 
 Cells result_cells(const Result& result, std::uint32_t place) {
@@ -98,11 +129,11 @@ void assemble(const Result& result, const Canvases& canvases, int threads) {
 void assemble_outputs(const Result& result, const std::map<std::string, std::span<double>>& arrays,
                       int threads) {
   Canvases canvases;
-  for (const Output& output : result.outcome.outputs) {
-    const std::span<double> array = arrays.at(output.name);
-    const Grid grid = frame_of(result.job.problem, output.name).grid;
-    ADHEX_CHECK(array.size() == grid.box().size());
-    canvases[output.name] = Canvas::in_c_order(array.data(), grid.shape);
+  for (const ResultArray& array : arrays_of(result)) {
+    const std::span<double> memory = arrays.at(array.name);
+    const Frame frame = frame_of(result.job.problem, array);
+    ADHEX_CHECK(memory.size() == frame.size());
+    add_canvases(array, Canvas::in_c_order(memory.data(), frame), canvases);
   }
   assemble(result, canvases, threads);
 }

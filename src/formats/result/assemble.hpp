@@ -12,7 +12,10 @@ namespace adhex::formats {
 using Canvases = std::map<std::string, Canvas>;
 
 /// The job's grid, or for traces a row for each receiver and a column for each step.
-Frame frame_of(const model::Problem& problem, const std::string& output);
+Frame frame_of(const model::Problem& problem, const ResultArray& array);
+
+/// Files each of an array's outputs under its name, with its component of the array's canvas.
+void add_canvases(const ResultArray& array, const Canvas& canvas, Canvases& canvases);
 
 /// Fills the canvas of each output. Throws a refused Failure unless the digest is the Outcome's.
 void assemble(const Result& result, const Canvases& canvases, int threads);

@@ -73,7 +73,7 @@ Json json_of(const Check& check) {
           {"error", check.error}, {"tolerance", check.tolerance}, {"passed", check.passed}};
 }
 
-Json json_of(const Output& output) { return output.name; }
+Json json_of(const ResultArray& array) { return array.name; }
 
 Json json_of(const Effort& effort) {
   return {{"computing", effort.computing},
@@ -137,7 +137,7 @@ std::string result_json(const Result& result) {
                   {"nodes", outcome.nodes},
                   {"threads", outcome.threads},
                   {"computed_cells", outcome.computed_cells},
-                  {"outputs", json_of(outcome.outputs)},
+                  {"outputs", json_of(arrays_of(result))},
                   {"notes", result.notes},
                   {"job", json_of(result.job)},
                   {"beats", json_of(outcome.beats)},

@@ -46,11 +46,13 @@ class Rig {
   Values run(const std::vector<FieldOp>& ops) {
     Values values;
     for (const FieldOp& op : ops) {
-      const auto ghosts = reads_ghosts_of(op);
-      const Values whole = ghosts ? gather(*ghosts) : Values(grid_.box().size());
       std::vector<ExactSum> total;
       for (auto& [cells, registers] : blocks_) {
-        const auto sums = apply(op, cells, registers, part(whole, cells, cells.padded()));
+        Fields padded;
+        for (const std::string& name : reads_ghosts_of(op)) {
+          padded[name] = part(gather(name), cells, cells.padded());
+        }
+        const auto sums = apply(op, cells, registers, padded);
         total.resize(sums.size());
         for (std::size_t i = 0; i < sums.size(); ++i) total[i].add(sums[i]);
         peak_ = std::max(peak_, registers.size());
