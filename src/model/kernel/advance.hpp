@@ -6,6 +6,7 @@
 
 #include "model/kernel/cell_parameters.hpp"
 #include "model/kernel/prefetch.hpp"
+#include "model/kernel/strip_cells.hpp"
 
 namespace adhex::model {
 inline namespace ADHEX_VECTORS_NAME {
@@ -43,90 +44,62 @@ ADHEX_INLINE void advance_elements(const Arrays& arrays, const Slice& slice, con
   assembler.finish();
 }
 
+/// Steps one vector's cells, and appends those that cross the threshold.
 template <class Model, class N, class Parameters>
-class AdvancingStrip {
- public:
-  ADHEX_INLINE AdvancingStrip(const Arrays& arrays, const Parameters& parameters,
-                              const Slice& slice, const Strip& strip)
-      : arrays_(arrays),
-        parameters_(parameters),
-        strip_(strip),
-        tape_(slice.tape),
-        live_(slice, strip),
-        products_(static_cast<const N*>(slice.products)),
-        forcing_(slice.forcing + strip.pencil * slice.forcing_stride +
-                 (strip.rows.begin - slice.tile_row) * pencil_width) {}
+ADHEX_INLINE Crossing* advance_lanes(const StripCells<Model, N, Parameters>& cells,
+                                     const CellLanes<N>& lanes, Lanes forcing,
+                                     Crossing* crossings) {
+  constexpr int states = Model::states.size();
+  const Arrays& arrays = cells.arrays;
+  const Source<N> state{arrays.state, arrays.tangent};
+  auto now = tuple_of<states>([&](int i) { return state[lanes.at + i * arrays.stride]; });
+  auto next = Model::step(now, cells.parameters.template at<N>(lanes.at), arrays.dt);
+  const N& before = std::get<0>(now);
+  N& after = std::get<0>(next);
+  after = diffuse(after, N{forcing}, lanes.rate, lanes.product);
+  unroll<states>([&](auto i) {
+    const std::ptrdiff_t at = lanes.at + i * arrays.stride;
+    store_where(lanes.live, arrays.state + at, widen<Lanes>(value_of(std::get<i>(next))));
+    if (is_dual<N>) store_where(lanes.live, arrays.tangent + at, change_of(std::get<i>(next)));
+  });
 
-  ADHEX_INLINE Crossing* run(Prefetcher prefetcher, Crossing* crossings) {
-    prefetcher.rates(arrays_);
-    for (std::ptrdiff_t y = strip_.rows.begin; y < strip_.rows.end; ++y, prefetcher.next()) {
-      prefetcher.vector<states>(arrays_.state, arrays_.stride);
-      const Row row{y, strip_.rates(arrays_, y), live_.bars(y)};
-      if (tape_.voltage != nullptr) record(tape_.voltage, 0, y);
-      const bool records_gates = tape_.voltage != nullptr && !Parameters::rewinds;
-      if (records_gates) record_gates(y);
-      for_each_part<Model>([&](int part)
-                               ADHEX_INLINE_LAMBDA { crossings = advance(row, part, crossings); });
-      if (Parameters::rewinds && tape_.voltage != nullptr && (tape_.last || !live_.row(y))) {
-        record_gates(y);
-      }
-    }
+  const Lanes threshold = widen<Lanes>(arrays.threshold);
+  const unsigned risen = rising(lanes.live, value_of(before), threshold, value_of(after));
+  if (risen == 0) [[likely]]
     return crossings;
-  }
+  const int z = cells.strip.pencil * pencil_width + lanes.part * lane_count;
+  return append_crossings(crossings, risen, static_cast<int>(lanes.y), z, before, after);
+}
 
- private:
-  static constexpr int states = Model::states.size();
+/// A whole line at once, so that it can bypass the cache.
+ADHEX_INLINE void record(const auto& cells, int field, std::ptrdiff_t y) {
+  double* taped = field == 0 ? cells.tape.voltage : cells.gate(field);
+  unroll<line_parts>([&](int part) {
+    const std::ptrdiff_t at = cells.strip.offset(y, part);
+    bypass_cache(taped + at, load(cells.arrays.state + at + field * cells.arrays.stride));
+  });
+}
 
-  ADHEX_INLINE Crossing* advance(const Row& row, int part, Crossing* crossings) {
-    const Source<N> state{arrays_.state, arrays_.tangent};
-    const std::ptrdiff_t at = strip_.offset(row.y, part);
-    const N kv = *products_++;
-    const Lanes rate = part_of(row.rates, part);
-
-    const auto now = tuple_of<states>([&](int i) { return state[at + i * arrays_.stride]; });
-    auto next = Model::step(now, parameters_.template at<N>(at), arrays_.dt);
-    const N& before = std::get<0>(now);
-    N& after = std::get<0>(next);
-    after = diffuse(after, N{load(std::exchange(forcing_, forcing_ + lane_count))}, rate, kv);
-
-    const LaneMask live = below(part_of(row.bars, part), rate);
-    keep(live, at, next);
-    const Lanes threshold = widen<Lanes>(arrays_.threshold);
-    const unsigned lanes = rising(live, value_of(before), threshold, value_of(after));
-    if (lanes == 0) [[likely]]
-      return crossings;
-    const int z = strip_.pencil * pencil_width + part * lane_count;
-    return append_crossings(crossings, lanes, static_cast<int>(row.y), z, before, after);
-  }
-
-  ADHEX_INLINE void keep(LaneMask live, std::ptrdiff_t at, const auto& next) const {
-    unroll<states>([&](auto i) {
-      const std::ptrdiff_t place = at + i * arrays_.stride;
-      store_where(live, arrays_.state + place, widen<Lanes>(value_of(std::get<i>(next))));
-      if (is_dual<N>) store_where(live, arrays_.tangent + place, change_of(std::get<i>(next)));
+template <class Model, class N, class Parameters>
+ADHEX_INLINE Crossing* advance_cells(StripCells<Model, N, Parameters> cells, const double* forcing,
+                                     Prefetcher prefetcher, Crossing* crossings) {
+  constexpr int states = Model::states.size();
+  const bool taped = cells.tape.voltage != nullptr;
+  prefetcher.rates(cells.arrays);
+  for (std::ptrdiff_t y = cells.strip.rows.begin; y < cells.strip.rows.end; ++y) {
+    const auto record_gates = [&] { unroll<states - 1>([&](int i) { record(cells, i + 1, y); }); };
+    prefetcher.vector<states>(cells.arrays.state, cells.arrays.stride);
+    prefetcher.next();
+    if (taped) record(cells, 0, y);
+    if (taped && !Parameters::rewinds) record_gates();
+    cells.for_each_part(y, [&](const CellLanes<N>& lanes) ADHEX_INLINE_LAMBDA {
+      crossings = advance_lanes(cells, lanes, load(forcing), crossings);
+      forcing += lane_count;
     });
+    if (taped && Parameters::rewinds && (cells.tape.last || !cells.is_live(y))) record_gates();
   }
-
-  /// A whole line at once, so that it can bypass the cache.
-  ADHEX_INLINE void record(double* taped, int field, std::ptrdiff_t y) const {
-    unroll<line_parts>([&](int part) {
-      const std::ptrdiff_t at = strip_.offset(y, part);
-      bypass_cache(taped + at, load(arrays_.state + at + field * arrays_.stride));
-    });
-  }
-
-  ADHEX_INLINE void record_gates(std::ptrdiff_t y) const {
-    unroll<states - 1>([&](int i) { record(tape_.gates + i * arrays_.stride, i + 1, y); });
-  }
-
-  Arrays arrays_;  ///< Stores cannot alias a copy, so it stays in registers.
-  Parameters parameters_;
-  Strip strip_;
-  Tape tape_;
-  LiveCells live_;
-  const N* products_;
-  const double* forcing_;
-};
+  return crossings;
+}
 
 template <class Model, class N, class Parameters>
 [[gnu::flatten]] Crossing* advance_slice(const Arrays& arrays, const Slice& slice,
@@ -134,8 +107,11 @@ template <class Model, class N, class Parameters>
   const Parameters parameters(arrays);
   for_each_strip(slice, [&](const Strip& strip, std::size_t run) {
     advance_elements<N>(arrays, slice, strip, {slice.lookahead, run});
-    crossings = AdvancingStrip<Model, N, Parameters>(arrays, parameters, slice, strip)
-                    .run({slice.lookahead, run}, crossings);
+    const double* forcing = slice.forcing + strip.pencil * slice.forcing_stride +
+                            (strip.rows.begin - slice.tile_row) * pencil_width;
+    crossings =
+        advance_cells(StripCells<Model, N, Parameters>::of(arrays, parameters, slice, strip),
+                      forcing, {slice.lookahead, run}, crossings);
   });
   return crossings;
 }

@@ -6,7 +6,6 @@
 #pragma once
 
 #include <algorithm>
-#include <limits>
 
 #include "model/cell_model.hpp"
 #include "model/diffusion.hpp"
@@ -21,17 +20,6 @@ using model::successors;
 
 inline constexpr int line_parts = pencil_width / lane_count;
 
-/// Calls visit(part) for each part of a line. Parts that share their code would also keep their
-/// carries in memory, which only a large model can afford.
-template <class Model>
-ADHEX_INLINE void for_each_part(const auto& visit) {
-  if constexpr (Model::states.size() <= 4) {
-    unroll<line_parts>(visit);
-  } else {
-    for (int part = 0; part < line_parts; ++part) visit(part);
-  }
-}
-
 struct Strip {
   int pencil;
   Range rows;
@@ -43,9 +31,6 @@ struct Strip {
   }
   std::ptrdiff_t tensor(std::ptrdiff_t y, int part) const {
     return offset(y, 0) * tensor_lines + part * lane_count;
-  }
-  const double* rates(const Arrays& arrays, std::ptrdiff_t y) const {
-    return arrays.distinct_rates + arrays.rate_places[here / pencil_width + y];
   }
 };
 
@@ -60,35 +45,6 @@ ADHEX_INLINE void for_each_strip(const Slice& slice, const auto& visit) {
     visit(Strip{run.pencil, rows, continues, run.here, run.next_x, run.next_z, run.next_xz}, r);
   }
 }
-
-/// The cells of a strip that the forward step changes.
-class LiveCells {
- public:
-  ADHEX_INLINE LiveCells(const Slice& slice, const Strip& strip)
-      : rows_(slice.live_rows), bars_(slice.bars + strip.pencil * pencil_width) {}
-
-  bool row(std::ptrdiff_t y) const { return rows_.contains(static_cast<int>(y)); }
-
-  /// A cell of row y is live if its rate is above its bar.
-  const double* bars(std::ptrdiff_t y) const {
-    constexpr double all = std::numeric_limits<double>::infinity();
-    alignas(Lanes) static constexpr std::array barred{all, all, all, all, all, all, all, all};
-    static_assert(barred.size() == pencil_width);
-    return row(y) ? bars_ : barred.data();
-  }
-
- private:
-  Range rows_;
-  const double* bars_;
-};
-
-struct Row {
-  std::ptrdiff_t y;
-  const double* rates;
-  const double* bars;  ///< See LiveCells.
-};
-
-ADHEX_INLINE Lanes part_of(const double* line, int part) { return load(line + part * lane_count); }
 
 /// An array of N. A Tangent's changes are in an array of their own.
 template <class N>
