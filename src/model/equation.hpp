@@ -37,8 +37,7 @@ struct Round {
 
 enum class Vector : std::uint8_t { state, tangent, adjoint };
 
-/// One block's time stepping. One thread calls it at a time, with subnormals flushed. It may hand
-/// parts of a round to that thread's helpers: see base/relay.hpp.
+/// One block's time stepping. One thread uses it at a time, with subnormals flushed.
 class Stepper {
  public:
   virtual ~Stepper() = default;

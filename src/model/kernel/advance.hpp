@@ -31,20 +31,6 @@ template <class N>
 ADHEX_INLINE void advance_elements(const Arrays& arrays, const Slice& slice, const Strip strip,
                                    Prefetcher prefetcher) {
   const Source<N> coefficients{arrays.coefficients, arrays.coefficient_changes};
-#ifdef ADHEX_TRY_PARTS
-  for_each_column(strip, [&](const Strip& rows, auto part) ADHEX_INLINE_LAMBDA {
-    ModeReader<N> reader({arrays.state, arrays.tangent}, rows, arrays.next_y);
-    Assembler<N> assembler(slice, rows);
-    N* products = static_cast<N*>(slice.products) + (rows.rows.begin - strip.rows.begin) * line_parts + part;
-    for (std::ptrdiff_t y = rows.rows.begin; y < rows.rows.end; ++y, products += line_parts) {
-      if (part == line_parts - 1) prefetcher.tensors(coefficients.values), prefetcher.next();
-      const Tensor<N> tensor = coefficients.tensor(rows.tensor(y, part));
-      *products = assembler.next_alone(fluxes(tensor, reader.next(y, part)), part);
-    }
-    assembler.finish(part);
-  });
-  return;
-#endif
   ModeReader<N> reader({arrays.state, arrays.tangent}, strip, arrays.next_y);
   Assembler<N> assembler(slice, strip);
   N* products = static_cast<N*>(slice.products);
@@ -104,9 +90,6 @@ ADHEX_INLINE Crossing* advance_cells(StripCells<Model, N, Parameters> cells, con
     const auto record_gates = [&] { unroll<states - 1>([&](int i) { record(cells, i + 1, y); }); };
     prefetcher.vector<states>(cells.arrays.state, cells.arrays.stride);
     prefetcher.next();
-#if ADHEX_TRY_NEAR & 16
-    near_tensor(cells.arrays.coefficients, cells.strip.next_z + y * pencil_width);
-#endif
     if (taped) record(cells, 0, y);
     if (taped && !Parameters::rewinds) record_gates();
     cells.for_each_part(y, [&](const CellLanes<N>& lanes) ADHEX_INLINE_LAMBDA {

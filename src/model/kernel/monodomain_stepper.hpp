@@ -3,7 +3,6 @@
 
 #include "base/pages.hpp"
 #include "model/equation.hpp"
-#include "model/kernel/crossings.hpp"
 #include "model/kernel/elements.hpp"
 #include "model/kernel/parameters.hpp"
 #include "model/kernel/probes.hpp"
@@ -64,7 +63,7 @@ class MonodomainStepper final : public Stepper {
   Parameters parameters_;
   Stimuli stimuli_;
   Probes probes_{pencils_, rates_};
-  FirstCrossings crossings_;
+  std::vector<bool> crossed_;  ///< By Sample::cell.
 
   Pages forward_;  ///< The state, then the coefficients.
   Pages tangent_;  ///< Their changes.

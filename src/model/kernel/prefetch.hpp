@@ -4,10 +4,6 @@
 
 #include "model/kernel/strip.hpp"
 
-#ifndef ADHEX_TRY_HINT
-#define ADHEX_TRY_HINT 2
-#endif
-
 namespace adhex::model {
 inline namespace ADHEX_VECTORS_NAME {
 
@@ -15,16 +11,8 @@ inline constexpr std::ptrdiff_t line_bytes = pencil_width * sizeof(double);
 
 /// Into the second-level cache. The address may lie outside the array.
 ADHEX_INLINE void prefetch(const void* array, std::ptrdiff_t bytes) {
-#if ADHEX_TRY_HINT < 0
-  return;
-#endif
   // NOLINTNEXTLINE(performance-no-int-to-ptr)
-  __builtin_prefetch(reinterpret_cast<void*>(reinterpret_cast<std::intptr_t>(array) + bytes), 0, ADHEX_TRY_HINT & 3);
-}
-
-/// Into the first-level cache.
-ADHEX_INLINE void near_tensor(const double* tensors, std::ptrdiff_t offset) {
-  unroll<tensor_lines>([&](int m) ADHEX_INLINE_LAMBDA { __builtin_prefetch(tensors + offset * tensor_lines + m * pencil_width); });
+  __builtin_prefetch(reinterpret_cast<void*>(reinterpret_cast<std::intptr_t>(array) + bytes), 0, 2);
 }
 
 /// Row y of a field, from the offset of a run's row 0.

@@ -19,27 +19,7 @@ ADHEX_INLINE void retreat_elements(const Arrays& arrays, const Slice& slice, con
   const Source<Lanes> coefficients{arrays.coefficients};
   double* const sums = arrays.sensitivities;
   const double* const taped = slice.tape.voltage;
-  [[maybe_unused]] const double* const gates = slice.tape.gates;
-  [[maybe_unused]] const double* const gates_adjoint = arrays.adjoint + arrays.stride;
   const std::ptrdiff_t next_voltage = next_run.next_x;
-#ifdef ADHEX_TRY_PARTS
-  prefetch_row(taped, next_voltage, strip.rows.end);
-  for_each_column(strip, [&](const Strip& rows, auto part) ADHEX_INLINE_LAMBDA {
-    ModeReader<Lanes> adjoint({arrays.adjoint}, rows, arrays.next_y);
-    ModeReader<Lanes> voltage({taped}, rows, arrays.next_y);
-    Assembler<Lanes> assembler(slice, rows);
-    Lanes* products = static_cast<Lanes*>(slice.products) + (rows.rows.begin - strip.rows.begin) * line_parts + part;
-    for (std::ptrdiff_t y = rows.rows.begin; y < rows.rows.end; ++y, products += line_parts) {
-      if (part == line_parts - 1) prefetcher.tensors(sums), prefetch_row(taped, next_voltage, y), prefetcher.next();
-      const std::ptrdiff_t at = rows.tensor(y, part);
-      const Modes<Lanes> p = adjoint.next(y, part);
-      store(sums + at, subtract_sensitivity(Source<Lanes>{sums}.tensor(at), p, voltage.next(y, part)));
-      *products = assembler.next_alone(fluxes(coefficients.tensor(at), p), part);
-    }
-    assembler.finish(part);
-  });
-  return;
-#endif
   ModeReader<Lanes> adjoint({arrays.adjoint}, strip, arrays.next_y);
   ModeReader<Lanes> voltage({taped}, strip, arrays.next_y);
   Assembler<Lanes> assembler(slice, strip);
@@ -48,14 +28,6 @@ ADHEX_INLINE void retreat_elements(const Arrays& arrays, const Slice& slice, con
   for (std::ptrdiff_t y = strip.rows.begin; y < strip.rows.end; ++y, prefetcher.next()) {
     prefetcher.tensors(sums);
     prefetch_row(taped, next_voltage, y);
-#if ADHEX_TRY_NEAR & 4
-    near_tensor(sums, strip.offset(y + 6, 0));
-    near_tensor(coefficients.values, strip.offset(y + 6, 0));
-#endif
-#if ADHEX_TRY_NEAR & 8
-    __builtin_prefetch(gates + strip.offset(y, 0));
-    __builtin_prefetch(gates_adjoint + strip.offset(y, 0));
-#endif
     unroll<line_parts>([&](int part) ADHEX_INLINE_LAMBDA {
       const std::ptrdiff_t at = strip.tensor(y, part);
       const Modes<Lanes> p = adjoint.next(y, part);
@@ -124,12 +96,6 @@ ADHEX_INLINE void retreat_cells(StripCells<Model, Lanes, Parameters> cells, Pref
       Parameters::rewinds ? prefetcher.field(gate) : prefetch_row(gate, next_gates, y);
     });
     prefetcher.next();
-#if ADHEX_TRY_NEAR & 1
-    near_tensor(cells.arrays.sensitivities, cells.strip.next_z + y * pencil_width);
-#endif
-#if ADHEX_TRY_NEAR & 2
-    near_tensor(cells.arrays.coefficients, cells.strip.next_z + y * pencil_width);
-#endif
     cells.for_each_part(
         y, [&](const CellLanes<Lanes>& lanes) ADHEX_INLINE_LAMBDA { retreat_lanes(cells, lanes); });
   }

@@ -62,7 +62,6 @@ struct Tape {
 };
 
 struct Slice {
-  int tile;
   int x;
   int step;  ///< Within the round.
   std::span<const Run> runs;

@@ -141,18 +141,6 @@ class Assembler {
     return lower_cell(predecessors(below, upper_), b);
   }
 
-  N next_alone(const Modes<N>& fluxes, int part) {
-    const Face<N> a = lower_face(y_carries_[part], fluxes);
-    y_carries_[part] = upper_face(fluxes);
-    const Edge<N> b = lower_edge(x_carry_[part], a);
-    x_carry_[part] = upper_edge(a);
-    x_carry_ += line_parts;
-    const N below = *z_carry_;
-    const N upper = *z_carry_++ = upper_cell(b);
-    return lower_cell(predecessors(below, upper), b);
-  }
-  void finish(int part) const { y_slots_[part] = y_carries_[part]; }
-
   void finish() const {
     unroll<line_parts>([&](int part) { y_slots_[part] = y_carries_[part]; });
   }
@@ -164,19 +152,6 @@ class Assembler {
   Edge<N>* x_carry_;
   N* z_carry_;
 };
-
-#ifdef ADHEX_TRY_PARTS
-/// Calls visit(some rows of the strip, part) for one part at a time, so that its carries can stay in registers.
-ADHEX_INLINE void for_each_column(const Strip& strip, const auto& visit) {
-  for (int y = strip.rows.begin; y < strip.rows.end;) {
-    Strip rows = strip;
-    rows.rows = {y, strip.rows.end - y < ADHEX_TRY_PARTS * 3 / 2 ? strip.rows.end : y + ADHEX_TRY_PARTS};
-    rows.continues = strip.continues || y > strip.rows.begin;
-    unroll<line_parts>([&](auto part) ADHEX_INLINE_LAMBDA { visit(rows, part); });
-    y = rows.rows.end;
-  }
-}
-#endif
 
 }  // namespace ADHEX_VECTORS_NAME
 }  // namespace adhex::model
