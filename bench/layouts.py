@@ -35,6 +35,7 @@ def main() -> None:
     parser.add_argument("--steps", type=int, default=256)
     parser.add_argument("--kind", choices=["gradient", "forward"], default="gradient")
     parser.add_argument("--blocks", nargs="+", default=[""], metavar="X,Y,Z")
+    parser.add_argument("--round-steps", type=int)
     parser.add_argument("--nodes", type=int, nargs="+", default=[1])
     parser.add_argument("--memory", help="for each node, such as 500MiB")
     parser.add_argument("--adhex", default="build/bin/adhex")
@@ -42,6 +43,8 @@ def main() -> None:
 
     job = write_peer_job(options.work, tuple(options.shape), options.steps)
     text = job.read_text().replace('"gradient"', f'"{options.kind}"')
+    if options.round_steps:
+        text = text.replace("[time]", f"[time]\nround_steps = {options.round_steps}")
     if options.memory:
         text += f'[resources]\nmemory_per_node = "{options.memory}"\n'
     for blocks in options.blocks:

@@ -37,7 +37,8 @@ struct Round {
 
 enum class Vector : std::uint8_t { state, tangent, adjoint };
 
-/// One block's time stepping. One thread uses it at a time, with subnormals flushed.
+/// One block's time stepping. One thread calls it at a time, with subnormals flushed. It may hand
+/// parts of a round to that thread's helpers: see base/relay.hpp.
 class Stepper {
  public:
   virtual ~Stepper() = default;

@@ -4,6 +4,8 @@
 #include <sys/resource.h>
 #include <unistd.h>
 
+#include <algorithm>
+
 #include "base/numerics.hpp"
 
 namespace adhex::os {
@@ -21,7 +23,8 @@ void yield_to_event_thread() {
 
 }  // namespace
 
-ComputePool::ComputePool(int threads, Finished finished) : finished_(std::move(finished)) {
+ComputePool::ComputePool(int threads, Finished finished)
+    : finished_(std::move(finished)), size_(threads) {
   for (int i = 0; i < threads; ++i) add_thread();
 }
 
@@ -49,6 +52,7 @@ void ComputePool::add(Task task) {
   {
     const std::lock_guard lock(mutex_);
     groups_[task.group].waiting.emplace(task.rank, std::move(task));
+    ++unfinished_;
   }
   changed_.notify_one();
 }
@@ -82,29 +86,65 @@ void ComputePool::charge(std::uint64_t group, Duration spent) {
   });
 }
 
+int ComputePool::available() { return (size_ - 1) / unfinished_; }
+
+void ComputePool::offer(Relay& relay) {
+  std::unique_lock lock(mutex_);
+  const auto owner = std::ranges::find(threads_, std::this_thread::get_id(), &Thread::id);
+  offers_.push_back({&relay, &*owner});
+  const int wanted = std::min(relay.untaken(), size_ - unfinished_);
+  lock.unlock();
+  for (int i = 0; i < wanted; ++i) changed_.notify_one();
+}
+
+void ComputePool::withdraw(Relay& relay) {
+  const std::lock_guard lock(mutex_);
+  offers_.remove_if([&](const Offer& offer) { return offer.relay == &relay; });
+}
+
 void ComputePool::work(Thread& self) {
   ::pthread_setname_np(::pthread_self(), "adhex-compute");
   yield_to_event_thread();
   const FlushSubnormals flush;
+  Relay::set_helpers(this);
   std::unique_lock lock(mutex_);
+  self.id = std::this_thread::get_id();
   while (!self.replaced) {
     Group* group = nullptr;
-    changed_.wait(lock, [&] { return stopping_ || (group = neediest()) != nullptr; });
+    changed_.wait(lock,
+                  [&] { return stopping_ || (group = neediest()) != nullptr || !offers_.empty(); });
     if (stopping_) return;
-    Task task = std::exchange(group->waiting.begin()->second, {});
-    group->waiting.erase(group->waiting.begin());
-    self.patience = task.patience();
-    self.overdue = std::move(task.overdue);
-    lock.unlock();
-    const std::uint64_t id = task.group;
-    const auto start = Clock::now();
-    task.work();
-    const auto spent = std::chrono::ceil<Duration>(Clock::now() - start);
-    finished_(std::move(task), spent);
-    lock.lock();
+    group != nullptr ? run_task(self, *group, lock) : help(self, lock);
     self.patience.reset();
-    charge(id, spent);
   }
+}
+
+void ComputePool::run_task(Thread& self, Group& group, std::unique_lock<std::mutex>& lock) {
+  Task task = std::exchange(group.waiting.begin()->second, {});
+  group.waiting.erase(group.waiting.begin());
+  self.patience = task.patience();
+  self.overdue = std::move(task.overdue);
+  lock.unlock();
+  const std::uint64_t id = task.group;
+  const auto start = Clock::now() + Relay::borrowed();
+  task.work();
+  const auto spent = std::chrono::ceil<Duration>(Clock::now() + Relay::borrowed() - start);
+  --unfinished_;  // Before its successor can be added.
+  finished_(std::move(task), spent);
+  lock.lock();
+  charge(id, spent);
+}
+
+void ComputePool::help(Thread& self, std::unique_lock<std::mutex>& lock) {
+  const Offer offer = offers_.front();
+  const std::optional<int> leg = offer.owner->replaced ? std::nullopt : offer.relay->take();
+  if (!leg) return offers_.pop_front();
+  // A leg that follows an endless one is endless too. The owner's task reports it.
+  self.patience = offer.owner->patience;
+  self.overdue = [] {};
+  lock.unlock();
+  offer.relay->run_leg(*leg);
+  lock.lock();
 }
 
 }  // namespace adhex::os

@@ -1,7 +1,8 @@
 // The threads that run Tasks. They yield to the event thread, so that a node whose cores are all
-// busy still answers.
+// busy still answers. A thread that finds no task waiting helps with a running task's Relay.
 #pragma once
 
+#include <atomic>
 #include <chrono>
 #include <condition_variable>
 #include <functional>
@@ -11,18 +12,19 @@
 #include <thread>
 #include <vector>
 
+#include "base/relay.hpp"
 #include "protocol/host.hpp"
 
 namespace adhex::os {
 
-class ComputePool {
+class ComputePool : private Relay::Helpers {
  public:
   /// Called on a compute thread. It gets the whole Task, so that what the Task holds can die on
   /// the thread that made it.
   using Finished = std::function<void(Task task, Duration spent)>;
 
   ComputePool(int threads, Finished finished);
-  ~ComputePool() { stop(); }
+  ~ComputePool() override { stop(); }
 
   void add(Task task);
   /// Counts `elapsed` against the running tasks. Replaces the threads of those whose patience that
@@ -41,13 +43,25 @@ class ComputePool {
 
   struct Thread {
     std::thread thread;
+    std::thread::id id;
     std::optional<Duration> patience;  ///< What is left of it, while a task runs.
     Callback overdue;
     bool replaced = false;
   };
 
+  struct Offer {
+    Relay* relay;
+    const Thread* owner;
+  };
+
+  int available() override;
+  void offer(Relay& relay) override;
+  void withdraw(Relay& relay) override;
+
   void add_thread();
   void work(Thread& self);
+  void run_task(Thread& self, Group& group, std::unique_lock<std::mutex>& lock);
+  void help(Thread& self, std::unique_lock<std::mutex>& lock);
   Group* neediest();
   void charge(std::uint64_t group, Duration spent);
 
@@ -55,6 +69,9 @@ class ComputePool {
   std::mutex mutex_;
   std::condition_variable changed_;
   std::map<std::uint64_t, Group> groups_;
+  std::list<Offer> offers_;  ///< The oldest first.
+  int size_;
+  std::atomic<int> unfinished_ = 0;  ///< Tasks, waiting or running.
   Clock::time_point next_halving_;
   bool stopping_ = false;
   std::list<Thread> threads_;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <limits>
 
+#include "base/relay.hpp"
 #include "protocol/footprint.hpp"
 
 namespace adhex::worker {
@@ -84,7 +85,9 @@ void Crew::take_seat(std::size_t index) {
   const auto fault = guarded([&] {
     if (!seat->block) seat->block = std::make_shared<sweep::Block>(problem_, index);
     seat->block->reset();
-    seat->block->desk().clock = [&host = host_] { return seconds(host.now()); };
+    seat->block->desk().clock = [&host = host_] {
+    return seconds(host.now() + std::chrono::duration_cast<Duration>(Relay::borrowed()));
+  };
     seat->block->desk().is_remote = [here = here_](BlockId id) { return !here->contains(id); };
     post_.serve(index, seat->log);
   });

@@ -26,13 +26,6 @@ void zero(Pages& pages, std::size_t count) {
   }
 }
 
-struct SampleAndTangent {
-  Sample sample;
-  Sample tangent;
-
-  std::uint64_t order() const { return std::uint64_t{0U + sample.step} << 32 | sample.cell; }
-};
-
 }  // namespace
 
 MonodomainStepper::MonodomainStepper(const EquationInfo& info, const KernelChoice& kernels,
@@ -92,10 +85,7 @@ void MonodomainStepper::start(int beat, std::span<const Sample> sampled) {
   }
   stimuli_.start(beat);
   probes_.start(problem_.beats[beat]);
-  crossed_.assign(pencils_.cells().owned().size(), false);
-  for (const Sample& sample : sampled) {
-    if (sample.cell < crossed_.size()) crossed_[sample.cell] = true;
-  }
+  crossings_.start(pencils_.cells().owned(), sampled);
 }
 
 void MonodomainStepper::reserve_tape(std::size_t rounds) {
@@ -127,34 +117,22 @@ void MonodomainStepper::advance_tangent(Round round, std::vector<Sample>& sample
 void MonodomainStepper::run_forward(Pass pass, Round round, std::size_t tape_slot,
                                     std::vector<Sample>* samples, std::vector<Sample>* tangents) {
   const AdvanceKernel kernel = pass == Pass::tangent ? kernels_.advance_tangent : kernels_.advance;
-  const Box& owned = pencils_.cells().owned();
-  Wavefront wavefront(pencils_, pass, round.steps, states());
-  const auto crossings = std::make_unique_for_overwrite<Crossing[]>(
-      wavefront.tile_rows() * pencils_.per_plane() * pencil_width);
-  std::vector<SampleAndTangent> found;
-  probes_.begin(arrays_.state, pass == Pass::tangent ? arrays_.tangent : nullptr);
+  const Wavefront wavefront(pencils_, pass, round.steps, states());
+  std::vector<TileCrossings> tiles;
+  for (int i = 0; i < wavefront.tiles(); ++i) tiles.emplace_back(pencils_, wavefront.tile_rows());
+  probes_.begin(round, arrays_.state, pass == Pass::tangent ? arrays_.tangent : nullptr);
   wavefront.for_each([&](Slice& slice) {
     const int step = round.first_step + slice.step;
     stimuli_.force(slice, step);
     if (pass == Pass::taped) slice.tape = tape(tape_slot, round, slice.step);
-    Crossing* end = kernel(arrays_, slice, crossings.get());
+    const Crossing* end = kernel(arrays_, slice, tiles[slice.tile].room());
     if (samples == nullptr) return;
     probes_.note(slice);
-    for (const Crossing& crossing : std::span(crossings.get(), end)) {
-      const Index cell = pencils_.cell({slice.x, crossing.y, crossing.z});
-      if (!owned.contains(cell) || crossed_[owned.index(cell)]) continue;
-      const auto index = static_cast<std::uint32_t>(owned.index(cell));
-      crossed_[index] = true;
-      found.push_back({{index, step, crossing.before, crossing.after},
-                       {index, step, crossing.before_change, crossing.after_change}});
-    }
+    tiles[slice.tile].keep(slice.x, step, end);
   });
-  std::ranges::sort(found, {}, &SampleAndTangent::order);
-  for (const auto& [sample, tangent] : found) {
-    samples->push_back(sample);
-    if (tangents != nullptr) tangents->push_back(tangent);
-  }
-  if (samples != nullptr) probes_.finish(round, *samples, tangents);
+  if (samples == nullptr) return;
+  crossings_.append(tiles, *samples, tangents);
+  probes_.finish(round, *samples, tangents);
 }
 
 void MonodomainStepper::start_adjoint() {

@@ -3,6 +3,7 @@
 
 #include "base/pages.hpp"
 #include "model/equation.hpp"
+#include "model/kernel/crossings.hpp"
 #include "model/kernel/elements.hpp"
 #include "model/kernel/parameters.hpp"
 #include "model/kernel/probes.hpp"
@@ -63,7 +64,7 @@ class MonodomainStepper final : public Stepper {
   Parameters parameters_;
   Stimuli stimuli_;
   Probes probes_{pencils_, rates_};
-  std::vector<bool> crossed_;  ///< By Sample::cell.
+  FirstCrossings crossings_;
 
   Pages forward_;  ///< The state, then the coefficients.
   Pages tangent_;  ///< Their changes.

@@ -24,8 +24,9 @@ void Probes::note(int stage, Receivers::Ranks ranks) {
   }
 }
 
-void Probes::begin(const double* voltage, const double* tangent) {
+void Probes::begin(Round round, const double* voltage, const double* tangent) {
   fields_ = {voltage, tangent};
+  note(round.steps, {0, 0});  // Makes room for every step.
   note(0, {});
 }
 

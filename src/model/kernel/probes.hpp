@@ -15,8 +15,8 @@ class Probes {
   void start(const Beat& beat);
 
   /// Notes the voltage before a round, and its tangent unless that is null.
-  void begin(const double* voltage, const double* tangent);
-  /// Notes them again where a slice has just taken its step.
+  void begin(Round round, const double* voltage, const double* tangent);
+  /// Notes them again where a slice has just taken its step. Tiles may do so side by side.
   void note(const Slice& slice);
   /// Merges the round's samples into those of its crossings, which end the two lists.
   void finish(Round round, std::vector<Sample>& samples, std::vector<Sample>* tangents) const;

@@ -62,6 +62,7 @@ struct Tape {
 };
 
 struct Slice {
+  int tile;
   int x;
   int step;  ///< Within the round.
   std::span<const Run> runs;

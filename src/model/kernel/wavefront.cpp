@@ -6,6 +6,7 @@
 #include <limits>
 
 #include "base/pages.hpp"
+#include "base/relay.hpp"
 
 namespace adhex::model {
 namespace {
@@ -14,9 +15,12 @@ constexpr int line_bytes = pencil_width * sizeof(double);
 constexpr int x_carry_lines = 2;
 constexpr int y_carry_lines = 4;
 constexpr int least_tile_rows = 12;
+/// A smaller tile is done before a helper has woken up.
+constexpr std::size_t least_tile_cells = 16384;
+
 /// What a wavefront may span. A Xeon's third-level cache is slow, so it stays well within the
 /// second. A Zen's is quick, and there taller tiles win because they read fewer rows twice.
-std::size_t cache_bytes() { return (__builtin_cpu_is("amd") ? 5 : 1) << 20; }
+std::size_t cache_bytes() { if (const char* e = getenv("KB")) return atol(e) << 10; return (__builtin_cpu_is("amd") ? 5 : 1) << 20; }
 
 /// The most rows for which the planes that a wavefront spans fit into the cache.
 int fitting_rows(const Pencils& pencils, Pass pass, int steps, int states) {
@@ -28,6 +32,15 @@ int fitting_rows(const Pencils& pencils, Pass pass, int steps, int states) {
   return std::max(static_cast<int>(cache_bytes() / row_bytes), least_tile_rows);
 }
 
+/// The fewest tiles of at most `most` rows, or more if that gives each helper as many.
+int tile_count(const Pencils& pencils, int rows, int most) {
+  const int fitting = (rows + most - 1) / most;
+  const int worthwhile = std::min<int>(rows / least_tile_rows, pencils.size() / least_tile_cells);
+  if (worthwhile <= fitting || pencils.planes() == 1) return fitting;
+  const int runners = Relay::runners();
+  return std::min((fitting + runners - 1) / runners * runners, worthwhile);
+}
+
 }  // namespace
 
 double* scratch(Scratch use, std::size_t count) {
@@ -37,13 +50,13 @@ double* scratch(Scratch use, std::size_t count) {
   return pages.data();
 }
 
-Wavefront::Wavefront(const Pencils& pencils, Pass pass, int steps, int states) : pencils_(pencils) {
+Wavefront::Wavefront(const Pencils& pencils, Pass pass, int steps, int states)
+    : pencils_(pencils), numbers_(pass == Pass::tangent ? 2 : 1) {
   add_stages(pass, steps);
   const int span = rows_.end - rows_.begin;
-  const int most = fitting_rows(pencils, pass, steps, states);
-  const int tiles = (span + most - 1) / most;
+  const int tiles = tile_count(pencils, span, fitting_rows(pencils, pass, steps, states));
   tile_rows_ = (span + tiles - 1) / tiles;
-  allot_scratch(pass);
+  allot_scratch();
 }
 
 void Wavefront::add_stages(Pass pass, int steps) {
@@ -63,55 +76,67 @@ void Wavefront::add_stages(Pass pass, int steps) {
   }
 }
 
-void Wavefront::allot_scratch(Pass pass) {
+void Wavefront::allot_scratch() {
   const std::size_t width = pencils_.per_plane() * pencil_width;
-  const std::size_t numbers = pass == Pass::tangent ? 2 : 1;
-  const std::size_t column = tile_rows_ * pencil_width;
-  const std::size_t x_size = numbers * x_carry_lines * width * tile_rows_;
-  const std::size_t y_plane = numbers * y_carry_lines * width;
+  const std::size_t y_plane = numbers_ * y_carry_lines * width;
   // With one tile no carry outlasts its slice, so all planes share one place in the cache.
-  y_stride_ = tile_rows_ < rows_.end - rows_.begin ? y_plane : 0;
+  y_stride_ = tiles() > 1 ? y_plane : 0;
   const std::size_t y_size = y_plane + y_stride_ * pencils_.planes();
-  const std::size_t tile_size = (2 * numbers + 1) * column + stages_.size() * x_size;
-
-  double* next = scratch(Scratch::wavefront, tile_size + stages_.size() * (y_size + width));
-  const auto take = [&](std::size_t count) { return std::exchange(next, next + count); };
-  tile_carries_ = {take(numbers * column), tile_size};
-  products_ = take(numbers * column);
-  zeros_ = take(column);
-  for (Stage& stage : stages_) stage.x_carries = take(x_size);
+  double* next = scratch(Scratch::wavefront, stages_.size() * (y_size + width));
   for (Stage& stage : stages_) {
-    stage.y_carries = take(y_size);
-    stage.bars = take(width);
+    stage.y_carries = std::exchange(next, next + y_size);
+    stage.bars = std::exchange(next, next + width);
     std::fill_n(stage.bars, width, std::numeric_limits<double>::infinity());
     std::fill(stage.bars + stage.live.lo[2], stage.bars + stage.live.hi[2], 0);
   }
 }
 
-void Wavefront::for_each(const std::function<void(Slice&)>& visit) {
-  const int steps = static_cast<int>(stages_.size());
-  for (int tile_row = rows_.begin; tile_row < rows_.end; tile_row += tile_rows_) {
-    std::ranges::fill(tile_carries_, 0);
-    for (int front = 0; front < pencils_.planes() + steps - 1; ++front) {
-      for (int n = 0; n < steps; ++n) visit_slice(tile_row, front, n, visit);
-    }
-  }
-  _mm_sfence();  // The tape's stores bypass the cache, and another thread may read them next.
+std::size_t Wavefront::x_carries_size() const {
+  return numbers_ * x_carry_lines * pencils_.per_plane() * pencil_width * tile_rows_;
 }
 
-void Wavefront::visit_slice(int tile_row, int front, int n,
+Wavefront::Tile Wavefront::begin_tile(int number) const {
+  const std::size_t column = tile_rows_ * pencil_width;
+  const std::size_t size = (2 * numbers_ + 1) * column + stages_.size() * x_carries_size();
+  double* next = scratch(Scratch::tile, size);
+  std::fill_n(next, size, 0);
+  const auto take = [&](std::size_t count) { return std::exchange(next, next + count); };
+  return {.number = number,
+          .row = rows_.begin + number * tile_rows_,
+          .x_carries = take(stages_.size() * x_carries_size()),
+          .z_carries = take(numbers_ * column),
+          .products = take(numbers_ * column),
+          .zeros = take(column)};
+}
+
+void Wavefront::for_each(const std::function<void(Slice&)>& visit) const {
+  const int steps = static_cast<int>(stages_.size());
+  const int lag = getenv("LAG") ? atoi(getenv("LAG")) : 0;
+  Relay::run(tiles(), [&](Relay& relay, int number) {
+    const Tile tile = begin_tile(number);
+    for (int front = 0; front < pencils_.planes() + steps - 1; ++front) {
+      relay.follow(number, front + lag);
+      for (int n = 0; n < steps; ++n) visit_slice(tile, front, n, visit);
+      relay.pass(number, front);
+    }
+    _mm_sfence();  // The tape's stores bypass the cache, and another thread may read them next.
+  });
+}
+
+void Wavefront::visit_slice(const Tile& tile, int front, int n,
                             const std::function<void(Slice&)>& visit) const {
   const Stage& stage = stages_[n];
   const int x = front - n;
-  const Range rows{std::max(tile_row - n, stage.visited.lo[1]),
-                   std::min(tile_row - n + tile_rows_, stage.visited.hi[1])};
+  const Range rows{std::max(tile.row - n, stage.visited.lo[1]),
+                   std::min(tile.row - n + tile_rows_, stage.visited.hi[1])};
   if (x < stage.visited.lo[0] || x >= stage.visited.hi[0] || rows.begin >= rows.end) return;
   const std::span<const Run> runs = pencils_.plane(x);
   if (runs.empty()) return;
 
   const bool live = x >= stage.live.lo[0] && x < stage.live.hi[0];
   double* y_carries = stage.y_carries + x * y_stride_;
-  Slice slice{.x = x,
+  Slice slice{.tile = tile.number,
+              .x = x,
               .step = stage.step,
               .runs = runs,
               .next_runs = pencils_.plane(x + 1),
@@ -119,14 +144,14 @@ void Wavefront::visit_slice(int tile_row, int front, int n,
               .box_row = stage.visited.lo[1],
               .live_rows = live ? Range{stage.live.lo[1], stage.live.hi[1]} : Range{},
               .bars = stage.bars,
-              .tile_row = tile_row - n,
+              .tile_row = tile.row - n,
               .tile_rows = tile_rows_,
-              .x_carries = stage.x_carries,
+              .x_carries = tile.x_carries + n * x_carries_size(),
               .y_carries = y_carries,
-              .z_carries = tile_carries_.data(),
-              .products = products_,
-              .lookahead = lookahead(tile_row, front, n),
-              .forcing = zeros_};
+              .z_carries = tile.z_carries,
+              .products = tile.products,
+              .lookahead = lookahead(tile.row, front, n),
+              .forcing = tile.zeros};
   if (slice.next_runs.empty()) slice.next_runs = runs;
   if (slice.lookahead.runs.empty()) slice.lookahead.runs = runs;
   for (std::size_t i = 0; i < y_stride_; i += pencil_width) {

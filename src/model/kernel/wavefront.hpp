@@ -3,6 +3,9 @@
 // The block is cut along y into tiles. A wavefront moves through each tile along x, with every step
 // one plane and one row behind the step before it, and the planes between stay in the cache. No bit
 // depends on the tiles' height, which differs between processors.
+//
+// A tile needs only that the one before it is a plane further on. So the tiles are the legs of a
+// relay, and several threads can work on one block without any ghosts between them.
 #pragma once
 
 #include <functional>
@@ -19,11 +22,13 @@ class Wavefront {
  public:
   Wavefront(const Pencils& pencils, Pass pass, int steps, int states);
 
+  int tiles() const { return (rows_.end - rows_.begin + tile_rows_ - 1) / tile_rows_; }
   /// The most rows of a slice.
   int tile_rows() const { return tile_rows_; }
 
-  /// Visits each slice that has runs, after those that it depends on.
-  void for_each(const std::function<void(Slice&)>& visit);
+  /// Visits each slice that has runs, after those that it depends on. Slices of different tiles
+  /// may be visited at the same time, by this thread's helpers.
+  void for_each(const std::function<void(Slice&)>& visit) const;
 
  private:
   /// The n-th step that the pass takes.
@@ -32,27 +37,37 @@ class Wavefront {
     Box visited;
     Box live;
     double* bars;
-    double* x_carries;
     double* y_carries;
   };
 
+  /// One tile, and the scratch of the thread that runs it.
+  struct Tile {
+    int number;
+    int row;
+    double* x_carries;  ///< Stage after stage.
+    double* z_carries;
+    double* products;
+    const double* zeros;
+  };
+
   void add_stages(Pass pass, int steps);
-  void allot_scratch(Pass pass);
-  void visit_slice(int tile_row, int front, int n, const std::function<void(Slice&)>& visit) const;
+  void allot_scratch();
+  std::size_t x_carries_size() const;
+  Tile begin_tile(int number) const;
+  void visit_slice(const Tile& tile, int front, int n,
+                   const std::function<void(Slice&)>& visit) const;
   Lookahead lookahead(int tile_row, int front, int n) const;
 
   const Pencils& pencils_;
+  std::size_t numbers_;  ///< For each cell in a carry: two with a tangent.
   std::vector<Stage> stages_;
   Range rows_;  ///< Those that the first stage's tiles must cover, for every stage to be covered.
   int tile_rows_ = 0;
   std::size_t y_stride_ = 0;  ///< From one plane's y carries to the next one's.
-  std::span<double> tile_carries_;
-  double* products_ = nullptr;
-  const double* zeros_ = nullptr;
 };
 
 /// This many doubles, aligned to a line, that belong to this thread until it asks for `use` again.
-enum class Scratch : std::uint8_t { wavefront, forcing, count };
+enum class Scratch : std::uint8_t { wavefront, tile, forcing, count };
 double* scratch(Scratch use, std::size_t count);
 
 }  // namespace adhex::model

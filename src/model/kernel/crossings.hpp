@@ -1,0 +1,48 @@
+// The first time that each owned cell's voltage rises through the threshold.
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "model/equation.hpp"
+#include "model/kernel/pencils.hpp"
+#include "model/kernel/slice.hpp"
+
+namespace adhex::model {
+
+/// What one tile finds in a round, so that tiles share nothing.
+class TileCrossings {
+ public:
+  struct Found {
+    Sample sample;
+    Sample tangent;
+  };
+
+  TileCrossings(const Pencils& pencils, int tile_rows);
+
+  /// Where a kernel may write a slice's crossings.
+  Crossing* room() { return room_.get(); }
+  /// Keeps those of owned cells, from room() to `end`.
+  void keep(int x, int step, const Crossing* end);
+  const std::vector<Found>& found() const { return found_; }
+
+ private:
+  const Pencils& pencils_;
+  std::unique_ptr<Crossing[]> room_;
+  std::vector<Found> found_;
+};
+
+class FirstCrossings {
+ public:
+  /// `sampled` are the beat's samples so far.
+  void start(const Box& owned, std::span<const Sample> sampled);
+
+  /// Appends the crossings of cells that have none yet, sorted by (step, cell).
+  void append(std::span<const TileCrossings> tiles, std::vector<Sample>& samples,
+              std::vector<Sample>* tangents);
+
+ private:
+  std::vector<bool> crossed_;  ///< By Sample::cell.
+};
+
+}  // namespace adhex::model
