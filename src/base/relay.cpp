@@ -7,7 +7,7 @@ namespace adhex {
 namespace {
 
 /// A mark is usually a few microseconds away, and waking a virtual core takes longer than that.
-static const std::chrono::microseconds longest_spin(getenv("SPIN") ? atoi(getenv("SPIN")) : 500);
+constexpr std::chrono::microseconds longest_spin(500);
 
 thread_local Relay::Helpers* own_helpers = nullptr;
 thread_local Relay::Clock::duration own_borrowed{};

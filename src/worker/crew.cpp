@@ -86,8 +86,8 @@ void Crew::take_seat(std::size_t index) {
     if (!seat->block) seat->block = std::make_shared<sweep::Block>(problem_, index);
     seat->block->reset();
     seat->block->desk().clock = [&host = host_] {
-    return seconds(host.now() + std::chrono::duration_cast<Duration>(Relay::borrowed()));
-  };
+      return seconds(host.now() + std::chrono::duration_cast<Duration>(Relay::borrowed()));
+    };
     seat->block->desk().is_remote = [here = here_](BlockId id) { return !here->contains(id); };
     post_.serve(index, seat->log);
   });

@@ -20,7 +20,7 @@ constexpr std::size_t least_tile_cells = 16384;
 
 /// What a wavefront may span. A Xeon's third-level cache is slow, so it stays well within the
 /// second. A Zen's is quick, and there taller tiles win because they read fewer rows twice.
-std::size_t cache_bytes() { if (const char* e = getenv("KB")) return atol(e) << 10; return (__builtin_cpu_is("amd") ? 5 : 1) << 20; }
+std::size_t cache_bytes() { return (__builtin_cpu_is("amd") ? 5 : 1) << 20; }
 
 /// The most rows for which the planes that a wavefront spans fit into the cache.
 int fitting_rows(const Pencils& pencils, Pass pass, int steps, int states) {
@@ -111,11 +111,10 @@ Wavefront::Tile Wavefront::begin_tile(int number) const {
 
 void Wavefront::for_each(const std::function<void(Slice&)>& visit) const {
   const int steps = static_cast<int>(stages_.size());
-  const int lag = getenv("LAG") ? atoi(getenv("LAG")) : 0;
   Relay::run(tiles(), [&](Relay& relay, int number) {
     const Tile tile = begin_tile(number);
     for (int front = 0; front < pencils_.planes() + steps - 1; ++front) {
-      relay.follow(number, front + lag);
+      relay.follow(number, front);
       for (int n = 0; n < steps; ++n) visit_slice(tile, front, n, visit);
       relay.pass(number, front);
     }

@@ -4,8 +4,11 @@
 #include <bit>
 #include <cmath>
 #include <cstdlib>
+#include <thread>
 
 #include "base/error.hpp"
+#include "base/numerics.hpp"
+#include "base/relay.hpp"
 #include "model/kernel/wavefront.hpp"
 #include "model/reference.hpp"
 #include "model/tissue.hpp"
@@ -200,6 +203,51 @@ TEST(Tiles, ChangeNeitherTheForwardBitsNorTheTranspose) {
     const Bits in_tiles = forward_bits(given, false);
     given.problem.round_steps = 1;
     EXPECT_TRUE(forward_bits(given, false) == in_tiles);
+  }
+}
+
+/// Gives each leg a thread of its own.
+class EagerHelpers : public Relay::Helpers {
+ public:
+  EagerHelpers() { Relay::set_helpers(this); }
+  ~EagerHelpers() override { Relay::set_helpers(nullptr); }
+
+  int available() override { return 7; }
+  void offer(Relay& relay) override {
+    while (const auto leg = relay.take()) {
+      threads_.emplace_back([&relay, leg] {
+        const FlushSubnormals flush;
+        relay.run_leg(*leg);
+      });
+    }
+  }
+  void withdraw(Relay& /*relay*/) override { threads_.clear(); }
+
+ private:
+  std::vector<std::jthread> threads_;
+};
+
+TEST(Tiles, GiveTheSameBitsOnThreadsOfTheirOwn) {
+  const FlushSubnormals flush;
+  for (const std::uint64_t seed : {0, 1}) {
+    const Grid grid{{22, 52, 72}, {0.2, 0.25, 0.3}, {}, {false, seed == 1, false}};
+    TissueCase given(seed, "mitchell-schaeffer", {grid, {1, 1, 1}});
+    given.problem.round_steps = 4;
+    given.problem.steps = 23;
+    const auto all_bits = [&] {
+      SteppedBlocks blocks(given);
+      Bits bits = gradient_bits(blocks);
+      append(bits, blocks.trace());
+      append(bits, blocks.tangents(given.direction()));
+      return bits;
+    };
+    const Cells cells(grid, grid.box(), 4, {});
+    const auto tiles = [&] { return Wavefront(Pencils(cells), Pass::forward, 4, 2).tiles(); };
+    const int tiles_alone = tiles();
+    const Bits alone = all_bits();
+    const EagerHelpers helpers;
+    ASSERT_GT(tiles(), tiles_alone);
+    EXPECT_TRUE(all_bits() == alone);
   }
 }
 

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include <latch>
 #include <limits>
 
 #include "test_cluster.hpp"
@@ -60,6 +61,70 @@ TEST_F(OneThread, IsReplacedOnceWhenItsTaskOutlastsThePatience) {
   EXPECT_EQ(ran.take(), 1);
   EXPECT_TRUE(pool.age(patience / 2).empty());
   gate.put(true);
+}
+
+/// Runs `work` as the only task of a pool, and returns the time that the pool says it took.
+Duration run_alone(int threads, const Callback& work) {
+  Inbox<Duration> finished;
+  ComputePool pool(threads, [&](const Task&, Duration spent) { finished.put(spent); });
+  pool.add({.work = work});
+  return finished.take();
+}
+
+TEST(Helpers, RunLegsSideBySideAndTheTaskIsChargedForThem) {
+  constexpr std::chrono::milliseconds nap(20);
+  std::latch all_running(3);
+  const Duration spent = run_alone(3, [&] {
+    EXPECT_EQ(Relay::runners(), 3);
+    Relay::run(3, [&](Relay&, int) {
+      all_running.arrive_and_wait();
+      std::this_thread::sleep_for(nap);
+    });
+  });
+  EXPECT_GE(spent, 3 * nap);
+}
+
+TEST(Helpers, KeepEachLegBehindTheOneBefore) {
+  constexpr int legs = 9;
+  for (const int threads : {1, 4}) {
+    std::vector<int> visits(200);
+    run_alone(threads, [&] {
+      Relay::run(legs, [&](Relay& relay, int leg) {
+        for (int mark = 0; mark < std::ssize(visits); ++mark) {
+          if (leg == 0 && mark % 50 == 0) std::this_thread::sleep_for(std::chrono::milliseconds(2));
+          relay.follow(leg, mark);
+          EXPECT_EQ(visits[mark]++, leg);
+          relay.pass(leg, mark);
+        }
+      });
+    });
+    EXPECT_THAT(visits, testing::Each(legs));
+  }
+}
+
+TEST(Helpers, HandAFailureToTheTaskAndLeaveNoLegWaiting) {
+  std::latch all_running(3);
+  const auto work = [&](Relay& relay, int leg) {
+    all_running.arrive_and_wait();
+    if (leg == 1) throw std::bad_alloc();
+    relay.follow(leg, 0);
+  };
+  run_alone(3, [&] { EXPECT_THROW(Relay::run(3, work), std::bad_alloc); });
+}
+
+TEST(Helpers, AreReplacedWithATaskThatOutlastsThePatience) {
+  Inbox<bool> running;
+  std::latch gate(1);
+  const auto stick = [&](Relay&, int) {
+    running.put(true);
+    gate.wait();
+  };
+  ComputePool pool(2, [](const Task&, Duration) {});
+  pool.add({.work = [&] { Relay::run(2, stick); }});
+  running.take();
+  running.take();
+  EXPECT_EQ(pool.age(Task().patience()).size(), 2U);
+  gate.count_down();
 }
 
 TEST(RealHost, RunsTasksWithoutThreadsOfItsOwnAndFlushesSubnormals) {
