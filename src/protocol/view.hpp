@@ -22,7 +22,9 @@ struct Member {
   std::string machine;  ///< Nodes of one machine count as one copy.
   State state = State::down;
   std::uint64_t incarnation = 0;  ///< New with each start of its process.
-  ADHEX_FIELDS(name, address, machine, state, incarnation)
+  bool slow_disk = false;
+  bool slow_link = false;
+  ADHEX_FIELDS(name, address, machine, state, incarnation, slow_disk, slow_link)
 };
 
 struct View {

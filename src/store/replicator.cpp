@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "base/planted.hpp"
 
@@ -12,6 +13,7 @@ namespace {
 /// A node may get work before it gets the view in which the others are up.
 constexpr Duration wait_for_members = std::chrono::seconds(2);
 constexpr Duration look_again = std::chrono::milliseconds(50);
+constexpr Duration look_for_slowness = std::chrono::milliseconds(500);
 constexpr std::size_t most_refusals = 16;
 constexpr std::size_t refusals_quoted = 3;
 
@@ -31,6 +33,7 @@ struct Replicator::Attempt {
   Duration started{};
   std::set<NodeName> tried;
   std::multiset<std::string> machines;  ///< That have confirmed, or have an offer unanswered.
+  std::set<NodeName> awaited;           ///< Those with an unanswered offer that are counted on.
   std::size_t confirmed = 0;
   std::vector<std::string> refusals;
 };
@@ -41,12 +44,13 @@ void Replicator::replicate(Offer offer, std::size_t copies, Stored done) {
 }
 
 void Replicator::advance(const std::shared_ptr<Attempt>& attempt) {
-  while (attempt->machines.size() < attempt->copies) {
+  if (!attempt->done) return;
+  while (attempt->confirmed + attempt->awaited.size() < attempt->copies) {
     const Member* member = next_candidate(*attempt);
     if (member == nullptr) break;
     make_offer(attempt, *member);
   }
-  if (attempt->confirmed == attempt->copies) return attempt->done(std::nullopt);
+  if (attempt->confirmed == attempt->copies) return std::exchange(attempt->done, {})(std::nullopt);
   if (attempt->confirmed < attempt->machines.size()) return;
   if (attempt->refusals.empty() && host_.now() < attempt->started + wait_for_members) {
     return host_.after(look_again, lifetime_.bind([this, attempt] { advance(attempt); }));
@@ -57,24 +61,46 @@ void Replicator::advance(const std::shared_ptr<Attempt>& attempt) {
 const Member* Replicator::next_candidate(const Attempt& attempt) const {
   if (attempt.refusals.size() >= most_refusals) return nullptr;
   const Member* silent = nullptr;
+  const Member* slow = nullptr;
   const std::size_t first = ring_.start(attempt.offer.id);
   for (std::size_t step = 0; step < ring_.size(); ++step) {
     const Member& member = ring_.at(first + step);
     if (member.state != Member::State::up || attempt.tried.contains(member.name)) continue;
     if (attempt.machines.contains(member.machine) && !planted("same-machine-counts-twice"))
       continue;
-    if (!peers_.is_silent(member.name)) return &member;
-    if (silent == nullptr) silent = &member;
+    const bool is_silent = peers_.is_silent(member.name);
+    if (!is_silent && !is_slow(member.name)) return &member;
+    const Member*& last_resort = is_silent ? silent : slow;
+    if (last_resort == nullptr) last_resort = &member;
   }
-  return silent;
+  return slow != nullptr ? slow : silent;
+}
+
+bool Replicator::is_slow(const NodeName& name) const {
+  const Member* member = ring_.find(name);
+  return member != nullptr && (member->slow_disk || (member->slow_link && name != host_.name()));
+}
+
+/// Once the member is known to be slow, another is asked as well, and the first to confirm counts.
+void Replicator::keep_an_eye_on(const std::weak_ptr<Attempt>& watched, const NodeName& name) {
+  host_.after(look_for_slowness, lifetime_.bind([this, watched, name] {
+    const std::shared_ptr<Attempt> attempt = watched.lock();
+    if (!attempt || !attempt->awaited.contains(name)) return;
+    if (!is_slow(name)) return keep_an_eye_on(attempt, name);
+    attempt->awaited.erase(name);
+    advance(attempt);
+  }));
 }
 
 void Replicator::make_offer(const std::shared_ptr<Attempt>& attempt, const Member& member) {
   attempt->tried.insert(member.name);
   attempt->machines.insert(member.machine);
+  attempt->awaited.insert(member.name);
+  if (!is_slow(member.name)) keep_an_eye_on(attempt, member.name);
   Offer offer = attempt->offer;
   if (member.name != host_.name() && offer.size > chunk_size) offer.enclosed.reset();
   peers_.call(member.name, std::move(offer), [=, this](const std::optional<Offer::Reply>& reply) {
+    attempt->awaited.erase(member.name);
     if (reply && !reply->error) {
       ++attempt->confirmed;
     } else {

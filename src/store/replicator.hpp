@@ -1,5 +1,5 @@
 // The two-machine rule. A piece is offered to the members in its order, passing over those that
-// are silent or full, until enough of them on distinct machines have confirmed it.
+// are silent, slow or full, until enough of them on distinct machines have confirmed it.
 #pragma once
 
 #include "protocol/ring.hpp"
@@ -24,6 +24,8 @@ class Replicator {
   struct Attempt;
   void advance(const std::shared_ptr<Attempt>& attempt);
   const Member* next_candidate(const Attempt& attempt) const;
+  bool is_slow(const NodeName& name) const;
+  void keep_an_eye_on(const std::weak_ptr<Attempt>& watched, const NodeName& name);
   void make_offer(const std::shared_ptr<Attempt>& attempt, const Member& member);
 
   Host& host_;
