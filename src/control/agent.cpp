@@ -22,6 +22,7 @@ Agent::Agent(Host& host, Records& records, NodeSettings settings, Workshop& work
       relay_(host, settings_.silence / heartbeats_per_silence,
              std::bind_front(&Agent::take_news, this)),
       applicant_(host, settings_, records, relay_, workshop, [this] { follow_new_leader(); }),
+      vitals_(host, applicant_),
       driver_link_(host, settings_.silence / heartbeats_per_silence, applicant_, workshop),
       gateway_(host, applicant_, records),
       election_(
@@ -46,6 +47,7 @@ void Agent::receive(const NodeName& from, const Message& message) {
                  [&](const Assign& assign) { driver_link_.receive(assign); },
                  [&](const Order& order) { driver_link_.receive(order); },
                  [&](const Recorded& recorded) { driver_link_.receive(recorded); },
+                 [&](const Echo& echo) { vitals_.receive(from, echo); },
                  [&](const Word& word) { obey(word); },
                  [&](const Answer& answer) { gateway_.receive(answer); },
                  [&](const auto& /*for_the_leader*/) {

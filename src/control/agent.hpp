@@ -9,6 +9,7 @@
 #include "control/election.hpp"
 #include "control/gateway.hpp"
 #include "control/leader.hpp"
+#include "control/vitals.hpp"
 
 namespace adhex::control {
 
@@ -18,6 +19,8 @@ class Agent {
   Agent(Host& host, Records& records, NodeSettings settings, Workshop& workshop);
 
   driver::Leadership& leadership() { return driver_link_; }
+  /// For the workshop, so that its traffic shows a slow disk or link.
+  Host& watched_host() { return vitals_; }
   /// `answer` does not run if the leader can't be reached.
   void may_read(const User& user, JobId job, std::function<void(bool)> answer);
   void fetch_view(std::function<void(std::optional<View>)> answer);
@@ -42,6 +45,7 @@ class Agent {
   std::shared_ptr<const View> view_ = std::make_shared<View>();
   Relay relay_;
   Applicant applicant_;
+  Vitals vitals_;
   DriverLink driver_link_;
   Gateway gateway_;
   Election election_;

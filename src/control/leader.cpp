@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "control/desk.hpp"
+#include "control/diagnosis.hpp"
 #include "control/mover.hpp"
 #include "control/scheduler.hpp"
 
@@ -28,6 +29,7 @@ class Leader::Office {
         siting_(watch_, the.settings.computes ? Spread::useful : Spread::all),
         scheduler_(host_, the.settings, roster_, watch_, book_, epochs_, siting_),
         mover_(host_, roster_, book_, epochs_, siting_),
+        diagnosis_(host_, roster_, book_),
         census_(host_, the.records, recorder, book_),
         overview_(host_, the.settings, the.records, roster_, watch_, book_),
         desk_({host_, the.settings, the.records, recorder, publisher_, the.workshop,
@@ -54,6 +56,7 @@ class Leader::Office {
                    },
                    [&](const Probe& probe) { watch_.receive(probe); },
                    [&](const Report& report) { epochs_.receive(from, report); },
+                   [&](const Complaint& complaint) { diagnosis_.receive(from, complaint); },
                    [&](const Call& call) { desk_.receive(from, call); },
                    [&](const Review& review) { answer(review); },
                    [](const auto& /*other*/) {},
@@ -99,6 +102,7 @@ class Leader::Office {
   Siting siting_;
   Scheduler scheduler_;
   Mover mover_;
+  Diagnosis diagnosis_;
   Census census_;
   Overview overview_;
   Desk desk_;

@@ -139,8 +139,23 @@ struct Review {
   ADHEX_FIELDS(holdings, path, answered)
 };
 
-using Message = std::variant<Seek, LeaderId, Join, Challenge, Heartbeat, Bulletin, Suspects, Probe,
-                             Assign, Order, Report, Recorded, Word, Call, Answer, Review>;
+/// Answers a message of ghosts or of the store, now and then.
+struct Echo {
+  std::uint64_t mark = 0;            ///< A hash of that message's first bytes.
+  double disk_seconds_per_byte = 0;  ///< Of the node that answers; 0 if it has written nothing.
+  ADHEX_FIELDS(mark, disk_seconds_per_byte)
+};
+
+/// To the leader.
+struct Complaint {
+  std::vector<NodeName> slow_links;  ///< Ghosts take far longer to these than to other peers.
+  bool slow_disk = false;            ///< The sender's own.
+  ADHEX_FIELDS(slow_links, slow_disk)
+};
+
+using Message =
+    std::variant<Seek, LeaderId, Join, Challenge, Heartbeat, Bulletin, Suspects, Probe, Assign,
+                 Order, Report, Recorded, Word, Call, Answer, Review, Echo, Complaint>;
 
 void send(Host& host, const NodeName& to, const Message& message);
 Message decode_message(const Bytes& bytes);

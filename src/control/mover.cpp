@@ -86,8 +86,8 @@ std::optional<std::string> Mover::slowness(const LiveJob& live, const Plan& plan
   for (std::size_t block = 0; block < placement.node_of_block.size(); ++block) {
     const NodeName& node = placement.of(block);
     if (plan.placement.of(block) == node) continue;
-    const double pace = roster_.pace(*roster_.find(node));
-    if (pace < 1) return fmt::format("{} runs at {:.0f}% of its speed", node, 100 * pace);
+    const Gauge& gauge = roster_.find(node)->gauge;
+    if (gauge.pace(host_.now()) < 1) return node + " " + gauge.ailment(host_.now());
   }
   return std::nullopt;
 }

@@ -14,9 +14,9 @@ class Node::Parts final : public Workshop {
  public:
   Parts(Host& host, Records& records, NodeSettings settings)
       : agent_(host, records, std::move(settings), *this),
-        store_(host, std::bind_front(&Agent::may_read, &agent_),
+        store_(agent_.watched_host(), std::bind_front(&Agent::may_read, &agent_),
                std::bind_front(&Agent::fetch_view, &agent_)),
-        worker_(host, store_),
+        worker_(agent_.watched_host(), store_),
         drivers_(host, agent_.leadership()) {}
 
   const Agent& agent() const { return agent_; }

@@ -105,10 +105,12 @@ std::vector<Candidate> Occupancy::candidates(const Job& job, Scope scope) const 
            use.speed, within_limit(job, minus(memory, taken))});
     }
   }
-  // Keepers have other work, and losing the leader together with a driver costs more than either.
+  // A slow disk is no reason to move, but one to choose another node. Keepers have other work,
+  // and losing the leader together with a driver costs more than either.
   std::ranges::stable_sort(candidates, {}, [this](const Candidate& candidate) {
     const Enrolled& node = *of(candidate.name).node;
-    return std::tuple(candidate.name == leader_, node.record.offer.keeper, -node.gauge.usual());
+    return std::tuple(node.slow_disk || node.slow_link, candidate.name == leader_,
+                      node.record.offer.keeper, -node.gauge.usual());
   });
   return candidates;
 }

@@ -11,7 +11,7 @@ namespace {
 constexpr std::size_t released_jobs_shown = 20;
 const char* const unsaved = "the cluster has one machine, so nothing counts as saved";
 
-std::string note_on(const Enrolled& node, double pace) {
+std::string note_on(const Enrolled& node, Duration now) {
   if (node.record.offer.numerics != numerics_version) {
     return fmt::format("it has numerics version {}, and the leader has {}",
                        node.record.offer.numerics, numerics_version);
@@ -19,7 +19,8 @@ std::string note_on(const Enrolled& node, double pace) {
   if (node.state() == Member::State::draining && node.record.offer.drained) {
     return "drained: it can be stopped and forgotten";
   }
-  return pace < 1 ? fmt::format("slow: {:.0f}% of its speed", 100 * pace) : "";
+  const std::string ailment = node.gauge.ailment(now);
+  return ailment.empty() ? "" : "slow: it " + ailment;
 }
 
 }  // namespace
@@ -116,7 +117,7 @@ std::vector<NodeStatus> Overview::nodes(const User& user, const Occupancy& occup
   std::vector<NodeStatus> nodes;
   for (const auto& [name, node] : roster_.nodes()) {
     nodes.push_back({Roster::member(name, node), node.record.offer.capacity,
-                     occupancy.of(name).reserved, jobs[name], note_on(node, roster_.pace(node))});
+                     occupancy.of(name).reserved, jobs[name], note_on(node, host_.now())});
   }
   return nodes;
 }

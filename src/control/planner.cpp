@@ -19,10 +19,17 @@ constexpr double never = std::numeric_limits<double>::infinity();
 
 /// A guess at what recomputing more than once costs. It only has to favour room.
 constexpr double short_of_memory = 1.2;
+/// The same for a node with no room for logs, which makes every block roll back after a fault.
+constexpr double short_of_logs = 1.1;
 /// More nodes must gain this much to be worth taking.
 constexpr double worth_a_node = 1.03;
 /// A node may lag this much before its blocks are moved, or compactness is given up.
 constexpr double tolerated_lag = 1.1;
+
+double handicap(const Weight& weight, std::uint64_t memory) {
+  if (weight.ample > memory) return short_of_memory;
+  return weight.ample + weight.log > memory ? short_of_logs : 1;
+}
 
 /// Blocks on candidates, some perhaps nowhere yet.
 class Deal {
@@ -47,7 +54,7 @@ class Deal {
     more += weights_[node];
     if (more.least > candidate.memory) return never;
     return std::max(more.seconds / candidate.threads, longest) / candidate.speed *
-           (more.ample > candidate.memory ? short_of_memory : 1);
+           handicap(more, candidate.memory);
   }
 
   double seconds() const {
@@ -100,7 +107,7 @@ Deal Deal::greedy(std::size_t nodes) const {
   Deal deal = *this;
   const std::vector<std::uint32_t> blocks = undealt();
   if (blocks.empty()) return deal;
-  const Weight typical{demand_->blocks[blocks[blocks.size() / 2]].seconds};
+  const Weight& typical = demand_->blocks[blocks[blocks.size() / 2]];
   using Entry = std::tuple<double, double, std::uint32_t>;
   std::priority_queue<Entry, std::vector<Entry>, std::greater<>> soonest;
   const auto enter = [&](std::uint32_t node) {

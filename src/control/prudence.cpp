@@ -14,6 +14,8 @@ constexpr double least_gain = 0.15;
 constexpr double margin = 3;
 /// Nodes that stay free for this long are not just between two jobs.
 constexpr double seconds_to_stay_free = 8;
+/// A node has been slow for about this long before its rate shows it.
+constexpr double seconds_to_notice = 2;
 constexpr int most_wariness = 64;
 /// Each of these without a move halves the wariness.
 constexpr Duration forgetting = 10min;
@@ -47,7 +49,7 @@ void Prudence::measure_move(Duration standstill) {
 /// No less than a guess: blocks must load, and in reverse rebuild their forward states.
 double Prudence::cost(double rate) const {
   const double evaluation_seconds = 1 / (rate * evaluations_);
-  const double guess = 1 + evaluation_seconds * (position_.phase == Phase::reverse ? 0.02 : 0.005);
+  const double guess = 1 + evaluation_seconds * (position_.phase == Phase::reverse ? 0.01 : 0.005);
   return costs_.contains(position_.phase) ? std::max(guess, costs_.at(position_.phase)) : guess;
 }
 
@@ -66,7 +68,7 @@ bool Prudence::advises(const Promise& promise) {
     evidence_.reset();
     return false;
   }
-  if (!evidence_) evidence_ = {now_, now_.time};
+  if (!evidence_) evidence_ = {now_, now_.time, promise.gain * seconds_to_notice};
   evidence_->seconds_lost +=
       promise.gain * seconds(now_.time - std::exchange(evidence_->last, now_.time));
   const double progress = now_.progress - evidence_->since.progress;

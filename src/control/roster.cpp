@@ -27,7 +27,8 @@ Roster::Roster(Host& host, Recorder& recorder, Publisher& publisher, Events even
 
 Member Roster::member(const NodeName& name, const Enrolled& node) {
   const Offer& offer = node.record.offer;
-  return {name, offer.address, offer.machine, node.state(), offer.incarnation};
+  return {name,           offer.address, offer.machine, node.state(), offer.incarnation,
+          node.slow_disk, node.slow_link};
 }
 
 void Roster::load(const Record& record) {
@@ -99,6 +100,18 @@ void Roster::measure(const NodeName& name, double pace) {
   const Offer& offer = node.record.offer;
   node.gauge.measure(host_.now(),
                      offer.keeper ? pace / (1 - etcd_threads / offer.capacity.threads) : pace);
+}
+
+void Roster::publish_ailments() {
+  for (auto& [name, node] : nodes_) {
+    const std::pair found(node.gauge.has_slow_disk(host_.now()),
+                          node.gauge.has_slow_link(host_.now()));
+    if (found == std::pair(node.slow_disk, node.slow_link)) continue;
+    std::tie(node.slow_disk, node.slow_link) = found;
+    const std::string ailment = node.gauge.ailment(host_.now());
+    spdlog::info("{} {}", name, ailment.empty() ? "is no longer taken to be slow" : ailment);
+    publisher_.tell(Seat{member(name, node), node.record.slot});
+  }
 }
 
 double Roster::pace(const Enrolled& node) const { return node.gauge.pace(host_.now()); }

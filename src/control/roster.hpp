@@ -14,6 +14,9 @@ struct Enrolled {
   NodeRecord record;
   std::optional<Duration> marked_down;  ///< When this leader last did so.
   Gauge gauge;
+  // As last published.
+  bool slow_disk = false;
+  bool slow_link = false;
 
   Member::State state() const;
   bool answers() const { return !record.down && !record.left; }
@@ -38,6 +41,9 @@ class Roster {
   void change(const jobs::ChangeNode& change);
   /// Takes a measure of a node's speed against its fellows in a job, where 1 is as offered.
   void measure(const NodeName& name, double pace);
+  Gauge& gauge(const NodeName& name) { return nodes_.at(name).gauge; }
+  /// Tells every node of the disks and links whose verdicts have changed.
+  void publish_ailments();
 
   const std::map<NodeName, Enrolled>& nodes() const { return nodes_; }
   /// Null if there is none of this name.

@@ -110,8 +110,11 @@ std::optional<Plan> Siting::better(const LiveJob& live, const Occupancy& others,
   double held = 0;
   for (const Share& share : live.run.shares) held += share.threads;
   const bool claims = 2 * held <= due && others.idle_threads() < due;
-  return plan_on(
-      live, own_and(claims ? others.least_harmed(blocks, due) : others.idle_nodes(), live, others));
+  std::vector<Candidate> nodes =
+      own_and(claims ? others.least_harmed(blocks, due) : others.idle_nodes(), live, others);
+  // One block behind a slow link may hold up a job as much as many.
+  std::erase_if(nodes, [&](const Candidate& node) { return others.of(node.name).node->slow_link; });
+  return plan_on(live, std::move(nodes));
 }
 
 std::optional<std::string> Siting::never_fits(const LiveJob& live,

@@ -113,6 +113,15 @@ TEST(Mending, GivesLostBlocksToIdleNodesFirstAndThenToNeighbours) {
   EXPECT_EQ(after.at(before.of(18)), 4);
 }
 
+TEST(Mending, PrefersANodeThatHasRoomForLogs) {
+  const Demand demand = demand_of(job_of({3, 1, 1}));
+  const Placement before = make_plan(demand, equal_nodes(3), {}, Spread::all).value().placement;
+  std::vector<Candidate> nodes = equal_nodes(5);
+  nodes[3].memory = demand.blocks[1].ample;
+  nodes.erase(nodes.begin());
+  EXPECT_TRUE(counts(mend_plan(demand, nodes, before).value().placement).contains("n4"));
+}
+
 TEST(Mending, MovesNoBlockOfASurvivorWhateverItsSpeedAndStaysWithinMemory) {
   for (std::uint64_t seed = 0; seed < 200; ++seed) {
     sim::Random random(seed);

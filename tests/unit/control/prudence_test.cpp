@@ -39,21 +39,21 @@ class APrudentJob : public ::testing::Test {
 };
 
 TEST_F(APrudentJob, WaitsUntilStayingHasLostWhatItsLastMoveCost) {
-  EXPECT_NEAR(seconds_to_move(10s), 2.5, 1);
+  EXPECT_NEAR(seconds_to_move(10s), 1, 1);
   run(30s, 2);
-  EXPECT_NEAR(seconds_to_move(3s), 21, 1);
+  EXPECT_NEAR(seconds_to_move(3s), 19, 1);
   run(30s, 2);
-  EXPECT_NEAR(seconds_to_move(3s), 7, 1);
+  EXPECT_NEAR(seconds_to_move(3s), 5, 1);
 }
 
 TEST_F(APrudentJob, WaitsTwiceAsLongAfterEachMoveThatDidNotPayUntilOneDoes) {
   seconds_to_move(4500ms);
-  for (const double expected : {20, 40, 80}) {
+  for (const double expected : {18, 38, 78}) {
     run(30s);
     EXPECT_NEAR(seconds_to_move(4500ms), expected, 1);
   }
   run(30s, 2);
-  EXPECT_NEAR(seconds_to_move(4500ms), 40, 1);
+  EXPECT_NEAR(seconds_to_move(4500ms), 38, 1);
 }
 
 TEST_F(APrudentJob, StaysIfWhatIsLeftWouldNotPayThreeTimes) {

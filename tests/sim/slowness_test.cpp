@@ -1,0 +1,138 @@
+// A machine that is slow in one way or another, on a whole simulated cluster.
+#include <gmock/gmock.h>
+#include <spdlog/spdlog.h>
+
+#include "sim/sim_client.hpp"
+
+namespace adhex::sim {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+using testing::Pair;
+
+/// A gradient of 27 blocks on nine of ten machines. It takes 78 s, and the test begins in its
+/// reverse pass, when it has run too long to count as small.
+class Ward {
+ public:
+  Ward() {
+    spdlog::set_level(spdlog::level::off);
+    errand.start();
+    world.run_for(35s);
+    patient = audit.placements().at(0).at(4);
+  }
+
+  /// The notes of `status`, by node.
+  std::map<NodeName, std::string> notes() {
+    const Answer answer = world.call_and_wait(cluster.leader()->name(), Service::jobs, {"ann"},
+                                              jobs::encode_request(jobs::GetCluster{}));
+    const ClusterStatus status = jobs::read_reply<jobs::GetCluster>(answer.reply.value()).value();
+    std::map<NodeName, std::string> notes;
+    for (const NodeStatus& node : status.nodes) {
+      if (!node.note.empty()) notes[node.member.name] = node.note;
+    }
+    return notes;
+  }
+
+  void delay_link(Duration delay) {
+    world.network.tap = [this, delay](const Message& message) {
+      if ((message.from == patient) == (message.to == patient)) return true;
+      world.after(delay, [this, message] { world.deliver(message); });
+      return false;
+    };
+  }
+
+  /// Returns the job's seconds.
+  double finish() {
+    EXPECT_TRUE(world.run_until([&] { return errand.finished(); }, 30min));
+    EXPECT_EQ(audit.violation(), "");
+    return errand.outcome().seconds;
+  }
+
+  /// The time that the job took, against an undisturbed one with the same bits.
+  double finish_and_compare() {
+    static const auto undisturbed = [] {
+      Ward ward;
+      const double seconds = ward.finish();
+      return std::pair(seconds, ward.errand.fingerprint());
+    }();
+    const double seconds = finish();
+    EXPECT_TRUE(errand.fingerprint() == undisturbed.second);
+    fmt::print("{:.1f} s against {:.1f} s\n", seconds, undisturbed.first);
+    return seconds / undisturbed.first;
+  }
+
+  static Workload long_workload() {
+    Workload workload = wide_workload(1, 3);
+    workload.job.problem.steps = 400;
+    return workload;
+  }
+
+  const Workload workload = long_workload();
+  World world{1};
+  SimCluster cluster{world, {.machines = 10, .slowness = 600 / estimated_seconds(workload.job)}};
+  Audit audit{cluster};
+  SimClient client{cluster, audit, {"ann"}};
+  Errand errand{client, workload, {.token = "one", .job = workload.job}};
+  NodeName patient;
+};
+
+class Slowness : public testing::Test, public Ward {};
+
+TEST_F(Slowness, OfThreadsIsNamedAndRelieved) {
+  world.host(patient).slowness *= 4;
+  world.run_for(6s);
+  EXPECT_THAT(notes(), ElementsAre(Pair(patient, HasSubstr("of its speed"))));
+  EXPECT_LT(finish_and_compare(), 1.3) << "without a move it takes over twice as long";
+}
+
+TEST_F(Slowness, OfALinkIsBlamedOnItsMachineAloneAndRelieved) {
+  delay_link(300ms);
+  world.run_for(6s);
+  EXPECT_THAT(notes(), ElementsAre(Pair(patient, "slow: it has a slow link")));
+  EXPECT_LT(finish_and_compare(), 1.3) << "without a move it takes over twice as long";
+  EXPECT_THAT(errand.outcome().recoveries.at(0).cause, patient + " has a slow link");
+}
+
+TEST_F(Slowness, OfALinkThatSoonPassesIsForgotten) {
+  delay_link(30ms);
+  world.run_for(4s);
+  EXPECT_THAT(notes(), ElementsAre(Pair(patient, "slow: it has a slow link")));
+  world.network.tap = {};
+  world.run_for(4s);
+  EXPECT_THAT(notes(), IsEmpty());
+}
+
+TEST_F(Slowness, OfADiskIsNamedAndHoldsUpNoSaves) {
+  world.host(patient).disk().latency = 2s;
+  world.run_for(10s);
+  EXPECT_THAT(notes(), ElementsAre(Pair(patient, "slow: it has a slow disk")));
+  const std::size_t saves = audit.saves();
+  world.run_for(30s);
+  EXPECT_GE(audit.saves() - saves, 3U);
+  EXPECT_LT(finish_and_compare(), 1.05);
+  EXPECT_THAT(errand.outcome().recoveries, IsEmpty());
+}
+
+TEST_F(Slowness, OfAllDisksLinksOrThreadsIsNobodysFault) {
+  world.network.loss = 0.01;
+  world.network.jitter = 5ms;
+  world.network.delay = 50ms;
+  for (SimNode& node : cluster.nodes()) {
+    node.host.disk().latency = 100ms;
+    node.host.slowness *= 4;
+  }
+  for (int look = 0; look < 60; ++look) {
+    world.run_for(1s);
+    world.network.loss = 0;
+    ASSERT_THAT(notes(), IsEmpty()) << look;
+    world.network.loss = 0.01;
+  }
+  finish_and_compare();
+  EXPECT_THAT(errand.outcome().recoveries, IsEmpty());
+}
+
+}  // namespace
+}  // namespace adhex::sim
