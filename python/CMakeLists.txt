@@ -34,7 +34,6 @@ target_link_options(adhex_python PRIVATE LINKER:--exclude-libs,ALL)
 
 if(SKBUILD)
   install(TARGETS adhex_python DESTINATION adhex COMPONENT wheel)
-  # One copy is the command; the package starts its nodes from the other, wherever it is installed.
-  install(PROGRAMS $<TARGET_FILE:adhex> DESTINATION ${SKBUILD_SCRIPTS_DIR} COMPONENT wheel)
+  install(PROGRAMS command.py RENAME adhex DESTINATION ${SKBUILD_SCRIPTS_DIR} COMPONENT wheel)
   install(PROGRAMS $<TARGET_FILE:adhex> DESTINATION adhex/bin COMPONENT wheel)
 endif()

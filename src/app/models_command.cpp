@@ -77,8 +77,7 @@ fs::path compile(const fs::path& source, const fs::path& work) {
   const fs::path prefix = fs::canonical(os::this_program()).parent_path().parent_path();
   const fs::path package = prefix / "lib/cmake/adhex";
   if (!fs::exists(package)) {
-    fail("this adhex came without its headers ({}): use one from pip or `cmake --install`",
-         package.string());
+    fail("this adhex has been moved away from its headers: there is no {}", package.string());
   }
   os::write_file(work / "CMakeLists.txt", R"(cmake_minimum_required(VERSION 3.25)
 project(model CXX)

@@ -54,8 +54,8 @@ class Process {
 /// Checks `condition` every few milliseconds. Returns false if it is still false after `patience`.
 bool wait_until(const std::function<bool()>& condition, Duration patience);
 
-/// The command that started this process: ADHEX_LAUNCHER, which a bundle's launcher sets, or else
-/// the running executable.
+/// The command that started this process: ADHEX_LAUNCHER, which a bundle's and a wheel's launchers
+/// set, or else the running executable.
 std::filesystem::path this_program();
 
 /// Looks beside this program, as in a bundle, and then along PATH.

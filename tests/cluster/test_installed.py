@@ -22,11 +22,25 @@ def test_the_installed_program_gives_the_same_digest(job: Path, tmp_path: Path) 
     assert read_result(tmp_path / "theirs")["digest"] == read_result(tmp_path / "ours")["digest"]
 
 
-def test_a_moved_bundle_runs_a_cluster_on_its_own_libraries(job: Path, tmp_path: Path) -> None:
+@pytest.fixture(scope="module")
+def bundle(tmp_path_factory: pytest.TempPathFactory) -> Path:
     if b"san.so" in subprocess.check_output(["ldd", PROGRAM]):
         pytest.skip("a sanitizer's runtime can't be started through the loader")
-    run(ROOT / "tools/bundle", tmp_path / "made", PROGRAM)
-    bundle = shutil.move(tmp_path / "made", tmp_path / "moved here")
+    folder = tmp_path_factory.mktemp("bundle")
+    run(ROOT / "tools/bundle", folder / "made", PROGRAM)
+    return shutil.move(folder / "made", folder / "moved here")
+
+
+def test_a_moved_bundle_has_the_headers_for_a_model(bundle: Path, tmp_path: Path) -> None:
+    (tmp_path / "model.hpp").write_text('#include "grid/box.hpp"\n#error it was found\n')
+    command = [bundle / "bin/adhex", "models", "build", tmp_path / "model.hpp", "--out", tmp_path]
+    done = subprocess.run(command, capture_output=True, text=True, timeout=PATIENCE)
+    assert done.stderr.endswith("#error it was found\n")
+
+
+def test_a_moved_bundle_runs_a_cluster_on_its_own_libraries(
+    bundle: Path, job: Path, tmp_path: Path
+) -> None:
     folder = tmp_path / "cluster"
 
     def bundled(*arguments: object) -> None:
