@@ -13,6 +13,7 @@ from ._job import Job, JobLike, as_job
 from ._result import Array, Result
 
 CONDUCTIVITIES = ("sigma_l", "sigma_t")
+_FIBRE = ("fibre_x", "fibre_y", "fibre_z")
 _OBSERVATION_KEYS = (
     *("observed", "electrodes", "weights", "offset", "cotangent"),
     *("receivers", "observed_traces", "trace_cotangent", "trace_weight"),
@@ -23,7 +24,7 @@ class _Function:
     """Evaluates a job in a queue of its own, and leaves no result on the cluster."""
 
     def __init__(self, job: JobLike, parameters: Sequence[str], cluster: Cluster | None) -> None:
-        self.parameters = (parameters,) if isinstance(parameters, str) else tuple(parameters)
+        self.parameters = _with_components(parameters)
         given = as_job(job)
         forward = given.replace(kind="forward", fit=None, differentiate=None)
         self._size = (given if given.keys.get("kind") == "fit" else forward).check()
@@ -36,13 +37,27 @@ class _Function:
 
     def _evaluate(self, fields: Sequence[ArrayLike], **changes: Any) -> Result:
         job = self._job.replace(**changes)
-        for name, field in zip(self.parameters, fields, strict=True):
-            job = _with_parameter(job, name, np.broadcast_to(field, self.grid_shape))
+        for name, field in self._by_key(fields).items():
+            job = _with_parameter(job, name, field)
         return self._cluster.run(job, queue=self._queue)
 
     def _differentiate(self, fields: Sequence[ArrayLike], **changes: Any) -> tuple[float, Array]:
         result = self._evaluate(fields, kind="gradient", differentiate=self.parameters, **changes)
-        return result.loss, np.stack([result.gradient(name) for name in self.parameters])
+        gradients = {name: result.gradient(name) for name in self.parameters}
+        if (fibres := self._by_key(fields).get("fibres")) is not None:
+            # The engine's gradient is by the unit fibre. A length of 0 or NaN is outside the tissue.
+            length = np.linalg.norm(fibres, axis=-1)
+            for name in _FIBRE:
+                gradients[name] /= np.where(length > 0, length, 1)
+        return result.loss, np.stack(list(gradients.values()))
+
+    def _by_key(self, fields: Sequence[ArrayLike]) -> dict[str, Array]:
+        """Whole fields, under the job's keys."""
+        whole = (np.broadcast_to(field, self.grid_shape) for field in fields)
+        by_key = dict(zip(self.parameters, whole, strict=True))
+        if _FIBRE[0] in by_key:
+            by_key["fibres"] = np.stack([by_key.pop(name) for name in _FIBRE], axis=-1)
+        return by_key
 
 
 class Objective(_Function):
@@ -115,6 +130,15 @@ def value_and_grad(
     return Objective(job, parameters, cluster)
 
 
+def _with_components(parameters: Sequence[str]) -> tuple[str, ...]:
+    """The names, with the three components in place of "fibres"."""
+    given = (parameters,) if isinstance(parameters, str) else parameters
+    names = tuple(part for name in given for part in (_FIBRE if name == "fibres" else (name,)))
+    if 0 < len(set(_FIBRE) & set(names)) < len(_FIBRE):
+        raise BadInputError(f'{names} has only part of the fibre; name "fibres" instead')
+    return names
+
+
 def _with_parameter(job: Job, name: str, field: ArrayLike) -> Job:
-    in_tissue = name in CONDUCTIVITIES or name in job.keys.get("tissue", {})
-    return job.replace(**{"tissue" if in_tissue else "model": {name: field}})
+    table = "model" if name in job.keys.get("model", {}) else "tissue"
+    return job.replace(**{table: {name: field}})

@@ -40,4 +40,6 @@ class Result:
 
     def gradient(self, parameter: str) -> Array:
         """The derivative of the loss with respect to the parameter's value in each cell."""
+        if parameter == "fibres":
+            return np.stack([self[f"grad_fibre_{axis}"] for axis in "xyz"], axis=-1)
         return self[f"grad_{parameter}"]

@@ -108,7 +108,7 @@ class Lbfgs final : public Optimiser {
     return state_.search.curvature().memory(state_.cells * static_cast<double>(components_.size()));
   }
   Differentiate differentiate(const Unknown& unknown) const {
-    return {unknown, settings_.regulariser, regulariser_weight(settings_) / state_.cells};
+    return {unknown, settings_.regulariser, regulariser_weight(settings_, unknown) / state_.cells};
   }
 
   const Values& means(const std::string& component) const {

@@ -29,9 +29,10 @@ class Range {
  public:
   explicit Range(const Unknown& unknown)
       : logarithmic_(unknown.is_logarithmic()),
+        fibre_(unknown.is_fibre()),
         bounds_(unknown.bounds),
-        lowest_(unknown.is_fibre() ? -INFINITY : static_cast<float>(level(bounds_[0]))),
-        highest_(unknown.is_fibre() ? INFINITY : static_cast<float>(level(bounds_[1]))) {}
+        lowest_(fibre_ ? -INFINITY : static_cast<float>(level(bounds_[0]))),
+        highest_(fibre_ ? INFINITY : static_cast<float>(level(bounds_[1]))) {}
 
   double level(double value) const {
     return logarithmic_ ? model::log(value) : (value - middle()) / half_width();
@@ -52,8 +53,8 @@ class Range {
   double rate(double value) const { return logarithmic_ ? value : half_width(); }
 
   /// No iteration changes a level by more, since the loss is far from its model beyond that. A
-  /// fibre thus never passes through zero.
-  double longest_move() const { return logarithmic_ ? 1 : 0.5; }
+  /// fibre that outruns its neighbours may end up half a turn from them, and stay there.
+  double longest_move() const { return logarithmic_ ? 1 : (fibre_ ? 0.15 : 0.5); }
 
   /// Whether the slope presses the level against a bound.
   bool holds(Iterate at) const {
@@ -65,6 +66,7 @@ class Range {
   double half_width() const { return (bounds_[1] - bounds_[0]) / 2; }
 
   bool logarithmic_;
+  bool fibre_;
   std::array<double, 2> bounds_;
   float lowest_;
   float highest_;

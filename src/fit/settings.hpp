@@ -43,7 +43,9 @@ struct Settings {
   /// If not 0, the fitted fields are constant on each label of the input "regions", whose labels
   /// are 0 .. regions - 1.
   int regions = 0;
-  ADHEX_FIELDS(unknowns, iterations, regulariser, weight, regions)
+  std::optional<double> fibre_weight;
+  ADHEX_FIELDS(unknowns, iterations, regulariser, weight, regions, fibre_weight)
+  std::uint32_t unwritten_fields() const { return fibre_weight ? 0 : 1; }  ///< As for a Beat.
 };
 
 /// A fit's inputs hold each target's first guess under this name, always as a field.
@@ -53,7 +55,7 @@ inline std::string guess_name(const std::string& parameter) { return "guess_" + 
 /// left it. The factor then starts there, and its bounds and its regulariser stay what they were.
 inline const char* const continued_name = "continued";
 
-/// The regulariser's weight: the one given, or the default.
-double regulariser_weight(const Settings& settings);
+/// The regulariser's weight on one unknown: the one given, or the default.
+double regulariser_weight(const Settings& settings, const Unknown& unknown);
 
 }  // namespace adhex::fit

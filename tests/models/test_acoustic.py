@@ -84,6 +84,20 @@ def test_a_fit_finds_the_speed_from_traces_with_gaps(tmp_path: Path) -> None:
     assert "recorded in red" in (tmp_path / "o/report.html").read_text()
 
 
+def test_a_fit_finds_damping_from_a_guess_of_zero(tmp_path: Path) -> None:
+    job = pulse_job([32, 32, 1], 1e-4, 200, [[x, y, 0] for x in (2, 13) for y in (2, 13)])
+    labels = np.indices((32, 32, 1))[0] // 16
+    lossy = job["model"] | {"damping": save(tmp_path, "damping", 150.0 * labels)}
+    traces(tmp_path, "truth", job | {"model": lossy})
+    job["beat"][0]["observed"] = "truth/traces_0.npy"
+    fit = {"parameters": ["damping"], "bounds": {"damping": [0, 500]}}
+    job |= {"kind": "fit", "fit": fit | {"regions": save(tmp_path, "labels", labels)}}
+    file = write(tmp_path, "fit", job)
+    assert all(check["left"] != 0 for check in adhex_json("verify", file)["checks"])
+    adhex("run", file, "--out", tmp_path / "out")
+    np.testing.assert_allclose(np.load(tmp_path / "out/damping.npy"), 150 * labels, atol=0.01)
+
+
 @pytest.mark.parametrize(
     ("beat", "message"),
     [

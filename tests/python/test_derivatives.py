@@ -55,6 +55,27 @@ def test_jax_checks_the_gradient(local: adhex.Cluster) -> None:
     jax.test_util.check_grads(maps, (SIGMA_L, 0.1), order=1, modes=["rev"], eps=1e-7)
 
 
+def test_jax_checks_the_gradient_by_fibres_of_any_length(local: adhex.Cluster) -> None:
+    maps = adhex.jax.activation_maps(tiny_job(), ["fibres", "sigma_t"], local)
+    fields = (10 * SIGMA_L, 1.5, -0.7, 0.05)
+    jax.test_util.check_grads(maps, fields, order=1, modes=["rev"], eps=1e-7)
+    with pytest.raises(adhex.BadInputError, match="only part of the fibre"):
+        adhex.value_and_grad(tiny_job(), ["fibre_x"], local)
+
+
+def test_a_fit_gives_fibres_that_the_next_job_takes(local: adhex.Cluster) -> None:
+    job = adhex.Job(tiny_job(kind="fit", fit={"parameters": ["fibres"], "iterations": 2}))
+    fitted = local.run(job)
+    assert fitted["fibres"].shape == (*SHAPE, 3)
+    again = job.replace(
+        kind="gradient", differentiate=["fibres"], tissue={"fibres": fitted["fibres"]}
+    )
+    result = local.run(again)
+    assert result.loss == pytest.approx(fitted.info["misfit"], rel=1e-12)
+    gradient = result.gradient("fibres")
+    assert np.abs((gradient * fitted["fibres"]).sum(-1)).max() < 1e-12 * np.abs(gradient).max()
+
+
 def test_the_engines_loss_written_in_jax_has_the_engines_gradient(local: adhex.Cluster) -> None:
     job = tiny_job(time={"dt": 0.05, "steps": 25})
     expected = local.run(job)

@@ -115,8 +115,8 @@ void continue_from(const Entry& folder, JobFile& job) {
 
 void read_fit(const Section& root, JobFile& job) {
   const Section table =
-      root["fit"].section({"parameters", "bounds", "iterations", "smoothness", "regulariser",
-                           "regions", "held_out", "continue_from"});
+      root["fit"].section({"parameters", "bounds", "iterations", "smoothness", "fibre_smoothness",
+                           "regulariser", "regions", "held_out", "continue_from"});
   // One file may serve as a fit and, with only its kind changed, as a forward job.
   if (job.kind != JobKind::fit) return;
   const Names moved = read_unknowns(table, job);
@@ -124,6 +124,8 @@ void read_fit(const Section& root, JobFile& job) {
   fit::Settings& settings = job.fit.settings;
   if (table["iterations"]) settings.iterations = table["iterations"].whole(0, limits::iterations);
   if (table["smoothness"]) settings.weight = table["smoothness"].between(0, INFINITY);
+  if (const Entry weight = table["fibre_smoothness"])
+    settings.fibre_weight = weight.between(0, INFINITY);
   if (table["regulariser"] && table["regulariser"].choice({"smoothness", "total_variation"}) == 1) {
     settings.regulariser = fit::Regulariser::total_variation;
   }

@@ -93,6 +93,24 @@ TEST(Optimiser, FindsTheMinimumWithinTheBoundsAndNeverLeavesThem) {
   EXPECT_LT(done->history().back().evaluations, 80);
 }
 
+TEST(Optimiser, AParameterCrossesZeroAndStopsAtItsBounds) {
+  const Values lowest = field([](std::size_t i) { return 400 * seeded_uniform(1, i); });
+  Rig rig = rig_from(0);
+  rig.fit({{{"a", {"a"}, {-300, 100}}}, 100, {}, 0.0}, [&](Fields& fields) {
+    Evaluated found;
+    Values& gradient = fields["grad_a"] = Values(cells);
+    for (std::size_t i = 0; i < cells; ++i) {
+      gradient[i] = fields.at("a")[i] - lowest[i];
+      found.misfit += gradient[i] * gradient[i] / 2;
+    }
+    return found;
+  });
+  const Values expected =
+      field([&](std::size_t i) { return std::clamp(lowest[i], -300.0, 100.0); });
+  EXPECT_THAT(rig.gather("a"), Pointwise(DoubleNear(1e-3), expected));
+  EXPECT_EQ(std::ranges::min(rig.gather("a")), -300);
+}
+
 TEST(Optimiser, EveryIterationLowersTheLossAndMemoryStaysFlat) {
   const Settings settings{{a}, 200, {}, 0.0};
   Rig rig = rig_from(0.8);
