@@ -45,7 +45,7 @@ class _Function:
         result = self._evaluate(fields, kind="gradient", differentiate=self.parameters, **changes)
         gradients = {name: result.gradient(name) for name in self.parameters}
         if (fibres := self._by_key(fields).get("fibres")) is not None:
-            # The engine's gradient is by the unit fibre. A length of 0 or NaN is outside the tissue.
+            # The gradient is by the unit fibre. A length of 0 or NaN is outside the tissue.
             length = np.linalg.norm(fibres, axis=-1)
             for name in _FIBRE:
                 gradients[name] /= np.where(length > 0, length, 1)
