@@ -19,9 +19,9 @@ double* row_of(double* tensors, std::ptrdiff_t offset, int y) {
 
 /// The two may be the same.
 void add_tensor(double* to, const double* from) {
-  std::array<double, tensor_size> sum;
-  for (int i = 0; i < tensor_size; ++i) sum[i] = to[i] + from[i];
-  std::ranges::copy(sum, to);
+  unroll<tensor_size / lane_count>([&](int n) {
+    store(to + n * lane_count, load(to + n * lane_count) + load(from + n * lane_count));
+  });
 }
 
 void add_successors(double* to, const double* next) {
@@ -39,9 +39,9 @@ void add_to_successors(double* from, double* next) {
   }
 }
 
-/// Calls visit(place in a padded vector, the cell's first line) for each simulated cell.
-void for_each_cell(const Pencils& pencils, double* tensors, const auto& visit) {
-  pencils.for_each_segment([&](const Segment& segment) {
+/// Calls visit(place in a padded vector, the cell's first line) for a plane's simulated cells.
+void for_each_cell(const Pencils& pencils, int x, double* tensors, const auto& visit) {
+  pencils.for_each_segment(x, [&](const Segment& segment) {
     double* record = tensors + tensor_offset(segment.offset);
     for (int i = 0; i < segment.count; ++i) visit(segment.index + i, record + i);
   });
@@ -63,10 +63,10 @@ std::array<T, tissue_parameters> reordered(const std::array<T, tissue_parameters
 
 /// Differentiates by the first `count` of diffusivity()'s arguments.
 template <int count>
-[[gnu::flatten]] void pull_back_cells(const Pencils& pencils, double* sensitivities,
+[[gnu::flatten]] void pull_back_cells(const Pencils& pencils, int x, double* sensitivities,
                                       const TissueValues& tissue,
                                       const TissueGradients& gradients) {
-  for_each_cell(pencils, sensitivities, [&](std::size_t index, const double* record) {
+  for_each_cell(pencils, x, sensitivities, [&](std::size_t index, const double* record) {
     const auto tensor = diffusivity_of([&](auto i) {
       if constexpr (i < count) {
         return input<i>(tissue[i][index]);
@@ -117,73 +117,88 @@ Elements::Elements(const Pencils& pencils)
   });
 }
 
-void Elements::assemble(const TissueValues& tissue, double* coefficients) const {
+/// A plane at a time, so that it is summed while it is in the cache.
+void Elements::assemble_from(const auto& cell_tensor, double* tensors) const {
+  const auto write = [&](std::size_t index, double* record) {
+    const std::array<double, tensor_lines> tensor = cell_tensor(index);
+    unroll<tensor_lines>([&](int m) { record[m * pencil_width] = tensor[m]; });
+  };
+  for_each_cell(pencils_, 0, tensors, write);
+  for (int x = 0; x < pencils_.planes(); ++x) {
+    for_each_cell(pencils_, x + 1, tensors, write);
+    sum_corners(x, tensors);
+  }
+}
+
+[[gnu::flatten]] void Elements::assemble(const TissueValues& tissue, double* coefficients) const {
   const TissueValues values = reordered(tissue, order_);
-  for_each_cell(pencils_, coefficients, [&](std::size_t index, double* record) {
-    const auto tensor = diffusivity_of([&](int i) { return values[i][index]; });
-    unroll<tensor_lines>([&](auto m) { record[m * pencil_width] = std::get<m>(tensor); });
-  });
-  sum_corners(coefficients);
+  const auto cell_tensor = [&](std::size_t index) {
+    return std::apply([](auto... all) { return std::array{all...}; },
+                      diffusivity_of([&](int i) { return values[i][index]; }));
+  };
+  assemble_from(cell_tensor, coefficients);
 }
 
 void Elements::assemble_changes(const TissueValues& tissue, const TissueValues& direction,
                                 double* changes) const {
-  for_each_cell(pencils_, changes, [&](std::size_t index, double* record) {
-    const auto tensor = diffusivity_of([&](int i) {
+  const auto cell_tensor = [&](std::size_t index) {
+    const auto number = [&](int i) {
       return Tangent<double>{tissue[order_[i]][index], {{direction[order_[i]][index]}}};
-    });
-    unroll<tensor_lines>(
-        [&](auto m) { record[m * pencil_width] = derivative<0, double>(std::get<m>(tensor)); });
-  });
-  sum_corners(changes);
+    };
+    return std::apply([](auto... all) { return std::array{derivative<0, double>(all)...}; },
+                      diffusivity_of(number));
+  };
+  assemble_from(cell_tensor, changes);
 }
 
 void Elements::fold(const TissueValues& tissue, double* sensitivities,
                     const TissueGradients& gradients) const {
-  spread_to_corners(sensitivities);
   const bool only_sigmas = std::all_of(gradients.begin() + first_fibre, gradients.end(),
                                        [](const double* gradient) { return gradient == nullptr; });
-  (only_sigmas ? pull_back_cells<first_fibre>
-               : pull_back_cells<tissue_parameters>)(pencils_, sensitivities,
-                                                     reordered(tissue, order_),
-                                                     reordered(gradients, order_));
+  const auto pull_back =
+      only_sigmas ? pull_back_cells<first_fibre> : pull_back_cells<tissue_parameters>;
+  // A plane is complete once the one below it has been spread, and is still in the cache then.
+  for (int x = pencils_.planes(); x >= 0; --x) {
+    spread_to_corners(x - 1, sensitivities);
+    pull_back(pencils_, x, sensitivities, reordered(tissue, order_), reordered(gradients, order_));
+    for (const Run& run : pencils_.plane(x)) {
+      std::fill(row_of(sensitivities, run.here, run.y_begin),
+                row_of(sensitivities, run.here, run.y_end), 0);
+    }
+  }
 }
 
 // In place: a sum reads only what follows it in memory.
-void Elements::sum_corners(double* coefficients) const {
-  for (int x = 0; x < pencils_.planes(); ++x) {
-    const auto add_along = [&](const auto& add, const auto& next) {
-      for (const Run& run : pencils_.plane(x)) {
-        for (int y = run.y_begin; y < run.y_end; ++y) {
-          add(row_of(coefficients, run.here, y), row_of(coefficients, next(run), y));
-        }
+void Elements::sum_corners(int x, double* coefficients) const {
+  const auto add_along = [&](const auto& add, const auto& next) {
+    for (const Run& run : pencils_.plane(x)) {
+      for (int y = run.y_begin; y < run.y_end; ++y) {
+        add(row_of(coefficients, run.here, y), row_of(coefficients, next(run), y));
       }
-    };
-    add_along(add_tensor, [](const Run& run) { return run.next_x; });
-    add_along(add_tensor, [&](const Run& run) { return run.here + pencils_.next_y(); });
-    add_along(add_successors, [](const Run& run) { return run.next_z; });
-    for (const Run& run : pencils_.plane(x)) scale(run, coefficients, 1);
-  }
+    }
+  };
+  add_along(add_tensor, [](const Run& run) { return run.next_x; });
+  add_along(add_tensor, [&](const Run& run) { return run.here + pencils_.next_y(); });
+  add_along(add_successors, [](const Run& run) { return run.next_z; });
+  for (const Run& run : pencils_.plane(x)) scale(run, coefficients, 1);
 }
 
 // The transpose of sum_corners(). What goes to a neighbour that is not stored is zero.
-void Elements::spread_to_corners(double* sensitivities) const {
+void Elements::spread_to_corners(int x, double* sensitivities) const {
   const double factor = 1 / thin_factor(pencils_.cells().grid());
   const auto add_to_next = [](const double* from, double* next) { add_tensor(next, from); };
-  for (int x = pencils_.planes() - 1; x >= 0; --x) {
-    const auto add_along = [&](const auto& add, const auto& next) {
-      for (std::size_t left = pencils_.plane(x).size(); left > 0; --left) {
-        const Run& run = pencils_.plane(x)[left - 1];
-        for (int y = run.y_end - 1; y >= run.y_begin; --y) {
-          add(row_of(sensitivities, run.here, y), row_of(sensitivities, next(run), y));
-        }
+  const auto add_along = [&](const auto& add, const auto& next) {
+    for (std::size_t left = pencils_.plane(x).size(); left > 0; --left) {
+      const Run& run = pencils_.plane(x)[left - 1];
+      for (int y = run.y_end - 1; y >= run.y_begin; --y) {
+        add(row_of(sensitivities, run.here, y), row_of(sensitivities, next(run), y));
       }
-    };
-    for (const Run& run : pencils_.plane(x)) scale(run, sensitivities, factor);
-    add_along(add_to_successors, [](const Run& run) { return run.next_z; });
-    add_along(add_to_next, [&](const Run& run) { return run.here + pencils_.next_y(); });
-    add_along(add_to_next, [](const Run& run) { return run.next_x; });
-  }
+    }
+  };
+  for (const Run& run : pencils_.plane(x)) scale(run, sensitivities, factor);
+  add_along(add_to_successors, [](const Run& run) { return run.next_z; });
+  add_along(add_to_next, [&](const Run& run) { return run.here + pencils_.next_y(); });
+  add_along(add_to_next, [](const Run& run) { return run.next_x; });
 }
 
 void Elements::scale(const Run& run, double* tensors, double factor) const {

@@ -37,13 +37,14 @@ class Elements {
   void assemble_changes(const TissueValues& tissue, const TissueValues& direction,
                         double* changes) const;
 
-  /// Adds to the padded gradients. It uses `sensitivities` up.
+  /// Adds to the padded gradients. It leaves `sensitivities` zero.
   void fold(const TissueValues& tissue, double* sensitivities,
             const TissueGradients& gradients) const;
 
  private:
-  void sum_corners(double* coefficients) const;
-  void spread_to_corners(double* sensitivities) const;
+  void assemble_from(const auto& cell_tensor, double* tensors) const;
+  void sum_corners(int x, double* coefficients) const;
+  void spread_to_corners(int x, double* sensitivities) const;
   void scale(const Run& run, double* tensors, double factor) const;
 
   const Pencils& pencils_;

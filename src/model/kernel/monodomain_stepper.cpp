@@ -175,7 +175,7 @@ void MonodomainStepper::fold(Fields& padded_gradient) {
       }
     });
   }
-  std::ranges::fill(sums(), 0);
+  std::ranges::fill(sums().subspan(tensor_lines * pencils_.size()), 0);
 }
 
 /// Calls visit(accumulator, whether it counts) for each simulated cell. Those of inactive elements

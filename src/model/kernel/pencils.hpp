@@ -65,19 +65,24 @@ class Pencils {
   }
 
   /// Calls visit(Segment) for all simulated cells, in C order.
-  template <class Visit>
-  void for_each_segment(Visit&& visit) const {
-    std::size_t index = 0;
-    cells_.for_each_run(cells_.padded(), [&](const CellRun& run) {
-      for (int done = 0; done < run.count;) {
-        const Index first = run.first + Index{0, 0, done};
-        const Index place = local(first);
-        const int count = std::min(run.count - done, pencil_width - place[2] % pencil_width);
-        visit(Segment{first, count, index, offset(place)});
-        index += count;
-        done += count;
-      }
-    });
+  void for_each_segment(const auto& visit) const {
+    for (int x = 0; x < planes(); ++x) for_each_segment(x, visit);
+  }
+
+  /// The same for one plane.
+  void for_each_segment(int x, const auto& visit) const {
+    cells_.for_each_run(
+        {cell({x, 0, 0}), cell({x + 1, shape_[1], shape_[2]})}, [&](const CellRun& run) {
+          std::size_t index = cells_.padded_index(run.first);
+          for (int done = 0; done < run.count;) {
+            const Index first = run.first + Index{0, 0, done};
+            const Index place = local(first);
+            const int count = std::min(run.count - done, pencil_width - place[2] % pencil_width);
+            visit(Segment{first, count, index, offset(place)});
+            index += count;
+            done += count;
+          }
+        });
   }
 
   /// The lanes of the owned box's rows, empty ones included and ghosts left out.
