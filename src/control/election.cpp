@@ -46,7 +46,8 @@ void Election::consider(const std::vector<Record>& found) {
   const LeaderId holder = from_record<Claim>(record).leader;
   if (std::exchange(seen_revision_, record.revision) != record.revision) seen_since_ = host_.now();
   const Duration left = seen_since_ + lease_ - host_.now();
-  if (holder.name == host_.name() || left <= Duration{}) {
+  if (holder.name == host_.name() || left <= Duration{} ||
+      host_.absence(holder.name) == Absence::dead) {
     claim(record.revision, holder.name);
     return;
   }

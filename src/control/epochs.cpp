@@ -89,6 +89,9 @@ void Epochs::lose(const NodeName& node, const std::string& cause, Duration ago) 
     if (host_.now() - live.placed_at < watch_.silence()) {
       for (const NodeName& other : nodes) watch_.doubt(other, {});
     }
+    // A death is found sooner than a silence. Two heartbeats more find those that came with it.
+    const bool died = ago > Duration{} && ago < watch_.silence();
+    if (died) live.not_before = host_.now() + watch_.silence() / 3;
     interrupt(live, cause, ago);
   }
 }

@@ -65,7 +65,8 @@ void Relay::tick() {
   Suspects suspects;
   for (const auto& [name, child] : children_) {
     const Duration silent = host_.now() - child.heard;
-    if (silent > board_.silence() / 2) suspects.silent[name] = silent;
+    const bool dead = host_.absence(name) == Absence::dead;
+    if (silent > board_.silence() / 2 || dead) suspects.silent[name] = silent;
   }
   // Its parent may still hear a node that can't hear, so only the node itself can tell.
   if (orphaned()) suspects.silent[host_.name()] = {};

@@ -11,6 +11,12 @@
 namespace adhex::control {
 namespace {
 
+const char* words_for(Absence absence) {
+  if (absence == Absence::dead) return "its process has ended";
+  return absence == Absence::paused ? "its process is paused or can't answer"
+                                    : "its machine is off or cut off";
+}
+
 /// The part of a core that a keeper's etcd takes, which is no sign of a slow machine.
 constexpr double etcd_threads = 0.15;
 
@@ -65,10 +71,11 @@ void Roster::admit(const NodeName& name, const Offer& offer) {
   store(name, node);
 }
 
-void Roster::mark_down(const NodeName& name, Duration silent) {
+void Roster::mark_down(const NodeName& name, Duration silent, Absence absence) {
   if (!answers(name)) return;
-  const std::string cause = fmt::format("{} was silent for {:.1f} s", name, seconds(silent));
-  spdlog::warn("{}, and is marked down", cause);
+  const std::string cause =
+      fmt::format("{} was silent for {:.1f} s: {}", name, seconds(silent), words_for(absence));
+  spdlog::warn("{}. It is marked down", cause);
   events_.lost(name, cause, silent);
   Enrolled& node = nodes_.at(name);
   node.record.down = true;

@@ -36,7 +36,7 @@ class Roster {
 
   void load(const Record& record);
   void admit(const NodeName& name, const Offer& offer);
-  void mark_down(const NodeName& name, Duration silent);
+  void mark_down(const NodeName& name, Duration silent, Absence absence);
   /// Throws a bad-input Failure if the change does not apply.
   void change(const jobs::ChangeNode& change);
   /// Takes a measure of a node's speed against its fellows in a job, where 1 is as offered.

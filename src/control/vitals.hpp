@@ -36,6 +36,7 @@ class Vitals final : public Host {
   std::optional<Duration> last_heard(const NodeName& node) const override {
     return host_.last_heard(node);
   }
+  Absence absence(const NodeName& node) const override { return host_.absence(node); }
   void serve(Service service, Handler handler) override {
     host_.serve(service, std::move(handler));
   }

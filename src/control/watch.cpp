@@ -80,7 +80,8 @@ void Watch::probe_nodes() {
     const Duration heard = host_.last_heard(node).value_or(doubt.silent_since);
     const bool overdue =
         now - std::max(heard, doubt.silent_since) > silence_ || now - doubt.opened > 2 * silence_;
-    if (!roster_.answers(node) || (doubt.probes >= least_probes && overdue)) {
+    const bool dead = host_.absence(node) == Absence::dead;
+    if (!roster_.answers(node) || dead || (doubt.probes >= least_probes && overdue)) {
       lost[node] = now - doubt.silent_since;
     } else {
       ++doubt.probes;
@@ -89,7 +90,7 @@ void Watch::probe_nodes() {
   }
   for (const auto& [node, silent] : lost) {
     doubts_.erase(node);
-    roster_.mark_down(node, silent);
+    roster_.mark_down(node, silent, host_.absence(node));
     settled_();
   }
 }

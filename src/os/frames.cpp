@@ -4,6 +4,8 @@
 #include <bit>
 #include <cstring>
 
+#include "protocol/host.hpp"
+
 namespace adhex::os {
 namespace {
 
@@ -11,6 +13,9 @@ static_assert(std::endian::native == std::endian::little);
 
 /// About what a queued message costs beside its bytes, so that empty ones fill a queue too.
 constexpr std::size_t overhead = 128;
+
+/// A word that a parcel was sent must not overtake the parcel, or it would be sent again.
+constexpr Kind kept_in_order{Kind::Type::message, static_cast<std::uint8_t>(Channel::ghosts)};
 
 FrameHeader header_of(Kind kind, std::size_t size) {
   FrameHeader header = {static_cast<char>(kind.type), static_cast<char>(kind.stream)};
@@ -23,7 +28,7 @@ FrameHeader header_of(Kind kind, std::size_t size) {
 }  // namespace
 
 bool FrameWriter::push(Message message) {
-  const bool is_long = message.bytes.size() > fragment_size;
+  const bool is_long = message.bytes.size() > fragment_size || message.kind == kept_in_order;
   auto lane = std::find_if(lanes_.begin(), lanes_.end(), [&](const Lane& other) {
     return other.kind == message.kind && other.is_long == is_long;
   });

@@ -9,6 +9,8 @@ namespace adhex::os {
 namespace {
 
 constexpr std::chrono::milliseconds between_dials(50);
+/// A node takes longer than this to start again.
+constexpr std::chrono::milliseconds refusal_holds(500);
 
 /// Past this, a name server that doesn't answer would have us keep messages without end.
 constexpr std::size_t most_waiting = 4096;
@@ -46,6 +48,15 @@ std::optional<Duration> Peers::last_heard(const NodeName& node) const {
   return peer == peers_.end() ? std::nullopt : peer->second.heard;
 }
 
+Absence Peers::absence(const NodeName& node) const {
+  const auto found = peers_.find(node);
+  if (found == peers_.end()) return Absence::cut_off;
+  const Peer& peer = found->second;
+  if (peer.refused && monotonic_now() - *peer.refused < refusal_holds) return Absence::dead;
+  const auto link = peer.link.lock();
+  return link && is_acknowledged(link->socket()) ? Absence::paused : Absence::cut_off;
+}
+
 void Peers::send(const NodeName& to, Channel channel, Bytes message) {
   if (to == name_) {
     return asio::post(io_, [this, channel, message] { deliver(name_, channel, message); });
@@ -76,7 +87,7 @@ void Peers::dial(const NodeName& node) {
 
 void Peers::connect(const NodeName& node, const std::optional<Address>& resolved) {
   Peer& peer = peers_[node];
-  peer.dialling = false;
+  peer.dialling = peer.worked = false;
   peer.next_dial = monotonic_now() + between_dials;
   const auto admit = [node](Link& /*link*/, const Holder& found) {
     if (found.name != node) fail("{} answered at the address of {}", found.name, node);
@@ -90,6 +101,7 @@ void Peers::connect(const NodeName& node, const std::optional<Address>& resolved
       peer.link = link;
     }
   } catch (const Failure& failure) {
+    if (is_refusal(failure)) peer.refused = monotonic_now();
     spdlog::debug("cannot dial {}: {}", node, failure.what());
   }
   if (const auto link = peer.link.lock()) {
@@ -103,6 +115,8 @@ void Peers::adopt(const NodeName& node, Link& link) {
   // Not before it has carried something: the other end may yet find that it dialled the wrong node.
   const auto heard = [&peer, &link, is_new = true](std::uint64_t /*bytes*/) mutable {
     peer.heard = monotonic_now();
+    peer.refused.reset();
+    peer.worked = true;
     if (std::exchange(is_new, false)) peer.link = link.weak_from_this();
   };
   tune_connection(link.socket(), patience_);
@@ -128,6 +142,11 @@ void Peers::deliver(const NodeName& from, Channel channel, const Bytes& message)
 void Peers::lost(const NodeName& node, const Link& link, const Failure& why) {
   Peer& peer = peers_[node];
   if (peer.link.lock().get() == &link) peer.link.reset();
+  if (is_refusal(why)) peer.refused = monotonic_now();
+  // One dial tells whether the process has died.
+  const bool broke = peer.worked && peer.link.expired() &&
+                     monotonic_now() - peer.heard.value_or(Duration()) < patience_;
+  if (broke && !peer.address.empty() && !std::exchange(peer.dialling, true)) dial(node);
   // A silent node is the failure detector's to report. Any other cause needs the operator, once.
   const bool needs_operator =
       !is_unreachable(why) && std::exchange(peer.complaint, why.what()) != why.what();

@@ -24,6 +24,7 @@ class Peers {
   void listen(Channel channel, Host::Listener listener);
   void learn_address(const NodeName& node, const std::string& address);
   std::optional<Duration> last_heard(const NodeName& node) const;
+  Absence absence(const NodeName& node) const;
 
   /// Takes a link to `node`, to send on in place of any other: an older one may be to a dead
   /// process.
@@ -34,6 +35,8 @@ class Peers {
     std::string address;
     std::weak_ptr<Link> link;
     std::optional<Duration> heard;
+    std::optional<Duration> refused;  ///< When a dial last was, unless it has been heard since.
+    bool worked = false;              ///< Whether it has been heard since the last dial.
     bool dialling = false;
     std::vector<Message> waiting;  ///< Until the link being dialled has its socket.
     Duration next_dial{};

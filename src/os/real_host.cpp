@@ -161,6 +161,8 @@ void RealHost::learn_address(const NodeName& node, const std::string& address) {
   parts_->peers.learn_address(node, address);
 }
 
+Absence RealHost::absence(const NodeName& node) const { return parts_->peers.absence(node); }
+
 std::optional<Duration> RealHost::last_heard(const NodeName& node) const {
   return parts_->peers.last_heard(node);
 }

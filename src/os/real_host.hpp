@@ -50,6 +50,7 @@ class RealHost final : public Host {
   void listen(Channel channel, Listener listener) override;
   void learn_address(const NodeName& node, const std::string& address) override;
   std::optional<Duration> last_heard(const NodeName& node) const override;
+  Absence absence(const NodeName& node) const override;
   void serve(Service service, Handler handler) override;
   void compute(Task task) override;
   int threads() const override;

@@ -81,4 +81,17 @@ void tune_connection(int socket, Duration patience) {
   set_option(socket, IPPROTO_TCP, TCP_KEEPINTVL, seconds_between_probes);
 }
 
+bool is_refusal(const Failure& failure) {
+  return is_unreachable(failure) && failure.what() == std::generic_category().message(ECONNREFUSED);
+}
+
+bool is_acknowledged(int socket) {
+  constexpr std::uint32_t lately_in_milliseconds = 1000;
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  if (::getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size) != 0) return false;
+  return info.tcpi_state == TCP_ESTABLISHED &&
+         (info.tcpi_unacked == 0 || info.tcpi_last_ack_recv < lately_in_milliseconds);
+}
+
 }  // namespace adhex::os

@@ -19,6 +19,9 @@ inline bool is_unreachable(const Failure& failure) {
   return dynamic_cast<const Unreachable*>(&failure) != nullptr;
 }
 
+/// Whether a machine answered that nothing listens on the port.
+bool is_refusal(const Failure& failure);
+
 /// With port 0 the system picks one. Throws a Failure if the port is taken.
 Descriptor listen_on(const Address& address);
 std::uint16_t port_of(const Descriptor& socket);
@@ -33,5 +36,8 @@ Descriptor start_connecting(const Address& address);
 /// Sets a connection up for prompt messages. It breaks once its bytes have gone unacknowledged for
 /// `patience`; TCP's own retries would back off for minutes, and hide that a cut has healed.
 void tune_connection(int socket, Duration patience);
+
+/// Whether the connection is up, and the other machine has lately acknowledged bytes on it.
+bool is_acknowledged(int socket);
 
 }  // namespace adhex::os

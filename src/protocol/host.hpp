@@ -74,6 +74,13 @@ class Disk {
   virtual std::uint64_t free_bytes() const = 0;
 };
 
+/// Why a node may be silent, as far as its machine's own answers show.
+enum class Absence : std::uint8_t {
+  dead,     ///< Its machine has just refused a connection.
+  paused,   ///< Its machine takes what is sent, but the process may not be running.
+  cut_off,  ///< Its machine does not answer.
+};
+
 class Host {
  public:
   virtual ~Host() = default;
@@ -94,6 +101,8 @@ class Host {
   virtual void learn_address(const NodeName& node, const std::string& address) = 0;
   /// When any bytes last came from `node`, even part of a long message.
   virtual std::optional<Duration> last_heard(const NodeName& node) const = 0;
+  /// It is current only while something is being sent to the node, or if a link has just closed.
+  virtual Absence absence(const NodeName& node) const = 0;
 
   /// Call `reply` at most once, now or later. A handler that throws a Failure sends it as the
   /// reply.

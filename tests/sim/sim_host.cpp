@@ -46,6 +46,16 @@ std::optional<Duration> SimHost::last_heard(const NodeName& node) const {
   return heard == heard_.end() ? std::nullopt : std::optional(heard->second);
 }
 
+Absence SimHost::absence(const NodeName& node) const {
+  const auto host = world_.hosts_.find(node);
+  const Network& network = world_.network;
+  if (host == world_.hosts_.end() || !host->second->powered_ || !network.passes(name_, node) ||
+      !network.passes(node, name_)) {
+    return Absence::cut_off;
+  }
+  return host->second->alive() ? Absence::paused : Absence::dead;
+}
+
 void SimHost::serve(Service service, Handler handler) { handlers_[service] = std::move(handler); }
 
 void SimHost::receive(const Message& message) {
@@ -124,12 +134,14 @@ void SimHost::kill() {
 }
 
 void SimHost::lose_power() {
+  powered_ = false;
   process_.kill();
   disk_.lose_power();
   kill();
 }
 
 void SimHost::start() {
+  powered_ = true;
   origin_ = world_.random.up_to(std::chrono::hours(1)) - world_.now();
   process_.start();
 }

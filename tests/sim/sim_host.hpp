@@ -41,6 +41,8 @@ class SimHost final : public Host {
   void listen(Channel channel, Listener listener) override;
   void learn_address(const NodeName& /*node*/, const std::string& /*address*/) override {}
   std::optional<Duration> last_heard(const NodeName& node) const override;
+  /// A machine that has lost power answers nothing until its node is started again.
+  Absence absence(const NodeName& node) const override;
   void serve(Service service, Handler handler) override;
   void compute(Task task) override;
   int threads() const override { return threads_; }
@@ -72,6 +74,7 @@ class SimHost final : public Host {
   int threads_;
   Process process_;
   SimDisk disk_;
+  bool powered_ = true;
   Duration origin_{};
   std::map<Channel, Listener> listeners_;
   std::map<Service, Handler> handlers_;

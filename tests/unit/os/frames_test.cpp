@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "mutation.hpp"
+#include "protocol/host.hpp"
 
 namespace adhex::os {
 namespace {
@@ -61,10 +62,19 @@ TEST(Frames, CarryEveryMessageWholeAndEachLaneInOrder) {
 
 TEST(Frames, ShortMessagesWaitForOneFragmentOfALongOne) {
   FrameWriter writer(roomy);
-  writer.push(message(0, std::string(100 * fragment_size, 'x')));
-  for (int i = 0; i < 50; ++i) writer.push(message(0, "short"));
+  writer.push(message(1, std::string(100 * fragment_size, 'x')));
+  for (int i = 0; i < 50; ++i) writer.push(message(1, "short"));
   EXPECT_EQ(writer.pop().body.size(), fragment_size);
   for (int i = 0; i < 50; ++i) EXPECT_EQ(writer.pop().body.view(), "short");
+}
+
+TEST(Frames, GhostsStayInOrder) {
+  constexpr auto ghosts = static_cast<std::uint8_t>(Channel::ghosts);
+  std::mt19937_64 random(1);
+  FrameWriter writer(roomy);
+  writer.push(message(ghosts, std::string(3 * fragment_size, 'x')));
+  writer.push(message(ghosts, "short"));
+  EXPECT_EQ(read_all(drain(writer), random).at(1).bytes.view(), "short");
 }
 
 TEST(Frames, AFullLaneDropsOnlyItsOwnMessagesAndRecovers) {

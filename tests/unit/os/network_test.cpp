@@ -37,6 +37,18 @@ TEST_F(Network, ANodeAnswersACallerWhoseAddressItDoesNotKnow) {
   EXPECT_EQ(a.inbox().take().bytes.view(), "pong");
 }
 
+TEST_F(Network, ANodeThatHasEndedIsKnownToBeDeadWithNothingSent) {
+  const auto absence = [&] { return a.on_host([](Host& host) { return host.absence("b"); }); };
+  EXPECT_EQ(absence(), Absence::cut_off);
+  b->learn("a", a);
+  b->send("a", "ping");
+  a.inbox().take();
+  EXPECT_EQ(absence(), Absence::paused);
+  b.reset();
+  const auto deadline = std::chrono::steady_clock::now() + hang;
+  while (absence() != Absence::dead) ASSERT_LT(std::chrono::steady_clock::now(), deadline);
+}
+
 TEST_F(Network, ANodeSendsToItself) {
   a.send("a", "note");
   EXPECT_EQ(a.inbox().take().from, "a");
