@@ -5,6 +5,7 @@
 #include <limits>
 
 #include "base/planted.hpp"
+#include "base/relay.hpp"
 
 namespace adhex::halo {
 namespace {
@@ -12,6 +13,7 @@ namespace {
 constexpr std::uint64_t cell_stride = 0x9e3779b97f4a7c15;
 constexpr std::size_t runs_ahead = 48;
 constexpr std::uint32_t line_values = 8;
+constexpr std::size_t part_values = 1 << 16;
 
 std::uint64_t term(std::uint64_t key, double value) {
   const auto product = __uint128_t{key ^ std::bit_cast<std::uint64_t>(value)} * 0xe7037ed1a0b428db;
@@ -33,7 +35,10 @@ Route::Route(const Cells& cells, const Box& box, const Layout& layout) {
       ADHEX_CHECK(offset < std::numeric_limits<std::uint32_t>::max());
       const bool follows = !runs_.empty() && runs_.back().offset + runs_.back().count == offset &&
                            runs_.back().cell + runs_.back().count == first + z;
-      if (!follows) runs_.push_back({static_cast<std::uint32_t>(offset), 0, first + z});
+      const bool starts_part = size_ + z == (part_ends_.size() + 1) * part_values;
+      if (starts_part) part_ends_.push_back(runs_.size());
+      if (starts_part || !follows)
+        runs_.push_back({static_cast<std::uint32_t>(offset), 0, first + z});
       ++runs_.back().count;
     }
     size_ += run.count;
@@ -44,9 +49,10 @@ Route::Route(const Cells& cells, const Box& box, const Layout& layout) {
 /// Calls move(cell's value in the field, its place in the route, note), where note(value) tallies.
 /// Both the field and `values` are fetched ahead, since one core's misses set the pace.
 template <class Field, class Move>
-Tally Route::walk(Field* field, const double* values, std::uint64_t salt, Move move) const {
+Tally Route::walk_part(std::size_t part, Field* field, const double* values, std::uint64_t salt,
+                       Move move) const {
   Tally tally;
-  std::size_t place = 0;
+  std::size_t place = part * part_values;
   const auto walk_run = [&](const Run& run, auto known_count) {
     const std::size_t count = known_count;
     std::uint64_t key = salt + run.cell * cell_stride;
@@ -59,7 +65,8 @@ Tally Route::walk(Field* field, const double* values, std::uint64_t salt, Move m
       });
     }
   };
-  for (std::size_t r = 0; r < runs_.size(); ++r) {
+  const std::size_t end = part < part_ends_.size() ? part_ends_[part] : runs_.size();
+  for (std::size_t r = part == 0 ? 0 : part_ends_[part - 1]; r < end; ++r) {
     prefetch(field + runs_[std::min(r + runs_ahead, runs_.size() - 1)].offset);
     if (values != nullptr) prefetch(values + std::min(place + runs_ahead * line_values, size_));
     if (runs_[r].count == line_values) {
@@ -69,6 +76,18 @@ Tally Route::walk(Field* field, const double* values, std::uint64_t salt, Move m
     }
   }
   return tally;
+}
+
+template <class Field, class Move>
+Tally Route::walk(Field* field, const double* values, std::uint64_t salt, Move move) const {
+  if (part_ends_.empty()) return walk_part(0, field, values, salt, move);
+  std::vector<Tally> tallies(part_ends_.size() + 1);
+  Relay::run(static_cast<int>(tallies.size()), [&](Relay& /*relay*/, int part) {
+    tallies[part] = walk_part(part, field, values, salt, move);
+  });
+  Tally total;
+  for (const Tally& tally : tallies) total.add(tally);
+  return total;
 }
 
 Tally Route::hash(const double* field, std::uint64_t salt) const {

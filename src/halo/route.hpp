@@ -53,8 +53,13 @@ class Route {
 
   template <class Field, class Move>
   Tally walk(Field* field, const double* values, std::uint64_t salt, Move move) const;
+  template <class Field, class Move>
+  Tally walk_part(std::size_t part, Field* field, const double* values, std::uint64_t salt,
+                  Move move) const;
 
   std::vector<Run> runs_;
+  /// A long route is cut into parts, which idle threads may walk. The last ends with the runs.
+  std::vector<std::size_t> part_ends_;
   std::size_t size_ = 0;
 };
 
