@@ -32,6 +32,7 @@ ADHEX_INLINE unsigned rising(LaneMask among, Lanes before, Lanes level, Lanes af
   const LaneMask low = _mm512_mask_cmp_pd_mask(among, before, level, _CMP_LT_OQ);
   return _mm512_mask_cmp_pd_mask(low, level, after, _CMP_LE_OQ);
 }
+ADHEX_INLINE LaneMask lanes_of(unsigned bits) { return static_cast<LaneMask>(bits); }
 ADHEX_INLINE Lanes blend(LaneMask mask, Lanes a, Lanes b) { return _mm512_mask_mov_pd(b, mask, a); }
 ADHEX_INLINE void store_where(LaneMask mask, double* to, Lanes a) {
   _mm512_mask_store_pd(to, mask, a);
@@ -84,6 +85,11 @@ ADHEX_INLINE bool all_lanes(LaneMask mask) {
 /// A bit for each lane `among` those given where before < level <= after.
 ADHEX_INLINE unsigned rising(LaneMask among, Lanes before, Lanes level, Lanes after) {
   return sign_bits(__builtin_bit_cast(Lanes, among & (before < level) & (level <= after)));
+}
+/// The lanes whose bit is set, lowest first.
+ADHEX_INLINE LaneMask lanes_of(unsigned bits) {
+  const LaneMask each = 1 << LaneMask{ADHEX_LANES_FROM(0)};
+  return (each & bits) == each;
 }
 ADHEX_INLINE Lanes blend(LaneMask mask, Lanes a, Lanes b) { return mask ? a : b; }
 ADHEX_INLINE void store_where(LaneMask mask, double* to, Lanes a) {
