@@ -32,17 +32,20 @@ struct Settings {
 /// The first three are counted for each cell, and the others for each cell-step.
 enum Phase : std::uint8_t { construct, prepare, fold, forward, taped, retreat, phases };
 
+/// A stencil model's parameters are all fields, and the first is differentiated.
 Problem make_problem(const Settings& settings, const EquationInfo& info) {
+  const bool cardiac = info.readout == ReadoutKind::activation;
   Problem problem{.grid = {settings.block, {0.125, 0.125, 0.125}, {}, settings.ghosts},
                   .round_steps = settings.depth,
                   .dt = 0.02,
                   .steps = settings.steps / settings.depth * settings.depth};
   for (const ParameterInfo& p : info.parameters) {
-    const bool field = p.name.starts_with("sigma") || p.name.starts_with("fibre");
-    problem.parameters.push_back(
-        {p.name, field ? std::nullopt : p.fallback, p.name.starts_with("sigma")});
+    const bool wanted = cardiac ? p.name.starts_with("sigma") : problem.parameters.empty();
+    const bool field = wanted || !cardiac || p.name.starts_with("fibre");
+    problem.parameters.push_back({p.name, field ? std::nullopt : p.fallback, wanted});
   }
-  const double rise = *info.parameters[threshold_parameter].fallback - info.states[0].initial;
+  const double rise =
+      cardiac ? *info.parameters[threshold_parameter].fallback - info.states[0].initial : 1;
   problem.beats.push_back({.stimuli = {{.radius = 1.5, .end_step = 4, .amplitude = 15 * rise}}});
   return problem;
 }
@@ -79,7 +82,7 @@ class Benchmark {
       : settings_(settings),
         equation_(equation),
         problem_(make_problem(settings, equation.info())),
-        cells_(problem_.grid, problem_.grid.box(), settings.depth,
+        cells_(problem_.grid, problem_.grid.box(), settings.depth * equation.info().radius,
                wall_mask(settings, problem_.grid)),
         fields_(make_fields(problem_, cells_)),
         barrier_(settings.threads) {}
@@ -127,6 +130,7 @@ class Benchmark {
       b.stepper->start(0, {});
       b.stepper->reserve_tape(problem_.rounds());
       b.stepper->start_adjoint();
+      for (const auto& [name, values] : fields_) b.gradient[name].resize(values.size());
     });
     time(forward, blocks, [&](Block& b, int r) { b.stepper->advance({r * k, k}, {}, &b.samples); });
     time(taped, blocks, [&](Block& b, int r) { b.stepper->advance({r * k, k}, r, nullptr); });

@@ -18,6 +18,7 @@ std::vector<Tap> taps_of(const ScalarStencil& model, int radius, const Grid& gri
     }
     if (weight != 0) weights[offset] += weight;
   });
+  if (weights.empty()) weights[{}] = 0;
   std::vector<Tap> taps;
   taps.reserve(weights.size());
   for (const auto& [offset, weight] : weights) taps.push_back({offset, weight});
@@ -30,6 +31,7 @@ StencilEquation::StencilEquation(const CompiledStencil& model)
             .version = std::string(model.summary.version),
             .summary = std::string(model.summary.summary),
             .radius = model.summary.radius,
+            .round_steps = 4,
             .readout = ReadoutKind::traces} {
   for (const CellState& state : model.states) {
     info_.states.push_back({std::string(state.name), info_.states.empty(), state.initial});

@@ -26,7 +26,7 @@ struct Tap {
 };
 
 /// The weights that are not 0, in the order of their sum. Along a thin axis a cell is its own
-/// neighbour, so those that fall on one cell are one tap.
+/// neighbour, so those that fall on one cell are one tap. There is at least one.
 std::vector<Tap> taps_of(const ScalarStencil& model, int radius, const Grid& grid);
 
 class StencilEquation final : public Equation {

@@ -52,18 +52,26 @@ def test_a_wavelet_from_a_file_acts_as_a_frequency_does(tmp_path: Path) -> None:
     assert np.abs(traces(tmp_path, "by file", job) - expected).max() < 1e-6 * expected.max()
 
 
-@pytest.mark.parametrize("shape", [[9, 150, 170], [210, 190, 1]], ids=["slab", "sheet"])
-def test_planes_of_several_tiles_match_the_reference(shape: list[int], tmp_path: Path) -> None:
+@pytest.mark.parametrize(
+    "shape", [[9, 150, 170], [70, 50, 40], [210, 190, 1]], ids=["slab", "box", "sheet"]
+)
+def test_any_threads_share_a_block_of_several_tiles(shape: list[int], tmp_path: Path) -> None:
     random = np.random.default_rng(0)
     receivers = random.uniform(0, (np.array(shape) - 1) * SPACING, (400, 3))
     job = pulse_job(shape, 1e-4, 7, save(tmp_path, "at", receivers))
     job |= {"kind": "gradient", "differentiate": ["speed"]}
     job["time"]["round_steps"] = 3
     job["grid"]["blocks"] = [1, 1, 1]
+    threefold_planes = random.uniform(0, 1000, shape).repeat(3, axis=0)[: shape[0]]
+    job["model"]["damping"] = save(tmp_path, "damping", threefold_planes)
     everywhere = {"region": save(tmp_path, "region", random.random(shape) < 0.5)}
     job["beat"][0]["stimulus"] = [everywhere | {"duration": 1.0, "amplitude": 1.0}]
     job["beat"][0]["cotangent"] = save(tmp_path, "cotangent", random.normal(size=(400, 7)))
     assert_matches_reference(tmp_path, job)
+    for threads in 2, 7:
+        options = ["--nodes", 1, "--threads", threads, "--out", tmp_path / str(threads)]
+        shared = adhex_json("run", tmp_path / "job.json", *options)
+        assert shared["digest"] == read_result(tmp_path / "blocks")["digest"]
 
 
 def test_a_fit_finds_the_speed_from_traces_with_gaps(tmp_path: Path) -> None:

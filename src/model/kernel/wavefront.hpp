@@ -67,7 +67,7 @@ class Wavefront {
 };
 
 /// This many doubles, aligned to a line, that belong to this thread until it asks for `use` again.
-enum class Scratch : std::uint8_t { wavefront, tile, forcing, count };
+enum class Scratch : std::uint8_t { wavefront, tile, forcing, windows, count };
 double* scratch(Scratch use, std::size_t count);
 
 }  // namespace adhex::model

@@ -9,42 +9,81 @@
 namespace adhex::model::stencil {
 inline namespace ADHEX_VECTORS_NAME {
 
-/// Vectors whose stencils are summed together, to hide the latency of one sum.
-inline constexpr int chains = 4;
+inline constexpr int group_vectors = group / lane_count;
 inline constexpr std::ptrdiff_t bytes_ahead = 2048;
 
-ADHEX_INLINE Lanes read(const Line& line, std::ptrdiff_t i) {
-  return load(line.data + (i & line.wrap));
+// NOLINTBEGIN(*-avoid-c-arrays): std::array would drop the alignment of Lanes.
+
+/// A value for each cell of a group.
+struct Group {
+  Lanes vectors[group_vectors];
+
+  ADHEX_INLINE Lanes at(int place) const { return vectors[place / lane_count]; }
+};
+
+/// Calls visit(place) for each vector of a group.
+ADHEX_INLINE void for_each_vector(const auto& visit) {
+#pragma GCC unroll 8
+  for (int place = 0; place < group; place += lane_count) visit(place);
 }
 
 /// One core keeps too few reads in flight by itself, so each array is fetched some way ahead.
-ADHEX_INLINE void fetch_ahead(const double* values) { prefetch(values, bytes_ahead); }
-
-/// `a` in the live lanes of the vector at cell i, and 0 in the others.
-ADHEX_INLINE Lanes if_live(const Stretch& stretch, std::ptrdiff_t i, Lanes a) {
-  using Integers = decltype(Lanes{} < Lanes{});
-  const Integers lane_bits = 1 << Integers{ADHEX_LANES_FROM(0)};
-  return (lane_bits & (stretch.live[i >> 3] >> (i & 7))) != 0 ? a : Lanes{};
-}
-
-/// Calls visit(i, sum) for the vector at each cell i.
-ADHEX_INLINE void for_each_sum(const Gather& gather, std::ptrdiff_t count, const auto& visit) {
-  using Unaligned = Lanes __attribute__((aligned(sizeof(double))));
-  for (std::ptrdiff_t i = 0; i < count; i += chains * lane_count) {
-    Lanes sums[chains]{};  // NOLINT(*-avoid-c-arrays): std::array would drop the alignment.
-    for (std::size_t tap = 0; tap < gather.taps; ++tap) {
-      const auto* values = reinterpret_cast<const Unaligned*>(gather.values[tap] + i);
-      const Lanes weight = widen<Lanes>(gather.weights[tap]);
-      unroll<chains>([&](auto c) { sums[c] = fused(weight, values[c], sums[c]); });
-    }
+ADHEX_INLINE void fetch_ahead(const double* values) {
 #pragma GCC unroll 4
-    for (int c = 0; c < chains; ++c) visit(i + c * lane_count, sums[c]);
+  for (std::ptrdiff_t bytes = 0; bytes < group * 8; bytes += line_bytes) {
+    prefetch(values, bytes_ahead + bytes);
   }
 }
 
-/// Where the vector at cell i has its first line of tape. The next is a group further.
-ADHEX_INLINE double* tape_at(const Stretch& stretch, std::ptrdiff_t i) {
-  return stretch.tape + (i & -group) * stretch.tape_lines + (i & (group - 1));
+/// The values of the group at cell i.
+ADHEX_INLINE const double* group_of(const Line& line, std::ptrdiff_t i) {
+  return line.data + ((i & line.wrap) - line.back);
+}
+
+/// Keeps the live cells of the group at cell i, and gives the others 0.
+class Live {
+ public:
+  ADHEX_INLINE Live(const std::uint8_t* bits, std::ptrdiff_t i) : bits_(bits + (i >> 3)) {}
+
+  ADHEX_INLINE Lanes operator()(int place, Lanes a) const {
+    return blend(lanes_of(bits_[place / 8] >> place % 8), a, Lanes{});
+  }
+
+ private:
+  const std::uint8_t* bits_;
+};
+
+/// A group's vectors are summed together, which hides the latency of one sum.
+ADHEX_INLINE Group sums_at(const Taps& taps, const double* cells) {
+  Group sums{};
+#pragma GCC unroll 4
+  for (std::size_t tap = 0; tap < taps.count; ++tap) {
+    const double* values = cells + taps.distances[tap];
+    const Lanes weight = widen<Lanes>(taps.weights[tap]);
+    unroll<group_vectors>([&](auto v) {
+      sums.vectors[v] = fused(weight, load_unaligned(values + v * lane_count), sums.vectors[v]);
+    });
+  }
+  return sums;
+}
+
+/// The lines of the group that is `along` cells into a stretch.
+ADHEX_INLINE double* tape_at(const Tape& tape, std::ptrdiff_t along) {
+  return tape.values + along * tape.lines;
+}
+
+ADHEX_INLINE bool works_at(const Retreat::Part& part, std::ptrdiff_t along) {
+  return part.cells.begin <= part.start + along && part.start + along < part.cells.end;
+}
+
+ADHEX_INLINE void gather_group(const Retreat& retreat, std::ptrdiff_t along) {
+  const std::ptrdiff_t i = retreat.gather.start + along;
+  const Live live(retreat.gather.live, i);
+  const Group sums = sums_at(retreat.taps, retreat.window + along);
+  double* adjoint = retreat.adjoints[0] + i;
+  for_each_vector([&](int place) {
+    store(adjoint + place, live(place, load(adjoint + place) + sums.at(place)));
+  });
 }
 
 template <class Model>
@@ -65,14 +104,33 @@ struct Compiled {
     return step([&](auto n) { return input<n>(input_at(n)); }, dt);
   }
 
-  template <int n>
-  ADHEX_INLINE static Lanes input_of(const auto& lines, const Line& source, std::ptrdiff_t i,
-                                     Lanes sum) {
-    if constexpr (n < states) return load(lines.states[n] + i);
-    if constexpr (n == states + stencil_input) return sum;
-    if constexpr (n == states + source_input) return read(source, i);
-    if constexpr (n >= first_parameter) return read(lines.parameters[n - first_parameter], i);
-  }
+  /// Where the group at one cell has each input but the stencil, and where its next states go.
+  struct Places {
+    const double* inputs[first_parameter + parameters]{};
+    double* outputs[states];
+
+    ADHEX_INLINE Places(const Lines& lines, const Line& source, std::ptrdiff_t i) {
+      unroll<states>([&](auto s) {
+        inputs[s] = (s == 0 ? lines.first : lines.states[s]) + i;
+        outputs[s] = (s == 0 ? lines.next : lines.states[s]) + i;
+      });
+      inputs[states + source_input] = group_of(source, i);
+      unroll<parameters>(
+          [&](auto p) { inputs[first_parameter + p] = group_of(lines.parameters[p], i); });
+    }
+
+    ADHEX_INLINE Lanes input(int n, int place, const Group& sums) const {
+      return n == states + stencil_input ? sums.at(place) : load(inputs[n] + place);
+    }
+
+    /// Plain loops: GCC drops the call of a lambda that does nothing but prefetch.
+    ADHEX_INLINE void fetch() const {
+#pragma GCC unroll 64
+      for (int s = 0; s < states; ++s) fetch_ahead(outputs[s]);
+#pragma GCC unroll 64
+      for (int p = 0; p < parameters; ++p) fetch_ahead(inputs[first_parameter + p]);
+    }
+  };
 
   /// Calls visit(parameter, state) for each derivative that the tape holds, in its order.
   ADHEX_INLINE static void for_each_taped(std::uint64_t wanted, const auto& visit) {
@@ -91,10 +149,11 @@ struct Compiled {
     return lines;
   }
 
-  ADHEX_INLINE static void record(const Stretch& stretch, std::ptrdiff_t i, const auto& input_at) {
-    double* tape = tape_at(stretch, i);
-    unroll<taped_inputs>([&](auto n) { stream(std::exchange(tape, tape + group), input_at(n)); });
-    for_each_taped(stretch.wanted, [&](auto p, auto s) {
+  /// `tape` is the vector's place in its group's first line.
+  ADHEX_INLINE static void record(const Stretch& stretch, double* tape, const auto& input_at) {
+    const auto put = [&](Lanes value) { bypass_cache(std::exchange(tape, tape + group), value); };
+    unroll<taped_inputs>([&](auto n) { put(input_at(n)); });
+    for_each_taped(stretch.tape.wanted, [&](auto p, auto s) {
       const auto along_p = [&](auto n) {
         if constexpr (n == first_parameter + p) {
           return input<0>(input_at(n));
@@ -102,92 +161,114 @@ struct Compiled {
           return input_at(n);
         }
       };
-      stream(std::exchange(tape, tape + group),
-             derivative<0, Lanes>(std::get<s>(step(along_p, stretch.dt))));
+      put(derivative<0, Lanes>(std::get<s>(step(along_p, stretch.dt))));
     });
   }
 
-  ADHEX_INLINE static void write(const Stretch& stretch, const auto& lines, std::ptrdiff_t i, int s,
-                                 auto value) {
-    store((s == 0 ? lines.next : lines.states[s]) + i, if_live(stretch, i, widen<Lanes>(value)));
-  }
-
-  /// Plain loops: GCC drops the call of a lambda that does nothing but prefetch.
-  ADHEX_INLINE static void fetch_lines(const Stretch& stretch, std::ptrdiff_t i) {
-    for (int s = 0; s < states; ++s) fetch_ahead(stretch.states[s] + i);
-    for (int p = 0; p < parameters; ++p) {
-      fetch_ahead(stretch.parameters[p].data + (i & stretch.parameters[p].wrap));
-    }
+  template <bool recorded>
+  ADHEX_INLINE static void advance_group(const Stretch& stretch, std::ptrdiff_t i) {
+    const Places places(stretch.lines, stretch.source, i);
+    const Live live(stretch.live, i);
+    double* tape = recorded ? tape_at(stretch.tape, i - stretch.cells.begin) : nullptr;
+    places.fetch();
+    fetch_ahead(places.inputs[0] + stretch.taps.distances[stretch.taps.count - 1]);
+    const Group sums = sums_at(stretch.taps, places.inputs[0]);
+    for_each_vector([&](int place) {
+      const auto input_at = [&](int n) { return places.input(n, place, sums); };
+      const auto next = step(input_at, stretch.dt);
+      if constexpr (recorded) record(stretch, tape + place, input_at);
+      unroll<states>([&](auto s) {
+        store(places.outputs[s] + place, live(place, widen<Lanes>(std::get<s>(next))));
+      });
+    });
   }
 
   [[gnu::flatten]] static void advance(const Stretch& given) {
     const Stretch stretch = given;
-    for_each_sum(stretch.stencil, stretch.count, [&](std::ptrdiff_t i, Lanes sum) {
-      const auto input_at = [&](auto n) { return input_of<n>(stretch, stretch.source, i, sum); };
-      fetch_lines(stretch, i);
-      fetch_ahead(stretch.stencil.values[stretch.stencil.taps - 1] + i);
-      fetch_ahead(stretch.next + i);
-      const auto next = step(input_at, stretch.dt);
-      if (stretch.tape != nullptr) record(stretch, i, input_at);
-      unroll<states>([&](auto s) { write(stretch, stretch, i, s, std::get<s>(next)); });
-    });
+    for (auto i = stretch.cells.begin; i < stretch.cells.end; i += group) {
+      stretch.tape.values != nullptr ? advance_group<true>(stretch, i)
+                                     : advance_group<false>(stretch, i);
+    }
   }
 
-  /// Leaves the states as they were, so advance() follows it.
-  [[gnu::flatten]] static void advance_tangent(const Stretch& stretch, const Change& change) {
-    alignas(Lanes) static constexpr double zeros[lane_count]{};  // NOLINT(*-avoid-c-arrays)
-    for_each_sum(stretch.stencil, stretch.count,
-                 [&](std::ptrdiff_t i, Lanes sum) { store(stretch.next + i, sum); });
-    for_each_sum(change.stencil, stretch.count, [&](std::ptrdiff_t i, Lanes sum) {
-      const auto input_at = [&](auto n) {
-        return Tangent<Lanes>{input_of<n>(stretch, stretch.source, i, load(stretch.next + i)),
-                              {{input_of<n>(change, {zeros, 0}, i, sum)}}};
-      };
-      const auto next = step(input_at, stretch.dt);
-      unroll<states>(
-          [&](auto s) { write(stretch, change, i, s, derivative<0, Lanes>(std::get<s>(next))); });
-    });
+  [[gnu::flatten]] static void advance_tangent(const Stretch& stretch, const Lines& tangent) {
+    alignas(Lanes) static constexpr double zeros[group]{};
+    for (auto i = stretch.cells.begin; i < stretch.cells.end; i += group) {
+      const Places values(stretch.lines, stretch.source, i);
+      const Places changes(tangent, {zeros, 0}, i);
+      const Live live(stretch.live, i);
+      const Group sums = sums_at(stretch.taps, values.inputs[0]);
+      const Group changed_sums = sums_at(stretch.taps, changes.inputs[0]);
+      for_each_vector([&](int place) {
+        const auto input_at = [&](int n) {
+          return Tangent<Lanes>{values.input(n, place, sums),
+                                {{changes.input(n, place, changed_sums)}}};
+        };
+        const auto next = step(input_at, stretch.dt);
+        unroll<states>([&](auto s) {
+          store(changes.outputs[s] + place, live(place, derivative<0, Lanes>(std::get<s>(next))));
+        });
+      });
+    }
   }
 
-  ADHEX_INLINE static void retreat_vector(const Stretch& stretch, std::ptrdiff_t i) {
-    const double* inputs = tape_at(stretch, i);
-    fetch_lines(stretch, i);
-    const auto input_at = [&](auto n) {
-      if constexpr (n >= first_parameter) return read(stretch.parameters[n - first_parameter], i);
-      return n < taped_inputs ? load(inputs + n * group) : Lanes{};
-    };
-    auto next = step_with_partials(input_at, stretch.dt);  // If const, GCC 12 keeps it in memory.
-    Lanes adjoint[states];                                 // NOLINT(*-avoid-c-arrays)
-    unroll<states>([&](auto s) { adjoint[s] = load(stretch.states[s] + i); });
-    const double* slopes = inputs + taped_inputs * group;
-    for_each_taped(stretch.wanted, [&](auto p, auto s) {
-      double* sum = stretch.gradients[p] + i;
-      fetch_ahead(sum);
+  /// Adds the taped slopes times the adjoints to the gradients, for the group at cell i.
+  ADHEX_INLINE static void accumulate(const Retreat& retreat, std::ptrdiff_t i,
+                                      const double* slopes, const Live& live) {
+    for_each_taped(retreat.tape.wanted, [&](auto p, auto s) {
+      double* sums = retreat.gradients[p] + i;
+      const double* adjoint = retreat.adjoints[s] + i;
+      fetch_ahead(sums);
       fetch_ahead(slopes);
-      const Lanes slope = if_live(stretch, i, load(std::exchange(slopes, slopes + group)));
-      store(sum, fused(adjoint[s], slope, load(sum)));
-    });
-    unroll<states>([&](auto s) {
-      store(stretch.states[s] + i, if_live(stretch, i, pull_back<s>(next, +adjoint)));
-    });
-    store(stretch.next + i, if_live(stretch, i, pull_back<states + stencil_input>(next, +adjoint)));
-  }
-
-  [[gnu::flatten]] static void retreat(const Stretch& given) {
-    const Stretch stretch = given;
-    for (std::ptrdiff_t i = 0; i < stretch.count; i += lane_count) retreat_vector(stretch, i);
-  }
-
-  [[gnu::flatten]] static void gather(const Stretch& given) {
-    const Stretch stretch = given;
-    double* into = stretch.states[0];
-    for_each_sum(stretch.stencil, stretch.count, [&](std::ptrdiff_t i, Lanes sum) {
-      store(into + i, if_live(stretch, i, load(into + i) + sum));
+      for_each_vector([&](int place) {
+        const Lanes slope = live(place, load(slopes + place));
+        store(sums + place, fused(load(adjoint + place), slope, load(sums + place)));
+      });
+      slopes += group;
     });
   }
 
-  static constexpr Kernels kernels{advance, advance_tangent, retreat, gather, tape_lines};
+  /// The pointwise part for the group at cell i. The adjoints of its sums go to `window`.
+  ADHEX_INLINE static void retreat_group(const Retreat& retreat, std::ptrdiff_t i, double* window) {
+    double* const* adjoints = retreat.adjoints;
+    const Places places({adjoints[0], adjoints[0], adjoints, retreat.parameters}, {}, i);
+    const Live live(retreat.pointwise.live, i);
+    const double* tape = tape_at(retreat.tape, i - retreat.pointwise.cells.begin);
+    places.fetch();
+    accumulate(retreat, i, tape + taped_inputs * group, live);
+    for_each_vector([&](int place) {
+      const auto input_at = [&](int n) {
+        if (n >= first_parameter) return load(places.inputs[n] + place);
+        return n < taped_inputs ? load(tape + n * group + place) : Lanes{};
+      };
+      auto next = step_with_partials(input_at, retreat.dt);  // If const, GCC 12 keeps it in memory.
+      Lanes adjoint[states];
+      unroll<states>([&](auto s) { adjoint[s] = load(places.outputs[s] + place); });
+      unroll<states>([&](auto s) {
+        store(places.outputs[s] + place, live(place, pull_back<s>(next, +adjoint)));
+      });
+      store(window + place, live(place, pull_back<states + stencil_input>(next, +adjoint)));
+    });
+  }
+
+  /// The two parts take short turns, since one waits for memory and the other for arithmetic.
+  [[gnu::flatten]] static void retreat(const Retreat& given) {
+    const Retreat retreat = given;
+    for (std::ptrdiff_t along = 0; along < retreat.count; along += group) {
+      double* window = retreat.window + along;
+      if (works_at(retreat.pointwise, along)) {
+        retreat_group(retreat, retreat.pointwise.start + along, window);
+      } else {
+        for_each_vector([&](int place) { store(window + place, Lanes{}); });
+      }
+      if (works_at(retreat.gather, along)) gather_group(retreat, along);
+    }
+  }
+
+  static constexpr Kernels kernels{advance, advance_tangent, retreat, tape_lines};
 };
+
+// NOLINTEND(*-avoid-c-arrays)
 
 }  // namespace ADHEX_VECTORS_NAME
 }  // namespace adhex::model::stencil

@@ -1,16 +1,13 @@
 #include "model/stencil/layout.hpp"
 
+#include <cstring>
+
 #include "model/tissue.hpp"
 
 namespace adhex::model::stencil {
 namespace {
 
 constexpr std::ptrdiff_t cache_line = 8;
-constexpr std::ptrdiff_t tile_cells = 8192;
-
-std::ptrdiff_t round_up(std::ptrdiff_t count, std::ptrdiff_t unit) {
-  return (count + unit - 1) / unit * unit;
-}
 
 }  // namespace
 
@@ -25,10 +22,6 @@ Layout::Layout(const Grid& grid, const Box& owned, int radius, int round_steps)
   plane_ = round_up(padded.extent(axes_[1]) * row_, group) + 2 * reach_;
   plane_reach_ = radius_along(0);
   planes_ = padded.extent(axes_[0]) + 2 * plane_reach_;
-  const std::ptrdiff_t swept = plane_ + (round_steps - 2) * reach_;
-  const std::ptrdiff_t wanted = std::max(tile_cells / round_steps, 4 * reach_);
-  const std::ptrdiff_t tiles = std::max<std::ptrdiff_t>(swept / wanted, 1);
-  tile_ = round_up((swept + tiles - 1) / tiles, group);
   for (const Box& box : boxes_) extents_.push_back(extent_of(box));
 }
 
@@ -45,6 +38,16 @@ std::vector<std::uint8_t> Layout::live(const Cells& cells, int left) const {
     bits[offset(cell) / 8] |= 1U << offset(cell) % 8;
   });
   return bits;
+}
+
+std::vector<Line> Layout::lines_of(const double* array) const {
+  std::vector<Line> lines{{array, -1}};
+  for (std::ptrdiff_t plane = 1; plane < planes_; ++plane) {
+    const double* values = array + offset(plane, 0);
+    const bool repeats = std::memcmp(values - plane_, values, plane_ * sizeof(double)) == 0;
+    lines.push_back({array, -1, repeats ? lines.back().back + plane_ : 0});
+  }
+  return lines;
 }
 
 }  // namespace adhex::model::stencil

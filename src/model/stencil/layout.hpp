@@ -3,7 +3,6 @@
 // cells, and what is no simulated cell is told by a bit alone.
 #pragma once
 
-#include <algorithm>
 #include <vector>
 
 #include "grid/cells.hpp"
@@ -11,17 +10,14 @@
 
 namespace adhex::model::stencil {
 
-struct Interval {
-  std::ptrdiff_t begin = 0;
-  std::ptrdiff_t end = 0;
+/// In doubles. A processor takes a load for dependent on a store to the same place in another page,
+/// and such lines compete for one set of its cache. So each array starts at another place.
+inline constexpr std::ptrdiff_t page = 512;
+inline constexpr std::ptrdiff_t stagger = 104;
 
-  std::ptrdiff_t size() const { return std::max<std::ptrdiff_t>(end - begin, 0); }
-  bool contains(std::ptrdiff_t i) const { return begin <= i && i < end; }
-  Interval shifted(std::ptrdiff_t by) const { return {begin + by, end + by}; }
-  Interval within(Interval other) const {
-    return {std::max(begin, other.begin), std::min(end, other.end)};
-  }
-};
+inline std::ptrdiff_t round_up(std::ptrdiff_t count, std::ptrdiff_t unit) {
+  return (count + unit - 1) / unit * unit;
+}
 
 /// Whole groups that hold the cells of a box.
 struct Extent {
@@ -54,31 +50,16 @@ class Layout {
   std::ptrdiff_t plane_reach() const { return plane_reach_; }
   std::ptrdiff_t reach() const { return reach_; }
 
-  /// How much of each plane is swept at a time, so that the planes which taps read stay in cache.
-  std::ptrdiff_t tile() const { return tile_; }
-
-  /// Calls visit(stage, plane, tile) for all tiles of all planes, for each of a round's steps. Each
-  /// stage trails the last by a stencil's reach, across the planes and within them. So it finds
-  /// what it reads complete and still in the cache, and overwrites nothing that the last needs.
-  void sweep(int stages, const auto& visit) const {
-    const Interval whole = extent(stages).line;
-    for (auto first = whole.begin; first < whole.end + stages * reach_; first += tile_) {
-      for (std::ptrdiff_t front = 0; front < planes_ + stages * plane_reach_; ++front) {
-        for (int stage = 0; stage < stages; ++stage) {
-          const std::ptrdiff_t plane = front - stage * plane_reach_;
-          if (plane < 0 || plane >= planes_) continue;
-          visit(stage, plane, Interval{first, first + tile_}.shifted(-stage * reach_));
-        }
-      }
-    }
-  }
-
   /// The cells whose first state is known when `left` steps of a round remain.
   const Box& box(int left) const { return boxes_[left]; }
   const Extent& extent(int left) const { return extents_[left]; }
 
   /// A bit for each simulated cell of box(left).
   std::vector<std::uint8_t> live(const Cells& cells, int left) const;
+
+  /// Where to read each plane of an array that no longer changes. A plane that repeats the last is
+  /// read from there, in the cache. Most planes of an absorbing layer or a layered medium do.
+  std::vector<Line> lines_of(const double* array) const;
 
   /// Calls visit(offset, i) for the i-th value of a padded vector.
   void for_each(const Cells& cells, const auto& visit) const {
@@ -96,7 +77,6 @@ class Layout {
   std::ptrdiff_t plane_;
   std::ptrdiff_t plane_reach_;
   std::ptrdiff_t planes_;
-  std::ptrdiff_t tile_;
   std::vector<Extent> extents_;
 };
 

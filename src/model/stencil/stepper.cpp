@@ -20,12 +20,6 @@ std::vector<std::ptrdiff_t> tape_starts(const Layout& layout, int steps, std::pt
   return starts;
 }
 
-Pages uniform(double value) {
-  Pages line(group);
-  std::ranges::fill(line.span(), value);
-  return line;
-}
-
 }  // namespace
 
 StencilStepper::StencilStepper(const EquationInfo& info, const Kernels& kernels,
@@ -53,7 +47,7 @@ StepperMemory StencilStepper::memory(const EquationInfo& info, const Kernels& ke
                                      const Problem& problem, const BlockInfo& block) {
   const Layout layout(problem.grid, problem.partition().box(block.id), info.radius,
                       problem.round_steps);
-  const std::uint64_t array = layout.size() * sizeof(double);
+  const std::uint64_t array = (layout.size() + page) * sizeof(double);
   const std::uint64_t states = info.states.size();
   const std::uint64_t wanted = std::popcount(wanted_parameters(problem));
   const std::uint64_t fields = std::ranges::count_if(
@@ -64,37 +58,52 @@ StepperMemory StencilStepper::memory(const EquationInfo& info, const Kernels& ke
   // Beside the states: the next value of the first, and each step's sources and bits.
   return {.forward = array * (states + fields + 1 + problem.round_steps) +
                      array * (problem.round_steps + 1) / 64,
-          .reverse = array * (states + wanted + 2 * problem.round_steps),
+          .reverse = array * (states + wanted) + Windows::bytes(layout, problem.round_steps),
           .tangent = array * (states + wanted + 1),
           .taped_round = std::max<std::uint64_t>(tape, 1) * sizeof(double),
           .accumulators = block.padded * wanted * sizeof(double)};
 }
 
-void StencilStepper::clear(Vector vector) {
-  Arrays& arrays = of(vector);
-  arrays.fields.resize(info_.states.size());
-  for (Pages& field : arrays.fields) {
-    std::ranges::fill(field.span(), 0);
-    if (field.size() == 0) field = Pages(layout_.size());
-  }
-  if (vector != Vector::adjoint && arrays.next.size() == 0) arrays.next = Pages(layout_.size());
-  arrays.fields_at.resize(arrays.fields.size());
-  arrays.parameters_at.resize(problem_.parameters.size());
-  arrays.taps_at.resize(taps_.size());
+Lines StencilStepper::Arrays::before(int stage, std::ptrdiff_t plane) const {
+  const bool even = stage % 2 == 0;
+  return {even ? fields[0] : next, even ? next : fields[0], fields.data(),
+          parameters[plane].data()};
 }
 
-Pages StencilStepper::lay_out(const Values& padded) const {
-  Pages array(layout_.size());
-  layout_.for_each(cells_, [&](auto offset, auto i) { array.data()[offset] = padded[i]; });
-  return array;
+double* StencilStepper::add_array(std::vector<Pages>& owner) {
+  return owner.emplace_back(layout_.size() + page).data() + arrays_made_++ * stagger % page;
+}
+
+void StencilStepper::clear(Vector vector) {
+  Arrays& arrays = of(vector);
+  for (double* field : arrays.fields) std::fill_n(field, layout_.size(), 0);
+  if (!arrays.fields.empty()) return;
+  arrays.fields.resize(info_.states.size());
+  for (double*& field : arrays.fields) field = add_array(arrays.pages);
+  if (vector != Vector::adjoint) arrays.next = add_array(arrays.pages);
+}
+
+void StencilStepper::lay_out(Arrays& arrays, const Fields& fields, const Uniform& uniform) {
+  arrays.parameter_pages.clear();
+  arrays.parameters.assign(layout_.planes(), {});
+  for (const Parameter& parameter : problem_.parameters) {
+    std::vector<Line> lines;
+    if (const std::optional<double> value = uniform(parameter)) {
+      Pages& values = arrays.parameter_pages.emplace_back(group);
+      std::ranges::fill(values.span(), *value);
+      lines.assign(layout_.planes(), {values.data(), 0});
+    } else {
+      double* array = add_array(arrays.parameter_pages);
+      const Values& padded = fields.at(parameter.name);
+      layout_.for_each(cells_, [&](auto offset, auto i) { array[offset] = padded[i]; });
+      lines = layout_.lines_of(array);
+    }
+    for (std::size_t i = 0; i < lines.size(); ++i) arrays.parameters[i].push_back(lines[i]);
+  }
 }
 
 void StencilStepper::set_parameters(const Fields& padded) {
-  std::vector<Pages>& lines = of(Vector::state).parameters;
-  lines.clear();
-  for (const Parameter& p : problem_.parameters) {
-    lines.push_back(p.uniform ? uniform(*p.uniform) : lay_out(padded.at(p.name)));
-  }
+  lay_out(of(Vector::state), padded, &Parameter::uniform);
   sources_.locate(padded);
 }
 
@@ -113,11 +122,8 @@ void StencilStepper::start(int beat, std::span<const Sample> /*sampled*/) {
 
 void StencilStepper::start_tangent(const Fields& padded_direction) {
   clear(Vector::tangent);
-  std::vector<Pages>& lines = of(Vector::tangent).parameters;
-  lines.clear();
-  for (const Parameter& p : problem_.parameters) {
-    lines.push_back(p.differentiate ? lay_out(padded_direction.at(p.name)) : uniform(0));
-  }
+  lay_out(of(Vector::tangent), padded_direction,
+          [](const Parameter& p) { return p.differentiate ? std::nullopt : std::optional(0.0); });
 }
 
 void StencilStepper::reserve_tape(std::size_t rounds) {
@@ -125,69 +131,50 @@ void StencilStepper::reserve_tape(std::size_t rounds) {
   tape_ = Pages(rounds * tape_starts_.back());
 }
 
-double* StencilStepper::tape_at(std::size_t slot, int left, std::ptrdiff_t plane,
-                                std::ptrdiff_t place) {
+Interval StencilStepper::cells_in(int left, std::ptrdiff_t plane, Interval line) const {
+  const Extent& extent = layout_.extent(left);
+  line = line.within(extent.line);
+  if (!extent.planes.contains(plane) || line.size() == 0) return {};
+  return line.shifted(layout_.offset(plane, 0));
+}
+
+Tape StencilStepper::tape_at(std::optional<std::size_t> slot, int left, Interval cells) {
+  if (!slot || cells.size() == 0) return {};
   const auto [planes, line] = layout_.extent(left);
-  const std::ptrdiff_t cell = (plane - planes.begin) * line.size() + place - line.begin;
-  return tape_.data() + slot * tape_starts_.back() + tape_starts_[left] + cell * tape_lines_;
-}
-
-void StencilStepper::aim(Arrays& arrays, int stage, std::ptrdiff_t offset) const {
-  std::ranges::transform(arrays.fields, arrays.fields_at.begin(),
-                         [&](Pages& field) { return field.data() + offset; });
-  arrays.fields_at[0] = arrays.first(stage) + offset;
-  std::ranges::transform(distances_, arrays.taps_at.begin(),
-                         [&](std::ptrdiff_t distance) { return arrays.fields_at[0] + distance; });
-  std::ranges::transform(arrays.parameters, arrays.parameters_at.begin(), [&](const Pages& line) {
-    return line.size() == group ? Line{line.data(), 0} : Line{line.data() + offset, -1};
-  });
-}
-
-Stretch StencilStepper::stretch_at(Vector vector, int stage, int left, std::ptrdiff_t plane,
-                                   Interval line) {
-  const std::ptrdiff_t offset = layout_.offset(plane, line.begin);
-  aim(of(Vector::state), stage, offset);
-  if (vector != Vector::state) aim(of(vector), stage, offset);
-  return {.count = line.size(),
-          .live = &live_[left][offset / 8],
-          .dt = problem_.dt,
-          .stencil = {of(vector).taps_at.data(), weights_.data(), weights_.size()},
-          .source = {zeros_.data(), 0},
-          .parameters = of(Vector::state).parameters_at.data(),
-          .states = of(vector).fields_at.data(),
-          .tape_lines = tape_lines_,
-          .wanted = wanted_};
-}
-
-void StencilStepper::advance_tangent_cells(const Stretch& stretch, int stage,
-                                           std::ptrdiff_t offset) {
-  Arrays& tangent = of(Vector::tangent);
-  aim(tangent, stage, offset);
-  kernels_.advance_tangent(stretch, {{tangent.taps_at.data(), weights_.data(), taps_.size()},
-                                     tangent.parameters_at.data(),
-                                     tangent.fields_at.data(),
-                                     tangent.first(stage + 1) + offset});
+  const std::ptrdiff_t plane = layout_.plane_of(cells.begin);
+  const std::ptrdiff_t earlier =
+      (plane - planes.begin) * line.size() + cells.begin - layout_.offset(plane, line.begin);
+  return {tape_.data() + *slot * tape_starts_.back() + tape_starts_[left] + earlier * tape_lines_,
+          tape_lines_, wanted_};
 }
 
 void StencilStepper::take_round(Round round, std::optional<std::size_t> tape_slot,
                                 std::span<const Vector> vectors) {
   const auto note = [&](int stage, Receivers::Ranks offsets) {
-    for (const Vector v : vectors) receivers_.note(stage, of(v).first(stage), offsets, of(v).noted);
+    for (const Vector v : vectors) {
+      receivers_.note(stage, of(v).before(stage, 0).first, offsets, of(v).noted);
+    }
   };
   sources_.set_round(beat_, round);
-  note(0, {0, layout_.offset(layout_.planes(), 0)});
-  layout_.sweep(round.steps, [&](int stage, std::ptrdiff_t plane, Interval tile) {
-    const int left = round.steps - 1 - stage;
-    const Interval line = tile.within(layout_.extent(left).line);
-    if (!layout_.extent(left).planes.contains(plane) || line.size() == 0) return;
-    const std::ptrdiff_t offset = layout_.offset(plane, line.begin);
-    Stretch stretch = stretch_at(Vector::state, stage, left, plane, line);
-    stretch.next = of(Vector::state).first(stage + 1) + offset;
-    if (const double* sums = sources_.sums(stage, plane)) stretch.source = {sums + offset, -1};
-    if (tape_slot) stretch.tape = tape_at(*tape_slot, left, plane, line.begin);
-    if (vectors.back() == Vector::tangent) advance_tangent_cells(stretch, stage, offset);
+  note(round.steps - 1, {0, 0});  // Makes room for all stages, before threads share it.
+  note(0, {});
+  Wavefront(layout_, round.steps).sweep([&](const Visit& visit) {
+    const int left = round.steps - 1 - visit.stage;
+    const Interval cells = cells_in(left, visit.plane, visit.line);
+    if (cells.size() == 0) return;
+    const double* sums = sources_.sums(visit.stage, visit.plane);
+    const Stretch stretch{.cells = cells,
+                          .live = live_[left].data(),
+                          .dt = problem_.dt,
+                          .taps = {distances_.data(), weights_.data(), weights_.size()},
+                          .source = sums != nullptr ? Line{sums, -1} : Line{zeros_.data(), 0},
+                          .lines = of(Vector::state).before(visit.stage, visit.plane),
+                          .tape = tape_at(tape_slot, left, cells)};
+    if (vectors.back() == Vector::tangent) {
+      kernels_.advance_tangent(stretch, of(Vector::tangent).before(visit.stage, visit.plane));
+    }
     kernels_.advance(stretch);
-    if (left > 0) note(stage + 1, {offset, offset + line.size()});
+    if (left > 0) note(visit.stage + 1, {cells.begin, cells.end});
   });
   for (const Vector vector : vectors) {
     if (round.steps % 2 == 1) std::swap(of(vector).fields[0], of(vector).next);
@@ -198,8 +185,6 @@ void StencilStepper::advance(Round round, std::optional<std::size_t> tape_slot,
                              std::vector<Sample>* samples) {
   take_round(round, tape_slot, std::array{Vector::state});
   if (samples != nullptr) receivers_.read(round, of(Vector::state).noted, *samples);
-  // The tape is written past the cache, and another thread may be the one to read it.
-  if (tape_slot) _mm_sfence();
 }
 
 void StencilStepper::advance_tangent(Round round, std::vector<Sample>& samples,

@@ -6,6 +6,8 @@
 
 #include "model/receivers.hpp"
 #include "model/stencil/probes.hpp"
+#include "model/stencil/wavefront.hpp"
+#include "model/stencil/windows.hpp"
 #include "model/stencil_equation.hpp"
 
 namespace adhex::model::stencil {
@@ -19,7 +21,7 @@ class StencilStepper final : public Stepper {
                               const Problem& problem, const BlockInfo& block);
 
   std::size_t offset(Index cell) const override { return layout_.offset(cell); }
-  double* values(Vector vector, int field) override { return of(vector).fields[field].data(); }
+  double* values(Vector vector, int field) override { return of(vector).fields[field]; }
   void set_parameters(const Fields& padded) override;
   void start(int beat, std::span<const Sample> sampled) override;
   void reserve_tape(std::size_t rounds) override;
@@ -36,38 +38,35 @@ class StencilStepper final : public Stepper {
   std::uint64_t computed_cells() const override { return layout_.extent(0).size(); }
 
  private:
-  /// The arrays of one Vector, and room for the pointers to one stretch of them.
+  /// The arrays of one Vector.
   struct Arrays {
-    std::vector<Pages> fields;
-    Pages next;
-    /// One group long if it is uniform. For the adjoint, the accumulators of the wanted ones.
-    std::vector<Pages> parameters;
-    std::vector<double*> fields_at;
-    std::vector<Line> parameters_at;
-    std::vector<const double*> taps_at;
-    Values noted;  ///< By the receivers.
+    std::vector<Pages> pages;
+    std::vector<double*> fields;
+    double* next = nullptr;  ///< It and the first field take turns.
+    std::vector<Pages> parameter_pages;
+    std::vector<std::vector<Line>> parameters;  ///< For each plane.
+    Values noted;                               ///< By the receivers.
 
-    /// The first field before a step of the round. It and `next` take turns.
-    double* first(int stage) { return (stage % 2 == 0 ? fields[0] : next).data(); }
+    Lines before(int stage, std::ptrdiff_t plane) const;
   };
 
+  using Uniform = std::function<std::optional<double>(const Parameter&)>;
+
   Arrays& of(Vector vector) { return arrays_[static_cast<int>(vector)]; }
+  /// A zeroed array for the block, which `owner` keeps.
+  double* add_array(std::vector<Pages>& owner);
   void clear(Vector vector);
-  Pages lay_out(const Values& padded) const;
-  /// Points the arrays' `_at` members to this offset.
-  void aim(Arrays& arrays, int stage, std::ptrdiff_t offset) const;
-  Stretch stretch_at(Vector vector, int stage, int left, std::ptrdiff_t plane, Interval line);
-  double* tape_at(std::size_t slot, int left, std::ptrdiff_t plane, std::ptrdiff_t place);
+  /// `fields` has those parameters for which `uniform` gives nothing.
+  void lay_out(Arrays& arrays, const Fields& fields, const Uniform& uniform);
+  /// The offsets in a line of a plane that are in extent(left).
+  Interval cells_in(int left, std::ptrdiff_t plane, Interval line) const;
+  Tape tape_at(std::optional<std::size_t> slot, int left, Interval cells);
   /// Takes the state, and the tangent if it is among `vectors`, through a round.
   void take_round(Round round, std::optional<std::size_t> tape_slot,
                   std::span<const Vector> vectors);
-  void advance_tangent_cells(const Stretch& stretch, int stage, std::ptrdiff_t offset);
 
   // In stepper_reverse.cpp.
-  void retreat_cells(std::size_t slot, int left, std::ptrdiff_t plane, Interval tile);
-  /// Returns the offsets whose adjoint it has completed.
-  Interval gather_cells(int left, std::ptrdiff_t plane, Interval tile);
-  double* window(int left, std::ptrdiff_t plane);
+  Retreat retreat_at(std::size_t slot, const Windows& windows, const Visit& visit);
 
   const EquationInfo& info_;
   const Kernels& kernels_;
@@ -88,9 +87,9 @@ class StencilStepper final : public Stepper {
   Receivers receivers_;
   std::array<Arrays, 3> arrays_;
   Pages tape_;
-  std::vector<double*> gradients_at_;
-  Pages windows_;
+  std::vector<double*> gradients_;  ///< The accumulators: null unless a parameter is wanted.
   Pages seams_;
+  std::size_t arrays_made_ = 0;
 };
 
 }  // namespace adhex::model::stencil

@@ -1,62 +1,96 @@
 // What a stencil model's kernels work on: a stretch of cells that follow each other in memory.
-// Every pointer is to the value for the stretch's first cell.
+// Unless it says otherwise, a pointer is to a whole array, in which a cell's offset finds its
+// value.
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <cstdint>
-#include <span>
 
 namespace adhex::model::stencil {
 
 /// Stretches start and end at multiples of this many cells, whatever the width of a vector.
 inline constexpr std::ptrdiff_t group = 32;
 
-/// Cell i has data[i & wrap], so that a uniform value needs only one vector.
+/// The kernels use only its two ends: their instruction sets must leave no copy of its functions.
+struct Interval {
+  std::ptrdiff_t begin = 0;
+  std::ptrdiff_t end = 0;
+
+  std::ptrdiff_t size() const { return std::max<std::ptrdiff_t>(end - begin, 0); }
+  bool contains(std::ptrdiff_t i) const { return begin <= i && i < end; }
+  Interval shifted(std::ptrdiff_t by) const { return {begin + by, end + by}; }
+  Interval within(Interval other) const {
+    return {std::max(begin, other.begin), std::min(end, other.end)};
+  }
+};
+
+/// Cell i has data[(i & wrap) - back]. So a uniform value needs only one group, and a plane can be
+/// read from an earlier one.
 struct Line {
   const double* data;
   std::ptrdiff_t wrap;
+  std::ptrdiff_t back = 0;
 };
 
-/// The sum over the taps t of weights[t] * values[t][i], in that order.
-struct Gather {
-  const double* const* values;
+/// The sum at a cell is that over the taps t of weights[t] * cell[distances[t]], in that order.
+struct Taps {
+  const std::ptrdiff_t* distances;
   const double* weights;
-  std::size_t taps;
+  std::size_t count;
+};
+
+/// The arrays of the state, or of its tangent.
+struct Lines {
+  const double* first;    ///< The first state before the step.
+  double* next;           ///< The same after it.
+  double* const* states;  ///< The others change in place.
+  const Line* parameters;
+};
+
+/// For each group of a stretch's cells, `lines` groups of values: the step's inputs unless it is
+/// linear, then its derivatives by each wanted parameter.
+struct Tape {
+  double* values;  ///< Of the first group, or null if the step is not recorded.
+  std::ptrdiff_t lines;
+  std::uint64_t wanted;  ///< A bit for each parameter that is differentiated.
 };
 
 struct Stretch {
-  std::ptrdiff_t count;
+  Interval cells;
   const std::uint8_t* live;  ///< A bit for each cell, lowest first. The others get 0.
   double dt;
-  Gather stencil;
+  Taps taps;
   Line source;
-  const Line* parameters;
-  double* const* states;  ///< Or in reverse, their adjoints. All but the first change in place.
-  double* next;           ///< The first state after the step; in reverse, the stencil's adjoint.
-
-  /// Null unless the step is recorded. For each group of cells it has tape_lines groups of values:
-  /// the step's inputs unless it is linear, then its derivatives by each wanted parameter.
-  double* tape;
-  std::ptrdiff_t tape_lines;
-  std::uint64_t wanted;      ///< A bit for each parameter that is differentiated.
-  double* const* gradients;  ///< For each parameter.
+  Lines lines;
+  Tape tape;
 };
 
-/// The same step's change along a direction.
-struct Change {
-  Gather stencil;
+/// A step's transpose has two parts. The pointwise one gives the adjoint of each cell's stencil
+/// sum, and the gather adds that to the first state's with the taps mirrored.
+struct Retreat {
+  struct Part {
+    std::ptrdiff_t start;  ///< The offset at which it is while the window is at its start.
+    Interval cells;        ///< Those that it works on.
+    const std::uint8_t* live;
+  };
+  Part pointwise;
+  Part gather;
+  double* window;  ///< Gets `count` values of the pointwise part, and 0 beyond its cells.
+  std::ptrdiff_t count;
+  Taps taps;  ///< From a place in the window, to values that are there by then.
+  double dt;
   const Line* parameters;
-  double* const* states;
-  double* next;
+  double* const* adjoints;   ///< For each state.
+  double* const* gradients;  ///< For each parameter.
+  Tape tape;
 };
 
 struct Kernels {
   void (*advance)(const Stretch& stretch);
-  void (*advance_tangent)(const Stretch& stretch, const Change& change);
-  /// The transpose of advance() but for the stencil, which then needs gather().
-  void (*retreat)(const Stretch& stretch);
-  /// Adds the stencil to the first state.
-  void (*gather)(const Stretch& stretch);
+  /// Leaves the state as it was, so advance() follows it.
+  void (*advance_tangent)(const Stretch& stretch, const Lines& tangent);
+  void (*retreat)(const Retreat& retreat);
   std::ptrdiff_t (*tape_lines)(std::uint64_t wanted);
 };
 

@@ -1,13 +1,13 @@
 // The acoustic wave equation, p_tt + damping p_t = speed^2 (laplacian p + source), to eighth order
-// in space. The step is the leapfrog, with p[n] - p[n-1] as the second state, since that one is
-// updated in place.
+// in space. The step is the leapfrog. Its second state is (p[n] - p[n-1]) / (speed dt)^2, so that
+// only one state's step depends on the speed, and the tape needs only one slope.
 #include "model/compile_stencil_model.hpp"
 
 namespace adhex::model {
 
 struct Acoustic {
-  static constexpr StencilSummary summary{"acoustic", "1", "Acoustic waves", 4, /*linear=*/true};
-  static constexpr std::array states{CellState{"pressure", 0}, CellState{"rise", 0}};
+  static constexpr StencilSummary summary{"acoustic", "2", "Acoustic waves", 4, /*linear=*/true};
+  static constexpr std::array states{CellState{"pressure", 0}, CellState{"momentum", 0}};
   static constexpr std::array parameters{
       CellParameter{"speed", "mm/ms", 1500, positive, "speed of sound"},
       CellParameter{"damping", "1/ms", 0, any_sign, "absorption, as in a layer at the walls"}};
@@ -18,11 +18,11 @@ struct Acoustic {
 
   static auto step(const auto& state, const auto& stencil, const auto& source,
                    const auto& parameter, double dt) {
-    const auto& [pressure, rise] = state;
+    const auto& [pressure, momentum] = state;
     const auto& [speed, damping] = parameter;
     const auto reach = speed * dt;
-    const auto next_rise = fma(reach * reach, stencil + source, fma(-dt, damping, 1) * rise);
-    return std::tuple{pressure + next_rise, next_rise};
+    const auto next_momentum = fma(fma(-dt, damping, 1), momentum, stencil + source);
+    return std::tuple{fma(reach * reach, next_momentum, pressure), next_momentum};
   }
 
   /// The root of norm (speed dt)^2 + 2 damping dt = 4. With negative damping no step is stable.
