@@ -145,16 +145,19 @@ Index default_blocks(const Index& shape) {
 }
 
 Index default_blocks(const Index& shape, int radius) {
-  const Index usual = default_blocks(shape);
-  const bool sheet = std::ranges::min(shape) == 1;
-  if (radius == 1 || sheet || usual[2] == 1 || Box{{}, usual}.size() >= 512) return usual;
-  // Ghosts along z lie in runs as short as the radius, so they cost the most to pack. Columns have
-  // few of them, and are taken if there are enough for a machine's cores.
-  for (const int side : {64, 40}) {
-    const Index columns{parts(shape[0], side), parts(shape[1], side), parts(shape[2], 256)};
-    if (Box{{}, columns}.size() >= 16) return columns;
+  if (radius == 1) return default_blocks(shape);
+  // A wide stencil's ghosts cost so much that its blocks are large, and threads share each one.
+  // Ghosts along z cost the most, since they lie in short runs.
+  const std::size_t most_cells = std::ranges::min(shape) == 1 ? 1 << 17 : 1 << 21;
+  Index counts{1, 1, 1};
+  Index sides = shape;
+  while (Box{{}, sides}.size() > most_cells && Box{{}, counts}.size() < limits::blocks) {
+    const Index lengths{2 * sides[0], 2 * sides[1], sides[2]};
+    const auto axis = std::ranges::max_element(lengths) - lengths.begin();
+    counts[axis] *= 2;
+    sides[axis] = parts(shape[axis], counts[axis]);
   }
-  return usual;
+  return counts;
 }
 
 int default_round_steps(const model::Problem& problem) {

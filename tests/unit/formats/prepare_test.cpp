@@ -239,12 +239,14 @@ TEST(Prepare, SolidBlocksAreThoseOfAFullMask) {
   for (std::size_t i = 0; i < solid.size(); ++i) EXPECT_EQ(solid[i].fields(), masked[i].fields());
 }
 
-TEST(Prepare, AWideStencilGetsColumnsIfThereAreEnough) {
+TEST(Prepare, AWideStencilGetsLargeColumns) {
   EXPECT_EQ(default_blocks({256, 256, 256}, 1), (Index{4, 4, 4}));
-  EXPECT_EQ(default_blocks({256, 256, 256}, 4), (Index{4, 4, 1}));
-  EXPECT_EQ(default_blocks({160, 160, 160}, 4), (Index{4, 4, 1}));
-  for (const Index shape : {Index{128, 128, 128}, {4096, 1, 512}, {4096, 4096, 4096}}) {
-    EXPECT_EQ(default_blocks(shape, 4), default_blocks(shape));
+  EXPECT_EQ(default_blocks({256, 256, 256}, 4), (Index{4, 2, 1}));
+  EXPECT_EQ(default_blocks({160, 160, 160}, 4), (Index{2, 1, 1}));
+  EXPECT_EQ(default_blocks({40, 40, 4000}, 4), (Index{1, 1, 4}));
+  EXPECT_EQ(default_blocks({1000, 600, 1}, 4), (Index{4, 2, 1}));
+  for (const Index shape : {Index{4096, 4096, 4096}, {65536, 65536, 16}, {65536, 65536, 1}}) {
+    EXPECT_NO_THROW(check_partition({{shape}, default_blocks(shape, 4)}));
   }
 }
 
