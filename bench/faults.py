@@ -22,6 +22,7 @@ from scale import ADHEX, adhex
 
 PERIOD = 20
 OUTAGE = 10
+STALL = 4.5
 
 
 class Machine:
@@ -46,9 +47,9 @@ class Machine:
         self.node.send_signal(signal.SIGCONT)
 
     @contextmanager
-    def slowed(self) -> Iterator[None]:
+    def slowed(self, count: int = 3) -> Iterator[None]:
         """Three busy loops leave a one-core machine's node a quarter of it."""
-        loops = [subprocess.Popen([sys.executable, "-c", "while True: pass"]) for _ in range(3)]
+        loops = [subprocess.Popen([sys.executable, "-c", "while True: pass"]) for _ in range(count)]
         yield
         for loop in loops:
             loop.kill()
@@ -81,8 +82,19 @@ def log(status: Any) -> None:
     print(json.dumps({"fault_at": {key: status[key] for key in keys}}), flush=True)
 
 
-def once(harm: Harm, phase: str, share: float, victim: Callable[[Any], Any] = bystander) -> Fault:
-    """Harms one node from that share of a pass until the job ends."""
+def wait_for_end(start: Any) -> None:
+    while running(start["id"]):
+        time.sleep(2)
+
+
+def once(
+    harm: Harm,
+    phase: str,
+    share: float,
+    victim: Callable[[Any], Any] = bystander,
+    wait: Callable[[Any], None] = wait_for_end,
+) -> Fault:
+    """Harms one node from that share of a pass until `wait` returns."""
 
     def fault(machine: Machine, start: Any) -> None:
         if victim(start) != machine.name:
@@ -92,10 +104,14 @@ def once(harm: Harm, phase: str, share: float, victim: Callable[[Any], Any] = by
         if status:
             log(status)
             with harm(machine):
-                while running(start["id"]):
-                    time.sleep(2)
+                wait(start)
 
     return fault
+
+
+def crowd(machine: Machine, start: Any) -> None:
+    with machine.slowed(1):
+        wait_for_end(start)
 
 
 def periodic(harm: Harm) -> Fault:
@@ -123,6 +139,8 @@ FAULTS: dict[str, Fault | None] = {
     "kill-leader": once(Machine.killed, "reverse", 0.5, lambda status: status["leader"]),
     "kill-driver": once(Machine.killed, "forward", 0.6, lambda status: status["nodes"][0]),
     "pause": once(Machine.paused, "reverse", 0.3),
+    "stall": once(Machine.paused, "reverse", 0.5, wait=lambda _: time.sleep(STALL)),
+    "busy": crowd,
     "slow": once(Machine.slowed, "forward", 0),
     "pauses": periodic(Machine.paused),
     "losses": periodic(Machine.killed),

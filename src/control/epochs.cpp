@@ -92,7 +92,23 @@ void Epochs::lose(const NodeName& node, const std::string& cause, Duration ago) 
     // A death is found sooner than a silence. Two heartbeats more find those that came with it.
     const bool died = ago > Duration{} && ago < watch_.silence();
     if (died) live.not_before = host_.now() + watch_.silence() / 3;
+    live.original = {node, live.run.placement, live.run.shares};
     interrupt(live, cause, ago);
+  }
+}
+
+/// The node still has its blocks where they stopped, so it is ahead of their duplicates.
+void Epochs::regain(const NodeName& node) {
+  const auto answers = [&](const NodeName& other) {
+    return other == node || roster_.answers(other);
+  };
+  for (auto& [id, live] : book_.live()) {
+    if (!live.original || live.original->node != node) continue;
+    LiveJob::Original original = *std::exchange(live.original, std::nullopt);
+    if (!live.run.active || !std::ranges::all_of(original.placement.nodes, answers)) continue;
+    live.run.placement = std::move(original.placement);
+    live.run.shares = std::move(original.shares);
+    interrupt(live, node + " came back before its blocks had been replayed", {});
   }
 }
 
@@ -126,6 +142,7 @@ void Epochs::hear(LiveJob& live, const Standing& standing) {
   live.driver_heard = host_.now();
   live.assigning.restart(host_.now());
   live.standing = standing;
+  if (!standing.replaying) live.original.reset();
   live.age(host_.now());
   if (!live.run.seconds && standing.position.phase != Phase::loading) live.run.seconds = 0;
   measure(live);

@@ -19,6 +19,8 @@ class Epochs {
   void send_order(const LiveJob& live);
   /// Ends every epoch that has blocks on the node.
   void lose(const NodeName& node, const std::string& cause, Duration ago);
+  /// Gives a node that was only stalled its blocks back, where their duplicates are still behind.
+  void regain(const NodeName& node);
   void receive(const NodeName& from, const Report& report);
 
  private:

@@ -21,7 +21,7 @@ class Leader::Office {
             [&relay = the.relay, self](const Bulletin& news) { relay.receive(self.name, news); }),
         roster_(host_, recorder, publisher_,
                 {std::bind_front(&Epochs::lose, &epochs_),
-                 std::bind_front(&Watch::reconsider, &watch_), [this] { changed(); }}),
+                 std::bind_front(&Office::welcome_back, this), [this] { changed(); }}),
         watch_(host_, self.term, the.settings.silence, roster_, publisher_,
                [this] { scheduler_.reconsider(); }),
         book_(host_, recorder, publisher_, [this] { changed(); }),
@@ -68,6 +68,11 @@ class Leader::Office {
   void changed() {
     scheduler_.reconsider();
     desk_.wake();
+  }
+
+  void welcome_back(const NodeName& node, Duration marked_down_ago) {
+    watch_.reconsider(marked_down_ago);
+    epochs_.regain(node);
   }
 
   void admit(const NodeName& from, const Join& join) {

@@ -64,7 +64,7 @@ void Roster::admit(const NodeName& name, const Offer& offer) {
     return;
   }
   if (is_new) record.slot = static_cast<std::uint32_t>(nodes_.size() - 1);
-  if (same_process && node.marked_down) events_.returned(host_.now() - *node.marked_down);
+  if (same_process && node.marked_down) events_.returned(name, host_.now() - *node.marked_down);
   if (!is_new && node.answers()) events_.lost(name, name + " was restarted", {});
   spdlog::info("{} joined, at {}", name, offer.address);
   record = {offer, record.slot, false, record.draining && !record.left, false};

@@ -29,7 +29,7 @@ class Roster {
     /// records never show an epoch that is active on an earlier incarnation.
     std::function<void(const NodeName&, const std::string& cause, Duration ago)> lost;
     /// A node that was marked down this long ago was running all the time.
-    std::function<void(Duration ago)> returned;
+    std::function<void(const NodeName&, Duration ago)> returned;
     Callback changed;
   };
   Roster(Host& host, Recorder& recorder, Publisher& publisher, Events events);

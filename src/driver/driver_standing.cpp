@@ -15,9 +15,10 @@ Position Driver::position() const {
 }
 
 Standing Driver::standing() const {
-  if (!work_) return {};
+  if (!work_) return {.replaying = true};
   const Program& program = work_->program;
   Standing standing{.position = position(), .note = report_.note, .effort = report_.effort};
+  standing.replaying = !program.handover() || replaying();
   if (report_.fault) standing.note = report_.fault->message;
   const auto& saved = work_->saves.last();
   if (saved && !assignment_.single_machine) standing.saved = saved->position;

@@ -52,8 +52,9 @@ struct Standing {
   std::optional<std::uint64_t> cell_steps_left;
   /// For each node, the share of its threads' time that the job used lately; empty if unknown.
   std::vector<float> busy;
+  bool replaying = false;  ///< Whether blocks may be waiting for others to catch up with them.
   ADHEX_FIELDS(position, saved, fraction_done, waiting_for, note, effort, rates, cell_steps_left,
-               busy)
+               busy, replaying)
 };
 
 struct Recovery {

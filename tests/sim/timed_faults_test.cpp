@@ -149,6 +149,29 @@ TEST(TimedFaults, TheDriverOrTheLeaderLosesPowerAtEachInstantOfTheRelease) {
   }
 }
 
+/// From a pause that nobody notices to one that the duplicates outlast.
+TEST(TimedFaults, APausedNodeRacesItsDuplicates) {
+  int won = 0;
+  int lost = 0;
+  for (Duration pause = 1400ms; pause < 4s; pause += 100ms) {
+    SCOPED_TRACE(pause.count());
+    Scene scene(1);
+    scene.run_to(Pass::reverse, 8);
+    const std::vector<NodeName> nodes = scene.audit.placements().at(0);
+    const auto leads = [&](const NodeName& name) { return name == scene.cluster.leader()->name(); };
+    SimHost& stalled = scene.node(*std::find_if_not(nodes.rbegin(), nodes.rend(), leads)).host;
+    stalled.pause();
+    scene.world.run_for(pause);
+    stalled.resume();
+    scene.expect_undisturbed_result();
+    const auto& recoveries = scene.errand->outcome().recoveries;
+    if (recoveries.empty()) continue;
+    ++(recoveries.back().cause.find("came back") != std::string::npos ? won : lost);
+  }
+  EXPECT_GT(won, 0);
+  EXPECT_GT(lost, 0);
+}
+
 TEST(TimedFaults, FullDisksDelayTheResultAndAreNamed) {
   Scene scene(1);
   scene.run_to(Pass::reverse, 8);
