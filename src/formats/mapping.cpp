@@ -5,8 +5,9 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
-#include <atomic>
+#include <algorithm>
 #include <cerrno>
+#include <fstream>
 #include <map>
 #include <mutex>
 #include <system_error>
@@ -17,9 +18,18 @@ namespace adhex::formats {
 namespace {
 
 constexpr std::uint64_t largest_scratch_in_memory = std::uint64_t{64} << 20;
-constexpr std::uint64_t traffic_between_releases = std::uint64_t{256} << 20;
+constexpr std::uint64_t most_touched = std::uint64_t{256} << 20;
 
 std::string describe(int error) { return std::generic_category().message(error); }
+
+/// Counting the values won't do: a block may use a few of them on every page of a file.
+std::uint64_t resident_file_bytes() {
+  std::uint64_t all = 0;
+  std::uint64_t resident = 0;
+  std::uint64_t of_files = 0;
+  std::ifstream("/proc/self/statm") >> all >> resident >> of_files;
+  return of_files * ::sysconf(_SC_PAGESIZE);
+}
 
 class Mappings {
  public:
@@ -36,15 +46,18 @@ class Mappings {
     const std::lock_guard lock(mutex_);
     ::munmap(start, sizes_.extract(start).mapped());
   }
-  void note_traffic(std::uint64_t bytes) {
-    const std::uint64_t before = traffic_.fetch_add(bytes);
-    if (before / traffic_between_releases == (before + bytes) / traffic_between_releases) return;
+  void trim() {
     const std::lock_guard lock(mutex_);
+    if (sizes_.empty()) return;
+    const std::uint64_t resident = resident_file_bytes();
+    least_resident_ = std::min(least_resident_, resident);
+    if (resident - least_resident_ < most_touched) return;
     for (const auto& [start, size] : sizes_) ::madvise(start, size, MADV_DONTNEED);
+    least_resident_ = resident_file_bytes();
   }
 
  private:
-  std::atomic<std::uint64_t> traffic_ = 0;
+  std::uint64_t least_resident_ = 0;  ///< Since the last release: libraries, and others' mappings.
   std::mutex mutex_;
   std::map<char*, std::uint64_t> sizes_;
 };
@@ -93,7 +106,7 @@ Writable make_scratch(std::uint64_t size) {
   return reserve(file, name + " (TMPDIR names the folder for unpacked arrays)", size);
 }
 
-void note_traffic(std::uint64_t bytes) { Mappings::all().note_traffic(bytes); }
+void trim_mappings() { Mappings::all().trim(); }
 
 void sync_to_disk(const std::filesystem::path& path) {
   const Descriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));

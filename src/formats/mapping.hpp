@@ -27,9 +27,9 @@ Writable map_for_writing(const std::filesystem::path& path, std::uint64_t size);
 /// Zeroed room for an unpacked array. If large, it is a nameless file in the temporary folder.
 Writable make_scratch(std::uint64_t size);
 
-/// Says that this many bytes of arrays have been read or written. Every so often that hands all
-/// mapped pages back to the system's cache, so that the process stays small. No value changes.
-void note_traffic(std::uint64_t bytes);
+/// To call between parts of an array. If many mapped pages have been touched, it hands them all
+/// back to the system's cache, so that the process stays small. No value changes.
+void trim_mappings();
 
 /// Returns once a file, with what was written through its mappings, or a folder is on the disk.
 void sync_to_disk(const std::filesystem::path& path);

@@ -3,6 +3,7 @@
 import json
 import os
 import resource
+import select
 import subprocess
 from collections.abc import Callable
 from pathlib import Path
@@ -10,7 +11,7 @@ from typing import Any
 
 import numpy as np
 import pytest
-from harness import PATIENCE, PROGRAM, LastingCluster
+from harness import PATIENCE, PROGRAM, LastingCluster, finish, start
 from tiny import tiny_job
 
 MEBIBYTE = 1 << 20
@@ -81,6 +82,21 @@ def test_a_huge_mask_is_read_only_until_the_job_cannot_fit(tmp_path: Path) -> No
     huge = grid(list(mask.shape), mask="mask.npy", blocks=[32, 32, 8])
     job = write_tiny(tmp_path, **huge, resources={"memory_per_node": "64MiB"})
     assert "can't fit" in refusal("check", job)
+
+
+@pytest.mark.parametrize("fortran", [False, True])
+def test_a_large_array_is_never_resident_whole(fortran: bool, tmp_path: Path) -> None:
+    shape = (1024, 4096, 32)
+    np.lib.format.open_memmap(tmp_path / "lat.npy", "w+", float, shape, fortran)
+    beat = BEAT | {"observed": "lat.npy"}
+    job = write_tiny(tmp_path, **grid(list(shape), blocks=[32, 128, 1]), beat=[beat])
+    with start("check", job) as process:
+        assert process.stdout is not None
+        peak = 0
+        while not select.select([process.stdout], [], [], 0.02)[0]:
+            peak = max(peak, int(Path(f"/proc/{process.pid}/statm").read_text().split()[1]))
+        finish(process)
+    assert 0 < peak * resource.getpagesize() < 640 * MEBIBYTE
 
 
 def test_a_benchmark_past_a_limit() -> None:

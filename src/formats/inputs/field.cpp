@@ -107,7 +107,7 @@ void Field::sample(const CellRun& run, double* out) const {
 
 Values Field::read(const Box& box) const {
   Values values(box.size() * components_);
-  note_traffic(values.size() * sizeof(double));
+  trim_mappings();
   if (!volume_) {
     Box{box.lo, {box.hi[0], box.hi[1], box.lo[2] + 1}}.for_each([&](Index first) {
       sample({first, box.extent(2)}, &values[box.index(first) * components_]);
@@ -127,7 +127,7 @@ Values Field::read(const Box& box) const {
 
 Values Field::read(const Cells& cells, const Box& box) const {
   Values values = volume_ ? read(box) : Values(box.size() * components_);
-  if (!volume_) note_traffic(values.size() * sizeof(double));
+  if (!volume_) trim_mappings();
   double* next = values.data();
   cells.for_each_run(box, [&](const CellRun& run) {
     const double* dense = &values[box.index(run.first) * components_];

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "formats/mapping.hpp"
 #include "formats/parallel.hpp"
 
 namespace adhex::formats {
@@ -68,6 +69,19 @@ void put_dot(const Plane& plane, const Index& cell, double value, Values& pixels
   });
 }
 
+/// In the file's order, since one plane may touch every page of it.
+void for_each_pixel_of(const Canvas& canvas, const Plane& plane,
+                       const std::function<void(std::size_t pixel)>& visit) {
+  const int slow = canvas.strides[plane.axes[0]] > canvas.strides[plane.axes[1]] ? 0 : 1;
+  std::array<int, 2> at{};
+  for (at[slow] = 0; at[slow] < plane.size[slow]; ++at[slow]) {
+    trim_mappings();
+    for (at[1 - slow] = 0; at[1 - slow] < plane.size[1 - slow]; ++at[1 - slow]) {
+      visit(at[1] * plane.size[0] + at[0]);
+    }
+  }
+}
+
 }  // namespace
 
 Index Plane::cell(std::size_t pixel) const {
@@ -117,9 +131,9 @@ Picture Slices::from_blocks(
 Picture Slices::of_output(const Canvas& canvas) const {
   Picture picture = blank();
   for (std::size_t plane = 0; plane < planes_.size(); ++plane) {
-    for (std::size_t pixel = 0; pixel < planes_[plane].pixels(); ++pixel) {
+    for_each_pixel_of(canvas, planes_[plane], [&](std::size_t pixel) {
       if (is_tissue(plane, pixel)) picture[plane][pixel] = canvas[planes_[plane].cell(pixel)];
-    }
+    });
   }
   return picture;
 }

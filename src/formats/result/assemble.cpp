@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <mutex>
+#include <numeric>
 
 #include "formats/inputs/layout.hpp"
 #include "formats/job_file.hpp"
@@ -53,7 +54,7 @@ Digest paint(const Canvas& canvas, const model::Problem& problem, const std::str
 Digest assemble_block(const Result& result, const Canvases& canvases, BlockId id) {
   const model::Problem& problem = result.job.problem;
   const Box box = problem.partition().box(id);
-  note_traffic(canvases.size() * box.size() * sizeof(double));
+  trim_mappings();
   const auto info = std::ranges::lower_bound(problem.blocks, id, {}, &model::BlockInfo::id);
   const bool empty = info == problem.blocks.end() || info->id != id;
   for (const auto& [name, canvas] : canvases) {
@@ -68,6 +69,21 @@ Digest assemble_block(const Result& result, const Canvases& canvases, BlockId id
     digest.add(paint(canvas, problem, name, cells, result.output(name, place)));
   }
   return digest;
+}
+
+/// That of the largest array's file. In any other, its pages would be written to again and again.
+std::vector<BlockId> painting_order(const Partition& partition, const Canvases& canvases) {
+  std::array<std::size_t, 3> strides{};
+  for (const auto& [name, canvas] : canvases) {
+    if (std::ranges::max(canvas.strides) > std::ranges::max(strides)) strides = canvas.strides;
+  }
+  std::vector<BlockId> ids(partition.blocks().size());
+  std::iota(ids.begin(), ids.end(), 0);
+  std::ranges::stable_sort(ids, {}, [&](BlockId id) {
+    const Index corner = partition.box(id).lo;
+    return std::inner_product(corner.begin(), corner.end(), strides.begin(), std::size_t{0});
+  });
+  return ids;
 }
 
 }  // namespace
@@ -116,8 +132,9 @@ void assemble(const Result& result, const Canvases& canvases, int threads) {
   std::mutex mutex;
   Digest digest;
   digest.add(Digest::key("loss"), 0, result.outcome.loss);
-  parallel_for(result.job.problem.partition().blocks().size(), threads, [&](std::size_t id) {
-    const Digest part = assemble_block(result, canvases, id);
+  const std::vector<BlockId> ids = painting_order(result.job.problem.partition(), canvases);
+  parallel_for(ids.size(), threads, [&](std::size_t turn) {
+    const Digest part = assemble_block(result, canvases, ids[turn]);
     const std::lock_guard lock(mutex);
     digest.add(part);
   });
