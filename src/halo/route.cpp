@@ -13,6 +13,7 @@ namespace {
 constexpr std::uint64_t cell_stride = 0x9e3779b97f4a7c15;
 constexpr std::size_t runs_ahead = 48;
 constexpr std::uint32_t line_values = 8;
+constexpr std::integral_constant<std::size_t, line_values> whole_line;
 constexpr std::size_t part_values = 1 << 16;
 
 std::uint64_t term(std::uint64_t key, double value) {
@@ -23,6 +24,12 @@ std::uint64_t term(std::uint64_t key, double value) {
 /// Into the second-level cache, which can wait for more lines at once than the first.
 [[gnu::always_inline]] inline void prefetch(const double* value) {
   __builtin_prefetch(value, 0, 2);
+}
+
+/// Within a long run, and on into the next if that follows closely. It may pass the array's end.
+[[gnu::always_inline]] inline void fetch_ahead(const double* value) {
+  const auto address = std::bit_cast<std::uintptr_t>(value);
+  prefetch(std::bit_cast<const double*>(address + runs_ahead * line_values * sizeof(double)));
 }
 
 }  // namespace
@@ -53,10 +60,10 @@ Tally Route::walk_part(std::size_t part, Field* field, const double* values, std
                        Move move) const {
   Tally tally;
   std::size_t place = part * part_values;
-  const auto walk_run = [&](const Run& run, auto known_count) {
+  const auto walk_cells = [&](const Run& run, std::size_t first, auto known_count) {
     const std::size_t count = known_count;
-    std::uint64_t key = salt + run.cell * cell_stride;
-    Field* cells = field + run.offset;
+    std::uint64_t key = salt + (run.cell + first) * cell_stride;
+    Field* cells = field + run.offset + first;
 #pragma GCC unroll 8
     for (std::size_t i = 0; i < count; ++i, key += cell_stride) {
       move(cells[i], place++, [&](double value) {
@@ -69,11 +76,15 @@ Tally Route::walk_part(std::size_t part, Field* field, const double* values, std
   for (std::size_t r = part == 0 ? 0 : part_ends_[part - 1]; r < end; ++r) {
     prefetch(field + runs_[std::min(r + runs_ahead, runs_.size() - 1)].offset);
     if (values != nullptr) prefetch(values + std::min(place + runs_ahead * line_values, size_));
-    if (runs_[r].count == line_values) {
-      walk_run(runs_[r], std::integral_constant<std::size_t, line_values>());
-    } else {
-      walk_run(runs_[r], runs_[r].count);
+    const Run& run = runs_[r];
+    std::size_t first = 0;
+    for (; first + line_values < run.count; first += line_values) {
+      fetch_ahead(field + run.offset + first);
+      if (values != nullptr) fetch_ahead(values + place);
+      walk_cells(run, first, whole_line);
     }
+    const std::size_t rest = run.count - first;
+    rest == line_values ? walk_cells(run, first, whole_line) : walk_cells(run, first, rest);
   }
   return tally;
 }
