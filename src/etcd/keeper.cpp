@@ -99,6 +99,12 @@ void Keeper::load(const std::string& prefix,
                std::move(done));
 }
 
+void Keeper::peek(const std::string& prefix,
+                  std::function<void(std::optional<std::vector<Record>>)> done) {
+  parts_->call([prefix](Table& table, Duration /*left*/) { return table.peek(prefix); },
+               std::move(done));
+}
+
 void Keeper::commit(Transaction transaction, std::function<void(Committed)> done) {
   parts_->call([transaction = std::move(transaction)](
                    Table& table, Duration left) { return table.commit(transaction, left); },

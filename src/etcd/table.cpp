@@ -55,6 +55,14 @@ bool succeeded(const Json& reply) { return reply.value("succeeded", false); }
 std::vector<Record> Table::load(const std::string& prefix) {
   Range range = read(records_prefix + prefix, 0, call_timeout);
   confirm(range.header, call_timeout);
+  return records_in(std::move(range));
+}
+
+std::vector<Record> Table::peek(const std::string& prefix) {
+  return records_in(read(records_prefix + prefix, 0, call_timeout));
+}
+
+std::vector<Record> Table::records_in(Range range) const {
   for (Record& record : range.records) {
     record.key.erase(0, records_prefix.size());
     record.revision = widen(record.revision);

@@ -35,6 +35,8 @@ class Table {
   Table(Gateway& gateway, std::int64_t generation) : gateway_(gateway), generation_(generation) {}
 
   std::vector<Record> load(const std::string& prefix);
+  /// The one answer that is given without a second write.
+  std::vector<Record> peek(const std::string& prefix);
   Committed commit(const Transaction& transaction, Duration timeout);
 
   /// Nothing until the generation is seeded.
@@ -55,6 +57,7 @@ class Table {
     Json header;
   };
   Range read(const std::string& prefix, std::int64_t revision, Duration timeout);
+  std::vector<Record> records_in(Range range) const;
   Record open(const Json& pair);
   std::optional<VersionedRoster> roster_in(const Range& range) const;
   Json transact(Json conditions, Json operations, Duration timeout);

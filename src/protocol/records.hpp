@@ -58,6 +58,12 @@ class Records {
   /// The records whose keys start with `prefix`, sorted by key; nothing if they can't be had now.
   virtual void load(const std::string& prefix,
                     std::function<void(std::optional<std::vector<Record>>)> done) = 0;
+  /// The same at less cost, but it may show a change that is then lost. Act on it only by a commit
+  /// that is conditional on what it showed.
+  virtual void peek(const std::string& prefix,
+                    std::function<void(std::optional<std::vector<Record>>)> done) {
+    load(prefix, std::move(done));
+  }
   virtual void commit(Transaction transaction, std::function<void(Committed)> done) = 0;
   /// Every node passes on each view, by which lost or draining keepers are replaced.
   virtual void set_view(const View& view) = 0;
