@@ -12,6 +12,7 @@ using namespace std::chrono_literals;
 ///
 /// A paused node accepts connections and says nothing, so the first try is given up soon. A busy
 /// node or a slow link looks the same, so each try that gets no answer doubles the next one's time.
+/// A node that does not even greet gets a quarter of that: every command begins with the same node.
 struct Link::Errand {
   Service service;
   Bytes request;
@@ -30,7 +31,8 @@ bool Link::attempt(Errand& errand, const std::string& address) {
   Trouble trouble;
   try {
     const Duration timeout = errand.held_back + errand.silence;
-    const Bytes reply = caller_.call(address, errand.service, errand.request, timeout);
+    const Bytes reply =
+        caller_.call(address, errand.service, errand.request, timeout, errand.silence / 4);
     made_contact_ = true;
     routes_.answered(address);
     trouble = errand.accept(reply);

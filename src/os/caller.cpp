@@ -19,6 +19,11 @@ constexpr std::chrono::seconds patience_with_nodes(60);
 /// Well within the usual limit of 1,024 descriptors for a process.
 constexpr std::size_t most_idle = 256;
 
+struct Timeouts {
+  Duration greeting;
+  Duration reply;
+};
+
 class Connection {
  public:
   Connection(const TlsContext& tls, std::string address)
@@ -31,7 +36,7 @@ class Connection {
   /// A node says nothing unasked, so anything to read means that it has closed the connection.
   bool is_stale() const { return wait_for(POLLIN, {}); }
 
-  Bytes call(Message request, Duration timeout, const std::function<bool()>& interrupted) {
+  Bytes call(Message request, Timeouts timeouts, const std::function<bool()>& interrupted) {
     wire_.send(std::move(request));
     std::optional<Bytes> reply;
     auto last_moved = Clock::now();
@@ -40,6 +45,7 @@ class Connection {
       const bool moved = turn(reply);
       const auto now = Clock::now();
       if (moved) last_moved = now;
+      const Duration timeout = wire_.greeted() ? timeouts.reply : timeouts.greeting;
       if (now - last_moved > timeout) {
         throw Unreachable(fmt::format("no answer for {:.3g} s", seconds(timeout)));
       }
@@ -91,10 +97,10 @@ class Caller::Pool {
 
   const User& user() const { return user_; }
 
-  Bytes call(const std::string& address, Message request, Duration timeout) {
+  Bytes call(const std::string& address, Message request, Timeouts timeouts) {
     std::unique_ptr<Connection> connection = take_idle(address);
     if (!connection) connection = std::make_unique<Connection>(tls_, address);
-    Bytes reply = connection->call(std::move(request), timeout, interrupted_);
+    Bytes reply = connection->call(std::move(request), timeouts, interrupted_);
     const std::lock_guard lock(mutex_);
     idle_.push_front(std::move(connection));
     if (idle_.size() > most_idle) idle_.pop_back();
@@ -126,11 +132,11 @@ Caller::Caller(const ClusterConfig& cluster, std::function<bool()> interrupted)
 Caller::~Caller() = default;
 
 Bytes Caller::call(const std::string& address, Service service, const Bytes& request,
-                   Duration timeout) {
+                   Duration timeout, std::optional<Duration> greeting) {
   check_request(service, request.size());
   try {
     const Kind kind{Kind::Type::request, static_cast<std::uint8_t>(service)};
-    return pool_->call(address, {kind, request}, timeout);
+    return pool_->call(address, {kind, request}, {greeting.value_or(timeout), timeout});
   } catch (const Unreachable& error) {
     throw Unreachable(fmt::format("cannot reach {}: {}", address, error.what()));
   }

@@ -26,8 +26,10 @@ class Caller {
 
   /// The reply of the node at `address`. Throws its handler's Failure, Interrupted, or Unreachable
   /// if the connection breaks, no byte moves for `timeout`, or the node is another cluster's.
-  /// Versions that don't match give a plain Failure.
-  Bytes call(const std::string& address, Service service, const Bytes& request, Duration timeout);
+  /// Versions that don't match give a plain Failure. `greeting` is the timeout until a new
+  /// connection's node has said hello, which takes it no work.
+  Bytes call(const std::string& address, Service service, const Bytes& request, Duration timeout,
+             std::optional<Duration> greeting = {});
 
   const User& user() const;
 

@@ -163,6 +163,16 @@ TEST_F(Network, AnUnansweredCallTimesOutOrIsInterrupted) {
   EXPECT_THROW(call(interrupted, Service::jobs, ""), Interrupted);
 }
 
+TEST_F(Network, ANodeThatHasGreetedGetsTheWholeTimeout) {
+  Caller caller(cluster);
+  const auto echo = [&](Duration greeting) {
+    return caller.call(b->address(), Service::pieces, Bytes::copy("x"), hang, greeting);
+  };
+  EXPECT_THROW(echo(Duration(-1)), Unreachable);
+  echo(hang);
+  EXPECT_EQ(echo(Duration(-1)).view(), "x");
+}
+
 TEST_F(Network, APooledConnectionToARestartedNodeIsReplaced) {
   Caller caller(cluster);
   const auto echo = [&] {
