@@ -98,6 +98,7 @@ void Agent::take_news(const Bulletin& news) {
     records_.set_view(*view_);
   }
   applicant_.hear_of(news.leader);
+  gateway_.set_obstacle({});  // Only a leader that has read the records has news.
   for (const Word& word : news.words) obey(word);
 }
 
@@ -108,7 +109,6 @@ void Agent::obey(const Word& word) {
 
 void Agent::follow_new_leader() {
   if (leader_ && leader_->term() < applicant_.leader().term) step_down(leader_->term(), {});
-  gateway_.set_obstacle({});
   gateway_.repeat_all();
   driver_link_.repeat_all();
 }

@@ -26,7 +26,7 @@ void Election::look() {
     stand(seen_revision_ == 0 ? lease_ / 15 : lease_ / 3);
     return;
   }
-  records_.load(keys::leader, lifetime_.bind([this](std::optional<std::vector<Record>> found) {
+  records_.peek(keys::leader, lifetime_.bind([this](std::optional<std::vector<Record>> found) {
     try {
       found ? consider(*found) : stand(lease_ / 15);
     } catch (const Failure& failure) {
@@ -45,14 +45,22 @@ void Election::consider(const std::vector<Record>& found) {
   const Record& record = found.front();
   const LeaderId holder = from_record<Claim>(record).leader;
   if (std::exchange(seen_revision_, record.revision) != record.revision) seen_since_ = host_.now();
-  const Duration left = seen_since_ + lease_ - host_.now();
-  if (holder.name == host_.name() || left <= Duration{} ||
-      host_.absence(holder.name) == Absence::dead) {
+  const Duration left = end_of_lease(holder.name) - host_.now();
+  if (holder.name == host_.name() || left <= Duration{}) {
     claim(record.revision, holder.name);
     return;
   }
   events_.saw(holder);
   stand(std::min(left, lease_ / 6));
+}
+
+/// A leader that is silent as well gets half the time. Taking over in vain costs little, since jobs
+/// go on, but nothing starts while there is no leader.
+Duration Election::end_of_lease(const NodeName& holder) const {
+  if (host_.absence(holder) == Absence::dead) return host_.now();
+  const Duration full = seen_since_ + lease_;
+  const std::optional<Duration> heard = host_.last_heard(holder);
+  return heard ? std::min(full, std::max(seen_since_, *heard) + lease_ / 2) : full;
 }
 
 /// If the outcome is unknown, the next look finds this node's name, and claims again.

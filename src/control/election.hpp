@@ -1,7 +1,7 @@
 // The leader is the keeper that last wrote the claim. It writes it again with every transaction,
 // and several times a lease. Another keeper takes over, by compare-and-swap, once the claim has
-// not changed for a lease. Clocks decide only when: a deposed leader's transactions fail whatever
-// its clock says.
+// not changed for a lease, or sooner if the leader is silent or dead. Clocks decide only when: a
+// deposed leader's transactions fail whatever its clock says.
 #pragma once
 
 #include <functional>
@@ -27,6 +27,7 @@ class Election {
  private:
   void look();
   void consider(const std::vector<Record>& found);
+  Duration end_of_lease(const NodeName& holder) const;
   void claim(std::int64_t revision, const NodeName& previous);
 
   Host& host_;

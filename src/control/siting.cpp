@@ -42,6 +42,10 @@ std::optional<Plan> Siting::plan(const LiveJob& live, const Occupancy& occupancy
 
 std::optional<Plan> Siting::plan_on(const LiveJob& live, std::vector<Candidate> candidates,
                                     Aim aim) const {
+  // A small job would be over before the verdict.
+  if (live.run.epoch == 0 && is_small(live)) {
+    std::erase_if(candidates, [&](const Candidate& node) { return watch_.doubts(node.name); });
+  }
   const std::vector<Link> cuts = watch_.cuts();
   while (true) {
     std::optional<Plan> plan = aim == Aim::speed

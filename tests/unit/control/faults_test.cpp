@@ -84,10 +84,10 @@ TEST_F(Faults, AOneWayCutKeepsThePairApartUntilItHealsAndEvictsNeither) {
 }
 
 TEST_F(Faults, ANewLeaderAdoptsTheJobWithoutDisturbingIt) {
-  kill(leader());
+  world.host(leader()).pause();
   const Duration fault = world.now();
   EXPECT_EQ(status(id).summary.state, JobState::running);
-  EXPECT_LT(world.now() - fault, 2s);
+  EXPECT_LT(world.now() - fault, 1200ms);
   EXPECT_EQ(wait(id).summary.loss, 1);
 }
 

@@ -37,6 +37,14 @@ TEST(Sharing, AUsersBurstOfTinyJobsStartsAtOnceOnAFullCluster) {
   EXPECT_THAT(cluster.status(cluster.submit(alice, small_job)).waits_for, HasSubstr("its turn"));
 }
 
+TEST(Sharing, ASmallJobKeepsOffANodeThatIsInDoubt) {
+  PretendCluster cluster({.nodes = 4});
+  cluster.world.host("n3").pause();
+  cluster.world.run_for(1100ms);
+  const JobId id = cluster.submit(alice, small_job);
+  EXPECT_NE(cluster.start_of(id, 1, 100ms).assignment.placement.of(0), "n3");
+}
+
 TEST(Sharing, AJobThatBeganInACrowdGrowsToItsShareBesideAnEndlessSweep) {
   PretendCluster cluster({.nodes = 16});
   for (int job = 0; job < 200; ++job) cluster.submit(alice, job_taking(40 + job % 9, {2, 1, 1}));
