@@ -35,7 +35,8 @@ class Occupancy {
   /// The first of the nodes that are up, as many as have `threads` threads, in the order in which a
   /// job of `blocks` blocks would slow the others least.
   std::set<NodeName> least_harmed(std::size_t blocks, double threads) const;
-  /// What the nodes give to a plan. `wanted` is memory that a waiting job needs.
+  /// What the nodes give to a plan. `wanted` is memory that a waiting job needs. On a node that it
+  /// names, the plan takes only half of what is spare beyond that.
   std::vector<Share> shares(const LiveJob& live, const Plan& plan,
                             const std::map<NodeName, std::uint64_t>& wanted) const;
 

@@ -119,18 +119,30 @@ bool Scheduler::fill_gaps(LiveJob& live, Pass& pass) {
   const Occupancy& occupancy = pass.occupancy;
   if (occupancy.slack_threads() <= tolerated_slack * occupancy.threads() || !may_pass(live, pass))
     return false;
-  if (place(live, siting_.in_gaps(live, occupancy, pass.fair), pass)) return true;
-  blocks_held_ += live.demand.blocks.size();
-  return false;
+  std::optional<Plan> plan = siting_.in_gaps(live, occupancy, pass.fair);
+  if (!plan) {
+    blocks_held_ += live.demand.blocks.size();
+    return false;
+  }
+  // It is out of turn, so it leaves memory for the jobs whose turn will come.
+  std::map<NodeName, std::uint64_t> wanted = wanted_;
+  for (const NodeName& node : plan->placement.nodes) wanted.try_emplace(node);
+  begin(live, std::move(*plan), wanted, pass);
+  return true;
 }
 
 bool Scheduler::place(LiveJob& live, std::optional<Plan> plan, Pass& pass) {
   if (!plan) return false;
   if (live.id == wanted_by_) wanted_.clear();
-  std::vector<Share> shares = pass.occupancy.shares(live, *plan, wanted_);
-  epochs_.begin(live, std::move(plan->placement), std::move(shares));
-  pass.occupancy.add(live);
+  begin(live, std::move(*plan), wanted_, pass);
   return true;
+}
+
+void Scheduler::begin(LiveJob& live, Plan plan, const std::map<NodeName, std::uint64_t>& wanted,
+                      Pass& pass) {
+  std::vector<Share> shares = pass.occupancy.shares(live, plan, wanted);
+  epochs_.begin(live, std::move(plan.placement), std::move(shares));
+  pass.occupancy.add(live);
 }
 
 /// Finds out why a job does not fit, and what would help.

@@ -35,6 +35,7 @@ class Scheduler {
   bool may_pass(const LiveJob& live, const Pass& pass) const;
   bool fill_gaps(LiveJob& live, Pass& pass);
   bool place(LiveJob& live, std::optional<Plan> plan, Pass& pass);
+  void begin(LiveJob& live, Plan plan, const std::map<NodeName, std::uint64_t>& wanted, Pass& pass);
   void hold(LiveJob& live, Pass& pass);
   void squeeze(const LiveJob& live, const Plan& plan, const Occupancy& occupancy);
 
