@@ -23,7 +23,10 @@ Means take_means(std::size_t count, int regions, std::span<const double>& sums) 
 
 // Fibres of opposite signs would cancel in a plain mean, so theirs comes from that of f f'.
 void sum_levels(const Unknown& unknown, int regions, std::vector<FieldOp>& ops) {
-  if (!unknown.is_fibre()) return ops.push_back(SumRegions{level_name(unknown.name), regions});
+  if (!unknown.is_fibre()) {
+    ops.emplace_back(SumRegions{level_name(unknown.name), regions});
+    return;
+  }
   for (const std::string& row : unknown.targets) {
     for (const std::string& column : unknown.targets) {
       ops.emplace_back(SumRegions{row, regions, column});

@@ -29,6 +29,7 @@
 
 #include "model/numbers/dual.hpp"
 #include "model/numbers/unroll.hpp"
+#include "model/sign.hpp"
 
 namespace adhex::model {
 
@@ -44,8 +45,6 @@ struct CellState {
   std::string_view name;
   double initial;
 };
-
-enum Sign : std::uint8_t { any_sign, positive };
 
 struct CellParameter {
   std::string_view name;

@@ -16,6 +16,7 @@
 
 #include "grid/cells.hpp"
 #include "model/problem.hpp"
+#include "model/sign.hpp"
 
 namespace adhex::model {
 
@@ -103,7 +104,7 @@ struct ParameterInfo {
   std::string unit;
   std::optional<double> fallback;  ///< Its default; without one a job must give it.
   bool may_vary = false;           ///< Whether it may be a field, and be differentiated.
-  bool positive = false;           ///< Whether a value <= 0 is bad input.
+  Sign sign = any_sign;
   std::string meaning;
 };
 

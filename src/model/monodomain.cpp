@@ -10,14 +10,14 @@ namespace adhex::model {
 namespace {
 
 std::vector<ParameterInfo> shared_parameters(double threshold) {
-  return {{"sigma_l", "S/m", {}, true, true, "conductivity along the fibres"},
-          {"sigma_t", "S/m", {}, true, true, "conductivity across the fibres"},
-          {"fibre_x", "1", 1, true, false, "the fibre's x component"},
-          {"fibre_y", "1", 0, true, false, "the fibre's y component"},
-          {"fibre_z", "1", 0, true, false, "the fibre's z component"},
-          {"chi", "1/mm", 140, true, true, "membrane area for each volume of tissue"},
-          {"cm", "uF/mm^2", 0.01, true, true, "membrane capacitance"},
-          {"threshold", "as v", threshold, false, false, "voltage that counts as activation"}};
+  return {{"sigma_l", "S/m", {}, true, positive, "conductivity along the fibres"},
+          {"sigma_t", "S/m", {}, true, positive, "conductivity across the fibres"},
+          {"fibre_x", "1", 1, true, any_sign, "the fibre's x component"},
+          {"fibre_y", "1", 0, true, any_sign, "the fibre's y component"},
+          {"fibre_z", "1", 0, true, any_sign, "the fibre's z component"},
+          {"chi", "1/mm", 140, true, positive, "membrane area for each volume of tissue"},
+          {"cm", "uF/mm^2", 0.01, true, positive, "membrane capacitance"},
+          {"threshold", "as v", threshold, false, any_sign, "voltage that counts as activation"}};
 }
 
 }  // namespace
@@ -33,8 +33,8 @@ Monodomain::Monodomain(const CompiledCell& cell)
     info_.states.push_back({std::string(state.name), info_.states.empty(), state.initial});
   }
   for (const CellParameter& p : cell.parameters) {
-    info_.parameters.push_back({std::string(p.name), std::string(p.unit), p.fallback, true,
-                                p.sign == positive, std::string(p.meaning)});
+    info_.parameters.push_back({std::string(p.name), std::string(p.unit), p.fallback, true, p.sign,
+                                std::string(p.meaning)});
   }
 }
 

@@ -37,8 +37,8 @@ StencilEquation::StencilEquation(const CompiledStencil& model)
     info_.states.push_back({std::string(state.name), info_.states.empty(), state.initial});
   }
   for (const CellParameter& p : model.parameters) {
-    info_.parameters.push_back({std::string(p.name), std::string(p.unit), p.fallback, true,
-                                p.sign == positive, std::string(p.meaning)});
+    info_.parameters.push_back({std::string(p.name), std::string(p.unit), p.fallback, true, p.sign,
+                                std::string(p.meaning)});
   }
 }
 

@@ -128,6 +128,20 @@ def test_a_bad_beat_is_refused_by_name(beat: Job, message: str, tmp_path: Path) 
     assert message in adhex_json("run", file, "--out", tmp_path / "out", code=2)["error"]
 
 
+def test_negative_damping_is_refused_by_name(tmp_path: Path) -> None:
+    job = pulse_job([12, 12, 1], 1e-4, 10, [[1, 1, 0]])
+    fit = {"parameters": ["damping"], "bounds": {"damping": [-1, 9]}}
+    job["beat"][0]["observed"] = save(tmp_path, "recorded", np.ones(10))
+    for change in (
+        {"tissue": {"damping": -1}},
+        {"tissue": {"damping": save(tmp_path, "damping", -np.eye(12))}},
+        {"kind": "fit", "fit": fit},
+    ):
+        error = adhex_json("check", write(tmp_path, "job", job | change), code=2)["error"]
+        assert "damping" in error
+        assert "0 or more" in error
+
+
 def test_steps_are_stable_up_to_the_limit(tmp_path: Path) -> None:
     limit = 2 / (SPEED * np.sqrt(2 * 6.501587) / SPACING)
     job = pulse_job([40, 40, 1], 0.9999 * limit, 5000, [[5, 5, 0]])

@@ -112,6 +112,18 @@ def test_a_fit_finds_how_long_cells_stay_excited(with_times: bool, tmp_path: Pat
     assert (last["rms"] == last["trace_rms"]) != with_times
 
 
+def test_a_fit_finds_that_a_channel_is_blocked(tmp_path: Path) -> None:
+    """The transient outward current makes the notch after the upstroke."""
+    job = strip_job(receivers=[[0, 0, 0]]) | {"time": {"dt": 0.02, "steps": 600}}
+    job["grid"] = {"shape": [2, 2, 1], "spacing": 0.5}
+    job["beat"][0]["stimulus"][0] |= {"duration": 1.0, "amplitude": 50.0}
+    run(tmp_path, "truth", job | {"model": {"name": "ten-tusscher", "g_to": 0}})
+    job["beat"][0]["observed_traces"] = "truth/traces_0.npy"
+    fit = {"parameters": ["g_to"], "bounds": {"g_to": [0, 0.6]}}
+    run(tmp_path, "fit", job | {"kind": "fit", "model": {"name": "ten-tusscher"}, "fit": fit})
+    assert not np.load(tmp_path / "fit/g_to.npy").any()
+
+
 def test_a_receiver_beside_the_tissue_is_moved_onto_it(tmp_path: Path) -> None:
     result = run(tmp_path, "out", strip_job(receivers=[[5, 1.5, 0], [5, 2.5, 0]]))
     assert "1 of 2 receivers were moved" in result["notes"][0]

@@ -152,6 +152,8 @@ def test_a_crash_changes_no_bit(cluster: LastingCluster, tmp_path: Path) -> None
         return len(cluster.json("status", job_id)["history"])
 
     wait_until(lambda: iterations() > 2)
+    cluster.run("result", job_id, "--preview", "--out", tmp_path / "preview")
+    assert np.load(tmp_path / "preview/fibres.npy").shape == (*SHEET, 3)
     cluster.signal(cluster.json("status", job_id)["nodes"][-1])
     before = iterations()
     wait_until(lambda: iterations() > before + 2)

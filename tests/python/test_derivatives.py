@@ -76,6 +76,17 @@ def test_a_fit_gives_fibres_that_the_next_job_takes(local: adhex.Cluster) -> Non
     assert np.abs((gradient * fitted["fibres"]).sum(-1)).max() < 1e-12 * np.abs(gradient).max()
 
 
+def test_the_gradient_of_a_loss_on_traces_matches_differences(local: adhex.Cluster) -> None:
+    job = tiny_job()
+    job["beat"][1]["receivers"] = np.array([[0.6, 0.2, 0.1]])
+    recorded = local.run(job | {"model": {"tau_close": 20}}).traces(1)
+    job["beat"][1] |= {"observed": None, "observed_traces": recorded}
+    objective = adhex.value_and_grad(job | {"beat": job["beat"][1:]}, ["tau_close"], local)
+    assert objective([20.0])[0] == 0
+    difference = (objective([30.001])[0] - objective([29.999])[0]) / 0.002
+    assert objective([30.0])[1] == pytest.approx([difference], rel=1e-6, abs=0)
+
+
 def test_the_engines_loss_written_in_jax_has_the_engines_gradient(local: adhex.Cluster) -> None:
     job = tiny_job(time={"dt": 0.05, "steps": 25})
     expected = local.run(job)

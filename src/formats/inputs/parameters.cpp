@@ -109,7 +109,7 @@ Values ParameterCutter::read(Source& source, const Cells& cells) const {
 
 Values ParameterCutter::read_scalar(Source& source, const Cells& cells) const {
   Values values = read(source, cells);
-  const bool positive = source.info->positive;
+  const model::Sign sign = source.info->sign;
   const bool bounded = source.unknown != nullptr && !source.unknown->is_factor();
   const auto [lower, upper] = bounded ? source.unknown->bounds : std::array<double, 2>{};
   const auto reject = [&](std::size_t i, const std::string& rule) {
@@ -119,9 +119,9 @@ Values ParameterCutter::read_scalar(Source& source, const Cells& cells) const {
   Spread spread;
   for (std::size_t i = 0; i < values.size(); ++i) {
     const double value = values[i];
-    if (!std::isfinite(value) || (positive && value <= 0)) {
-      reject(i, fmt::format("but {} must be {}{}", source.info->name,
-                            positive ? "finite and above 0" : "finite",
+    if (!std::isfinite(value) || !allows(sign, value)) {
+      reject(i, fmt::format("but {} must be finite{}{}", source.info->name,
+                            sign == model::any_sign ? "" : fmt::format(" and {}", describe(sign)),
                             advice_on_images(source.field, file_.wall_reach)));
     }
     if (bounded && (value < lower - bound_slack * std::abs(lower) ||

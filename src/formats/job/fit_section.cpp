@@ -24,20 +24,19 @@ Names fittable(const JobFile& job) {
   return names;
 }
 
-bool may_be_zero(const JobFile& job, const std::string& name) {
+model::Sign sign_of(const JobFile& job, const std::string& name) {
   const auto& parameters = model::find_equation(job.model)->info().parameters;
-  const auto info = std::ranges::find(parameters, name, &model::ParameterInfo::name);
-  return info != parameters.end() && !info->positive;
+  return std::ranges::find(parameters, name, &model::ParameterInfo::name)->sign;
 }
 
 std::array<double, 2> read_bounds(const Section& bounds, const JobFile& job,
                                   const std::string& name) {
   const std::vector<Entry> ends = bounds[name].list(3);
-  const bool any_sign = may_be_zero(job, name);
-  if (ends.size() != 2 || (any_sign ? ends[0].number() : ends[0].positive()) >= ends[1].number()) {
-    bounds[name].reject(
-        fmt::format("[lower, upper], with {}lower < upper", any_sign ? "" : "0 < "));
+  if (ends.size() != 2 || ends[0].number() >= ends[1].number()) {
+    bounds[name].reject("[lower, upper], with lower < upper");
   }
+  const model::Sign sign = name == fit::scale_name ? model::positive : sign_of(job, name);
+  if (!allows(sign, ends[0].number())) ends[0].reject(describe(sign));
   return {ends[0].number(), ends[1].number()};
 }
 

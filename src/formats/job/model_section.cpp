@@ -35,7 +35,9 @@ FieldSpec read_parameter(const Entry& entry, const model::ParameterInfo& info) {
   if (!entry && info.fallback) return {entry.key(), *info.fallback};
   if (entry.is_text() && !info.may_vary) entry.reject("a number (it cannot vary in space)");
   FieldSpec field = entry.field();
-  if (field.number() != nullptr && info.positive) entry.positive();
+  if (field.number() != nullptr && !allows(info.sign, *field.number())) {
+    entry.reject(describe(info.sign));
+  }
   return field;
 }
 

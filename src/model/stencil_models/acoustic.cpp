@@ -10,7 +10,7 @@ struct Acoustic {
   static constexpr std::array states{CellState{"pressure", 0}, CellState{"momentum", 0}};
   static constexpr std::array parameters{
       CellParameter{"speed", "mm/ms", 1500, positive, "speed of sound"},
-      CellParameter{"damping", "1/ms", 0, any_sign, "absorption, as in a layer at the walls"}};
+      CellParameter{"damping", "1/ms", 0, not_negative, "absorption, as in a layer at the walls"}};
 
   static double weight(Index offset, Point spacing) {
     return laplacian({-205.0 / 72, 8.0 / 5, -1.0 / 5, 8.0 / 315, -1.0 / 560}, offset, spacing);
@@ -25,10 +25,10 @@ struct Acoustic {
     return std::tuple{fma(reach * reach, next_momentum, pressure), next_momentum};
   }
 
-  /// The root of norm (speed dt)^2 + 2 damping dt = 4. With negative damping no step is stable.
+  /// The root of norm (speed dt)^2 + 2 damping dt = 4.
   static double stable_step(const auto& parameter, double norm) {
     const auto& [speed, damping] = parameter;
-    return damping < 0 ? 0 : 4 / (damping + sqrt(damping * damping + 4 * norm * speed * speed));
+    return 4 / (damping + sqrt(damping * damping + 4 * norm * speed * speed));
   }
 };
 
