@@ -34,8 +34,10 @@ Extent Layout::extent_of(const Box& box) const {
 
 std::vector<std::uint8_t> Layout::live(const Cells& cells, int left) const {
   std::vector<std::uint8_t> bits(size() / 8);
-  cells.for_each(box(left), [&](Index cell, std::size_t /*i*/) {
-    bits[offset(cell) / 8] |= 1U << offset(cell) % 8;
+  const std::ptrdiff_t step = offset(corner_ + Index{0, 0, 1}) - offset(corner_);
+  cells.for_each_run(box(left), [&](const CellRun& run) {
+    const std::ptrdiff_t first = offset(run.first);
+    for (auto i = first; i < first + run.count * step; i += step) bits[i >> 3] |= 1U << (i & 7);
   });
   return bits;
 }
