@@ -22,7 +22,19 @@ time 0 to the last step but one, so the last step's result is never read.
 how a named array is laid out. The passes and the schedule did not change, and the saves only learned the traces' name. A stepper's
 samples are saved as before, at 24 bytes for each value of a trace, which is what limits a beat to 2^25 values.
 
-The cardiac models have no traces. Their kernel finds crossings inside its vector loop, and would need a second kind of sample there.
+## Traces of the heart
+We had left these out, believing that the cardiac kernel would need a second kind of sample inside its vector loop. It does not. The
+wavefront finishes a few rows of one plane at a time, and between two such slices those rows hold one step's voltage, or its adjoint.
+Receivers are read and seeded there, by the class that the stencils use, and no vector loop changed. A job without receivers pays one
+test for each slice. On a heavily loaded machine we could not tell the builds before and after apart: a gradient on 64 x 64 x 32 cells
+took at least 1.40 and 1.43 s in 9 alternating runs, and 1.47 and 1.42 s in 25 more.
+
+A beat now has two readouts. Two of every op, register and inner product would have run through the sweep, the driver and `verify`.
+Instead a receiver's sample is numbered after the block's cells, and a pull or a tangent is the times and the traces joined into one
+vector. The passes, the saves and `verify` did not change. Only the loss has two sets of sums.
+
+Two fields more in a beat would have changed every job's checksum, and a submission's key from before an upgrade would then have been
+refused as "another job". So they are not written where they are not used.
 
 ## A relative misfit
 The default weight of the regulariser was chosen for a misfit in ms^2. A trace's unit is arbitrary, so with a mean square the same
