@@ -6,7 +6,7 @@
 
 namespace adhex::driver {
 
-/// Keeps each survivor that is in the same beat as the saved step and not behind it, and whose log
+/// Keeps each survivor that is in the same beat as the saved step and beyond it, and whose log
 /// reaches back to it.
 Handover choose_handover(const std::vector<sweep::Survivor>& survivors, const sweep::Mark& saved);
 

@@ -91,8 +91,10 @@ bool Mailbox::complete() {
     trade_->in.push_back(*received.find(place, name.direction));
   }
   fill_earlier();
+  // A link that sends plain values may yet send coded ones, if its source's original comes back.
+  const std::uint64_t next = trade_->earlier.empty() ? place + 1 : place - trade_->age;
+  if (!keep_) received.erase(0, first_wanted_ = next);
   trade_ = nullptr;
-  if (!keep_) received.erase(0, first_wanted_ = place + 1);
   return true;
 }
 

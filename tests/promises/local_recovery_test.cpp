@@ -19,6 +19,7 @@ using Nodes = std::vector<std::uint32_t>;
 /// Twelve blocks on six nodes. The seventh is a spare.
 constexpr int nodes = 7;
 const Nodes at_first{0, 0, 1, 1, 2, 2, 3, 3, 4, 4, 5, 5};
+const Nodes without_node_3{0, 0, 1, 1, 2, 2, 6, 6, 4, 4, 5, 5};
 
 Scene scene_of(JobKind kind = JobKind::gradient, int beats = 1) {
   return {.blocks = {3, 2, 2},
@@ -40,6 +41,11 @@ class Trial : public Rig {
       const Position at = standing().position;
       return at.phase == phase && (phase == Phase::forward ? at.step >= step : at.step <= step);
     });
+  }
+
+  void run_for(Duration time) {
+    const Duration until = world.now() + time;
+    run([&] { return world.now() > until; });
   }
 
   /// The node's two blocks go to the spare and to the first node.
@@ -135,15 +141,46 @@ TEST(LocalRecovery, AnOriginalThatComesBackTakesOverFromItsDuplicate) {
     Trial run(scene_of());
     run.assign(at_first);
     run.run_to(Phase::reverse, 80);
-    Nodes without = at_first;
-    without[6] = without[7] = nodes - 1;
-    run.assign(without);
-    const Duration until = run.world.now() + race;
-    run.run([&] { return run.world.now() > until; });
+    run.assign(without_node_3);
+    run.run_for(race);
     run.assign(at_first);
     ASSERT_TRUE(run.ends_like(clean)) << race.count();
     EXPECT_TRUE(run.troubles.empty());
     EXPECT_TRUE(race > 100ms || run.outcome->recoveries.back().replayed_blocks == 0U);
+  }
+}
+
+/// Its last exchange is unfinished, and a block that goes on from the save never sends it again.
+TEST(LocalRecovery, AnOriginalThatStandsAtALaterSaveReplays) {
+  Scene scene = scene_of();
+  scene.resources.save_every = scene.round_steps;
+  const Outcome clean = outcome_of(scene);
+  for (int saves = 1; saves <= 3; ++saves) {
+    Trial run(scene);
+    run.assign(at_first);
+    run.run_to(Phase::reverse, 80);
+    const int step = run.progress->position.step - saves * scene.round_steps;
+    for (const int node : {0, 1, 2, 4, 5}) run.restart(node);
+    run.assign(without_node_3);
+    run.run([&] { return run.progress->position.step <= step; });
+    run.assign(at_first);
+    ASSERT_TRUE(run.ends_like(clean)) << saves;
+  }
+}
+
+/// The duplicate sends plain values, and the original's log has coded ones.
+TEST(LocalRecovery, AReplayChangesFromADuplicateToItsOriginalWithinAChapter) {
+  const Outcome clean = outcome_of(scene_of(JobKind::forward));
+  for (Duration race = 100ms; race < 4s; race *= 2) {
+    Trial run(scene_of(JobKind::forward));
+    run.assign(at_first);
+    run.run_to(Phase::forward, 80);
+    run.restart(2);
+    run.assign(without_node_3);
+    run.run_for(race);
+    run.assign(at_first);
+    ASSERT_TRUE(run.ends_like(clean));
+    EXPECT_TRUE(run.troubles.empty()) << race.count();
   }
 }
 
