@@ -88,6 +88,8 @@ ADHEX_INLINE void gather_group(const Retreat& retreat, std::ptrdiff_t along) {
 
 template <class Model>
 struct Compiled {
+  static_assert(Model::summary.radius >= 1, "a stencil model's radius must be at least 1");
+
   static constexpr int states = Model::states.size();
   static constexpr int parameters = Model::parameters.size();
   /// The step's inputs are the states, the stencil, the source, and from here on the parameters.
