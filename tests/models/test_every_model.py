@@ -1,18 +1,33 @@
-"""What every model that `adhex models` lists must pass."""
+"""What every model must pass: those that `adhex models` lists, and some plug-ins."""
 
 import json
+from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
 import pytest
 from harness import LastingCluster, adhex, adhex_json, wait_until
 from model_jobs import assert_matches_reference, gradient_job, write
+from plugins import SOURCES, build
 
-MODELS = [json.loads(line) for line in adhex("models", "--json").stdout.splitlines()]
-MODELS += [model | {"receivers": True} for model in MODELS if model["readout"] == "activation"]
-pytestmark = pytest.mark.parametrize(
-    "model", MODELS, ids=lambda model: model["name"] + "-traces" * ("receivers" in model)
-)
+LISTED = [json.loads(line) for line in adhex("models", "--json").stdout.splitlines()]
+MODELS = {model["name"]: model for model in LISTED} | {
+    f"{model['name']}-traces": model | {"receivers": True}
+    for model in LISTED
+    if model["readout"] == "activation"
+}
+
+
+@pytest.fixture(scope="module", params=[*MODELS, *SOURCES])
+def model(request: Any, tmp_path_factory: pytest.TempPathFactory) -> Iterator[Any]:
+    with pytest.MonkeyPatch.context() as patch:
+        if request.param in SOURCES:
+            folder = tmp_path_factory.mktemp("plugin") / "models"
+            built = build(SOURCES[request.param], folder)
+            patch.setenv("ADHEX_MODELS", str(folder))
+            yield built
+        else:
+            yield MODELS[request.param]
 
 
 def test_verify_holds(model: Any, tmp_path: Path) -> None:

@@ -11,16 +11,15 @@ import pytest
 from harness import (
     PATIENCE,
     PROGRAM,
-    ROOT,
     adhex,
     adhex_json,
     lasting_cluster,
     read_result,
     wait_until,
 )
-from model_jobs import assert_matches_reference, gradient_job, write
+from model_jobs import gradient_job, write
+from plugins import SOURCES, blocks, build
 
-CUBIC = "v * (v - a) * (1 - v)"
 WRONG_SLOPE = """
 template <class X>
 auto square(const X& x) {
@@ -31,18 +30,7 @@ auto square(const X& x) {
   }
 }
 
-struct FitzHugh"""
-
-
-def blocks(language: str, page: str = "own-models.md") -> list[str]:
-    text = (ROOT / "docs" / page).read_text()
-    return re.findall(rf"^```{language}\n(.*?)^```", text, re.DOTALL | re.MULTILINE)
-
-
-def build(source: str, folder: Path, code: int = 0) -> Any:
-    folder.mkdir()
-    (folder / "model.hpp").write_text(source)
-    return adhex_json("models", "build", folder / "model.hpp", "--out", folder, code=code)
+struct"""
 
 
 def test_the_tutorial_fits_a_new_model_on_a_cluster(tmp_path: Path) -> None:
@@ -78,28 +66,34 @@ def test_an_installed_package_builds_the_same_file(tmp_path: Path) -> None:
     assert (made / "fitzhugh.so").read_bytes() == (tmp_path / "ours/fitzhugh.so").read_bytes()
 
 
-def test_a_wrong_derivative_fails_verify(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
-    (source,) = blocks("cpp")
-    assert CUBIC in source
-    wrong = source.replace(CUBIC, "(square(v) - a * v) * (1 - v)")
-    model = build(wrong.replace("\nstruct FitzHugh", WRONG_SLOPE), tmp_path / "models")
-    monkeypatch.setenv("ADHEX_MODELS", str(tmp_path / "models"))
-    report = adhex_json("verify", write(tmp_path, "job", gradient_job(tmp_path, model)), code=3)
-    (failed,) = [check["name"] for check in report["checks"] if not check["passed"]]
+def failed_checks(source: str, folder: Path, monkeypatch: pytest.MonkeyPatch) -> list[str]:
+    model = build(source, folder / "models")
+    monkeypatch.setenv("ADHEX_MODELS", str(folder / "models"))
+    report = adhex_json("verify", write(folder, "job", gradient_job(folder, model)), code=3)
+    return [check["name"] for check in report["checks"] if not check["passed"]]
+
+
+@pytest.mark.parametrize(
+    ("name", "term", "with_square"),
+    [
+        ("fitzhugh", "v * (v - a)", "(square(v) - a * v)"),
+        ("lopsided", "u * stencil", "square(stencil)"),
+    ],
+)
+def test_a_wrong_derivative_fails_verify(
+    name: str, term: str, with_square: str, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    assert term in SOURCES[name]
+    wrong = SOURCES[name].replace(term, with_square).replace("\nstruct", WRONG_SLOPE)
+    (failed,) = failed_checks(wrong, tmp_path, monkeypatch)
     assert failed.startswith("Taylor")
 
 
-@pytest.mark.parametrize("name", ["lopsided", "documented"])
-def test_a_stencil_plugin_is_exact(
-    name: str, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+def test_a_false_claim_to_be_linear_fails_verify(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    own = Path(__file__).with_name("lopsided.hpp").read_text()
-    source = own if name == "lopsided" else blocks("cpp", "stencil-models.md")[0]
-    model = build(source, tmp_path / "models")
-    monkeypatch.setenv("ADHEX_MODELS", str(tmp_path / "models"))
-    job = gradient_job(tmp_path, model)
-    assert_matches_reference(tmp_path, job)
-    assert adhex_json("verify", tmp_path / "job.json")["passed"]
+    wrong = SOURCES["lopsided"].replace('transpose", 2}', 'transpose", 2, true}')
+    assert any(name.startswith("whole run") for name in failed_checks(wrong, tmp_path, monkeypatch))
 
 
 def test_only_nodes_with_the_jobs_version_take_it(
@@ -133,6 +127,8 @@ def test_only_nodes_with_the_jobs_version_take_it(
 def test_what_is_no_sound_plugin_is_named(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
     (source,) = blocks("cpp")
     assert "nonsense" in build("nonsense", tmp_path / "broken", code=2)["error"]
+    pointwise = SOURCES["heat"].replace('cooling", 1,', 'cooling", 0,')
+    assert "radius must be at least 1" in build(pointwise, tmp_path / "point", code=2)["error"]
     clash = source.replace('"tau"', '"sigma_l"')
     assert "sigma_l is taken" in build(clash, tmp_path / "clash", code=2)["error"]
     assert not list((tmp_path / "clash").glob("*.so"))
