@@ -31,7 +31,11 @@ std::string describe_running(const JobStatus& status) {
   const Position& at = standing.position;
   std::string text;
   if (status.summary.kind == JobKind::fit) text += fmt::format("evaluation {}, ", at.evaluation);
-  if (status.beats > 1) text += fmt::format("beat {}, ", at.beat);
+  if (standing.beats_at_once > 1) {
+    text += fmt::format("beats {} to {}, ", at.beat, at.beat + standing.beats_at_once - 1);
+  } else if (status.beats > 1) {
+    text += fmt::format("beat {}, ", at.beat);
+  }
   text += in_a_pass(at) ? fmt::format("{} of {}", place(at), status.steps)
                         : std::string(client::name_of(at.phase));
   if (standing.saved) text += ", saved at " + place(*standing.saved);

@@ -50,7 +50,8 @@ void check_fits(const Job& job, const std::vector<Capacity>& nodes) {
 double estimated_wall_seconds(const Job& job, const std::vector<Capacity>& nodes) {
   double cores = 0;
   for (const Capacity& node : nodes) cores += node.threads * node.speed;
-  const auto blocks = static_cast<double>(job.problem.blocks.size());
+  const std::size_t teams = job.kind == JobKind::verify ? 1 : job.problem.beats.size();
+  const auto blocks = static_cast<double>(teams * job.problem.blocks.size());
   return estimate(job).core_seconds / std::min(cores, blocks);
 }
 

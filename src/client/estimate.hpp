@@ -24,7 +24,7 @@ Estimate estimate(const Job& job);
 /// whether enough nodes of the job's memory_per_node would do.
 void check_fits(const Job& job, const std::vector<Capacity>& nodes);
 
-/// Of one evaluation on these nodes, if each thread has a block to work on.
+/// Of one evaluation on these nodes, if each thread has a block of some beat to work on.
 double estimated_wall_seconds(const Job& job, const std::vector<Capacity>& nodes);
 
 }  // namespace adhex::client

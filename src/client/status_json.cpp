@@ -78,6 +78,7 @@ Json standing_json(const Standing& standing, JobKind kind) {
           {"stage", name_of(standing.position.phase)},
           {"step", standing.position.step},
           {"beat", standing.position.beat},
+          {"beats_at_once", standing.beats_at_once},
           {"evaluation", standing.position.evaluation},
           {"saved_step", saved ? Json(saved->step) : Json()},
           {"saved_phase", saved ? Json(pass_of(*saved, kind)) : Json()},

@@ -43,7 +43,28 @@ Demand demand_of(const Job& job) {
   demand.exchange_seconds =
       seconds_per_exchange * passes * problem.rounds() * static_cast<double>(problem.beats.size());
   demand.core_seconds = total.seconds * evaluations(job);
+  if (job.kind != JobKind::verify) demand.beats = static_cast<int>(problem.beats.size());
   return demand;
+}
+
+/// The copies lie in a row along the longest axis, where bisection cuts first, and do not touch.
+Demand with_teams(const Demand& demand, int teams) {
+  Index extent{};
+  for (const Index& corner : demand.corners) {
+    for (int axis = 0; axis < 3; ++axis) {
+      extent[axis] = std::max(extent[axis], corner[axis] + demand.block_shape[axis]);
+    }
+  }
+  const auto axis = std::ranges::max_element(extent) - extent.begin();
+  const double part = 1.0 * demand.turns(std::max(teams, 1)) / demand.beats;
+  Demand all{{}, {}, demand.block_shape, demand.exchange_seconds * part, demand.core_seconds};
+  for (int team = 0; team < teams; ++team) {
+    for (std::size_t block = 0; block < demand.blocks.size(); ++block) {
+      all.blocks.emplace_back(demand.blocks[block]).seconds *= part;
+      all.corners.emplace_back(demand.corners[block])[axis] += 2 * team * extent[axis];
+    }
+  }
+  return all;
 }
 
 }  // namespace adhex::control

@@ -4,7 +4,7 @@
 #include <cstdint>
 #include <vector>
 
-#include "protocol/job.hpp"
+#include "protocol/piece.hpp"
 
 namespace adhex::control {
 
@@ -33,11 +33,21 @@ struct Demand {
   /// What an evaluation loses to the latency of messages, once it has more than one node.
   double exchange_seconds = 0;
   double core_seconds = 0;  ///< For the whole job.
-  ADHEX_FIELDS(blocks, corners, block_shape, exchange_seconds, core_seconds)
+  int beats = 1;            ///< That may run side by side.
+  ADHEX_FIELDS(blocks, corners, block_shape, exchange_seconds, core_seconds, beats)
+
+  /// How many beats each of `teams` runs.
+  int turns(int teams) const { return (beats + teams - 1) / teams; }
 };
 
 /// About how many the whole job takes.
 double evaluations(const Job& job);
 Demand demand_of(const Job& job);
+
+/// That of `teams` copies of the blocks, which share the beats.
+Demand with_teams(const Demand& demand, int teams);
+inline Demand as_placed(const Demand& demand, const Placement& placement) {
+  return with_teams(demand, placement.teams(demand.blocks.size()));
+}
 
 }  // namespace adhex::control

@@ -29,7 +29,8 @@ double LiveJob::seconds_left() const {
   if (run.seconds && done > 0.01) return std::max(*run.seconds * (1 - done) / done, 0.0);
   double threads = 0;
   for (const Share& share : run.shares) threads += share.threads;
-  return demand.core_seconds / std::clamp<double>(threads, 1, demand.blocks.size());
+  const std::size_t blocks = std::max(demand.blocks.size(), run.placement.node_of_block.size());
+  return demand.core_seconds / std::clamp<double>(threads, 1, blocks);
 }
 
 JobBook::JobBook(Host& host, Recorder& recorder, Publisher& publisher, Callback changed)

@@ -85,7 +85,7 @@ std::optional<std::string> Mover::slowness(const LiveJob& live, const Plan& plan
   const Placement& placement = live.run.placement;
   for (std::size_t block = 0; block < placement.node_of_block.size(); ++block) {
     const NodeName& node = placement.of(block);
-    if (plan.placement.of(block) == node) continue;
+    if (block < plan.placement.node_of_block.size() && plan.placement.of(block) == node) continue;
     const Gauge& gauge = roster_.find(node)->gauge;
     if (gauge.pace(host_.now()) < 1) return node + " " + gauge.ailment(host_.now());
   }

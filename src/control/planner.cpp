@@ -293,16 +293,17 @@ std::optional<Plan> mend_plan(const Demand& demand, std::vector<Candidate> candi
 }
 
 std::vector<Weight> weights_of(const Demand& demand, const Placement& placement) {
+  const Demand all = as_placed(demand, placement);
   std::vector<Weight> weights(placement.nodes.size());
   for (std::size_t block = 0; block < placement.node_of_block.size(); ++block) {
-    weights[placement.node_of_block[block]] += demand.blocks[block];
+    weights[placement.node_of_block[block]] += all.blocks[block];
   }
   return weights;
 }
 
 double seconds_of(const Demand& demand, const std::vector<Candidate>& candidates,
                   const Placement& placement) {
-  return deal_as(demand, candidates, homes(candidates, placement)).seconds();
+  return deal_as(as_placed(demand, placement), candidates, homes(candidates, placement)).seconds();
 }
 
 }  // namespace adhex::control

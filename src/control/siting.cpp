@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/sizes.hpp"
+#include "control/teams.hpp"
 
 namespace adhex::control {
 namespace {
@@ -47,10 +48,11 @@ std::optional<Plan> Siting::plan_on(const LiveJob& live, std::vector<Candidate> 
     std::erase_if(candidates, [&](const Candidate& node) { return watch_.doubts(node.name); });
   }
   const std::vector<Link> cuts = watch_.cuts();
+  const Placement& previous = live.run.placement;
   while (true) {
-    std::optional<Plan> plan = aim == Aim::speed
-                                   ? make_plan(live.demand, candidates, live.run.placement, spread_)
-                                   : mend_plan(live.demand, candidates, live.run.placement);
+    std::optional<Plan> plan =
+        aim == Aim::speed ? plan_teams(live, candidates, spread_)
+                          : mend_plan(as_placed(live.demand, previous), candidates, previous);
     const std::optional<NodeName> unwanted = plan ? most_cut(plan->placement, cuts) : std::nullopt;
     if (!unwanted) return plan;
     std::erase_if(candidates, [&](const Candidate& node) { return node.name == *unwanted; });

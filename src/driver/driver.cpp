@@ -144,7 +144,13 @@ void Driver::pace_saves() {
   if (!work_->plan.saves() || !first_save || report_.stage != order_.stage_number) return;
   if (replaying()) return;
   if (order_.save_plan.every != 0 && !yielding_) return;
-  order_.save_plan.next = pacer_.plan(host_.now(), *first_save, report_, order_.recorded);
+  sweep::SavePlan& plan = order_.save_plan;
+  const std::uint32_t last =
+      std::exchange(plan.next, pacer_.plan(host_.now(), *first_save, report_, order_.recorded));
+  // Teams share no ghosts, so one may be several saves behind another.
+  if (last != plan.next && last <= *first_save + report_.fastest_tick) plan.owed.push_back(last);
+  std::erase_if(plan.owed,
+                [&](std::uint32_t save) { return save < *first_save + report_.slowest_tick; });
 }
 
 void Driver::watch() {

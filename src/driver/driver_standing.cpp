@@ -2,6 +2,7 @@
 #include <algorithm>
 
 #include "driver/driver.hpp"
+#include "sweep/team.hpp"
 
 namespace adhex::driver {
 
@@ -19,6 +20,7 @@ Standing Driver::standing() const {
   const Program& program = work_->program;
   Standing standing{.position = position(), .note = report_.note, .effort = report_.effort};
   standing.replaying = !program.handover() || replaying();
+  standing.beats_at_once = program.beats_at_once();
   if (report_.fault) standing.note = report_.fault->message;
   const auto& saved = work_->saves.last();
   if (saved && !assignment_.single_machine) standing.saved = saved->position;
@@ -62,19 +64,22 @@ void Driver::list_recoveries() {
         std::chrono::duration_cast<Duration>(std::chrono::duration<double>(ended.seconds_ago));
     recoveries_.push_back({ended.cause, was.position, saved, ended.seconds_ago,
                            left - std::min(left, was.cell_steps_left.value_or(left)),
-                           static_cast<std::uint32_t>(assignment_.job.problem.blocks.size())});
+                           static_cast<std::uint32_t>(assignment_.placement.node_of_block.size())});
   }
 }
 
 /// Only the cells of the blocks that replay redo anything.
 void Driver::credit_survivors(const Handover& handover) {
   if (handover.kept.empty() || assignment_.interruptions.empty()) return;
-  const auto& blocks = assignment_.job.problem.blocks;
+  const model::Problem& problem = assignment_.job.problem;
+  const std::size_t blocks = assignment_.placement.node_of_block.size();
   double all = 0;
   double kept = 0;
-  for (std::size_t block = 0; block < blocks.size(); ++block) {
-    all += static_cast<double>(blocks[block].cells);
-    kept += handover.keeps(block) ? static_cast<double>(blocks[block].cells) : 0;
+  for (std::size_t block = 0; block < blocks; ++block) {
+    const auto cells =
+        static_cast<double>(problem.blocks[sweep::original_of(problem, block)].cells);
+    all += cells;
+    kept += handover.keeps(block) ? cells : 0;
   }
   list_recoveries();  // The plan has changed, since this beat is logged.
   const std::size_t first = recoveries_.size() - assignment_.interruptions.size();
@@ -82,7 +87,7 @@ void Driver::credit_survivors(const Handover& handover) {
     spared_ =
         static_cast<std::uint64_t>(static_cast<double>(recovery.redone_cell_steps) * kept / all);
     recovery.redone_cell_steps -= spared_;
-    recovery.replayed_blocks = static_cast<std::uint32_t>(blocks.size() - handover.kept.size());
+    recovery.replayed_blocks = static_cast<std::uint32_t>(blocks - handover.kept.size());
   }
 }
 

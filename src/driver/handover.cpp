@@ -8,7 +8,7 @@ Handover choose_handover(const std::vector<sweep::Survivor>& survivors, const sw
   Handover handover;
   for (const auto& [block, mark, floor] : survivors) {
     const bool same_beat = sweep::beat_at(mark.place) == sweep::beat_at(saved.place) &&
-                           mark.parameters == saved.parameters;
+                           mark.parameters == saved.parameters && mark.beats == saved.beats;
     // In reverse, one at the saved step may still lack the exchange that the save came after.
     if (!same_beat || mark.place <= saved.place || floor > saved.place) continue;
     handover.slowest = handover.kept.empty() ? mark.place : std::min(handover.slowest, mark.place);

@@ -28,7 +28,8 @@ struct EvaluationState {
   bool prepared = false;
   std::vector<BeatState> beats;
   sweep::Receipt receipt;
-  ADHEX_FIELDS(prepared, beats, receipt)
+  int turn_beats = 1;  ///< How many run side by side, after `beats`.
+  ADHEX_FIELDS(prepared, beats, receipt, turn_beats)
 };
 
 struct JobState {

@@ -3,7 +3,9 @@
 #include <algorithm>
 #include <set>
 
+#include "driver/turn.hpp"
 #include "sweep/saves.hpp"
+#include "sweep/team.hpp"
 
 namespace adhex::driver {
 namespace {
@@ -13,8 +15,10 @@ constexpr double most_log_room = 4;
 
 std::vector<Footprint> node_footprints(const Assignment& assignment) {
   std::vector<Footprint> nodes(assignment.placement.nodes.size());
-  for (std::size_t i = 0; i < assignment.job.problem.blocks.size(); ++i) {
-    const Footprint block = footprint(assignment.job, assignment.job.problem.blocks[i]);
+  const model::Problem& problem = assignment.job.problem;
+  for (std::size_t i = 0; i < assignment.placement.node_of_block.size(); ++i) {
+    const Footprint block =
+        footprint(assignment.job, problem.blocks[sweep::original_of(problem, i)]);
     Footprint& node = nodes[assignment.placement.node_of_block[i]];
     node.fixed += block.fixed;
     node.per_slot += block.per_slot;
@@ -42,12 +46,13 @@ std::uint64_t usable_memory(const Assignment& assignment, std::size_t node,
 
 /// If all that is left of a job is part of a reverse pass, the most rounds between two saved
 /// states.
-std::optional<int> longest_stretch_left(const Assignment& assignment) {
+std::optional<int> longest_stretch_left(const Assignment& assignment, int teams) {
   const auto& progress = assignment.progress;
   const model::Problem& problem = assignment.job.problem;
   if (assignment.job.kind != JobKind::gradient || !progress) return std::nullopt;
   const Position& at = progress->position;
-  if (at.phase != Phase::reverse || at.beat + 1 < std::ssize(problem.beats)) return std::nullopt;
+  const Turn turn = Turn::next(problem, decode_state(progress->state).evaluation, teams, true);
+  if (at.phase != Phase::reverse || turn.end() < std::ssize(problem.beats)) return std::nullopt;
   std::set<int> ends{at.step / problem.round_steps};
   for (const ItemId& item : progress->manifest.items) {
     if (const auto round = sweep::round_of_state(item.name)) ends.insert(*round);
@@ -62,9 +67,10 @@ std::optional<int> longest_stretch_left(const Assignment& assignment) {
 
 Plan::Plan(const Assignment& assignment)
     : problem_(assignment.job.problem),
+      teams_(assignment.placement.teams(problem_.blocks.size())),
       saves_(!assignment.single_machine && assignment.job.kind != JobKind::verify &&
              assignment.job.resources.save_every != 0) {
-  for (const model::BlockInfo& block : problem_.blocks) cells_ += block.cells;
+  for (const model::BlockInfo& block : problem_.blocks) cells_ += block.cells * teams_;
   const std::vector<Footprint> nodes = node_footprints(assignment);
   std::vector<schedule::Budget> budgets;
   for (std::size_t i = 0; i < nodes.size(); ++i) {
@@ -83,7 +89,7 @@ Plan::Plan(const Assignment& assignment)
   }
   if (assignment.job.kind == JobKind::forward) {
     most_bases_ = 0;
-  } else if (const auto stretch = longest_stretch_left(assignment)) {
+  } else if (const auto stretch = longest_stretch_left(assignment, teams_)) {
     // Short stretches need few checkpoints, and a longer tape saves rebuilding them.
     shape_ = schedule::fewest_rounds(*stretch, budgets);
   } else {

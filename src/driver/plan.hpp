@@ -27,6 +27,8 @@ class Plan {
     return logged ? logged_shape_ : shape_;
   }
 
+  int teams() const { return teams_; }
+
   /// Whether steps are saved at all.
   bool saves() const { return saves_; }
   /// How many times its Footprint::log each block's log may take, or 0 if there is no room for
@@ -39,7 +41,7 @@ class Plan {
   /// A guess at how long the largest node takes to save.
   double save_seconds() const { return static_cast<double>(largest_state_) / 50e6; }
 
-  /// The cell-steps from `from` to the end of its beat, recomputation included.
+  /// The cell-steps from `from` to the end of its turn, recomputation included.
   std::uint64_t cell_steps(const Resumption& from, bool reverse, bool logged) const;
 
   int tick_of(const Position& position) const;
@@ -52,7 +54,8 @@ class Plan {
   void plan_logs(std::vector<schedule::Budget> budgets, const std::vector<Footprint>& nodes);
 
   const model::Problem& problem_;
-  std::uint64_t cells_ = 0;
+  int teams_;
+  std::uint64_t cells_ = 0;  ///< Of all teams.
   std::uint64_t largest_state_ = 0;
   std::optional<schedule::Shape> shape_;
   std::optional<schedule::Shape> logged_shape_;

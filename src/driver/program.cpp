@@ -4,12 +4,9 @@
 
 #include "driver/handover.hpp"
 #include "halo/exchange.hpp"
-#include "model/loss.hpp"
 #include "model/readout.hpp"
 
 namespace adhex::driver {
-
-using model::Observation;
 
 Job job_as_run(Job job) {
   for (model::Parameter& parameter : job.problem.parameters) {
@@ -53,7 +50,23 @@ Routine Program::run() {
   outcome_.receipt = state_.receipt;
 }
 
+/// The others hand over empty saves, since one is complete only when every team has.
+Program::TeamOps Program::for_first_team(Ops ops) const {
+  Ops others;
+  for (const sweep::Op& op : ops) {
+    if (const auto* keep = std::get_if<sweep::Keep>(&op))
+      others.emplace_back(sweep::Keep{keep->save});
+  }
+  TeamOps all(plan_.teams(), others);
+  all.front() = std::move(ops);
+  return all;
+}
+
 Routine Program::stage(Ops ops, sweep::Totals& totals, int first_tick) {
+  return stage(for_first_team(std::move(ops)), totals, first_tick);
+}
+
+Routine Program::stage(TeamOps ops, sweep::Totals& totals, int first_tick) {
   Dispatch dispatch;
   dispatch.stage = {++stages_, std::move(ops), first_tick};
   if (stages_ == 2) dispatch.stage.handover = handover_;
@@ -85,7 +98,7 @@ Routine Program::load() {
       load.constants[parameter.name] = *parameter.uniform;
     }
   }
-  Ops ops{std::move(load)};
+  TeamOps ops(plan_.teams(), Ops{std::move(load)});
   sweep::Totals totals;
   co_await stage(std::move(ops), totals);
   outcome_.computed_cells = static_cast<std::uint64_t>(totals.sums[0].value());
@@ -94,10 +107,14 @@ Routine Program::load() {
   position_.phase = Phase::forward;
 }
 
-/// In the beat that is under way, or is next.
+Turn Program::turn() const {
+  return Turn::next(problem_, state_.evaluation, plan_.teams(), saves_.resumption().tick > 0);
+}
+
+/// In the turn that is under way, or is next.
 sweep::Mark Program::mark_at(int tick) const {
   const Position beat{state_.evaluations, static_cast<int>(state_.evaluation.beats.size())};
-  return {plan_.place_of(beat) + tick, checksum(state_.optimiser.view())};
+  return {plan_.place_of(beat) + tick, checksum(state_.optimiser.view()), turn().beats};
 }
 
 /// A gradient's log is of no use without its first rounds, unless other blocks have those.
@@ -124,8 +141,7 @@ sweep::Names Program::differentiated() const {
 /// What the finished beats of this evaluation have left for later.
 sweep::Names Program::carried(bool reverse) const {
   const std::size_t finished = state_.evaluation.beats.size();
-  const bool maps_wanted = assignment_.job.kind != JobKind::fit || !reverse;
-  sweep::Names names = readout_names(maps_wanted ? finished : 0);
+  sweep::Names names = readout_names(wants_maps(reverse) ? finished : 0);
   for (const std::string& name : differentiated()) {
     if (reverse && finished > 0) names.push_back(model::gradient_name(name));
   }
@@ -150,11 +166,13 @@ double Program::misfit() const {
 }
 
 void Program::plan_evaluation(bool reverse) {
-  const std::uint64_t whole_beat = plan_.cell_steps({}, reverse, plan_.log_room() > 0);
-  const std::size_t later = problem_.beats.size() - state_.evaluation.beats.size() - 1;
-  whole_evaluation_ = whole_beat * problem_.beats.size();
-  planned_ +=
-      plan_.cell_steps(saves_.resumption(), reverse, logs_beat(reverse)) + later * whole_beat;
+  const std::uint64_t whole_turn = plan_.cell_steps({}, reverse, plan_.log_room() > 0);
+  const auto turns_from = [this](int beat) {
+    return (problem_.beats.size() - beat + plan_.teams() - 1) / plan_.teams();
+  };
+  whole_evaluation_ = whole_turn * turns_from(0);
+  planned_ += plan_.cell_steps(saves_.resumption(), reverse, logs_beat(reverse)) +
+              turns_from(turn().end()) * whole_turn;
 }
 
 double Program::fraction_done(std::uint64_t cell_steps) const {
@@ -170,60 +188,6 @@ double Program::fraction_done(std::uint64_t cell_steps) const {
   const int evaluations =
       assignment_.job.kind == JobKind::fit ? assignment_.job.fit.iterations + 1 : 1;
   return (iterations_done() + 1 - left) / evaluations;
-}
-
-Routine Program::evaluate(Ops ops, bool reverse, double shift) {
-  if (beats_.empty()) planned_ = 0;
-  plan_evaluation(reverse);
-  position_ = {state_.evaluations, static_cast<int>(state_.evaluation.beats.size()),
-               Phase::forward};
-  ops.emplace_back(sweep::Recall{carried(reverse)});
-  ops.emplace_back(sweep::Prepare{state_.evaluations, shift});
-  ops.emplace_back(sweep::Settle{});
-  sweep::Totals totals;
-  co_await stage(std::move(ops), totals, saves_.resumption().tick);
-  if (!std::exchange(state_.evaluation.prepared, true)) state_.evaluation.receipt = totals.receipt;
-  while (state_.evaluation.beats.size() < problem_.beats.size()) co_await run_beat(reverse);
-  state_.receipt.add(state_.evaluation.receipt);
-  beats_ = std::exchange(state_.evaluation, {}).beats;
-  ++state_.evaluations;
-}
-
-Routine Program::run_beat(bool reverse) {
-  const int number = position_.beat = static_cast<int>(state_.evaluation.beats.size());
-  const model::Beat& beat = problem_.beats[number];
-  const int rounds = problem_.rounds();
-  const Resumption from = saves_.resumption();
-  sweep::Forward forward{number, std::min(from.tick, rounds)};
-  bool logged = logs_beat(reverse);
-  if (logged) forward.log = mark_at(0);
-  if (reverse) forward.shape = plan_.shape(logged);
-  saves_.begin_beat(point(), carried(reverse), forward);
-
-  const bool given = !beat.fit_offset && beat.observation != Observation::cotangent;
-  double offset = given ? beat.offset : 0;
-  Ops ops{std::move(forward), sweep::Measure{offset}};
-  sweep::Totals totals;
-  co_await stage(std::exchange(ops, Ops()), totals, from.tick);
-  logged = logged && !totals.log_dropped;
-  const double weight = totals.sums[model::sum_weight].value();
-  if (beat.fit_offset && weight > 0) offset = -totals.sums[model::sum_residual].value() / weight;
-  if (beat.fit_offset) ops.emplace_back(sweep::Measure{offset});
-  const std::vector<ExactSum> first_sums = std::move(totals.sums);
-
-  const int tick = std::max(from.tick, rounds);
-  if (reverse) {
-    const double traces = first_sums[model::loss_sums + model::sum_weight].value();
-    ops.emplace_back(sweep::Pull{offset, weight > 0 ? weight : 1, pull_name(number), traces});
-    ops.emplace_back(sweep::Reverse{pull_name(number), 2 * rounds - tick, from.bases, logged});
-  }
-  if (assignment_.job.kind != JobKind::verify) ops.emplace_back(fit::Drop{{pull_name(number)}});
-  ops.emplace_back(sweep::Settle{});
-  co_await stage(std::move(ops), totals, tick);
-  saves_.end_beat();
-  state_.evaluation.receipt.add(totals.receipt);
-  state_.evaluation.beats.push_back(
-      beat_state(beat, beat.fit_offset ? totals.sums : first_sums, offset));
 }
 
 Routine Program::finish(sweep::Names outputs) {

@@ -6,6 +6,7 @@
 #include "base/routine.hpp"
 #include "driver/job_state.hpp"
 #include "driver/save_book.hpp"
+#include "driver/turn.hpp"
 #include "protocol/orders.hpp"
 
 namespace adhex::driver {
@@ -38,6 +39,7 @@ class Program {
 
   /// Without the step, which the blocks know.
   const Position& position() const { return position_; }
+  int beats_at_once() const { return beats_at_once_; }
   /// What this epoch will have computed by the end of the present evaluation, and that one's share.
   std::uint64_t planned_cell_steps() const { return planned_; }
   std::uint64_t evaluation_cell_steps() const { return whole_evaluation_; }
@@ -52,24 +54,37 @@ class Program {
   Outcome& outcome() { return outcome_; }
 
  private:
-  using Ops = std::vector<sweep::Op>;
+  using Ops = sweep::Ops;
+  using TeamOps = std::vector<Ops>;
 
   Routine run();
+  Routine stage(TeamOps ops, sweep::Totals& totals, int first_tick = 0);
+  /// For the first team alone.
   Routine stage(Ops ops, sweep::Totals& totals, int first_tick = 0);
+  TeamOps for_first_team(Ops ops) const;
   Routine load();
-  /// One forward or gradient evaluation, after `ops`. Leaves its beats in beats_.
-  Routine evaluate(Ops ops, bool reverse, double shift = 0);
-  Routine run_beat(bool reverse);
   Routine finish(sweep::Names outputs);
   Routine await_kept();
   void plan_evaluation(bool reverse);
   sweep::Names carried(bool reverse) const;
   sweep::Names readout_names(std::size_t beats) const;
   sweep::Names differentiated() const;
+  bool wants_maps(bool reverse) const { return assignment_.job.kind != JobKind::fit || !reverse; }
+  /// The one that is under way, or is next.
+  Turn turn() const;
   Progress point() const;
   sweep::Mark mark_at(int tick) const;
   bool logs_beat(bool reverse) const;
   double misfit() const;
+
+  // In program_beats.cpp.
+  /// One forward or gradient evaluation, after `ops`. Leaves its beats in beats_.
+  Routine evaluate(Ops ops, bool reverse, double shift = 0);
+  Routine prepare(Ops first_ops, bool reverse, double shift);
+  Routine run_turn(bool reverse);
+  TeamOps forward_ops(const Turn& turn, bool reverse);
+  Ops closing_ops(const Turn& turn, int team, const sweep::Totals& measured, bool reverse) const;
+  Ops hand_in(const Turn& turn, bool reverse) const;
 
   // In program_fit.cpp.
   Routine fit();
@@ -96,6 +111,7 @@ class Program {
   std::unique_ptr<fit::Optimiser> optimiser_;
   std::vector<BeatState> beats_;
   Position position_;
+  int beats_at_once_ = 1;
   std::optional<Handover> handover_;
   std::uint32_t stages_ = 0;
   std::uint64_t planned_ = 0;

@@ -92,12 +92,12 @@ void SaveBook::begin_beat(const Progress& point, const sweep::Names& carried, sw
   if (!all_samples_) all_samples_ = item(op.first_save + rounds_, sweep::samples_item);
 }
 
-void SaveBook::end_beat() {
+void SaveBook::end_beat(bool last) {
   // A finished beat's map never changes, but the gradient does with each beat.
   std::erase_if(carried_, [&](const auto& entry) {
     const ItemId* recorded = last_ ? last_->manifest.find(entry.first) : nullptr;
     return entry.first.starts_with("grad_") || recorded == nullptr || *recorded != entry.second ||
-           beat_->point.position.beat + 1 == std::ssize(assignment_.job.problem.beats);
+           last;
   });
   beat_.reset();
   all_samples_.reset();

@@ -30,7 +30,8 @@ class SaveBook {
 
   /// Opens the saves of a beat, whose start is `point`. Fills in op.first_save and op.carried.
   void begin_beat(const Progress& point, const sweep::Names& carried, sweep::Forward& op);
-  void end_beat();
+  /// With `last`, the evaluation ends too.
+  void end_beat(bool last);
   /// The number of the save at tick 0, while a beat is open.
   std::optional<std::uint32_t> first_save() const;
   /// Whether the epoch is running out of numbers for its saves.

@@ -37,12 +37,13 @@ std::size_t Exchange::Side::size(std::span<const Strand> strands) const {
 }
 
 Exchange::Exchange(const Partition& partition, BlockId block, const Cells& cells, int shallow_depth,
-                   const Layout& layout, const std::function<bool(BlockId)>& has_cells)
-    : block_(block) {
+                   const Layout& layout, const std::function<bool(BlockId)>& has_cells,
+                   BlockId first_id)
+    : block_(first_id + block) {
   const std::vector<Link> shallow = plan(partition, block, shallow_depth);
   for (const Link& link : plan(partition, block, cells.depth())) {
     if (!has_cells(link.neighbour)) continue;
-    Routes routes{link.neighbour, link.direction};
+    Routes routes{first_id + link.neighbour, link.direction};
     routes.ghost.deep = Route(cells, link.ghost, layout);
     routes.edge.deep = Route(cells, link.edge, layout);
     const auto inner = std::ranges::find(shallow, link.direction, &Link::direction);

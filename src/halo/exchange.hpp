@@ -39,8 +39,10 @@ struct Strand {
 class Exchange {
  public:
   /// Links to empty blocks, and links with no simulated cell on either side, are left out.
+  /// Parcels add `first_id` to the ids of the blocks that they name.
   Exchange(const Partition& partition, BlockId block, const Cells& cells, int shallow_depth,
-           const Layout& layout, const std::function<bool(BlockId)>& has_cells);
+           const Layout& layout, const std::function<bool(BlockId)>& has_cells,
+           BlockId first_id = 0);
 
   /// One parcel for each link, in plan order.
   std::vector<Parcel> send(const Occasion& occasion, std::span<const Strand> strands,

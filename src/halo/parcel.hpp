@@ -9,7 +9,15 @@
 
 namespace adhex::halo {
 
-enum class Pass : std::uint8_t { forward, recomputation, tangent, reverse, field, field_gradient };
+enum class Pass : std::uint8_t {
+  forward,
+  recomputation,
+  tangent,
+  reverse,
+  field,
+  field_gradient,
+  ferry
+};
 
 /// Whether a pass runs the plan backwards, as a scatter-add.
 constexpr bool transposed(Pass pass) {
@@ -32,9 +40,10 @@ struct Occasion {
 };
 
 /// A block has at most one exchange under way in each lane. The last two are the logged ones.
-inline constexpr std::size_t lanes = 4;
-inline constexpr std::size_t first_logged_lane = 2;
+inline constexpr std::size_t lanes = 5;
+inline constexpr std::size_t first_logged_lane = 3;
 constexpr std::size_t lane_of(Pass pass, bool logged) {
+  if (pass == Pass::ferry) return 2;
   return (logged ? first_logged_lane : 0) + (pass == Pass::reverse ? 1 : 0);
 }
 constexpr std::size_t lane_of(const Occasion& occasion) {

@@ -30,7 +30,7 @@ struct Setup {
 
 /// Which blocks go on where an earlier epoch left them. The others replay from the saved step.
 struct Handover {
-  std::vector<std::uint32_t> kept;  ///< Sorted places in Problem::blocks.
+  std::vector<std::uint32_t> kept;  ///< Sorted places in the placement.
   /// Where the first and the last of them stand (see sweep/saves.hpp), or 0 if there are none.
   std::uint64_t slowest = 0;
   std::uint64_t fastest = 0;
@@ -41,8 +41,8 @@ struct Handover {
 
 /// The ops that every block runs before the driver hears from all of them.
 struct Stage {
-  std::uint32_t number = 0;  ///< From 1.
-  std::vector<sweep::Op> ops;
+  std::uint32_t number = 0;     ///< From 1.
+  std::vector<sweep::Ops> ops;  ///< For each team.
   int first_tick = 0;
   std::optional<Handover> handover;  ///< With the stage that follows the Load.
   ADHEX_FIELDS(number, ops, first_tick, handover)

@@ -53,8 +53,9 @@ struct Standing {
   /// For each node, the share of its threads' time that the job used lately; empty if unknown.
   std::vector<float> busy;
   bool replaying = false;  ///< Whether blocks may be waiting for others to catch up with them.
+  int beats_at_once = 1;   ///< From position.beat on.
   ADHEX_FIELDS(position, saved, fraction_done, waiting_for, note, effort, rates, cell_steps_left,
-               busy, replaying)
+               busy, replaying, beats_at_once)
 };
 
 struct Recovery {

@@ -29,7 +29,7 @@ struct ItemId {
 struct PieceId {
   Hash content;
   ItemId item;
-  std::uint32_t block = 0;  ///< Its place in Problem::blocks.
+  std::uint32_t block = 0;  ///< Its place in the Placement.
   /// The node that computed it. Its copies belong on nodes that follow from this name.
   NodeName home;
   ADHEX_FIELDS(content, item, block, home)
@@ -37,12 +37,14 @@ struct PieceId {
   auto operator<=>(const PieceId&) const = default;
 };
 
-/// Which node computes each block.
+/// Which node computes each block: those of the first team, then of each other (see
+/// sweep/team.hpp).
 struct Placement {
   std::vector<NodeName> nodes;
   std::vector<std::uint32_t> node_of_block;
   ADHEX_FIELDS(nodes, node_of_block)
   const NodeName& of(std::size_t block) const { return nodes[node_of_block[block]]; }
+  int teams(std::size_t blocks) const { return static_cast<int>(node_of_block.size() / blocks); }
 };
 
 /// Items, with the placements under which they were written.

@@ -23,8 +23,11 @@ const model::Equation& exact_equation(const model::Problem& problem) {
 
 Block::Block(std::shared_ptr<const model::Problem> problem, std::size_t index)
     : problem_(std::move(problem)),
-      info_(problem_->blocks[index]),
-      equation_(exact_equation(*problem_)) {}
+      info_(problem_->blocks[original_of(*problem_, index)]),
+      equation_(exact_equation(*problem_)),
+      ferry_(*problem_, info_.id, desk_) {
+  desk_.team.number = team_of(*problem_, index);
+}
 
 void Block::start(std::shared_ptr<const std::vector<Op>> ops) {
   totals_ = {};
@@ -35,6 +38,7 @@ void Block::reset() {
   if (passes_) passes_->park();
   desk_.port.start({});
   desk_.spent = {};
+  ferry_.reset();
   time_loss_.reset();
   trace_loss_.reset();
   std::erase_if(registers_, [&](const auto& entry) { return !inputs_.contains(entry.first); });
@@ -52,6 +56,11 @@ const Values& Block::get(const std::string& name) const {
   const auto found = registers_.find(name);
   if (found == registers_.end()) bad_input("the job lacks the array {}", name);
   return found->second;
+}
+
+void Block::put(const std::string& name, Values values, bool adds) {
+  if (adds) std::ranges::transform(get(name), values, values.begin(), std::plus());
+  registers_[name] = std::move(values);
 }
 
 void Block::add_sums(const std::vector<ExactSum>& sums) {
@@ -109,7 +118,7 @@ Routine Block::run(const Load& op) {
     for (const auto& entry : registers_) inputs_.insert(entry.first);
     loaded_ = true;
   }
-  add_count(stepper_->computed_cells());
+  if (desk_.team.number == 0) add_count(stepper_->computed_cells());
 }
 
 Routine Block::run(const Recall& op) {
@@ -179,6 +188,7 @@ const Values& Block::loss_traces() const {
 
 Routine Block::run(const Measure& op) {
   const model::Stragglers stragglers = readout_->stragglers(passes_->samples());
+  totals_.sums.resize(desk_.team.number * Measure::sums);
   add_sums(time_loss_->sums(loss_times(), op.offset));
   add_sums(trace_loss_->sums(loss_traces()));
   add_count(stragglers.never);
@@ -206,21 +216,19 @@ Routine Block::run(const Reverse& op) {
   co_await passes_->reverse(op, std::move(seeds), gradient);
   for (auto& entry : gradient) {
     co_await ghosts_->scatter_add(entry.first, entry.second);
-    Values owned = cells_->unpad(entry.second);
-    const std::string name = model::gradient_name(entry.first);
-    if (passes_->beat() > 0) std::ranges::transform(get(name), owned, owned.begin(), std::plus());
-    registers_[name] = std::move(owned);
+    put(model::gradient_name(entry.first), cells_->unpad(entry.second),
+        desk_.team.number == 0 && passes_->beat() > 0);
   }
 }
 
-Routine Block::run(const Settle& /*op*/) {
+Routine Block::run(const Settle& op) {
   const halo::Ledger ledger = std::exchange(ghosts_->ledger(), {});
   if (!ledger.balanced()) {
     throw halo::Unsound(fmt::format("the ledger of block {} does not balance", info_.id));
   }
+  if (!op.counts) co_return;
   totals_.receipt.add({ledger.expected_applied, ledger.sent.count, ledger.applied.count,
                        ledger.sent.hash, ledger.applied.hash});
-  co_return;
 }
 
 Routine Block::run(const Seal& op) {
@@ -237,6 +245,8 @@ Routine Block::run(const Seal& op) {
 
 Routine Block::run(const fit::FieldOp& op) {
   Fields padded;
+  // The receipt names the exchange after the evaluation's last beat, whichever team ran that.
+  ghosts_->set_beat(static_cast<int>(problem_->beats.size()) - 1);
   const Names names = fit::reads_ghosts_of(op);
   for (const std::string& name : names) co_await pad(name, get(name), padded);
   add_sums(fit::apply(op, *cells_, registers_, std::move(padded)));

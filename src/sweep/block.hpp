@@ -8,13 +8,14 @@
 
 #include "model/loss.hpp"
 #include "model/readout.hpp"
+#include "sweep/ferry.hpp"
 #include "sweep/passes.hpp"
 
 namespace adhex::sweep {
 
 class Block {
  public:
-  /// `index` is its place in problem->blocks.
+  /// `index` is its place among all teams' blocks.
   Block(std::shared_ptr<const model::Problem> problem, std::size_t index);
   Block(const Block&) = delete;
   Block& operator=(const Block&) = delete;
@@ -50,6 +51,9 @@ class Block {
   Routine run(const Settle& op);
   Routine run(const Seal& op);
   Routine run(const fit::FieldOp& op);
+  // In block_teams.cpp.
+  Routine run(const HandOut& op);
+  Routine run(const HandIn& op);
   // In block_checks.cpp.
   Routine run(const Direct& op);
   Routine run(const Tangent& op);
@@ -59,6 +63,7 @@ class Block {
   void build(const Bytes& mask);
   void check_size(const std::string& input, const Values& values) const;
   const Values& get(const std::string& name) const;
+  void put(const std::string& name, Values values, bool adds);
   Routine pad(std::string name, const Values& owned, Fields& padded);
   void add_sums(const std::vector<ExactSum>& sums);
   void add_count(std::size_t count) { totals_.sums.emplace_back(static_cast<double>(count)); }
@@ -70,6 +75,7 @@ class Block {
   model::BlockInfo info_;
   const model::Equation& equation_;
   Desk desk_;
+  Ferry ferry_;
   Totals totals_;
   Fields registers_;
   std::set<std::string, std::less<>> inputs_;

@@ -41,10 +41,12 @@ Ghosts::Ghosts(const model::Problem& problem, BlockId block, const Cells& cells,
       desk_(desk),
       of_stepper_(
           problem.partition(), block, cells, cells.depth() - equation.radius,
-          [&](Index cell) { return stepper.offset(cell); }, has_cells(problem)),
+          [&](Index cell) { return stepper.offset(cell); }, has_cells(problem),
+          first_id(problem, desk.team.number)),
       of_vectors_(
           problem.partition(), block, cells, 0,
-          [&](Index cell) { return cells.padded_index(cell); }, has_cells(problem)) {}
+          [&](Index cell) { return cells.padded_index(cell); }, has_cells(problem),
+          first_id(problem, desk.team.number)) {}
 
 void Ghosts::reset() {
   std::erase_if(fresh_, [](const Trade* trade) { return !trade->occasion.logged; });

@@ -1,4 +1,4 @@
-// What a block can be told to do. All blocks of a job run the same ops in the same order, so their
+// What a block can be told to do. All blocks of a team run the same ops in the same order, so their
 // exchanges pair up. Arrays are passed between ops in registers: named owned vectors.
 #pragma once
 
@@ -11,6 +11,7 @@
 #include "base/exact_sum.hpp"
 #include "base/hash.hpp"
 #include "fit/field_op.hpp"
+#include "model/loss.hpp"
 #include "schedule/schedule.hpp"
 #include "sweep/receipt.hpp"
 
@@ -53,7 +54,8 @@ struct Prepare {
 struct Mark {
   std::uint64_t place = 0;  ///< See saves.hpp.
   Hash parameters;          ///< Tells apart the fields that a fit might try in one evaluation.
-  ADHEX_FIELDS(place, parameters)
+  int beats = 1;            ///< That run side by side, which decides each team's.
+  ADHEX_FIELDS(place, parameters, beats)
 };
 
 /// A beat's forward pass. Writes its readout's registers. A block that has kept its passes from an
@@ -66,12 +68,14 @@ struct Forward {
   std::uint32_t first_save = 0;
   Names carried;  ///< Earlier beats' registers, which go with the first save, as first_save.
   std::optional<Mark> log;  ///< The beat's start, if its exchanges are to be logged.
-  ADHEX_FIELDS(beat, from, shape, first_save, carried, log)
+  int saved_by = 0;         ///< The team whose saves it goes on from.
+  ADHEX_FIELDS(beat, from, shape, first_save, carried, log, saved_by)
 };
 
 /// Sums: model::LossSum's for the times and for the traces, then the cells that never crossed, and
 /// those that crossed late.
 struct Measure {
+  static constexpr std::size_t sums = 2 * model::loss_sums + 2;  ///< Of each team, in turn.
   double offset = 0;
   ADHEX_FIELDS(offset)
 };
@@ -86,7 +90,7 @@ struct Pull {
 };
 
 /// The last Forward's reverse pass, seeded by the register `pull`. Writes the gradient's
-/// registers, or for a later beat adds to them.
+/// registers, or for the first team's later beats adds to them.
 struct Reverse {
   std::string pull;
   int from = 0;  ///< The round that it goes on from, with the saved adjoint.
@@ -122,9 +126,23 @@ struct TestExchange {
   ADHEX_FIELDS(integers)
 };
 
-/// Checks the ledger, hands it over, and starts a new one.
+/// Copies a register of the first team to all others. Every team must do it.
+struct HandOut {
+  std::string name;
+  ADHEX_FIELDS(name)
+};
+
+/// Moves a register from each other team to the first, in their order. Every team must do it.
+struct HandIn {
+  Names names;        ///< From the second team on. An empty name stands for none.
+  bool adds = false;  ///< Whether each is added to the first team's register.
+  ADHEX_FIELDS(names, adds)
+};
+
+/// Checks the ledger, and starts a new one.
 struct Settle {
-  ADHEX_FIELDS()
+  bool counts = true;  ///< Whether it is handed over, or was only a repeat of another team's.
+  ADHEX_FIELDS(counts)
 };
 
 /// Hands over the digest of these registers. Sum: how many of their values are not finite, the
@@ -135,13 +153,14 @@ struct Seal {
 };
 
 using Op = std::variant<Load, Recall, Keep, Prepare, Forward, Measure, Pull, Reverse, Direct,
-                        Tangent, Dot, TestExchange, Settle, Seal, fit::FieldOp>;
+                        Tangent, Dot, TestExchange, HandOut, HandIn, Settle, Seal, fit::FieldOp>;
+using Ops = std::vector<Op>;
 
 inline std::string direction_name(const std::string& parameter) { return "direction_" + parameter; }
 
 /// A block that has kept its passes from an earlier epoch.
 struct Survivor {
-  std::uint32_t block = 0;  ///< Its place in Problem::blocks.
+  std::uint32_t block = 0;  ///< Its place in the placement.
   Mark mark;
   std::uint64_t floor = 0;  ///< Its log serves a replay from any saved step at or after this place.
   ADHEX_FIELDS(block, mark, floor)

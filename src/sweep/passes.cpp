@@ -26,6 +26,7 @@ model::Round Passes::steps_of(int round) const {
 
 Routine Passes::forward(Forward op) {
   ghosts_.set_beat(op.beat);
+  carried_saved_ = false;
   samples_saved_ = op.from == problem_.rounds();
   if (parked_) {
     co_await take_over(std::move(op));

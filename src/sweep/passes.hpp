@@ -85,6 +85,7 @@ class Passes {
   std::vector<model::Sample> samples_;
   std::map<int, std::size_t> taped_;  ///< The place on the tape of each recorded round.
   std::vector<std::size_t> free_tape_;
+  bool carried_saved_ = false;
   bool samples_saved_ = false;
   Fields gradient_;
 

@@ -26,7 +26,7 @@ void Passes::park() {
 
 std::optional<Mark> Passes::mark() const {
   if (!parked_ || !op_.log) return std::nullopt;
-  return Mark{op_.log->place + tick_, op_.log->parameters};
+  return Mark{op_.log->place + tick_, op_.log->parameters, op_.log->beats};
 }
 
 void Passes::discard() {

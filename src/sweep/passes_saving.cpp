@@ -31,8 +31,8 @@ Bytes borrow(const std::vector<T>& values) {
 }
 
 template <class Piece>
-Routine fetch(Desk& desk, std::string item, Piece& piece) {
-  Fetch request;
+Routine fetch(Desk& desk, int team, std::string item, Piece& piece) {
+  Fetch request{.team = team};
   request.names.push_back(std::move(item));
   co_await desk.port.ask(&request);
   if constexpr (std::is_same_v<Piece, Bytes>) {
@@ -51,15 +51,17 @@ bool Passes::wants_save(int round) const {
   return desk_.save_plan.wants(round, op_.first_save + desk_.tick);
 }
 
-/// Also waits for the last checkpoint, so that a block never holds two.
+/// Also waits for the last checkpoint, so that a block never holds two. A block that carries
+/// nothing hands over an empty save, since one is complete only when every team has.
 Routine Passes::save_carried() {
   Flush flush;
   co_await desk_.port.ask(&flush);
+  if (std::exchange(carried_saved_, true)) co_return;
   Save save{op_.first_save, Save::Kind::prerequisite};
-  for (const auto& name : std::exchange(op_.carried, {})) {
+  for (const auto& name : op_.carried) {
     save.pieces.emplace_back(name, Bytes::adopt(registers_.at(name)));
   }
-  if (!save.pieces.empty()) co_await desk_.port.ask(&save);
+  co_await desk_.port.ask(&save);
 }
 
 Bytes Passes::samples_piece() {
@@ -102,7 +104,7 @@ Routine Passes::save_reverse(int round) {
 
 Routine Passes::restore_samples() {
   SamplesPiece piece;
-  co_await fetch(desk_, samples_item, piece);
+  co_await fetch(desk_, op_.saved_by, samples_item, piece);
   ghosts_.ledger() = piece.ledger;
   snapshots_.hashes() = std::move(piece.hashes);
   const auto samples = piece.samples.to_vector<model::Sample>();
@@ -111,13 +113,13 @@ Routine Passes::restore_samples() {
 
 Routine Passes::restore_state(int round) {
   Bytes piece;
-  co_await fetch(desk_, state_item(round), piece);
+  co_await fetch(desk_, op_.saved_by, state_item(round), piece);
   snapshots_.write_state(round, piece.to_vector<double>());
 }
 
 Routine Passes::restore_adjoint() {
   AdjointPiece piece;
-  co_await fetch(desk_, adjoint_item, piece);
+  co_await fetch(desk_, op_.saved_by, adjoint_item, piece);
   if (!planted("restore-forgets-ledger")) ghosts_.ledger() = piece.ledger;
   snapshots_.write_adjoint(piece.adjoint.to_vector<double>());
   for (auto& [name, values] : gradient_) values = piece.gradient.at(name).to_vector<double>();

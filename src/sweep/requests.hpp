@@ -10,6 +10,7 @@
 #include "base/routine.hpp"
 #include "halo/parcel.hpp"
 #include "sweep/saves.hpp"
+#include "sweep/team.hpp"
 
 namespace adhex::sweep {
 
@@ -40,6 +41,7 @@ struct Fetch {
   bool inputs = false;
   std::vector<std::string> names;
   std::vector<Bytes> pieces;
+  int team = 0;  ///< Whose copy of this block saved them.
 };
 
 /// Answer once the block's earlier checkpoints have been written or given up.
@@ -71,6 +73,7 @@ struct Spent {
 /// What a block shares with whoever runs it, who may touch it only while the block waits.
 struct Desk {
   Port<Request> port;
+  Team team;
   SavePlan save_plan;
   /// Whether a neighbour is on another node. Both must say the same throughout an epoch.
   std::function<bool(BlockId)> is_remote = [](BlockId) { return false; };

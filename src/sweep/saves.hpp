@@ -12,9 +12,11 @@
 // Ticks 0 and R are written only with the first save that depends on them.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "base/fields.hpp"
 
@@ -44,10 +46,13 @@ struct SavePlan {
   int every = 0;            ///< If not 0, at each multiple of this many rounds.
   std::uint32_t next = 0;   ///< If not 0, at the tick that has this save number.
   std::uint32_t first = 0;  ///< Some blocks have already passed the saves before this one.
-  ADHEX_FIELDS(every, next, first)
+  std::vector<std::uint32_t>
+      owed;  ///< Earlier values of `next` that a slower team has yet to reach.
+  ADHEX_FIELDS(every, next, first, owed)
 
   bool wants(int round, std::uint32_t save) const {
-    return save >= first && ((every != 0 && round % every == 0) || save == next);
+    const bool ordered = save == next || std::ranges::count(owed, save) > 0;
+    return save >= first && (ordered || (every != 0 && round % every == 0));
   }
   bool operator==(const SavePlan&) const = default;
 };

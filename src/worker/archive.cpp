@@ -27,12 +27,15 @@ void Archive::fetch(std::size_t block, sweep::Fetch& request, Callback done) {
   const std::vector<std::string> names = request.names;
   request.pieces.resize(names.size());
   if (names.empty()) return done();
+  const model::Problem& problem = setup_.job.problem;
+  const std::size_t original = sweep::original_of(problem, block);
+  const std::size_t saver = request.team * problem.blocks.size() + original;
   const auto left = std::make_shared<std::size_t>(names.size());
   for (std::size_t i = 0; i < names.size(); ++i) {
     const ItemId* item = request.inputs ? nullptr : setup_.saved.find(names[i]);
     ADHEX_CHECK(request.inputs || item != nullptr);
-    const PieceId id = request.inputs ? PieceId{.content = setup_.job.inputs.at(names[i])[block]}
-                                      : setup_.saved.piece(*item, block);
+    const PieceId id = request.inputs ? PieceId{.content = setup_.job.inputs.at(names[i])[original]}
+                                      : setup_.saved.piece(*item, saver);
     get(id, names[i], [&request, i, left, done](Bytes bytes) {
       request.pieces[i] = std::move(bytes);
       if (--*left == 0) done();

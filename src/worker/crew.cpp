@@ -54,9 +54,9 @@ Crew::Crew(Host& host, store::Pieces& pieces, JobId job, Epoch epoch, const Setu
       post_(host, job, epoch, setup, [this](std::size_t index) { resume(index); }),
       archive_(host, pieces, job, epoch, setup, count_here(setup, host.name()), std::move(changed)),
       last_tick_(host.now()) {
-  for (std::size_t index = 0; index < problem_->blocks.size(); ++index) {
+  for (std::size_t index = 0; index < setup.placement.node_of_block.size(); ++index) {
     if (setup.placement.of(index) != host.name()) continue;
-    here_->insert(problem_->blocks[index].id);
+    here_->insert(sweep::id_of(*problem_, index));
     const auto kept = earlier.find(index);
     members_[index].seat = kept == earlier.end() ? std::make_shared<Seat>() : kept->second;
   }
@@ -67,7 +67,7 @@ void Crew::begin(Stage stage) {
   stage_ = stage.number;
   totals_ = {};
   unfinished_ = members_.size();
-  ops_ = std::make_shared<const std::vector<sweep::Op>>(std::move(stage.ops));
+  ops_ = std::make_shared<const std::vector<sweep::Ops>>(std::move(stage.ops));
   if (stage.handover) hand_over(*stage.handover);
   for (auto& [index, member] : members_) {
     member.tick = stage.first_tick;
@@ -85,6 +85,7 @@ void Crew::take_seat(std::size_t index) {
   const auto fault = guarded([&] {
     if (!seat->block) seat->block = std::make_shared<sweep::Block>(problem_, index);
     seat->block->reset();
+    seat->block->desk().team.count = setup_.placement.teams(problem_->blocks.size());
     seat->block->desk().clock = [&host = host_] {
       return seconds(host.now() + std::chrono::duration_cast<Duration>(Relay::borrowed()));
     };
@@ -114,7 +115,7 @@ void Crew::settle(std::uint64_t place) {
 void Crew::start(std::size_t index) {
   const Member& member = members_.at(index);
   member.seat->block->desk().tick = member.tick;
-  member.seat->block->start(ops_);
+  member.seat->block->start({ops_, &ops_->at(sweep::team_of(*problem_, index))});
   resume(index);
 }
 
@@ -137,8 +138,9 @@ void Crew::resume(std::size_t index) {
     release(*seat, true);
     give_up();
   };
-  const double cost = estimated_seconds(setup_.job, problem_->blocks[index]) /
-                      (3.0 * problem_->rounds() * static_cast<double>(problem_->beats.size()));
+  const double cost =
+      estimated_seconds(setup_.job, problem_->blocks[sweep::original_of(*problem_, index)]) /
+      (3.0 * problem_->rounds() * static_cast<double>(problem_->beats.size()));
   host_.compute({work, done, job_, member.turns++, cost, overdue});
 }
 

@@ -19,7 +19,7 @@ struct Seat {
   bool broken = false;  ///< A turn has failed, or never ended.
   Callback freed;       ///< For the next epoch, which waits for the last one's turn to end.
 };
-/// By their place in Problem::blocks.
+/// By their place in the placement.
 using Blocks = std::map<std::size_t, std::shared_ptr<Seat>>;
 
 class Crew {
@@ -74,7 +74,7 @@ class Crew {
   Archive archive_;
 
   std::uint32_t stage_ = 0;
-  std::shared_ptr<const std::vector<sweep::Op>> ops_;
+  std::shared_ptr<const std::vector<sweep::Ops>> ops_;  ///< For each team.
   std::size_t unfinished_ = 0;
   sweep::SavePlan save_plan_;
   sweep::Totals totals_;

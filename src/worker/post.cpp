@@ -16,17 +16,12 @@ Post::Post(Host& host, JobId job, Epoch epoch, const Setup& setup,
     : host_(host), job_(job), epoch_(epoch), setup_(setup), complete_(std::move(complete)) {}
 
 void Post::serve(std::size_t block, Log& log) {
-  const std::uint64_t expected = footprint(setup_.job, setup_.job.problem.blocks[block]).log;
+  const model::Problem& problem = setup_.job.problem;
+  const std::uint64_t expected =
+      footprint(setup_.job, problem.blocks[sweep::original_of(problem, block)]).log;
   log.begin_epoch();
   customers_[block] = {&log,
                        static_cast<std::uint64_t>(setup_.log_room * static_cast<double>(expected))};
-}
-
-/// The number of blocks, if there is no such block.
-std::size_t Post::index_of(BlockId block) const {
-  const auto& blocks = setup_.job.problem.blocks;
-  const auto found = std::ranges::lower_bound(blocks, block, {}, &model::BlockInfo::id);
-  return found != blocks.end() && found->id == block ? found - blocks.begin() : blocks.size();
 }
 
 Post::Customer* Post::customer_of(BlockId block) {

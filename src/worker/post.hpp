@@ -72,7 +72,7 @@ class Post {
   };
   using Queries = std::map<NodeName, Query>;
 
-  std::size_t index_of(BlockId block) const;
+  std::size_t index_of(BlockId block) const { return sweep::index_of(setup_.job.problem, block); }
   const NodeName& node_of(BlockId block) const { return setup_.placement.of(index_of(block)); }
   Customer* customer_of(BlockId block);
   void start(std::size_t block, sweep::Trade& trade);

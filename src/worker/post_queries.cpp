@@ -102,7 +102,7 @@ void Post::add_to(Report& report) const {
       if (trade == nullptr || customer.waits[lane].repeats < most_repeats) continue;
       report.fault = {Fault::Kind::unsound,
                       fmt::format("at step {}, a contribution to block {} never arrived",
-                                  trade->occasion.step, setup_.job.problem.blocks[block].id)};
+                                  trade->occasion.step, sweep::id_of(setup_.job.problem, block))};
     }
   }
 }

@@ -12,7 +12,7 @@ Rig::Rig(CutJob cut_job, int nodes, std::uint64_t seed, int threads)
     : world(seed), job(std::move(cut_job.job)) {
   validate(job);
   for (const auto& [hash, bytes] : cut_job.pieces) pieces_[{.content = hash}] = bytes;
-  for (std::size_t i = 0; std::cmp_less(i, nodes) && i < job.problem.blocks.size(); ++i) {
+  for (std::size_t i = 0; std::cmp_less(i, nodes); ++i) {
     nodes_.push_back("n" + std::to_string(i));
     store::Pieces& pieces = *this;
     workers_.push_back(std::make_unique<worker::Worker>(world.add(nodes_.back(), threads), pieces));
@@ -22,7 +22,7 @@ Rig::Rig(CutJob cut_job, int nodes, std::uint64_t seed, int threads)
 }
 
 void Rig::assign() {
-  const std::size_t blocks = job.problem.blocks.size();
+  const std::size_t blocks = teams * job.problem.blocks.size();
   std::vector<std::uint32_t> node_of_block;
   for (std::size_t i = 0; i < blocks; ++i) {
     node_of_block.push_back((i + epoch_) % blocks * nodes_.size() / blocks);
@@ -90,10 +90,10 @@ Values Rig::output(const std::string& name) const {
   return whole;
 }
 
-void Rig::lose(const std::string& item) {
+void Rig::lose(const std::string& item, int team) {
   const ItemId* id = progress.value().manifest.find(item);
   ASSERT_NE(id, nullptr) << item;
-  pieces_.erase(progress->manifest.piece(*id, 1));
+  pieces_.erase(progress->manifest.piece(*id, team * job.problem.blocks.size() + 1));
 }
 
 void Rig::record(JobId /*job*/, const Progress& saved, Callback recorded) {

@@ -25,12 +25,13 @@ class Rig : driver::Leadership, store::Pieces {
   Standing standing() const;
   /// An output on the whole grid, with 0 where no cell is simulated.
   Values output(const std::string& name) const;
-  /// Loses every copy of the recorded item of this name.
-  void lose(const std::string& item);
+  /// Loses every copy of the recorded item of this name, for one of the team's blocks.
+  void lose(const std::string& item, int team = 0);
 
   sim::World world;
   Job job;
   std::uint64_t memory = std::uint64_t{1} << 32;
+  int teams = 1;  ///< For the next assign().
   std::size_t most_troubles = 3;
 
   std::optional<Progress> progress;

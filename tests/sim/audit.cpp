@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "store/copy.hpp"
+#include "sweep/saves.hpp"
 
 namespace adhex::sim {
 namespace {
@@ -37,7 +38,11 @@ std::string name_of(const PieceId& id) {
 std::vector<PieceId> pieces_of(const Manifest& manifest, const Job& job) {
   std::vector<PieceId> pieces;
   for (const ItemId& item : manifest.items) {
-    for (std::uint32_t block = 0; block < job.problem.blocks.size(); ++block) {
+    const bool of_pass = item.name == sweep::samples_item || item.name == sweep::adjoint_item ||
+                         sweep::round_of_state(item.name);
+    const std::size_t blocks = of_pass ? manifest.placements.at(item.epoch).node_of_block.size()
+                                       : job.problem.blocks.size();
+    for (std::uint32_t block = 0; block < blocks; ++block) {
       pieces.push_back(manifest.piece(item, block));
     }
   }
@@ -70,11 +75,8 @@ void Audit::committed(const Transaction& transaction) {
     jobs_[id].result = from_record<control::ResultRecord>(put).outcome.manifest;
     check_saved(pieces_of(jobs_[id].result, jobs_[id].job), "a result");
   });
-  for_each(keys::run, [&](JobId id, const Record& put) {
-    const auto run = from_record<control::RunRecord>(put);
-    expect(run.epoch >= jobs_[id].run.epoch, "job {} went back to epoch {}", id, run.epoch);
-    jobs_[id].run = run;
-  });
+  for_each(keys::run,
+           [&](JobId id, auto& put) { check_run(id, from_record<control::RunRecord>(put)); });
   for (const std::string& key : transaction.erases) {
     if (key.starts_with(keys::job)) jobs_[keys::id_in(key)].removed = true;
   }
@@ -92,6 +94,15 @@ void Audit::check_job(const control::JobRecord& record) {
     last_advance_ = cluster_.world().now();
   }
   jobs_[id].record = record;
+}
+
+void Audit::check_run(JobId id, const control::RunRecord& run) {
+  const control::RunRecord last = std::exchange(jobs_[id].run, run);
+  expect(run.epoch >= last.epoch, "job {} went back to epoch {}", id, run.epoch);
+  if (run.epoch == last.epoch) return;
+  const std::size_t blocks = jobs_[id].job.problem.blocks.size();
+  if (run.placement.teams(blocks) > 1) ++team_epochs_;
+  if (last.epoch > 0 && run.placement.teams(blocks) != last.placement.teams(blocks)) ++regroupings_;
 }
 
 void Audit::check_save(JobId id, const Progress& progress) {

@@ -40,6 +40,9 @@ class Audit {
   Duration last_advance() const { return last_advance_; }
   /// How often a job went back behind a step that was saved.
   std::size_t fallbacks() const { return fallbacks_; }
+  /// How many epochs ran beats side by side, and how many had other teams than the one before.
+  std::size_t team_epochs() const { return team_epochs_; }
+  std::size_t regroupings() const { return regroupings_; }
 
  private:
   struct History {
@@ -55,6 +58,7 @@ class Audit {
 
   void committed(const Transaction& transaction);
   void check_job(const control::JobRecord& record);
+  void check_run(JobId id, const control::RunRecord& run);
   void check_save(JobId id, const Progress& progress);
   void check_saved(const std::vector<PieceId>& pieces, const std::string& what);
   void check_released(const JobSummary& job);
@@ -69,9 +73,11 @@ class Audit {
   std::size_t saves_ = 0;
   Duration last_advance_{};
   std::size_t fallbacks_ = 0;
+  std::size_t team_epochs_ = 0;
+  std::size_t regroupings_ = 0;
 };
 
-/// Each block's piece of each item.
+/// Each block's piece of each item. Those of a pass have one for each team.
 std::vector<PieceId> pieces_of(const Manifest& manifest, const Job& job);
 
 }  // namespace adhex::sim

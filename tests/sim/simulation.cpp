@@ -213,6 +213,8 @@ class Story {
   Verdict verdict() const {
     Verdict verdict{audit_.violation(), world_.trace(),  world_.events(), seconds(world_.now()),
                     errands_.size(),    faults_.count(), audit_.saves()};
+    verdict.team_epochs = audit_.team_epochs();
+    verdict.regroupings = audit_.regroupings();
     for (const Errand& errand : errands_) {
       verdict.widest_job = std::max<std::size_t>(verdict.widest_job, errand.outcome().nodes);
       for (const Recovery& recovery : errand.outcome().recoveries) {

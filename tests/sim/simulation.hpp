@@ -24,6 +24,8 @@ struct Verdict {
   std::size_t recoveries = 0;
   std::size_t recoveries_in_reverse = 0;  ///< That went on from a save in the reverse pass.
   std::size_t widest_job = 0;             ///< In nodes.
+  std::size_t team_epochs = 0;            ///< That ran beats side by side.
+  std::size_t regroupings = 0;  ///< Epochs with another number of teams than the one before.
 };
 
 Verdict simulate(const Scenario& scenario);

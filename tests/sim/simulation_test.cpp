@@ -15,12 +15,15 @@ class Simulation : public testing::Test {
 
 TEST_F(Simulation, KeepsEveryPromiseUnderFaults) {
   std::size_t recoveries_in_reverse = 0;
+  std::size_t team_epochs = 0;
   for (std::uint64_t seed = 0; seed < 100; ++seed) {
     const Verdict verdict = simulate({seed});
     EXPECT_EQ(verdict.violation, "") << "replay it: adhex_sim " << seed << " --verbose";
     recoveries_in_reverse += verdict.recoveries_in_reverse;
+    team_epochs += verdict.team_epochs;
   }
   EXPECT_GT(recoveries_in_reverse, 10U);
+  EXPECT_GT(team_epochs, 10U);
 }
 
 TEST_F(Simulation, KeepsThemOnManyMachines) { EXPECT_EQ(simulate({0, 64}).violation, ""); }

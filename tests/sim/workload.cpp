@@ -97,16 +97,18 @@ Workload build(const Design& design, Random& random) {
 Workload small_workload(std::uint64_t seed) {
   Random random(seed);
   const bool sheet = random.chance(0.4);
-  const Design design{
+  Design design{
       .kind = random.one_of(std::array{"forward", "fit", "gradient", "gradient", "gradient"}),
       .shape = {random.between(12, 16), random.between(6, 9), sheet ? 1 : random.between(3, 5)},
       .blocks = {random.between(2, 4), random.between(1, 2), sheet ? 1 : random.between(1, 2)},
       .periodic = {false, random.chance(0.3), false},
       .steps = random.between(17, 44),
       .round_steps = random.between(1, 4),
-      .beats = random.chance(0.3) ? 2 : 1,
+      .beats = random.chance(0.4) ? 2 + static_cast<int>(seed % 3) : 1,
       .masked = random.chance(0.4),
       .electrodes = random.chance(0.25)};
+  // Few blocks leave threads for beats side by side.
+  if (design.beats > 1 && random.chance(0.6)) design.blocks = {random.between(1, 2), 1, 1};
   return build(design, random);
 }
 

@@ -1,0 +1,137 @@
+// An evaluation: its beats, a turn at a time. See turn.hpp.
+#include <algorithm>
+
+#include "driver/program.hpp"
+#include "model/loss.hpp"
+#include "model/readout.hpp"
+
+namespace adhex::driver {
+namespace {
+
+std::span<const ExactSum> sums_of(const sweep::Totals& measured, int team) {
+  return std::span(measured.sums).subspan(team * sweep::Measure::sums, sweep::Measure::sums);
+}
+
+double given_offset(const model::Beat& beat) {
+  return beat.fit_offset || beat.observation == model::Observation::cotangent ? 0 : beat.offset;
+}
+
+/// `sums` are those with the given_offset().
+double final_offset(const model::Beat& beat, std::span<const ExactSum> sums) {
+  const double weight = sums[model::sum_weight].value();
+  if (!beat.fit_offset || weight <= 0) return given_offset(beat);
+  return -sums[model::sum_residual].value() / weight;
+}
+
+void append(sweep::Ops& ops, const sweep::Ops& more) {
+  ops.insert(ops.end(), more.begin(), more.end());
+}
+
+}  // namespace
+
+Routine Program::evaluate(Ops ops, bool reverse, double shift) {
+  if (beats_.empty()) planned_ = 0;
+  plan_evaluation(reverse);
+  position_ = {state_.evaluations, turn().first, Phase::forward};
+  co_await prepare(std::move(ops), reverse, shift);
+  while (state_.evaluation.beats.size() < problem_.beats.size()) co_await run_turn(reverse);
+  state_.receipt.add(state_.evaluation.receipt);
+  beats_ = std::exchange(state_.evaluation, {}).beats;
+  ++state_.evaluations;
+}
+
+Routine Program::prepare(Ops first_ops, bool reverse, double shift) {
+  first_ops.emplace_back(sweep::Recall{carried(reverse)});
+  TeamOps ops = for_first_team(std::move(first_ops));
+  const bool hands_out = assignment_.job.kind == JobKind::fit && plan_.teams() > 1;
+  for (int team = 0; team < plan_.teams(); ++team) {
+    for (const std::string& name : differentiated()) {
+      if (hands_out) ops[team].emplace_back(sweep::HandOut{name});
+    }
+    ops[team].emplace_back(sweep::Prepare{state_.evaluations, shift});
+    ops[team].emplace_back(sweep::Settle{team == 0});
+  }
+  sweep::Totals totals;
+  co_await stage(std::move(ops), totals, saves_.resumption().tick);
+  if (!std::exchange(state_.evaluation.prepared, true)) state_.evaluation.receipt = totals.receipt;
+}
+
+Routine Program::run_turn(bool reverse) {
+  const Turn now = turn();
+  const int tick = saves_.resumption().tick;
+  position_.beat = now.first;
+  beats_at_once_ = state_.evaluation.turn_beats = now.beats;
+  sweep::Totals measured;
+  co_await stage(forward_ops(now, reverse), measured, tick);
+
+  TeamOps ops;
+  for (int team = 0; team < plan_.teams(); ++team) {
+    append(ops.emplace_back(closing_ops(now, team, measured, reverse)), hand_in(now, reverse));
+  }
+  sweep::Totals totals;
+  co_await stage(std::move(ops), totals, std::max(tick, problem_.rounds()));
+  saves_.end_beat(now.end() == std::ssize(problem_.beats));
+  state_.evaluation.receipt.add(totals.receipt);
+  for (int team = 0; team < now.beats; ++team) {
+    const model::Beat& beat = problem_.beats[now.first + team];
+    const auto sums = sums_of(beat.fit_offset ? totals : measured, team);
+    const double offset = final_offset(beat, sums_of(measured, team));
+    state_.evaluation.beats.push_back(beat_state(beat, sums, offset));
+  }
+}
+
+/// Also opens the turn's saves.
+Program::TeamOps Program::forward_ops(const Turn& turn, bool reverse) {
+  sweep::Forward forward{.from = std::min(saves_.resumption().tick, problem_.rounds())};
+  if (logs_beat(reverse)) forward.log = mark_at(0);
+  if (reverse) forward.shape = plan_.shape(forward.log.has_value());
+  saves_.begin_beat(point(), carried(reverse), forward);
+  TeamOps ops;
+  for (int team = 0; team < plan_.teams(); ++team) {
+    forward.saved_by = turn.follows(team);
+    forward.beat = turn.first + forward.saved_by;
+    ops.push_back({forward, sweep::Measure{given_offset(problem_.beats[forward.beat])}});
+    forward.carried.clear();
+  }
+  return ops;
+}
+
+/// What a team has left to do of its beat, once the forward pass has been `measured`.
+Program::Ops Program::closing_ops(const Turn& turn, int team, const sweep::Totals& measured,
+                                  bool reverse) const {
+  const int number = turn.first + turn.follows(team);
+  const auto sums = sums_of(measured, team);
+  const double offset = final_offset(problem_.beats[number], sums);
+  const std::string pull = pull_name(number);
+  Ops ops;
+  if (problem_.beats[number].fit_offset) ops.emplace_back(sweep::Measure{offset});
+  if (reverse) {
+    const double weight = sums[model::sum_weight].value();
+    const double traces = sums[model::loss_sums + model::sum_weight].value();
+    const Resumption& from = saves_.resumption();
+    const int round = std::min(2 * problem_.rounds() - from.tick, problem_.rounds());
+    const bool logged = logs_beat(reverse) && !measured.log_dropped;
+    ops.emplace_back(sweep::Pull{offset, weight > 0 ? weight : 1, pull, traces});
+    ops.emplace_back(sweep::Reverse{pull, round, from.bases, logged});
+  }
+  if (assignment_.job.kind != JobKind::verify) ops.emplace_back(fit::Drop{{pull}});
+  ops.emplace_back(sweep::Settle{team < turn.beats});
+  return ops;
+}
+
+/// Brings the other teams' beats to the first, which adds their gradients in the beats' order.
+Program::Ops Program::hand_in(const Turn& turn, bool reverse) const {
+  const std::size_t givers = turn.beats - 1;
+  std::vector<sweep::HandIn> lists;
+  for (std::size_t giver = 0; giver < givers && wants_maps(reverse); ++giver) {
+    const auto names = model::readout_names(problem_, turn.first + 1 + static_cast<int>(giver));
+    if (lists.size() < names.size()) lists.resize(names.size(), {sweep::Names(givers)});
+    for (std::size_t i = 0; i < names.size(); ++i) lists[i].names[giver] = names[i];
+  }
+  for (const std::string& name : differentiated()) {
+    if (reverse) lists.push_back({sweep::Names(givers, model::gradient_name(name)), true});
+  }
+  return {lists.begin(), lists.end()};
+}
+
+}  // namespace adhex::driver
