@@ -92,6 +92,8 @@ def test_receivers_throughout_a_block_of_several_tiles_match_the_reference(tmp_p
     job["beat"][0]["stimulus"] = [everywhere | {"duration": 1.0, "amplitude": 3.0}]
     job["beat"][0]["observed_traces"] = save(tmp_path, "v", random.normal(size=(2000, 7)))
     assert_matches_reference(tmp_path, job)
+    shared = adhex_json("run", tmp_path / "job.json", "--threads", 4, "--out", tmp_path / "shared")
+    assert shared["digest"] == read_result(tmp_path / "blocks")["digest"]
 
 
 @pytest.mark.parametrize("with_times", [False, True])
