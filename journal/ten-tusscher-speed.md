@@ -38,6 +38,5 @@ of the largest and the gradient by 4e-15.
 | an idle AMD EPYC guest (the first of three runs was not kept) | 101, 104 | 123, 122 |
 | another, Zen 3 with AVX2 | 121, 124, 113 | 174, 149, 134 |
 
-That is 1.2 to 1.4 times as fast, so the aim is missed. The peer does no diffusion, and our time is the whole job's. Tables of the
-gates' rates by voltage would remove most of the remaining exponentials, but they change the model and put kinks in its gradient. We
-did not try them.
+That is 1.2 to 1.4 times as fast, so this missed the aim. The peer does no diffusion, and our time is the whole job's.
+[A table of the voltage's terms](voltage-tables.md) later replaced the fractions and the common width.
