@@ -22,7 +22,7 @@ Relay::Clock::duration Relay::borrowed() { return own_borrowed; }
 
 void Relay::run(int legs, const Work& work) {
   Relay relay(legs, work);
-  const bool shared = own_helpers != nullptr && legs > 1;
+  const bool shared = legs > 1 && runners() > 1;
   const auto start = Clock::now();
   std::optional<int> leg = relay.take();
   if (shared) own_helpers->offer(relay);

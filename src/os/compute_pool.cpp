@@ -86,7 +86,7 @@ void ComputePool::charge(std::uint64_t group, Duration spent) {
   });
 }
 
-int ComputePool::available() { return (size_ - 1) / unfinished_; }
+int ComputePool::available() { return std::max(size_ / unfinished_ - 1, 0); }
 
 void ComputePool::offer(Relay& relay) {
   std::unique_lock lock(mutex_);

@@ -17,6 +17,8 @@ constexpr int y_carry_lines = 4;
 constexpr int least_tile_rows = 12;
 /// A smaller tile is done before a helper has woken up.
 constexpr std::size_t least_tile_cells = 16384;
+/// More would lose: the rows between two tiles go back and forth between the cores' caches.
+constexpr int most_runners = 4;
 
 /// What a wavefront may span. A Xeon's third-level cache is slow, so it stays well within the
 /// second. A Zen's is quick, and there taller tiles win because they read fewer rows twice.
@@ -37,7 +39,7 @@ int tile_count(const Pencils& pencils, int rows, int most) {
   const int fitting = (rows + most - 1) / most;
   const int worthwhile = std::min<int>(rows / least_tile_rows, pencils.size() / least_tile_cells);
   if (worthwhile <= fitting || pencils.planes() == 1) return fitting;
-  const int runners = Relay::runners();
+  const int runners = std::min(Relay::runners(), most_runners);
   return std::min((fitting + runners - 1) / runners * runners, worthwhile);
 }
 
