@@ -8,10 +8,6 @@
 #include "model/kernel/prefetch.hpp"
 #include "model/kernel/strip_cells.hpp"
 
-#ifndef TRY_TWO_LOOPS
-#define TRY_TWO_LOOPS 0
-#endif
-
 namespace adhex::model {
 inline namespace ADHEX_VECTORS_NAME {
 
@@ -37,7 +33,7 @@ ADHEX_INLINE void advance_elements(const Arrays& arrays, const Slice& slice, con
   const Source<N> coefficients{arrays.coefficients, arrays.coefficient_changes};
   ModeReader<N> reader({arrays.state, arrays.tangent}, strip, arrays.next_y);
   Assembler<N> assembler(slice, strip);
-  Product<N>* products = static_cast<Product<N>*>(slice.products);
+  N* products = static_cast<N*>(slice.products);
   for (std::ptrdiff_t y = strip.rows.begin; y < strip.rows.end; ++y, prefetcher.next()) {
     prefetcher.tensors(coefficients.values);
     unroll<line_parts>([&](int part) ADHEX_INLINE_LAMBDA {
@@ -84,11 +80,11 @@ ADHEX_INLINE void record(const auto& cells, int field, std::ptrdiff_t y) {
   });
 }
 
-template <bool may_tape, class Model, class N, class Parameters>
+template <class Model, class N, class Parameters>
 ADHEX_INLINE Crossing* advance_cells(StripCells<Model, N, Parameters> cells, const double* forcing,
                                      Prefetcher prefetcher, Crossing* crossings) {
   constexpr int states = Model::states.size();
-  const bool taped = may_tape && (TRY_TWO_LOOPS || cells.tape.voltage != nullptr);
+  const bool taped = cells.tape.voltage != nullptr;
   prefetcher.rates(cells.arrays);
   for (std::ptrdiff_t y = cells.strip.rows.begin; y < cells.strip.rows.end; ++y) {
     const auto record_gates = [&] { unroll<states - 1>([&](int i) { record(cells, i + 1, y); }); };
@@ -113,10 +109,9 @@ template <class Model, class N, class Parameters>
     advance_elements<N>(arrays, slice, strip, {slice.lookahead, run});
     const double* forcing = slice.forcing + strip.pencil * slice.forcing_stride +
                             (strip.rows.begin - slice.tile_row) * pencil_width;
-    auto cells = StripCells<Model, N, Parameters>::of(arrays, parameters, slice, strip);
-    crossings = !TRY_TWO_LOOPS || slice.tape.voltage != nullptr
-                    ? advance_cells<true>(cells, forcing, {slice.lookahead, run}, crossings)
-                    : advance_cells<false>(cells, forcing, {slice.lookahead, run}, crossings);
+    crossings =
+        advance_cells(StripCells<Model, N, Parameters>::of(arrays, parameters, slice, strip),
+                      forcing, {slice.lookahead, run}, crossings);
   });
   return crossings;
 }

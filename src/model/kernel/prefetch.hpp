@@ -4,10 +4,6 @@
 
 #include "model/kernel/strip.hpp"
 
-#ifndef TRY_HINT
-#define TRY_HINT 3
-#endif
-
 namespace adhex::model {
 inline namespace ADHEX_VECTORS_NAME {
 
@@ -16,7 +12,7 @@ inline constexpr std::ptrdiff_t line_bytes = pencil_width * sizeof(double);
 /// Into the second-level cache. The address may lie outside the array.
 ADHEX_INLINE void prefetch(const void* array, std::ptrdiff_t bytes) {
   // NOLINTNEXTLINE(performance-no-int-to-ptr)
-  __builtin_prefetch(reinterpret_cast<void*>(reinterpret_cast<std::intptr_t>(array) + bytes), 0, TRY_HINT);
+  __builtin_prefetch(reinterpret_cast<void*>(reinterpret_cast<std::intptr_t>(array) + bytes), 0, 2);
 }
 
 /// Row y of a field, from the offset of a run's row 0.

@@ -23,7 +23,7 @@ ADHEX_INLINE void retreat_elements(const Arrays& arrays, const Slice& slice, con
   ModeReader<Lanes> adjoint({arrays.adjoint}, strip, arrays.next_y);
   ModeReader<Lanes> voltage({taped}, strip, arrays.next_y);
   Assembler<Lanes> assembler(slice, strip);
-  Product<Lanes>* products = static_cast<Product<Lanes>*>(slice.products);
+  Lanes* products = static_cast<Lanes*>(slice.products);
   prefetch_row(taped, next_voltage, strip.rows.end);
   for (std::ptrdiff_t y = strip.rows.begin; y < strip.rows.end; ++y, prefetcher.next()) {
     prefetcher.tensors(sums);
@@ -31,14 +31,9 @@ ADHEX_INLINE void retreat_elements(const Arrays& arrays, const Slice& slice, con
     unroll<line_parts>([&](int part) ADHEX_INLINE_LAMBDA {
       const std::ptrdiff_t at = strip.tensor(y, part);
       const Modes<Lanes> p = adjoint.next(y, part);
-#if TRY_SWAP
-      *products++ = assembler.next(fluxes(coefficients.tensor(at), p), part);
-#endif
       store(sums + at,
             subtract_sensitivity(Source<Lanes>{sums}.tensor(at), p, voltage.next(y, part)));
-#if !TRY_SWAP
       *products++ = assembler.next(fluxes(coefficients.tensor(at), p), part);
-#endif
     });
   }
   assembler.finish();

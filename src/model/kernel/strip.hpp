@@ -93,23 +93,12 @@ class ModeReader {
   ADHEX_INLINE ModeReader(Source<N> field, const Strip& strip, std::ptrdiff_t next_y)
       : field_(field), strip_(strip), next_y_(next_y) {
     const std::ptrdiff_t row = std::ptrdiff_t{strip.rows.begin} * pencil_width;
-#if TRY_AHEAD
-    unroll<line_parts>([&](int part) { lower_[part] = read(row, part); upper_[part] = read(row + next_y, part); });
-#else
     unroll<line_parts>([&](int part) { lower_[part] = read(row, part); });
-#endif
   }
 
   Modes<N> next(std::ptrdiff_t y, int part) {
-#if TRY_AHEAD
-    const Modes<N> m = modes(lower_[part], upper_[part]);
-    lower_[part] = upper_[part];
-    upper_[part] = read(y * pencil_width + 2 * next_y_, part);
-    return m;
-#else
     const Face<N> upper = read(y * pencil_width + next_y_, part);
     return modes(std::exchange(lower_[part], upper), upper);
-#endif
   }
 
  private:
@@ -126,91 +115,42 @@ class ModeReader {
   Source<N> field_;
   Strip strip_;
   std::ptrdiff_t next_y_;
-  std::array<Face<N>, line_parts> lower_, upper_;
+  std::array<Face<N>, line_parts> lower_;
 };
 
-#ifndef TRY_CUT
-#define TRY_CUT 0
-#endif
-
+/// Sums the fluxes of a strip's elements into K v at its cells, row after row.
 template <class N>
-class AlongY {
+class Assembler {
  public:
-  ADHEX_INLINE AlongY(const Slice& slice, const Strip& strip)
-      : slots_(static_cast<Face<N>*>(slice.y_carries) + strip.pencil * line_parts) {
-    if (strip.continues) unroll<line_parts>([&](int part) { carries_[part] = slots_[part]; });
-  }
-  Face<N> next(const Modes<N>& fluxes, int part) {
-    const Face<N> a = lower_face(carries_[part], fluxes);
-    carries_[part] = upper_face(fluxes);
-    return a;
-  }
-  void finish() const {
-    unroll<line_parts>([&](int part) { slots_[part] = carries_[part]; });
+  ADHEX_INLINE Assembler(const Slice& slice, const Strip& strip)
+      : y_slots_(static_cast<Face<N>*>(slice.y_carries) + strip.pencil * line_parts),
+        x_carry_(static_cast<Edge<N>*>(slice.x_carries) +
+                 (strip.pencil * slice.tile_rows + strip.rows.begin - slice.tile_row) * line_parts),
+        z_carry_(static_cast<N*>(slice.z_carries) + (strip.rows.begin - slice.tile_row)) {
+    if (strip.continues) unroll<line_parts>([&](int part) { y_carries_[part] = y_slots_[part]; });
   }
 
- private:
-  std::array<Face<N>, line_parts> carries_{};
-  Face<N>* slots_;
-};
-
-template <class N>
-class AlongX {
- public:
-  ADHEX_INLINE AlongX(const Slice& slice, const Strip& strip)
-      : carry_(static_cast<Edge<N>*>(slice.x_carries) +
-               (strip.pencil * slice.tile_rows + strip.rows.begin - slice.tile_row) * line_parts) {}
-  Edge<N> next(const Face<N>& a) {
-    const Edge<N> b = lower_edge(*carry_, a);
-    *carry_++ = upper_edge(a);
-    return b;
-  }
-
- private:
-  Edge<N>* carry_;
-};
-
-template <class N>
-class AlongZ {
- public:
-  ADHEX_INLINE AlongZ(const Slice& slice, const Strip& strip)
-      : carry_(static_cast<N*>(slice.z_carries) + (strip.rows.begin - slice.tile_row)) {}
-  N next(const Edge<N>& b, int part) {
-    const N below = part == 0 ? *carry_ : upper_;
+  N next(const Modes<N>& fluxes, int part) {
+    const Face<N> a = lower_face(y_carries_[part], fluxes);
+    y_carries_[part] = upper_face(fluxes);
+    const Edge<N> b = lower_edge(*x_carry_, a);
+    *x_carry_++ = upper_edge(a);
+    const N below = part == 0 ? *z_carry_ : upper_;
     upper_ = upper_cell(b);
-    if (part == line_parts - 1) *carry_++ = upper_;
+    if (part == line_parts - 1) *z_carry_++ = upper_;
     return lower_cell(predecessors(below, upper_), b);
   }
 
+  void finish() const {
+    unroll<line_parts>([&](int part) { y_slots_[part] = y_carries_[part]; });
+  }
+
  private:
+  std::array<Face<N>, line_parts> y_carries_{};
   N upper_{};
-  N* carry_;
-};
-
-template <class N>
-using Product = std::conditional_t<TRY_CUT == 0, N, std::conditional_t<TRY_CUT == 1, Edge<N>, Face<N>>>;
-
-template <class N>
-struct Assembler {
-  AlongY<N> y; AlongX<N> x; AlongZ<N> z;
-  ADHEX_INLINE Assembler(const Slice& slice, const Strip& strip) : y(slice, strip), x(slice, strip), z(slice, strip) {}
-  Product<N> next(const Modes<N>& fluxes, int part) {
-    if constexpr (TRY_CUT == 0) return z.next(x.next(y.next(fluxes, part)), part);
-    else if constexpr (TRY_CUT == 1) return x.next(y.next(fluxes, part));
-    else return y.next(fluxes, part);
-  }
-  void finish() const { y.finish(); }
-};
-
-template <class N>
-struct Finisher {
-  AlongX<N> x; AlongZ<N> z; const Product<N>* products;
-  ADHEX_INLINE Finisher(const Slice& slice, const Strip& strip) : x(slice, strip), z(slice, strip), products(static_cast<const Product<N>*>(slice.products)) {}
-  N next(int part) {
-    if constexpr (TRY_CUT == 0) return *products++;
-    else if constexpr (TRY_CUT == 1) return z.next(*products++, part);
-    else return z.next(x.next(*products++), part);
-  }
+  Face<N>* y_slots_;
+  Edge<N>* x_carry_;
+  N* z_carry_;
 };
 
 }  // namespace ADHEX_VECTORS_NAME

@@ -38,7 +38,7 @@ struct StripCells {
   Tape tape;
   Range live_rows;
   const double* bars;
-  Finisher<N> products;
+  const N* products;
 
   ADHEX_INLINE static StripCells of(const Arrays& arrays, const Parameters& parameters,
                                     const Slice& slice, const Strip& strip) {
@@ -48,7 +48,7 @@ struct StripCells {
             slice.tape,
             slice.live_rows,
             slice.bars + strip.pencil * pencil_width,
-            {slice, strip}};
+            static_cast<const N*>(slice.products)};
   }
 
   ADHEX_INLINE bool is_live(std::ptrdiff_t y) const {
@@ -66,7 +66,7 @@ struct StripCells {
     const auto visit_part = [&](int part) ADHEX_INLINE_LAMBDA {
       const Lanes rate = load(rates + part * lane_count);
       const LaneMask live = below(load(row_bars + part * lane_count), rate);
-      visit(CellLanes<N>{y, part, strip.offset(y, part), rate, live, products.next(part)});
+      visit(CellLanes<N>{y, part, strip.offset(y, part), rate, live, *products++});
     };
     if constexpr (states <= 4) {
       unroll<line_parts>(visit_part);

@@ -22,9 +22,7 @@ constexpr int most_runners = 4;
 
 /// What a wavefront may span. A Xeon's third-level cache is slow, so it stays well within the
 /// second. A Zen's is quick, and there taller tiles win because they read fewer rows twice.
-std::size_t cache_bytes() {
-  if (const char* e = getenv("KB")) return atol(e) << 10;
-  return (__builtin_cpu_is("amd") ? 5 : 1) << 20; }
+std::size_t cache_bytes() { return (__builtin_cpu_is("amd") ? 5 : 1) << 20; }
 
 /// The most rows for which the planes that a wavefront spans fit into the cache.
 int fitting_rows(const Pencils& pencils, Pass pass, int steps, int states) {
@@ -101,7 +99,7 @@ std::size_t Wavefront::x_carries_size() const {
 
 Wavefront::Tile Wavefront::begin_tile(int number) const {
   const std::size_t column = tile_rows_ * pencil_width;
-  const std::size_t size = (5 * numbers_ + 1) * column + stages_.size() * x_carries_size();
+  const std::size_t size = (2 * numbers_ + 1) * column + stages_.size() * x_carries_size();
   double* next = scratch(Scratch::tile, size);
   std::fill_n(next, size, 0);
   const auto take = [&](std::size_t count) { return std::exchange(next, next + count); };
@@ -109,7 +107,7 @@ Wavefront::Tile Wavefront::begin_tile(int number) const {
           .row = rows_.begin + number * tile_rows_,
           .x_carries = take(stages_.size() * x_carries_size()),
           .z_carries = take(numbers_ * column),
-          .products = take(4 * numbers_ * column),
+          .products = take(numbers_ * column),
           .zeros = take(column)};
 }
 
