@@ -15,6 +15,7 @@ const std::string confirmation_key = "confirmation";
 
 constexpr Duration call_timeout = 3s;
 constexpr Duration bulk_timeout = 30s;
+constexpr std::size_t first_page = 16;
 constexpr std::size_t largest_page = 4096;
 constexpr std::size_t page_bytes = std::size_t{4} << 20;
 constexpr std::size_t largest_batch = 1000;
@@ -47,6 +48,40 @@ std::string end_of(std::string prefix) {
   ++prefix.back();
   return prefix;
 }
+
+/// etcd limits a page by its count of keys, and needs several times its bytes in memory. So pages
+/// grow by what the last one held, and start small in each folder, whose records may be far larger.
+class Pager {
+ public:
+  explicit Pager(const std::string& prefix) : from_(prefix), end_(end_of(prefix)), to_(end_) {}
+
+  bool done() const { return from_ == end_; }
+  Json request() const {
+    return {{"key", to_base64(from_)},
+            {"range_end", to_base64(to_)},
+            {"limit", std::to_string(limit_)}};
+  }
+  /// After a full page.
+  void go_past(const std::string& last_key, std::size_t bytes) {
+    from_ = last_key + '\0';
+    if (const std::size_t slash = last_key.rfind('/'); slash != std::string::npos) {
+      to_ = std::min(end_, end_of(last_key.substr(0, slash + 1)));
+    }
+    const std::size_t most = std::min(8 * limit_, largest_page);
+    limit_ = std::clamp<std::size_t>(limit_ * page_bytes / bytes, 1, most);
+  }
+  /// After the last page of a folder, or of all.
+  void go_on() {
+    from_ = std::exchange(to_, end_);
+    limit_ = first_page;
+  }
+
+ private:
+  std::string from_;
+  std::string end_;
+  std::string to_;
+  std::size_t limit_ = first_page;
+};
 
 bool succeeded(const Json& reply) { return reply.value("succeeded", false); }
 
@@ -134,9 +169,8 @@ std::optional<Copy> Table::dump() {
 /// needs the leader.
 Table::Range Table::read(const std::string& prefix, std::int64_t revision, Duration timeout) {
   Range range;
-  Json request = {{"key", to_base64(prefix)}, {"range_end", to_base64(end_of(prefix))}};
-  for (std::size_t limit = 16;;) {
-    request["limit"] = std::to_string(limit);
+  for (Pager pager(prefix); !pager.done();) {
+    Json request = pager.request();
     request["revision"] = std::to_string(revision);
     request["serializable"] = revision != 0;
     Json page = revision == 0 ? gateway_.call_in_term("kv/range", request, timeout)
@@ -144,13 +178,12 @@ Table::Range Table::read(const std::string& prefix, std::int64_t revision, Durat
     if (range.header.is_null()) range.header = page.at("header");
     if (revision == 0) revision = number_at(range.header, "revision");
     std::size_t bytes = 1;
-    for (const Json& pair : page["kvs"])
+    for (const Json& pair : page["kvs"]) {
       bytes += range.records.emplace_back(open(pair)).value.size();
-    if (!page.value("more", false)) return range;
-    request["key"] = to_base64(range.records.back().key + '\0');
-    limit =
-        std::clamp<std::size_t>(limit * page_bytes / bytes, 1, std::min(8 * limit, largest_page));
+    }
+    page.value("more", false) ? pager.go_past(range.records.back().key, bytes) : pager.go_on();
   }
+  return range;
 }
 
 Record Table::open(const Json& pair) {

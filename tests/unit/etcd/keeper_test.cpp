@@ -101,6 +101,21 @@ TEST(Keeper, TheLargestTransactionOutlastsARestart) {
   EXPECT_GT(cluster.load(0, "first").value().at(0).revision, before);
 }
 
+TEST(Keeper, PagesMissNoRecordOfAnyFolder) {
+  RealCluster cluster(1);
+  Transaction all;
+  Texts expected;
+  for (const auto& [folder, count] : std::map<std::string, int>{
+           {"a/", 16}, {"a/1/", 17}, {"a0", 1}, {"b/c/", 144}, {"b/d/", 145}, {"b0/", 40}}) {
+    for (int i = 0; i < count; ++i) all.puts.push_back({folder + std::to_string(i)});
+  }
+  for (const Record& record : all.puts) expected[record.key];
+  ASSERT_TRUE(eventually([&] { return cluster.commit(0, all).status == Status::done; }));
+  EXPECT_EQ(cluster.contents(0), expected);
+  EXPECT_EQ(cluster.load(0, "").value().size(), expected.size());
+  EXPECT_EQ(cluster.load(0, "b/").value().size(), 144 + 145);
+}
+
 TEST(Keeper, EtcdRefusesTheCertificatesOfResearchers) {
   RealCluster cluster(1);
   cluster.put(0, "a", "1");
