@@ -1,16 +1,21 @@
 #include "app/result_output.hpp"
 
-#include <regex>
+#include <algorithm>
+#include <cctype>
 
 #include "app/terminal.hpp"
+#include "formats/text.hpp"
 
 namespace adhex::app {
 namespace {
 
 /// `text` as one word of a shell command, whatever it holds.
 std::string shell_word(const std::string& text) {
-  if (std::regex_match(text, std::regex("[A-Za-z0-9_./-]+"))) return text;
-  return "'" + std::regex_replace(text, std::regex("'"), "'\\''") + "'";
+  const auto plain = [](unsigned char c) {
+    return std::isalnum(c) != 0 || c == '_' || c == '.' || c == '/' || c == '-';
+  };
+  if (!text.empty() && std::ranges::all_of(text, plain)) return text;
+  return "'" + formats::replaced(text, "'", "'\\''") + "'";
 }
 
 void add_checked_rows(Table& rows, const Outcome& outcome) {
