@@ -29,6 +29,19 @@ Preparing is not as cheap as hashing. The first row takes about 13 s of CPU, whe
 A profile spreads the rest over the stability limit (about 22%), fresh pages (about 20%), and converting and checking values.
 Writing one 4 GiB array and syncing it took 7.7 s as `.npy` and 8.2 s as NIfTI, whose x-fastest order took 52 s of CPU against 23.
 
+## Counting the values was not enough
+The download had never been timed. Its time was in step with its size, but a result of 2.0 GB was resident whole. We had counted the
+values that pass, and a report's plane takes one value from every line of the array. So does a block of an array whose x runs fastest,
+since blocks are taken with z fastest. The releases now follow what `/proc/self/statm` says is resident, and a result's blocks are written in its file's order.
+
+| 512 x 512 x 320, three arrays | peak MiB, counting values | measuring |
+|---|---|---|
+| `result`, `.npy` | 2,016 | 360 to 373 |
+| `result`, NIfTI | 1,925 to 1,981 | 615 to 832 |
+| `check`, Fortran order | 2,243 to 2,292 | 1,092 to 1,187 |
+
+At a load of 50 we could not measure a change of time. Our first fix counted the report's pages as well. It mended only the first row.
+
 ## What the libraries did not do for us
 Each format is tested against files from its usual writer: they must give the digest of the clean `.npy`. That found two silent
 misreads, both in MATLAB files.

@@ -33,3 +33,13 @@ be gone when its last arrived, for ever. So the upload asks after all of the job
 The client asks for the status with a patience of 250 ms, and the leader answers at once when the job is released. So the interval
 paces only the progress line. For a gradient on 32 x 32 x 32 cells and 500 steps, `submit` and `result` together took 0.38, 0.38 and
 0.47 s, of which the job itself was 0.29, 0.28 and 0.37 s.
+
+## Refusing before reading
+Only `run` asked early whether a grid could fit, and only after the whole mask. The job is now vetted each time the number of blocks read
+doubles, since blocks only add to its needs. `submit` asks the cluster for its nodes only for a job of over 4 GiB. Asking always would
+add the largest of the leader's answers to every small submission, to spare it a second of reading. It was not built.
+
+## Inputs that die with their nodes
+`adhex run` exited 3 once the three holders of an input had died. Submitting the job again was the simple way, but drops the saved steps.
+An input is not lost until its holders are forgotten, and it is the client that forgets a temporary cluster's nodes. So it sends the
+missing pieces first, and the job goes on from its save. No node's code changed.
