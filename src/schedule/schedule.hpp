@@ -8,6 +8,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <span>
 #include <vector>
 
 #include "base/fields.hpp"
@@ -29,6 +30,7 @@ struct Action {
     advance,  ///< Compute `round`.
     record,   ///< Compute `round`, and record it in tape place `slot`.
     reverse,  ///< Take the adjoint through `round`, which is in tape place `slot`.
+    load,     ///< Set the state to the saved one at `round`, or to the initial one.
   };
   Kind kind;
   int round;
@@ -66,6 +68,12 @@ class Cursor {
 /// recorded once. With a tape of 1 the rest is the least possible: r n - C(s + r, s + 1) for n
 /// rounds and s slots, where r is the least with C(s + r, s) >= n.
 std::uint64_t computed_rounds(int rounds, Shape shape);
+
+/// Reverses the rounds [0, end) with no stored state at hand, from the initial one and those that
+/// were saved at the sorted `bases`. `shape` has a slot for each segment but the last. Only the
+/// states above the last base are rebuilt first. The others follow one for each segment that is
+/// recorded, so that no neighbour has to wait for a whole stretch.
+std::vector<Action> rebuild(std::span<const int> bases, int end, Shape shape);
 
 /// What one node can spend.
 struct Budget {

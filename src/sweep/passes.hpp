@@ -57,6 +57,7 @@ class Passes {
   // In passes_reverse.cpp.
   struct Recomputation;
   Routine reverse_sweep(Reverse op, std::vector<model::Sample> seeds);
+  schedule::Action next_action(Recomputation& next);
   Routine launch(Recomputation& next);
   Routine land(Recomputation& next);
   void retreat(int round, std::span<const model::Sample> seeds);
