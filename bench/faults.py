@@ -147,13 +147,22 @@ FAULTS: dict[str, Fault | None] = {
 }
 
 
+def wait_for_start(job: int) -> Any:
+    """It asks seldom, since each look takes a keeper's time."""
+    while True:
+        status = adhex("status", job) or {}
+        if status.get("nodes"):
+            return status
+        before = running(job - 1)
+        done = before["fraction_done"] if before else 0
+        time.sleep(3 if done > 0.8 else 8)
+
+
 def run_machine(options: argparse.Namespace) -> None:
     machine = Machine(options.name, options.data)
     for job, word in enumerate(options.plan, options.first_job):
-        while not (start := running(job)) or not start["nodes"]:
-            time.sleep(4)
         if fault := FAULTS[word]:
-            fault(machine, start)
+            fault(machine, wait_for_start(job))
     machine.node.wait()
 
 

@@ -104,7 +104,11 @@ void Driver::run_program() {
   if (work_->saves.exhausted()) yield("the epoch has run out of numbers for its saves");
   auto* const* dispatch = std::get_if<Dispatch*>(need_);
   if (dispatch == nullptr) return advance();
-  if ((*dispatch)->stage.handover) credit_survivors(*(*dispatch)->stage.handover);
+  if (const auto& handover = (*dispatch)->stage.handover) {
+    credit_survivors(*handover);
+    // One rollback may be a move, or a machine that is gone for good.
+    if (handover->kept.empty() && recoveries_.size() > 1) pacer_.expect_rollbacks(host_.now());
+  }
   skip_passed_saves();
   order_.stage = encode((*dispatch)->stage);
   order_.stage_number = (*dispatch)->stage.number;

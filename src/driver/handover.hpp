@@ -6,8 +6,8 @@
 
 namespace adhex::driver {
 
-/// Keeps each survivor that is in the same beat as the saved step and beyond it, and whose log
-/// reaches back to it.
-Handover choose_handover(const std::vector<sweep::Survivor>& survivors, const sweep::Mark& saved);
+/// Keeps each survivor that is in the same beat as the saved step and beyond it, whose log reaches
+/// back to it, and whose companions are kept too.
+Handover choose_handover(std::vector<sweep::Survivor> survivors, const sweep::Mark& saved);
 
 }  // namespace adhex::driver

@@ -29,11 +29,12 @@ int SavePacer::soonest_tick(int fastest) const {
   return fastest + 2 + static_cast<int>(ticks_per_second_ * lead);
 }
 
-std::optional<int> SavePacer::choose_tick(int fastest, double waited, double interval) const {
+std::optional<int> SavePacer::choose_tick(int fastest, double waited, double interval,
+                                          bool wary) const {
   const int tick = soonest_tick(fastest);
   const int round = std::min(2 * rounds_ - tick, rounds_ - 1);
   const double fold_period = sweep::fold_rounds / ticks_per_second_;
-  if (tick < rounds_ || hurried_ || fold_period > longest_interval) {
+  if (tick < rounds_ || hurried_ || wary || fold_period > longest_interval) {
     if (waited + lead < interval && !hurried_) return std::nullopt;
     return tick < rounds_ ? tick : 2 * rounds_ - round;
   }
@@ -54,8 +55,9 @@ std::uint32_t SavePacer::plan(Duration now, std::uint32_t first_save, const Repo
     last_save_ = now;
   }
   const double cost = report.save_seconds > 0 ? report.save_seconds : expected_seconds_;
+  const bool wary = now < wary_until_;
   const double interval =
-      std::clamp(cost * interval_per_save_second, least_interval, most_interval);
+      std::clamp(cost * (wary ? 2 : interval_per_save_second), least_interval, most_interval);
   const double waited = seconds(now - last_save_);
   // A fold that was chosen at the forward pass's rate comes far later than was thought.
   if (next_ != 0 && !reached_ && waited >= longest_interval) {
@@ -70,7 +72,7 @@ std::uint32_t SavePacer::plan(Duration now, std::uint32_t first_save, const Repo
   if (next_ != 0 && !finished && (!reached_ || waited < overdue)) return next_;
   // A tick that is chosen before the blocks' speed is known is likely to be missed.
   if (ticks_per_second_ == 0 && seconds(now - seen_->first) < lead) return next_;
-  const auto tick = choose_tick(report.fastest_tick, waited, interval);
+  const auto tick = choose_tick(report.fastest_tick, waited, interval, wary);
   if (!tick || *tick >= 2 * rounds_) return next_;
   reached_ = false;
   return next_ = first_save + *tick;

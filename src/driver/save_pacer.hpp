@@ -21,15 +21,18 @@ class SavePacer {
   void saved(Duration now) { last_save_ = now; }
   /// What a save is taken to cost until one has been timed.
   void expect(double seconds) { expected_seconds_ = seconds; }
+  /// All blocks have just rolled back. If that happens again soon, only the saves since are gained.
+  void expect_rollbacks(Duration now) { wary_until_ = now + std::chrono::minutes(1); }
   void hurry() { hurried_ = true; }
 
  private:
   void measure(Duration now, std::uint32_t save);
   int soonest_tick(int fastest) const;
-  std::optional<int> choose_tick(int fastest, double waited, double interval) const;
+  std::optional<int> choose_tick(int fastest, double waited, double interval, bool wary) const;
 
   int rounds_;
   Duration last_save_;
+  Duration wary_until_ = Duration::min();
   double expected_seconds_ = 0;
   std::uint32_t next_ = 0;
   bool reached_ = false;

@@ -20,9 +20,13 @@ class Rebuild {
 
   std::vector<Action> actions() && {
     for (int segment = last(); segment >= 0; --segment) {
-      if (segment < last() && built_ < order_.size()) build_next();
-      while (built_ < order_.size() && base(order_[built_]) >= base(segment)) build_next();
-      if (segment < last()) actions_.push_back({Kind::restore, start(segment), segment});
+      const std::size_t least = segment < last() ? built_ + 1 : 0;
+      bool in_state = false;
+      while (built_ < order_.size() && (built_ < least || base(order_[built_]) >= base(segment))) {
+        in_state = order_[built_] == segment;
+        build(order_[built_++], !in_state);
+      }
+      if (!in_state) actions_.push_back({Kind::restore, start(segment), segment});
       reverse(segment);
     }
     return std::move(actions_);
@@ -36,14 +40,14 @@ class Rebuild {
     return later == bases_.begin() ? 0 : *std::prev(later);
   }
 
-  void build_next() {
-    const int segment = order_[built_++];
+  void build(int segment, bool store) {
     const bool follows = segment > 0 && base(segment - 1) == base(segment);
     int round = follows ? start(segment - 1) : base(segment);
-    const bool in_place = !actions_.empty() && actions_.back() == Action{Kind::store, round, segment - 1};
+    const bool in_place =
+        !actions_.empty() && actions_.back() == Action{Kind::store, round, segment - 1};
     if (!in_place) actions_.push_back({follows ? Kind::restore : Kind::load, round, segment - 1});
     for (; round < start(segment); ++round) actions_.push_back({Kind::advance, round, 0});
-    if (segment < last()) actions_.push_back({Kind::store, round, segment});
+    if (store) actions_.push_back({Kind::store, round, segment});
   }
 
   void reverse(int segment) {

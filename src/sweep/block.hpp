@@ -31,6 +31,7 @@ class Block {
   void reset();
   /// Where those passes stand. The epoch's first Forward goes on with them, unless discarded.
   std::optional<Mark> mark() const { return passes_ ? passes_->mark() : std::nullopt; }
+  std::vector<BlockId> companions() const { return ghosts_->companions(); }
   void discard_passes() {
     if (passes_) passes_->discard();
   }

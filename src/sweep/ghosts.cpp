@@ -1,6 +1,7 @@
 #include "sweep/ghosts.hpp"
 
 #include <algorithm>
+#include <set>
 
 #include "base/hash.hpp"
 
@@ -18,13 +19,17 @@ auto has_cells(const model::Problem& problem) {
 
 bool is_field(Pass pass) { return pass == Pass::field || pass == Pass::field_gradient; }
 
-/// Moves the values into one buffer of just their size. A predictor leaves room for the worst case.
-void compact(std::vector<halo::Parcel>& parcels) {
+/// Moves the logged values into one buffer of just their size. A predictor leaves room for the
+/// worst case, and plain values share their buffer with the companions'.
+void compact(Trade& trade) {
   std::size_t total = 0;
-  for (const halo::Parcel& parcel : parcels) total += parcel.values.size();
+  for (const halo::Parcel& parcel : trade.out) {
+    total += trade.is_companion(parcel.name.target) ? 0 : parcel.values.size();
+  }
   const auto [buffer, first] = Bytes::allocate<char>(total);
   std::size_t used = 0;
-  for (halo::Parcel& parcel : parcels) {
+  for (halo::Parcel& parcel : trade.out) {
+    if (trade.is_companion(parcel.name.target)) continue;
     std::ranges::copy(parcel.values.view(), first + used);
     parcel.values = buffer.slice(used, parcel.values.size());
     used += parcel.values.size();
@@ -57,7 +62,14 @@ void Ghosts::reset() {
 
 void Ghosts::start_log(std::uint64_t first_place, bool recomputed) {
   stop_log();
-  log_ = {first_place, recomputed, std::vector<bool>(problem_.rounds())};
+  std::set<BlockId> companions;
+  for (const halo::Name& link : of_stepper_.expected({})) {
+    if (desk_.starts_alongside(link.source)) companions.insert(link.source);
+  }
+  log_ = {first_place,
+          recomputed,
+          std::vector<bool>(problem_.rounds()),
+          {companions.begin(), companions.end()}};
 }
 
 void Ghosts::stop_log() {
@@ -89,6 +101,7 @@ Trade Ghosts::next_trade(Pass pass, int round) {
   trade.occasion.pass = back ? Pass::reverse : Pass::forward;
   trade.occasion.place = log_->first_place + (back ? 2 * rounds - round : round);
   trade.age = (back ? rounds - 1 - round : round) % halo::chapter_rounds;
+  trade.companions = log_->companions;
   trade.needed_again = log_->recomputed && !back;
   return trade;
 }
@@ -104,7 +117,7 @@ void Ghosts::begin(Pass pass, int round) {
   if (pass == Pass::tangent) add(Vector::tangent);
   const bool logs_fill = log_ && pass != Pass::reverse;
   begin(pass, of_stepper_, next_trade(pass, round), std::move(strands),
-        !logs_fill || !log_->sent[round]);
+        logs_fill && log_->sent[round]);
   if (logs_fill) log_->sent[round] = true;
 }
 
@@ -123,7 +136,7 @@ Routine Ghosts::trade_field(Pass pass, std::string_view name, Values& padded) {
 }
 
 void Ghosts::begin(Pass pass, const halo::Exchange& exchange, Trade trade,
-                   std::vector<halo::Strand> strands, bool sends) {
+                   std::vector<halo::Strand> strands, bool sent_before) {
   Lane& lane = lanes_[lane_of(pass)];
   ADHEX_CHECK(lane.exchange == nullptr);
   lane.exchange = &exchange;
@@ -135,32 +148,37 @@ void Ghosts::begin(Pass pass, const halo::Exchange& exchange, Trade trade,
   occasion.beat = beat_;
   desk_.timed(&Spent::packing, [&] {
     lane.trade.expected = exchange.expected(occasion);
-    if (sends) lane.trade.out = exchange.send(occasion, lane.strands, ledger_for(pass));
+    lane.trade.out = exchange.send(occasion, lane.strands, ledger_for(pass), [&](BlockId block) {
+      return !sent_before || lane.trade.is_companion(block);
+    });
     encode(lane);
   });
   fresh_.push_back(&lane.trade);
 }
 
-bool Ghosts::is_coded(const halo::Occasion& occasion, BlockId neighbour) const {
-  return occasion.logged || (!is_field(occasion.pass) && desk_.is_remote(neighbour));
+bool Ghosts::is_coded(const Trade& trade, BlockId neighbour) const {
+  if (trade.occasion.logged) return !trade.is_companion(neighbour);
+  return !is_field(trade.occasion.pass) && desk_.is_remote(neighbour);
 }
 
 void Ghosts::encode(Lane& lane) {
   Trade& trade = lane.trade;
   for (halo::Parcel& parcel : trade.out) {
-    if (is_coded(trade.occasion, parcel.name.target)) lane.streams.encode(parcel, trade.age);
+    if (is_coded(trade, parcel.name.target)) lane.streams.encode(parcel, trade.age);
   }
   if (!trade.occasion.logged) return;
-  compact(trade.out);
+  compact(trade);
   for (std::size_t link = 0; link < trade.expected.size(); ++link) {
-    if (!lane.streams.can_decode(trade.expected[link], trade.age)) trade.earlier[link] = {};
+    const halo::Name& name = trade.expected[link];
+    if (is_coded(trade, name.source) && !lane.streams.can_decode(name, trade.age))
+      trade.earlier[link] = {};
   }
 }
 
 void Ghosts::decode(Lane& lane, const halo::Exchange& exchange) {
   Trade& trade = lane.trade;
   for (std::size_t link = 0; link < trade.in.size(); ++link) {
-    if (!is_coded(trade.occasion, trade.expected[link].source)) continue;
+    if (!is_coded(trade, trade.expected[link].source)) continue;
     const std::size_t count = exchange.incoming(link, trade.occasion.pass, lane.strands);
     if (auto earlier = trade.earlier.extract(link)) {
       int age = 0;

@@ -23,6 +23,10 @@ class Ghosts {
   /// Logs the passes of the beat that has this first place. A recomputation then takes the forward
   /// pass's parcels, and sends only those of rounds that this block has not computed before.
   void start_log(std::uint64_t first_place, bool recomputed);
+  /// The neighbours whose links are not logged. They share the node, and so the block's fate.
+  std::vector<BlockId> companions() const {
+    return log_ ? log_->companions : std::vector<BlockId>();
+  }
   /// Abandons the logged exchanges that are under way.
   void stop_log();
 
@@ -51,13 +55,14 @@ class Ghosts {
     std::uint64_t first_place;
     bool recomputed;
     std::vector<bool> sent;  ///< By round of the forward pass.
+    std::vector<BlockId> companions;
   };
 
   std::size_t lane_of(halo::Pass pass) const;
   Trade next_trade(halo::Pass pass, int round);
   void begin(halo::Pass pass, const halo::Exchange& exchange, Trade trade,
-             std::vector<halo::Strand> strands, bool sends = true);
-  bool is_coded(const halo::Occasion& occasion, BlockId neighbour) const;
+             std::vector<halo::Strand> strands, bool sent_before = false);
+  bool is_coded(const Trade& trade, BlockId neighbour) const;
   void encode(Lane& lane);
   void decode(Lane& lane, const halo::Exchange& exchange);
   Routine trade_field(halo::Pass pass, std::string_view name, Values& padded);

@@ -163,7 +163,9 @@ struct Survivor {
   std::uint32_t block = 0;  ///< Its place in the placement.
   Mark mark;
   std::uint64_t floor = 0;  ///< Its log serves a replay from any saved step at or after this place.
-  ADHEX_FIELDS(block, mark, floor)
+  std::vector<std::uint32_t>
+      companions;  ///< It has no log for these, so it goes on only with them.
+  ADHEX_FIELDS(block, mark, floor, companions)
 };
 
 /// What a list of ops hands back. It is added up over the blocks, in any order.

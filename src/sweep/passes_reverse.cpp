@@ -25,7 +25,8 @@ struct Passes::Recomputation {
 /// Below the round at which the block began, it has only the saved states to go by.
 schedule::Action Passes::next_action(Recomputation& next) {
   if (const auto action = cursor_ ? cursor_->next() : std::nullopt) return *action;
-  if (!next.op.logged) {
+  const bool fits_the_tape = next.rebuilding.empty() && next.end <= op_.shape->tape;
+  if (!next.op.logged || fits_the_tape) {
     const auto later = std::ranges::lower_bound(next.op.bases, next.end);
     const int base = later == next.op.bases.begin() ? 0 : *std::prev(later);
     cursor_.emplace(base, next.end, *op_.shape);
@@ -116,7 +117,8 @@ Routine Passes::reverse_sweep(Reverse op, std::vector<Sample> seeds) {
     }
     if (next.action) co_await land(next);
     // A block that rebuilds its states has twice as many rounds to compute.
-    const bool has_room = next.action && (next.action->kind == Kind::advance || !free_tape_.empty());
+    const bool has_room =
+        next.action && (next.action->kind == Kind::advance || !free_tape_.empty());
     if (has_room && !next.rebuilding.empty()) co_await land(next);
   }
   co_await ghosts_.finish(Pass::reverse);

@@ -1,8 +1,10 @@
 // What a block asks of whoever runs it. It touches no socket, clock or disk itself.
 #pragma once
 
+#include <algorithm>
 #include <functional>
 #include <map>
+#include <span>
 #include <string>
 #include <variant>
 #include <vector>
@@ -21,12 +23,16 @@ struct Trade {
   std::vector<halo::Name> expected;
   std::vector<halo::Parcel> in;
 
+  /// The sorted neighbours on this node whose parcels are not logged, though the trade is.
+  std::span<const BlockId> companions;
   int age = 0;  ///< See halo/streams.hpp.
   /// Whether a recomputation will ask for the same parcels again.
   bool needed_again = false;
   /// For each link on which the block has not followed this chapter, by its place in `expected`:
   /// room for the chapter's earlier parcels. It may stay empty if the link's own is not coded.
   std::map<std::size_t, std::vector<halo::Parcel>> earlier;
+
+  bool is_companion(BlockId block) const { return std::ranges::binary_search(companions, block); }
 };
 
 /// Take and start the `fresh` trades, and answer once the trade in `lane`, if there is one, is
@@ -77,6 +83,8 @@ struct Desk {
   SavePlan save_plan;
   /// Whether a neighbour is on another node. Both must say the same throughout an epoch.
   std::function<bool(BlockId)> is_remote = [](BlockId) { return false; };
+  /// Whether a neighbour is on this node, and starts the beat from where this block does.
+  std::function<bool(BlockId)> starts_alongside = [](BlockId) { return true; };
   int tick = 0;
   Spent spent;
   std::function<double()> clock = [] { return 0.0; };  ///< Seconds; for `spent` only.

@@ -101,10 +101,18 @@ void Crew::take_seat(std::size_t index) {
 
 void Crew::hand_over(const Handover& handover) {
   post_.set_handover(handover);
+  const auto kept = std::make_shared<std::set<BlockId>>();
   for (auto& [index, member] : members_) {
-    if (handover.keeps(index)) continue;
-    member.seat->log.clear();
-    member.seat->block->discard_passes();
+    const bool keeps = handover.keeps(index);
+    member.seat->block->desk().starts_alongside = [keeps, kept, here = here_](BlockId id) {
+      return here->contains(id) && kept->contains(id) == keeps;
+    };
+    if (keeps) {
+      kept->insert(sweep::id_of(*problem_, index));
+    } else {
+      member.seat->log.clear();
+      member.seat->block->discard_passes();
+    }
   }
 }
 
@@ -160,7 +168,11 @@ void Crew::finish(std::size_t index) {
   totals_.add(seat.block->totals());
   totals_.log_dropped = totals_.log_dropped || seat.log.dropped();
   if (const auto mark = seat.block->mark(); mark && stage_ == 1) {
-    totals_.survivors.push_back({static_cast<std::uint32_t>(index), *mark, seat.log.floor()});
+    sweep::Survivor survivor{static_cast<std::uint32_t>(index), *mark, seat.log.floor()};
+    for (const BlockId id : seat.block->companions()) {
+      survivor.companions.push_back(static_cast<std::uint32_t>(sweep::index_of(*problem_, id)));
+    }
+    totals_.survivors.push_back(std::move(survivor));
   }
   if (--unfinished_ == 0) changed_();
 }

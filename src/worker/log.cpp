@@ -44,7 +44,9 @@ void Log::open(sweep::Trade& trade) {
   }
   Mailbox& mailbox = lanes_[halo::lane_of(occasion)];
   mailbox.open(trade, trade.needed_again && !dropped_);
-  for (const halo::Parcel& parcel : trade.out) mailbox.sent.add(parcel);
+  for (const halo::Parcel& parcel : trade.out) {
+    if (!trade.is_companion(parcel.name.target)) mailbox.sent.add(parcel);
+  }
   if ((!occasion.logged || dropped_) && mailbox.sent.places() > trades_in_flight) {
     mailbox.sent.erase(0, occasion.place + 1 - trades_in_flight);
   }

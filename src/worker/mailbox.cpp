@@ -47,6 +47,11 @@ void Mailbox::accept(halo::Parcel parcel) {
   if (parcel.name.occasion.place >= first_wanted_) received.add(std::move(parcel));
 }
 
+void Mailbox::accept_from_companion(halo::Parcel parcel) {
+  const Index direction = parcel.name.direction;
+  from_companions_[direction].push_back(std::move(parcel));
+}
+
 bool Mailbox::lacks(const halo::Name& name) const {
   const std::uint64_t place = name.occasion.place;
   return place >= first_wanted_ && received.find(place, name.direction) == nullptr;
@@ -64,6 +69,7 @@ std::vector<halo::Name> Mailbox::missing() const {
   std::vector<halo::Name> names;
   for (std::size_t link = 0; trade_ != nullptr && link < trade_->expected.size(); ++link) {
     const halo::Name& name = trade_->expected[link];
+    if (trade_->is_companion(name.source)) continue;
     const halo::Parcel* parcel = received.find(name.occasion.place, name.direction);
     if (parcel == nullptr) names.push_back(name);
     if (parcel == nullptr || !parcel->coded || !trade_->earlier.contains(link)) continue;
@@ -83,13 +89,21 @@ void Mailbox::fill_earlier() {
   }
 }
 
+halo::Parcel Mailbox::take(const halo::Name& name) {
+  const auto queue = from_companions_.find(name.direction);
+  if (queue == from_companions_.end()) return *received.find(name.occasion.place, name.direction);
+  halo::Parcel parcel = std::move(queue->second.front());
+  queue->second.pop_front();
+  if (queue->second.empty()) from_companions_.erase(queue);
+  return parcel;
+}
+
 bool Mailbox::complete() {
   if (trade_ == nullptr) return false;
   const std::uint64_t place = trade_->occasion.place;
-  if (received.count(place) < trade_->expected.size() || !missing().empty()) return false;
-  for (const halo::Name& name : trade_->expected) {
-    trade_->in.push_back(*received.find(place, name.direction));
-  }
+  const std::size_t at_hand = received.count(place) + from_companions_.size();
+  if (at_hand < trade_->expected.size() || !missing().empty()) return false;
+  for (const halo::Name& name : trade_->expected) trade_->in.push_back(take(name));
   fill_earlier();
   // A link that sends plain values may yet send coded ones, if its source's original comes back.
   const std::uint64_t next = trade_->earlier.empty() ? place + 1 : place - trade_->age;

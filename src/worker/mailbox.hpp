@@ -2,6 +2,7 @@
 // is waiting for. The first parcel to come for a place and direction counts.
 #pragma once
 
+#include <list>
 #include <map>
 #include <vector>
 
@@ -33,12 +34,14 @@ class Mailbox {
   /// The trade must stay in place until it is complete. With `keep`, what it receives is kept.
   void open(sweep::Trade& trade, bool keep);
   void accept(halo::Parcel parcel);
+  /// A companion's parcels come once each and in order, and may repeat a place.
+  void accept_from_companion(halo::Parcel parcel);
   /// Fills the open trade if all that it needs has come, and says whether it did.
   bool complete();
 
   /// Null if none is open.
   const sweep::Trade* trade() const { return trade_; }
-  /// What the open trade still needs.
+  /// What the open trade still needs, but for its companions' parcels.
   std::vector<halo::Name> missing() const;
   bool lacks(const halo::Name& name) const;
 
@@ -49,7 +52,9 @@ class Mailbox {
   /// The names of the chapter's earlier parcels on a link of the open trade.
   std::vector<halo::Name> earlier(std::size_t link) const;
   void fill_earlier();
+  halo::Parcel take(const halo::Name& name);
 
+  std::map<Index, std::list<halo::Parcel>> from_companions_;  ///< By direction; none is empty.
   sweep::Trade* trade_ = nullptr;
   bool keep_ = false;
   std::uint64_t first_wanted_ = 0;

@@ -53,7 +53,7 @@ void Post::start(std::size_t block, sweep::Trade& trade) {
     limit_log(customer, trade);
     ask_ahead(customer, trade);
   }
-  dispatch(std::move(trade.out));
+  dispatch(trade);
   finish_trade(block, lane);
 }
 
@@ -63,7 +63,7 @@ void Post::limit_log(const Customer& customer, const sweep::Trade& trade) {
   Log& log = *customer.log;
   const bool neighbours_caught_up = occasion.place > handover_.fastest + 2;
   if (neighbours_caught_up) log.trim_to(customer.room);
-  const bool grows = trade.needed_again && !trade.out.empty();
+  const bool grows = trade.needed_again && trade.out.size() == trade.expected.size();
   if (!grows || log.forward_bytes() <= customer.room) return;
   if (sweep::beat_at(occasion.place) <= handover_.fastest) {
     out_of_room_ = true;
@@ -72,14 +72,19 @@ void Post::limit_log(const Customer& customer, const sweep::Trade& trade) {
   }
 }
 
-void Post::dispatch(std::vector<halo::Parcel> parcels) {
+void Post::dispatch(sweep::Trade& trade) {
+  const halo::Occasion occasion = trade.occasion;
+  const bool replayed = occasion.logged && occasion.place < handover_.slowest;
   std::map<NodeName, Delivery> remote;
-  for (halo::Parcel& parcel : parcels) {
+  for (halo::Parcel& parcel : std::exchange(trade.out, {})) {
     const std::size_t target = index_of(parcel.name.target);
-    const halo::Occasion& occasion = parcel.name.occasion;
-    if (occasion.logged && occasion.place < handover_.slowest && handover_.keeps(target)) continue;
     const NodeName& node = setup_.placement.of(target);
-    if (node == host_.name()) {
+    if (trade.is_companion(parcel.name.target)) {
+      customers_.at(target).log->lane(lane_of(occasion)).accept_from_companion(std::move(parcel));
+      finish_trade(target, lane_of(occasion));
+    } else if (replayed && handover_.keeps(target)) {
+      continue;
+    } else if (node == host_.name()) {
       deliver(std::move(parcel));
     } else {
       remote[node].parcels.push_back(std::move(parcel));

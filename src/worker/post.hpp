@@ -77,7 +77,7 @@ class Post {
   Customer* customer_of(BlockId block);
   void start(std::size_t block, sweep::Trade& trade);
   void limit_log(const Customer& customer, const sweep::Trade& trade);
-  void dispatch(std::vector<halo::Parcel> parcels);
+  void dispatch(sweep::Trade& trade);
   void deliver(halo::Parcel parcel);
   void finish_trade(std::size_t block, std::size_t lane);
   void send(const NodeName& to, std::variant<Delivery, Query> body);

@@ -26,6 +26,7 @@ void Post::ask_ahead(Customer& customer, const sweep::Trade& trade) {
   Queries queries;
   for (; wait.end_asked < end; ++wait.end_asked) {
     for (const halo::Name& link : trade.expected) {
+      if (trade.is_companion(link.source)) continue;
       const halo::Name name = at_place(link, wait.end_asked);
       if (!handover_.keeps(index_of(name.source)) || !customer.log->lane(lane).lacks(name))
         continue;

@@ -93,6 +93,8 @@ bool survives_random_faults(const Scene& scene, const Outcome& clean, std::uint6
                             int& local_recoveries) {
   std::mt19937_64 random(seed);
   Trial run(scene, seed);
+  const Footprint block = footprint(run.job, run.job.problem.blocks[5]);
+  if (seed >= 12) run.memory = 4 * (block.ample(run.job.problem.rounds()) + block.log);
   Nodes placement = at_first;
   run.assign(placement);
   for (int fault = 0; fault < 8; ++fault) {
@@ -118,7 +120,7 @@ TEST(LocalRecovery, FaultsAtAnyInstantChangeNothing) {
     const Scene scene = scene_of(kind, kind == JobKind::fit ? 1 : 2);
     const Outcome clean = outcome_of(scene);
     int local_recoveries = 0;
-    for (std::uint64_t seed = 0; seed < 12; ++seed) {
+    for (std::uint64_t seed = 0; seed < 18; ++seed) {
       EXPECT_TRUE(survives_random_faults(scene, clean, seed, local_recoveries)) << seed;
     }
     EXPECT_GT(local_recoveries, 12);
@@ -181,6 +183,37 @@ TEST(LocalRecovery, AReplayChangesFromADuplicateToItsOriginalWithinAChapter) {
     run.assign(at_first);
     ASSERT_TRUE(run.ends_like(clean));
     EXPECT_TRUE(run.troubles.empty()) << race.count();
+  }
+}
+
+/// They have no log of the links between them.
+TEST(LocalRecovery, ABlockThatMovesTakesItsCompanionBackWithIt) {
+  Trial run(scene_of());
+  run.assign(at_first);
+  run.run_to(Phase::reverse, 70);
+  Nodes moved = at_first;
+  moved[6] = nodes - 1;
+  run.assign(moved);
+  ASSERT_TRUE(run.ends_like(outcome_of(scene_of())));
+  EXPECT_EQ(run.outcome->recoveries.at(0).replayed_blocks, 2U);
+}
+
+/// A small job has its whole run on the tape, unless it is given only what a large one would be.
+TEST(LocalRecovery, ReplayingBlocksRebuildTheirCheckpoints) {
+  const Outcome clean = outcome_of(scene_of());
+  for (const int step : {150, 130, 97, 61, 30}) {
+    for (const Phase phase : {Phase::forward, Phase::reverse}) {
+      Trial run(scene_of());
+      const Footprint block = footprint(run.job, run.job.problem.blocks[5]);
+      run.memory = 3 * (block.ample(run.job.problem.rounds()) + block.log);
+      run.assign(at_first);
+      run.run_to(phase, step);
+      run.lose_node(3);
+      ASSERT_TRUE(run.ends_like(clean)) << step;
+      EXPECT_TRUE(run.troubles.empty());
+      EXPECT_LT(run.outcome->recoveries.at(0).replayed_blocks, 12U) << step;
+      EXPECT_GT(run.outcome->effort.cell_steps, clean.effort.cell_steps * 13 / 10);
+    }
   }
 }
 

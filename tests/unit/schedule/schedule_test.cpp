@@ -28,6 +28,8 @@ class Checker {
   }
   std::uint64_t computed() const { return computed_; }
 
+  std::vector<int> bases;
+
  private:
   bool play(const Action& a) {
     switch (a.kind) {
@@ -38,6 +40,9 @@ class Checker {
         unread_.erase(a.slot);
         return reversing_ && slots_.contains(a.slot) && slots_[a.slot] == a.round &&
                std::exchange(at_, a.round) != a.round;
+      case Action::Kind::load:
+        at_ = a.round;
+        return a.round == 0 || std::ranges::count(bases, a.round) > 0;
       case Action::Kind::record:
         if (a.slot >= shape_.tape || !tape_.emplace(a.slot, a.round).second) return false;
         [[fallthrough]];
@@ -61,6 +66,38 @@ class Checker {
   std::set<int> unread_;
   std::uint64_t computed_ = 0;
 };
+
+/// The most rounds that are advanced, and not recorded, between two segments.
+int longest_wait(const std::vector<Action>& actions) {
+  int longest = 0;
+  int wait = 0;
+  for (auto action = std::ranges::find(actions, Action::Kind::reverse, &Action::kind);
+       action != actions.end(); ++action) {
+    if (action->kind == Action::Kind::reverse) wait = 0;
+    if (action->kind == Action::Kind::advance) longest = std::max(longest, ++wait);
+  }
+  return longest;
+}
+
+TEST(Rebuild, ReversesFromAnySavedStatesAndComputesNoRoundMoreThanTwice) {
+  std::mt19937 random(1);
+  for (int trial = 0; trial < 2000; ++trial) {
+    const int end = 1 + static_cast<int>(random() % 60);
+    const int tape = 1 + static_cast<int>(random() % 9);
+    const Shape shape{(end - 1) / tape, tape};
+    Checker checker(0, end, shape);
+    for (int round = 1; round < 70; ++round) {
+      if (random() % 12 == 0) checker.bases.push_back(round);
+    }
+    ASSERT_TRUE(checker.accepts(rebuild(checker.bases, end, shape))) << trial;
+    EXPECT_LE(checker.computed(), 2U * end);
+  }
+}
+
+TEST(Rebuild, SpreadsEachStretchOverTheOneAboveIt) {
+  const std::vector<int> bases{80, 160};
+  EXPECT_EQ(longest_wait(rebuild(bases, 240, {29, 8})), 8);
+}
 
 void check(int first, int rounds, Shape shape) {
   SCOPED_TRACE(testing::Message() << rounds << " rounds, " << shape.slots << " x " << shape.tape);
