@@ -2,6 +2,7 @@
 
 import argparse
 import json
+import math
 import shlex
 import sys
 from collections import Counter
@@ -9,6 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
+from catalogue import SIZES
 from history import History
 from promises import PROMISES, violations
 from recorder import Call, read_record
@@ -20,20 +22,29 @@ def expectations(
 ) -> Any:
     """`known`, and the undisturbed runs of the record's other recipes."""
     recipes = sorted({call["recipe"] for call in calls if "recipe" in call} - known.keys())
+    recipes.sort(key=lambda recipe: -math.prod(SIZES[recipe.split("-")[0]].shape))
     with ThreadPoolExecutor(jobs) as pool:
         runs = pool.map(lambda recipe: run_undisturbed(program, recipe), recipes)
         return known | dict(zip(recipes, runs, strict=True))
 
 
+def local_recoveries(summary: dict[str, Any]) -> list[Any]:
+    """Those in which some blocks went on where they were."""
+    blocks = math.prod(summary["job"]["blocks"])
+    return [r for r in summary["recoveries"] if r["replayed_blocks"] in range(blocks)]
+
+
 def extent(history: History) -> dict[str, Any]:
     """How much the record exercised, since an idle one breaks no promise."""
-    folders = [call["folder"] for call in history.honest("result") if call["folder"]]
-    summaries = {f["summary"]["id"]: f["summary"] for f in folders if f["summary"]}.values()
+    summaries = history.summaries().values()
     return {
         "calls": Counter(f"{call['verb']} {call['code']}" for call in history.calls),
         "jobs": Counter(f"{line['kind']} {line['state']}" for line in history.final),
-        "downloads": len(folders),
+        "results": Counter(history.recipes[s["name"]].split("-")[1] for s in summaries),
+        "results by nodes": Counter(s["nodes"] for s in summaries),
+        "downloads": sum(bool(call["folder"]) for call in history.honest("result")),
         "recoveries": Counter(r["phase"] for s in summaries for r in s["recoveries"]),
+        "local recoveries": Counter(r["phase"] for s in summaries for r in local_recoveries(s)),
         "longest job's seconds": max((s["seconds"] for s in summaries), default=0),
         "trespasses": sum("trespass" in call for call in history.calls),
         "bad jobs": sum("bad" in call for call in history.calls),

@@ -39,9 +39,13 @@ def add_status(history: History, later: int = 0, **said: Any) -> None:
     add(history, "status", later, lines=[history.final[0] | said])
 
 
+def progress(phase: str, step: int) -> dict[str, Any]:
+    running = {"kind": "gradient", "state": "running", "beats": 1, "recoveries": []}
+    return running | {"saved_phase": phase, "saved_step": step}
+
+
 def add_progress(history: History, later: int, phase: str, step: int, **said: object) -> None:
-    running = {"kind": "gradient", "state": "running", "recoveries": []}
-    add_status(history, later, saved_phase=phase, saved_step=step, **running | said)
+    add_status(history, later, **progress(phase, step) | said)
 
 
 @breaks("right_bits")
@@ -54,6 +58,12 @@ def another_array(history: History) -> None:
 def last_bit_of_the_loss(history: History) -> None:
     summary = download(history)["folder"]["summary"]
     summary["loss"] = math.nextafter(summary["loss"], math.inf)
+
+
+@breaks("right_bits")
+def another_receipt(history: History) -> None:
+    receipt = download(history)["folder"]["summary"]["receipt"]
+    receipt.update({key: receipt[key] + 1 for key in ("expected", "sent", "applied")})
 
 
 @breaks("matches_reference")
@@ -84,16 +94,23 @@ def saved_step_goes_back(history: History) -> None:
     add_progress(history, 1, "reverse", 200)
 
 
+def repeat_beat(history: History, **job: object) -> None:
+    at = {"evaluation": 0, "beat": 0, "phase": "reverse", "step": 90} | job
+    history.calls[:] = [c for c in history.calls if c["verb"] == "submit"]
+    add_progress(history, 0, "reverse", 99)
+    add_progress(history, 1, "forward", 0, recoveries=[{}])
+    for call in history.calls[-2:]:
+        call["lines"][0].update(at)
+
+
 @breaks("saved_steps_hold")
 def fit_repeats_its_evaluation(history: History) -> None:
-    fit = {"kind": "fit", "evaluation": 2, "phase": "reverse", "step": 90}
-    history.calls[:] = [c for c in history.calls if c["verb"] == "submit"]
-    add_status(
-        history, 0, state="running", saved_phase="reverse", saved_step=99, recoveries=[], **fit
-    )
-    add_status(
-        history, 1, state="running", saved_phase="forward", saved_step=0, recoveries=[{}], **fit
-    )
+    repeat_beat(history, kind="fit", evaluation=2)
+
+
+@breaks("saved_steps_hold")
+def second_beat_starts_again(history: History) -> None:
+    repeat_beat(history, beats=3, beat=1)
 
 
 @breaks("saved_steps_hold")
@@ -101,6 +118,16 @@ def recovery_starts_afresh(history: History) -> None:
     add_progress(history, 0, "reverse", 100)
     afresh = {"phase": "reverse", "step": 90, "saved_step": 0}
     add_progress(history, 1, "reverse", 0, state="done", recoveries=[afresh])
+
+
+@breaks("no_check_fails")
+def rollback_hides_a_bug(history: History) -> None:
+    add_status(history, recoveries=[{"cause": "the ledger of block 3 does not balance"}])
+
+
+@breaks("waiting_jobs_have_a_place")
+def queued_with_no_place(history: History) -> None:
+    add_status(history, state="queued", place_in_line=None)
 
 
 @breaks("confirmed_is_kept")

@@ -58,6 +58,11 @@ class History:
         """Calls that their user has the right to make."""
         return [c for c in self.calls if c["verb"] in verbs and not c.get("trespass")]
 
+    def summaries(self) -> dict[str, Any]:
+        """The `result.json` of each job that was downloaded."""
+        folders = [call["folder"] for call in self.honest("result") if call["folder"]]
+        return {f["summary"]["id"]: f["summary"] for f in folders if f["summary"]}
+
     def expectation(self, job: str) -> dict[str, Any] | None:
         """None for a job that nobody submitted."""
         recipe = self.recipes.get(self.jobs.get(job, {}).get("label"))

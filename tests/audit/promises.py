@@ -1,5 +1,6 @@
 """The promises, as users read them. Each yields one sentence for each violation in a history."""
 
+import re
 from collections import Counter
 from collections.abc import Callable, Iterator
 from itertools import permutations
@@ -10,6 +11,8 @@ from recorder import OPERATOR
 
 TOLERANCE = 1e-12
 BAD_INPUT = 2
+# Words of each message with which a job's own checks end an epoch.
+FAILED_CHECK = re.compile("ledger|contribution|first was|wrong size|never ended|outgrew")
 
 Promise = Callable[[History], Iterator[str]]
 PROMISES: dict[str, Promise] = {}
@@ -29,7 +32,8 @@ def violations(history: History) -> dict[str, list[str]]:
 def bits(folder: dict[str, Any] | None) -> object:
     if not folder or not folder["summary"]:
         return None
-    return folder["arrays"], [folder["summary"][key] for key in ("loss", "digest", "history")]
+    keys = ("loss", "digest", "history", "beats", "receipt")
+    return folder["arrays"], [folder["summary"][key] for key in keys]
 
 
 @promise
@@ -84,17 +88,18 @@ def went_back(early: dict[str, Any], late: dict[str, Any]) -> bool:
         return False
     since = late["recoveries"][len(early["recoveries"]) :]
     behind = late["state"] == "running" and saved_position(late) < saved_position(early)
-    if early["kind"] == "fit":
-        return behind and bool(since) and saved_in_same_evaluation(early, late)
+    if early["kind"] == "fit" or early["beats"] > 1:
+        return behind and bool(since) and saved_in_same_beat(early, late)
     if late["state"] == "running":
         return behind
     return any(resumed_behind(recovery, early) for recovery in since)
 
 
-def saved_in_same_evaluation(early: dict[str, Any], late: dict[str, Any]) -> bool:
-    """A fit's saved step is of an earlier evaluation if it lies ahead of the fit's own step."""
+def saved_in_same_beat(early: dict[str, Any], late: dict[str, Any]) -> bool:
+    """A saved step is of an earlier beat or evaluation if it lies ahead of the job's own step."""
     reached = saved_position({"saved_phase": early["phase"], "saved_step": early["step"]})
-    return early["evaluation"] == late["evaluation"] and saved_position(early) <= reached
+    same = all(early[key] == late[key] for key in ("evaluation", "beat"))
+    return same and saved_position(early) <= reached
 
 
 def resumed_behind(recovery: dict[str, Any], said: dict[str, Any]) -> bool:
@@ -102,6 +107,24 @@ def resumed_behind(recovery: dict[str, Any], said: dict[str, Any]) -> bool:
     could_be_reverse = recovery["saved_step"] >= max(recovery["step"], 1)
     phase = "reverse" if could_be_reverse and recovery["phase"] != "forward" else "forward"
     return saved_position(recovery | {"saved_phase": phase}) < saved_position(said)
+
+
+@promise
+def no_check_fails(history: History) -> Iterator[str]:
+    """A rollback repairs what a job's own checks find, so the bits alone would hide such a bug."""
+    told = [(job, s.said) for job, sightings in history.sightings.items() for s in sightings]
+    for job, said in [*told, *history.summaries().items()]:
+        for recovery in said.get("recoveries", []):
+            if FAILED_CHECK.search(recovery["cause"]):
+                yield f"job {job} failed a check: {recovery['cause']}"
+
+
+@promise
+def waiting_jobs_have_a_place(history: History) -> Iterator[str]:
+    for job, sightings in history.sightings.items():
+        for said in (s.said for s in sightings if "place_in_line" in s.said):
+            if said["state"] == "queued" and said["place_in_line"] is None:
+                yield f"job {job} waited with no place in line"
 
 
 @promise

@@ -7,7 +7,7 @@ import tempfile
 from pathlib import Path
 from typing import Any
 
-from catalogue import read_array, write_job
+from catalogue import KINDS, read_array, write_job
 from recorder import describe_result
 
 REFUSED = 3
@@ -28,8 +28,9 @@ def distance(result: Path, reference: Path) -> float:
 
 
 def has_reference(recipe: str) -> bool:
-    """A fit has none, and that of the large gradient takes over ten minutes."""
-    return "-fit-" not in recipe and not recipe.startswith("large-gradient")
+    """A fit has none, and the reference takes minutes on the larger grids."""
+    kind = recipe.split("-")[1]
+    return KINDS.get(kind) != "fit" and not recipe.startswith(("large", "medium-beats"))
 
 
 def run_undisturbed(program: list[str], recipe: str) -> dict[str, Any]:
@@ -37,7 +38,8 @@ def run_undisturbed(program: list[str], recipe: str) -> dict[str, Any]:
     with tempfile.TemporaryDirectory() as scratch:
         result, reference = Path(scratch) / "result", Path(scratch) / "reference"
         run = [*program, "run", str(write_job(Path(scratch) / "job", recipe)), "--out"]
-        ran = subprocess.run([*run, str(result), "--threads=1"], capture_output=True, text=True)
+        threads = f"--threads={4 if recipe.startswith('large') else 1}"
+        ran = subprocess.run([*run, str(result), threads], capture_output=True, text=True)
         if ran.returncode not in (0, REFUSED):
             raise RuntimeError(f"{recipe} can't be run: {ran.stderr}")
         expected = {"folder": describe_result(result), "distance": None}
