@@ -40,7 +40,10 @@ void Finder::find(const PieceId& id, Found done) {
   searches_[id] = search;
   shelf_.read(id, [this, search](const std::optional<Copy>& copy) {
     if (copy) return finish(search, Fetched::Status::found, *copy);
-    for (const Member* member : ring_.holders(search->id, likely_holders)) {
+    std::vector<const Member*> holders = ring_.holders(search->id, likely_holders);
+    std::ranges::stable_partition(
+        holders, [](const Member* member) { return !member->slow_disk && !member->slow_link; });
+    for (const Member* member : holders) {
       if (member->name != host_.name() && !peers_.is_silent(member->name)) {
         search->sources.push_back(member->name);
       }

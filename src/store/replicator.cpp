@@ -34,6 +34,7 @@ struct Replicator::Attempt {
   std::set<NodeName> tried;
   std::multiset<std::string> machines;  ///< That have confirmed, or have an offer unanswered.
   std::set<NodeName> awaited;           ///< Those with an unanswered offer that are counted on.
+  std::map<NodeName, Punctuality::Transfer> transfers;
   std::size_t confirmed = 0;
   std::vector<std::string> refusals;
 };
@@ -77,6 +78,7 @@ const Member* Replicator::next_candidate(const Attempt& attempt) const {
 }
 
 bool Replicator::is_slow(const NodeName& name) const {
+  if (punctuality_.was_late(name, host_.now())) return true;
   const Member* member = ring_.find(name);
   return member != nullptr && (member->slow_disk || (member->slow_link && name != host_.name()));
 }
@@ -86,6 +88,9 @@ void Replicator::keep_an_eye_on(const std::weak_ptr<Attempt>& watched, const Nod
   host_.after(look_for_slowness, lifetime_.bind([this, watched, name] {
     const std::shared_ptr<Attempt> attempt = watched.lock();
     if (!attempt || !attempt->awaited.contains(name)) return;
+    // If a second member is late as well, it is this node's link, or everyone's.
+    if (attempt->transfers.contains(name) && attempt->transfers.size() == 1)
+      punctuality_.look_at(attempt->transfers.at(name), name, host_.now());
     if (!is_slow(name)) return keep_an_eye_on(attempt, name);
     attempt->awaited.erase(name);
     advance(attempt);
@@ -98,10 +103,17 @@ void Replicator::make_offer(const std::shared_ptr<Attempt>& attempt, const Membe
   attempt->awaited.insert(member.name);
   if (!is_slow(member.name)) keep_an_eye_on(attempt, member.name);
   Offer offer = attempt->offer;
-  if (member.name != host_.name() && offer.size > chunk_size) offer.enclosed.reset();
+  if (member.name != host_.name() && offer.size > chunk_size && offer.enclosed) {
+    offer.enclosed.reset();
+    attempt->transfers[member.name] = punctuality_.begin(host_.now(), offer.size);
+  }
   peers_.call(member.name, std::move(offer), [=, this](const std::optional<Offer::Reply>& reply) {
+    const bool stored = reply && !reply->error;
     attempt->awaited.erase(member.name);
-    if (reply && !reply->error) {
+    if (const auto transfer = attempt->transfers.extract(member.name)) {
+      punctuality_.end(transfer.mapped(), host_.now(), stored && attempt->done);
+    }
+    if (stored) {
       ++attempt->confirmed;
     } else {
       attempt->machines.erase(attempt->machines.find(member.machine));

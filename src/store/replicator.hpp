@@ -4,6 +4,7 @@
 
 #include "protocol/ring.hpp"
 #include "store/peers.hpp"
+#include "store/punctuality.hpp"
 #include "store/shelf.hpp"
 
 namespace adhex::store {
@@ -31,6 +32,7 @@ class Replicator {
   Host& host_;
   Peers& peers_;
   const Ring& ring_;
+  Punctuality punctuality_;
   Lifetime lifetime_;
 };
 

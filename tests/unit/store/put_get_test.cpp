@@ -37,6 +37,42 @@ TEST(Put, NeedsOneCopyOnlyInAClusterMadeWithOneMachine) {
   EXPECT_EQ(cluster.put(piece, small), "");
 }
 
+TEST(Put, AsksAnotherNodeWhenOneTakesFarTooLongAndThenPassesItOver) {
+  StoreCluster cluster("abcde");
+  const Bytes large = some_bytes(2 * chunk_size);
+  cluster.put(item_piece("n0", 0), large);
+  cluster.disk(cluster.preferred(piece, 1)).bytes_per_second = 5e4;
+  for (const auto& [save, limit] : {std::pair(1, 4000ms), std::pair(2, 100ms)}) {
+    const Duration before = cluster.world.now();
+    EXPECT_EQ(cluster.put(item_piece("n0", save), large), "");
+    EXPECT_LT(cluster.world.now() - before, limit);
+    EXPECT_EQ(cluster.holders(item_piece("n0", save)), cluster.first(piece, {0, 2}));
+  }
+}
+
+TEST(Put, SoonMakesNoExtraCopiesWhenAllDisksTurnSlow) {
+  StoreCluster cluster("abcde");
+  cluster.put(item_piece("n0", 0), some_bytes(2 * chunk_size));
+  for (const Member& member : cluster.view.members)
+    cluster.disk(member.name).bytes_per_second = 2e5;
+  for (int save = 1; save <= 3; ++save) {
+    EXPECT_EQ(cluster.put(item_piece("n0", save), some_bytes(2 * chunk_size)), "");
+    cluster.world.run_for(6s);
+    EXPECT_EQ(cluster.holders(item_piece("n0", save)).size(), save == 1 ? 3U : 2U);
+  }
+}
+
+TEST(Get, ReadsFromAHolderWithASlowLinkLast) {
+  StoreCluster cluster("abcde");
+  EXPECT_EQ(cluster.put(piece, small), "");
+  cluster.view.members[0].slow_link = true;
+  cluster.announce("n0", Member::State::up);
+  cluster.world.host("n0").pause();
+  const Duration before = cluster.world.now();
+  EXPECT_TRUE(cluster.get(cluster.preferred(piece, 4), piece).bytes == small);
+  EXPECT_LT(cluster.world.now() - before, 100ms);
+}
+
 TEST(Put, PassesOverSilentAndFullNodes) {
   StoreCluster cluster("abcde");
   cluster.world.host(cluster.preferred(piece, 1)).pause();
