@@ -65,6 +65,11 @@ void Epochs::yield(LiveJob& live, const std::string& cause) {
   send_order(live);
 }
 
+void Epochs::move_now(LiveJob& live, const std::string& cause) {
+  live.yield = cause;
+  interrupt(live, cause, {});
+}
+
 void Epochs::send_order(const LiveJob& live) {
   const Order order{live.id, live.run.epoch, book_.kept().at(live.id).stop, live.yield};
   if (!live.run.active || (!order.stop && order.yield.empty())) return;

@@ -15,6 +15,8 @@ class Epochs {
   void begin(LiveJob& live, Placement placement, std::vector<Share> shares);
   /// Asks the driver to end its epoch after its next save.
   void yield(LiveJob& live, const std::string& cause);
+  /// The same without waiting: the blocks that move replay from the last save.
+  void move_now(LiveJob& live, const std::string& cause);
   /// Tells the driver what the leader wishes of it, if anything.
   void send_order(const LiveJob& live);
   /// Ends every epoch that has blocks on the node.

@@ -74,20 +74,26 @@ void Mover::look_at(LiveJob& live, const Occupancy& occupancy) {
   }
   const std::vector<Candidate> nodes = occupancy.candidates(live.job, Occupancy::Scope::up);
   const double gain = 1 - plan->seconds / seconds_of(live.demand, nodes, live.run.placement);
-  const std::optional<std::string> slow = slowness(live, *plan);
+  const std::optional<NodeName> slow = relieved_by(*plan, live);
   if (!prudences_.at(live.id).advises({gain, slow.has_value()})) return;
-  epochs_.yield(live, slow.value_or(fmt::format("it runs faster on {} nodes as they are now",
-                                                plan->placement.nodes.size())));
+  if (!slow) {
+    epochs_.yield(live, fmt::format("it runs faster on {} nodes as they are now",
+                                    plan->placement.nodes.size()));
+    return;
+  }
+  const Enrolled& node = *roster_.find(*slow);
+  const std::string cause = *slow + " " + node.gauge.ailment(host_.now());
+  // A save would have to cross the slow link.
+  node.slow_link ? epochs_.move_now(live, cause) : epochs_.yield(live, cause);
 }
 
-/// What is wrong with a node that `plan` relieves, if anything is.
-std::optional<std::string> Mover::slowness(const LiveJob& live, const Plan& plan) const {
+/// A slow node from which `plan` takes blocks, if there is one.
+std::optional<NodeName> Mover::relieved_by(const Plan& plan, const LiveJob& live) const {
   const Placement& placement = live.run.placement;
   for (std::size_t block = 0; block < placement.node_of_block.size(); ++block) {
     const NodeName& node = placement.of(block);
     if (block < plan.placement.node_of_block.size() && plan.placement.of(block) == node) continue;
-    const Gauge& gauge = roster_.find(node)->gauge;
-    if (gauge.pace(host_.now()) < 1) return node + " " + gauge.ailment(host_.now());
+    if (roster_.pace(*roster_.find(node)) < 1) return node;
   }
   return std::nullopt;
 }

@@ -21,7 +21,7 @@ class Mover {
   /// Looks at the next few jobs, and returns how many blocks they have.
   int look_around();
   void look_at(LiveJob& live, const Occupancy& occupancy);
-  std::optional<std::string> slowness(const LiveJob& live, const Plan& plan) const;
+  std::optional<NodeName> relieved_by(const Plan& plan, const LiveJob& live) const;
 
   Host& host_;
   const Roster& roster_;
