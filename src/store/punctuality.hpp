@@ -47,7 +47,7 @@ class Punctuality {
  private:
   static constexpr double far = 6;
   static constexpr double harmless_seconds = 3;
-  static constexpr double weight = 0.25;
+  static constexpr double weight = 0.5;
 
   std::optional<double> seconds_per_byte_;
   std::uint64_t under_way_ = 0;
