@@ -167,14 +167,21 @@ void Crew::finish(std::size_t index) {
   const Seat& seat = *members_.at(index).seat;
   totals_.add(seat.block->totals());
   totals_.log_dropped = totals_.log_dropped || seat.log.dropped();
-  if (const auto mark = seat.block->mark(); mark && stage_ == 1) {
-    sweep::Survivor survivor{static_cast<std::uint32_t>(index), *mark, seat.log.floor()};
-    for (const BlockId id : seat.block->companions()) {
-      survivor.companions.push_back(static_cast<std::uint32_t>(sweep::index_of(*problem_, id)));
-    }
-    totals_.survivors.push_back(std::move(survivor));
-  }
+  if (stage_ == 1) offer_survivor(index);
   if (--unfinished_ == 0) changed_();
+}
+
+void Crew::offer_survivor(std::size_t index) {
+  const Seat& seat = *members_.at(index).seat;
+  const auto mark = seat.block->mark();
+  if (!mark) return;
+  sweep::Survivor survivor{static_cast<std::uint32_t>(index), *mark, seat.log.floor()};
+  for (const BlockId id : seat.block->companions()) {
+    // Another node may have a copy of it that can go on, but not as this block's companion.
+    if (!here_->contains(id)) return;
+    survivor.companions.push_back(static_cast<std::uint32_t>(sweep::index_of(*problem_, id)));
+  }
+  totals_.survivors.push_back(std::move(survivor));
 }
 
 void Crew::give_up_turn() {

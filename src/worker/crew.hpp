@@ -59,6 +59,7 @@ class Crew {
   void resume(std::size_t index);
   void end_turn(std::size_t index, const Turn& turn, Duration took);
   void finish(std::size_t index);
+  void offer_survivor(std::size_t index);
   void give_up_turn();
   void account(sweep::Spent spent, Duration took);
   void serve(std::size_t index, const sweep::Request& request);

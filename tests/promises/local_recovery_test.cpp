@@ -198,6 +198,19 @@ TEST(LocalRecovery, ABlockThatMovesTakesItsCompanionBackWithIt) {
   EXPECT_EQ(run.outcome->recoveries.at(0).replayed_blocks, 2U);
 }
 
+/// The companion's original can go on, but it is on another node.
+TEST(LocalRecovery, ABlockWhoseCompanionReturnsToItsOriginalReplays) {
+  Trial run(scene_of(JobKind::forward));
+  run.assign(at_first);
+  run.run_to(Phase::forward, 80);
+  run.assign({0, 0, 1, 1, 6, 6, 6, 6, 4, 4, 5, 5});
+  run.run_for(2s);
+  run.assign({0, 0, 1, 1, 6, 6, 3, 3, 4, 4, 5, 5});
+  ASSERT_TRUE(run.ends_like(outcome_of(scene_of(JobKind::forward))));
+  EXPECT_TRUE(run.troubles.empty());
+  EXPECT_EQ(run.outcome->recoveries.back().replayed_blocks, 2U);
+}
+
 /// A small job has its whole run on the tape, unless it is given only what a large one would be.
 TEST(LocalRecovery, ReplayingBlocksRebuildTheirCheckpoints) {
   const Outcome clean = outcome_of(scene_of());
