@@ -32,7 +32,7 @@ driver waits for one.
 After a loss in reverse at step p, the lost blocks' checkpoints in memory are gone, and they can't be recomputed without their
 neighbours' ghosts. So all blocks recompute up to p forward steps. Forward saves shorten that only by one segment each.
 
-We did not build a replay of the lost blocks alone. It needs logs of what the neighbours sent, and those do not fit beside the largest
+A replay of the lost blocks alone came later ([local-recovery.md](local-recovery.md)). At first we did not build it. It needs logs of what the neighbours sent, and those do not fit beside the largest
 run's checkpoints ([ghost-bytes.md](ghost-bytes.md)). With one block on each core it would also take as long as the rollback does, unless
 the lost blocks were split.
 

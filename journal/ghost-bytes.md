@@ -24,7 +24,8 @@ mostly the kernel's, and once the exchanges overlapped the computing ([overlap.m
 
 **Logs** win by 5 to 7%, and we removed them all the same. A memory budget has to hold for the worst case, which is the raw size:
 9.2 GB for a node of the largest run, beside about 10 GB of state and checkpoints, in 12.5 GB. Even the coded size of an inner node,
-about 3.5 GB, does not fit. A log of only the rounds that surely fit would have gained 1 to 2%.
+about 3.5 GB, does not fit. A log of only the rounds that surely fit would have gained 1 to 2%. They came back for the sake of
+[local recovery](local-recovery.md), for jobs that have the room, with a budget that is enforced instead of assumed.
 
 ## Which predictor
 Bits for each value on one link of a 384 x 192 x 8 stand-in, over 4,000 steps at k = 4, with one width for eight values. These were
