@@ -1,6 +1,7 @@
 #include "control/demand.hpp"
 
 #include <algorithm>
+#include <utility>
 
 #include "protocol/footprint.hpp"
 
@@ -22,6 +23,11 @@ bool nearly_equal(const std::vector<model::BlockInfo>& blocks) {
 double evaluations(const Job& job) {
   if (job.kind == JobKind::fit) return 1.2 * job.fit.iterations + 1;
   return job.kind == JobKind::verify ? 4 : 1;
+}
+
+Demand with_logs(Demand demand) {
+  for (Weight& block : demand.blocks) block.least = block.ample += std::exchange(block.log, 0);
+  return demand;
 }
 
 Demand demand_of(const Job& job) {

@@ -44,6 +44,9 @@ struct Demand {
 double evaluations(const Job& job);
 Demand demand_of(const Job& job);
 
+/// One that fits only where its logs do too.
+Demand with_logs(Demand demand);
+
 /// That of `teams` copies of the blocks, which share the beats.
 Demand with_teams(const Demand& demand, int teams);
 inline Demand as_placed(const Demand& demand, const Placement& placement) {

@@ -9,7 +9,7 @@ constexpr Duration period = 500ms;
 constexpr Duration complaints_last = 1500ms;
 constexpr int least_witnesses = 2;
 /// Any less, and a job that stalls for another reason would have a slow link count for too much.
-constexpr double least_pace = 0.25;
+constexpr double least_pace = 0.1;
 
 }  // namespace
 

@@ -17,8 +17,8 @@ const char* words_for(Absence absence) {
                                     : "its machine is off or cut off";
 }
 
-/// The part of a core that a keeper's etcd takes, which is no sign of a slow machine.
-constexpr double etcd_threads = 0.15;
+/// The part of a core that etcd and its messages take from a keeper. That is no slow machine.
+constexpr double etcd_threads = 0.3;
 
 }  // namespace
 

@@ -8,6 +8,10 @@
 namespace adhex::control {
 namespace {
 
+/// Without logs every fault rolls all blocks back, so a job gives them up only to be this much
+/// quicker.
+constexpr double worth_the_logs = 2.5;
+
 /// The node of the placement that is in the most cuts within it, if there is a cut.
 std::optional<NodeName> most_cut(const Placement& placement, const std::vector<Link>& cuts) {
   const auto placed = [&](const NodeName& node) {
@@ -41,19 +45,21 @@ std::optional<Plan> Siting::plan(const LiveJob& live, const Occupancy& occupancy
   return plan_on(live, occupancy.candidates(live.job, scope));
 }
 
-std::optional<Plan> Siting::plan_on(const LiveJob& live, std::vector<Candidate> candidates,
-                                    Aim aim) const {
+std::optional<Plan> Siting::plan_on(const LiveJob& live, std::vector<Candidate> candidates, Aim aim,
+                                    Logs logs) const {
   // A small job would be over before the verdict.
   if (live.run.epoch == 0 && is_small(live)) {
     std::erase_if(candidates, [&](const Candidate& node) { return watch_.doubts(node.name); });
   }
   const std::vector<Link> cuts = watch_.cuts();
   const Placement& previous = live.run.placement;
+  const Demand demand = logs == Logs::required ? with_logs(live.demand) : live.demand;
   while (true) {
-    std::optional<Plan> plan =
-        aim == Aim::speed ? plan_teams(live, candidates, spread_)
-                          : mend_plan(as_placed(live.demand, previous), candidates, previous);
+    std::optional<Plan> plan = aim == Aim::speed
+                                   ? plan_teams(live, demand, candidates, spread_)
+                                   : mend_plan(as_placed(demand, previous), candidates, previous);
     const std::optional<NodeName> unwanted = plan ? most_cut(plan->placement, cuts) : std::nullopt;
+    if (plan) plan->weights = weights_of(live.demand, plan->placement);
     if (!unwanted) return plan;
     std::erase_if(candidates, [&](const Candidate& node) { return node.name == *unwanted; });
   }
@@ -93,16 +99,22 @@ std::optional<Plan> Siting::in_gaps(const LiveJob& live, const Occupancy& occupa
   return plan_on(live, std::move(nodes));
 }
 
+std::optional<Plan> Siting::mend(const LiveJob& live, const Occupancy& others, Logs logs) const {
+  const std::optional<Plan> plan =
+      plan_on(live, own_and(others.idle_nodes(), live, others), Aim::least_change, logs);
+  return plan ? plan
+              : plan_on(live, others.candidates(live.job, Occupancy::Scope::up), Aim::least_change,
+                        logs);
+}
+
 std::optional<Plan> Siting::next(const LiveJob& live, const Occupancy& others, double fair) const {
   const auto is_up = [&](const NodeName& node) { return others.of(node).up(); };
   const std::vector<NodeName>& nodes = live.run.placement.nodes;
   std::optional<Plan> plan;
   if (!live.yield.empty() && std::ranges::all_of(nodes, is_up)) plan = better(live, others, fair);
   if (!plan && std::ranges::any_of(nodes, is_up)) {
-    plan = plan_on(live, own_and(others.idle_nodes(), live, others), Aim::least_change);
-    if (!plan) {
-      plan = plan_on(live, others.candidates(live.job, Occupancy::Scope::up), Aim::least_change);
-    }
+    if (has_logs(live)) plan = mend(live, others, Logs::required);
+    if (!plan) plan = mend(live, others, Logs::optional);
   }
   return plan ? plan : best(live, others, fair);
 }
@@ -120,7 +132,14 @@ std::optional<Plan> Siting::better(const LiveJob& live, const Occupancy& others,
       own_and(claims ? others.least_harmed(blocks, due) : others.idle_nodes(), live, others);
   // One block behind a slow link may hold up a job as much as many.
   std::erase_if(nodes, [&](const Candidate& node) { return others.of(node.name).node->slow_link; });
-  return plan_on(live, std::move(nodes));
+  std::optional<Plan> quickest = plan_on(live, nodes);
+  if (!quickest || !has_logs(live)) return quickest;
+  std::optional<Plan> logged = plan_on(live, std::move(nodes), Aim::speed, Logs::required);
+  const double seconds =
+      logged ? logged->seconds
+             : seconds_of(live.demand, others.candidates(live.job, Occupancy::Scope::up),
+                          live.run.placement);
+  return quickest->seconds * worth_the_logs < seconds ? quickest : logged;
 }
 
 std::optional<std::string> Siting::never_fits(const LiveJob& live,

@@ -34,10 +34,10 @@ bool leaves_room(const Plan& plan, const std::vector<Candidate>& candidates) {
 
 }  // namespace
 
-std::optional<Plan> plan_teams(const LiveJob& live, const std::vector<Candidate>& candidates,
-                               Spread spread) {
+std::optional<Plan> plan_teams(const LiveJob& live, const Demand& one_team,
+                               const std::vector<Candidate>& candidates, Spread spread) {
   const auto plan_for = [&](int teams) {
-    const Demand demand = with_teams(live.demand, teams);
+    const Demand demand = with_teams(one_team, teams);
     Placement previous = live.run.placement;
     previous.node_of_block.resize(std::min(previous.node_of_block.size(), demand.blocks.size()));
     return make_plan(demand, candidates, previous, spread);
