@@ -4,6 +4,7 @@
 #include <array>
 
 #include "client/estimate.hpp"
+#include "model/equation.hpp"
 
 namespace adhex::client {
 namespace {
@@ -147,6 +148,9 @@ Json to_json(const std::vector<Check>& checks) {
 Json to_json(const formats::Prepared& prepared) {
   const model::Problem& problem = prepared.job.problem;
   const Estimate needs = estimate(prepared.job);
+  std::vector<std::size_t> receivers;
+  for (const model::Beat& beat : problem.beats) receivers.push_back(beat.receivers.size());
+  const bool timed = equation_of(problem).info().readout == model::ReadoutKind::activation;
   return {{"kind", name_of(prepared.job.kind)},
           {"model", problem.model},
           {"shape", problem.grid.shape},
@@ -156,6 +160,8 @@ Json to_json(const formats::Prepared& prepared) {
           {"nonempty_blocks", problem.blocks.size()},
           {"round_steps", problem.round_steps},
           {"beats", problem.beats.size()},
+          {"receivers", receivers},
+          {"activation_times", timed},
           {"steps", problem.steps},
           {"dt", problem.dt},
           {"stability_limit", prepared.stable_step},
