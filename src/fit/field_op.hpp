@@ -92,8 +92,8 @@ struct Products {
   ADHEX_FIELDS(unknown, memory)
 };
 
-/// A change of the levels: lift + sum of by_s s + D sum of by_y y, with y as in Products. Only
-/// logarithms are lifted.
+/// A change of the levels: lift + sum of by_s s + D sum of by_y y, with y as in Products. Each
+/// unknown takes the lift with its own sign.
 struct Direction {
   Values by_s;
   Values by_y;

@@ -153,7 +153,7 @@ void move_levels(const Move& op, const std::string& component, const Fields& reg
                  Values& levels) {
   const Range range(op.unknown);
   const double longest = range.longest_move();
-  const double lift = op.unknown.is_logarithmic() ? op.direction.lift : 0;
+  const double lift = op.unknown.lift() * op.direction.lift;
   Pairs pairs(range, component, op.memory, registers);
   for (std::size_t first = 0; first < pairs.cells(); first += chunk) {
     pairs.load(first);

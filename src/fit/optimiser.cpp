@@ -220,7 +220,7 @@ class Lbfgs final : public Optimiser {
 
 std::unique_ptr<Optimiser> make_optimiser(const Settings& settings, const Bytes& state) {
   if (!state.empty()) return std::make_unique<Lbfgs>(settings, decode<State>(state));
-  const bool liftable = std::ranges::any_of(settings.unknowns, &Unknown::is_logarithmic);
+  const bool liftable = std::ranges::any_of(settings.unknowns, &Unknown::lift);
   return std::make_unique<Lbfgs>(settings, State{.search = Search(settings.iterations, liftable)});
 }
 

@@ -17,7 +17,7 @@ constexpr int most_rejected = 5;
 constexpr std::size_t settling_iterations = 5;
 constexpr double settled_gain = 1e-6;
 
-/// The field is doubled while more than this share of the observations is unreached.
+/// The fields are lifted while more than this share of the observations is unreached.
 constexpr double lift_above = 0.05;
 constexpr double longest_lift = 4;  // Doublings in one step.
 
@@ -115,7 +115,7 @@ std::string Search::verdict() const {
   if (unreached <= mention_above) return reason_;
   return fmt::format(
       "{} No front reached {:.3g}% of the observations, so they were not fitted: the tissue is too "
-      "slow or the run too short. Raise the first guess or its upper bound, lengthen the run, or "
+      "slow or the run too short. Start from faster tissue, widen the bounds, lengthen the run, or "
       "check that the stimuli capture.",
       reason_, 100 * unreached);
 }

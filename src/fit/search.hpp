@@ -2,8 +2,9 @@
 // scalars, and knows nothing of registers.
 //
 // A fit takes projected L-BFGS steps and shortens one that does not lower the loss enough. Before
-// those, while fronts miss many observations, it "lifts" the whole field: cells that no front
-// reaches give no derivative, so L-BFGS alone would only creep towards them.
+// those, while fronts miss many observations, it "lifts" whole fields, by doubling or halving
+// them so that fronts quicken: cells that no front reaches give no derivative, so L-BFGS alone
+// would only creep towards them.
 #pragma once
 
 #include <span>

@@ -21,11 +21,16 @@ struct Unknown {
   std::vector<std::string> targets;  ///< The parameters that it moves.
   /// Of the parameter itself, or of the factor for "scale". A fibre's are fibre_bounds.
   std::array<double, 2> bounds{};
-  ADHEX_FIELDS(name, targets, bounds)
+  /// The sign of the change that quickens a front, or 0 if none is known to.
+  int quickens = 1;
+  ADHEX_FIELDS(name, targets, bounds, quickens)
+  std::uint32_t unwritten_fields() const { return quickens == 1 ? 1 : 0; }  ///< As for a Beat.
 
   bool is_fibre() const { return name == fibres_name && targets.size() == 3; }
   bool is_factor() const { return name != targets.front() && !is_fibre(); }
   bool is_logarithmic() const { return is_factor() || bounds[0] > 0; }
+  /// What a Direction's lift is multiplied by.
+  int lift() const { return is_logarithmic() ? quickens : 0; }
 
   /// The name of each of its fields of levels.
   std::vector<std::string> components() const { return is_fibre() ? targets : std::vector{name}; }

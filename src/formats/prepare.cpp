@@ -113,6 +113,7 @@ class Preparation {
     model::Problem& problem = job_.problem;
     doubt_conductivity(parameters_->spread("sigma_l"), doubts_);
     settle_time(file_, parameters_->stable_step(), problem);
+    parameters_->orient_unknowns();
     Notes notes = shelf_.notes();
     std::ranges::copy(parameters_->notes(), std::back_inserter(notes));
     for (const BeatCutter& beat : beats_) {

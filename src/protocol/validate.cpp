@@ -147,6 +147,7 @@ void validate_unknown(const fit::Unknown& unknown, const fit::Settings& settings
               fit::scale_name, fit::fibres_name);
   }
   if (unknown.is_fibre() && unknown.bounds != fit::fibre_bounds) bad_input("a fibre has no bounds");
+  within("the sign of a lift", unknown.quickens, -1, 1);
   if (unknown.is_factor()) positive("a lower bound", unknown.bounds[0]);
   positive("the distance between two bounds", unknown.bounds[1] - unknown.bounds[0]);
 }

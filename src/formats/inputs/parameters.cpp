@@ -58,7 +58,7 @@ std::string advice_on_images(const Field& field, double reach) {
 }  // namespace
 
 ParameterCutter::ParameterCutter(const JobFile& file, ArrayShelf& shelf, Job& job)
-    : file_(file), job_(job) {
+    : file_(file), job_(job), stable_(1U << job.fit.unknowns.size()) {
   model::Problem& problem = job.problem;
   if (file.fibres) {
     sources_.emplace_back(Field(*file.fibres, shelf, problem.grid, 3), nullptr,
@@ -169,35 +169,58 @@ void ParameterCutter::cut(const Block& block) {
     block.emit(fit::continued_name,
                Bytes::adopt(block.cells.unpad(read_scalar(*continued_, block.cells))));
   }
-  Spread step;
-  step.add(job_.kind == JobKind::fit
-               ? stable_step_within_bounds(block.cells, padded)
-               : equation_of(job_.problem).stable_step(job_.problem, block.cells, padded));
-  stable_.add(step);
+  find_stable_steps(block.cells, padded);
 }
 
-/// The least over the corners of the bounds. Bit u of a corner puts unknown u at its lower bound.
-double ParameterCutter::stable_step_within_bounds(const Cells& cells, const Fields& guess) const {
+void ParameterCutter::find_stable_steps(const Cells& cells, const Fields& guess) {
+  const auto tally = [&](unsigned corner, const Fields& fields) {
+    Spread step;
+    step.add(equation_of(job_.problem).stable_step(job_.problem, cells, fields));
+    stable_[corner].add(step);
+  };
   const std::vector<fit::Unknown>& unknowns = job_.fit.unknowns;
+  if (unknowns.empty()) return tally(0, guess);
   unsigned needless = 0;
   for (std::size_t u = 0; u < unknowns.size(); ++u) {
     if (worst_at_upper_bound(unknowns[u]) || unknowns[u].is_fibre()) needless |= 1U << u;
   }
-  double least = INFINITY;
-  for (unsigned corner = 0; corner < 1U << unknowns.size(); ++corner) {
-    if ((corner & needless) != 0) continue;
-    Fields fields = guess;
-    for (std::size_t u = 0; u < unknowns.size(); ++u) {
-      const double bound = unknowns[u].bounds[1 - (corner >> u & 1)];
-      const bool factor = unknowns[u].is_factor();
-      for (const std::string& target : unknowns[u].targets) {
-        for (double& value : fields[target]) value = factor ? value * bound : bound;
-      }
+  for (unsigned corner = 0; corner < stable_.size(); ++corner) {
+    if ((corner & needless) == 0) tally(corner, at_corner(corner, guess));
+  }
+}
+
+Fields ParameterCutter::at_corner(unsigned corner, Fields guess) const {
+  const std::vector<fit::Unknown>& unknowns = job_.fit.unknowns;
+  for (std::size_t u = 0; u < unknowns.size(); ++u) {
+    const double bound = unknowns[u].bounds[1 - (corner >> u & 1)];
+    const bool factor = unknowns[u].is_factor();
+    for (const std::string& target : unknowns[u].targets) {
+      for (double& value : guess[target]) value = factor ? value * bound : bound;
     }
-    if (mover_of(fibre_names[0], job_.fit) != nullptr) turn_to_worst(job_.problem, fields);
-    least = std::min(least, equation_of(job_.problem).stable_step(job_.problem, cells, fields));
+  }
+  if (mover_of(fibre_names[0], job_.fit) != nullptr) turn_to_worst(job_.problem, guess);
+  return guess;
+}
+
+/// Over the corners in which these bits have these values.
+double ParameterCutter::least_stable_step(unsigned bits, unsigned values) const {
+  double least = INFINITY;
+  for (unsigned corner = 0; corner < stable_.size(); ++corner) {
+    if ((corner & bits) == values) least = std::min(least, stable_[corner].total().least);
   }
   return least;
+}
+
+/// A front's speed grows with the diffusion and with the cells' stiffness, and each of them
+/// shortens the stable step. So no model needs to say which way its parameters work.
+void ParameterCutter::orient_unknowns() {
+  for (std::size_t u = 0; u < job_.fit.unknowns.size(); ++u) {
+    fit::Unknown& unknown = job_.fit.unknowns[u];
+    if (!unknown.is_logarithmic() || worst_at_upper_bound(unknown)) continue;
+    const double at_upper = least_stable_step(1U << u, 0);
+    const double at_lower = least_stable_step(1U << u, 1U << u);
+    unknown.quickens = at_upper == at_lower ? 0 : (at_upper < at_lower ? 1 : -1);
+  }
 }
 
 void ParameterCutter::bound_scale(const ForEachBlock& for_each_block) {

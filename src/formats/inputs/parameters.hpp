@@ -21,7 +21,9 @@ class ParameterCutter {
   void cut(const Block& block);
 
   // These know the blocks that have been cut.
-  double stable_step() const { return stable_.total().least; }
+  double stable_step() const { return least_stable_step(0, 0); }
+  /// Tells each of the fit's unknowns which way quickens a front.
+  void orient_unknowns();
   /// Empty for a name that the equation lacks.
   Spread spread(const std::string& parameter) const;
   Notes notes() const;
@@ -47,13 +49,16 @@ class ParameterCutter {
   void borrow_at_walls(Source& source, const Cells& cells, Values& values) const;
   Values read_scalar(Source& source, const Cells& cells) const;
   void cut_fibres(Source& source, const Block& block, Fields& padded) const;
-  double stable_step_within_bounds(const Cells& cells, const Fields& guess) const;
+  void find_stable_steps(const Cells& cells, const Fields& guess);
+  Fields at_corner(unsigned corner, Fields guess) const;
+  double least_stable_step(unsigned bits, unsigned values) const;
 
   const JobFile& file_;
   Job& job_;
   std::list<Source> sources_;
   std::optional<Source> continued_;
-  Tally stable_;
+  /// The stable step at each corner of a fit's bounds, where bit u puts unknown u at its lower one.
+  std::vector<Tally> stable_;
 };
 
 }  // namespace adhex::formats

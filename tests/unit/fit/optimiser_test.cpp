@@ -184,6 +184,15 @@ TEST(Optimiser, AGuessThatReachesNothingStillConverges) {
   EXPECT_THAT(done->verdict(), ::testing::Not(HasSubstr("No front")));
 }
 
+TEST(Optimiser, ALiftDoublesHalvesOrLeavesEachUnknown) {
+  for (const int quickens : {1, -1, 0}) {
+    Rig rig = rig_from(0.01);
+    rig.fit({{a, {"b", {"b"}, {0.001, 2}, quickens}}, 1}, travel_times(scar, 55));
+    EXPECT_THAT(rig.gather("a"), Each(DoubleNear(0.02, 1e-7)));
+    EXPECT_THAT(rig.gather("b"), Each(DoubleNear(std::ldexp(0.005, quickens), 1e-7)));
+  }
+}
+
 TEST(Optimiser, BoundsThatAreTooSlowAreNamed) {
   Rig rig = rig_from(0.01);
   const auto done = rig.fit({{{"a", {"a"}, {0.001, 0.05}}}}, travel_times(scar, 55));

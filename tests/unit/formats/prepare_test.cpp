@@ -139,6 +139,24 @@ TEST(Prepare, AFitIsHeldToItsBounds) {
   EXPECT_EQ(scaled.job.fit.unknowns[0].bounds, (std::array{0.5, 2.0}));
 }
 
+TEST(Prepare, EachUnknownIsLiftedTowardsFasterFronts) {
+  const auto lifts = [](const std::string& changes) {
+    const Cut found = cut(job_text(changes));
+    std::vector<int> signs;
+    for (const fit::Unknown& unknown : found.job.fit.unknowns) signs.push_back(unknown.lift());
+    return signs;
+  };
+  EXPECT_EQ(lifts(R"({"kind": "fit", "fit": {
+      "parameters": ["scale", "tau_in", "chi", "cm", "tau_close", "fibres"],
+      "bounds": {"scale": [0.5, 1.1], "tau_in": [0.2, 1], "chi": [130, 200], "cm": [0.01, 0.02],
+                 "tau_close": [50, 300]}}})"),
+            (std::vector{1, -1, -1, -1, 0, 0}));
+  EXPECT_EQ(lifts(R"({"kind": "fit", "model": {"name": "aliev-panfilov"}, "fit": {
+      "parameters": ["k", "a", "time_scale", "mu_1"],
+      "bounds": {"k": [4, 16], "a": [0.05, 0.3], "time_scale": [5, 20], "mu_1": [0.1, 1]}}})"),
+            (std::vector{1, -1, -1, 0}));
+}
+
 TEST(Prepare, RegionsAreRanked) {
   const std::string text =
       fit_text(R"({"parameters": ["scale"], "bounds": {"scale": [0.5, 2]}, "regions": "r"})");
