@@ -1,6 +1,8 @@
 """A job as a function of its parameter fields, for optimisers and for automatic differentiation."""
 
+from abc import ABC, abstractmethod
 from collections.abc import Mapping, Sequence
+from itertools import accumulate, compress, pairwise
 from typing import Any
 
 import numpy as np
@@ -14,9 +16,9 @@ from ._result import Array, Result
 
 CONDUCTIVITIES = ("sigma_l", "sigma_t")
 _FIBRE = ("fibre_x", "fibre_y", "fibre_z")
-_OBSERVATION_KEYS = (
+_LOSS_KEYS = (
     *("observed", "electrodes", "weights", "offset", "cotangent"),
-    *("receivers", "observed_traces", "trace_cotangent", "trace_weight"),
+    *("observed_traces", "trace_cotangent", "trace_weight"),
 )
 
 
@@ -96,12 +98,37 @@ class Objective(_Function):
         )
 
 
-class ActivationMaps(_Function):
-    """The activation times of all beats, and their vector-Jacobian product."""
+class Simulation(_Function, ABC):
+    """An array that the job's beats yield, and its vector-Jacobian product."""
+
+    @property
+    @abstractmethod
+    def shape(self) -> tuple[int, ...]:
+        """Of forward()'s array."""
+
+    @abstractmethod
+    def forward(self, fields: Sequence[ArrayLike]) -> Array:
+        """The array, for one field of each parameter."""
+
+    @abstractmethod
+    def backward(self, fields: Sequence[ArrayLike], cotangent: ArrayLike) -> Array:
+        """For each parameter, the gradient of the sum of `cotangent` times forward(fields)."""
+
+    def _beats_without(self, *keys: str) -> list[dict[str, Any]]:
+        beats: Sequence[Mapping[str, Any]] = self._job.keys["beat"]
+        return [{k: v for k, v in beat.items() if k not in keys} for beat in beats]
+
+
+class ActivationMaps(Simulation):
+    """The activation times of all beats, of shape (beats, nx, ny, nz)."""
+
+    def __init__(self, job: JobLike, parameters: Sequence[str], cluster: Cluster | None) -> None:
+        super().__init__(job, parameters, cluster)
+        if not self._size["activation_times"]:
+            raise BadInputError(f"{self._size['model']} yields no activation times; use traces()")
 
     @property
     def shape(self) -> tuple[int, ...]:
-        """(beats, nx, ny, nz)"""
         return (self._size["beats"], *self.grid_shape)
 
     def forward(self, fields: Sequence[ArrayLike]) -> Array:
@@ -109,18 +136,43 @@ class ActivationMaps(_Function):
 
         A NaN there would spread through the user's loss to every derivative.
         """
-        result = self._evaluate(fields, beat=self._unobserved_beats())
+        result = self._evaluate(fields, beat=self._bare_beats())
         maps = np.stack([result.activation(beat) for beat in range(self.shape[0])])
         return np.nan_to_num(maps, nan=self._size["dt"] * self._size["steps"], copy=False)
 
     def backward(self, fields: Sequence[ArrayLike], cotangent: ArrayLike) -> Array:
-        """For each parameter, the gradient of the sum of `cotangent` times forward(fields)."""
-        beats = zip(self._unobserved_beats(), np.asarray(cotangent), strict=True)
+        beats = zip(self._bare_beats(), np.asarray(cotangent), strict=True)
         return self._differentiate(fields, beat=[b | {"cotangent": c} for b, c in beats])[1]
 
-    def _unobserved_beats(self) -> list[dict[str, Any]]:
-        beats: Sequence[Mapping[str, Any]] = self._job.keys["beat"]
-        return [{k: v for k, v in beat.items() if k not in _OBSERVATION_KEYS} for beat in beats]
+    def _bare_beats(self) -> list[dict[str, Any]]:
+        return self._beats_without(*_LOSS_KEYS, "receivers")
+
+
+class Traces(Simulation):
+    """The traces of all receivers, of shape (receivers, steps). `rows` has each beat's slice."""
+
+    def __init__(self, job: JobLike, parameters: Sequence[str], cluster: Cluster | None) -> None:
+        super().__init__(job, parameters, cluster)
+        counts = self._size["receivers"]
+        if not any(counts):
+            raise BadInputError("the job has no traces, since no beat has receivers")
+        self.rows = [slice(*ends) for ends in pairwise(accumulate(counts, initial=0))]
+        self._traced_beats = list(compress(self._beats_without(*_LOSS_KEYS), counts))
+        self._traced_rows = list(compress(self.rows, counts))
+
+    @property
+    def shape(self) -> tuple[int, ...]:
+        return (self.rows[-1].stop, self._size["steps"])
+
+    def forward(self, fields: Sequence[ArrayLike]) -> Array:
+        result = self._evaluate(fields, beat=self._traced_beats)
+        return np.concatenate([result.traces(beat) for beat in range(len(self._traced_beats))])
+
+    def backward(self, fields: Sequence[ArrayLike], cotangent: ArrayLike) -> Array:
+        key = "trace_cotangent" if self._size["activation_times"] else "cotangent"
+        traced = zip(self._traced_beats, self._traced_rows, strict=True)
+        beats = [beat | {key: np.asarray(cotangent)[rows]} for beat, rows in traced]
+        return self._differentiate(fields, beat=beats)[1]
 
 
 def value_and_grad(

@@ -1,4 +1,7 @@
-"""The activation maps as a JAX function, with reverse-mode derivatives. It needs `adhex[jax]`."""
+"""Activation maps and traces as JAX functions, with reverse-mode derivatives.
+
+It needs `adhex[jax]`.
+"""
 
 from collections.abc import Callable, Sequence
 
@@ -8,7 +11,7 @@ import numpy as np
 from jax.typing import ArrayLike
 
 from ._cluster import Cluster
-from ._functions import CONDUCTIVITIES, ActivationMaps
+from ._functions import CONDUCTIVITIES, ActivationMaps, Simulation, Traces
 from ._job import JobLike
 
 
@@ -19,22 +22,39 @@ def activation_maps(
 
     Fields are broadcast to the grid. It works under `jax.grad`, `jax.jit` and `jax.vmap`.
     """
-    maps = ActivationMaps(job, parameters, cluster)
+    return _differentiable(ActivationMaps(job, parameters, cluster))
 
+
+def traces(
+    job: JobLike, parameters: Sequence[str] = CONDUCTIVITIES, cluster: Cluster | None = None
+) -> Callable[..., list[jax.Array]]:
+    """As `activation_maps`, but to a list with each beat's traces, of shape (receivers, steps)."""
+    simulation = Traces(job, parameters, cluster)
+    simulate = _differentiable(simulation)
+
+    def function(*fields: ArrayLike) -> list[jax.Array]:
+        stacked = simulate(*fields)
+        return [stacked[rows] for rows in simulation.rows]
+
+    return function
+
+
+def _differentiable(simulation: Simulation) -> Callable[..., jax.Array]:
     @jax.custom_vjp  # type: ignore[untyped-decorator]
     def simulate(fields: jax.Array) -> jax.Array:
-        return _on_host(maps.forward, maps.shape, fields)
+        return _on_host(simulation.forward, simulation.shape, fields)
 
     def forward(fields: jax.Array) -> tuple[jax.Array, jax.Array]:
         return simulate(fields), fields
 
     def backward(fields: jax.Array, cotangent: jax.Array) -> tuple[jax.Array]:
-        return (_on_host(maps.backward, fields.shape, fields, cotangent),)
+        return (_on_host(simulation.backward, fields.shape, fields, cotangent),)
 
     simulate.defvjp(forward, backward)
 
     def function(*fields: ArrayLike) -> jax.Array:
-        return simulate(jnp.stack([jnp.broadcast_to(f, maps.grid_shape) for f in fields]) * 1.0)
+        whole = jnp.stack([jnp.broadcast_to(field, simulation.grid_shape) for field in fields])
+        return simulate(whole * 1.0)
 
     return function
 

@@ -13,7 +13,7 @@ import numpy as np
 import pytest
 import scipy.optimize
 from harness import PATIENCE
-from tiny import SHAPE, SIGMA_L, tiny_job
+from tiny import SHAPE, SIGMA_L, tiny_job, traced_job
 
 jax.config.update("jax_enable_x64", True)
 
@@ -100,6 +100,34 @@ def test_the_engines_loss_written_in_jax_has_the_engines_gradient(local: adhex.C
     value, gradient = jax.jit(jax.value_and_grad(loss))(SIGMA_L)
     assert float(value) == pytest.approx(expected.loss, rel=1e-12)
     np.testing.assert_allclose(gradient, expected.gradient("sigma_l"), rtol=1e-9)
+
+
+def test_jax_checks_the_gradient_of_each_beats_traces(local: adhex.Cluster) -> None:
+    traces = adhex.jax.traces(traced_job(), ["sigma_l", "tau_in"], local)
+    first, second, third = jax.jit(traces)(SIGMA_L, 0.3)
+    expected = local.run(traced_job())
+    np.testing.assert_allclose(first, expected.traces(0), rtol=1e-12)
+    np.testing.assert_allclose(third, expected.traces(2), rtol=1e-12)
+    assert second.shape == (0, 100)
+    jax.test_util.check_grads(traces, (SIGMA_L, 0.3), order=1, modes=["rev"], eps=1e-7)
+    with pytest.raises(adhex.BadInputError, match="no beat has receivers"):
+        adhex.jax.traces(tiny_job(), cluster=local)
+
+
+def test_jax_checks_the_gradient_of_a_stencil_models_traces(local: adhex.Cluster) -> None:
+    pulse = {"center": [2, 2, 0], "radius": 0.3, "frequency": 500, "amplitude": 100}
+    job = {
+        "kind": "forward",
+        "grid": {"shape": [12, 10, 1], "spacing": 0.5},
+        "time": {"dt": 1e-4, "steps": 60},
+        "model": {"name": "acoustic"},
+        "beat": [{"receivers": [[4.2, 3.1, 0]], "stimulus": [pulse]}],
+    }
+    traces = adhex.jax.traces(job, ["speed"], local)
+    scale = np.random.default_rng(0).uniform(0.9, 1.1, (12, 10, 1))
+    jax.test_util.check_grads(lambda x: traces(1500 * x), (scale,), 1, modes=["rev"], eps=1e-6)
+    with pytest.raises(adhex.BadInputError, match="acoustic yields no activation times"):
+        adhex.jax.activation_maps(job, ["speed"], local)
 
 
 def test_pytorch_checks_the_gradient() -> None:

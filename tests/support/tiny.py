@@ -26,3 +26,10 @@ def tiny_job(**changes: Any) -> dict[str, Any]:
         "tissue": {"sigma_l": SIGMA_L, "sigma_t": 0.1, "fibres": [0.9, 0.3, 0.1]},
         "beat": [beat(0), beat(1)],
     } | changes
+
+
+def traced_job() -> dict[str, Any]:
+    """Three beats, with two receivers, none, and one."""
+    first, second = tiny_job()["beat"]
+    two, one = [[0.6, 0.2, 0.1], [1.2, 0.0, 0.2]], np.array([[0.3, 0.4, 0.0]])
+    return tiny_job(beat=[first | {"receivers": two}, first, second | {"receivers": one}])
