@@ -50,8 +50,8 @@ none, for their ghosts. The default stays with large blocks and a spare; without
 - **Logging every link.** It made any block movable on its own, and we guessed 4% for it. On four nodes of four threads, packing went
   from 3.0 to 12.7 ns a cell-step. Links inside a node are not logged since 87fe670, and its blocks replay together.
 - **Rebuilding a stretch at once.** A replaying block recomputed everything between two forward saves when it first needed any of it,
-  and all its neighbours waited. Since d842bae it does a segment at a time. That helps only where nodes have idle time: in the
-  simulator, whose nodes have almost none, the job took as long as before.
+  and all its neighbours waited. Since d842bae it does a segment at a time. That can help only where nodes have idle
+  time. The simulator's job with a slow node took as long as before, and we did not measure this change alone on real machines.
 - **A slow spare was passed over.** On 33 machines the leader preferred two blocks on one node to a keeper that it had found slow.
   That node had no room for logs, all blocks rolled back, and with a pause every 20 s the job gained 8 steps in each: the one save came
   right after each recovery. Placement now protects the logs, and saves come often while rollbacks repeat.
