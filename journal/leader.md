@@ -25,6 +25,9 @@ transactions in their first 2 s, because joins share them.
 The test with random faults makes one commit in five unknown, and lets some of those land up to 0.4 s late. Its 60 seeds passed on
 the first run.
 
+A keeper that hears nothing from the leader now takes over after half the limit. The claim must still have stood still for that long, so
+two keepers that can't reach each other do not depose each other.
+
 ## What failed
 - A leader that was cut off until its keeper's seat had gone never rejoined. It was the root of its own tree, so it missed no parent,
   and it could no longer read the claim. A run in network namespaces found it; the unit tests never changed the keepers. Fixed in

@@ -18,8 +18,9 @@ have 4 threads. Surface is in millions of cells on faces between nodes.
 
 The times are single runs on a busy machine. The last is why the leader looks at large jobs less often.
 
-One rule covers a lost node, a slow one, a drain and a newcomer: blocks stay unless their node would lag the best fresh plan by 10%,
-and the rest are dealt as above. Losing one of 128 nodes moves 4 blocks, with a spare or without.
+One rule at first covered a lost node, a slow one, a drain and a newcomer: blocks stay unless their node would lag the best fresh plan
+by 10%, and the rest are dealt as above. A local recovery needs more, since each block that moves must replay. So after a fault or for a
+drain no survivor's block moves at all, and what is uneven is left to [the mover](moves.md). Losing one of 128 nodes moves 4 blocks.
 
 ## Wrong guesses
 - Cutting along the longest axis at a plane between blocks seemed enough for even counts. For 216 blocks on 27 nodes it gave
@@ -27,3 +28,6 @@ and the rest are dealt as above. Losing one of 128 nodes moves 4 blocks, with a 
 - An exchange between nodes was priced at 0.1 ms, so a job of 1,920 cells was spread over four nodes. On a heavily loaded machine it
   took 0.35 to 0.45 s on four, and 0.08 to 0.09 s on one, which is about 2 ms for each exchange, with its saves. The price is now 0.5 ms.
   It is a constant, and no cluster's own latency is measured.
+- "The fewest nodes that are as quick as all" put 32 blocks on 16 of 30 nodes, since some node must take two anyway. That holds only if
+  speeds are equal. On real machines the slowest of 16 doubled nodes sets the pace, where two quick ones could have taken the extra blocks.
+  The mean node's time now counts too (384c346). The table above is from before that.

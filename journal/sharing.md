@@ -35,4 +35,35 @@ to the code have caused on the same day.
   rate under 45% counts as slow, the gain must last 8 s and pay twice the move's cost, and a job that saves nothing stays. The day
   then has 3,320 and 3,314 epochs, with the cores 89.2% and 88.3% busy. The costs in that rule are estimates, not measurements.
 
-The day itself has not been run with real jobs on real machines.
+## Filling the gaps
+On [real machines](fault-costs.md) 99.5% of the threads had a job, and the cores were 74% busy. Threads were counted as taken while
+their job waited for ghosts. Drivers now report each node's busy share, and a waiting job starts in what is left.
+
+The pretence could not judge that. Its pools let a held-back job's time go to waste, so nodes with four jobs stood a fifth idle, and
+filling seemed to lose (84.7% against 87.4%). Its pools now pass that time on, which alone raises the old rule to 93.5%, so the table
+below can't be compared with the one above. When jobs also wait a third of the time, the old rule gives about the real figure.
+
+| option | cores busy, %: no waiting | waiting a third | epochs | verdict |
+|---|---|---|---|---|
+| no filling | 93.5 | 75.9 | 3,686 | |
+| fill anywhere (9f5a57e) | 94.6 | 94.6 | 4,075 | beside a sweep, another user's job got 3.9 threads of its 8 |
+| not beside a user who has only a fair share (4a2c750) | 95.2 | 94.8 | 4,106 | chosen |
+| the same, on one node each | 96.8 | 95.2 | 3,690 | 89.5% on a day of 10 minutes, against 94.3%; and a huge job could land on one node |
+
+A lower priority in the pool would take only the gaps, and spare the exception. It was not built.
+
+With real jobs, on 16 processes of one busy host for 50 s, the threads were runnable for 84.5% of the time without filling and 91.6%
+with it (one run each). It has a price: jobs were made to give up memory 15 times, against none. Memory is then what limits the filling.
+
+## Small jobs' starts
+The slowest 1% took 2.0 s, and 4.6 s with the leader killed. We found four causes by reading, and have not measured them apart.
+
+| cause | remedy |
+|---|---|
+| a user's third small job waited for one of the first two | up to eight run, within 60 core-seconds |
+| a silent leader kept its claim for the whole limit | half of it, if the keeper hears nothing from it either |
+| every command tried the same keeper first, and waited 1 s if that machine was gone | 0.25 s, unless it has greeted |
+| a job could be given to a node that was already in doubt | a small one is not |
+
+On those 16 processes, 99% of 90 small jobs started within 1.3 s, and within 1.2 s in a run whose leader and its etcd were frozen halfway.
+If the lost machine also leads etcd, etcd's own election of 1 to 2 s comes first.
