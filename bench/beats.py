@@ -13,7 +13,7 @@ from pathlib import Path
 
 from peer_job import write_peer_job
 
-FIT = '[fit]\nparameters = ["scale"]\niterations = 3\n'
+FIT = '[fit]\nparameters = ["scale"]\nbounds.scale = [0.8, 1.1]\niterations = 3\n'
 
 
 def write_job(options: argparse.Namespace) -> Path:
@@ -43,7 +43,7 @@ def main() -> None:
     for nodes in options.nodes:
         shutil.rmtree(out, ignore_errors=True)
         command = [options.adhex, "run", job, "--out", out, "--threads", options.threads]
-        subprocess.run([*command, "--nodes", nodes], check=True, capture_output=True)
+        subprocess.run([*command, "--nodes", nodes], check=True, stdout=subprocess.DEVNULL)
         result = json.loads((out / "result.json").read_text())
         print(f"{result['nodes']} nodes: {result['seconds']:.2f} s, {result['digest']}", flush=True)
 
