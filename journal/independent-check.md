@@ -1,7 +1,7 @@
 # An independent check of the promises
 
 The simulator and the crash tests were written with the engine in view, so they can share its blind spots. `tests/audit/` was written
-from the requirements, `docs/` and the program's output, without reading `src/`. [audit.md](../docs/audit.md) lists its 14 checks.
+from the requirements, `docs/` and the program's output, without reading `src/`. [audit.md](../docs/audit.md) lists its checks.
 
 The load only records, and the checker judges afterwards. So a corrected check can be held against old records, which happened twice.
 
@@ -62,3 +62,37 @@ Every confirmed job still ended with the right bits.
   loading as a return to the forward pass. `result.json` has the phase, and showed reverse. The corrected check still flags the first two runs.
 - One run was void: the load had another cluster's credentials, and retried for minutes. It now stops at once.
 - `--reference` had not finished the 96 x 96 x 48 gradient after ten minutes, so that job is compared with a one-node run only.
+
+## Local recovery
+
+Its code was read by a model that had not written it, with one question: which two copies of a block, or of a link, can meet? The
+existing random test moved single blocks, so a node seldom left whole and returned with its old ones. `recovery_stories_test.cpp` does
+that, on random jobs. All three defects were guessed from the code first, and then shown by an earlier form of that test. None gave
+wrong bits.
+
+| defect | effect | first seed that shows it with the fix taken out |
+|---|---|---|
+| An original that stood exactly at a later reverse save was kept, though it lacked the exchange before that save. | a hang that no timer ends | 528 |
+| A replay took plain values from a duplicate, and then coded ones from its original, in one chapter. | a failed check, and a rollback | 54 |
+| A block was kept because its companion was, but that was the companion's original on another node. | a hang, or an exception on the node | under 600 |
+
+The default is 60 seeds, so each defect also has a test of its own in `local_recovery_test.cpp`. After the fixes, 5,700 stories of the
+earlier form passed, with over 20,000 local recoveries. That form twice called a slow fit hung, since it went by elapsed time.
+
+The second defect leaves the right result, so the audit would have passed it. Hence `no_check_fails`, which reads each recovery's cause.
+
+Nodes were expected to pass `memory_per_node` when survivors with logs take on more blocks. They did not: with 24 blocks on three nodes
+and eight limits from 700 to 1,300 MiB, six of them with a kill in reverse, the peak was at most 81% of the limit.
+
+The load then got fibres, traces, several beats and larger gradients. Local processes with one thread each, on a busy 32-core machine:
+
+| | first | second |
+|---|---|---|
+| commit | bfe9f33 | 24f60fc |
+| nodes, users, seconds of load | 8, 3, 150 | 12, 3, 200 |
+| faults: equally many kills, pauses, restarts, old and emptied disks | 25 | 30 |
+| jobs: done, cancelled, refused as meant | 37, 2, 0 | 109, 11, 4 |
+| downloads, all with the undisturbed bits | 74 | 218 |
+| recoveries; local ones | 89; 54 | 96; 58 |
+| jobs seen with beats side by side | | 3 |
+| violations | none | none |

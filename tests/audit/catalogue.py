@@ -34,6 +34,8 @@ SIZES = {
     "tiny": Size((13, 10, 7), (3, 2, 2), 200, 50, 6, tuple(KINDS)),
     "small": Size((32, 24, 16), (3, 3, 2), 500, 28, 2, tuple(KINDS)),
     "medium": Size((64, 48, 32), (4, 3, 2), 1000, 14, 1, tuple(KINDS)),
+    # Leaves threads idle, on which its beats can run side by side.
+    "narrow": Size((64, 48, 32), (2, 1, 1), 1000, 10, 1, ("beats", "fibres")),
     # Spreads over many nodes, and its blocks' logs fit in their memory.
     "large": Size((128, 128, 64), (4, 4, 1), 1600, 8, 1, ("forward", "gradient", "beats")),
 }

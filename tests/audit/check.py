@@ -42,6 +42,10 @@ def extent(history: History) -> dict[str, Any]:
         "jobs": Counter(f"{line['kind']} {line['state']}" for line in history.final),
         "results": Counter(history.recipes[s["name"]].split("-")[1] for s in summaries),
         "results by nodes": Counter(s["nodes"] for s in summaries),
+        "jobs with beats side by side": sum(
+            any(seen.said.get("beats_at_once", 1) > 1 for seen in sightings)
+            for sightings in history.sightings.values()
+        ),
         "downloads": sum(bool(call["folder"]) for call in history.honest("result")),
         "recoveries": Counter(r["phase"] for s in summaries for r in s["recoveries"]),
         "local recoveries": Counter(r["phase"] for s in summaries for r in local_recoveries(s)),

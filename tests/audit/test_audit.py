@@ -2,6 +2,7 @@
 
 import copy
 import os
+import re
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -17,6 +18,7 @@ from recorder import read_record
 
 SEED = int(os.environ.get("ADHEX_AUDIT_SEED", "1"))
 SECONDS = float(os.environ.get("ADHEX_AUDIT_SECONDS", "25"))
+CRASH = re.compile("broken invariant|terminate called")
 
 
 @pytest.fixture(scope="module")
@@ -32,6 +34,8 @@ def history(tmp_path_factory: pytest.TempPathFactory) -> History:
         options += ["--seconds", SECONDS, "--seed", SEED, "--record", record]
         load.main([*map(str, options), "--sizes", "tiny", "small"])
         (folder / "faults.txt").write_text("\n".join(faults.result()))
+    # A fault's restart would hide a node that had stopped by itself.
+    assert not [log for log in folder.glob("cluster/nodes/*/log") if CRASH.search(log.read_text())]
     calls = read_record(record)
     return History(calls, expectations([str(PROGRAM)], calls, {}))
 

@@ -30,7 +30,7 @@ def distance(result: Path, reference: Path) -> float:
 def has_reference(recipe: str) -> bool:
     """A fit has none, and the reference takes minutes on the larger grids."""
     kind = recipe.split("-")[1]
-    return KINDS.get(kind) != "fit" and not recipe.startswith(("large", "medium-beats"))
+    return KINDS.get(kind) != "fit" and not recipe.startswith(("large", "narrow", "medium-beats"))
 
 
 def run_undisturbed(program: list[str], recipe: str) -> dict[str, Any]:
