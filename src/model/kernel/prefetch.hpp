@@ -9,10 +9,10 @@ inline namespace ADHEX_VECTORS_NAME {
 
 inline constexpr std::ptrdiff_t line_bytes = pencil_width * sizeof(double);
 
-/// Into the second-level cache. The address may lie outside the array.
+/// The address may lie outside the array.
 ADHEX_INLINE void prefetch(const void* array, std::ptrdiff_t bytes) {
   // NOLINTNEXTLINE(performance-no-int-to-ptr)
-  __builtin_prefetch(reinterpret_cast<void*>(reinterpret_cast<std::intptr_t>(array) + bytes), 0, 2);
+  __builtin_prefetch(reinterpret_cast<void*>(reinterpret_cast<std::intptr_t>(array) + bytes));
 }
 
 /// Row y of a field, from the offset of a run's row 0.
