@@ -7,7 +7,8 @@
 namespace adhex::model::stencil {
 namespace {
 
-/// A shorter tile is too little work between two threads' signals.
+/// A signal between two threads can take as long as several thousand cells.
+constexpr std::ptrdiff_t cells_between_marks = 16384;
 constexpr std::ptrdiff_t shortest_tile = 1024;
 /// A tile's planes that taps read, and four of other arrays, should have about this many cells.
 /// They then stay in the second-level cache.
@@ -62,12 +63,13 @@ void Wavefront::cross(std::ptrdiff_t tile, const auto& visit) const {
 }
 
 void Wavefront::sweep(const std::function<void(const Visit&)>& visit) const {
+  const auto batch = static_cast<int>(round_up(cells_between_marks, tile_length_) / tile_length_);
   Relay::run(static_cast<int>(tiles_), [&](Relay& relay, int tile) {
-    int mark = 0;
+    int visits = 0;
     cross(tile, [&](const Visit& next) {
-      relay.follow(tile, mark);
+      if (visits % batch == 0) relay.follow(tile, visits / batch);
       visit(next);
-      relay.pass(tile, mark++);
+      if (++visits % batch == 0) relay.pass(tile, visits / batch - 1);
     });
     _mm_sfence();  // The tape is written past the cache, and another thread may read it.
   });
