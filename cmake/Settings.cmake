@@ -14,7 +14,9 @@ add_compile_options(-ffp-contract=off -fno-semantic-interposition)
 add_compile_options(-Wall -Wextra -Wno-missing-field-initializers)
 
 if(ADHEX_SANITIZE)
-  add_compile_options(-fsanitize=${ADHEX_SANITIZE} -fno-sanitize-recover=all -g1 -O1)
+  add_compile_options(-fsanitize=${ADHEX_SANITIZE} -fno-sanitize-recover=all -g1 -Og)
+  # At -Og, GCC 12 sees through msgpack's own `delete` but not its `new`, and warns wrongly.
+  add_compile_options(-Wno-mismatched-new-delete)
   add_link_options(-fsanitize=${ADHEX_SANITIZE})
 endif()
 

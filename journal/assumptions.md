@@ -15,7 +15,7 @@ test before anything was changed. Every test named below failed first, except th
 The model of etcd could not have found the first: its disks change only while their node is down.
 
 **The wrong guess** was that full disks raise the alarm. It looks only at the size of the database file (`etcdserver/quota.go`). With
-three keepers on one full tmpfs, etcd died, and the cluster served again unattended 3 s after room was made, with every job.
+three keepers on one full tmpfs, etcd died, and 19 s after room was made the cluster had finished a new job, unattended and with nothing lost.
 
 For the alarm, the other option was to turn the quota off, which is one flag. It would leave nothing between a burst of large
 submissions and a full disk, so the keepers clear it instead. With the quota lowered to 32 MiB, 300 writes of 1 MiB all went through, half of

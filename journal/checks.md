@@ -23,6 +23,23 @@ The tests of queues, records, the status page and stored data were also run once
 on 16 jobs. It also exposed a false race: spdlog makes its registry on first use, behind a guard that the sanitizer can't see in an
 uninstrumented library. One process for all tests had always made it early. The tests' `main` now does, as the program's does.
 
+## Most of the cost is compiling
+
+The checks took 160 minutes of processor time, and I expected the fault tests to be the waste. Under the address sanitizer they were 29% of
+the part, and the Python tests take 14 minutes. The rest is four passes over the same templates: three builds and clang-tidy.
+
+| option | measured | taken |
+|---|---|---|
+| `-Og` for the sanitizers | `address` from 58 to 50 minutes, `thread` from 20 to 18; the tests' own time went from 1,440 to 1,486 s | yes |
+| a precompiled header | six sanitized files from 79 to 71 s, and two of them slower | no |
+| no check of use after scope | three files from 67 to 53 s | no: it is a check |
+| AddressSanitizer's checks as calls | the same three in 58 s; the tests' time was not measured | no |
+| dropping clang-tidy's four dearest checks | about a fifth of its time | no: they are checks |
+| clang-tidy 22 | not tried: Debian 12 has it only in the security archive, which a minimal root lacks | no |
+| two Python workers on two cores | 406 tests in 33 minutes, against 354 in 31 with one; the late crash took 606 s against 118 | no |
+
+All the Python tests passed on two cores both times, with nothing changed.
+
 ## Faults that only the whole run showed
 
 | symptom | first guess | cause |
