@@ -1,5 +1,7 @@
 # The stencil kernel
 
+This is its first version. [acoustic-speed.md](acoustic-speed.md) goes on from here.
+
 ## The problem
 An author gives weights and a pointwise step. The gradient should cost no more than Devito's, whose code is generated for the one
 equation. All times below are for the acoustic model on a machine that other work kept at a load of 30 to 100, so variants were
@@ -10,7 +12,7 @@ compared by `perf`'s samples, where possible in runs side by side.
   each cell covers walls, masks and a round's shrinking box alike. One loop then serves any radius, sheets and stencils with no
   symmetry. We did not build taps that are fixed at compile time, having estimated that memory would be the limit.
 - **The tape holds slopes.** A recorded step stores its derivatives by the wanted parameters, and its inputs only if it is not linear.
-  For the speed of sound that is one double for each cell and step.
+  For the speed of sound we believed that to be one double for each cell and step. It was two, until [later](acoustic-speed.md).
 - **The second state is p[n] - p[n-1]**, not p[n-1], because it changes in place. The damping is a backward difference, which needs no
   division.
 
