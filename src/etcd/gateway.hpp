@@ -18,6 +18,9 @@ namespace adhex::etcd {
 
 using Json = nlohmann::json;
 
+/// For a call that moves little data.
+inline constexpr Duration call_timeout = std::chrono::seconds(3);
+
 /// Both ends of a connection hold a certificate of the one authority.
 struct Tls {
   std::string authority;

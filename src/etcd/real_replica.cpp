@@ -11,7 +11,6 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Duration call_timeout = 3s;
 constexpr Duration election_limit = 20s;
 constexpr Duration tidy_period = 10min;
 

@@ -9,7 +9,6 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Duration call_timeout = 3s;
 constexpr Duration rewrite_timeout = 1min;
 constexpr std::int64_t tolerable_waste = quota_bytes / 32;
 

@@ -13,7 +13,6 @@ const std::string records_prefix = "record/";
 const std::string roster_key = "roster";
 const std::string confirmation_key = "confirmation";
 
-constexpr Duration call_timeout = 3s;
 constexpr Duration bulk_timeout = 30s;
 constexpr std::size_t first_page = 16;
 constexpr std::size_t largest_page = 4096;
