@@ -24,8 +24,30 @@ constexpr double longest_lift = 4;  // Doublings in one step.
 /// Fewer unreached observations are those that the run's end cuts off by chance.
 constexpr double mention_above = 0.001;
 
+/// The held-out residual over the fitted one.
+constexpr double overfitted_above = 1.5;
+
 /// The change in the loss that the slope at a step's start promised.
 double promised(std::span<const double> record) { return record[Record::sg] - record[Record::sy]; }
+
+std::string advice(const Evaluated& last) {
+  if (last.unreached > mention_above) {
+    return fmt::format(
+        " No front reached {:.3g}% of the observations, so they were not fitted: the tissue is too "
+        "slow or the run too short. Start from faster tissue, widen the bounds, lengthen the run, "
+        "or check that the stimuli capture.",
+        100 * last.unreached);
+  }
+  const auto overfitted = [](std::optional<double> held_out, std::optional<double> fitted) {
+    return held_out && fitted && *held_out > overfitted_above * *fitted;
+  };
+  if (!overfitted(last.held_out_rms, last.rms) &&
+      !overfitted(last.held_out_trace_rms, last.trace_rms))
+    return {};
+  return " The held-out residual is well above the fitted one, so the fields have detail that the "
+         "data "
+         "do not support. Raise fit.smoothness, or fit regions.";
+}
 
 }  // namespace
 
@@ -111,13 +133,7 @@ Search::Next Search::finish(std::string reason) {
 }
 
 std::string Search::verdict() const {
-  const double unreached = history_.empty() ? 0 : history_.back().evaluated.unreached;
-  if (unreached <= mention_above) return reason_;
-  return fmt::format(
-      "{} No front reached {:.3g}% of the observations, so they were not fitted: the tissue is too "
-      "slow or the run too short. Start from faster tissue, widen the bounds, lengthen the run, or "
-      "check that the stimuli capture.",
-      reason_, 100 * unreached);
+  return history_.empty() ? reason_ : reason_ + advice(history_.back().evaluated);
 }
 
 }  // namespace adhex::fit

@@ -199,6 +199,18 @@ TEST(Optimiser, BoundsThatAreTooSlowAreNamed) {
   EXPECT_THAT(done->verdict(), HasSubstr("No front reached 70% of the observations"));
 }
 
+TEST(Optimiser, AFitThatDoesNotPredictHeldOutDataSaysSo) {
+  for (const double held_out : {1.2, 2.0}) {
+    const auto done = rig_from(1).fit({{a}, 2}, [&](Fields& fields) {
+      Evaluated found = travel_times(scar)(fields);
+      found.rms = 1;
+      found.held_out_rms = held_out;
+      return found;
+    });
+    EXPECT_EQ(done->verdict().find("Raise fit.smoothness") != std::string::npos, held_out == 2);
+  }
+}
+
 TEST(Optimiser, StoppingGivesTheLastAcceptedIteration) {
   const Settings settings{{a}};
   for (const std::size_t iterations : {0, 3}) {
