@@ -35,7 +35,8 @@ struct Array {
   std::optional<Affine> affine;  ///< Only images have one. Other arrays have the grid's shape.
   double slope = 1;              ///< A value is slope * stored + intercept.
   double intercept = 0;
-  bool electrodes = false;  ///< Whether a header says that the rows are x, y, z, time and weight.
+  bool electrodes = false;        ///< Whether a header says that the rows are x, y, z, and perhaps
+                                  ///< time and weight.
   bool unknown_headings = false;  ///< Whether a table's columns have names that mean nothing here.
   ArrayPtr trimmed;               ///< A table without its empty rows and columns, if it has any.
   std::string note;               ///< What its user should know about how it was read.

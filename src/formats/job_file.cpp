@@ -42,12 +42,13 @@ GridSpec read_grid(const Entry& entry) {
 }
 
 TimeSpec read_time(const Entry& entry) {
-  const Section table = entry.section({"dt", "steps", "duration", "round_steps"});
+  const Section table = entry.section({"dt", "steps", "duration", "round_steps", "trace_interval"});
   TimeSpec time;
   if (table["dt"]) time.dt = table["dt"].positive();
   if (table["steps"]) time.steps = table["steps"].whole(1, limits::steps);
   if (table["duration"]) time.duration = table["duration"].positive();
   if (table["round_steps"]) time.round_steps = table["round_steps"].whole(1, limits::round_steps);
+  if (table["trace_interval"]) time.trace_interval = table["trace_interval"].positive();
   if ((time.dt && time.steps) == time.duration.has_value()) {
     bad_input("[time] needs dt and steps, or else a duration with at most one of them");
   }

@@ -72,6 +72,7 @@ struct TimeSpec {
   std::optional<int> steps;
   std::optional<double> duration;
   std::optional<int> round_steps;
+  std::optional<double> trace_interval;  ///< Between a recorded trace's values. By default, dt.
 };
 
 struct FitSpec {

@@ -109,6 +109,21 @@ class Preparation {
                  [&](std::size_t place) { emit(model::mask_name, place, masks_[place]); });
   }
 
+  void cut_traces(Notes& notes) {
+    if (std::ranges::none_of(beats_, &BeatCutter::has_traces)) return;
+    for (BeatCutter& beat : beats_) beat.lay_traces(job_.problem, file_.time, notes);
+    for_each_block([&](const Block& block) {
+      for (const BeatCutter& beat : beats_) beat.cut_traces(block);
+    });
+  }
+
+  void doubt_recordings(const std::string& key, const BeatCutter& beat) {
+    const model::Problem& problem = job_.problem;
+    doubt_times(key, beat.times(), problem.dt * problem.steps, doubts_);
+    doubt_voltage(key, beat.traces(), equation_of(problem).info().states.front().initial,
+                  parameters_->spread("threshold").most, doubts_);
+  }
+
   Prepared finish() {
     model::Problem& problem = job_.problem;
     doubt_conductivity(parameters_->spread("sigma_l"), doubts_);
@@ -116,9 +131,9 @@ class Preparation {
     parameters_->orient_unknowns();
     Notes notes = shelf_.notes();
     std::ranges::copy(parameters_->notes(), std::back_inserter(notes));
+    cut_traces(notes);
     for (const BeatCutter& beat : beats_) {
-      const std::string& key = file_.beats[problem.beats.size()].key;
-      if (is_heart_tissue()) doubt_times(key, beat.times(), problem.dt * problem.steps, doubts_);
+      if (is_heart_tissue()) doubt_recordings(file_.beats[problem.beats.size()].key, beat);
       problem.beats.push_back(beat.finish(problem, notes));
     }
     std::ranges::copy(doubts_, std::back_inserter(notes));

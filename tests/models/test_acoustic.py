@@ -113,7 +113,7 @@ def test_a_fit_finds_damping_from_a_guess_of_zero(tmp_path: Path) -> None:
         ({"receivers": [[1, 1, 0], [1, 99, 0]]}, "receiver 2 at"),
         ({"receivers": np.zeros((2, 2))}, "rows of x, y and z"),
         ({"observed": np.ones((2, 9))}, "each of the 10 steps"),
-        ({"observed": np.ones((10, 2))}, "a row for each of the 2 receivers"),
+        ({"observed": np.ones((10, 3))}, "a row or a column for each of the 2 receivers"),
         ({"observed": np.zeros((2, 10))}, "relative"),
         ({"observed": np.full((2, 10), np.inf)}, "receiver 1 has inf"),
         ({"observed": 1.0}, "not a number"),

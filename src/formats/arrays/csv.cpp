@@ -78,7 +78,7 @@ std::optional<std::pair<Role, Column>> understand(const std::string& heading) {
   return std::nullopt;
 }
 
-/// Empty unless the row heads electrodes.
+/// Empty unless the row heads electrodes. Without a time they serve only as receivers.
 Columns electrode_columns(const Row& row) {
   std::multimap<Role, Column> found;
   for (std::size_t i = 0; i < row.cells.size(); ++i) {
@@ -91,11 +91,10 @@ Columns electrode_columns(const Row& row) {
   for (const Role role : {x, y, z, time, weight}) {
     if (found.count(role) > 1)
       bad_input("line {} has two columns of {}", row.line, role_names[role]);
-    if (role != weight && !found.contains(role)) {
-      bad_input("line {} has no column \"{}\": electrodes need x, y, z and lat", row.line,
-                role_names[role]);
-    }
   }
+  if (!found.contains(z))
+    bad_input("line {} has no column \"z\"; on a sheet, fill one with 0", row.line);
+  if (!found.contains(time)) found.erase(weight);
   return {found.begin(), found.end()};
 }
 

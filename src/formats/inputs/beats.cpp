@@ -173,12 +173,19 @@ void BeatCutter::cut(const Block& block) {
                                      : covered_by_shape(source.stimulus, block.cells));
   }
   if (observed_) spec_.cotangent ? cut_cotangent(*observed_, block) : cut_map(*observed_, block);
-  if (traces_) block.emit(model::observed_traces_name(beat_, number_), traces_->cut(block.cells));
   if (beat_.observation == Observation::electrodes) {
     const auto held = electrodes_.find(block.id);
     block.emit(model::observed_name(number_),
                held == electrodes_.end() ? Bytes() : Bytes::adopt(held->second));
   }
+}
+
+void BeatCutter::lay_traces(const model::Problem& problem, const TimeSpec& time, Notes& notes) {
+  if (traces_) traces_->lay_on_steps(problem, time.trace_interval, notes);
+}
+
+void BeatCutter::cut_traces(const Block& block) const {
+  if (traces_) block.emit(model::observed_traces_name(beat_, number_), traces_->cut(block.cells));
 }
 
 model::Beat BeatCutter::finish(const model::Problem& problem, Notes& notes) const {
@@ -197,7 +204,6 @@ model::Beat BeatCutter::finish(const model::Problem& problem, Notes& notes) cons
     notes.push_back(fmt::format("{} is on at none of the {} steps of {} ms; its times are in ms",
                                 spec.key, problem.steps, problem.dt));
   }
-  if (traces_) traces_->check_steps(problem);
   const bool recorded =
       beat.observation == Observation::map || beat.observation == Observation::electrodes;
   if (recorded && times().count == 0) {

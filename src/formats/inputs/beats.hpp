@@ -22,6 +22,12 @@ class BeatCutter {
   /// Once all blocks are cut and the time step is known: the beat, if it is sound as a whole.
   model::Beat finish(const model::Problem& problem, Notes& notes) const;
 
+  /// Recorded traces are cut after all else, since their layout depends on the time step.
+  bool has_traces() const { return traces_.has_value(); }
+  void lay_traces(const model::Problem& problem, const TimeSpec& time, Notes& notes);
+  void cut_traces(const Block& block) const;
+  Spread traces() const { return traces_ ? traces_->recorded() : Spread(); }
+
   /// The recorded times that count in the loss.
   Spread times() const { return times_.total(); }
 

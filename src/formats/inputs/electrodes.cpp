@@ -120,6 +120,9 @@ void check(const Recording& recording) {
 std::vector<Recording> recordings(const ArrayPtr& listed) {
   const ArrayPtr& table = listed->trimmed ? listed->trimmed : listed;
   const Shape& shape = table->view.shape;
+  if (table->electrodes && shape[1] == 3) {
+    bad_input("it has no column \"lat\": electrodes need x, y, z and lat");
+  }
   if (!may_be_electrodes(*table)) {
     bad_input("it has the shape {}, but electrodes are rows of x, y, z, lat and perhaps weight",
               to_string(shape));
@@ -196,8 +199,10 @@ PlacedReceivers place_receivers(const std::vector<Point>& positions, const Grid&
   std::vector<model::Receiver> placed;
   Values moves;
   for (const Point& position : positions) {
-    const bool finite = std::isfinite(squared_distance(position, {}));
-    const auto spot = finite ? locator.nearest(position, reach) : std::nullopt;
+    if (!std::isfinite(squared_distance(position, {}))) {
+      bad_input("receiver {} has no position: {}", placed.size() + 1, describe(position));
+    }
+    const auto spot = locator.nearest(position, reach);
     if (!spot) {
       bad_input("receiver {} at {} lies {}outside the simulated cells; the grid spans {}{}",
                 placed.size() + 1, describe(position),

@@ -65,6 +65,7 @@ Field::Field(const FieldSpec& spec, ArrayShelf& shelf, const Grid& grid, int com
 }
 
 void Field::take_array(const ArrayPtr& array) {
+  if (array->electrodes) bad_input("it lists positions, where a value for each cell is needed");
   volume_ = Volume::of(array, grid_.shape, components_);
   if (!volume_ && array->trimmed) volume_ = Volume::of(array->trimmed, grid_.shape, components_);
   if (volume_) return;

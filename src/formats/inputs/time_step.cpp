@@ -29,14 +29,31 @@ int steps_in(double duration, double dt) {
   return std::max(static_cast<int>(steps), 1);
 }
 
+double choose_step(const TimeSpec& time, double stable_step) {
+  const double longest =
+      floor_to_digits(std::min(chosen_share * stable_step, longest_chosen_step), 10);
+  if (!time.trace_interval) return longest;
+  return *time.trace_interval / std::ceil(*time.trace_interval / longest * (1 - 1e-12));
+}
+
 }  // namespace
+
+int steps_between_values(double trace_interval, double dt) {
+  const double steps = std::nearbyint(trace_interval / dt);
+  if (steps > limits::steps || std::abs(steps * dt - trace_interval) > 1e-9 * trace_interval) {
+    bad_input(
+        "time.trace_interval = {} ms must be a whole number of steps of {} ms, {} at most; give "
+        "time.duration alone to get a dt that suits it",
+        trace_interval, dt, limits::steps);
+  }
+  return static_cast<int>(steps);
+}
 
 void settle_time(const JobFile& file, double stable_step, model::Problem& problem) {
   const TimeSpec& time = file.time;
   const double duration = time.duration.value_or(0);
-  const double chosen =
-      floor_to_digits(std::min(chosen_share * stable_step, longest_chosen_step), 10);
-  problem.dt = time.dt.value_or(time.steps ? duration / *time.steps : chosen);
+  problem.dt =
+      time.dt.value_or(time.steps ? duration / *time.steps : choose_step(time, stable_step));
   if (!(problem.dt > 0 && problem.dt <= stable_step)) {
     bad_input("time.dt = {} ms is unstable: at this spacing {} allow at most {} ms", problem.dt,
               file.kind == JobKind::fit ? "the fit's bounds" : "the model's parameters",

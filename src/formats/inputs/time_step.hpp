@@ -8,4 +8,7 @@ namespace adhex::formats {
 /// Sets dt and steps. A dt above `stable_step` is bad input.
 void settle_time(const JobFile& file, double stable_step, model::Problem& problem);
 
+/// Bad input unless it is a whole number.
+int steps_between_values(double trace_interval, double dt);
+
 }  // namespace adhex::formats

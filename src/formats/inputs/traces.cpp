@@ -3,8 +3,10 @@
 #include <algorithm>
 #include <cmath>
 #include <numbers>
+#include <ranges>
 
 #include "formats/blame.hpp"
+#include "formats/inputs/time_step.hpp"
 #include "formats/limits.hpp"
 #include "model/numbers/math.hpp"
 #include "model/readout.hpp"
@@ -33,14 +35,45 @@ Values read_rows(const ArrayPtr& array, std::int64_t rows, std::string_view want
   return values;
 }
 
-std::vector<Point> read_positions(const ArrayPtr& array) {
+/// A list of electrodes will do: its header says that x, y and z come first.
+std::vector<Point> read_positions(const ArrayPtr& listed) {
+  const ArrayPtr& array = listed->trimmed ? listed->trimmed : listed;
   const Shape& shape = array->view.shape;
-  if (shape.size() != 2 || shape[1] != 3 || shape[0] < 1 ||
+  if (shape.size() != 2 || (shape[1] != 3 && !array->electrodes) || shape[0] < 1 ||
       std::cmp_greater(shape[0], limits::receivers_per_beat)) {
     bad_input("it has the shape {}, but must be 1 to {} rows of x, y and z", to_string(shape),
               limits::receivers_per_beat);
   }
-  return Bytes::adopt(read_rows(array, shape[0], "rows of x, y and z")).to_vector<Point>();
+  if (listed->unknown_headings) {
+    bad_input("its header does not say which column is which; call them x, y and z");
+  }
+  const Values values = read_rows(array, shape[0], "rows of x, y and z");
+  std::vector<Point> positions;
+  for (std::size_t i = 0; i < values.size(); i += shape[1]) {
+    positions.push_back({values[i], values[i + 1], values[i + 2]});
+  }
+  return positions;
+}
+
+/// A table without the empty rows or columns that are no receiver's. Empty times keep their place.
+ArrayPtr without_padding(const ArrayPtr& array, std::int64_t receivers) {
+  if (!array || !array->trimmed || std::ranges::count(array->view.shape, receivers) > 0)
+    return array;
+  const Shape& whole = array->view.shape;
+  const Shape& tight = array->trimmed->view.shape;
+  const bool fits = tight == Shape{receivers, whole[1]} || tight == Shape{whole[0], receivers};
+  return fits ? array->trimmed : array;
+}
+
+/// Recorders and spreadsheets give each receiver a column. Rows win where both would fit.
+ArrayPtr by_receiver(const ArrayPtr& array, std::int64_t receivers) {
+  if (!array || array->view.shape.size() != 2) return array;
+  const Shape& shape = array->view.shape;
+  if (shape[0] == receivers || shape[1] != receivers) return array;
+  auto turned = std::make_shared<Array>(*array);
+  std::ranges::reverse(turned->view.shape);
+  std::ranges::reverse(turned->view.strides);
+  return turned;
 }
 
 double ricker(double periods) {
@@ -87,27 +120,65 @@ void shape_in_time(const StimulusSpec& spec, const ArrayPtr& wavelet, const mode
 
 TraceCutter::TraceCutter(const FieldSpec& spec, ArrayShelf& shelf, const model::Beat& beat)
     : beat_(beat), name_(describe(spec)) {
-  const ArrayPtr array = shelf.get(spec);
-  blaming(name_, [&] {
-    const auto rows = std::ssize(beat.receivers);
-    values_ = read_rows(array, rows, fmt::format("a row for each of the {} receivers", rows));
-    steps_ = values_.size() / rows;
-    check_values();
-  });
+  const auto rows = std::ssize(beat.receivers);
+  const ArrayPtr array = by_receiver(without_padding(shelf.get(spec), rows), rows);
+  if (array && array->electrodes) bad_input("{}: it lists positions, and not traces", name_);
+  const auto wanted = fmt::format(
+      "a row or a column for each of the {} receivers, and no other, not even of times", rows);
+  values_ = blaming(name_, [&] { return read_rows(array, rows, wanted); });
+  columns_ = values_.size() / rows;
+  const auto starts_empty = [&](auto row) { return std::isnan(values_[row * columns_]); };
+  has_blanks_ = array->trimmed || std::ranges::all_of(std::views::iota(0L, rows), starts_empty);
+}
+
+void TraceCutter::lay_on_steps(const model::Problem& problem, std::optional<double> interval,
+                               Notes& notes) {
+  if (interval && is_recording()) {
+    const std::size_t stride = steps_between_values(*interval, problem.dt);
+    const std::size_t within = (problem.steps - 1) / stride + 1;
+    if (columns_ > within + 1 || columns_ + 1 < within) {
+      notes.push_back(
+          fmt::format("{}: it lasts {:.6g} ms and the run {:.6g} ms; the shorter counts", name_,
+                      *interval * static_cast<double>(columns_), problem.dt * problem.steps));
+    }
+    if (has_blanks_)
+      notes.push_back(name_ + ": its rows or columns with no values count as time that passed");
+    blaming(name_, [&] { spread_out(stride, problem.steps); });
+  } else if (std::cmp_not_equal(columns_, problem.steps)) {
+    bad_input("{}: a trace has {} values, but needs one for each of the {} steps of {} ms{}", name_,
+              columns_, problem.steps, problem.dt,
+              is_recording() ? "; or give the ms between its values as time.trace_interval" : "");
+  }
+  blaming(name_, [&] { check_values(); });
+}
+
+void TraceCutter::spread_out(std::size_t stride, std::size_t steps) {
+  const std::size_t rows = beat_.receivers.size();
+  if (rows * steps > limits::trace_values) {
+    bad_input("{} receivers and {} steps are past the limit of {} values", rows, steps,
+              limits::trace_values);
+  }
+  Values by_step(rows * steps, NAN);
+  for (std::size_t row = 0; row < rows; ++row) {
+    for (std::size_t i = 0; i < columns_ && i * stride < steps; ++i) {
+      by_step[row * steps + i * stride] = values_[row * columns_ + i];
+    }
+  }
+  values_ = std::move(by_step);
+  columns_ = steps;
 }
 
 void TraceCutter::check_values() const {
-  const bool recorded = beat_.of_traces() == model::Observation::traces;
   double squares = 0;
   for (std::size_t i = 0; i < values_.size(); ++i) {
     const double value = values_[i];
-    if (recorded && std::isnan(value)) continue;
+    if (is_recording() && std::isnan(value)) continue;
     if (!std::isfinite(value * value)) {
-      bad_input("receiver {} has {} at step {}", i / steps_ + 1, value, i % steps_);
+      bad_input("receiver {} has {} at step {}", i / columns_ + 1, value, i % columns_);
     }
-    if (!is_held_out(beat_, i / steps_)) squares += value * value;
+    if (!is_held_out(beat_, i / columns_)) squares += value * value;
   }
-  if (recorded && !std::isnormal(squares)) {
+  if (is_recording() && !std::isnormal(squares)) {
     bad_input("the misfit is relative to the traces{}, but their squares add up to {}",
               beat_.held_out > 0 ? " that fit.held_out leaves" : "", squares);
   }
@@ -116,16 +187,18 @@ void TraceCutter::check_values() const {
 Bytes TraceCutter::cut(const Cells& cells) const {
   Values rows;
   for (const std::size_t receiver : model::receivers_in(beat_, cells.owned())) {
-    const auto row = std::span(values_).subspan(receiver * steps_, steps_);
+    const auto row = std::span(values_).subspan(receiver * columns_, columns_);
     rows.insert(rows.end(), row.begin(), row.end());
   }
   return Bytes::adopt(std::move(rows));
 }
 
-void TraceCutter::check_steps(const model::Problem& problem) const {
-  if (std::cmp_equal(steps_, problem.steps)) return;
-  bad_input("{}: a trace has {} values, but needs one for each of the {} steps of {} ms", name_,
-            steps_, problem.steps, problem.dt);
+Spread TraceCutter::recorded() const {
+  Spread spread;
+  for (const double value : values_) {
+    if (is_recording() && !std::isnan(value)) spread.add(value);
+  }
+  return spread;
 }
 
 }  // namespace adhex::formats

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "formats/inputs/cutting.hpp"
 #include "formats/inputs/electrodes.hpp"
 #include "model/problem.hpp"
 
@@ -21,22 +22,29 @@ void shape_in_time(const StimulusSpec& spec, const ArrayPtr& wavelet, const mode
 /// A beat's recorded traces, or their cotangent: a row for each receiver.
 class TraceCutter {
  public:
-  /// Reads and checks them all. `beat` must outlive it.
+  /// Reads them all. `beat` must outlive it.
   TraceCutter(const FieldSpec& spec, ArrayShelf& shelf, const model::Beat& beat);
 
-  /// The rows of the block's receivers.
+  /// Gives each row a value for each step, once those are known. A recording with an `interval` of
+  /// its own gets NaN between its values and after its end.
+  void lay_on_steps(const model::Problem& problem, std::optional<double> interval, Notes& notes);
+
+  /// Then: the rows of the block's receivers.
   Bytes cut(const Cells& cells) const;
 
-  /// The number of steps is known only once the blocks are cut.
-  void check_steps(const model::Problem& problem) const;
+  /// The recorded values. Empty for a cotangent.
+  Spread recorded() const;
 
  private:
+  bool is_recording() const { return beat_.of_traces() == model::Observation::traces; }
+  void spread_out(std::size_t stride, std::size_t steps);
   void check_values() const;
 
   const model::Beat& beat_;
   std::string name_;
   Values values_;
-  std::size_t steps_ = 0;
+  std::size_t columns_ = 0;
+  bool has_blanks_ = false;  ///< A table's padding would shift its times.
 };
 
 }  // namespace adhex::formats

@@ -39,4 +39,17 @@ void doubt_times(const std::string& beat, const Spread& times, double duration, 
       beat, span, duration, short_span ? "seconds" : "microseconds"));
 }
 
+void doubt_voltage(const std::string& beat, const Spread& traces, double rest, double threshold,
+                   Notes& notes) {
+  if (traces.count == 0) return;
+  // Here 0 is rest and 1 the threshold. A beat peaks near 2, and noise may add as much again.
+  const double least = (traces.least - rest) / (threshold - rest);
+  const double most = (traces.most - rest) / (threshold - rest);
+  if (least > -4 && least < 0.9 && most > 0.5 && most < 8) return;
+  notes.push_back(fmt::format(
+      "{}: recorded traces run from {:.3g} to {:.3g}, but this model's voltage rests at {} and "
+      "activates at {}; scale them to it",
+      beat, traces.least, traces.most, rest, threshold));
+}
+
 }  // namespace adhex::formats

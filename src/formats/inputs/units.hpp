@@ -11,5 +11,7 @@ void doubt_spacing(const Grid& grid, Notes& notes);
 void doubt_step(double dt, Notes& notes);
 void doubt_conductivity(const Spread& sigma_l, Notes& notes);
 void doubt_times(const std::string& beat, const Spread& times, double duration, Notes& notes);
+void doubt_voltage(const std::string& beat, const Spread& traces, double rest, double threshold,
+                   Notes& notes);
 
 }  // namespace adhex::formats

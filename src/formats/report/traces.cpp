@@ -34,8 +34,10 @@ Values recorded_trace(const Result& result, int number, int receiver) {
 
 std::string polyline(const Values& trace, double peak, int middle, std::string_view colour) {
   std::string points;
-  for (std::size_t step = 0; step < trace.size(); step += trace.size() / most_points + 1) {
-    if (std::isnan(trace[step])) continue;
+  std::size_t next = 0;
+  for (std::size_t step = 0; step < trace.size(); ++step) {
+    if (step < next || std::isnan(trace[step])) continue;
+    next = step + trace.size() / most_points + 1;
     const double across = static_cast<double>(step) / static_cast<double>(trace.size());
     points += fmt::format("{:.1f},{:.1f} ", left + width * across,
                           middle - 0.45 * row_height * (peak > 0 ? trace[step] / peak : 0));

@@ -1,0 +1,101 @@
+"""Receivers and recorded traces as recorders and spreadsheets save them."""
+
+import json
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+import pytest
+from harness import adhex_json
+
+POSITIONS = [[1, 0.5, 0], [2.25, 0.25, 0]]
+RECORDED = np.random.default_rng(0).random((2, 8)).round(3)
+EVERY_HALF_MS = {"dt": 0.1, "steps": 40, "trace_interval": 0.5}
+
+
+def write_job(folder: Path, traces: Any, time: Any, receivers: Any = POSITIONS) -> Path:
+    """Text becomes a table, and an array a NumPy file."""
+    beat: dict[str, Any] = {"receivers": receivers, "observed_traces": traces}
+    for key, value in beat.items():
+        if isinstance(value, str):
+            beat[key] = f"{key}.csv"
+            (folder / beat[key]).write_text(value)
+        elif isinstance(value, np.ndarray):
+            beat[key] = f"{key}.npy"
+            np.save(folder / beat[key], value)
+    beat["stimulus"] = [{"center": [0, 0, 0], "radius": 1.5, "duration": 2, "amplitude": 0.5}]
+    job = {
+        "kind": "gradient",
+        "grid": {"shape": [8, 3, 1], "spacing": 0.5, "blocks": [2, 1, 1]},
+        "time": time,
+        "tissue": {"sigma_l": 0.3, "sigma_t": 0.1},
+        "beat": [beat],
+    }
+    (folder / "job.json").write_text(json.dumps(job))
+    return folder / "job.json"
+
+
+def loss(job: Path) -> float:
+    out = job.parent / f"out{len(list(job.parent.glob('out*')))}"
+    return float(adhex_json("run", job, "--threads", 1, "--out", out)["loss"])
+
+
+def table(rows: Any) -> str:
+    return "".join(",".join(map(str, row)) + "\n" for row in rows)
+
+
+def test_a_recording_with_its_own_interval_is_laid_on_the_steps(tmp_path: Path) -> None:
+    by_step = np.full((2, 40), np.nan)
+    by_step[:, ::5] = RECORDED
+    expected = loss(write_job(tmp_path, by_step, {"dt": 0.1, "steps": 40}))
+    longer = np.hstack([RECORDED, RECORDED])
+    tables = [table(RECORDED), "A,B\n" + table(RECORDED.T), table(RECORDED.T).replace("\n", ",\n")]
+    for traces in (RECORDED, RECORDED.T, longer, *tables):
+        assert loss(write_job(tmp_path, traces, EVERY_HALF_MS)) == expected
+    assert loss(write_job(tmp_path, RECORDED[:, :4], EVERY_HALF_MS)) != expected
+
+
+def test_the_chosen_step_divides_the_interval(tmp_path: Path) -> None:
+    job = write_job(tmp_path, RECORDED, {"duration": 8, "trace_interval": 1.017})
+    checked = adhex_json("check", job)
+    assert checked["dt"] == 1.017 / 11
+    assert checked["notes"] == []
+
+
+def test_receivers_columns_are_found_by_name(tmp_path: Path) -> None:
+    expected = loss(write_job(tmp_path, RECORDED, EVERY_HALF_MS))
+    for receivers in (
+        table(POSITIONS) + ",,\n",
+        "x,y,z\n" + table(POSITIONS),
+        "Name;Z;Y (um);X (cm)\nA;0;500;0,1\nB;0;250;0,225\n",
+        "lat,x,y,z\n3,1,0.5,0\n,2.25,0.25,0\n",
+    ):
+        assert loss(write_job(tmp_path, RECORDED, EVERY_HALF_MS, receivers)) == expected, receivers
+
+
+@pytest.mark.parametrize(
+    ("traces", "note"),
+    [
+        (110 * RECORDED - 85, "rests at 0 and activates at 0.5"),
+        (RECORDED / 1000, "scale them"),
+        (RECORDED[:, :4], "it lasts 2 ms and the run 4 ms"),
+        (",\n" + table(RECORDED.T), "count as time that passed"),
+        ("A,B\n-,-\n" + table(RECORDED.T), "count as time that passed"),
+    ],
+)
+def test_a_doubtful_recording_gets_a_note(traces: Any, note: str, tmp_path: Path) -> None:
+    assert note in adhex_json("check", write_job(tmp_path, traces, EVERY_HALF_MS))["notes"][0]
+
+
+@pytest.mark.parametrize(
+    ("traces", "time", "cause"),
+    [
+        (RECORDED, {"dt": 0.1, "steps": 40}, "time.trace_interval"),
+        (RECORDED, EVERY_HALF_MS | {"trace_interval": 0.25}, "whole number of steps of 0.1 ms"),
+        (RECORDED, EVERY_HALF_MS | {"trace_interval": 0.01}, "whole number of steps"),
+        (np.vstack([np.arange(8), RECORDED]).T, EVERY_HALF_MS, "not even of times"),
+        ("x,y,z,v0\n1,0.5,0,0.1\n2,0.5,0,0.2\n", EVERY_HALF_MS, "lists positions"),
+    ],
+)
+def test_an_unfit_recording_is_refused(traces: Any, time: Any, cause: str, tmp_path: Path) -> None:
+    assert cause in adhex_json("check", write_job(tmp_path, traces, time), code=2)["error"]
