@@ -39,6 +39,9 @@ std::string describe_running(const JobStatus& status) {
   text += in_a_pass(at) ? fmt::format("{} of {}", place(at), status.steps)
                         : std::string(client::name_of(at.phase));
   if (standing.saved) text += ", saved at " + place(*standing.saved);
+  if (standing.saved && status.summary.kind == JobKind::fit) {
+    text += fmt::format(" of evaluation {}", standing.saved->evaluation);
+  }
   text += fmt::format(", {:.0f}%, {:.0f} s", 100 * standing.fraction_done, status.seconds);
   for (const std::string& delay : {standing.note, status.waits_for}) {
     if (!delay.empty()) text += fmt::format(": {}", delay);
