@@ -39,6 +39,8 @@ struct CellSummary {
   std::string_view summary;
   double threshold;     ///< The voltage that counts as activation, unless a job gives another.
   int round_steps = 4;  ///< The k that suits it: less for a costly step, which ghosts repeat.
+  /// ms. A job with no dt gets no longer one: a stable step can be too long to follow the upstroke.
+  double longest_step = 0.1;
 };
 
 struct CellState {

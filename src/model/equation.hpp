@@ -115,8 +115,9 @@ struct EquationInfo {
   std::string name;
   std::string version;  ///< Changes with the arithmetic. A plug-in's is the hash of its file.
   std::string summary;
-  int radius = 1;       ///< How far one step reaches.
-  int round_steps = 1;  ///< The k that suits it.
+  int radius = 1;             ///< How far one step reaches.
+  int round_steps = 1;        ///< The k that suits it.
+  double longest_step = 0.1;  ///< ms, for a job that gives no dt.
   ReadoutKind readout = ReadoutKind::activation;
   std::vector<StateInfo> states;
   std::vector<ParameterInfo> parameters;

@@ -28,6 +28,7 @@ Monodomain::Monodomain(const CompiledCell& cell)
             .version = std::string(cell.summary.version),
             .summary = std::string(cell.summary.summary),
             .round_steps = cell.summary.round_steps,
+            .longest_step = cell.summary.longest_step,
             .parameters = shared_parameters(cell.summary.threshold)} {
   for (const CellState& state : cell.states) {
     info_.states.push_back({std::string(state.name), info_.states.empty(), state.initial});

@@ -4,14 +4,13 @@
 #include <cmath>
 
 #include "formats/limits.hpp"
+#include "model/equation.hpp"
 
 namespace adhex::formats {
 namespace {
 
 /// The step that the engine picks, as a share of the stable one.
 constexpr double chosen_share = 0.9;
-/// ms. On a coarse grid a stable step can still be too long to follow a cell's upstroke.
-constexpr double longest_chosen_step = 0.1;
 
 /// Rounds down to a step that can be typed, and that the limit's last bits rarely move.
 double floor_to_digits(double value, double least_digits) {
@@ -29,9 +28,9 @@ int steps_in(double duration, double dt) {
   return std::max(static_cast<int>(steps), 1);
 }
 
-double choose_step(const TimeSpec& time, double stable_step) {
+double choose_step(const TimeSpec& time, double stable_step, const model::EquationInfo& equation) {
   const double longest =
-      floor_to_digits(std::min(chosen_share * stable_step, longest_chosen_step), 10);
+      floor_to_digits(std::min(chosen_share * stable_step, equation.longest_step), 10);
   if (!time.trace_interval) return longest;
   return *time.trace_interval / std::ceil(*time.trace_interval / longest * (1 - 1e-12));
 }
@@ -53,7 +52,8 @@ void settle_time(const JobFile& file, double stable_step, model::Problem& proble
   const TimeSpec& time = file.time;
   const double duration = time.duration.value_or(0);
   problem.dt =
-      time.dt.value_or(time.steps ? duration / *time.steps : choose_step(time, stable_step));
+      time.dt.value_or(time.steps ? duration / *time.steps
+                                  : choose_step(time, stable_step, equation_of(problem).info()));
   if (!(problem.dt > 0 && problem.dt <= stable_step)) {
     bad_input("time.dt = {} ms is unstable: at this spacing {} allow at most {} ms", problem.dt,
               file.kind == JobKind::fit ? "the fit's bounds" : "the model's parameters",

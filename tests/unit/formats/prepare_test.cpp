@@ -111,6 +111,16 @@ TEST(Prepare, TheStepIsHeldToTheStabilityLimit) {
   EXPECT_EQ(chosen.beats[0].stimuli[0].end_step, 58);
 }
 
+TEST(Prepare, AChosenStepFollowsTheModelsUpstroke) {
+  const auto step = [](const std::string& model) {
+    return cut(job_text(R"({"grid": {"spacing": 0.5}, "model": {"name": ")" + model +
+                        R"("}, "time": {"dt": null, "steps": null, "duration": 13}})"))
+        .job.problem.dt;
+  };
+  EXPECT_EQ(step("mitchell-schaeffer"), 0.1);
+  EXPECT_EQ(step("ten-tusscher"), 0.02);
+}
+
 TEST(Prepare, OtherUnitsAreNamed) {
   EXPECT_THAT(refusal(job_text(R"({"tissue": {"sigma_l": 3}})")), HasSubstr("mS/cm"));
   EXPECT_THAT(refusal(job_text(R"({"time": {"dt": 25}})")), HasSubstr("microseconds"));
