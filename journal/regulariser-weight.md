@@ -43,3 +43,19 @@ The regulariser acts on the factor, so that a guess with known layers is not smo
 continued fit took the earlier result as its guess. That reset the factor to 1, and with it the
 regulariser and the bounds: a test fit stopped at a loss of 0.05237 and went on from 0.05209. The earlier
 result now only sets the factor's start.
+
+## Sparse electrodes
+The misfit is a mean, so it does not know how few observations there are. We planted a patch of 0.45 times the conductivity in a masked
+slab of 5,610 cells, with three beats of 400, 150 and 60 electrodes, 0.15 ms of noise and a fifth held out, and took 40 iterations.
+
+| weight | fitted residual, ms | held out | the field's error, as a share of the guess's |
+|---|---|---|---|
+| **0.005** | 0.093 | 0.193 | 1.19 |
+| 0.05 | 0.116 | 0.180 | 0.79 |
+| 0.5 | 0.154 | 0.171 | 0.51 |
+| 5 | 0.210 | 0.172 | 0.50 |
+
+With the default the patch shows, but the grain around it makes the field worse than the guess. The manual's sign of this, a rising
+held-out residual, hardly appears: that one stays flat while the fitted one sinks below the noise. Their ratio does show it (2.1, 1.5, 1.1
+and 0.8), so a fit now says when it is over 1.5. A default that grows with the cells for each observation would probably serve better.
+It would change the bits of every released fit to electrodes, and is not built.

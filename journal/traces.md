@@ -42,3 +42,14 @@ recording in another unit would give another fit. The misfit is therefore divide
 default weight, `examples/ultrasound.py` goes in 30 iterations from a residual of 7.3% to 0.02%, and 0.04% on held-out receivers. The
 speed's RMS error falls from 15.5 to 0.20 m/s. Its recording has no noise and comes from the same grid, so this shows that the gradient
 leads home, and says nothing on whether that weight suits noisy data.
+
+## Recordings as they are saved
+We made recordings as a recorder would, and followed the manual. A value each ms, a column for each receiver, and a table of positions
+with a header were all refused. A recording in mV was taken by a model whose voltage runs from 0 to 1, with no word; it now gets a note.
+
+`time.trace_interval` lays a recording on the steps, with NaN between its values. Interpolating it to every step would invent an
+upstroke that was never recorded, and taking the nearest step would move values by up to `dt / 2`. So the interval must be a whole
+number of steps, and a chosen `dt` is lowered until it is. The engine sees the same piece as before, and needed no change.
+
+With an interval, a recording's length no longer checks its shape. A row of dashes under the header then shifted all values by one
+interval, silently. Rows with no values now get a note, and a column of times is refused.
