@@ -84,6 +84,14 @@ TEST_F(Faults, AOneWayCutKeepsThePairApartUntilItHealsAndEvictsNeither) {
 }
 
 TEST_F(Faults, ANewLeaderAdoptsTheJobWithoutDisturbingIt) {
+  kill(leader());
+  const Duration fault = world.now();
+  EXPECT_EQ(status(id).summary.state, JobState::running);
+  EXPECT_LT(world.now() - fault, 2s);
+  EXPECT_EQ(wait(id).summary.loss, 1);
+}
+
+TEST_F(Faults, SoDoesOneThatReplacesAPausedLeader) {
   world.host(leader()).pause();
   const Duration fault = world.now();
   EXPECT_EQ(status(id).summary.state, JobState::running);
