@@ -57,10 +57,18 @@ void Election::consider(const std::vector<Record>& found) {
 /// A leader that is silent as well gets half the time. Taking over in vain costs little, since jobs
 /// go on, but nothing starts while there is no leader.
 Duration Election::end_of_lease(const NodeName& holder) const {
-  if (host_.absence(holder) == Absence::dead) return host_.now();
+  if (is_dead(holder)) return host_.now();
   const Duration full = seen_since_ + lease_;
   const std::optional<Duration> heard = host_.last_heard(holder);
   return heard ? std::min(full, std::max(seen_since_, *heard) + lease_ / 2) : full;
+}
+
+/// A firewall can refuse connections too. So a node that has claimed again since this one replaced
+/// it, and still has not been heard, is alive. Otherwise the two would depose each other for ever.
+bool Election::is_dead(const NodeName& holder) const {
+  if (host_.absence(holder) != Absence::dead) return false;
+  const auto replaced = replaced_.find(holder);
+  return replaced == replaced_.end() || host_.last_heard(holder) > replaced->second;
 }
 
 /// If the outcome is unknown, the next look finds this node's name, and claims again.
@@ -72,6 +80,7 @@ void Election::claim(std::int64_t revision, const NodeName& previous) {
       stand(lease_ / 15);
       return;
     }
+    replaced_[previous] = host_.now();
     events_.won({static_cast<std::uint64_t>(committed.revision), host_.name(), address_}, previous);
   }));
 }

@@ -5,6 +5,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <string>
 
 #include "control/stored.hpp"
@@ -28,6 +29,7 @@ class Election {
   void look();
   void consider(const std::vector<Record>& found);
   Duration end_of_lease(const NodeName& holder) const;
+  bool is_dead(const NodeName& holder) const;
   void claim(std::int64_t revision, const NodeName& previous);
 
   Host& host_;
@@ -37,6 +39,7 @@ class Election {
   Events events_;
   std::int64_t seen_revision_ = 0;
   Duration seen_since_{};
+  std::map<NodeName, Duration> replaced_;  ///< When this node last took over from each.
   Lifetime lifetime_;
 };
 

@@ -49,6 +49,7 @@ std::optional<Duration> SimHost::last_heard(const NodeName& node) const {
 Absence SimHost::absence(const NodeName& node) const {
   const auto host = world_.hosts_.find(node);
   const Network& network = world_.network;
+  if (network.cuts_refuse && network.cuts.contains({name_, node})) return Absence::dead;
   if (host == world_.hosts_.end() || !host->second->powered_ || !network.passes(name_, node) ||
       !network.passes(node, name_)) {
     return Absence::cut_off;

@@ -99,6 +99,21 @@ TEST_F(Faults, SoDoesOneThatReplacesAPausedLeader) {
   EXPECT_EQ(wait(id).summary.loss, 1);
 }
 
+TEST_F(Faults, KeepersThatAFirewallMakesSeemDeadToEachOtherSettleOnALeader) {
+  const NodeName first = leader();
+  const NodeName other = records.keepers[records.keepers[0] == first ? 1 : 0];
+  world.network.cuts_refuse = true;
+  world.network.cuts.insert({{first, other}, {other, first}});
+  world.run_for(10s);
+  std::set<NodeName> leaders;
+  for (int look = 0; look < 50; ++look) {
+    world.run_for(200ms);
+    leaders.insert(view("n4").leader);
+  }
+  EXPECT_EQ(leaders.size(), 1U);
+  EXPECT_EQ(wait(id).summary.state, JobState::done);
+}
+
 TEST_F(Faults, ALeaderThatLostTheRecordsConfirmsNothingAndDeniesNothing) {
   const NodeName old = leader();
   records.shut_out.insert(old);
