@@ -69,6 +69,8 @@ check_thread() {
   compile build-thread adhex test_{formats,os,etcd,client}
   run_ctest build-thread -R '^(formats|os|etcd|client)\.' -E '^etcd\.Guard'
   run_small_job build-thread
+  # That job's blocks are too small for threads to share.
+  ADHEX_PROGRAM=build-thread/bin/adhex pytest -n "$python_jobs" -k several_tiles tests/models
 }
 
 # A plain `&` would make the command ignore Ctrl-C.
