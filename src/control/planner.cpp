@@ -47,7 +47,7 @@ class Deal {
     longest_[node] = std::max(longest_[node], demand_->blocks[block].seconds);
   }
 
-  /// A block runs on one thread at a time, so the longest bounds the node.
+  /// A block is sure of only one thread, so the longest bounds the node.
   double seconds(std::uint32_t node, Weight more = {}) const {
     const Candidate& candidate = nodes_[node];
     const double longest = std::max(longest_[node], more.seconds);

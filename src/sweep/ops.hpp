@@ -163,8 +163,8 @@ struct Survivor {
   std::uint32_t block = 0;  ///< Its place in the placement.
   Mark mark;
   std::uint64_t floor = 0;  ///< Its log serves a replay from any saved step at or after this place.
-  std::vector<std::uint32_t>
-      companions;  ///< It has no log for these, so it goes on only with them.
+  /// It has no log for these, so it goes on only with them.
+  std::vector<std::uint32_t> companions;
   ADHEX_FIELDS(block, mark, floor, companions)
 };
 

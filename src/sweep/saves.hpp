@@ -46,8 +46,8 @@ struct SavePlan {
   int every = 0;            ///< If not 0, at each multiple of this many rounds.
   std::uint32_t next = 0;   ///< If not 0, at the tick that has this save number.
   std::uint32_t first = 0;  ///< Some blocks have already passed the saves before this one.
-  std::vector<std::uint32_t>
-      owed;  ///< Earlier values of `next` that a slower team has yet to reach.
+  /// Earlier values of `next` that a slower team has yet to reach.
+  std::vector<std::uint32_t> owed;
   ADHEX_FIELDS(every, next, first, owed)
 
   bool wants(int round, std::uint32_t save) const {
