@@ -29,6 +29,10 @@ A keeper that hears nothing from the leader now takes over after half the limit.
 two keepers that can't reach each other do not depose each other.
 
 ## What failed
+- A refused connection ended the leader's lease at once, on the guess that only a dead process refuses. A firewall that rejects packets
+  between two keepers does too. Each then took the other for dead, and in the simulator the lead was still changing hands after 10 s.
+  Found by reading. Waiting one renewal even for a dead leader would have slowed every real failover. So a keeper instead remembers whom
+  it replaced, and gives a lease to one that claims again without having been heard (2c83774). No real firewall was tried.
 - A leader that was cut off until its keeper's seat had gone never rejoined. It was the root of its own tree, so it missed no parent,
   and it could no longer read the claim. A run in network namespaces found it; the unit tests never changed the keepers. Fixed in
   3527bf2.
