@@ -117,9 +117,9 @@ void Epochs::regain(const NodeName& node) {
   }
 }
 
-void Epochs::interrupt(LiveJob& live, const std::string& cause, Duration ago, bool unsound) {
+void Epochs::interrupt(LiveJob& live, const std::string& cause, Duration ago, bool rules_out_logs) {
   spdlog::warn("job {} ends epoch {}: {}", live.id, live.run.epoch, cause);
-  book_.end_epoch(live, {cause, live.standing, seconds(ago), unsound});
+  book_.end_epoch(live, {cause, live.standing, seconds(ago), rules_out_logs});
 }
 
 void Epochs::receive(const NodeName& from, const Report& report) {
@@ -147,7 +147,10 @@ void Epochs::hear(LiveJob& live, const Standing& standing) {
   live.driver_heard = host_.now();
   live.assigning.restart(host_.now());
   live.standing = standing;
-  if (!standing.replaying) live.original.reset();
+  // If other blocks replay too, the original's return would only have them start again.
+  const bool worth_its_return =
+      live.original && standing.replaying > 0 && standing.replaying <= live.original->blocks();
+  if (!worth_its_return) live.original.reset();
   live.age(host_.now());
   if (!live.run.seconds && standing.position.phase != Phase::loading) live.run.seconds = 0;
   measure(live);
@@ -183,7 +186,7 @@ void Epochs::take(LiveJob& live, const Trouble& trouble) {
   const int excess = std::clamp(++live.troubles_in_a_row - 2, 0, 10);
   live.not_before = host_.now() + excess * 300ms;
   interrupt(live, trouble.cause, trouble.silences.empty() ? Duration{} : watch_.silence(),
-            trouble.unsound);
+            trouble.rules_out_logs());
 }
 
 /// Compares each node's rate, for its blocks and its offered speed, with that of the job's median

@@ -28,7 +28,8 @@ class Epochs {
  private:
   void tick();
   void assign(JobId id, Epoch epoch);
-  void interrupt(LiveJob& live, const std::string& cause, Duration ago, bool unsound = false);
+  void interrupt(LiveJob& live, const std::string& cause, Duration ago,
+                 bool rules_out_logs = false);
   void hear(LiveJob& live, const Standing& standing);
   void take(LiveJob& live, const NodeName& from, const Progress& progress);
   void take(LiveJob& live, const Trouble& trouble);

@@ -38,6 +38,12 @@ struct LiveJob {
     NodeName node;
     Placement placement;
     std::vector<Share> shares;
+
+    std::size_t blocks() const {
+      return std::ranges::count_if(placement.node_of_block, [&](std::uint32_t place) {
+        return placement.nodes[place] == node;
+      });
+    }
   };
   std::optional<Original> original;
 

@@ -49,7 +49,7 @@ void Prudence::measure_move(Duration standstill) {
 /// No less than a guess: blocks must load, and in reverse rebuild their forward states.
 double Prudence::cost(double rate) const {
   const double evaluation_seconds = 1 / (rate * evaluations_);
-  const double guess = 1 + evaluation_seconds * (position_.phase == Phase::reverse ? 0.01 : 0.005);
+  const double guess = 1 + evaluation_seconds * (position_.phase == Phase::reverse ? 0.06 : 0.005);
   return costs_.contains(position_.phase) ? std::max(guess, costs_.at(position_.phase)) : guess;
 }
 

@@ -12,6 +12,16 @@ namespace {
 /// quicker.
 constexpr double worth_the_logs = 2.5;
 
+bool has_room_for_logs(const Plan& plan, const std::vector<Candidate>& candidates) {
+  std::map<NodeName, std::uint64_t> memory;
+  for (const Candidate& node : candidates) memory[node.name] = node.memory;
+  for (std::size_t node = 0; node < plan.weights.size(); ++node) {
+    const Weight& weight = plan.weights[node];
+    if (weight.ample + weight.log > memory[plan.placement.nodes[node]]) return false;
+  }
+  return true;
+}
+
 /// The node of the placement that is in the most cuts within it, if there is a cut.
 std::optional<NodeName> most_cut(const Placement& placement, const std::vector<Link>& cuts) {
   const auto placed = [&](const NodeName& node) {
@@ -71,7 +81,12 @@ std::optional<Plan> Siting::best(const LiveJob& live, const Occupancy& occupancy
   const double threads = std::min<double>(entitled, blocks);
   std::optional<Plan> best;
   if (occupancy.idle_threads() >= threads) {
-    best = plan(live, occupancy, Occupancy::Scope::idle);
+    const std::vector<Candidate> idle = occupancy.candidates(live.job, Occupancy::Scope::idle);
+    best = plan_on(live, idle);
+    if (best && best->weights.size() > 1 && !has_room_for_logs(*best, idle)) {
+      std::optional<Plan> logged = plan_on(live, idle, Aim::speed, Logs::required);
+      if (logged && logged->seconds < best->seconds * worth_the_logs) best = std::move(logged);
+    }
   } else {
     best = plan_on(live, own_and(occupancy.least_harmed(blocks, threads), live, occupancy));
   }

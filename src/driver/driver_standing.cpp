@@ -16,10 +16,15 @@ Position Driver::position() const {
 }
 
 Standing Driver::standing() const {
-  if (!work_) return {.replaying = true};
+  if (!work_) return {.replaying = 1};
   const Program& program = work_->program;
   Standing standing{.position = position(), .note = report_.note, .effort = report_.effort};
-  standing.replaying = !program.handover() || replaying();
+  if (const auto& handover = program.handover(); !handover) {
+    standing.replaying = 1;
+  } else if (replaying()) {
+    standing.replaying = static_cast<std::uint32_t>(assignment_.placement.node_of_block.size() -
+                                                    handover->kept.size());
+  }
   standing.beats_at_once = program.beats_at_once();
   if (report_.fault) standing.note = report_.fault->message;
   const auto& saved = work_->saves.last();

@@ -95,10 +95,9 @@ Plan::Plan(const Assignment& assignment)
   } else {
     shape_ = schedule::choose_shape(problem_.rounds(), budgets);
   }
-  // After a failed check nothing that was in memory is trusted, and the logs may have been the
-  // cause.
-  const bool sound = std::ranges::none_of(assignment.interruptions, &Interruption::unsound);
-  if (saves_ && sound && nodes.size() > 1) plan_logs(std::move(budgets), nodes);
+  const bool may_log =
+      std::ranges::none_of(assignment.interruptions, &Interruption::rules_out_logs);
+  if (saves_ && may_log && nodes.size() > 1) plan_logs(std::move(budgets), nodes);
 }
 
 /// Logs get only memory that would not have spared a recomputation.

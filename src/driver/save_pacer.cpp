@@ -10,6 +10,9 @@ constexpr double least_interval = 2;
 constexpr double most_interval = 8;
 /// Waiting for a fold may stretch an interval this far.
 constexpr double longest_interval = 9.5;
+/// Where saves are slow, one between folds would hold the job up until the next fold is late too.
+constexpr double wait_per_save_second = 8;
+constexpr double longest_wait = 20;
 constexpr double interval_per_save_second = 15;
 /// Reports are up to a few periods old, and the order has yet to travel.
 constexpr double lead = 1;
@@ -34,7 +37,7 @@ std::optional<int> SavePacer::choose_tick(int fastest, double waited, double int
   const int tick = soonest_tick(fastest);
   const int round = std::min(2 * rounds_ - tick, rounds_ - 1);
   const double fold_period = sweep::fold_rounds / ticks_per_second_;
-  if (tick < rounds_ || hurried_ || wary || fold_period > longest_interval) {
+  if (tick < rounds_ || hurried_ || wary || fold_period > wait_for_fold_) {
     if (waited + lead < interval && !hurried_) return std::nullopt;
     return tick < rounds_ ? tick : 2 * rounds_ - round;
   }
@@ -58,9 +61,11 @@ std::uint32_t SavePacer::plan(Duration now, std::uint32_t first_save, const Repo
   const bool wary = now < wary_until_;
   const double interval =
       std::clamp(cost * (wary ? 2 : interval_per_save_second), least_interval, most_interval);
+  wait_for_fold_ =
+      std::clamp(report.save_seconds * wait_per_save_second, longest_interval, longest_wait);
   const double waited = seconds(now - last_save_);
   // A fold that was chosen at the forward pass's rate comes far later than was thought.
-  if (next_ != 0 && !reached_ && waited >= longest_interval) {
+  if (next_ != 0 && !reached_ && waited >= wait_for_fold_) {
     const int tick = soonest_tick(report.fastest_tick);
     if (tick > rounds_ + 1 && first_save + soonest_tick(tick) < next_) next_ = first_save + tick;
   }

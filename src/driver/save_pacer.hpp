@@ -34,6 +34,7 @@ class SavePacer {
   Duration last_save_;
   Duration wary_until_ = Duration::min();
   double expected_seconds_ = 0;
+  double wait_for_fold_ = 0;  ///< In seconds.
   std::uint32_t next_ = 0;
   bool reached_ = false;
   bool hurried_ = false;

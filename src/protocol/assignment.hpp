@@ -25,8 +25,9 @@ struct Interruption {
   std::string cause;
   Standing standing;  ///< The last that the leader heard.
   double seconds_ago = 0;
-  bool unsound = false;  ///< See Trouble::unsound.
-  ADHEX_FIELDS(cause, standing, seconds_ago, unsound)
+  /// The next epoch trusts nothing that is in memory, and keeps no logs.
+  bool rules_out_logs = false;
+  ADHEX_FIELDS(cause, standing, seconds_ago, rules_out_logs)
 };
 
 struct Assignment {
@@ -58,7 +59,10 @@ struct Trouble {
   /// A ledger or a recomputed state did not agree, or memory ran out. A new epoch may repair that;
   /// if it keeps happening, the job is refused.
   bool unsound = false;
-  ADHEX_FIELDS(cause, silences, unsound)
+  bool cramped = false;  ///< Logs outgrew their memory, which is nobody's fault.
+  ADHEX_FIELDS(cause, silences, unsound, cramped)
+
+  bool rules_out_logs() const { return unsound || cramped; }
 };
 
 }  // namespace adhex

@@ -68,6 +68,7 @@ struct Fault {
   enum class Kind : std::uint8_t {
     unreachable,  ///< No copy of `item` answers. The worker keeps trying.
     lost,         ///< No copy of `item` is left.
+    cramped,      ///< A replay's logs outgrew their memory.
     unsound,
     refused,
   };

@@ -52,8 +52,9 @@ struct Standing {
   std::optional<std::uint64_t> cell_steps_left;
   /// For each node, the share of its threads' time that the job used lately; empty if unknown.
   std::vector<float> busy;
-  bool replaying = false;  ///< Whether blocks may be waiting for others to catch up with them.
-  int beats_at_once = 1;   ///< From position.beat on.
+  /// How many blocks the others are waiting for to catch up. While they load, it is taken to be 1.
+  std::uint32_t replaying = 0;
+  int beats_at_once = 1;  ///< From position.beat on.
   ADHEX_FIELDS(position, saved, fraction_done, waiting_for, note, effort, rates, cell_steps_left,
                busy, replaying, beats_at_once)
 };

@@ -96,7 +96,7 @@ void Post::add_to(Report& report) const {
     const Duration heard = std::max(since, host_.last_heard(node).value_or(since));
     if (host_.now() - heard > setup_.silence) report.silences.push_back({host_.name(), node});
   }
-  if (out_of_room_) report.fault = {Fault::Kind::unsound, "a replay's logs outgrew their memory"};
+  if (out_of_room_) report.fault = {Fault::Kind::cramped, "a replay's logs outgrew their memory"};
   for (const auto& [block, customer] : customers_) {
     for (std::size_t lane = 0; lane < halo::lanes; ++lane) {
       const sweep::Trade* trade = customer.log->lane(lane).trade();

@@ -274,6 +274,7 @@ TEST(LocalRecovery, LogsThatOutgrowTheirMemoryAreGivenUp) {
     run.lose_node(3);
     ASSERT_TRUE(run.ends_like(clean));
     EXPECT_EQ(run.troubles.size(), tight - 1);
+    for (const Trouble& trouble : run.troubles) EXPECT_FALSE(trouble.unsound);
     EXPECT_EQ(run.outcome->recoveries.back().replayed_blocks, 12U);
   }
 }

@@ -37,7 +37,7 @@ void Rig::restart(std::size_t node) {
 
 void Rig::assign(std::vector<std::uint32_t> node_of_block) {
   if (epoch_ > 0)
-    interruptions_.push_back({"the test", standing(), 0, std::exchange(unsound_, false)});
+    interruptions_.push_back({"the test", standing(), 0, std::exchange(without_logs_, false)});
   Assignment assignment{.id = 1,
                         .epoch = ++epoch_,
                         .job = job,
@@ -113,7 +113,7 @@ void Rig::record(JobId /*job*/, const Progress& saved, Callback recorded) {
 
 void Rig::report(JobId /*job*/, Epoch /*epoch*/, const Trouble& trouble) {
   troubles.push_back(trouble);
-  unsound_ = trouble.unsound;
+  without_logs_ = trouble.rules_out_logs();
 }
 
 void Rig::put(const PieceId& id, Bytes bytes, store::Worth /*worth*/,

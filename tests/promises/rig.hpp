@@ -53,7 +53,7 @@ class Rig : driver::Leadership, store::Pieces {
   std::vector<std::unique_ptr<worker::Worker>> workers_;
   std::optional<driver::Drivers> drivers_;
   std::vector<Interruption> interruptions_;
-  bool unsound_ = false;
+  bool without_logs_ = false;
   Epoch epoch_ = 0;
 };
 

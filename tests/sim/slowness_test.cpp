@@ -105,6 +105,21 @@ TEST_F(Slowness, OfALinkThatSoonPassesIsForgotten) {
   EXPECT_THAT(notes(), IsEmpty());
 }
 
+/// The first fault's blocks replay at each new epoch, so one more would set them back again.
+TEST_F(Slowness, OfAMomentIsNoRaceWhileOtherBlocksReplayToo) {
+  SimHost& stalled = world.host(audit.placements().at(0).at(6));
+  cluster.kill(*std::ranges::find(cluster.nodes(), patient, &SimNode::name));
+  world.run_for(12s);
+  stalled.pause();
+  world.run_for(2200ms);
+  stalled.resume();
+  finish_and_compare();
+  const auto& recoveries = errand.outcome().recoveries;
+  EXPECT_THAT(recoveries.at(1).cause, HasSubstr("paused"));
+  for (const Recovery& recovery : recoveries)
+    EXPECT_THAT(recovery.cause, testing::Not(HasSubstr("came back")));
+}
+
 TEST_F(Slowness, OfADiskIsNamedAndHoldsUpNoSaves) {
   world.host(patient).disk().latency = 2s;
   world.run_for(10s);

@@ -112,6 +112,20 @@ TEST_F(TightLogs, AreKeptOnASlowSpareUnlessItIsFarTooSlow) {
   EXPECT_EQ(nodes_in(4).size(), 3U);
 }
 
+TEST_F(TightLogs, AreWorthASomewhatSlowNodeToANewJob) {
+  const std::vector<NodeName> first = nodes_in(1);
+  world.host(first[1]).slowness = 3;
+  EXPECT_THAT(nodes_in(2), testing::Not(testing::Contains(first[1])));
+  ask(alice, jobs::ChangeJob{id, jobs::ChangeJob::Action::cancel});
+  kill(first[2]);
+  world.run_for(5s);
+  const Assignment next = start_of(submit(alice, job())).assignment;
+  const std::vector<Weight> needs = weights_of(with_logs(demand_of(job())), next.placement);
+  for (std::size_t node = 0; node < needs.size(); ++node) {
+    EXPECT_GE(next.shares[node].memory, needs[node].least) << next.placement.nodes[node];
+  }
+}
+
 TEST(AKeeper, IsNotCalledSlowForWhatEtcdTakesAndIsTheLastToGetWork) {
   PretendCluster cluster({.nodes = 8});
   const JobId few = cluster.submit(alice, job_taking(40, {5, 1, 1}));

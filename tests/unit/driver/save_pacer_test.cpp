@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <set>
 
 namespace adhex::driver {
 namespace {
@@ -39,6 +40,24 @@ TEST(SavePacer, DoesNotWaitForAFoldThatItChoseAtTheForwardRate) {
   for (int rounds = 60; rounds <= 200; ++rounds) {
     EXPECT_LT(longest_gap(rounds, 7.5, 2.5), 13) << rounds;
   }
+}
+
+TEST(SavePacer, WhereSavesAreSlowItWaitsLongerForAFold) {
+  constexpr int rounds = 320;
+  const auto saves_between_folds = [](double save_seconds) {
+    SavePacer pacer(rounds, {});
+    Report report{.save_seconds = save_seconds};
+    std::set<std::uint32_t> ordered;
+    std::uint32_t recorded = 0;
+    for (int tenth = 0; tenth < 4 * rounds; ++tenth) {  // A fold comes every 12.8 s.
+      report.fastest_tick = rounds + tenth / 4;
+      const std::uint32_t next = pacer.plan(tenth * 100ms, 0, report, recorded);
+      if (std::cmp_greater_equal(report.fastest_tick, next)) ordered.insert(recorded = next);
+    }
+    return std::ranges::count_if(ordered, [](auto tick) { return tick % sweep::fold_rounds != 0; });
+  };
+  EXPECT_GT(saves_between_folds(0.5), 8);
+  EXPECT_LE(saves_between_folds(3), 1);
 }
 
 TEST(SavePacer, OrdersNoSaveWhileASlowDiskWritesTheLast) {
