@@ -33,9 +33,10 @@ std::vector<double> run(const std::vector<fit::FieldOp>& ops, const Cells& cells
                         Fields& registers) {
   std::vector<double> sums;
   for (const fit::FieldOp& op : ops) {
-    const auto ghosts = fit::reads_ghosts_of(op);
-    const Values padded = ghosts ? cells.pad(registers.at(*ghosts)) : Values{};
-    for (const ExactSum& sum : fit::apply(op, cells, registers, padded))
+    Fields padded;
+    for (const std::string& name : fit::reads_ghosts_of(op))
+      padded[name] = cells.pad(registers.at(name));
+    for (const ExactSum& sum : fit::apply(op, cells, registers, std::move(padded)))
       sums.push_back(sum.value());
   }
   return sums;
