@@ -45,6 +45,13 @@ ArrayPtr make_array(ArrayView view) {
   return std::make_shared<Array>(Array{.view = std::move(view)});
 }
 
+ArrayPtr transposed(Array array) {
+  std::ranges::reverse(array.view.shape);
+  std::ranges::reverse(array.view.strides);
+  array.headings.clear();
+  return std::make_shared<Array>(std::move(array));
+}
+
 ArrayPtr open_array(const std::filesystem::path& path) {
   const std::string& name = path.native();
   const std::string lower = lowercase(name);

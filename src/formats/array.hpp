@@ -40,10 +40,15 @@ struct Array {
   bool unknown_headings = false;  ///< Whether a table's columns have names that mean nothing here.
   ArrayPtr trimmed;               ///< A table without its empty rows and columns, if it has any.
   std::string note;               ///< What its user should know about how it was read.
+  std::vector<std::string> headings;   ///< One for each column of a matrix in a table, or none.
+  std::vector<std::string> row_names;  ///< One for each of a table's electrodes, or none.
 };
 
 /// Copies nothing. A dtype that is neither real nor boolean is bad input.
 ArrayPtr make_array(ArrayView view);
+
+/// Copies no values.
+ArrayPtr transposed(Array array);
 
 /// Opens a file by its extension. "file.npz:name" picks one of a file's arrays.
 ArrayPtr open_array(const std::filesystem::path& path);

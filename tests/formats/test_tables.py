@@ -113,3 +113,19 @@ def test_a_last_number_that_may_be_cut_off_gets_a_note(tmp_path: Path) -> None:
 
 def test_empty_rows_cannot_give_the_shape(tmp_path: Path) -> None:
     assert "give grid.shape" in refusal(write_sheet(tmp_path, MAP + ",,\n", shape=""))
+
+
+def test_fibres_columns_are_found_by_name(tmp_path: Path) -> None:
+    job = write_sheet(tmp_path, "1.5\n2\n2.5\n3\n", "shape = [4, 1, 1]")
+    job.write_text(job.read_text().replace("sigma_t = 0.1", 'sigma_t = 0.1, fibres = "f.csv"'))
+    fibres = np.random.default_rng(0).random((4, 3))
+
+    def read(header: str, order: list[int]) -> str:
+        np.savetxt(tmp_path / "f.csv", fibres[:, order], delimiter=",", header=header, comments="")
+        return digest(job)
+
+    expected = read("", [0, 1, 2])
+    for header in ("fz,fx,fy", "Fibre Z (-),fibre X (-),fibre Y (-)", "# f3,f1,f2", "f_2,f_0,f_1"):
+        assert read(header, [2, 0, 1]) == expected, header
+    assert read("a,b,c", [0, 1, 2]) == expected
+    assert read("a,b,c", [2, 0, 1]) != expected

@@ -99,3 +99,37 @@ def test_a_doubtful_recording_gets_a_note(traces: Any, note: str, tmp_path: Path
 )
 def test_an_unfit_recording_is_refused(traces: Any, time: Any, cause: str, tmp_path: Path) -> None:
     assert cause in adhex_json("check", write_job(tmp_path, traces, time), code=2)["error"]
+
+
+NAMED = "name,x,y,z\n{},1,0.5,0\n{},2.25,0.25,0\n"
+
+
+def test_traces_columns_follow_the_receivers_names(tmp_path: Path) -> None:
+    expected = loss(write_job(tmp_path, RECORDED, EVERY_HALF_MS))
+    straight, swapped = table(RECORDED.T), table(RECORDED[::-1].T)
+    for traces, receivers in (
+        ("base,apex\n" + swapped, NAMED.format("apex", "base")),
+        ("# Base,Apex\nmV,mV\n" + swapped.replace("\n", ",\n"), NAMED.format("apex", "base")),
+        ("ch2,ch1\n" + straight, NAMED.format("ch2", "ch1")),
+        ("ch1,ch2\n" + straight, NAMED.format("apex", "base")),
+        ("ch7,ch3\n" + straight, POSITIONS),
+    ):
+        assert loss(write_job(tmp_path, traces, EVERY_HALF_MS, receivers)) == expected, traces
+    square = "base,apex\n" + table(RECORDED[::-1, :2].T)
+    by_name = loss(write_job(tmp_path, square, EVERY_HALF_MS, NAMED.format("apex", "base")))
+    assert by_name == loss(write_job(tmp_path, RECORDED[:, :2], EVERY_HALF_MS))
+
+
+@pytest.mark.parametrize(
+    ("header", "receivers", "cause"),
+    [
+        ("r1,r0", POSITIONS, '"r1" before "r0"'),
+        ("V02 (mV),V01 (mV)", POSITIONS, '"V02 (mV)" before "V01 (mV)"'),
+        ("base,apx", NAMED.format("apex", "base"), '"base", which is receiver 2'),
+    ],
+)
+def test_a_header_against_the_receivers_order_is_refused(
+    header: str, receivers: Any, cause: str, tmp_path: Path
+) -> None:
+    job = write_job(tmp_path, f"{header}\n{table(RECORDED.T)}", EVERY_HALF_MS, receivers)
+    assert cause in adhex_json("check", job, code=2)["error"]

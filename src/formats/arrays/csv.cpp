@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <cmath>
 #include <map>
+#include <set>
 #include <span>
 
 #include "formats/arrays/dtype.hpp"
@@ -98,8 +99,19 @@ Columns electrode_columns(const Row& row) {
   return {found.begin(), found.end()};
 }
 
+std::optional<std::size_t> column_of_names(const Row& header) {
+  for (const char* word : {"name", "label", "channel", "electrode", "receiver", "id"}) {
+    const auto found = std::ranges::find(header.cells, word, squashed);
+    if (found != header.cells.end()) return found - header.cells.begin();
+  }
+  return std::nullopt;
+}
+
 std::string note_on_unused(Row header, const Columns& columns) {
   for (const auto& column : columns) header.cells[column.second.place].clear();
+  if (const auto named = column_of_names(header); named && !columns.contains(time)) {
+    header.cells[*named].clear();
+  }
   std::erase(header.cells, std::string());
   if (header.cells.empty()) return {};
   return "columns not used: " + excerpt(fmt::to_string(fmt::join(header.cells, ", ")), 200);
@@ -108,6 +120,8 @@ std::string note_on_unused(Row header, const Columns& columns) {
 Array electrodes(const Row& header, const Columns& columns, std::span<const Row> rows) {
   NumberReader numbers;
   std::vector<double> values;
+  std::vector<std::string> names;
+  const auto named = column_of_names(header);
   for (const Row& row : rows) {
     if (row.blank() || is_remark(row) || row.cells == header.cells) continue;
     const auto filled =
@@ -118,9 +132,11 @@ Array electrodes(const Row& header, const Columns& columns, std::span<const Row>
     for (const auto& [role, column] : columns) {
       values.push_back(numbers.read(row, column.place) * column.times / column.over);
     }
+    if (named) names.push_back(*named < row.cells.size() ? row.cells[*named] : "");
   }
   Array array = matrix(std::move(values), columns.size());
   array.electrodes = true;
+  array.row_names = std::move(names);
   array.note = note_on_unused(header, columns);
   return array;
 }
@@ -196,16 +212,29 @@ std::vector<Row> without_blanks(std::vector<Row> rows) {
   return rows;
 }
 
+/// Takes the last of the `titles` that tells each column from the others, as units do not.
+Array headed(Array array, const std::vector<Row>& titles) {
+  for (Row title : titles) {
+    if (is_remark(title)) title.cells[0] = std::string(trimmed(title.cells[0].substr(1)));
+    std::erase(title.cells, std::string());
+    const std::set distinct(title.cells.begin(), title.cells.end());
+    if (std::ssize(title.cells) == array.view.shape[1] && distinct.size() == title.cells.size()) {
+      array.headings = title.cells;
+    }
+  }
+  return array;
+}
+
 /// An empty row is a spreadsheet's padding, or a row of pixels that recorded nothing. Both
 /// readings are kept, and the grid's shape decides.
-Array both_readings(std::vector<Row> rows) {
+Array both_readings(std::vector<Row> rows, const std::vector<Row>& titles) {
   drop_numbering(rows);
-  Array tight = numbers_in(without_blanks(rows));
+  Array tight = headed(numbers_in(without_blanks(rows)), titles);
   const std::size_t width = rows.front().cells.size();
   if (std::ranges::any_of(rows, [&](const Row& row) { return row.cells.size() != width; })) {
     return tight;
   }
-  Array whole = numbers_in(rows);
+  Array whole = headed(numbers_in(rows), titles);
   if (whole.view.shape != tight.view.shape) whole.trimmed = std::make_shared<Array>(tight);
   return whole;
 }
@@ -218,10 +247,11 @@ Array plain_matrix(std::vector<Row> rows) {
     first = row + 1;
     headings = names_in(*row) >= 4 && rows.back().cells.size() == row->cells.size();
   }
+  const std::vector titles(rows.begin(), first);
   rows.erase(rows.begin(), first);
   std::erase_if(rows, is_remark);
   if (rows.empty()) bad_input("it holds no row of numbers");
-  Array array = both_readings(std::move(rows));
+  Array array = both_readings(std::move(rows), titles);
   array.unknown_headings = headings;
   return array;
 }

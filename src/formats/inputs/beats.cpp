@@ -104,7 +104,7 @@ void BeatCutter::take_receivers(ArrayShelf& shelf, const Grid& grid,
   if (spec_.trace_cotangent) observation = Observation::cotangent;
   beat_.trace_weight = spec_.trace_weight;
   const auto& field = spec_.observed_traces ? spec_.observed_traces : spec_.trace_cotangent;
-  if (field) traces_.emplace(*field, shelf, beat_);
+  if (field) traces_.emplace(*field, shelf, beat_, placed.names);
   const ArrayPtr times = spec_.observed ? shelf.get(*spec_.observed) : nullptr;
   if (times && holds_traces(times, beat_, grid)) {
     bad_input("{} has a row for each receiver; a heart's recorded traces are its observed_traces",

@@ -28,6 +28,7 @@ PlacedElectrodes place_electrodes(const ArrayPtr& table, const Grid& grid,
 struct PlacedReceivers {
   std::vector<model::Receiver> receivers;
   std::string note;
+  std::vector<std::string> names;  ///< Empty unless their table gives them.
 };
 
 /// The same for receivers.

@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "formats/blame.hpp"
+#include "formats/inputs/headings.hpp"
 #include "formats/mapping.hpp"
 #include "formats/text.hpp"
 
@@ -66,9 +67,12 @@ Field::Field(const FieldSpec& spec, ArrayShelf& shelf, const Grid& grid, int com
 
 void Field::take_array(const ArrayPtr& array) {
   if (array->electrodes) bad_input("it lists positions, where a value for each cell is needed");
-  volume_ = Volume::of(array, grid_.shape, components_);
-  if (!volume_ && array->trimmed) volume_ = Volume::of(array->trimmed, grid_.shape, components_);
-  if (volume_) return;
+  for (const ArrayPtr& reading : {array, array->trimmed}) {
+    if (!reading) continue;
+    volume_ = Volume::of(components_ == 3 ? in_order_of_axes(reading) : reading, grid_.shape,
+                         components_);
+    if (volume_) return;
+  }
   const Shape wanted = wanted_shape(grid_, components_);
   bad_input("it has the shape {}, but the grid needs {}{}", to_string(array->view.shape),
             to_string(wanted), hint_on_axes(array->view.shape, wanted));

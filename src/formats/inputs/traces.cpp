@@ -6,6 +6,7 @@
 #include <ranges>
 
 #include "formats/blame.hpp"
+#include "formats/inputs/headings.hpp"
 #include "formats/inputs/time_step.hpp"
 #include "formats/limits.hpp"
 #include "model/numbers/math.hpp"
@@ -65,15 +66,14 @@ ArrayPtr without_padding(const ArrayPtr& array, std::int64_t receivers) {
   return fits ? array->trimmed : array;
 }
 
-/// Recorders and spreadsheets give each receiver a column. Rows win where both would fit.
-ArrayPtr by_receiver(const ArrayPtr& array, std::int64_t receivers) {
+/// Recorders and spreadsheets give each receiver a column. Where both would fit, rows win unless
+/// the headings are the receivers' `names`.
+ArrayPtr by_receiver(const ArrayPtr& array, std::int64_t receivers,
+                     const std::vector<std::string>& names) {
   if (!array || array->view.shape.size() != 2) return array;
+  if (ArrayPtr rows = rows_by_name(*array, names)) return rows;
   const Shape& shape = array->view.shape;
-  if (shape[0] == receivers || shape[1] != receivers) return array;
-  auto turned = std::make_shared<Array>(*array);
-  std::ranges::reverse(turned->view.shape);
-  std::ranges::reverse(turned->view.strides);
-  return turned;
+  return shape[0] == receivers || shape[1] != receivers ? array : transposed(*array);
 }
 
 double ricker(double periods) {
@@ -93,8 +93,10 @@ PlacedReceivers find_receivers(const BeatSpec& spec, ArrayShelf& shelf, const Gr
   const auto* file = std::get_if<FieldSpec>(&spec.receivers);
   if (file == nullptr) return {};
   const ArrayPtr array = shelf.get(*file);
-  return blaming(describe(*file),
-                 [&] { return place_receivers(read_positions(array), grid, mask, reach); });
+  PlacedReceivers placed = blaming(
+      describe(*file), [&] { return place_receivers(read_positions(array), grid, mask, reach); });
+  placed.names = array->row_names;
+  return placed;
 }
 
 void shape_in_time(const StimulusSpec& spec, const ArrayPtr& wavelet, const model::Problem& problem,
@@ -118,10 +120,12 @@ void shape_in_time(const StimulusSpec& spec, const ArrayPtr& wavelet, const mode
   stimulus.end_step = stimulus.first_step + static_cast<int>(factors.size());
 }
 
-TraceCutter::TraceCutter(const FieldSpec& spec, ArrayShelf& shelf, const model::Beat& beat)
+TraceCutter::TraceCutter(const FieldSpec& spec, ArrayShelf& shelf, const model::Beat& beat,
+                         const std::vector<std::string>& names)
     : beat_(beat), name_(describe(spec)) {
   const auto rows = std::ssize(beat.receivers);
-  const ArrayPtr array = by_receiver(without_padding(shelf.get(spec), rows), rows);
+  const ArrayPtr table = without_padding(shelf.get(spec), rows);
+  const ArrayPtr array = blaming(name_, [&] { return by_receiver(table, rows, names); });
   if (array && array->electrodes) bad_input("{}: it lists positions, and not traces", name_);
   const auto wanted = fmt::format(
       "a row or a column for each of the {} receivers, and no other, not even of times", rows);

@@ -22,8 +22,9 @@ void shape_in_time(const StimulusSpec& spec, const ArrayPtr& wavelet, const mode
 /// A beat's recorded traces, or their cotangent: a row for each receiver.
 class TraceCutter {
  public:
-  /// Reads them all. `beat` must outlive it.
-  TraceCutter(const FieldSpec& spec, ArrayShelf& shelf, const model::Beat& beat);
+  /// Reads them all. `beat` must outlive it. `names` are its receivers', if they have any.
+  TraceCutter(const FieldSpec& spec, ArrayShelf& shelf, const model::Beat& beat,
+              const std::vector<std::string>& names);
 
   /// Gives each row a value for each step, once those are known. A recording with an `interval` of
   /// its own gets NaN between its values and after its end.
