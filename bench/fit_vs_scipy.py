@@ -17,7 +17,7 @@ from scipy.optimize import minimize
 
 Array = NDArray[np.float64]
 HEALTHY = {"sigma_l": 0.2, "sigma_t": 0.1}
-DEFAULT_WEIGHTS = {"smoothness": 0.005, "total_variation": 0.03}
+DEFAULT_WEIGHTS = {"smoothness": 0.005, "total_variation": 0.03}  # For dense maps.
 GENTLE_GRADIENT = 0.05
 ITERATIONS = 50
 
@@ -49,7 +49,7 @@ CASES = {
     "slab": Case(spacing=0.3, layers=6),
     "fine sheet": Case(spacing=0.15),
     "three beats": Case(sites=((1, 1), (11, 2), (5, 11))),
-    "5% recorded": Case(recorded=0.05),
+    "5% recorded": Case(recorded=0.05, weight=0.005),
     "unknown offset": Case(offset="fit"),
     "slow guess": Case(guess=0.2),
     "tight bounds": Case(bounds=(0.5, 1.05)),

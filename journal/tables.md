@@ -11,6 +11,12 @@ Electrodes and optical maps come from spreadsheets. A refusal costs the user a m
 | a text cell in the first row | a title only if at least half of the filled cells are text | Otherwise a typo in a map's first row would drop that row |
 | a unit in a heading | convert | The user has said it. Numbers that only look like another unit get a note |
 
+## Headings of fibres and traces
+Both skipped their header, so `fz,fx,fy` was read as x, y, z. A letter or a number among three headings can only be an axis, so fibres go
+by them. `ch2,ch1` over traces has two meanings: places in the list of receivers, or channels that the list already follows. Sorting would
+silently break the second, so we refuse, unless the receivers have names that settle it. `ch7,ch3` are not places in a list of two, and stay
+as they are. A header of bare numbers out of order still reads as a row of values.
+
 ## What we got wrong
 The first version skipped a header that it did not understand as if it were a title, and took the columns by position. A table headed
 `when,a,b,c` was read as x, y, z and time. pandas' default header `0,1,2,3` became an electrode. Neither showed in 78 generated

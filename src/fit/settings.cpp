@@ -1,5 +1,7 @@
 #include "fit/settings.hpp"
 
+#include <algorithm>
+
 namespace adhex::fit {
 namespace {
 
@@ -13,13 +15,31 @@ double plain_weight(const Settings& settings) {
   return settings.regulariser == Regulariser::smoothness ? smoothness : total_variation;
 }
 
-}  // namespace
-
 // Fibres have no scars, and a weak regulariser leaves single cells stuck across their neighbours.
-double regulariser_weight(const Settings& settings, const Unknown& unknown) {
-  if (!unknown.is_fibre()) return plain_weight(settings);
+double fibre_weight(const Settings& settings) {
   const double stiffer = settings.regulariser == Regulariser::smoothness ? 40 : 4;
   return settings.fibre_weight.value_or(stiffer * plain_weight(settings));
+}
+
+}  // namespace
+
+double regulariser_weight(const Settings& settings, const Unknown& unknown) {
+  return unknown.is_fibre() ? fibre_weight(settings) : plain_weight(settings);
+}
+
+// The misfit is a mean, so a few noisy times pull as hard as a whole map, in which the noise
+// averages out. The powers and the ceiling are measured: see journal/regulariser-weight.md.
+bool strengthen_defaults(Settings& settings, double cells_per_time) {
+  constexpr double dense = 2;
+  constexpr double most_growth = 16;
+  if (settings.weight || settings.regions > 0 || cells_per_time <= dense) return false;
+  const double growth = std::min(cells_per_time / dense, most_growth);
+  if (!settings.fibre_weight && std::ranges::any_of(settings.unknowns, &Unknown::is_fibre)) {
+    settings.fibre_weight = growth * fibre_weight(settings);
+  }
+  const bool quadratic = settings.regulariser == Regulariser::smoothness;
+  settings.weight = (quadratic ? growth * growth : growth) * plain_weight(settings);
+  return true;
 }
 
 }  // namespace adhex::fit

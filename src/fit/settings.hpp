@@ -63,4 +63,8 @@ inline const char* const continued_name = "continued";
 /// The regulariser's weight on one unknown: the one given, or the default.
 double regulariser_weight(const Settings& settings, const Unknown& unknown);
 
+/// Writes stronger defaults into the settings where recorded times are sparse, and says whether it
+/// did. That happens once, as a job is prepared, so a stored job keeps its objective.
+bool strengthen_defaults(Settings& settings, double cells_per_time);
+
 }  // namespace adhex::fit

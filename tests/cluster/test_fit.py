@@ -53,6 +53,16 @@ def test_a_guess_that_does_not_conduct_converges(tmp_path: Path, truth: Any) -> 
     assert fit["history"][-1]["rms"] < 0.05
 
 
+def test_a_few_noisy_times_leave_a_smooth_field(tmp_path: Path, truth: Any) -> None:
+    file = tmp_path / "truth/activation_0.npy"
+    random = np.random.default_rng(0)
+    noisy = np.load(file) + random.normal(0, 0.3, SHAPE)
+    np.save(file, np.where(random.random(SHAPE) < 1 / 15, noisy, np.nan))
+    run_strip(tmp_path / "fit", 0.3, "bounds.scale = [0.1, 1.5]")
+    error = np.load(tmp_path / "fit/sigma_l.npy") - truth
+    assert np.linalg.norm(error) < 0.65 * np.linalg.norm(0.3 - truth)
+
+
 def test_bounds_that_are_too_slow_are_named(tmp_path: Path, truth: Any) -> None:
     fit = run_strip(tmp_path / "fit", 0.01, "bounds.scale = [0.5, 2]\niterations = 10")
     assert "too slow" in fit["verdict"]

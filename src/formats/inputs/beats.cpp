@@ -126,12 +126,14 @@ void BeatCutter::take_electrodes(const FieldSpec& spec, ArrayShelf& shelf,
   });
   if (!placed.note.empty()) notes_.push_back(observed_name_ + ": " + placed.note);
   Spread times;
+  Spread held_out;
   for (const model::Electrode& electrode : placed.electrodes) {
     electrodes_[partition.block_at(partition.place_of(electrode.element))].push_back(electrode);
-    if (electrode.weight > 0 && !is_held_out(beat_, electrode.number))
-      times.add(electrode.observed);
+    if (electrode.weight == 0) continue;
+    (is_held_out(beat_, electrode.number) ? held_out : times).add(electrode.observed);
   }
   times_.add(times);
+  held_out_.add(held_out);
 }
 
 void BeatCutter::cut_map(const Field& map, const Block& block) {
@@ -139,6 +141,7 @@ void BeatCutter::cut_map(const Field& map, const Block& block) {
   Values observed = map.read(cells, cells.owned());
   Values weights = weights_ ? weights_->read(cells, cells.owned()) : Values();
   Spread times;
+  Spread held_out;
   cells.for_each(cells.owned(), [&](Index cell, std::size_t i) {
     if (is_missing_time(observed[i])) {
       observed[i] = NAN;
@@ -149,10 +152,11 @@ void BeatCutter::cut_map(const Field& map, const Block& block) {
       reject_value(*weights_, cells, cells.owned(), i,
                    fmt::format("has {}, but a weight must be finite and 0 or more", weights[i]));
     }
-    const bool held_out = beat_.held_out > 0 && is_held_out(beat_, cells.grid().global_index(cell));
-    if ((!weights_ || weights[i] > 0) && !held_out) times.add(observed[i]);
+    const bool held = beat_.held_out > 0 && is_held_out(beat_, cells.grid().global_index(cell));
+    if (!weights_ || weights[i] > 0) (held ? held_out : times).add(observed[i]);
   });
   times_.add(times);
+  held_out_.add(held_out);
   block.emit(model::observed_name(number_), Bytes::adopt(std::move(observed)));
   if (weights_) block.emit(model::weights_name(number_), Bytes::adopt(std::move(weights)));
 }

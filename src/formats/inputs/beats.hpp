@@ -31,6 +31,9 @@ class BeatCutter {
   /// The recorded times that count in the loss.
   Spread times() const { return times_.total(); }
 
+  /// Their number, with those that are held out.
+  std::uint64_t recorded_times() const { return times().count + held_out_.total().count; }
+
  private:
   struct Source {
     model::Stimulus stimulus;
@@ -56,6 +59,7 @@ class BeatCutter {
   std::string observed_name_;
   Notes notes_;
   Tally times_;
+  Tally held_out_;
 };
 
 }  // namespace adhex::formats

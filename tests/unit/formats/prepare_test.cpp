@@ -149,6 +149,38 @@ TEST(Prepare, AFitIsHeldToItsBounds) {
   EXPECT_EQ(scaled.job.fit.unknowns[0].bounds, (std::array{0.5, 2.0}));
 }
 
+/// The settings of a fit to a map that has one cell in `sparsity`.
+fit::Settings settings_for(int sparsity, const std::string& keys = "") {
+  const auto time = [=](Index cell) {
+    return Box{{}, small_shape}.index(cell) % sparsity == 0 ? 1.5 : NAN;
+  };
+  const std::string changes =
+      R"({"kind": "fit", "fit": {)" + keys +
+      R"("parameters": ["scale", "fibres"], "bounds": {"scale": [0.5, 1.1]}}})";
+  const Memory arrays{{"map", array_of(small_shape, time)},
+                      {"one", array_of(small_shape, [](Index) { return 1; })}};
+  return cut(job_text(changes, R"({"observed": "map"})"), arrays).job.fit;
+}
+
+TEST(Prepare, DefaultWeightsGrowWithTheCellsForEachTime) {
+  EXPECT_THAT(settings_for(8).weight, ::testing::Optional(0.005 * 16));
+  EXPECT_THAT(settings_for(8).fibre_weight, ::testing::Optional(0.2 * 4));
+  EXPECT_THAT(settings_for(90).weight, ::testing::Optional(0.005 * 256));
+  EXPECT_THAT(settings_for(8, R"("regulariser": "total_variation",)").weight,
+              ::testing::Optional(0.03 * 4));
+  EXPECT_EQ(settings_for(8, R"("held_out": 0.5,)").weight, settings_for(8).weight);
+}
+
+TEST(Prepare, DenseMapsAndGivenWeightsAreLeftAlone) {
+  for (const fit::Settings& dense : {settings_for(2), settings_for(1, R"("held_out": 0.8,)")}) {
+    EXPECT_FALSE(dense.weight || dense.fibre_weight);
+  }
+  EXPECT_EQ(settings_for(8, R"("smoothness": 0.001,)").weight, 0.001);
+  EXPECT_FALSE(settings_for(8, R"("smoothness": 0.001,)").fibre_weight);
+  EXPECT_EQ(settings_for(8, R"("fibre_smoothness": 0.1,)").fibre_weight, 0.1);
+  EXPECT_FALSE(settings_for(8, R"("regions": "one",)").weight);
+}
+
 TEST(Prepare, EachUnknownIsLiftedTowardsFasterFronts) {
   const auto lifts = [](const std::string& changes) {
     const Cut found = cut(job_text(changes));
