@@ -45,8 +45,7 @@ std::string advice(const Evaluated& last) {
       !overfitted(last.held_out_trace_rms, last.trace_rms))
     return {};
   return " The held-out residual is well above the fitted one, so the fields have detail that the "
-         "data "
-         "do not support. Raise fit.smoothness, or fit regions.";
+         "data do not support. Raise fit.smoothness, or fit regions.";
 }
 
 }  // namespace
