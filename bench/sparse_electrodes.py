@@ -56,7 +56,7 @@ def plant(case: Case, random: np.random.Generator) -> tuple[Array, NDArray[np.bo
     mask = np.hypot(x - 0.3, y - 0.75) > 0.08
     if case.patch is not None:
         return np.where(np.hypot(x - 0.65, y - 0.45) < 0.2, case.patch, 1), mask
-    level = ndimage.gaussian_filter(random.normal(size=case.shape), 2 / case.spacing)
+    level: Array = ndimage.gaussian_filter(random.normal(size=case.shape), 2 / case.spacing)
     return np.exp(np.clip(0.35 * (level - level.mean()) / level.std(), -0.8, 0.6)), mask
 
 
