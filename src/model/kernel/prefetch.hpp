@@ -7,8 +7,6 @@
 namespace adhex::model {
 inline namespace ADHEX_VECTORS_NAME {
 
-inline constexpr std::ptrdiff_t line_bytes = pencil_width * sizeof(double);
-
 /// The address may lie outside the array.
 ADHEX_INLINE void prefetch(const void* array, std::ptrdiff_t bytes) {
   // NOLINTNEXTLINE(performance-no-int-to-ptr)

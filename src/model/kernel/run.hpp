@@ -7,6 +7,7 @@ namespace adhex::model {
 
 /// The cells along z that a pencil holds side by side: one cache line, whatever the vector width.
 inline constexpr int pencil_width = 8;
+inline constexpr std::ptrdiff_t line_bytes = pencil_width * sizeof(double);
 
 /// An array of Tensors has these lines, one after the other, for each line of a field.
 inline constexpr int tensor_lines = 6;

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "base/error.hpp"
-#include "model/kernel/wavefront.hpp"
+#include "model/scratch.hpp"
 
 namespace adhex::model {
 

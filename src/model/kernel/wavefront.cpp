@@ -5,13 +5,12 @@
 #include <algorithm>
 #include <limits>
 
-#include "base/pages.hpp"
 #include "base/relay.hpp"
+#include "model/scratch.hpp"
 
 namespace adhex::model {
 namespace {
 
-constexpr int line_bytes = pencil_width * sizeof(double);
 constexpr int x_carry_lines = 2;
 constexpr int y_carry_lines = 4;
 constexpr int least_tile_rows = 12;
@@ -44,13 +43,6 @@ int tile_count(const Pencils& pencils, int rows, int most) {
 }
 
 }  // namespace
-
-double* scratch(Scratch use, std::size_t count) {
-  thread_local std::array<Pages, static_cast<int>(Scratch::count)> held;
-  Pages& pages = held[static_cast<int>(use)];
-  if (pages.size() < count) pages = Pages(count);
-  return pages.data();
-}
 
 Wavefront::Wavefront(const Pencils& pencils, Pass pass, int steps, int states)
     : pencils_(pencils), numbers_(pass == Pass::tangent ? 2 : 1) {
@@ -167,10 +159,11 @@ Lookahead Wavefront::lookahead(int tile_row, int front, int n) const {
   if (last) tile_row += tile_rows_;  // The next tile comes next. A sheet has no other plane.
   const Range rows{tile_row - (steps - 1), tile_row + tile_rows_ + 1};
   const int computed = steps * tile_rows_;
-  return {.runs = pencils_.plane(last ? 0 : front + 1),
-          .rows = rows,
-          .skipped = line_bytes * n / steps,
-          .pace = (line_bytes * (rows.end - rows.begin) + computed - 1) / computed};
+  return {
+      .runs = pencils_.plane(last ? 0 : front + 1),
+      .rows = rows,
+      .skipped = static_cast<int>(line_bytes * n / steps),
+      .pace = static_cast<int>((line_bytes * (rows.end - rows.begin) + computed - 1) / computed)};
 }
 
 }  // namespace adhex::model

@@ -66,8 +66,4 @@ class Wavefront {
   std::size_t y_stride_ = 0;  ///< From one plane's y carries to the next one's.
 };
 
-/// This many doubles, aligned to a line, that belong to this thread until it asks for `use` again.
-enum class Scratch : std::uint8_t { wavefront, tile, forcing, windows, count };
-double* scratch(Scratch use, std::size_t count);
-
 }  // namespace adhex::model

@@ -1,6 +1,6 @@
 #include "model/stencil/windows.hpp"
 
-#include "model/kernel/wavefront.hpp"
+#include "model/scratch.hpp"
 
 namespace adhex::model::stencil {
 
