@@ -16,7 +16,7 @@ constexpr int y_carry_lines = 4;
 constexpr int least_tile_rows = 12;
 /// A smaller tile is done before a helper has woken up.
 constexpr std::size_t least_tile_cells = 16384;
-/// More would lose: the rows between two tiles go back and forth between the cores' caches.
+/// Cutting a block for more threads gained nothing: see journal/shared-blocks.md.
 constexpr int most_runners = 4;
 
 /// What a wavefront may span. A Xeon's third-level cache is slow, so it stays well within the
