@@ -13,7 +13,7 @@ from pathlib import Path
 
 from harness import LastingCluster, adhex, lasting_cluster, wait_until, write_job
 
-ARCHIVE = Path(__file__).with_name("format-1.tar.xz")
+ARCHIVE = Path(__file__).with_name("format-2.tar.xz")
 # The records remember addresses. Nothing listens on this one when they are opened again.
 OLD_HOST = "127.86.0.1"
 # Keys, logs, and the space that etcd sets aside for its next log.

@@ -12,13 +12,16 @@ from harness import adhex, lasting_cluster, read_result
 
 
 @pytest.fixture
-def stored(tmp_path: Path) -> Path:
+def archive() -> str:
+    return "format-1.tar.xz"
+
+
+@pytest.fixture
+def stored(archive: str, tmp_path: Path) -> Path:
     """The archive that make.py wrote. It has no keys, so its cluster gets new ones, and ports."""
     folder = tmp_path / "stored"
     folder.mkdir()
-    subprocess.run(
-        ["tar", "-xf", Path(__file__).with_name("format-1.tar.xz")], cwd=folder, check=True
-    )
+    subprocess.run(["tar", "-xf", Path(__file__).with_name(archive)], cwd=folder, check=True)
     with lasting_cluster(tmp_path / "new", nodes=3) as new:
         text = new.file.read_text()
     old_id = json.loads((folder / "about.json").read_text())["id"]
@@ -40,6 +43,7 @@ def assert_same_result(old: Path, new: Path) -> None:
         np.testing.assert_array_equal(np.load(new / f"{name}.npy"), np.load(old / f"{name}.npy"))
 
 
+@pytest.mark.parametrize("archive", ["format-1.tar.xz", "format-2.tar.xz"])
 def test_a_stored_cluster_opens_whole(stored: Path, tmp_path: Path) -> None:
     with lasting_cluster(stored / "cluster", nodes=3) as cluster:
         for job_id in (1, 2):
