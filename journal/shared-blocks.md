@@ -26,8 +26,10 @@ Zen 3, c643a83, 128 x 128 x 64. The figures are wall time for a cell-step, so th
 | 2,1,1 | 18.7 | 7.2 | 5.7 |
 | 1,1,1 | 17.7, 17.0 | 7.5, 8.7 | 12.4, 10.5 |
 
-Sharing beats idle cores, and loses to blocks. With 16 threads the time spent in the kernel doubled. We think that the rows between
-two tiles go back and forth between the cores' caches, but had no counters to show it.
+Sharing beats idle cores, and loses to blocks. With 16 threads the time spent in the kernel doubled. We blamed the eleven low tiles,
+and cut a block for four threads at most (5cb8408). That was no cure: on another such guest one block then took 7.6 and 8.3 on 4
+cores, and 12.5 and 11.6 on 16. Four blocks took 7.4 and 7.9 on 4 cores, and 5.1 and 4.9 on 16. Perhaps the rows between two tiles go
+back and forth between distant caches, but we had no counters to show it.
 
 On 256 x 256 x 128 and 16 cores, in core time, one run each while the host's load moved:
 
@@ -38,7 +40,8 @@ On 256 x 256 x 128 and 16 cores, in core time, one run each while the host's loa
 | 8 | | 75 | 98 | 106 | 120 |
 
 ## The choice
-The default blocks stay. One block would gain 7% on one core, and lose about 25% on four and more on a cluster of small machines.
+The default blocks stay. One block would gain 7% on one core, and lose up to 25% on four, more than half on 16, and the use of several
+machines.
 Sharing stays for the threads that a job's blocks leave idle: a block is offered only while there is an idle thread for each busy one,
 and a cardiac block is cut for four threads at most.
 

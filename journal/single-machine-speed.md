@@ -63,8 +63,8 @@ One run each shows no gain, so it stays on everywhere.
 ## What is left
 A round of four steps moves 53 fields: 10 forward, 15 taped and 28 in reverse. On 16 cores of the Zen 3 the forward and the reverse
 pass both ran at about 48 GB/s by that count, so only less traffic helps there. Longer rounds would cut it, but need larger blocks
-than 8 million cells on 16 cores leave. That was not tried again with 5 MiB tiles. On one core, the kernel alone is already
+than 8 million cells on 16 cores leave. On one core, the kernel alone is already
 slower than a third of Devito.
 
-Taping the whole run would save a pass, for 2.7 GB for each million cells. Our one try did not take effect, since the result still
-showed a recomputation, so its worth is unknown. On the Xeon, first touches of memory took 5 to 22% of a run without it.
+[kernel-loops.md](kernel-loops.md) and [shared-blocks.md](shared-blocks.md) follow this up, with longer rounds and the whole run on tape.
+On the Xeon, first touches of memory took 5 to 22% of a run.
