@@ -21,7 +21,8 @@ On 16 cores the host decides. Within 100 s, one configuration took between 42 an
 | The plain prefetch hint, not that for the second level | Zen 3: 15.7 to 16.3, against 15.8 to 16.6. Xeon: 11.25 against 11.18 |
 | Assembling and folding a plane at a time | 38 to 32, and 29 to 23, for a cell |
 
-Together that is 2 to 5% of the kernel. The ratio to Devito on one core went from 2.56 to 2.73, but on another host, so part of
+Together that is 0 to 5% of the kernel, depending on the block and the model.
+The ratio to Devito on one core went from 2.56 to 2.73, but on another host, so part of
 that is the host.
 
 ## What lost
@@ -45,7 +46,7 @@ The last row gains 3% there, and lost 1% on the Xeon, so it is not in. One loop 
 with AVX2. Without any prefetch the Xeon took 18.7 against 11.6.
 
 Tiles of 1.3, 2.5 and 5 MiB, blocks of 64 x 32 x 128 and 64 x 64 x 72, and rounds of 4 and 6 steps took turns six times on 16 cores.
-Their medians lay between 51 and 68, well within each one's range, so no default changed.
+Their medians lay between 51 and 68 and all their ranges overlapped, so no default changed.
 
 ## Taping the whole run
 This saves a pass, for 2.7 GB a million cells at 256 steps. Zen 3, through `adhex run`, in turns:
@@ -61,7 +62,7 @@ A small fit would gain too, since it touches its tape once for many gradients. T
 
 ## Counted, and not built
 A round moves 53 fields. Folding into the two conductivities inside the wavefront would save 5, and building the tensors from four
-numbers a cell would save 6. Both add arithmetic to a kernel that one core cannot speed up, and both change bits, so that saved jobs could
+numbers a cell would save 6. Both add arithmetic, which already bounds one core, and both change bits, so that saved jobs could
 not go on. One pass for a recomputed and a reversed round would save 6, but those two now hide each other's exchange.
 
 Skipping tiles at rest is not built either. We expect little of it while fronts travel, since diffusion soon leaves no exact zero near them.
