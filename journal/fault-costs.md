@@ -44,3 +44,25 @@ ghosts. One large job arrived when the cluster was full, got three nodes, and wa
 Two mistakes were ours. The first day's oversized jobs had 2^34 cells, and `submit` had spent up to 92 s of the client's CPU and 1 GB on each
 when we interrupted it. It does not ask first whether such a job could fit. In the second day each keeper killed itself if it
 led after 60 s, so the successor died 2 s after the leader. The cluster took that well: every queue stayed in order.
+
+## With local recovery
+[local-recovery.md](local-recovery.md) ended the standstill in the simulator at once. On real machines it took three more rounds.
+These ran 640 steps on three clusters of 33 side by side, whose hosts were busy: the job took 51 to 56 s with saves off.
+
+**Saves between folds, again.** With saves the same job took 52, 65, 66, 68, 70 and 122 s. The last wrote 27 GB where the first wrote 7:
+one large save slowed it until the next fold was over 9.5 s away, and so on. The pacer now waits for a fold for eight times as long as a
+save takes, up to 20 s. The next three undisturbed runs wrote 10 to 13 GB and took 70, 71 and 81 s, each as the first job of fresh
+processes. The price is the rule of a save every 10 s, on machines whose saves take over 1.2 s.
+
+**Jobs that began without logs.** Two of three clusters rolled all blocks back at the first pause, and then gained 8 steps in each
+20 s. Earlier jobs had left a few nodes marked slow, so the new job was placed on 29 or 30 nodes, with no room for logs on those that
+had two blocks. A new job now keeps its logs unless it is 2.5 times quicker without.
+
+**The race set others back.** The third cluster recovered locally, and still stood at one step for 90 s. Blocks of earlier faults replay
+at each new epoch. The paused node came back after 10 s, just before they were done, and its return began another epoch. It now
+returns only if its own blocks are the only ones that replay. The trade-off's runs had one fault each, so they could not show this.
+
+**Moves in reverse** for nodes at 39 to 58% of their speed stalled the job for 7 to 26 s, where the leader guessed under 2. Its first
+guess is now 6% of an evaluation. Such moves still happen, and still cost more than they gain.
+
+On quiet hosts, after these changes, the job with a pause every 20 s took 49.5 s against 38.9. We can't say how much of that is the hosts.

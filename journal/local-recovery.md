@@ -40,7 +40,7 @@ took 19.4, 24.6 and 22.0 s.
 **Replay** wins by 5 s of a 22 s job, and by more in a longer one, since a rollback's cost grows with the steps that are left.
 
 **The race** wins by 2 to 3 s until the job is back, and spares the duplicate's later rebuilding. It is a race between epochs: the
-duplicates start when the node is marked down, and the node takes over if it wakes first. Both never compute at once. A true
+duplicates start when the node is marked down, and the node takes over if it wakes first. The two never compute at once. A true
 double run would gain only while the original is awake, and would need two owners for one block in the tree and in the saves.
 
 **Finer blocks** recover twice as fast, since four machines replay a quarter each. But they cost a fifth more in every run, fault or
