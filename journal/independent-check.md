@@ -96,3 +96,47 @@ The load then got fibres, traces, several beats and larger gradients. Local proc
 | recoveries; local ones | 89; 54 | 96; 58 |
 | jobs seen with beats side by side | | 3 |
 | violations | none | none |
+
+## The wider load on real machines
+
+Local recovery and the new kinds of job had been audited only on one host. At a4d51de the load ran on 32 one-core virtual machines,
+with 6 users, 340 s and seed 2. The plan of faults was fixed beforehand and run once, and no check was changed.
+[audit.md](../docs/audit.md#on-32-machines) lists the 28 faults.
+
+| | |
+|---|---|
+| jobs: done, cancelled, refused as meant | 122, 11, 5 |
+| done: forward; gradients of times, traces, three beats; fits of conductivities, fibres | 16; 18, 14, 29; 17, 28 |
+| results by nodes: 1, 2 to 10, 16, 21, 26 | 39, 80, 1, 1, 1 |
+| jobs seen with beats side by side | 4 |
+| recorded calls | 10,933 |
+| downloads, all with the undisturbed bits | 244 |
+| largest distance from the reference | 2.4e-15 |
+| recoveries in finished jobs: loading, forward, reverse | 15, 130, 141 |
+| local ones | 5, 89, 61 |
+| violations; broken invariants or crashes in the nodes' logs | none; none |
+
+The checker's 286 recoveries overstate what faults exercised, because a result lists planned moves among them. By cause:
+
+| cause | recoveries | local |
+|---|---|---|
+| a node was restarted | 79 | 7 |
+| a node was silent | 54 | 44 |
+| one node heard nothing from another | 36 | 29 |
+| a node came back before its blocks had been replayed | 6 | 6 |
+| a move: faster on other nodes | 69 | 48 |
+| a move: a slow node, a slow link | 40, 2 | 19, 2 |
+
+So 175 followed a failure. Of those 86 were local, and 73 of the 86 replayed at least one block.
+
+Two cuts isolated the leader of the moment. Each such leader took the others for down, and logged the end of 17 or 18 epochs. The
+results list only 11 recoveries with that cause in the whole run, and no promise was broken.
+
+Three things break no promise, and were not explained:
+
+- No fault slowed a processor, yet 40 moves were off a node that ran at 29 to 56% of its speed. 28 of them named one of the first five
+  keepers, whose one core also runs etcd. The machines' own speeds vary too, and the record can't tell whether the moves paid.
+- One `medium` fit took 269 s and 22 recoveries, 9 of them moves.
+- The last job, a `medium` fit of fibres, ended 129 s after the last fault and 115 s after the last new job was sent.
+
+The run is one sample. An emptied disk stood in for a replaced machine, and disks were lost at least 20 s apart.
