@@ -22,4 +22,6 @@ Only the last was built.
 | Add the process to the least memory. | Small jobs with small limits, which run well, would be refused. |
 | Take both from what the limit has above the least, up to half of that. | Nothing more is refused, and a job without a limit is planned as before. |
 
-The last job's peak is now 266 to 273 MiB in four runs. A limit close to the least can still be passed, which the manual says.
+The last job's peak was then 266 to 273 MiB in four runs. That was too near: its test later failed at 283 MiB, and six more runs gave 270
+to 280, as did the build before local recovery. The one half had to cover both the process and the copies. The copies now have a
+third of their own, and ten runs peaked at 242 to 256 MiB. A limit close to the least can still be passed, which the manual says.

@@ -31,8 +31,8 @@ std::vector<Footprint> node_footprints(const Assignment& assignment) {
 }
 
 /// `memory_per_node` also covers the process itself, with its buffers, and the copy that each
-/// thread makes while it encodes a save. Those get at most half of what is spare, so that a small
-/// limit still leaves room for checkpoints.
+/// thread makes while it encodes a save. They get at most a half and a third of what is spare,
+/// so that a small limit still leaves room for checkpoints.
 std::uint64_t usable_memory(const Assignment& assignment, std::size_t node,
                             const Footprint& needs) {
   constexpr std::uint64_t process = std::uint64_t{40} << 20;
@@ -41,7 +41,9 @@ std::uint64_t usable_memory(const Assignment& assignment, std::size_t node,
   if (!limit || *limit < needs.least()) return share.memory;
   const auto blocks = std::ranges::count(assignment.placement.node_of_block, node);
   const std::uint64_t copies = needs.save * std::min<std::int64_t>(share.threads, blocks);
-  return std::min(share.memory, *limit - std::min(process + copies, (*limit - needs.least()) / 2));
+  const std::uint64_t spare = *limit - needs.least();
+  return std::min(share.memory,
+                  *limit - std::min(process, spare / 2) - std::min(copies, spare / 3));
 }
 
 /// If all that is left of a job is part of a reverse pass, the most rounds between two saved

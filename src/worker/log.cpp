@@ -67,7 +67,7 @@ std::uint64_t Log::forward_bytes() const {
 }
 
 void Log::trim_to(std::uint64_t bytes) {
-  Shelf& sent = (keeps_forward_ ? reverse() : forward()).sent;
+  Rack& sent = (keeps_forward_ ? reverse() : forward()).sent;
   while (sent.places() > trades_in_flight && forward_bytes() + sent.bytes() > bytes) {
     const std::uint64_t end = sent.first_place() + 1;
     sent.erase(0, end);
@@ -75,7 +75,7 @@ void Log::trim_to(std::uint64_t bytes) {
   }
 }
 
-/// The next trades clear the shelves.
+/// The next trades clear the racks.
 void Log::drop_forward() {
   dropped_ = true;
   keeps_forward_ = false;

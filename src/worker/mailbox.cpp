@@ -11,14 +11,14 @@ std::uint64_t bytes_of(const halo::Parcel& parcel) {
 
 }  // namespace
 
-void Shelf::add(halo::Parcel parcel) {
+void Rack::add(halo::Parcel parcel) {
   const std::uint64_t place = parcel.name.occasion.place;
   if (find(place, parcel.name.direction) != nullptr) return;
   bytes_ += bytes_of(parcel);
   parcels_[place].push_back(std::move(parcel));
 }
 
-const halo::Parcel* Shelf::find(std::uint64_t place, Index direction) const {
+const halo::Parcel* Rack::find(std::uint64_t place, Index direction) const {
   const auto row = parcels_.find(place);
   if (row == parcels_.end()) return nullptr;
   const auto found = std::ranges::find_if(
@@ -26,12 +26,12 @@ const halo::Parcel* Shelf::find(std::uint64_t place, Index direction) const {
   return found == row->second.end() ? nullptr : &*found;
 }
 
-std::size_t Shelf::count(std::uint64_t place) const {
+std::size_t Rack::count(std::uint64_t place) const {
   const auto row = parcels_.find(place);
   return row == parcels_.end() ? 0 : row->second.size();
 }
 
-void Shelf::erase(std::uint64_t first, std::uint64_t end) {
+void Rack::erase(std::uint64_t first, std::uint64_t end) {
   for (auto row = parcels_.lower_bound(first); row != parcels_.end() && row->first < end;) {
     for (const halo::Parcel& parcel : row->second) bytes_ -= bytes_of(parcel);
     row = parcels_.erase(row);

@@ -11,7 +11,7 @@
 namespace adhex::worker {
 
 /// Parcels, by their place and direction.
-class Shelf {
+class Rack {
  public:
   /// Does nothing if there is one already.
   void add(halo::Parcel parcel);
@@ -45,8 +45,8 @@ class Mailbox {
   std::vector<halo::Name> missing() const;
   bool lacks(const halo::Name& name) const;
 
-  Shelf sent;
-  Shelf received;
+  Rack sent;
+  Rack received;
 
  private:
   /// The names of the chapter's earlier parcels on a link of the open trade.

@@ -41,7 +41,7 @@ void Post::ask_ahead(Customer& customer, const sweep::Trade& trade) {
 const halo::Parcel* Post::find_sent(const halo::Name& name) {
   const Customer* source = customer_of(name.source);
   if (source == nullptr) return nullptr;
-  const Shelf& sent = source->log->lane(halo::lane_of(name.occasion)).sent;
+  const Rack& sent = source->log->lane(halo::lane_of(name.occasion)).sent;
   return sent.find(name.occasion.place, name.direction);
 }
 
