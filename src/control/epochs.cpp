@@ -103,11 +103,16 @@ void Epochs::lose(const NodeName& node, const std::string& cause, Duration ago) 
 }
 
 /// The node still has its blocks where they stopped, so it is ahead of their duplicates.
-void Epochs::regain(const NodeName& node) {
+void Epochs::regain(const NodeName& node, Duration marked_down_ago) {
+  const Duration silence = watch_.silence();
   const auto answers = [&](const NodeName& other) {
     return other == node || roster_.answers(other);
   };
   for (auto& [id, live] : book_.live()) {
+    const std::vector<Interruption>& unsaved = live.run.interruptions;
+    if (unsaved.size() > 1 && unsaved.back().cause.starts_with(node + " was silent")) {
+      watch_.outlast(marked_down_ago + silence);
+    }
     if (!live.original || live.original->node != node) continue;
     LiveJob::Original original = *std::exchange(live.original, std::nullopt);
     if (!live.run.active || !std::ranges::all_of(original.placement.nodes, answers)) continue;

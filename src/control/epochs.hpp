@@ -22,7 +22,8 @@ class Epochs {
   /// Ends every epoch that has blocks on the node.
   void lose(const NodeName& node, const std::string& cause, Duration ago);
   /// Gives a node that was only stalled its blocks back, where their duplicates are still behind.
-  void regain(const NodeName& node);
+  /// If a job has saved nothing between two faults, such pauses are waited out for a while.
+  void regain(const NodeName& node, Duration marked_down_ago);
   void receive(const NodeName& from, const Report& report);
 
  private:

@@ -72,7 +72,7 @@ class Leader::Office {
 
   void welcome_back(const NodeName& node, Duration marked_down_ago) {
     watch_.reconsider(marked_down_ago);
-    epochs_.regain(node);
+    epochs_.regain(node, marked_down_ago);
   }
 
   void admit(const NodeName& from, const Join& join) {

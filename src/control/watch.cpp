@@ -9,6 +9,7 @@ namespace {
 
 /// No verdict rests on fewer, whatever the clock says, since the leader may have been paused.
 constexpr int least_probes = 5;
+constexpr int most_limits = 8;
 constexpr int ticks_per_silence = 15;
 constexpr Duration time_apart = 20s;
 constexpr Duration memory_of_false_alarms = 3min;
@@ -128,6 +129,12 @@ void Watch::reconsider(Duration ago) {
   if (ago < silence_) false_alarm();
 }
 
+void Watch::outlast(Duration pause) {
+  const auto wanted = std::min<std::int64_t>(pause / least_silence_ + 2, most_limits);
+  while (std::ssize(false_alarms_) < wanted) false_alarms_.push_back(host_.now());
+  adjust_silence();
+}
+
 void Watch::false_alarm() {
   const bool same_stall = !false_alarms_.empty() && host_.now() - false_alarms_.back() < silence_;
   if (!same_stall) false_alarms_.push_back(host_.now());
@@ -140,7 +147,7 @@ void Watch::adjust_silence() {
     false_alarms_.pop_front();
   }
   const Duration silence =
-      least_silence_ * std::clamp(static_cast<int>(false_alarms_.size()), 1, 8);
+      least_silence_ * std::clamp(static_cast<int>(false_alarms_.size()), 1, most_limits);
   if (std::exchange(silence_, silence) != silence) publisher_.set_silence(silence);
 }
 

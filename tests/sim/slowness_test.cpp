@@ -120,6 +120,21 @@ TEST_F(Slowness, OfAMomentIsNoRaceWhileOtherBlocksReplayToo) {
     EXPECT_THAT(recovery.cause, testing::Not(HasSubstr("came back")));
 }
 
+/// No save is made while blocks replay, so each pause would only start their replay again.
+TEST_F(Slowness, OfOneNodeAfterAnotherIsWaitedOutWhereReplaysCannotKeepUp) {
+  std::vector<NodeName> nodes = audit.placements().at(0);
+  std::erase(nodes, cluster.leader()->name());
+  for (std::size_t turn = 0; turn < 100 && !errand.finished(); ++turn) {
+    SimHost& host = world.host(nodes[turn % nodes.size()]);
+    host.pause();
+    world.run_for(4500ms);
+    host.resume();
+    world.run_for(1500ms);
+  }
+  ASSERT_TRUE(errand.finished());
+  finish_and_compare();
+}
+
 TEST_F(Slowness, OfADiskIsNamedAndHoldsUpNoSaves) {
   world.host(patient).disk().latency = 2s;
   world.run_for(10s);
