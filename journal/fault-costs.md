@@ -66,3 +66,9 @@ returns only if its own blocks are the only ones that replay. The trade-off's ru
 guess is now 6% of an evaluation. Such moves still happen, and still cost more than they gain.
 
 On quiet hosts, after these changes, the job with a pause every 20 s took 49.5 s against 38.9. We can't say how much of that is the hosts.
+
+**A replay longer than the period.** One more cluster then stood at one saved step for nine minutes, with local recovery working. The
+survivors had got 240 steps beyond the save when a pause came, and the nearest forward save was 520 steps below it. That replay took
+about 20 s, no save can be made during one, and each pause began it again with one block more. Keeping blocks that are halfway through
+a replay would shorten this, but the newest one would still not finish. So the leader now waits such pauses out (f740164), once a job
+has saved nothing between two. A simulated job that did not finish in 600 s now takes 196. Repeated deaths can still do this.
