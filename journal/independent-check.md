@@ -140,3 +140,39 @@ Three things break no promise, and were not explained:
 - The last job, a `medium` fit of fibres, ended 129 s after the last fault and 115 s after the last new job was sent.
 
 The run is one sample. An emptied disk stood in for a replaced machine, and disks were lost at least 20 s apart.
+
+## The same plan after two more fixes
+
+Two fixes followed that run: room for a save's copy within `memory_per_node` (002655a), and waiting out repeated pauses (f740164). So
+it was repeated once at f740164, with the same load, seed, 28 faults and checks. Two unrelated clusters ran on other machines of the
+same network meanwhile. The cuts therefore listed the machines of both sides, where they had said "all others".
+
+| | |
+|---|---|
+| jobs: done, cancelled, refused as meant | 170, 16, 9 |
+| done: forward; gradients of times, traces, three beats; fits of conductivities, fibres | 25; 26, 24, 38; 20, 37 |
+| results by nodes: 1, 2 to 10, 12, 13, 17, 24 | 59, 106, 2, 1, 1, 1 |
+| jobs seen with beats side by side | 4 |
+| recorded calls | 13,134 |
+| downloads, all with the undisturbed bits | 340 |
+| largest distance from the reference | 2.4e-15 |
+| recoveries in finished jobs: loading, forward, reverse | 6, 102, 117 |
+| local ones | 0, 81, 70 |
+| violations; broken invariants or crashes in the nodes' logs | none; none |
+
+| cause | recoveries | local |
+|---|---|---|
+| a node was restarted | 37 | 0 |
+| a node was silent | 74 | 63 |
+| one node heard nothing from another | 16 | 12 |
+| a node came back before its blocks had been replayed | 4 | 4 |
+| a move: faster on other nodes | 60 | 48 |
+| a move: a slow node, a slow link | 30, 4 | 21, 3 |
+
+So 131 followed a failure, and 79 of those were local.
+
+The run shows that the fixes broke no promise under this plan. It does not show that they work. No sound job of the load sets
+`memory_per_node`, and the plan does not pause one node again and again. Nor can two single runs say why more jobs ended in this one.
+
+What was unexplained remains. 30 moves were off a node that ran at 28 to 54% of its speed, and 22 of them named one of the first five
+keepers. The longest job, a `medium` fit of fibres, took 228 s and 11 recoveries. The last job ended about 100 s after the last fault.
