@@ -48,4 +48,8 @@ std::vector<Weight> weights_of(const Demand& demand, const Placement& placement)
 double seconds_of(const Demand& demand, const std::vector<Candidate>& candidates,
                   const Placement& placement);
 
+/// Whether each node of a plan made from `candidates` has the memory that its blocks `need`.
+bool fits(const Plan& plan, const std::vector<Candidate>& candidates,
+          std::uint64_t (*need)(const Weight&));
+
 }  // namespace adhex::control

@@ -13,13 +13,7 @@ namespace {
 constexpr double worth_the_logs = 2.5;
 
 bool has_room_for_logs(const Plan& plan, const std::vector<Candidate>& candidates) {
-  std::map<NodeName, std::uint64_t> memory;
-  for (const Candidate& node : candidates) memory[node.name] = node.memory;
-  for (std::size_t node = 0; node < plan.weights.size(); ++node) {
-    const Weight& weight = plan.weights[node];
-    if (weight.ample + weight.log > memory[plan.placement.nodes[node]]) return false;
-  }
-  return true;
+  return fits(plan, candidates, [](const Weight& weight) { return weight.ample + weight.log; });
 }
 
 /// The node of the placement that is in the most cuts within it, if there is a cut.

@@ -24,12 +24,7 @@ int most_teams(const LiveJob& live, const std::vector<Candidate>& candidates, in
 
 /// A job can't be made to give up the least that it needs, so teams must leave room for others.
 bool leaves_room(const Plan& plan, const std::vector<Candidate>& candidates) {
-  std::map<std::string_view, std::uint64_t> memory;
-  for (const Candidate& node : candidates) memory[node.name] = node.memory;
-  for (std::size_t node = 0; node < plan.weights.size(); ++node) {
-    if (2 * plan.weights[node].least > memory.at(plan.placement.nodes[node])) return false;
-  }
-  return true;
+  return fits(plan, candidates, [](const Weight& weight) { return 2 * weight.least; });
 }
 
 }  // namespace
