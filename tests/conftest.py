@@ -24,6 +24,18 @@ def own_ports() -> None:
     os.environ["ADHEX_PORTS"] = f"{first}-{first + count - 1}"
 
 
+@pytest.fixture(scope="session", autouse=True)
+def accept_toys() -> None:
+    """Toy jobs are too coarse and too small to be sound."""
+    os.environ["ADHEX_ACCEPT"] = "all"
+
+
+@pytest.fixture
+def doubting(monkeypatch: pytest.MonkeyPatch) -> None:
+    """No doubt is accepted but those that a job names, as for a user."""
+    monkeypatch.delenv("ADHEX_ACCEPT")
+
+
 @pytest.fixture
 def job(tmp_path: Path) -> Path:
     """A small gradient job."""

@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "formats/blame.hpp"
+#include "formats/doubts/doubts.hpp"
 #include "formats/job/sections.hpp"
 #include "formats/limits.hpp"
 #include "formats/mapping.hpp"
@@ -72,7 +73,7 @@ Resources read_resources(const Entry& entry) {
 JobFile parse_job(std::string_view text, Syntax syntax, Arrays arrays) {
   const Json document = parse_document(text, syntax);
   const Section root = Entry(&document, "")
-                           .section({"kind", "name", "grid", "time", "model", "tissue",
+                           .section({"kind", "name", "accept", "grid", "time", "model", "tissue",
                                      "differentiate", "beat", "fit", "resources"});
   JobFile job{.arrays = std::move(arrays)};
   if (!root["kind"]) root["kind"].reject(R"("forward", "gradient" or "fit")");
@@ -81,6 +82,7 @@ JobFile parse_job(std::string_view text, Syntax syntax, Arrays arrays) {
   if (job.label.size() > limits::name_length) {
     root["name"].reject(fmt::format("at most {} bytes long", limits::name_length));
   }
+  job.accepted = read_accepted(root["accept"]);
   job.grid = read_grid(root["grid"]);
   job.time = read_time(root["time"]);
   read_model(root, job);

@@ -90,6 +90,7 @@ inline const std::vector<std::string> fibre_names{"fibre_x", "fibre_y", "fibre_z
 struct JobFile {
   JobKind kind = JobKind::gradient;
   std::string label;
+  Accepted accepted;
   GridSpec grid;
   TimeSpec time;
   std::string model;

@@ -26,6 +26,7 @@ class Preparation {
   Preparation(const JobFile& file, const PieceSink& sink, int threads)
       : file_(file), sink_(sink), threads_(threads), shelf_(file.arrays) {
     job_ = {.kind = file.kind, .resources = file.resources, .label = file.label};
+    job_.accepted = file.accepted;
     if (file.kind == JobKind::fit) job_.fit = file.fit.settings;
   }
 

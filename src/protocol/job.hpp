@@ -11,6 +11,7 @@
 #include "base/numerics.hpp"
 #include "fit/optimiser.hpp"
 #include "model/problem.hpp"
+#include "protocol/doubt.hpp"
 
 namespace adhex {
 
@@ -41,7 +42,11 @@ struct Job {
   std::uint32_t numerics = numerics_version;
   /// What the client found worth saying of the inputs, kept for whoever fetches the result.
   std::vector<std::string> notes;
-  ADHEX_FIELDS(kind, problem, fit, resources, inputs, larchmont_seed, label, numerics, notes)
+  Accepted accepted;  ///< The doubts that its user has weighed.
+  ADHEX_FIELDS(kind, problem, fit, resources, inputs, larchmont_seed, label, numerics, notes,
+               accepted)
+  /// A job that accepts nothing keeps the checksum by which a stored key knows it.
+  std::uint32_t unwritten_fields() const { return accepted.empty() ? 1 : 0; }
 };
 
 }  // namespace adhex

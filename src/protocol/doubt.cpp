@@ -1,0 +1,42 @@
+#include "protocol/doubt.hpp"
+
+#include <algorithm>
+
+#include "base/error.hpp"
+
+namespace adhex {
+
+const std::vector<std::string>& doubt_names() {
+  // clang-format off
+  static const std::vector<std::string> names{
+      "all",
+      "clock",
+      "coarse-grid",
+      "coarse-step",
+      "moved-electrodes",
+      "no-capture",
+      "repeated-activation",
+      "thin-tissue",
+      "time-marks",
+      "units",
+      "unreached-tissue",
+  };
+  // clang-format on
+  return names;
+}
+
+bool accepts(const Accepted& accepted, std::string_view name) {
+  ADHEX_CHECK(std::ranges::count(doubt_names(), name) == 1);
+  return std::ranges::any_of(
+      accepted, [&](const std::string& given) { return given == name || given == "all"; });
+}
+
+std::string raise_doubt(const Accepted& accepted, const Doubt& doubt) {
+  if (!accepts(accepted, doubt.name)) {
+    bad_input(R"({}. {}. If it is meant, add "{}" to the job's `accept`)", doubt.finding,
+              doubt.cure, doubt.name);
+  }
+  return fmt::format("{} (accepted: {})", doubt.finding, doubt.name);
+}
+
+}  // namespace adhex
