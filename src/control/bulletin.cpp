@@ -30,6 +30,7 @@ std::optional<Bulletin> Board::apply(const Bulletin& bulletin) {
     words_.clear();
   }
   head_ = {bulletin.leader, 0, bulletin.version, bulletin.single_machine, bulletin.silence};
+  head_.life = bulletin.life;
   Bulletin news = head_;
   news.since = known;
   news.seats = newer_than(known, bulletin.seats);
@@ -71,6 +72,7 @@ const Seat* Board::find(const NodeName& name) const {
 
 View Board::view() const {
   View view{head_.leader.term, head_.version, head_.leader.name, {}, head_.single_machine};
+  view.life = head_.life;
   view.members.reserve(seats_.size());
   for (const Seat& seat : seats_) view.members.push_back(seat.member);
   return view;

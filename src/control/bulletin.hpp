@@ -51,7 +51,8 @@ struct Bulletin {
   Duration silence{};
   std::vector<Seat> seats;
   std::vector<Word> words;
-  ADHEX_FIELDS(leader, since, version, single_machine, silence, seats, words)
+  ClusterLife life;
+  ADHEX_FIELDS(leader, since, version, single_machine, silence, seats, words, life)
 };
 
 class Board {

@@ -37,6 +37,7 @@ class Leader::Office {
 
   /// The nodes are taken to be as recorded, until the tree or a driver says otherwise.
   void open(const std::vector<Record>& records, const NodeName& previous) {
+    publisher_.set_life(life_of(records));
     for (const Record& record : records) {
       record.key.starts_with(keys::node) ? roster_.load(record) : book_.load(record);
     }
@@ -65,6 +66,15 @@ class Leader::Office {
   }
 
  private:
+  /// The first leader draws it.
+  ClusterLife life_of(const std::vector<Record>& records) {
+    const auto found = std::ranges::find(records, keys::life, &Record::key);
+    if (found != records.end()) return from_record<ClusterLife>(*found);
+    const ClusterLife life{host_.random() | 1, !records.empty()};
+    recorder_.change({{to_record(keys::life, life)}});
+    return life;
+  }
+
   void changed() {
     scheduler_.reconsider();
     desk_.wake();

@@ -27,6 +27,10 @@ void Publisher::tell(const Word& word) {
   });
 }
 
+void Publisher::set_life(const ClusterLife& life) {
+  recorder_.then([this, life] { head_.life = life; });
+}
+
 void Publisher::set_silence(Duration silence) {
   recorder_.then([this, silence] {
     head_.silence = silence;

@@ -17,6 +17,7 @@ class Publisher {
   /// Each is published once all changes so far are recorded.
   void tell(const Seat& seat);
   void tell(const Word& word);
+  void set_life(const ClusterLife& life);
   void set_silence(Duration silence);
   /// Publishes now what has been recorded, for a message that must not overtake it.
   void flush();

@@ -42,6 +42,7 @@ T from_record(const Record& record) {
   template T from_record<T>(const Record&)
 
 ADHEX_STORED(Claim);
+ADHEX_STORED(ClusterLife);
 ADHEX_STORED(JobId);
 ADHEX_STORED(Token);
 ADHEX_STORED(JobRecord);

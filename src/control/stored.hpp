@@ -4,6 +4,7 @@
 //   leader              Claim
 //   state/count         the last JobId
 //   state/job/ID        JobRecord
+//   state/life          ClusterLife
 //   state/node/NAME     NodeRecord
 //   state/progress/ID   Progress    until the job ends
 //   state/run/ID        RunRecord   until the job ends
@@ -97,6 +98,7 @@ inline constexpr const char* leader = "leader";
 inline constexpr const char* state = "state/";
 inline constexpr const char* count = "state/count";
 inline constexpr const char* job = "state/job/";
+inline constexpr const char* life = "state/life";
 inline constexpr const char* node = "state/node/";
 inline constexpr const char* progress = "state/progress/";
 inline constexpr const char* run = "state/run/";

@@ -27,6 +27,16 @@ struct Member {
   ADHEX_FIELDS(name, address, machine, state, incarnation, slow_disk, slow_link)
 };
 
+/// Tells a cluster from one that was made afresh, even with the same cluster.toml. It is drawn when
+/// the records are founded, and stays through restarts and restores. Job ids recur in another life.
+struct ClusterLife {
+  std::uint64_t id = 0;  ///< 0: not known yet.
+  /// The records are older than this identity, so data that names no life may be theirs.
+  bool inherited = false;
+  ADHEX_FIELDS(id, inherited)
+  bool operator==(const ClusterLife&) const = default;
+};
+
 struct View {
   std::uint64_t term = 0;  ///< The leader's. (term, version) only grows.
   std::uint64_t version = 0;
@@ -34,7 +44,8 @@ struct View {
   std::vector<Member> members;  ///< Sorted by name.
   /// The cluster was made with one machine, so nothing can count as saved.
   bool single_machine = false;
-  ADHEX_FIELDS(term, version, leader, members, single_machine)
+  ClusterLife life;  ///< Recorded before any view shows it.
+  ADHEX_FIELDS(term, version, leader, members, single_machine, life)
 };
 
 }  // namespace adhex
