@@ -44,6 +44,7 @@ class Lbfgs final : public Optimiser {
     Request request{{Drop{state_.stale}}};
     for (const Unknown& unknown : settings_.unknowns) add_ops(unknown, request.ops);
     if (state_.stage == Stage::evaluate) request.then = Request::Then::evaluate;
+    request.screens = state_.stage == Stage::evaluate && past().empty();
     if (state_.stage == Stage::finish) request.then = Request::Then::finish;
     return request;
   }

@@ -48,6 +48,10 @@ struct Request {
   };
   std::vector<FieldOp> ops;
   Then then = Then::tell_sums;
+  /// With `evaluate`: the fields are the first guess or those last accepted, and no loss is
+  /// compared with this one's. So the misfit may change here, and nowhere else: in which
+  /// recordings it sets aside.
+  bool screens = false;
 };
 
 /// Deterministic: equal answers give equal requests.
