@@ -5,35 +5,12 @@
 
 #include "formats/blame.hpp"
 #include "formats/inputs/electrodes.hpp"
+#include "formats/inputs/stimuli.hpp"
 
 namespace adhex::formats {
 namespace {
 
 using model::Observation;
-
-/// The cells that a sphere or a box could cover, with one to spare for rounding.
-Box cells_near(const model::Stimulus& stimulus, const Grid& grid) {
-  const bool sphere = stimulus.shape == model::Stimulus::Shape::sphere;
-  Box box;
-  for (int axis = 0; axis < 3; ++axis) {
-    const auto cell = [&](double position, int spare) {
-      const double place = std::floor((position - grid.origin[axis]) / grid.spacing[axis]) + spare;
-      return static_cast<int>(std::clamp(place, 0.0, 1.0 * grid.shape[axis]));
-    };
-    box.lo[axis] = cell(sphere ? stimulus.center[axis] - stimulus.radius : stimulus.lo[axis], -1);
-    box.hi[axis] = cell(sphere ? stimulus.center[axis] + stimulus.radius : stimulus.hi[axis], 2);
-  }
-  return box;
-}
-
-Spread covered_by_shape(const model::Stimulus& stimulus, const Cells& cells) {
-  Spread covered;
-  cells.for_each(cells_near(stimulus, cells.grid()).intersect(cells.owned()),
-                 [&](Index cell, auto) {
-                   if (stimulus.covers(cells.grid().position(cell))) ++covered.count;
-                 });
-  return covered;
-}
 
 Spread cut_region(const Field& region, const std::string& name, const Block& block) {
   Spread covered;
@@ -44,11 +21,6 @@ Spread cut_region(const Field& region, const std::string& name, const Block& blo
   }
   block.emit(name, Bytes::adopt(std::move(values)));
   return covered;
-}
-
-/// A half goes to the even step, as in Python's and NumPy's round().
-int step_at(double time, const model::Problem& problem) {
-  return static_cast<int>(std::clamp(std::nearbyint(time / problem.dt), 0.0, 1.0 * problem.steps));
 }
 
 /// A table that could be either is a map if it has the grid's shape and no header says otherwise.
@@ -97,6 +69,7 @@ void BeatCutter::take_receivers(ArrayShelf& shelf, const Grid& grid,
                                 const std::optional<Field>& mask) {
   PlacedReceivers placed = find_receivers(spec_, shelf, grid, mask);
   beat_.receivers = std::move(placed.receivers);
+  receiver_moves_ = std::move(placed.moves);
   if (!beat_.traced()) return;
   if (!placed.note.empty()) notes_.push_back(spec_.key + ".receivers: " + placed.note);
   Observation& observation = spec_.timed ? beat_.trace_observation.emplace() : beat_.observation;
@@ -121,7 +94,7 @@ void BeatCutter::take_electrodes(const FieldSpec& spec, ArrayShelf& shelf,
   beat_.observation = Observation::electrodes;
   observed_name_ = describe(spec);
   const ArrayPtr table = shelf.get(spec);
-  const PlacedElectrodes placed = blaming(observed_name_, [&] {
+  PlacedElectrodes placed = blaming(observed_name_, [&] {
     return place_electrodes(table, partition.grid, mask, spec_.electrode_reach, threads);
   });
   if (!placed.note.empty()) notes_.push_back(observed_name_ + ": " + placed.note);
@@ -134,6 +107,7 @@ void BeatCutter::take_electrodes(const FieldSpec& spec, ArrayShelf& shelf,
   }
   times_.add(times);
   held_out_.add(held_out);
+  placed_ = std::move(placed);
 }
 
 void BeatCutter::cut_map(const Field& map, const Block& block) {
@@ -173,8 +147,13 @@ void BeatCutter::cut_cotangent(const Field& cotangent, const Block& block) const
 
 void BeatCutter::cut(const Block& block) {
   for (Source& source : sources_) {
-    source.covered.add(source.region ? cut_region(*source.region, source.stimulus.region, block)
-                                     : covered_by_shape(source.stimulus, block.cells));
+    if (source.region) {
+      source.covered.add(cut_region(*source.region, source.stimulus.region, block));
+      continue;
+    }
+    source.covered.add(
+        covered_by_shape(with_slack(source.stimulus, block.cells.grid()), block.cells));
+    source.without_slack.add(covered_by_shape(source.stimulus, block.cells));
   }
   if (observed_) spec_.cotangent ? cut_cotangent(*observed_, block) : cut_map(*observed_, block);
   if (beat_.observation == Observation::electrodes) {
@@ -201,8 +180,11 @@ model::Beat BeatCutter::finish(const model::Problem& problem, Notes& notes) cons
                 source.region ? source.region->name() : spec.key, describe_extent(problem.grid));
     }
     model::Stimulus& stimulus = beat.stimuli.emplace_back(source.stimulus);
-    stimulus.first_step = step_at(spec.start, problem);
-    stimulus.end_step = step_at(spec.start + spec.duration, problem);
+    // Where the slack adds no cell, the job stays the one that a stored key knows.
+    if (!source.region && source.without_slack.total().count < source.covered.total().count) {
+      stimulus = with_slack(stimulus, problem.grid);
+    }
+    lay_on_steps(spec, problem, stimulus);
     shape_in_time(spec, source.wavelet, problem, stimulus);
     if (stimulus.first_step < stimulus.end_step) continue;
     notes.push_back(fmt::format("{} is on at none of the {} steps of {} ms; its times are in ms",

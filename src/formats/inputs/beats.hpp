@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "formats/inputs/cutting.hpp"
+#include "formats/inputs/electrodes.hpp"
 #include "formats/inputs/traces.hpp"
 #include "model/problem.hpp"
 
@@ -34,12 +35,20 @@ class BeatCutter {
   /// Their number, with those that are held out.
   std::uint64_t recorded_times() const { return times().count + held_out_.total().count; }
 
+  const PlacedElectrodes& electrodes() const { return placed_; }
+  const Moves& receiver_moves() const { return receiver_moves_; }
+  std::uint64_t covered_cells(std::size_t stimulus) const {
+    return sources_[stimulus].covered.total().count;
+  }
+  const std::string& observed_name() const { return observed_name_; }
+
  private:
   struct Source {
     model::Stimulus stimulus;
     std::optional<Field> region;
     ArrayPtr wavelet;
     Tally covered;
+    Tally without_slack;
   };
 
   void take_receivers(ArrayShelf& shelf, const Grid& grid, const std::optional<Field>& mask);
@@ -55,6 +64,8 @@ class BeatCutter {
   std::optional<Field> observed_;
   std::optional<Field> weights_;
   std::map<BlockId, std::vector<model::Electrode>> electrodes_;
+  PlacedElectrodes placed_;
+  Moves receiver_moves_;
   std::optional<TraceCutter> traces_;
   std::string observed_name_;
   Notes notes_;

@@ -176,6 +176,7 @@ PlacedElectrodes place_electrodes(const ArrayPtr& table, const Grid& grid,
   const Locator locator(grid, mask);
   std::vector<model::Electrode> placed(recorded.size());
   Values moves(recorded.size());
+  std::vector<Point> given(recorded.size());
   parallel_for(recorded.size(), threads, [&](std::size_t i) {
     const auto& [number, position, time, weight] = recorded[i];
     const auto spot = locator.nearest(position, reach);
@@ -188,9 +189,11 @@ PlacedElectrodes place_electrodes(const ArrayPtr& table, const Grid& grid,
     }
     placed[i] = {spot->element, number, spot->fraction, time, weight};
     moves[i] = spot->distance;
+    given[i] = position;
   });
   return {std::move(placed),
-          note_on_moves("electrode", std::move(moves), [&](auto i) { return recorded[i].number; })};
+          note_on_moves("electrode", moves, [&](auto i) { return recorded[i].number; }),
+          {std::move(given), moves}};
 }
 
 PlacedReceivers place_receivers(const std::vector<Point>& positions, const Grid& grid,
@@ -212,7 +215,7 @@ PlacedReceivers place_receivers(const std::vector<Point>& positions, const Grid&
     placed.push_back({spot->element, spot->fraction});
     moves.push_back(spot->distance);
   }
-  return {std::move(placed), note_on_moves("receiver", std::move(moves), std::identity())};
+  return {std::move(placed), note_on_moves("receiver", moves, std::identity()), {positions, moves}};
 }
 
 }  // namespace adhex::formats

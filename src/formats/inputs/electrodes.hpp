@@ -16,9 +16,16 @@ bool is_missing_time(double time);
 /// Whether it has the form of a list of x, y, z, time and perhaps weight.
 bool may_be_electrodes(const Array& array);
 
+/// Where the user put some points, and how far each was moved onto the tissue.
+struct Moves {
+  std::vector<Point> given;
+  Values distances;
+};
+
 struct PlacedElectrodes {
   std::vector<model::Electrode> electrodes;  ///< Those with a time, in the user's order.
   std::string note;                          ///< How many were moved, and how far.
+  Moves moves;
 };
 
 /// An electrode that is farther than `reach` from the tissue is bad input.
@@ -28,6 +35,7 @@ PlacedElectrodes place_electrodes(const ArrayPtr& table, const Grid& grid,
 struct PlacedReceivers {
   std::vector<model::Receiver> receivers;
   std::string note;
+  Moves moves;
   std::vector<std::string> names;  ///< Empty unless their table gives them.
 };
 

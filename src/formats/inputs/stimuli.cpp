@@ -1,0 +1,63 @@
+#include "formats/inputs/stimuli.hpp"
+
+#include <algorithm>
+#include <cmath>
+
+namespace adhex::formats {
+namespace {
+
+constexpr double slack = 1e-9;
+
+/// The cells that a sphere or a box could cover, with one to spare for rounding.
+Box cells_near(const model::Stimulus& stimulus, const Grid& grid) {
+  const bool sphere = stimulus.shape == model::Stimulus::Shape::sphere;
+  Box box;
+  for (int axis = 0; axis < 3; ++axis) {
+    const auto cell = [&](double position, int spare) {
+      const double place = std::floor((position - grid.origin[axis]) / grid.spacing[axis]) + spare;
+      return static_cast<int>(std::clamp(place, 0.0, 1.0 * grid.shape[axis]));
+    };
+    box.lo[axis] = cell(sphere ? stimulus.center[axis] - stimulus.radius : stimulus.lo[axis], -1);
+    box.hi[axis] = cell(sphere ? stimulus.center[axis] + stimulus.radius : stimulus.hi[axis], 2);
+  }
+  return box;
+}
+
+}  // namespace
+
+model::Stimulus with_slack(model::Stimulus stimulus, const Grid& grid) {
+  stimulus.radius += slack * std::ranges::min(grid.spacing);
+  for (int axis = 0; axis < 3; ++axis) {
+    stimulus.lo[axis] -= slack * grid.spacing[axis];
+    stimulus.hi[axis] += slack * grid.spacing[axis];
+  }
+  return stimulus;
+}
+
+Spread covered_by_shape(const model::Stimulus& stimulus, const Cells& cells) {
+  Spread covered;
+  cells.for_each(cells_near(stimulus, cells.grid()).intersect(cells.owned()),
+                 [&](Index cell, auto) {
+                   if (stimulus.covers(cells.grid().position(cell))) ++covered.count;
+                 });
+  return covered;
+}
+
+void lay_on_steps(const StimulusSpec& spec, const model::Problem& problem,
+                  model::Stimulus& stimulus) {
+  // A half goes to the even step, as in Python's and NumPy's round().
+  const double first = std::nearbyint(spec.start / problem.dt);
+  const double end = std::max(std::nearbyint((spec.start + spec.duration) / problem.dt), first + 1);
+  const auto in_run = [&](double step) {
+    return static_cast<int>(std::clamp(step, 0.0, 1.0 * problem.steps));
+  };
+  stimulus.first_step = in_run(first);
+  stimulus.end_step = in_run(end);
+  const double length = (end - first) * problem.dt;
+  if (spec.duration > 0 && std::isfinite(length) && length > 0 &&
+      std::abs(length - spec.duration) > slack * spec.duration) {
+    stimulus.amplitude *= spec.duration / length;
+  }
+}
+
+}  // namespace adhex::formats
