@@ -48,6 +48,9 @@ MSGPACK_API_VERSION_NAMESPACE(MSGPACK_DEFAULT_API_NS) {
   struct pack<T, std::enable_if_t<adhex::codec_detail::HasFields<T>>> {
     template <class Stream>
     packer<Stream>& operator()(packer<Stream>& out, const T& value) const {
+      if constexpr (requires { value.folded(); }) {
+        if (const auto folded = value.folded()) return (*this)(out, *folded);
+      }
       std::uint32_t left = std::tuple_size_v<decltype(value.fields())>;
       if constexpr (requires { value.unwritten_fields(); }) left -= value.unwritten_fields();
       out.pack_array(left);
@@ -70,6 +73,7 @@ MSGPACK_API_VERSION_NAMESPACE(MSGPACK_DEFAULT_API_NS) {
         if (next < in.via.array.size) in.via.array.ptr[next++].convert(field);
       };
       std::apply([&](auto&... fields) { (read(fields), ...); }, value.fields());
+      if constexpr (requires { value.unfold(); }) value.unfold();
       return in;
     }
   };

@@ -23,6 +23,13 @@ double final_offset(const model::Beat& beat, std::span<const ExactSum> sums) {
   return -sums[model::sum_residual].value() / weight;
 }
 
+double final_gain(const model::Beat& beat, std::span<const ExactSum> sums) {
+  return model::gain_of(beat, sums.subspan(model::loss_sums));
+}
+
+/// With the offset and the gain that the first measure gave.
+bool is_measured_again(const model::Beat& beat) { return beat.fit_offset || beat.fit_gain; }
+
 void append(sweep::Ops& ops, const sweep::Ops& more) {
   ops.insert(ops.end(), more.begin(), more.end());
 }
@@ -74,9 +81,10 @@ Routine Program::run_turn(bool reverse) {
   state_.evaluation.receipt.add(totals.receipt);
   for (int team = 0; team < now.beats; ++team) {
     const model::Beat& beat = problem_.beats[now.first + team];
-    const auto sums = sums_of(beat.fit_offset ? totals : measured, team);
+    const auto sums = sums_of(is_measured_again(beat) ? totals : measured, team);
     const double offset = final_offset(beat, sums_of(measured, team));
-    state_.evaluation.beats.push_back(beat_state(beat, sums, offset));
+    BeatState& state = state_.evaluation.beats.emplace_back(beat_state(beat, sums, offset));
+    state.outcome.gain = final_gain(beat, sums_of(measured, team));
   }
 }
 
@@ -90,7 +98,8 @@ Program::TeamOps Program::forward_ops(const Turn& turn, bool reverse) {
   for (int team = 0; team < plan_.teams(); ++team) {
     forward.saved_by = turn.follows(team);
     forward.beat = turn.first + forward.saved_by;
-    ops.push_back({forward, sweep::Measure{given_offset(problem_.beats[forward.beat])}});
+    const model::Beat& beat = problem_.beats[forward.beat];
+    ops.push_back({forward, sweep::Measure{given_offset(beat), beat.gain}});
     forward.carried.clear();
   }
   return ops;
@@ -102,16 +111,17 @@ Program::Ops Program::closing_ops(const Turn& turn, int team, const sweep::Total
   const int number = turn.first + turn.follows(team);
   const auto sums = sums_of(measured, team);
   const double offset = final_offset(problem_.beats[number], sums);
+  const double gain = final_gain(problem_.beats[number], sums);
   const std::string pull = pull_name(number);
   Ops ops;
-  if (problem_.beats[number].fit_offset) ops.emplace_back(sweep::Measure{offset});
+  if (is_measured_again(problem_.beats[number])) ops.emplace_back(sweep::Measure{offset, gain});
   if (reverse) {
     const double weight = sums[model::sum_weight].value();
     const double traces = sums[model::loss_sums + model::sum_weight].value();
     const Resumption& from = saves_.resumption();
     const int round = std::min(2 * problem_.rounds() - from.tick, problem_.rounds());
     const bool logged = logs_beat(reverse) && !measured.log_dropped;
-    ops.emplace_back(sweep::Pull{offset, weight > 0 ? weight : 1, pull, traces});
+    ops.emplace_back(sweep::Pull{offset, weight > 0 ? weight : 1, pull, traces, gain});
     ops.emplace_back(sweep::Reverse{pull, round, from.bases, logged});
   }
   if (assignment_.job.kind != JobKind::verify) ops.emplace_back(fit::Drop{{pull}});

@@ -35,8 +35,9 @@ struct StimulusSpec {
   std::optional<FieldSpec> region;
   double start = 0;
   double duration = 0;
-  std::optional<double> frequency;   ///< The peak of a Ricker wavelet, in 1/ms.
-  std::optional<FieldSpec> wavelet;  ///< A factor for each step.
+  std::optional<double> frequency;         ///< The peak of a Ricker wavelet, in 1/ms.
+  std::optional<FieldSpec> wavelet;        ///< Factors, at `wavelet_interval` from `start` on.
+  std::optional<double> wavelet_interval;  ///< By default, dt.
 };
 
 struct BeatSpec {
@@ -52,6 +53,8 @@ struct BeatSpec {
   std::optional<FieldSpec> observed_traces;
   std::optional<FieldSpec> trace_cotangent;
   double trace_weight = 1;
+  double gain = 1;
+  bool fit_gain = false;
   double offset = 0;
   bool fit_offset = false;
   double electrode_reach = 5;  ///< mm: how far an electrode or a receiver may be moved.

@@ -127,27 +127,37 @@ void TraceLoss::for_each_observed(Visit visit) const {
   }
 }
 
-std::vector<ExactSum> TraceLoss::sums(const Values& traces) const {
+std::vector<ExactSum> TraceLoss::sums(const Values& traces, double gain) const {
   std::vector<ExactSum> sums(loss_sums);
   for_each_observed([&](std::size_t i, double observed, bool held_out) {
     if (beat_.of_traces() == Observation::cotangent) {
       return sums[sum_residual].add(observed * traces[i]);
     }
-    const double residual = traces[i] - observed;
+    const double residual = gain * traces[i] - observed;
     sums[held_out ? sum_held_out_weight : sum_weight].add(observed * observed);
     sums[held_out ? sum_held_out_square : sum_square].add(residual * residual);
+    if (held_out || !beat_.fit_gain) return;
+    sums[sum_product].add(traces[i] * observed);
+    sums[sum_simulated_square].add(traces[i] * traces[i]);
   });
   return sums;
 }
 
-Values TraceLoss::pull(const Values& traces, double total_weight) const {
+// A fitted gain is at its minimum, so its own change adds nothing to the derivative.
+Values TraceLoss::pull(const Values& traces, double gain, double total_weight) const {
   const bool linear = beat_.of_traces() == Observation::cotangent;
   Values pull(traces.size());
   for_each_observed([&](std::size_t i, double observed, bool held_out) {
     if (held_out && !linear) return;
-    pull[i] += beat_.trace_weight * (linear ? observed : (traces[i] - observed) / total_weight);
+    const double slope = linear ? observed : gain * (gain * traces[i] - observed) / total_weight;
+    pull[i] += beat_.trace_weight * slope;
   });
   return pull;
+}
+
+double gain_of(const Beat& beat, std::span<const ExactSum> sums) {
+  const double square = sums[sum_simulated_square].value();
+  return beat.fit_gain && std::isnormal(square) ? sums[sum_product].value() / square : beat.gain;
 }
 
 }  // namespace adhex::model

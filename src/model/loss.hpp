@@ -2,6 +2,7 @@
 // times and a part on the traces. Each is zero for a beat with no such observation.
 #pragma once
 
+#include <span>
 #include <vector>
 
 #include "base/exact_sum.hpp"
@@ -18,6 +19,8 @@ enum LossSum : std::size_t {
   sum_held_out_weight,
   sum_held_out_square,
   sum_unreached_weight,
+  sum_product,           ///< Of the simulated and the recorded traces.
+  sum_simulated_square,  ///< With sum_product, it gives the best gain.
   loss_sums
 };
 
@@ -49,17 +52,17 @@ class TimeLoss {
 };
 
 /// Traces have no natural unit, so their misfit is relative: in the sums of the weights, each
-/// recorded value counts with its square.
+/// recorded value counts with its square. The residual is gain times the trace, less the recording.
 class TraceLoss {
  public:
   /// `inputs` must outlive it.
   TraceLoss(const Problem& problem, int beat, const Cells& cells, const Fields& inputs);
 
   /// Indexed by LossSum, and without Beat::trace_weight.
-  std::vector<ExactSum> sums(const Values& traces) const;
+  std::vector<ExactSum> sums(const Values& traces, double gain) const;
 
   /// d loss / d trace. `total_weight` is that of all blocks.
-  Values pull(const Values& traces, double total_weight) const;
+  Values pull(const Values& traces, double gain, double total_weight) const;
 
  private:
   template <class Visit>
@@ -70,5 +73,8 @@ class TraceLoss {
   int steps_;
   const Values* observed_ = nullptr;
 };
+
+/// The beat's own, or the one that it fits. `sums` are those of all blocks' traces, with any gain.
+double gain_of(const Beat& beat, std::span<const ExactSum> sums);
 
 }  // namespace adhex::model

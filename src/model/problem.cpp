@@ -1,8 +1,16 @@
 #include "model/problem.hpp"
 
+#include <numbers>
+
 #include "base/hash.hpp"
+#include "model/numbers/math.hpp"
 
 namespace adhex::model {
+
+double Ricker::at(int step) const {
+  const double phase = std::numbers::pi * (periods_at(step) - delay);
+  return (1 - 2 * phase * phase) * exp(-phase * phase);
+}
 
 Box Stimulus::bounds(const Grid& grid, const Box& among) const {
   Box found{among.hi, among.lo};

@@ -20,6 +20,18 @@ struct Parameter {
   ADHEX_FIELDS(name, uniform, differentiate)
 };
 
+/// A Ricker wavelet. It peaks after `delay` periods, and begins and ends at 1e-8 of that peak.
+struct Ricker {
+  static constexpr double delay = 1.5;
+  double frequency = 0;  ///< 1/ms
+  double start = 0;      ///< ms
+  double dt = 0;
+  ADHEX_FIELDS(frequency, start, dt)
+
+  double periods_at(int step) const { return (step * dt - start) * frequency; }
+  double at(int step) const;
+};
+
 struct Stimulus {
   enum class Shape : std::uint8_t { sphere, box, region };
   Shape shape = Shape::sphere;
@@ -33,10 +45,14 @@ struct Stimulus {
   double amplitude = 0;
   /// If not empty, a factor for each step that it is on. Only stencil models take one.
   std::vector<double> wavelet;
-  ADHEX_FIELDS(shape, center, radius, lo, hi, region, first_step, end_step, amplitude, wavelet)
+  std::optional<Ricker> ricker;  ///< In place of `wavelet`.
+  ADHEX_FIELDS(shape, center, radius, lo, hi, region, first_step, end_step, amplitude, wavelet,
+               ricker)
+  std::uint32_t unwritten_fields() const { return ricker ? 0 : 1; }
 
   double amplitude_at(int step) const {
     if (step < first_step || step >= end_step) return 0;
+    if (ricker) return amplitude * ricker->at(step);
     return wavelet.empty() ? amplitude : amplitude * wavelet[step - first_step];
   }
 
@@ -77,6 +93,7 @@ struct Receiver {
   Index element{};
   Point fraction{};
   ADHEX_FIELDS(element, fraction)
+  bool operator==(const Receiver&) const = default;
 };
 
 struct Beat {
@@ -91,10 +108,15 @@ struct Beat {
   /// Set if the beat has receivers beside its activation times, which `observation` is then about.
   std::optional<Observation> trace_observation;
   double trace_weight = 1;  ///< What the traces' misfit is multiplied by.
+  double gain = 1;          ///< The recorded traces over the simulated ones.
+  bool fit_gain = false;    ///< If so, the gain is the one with the least misfit.
   ADHEX_FIELDS(stimuli, observation, weighted, offset, fit_offset, held_out, receivers,
-               trace_observation, trace_weight)
-  /// A job that needs neither keeps the checksum by which a stored key knows it.
-  std::uint32_t unwritten_fields() const { return trace_observation ? 0 : 2; }
+               trace_observation, trace_weight, gain, fit_gain)
+  /// A job that needs none of them keeps the checksum by which a stored key knows it.
+  std::uint32_t unwritten_fields() const {
+    if (fit_gain || gain != 1) return 0;
+    return trace_observation ? 2 : 4;
+  }
 
   /// Whether it yields traces, and whether it yields activation times.
   bool traced() const { return !receivers.empty(); }
@@ -118,6 +140,14 @@ struct BlockInfo {
   ADHEX_FIELDS(id, cells, padded, stored)
 };
 
+/// For each beat's receivers and each stimulus's wavelet, the place of the first that equals it.
+struct Repeats {
+  static constexpr std::size_t most_bytes = std::size_t{1} << 27;  ///< Of either kind, unfolded.
+  std::vector<std::uint32_t> receivers;
+  std::vector<std::uint32_t> wavelets;
+  ADHEX_FIELDS(receivers, wavelets)
+};
+
 struct Problem {
   Grid grid;
   Index block_counts{1, 1, 1};
@@ -130,8 +160,15 @@ struct Problem {
   std::vector<Beat> beats;
   /// Sorted by id. Lists "for each block" everywhere follow this list.
   std::vector<BlockInfo> blocks;
+  std::optional<Repeats> repeats;  ///< Set only between folded() and unfold().
   ADHEX_FIELDS(grid, block_counts, round_steps, dt, steps, model, model_version, parameters, beats,
-               blocks)
+               blocks, repeats)
+  std::uint32_t unwritten_fields() const { return repeats ? 0 : 1; }
+
+  /// For the codec. A problem with many receivers or long wavelets is written with each distinct
+  /// list only once. Nothing for any other.
+  std::optional<Problem> folded() const;
+  void unfold();
 
   Partition partition() const { return {grid, block_counts}; }
   int rounds() const { return (steps + round_steps - 1) / round_steps; }

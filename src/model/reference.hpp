@@ -26,6 +26,7 @@ struct ReferenceBeat {
   std::uint64_t late = 0;
   std::optional<double> trace_rms;
   std::optional<double> held_out_trace_rms;
+  double gain = 1;
 };
 
 struct ReferenceResult {

@@ -100,7 +100,9 @@ struct BeatOutcome {
   std::uint64_t late = 0;  ///< Cells that crossed the threshold in the last 5% of the steps.
   std::optional<double> trace_rms;  ///< Relative. Set if traces were recorded.
   std::optional<double> held_out_trace_rms;
-  ADHEX_FIELDS(misfit, offset, rms, held_out_rms, unactivated, late, trace_rms, held_out_trace_rms)
+  double gain = 1;  ///< The recorded traces over the simulated ones.
+  ADHEX_FIELDS(misfit, offset, rms, held_out_rms, unactivated, late, trace_rms, held_out_trace_rms,
+               gain)
 };
 
 /// One of `verify`'s tests.

@@ -2,6 +2,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "base/codec.hpp"
 #include "model/equation.hpp"
 #include "model/larchmont.hpp"
 #include "protocol/footprint.hpp"
@@ -97,6 +98,7 @@ void validate_readout(const model::Problem& problem, const model::Beat& beat,
   within("receivers times steps", receivers * problem.steps, std::uint64_t{0},
          limits::trace_values);
   positive("the traces' weight", beat.trace_weight);
+  positive("the size of the traces' gain", std::abs(beat.gain));
   if (!suits(beat, readout)) {
     bad_input("a beat's observations do not suit the model {}", problem.model);
   }
@@ -110,7 +112,8 @@ void validate_readout(const model::Problem& problem, const model::Beat& beat,
   }
   for (const model::Stimulus& stimulus : beat.stimuli) {
     const std::int64_t steps = std::int64_t{stimulus.end_step} - stimulus.first_step;
-    if (stimulus.wavelet.empty() || (traced && std::ssize(stimulus.wavelet) == steps)) continue;
+    const bool fits = stimulus.wavelet.empty() || std::ssize(stimulus.wavelet) == steps;
+    if (traced ? fits : stimulus.wavelet.empty() && !stimulus.ricker) continue;
     bad_input("a wavelet does not suit its stimulus, or the model {}", problem.model);
   }
 }
@@ -135,6 +138,23 @@ void validate_beats(const Job& job, const model::EquationInfo& equation) {
     if (beat.weighted) require_input(job, model::weights_name(number));
     ++number;
   }
+}
+
+void validate_size(const Job& job) {
+  std::size_t wavelet_values = 0;
+  for (const model::Beat& beat : job.problem.beats) {
+    for (const model::Stimulus& stimulus : beat.stimuli) wavelet_values += stimulus.wavelet.size();
+  }
+  within("the number of the wavelets' values", wavelet_values, std::size_t{0},
+         model::Repeats::most_bytes / sizeof(double));
+  const std::size_t bytes = encode(job).size();
+  if (bytes <= limits::job_bytes) return;
+  const std::size_t of_inputs = encode(job.inputs).size() + encode(job.problem.blocks).size();
+  bad_input("the job takes {} bytes without its arrays, and the limit is {}; {}", bytes,
+            limits::job_bytes,
+            2 * of_inputs > bytes
+                ? "use fewer blocks"
+                : "give beats the same receivers and wavelets, or split them between jobs");
 }
 
 /// An unknown's name is part of its registers' names, and so of the names of files on the nodes.
@@ -196,6 +216,7 @@ void validate(const Job& job) {
   validate_parameters(job, equation);
   validate_beats(job, equation);
   if (job.kind == JobKind::fit) validate_fit(job);
+  validate_size(job);
 }
 
 }  // namespace adhex

@@ -190,7 +190,7 @@ Routine Block::run(const Measure& op) {
   const model::Stragglers stragglers = readout_->stragglers(passes_->samples());
   totals_.sums.resize(desk_.team.number * Measure::sums);
   add_sums(time_loss_->sums(loss_times(), op.offset));
-  add_sums(trace_loss_->sums(loss_traces()));
+  add_sums(trace_loss_->sums(loss_traces(), op.gain));
   add_count(stragglers.never);
   add_count(stragglers.late);
   co_return;
@@ -202,7 +202,7 @@ Routine Block::run(const Pull& op) {
     co_await ghosts_->scatter_add(op.into, pull);
     pull = cells_->unpad(pull);
   }
-  const Values by_trace = trace_loss_->pull(loss_traces(), op.total_trace_weight);
+  const Values by_trace = trace_loss_->pull(loss_traces(), op.gain, op.total_trace_weight);
   pull.insert(pull.end(), by_trace.begin(), by_trace.end());
   registers_[op.into] = std::move(pull);
 }

@@ -77,7 +77,8 @@ struct Forward {
 struct Measure {
   static constexpr std::size_t sums = 2 * model::loss_sums + 2;  ///< Of each team, in turn.
   double offset = 0;
-  ADHEX_FIELDS(offset)
+  double gain = 1;
+  ADHEX_FIELDS(offset, gain)
 };
 
 /// Writes d loss / d readout into a register.
@@ -86,7 +87,8 @@ struct Pull {
   double total_weight = 0;
   std::string into;
   double total_trace_weight = 0;
-  ADHEX_FIELDS(offset, total_weight, into, total_trace_weight)
+  double gain = 1;
+  ADHEX_FIELDS(offset, total_weight, into, total_trace_weight, gain)
 };
 
 /// The last Forward's reverse pass, seeded by the register `pull`. Writes the gradient's

@@ -76,6 +76,8 @@ void BeatCutter::take_receivers(ArrayShelf& shelf, const Grid& grid,
   if (spec_.observed_traces) observation = Observation::traces;
   if (spec_.trace_cotangent) observation = Observation::cotangent;
   beat_.trace_weight = spec_.trace_weight;
+  beat_.gain = spec_.gain;
+  beat_.fit_gain = spec_.fit_gain;
   const auto& field = spec_.observed_traces ? spec_.observed_traces : spec_.trace_cotangent;
   if (field) traces_.emplace(*field, shelf, beat_, placed.names);
   const ArrayPtr times = spec_.observed ? shelf.get(*spec_.observed) : nullptr;

@@ -36,12 +36,16 @@ void read_course(const Section& table, StimulusSpec& spec) {
   }
   if (table["frequency"]) spec.frequency = table["frequency"].positive();
   if (table["wavelet"]) spec.wavelet = table["wavelet"].array_name();
+  if (const Entry interval = table["wavelet_interval"]) {
+    if (!spec.wavelet) bad_input("{} needs a wavelet", interval.key());
+    spec.wavelet_interval = interval.positive();
+  }
   if (!spec.frequency && !spec.wavelet) spec.duration = table["duration"].positive();
 }
 
 StimulusSpec read_stimulus(const Entry& entry, bool traced) {
   Names keys{"center", "radius", "lo", "hi", "region", "start", "duration", "amplitude"};
-  if (traced) keys.insert(keys.end(), {"frequency", "wavelet"});
+  if (traced) keys.insert(keys.end(), {"frequency", "wavelet", "wavelet_interval"});
   const Section table = entry.section(keys);
   StimulusSpec spec{.key = table.key()};
   read_shape(table, spec);
@@ -106,6 +110,20 @@ void read_traces(const Section& table, BeatSpec& beat) {
   }
 }
 
+/// Nobody knows a source's amplitude or a recorder's scale exactly, so a fit fits their product.
+void read_gain(const Entry& gain, JobKind kind, BeatSpec& beat) {
+  if (!gain) {
+    beat.fit_gain = kind == JobKind::fit && beat.observed_traces;
+    return;
+  }
+  if (!beat.observed_traces) bad_input("{} needs recorded traces", gain.key());
+  beat.fit_gain = gain.is_text();
+  if (!beat.fit_gain) beat.gain = gain.number();
+  if (beat.fit_gain ? gain.text() != "fit" : beat.gain == 0) {
+    gain.reject("a number other than 0, or \"fit\"");
+  }
+}
+
 void require_recording(const Section& table, JobKind kind, const BeatSpec& beat) {
   const auto& cotangent = beat.cotangent ? beat.cotangent : beat.trace_cotangent;
   if (cotangent && kind == JobKind::fit) {
@@ -119,7 +137,7 @@ void require_recording(const Section& table, JobKind kind, const BeatSpec& beat)
 }
 
 BeatSpec read_beat(const Entry& entry, JobKind kind, bool traced) {
-  Names keys{"observed", "cotangent", "receivers", "stimulus"};
+  Names keys{"observed", "cotangent", "receivers", "gain", "stimulus"};
   if (!traced) {
     keys.insert(keys.end(), {"electrodes", "weights", "offset", "electrode_reach",
                              "observed_traces", "trace_cotangent", "trace_weight"});
@@ -131,6 +149,7 @@ BeatSpec read_beat(const Entry& entry, JobKind kind, bool traced) {
   }
   if (beat.stimuli.empty()) bad_input("{} has no [[beat.stimulus]]", table.key());
   read_traces(table, beat);
+  read_gain(table["gain"], kind, beat);
   if (beat.timed) read_times(table, beat);
   require_recording(table, kind, beat);
   return beat;

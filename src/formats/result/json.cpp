@@ -46,13 +46,15 @@ Json with_traces(Json json, const auto& found) {
 }
 
 Json json_of(const BeatOutcome& beat) {
-  return with_traces({{"misfit", beat.misfit},
-                      {"offset", beat.offset},
-                      {"rms", beat.rms},
-                      {"held_out_rms", json_of(beat.held_out_rms)},
-                      {"unactivated", beat.unactivated},
-                      {"late", beat.late}},
-                     beat);
+  Json json = with_traces({{"misfit", beat.misfit},
+                           {"offset", beat.offset},
+                           {"rms", beat.rms},
+                           {"held_out_rms", json_of(beat.held_out_rms)},
+                           {"unactivated", beat.unactivated},
+                           {"late", beat.late}},
+                          beat);
+  if (beat.trace_rms) json["gain"] = beat.gain;
+  return json;
 }
 
 Json json_of(const fit::Iteration& iteration) {

@@ -106,23 +106,37 @@ Part linear(Values cotangent, const Values& times) {
   return {{.misfit = sum.value()}, std::move(cotangent)};
 }
 
+double least_squares_gain(const Beat& beat, const Values& recorded, const Values& traces) {
+  const std::size_t steps = traces.size() / beat.receivers.size();
+  ExactSum product;
+  ExactSum square;
+  for (std::size_t i = 0; i < traces.size(); ++i) {
+    if (std::isnan(recorded[i]) || is_held_out(beat, i / steps)) continue;
+    product.add(traces[i] * recorded[i]);
+    square.add(traces[i] * traces[i]);
+  }
+  return std::isnormal(square.value()) ? product.value() / square.value() : beat.gain;
+}
+
 Part relative(const Beat& beat, const Values& recorded, const Values& traces) {
   const std::size_t steps = traces.size() / beat.receivers.size();
+  const double gain = beat.fit_gain ? least_squares_gain(beat, recorded, traces) : beat.gain;
   std::array<ExactSum, 2> errors;  // In the loss, and held out.
   std::array<ExactSum, 2> sizes;
   Values residuals(traces.size());
   for (std::size_t i = 0; i < traces.size(); ++i) {
     if (std::isnan(recorded[i])) continue;
     const int part = is_held_out(beat, i / steps) ? 1 : 0;
-    const double residual = traces[i] - recorded[i];
+    const double residual = gain * traces[i] - recorded[i];
     errors[part].add(residual * residual);
     sizes[part].add(recorded[i] * recorded[i]);
-    if (part == 0) residuals[i] = residual;
+    if (part == 0) residuals[i] = gain * residual;
   }
   const double size = sizes[0].value();
   for (double& residual : residuals) residual /= size;
   const double variance = errors[0].value() / size;
   Part misfit{{variance / 2, 0, std::sqrt(variance)}, std::move(residuals)};
+  misfit.summary.gain = gain;
   if (sizes[1].value() > 0) {
     misfit.summary.held_out_rms = std::sqrt(errors[1].value() / sizes[1].value());
   }
@@ -164,6 +178,7 @@ Misfit beat_misfit(const Problem& problem, int beat, const Cells& cells,
   summary.misfit = timed.misfit + settings.trace_weight * traced.misfit;
   if (settings.of_traces() == Observation::traces) summary.trace_rms = traced.rms;
   summary.held_out_trace_rms = traced.held_out_rms;
+  summary.gain = traced.gain;
   for (double& slope : by_trace) slope *= settings.trace_weight;
   return {summary, std::move(by_time), std::move(by_trace)};
 }
