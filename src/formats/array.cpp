@@ -1,11 +1,15 @@
 #include "formats/array.hpp"
 
 #include <fmt/ranges.h>
+#include <nlohmann/json.hpp>
 
 #include <algorithm>
+#include <cmath>
+#include <fstream>
 
 #include "base/error.hpp"
 #include "formats/arrays/dtype.hpp"
+#include "formats/arrays/options.hpp"
 #include "formats/arrays/readers.hpp"
 #include "formats/text.hpp"
 
@@ -18,42 +22,30 @@ struct Reader {
   bool has_members = false;
 };
 
-constexpr std::array<Reader, 10> readers{{{".npy", read_npy},
+constexpr std::array<Reader, 11> readers{{{".npy", read_npy},
                                           {".npz", read_npz, true},
                                           {".nii", read_nifti},
                                           {".nii.gz", read_nifti},
                                           {".h5", read_hdf5, true},
                                           {".hdf5", read_hdf5, true},
+                                          {".nc", read_hdf5, true},
                                           {".mat", read_matlab, true},
                                           {".csv", read_csv},
                                           {".tsv", read_csv},
                                           {".txt", read_csv}}};
 
-Array read_file(const Reader& reader, const ArraySource& source) {
-  if (!std::filesystem::is_regular_file(source.path)) {
-    bad_input("there is no such file (looked for {})", absolute(source.path).string());
-  }
-  return reader.read(source);
+/// Whether a result.json beside the file lists it.
+bool is_output_of_a_result(const std::filesystem::path& file) {
+  const std::filesystem::path summary = file.parent_path() / "result.json";
+  if (!is_regular_file(summary)) return false;
+  std::ifstream text(summary);
+  const auto result = nlohmann::json::parse(text, nullptr, false);
+  if (!result.contains("outputs")) return false;
+  const auto& outputs = result["outputs"];
+  return std::find(outputs.begin(), outputs.end(), file.stem().string()) != outputs.end();
 }
 
-}  // namespace
-
-ArrayPtr make_array(ArrayView view) {
-  const Dtype dtype(view.dtype);
-  if (view.strides.empty()) view.strides = packed_strides(view.shape, dtype.size(), Order::c);
-  if (view.strides.size() != view.shape.size()) bad_input("an array needs a stride for each axis");
-  return std::make_shared<Array>(Array{.view = std::move(view)});
-}
-
-ArrayPtr transposed(Array array) {
-  std::ranges::reverse(array.view.shape);
-  std::ranges::reverse(array.view.strides);
-  array.headings.clear();
-  return std::make_shared<Array>(std::move(array));
-}
-
-ArrayPtr open_array(const std::filesystem::path& path) {
-  const std::string& name = path.native();
+std::pair<const Reader*, ArraySource> find_reader(const std::string& name) {
   const std::string lower = lowercase(name);
   std::vector<std::string_view> extensions;
   for (const Reader& reader : readers) {
@@ -61,15 +53,63 @@ ArrayPtr open_array(const std::filesystem::path& path) {
     const std::size_t at = lower.rfind(std::string(reader.extension) + ':');
     if (reader.has_members && at != std::string::npos) {
       const std::size_t colon = at + reader.extension.size();
-      return std::make_shared<Array>(
-          read_file(reader, {name.substr(0, colon), name.substr(colon + 1)}));
+      return {&reader, {name.substr(0, colon), name.substr(colon + 1)}};
     }
   }
   for (const Reader& reader : readers) {
-    if (lower.ends_with(reader.extension))
-      return std::make_shared<Array>(read_file(reader, {path}));
+    if (lower.ends_with(reader.extension)) return {&reader, {name}};
   }
   bad_input("the name of an array's file ends in one of {}", fmt::join(extensions, " "));
+}
+
+}  // namespace
+
+ArrayPtr make_array(ArrayView view, Description description) {
+  const Dtype dtype(view.dtype);
+  if (view.strides.empty()) view.strides = packed_strides(view.shape, dtype.size(), Order::c);
+  if (view.strides.size() != view.shape.size()) bad_input("an array needs a stride for each axis");
+  if (!description.axes.empty() && description.axes.size() != view.shape.size()) {
+    bad_input("an array needs a name for each axis, or for none");
+  }
+  return std::make_shared<Array>(
+      Array{.view = std::move(view), .description = std::move(description)});
+}
+
+ArrayPtr transposed(Array array) {
+  std::ranges::reverse(array.view.shape);
+  std::ranges::reverse(array.view.strides);
+  std::ranges::reverse(array.description.axes);
+  array.headings.clear();
+  return std::make_shared<Array>(std::move(array));
+}
+
+Array converted(Array array, const std::function<double(double)>& next) {
+  if (array.trimmed) array.trimmed = std::make_shared<Array>(converted(*array.trimmed, next));
+  if (!array.convert) {
+    array.convert = next;
+  } else {
+    array.convert = [first = array.convert, next](double stored) { return next(first(stored)); };
+  }
+  return array;
+}
+
+ArrayPtr open_array(const std::filesystem::path& path) {
+  const auto [name, options] = split_options(path);
+  const auto [reader, source] = find_reader(name);
+  if (!std::filesystem::is_regular_file(source.path)) {
+    bad_input("there is no such file (looked for {})", absolute(source.path).string());
+  }
+  Array array = reader->read(source);
+  array.description.in_grid_order = is_output_of_a_result(source.path);
+  return std::make_shared<Array>(with_options(std::move(array), options));
+}
+
+std::filesystem::path array_file_of(const std::filesystem::path& path) {
+  return find_reader(split_options(path).name).second.path;
+}
+
+bool is_missing_time(double time) {
+  return !std::isfinite(time) || time == -10000 || time == -9999;
 }
 
 std::string pick_member(const ArraySource& source, const std::vector<std::string>& names) {

@@ -6,9 +6,11 @@
 #include <array>
 #include <cstdint>
 #include <filesystem>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <string>
+#include <variant>
 #include <vector>
 
 namespace adhex::formats {
@@ -27,14 +29,43 @@ struct ArrayView {
 /// Where an image's voxels are: voxel v is centred at rows * (v, 1), in mm.
 using Affine = std::array<std::array<double, 4>, 3>;
 
+/// An axis as xarray and netCDF describe one.
+struct Axis {
+  std::string name;
+  std::vector<double> coordinates;  ///< One for each index, or none.
+  std::string unit;                 ///< Of the coordinates.
+};
+
+/// What came with an array's numbers. The key that takes the array uses it, or refuses it.
+struct Description {
+  std::vector<Axis> axes;      ///< One for each axis, or none.
+  std::string unit;            ///< Empty if none was given.
+  bool in_grid_order = false;  ///< Whether adhex laid it out, with x, y and z rising.
+};
+
+/// The directions of a vector's three components. `itk` is most likely LPS, but does not say.
+enum class VectorAxes : std::uint8_t { unstated, itk, ras, lps, voxel };
+
+/// What reading left open. Whether that matters depends on the key that takes the array.
+struct Gaps {
+  std::string cut_off;     ///< Why a table's last number seems to be cut short.
+  std::string unwritten;   ///< Which part was never written, and reads as a number.
+  std::string unsure_row;  ///< Which line of a table may or may not be a row of values.
+};
+
 struct Array;
 using ArrayPtr = std::shared_ptr<const Array>;
 
 struct Array {
   ArrayView view;                ///< Its strides are never empty.
   std::optional<Affine> affine;  ///< Only images have one. Other arrays have the grid's shape.
-  double slope = 1;              ///< A value is slope * stored + intercept.
-  double intercept = 0;
+  /// From a stored number to its value, if they differ. See converted().
+  std::function<double(double)> convert;
+  double resolution = 0;  ///< The step between values, if they are stored as scaled integers.
+  Description description;
+  VectorAxes vector_axes = VectorAxes::unstated;
+  std::optional<Affine> turn;  ///< From a vector's components to the world's, if they differ.
+  Gaps gaps;
   bool electrodes = false;        ///< Whether a header says that the rows are x, y, z, and perhaps
                                   ///< time and weight.
   bool unknown_headings = false;  ///< Whether a table's columns have names that mean nothing here.
@@ -45,13 +76,31 @@ struct Array {
 };
 
 /// Copies nothing. A dtype that is neither real nor boolean is bad input.
-ArrayPtr make_array(ArrayView view);
+ArrayPtr make_array(ArrayView view, Description description = {});
+
+struct TableColumn {
+  std::string heading;  ///< With its unit, if it has one: "lat (s)".
+  std::variant<std::vector<double>, std::vector<std::string>> cells;
+};
+
+/// Reads a table in memory as its file would be read. Headings that count from 0 are none.
+ArrayPtr make_table(const std::vector<TableColumn>& columns);
 
 /// Copies no values.
 ArrayPtr transposed(Array array);
 
-/// Opens a file by its extension. "file.npz:name" picks one of a file's arrays.
+/// With each value passed through `next` as it is read.
+Array converted(Array array, const std::function<double(double)>& next);
+
+/// Opens a file by its extension. "file.npz:name" picks one of a file's arrays, and options such as
+/// ":unit=s" may follow: see arrays/options.hpp.
 ArrayPtr open_array(const std::filesystem::path& path);
+
+/// The file that open_array() would open.
+std::filesystem::path array_file_of(const std::filesystem::path& path);
+
+/// NaN, the infinities, and the numbers that mapping systems write for "no time".
+bool is_missing_time(double time);
 
 /// "(4, 5, 6)"
 std::string to_string(const Shape& shape);

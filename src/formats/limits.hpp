@@ -10,6 +10,7 @@ inline constexpr std::size_t most_job_file_bytes = 8 * limits::mebibyte;
 inline constexpr int deepest_job_file = 16;
 inline constexpr std::size_t most_table_bytes = 64 * limits::mebibyte;
 inline constexpr std::size_t most_title_rows = 100;
+inline constexpr std::size_t most_headings = 1 << 20;
 inline constexpr std::int64_t most_electrodes = 1'000'000;
 inline constexpr std::size_t most_unknowns = 8;
 /// mm. How far an electrode may be moved, or a wall cell may look for a value.

@@ -1,7 +1,11 @@
 #include "formats/arrays/hdf5.hpp"
 
+#include <cmath>
+
 #include "formats/arrays/dtype.hpp"
+#include "formats/arrays/hdf5_attributes.hpp"
 #include "formats/arrays/readers.hpp"
+#include "formats/text.hpp"
 
 namespace adhex::formats {
 namespace {
@@ -12,7 +16,8 @@ std::vector<std::string> datasets(const Hdf5Id& file) {
     // MATLAB keeps the contents of cell arrays under "#refs#".
     if (link->type != H5L_TYPE_HARD || name[0] == '#') return 0;
     const Hdf5Id object(H5Oopen(group, name, H5P_DEFAULT));
-    if (object && H5Iget_type(*object) == H5I_DATASET) {
+    if (object && H5Iget_type(*object) == H5I_DATASET &&
+        text_attribute(object, "CLASS") != "DIMENSION_SCALE") {
       static_cast<std::vector<std::string>*>(found)->emplace_back(name);
     }
     return 0;
@@ -35,6 +40,32 @@ void require_numbers(const Hdf5Id& type) {
   if (kind != H5T_FLOAT && kind != H5T_INTEGER && kind != H5T_ENUM) {
     bad_input("it holds values that are not real numbers or booleans");
   }
+}
+
+/// MATLAB stores text, objects, empty arrays and the parts of sparse ones as plain integers.
+void require_full_array(const Hdf5Id& file, const Hdf5Id& dataset, const std::string& name) {
+  const std::string kind = text_attribute(dataset, "MATLAB_class");
+  const bool numbers = kind.empty() || kind == "double" || kind == "single" || kind == "logical" ||
+                       kind.starts_with("int") || kind.starts_with("uint");
+  if (!numbers) bad_input("it holds a MATLAB {}, and not real numbers or logicals", excerpt(kind));
+  if (H5Aexists(*dataset, "MATLAB_empty") > 0) bad_input("it is an empty MATLAB array");
+  const std::string group = "/" + std::filesystem::path(name).parent_path().string();
+  if (H5Aexists_by_name(*file, group.c_str(), "MATLAB_sparse", H5P_DEFAULT) > 0) {
+    bad_input("it is part of a sparse MATLAB array; save full() of that");
+  }
+}
+
+[[noreturn]] void reject_unreadable(const Hdf5Id& dataset) {
+  const Hdf5Id layout(H5Dget_create_plist(*dataset));
+  for (int i = 0; i < H5Pget_nfilters(*layout); ++i) {
+    std::array<char, 64> name{};
+    const H5Z_filter_t filter = H5Pget_filter2(*layout, i, nullptr, nullptr, nullptr,
+                                               name.size() - 1, name.data(), nullptr);
+    if (H5Zfilter_avail(filter) > 0) continue;
+    bad_input("it is compressed by the filter {} \"{}\", which is not installed; save it with gzip",
+              filter, excerpt(name.data()));
+  }
+  bad_input("it is cut off or damaged");
 }
 
 std::string name_in(const Hdf5Id& layout, std::size_t source,
@@ -61,13 +92,13 @@ std::string check_sources(const Hdf5Id& layout, const Shape& shape,
     mapped += H5Sget_select_npoints(*Hdf5Id(H5Pget_virtual_vspace(*layout, source)));
   }
   if (mapped >= packed_size(shape, 1)) return {};
-  return "it is virtual, and what its sources don't cover was read as its fill value";
+  return "it is virtual, and its sources don't cover it";
 }
 
 /// What was never written reads as the fill value, with no error. That is how a sparse mask may
 /// be stored, and also what an interrupted writer leaves.
-std::string note_on_gaps(const Hdf5Id& dataset, const Shape& shape,
-                         const std::filesystem::path& path) {
+std::string find_gaps(const Hdf5Id& dataset, const Shape& shape,
+                      const std::filesystem::path& path) {
   const Hdf5Id layout(H5Dget_create_plist(*dataset));
   if (H5Pget_layout(*layout) == H5D_VIRTUAL) return check_sources(layout, shape, path);
   std::array<hsize_t, H5S_MAX_RANK> chunk{};
@@ -79,8 +110,17 @@ std::string note_on_gaps(const Hdf5Id& dataset, const Shape& shape,
     H5Dget_num_chunks(*dataset, *Hdf5Id(H5Dget_space(*dataset)), &written);
   }
   if (written >= wanted) return {};
-  return fmt::format("{} of its {} chunks were never written, and were read as its fill value",
-                     wanted - written, wanted);
+  return fmt::format("{} of its {} chunks were never written", wanted - written, wanted);
+}
+
+/// Gaps are meant where the writer chose the value that they read as.
+void report_gaps(const Hdf5Id& dataset, const std::string& gaps, Array& array) {
+  if (gaps.empty()) return;
+  const double fill = chosen_fill(dataset).value_or(0);
+  const double value = array.convert ? array.convert(fill) : fill;
+  const bool meant = fill != 0 || std::isnan(value);
+  (meant ? array.note : array.gaps.unwritten) =
+      fmt::format("{}; that part reads as {}", gaps, value);
 }
 
 Bytes values_of(const Hdf5Id& dataset, const Hdf5Id& type, const Shape& shape,
@@ -94,7 +134,7 @@ Bytes values_of(const Hdf5Id& dataset, const Hdf5Id& type, const Shape& shape,
   }
   const Writable room = make_scratch(packed_size(shape, sizeof(double)));
   if (H5Dread(*dataset, H5T_IEEE_F64LE, H5S_ALL, H5S_ALL, H5P_DEFAULT, room.data.get()) < 0) {
-    bad_input("it is damaged, or is compressed by a filter that is not installed (gzip always is)");
+    reject_unreadable(dataset);
   }
   return room.bytes();
 }
@@ -111,15 +151,18 @@ std::unique_lock<std::mutex> lock_hdf5() {
 Array read_hdf5(const ArraySource& source) {
   const auto lock = lock_hdf5();
   const Hdf5Id file(H5Fopen(source.path.c_str(), H5F_ACC_RDONLY, H5P_DEFAULT));
-  if (!file) bad_input("it is cut off, is open for writing elsewhere, or is not an HDF5 file");
+  if (!file)
+    bad_input("it is cut off, is open for writing elsewhere, or is neither HDF5 nor netCDF-4");
   const std::string member = source.member.substr(source.member.starts_with('/') ? 1 : 0);
   const std::string name = pick_member({source.path, member}, datasets(file));
   const Hdf5Id dataset(H5Dopen2(*file, name.c_str(), H5P_DEFAULT));
   const Hdf5Id type(H5Dget_type(*dataset));
   const Shape shape = shape_of(dataset);
+  require_full_array(file, dataset, name);
   require_numbers(type);
   Array array = packed_array(values_of(dataset, type, shape, source), "<f8", shape, Order::c);
-  array.note = note_on_gaps(dataset, shape, source.path);
+  array = with_attributes(std::move(array), dataset);
+  report_gaps(dataset, find_gaps(dataset, shape, source.path), array);
   return array;
 }
 

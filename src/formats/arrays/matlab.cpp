@@ -1,4 +1,4 @@
-// MATLAB's .mat files, versions 5 to 7.3, indexed as MATLAB indexes them.
+// MATLAB's .mat files, versions 4 to 7.3, indexed as MATLAB indexes them.
 #include <matio.h>
 #include <zlib.h>
 
@@ -80,21 +80,26 @@ void require_whole(const Bytes& file) {
   }
 }
 
-/// The format holds a variable to 2 GiB, so it is read whole.
-Array read_version_5(const ArraySource& source, const Bytes& bytes) {
-  require_whole(bytes);
+/// Version 4 starts with a small number, where the later ones have text.
+bool is_version_4(std::string_view file) {
+  return file.substr(0, 4).find('\0') != std::string_view::npos;
+}
+
+/// Before version 7.3 a variable has at most 2 GiB, so it is read whole.
+Array read_with_matio(const ArraySource& source, const Bytes& bytes) {
+  if (!is_version_4(bytes.view())) require_whole(bytes);
   const auto lock = lock_hdf5();
   listen_to_matio();
   const File file(Mat_Open(source.path.c_str(), MAT_ACC_RDONLY), Mat_Close);
-  if (!file) bad_input("it is damaged, or is not a MATLAB file");
+  if (!file) bad_input("it is cut off or damaged, or is not a MATLAB file");
   const std::string name = pick_member(source, variables(file));
   const std::shared_ptr<matvar_t> variable(Mat_VarReadInfo(file.get(), name.c_str()), Mat_VarFree);
-  if (!variable || variable->dims == nullptr) bad_input("it is damaged");
+  if (!variable || variable->dims == nullptr) bad_input("it is cut off or damaged");
   const std::string dtype = dtype_of(*variable);
   const Shape shape(variable->dims, variable->dims + variable->rank);
   require_inflatable(source, packed_size(shape, 1));
   if (Mat_VarReadDataAll(file.get(), variable.get()) != 0 || complained())
-    bad_input("it is damaged");
+    bad_input("it is cut off or damaged");
   return packed_array({variable, variable->data, variable->nbytes}, dtype, shape, Order::fortran);
 }
 
@@ -109,12 +114,9 @@ bool is_hdf5(std::string_view file) {
 
 Array read_matlab(const ArraySource& source) {
   const Bytes bytes = map_file(source.path);
-  if (!is_hdf5(bytes.view())) return read_version_5(source, bytes);
+  if (!is_hdf5(bytes.view())) return read_with_matio(source, bytes);
   // Version 7.3 is HDF5 with the axes reversed.
-  Array array = read_hdf5(source);
-  std::ranges::reverse(array.view.shape);
-  std::ranges::reverse(array.view.strides);
-  return array;
+  return *transposed(read_hdf5(source));
 }
 
 }  // namespace adhex::formats

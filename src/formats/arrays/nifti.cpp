@@ -15,6 +15,7 @@ namespace adhex::formats {
 namespace {
 
 using Image = std::unique_ptr<nifti_image, decltype(&nifti_image_free)>;
+using Header = std::unique_ptr<void, decltype(&std::free)>;
 
 Image read_header(const std::filesystem::path& path) {
   static std::once_flag quiet;
@@ -31,8 +32,7 @@ Image read_header(const std::filesystem::path& path) {
 std::uint64_t offset_of_values(const nifti_image& image) {
   constexpr std::int64_t extension_flags = 4;
   int version = 0;
-  const std::unique_ptr<void, decltype(&std::free)> header(
-      nifti_read_header(image.fname, &version, 0), std::free);
+  const Header header(nifti_read_header(image.fname, &version, 0), std::free);
   const bool second = version == 2;
   if (!header || (second ? static_cast<nifti_2_header*>(header.get())->magic
                          : static_cast<nifti_1_header*>(header.get())->magic)[1] != '+') {
@@ -107,6 +107,20 @@ void place_in_world(const nifti_image& image, Array& array) {
   if (forms_disagree(image)) array.note = "its qform and sform disagree; the sform was used";
 }
 
+/// ITK writes an RAS affine, but leaves the components of a "vector" in LPS. Its headers have the
+/// byte `regular` set, unlike nibabel's, and never count time in ms, as those of adhex do.
+VectorAxes vector_axes_of(const nifti_image& image) {
+  const std::string name = lowercase(std::data(image.intent_name));
+  if (name == "lps") return VectorAxes::lps;
+  if (name == "ras" || image.intent_code == NIFTI_INTENT_DISPVECT) return VectorAxes::ras;
+  if (image.intent_code != NIFTI_INTENT_VECTOR || image.time_units == NIFTI_UNITS_MSEC) return {};
+  int version = 0;
+  const Header header(nifti_read_header(image.fname, &version, 0), std::free);
+  const bool regular =
+      header && version == 1 && static_cast<nifti_1_header*>(header.get())->regular == 'r';
+  return regular ? VectorAxes::itk : VectorAxes::unstated;
+}
+
 }  // namespace
 
 Array read_nifti(const ArraySource& source) {
@@ -121,9 +135,9 @@ Array read_nifti(const ArraySource& source) {
   Array array =
       packed_array(file.slice(offset, file.size() - offset), dtype, shape, Order::fortran);
   if (image->scl_slope != 0) {
-    array.slope = image->scl_slope;
-    array.intercept = image->scl_inter;
+    array = scaled(array, image->scl_slope, image->scl_inter, dtype[1] != 'f');
   }
+  array.vector_axes = vector_axes_of(*image);
   place_in_world(*image, array);
   return array;
 }

@@ -1,6 +1,7 @@
 // NumPy's .npy, versions 1 to 3, and .npz, which is a zip file of them.
 #include <zip.h>
 
+#include <algorithm>
 #include <charconv>
 
 #include "formats/arrays/dtype.hpp"
@@ -73,10 +74,16 @@ Bytes unpack(const Zip& zip, const std::string& name, const ArraySource& source)
   }
   require_inflatable(source, status.size);
   const Writable room = make_scratch(status.size);
+  // One read of 4 GiB or more comes back short.
+  constexpr std::uint64_t longest_read = 1 << 26;
+  std::uint64_t done = 0;
+  for (zip_int64_t got = 1; got > 0 && done < room.size; done += std::max<zip_int64_t>(got, 0)) {
+    got = zip_fread(file.get(), room.data.get() + done, std::min(room.size - done, longest_read));
+    trim_mappings();
+  }
   // The checksum is compared only by a read that reaches past the end.
   char beyond = 0;
-  if (zip_fread(file.get(), room.data.get(), room.size) != static_cast<zip_int64_t>(room.size) ||
-      zip_fread(file.get(), &beyond, 1) != 0) {
+  if (done != room.size || zip_fread(file.get(), &beyond, 1) != 0) {
     bad_input("it is cut off or damaged: {}", zip_file_strerror(file.get()));
   }
   return room.bytes();

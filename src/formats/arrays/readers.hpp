@@ -1,6 +1,7 @@
 // One reader for each format. A reader's messages say "it": the caller adds the key and the file.
 #pragma once
 
+#include <cmath>
 #include <filesystem>
 #include <string>
 #include <string_view>
@@ -26,6 +27,13 @@ Array read_csv(const ArraySource& source);
 
 Array parse_npy(const Bytes& bytes);
 Array parse_csv(std::string_view text);
+
+/// With slope * value + intercept for each value. `counts` says that integers were stored.
+inline Array scaled(Array array, double slope, double intercept, bool counts) {
+  if (slope == 1 && intercept == 0) return array;
+  if (counts) array.resolution = std::abs(slope);
+  return converted(std::move(array), [=](double value) { return slope * value + intercept; });
+}
 
 /// The member that the user named, or the only one.
 std::string pick_member(const ArraySource& source, const std::vector<std::string>& names);

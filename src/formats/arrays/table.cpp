@@ -9,6 +9,7 @@
 #include <utility>
 
 #include "base/error.hpp"
+#include "formats/limits.hpp"
 #include "formats/text.hpp"
 
 namespace adhex::formats {
@@ -18,99 +19,156 @@ constexpr std::string_view byte_order_mark = "\xef\xbb\xbf";
 constexpr std::string_view no_break_space = "\xc2\xa0";
 constexpr std::string_view minus_sign = "\xe2\x88\x92";
 
-constexpr std::array<std::string_view, 18> missing_marks{
-    "",        "na", "n/a", "n.a.", "#n/a", "#nv", "<na>",    "null",    "none",
-    "missing", "-",  "--",  "?",    ".",    "\\n", "#value!", "#div/0!", "#num!"};
+constexpr std::array<std::string_view, 15> missing_marks{"",    "na",   "n/a",  "n.a.", "#n/a",
+                                                         "#nv", "<na>", "null", "none", "missing",
+                                                         "-",   "--",   "?",    ".",    "\\n"};
 
-/// Each line with its end, which is LF, CR LF or CR.
-std::vector<std::string_view> lines_of(std::string_view text) {
-  std::vector<std::string_view> lines;
+/// "#REF!", "#NAME?" and "#DIV/0!", in any language.
+bool is_spreadsheet_error(std::string_view cell) {
+  return cell.size() > 2 && cell.front() == '#' && (cell.back() == '!' || cell.back() == '?') &&
+         cell.find_first_of(" abcdefghijklmnopqrstuvwxyz") == std::string_view::npos;
+}
+
+/// Visits each line with its end, which is LF, CR LF or CR.
+template <class Visit>
+void for_each_line(std::string_view text, Visit visit) {
   while (!text.empty()) {
     std::size_t end = std::min(text.find_first_of("\r\n"), text.size() - 1);
     if (text.substr(end).starts_with("\r\n")) ++end;
-    lines.push_back(text.substr(0, end + 1));
+    visit(text.substr(0, end + 1));
     text.remove_prefix(end + 1);
   }
-  return lines;
 }
 
 bool holds_nothing(std::string_view line) {
   return trimmed(line).empty() || line.starts_with("sep=");
 }
 
-char choose_delimiter(const std::vector<std::string_view>& lines) {
-  const auto count = [&](auto has) { return std::ranges::count_if(lines, has); };
-  const auto filled = count([](std::string_view line) { return !holds_nothing(line); });
+char choose_delimiter(std::string_view text) {
+  constexpr std::array marks{',', '|', '\t', ';'};
+  std::array<std::size_t, marks.size()> marked{};
+  std::size_t filled = 0;
+  for_each_line(text, [&](std::string_view line) {
+    if (holds_nothing(line) || line.starts_with("# ")) return;
+    ++filled;
+    for (std::size_t i = 0; i < marks.size(); ++i) marked[i] += line.find(marks[i]) != line.npos;
+  });
   char best = ' ';
-  for (const char mark : {',', '|', '\t', ';'}) {
-    const auto marked = [&](std::string_view line) { return line.find(mark) != line.npos; };
-    if (2 * count(marked) > filled) best = mark;
-  }
+  for (std::size_t i = 0; i < marks.size(); ++i) best = 2 * marked[i] > filled ? marks[i] : best;
   return best;
 }
 
 struct Collector {
-  char delimiter;
-  std::vector<Row> rows;
-  Row row;
+  Table& table;
+  std::size_t line = 0;
+  std::size_t cells = 0;
+  std::string hash;  ///< NumPy starts its header with "# ", which is no column.
 
   static void on_cell(void* data, std::size_t size, void* self) {
     auto& collector = *static_cast<Collector*>(self);
     std::string cell = size == 0 ? "" : std::string(static_cast<const char*>(data), size);
-    cell = trimmed(replaced(replaced(std::move(cell), no_break_space, " "), minus_sign, "-"));
-    if (collector.delimiter != ' ' || !cell.empty()) collector.row.cells.push_back(std::move(cell));
+    cell = replaced(replaced(std::move(cell), no_break_space, " "), minus_sign, "-");
+    collector.add(trimmed(cell));
+  }
+  void add(std::string_view cell) {
+    if (table.spaced() && cell.empty()) return;
+    if (table.spaced() && cells == 0 && cell == "#") {
+      hash = cell;
+      return;
+    }
+    table.add_cell(hash.empty() ? cell : std::exchange(hash, {}).append(cell));
+    ++cells;
   }
   static void on_row(int /*end*/, void* self) {
     auto& collector = *static_cast<Collector*>(self);
-    // NumPy starts its header with "# ", which is no column.
-    std::vector<std::string>& cells = collector.row.cells;
-    if (collector.delimiter == ' ' && cells.size() > 1 && cells[0] == "#") {
-      cells.erase(cells.begin());
-      cells[0].insert(0, "#");
-    }
-    if (!cells.empty()) collector.rows.push_back(std::exchange(collector.row, {}));
+    const std::string hash = std::exchange(collector.hash, {});
+    if (collector.cells == 0) collector.table.add_cell(hash);
+    collector.table.end_row(collector.line);
+    collector.cells = 0;
   }
 };
 
 }  // namespace
 
-bool Row::blank() const { return std::ranges::all_of(cells, &std::string::empty); }
+Row Row::part(std::size_t first, std::size_t end) const {
+  end = std::min(end, size());
+  first = std::min(first, end);
+  return {line, text, bounds.subspan(first, end - first + 1)};
+}
 
-std::vector<Row> split_table(std::string_view text) {
+std::size_t Row::filled() const {
+  return std::ranges::lower_bound(bounds, bounds.back()) - bounds.begin();
+}
+
+bool Row::is_remark() const {
+  return size() > 0 && (*this)[0].starts_with('#') && !cell_value((*this)[0]);
+}
+
+std::vector<std::string> Row::headings() const {
+  if (size() > most_headings) return {};
+  std::vector<std::string> words;
+  for (const std::string_view cell : cells()) words.emplace_back(cell);
+  if (is_remark()) words[0] = std::string(trimmed(words[0].substr(1)));
+  return words;
+}
+
+void Table::add_cell(std::string_view cell) {
+  if (text_.size() + cell.size() > INT32_MAX) bad_input("it is too large for a table");
+  bounds_.push_back(text_.append(cell).size());
+}
+
+void Table::end_row(std::size_t line) {
+  rows_.push_back(
+      {static_cast<std::uint32_t>(line), static_cast<std::uint32_t>(bounds_.size() - 1)});
+}
+
+Row Table::operator[](std::size_t i) const {
+  const std::size_t first = rows_[i].cells;
+  return {rows_[i + 1].line, text_.data(),
+          std::span(bounds_).subspan(first, rows_[i + 1].cells - first + 1)};
+}
+
+Table Table::split(std::string_view text) {
   if (text.find('\0') != std::string_view::npos) {
     bad_input("it is not UTF-8 text (it may be UTF-16); save it as \"CSV UTF-8\"");
   }
+  if (text.find_first_of("0123456789") == std::string_view::npos) {
+    bad_input("it holds no row of numbers");
+  }
   if (text.starts_with(byte_order_mark)) text.remove_prefix(byte_order_mark.size());
-  const std::vector<std::string_view> lines = lines_of(text);
-  Collector collector{choose_delimiter(lines)};
+  const char delimiter = choose_delimiter(text);
+  Table table;
+  table.spaced_ = delimiter == ' ';
+  Collector collector{table};
   csv_parser parser{};
   csv_init(&parser, CSV_STRICT_FINI);
   const std::unique_ptr<csv_parser, decltype(&csv_free)> closer(&parser, csv_free);
-  csv_set_delim(&parser, collector.delimiter);
+  csv_set_delim(&parser, delimiter);
   csv_set_space_func(&parser, [](unsigned char c) { return c == ' ' ? 1 : 0; });
-  for (std::size_t i = 0; i < lines.size(); ++i) {
-    if (holds_nothing(lines[i])) continue;
-    collector.row.line = i + 1;
-    csv_parse(&parser, lines[i].data(), lines[i].size(), Collector::on_cell, Collector::on_row,
-              &collector);
-  }
+  for_each_line(text, [&](std::string_view line) {
+    ++collector.line;
+    const bool tabs = delimiter == '\t' && line.starts_with('\t');
+    if (holds_nothing(line) && !tabs) return;
+    csv_parse(&parser, line.data(), line.size(), Collector::on_cell, Collector::on_row, &collector);
+  });
   if (csv_fini(&parser, Collector::on_cell, Collector::on_row, &collector) != 0) {
     bad_input("it is cut off inside a quoted cell");
   }
-  return std::move(collector.rows);
+  return table;
 }
 
 std::optional<double> cell_value(std::string_view cell) {
   if (const auto number = parse_number(cell)) return number;
+  if (is_spreadsheet_error(cell)) return NAN;
   if (std::ranges::find(missing_marks, lowercase(cell)) != missing_marks.end()) return NAN;
   return parse_number(replaced(std::string(cell), ",", "."));
 }
 
 double NumberReader::read(const Row& row, std::size_t column) {
-  if (column >= row.cells.size()) {
+  if (column >= row.size()) {
     bad_input("line {} is cut off: it has no column {}", row.line, column + 1);
   }
-  const std::string& cell = row.cells[column];
+  const std::string_view cell = row[column];
   const auto value = cell_value(cell);
   if (!value) {
     bad_input("line {}, column {}: \"{}\" is not a number", row.line, column + 1, excerpt(cell));

@@ -160,10 +160,6 @@ std::string note_on_moves(std::string_view what, Values moves, const auto& numbe
 
 }  // namespace
 
-bool is_missing_time(double time) {
-  return !std::isfinite(time) || time == -10000 || time == -9999;
-}
-
 bool may_be_electrodes(const Array& array) {
   const Shape& shape = (array.trimmed ? *array.trimmed : array).view.shape;
   return !array.affine && shape.size() == 2 && (shape[1] == 4 || shape[1] == 5);

@@ -10,9 +10,6 @@
 
 namespace adhex::formats {
 
-/// NaN, the infinities, and the numbers that mapping systems write for "no time".
-bool is_missing_time(double time);
-
 /// Whether it has the form of a list of x, y, z, time and perhaps weight.
 bool may_be_electrodes(const Array& array);
 

@@ -61,8 +61,9 @@ Array with_columns(const Array& table, const Places& places) {
   for (std::size_t row = 0; row < all.size(); row += places.size()) {
     for (const std::size_t place : places) values.push_back(all[row + place]);
   }
-  Array moved = packed_array(Bytes::adopt(std::move(values)), "<f8", shape, Order::c);
-  moved.trimmed = table.trimmed;
+  Array moved = table;
+  moved.view = packed_array(Bytes::adopt(std::move(values)), "<f8", shape, Order::c).view;
+  moved.headings.clear();
   return moved;
 }
 

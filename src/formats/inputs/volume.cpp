@@ -45,10 +45,8 @@ const char* Volume::address(const Index& voxel) const {
 void Volume::read_line(const char* first, int axis, int count, double* out,
                        std::int64_t stride) const {
   dtype_.read(first, strides_[axis], count, out, stride);
-  if (array_->slope == 1 && array_->intercept == 0) return;
-  for (int i = 0; i < count; ++i) {
-    out[i * stride] = array_->slope * out[i * stride] + array_->intercept;
-  }
+  if (!array_->convert) return;
+  for (int i = 0; i < count; ++i) out[i * stride] = array_->convert(out[i * stride]);
 }
 
 void Volume::read(const Index& voxel, double* out) const {

@@ -1,0 +1,148 @@
+#include "formats/arrays/columns.hpp"
+
+#include <algorithm>
+#include <array>
+#include <cctype>
+
+#include "base/error.hpp"
+#include "formats/text.hpp"
+
+namespace adhex::formats {
+namespace {
+
+constexpr std::array<const char*, 5> role_names{"x", "y", "z", "lat", "weight"};
+
+struct Name {
+  Role role;
+  int rank = 0;  ///< Of two columns for one role, the one of the lower rank is used.
+};
+
+std::map<std::string, Name> known_names() {
+  std::map<std::string, Name> names;
+  for (const Role role : {Role::x, Role::y, Role::z}) {
+    const std::string axis = role_names[static_cast<int>(role)];
+    names[axis] = names["pos" + axis] = {role};
+    for (const char* word : {"position", "coord", "coordinate", "loc", "location", "surface"}) {
+      names[word + axis] = names[axis + word] = {role, 1};
+    }
+    names[axis + "pos"] = names["points" + std::to_string(static_cast<int>(role))] = {role, 1};
+    // EnSite gives the catheter's place beside its projection on the wall.
+    names["roving" + axis] = {role, 2};
+  }
+  for (const char* word : {"lat", "t", "time", "at", "observed", "activation", "activationtime",
+                           "localactivationtime"}) {
+    names[word] = names[std::string(word) + 's'] = {Role::time};
+  }
+  names["w"] = names["weight"] = names["weights"] = {Role::weight};
+  return names;
+}
+
+/// A heading's letters and digits, and where its last word starts among them.
+struct Squashed {
+  std::string text;
+  std::size_t last_word = 0;
+};
+
+/// "Activation time (ms)" gives "activationtimems" and 14.
+Squashed squashed(const std::string& heading) {
+  Squashed out;
+  unsigned char before = ' ';
+  for (const unsigned char c : replaced(replaced(heading, "\xc2\xb5", "u"), "\xce\xbc", "u")) {
+    const bool capital = std::isupper(c) != 0 && std::islower(before) != 0;
+    if (c < 128 && std::isalnum(c) != 0) {
+      if (before >= 128 || std::isalnum(before) == 0 || capital) out.last_word = out.text.size();
+      out.text += static_cast<char>(c);
+    }
+    before = c;
+  }
+  out.text = lowercase(out.text);
+  return out;
+}
+
+struct Meaning {
+  Name name;
+  UnitChange change;
+};
+
+/// A unit of one letter must be a word of its own: "times" is a plural, and "time_s" is not.
+std::optional<Meaning> understand(const std::string& heading) {
+  static const std::map<std::string, Name> names = known_names();
+  if (heading.size() > 100) return std::nullopt;
+  const auto [text, last_word] = squashed(heading);
+  for (std::size_t end = 1; end <= text.size(); ++end) {
+    const auto name = names.find(text.substr(0, end));
+    if (name == names.end()) continue;
+    const Role role = name->second.role;
+    std::string unit = text.substr(end);
+    if (unit.size() == 1 && end != last_word) continue;
+    if (role == Role::weight) {
+      const std::string before_unit = heading.substr(0, heading.find_first_of("(["));
+      const bool bracketed = heading.ends_with(')') || heading.ends_with(']');
+      if (unit.empty() || (end > 1 && bracketed && squashed(before_unit).text == name->first)) {
+        return Meaning{name->second};
+      }
+      continue;
+    }
+    if (unit.find_first_of("0123456789") != std::string::npos) continue;
+    if (unit.starts_with("in") && last_word == end + 2) unit.erase(0, 2);
+    const auto change = find_unit_change(unit, role == Role::time ? "ms" : "mm");
+    if (change) return Meaning{name->second, *change};
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+Columns point_columns(const std::vector<std::string>& headings) {
+  std::map<Role, std::multimap<int, Column>> found;
+  for (std::size_t i = 0; i < headings.size(); ++i) {
+    const auto meaning = understand(headings[i]);
+    if (meaning) found[meaning->name.role].emplace(meaning->name.rank, Column{i, meaning->change});
+  }
+  if (!found.contains(Role::x) || !found.contains(Role::y)) return {};
+  Columns columns;
+  for (const auto& [role, ranked] : found) {
+    const auto& [rank, column] = *ranked.begin();
+    if (ranked.count(rank) > 1) {
+      bad_input("its header has two columns of {}", role_names[static_cast<int>(role)]);
+    }
+    columns[role] = column;
+  }
+  if (!columns.contains(Role::z)) {
+    bad_input("its header has no column \"z\"; on a sheet, fill one with 0");
+  }
+  if (!columns.contains(Role::time)) columns.erase(Role::weight);
+  return columns;
+}
+
+std::optional<std::size_t> column_of_names(const std::vector<std::string>& headings) {
+  for (const char* word : {"name", "label", "channel", "electrode", "receiver", "id"}) {
+    const auto found = std::ranges::find_if(
+        headings, [&](const std::string& heading) { return squashed(heading).text == word; });
+    if (found != headings.end()) return found - headings.begin();
+  }
+  return std::nullopt;
+}
+
+std::vector<std::string> rejoined(const std::vector<std::string>& words) {
+  std::vector<std::string> headings;
+  for (const std::string& word : words) {
+    const bool bracket = word.starts_with('(') || word.starts_with('[');
+    if (!headings.empty() && (bracket || understand(headings.back() + ' ' + word))) {
+      headings.back() += ' ' + word;
+    } else {
+      headings.push_back(word);
+    }
+  }
+  return headings;
+}
+
+std::string unit_in_brackets(const std::string& heading) {
+  const std::size_t open = heading.find_last_of("([");
+  if (open == std::string::npos || heading.find_first_of(")]", open) != heading.size() - 1)
+    return {};
+  const std::string unit = heading.substr(open + 1, heading.size() - open - 2);
+  return is_unit(unit) && unit != "1" ? unit : "";
+}
+
+}  // namespace adhex::formats

@@ -1,0 +1,33 @@
+// What a header says about a table of points: which column is which, and in what unit.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "formats/arrays/unit.hpp"
+
+namespace adhex::formats {
+
+enum class Role : std::uint8_t { x, y, z, time, weight };
+
+struct Column {
+  std::size_t place = 0;
+  UnitChange to_mm_or_ms;
+};
+using Columns = std::map<Role, Column>;
+
+/// Empty unless they head points. Without a time those serve only as receivers.
+Columns point_columns(const std::vector<std::string>& headings);
+
+std::optional<std::size_t> column_of_names(const std::vector<std::string>& headings);
+
+/// Joins the words of a header that was split at spaces, where they are one known heading.
+std::vector<std::string> rejoined(const std::vector<std::string>& words);
+
+/// "mV" from "V1 (mV)" or "V1 [mV]". Empty if its brackets hold no known unit.
+std::string unit_in_brackets(const std::string& heading);
+
+}  // namespace adhex::formats

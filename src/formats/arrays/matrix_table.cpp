@@ -1,0 +1,233 @@
+// A table of a map or of traces. A row that is added or dropped shifts all later ones, so a line
+// that may or may not be a row is reported in Gaps::unsure_row.
+#include <algorithm>
+#include <cmath>
+#include <set>
+
+#include "formats/arrays/columns.hpp"
+#include "formats/arrays/table_kinds.hpp"
+#include "formats/text.hpp"
+
+namespace adhex::formats {
+namespace {
+
+/// The part of a table that holds values. Remarks among them are passed over.
+struct Body {
+  const Table& table;
+  std::size_t first_row = 0;
+  std::size_t first_column = 0;
+
+  auto rows() const {
+    return table.rows(first_row) | std::views::filter([](Row row) { return !row.is_remark(); }) |
+           std::views::transform([skip = first_column](Row row) { return row.part(skip); });
+  }
+};
+
+std::size_t names_in(const Row& row) {
+  return std::ranges::count_if(row.cells(), [](auto cell) { return !cell_value(cell); });
+}
+
+std::size_t numbers_in(const Row& row) {
+  return std::ranges::count_if(
+      row.cells(), [](auto cell) { return !std::isnan(cell_value(cell).value_or(NAN)); });
+}
+
+/// A title or a header. One odd cell among numbers is a mistake in the data, not a title.
+bool is_text(const Row& row) {
+  const std::size_t filled = row.size() - std::ranges::count(row.cells(), "");
+  return row.is_remark() || 2 * names_in(row) >= filled;
+}
+
+/// Whether the cells are 0, 1, 2, ... or 1, 2, 3, ...
+bool counts_up(auto cells) {
+  std::size_t count = 0;
+  std::size_t first = 0;
+  for (const std::string_view cell : cells) {
+    if (count == 0 && cell == "1") first = 1;
+    if (cell != std::to_string(first + count++)) return false;
+  }
+  return count >= 3;
+}
+
+bool rows_are_numbered(const Body& body) {
+  return counts_up(body.rows() | std::views::transform([](Row row) { return row[0]; }));
+}
+
+/// pandas numbers the rows by default, under an empty corner, and the columns that have no names.
+void drop_numbering(Body& body) {
+  const Row top = body.table[body.first_row];
+  const Body rest{body.table, body.first_row + 1};
+  if (top.size() > 1 && top[0].empty() && rows_are_numbered(rest) &&
+      (counts_up(top.part(1).cells()) || top[1] == "0")) {
+    ++body.first_row;
+  } else if (body.first_row == 0 || !body.table[body.first_row - 1][0].empty() ||
+             body.table[body.first_row - 1].size() != top.size() || !rows_are_numbered(body)) {
+    if (rest.first_row < body.table.size() && (top.size() > 5 || top[0] == "0") &&
+        counts_up(top.cells()) && !counts_up(body.table[rest.first_row].cells())) {
+      bad_input("line {} may number the columns: remove it, or if it holds values write 1 as 1.0",
+                top.line);
+    }
+    return;
+  }
+  body.first_column = 1;
+}
+
+/// In a table of one column an empty cell is an empty line, unless every row is followed by one.
+bool empty_lines_are_cells(const Body& body) {
+  const Table& table = body.table;
+  if (body.first_column > 0 || table[body.first_row].size() != 1) return false;
+  for (std::size_t i = body.first_row + 1; i < table.size(); ++i) {
+    if (table[i].line == table[i - 1].line + 1) return true;
+  }
+  return false;
+}
+
+Array whole_matrix(const Body& body) {
+  const Table& table = body.table;
+  const bool by_lines = empty_lines_are_cells(body);
+  const std::size_t width = table[body.first_row].size() - body.first_column;
+  NumberReader numbers;
+  std::vector<double> values;
+  values.reserve((table.size() - body.first_row) * width);
+  for (std::size_t i = body.first_row; i < table.size(); ++i) {
+    if (by_lines && i > body.first_row) {
+      values.resize(values.size() + table[i].line - table[i - 1].line - 1, NAN);
+    }
+    for (std::size_t column = 0; column < width && !table[i].is_remark(); ++column) {
+      values.push_back(numbers.read(table[i], body.first_column + column));
+    }
+  }
+  return matrix_of(std::move(values), width);
+}
+
+/// Without blank rows, and without blank columns at either side.
+Array tight_matrix(const Body& body) {
+  auto rows = body.rows() | std::views::filter([](Row row) { return !row.blank(); });
+  std::size_t first = SIZE_MAX;
+  std::size_t end = 0;
+  for (const Row row : rows) {
+    const auto cells = row.cells();
+    const auto filled = std::ranges::find_if(cells, [](auto cell) { return !cell.empty(); });
+    first = std::min<std::size_t>(first, filled - cells.begin());
+    end = std::max(end, row.filled());
+  }
+  if (end == 0) bad_input("it holds no row of numbers");
+  const Row top = rows.front().part(first, end);
+  NumberReader numbers;
+  std::vector<double> values;
+  for (const Row row : rows) {
+    const std::size_t width = row.part(first, end).size();
+    if (width != top.size()) {
+      bad_input("line {} has {} cells, but line {} has {}", row.line, width, top.line, top.size());
+    }
+    for (std::size_t i = 0; i < width; ++i) values.push_back(numbers.read(row, first + i));
+  }
+  return matrix_of(std::move(values), top.size());
+}
+
+/// Takes the last title that tells each column from the others, as units do not, and a unit that
+/// all columns share.
+Array headed(Array array, const Body& body) {
+  for (const Row title : body.table.rows() | std::views::take(body.first_row)) {
+    std::vector<std::string> headings = title.headings();
+    std::erase(headings, std::string());
+    if (body.table.spaced()) headings = rejoined(headings);
+    if (std::ssize(headings) != array.view.shape[1] || names_in(title) == 0) continue;
+    std::set<std::string> units;
+    for (const std::string& heading : headings) units.insert(unit_in_brackets(heading));
+    if (units.size() == 1 && !units.contains("")) array.description.unit = *units.begin();
+    if (std::set(headings.begin(), headings.end()).size() == headings.size()) {
+      array.headings = headings;
+    }
+  }
+  return array;
+}
+
+/// An empty row is a spreadsheet's padding, or a row of pixels that recorded nothing. Both
+/// readings are kept, and the grid's shape decides.
+Array both_readings(const Body& body) {
+  Array tight = headed(tight_matrix(body), body);
+  const std::size_t width = body.table[body.first_row].size() - body.first_column;
+  for (const Row row : body.rows()) {
+    if (row.size() != width) return tight;
+  }
+  Array whole = headed(whole_matrix(body), body);
+  if (whole.view.shape != tight.view.shape) whole.trimmed = std::make_shared<Array>(tight);
+  return whole;
+}
+
+bool is_whole_number(std::string_view cell) {
+  return !cell.empty() && cell.find_first_not_of("0123456789") == std::string_view::npos;
+}
+
+/// Whether a first row of different whole numbers stands out from the next one.
+bool may_number_channels(const Row& top, const Row& next) {
+  if (!std::ranges::all_of(top.cells(), is_whole_number)) return false;
+  const std::vector<std::string> cells = top.headings();
+  if (std::set(cells.begin(), cells.end()).size() != top.size()) return false;
+  return counts_up(top.cells()) || std::ranges::none_of(next.cells(), is_whole_number);
+}
+
+std::string find_unsure_row(const Body& body) {
+  const Table& table = body.table;
+  const Row top = table[body.first_row];
+  const auto say = [](const Row& row, std::string_view what) {
+    return fmt::format("line {} may be a row of values, or {}", row.line, what);
+  };
+  if (body.first_column > 0 || body.first_row + 1 == table.size()) return {};
+  if (may_number_channels(top, table[body.first_row + 1])) return say(top, "a header of numbers");
+  const auto is_nan = [](auto cell) { return parse_number(cell) || cell.starts_with('#'); };
+  if (numbers_in(top) == 0 && std::ranges::none_of(top.cells(), is_nan)) {
+    return say(top, "part of the header");
+  }
+  if (body.first_row > 0) {
+    const Row title = table[body.first_row - 1];
+    const bool adjacent = title.line + 1 == top.line && title.size() == top.size();
+    if (adjacent && top.size() > 2 && 2 * numbers_in(title) >= top.size())
+      return say(title, "a title");
+    if (adjacent && !title.is_remark() && top.size() == 2 && numbers_in(title) == 1) {
+      return say(title, "a title");
+    }
+  }
+  for (const Row row : table.rows(body.first_row)) {
+    if (!row.is_remark() || row.size() != top.size()) continue;
+    const std::string_view first = trimmed(row[0].substr(1));
+    const bool overflow = first.starts_with("##") && first.find_first_not_of('#') == first.npos;
+    if (row.size() > 1 ? names_in(row) == 1 : overflow || parse_number(first)) {
+      return say(row, "a remark");
+    }
+  }
+  return {};
+}
+
+bool has_unknown_headings(const Row& header, const Table& table) {
+  return names_in(header) >= 4 && table[table.size() - 1].size() == header.size();
+}
+
+}  // namespace
+
+Array matrix_in(const Table& table) {
+  Body body{table};
+  for (std::size_t i = 0; i < table.size() && (table[i].blank() || is_text(table[i])); ++i) {
+    if (!table[i].blank()) body.first_row = i + 1;
+  }
+  if (body.first_row == table.size()) bad_input("it holds no row of numbers");
+  const bool unknown = body.first_row > 0 && has_unknown_headings(table[body.first_row - 1], table);
+  drop_numbering(body);
+  Array array = both_readings(body);
+  array.unknown_headings = unknown;
+  array.gaps.unsure_row = find_unsure_row(body);
+  return array;
+}
+
+Array matrix_under_header(const Table& table) {
+  if (table.size() < 2) bad_input("it holds no row of numbers");
+  const Body body{table, 1};
+  Array array = headed(whole_matrix(body), body);
+  array.unknown_headings = names_in(table[0]) > 0 && table[0].size() >= 4;
+  // Channels may be named by numbers.
+  if (names_in(table[0]) == 0 && table[0][0] != "0") array.headings = table[0].headings();
+  return array;
+}
+
+}  // namespace adhex::formats

@@ -1,0 +1,81 @@
+#include "formats/arrays/options.hpp"
+
+#include <algorithm>
+#include <cmath>
+#include <ranges>
+
+#include "base/error.hpp"
+#include "formats/text.hpp"
+
+namespace adhex::formats {
+namespace {
+
+double number_in(std::string_view text, std::string_view option) {
+  const auto number = parse_number(trimmed(text));
+  if (!number || !std::isfinite(*number)) {
+    bad_input("{}= takes numbers, not \"{}\"", option, excerpt(text));
+  }
+  return *number;
+}
+
+Array with_labels(const Array& array, const std::string& list) {
+  std::vector<double> labels;
+  for (const auto& part : std::views::split(list, ',')) {
+    labels.push_back(number_in(std::string(part.begin(), part.end()), "labels"));
+  }
+  return converted(as_labels(array),
+                   [labels](double value) { return std::ranges::count(labels, value) > 0; });
+}
+
+VectorAxes parse_axes(const std::string& text) {
+  static const std::map<std::string, VectorAxes> known{
+      {"ras", VectorAxes::ras}, {"lps", VectorAxes::lps}, {"voxel", VectorAxes::voxel}};
+  const auto axes = known.find(lowercase(text));
+  if (axes == known.end()) bad_input("axes= takes RAS, LPS or voxel, not \"{}\"", excerpt(text));
+  return axes->second;
+}
+
+}  // namespace
+
+NameAndOptions split_options(std::string text) {
+  Options options;
+  for (std::size_t colon = text.rfind(':'); colon != std::string::npos; colon = text.rfind(':')) {
+    const std::size_t equals = text.find('=', colon);
+    if (equals == std::string::npos) break;
+    const std::string key = text.substr(colon + 1, equals - colon - 1);
+    if (key != "labels" && key != "above" && key != "axes" && key != "unit") break;
+    if (!options.emplace(key, text.substr(equals + 1)).second) bad_input("it has {}= twice", key);
+    text.resize(colon);
+  }
+  return {text, options};
+}
+
+Array with_options(Array array, const Options& options) {
+  if (options.contains("labels") && options.contains("above")) {
+    bad_input("it has both labels= and above=; give one of them");
+  }
+  if (options.contains("axes") && std::ranges::count(array.view.shape, 3) == 0) {
+    bad_input("axes= is for vectors, and it has the shape {}", to_string(array.view.shape));
+  }
+  for (const auto& [key, value] : options) {
+    if (key == "labels") array = with_labels(array, value);
+    if (key == "axes") array.vector_axes = parse_axes(value);
+    if (key == "unit") array.description.unit = value;
+    if (key == "above") {
+      array = converted(array, [least = number_in(value, key)](double v) { return v > least; });
+    }
+  }
+  return array;
+}
+
+Array as_labels(Array array) {
+  if (!array.convert && array.view.dtype.find('f') == std::string::npos) return array;
+  const double slack = std::clamp(0.51 * array.resolution, 0.0, 0.25);
+  return converted(std::move(array), [slack](double value) {
+    const double whole = std::nearbyint(value);
+    const double rounding = 1e-6 * std::max(std::abs(whole), 1.0);
+    return std::abs(value - whole) <= slack + std::min(rounding, 0.01) ? whole : value;
+  });
+}
+
+}  // namespace adhex::formats
