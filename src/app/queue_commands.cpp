@@ -4,6 +4,7 @@
 #include "app/result_output.hpp"
 #include "app/terminal.hpp"
 #include "app/waiting.hpp"
+#include "formats/job/record.hpp"
 
 namespace adhex::app {
 namespace {
@@ -18,6 +19,10 @@ struct SubmitOptions : ClientOptions {
 
 struct IdOptions : ClientOptions {
   JobId id = 0;
+};
+
+struct RerunOptions : IdOptions {
+  std::string queue;
 };
 
 struct ResultOptions : IdOptions {
@@ -39,6 +44,11 @@ void submit(const SubmitOptions& options) {
   print_accepted(client.submit(submission, options.queue, options.key), options);
 }
 
+void rerun(const RerunOptions& options) {
+  client::Client client = connect(options);
+  print_accepted(client.rerun(options.id, options.queue), options);
+}
+
 void result(const ResultOptions& options) {
   options.output.check();
   client::Client client = connect(options);
@@ -53,8 +63,9 @@ void print_job(const JobSummary& job, bool json) {
   if (json) return print_json(client::to_json(job));
   const std::string detail = job.loss ? fmt::format("loss {:.9g}", *job.loss) : job.reason;
   const std::string line =
-      fmt::format("{:<6} {:<9} {:<8} {:<16} {:<20} {}", job.id, name_of(job.state),
-                  client::name_of(job.kind), job.queue, detail, job.label);
+      fmt::format("{:<6} {:<9} {:<8} {:<16} {:<20} {:<20} {}", job.id, name_of(job.state),
+                  client::name_of(job.kind), job.queue, detail,
+                  formats::date_text(job.date).value_or("-"), job.label);
   print_line(line.substr(0, line.find_last_not_of(' ') + 1));
 }
 
@@ -73,6 +84,14 @@ void add_submit(CLI::App& app) {
   command.add_option("job", options.job, "The job file")->required();
   command.add_option("--queue", options.queue, "The queue; by default your own");
   command.add_option("--key", options.key, "Submitting again with this key makes no second job");
+  add_client_options(command, options);
+}
+
+void add_rerun(CLI::App& app) {
+  auto [command, options] =
+      add_command(app, "rerun", "Submit a finished job again, with its stored inputs", rerun);
+  add_job_id(command, options.id)->required();
+  command.add_option("--queue", options.queue, "The queue; by default your own");
   add_client_options(command, options);
 }
 
@@ -105,6 +124,7 @@ void add_change(CLI::App& app, const std::string& name, const std::string& summa
 
 void add_queue_commands(CLI::App& app) {
   add_submit(app);
+  add_rerun(app);
   add_result(app);
   add_results(app);
   add_change<Action::cancel>(app, "cancel", "Drop a job");

@@ -5,6 +5,7 @@
 #include <cmath>
 
 #include "app/result_output.hpp"
+#include "formats/job/record.hpp"
 #include "model/readout.hpp"
 #include "model/reference.hpp"
 
@@ -61,7 +62,8 @@ formats::Result reference_result(const formats::JobFile& file) {
   if (file.kind == JobKind::fit) bad_input("--reference runs forward and gradient jobs, not fits");
   const auto pass = file.kind == JobKind::forward ? model::ReferencePass::forward
                                                   : model::ReferencePass::gradient;
-  const formats::PreparedWhole whole = formats::prepare_whole(file);
+  formats::PreparedWhole whole = formats::prepare_whole(file);
+  formats::record(file, whole);
   print_notes(whole);
   const auto start = std::chrono::steady_clock::now();
   model::ReferenceResult found = model::run_reference(whole.job.problem, whole.pieces, pass);

@@ -48,6 +48,11 @@ class Client {
   Accepted submit(const Submission& submission, const std::string& queue = {},
                   const std::string& key = {});
 
+  /// Submits a released job again, as it was settled and with the inputs that the cluster keeps.
+  Accepted rerun(JobId id, const std::string& queue = {}) {
+    return submit(Submission(link_.call(jobs::GetResult{id}).job), queue);
+  }
+
   using Watcher = std::function<void(const JobStatus&)>;
   /// Returns as soon as the job is released. `watcher` hears of it a few times a second.
   /// Inputs that a temporary cluster loses with its nodes are sent again from `source`.

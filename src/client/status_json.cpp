@@ -4,6 +4,7 @@
 #include <array>
 
 #include "client/estimate.hpp"
+#include "formats/job/record.hpp"
 #include "model/equation.hpp"
 
 namespace adhex::client {
@@ -103,10 +104,16 @@ Json to_json(const Accepted& accepted) {
 }
 
 Json to_json(const JobSummary& job) {
-  return {
-      {"id", std::to_string(job.id)},       {"sequence", job.id},   {"queue", job.queue},
-      {"state", adhex::name_of(job.state)}, {"user", job.user},     {"label", job.label},
-      {"kind", name_of(job.kind)},          {"reason", job.reason}, {"loss", or_null(job.loss)}};
+  return {{"id", std::to_string(job.id)},
+          {"sequence", job.id},
+          {"queue", job.queue},
+          {"state", adhex::name_of(job.state)},
+          {"user", job.user},
+          {"label", job.label},
+          {"kind", name_of(job.kind)},
+          {"reason", job.reason},
+          {"loss", or_null(job.loss)},
+          {"date", or_null(formats::date_text(job.date))}};
 }
 
 Json to_json(const JobStatus& status) {
@@ -155,6 +162,7 @@ Json to_json(const formats::Prepared& prepared) {
           {"model", problem.model},
           {"shape", problem.grid.shape},
           {"spacing", problem.grid.spacing},
+          {"origin", problem.grid.origin},
           {"cells", needs.cells},
           {"blocks", problem.block_counts},
           {"nonempty_blocks", problem.blocks.size()},
@@ -169,6 +177,7 @@ Json to_json(const formats::Prepared& prepared) {
           {"ample_memory", needs.ample_memory},
           {"disk", needs.disk},
           {"core_seconds", needs.core_seconds},
+          {"hashes", prepared.hashes},
           {"notes", prepared.notes}};
 }
 

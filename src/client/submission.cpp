@@ -2,6 +2,7 @@
 
 #include <mutex>
 
+#include "formats/job/record.hpp"
 #include "protocol/footprint.hpp"
 
 namespace adhex::client {
@@ -19,10 +20,14 @@ Submission::Submission(formats::JobFile file, const Patience& patience, std::siz
   };
   prepared_ = formats::prepare(*file_, keep, 0, vet);
   prepared_.job.notes = prepared_.notes;
+  formats::record(*file_, prepared_);
   validate(job());
 }
 
-Submission::Submission(Job job) : prepared_{.job = std::move(job)} { validate(prepared_.job); }
+Submission::Submission(Job job) : prepared_{.job = std::move(job)} {
+  formats::stamp(prepared_.job);
+  validate(prepared_.job);
+}
 
 void Submission::supply(std::set<Hash> wanted, const Take& take) const {
   for (const auto& [content, bytes] : kept_) {

@@ -20,7 +20,7 @@ class Submission {
   /// Keeps up to `kept_bytes` of pieces. The others are cut from the user's arrays again.
   Submission(formats::JobFile file, const Patience& patience,
              std::size_t kept_bytes = default_kept_bytes, const formats::Vet& vet = {});
-  /// A job whose inputs the nodes make.
+  /// A job whose inputs the nodes make, or have already.
   explicit Submission(Job job);
 
   const formats::Prepared& prepared() const { return prepared_; }

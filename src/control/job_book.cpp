@@ -119,6 +119,7 @@ const JobRecord& JobBook::add(const std::string& user, const std::string& token,
                                          static_cast<int>(job.problem.beats.size()),
                                          spec.value.size()};
   kept_[id].checksum = checksum_of(job);
+  kept_[id].summary.date = job.provenance.date;
   index(record);
   specify(live_.at(id), std::move(specified));
   recorder_.change(

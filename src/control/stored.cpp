@@ -17,7 +17,11 @@ JobId keys::id_in(std::string_view key) {
   return id;
 }
 
-Hash checksum_of(const Job& job) { return checksum(encode(job).view()); }
+Hash checksum_of(Job job) {
+  job.provenance = {};  // The same job may be submitted again later, or from another folder.
+  job.accepted.clear();
+  return checksum(encode(job).view());
+}
 
 template <class T>
 Record to_record(std::string key, const T& value) {

@@ -111,7 +111,7 @@ std::string of(std::string_view prefix, JobId id);
 JobId id_in(std::string_view key);
 }  // namespace keys
 
-Hash checksum_of(const Job& job);
+Hash checksum_of(Job job);
 
 template <class T>
 Record to_record(std::string key, const T& value);

@@ -4,6 +4,7 @@
 
 #include "formats/blame.hpp"
 #include "formats/doubts/doubts.hpp"
+#include "formats/job/record.hpp"
 #include "formats/job/sections.hpp"
 #include "formats/limits.hpp"
 #include "formats/mapping.hpp"
@@ -74,8 +75,9 @@ JobFile parse_job(std::string_view text, Syntax syntax, Arrays arrays) {
   const Json document = parse_document(text, syntax);
   const Section root = Entry(&document, "")
                            .section({"kind", "name", "accept", "grid", "time", "model", "tissue",
-                                     "differentiate", "beat", "fit", "resources"});
-  JobFile job{.arrays = std::move(arrays)};
+                                     "differentiate", "beat", "fit", "resources", "inputs"});
+  JobFile job{.arrays = std::move(arrays), .keys = document.dump()};
+  read_inputs(root["inputs"], job.arrays);
   if (!root["kind"]) root["kind"].reject(R"("forward", "gradient" or "fit")");
   job.kind = static_cast<JobKind>(root["kind"].choice({"forward", "gradient", "fit"}));
   if (root["name"]) job.label = root["name"].text();
@@ -94,9 +96,12 @@ JobFile parse_job(std::string_view text, Syntax syntax, Arrays arrays) {
 
 JobFile read_job_file(const std::filesystem::path& path) {
   return blaming(path, [&] {
-    const Syntax syntax = path.extension() == ".json" ? Syntax::json : Syntax::toml;
-    return parse_job(map_file(path).view(), syntax, {.folder = path.parent_path()});
+    return parse_job(map_file(path).view(), syntax_of(path), {.folder = path.parent_path()});
   });
+}
+
+Syntax syntax_of(const std::filesystem::path& path) {
+  return lowercase(path.extension().string()) == ".json" ? Syntax::json : Syntax::toml;
 }
 
 std::optional<std::uint64_t> parse_bytes(std::string_view text) {

@@ -18,6 +18,10 @@ namespace adhex::formats {
 struct Arrays {
   std::filesystem::path folder;
   std::map<std::string, ArrayPtr> memory;
+  /// The grids of arrays that adhex made, which are read as images whatever their format.
+  std::map<std::string, Grid> grids;
+  /// What a settled job's arrays must still hash to.
+  std::map<std::string, std::string> hashes;
 };
 
 /// A number, or the name of an array.
@@ -83,6 +87,8 @@ struct FitSpec {
   /// Bounds on the targets of "scale", where it has none itself. Its own then follow from these.
   std::map<std::string, std::array<double, 2>> target_bounds;
   std::optional<FieldSpec> continued;  ///< See fit::continued_name.
+  /// For the name of each array of an earlier result, the first guess that it replaces, if any.
+  std::map<std::string, std::optional<FieldSpec>> replaced;
   std::optional<FieldSpec> regions;
   double held_out = 0;
 };
@@ -106,9 +112,12 @@ struct JobFile {
   FitSpec fit;
   Resources resources;
   Arrays arrays;
+  std::string keys;  ///< As they were written, in JSON.
 };
 
 enum class Syntax : std::uint8_t { toml, json };
+
+Syntax syntax_of(const std::filesystem::path& path);
 
 /// Both throw a bad-input Failure that names the key and the cause.
 JobFile read_job_file(const std::filesystem::path& path);

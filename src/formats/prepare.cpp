@@ -161,7 +161,7 @@ class Preparation {
     }
     if (job_.kind == JobKind::fit) settle_weights(notes);
     std::ranges::copy(doubts_, std::back_inserter(notes));
-    return {job_, parameters_->stable_step(), notes};
+    return {job_, parameters_->stable_step(), notes, shelf_.names()};
   }
 
   const JobFile& file_;

@@ -8,6 +8,7 @@
 #include <system_error>
 
 #include "formats/blame.hpp"
+#include "formats/job/record.hpp"
 #include "formats/mapping.hpp"
 #include "formats/report/report.hpp"
 #include "formats/result/assemble.hpp"
@@ -100,6 +101,9 @@ void write_result_folder(const fs::path& folder, const Result& result, ArrayForm
     }
     assemble(result, canvases, threads);
     draft.write("result.json", result_json(result));
+    if (const nlohmann::json keys = recorded_keys(result.job); !keys.is_null()) {
+      draft.write("job.json", keys.dump(2) + '\n');
+    }
     draft.write("report.html", report_html(result, canvases, threads));
     canvases.clear();
     draft.publish();

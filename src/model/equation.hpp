@@ -6,6 +6,8 @@
 // Stepper the steps. A cell's forward bits depend on neither the block nor k.
 #pragma once
 
+#include <algorithm>
+#include <cmath>
 #include <cstdint>
 #include <memory>
 #include <optional>
@@ -132,6 +134,22 @@ struct StepperMemory {
   std::uint64_t accumulators = 0;  ///< The size of accumulators().
 };
 
+/// What limits the time step. The two rates may peak in different blocks, so each is gathered over
+/// the whole job before they are added.
+struct StepLimit {
+  double diffusion = 0;       ///< 1/ms
+  double reaction = 0;        ///< 1/ms
+  double longest = INFINITY;  ///< ms, where each cell has a limit of its own.
+
+  void add(const StepLimit& other) {
+    diffusion = std::max(diffusion, other.diffusion);
+    reaction = std::max(reaction, other.reaction);
+    longest = std::min(longest, other.longest);
+  }
+  /// The largest stable dt.
+  double step() const { return std::min(2 / (diffusion + reaction), longest); }
+};
+
 struct ScalarCell;
 struct ScalarStencil;
 
@@ -147,9 +165,9 @@ class Equation {
   virtual std::uint64_t stored_cells(const Cells& cells) const = 0;
   virtual StepperMemory memory(const Problem& problem, const BlockInfo& block) const = 0;
 
-  /// The largest stable dt for one block. `padded` has each parameter that is a field.
-  virtual double stable_step(const Problem& problem, const Cells& cells,
-                             const Fields& padded) const = 0;
+  /// One block's part of it. `padded` has each parameter that is a field.
+  virtual StepLimit step_limit(const Problem& problem, const Cells& cells,
+                               const Fields& padded) const = 0;
 
   /// A cardiac equation's cell model on plain doubles (see cell_model.hpp), and otherwise null.
   virtual const ScalarCell* scalar_cell() const { return nullptr; }

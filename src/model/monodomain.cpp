@@ -57,13 +57,13 @@ StepperMemory Monodomain::memory(const Problem& problem, const BlockInfo& block)
   return MonodomainStepper::memory(info_, rewinds(problem), problem, block);
 }
 
-double Monodomain::stable_step(const Problem& problem, const Cells& cells,
-                               const Fields& padded) const {
+StepLimit Monodomain::step_limit(const Problem& problem, const Cells& cells,
+                                 const Fields& padded) const {
   const Pencils pencils(cells);
   Pages coefficients(tensor_lines * pencils.size());
   Elements(pencils).assemble(tissue_values(problem, cells, padded), coefficients.data());
-  return 2 /
-         (4 * largest_eigenvalue(coefficients.span()) + largest_stiffness(problem, cells, padded));
+  return {.diffusion = 4 * largest_eigenvalue(coefficients.span()),
+          .reaction = largest_stiffness(problem, cells, padded)};
 }
 
 // Running a gate backwards magnifies its rounding errors by about exp(rate * time).

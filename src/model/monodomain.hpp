@@ -27,8 +27,8 @@ class Monodomain final : public Equation {
   std::unique_ptr<Stepper> stepper(const Problem& problem, const Cells& cells) const override;
   std::uint64_t stored_cells(const Cells& cells) const override;
   StepperMemory memory(const Problem& problem, const BlockInfo& block) const override;
-  double stable_step(const Problem& problem, const Cells& cells,
-                     const Fields& padded) const override;
+  StepLimit step_limit(const Problem& problem, const Cells& cells,
+                       const Fields& padded) const override;
   const ScalarCell* scalar_cell() const override { return &cell_.scalar; }
 
  private:

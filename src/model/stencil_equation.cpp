@@ -59,8 +59,8 @@ StepperMemory StencilEquation::memory(const Problem& problem, const BlockInfo& b
   return stencil::StencilStepper::memory(info_, *model_.kernels[0], problem, block);
 }
 
-double StencilEquation::stable_step(const Problem& problem, const Cells& cells,
-                                    const Fields& padded) const {
+StepLimit StencilEquation::step_limit(const Problem& problem, const Cells& cells,
+                                      const Fields& padded) const {
   double norm = 0;
   for (const Tap& tap : taps_of(model_.scalar, info_.radius, problem.grid)) {
     norm += std::abs(tap.weight);
@@ -76,7 +76,7 @@ double StencilEquation::stable_step(const Problem& problem, const Cells& cells,
     for (const auto& [place, field] : fields) values[place] = (*field)[i];
     least = std::min(least, model_.scalar.stable_step(values.data(), norm));
   }
-  return least;
+  return {.longest = least};
 }
 
 }  // namespace adhex::model

@@ -37,8 +37,8 @@ class StencilEquation final : public Equation {
   std::unique_ptr<Stepper> stepper(const Problem& problem, const Cells& cells) const override;
   std::uint64_t stored_cells(const Cells& cells) const override;
   StepperMemory memory(const Problem& problem, const BlockInfo& block) const override;
-  double stable_step(const Problem& problem, const Cells& cells,
-                     const Fields& padded) const override;
+  StepLimit step_limit(const Problem& problem, const Cells& cells,
+                       const Fields& padded) const override;
   const ScalarStencil* scalar_stencil() const override { return &model_.scalar; }
 
  private:

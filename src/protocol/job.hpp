@@ -29,6 +29,15 @@ struct Resources {
   ADHEX_FIELDS(memory_per_node, save_every)
 };
 
+/// How a job came to be. Its result carries it, and no node reads it.
+struct Provenance {
+  std::string release;    ///< Of the client.
+  std::int64_t date = 0;  ///< By the client's clock, in seconds since 1970; 0 if it is not known.
+  /// JSON: a job file that makes this job again. See formats/job/record.hpp.
+  std::string keys;
+  ADHEX_FIELDS(release, date, keys)
+};
+
 struct Job {
   JobKind kind = JobKind::gradient;
   model::Problem problem;
@@ -43,10 +52,14 @@ struct Job {
   /// What the client found worth saying of the inputs, kept for whoever fetches the result.
   std::vector<std::string> notes;
   Accepted accepted;  ///< The doubts that its user has weighed.
+  Provenance provenance;
   ADHEX_FIELDS(kind, problem, fit, resources, inputs, larchmont_seed, label, numerics, notes,
-               accepted)
+               accepted, provenance)
   /// A job that accepts nothing keeps the checksum by which a stored key knows it.
-  std::uint32_t unwritten_fields() const { return accepted.empty() ? 1 : 0; }
+  std::uint32_t unwritten_fields() const {
+    if (!provenance.release.empty()) return 0;
+    return accepted.empty() ? 2 : 1;
+  }
 };
 
 }  // namespace adhex

@@ -28,7 +28,8 @@ struct JobSummary {
   JobState state = JobState::queued;
   std::string reason;          ///< Why it was refused or cancelled.
   std::optional<double> loss;  ///< Once it is done.
-  ADHEX_FIELDS(id, queue, user, label, kind, state, reason, loss)
+  std::int64_t date = 0;       ///< Provenance::date
+  ADHEX_FIELDS(id, queue, user, label, kind, state, reason, loss, date)
 };
 
 struct JobStatus {

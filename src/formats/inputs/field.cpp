@@ -23,16 +23,32 @@ std::string hint_on_axes(Shape found, Shape wanted) {
   return std::ranges::is_permutation(found, wanted) ? "; its axes seem to be in another order" : "";
 }
 
+ArrayPtr placed_on(const Grid& grid, Array array) {
+  Affine& affine = array.affine.emplace();
+  for (int axis = 0; axis < 3; ++axis) {
+    affine[axis][axis] = grid.spacing[axis];
+    affine[axis][3] = grid.origin[axis];
+  }
+  return std::make_shared<Array>(std::move(array));
+}
+
 }  // namespace
 
 ArrayPtr ArrayShelf::get(const FieldSpec& spec) {
   if (spec.array() == nullptr) return nullptr;
-  ArrayPtr& array = open_[*spec.array()];
-  if (!array) {
-    array = blaming(describe(spec), [&] { return open_array(folder_ / *spec.array()); });
-    if (!array->note.empty()) notes_.push_back(describe(spec) + ": " + array->note);
-  }
-  return array;
+  const std::string& name = *spec.array();
+  if (open_.contains(name)) return open_.at(name);
+  ArrayPtr array = arrays_.memory.contains(name) ? arrays_.memory.at(name) : nullptr;
+  if (!array) array = blaming(describe(spec), [&] { return open_array(arrays_.folder / name); });
+  if (!array->note.empty()) notes_.push_back(describe(spec) + ": " + array->note);
+  if (arrays_.grids.contains(name)) array = placed_on(arrays_.grids.at(name), *array);
+  return open_[name] = array;
+}
+
+std::vector<std::string> ArrayShelf::names() const {
+  std::vector<std::string> names;
+  for (const auto& entry : open_) names.push_back(entry.first);
+  return names;
 }
 
 std::string describe(const FieldSpec& spec) {

@@ -14,13 +14,16 @@ namespace adhex::formats {
 /// Opens each of a job's arrays once.
 class ArrayShelf {
  public:
-  explicit ArrayShelf(const Arrays& arrays) : folder_(arrays.folder), open_(arrays.memory) {}
+  /// `arrays` must outlive it.
+  explicit ArrayShelf(const Arrays& arrays) : arrays_(arrays) {}
   /// Null for a number.
   ArrayPtr get(const FieldSpec& spec);
   const std::vector<std::string>& notes() const { return notes_; }
+  /// Of the arrays that have been asked for.
+  std::vector<std::string> names() const;
 
  private:
-  std::filesystem::path folder_;
+  const Arrays& arrays_;
   std::map<std::string, ArrayPtr> open_;
   std::vector<std::string> notes_;
 };

@@ -7,6 +7,7 @@
 
 #include "formats/blame.hpp"
 #include "formats/inputs/electrodes.hpp"
+#include "formats/job/record.hpp"
 #include "formats/limits.hpp"
 
 namespace adhex::formats {
@@ -17,22 +18,34 @@ struct Witness {
   std::string name;
   ArrayPtr array;
   Index shape;
+  bool earlier = false;  ///< Whether it is of the result that a fit continues from.
   std::optional<ImageFrame> frame;
 };
 
+/// The first guess that `spec` took the place of in a continued fit, or else `spec`.
+std::optional<FieldSpec> as_written(const FieldSpec& spec, const JobFile& file) {
+  if (!file.fit.replaced.contains(*spec.array())) return spec;
+  const std::optional<FieldSpec>& guess = file.fit.replaced.at(*spec.array());
+  return guess && guess->array() && has_array(file.arrays, *guess->array()) ? guess : std::nullopt;
+}
+
+/// The job's own arrays come first, so a fit has the same grid whether or not it is continued.
 std::vector<Witness> witnesses(const JobFile& file, ArrayShelf& shelf) {
   std::vector<Witness> found;
   const auto hear = [&](const std::optional<FieldSpec>& spec, int components = 1) {
     const ArrayPtr array = spec ? shelf.get(*spec) : nullptr;
     const auto shape = array ? Volume::own_shape(*array, components) : std::nullopt;
     if (!spec || !shape || array->electrodes) return;
-    Witness& witness = found.emplace_back(Witness{describe(*spec), array, *shape});
+    const bool earlier = file.fit.replaced.contains(*spec->array());
+    Witness& witness = found.emplace_back(Witness{describe(*spec), array, *shape, earlier});
     if (array->affine)
       blaming(witness.name, [&] { witness.frame.emplace(*array->affine, *shape); });
   };
   hear(file.grid.mask);
-  for (const auto& parameter : file.parameters) hear(parameter.second);
-  hear(file.fibres, 3);
+  for (const auto& [name, spec] : file.parameters) {
+    if (spec.array() != nullptr) hear(as_written(spec, file));
+  }
+  if (file.fibres) hear(as_written(*file.fibres, file), 3);
   hear(file.fit.regions);
   for (const BeatSpec& beat : file.beats) {
     for (const StimulusSpec& stimulus : beat.stimuli) hear(stimulus.region);
@@ -40,6 +53,10 @@ std::vector<Witness> witnesses(const JobFile& file, ArrayShelf& shelf) {
     hear(beat.cotangent);
     const ArrayPtr observed = beat.observed ? shelf.get(*beat.observed) : nullptr;
     if (observed && !may_be_electrodes(*observed)) hear(beat.observed);
+  }
+  for (const auto& [name, guess] : file.fit.replaced) {
+    hear(FieldSpec{"fit.continue_from", name},
+         file.fibres && *file.fibres->array() == name ? 3 : 1);
   }
   return found;
 }
@@ -71,6 +88,8 @@ void check_shape(const Index& shape) {
 Point origin_from(const std::vector<Witness>& heard, const Grid& grid) {
   for (const Witness& witness : heard) {
     if (!witness.frame) continue;
+    // An earlier result at the default origin says nothing against that default.
+    if (witness.earlier && witness.frame->position({}) == Point{}) break;
     const Grid cover = witness.frame->covering_grid(grid.spacing);
     if (cover.shape == grid.shape) return cover.origin;
   }

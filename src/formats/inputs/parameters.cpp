@@ -174,9 +174,9 @@ void ParameterCutter::cut(const Block& block) {
 
 void ParameterCutter::find_stable_steps(const Cells& cells, const Fields& guess) {
   const auto tally = [&](unsigned corner, const Fields& fields) {
-    Spread step;
-    step.add(equation_of(job_.problem).stable_step(job_.problem, cells, fields));
-    stable_[corner].add(step);
+    const model::StepLimit part = equation_of(job_.problem).step_limit(job_.problem, cells, fields);
+    const std::lock_guard lock(stable_mutex_);
+    stable_[corner].add(part);
   };
   const std::vector<fit::Unknown>& unknowns = job_.fit.unknowns;
   if (unknowns.empty()) return tally(0, guess);
@@ -206,7 +206,7 @@ Fields ParameterCutter::at_corner(unsigned corner, Fields guess) const {
 double ParameterCutter::least_stable_step(unsigned bits, unsigned values) const {
   double least = INFINITY;
   for (unsigned corner = 0; corner < stable_.size(); ++corner) {
-    if ((corner & bits) == values) least = std::min(least, stable_[corner].total().least);
+    if ((corner & bits) == values) least = std::min(least, stable_[corner].step());
   }
   return least;
 }

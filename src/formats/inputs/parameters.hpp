@@ -57,8 +57,9 @@ class ParameterCutter {
   Job& job_;
   std::list<Source> sources_;
   std::optional<Source> continued_;
-  /// The stable step at each corner of a fit's bounds, where bit u puts unknown u at its lower one.
-  std::vector<Tally> stable_;
+  /// At each corner of a fit's bounds, where bit u puts unknown u at its lower one.
+  std::vector<model::StepLimit> stable_;
+  std::mutex stable_mutex_;
 };
 
 }  // namespace adhex::formats

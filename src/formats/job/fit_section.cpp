@@ -3,8 +3,6 @@
 
 #include "formats/job/sections.hpp"
 #include "formats/limits.hpp"
-#include "formats/mapping.hpp"
-#include "formats/result/array_file.hpp"
 #include "model/equation.hpp"
 
 namespace adhex::formats {
@@ -70,44 +68,6 @@ Names read_unknowns(const Section& table, JobFile& job) {
   }
   if (moved.empty()) table["parameters"].reject("a list of one parameter or more");
   return moved;
-}
-
-FieldSpec earlier_field(const Entry& folder, const std::string& parameter, const Arrays& arrays) {
-  const std::string stem = std::filesystem::path(folder.text()) / parameter;
-  for (const ArrayFormat format : {ArrayFormat::npy, ArrayFormat::nifti, ArrayFormat::hdf5}) {
-    const std::string name = stem + extension(format);
-    if (exists(arrays.folder / name)) return {folder.key(), name};
-  }
-  bad_input("{}: there is no {}.npy, .nii or .h5", folder.key(), stem);
-}
-
-/// A folder of arrays alone will do, but a newer result's arrays may mean something else.
-void check_earlier_format(const Entry& folder, const Arrays& arrays) {
-  const std::filesystem::path file = arrays.folder / folder.text() / "result.json";
-  if (!exists(file)) return;
-  const Json result = Json::parse(map_file(file).view(), nullptr, false);
-  if (!result.contains("format") || !result["format"].is_number_integer()) {
-    bad_input("{}: {} is not a result of adhex", folder.key(), file.string());
-  }
-  if (const std::int64_t format = result["format"]; format > result_format) {
-    bad_input("{}: {} has format {}, and this adhex reads only up to format {}", folder.key(),
-              file.string(), format, result_format);
-  }
-}
-
-/// A factor keeps the first guess that it multiplies, or its bounds and regulariser would move.
-void continue_from(const Entry& folder, JobFile& job) {
-  check_earlier_format(folder, job.arrays);
-  for (const fit::Unknown& unknown : job.fit.settings.unknowns) {
-    if (unknown.is_factor()) {
-      job.fit.continued = earlier_field(folder, unknown.targets.front(), job.arrays);
-    } else if (unknown.is_fibre()) {
-      job.fibres = earlier_field(folder, unknown.name, job.arrays);
-      for (const std::string& name : fibre_names) job.parameters.erase(name);
-    } else {
-      job.parameters[unknown.name] = earlier_field(folder, unknown.name, job.arrays);
-    }
-  }
 }
 
 }  // namespace

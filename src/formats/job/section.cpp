@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <set>
 
 #include "formats/limits.hpp"
 #include "formats/text.hpp"
@@ -33,13 +34,38 @@ Json from_toml(const toml::node& node, int depth) {
   bad_input("line {}: no key takes a date or a time; put text in quotes", node.source().begin.line);
 }
 
+/// Whether `rest` could go on with a key: a quoted part, or a bare part and another dot. What
+/// follows a number's decimal point never can.
+bool continues_key(std::string_view rest) {
+  const std::size_t part = rest.find_first_not_of(" \t");
+  const std::size_t end = rest.find_first_of(".\"',=]}#\n");
+  if (end == std::string_view::npos) return false;
+  return rest[end] == '.' ? end > part : rest[end] == '"' || rest[end] == '\'';
+}
+
 /// toml++ recurses once for each part of a dotted key, with no limit of its own.
 void require_short_keys(std::string_view text) {
-  int dots = 0;
-  for (const char c : text) {
-    if (c == '\n') dots = 0;
-    if (c == '.' && ++dots > 10'000) require_shallow(dots);
+  int parts = 0;
+  for (std::size_t at = 0; at < text.size(); ++at) {
+    if (text[at] == '\n') parts = 0;
+    if (text[at] != '.' || !continues_key(text.substr(at + 1))) continue;
+    if (++parts > 10'000) require_shallow(parts);
   }
+}
+
+/// JSON itself lets a repeated key hide the first.
+Json parse_json(std::string_view text) {
+  using Event = Json::parse_event_t;
+  std::vector<std::set<std::string>> tables;
+  return Json::parse(text, [&](int depth, Event event, const Json& parsed) {
+    require_shallow(depth);
+    if (event == Event::object_start) tables.emplace_back();
+    if (event == Event::object_end) tables.pop_back();
+    if (event == Event::key && !tables.back().insert(parsed.get<std::string>()).second) {
+      bad_input("the key {} is given twice in one table", excerpt(parsed.dump()));
+    }
+    return true;
+  });
 }
 
 }  // namespace
@@ -49,12 +75,7 @@ Json parse_document(std::string_view text, Syntax syntax) {
     bad_input("it is past the limit of {} bytes for a job file", most_job_file_bytes);
   }
   try {
-    if (syntax == Syntax::json) {
-      return Json::parse(text, [](int depth, Json::parse_event_t, Json&) {
-        require_shallow(depth);
-        return true;
-      });
-    }
+    if (syntax == Syntax::json) return parse_json(text);
     require_short_keys(text);
     return from_toml(toml::parse(text), 0);
   } catch (const toml::parse_error& error) {
@@ -162,6 +183,14 @@ Section Entry::section(const Names& keys) const {
     bad_input("unknown key {}; {}", peek(excerpt(item.key())).key(), suggestion(item.key(), keys));
   }
   return Section(*this);
+}
+
+Names Entry::names() const {
+  if (value_ == nullptr) return {};
+  if (!value_->is_object()) reject("a table");
+  Names names;
+  for (const auto& item : value_->items()) names.push_back(item.key());
+  return names;
 }
 
 Entry Entry::peek(const std::string& name) const {

@@ -45,6 +45,8 @@ class Entry {
   std::array<Entry, 3> three() const;
   /// A missing table counts as an empty one.
   Section section(const Names& keys) const;
+  /// The keys of a table that may have any.
+  Names names() const;
   /// A key of this table, before the list of its keys is known.
   Entry peek(const std::string& name) const;
 

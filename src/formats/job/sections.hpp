@@ -10,6 +10,8 @@ void read_model(const Section& root, JobFile& job);
 void read_beats(const Section& root, JobFile& job);
 /// It needs the model.
 void read_fit(const Section& root, JobFile& job);
+/// Starts a fit, whose unknowns have been read, from the fields of an earlier result.
+void continue_from(const Entry& folder, JobFile& job);
 
 /// The parameters of the job's equation that may be fields.
 Names varying_parameters(const JobFile& job);

@@ -1,6 +1,7 @@
 // result.json. Keys are only ever added; a change of meaning raises `format`.
 #include <nlohmann/json.hpp>
 
+#include "formats/job/record.hpp"
 #include "formats/result_folder.hpp"
 
 namespace adhex::formats {
@@ -121,6 +122,7 @@ std::string_view name_of(Phase phase) {
 
 std::string result_json(const Result& result) {
   const Outcome& outcome = result.outcome;
+  const Provenance& provenance = result.job.provenance;
   std::uint64_t unactivated = 0;
   for (const BeatOutcome& beat : outcome.beats) unactivated += beat.unactivated;
   const Json json{{"format", result_format},
@@ -128,6 +130,8 @@ std::string result_json(const Result& result) {
                   {"sequence", result.sequence},
                   {"name", result.job.label},
                   {"kind", name_of(result.job.kind)},
+                  {"release", provenance.release.empty() ? Json() : Json(provenance.release)},
+                  {"date", json_of(date_text(provenance.date))},
                   {"preview", result.preview},
                   {"loss", outcome.loss},
                   {"misfit", outcome.misfit},
@@ -142,6 +146,7 @@ std::string result_json(const Result& result) {
                   {"outputs", json_of(arrays_of(result))},
                   {"notes", result.notes},
                   {"job", json_of(result.job)},
+                  {"keys", recorded_keys(result.job)},
                   {"beats", json_of(outcome.beats)},
                   {"receipt", json_of(outcome.receipt)},
                   {"effort", json_of(outcome.effort)},

@@ -14,7 +14,7 @@ double stable_step(Index shape, Point spacing, Point fibre) {
   const Values tissue{0.35, 0.0875, fibre[0], fibre[1], fibre[2]};
   for (std::size_t i = 0; i < tissue.size(); ++i) problem.parameters[i].uniform = tissue[i];
   const Cells cells(problem.grid, problem.grid.box(), 1, {});
-  return find_equation(problem.model)->stable_step(problem, cells, {});
+  return find_equation(problem.model)->step_limit(problem, cells, {}).step();
 }
 
 double limit(double sigma, double spacing) {
@@ -37,7 +37,9 @@ TEST(StableStep, FindsTheWorstElementAndTheWorstCell) {
   Problem problem = given.problem;
   problem.grid.periodic = {};
   const Cells walled(problem.grid, problem.grid.box(), 1, {});
-  const auto step = [&] { return given.equation->stable_step(problem, walled, given.fields); };
+  const auto step = [&] {
+    return given.equation->step_limit(problem, walled, given.fields).step();
+  };
   const double before = step();
   given.fields["sigma_l"].back() *= 100;
   const double conductive = step();

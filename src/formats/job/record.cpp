@@ -1,0 +1,142 @@
+#include "formats/job/record.hpp"
+
+#include <fmt/chrono.h>
+#include <xxhash.h>
+
+#include <algorithm>
+#include <ctime>
+#include <fstream>
+
+#include "formats/arrays/dtype.hpp"
+#include "formats/job/section.hpp"
+#include "formats/limits.hpp"
+#include "formats/parallel.hpp"
+
+namespace adhex::formats {
+namespace {
+
+namespace fs = std::filesystem;
+
+/// "a.npz:x" is in "a.npz".
+fs::path file_of(const Arrays& arrays, const std::string& name) {
+  std::error_code unreadable;
+  std::size_t end = name.find(':');
+  while (end != std::string::npos &&
+         !fs::is_regular_file(arrays.folder / name.substr(0, end), unreadable)) {
+    end = name.find(':', end + 1);
+  }
+  return arrays.folder / name.substr(0, end);
+}
+
+/// From the lowest address of a value to the highest.
+std::string_view memory_of(const ArrayView& view) {
+  const char* first = static_cast<const char*>(view.data);
+  std::int64_t size = Dtype(view.dtype).size();
+  for (std::size_t axis = 0; axis < view.shape.size(); ++axis) {
+    if (view.shape[axis] == 0) return {};
+    const std::int64_t reach = (view.shape[axis] - 1) * view.strides[axis];
+    first += std::min<std::int64_t>(reach, 0);
+    size += std::abs(reach);
+  }
+  return {first, static_cast<std::size_t>(size)};
+}
+
+/// checksum() of a file, which may be far larger than the memory.
+Hash checksum_of_file(const fs::path& path) {
+  const std::unique_ptr<XXH3_state_t, decltype(&XXH3_freeState)> state(XXH3_createState(),
+                                                                       XXH3_freeState);
+  XXH3_128bits_reset(state.get());
+  std::ifstream file(path, std::ios::binary);
+  for (std::vector<char> part(limits::mebibyte / 4); file;) {
+    file.read(part.data(), std::ssize(part));
+    XXH3_128bits_update(state.get(), part.data(), file.gcount());
+  }
+  if (!file.eof()) bad_input("cannot read {}", path.string());
+  const XXH128_hash_t hash = XXH3_128bits_digest(state.get());
+  return {hash.high64, hash.low64};
+}
+
+Hash hash_of(const Arrays& arrays, const std::string& name) {
+  return arrays.memory.contains(name) ? checksum(memory_of(arrays.memory.at(name)->view))
+                                      : checksum_of_file(file_of(arrays, name));
+}
+
+std::map<std::string, std::string> checked_hashes(const Arrays& arrays, const Names& names) {
+  std::vector<Hash> found(names.size());
+  parallel_for(names.size(), 0, [&](std::size_t i) { found[i] = hash_of(arrays, names[i]); });
+  std::map<std::string, std::string> hashes;
+  for (std::size_t i = 0; i < names.size(); ++i) {
+    const std::string& hash = hashes[names[i]] = found[i].hex();
+    const auto stated = arrays.hashes.find(names[i]);
+    // An array in memory is named after its key, so the name says nothing of which it is.
+    if (arrays.memory.contains(names[i])) continue;
+    if (stated == arrays.hashes.end() || stated->second == hash) continue;
+    bad_input(
+        "{} has changed since the job was settled: its hash is {}, and inputs.hashes has {}. Put "
+        "the file back, or make a new job of it",
+        names[i], hash, stated->second);
+  }
+  return hashes;
+}
+
+void write_defaults(const JobFile& file, Json& keys) {
+  keys["model"]["name"] = file.model;
+  for (const auto& [name, spec] : file.parameters) {
+    const bool given = keys.contains("tissue") && keys["tissue"].contains(name);
+    if (given || spec.number() == nullptr || std::ranges::count(fibre_names, name) > 0) continue;
+    keys["model"][name] = *spec.number();
+  }
+  if (!file.accepted.empty()) keys["accept"] = file.accepted;
+}
+
+void write_layout(const model::Problem& problem, Json& keys) {
+  keys["grid"]["shape"] = problem.grid.shape;
+  keys["grid"]["spacing"] = problem.grid.spacing;
+  keys["grid"]["origin"] = problem.grid.origin;
+  keys["time"]["dt"] = problem.dt;
+  keys["time"]["steps"] = problem.steps;
+  keys["time"].erase("duration");
+}
+
+}  // namespace
+
+void read_inputs(const Entry& entry, Arrays& arrays) {
+  const Section table = entry.section({"folder", "hashes"});
+  if (table["folder"]) arrays.folder /= table["folder"].text();
+  for (const std::string& name : table["hashes"].names()) {
+    arrays.hashes[name] = table["hashes"].peek(name).text();
+  }
+}
+
+bool has_array(const Arrays& arrays, const std::string& name) {
+  std::error_code unreadable;
+  return arrays.memory.contains(name) || fs::is_regular_file(file_of(arrays, name), unreadable);
+}
+
+void record(const JobFile& file, Prepared& prepared) {
+  prepared.hashes = checked_hashes(file.arrays, prepared.arrays);
+  Json keys = Json::parse(file.keys);
+  write_defaults(file, keys);
+  write_layout(prepared.job.problem, keys);
+  keys["inputs"] = {{"folder", fs::weakly_canonical(fs::current_path() / file.arrays.folder)},
+                    {"hashes", prepared.hashes}};
+  std::string text = keys.dump(-1, ' ', false, Json::error_handler_t::replace);
+  if (text.size() <= most_recorded_bytes) prepared.job.provenance.keys = std::move(text);
+  stamp(prepared.job);
+}
+
+void stamp(Job& job) {
+  job.provenance.release = ADHEX_VERSION;
+  job.provenance.date = std::time(nullptr);
+}
+
+Json recorded_keys(const Job& job) {
+  return job.provenance.keys.empty() ? Json() : parse_document(job.provenance.keys, Syntax::json);
+}
+
+std::optional<std::string> date_text(std::int64_t date) {
+  if (date <= 0 || date >= std::int64_t{1} << 37) return std::nullopt;
+  return fmt::format("{:%FT%TZ}", fmt::gmtime(static_cast<std::time_t>(date)));
+}
+
+}  // namespace adhex::formats

@@ -1,0 +1,36 @@
+// A settled job as a job file: the user's keys, with all that they left open written in, and with
+// the folder and the hash of every array. Running it gives the same job, or a refusal that names
+// the array that has changed.
+#pragma once
+
+#include <nlohmann/json.hpp>
+
+#include <optional>
+#include <string>
+
+#include "formats/prepare.hpp"
+
+namespace adhex::formats {
+
+class Entry;
+
+/// The table [inputs].
+void read_inputs(const Entry& entry, Arrays& arrays);
+
+/// Whether `name` is in memory, or its file exists.
+bool has_array(const Arrays& arrays, const std::string& name);
+
+/// Fills Prepared::hashes and the job's Provenance. An array that no longer has the hash which
+/// `file` states is bad input.
+void record(const JobFile& file, Prepared& prepared);
+
+/// Gives the job this release and the present date.
+void stamp(Job& job);
+
+/// Null for a job that has no record.
+nlohmann::json recorded_keys(const Job& job);
+
+/// "2027-01-05T11:02:00Z", or nothing for a date that is not known.
+std::optional<std::string> date_text(std::int64_t date);
+
+}  // namespace adhex::formats

@@ -1,0 +1,83 @@
+"""A result records its job, which runs again; and a continued fit keeps its grid."""
+
+import datetime
+import json
+import shutil
+from pathlib import Path
+from typing import Any
+
+import nibabel
+import numpy as np
+import pytest
+from harness import LastingCluster, adhex, adhex_json, read_result
+
+SHAPE = (24, 20, 1)
+ORIGIN = [-3.0, -2.0, 0.0]
+
+
+def placed_job(folder: Path, **changes: Any) -> Path:
+    """A job whose grid and step follow from the image of its sigma_l."""
+    affine = nibabel.affines.from_matvec(0.25 * np.eye(3), ORIGIN)
+    nibabel.save(nibabel.Nifti1Image(np.full(SHAPE, 0.2), affine), folder / "sigma.nii")
+    stimulus = {"center": [0, 0, 0], "radius": 1.5, "duration": 2, "amplitude": 0.5}
+    keys = {
+        "kind": "gradient",
+        "time": {"duration": 20},
+        "tissue": {"sigma_l": "sigma.nii", "sigma_t": 0.2},
+        "beat": [{"stimulus": [stimulus], "observed": 5}],
+    }
+    (folder / "job.json").write_text(json.dumps(keys | changes))
+    return folder / "job.json"
+
+
+def run(job: Path, out: Path, code: int = 0) -> Any:
+    return adhex_json("run", job, "--out", out, "--threads", 1, code=code)
+
+
+def test_a_results_job_runs_again_until_an_input_changes(tmp_path: Path) -> None:
+    first = run(placed_job(tmp_path), tmp_path / "first")
+    assert f"adhex {first['release']}" == adhex("--version").stdout.strip()
+    age = datetime.datetime.now(datetime.UTC) - datetime.datetime.fromisoformat(first["date"])
+    assert abs(age) < datetime.timedelta(days=1)
+    assert first["keys"]["grid"]["origin"] == ORIGIN
+    again = run(tmp_path / "first/job.json", tmp_path / "again")
+    assert (again["digest"], again["keys"]) == (first["digest"], first["keys"])
+
+    nibabel.save(
+        nibabel.Nifti1Image(np.full(SHAPE, 0.19), nibabel.load(tmp_path / "sigma.nii").affine),
+        tmp_path / "sigma.nii",
+    )
+    assert "sigma.nii has changed" in run(tmp_path / "first/job.json", tmp_path / "no", 2)["error"]
+
+
+def test_a_cluster_reruns_a_job_whose_files_are_gone(cluster: LastingCluster, job: Path) -> None:
+    first = cluster.submit(job, "--key", "once")
+    moved = Path(shutil.move(job.parent, job.parent.with_name("moved")))
+    assert cluster.submit(moved / job.name, "--key", "once") == first
+    before = cluster.result(first, moved.with_name("before"))
+    shutil.rmtree(moved)
+    second = cluster.json("rerun", first)["id"]
+    after = cluster.result(second, moved.with_name("after"))
+    assert second != first
+    assert (after["digest"], after["keys"]) == (before["digest"], before["keys"])
+    assert after["date"] in cluster.run("results").stdout.splitlines()[-1]
+
+
+@pytest.mark.parametrize("guess", ["sigma.nii", "deleted.nii", 0.1])
+def test_a_continued_fit_keeps_its_grid(tmp_path: Path, guess: str | float) -> None:
+    fit = {"parameters": ["sigma_l"], "bounds": {"sigma_l": [0.02, 0.35]}, "iterations": 1}
+    first = run(placed_job(tmp_path, kind="fit", fit=fit), tmp_path / "first")
+    fit |= {"continue_from": "first", "iterations": 0}
+    job = placed_job(tmp_path, kind="fit", fit=fit, tissue={"sigma_l": guess, "sigma_t": 0.2})
+    run(job, tmp_path / "second")
+    second = read_result(tmp_path / "second")
+    assert second["job"] == first["job"]
+    assert second["misfit"] == pytest.approx(first["misfit"], rel=1e-9)
+
+
+def test_a_fit_is_not_continued_in_another_place(tmp_path: Path) -> None:
+    fit = {"parameters": ["sigma_l"], "bounds": {"sigma_l": [0.02, 0.35]}, "iterations": 0}
+    run(placed_job(tmp_path, kind="fit", fit=fit), tmp_path / "first")
+    moved = {"shape": SHAPE, "spacing": 0.25, "origin": [-2, -2, 0]}
+    job = placed_job(tmp_path, kind="fit", fit=fit | {"continue_from": "first"}, grid=moved)
+    assert "not its place" in run(job, tmp_path / "second", 2)["error"]
