@@ -112,10 +112,11 @@ formats::Result Client::attach_pieces(jobs::Result record) {
   };
   const auto input = [=, this](const std::string& name, std::uint32_t block) {
     const Hash content = shared->job.inputs.at(name).at(block);
-    return link_.get_piece({.content = content}, describe(name, block));
+    return link_.get_piece({input_piece(shared->job.owner, content), shared->summary.id},
+                           describe(name, block));
   };
   const auto output = [=, this](const std::string& name, std::uint32_t block) {
-    return link_.get_piece(output_piece(shared->outcome, name, block), describe(name, block));
+    return link_.get_piece({output_piece(shared->outcome, name, block)}, describe(name, block));
   };
   return {.id = std::to_string(shared->summary.id),
           .sequence = shared->summary.id,
@@ -134,7 +135,10 @@ void Client::with_result(JobId id, bool preview, const std::function<void(format
     try {
       return use(result);
     } catch (const PieceLost&) {
-      if (!result.preview) throw;
+      if (!result.preview) {
+        status(id);  // The leader then looks too, and shows the loss to everyone.
+        throw;
+      }
       retry.after("the fit finishes iterations faster than its preview can be fetched");
     }
   }

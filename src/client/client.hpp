@@ -74,7 +74,7 @@ class Client {
   /// Returns once `count` nodes are up.
   void await_nodes(std::size_t count);
 
-  JobStatus status(JobId id) { return link_.call(jobs::Status{id}); }
+  JobStatus status(JobId id) { return link_.call(jobs::Status{.id = id, .look = true}); }
   ClusterStatus status() { return link_.call(jobs::GetCluster{}); }
   JobSummary change(JobId id, jobs::ChangeJob::Action action) {
     return link_.call(jobs::ChangeJob{id, action});

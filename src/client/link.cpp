@@ -87,11 +87,14 @@ void Link::refresh_view() { routes_.learn(call(jobs::GetView{})); }
 
 void Link::put_input(const Hash& content, const Bytes& bytes) {
   using Status = PutInput::Reply::Status;
-  call_pieces({.content = content}, PutInput{content, bytes}, [](const Bytes& encoded) {
-    const auto reply = decode<PutInput::Reply>(encoded);
-    if (reply.status == Status::mismatch) fail("an input was damaged before it was sent");
-    return reply.status == Status::stored ? Trouble() : "storing inputs: " + reply.reason;
-  });
+  call_pieces(input_piece(caller_.user().owner(), content), PutInput{content, bytes},
+              [](const Bytes& encoded) {
+                const auto reply = decode<PutInput::Reply>(encoded);
+                if (reply.status == Status::mismatch)
+                  fail("an input was damaged before it was sent");
+                return reply.status == Status::stored ? Trouble()
+                                                      : "storing inputs: " + reply.reason;
+              });
 }
 
 std::vector<Hash> Link::find_missing(const std::vector<Hash>& contents) {
@@ -107,15 +110,16 @@ std::vector<Hash> Link::find_missing(const std::vector<Hash>& contents) {
   return missing;
 }
 
-Bytes Link::get_piece(const PieceId& id, const std::string& what) {
+Bytes Link::get_piece(const GetPiece& request, const std::string& what) {
   using Status = GetPiece::Reply::Status;
   GetPiece::Reply reply;
-  call_pieces(id, GetPiece{id}, [&](const Bytes& encoded) {
+  call_pieces(request.id, request, [&](const Bytes& encoded) {
     reply = decode<GetPiece::Reply>(encoded);
     if (reply.status == Status::lost) throw PieceLost(fmt::format("no machine has {}", what));
     if (reply.status == Status::forbidden) fail("these credentials may not read {}", what);
-    return reply.status == Status::found ? Trouble()
-                                         : "the machines that hold the result are silent";
+    return reply.status == Status::found
+               ? Trouble()
+               : "the machines that hold the result are silent, or can't read it";
   });
   return reply.bytes;
 }

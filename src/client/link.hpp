@@ -44,7 +44,7 @@ class Link {
   /// The inputs that are not on two machines. The others are kept for another `input_grace`.
   std::vector<Hash> find_missing(const std::vector<Hash>& contents);
   /// `what` names the piece in messages.
-  Bytes get_piece(const PieceId& id, const std::string& what);
+  Bytes get_piece(const GetPiece& request, const std::string& what);
 
   /// How many pieces to move at once.
   int streams() const;

@@ -143,6 +143,16 @@ void Agent::may_read(const User& user, JobId job, std::function<void(bool)> answ
   });
 }
 
+void Agent::fetch_job(const User& user, JobId job, std::function<void(std::optional<Job>)> answer) {
+  const Bytes request = jobs::encode_request(jobs::GetResult{job, true});
+  gateway_.ask(user, request, [answer = std::move(answer)](const Bytes& bytes) {
+    jobs::Reply reply = jobs::decode_reply(bytes);
+    if (std::holds_alternative<jobs::Unavailable>(reply)) return;
+    auto* result = std::get_if<jobs::Result>(&reply);
+    answer(result == nullptr ? std::nullopt : std::optional(std::move(result->job)));
+  });
+}
+
 void Agent::fetch_view(std::function<void(std::optional<View>)> answer) {
   const Bytes request = jobs::encode_request(jobs::GetView{});
   gateway_.ask({host_.name()}, request, [answer = std::move(answer)](const Bytes& bytes) {

@@ -23,6 +23,7 @@ class Agent {
   Host& watched_host() { return vitals_; }
   /// `answer` does not run if the leader can't be reached.
   void may_read(const User& user, JobId job, std::function<void(bool)> answer);
+  void fetch_job(const User& user, JobId job, std::function<void(std::optional<Job>)> answer);
   void fetch_view(std::function<void(std::optional<View>)> answer);
   const View& view() const { return *view_; }
   bool leads() const { return leader_ && leader_->serves(); }

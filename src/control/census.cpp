@@ -9,7 +9,7 @@ namespace adhex::control {
 namespace {
 
 void add_inputs(const Job& job, std::set<Hash>& contents) {
-  for (const auto& [name, pieces] : job.inputs) contents.insert(pieces.begin(), pieces.end());
+  for (const auto& [key, content] : input_keys(job)) contents.insert(key);
 }
 
 }  // namespace

@@ -42,9 +42,10 @@ void Desk::receive(const NodeName& from, const Call& call) {
   const Ticket ticket{from, call.id};
   if (open_.contains(ticket)) return;
   jobs::Request request = jobs::decode_request(call.request);
+  const User user{call.user, call.is_operator};
+  if (auto* submit = std::get_if<jobs::Submit>(&request)) submit->job.owner = user.owner();
   const Duration patience = jobs::patience_of(request);
-  open_[ticket] = {
-      ticket, {call.user, call.is_operator}, std::move(request), patience > Duration{}};
+  open_[ticket] = {ticket, user, std::move(request), patience > Duration{}};
   attempt(ticket);
   if (patience == Duration{}) return;
   the_.host.after(patience, lifetime_.bind([this, ticket] {
@@ -127,10 +128,11 @@ Desk::Served Desk::serve(Open& open, const jobs::Submit& call) {
   if (const auto few = the_.overview.too_few_machines()) return jobs::Unavailable{*few};
   if (call.job.inputs.empty()) return take(open, {});
   open.busy = true;
-  the_.workshop.find_inputs(
-      inputs_of(call.job), lifetime_.bind([this, ticket = open.ticket](std::vector<Hash> missing) {
-        attempt(ticket, [&](Open& open) { return take(open, std::move(missing)); });
-      }));
+  the_.workshop.find_inputs(call.job.owner, inputs_of(call.job),
+                            lifetime_.bind([this, ticket = open.ticket](std::vector<Hash> missing) {
+                              attempt(ticket,
+                                      [&](Open& open) { return take(open, std::move(missing)); });
+                            }));
   return std::nullopt;
 }
 
@@ -147,12 +149,20 @@ jobs::Reply Desk::take(const Open& open, std::vector<Hash> missing) {
     bad_input("the key was used for job {}, which is another job or in another queue",
               record->summary.id);
   }
-  return jobs::Submitted{record->summary.id, record->summary.queue, !the_.settings.single_machine};
+  return jobs::Submitted{record->summary.id, record->summary.queue, !the_.roster.single_machine()};
 }
 
 Desk::Served Desk::serve(Open& open, const jobs::Status& call) {
   const JobRecord& record = readable(open.user, call.id);
   if (open.patient && !the_.book.released(record.summary)) return std::nullopt;
+  if (call.look && record.summary.state == JobState::done && !std::exchange(open.looked, true)) {
+    open.busy = true;
+    the_.inventory.look_at(call.id, lifetime_.bind([this, ticket = open.ticket] {
+      if (open_.contains(ticket)) open_.at(ticket).busy = false;
+      attempt(ticket);
+    }));
+    return std::nullopt;
+  }
   JobStatus status = the_.overview.job(record);
   const bool has_story = record.summary.kind == JobKind::fit || record.epoch > 1;
   if (record.summary.state != JobState::done || !has_story) return status;

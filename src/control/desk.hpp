@@ -27,6 +27,7 @@ class Desk {
     Epochs& epochs;
     Census& census;
     const Overview& overview;
+    Inventory& inventory;
   };
   explicit Desk(Parts parts);
 
@@ -43,6 +44,7 @@ class Desk {
     jobs::Request request;
     bool patient = false;  ///< Whether it may still wait for a change.
     bool busy = false;     ///< Whether something that it started will answer it.
+    bool looked = false;   ///< Whether the job's arrays have been looked for.
   };
   /// Nothing: the call waits, or is busy.
   using Served = std::optional<jobs::Reply>;

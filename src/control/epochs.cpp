@@ -17,14 +17,13 @@ constexpr int most_unsound = 20;
 }  // namespace
 
 Epochs::Epochs(Host& host, Recorder& recorder, Publisher& publisher, Roster& roster, Watch& watch,
-               JobBook& book, bool single_machine)
+               JobBook& book)
     : host_(host),
       recorder_(recorder),
       publisher_(publisher),
       roster_(roster),
       watch_(watch),
-      book_(book),
-      single_machine_(single_machine) {
+      book_(book) {
   lifetime_.repeat(host, watch.silence() / 6, [this] { tick(); });
 }
 
@@ -54,7 +53,7 @@ void Epochs::assign(JobId id, Epoch epoch) {
     send(host_, driver,
          Assign{roster_.find(driver)->record.offer.incarnation,
                 {id, epoch, live.job, run.placement, run.shares, live.progress, run.interruptions,
-                 run.seconds.value_or(0), single_machine_, watch_.silence()}});
+                 run.seconds.value_or(0), roster_.single_machine(), watch_.silence()}});
     send_order(live);
   });
 }

@@ -10,7 +10,7 @@ namespace adhex::control {
 class Epochs {
  public:
   Epochs(Host& host, Recorder& recorder, Publisher& publisher, Roster& roster, Watch& watch,
-         JobBook& book, bool single_machine);
+         JobBook& book);
 
   void begin(LiveJob& live, Placement placement, std::vector<Share> shares);
   /// Asks the driver to end its epoch after its next save.
@@ -42,7 +42,6 @@ class Epochs {
   Roster& roster_;
   Watch& watch_;
   JobBook& book_;
-  bool single_machine_;
   Lifetime lifetime_;
 };
 

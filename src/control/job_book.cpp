@@ -137,6 +137,7 @@ void JobBook::begin_epoch(LiveJob& live, Placement placement, std::vector<Share>
   live.run.epoch = live.run.last_used() + 1;
   live.run.active = true;
   live.run.placement = std::move(placement);
+  live.run.placement.nonce = host_.random();
   live.run.shares = std::move(shares);
   live.standing.busy.clear();
   JobRecord& record = kept_.at(live.id);

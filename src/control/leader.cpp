@@ -19,21 +19,27 @@ class Leader::Office {
         publisher_(
             host_, recorder, {self, 0, 0, the.settings.single_machine, the.settings.silence},
             [&relay = the.relay, self](const Bulletin& news) { relay.receive(self.name, news); }),
-        roster_(host_, recorder, publisher_,
-                {std::bind_front(&Epochs::lose, &epochs_),
-                 std::bind_front(&Office::welcome_back, this), [this] { changed(); }}),
+        roster_(
+            host_, recorder, publisher_, the.settings.single_machine,
+            {std::bind_front(&Epochs::lose, &epochs_), std::bind_front(&Office::welcome_back, this),
+             [this] {
+               inventory_.look_at_all_soon();
+               changed();
+             },
+             [this] { start_saving(); }}),
         watch_(host_, self.term, the.settings.silence, roster_, publisher_,
                [this] { scheduler_.reconsider(); }),
         book_(host_, recorder, publisher_, [this] { changed(); }),
-        epochs_(host_, recorder, publisher_, roster_, watch_, book_, the.settings.single_machine),
+        epochs_(host_, recorder, publisher_, roster_, watch_, book_),
         siting_(watch_, the.settings.computes ? Spread::useful : Spread::all),
         scheduler_(host_, the.settings, roster_, watch_, book_, epochs_, siting_),
         mover_(host_, roster_, book_, epochs_, siting_),
         diagnosis_(host_, roster_, book_),
         census_(host_, the.records, recorder, book_),
-        overview_(host_, the.settings, the.records, roster_, watch_, book_),
+        inventory_(host_, the.records, the.workshop, book_),
+        overview_(host_, the.settings, the.records, roster_, watch_, book_, inventory_),
         desk_({host_, the.settings, the.records, recorder, publisher_, the.workshop,
-               the.relay.board(), roster_, book_, epochs_, census_, overview_}) {}
+               the.relay.board(), roster_, book_, epochs_, census_, overview_, inventory_}) {}
 
   /// The nodes are taken to be as recorded, until the tree or a driver says otherwise.
   void open(const std::vector<Record>& records, const NodeName& previous) {
@@ -46,6 +52,7 @@ class Leader::Office {
     }
     publisher_.set_silence(watch_.silence());
     watch_.doubt(previous, watch_.silence());
+    inventory_.look_at_all_soon();
     changed();
   }
 
@@ -78,6 +85,16 @@ class Leader::Office {
   void changed() {
     scheduler_.reconsider();
     desk_.wake();
+  }
+
+  /// An epoch that began on one machine saves nothing. A fit loses at most an iteration by
+  /// beginning another; any other job would lose all its work, so it runs on.
+  void start_saving() {
+    for (auto& [id, live] : book_.live()) {
+      if (live.job.kind == JobKind::fit && live.can_yield()) {
+        epochs_.yield(live, "a second machine has joined, so it can save");
+      }
+    }
   }
 
   void welcome_back(const NodeName& node, Duration marked_down_ago) {
@@ -119,6 +136,7 @@ class Leader::Office {
   Mover mover_;
   Diagnosis diagnosis_;
   Census census_;
+  Inventory inventory_;
   Overview overview_;
   Desk desk_;
 };

@@ -11,11 +11,11 @@ class MeteredDisk final : public Disk {
 
   void write(const std::string& name, std::vector<Bytes> parts,
              std::function<void(std::optional<std::string>)> done) override;
-  void read(const std::string& name, std::function<void(std::optional<Bytes>)> done) override {
+  void read(const std::string& name, std::function<void(Contents)> done) override {
     host_.disk().read(name, std::move(done));
   }
   void remove(const std::string& name) override { host_.disk().remove(name); }
-  void list(const std::string& folder, std::function<void(std::vector<Entry>)> done) override {
+  void list(const std::string& folder, std::function<void(Listing)> done) override {
     host_.disk().list(folder, std::move(done));
   }
   std::uint64_t free_bytes() const override { return host_.disk().free_bytes(); }

@@ -14,8 +14,9 @@ class Node::Parts final : public Workshop {
  public:
   Parts(Host& host, Records& records, NodeSettings settings)
       : agent_(host, records, std::move(settings), *this),
-        store_(agent_.watched_host(), std::bind_front(&Agent::may_read, &agent_),
-               std::bind_front(&Agent::fetch_view, &agent_)),
+        store_(agent_.watched_host(), {std::bind_front(&Agent::may_read, &agent_),
+                                       std::bind_front(&Agent::fetch_job, &agent_),
+                                       std::bind_front(&Agent::fetch_view, &agent_)}),
         worker_(agent_.watched_host(), store_),
         drivers_(host, agent_.leadership()) {}
 
@@ -43,9 +44,12 @@ class Node::Parts final : public Workshop {
   void yield(JobId job, const std::string& cause) override { drivers_.yield(job, cause); }
   std::vector<driver::Drivers::Running> running() const override { return drivers_.running(); }
 
-  void find_inputs(const std::vector<Hash>& contents,
+  void find_inputs(const std::string& owner, const std::vector<Hash>& contents,
                    std::function<void(std::vector<Hash>)> done) override {
-    store_.find_inputs(contents, std::move(done));
+    store_.find_inputs(owner, contents, std::move(done));
+  }
+  void find_lost(std::vector<PieceId> pieces, std::function<void(bool)> done) override {
+    store_.find_lost(std::move(pieces), std::move(done));
   }
   store::Holdings review() override { return store_.review(); }
   void collect(const store::Holdings& garbage) override { store_.collect(garbage); }

@@ -18,7 +18,7 @@ struct NodeSettings {
   std::map<NodeName, std::string> seeds;
   /// False for the leader inside `adhex run`, which is no member: it has no blocks and no pieces.
   bool computes = true;
-  /// The cluster was made with one machine, so nothing can count as saved.
+  /// The cluster was made with one machine, so nothing can count as saved until another joins.
   bool single_machine = false;
   /// How many nodes the cluster starts with. A new leader gives them a moment to join, so that the
   /// first job is not given to the quickest few.

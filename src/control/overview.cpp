@@ -26,16 +26,18 @@ std::string note_on(const Enrolled& node, Duration now) {
 }  // namespace
 
 Overview::Overview(Host& host, const NodeSettings& settings, const Records& records,
-                   const Roster& roster, const Watch& watch, const JobBook& book)
+                   const Roster& roster, const Watch& watch, const JobBook& book,
+                   const Inventory& inventory)
     : host_(host),
       settings_(settings),
       records_(records),
       roster_(roster),
       watch_(watch),
-      book_(book) {}
+      book_(book),
+      inventory_(inventory) {}
 
 JobSummary Overview::summary(const JobRecord& record) const {
-  JobSummary summary = record.summary;
+  JobSummary summary = inventory_.correct(record.summary);
   if (!book_.released(summary)) summary.loss.reset();
   return summary;
 }
@@ -50,7 +52,7 @@ JobStatus Overview::job(const JobRecord& record, const std::map<JobId, Forecast>
   JobStatus status{summary(record), book_.released(record.summary),
                    book_.release_waits_for(record.summary), record.steps, record.beats};
   status.leader = host_.name();
-  if (settings_.single_machine) status.warnings.emplace_back(unsaved);
+  if (roster_.single_machine()) status.warnings.emplace_back(unsaved);
   if (const auto live = book_.live().find(id); live != book_.live().end()) {
     describe(live->second, status);
   } else {
@@ -75,7 +77,7 @@ void Overview::describe(const LiveJob& live, JobStatus& status) const {
   if (holds_nodes(live)) status.nodes = run.placement.nodes;
   if (run.seconds) status.seconds = *run.seconds + seconds(host_.now() - live.aged);
   if (live.progress) {
-    if (!settings_.single_machine) status.standing.saved = live.progress->position;
+    if (!roster_.single_machine()) status.standing.saved = live.progress->position;
     status.history = live.progress->history;
     status.recoveries = live.progress->recoveries;
   }
@@ -89,7 +91,7 @@ void Overview::describe(const LiveJob& live, JobStatus& status) const {
 
 ClusterStatus Overview::cluster(const User& user) const {
   const Occupancy occupancy(roster_, book_, host_.name());
-  ClusterStatus status{host_.name(), watch_.stamp().term, settings_.single_machine,
+  ClusterStatus status{host_.name(), watch_.stamp().term, roster_.single_machine(),
                        records_.health().keepers, nodes(user, occupancy)};
   for (const auto& [name, jobs] : book_.queues()) {
     if (may_use(user, name)) status.queues.push_back(queue(name, jobs));
@@ -137,7 +139,7 @@ QueueStatus Overview::queue(const std::string& name, const JobBook::Queue& queue
 
 std::vector<std::string> Overview::warnings() const {
   std::vector<std::string> warnings;
-  if (settings_.single_machine) warnings.emplace_back(unsaved);
+  if (roster_.single_machine()) warnings.emplace_back(unsaved);
   if (const auto few = too_few_machines()) warnings.push_back(*few);
   if (const std::string risk = records_.health().warning; !risk.empty()) warnings.push_back(risk);
   for (const auto& [a, b] : watch_.cuts()) {
@@ -151,7 +153,7 @@ std::vector<std::string> Overview::warnings() const {
 }
 
 std::optional<std::string> Overview::too_few_machines() const {
-  const std::size_t needed = settings_.single_machine ? 1 : 2;
+  const std::size_t needed = roster_.single_machine() ? 1 : 2;
   const std::size_t up = roster_.machines_up(needed);
   if (up >= needed) return std::nullopt;
   return up == 0 ? "no machine is up" : "only one machine is up, and saving takes two";
@@ -164,13 +166,13 @@ jobs::Released Overview::released(const User& user, const std::optional<std::str
   if (!queue) {
     for (auto at = book_.kept().upper_bound(after); at != book_.kept().end() && has_room(); ++at) {
       if (!book_.live().empty() && at->first >= book_.live().begin()->first) break;
-      if (may_use(user, at->second.summary.queue)) list.jobs.push_back(at->second.summary);
+      if (may_use(user, at->second.summary.queue)) list.jobs.push_back(summary(at->second));
     }
   } else if (const auto found = book_.queues().find(*queue); found != book_.queues().end()) {
     const std::set<JobId>& kept = found->second.kept;
     for (auto id = kept.upper_bound(after); id != kept.end() && has_room(); ++id) {
       const JobSummary& job = book_.kept().at(*id).summary;
-      if (book_.released(job)) list.jobs.push_back(job);
+      if (book_.released(job)) list.jobs.push_back(inventory_.correct(job));
     }
   }
   return list;

@@ -1,6 +1,7 @@
 // What the leader knows, put into the replies of Service::jobs.
 #pragma once
 
+#include "control/inventory.hpp"
 #include "control/line.hpp"
 #include "control/node_settings.hpp"
 #include "control/watch.hpp"
@@ -10,7 +11,7 @@ namespace adhex::control {
 class Overview {
  public:
   Overview(Host& host, const NodeSettings& settings, const Records& records, const Roster& roster,
-           const Watch& watch, const JobBook& book);
+           const Watch& watch, const JobBook& book, const Inventory& inventory);
 
   /// The job's line, without its loss until it is released.
   JobSummary summary(const JobRecord& record) const;
@@ -35,6 +36,7 @@ class Overview {
   const Roster& roster_;
   const Watch& watch_;
   const JobBook& book_;
+  const Inventory& inventory_;
 };
 
 }  // namespace adhex::control

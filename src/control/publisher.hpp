@@ -19,6 +19,8 @@ class Publisher {
   void tell(const Word& word);
   void set_life(const ClusterLife& life);
   void set_silence(Duration silence);
+  /// Asking for two copies is always safe, so this does not wait for the records.
+  void set_several_machines() { head_.single_machine = false; }
   /// Publishes now what has been recorded, for a message that must not overtake it.
   void flush();
 

@@ -28,8 +28,13 @@ Member::State Enrolled::state() const {
   return record.draining ? Member::State::draining : Member::State::up;
 }
 
-Roster::Roster(Host& host, Recorder& recorder, Publisher& publisher, Events events)
-    : host_(host), recorder_(recorder), publisher_(publisher), events_(std::move(events)) {}
+Roster::Roster(Host& host, Recorder& recorder, Publisher& publisher, bool made_with_one_machine,
+               Events events)
+    : host_(host),
+      recorder_(recorder),
+      publisher_(publisher),
+      single_machine_(made_with_one_machine),
+      events_(std::move(events)) {}
 
 Member Roster::member(const NodeName& name, const Enrolled& node) {
   const Offer& offer = node.record.offer;
@@ -41,6 +46,7 @@ void Roster::load(const Record& record) {
   const NodeName name = record.key.substr(std::string_view(keys::node).size());
   const Enrolled& node = nodes_[name] = {from_record<NodeRecord>(record)};
   host_.learn_address(name, node.record.offer.address);
+  count_machine(node);
   publisher_.tell(Seat{member(name, node), node.record.slot});
 }
 
@@ -68,7 +74,19 @@ void Roster::admit(const NodeName& name, const Offer& offer) {
   if (!is_new && node.answers()) events_.lost(name, name + " was restarted", {});
   spdlog::info("{} joined, at {}", name, offer.address);
   record = {offer, record.slot, false, record.draining && !record.left, false};
+  const bool grew = count_machine(node);
   store(name, node);
+  if (grew) events_.grew();
+}
+
+bool Roster::count_machine(const Enrolled& node) {
+  const auto is_elsewhere = [&](const auto& other) {
+    return other.second.record.offer.machine != node.record.offer.machine;
+  };
+  if (!single_machine_ || std::ranges::none_of(nodes_, is_elsewhere)) return false;
+  single_machine_ = false;
+  publisher_.set_several_machines();
+  return true;
 }
 
 void Roster::mark_down(const NodeName& name, Duration silent, Absence absence) {

@@ -31,8 +31,11 @@ class Roster {
     /// A node that was marked down this long ago was running all the time.
     std::function<void(const NodeName&, Duration ago)> returned;
     Callback changed;
+    /// A cluster that was made with one machine has just got a second.
+    Callback grew;
   };
-  Roster(Host& host, Recorder& recorder, Publisher& publisher, Events events);
+  Roster(Host& host, Recorder& recorder, Publisher& publisher, bool made_with_one_machine,
+         Events events);
 
   void load(const Record& record);
   void admit(const NodeName& name, const Offer& offer);
@@ -54,14 +57,19 @@ class Roster {
   std::size_t count(Member::State state) const;
   /// It stops counting at `most`.
   std::size_t machines_up(std::size_t most) const;
+  /// It was made with one machine, and no other has ever joined, so nothing can count as saved.
+  bool single_machine() const { return single_machine_; }
   static Member member(const NodeName& name, const Enrolled& node);
 
  private:
   void store(const NodeName& name, const Enrolled& node);
+  /// Returns whether `node` is on the second machine that the cluster has had.
+  bool count_machine(const Enrolled& node);
 
   Host& host_;
   Recorder& recorder_;
   Publisher& publisher_;
+  bool single_machine_;
   Events events_;
   std::map<NodeName, Enrolled> nodes_;
 };

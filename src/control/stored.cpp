@@ -20,6 +20,7 @@ JobId keys::id_in(std::string_view key) {
 Hash checksum_of(Job job) {
   job.provenance = {};  // The same job may be submitted again later, or from another folder.
   job.accepted.clear();
+  job.owner.clear();
   return checksum(encode(job).view());
 }
 

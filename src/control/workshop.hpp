@@ -29,8 +29,9 @@ class Workshop {
   virtual std::vector<driver::Drivers::Running> running() const = 0;
 
   // See store::NodeStore.
-  virtual void find_inputs(const std::vector<Hash>& contents,
+  virtual void find_inputs(const std::string& owner, const std::vector<Hash>& contents,
                            std::function<void(std::vector<Hash> missing)> done) = 0;
+  virtual void find_lost(std::vector<PieceId> pieces, std::function<void(bool any)> done) = 0;
   virtual store::Holdings review() = 0;
   virtual void collect(const store::Holdings& garbage) = 0;
 };

@@ -33,7 +33,7 @@ struct ClusterConfig {
   /// The first keepers: one, three or five of `nodes`, on different machines.
   std::vector<NodeName> keepers;
   bool rehearsal = false;       ///< Every node counts as a machine of its own.
-  bool single_machine = false;  ///< Made with one machine, so nothing can count as saved.
+  bool single_machine = false;  ///< Made with one machine. Nothing is saved until another joins.
   Duration silence = std::chrono::seconds(2);  ///< The failure detector's limit.
   std::vector<std::string> revoked_users;
 

@@ -14,17 +14,24 @@ constexpr std::size_t disk_threads = 6;
 
 bool is_unfinished(const fs::path& file) { return file.native().ends_with(unfinished_suffix); }
 
-/// Files may come and go meanwhile.
+bool is_absence(const std::error_code& error) {
+  return error == std::errc::no_such_file_or_directory;
+}
+
+/// Files may come and go meanwhile. Returns false if an error may have hidden one.
 template <class Visit>
-void for_each_file(const fs::path& folder, Visit visit) {
-  std::error_code gone;
-  for (fs::directory_iterator entry(folder, gone), end; entry != end; entry.increment(gone)) {
-    if (entry->is_directory(gone)) {
-      for_each_file(entry->path(), visit);
-    } else if (const std::uintmax_t size = entry->file_size(gone); !gone) {
-      visit(entry->path(), size);
+bool for_each_file(const fs::path& folder, Visit visit) {
+  bool whole = true;
+  std::error_code error;
+  for (fs::directory_iterator entry(folder, error), end; entry != end; entry.increment(error)) {
+    std::error_code unknown;
+    if (entry->is_directory(unknown)) {
+      whole = for_each_file(entry->path(), visit) && whole;
+    } else if (const std::uintmax_t size = entry->file_size(unknown); !is_absence(unknown)) {
+      visit(entry->path(), unknown ? 0 : size);
     }
   }
+  return whole && (!error || is_absence(error));
 }
 
 }  // namespace
@@ -47,13 +54,18 @@ fs::path RealDisk::path_of(const std::string& name) const {
   return folder_ / relative;
 }
 
+bool RealDisk::is_mounted() const {
+  std::error_code error;
+  return fs::is_directory(folder_, error);
+}
+
 template <class Result, class Work>
 void RealDisk::enqueue(const std::string& name, Work work, std::function<void(Result)> done) {
   auto result = std::make_shared<Result>();
   const auto attempt = [result, work = std::move(work)] {
     try {
       *result = work();
-    } catch (const Failure& failure) {
+    } catch (const std::exception& failure) {
       spdlog::warn("{}", failure.what());
     }
   };
@@ -84,18 +96,18 @@ void RealDisk::write(const std::string& name, std::vector<Bytes> parts,
       if (!path_of(name).has_filename()) fail("'{}' names a folder", name);
       write_file(path_of(name), parts);
       return std::nullopt;
-    } catch (const Failure& failure) {
+    } catch (const std::exception& failure) {
       return failure.what();
     }
   };
   enqueue(name, work, std::move(done));
 }
 
-void RealDisk::read(const std::string& name, std::function<void(std::optional<Bytes>)> done) {
-  const auto work = [this, name]() -> std::optional<Bytes> {
-    std::error_code absent;
-    if (!fs::is_regular_file(path_of(name), absent)) return std::nullopt;
-    return read_file(path_of(name));
+void RealDisk::read(const std::string& name, std::function<void(Contents)> done) {
+  const auto work = [this, name]() -> Contents {
+    std::error_code error;
+    if (fs::is_regular_file(path_of(name), error)) return {read_file(path_of(name))};
+    return {.missing = is_absence(error) && is_mounted()};
   };
   enqueue(name, work, std::move(done));
 }
@@ -108,14 +120,15 @@ void RealDisk::remove(const std::string& name) {
   enqueue<bool>(name, work, {});
 }
 
-void RealDisk::list(const std::string& folder, std::function<void(std::vector<Entry>)> done) {
+void RealDisk::list(const std::string& folder, std::function<void(Listing)> done) {
   const auto work = [this, folder] {
     std::vector<Entry> entries;
-    for_each_file(path_of(folder), [&](const fs::path& file, std::uint64_t size) {
-      if (is_unfinished(file) || file.filename().native().starts_with('.')) return;
-      entries.push_back({file.lexically_relative(folder_), size});
-    });
-    return entries;
+    const bool whole =
+        for_each_file(path_of(folder), [&](const fs::path& file, std::uint64_t size) {
+          if (is_unfinished(file) || file.filename().native().starts_with('.')) return;
+          entries.push_back({file.lexically_relative(folder_), size});
+        });
+    return whole && is_mounted() ? Listing(std::move(entries)) : Listing();
   };
   enqueue(folder, work, std::move(done));
 }

@@ -21,9 +21,9 @@ class RealDisk final : public Disk {
 
   void write(const std::string& name, std::vector<Bytes> parts,
              std::function<void(std::optional<std::string> error)> done) override;
-  void read(const std::string& name, std::function<void(std::optional<Bytes>)> done) override;
+  void read(const std::string& name, std::function<void(Contents)> done) override;
   void remove(const std::string& name) override;
-  void list(const std::string& folder, std::function<void(std::vector<Entry>)> done) override;
+  void list(const std::string& folder, std::function<void(Listing)> done) override;
   std::uint64_t free_bytes() const override;
 
   /// Waits for the running operations. The others never run.
@@ -37,6 +37,8 @@ class RealDisk final : public Disk {
 
   /// Throws a Failure if `name` could lead out of the folder.
   std::filesystem::path path_of(const std::string& name) const;
+  /// While the whole folder is away, the absence of a file proves nothing.
+  bool is_mounted() const;
   template <class Result, class Work>
   void enqueue(const std::string& name, Work work, std::function<void(Result)> done);
   void run_first(const std::string& name);

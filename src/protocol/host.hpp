@@ -34,6 +34,9 @@ enum class Service : std::uint8_t { jobs, pieces };
 struct User {
   std::string name;
   bool is_operator = false;
+
+  /// The owner of the inputs that they upload: see Job::owner.
+  std::string owner() const { return is_operator ? "" : name; }
 };
 
 /// One unit of computing. The pool runs the waiting task of the `group` that has had the least
@@ -63,14 +66,19 @@ class Disk {
   /// Replaces the file atomically. `done` gets nothing once it is synced, or else what went wrong.
   virtual void write(const std::string& name, std::vector<Bytes> parts,
                      std::function<void(std::optional<std::string> error)> done) = 0;
-  virtual void read(const std::string& name, std::function<void(std::optional<Bytes>)> done) = 0;
+  struct Contents {
+    std::optional<Bytes> bytes;
+    bool missing = false;  ///< The disk says that there is no such file. An error says nothing.
+  };
+  virtual void read(const std::string& name, std::function<void(Contents)> done) = 0;
   virtual void remove(const std::string& name) = 0;
   struct Entry {
     std::string name;
     std::uint64_t size;
   };
-  /// Every file below `folder`.
-  virtual void list(const std::string& folder, std::function<void(std::vector<Entry>)> done) = 0;
+  /// Every file below `folder`, or nothing if an error may have hidden some.
+  using Listing = std::optional<std::vector<Entry>>;
+  virtual void list(const std::string& folder, std::function<void(Listing)> done) = 0;
   virtual std::uint64_t free_bytes() const = 0;
 };
 

@@ -53,12 +53,15 @@ struct Job {
   std::vector<std::string> notes;
   Accepted accepted;  ///< The doubts that its user has weighed.
   Provenance provenance;
+  /// Whose pieces its inputs are (see input_piece()). The leader sets it; empty for the operator.
+  std::string owner;
   ADHEX_FIELDS(kind, problem, fit, resources, inputs, larchmont_seed, label, numerics, notes,
-               accepted, provenance)
+               accepted, provenance, owner)
   /// A job that accepts nothing keeps the checksum by which a stored key knows it.
   std::uint32_t unwritten_fields() const {
-    if (!provenance.release.empty()) return 0;
-    return accepted.empty() ? 2 : 1;
+    if (!owner.empty()) return 0;
+    if (!provenance.release.empty()) return 1;
+    return accepted.empty() ? 3 : 2;
   }
 };
 

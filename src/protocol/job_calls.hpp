@@ -37,7 +37,7 @@ struct GetView {
 struct Submitted {
   JobId id = 0;  ///< 0 if inputs are missing.
   std::string queue;
-  bool saved = false;  ///< False in a cluster that was made with one machine.
+  bool saved = false;  ///< False in a cluster that has only ever had one machine.
   /// Inputs that the cluster does not have. Upload them and submit again, with the same token.
   std::vector<Hash> missing;
   ADHEX_FIELDS(id, queue, saved, missing)
@@ -57,7 +57,8 @@ struct Status {
   using Reply = JobStatus;
   JobId id = 0;
   Duration patience{};
-  ADHEX_FIELDS(id, patience)
+  bool look = false;  ///< If it is done, first look whether the nodes still have its arrays.
+  ADHEX_FIELDS(id, patience, look)
 };
 
 struct GetCluster {

@@ -19,6 +19,21 @@ Hash content_hash(const Bytes& bytes) {
   return hash;
 }
 
+PieceId input_piece(const std::string& owner, const Hash& content) {
+  if (owner.empty()) return {.content = content};
+  // Partly inverted, so that it is not the content_hash() of any bytes that a user could send.
+  const Hash both = content_hash(Bytes::copy(content.hex() + owner));
+  return {.content = {~both.high, both.low}};
+}
+
+std::map<Hash, Hash> input_keys(const Job& job) {
+  std::map<Hash, Hash> keys;
+  for (const auto& [name, contents] : job.inputs) {
+    for (const Hash& content : contents) keys[input_piece(job.owner, content).content] = content;
+  }
+  return keys;
+}
+
 const ItemId* Manifest::find(std::string_view name) const {
   const auto item = std::ranges::find(items, name, &ItemId::name);
   return item == items.end() ? nullptr : &*item;

@@ -25,25 +25,38 @@ struct ItemId {
   auto operator<=>(const ItemId&) const = default;
 };
 
-/// An input, by its `content` alone; or else a block's part of an item.
+/// An input, by its key in `content` alone (see input_piece()); or else a block's part of an item.
 struct PieceId {
   Hash content;
   ItemId item;
   std::uint32_t block = 0;  ///< Its place in the Placement.
   /// The node that computed it. Its copies belong on nodes that follow from this name.
   NodeName home;
-  ADHEX_FIELDS(content, item, block, home)
+  std::uint64_t nonce = 0;  ///< Of the Placement under which it was computed.
+  ADHEX_FIELDS(content, item, block, home, nonce)
   bool is_input() const { return item.job == 0; }
   auto operator<=>(const PieceId&) const = default;
 };
+
+/// The piece that holds an input with this content_hash(). Each `owner` has pieces of their own, so
+/// a hash tells nobody whether another user has that array.
+PieceId input_piece(const std::string& owner, const Hash& content);
+/// For the `content` of each of the job's input pieces, the content_hash() that it stands for.
+std::map<Hash, Hash> input_keys(const Job& job);
 
 /// Which node computes each block: those of the first team, then of each other (see
 /// sweep/team.hpp).
 struct Placement {
   std::vector<NodeName> nodes;
   std::vector<std::uint32_t> node_of_block;
-  ADHEX_FIELDS(nodes, node_of_block)
+  /// Drawn at random for each epoch, and part of its pieces' ids. Jobs and epochs are counted, so
+  /// their numbers recur if the records ever go back. It is 0 in records of formats 1 and 2.
+  std::uint64_t nonce = 0;
+  ADHEX_FIELDS(nodes, node_of_block, nonce)
   const NodeName& of(std::size_t block) const { return nodes[node_of_block[block]]; }
+  PieceId piece(const ItemId& item, std::uint32_t block) const {
+    return {.item = item, .block = block, .home = of(block), .nonce = nonce};
+  }
   int teams(std::size_t blocks) const { return static_cast<int>(node_of_block.size() / blocks); }
 };
 
@@ -56,7 +69,7 @@ struct Manifest {
   /// Null if there is none of this name.
   const ItemId* find(std::string_view name) const;
   PieceId piece(const ItemId& item, std::uint32_t block) const {
-    return {.item = item, .block = block, .home = placements.at(item.epoch).of(block)};
+    return placements.at(item.epoch).piece(item, block);
   }
 };
 

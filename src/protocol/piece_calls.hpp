@@ -20,7 +20,8 @@ inline constexpr std::size_t most_inputs_to_find = 4096;
 /// An input that no job names is kept this long after it was last put or found.
 inline constexpr Duration input_grace = std::chrono::minutes(5);
 
-/// Which of these inputs lack sound copies on two machines (on one, in a cluster made with one)?
+/// Which of the caller's own inputs lack sound copies on two machines (on one, if there is only
+/// one)?
 struct FindInputs {
   std::vector<Hash> contents;
   ADHEX_FIELDS(contents)
@@ -47,11 +48,11 @@ struct PutInput {
   };
 };
 
-/// A block's part of an item, for those who may read the item's job; or an input, for those who
-/// know its hash.
+/// A block's part of an item or of an input, for those who may read the job.
 struct GetPiece {
   PieceId id;
-  ADHEX_FIELDS(id)
+  JobId job = 0;  ///< For an input: a job that names it, and has a result or a preview.
+  ADHEX_FIELDS(id, job)
   struct Reply {
     enum class Status : std::uint8_t {
       found,

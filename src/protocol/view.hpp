@@ -42,7 +42,7 @@ struct View {
   std::uint64_t version = 0;
   NodeName leader;
   std::vector<Member> members;  ///< Sorted by name.
-  /// The cluster was made with one machine, so nothing can count as saved.
+  /// The cluster has only ever had one machine, so nothing can count as saved.
   bool single_machine = false;
   ClusterLife life;  ///< Recorded before any view shows it.
   ADHEX_FIELDS(term, version, leader, members, single_machine, life)

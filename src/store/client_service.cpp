@@ -14,31 +14,36 @@ GetPiece::Reply to_reply(const Fetched& fetched) {
   return {fetched.status == Fetched::Status::lost ? Status::lost : Status::unreachable};
 }
 
+void forbid(const Host::Reply& reply) {
+  reply(encode(GetPiece::Reply{GetPiece::Reply::Status::forbidden}));
+}
+
 }  // namespace
 
-ClientService::ClientService(Host& host, NodeStore& store, MayRead may_read)
-    : host_(host), store_(store), may_read_(std::move(may_read)) {
+ClientService::ClientService(Host& host, NodeStore& store, LeaderCalls leader)
+    : host_(host), store_(store), leader_(std::move(leader)) {
   const auto serve = [this](const User& user, const Bytes& bytes, const Host::Reply& reply) {
     std::visit([&](const auto& request) { handle(user, request, reply); },
                decode<PieceRequest>(bytes));
   };
   host_.serve(Service::pieces, lifetime_.bind(serve));
-  lifetime_.repeat(host_, readers_remembered, [this] { readers_.clear(); });
+  lifetime_.repeat(host_, readers_remembered, [this] {
+    readers_.clear();
+    inputs_.clear();
+  });
 }
 
-void ClientService::handle(const User& /*user*/, const FindInputs& request,
-                           const Host::Reply& reply) {
+void ClientService::handle(const User& user, const FindInputs& request, const Host::Reply& reply) {
   if (request.contents.size() > most_inputs_to_find) {
     bad_input("one call may look for at most {} inputs, not {}", most_inputs_to_find,
               request.contents.size());
   }
-  store_.find_inputs(request.contents, [reply](std::vector<Hash> missing) {
+  store_.find_inputs(user.owner(), request.contents, [reply](std::vector<Hash> missing) {
     reply(encode(FindInputs::Reply{std::move(missing)}));
   });
 }
 
-void ClientService::handle(const User& /*user*/, const PutInput& request,
-                           const Host::Reply& reply) {
+void ClientService::handle(const User& user, const PutInput& request, const Host::Reply& reply) {
   using Status = PutInput::Reply::Status;
   if (request.bytes.size() > largest_input_piece) {
     bad_input("an input's piece may have at most {} bytes, not {}: use more blocks",
@@ -51,7 +56,7 @@ void ClientService::handle(const User& /*user*/, const PutInput& request,
     if (content != request.content) {
       return reply(encode(PutInput::Reply{Status::mismatch, "an input does not match its hash"}));
     }
-    store_.put({.content = content}, request.bytes, Worth::precious, stored);
+    store_.put(input_piece(user.owner(), content), request.bytes, Worth::precious, stored);
   };
   process(
       host_, request.bytes.size(), [bytes = request.bytes] { return content_hash(bytes); },
@@ -61,11 +66,26 @@ void ClientService::handle(const User& /*user*/, const PutInput& request,
 void ClientService::handle(const User& user, const GetPiece& request, const Host::Reply& reply) {
   const PieceId& id = request.id;
   const std::pair reader(user.name, id.item.job);
-  if (id.is_input() || user.is_operator || readers_.contains(reader)) return send_piece(id, reply);
-  may_read_(user, id.item.job, lifetime_.bind([=, this](bool allowed) {
-    if (!allowed) return reply(encode(GetPiece::Reply{GetPiece::Reply::Status::forbidden}));
+  if (user.is_operator || readers_.contains(reader)) return send_piece(id, reply);
+  if (id.is_input()) return send_input(user, request, reply);
+  leader_.may_read(user, id.item.job, lifetime_.bind([=, this](bool allowed) {
+    if (!allowed) return forbid(reply);
     readers_.insert(reader);
     send_piece(id, reply);
+  }));
+}
+
+void ClientService::send_input(const User& user, const GetPiece& request,
+                               const Host::Reply& reply) {
+  const std::pair reader(user.name, request.job);
+  const auto judge = [=, this] {
+    inputs_.at(reader).contains(request.id.content) ? send_piece(request.id, reply) : forbid(reply);
+  };
+  if (inputs_.contains(reader)) return judge();
+  leader_.fetch_job(user, request.job, lifetime_.bind([=, this](const std::optional<Job>& job) {
+    if (!job) return forbid(reply);
+    inputs_[reader] = input_keys(*job);
+    judge();
   }));
 }
 

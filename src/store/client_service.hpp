@@ -1,5 +1,5 @@
-// Serves Service::pieces. A client can store only inputs, under the hash of their content, so it
-// can neither choose a file's name nor replace another's piece.
+// Serves Service::pieces. A client can store only inputs, under a hash of their content and its
+// user's name. So it can't choose a file's name, replace another's piece, or learn that one exists.
 #pragma once
 
 #include <set>
@@ -11,18 +11,20 @@ namespace adhex::store {
 
 class ClientService {
  public:
-  ClientService(Host& host, NodeStore& store, MayRead may_read);
+  ClientService(Host& host, NodeStore& store, LeaderCalls leader);
 
  private:
   void handle(const User& user, const FindInputs& request, const Host::Reply& reply);
   void handle(const User& user, const PutInput& request, const Host::Reply& reply);
   void handle(const User& user, const GetPiece& request, const Host::Reply& reply);
+  void send_input(const User& user, const GetPiece& request, const Host::Reply& reply);
   void send_piece(const PieceId& id, const Host::Reply& reply);
 
   Host& host_;
   NodeStore& store_;
-  MayRead may_read_;
+  LeaderCalls leader_;
   std::set<std::pair<std::string, JobId>> readers_;  ///< Whom the leader allowed lately.
+  std::map<std::pair<std::string, JobId>, std::map<Hash, Hash>> inputs_;  ///< And which inputs.
   Lifetime lifetime_;
 };
 

@@ -38,9 +38,18 @@ std::string_view take(std::string_view& text, char separator) {
   return front;
 }
 
+std::string_view after(std::string_view text, char mark) {
+  take(text, mark);
+  return text;
+}
+
 template <class Number>
 void read_number(std::string_view digits, Number& number, int base = 10) {
   std::from_chars(digits.data(), digits.data() + digits.size(), number, base);
+}
+
+std::string suffix(char mark, std::uint64_t number) {
+  return number == 0 ? "" : fmt::format("{}{:016x}", mark, number);
 }
 
 std::vector<Bytes> cut_into_chunks(const Bytes& bytes) {
@@ -86,14 +95,18 @@ Bytes Copy::joined() const {
   return {pages, pages->data(), size()};
 }
 
+// The marks follow a number, so that a build which knows none can't parse the name, and leaves it.
 std::string FileName::text() const {
+  const std::string of_life = suffix('@', life);
   if (id.is_input()) {
-    return fmt::format("{}/input-{:016x}-{:016x}", pieces_folder, id.content.high, id.content.low);
+    return fmt::format("{}/input-{:016x}-{:016x}{}", pieces_folder, id.content.high, id.content.low,
+                       of_life);
   }
   ADHEX_CHECK((id.item.name + id.home).find('/') == std::string::npos);
-  return fmt::format("{}/{}-{}-{}-{}-{}-{}-{}", pieces_folder,
+  return fmt::format("{}/{}-{}-{}-{}-{}-{}{}{}-{}", pieces_folder,
                      worth == Worth::precious ? "precious" : "checkpoint", id.item.job,
-                     id.item.epoch, id.item.save, id.item.name, id.block, id.home);
+                     id.item.epoch, id.item.save, id.item.name, id.block, suffix('+', id.nonce),
+                     of_life, id.home);
 }
 
 std::optional<FileName> FileName::parse(std::string_view text) {
@@ -101,6 +114,8 @@ std::optional<FileName> FileName::parse(std::string_view text) {
   take(rest, '/');
   const std::string_view kind = take(rest, '-');
   FileName name{.worth = kind == "checkpoint" ? Worth::recomputable : Worth::precious};
+  read_number(after(text, '@'), name.life, 16);
+  read_number(after(text, '+'), name.id.nonce, 16);
   if (kind == "input") {
     read_number(take(rest, '-'), name.id.content.high, 16);
     read_number(rest, name.id.content.low, 16);

@@ -38,6 +38,7 @@ inline const std::string pieces_folder = "pieces-1";
 struct FileName {
   PieceId id;
   Worth worth = Worth::recomputable;
+  std::uint64_t life = 0;  ///< The ClusterLife's id; 0 in files from before there were any.
 
   std::string text() const;
   static std::optional<FileName> parse(std::string_view text);

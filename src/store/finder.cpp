@@ -2,35 +2,10 @@
 
 #include <algorithm>
 
-#include "store/replicator.hpp"
-
 namespace adhex::store {
 namespace {
 
-constexpr std::size_t likely_holders = 3;
 constexpr int canvasses_before_lost = 2;
-
-struct InputTally {
-  std::map<Hash, std::set<std::string>> machines;  ///< Of the inputs that still lack copies.
-  std::size_t needed = 0;
-  std::size_t unanswered = 0;
-  std::function<void(std::vector<Hash>)> done;
-
-  void count(const PieceId& id, const std::string& machine) {
-    const auto input = machines.find(id.content);
-    if (input == machines.end()) return;
-    input->second.insert(machine);
-    if (input->second.size() >= needed) machines.erase(input);
-  }
-
-  void finish_if_known() {
-    if (!done || (unanswered > 0 && !machines.empty())) return;
-    std::vector<Hash> missing;
-    missing.reserve(machines.size());
-    for (const auto& [content, found] : machines) missing.push_back(content);
-    std::exchange(done, nullptr)(std::move(missing));
-  }
-};
 
 }  // namespace
 
@@ -82,13 +57,14 @@ void Finder::canvass(const Shared& search, const View& view) {
   for (const Member& member : view.members) {
     if (member.state == Member::State::left) continue;
     ++search->unanswered;
-    peers_.call(member.name, Ask{{search->id}}, [=, this, name = member.name](const auto& reply) {
-      --search->unanswered;
-      // A later view may have members that were not asked.
-      if (!reply || reply->view > version) search->in_doubt = true;
-      if (reply && !reply->held.empty()) search->sources.push_back(name);
-      advance(search);
-    });
+    peers_.call(member.name, Ask{{search->id}, false, view.life},
+                [=, this, name = member.name](const auto& reply) {
+                  --search->unanswered;
+                  // A later view may have members that were not asked.
+                  if (!reply || reply->unsure || reply->view > version) search->in_doubt = true;
+                  if (reply && !reply->held.empty()) search->sources.push_back(name);
+                  advance(search);
+                });
   }
   if (search->unanswered == 0) advance(search);
 }
@@ -96,32 +72,6 @@ void Finder::canvass(const Shared& search, const View& view) {
 void Finder::finish(const Shared& search, Fetched::Status status, const Copy& copy) {
   searches_.erase(search->id);
   for (const Found& done : std::exchange(search->waiting, {})) done(status, copy);
-}
-
-void find_missing_inputs(Peers& peers, const Ring& ring, const std::vector<Hash>& contents,
-                         std::function<void(std::vector<Hash>)> done) {
-  const auto tally = std::make_shared<InputTally>(
-      InputTally{.needed = copies_needed(ring.view()), .done = std::move(done)});
-  std::map<const Member*, std::vector<PieceId>> questions;
-  for (const Hash& content : contents) {
-    if (!tally->machines.try_emplace(content).second) continue;
-    const PieceId id{.content = content};
-    // One more than there should be copies, for a holder that was passed over as silent or full.
-    for (const Member* member : ring.holders(id, likely_holders + 1)) {
-      questions[member].push_back(id);
-    }
-  }
-  tally->unanswered = questions.size();
-  for (auto& [member, ids] : questions) {
-    const auto count = [tally, machine = member->machine](const std::optional<Ask::Reply>& reply) {
-      --tally->unanswered;
-      const Ask::Reply answer = reply.value_or(Ask::Reply());
-      for (const PieceId& id : answer.held) tally->count(id, machine);
-      tally->finish_if_known();
-    };
-    peers.call(member->name, Ask{std::move(ids), true}, count);
-  }
-  tally->finish_if_known();
 }
 
 }  // namespace adhex::store

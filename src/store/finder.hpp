@@ -13,6 +13,9 @@
 
 namespace adhex::store {
 
+/// The most copies that a piece should have.
+inline constexpr std::size_t likely_holders = 3;
+
 class Finder {
  public:
   Finder(Host& host, Shelf& shelf, Peers& peers, Downloads& downloads, const Ring& ring,
@@ -53,9 +56,5 @@ class Finder {
   std::map<PieceId, Shared> searches_;
   Lifetime lifetime_;
 };
-
-/// Finds which inputs lack sound copies on enough machines, among those where they belong.
-void find_missing_inputs(Peers& peers, const Ring& ring, const std::vector<Hash>& contents,
-                         std::function<void(std::vector<Hash>)> done);
 
 }  // namespace adhex::store

@@ -13,23 +13,26 @@ bool is_trusted(const Shelf::Entry& entry, Duration now) {
 
 }  // namespace
 
-void Holder::answer(const Ask& ask, std::function<void(std::vector<PieceId>)> done) {
-  const auto held = std::make_shared<std::vector<PieceId>>();
+void Holder::answer(const Ask& ask, std::function<void(Ask::Reply)> done) {
+  if (ask.life.id != shelf_.life().id) return done({.unsure = true});
+  const auto reply = std::make_shared<Ask::Reply>();
   const auto unfinished = std::make_shared<std::size_t>(1);
   const auto finish_one = [=] {
-    if (--*unfinished == 0) done(std::move(*held));
+    if (--*unfinished == 0) done(std::move(*reply));
   };
   for (const PieceId& id : ask.ids) {
     Shelf::Entry* entry = shelf_.find(id);
     if (entry == nullptr) continue;
     if (ask.for_job) entry->wanted_at = host_.now();
-    if (!ask.for_job || is_trusted(*entry, host_.now())) {
-      held->push_back(id);
+    if (entry->sound() && (!ask.for_job || is_trusted(*entry, host_.now()))) {
+      reply->held.push_back(id);
       continue;
     }
     ++*unfinished;
-    shelf_.read(id, [=](const std::optional<Copy>& copy) {
-      if (copy) held->push_back(id);
+    shelf_.read(id, [=, this](const std::optional<Copy>& copy) {
+      const Shelf::Entry* listed = shelf_.find(id);
+      if (copy) reply->held.push_back(id);
+      if (!copy && listed != nullptr && !listed->gone()) reply->unsure = true;
       finish_one();
     });
   }
@@ -37,6 +40,7 @@ void Holder::answer(const Ask& ask, std::function<void(std::vector<PieceId>)> do
 }
 
 void Holder::take(const NodeName& from, const Offer& offer, Stored done) {
+  if (offer.life.id != shelf_.life().id) return done("it is in another life of the cluster");
   std::vector<Stored>& waiting = arriving_[offer.id];
   waiting.emplace_back([this, from, offer, done = std::move(done)](const auto& error) {
     done(error ? error : confirm(from, offer));
@@ -46,9 +50,10 @@ void Holder::take(const NodeName& from, const Offer& offer, Stored done) {
     const auto arrived = arriving_.extract(id);
     for (const Stored& waiter : arrived.mapped()) waiter(error);
   };
-  if (!offer.check && shelf_.find(offer.id) != nullptr) return finish(std::nullopt);
+  const Shelf::Entry* entry = shelf_.find(offer.id);
+  if (!offer.check && entry != nullptr && entry->sound()) return finish(std::nullopt);
   shelf_.read(offer.id, [=, this](const std::optional<Copy>& held) {
-    if (held) return finish(std::nullopt);
+    if (held && held->sum == offer.sum.value_or(held->sum)) return finish(std::nullopt);
     obtain(from, offer, finish);
   });
 }

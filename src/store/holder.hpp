@@ -13,7 +13,7 @@ class Holder {
   Holder(Host& host, Shelf& shelf, Downloads& downloads)
       : host_(host), shelf_(shelf), downloads_(downloads) {}
 
-  void answer(const Ask& ask, std::function<void(std::vector<PieceId> held)> done);
+  void answer(const Ask& ask, std::function<void(Ask::Reply)> done);
   void take(const NodeName& from, const Offer& offer, Stored done);
   bool idle() const { return arriving_.empty(); }
 

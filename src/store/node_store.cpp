@@ -1,5 +1,7 @@
 #include "store/node_store.hpp"
 
+#include <algorithm>
+
 #include "base/planted.hpp"
 #include "store/client_service.hpp"
 #include "store/collector.hpp"
@@ -7,15 +9,16 @@
 #include "store/holder.hpp"
 #include "store/lender.hpp"
 #include "store/repair.hpp"
+#include "store/roll_call.hpp"
 #include "store/scrub.hpp"
 
 namespace adhex::store {
 
 struct NodeStore::Parts {
-  Parts(Host& node, NodeStore& store, MayRead may_read, FetchView fetch_view)
+  Parts(Host& node, NodeStore& store, const LeaderCalls& leader)
       : host(node),
-        finder(host, shelf, peers, downloads, ring, std::move(fetch_view)),
-        clients(host, store, std::move(may_read)) {}
+        finder(host, shelf, peers, downloads, ring, leader.fetch_view),
+        clients(host, store, leader) {}
 
   void serve(const NodeName& from, const Request& request, const Peers::Respond& respond);
   void replicate(const PieceId& id, const Copy& copy, const Stored& done);
@@ -48,20 +51,32 @@ struct NodeStore::Parts {
 
 void NodeStore::Parts::serve(const NodeName& from, const Request& request,
                              const Peers::Respond& respond) {
-  const auto answered = [this, respond](std::vector<PieceId> held) {
-    respond(Ask::Reply{std::move(held), {ring.view().term, ring.view().version}});
+  const auto answered = [this, respond](Ask::Reply reply) {
+    reply.view = {ring.view().term, ring.view().version};
+    respond(std::move(reply));
+  };
+  // A node may be asked before it has its first view.
+  const auto learn = [this](const ClusterLife& life) {
+    if (shelf.life().id == 0) shelf.enter(life);
   };
   const auto taken = [respond](const auto& error) { respond(Offer::Reply{error}); };
   if (std::holds_alternative<Offer>(request) && repair.draining()) return taken("it is draining");
-  std::visit(Overloaded{[&](const Ask& ask) { holder.answer(ask, answered); },
-                        [&](const Offer& offer) { holder.take(from, offer, taken); },
+  std::visit(Overloaded{[&](const Ask& ask) {
+                          learn(ask.life);
+                          holder.answer(ask, answered);
+                        },
+                        [&](const Offer& offer) {
+                          learn(offer.life);
+                          holder.take(from, offer, taken);
+                        },
                         [&](const Read& read) { lender.serve(read, respond); }},
              request);
 }
 
 void NodeStore::Parts::replicate(const PieceId& id, const Copy& copy, const Stored& done) {
   const auto lent = copy.size() > chunk_size ? lender.lend(id, copy) : nullptr;
-  const Offer offer{.id = id, .worth = copy.worth, .size = copy.size(), .enclosed = copy};
+  const Offer offer{
+      .id = id, .worth = copy.worth, .size = copy.size(), .enclosed = copy, .sum = copy.sum};
   const std::size_t copies = planted("one-copy-counts") ? 1 : copies_needed(ring.view());
   replicator.replicate(offer, copies, [=, this, loan = lent](const auto& error) {
     if (!error && copy.worth == Worth::precious) repair.top_up(id);
@@ -73,12 +88,13 @@ void NodeStore::Parts::replace_damaged(const PieceId& id) {
   ++damaged;
   finder.find(id, [this, id](Fetched::Status status, const Copy& copy) {
     if (status != Fetched::Status::found) return;
-    holder.take(host.name(), {.id = id, .enclosed = copy}, [](const auto& /*error*/) {});
+    holder.take(host.name(), {.id = id, .enclosed = copy, .life = shelf.life()},
+                [](const auto& /*error*/) {});
   });
 }
 
-NodeStore::NodeStore(Host& host, MayRead may_read, FetchView fetch_view)
-    : parts_(std::make_unique<Parts>(host, *this, std::move(may_read), std::move(fetch_view))) {}
+NodeStore::NodeStore(Host& host, const LeaderCalls& leader)
+    : parts_(std::make_unique<Parts>(host, *this, leader)) {}
 
 NodeStore::~NodeStore() = default;
 
@@ -102,14 +118,21 @@ void NodeStore::get(const PieceId& id, std::function<void(Fetched)> done) {
   parts_->later([=, this] { parts_->finder.find(id, found); });
 }
 
-void NodeStore::find_inputs(const std::vector<Hash>& contents,
+void NodeStore::find_inputs(const std::string& owner, const std::vector<Hash>& contents,
                             std::function<void(std::vector<Hash>)> done) {
-  parts_->later([this, contents, done = std::move(done)] {
-    find_missing_inputs(parts_->peers, parts_->ring, contents, done);
+  parts_->later([this, owner, contents, done = std::move(done)] {
+    find_missing_inputs(parts_->peers, parts_->ring, owner, contents, done);
+  });
+}
+
+void NodeStore::find_lost(std::vector<PieceId> pieces, std::function<void(bool)> done) {
+  parts_->later([this, pieces = std::move(pieces), done = std::move(done)] {
+    find_lost_pieces(parts_->peers, parts_->ring, parts_->finder, pieces, done);
   });
 }
 
 void NodeStore::set_view(std::shared_ptr<const View> view) {
+  parts_->shelf.enter(view->life);
   parts_->ring = Ring(std::move(view));
   parts_->repair.survey_soon();
 }
@@ -124,8 +147,9 @@ void NodeStore::keep_only(JobId job, Epoch epoch, std::uint32_t save,
 }
 
 bool NodeStore::drained() const {
-  return parts_->repair.draining() && parts_->shelf.listed() && parts_->shelf.entries().empty() &&
-         parts_->holder.idle();
+  const auto gone = [](const auto& listed) { return listed.second.gone(); };
+  return parts_->repair.draining() && parts_->shelf.listed() &&
+         std::ranges::all_of(parts_->shelf.entries(), gone) && parts_->holder.idle();
 }
 
 std::uint64_t NodeStore::room() const { return parts_->shelf.room(Worth::recomputable); }

@@ -19,19 +19,35 @@ using MayRead = std::function<void(const User&, JobId, std::function<void(bool)>
 /// Asks the leader for the present view. `answer` gets nothing if no leader confirms one.
 using FetchView = std::function<void(std::function<void(std::optional<View>)> answer)>;
 
+/// Asks the leader for a job that has a result or a preview. `answer` gets nothing unless the user
+/// may read that, and need not be called when the leader can't be reached.
+using FetchJob =
+    std::function<void(const User&, JobId, std::function<void(std::optional<Job>)> answer)>;
+
+struct LeaderCalls {
+  MayRead may_read;
+  FetchJob fetch_job;
+  FetchView fetch_view;
+};
+
 class NodeStore final : public Pieces {
  public:
-  NodeStore(Host& host, MayRead may_read, FetchView fetch_view);
+  NodeStore(Host& host, const LeaderCalls& leader);
   ~NodeStore() override;
 
   void put(const PieceId& id, Bytes bytes, Worth worth,
            std::function<void(std::optional<std::string> error)> done) override;
   void get(const PieceId& id, std::function<void(Fetched)> done) override;
 
-  /// Finds which inputs lack sound copies on two machines, or can't be shown to have them now. The
-  /// others are kept for `input_grace` from now on. A host that is no member can call it too.
-  void find_inputs(const std::vector<Hash>& contents,
+  /// Finds which of `owner`'s inputs lack sound copies on two machines, or can't be shown to have
+  /// them now. The others are kept for `input_grace` from now on. A host that is no member can call
+  /// it too.
+  void find_inputs(const std::string& owner, const std::vector<Hash>& contents,
                    std::function<void(std::vector<Hash> missing)> done);
+
+  /// Finds whether any of these is lost, as get() would, but without reading those that are listed
+  /// where they belong.
+  void find_lost(std::vector<PieceId> pieces, std::function<void(bool any)> done);
 
   /// Pass on every view.
   void set_view(std::shared_ptr<const View> view);
@@ -48,7 +64,7 @@ class NodeStore final : public Pieces {
   bool drained() const;
   /// The bytes of checkpoints that it would still take.
   std::uint64_t room() const;
-  /// How many copies have failed their checksum since the node started.
+  /// How many copies have been found damaged, unreadable or missing since the node started.
   std::uint64_t damaged() const;
 
  private:

@@ -63,6 +63,7 @@ void Repair::survey() {
   const auto survey = std::make_shared<Survey>();
   std::map<NodeName, std::vector<PieceId>> questions;
   for (const auto& [id, entry] : shelf_.entries()) {
+    if (entry.gone()) continue;  // Any other holder will offer it.
     Survey::Tally& tally = survey->pieces[id];
     for (const Member* member : ring_.holders(id, copies_wanted(entry.worth))) {
       ++tally.wanted;
@@ -78,11 +79,12 @@ void Repair::survey() {
 void Repair::ask(const std::shared_ptr<Survey>& survey, const NodeName& node,
                  std::vector<PieceId> ids) {
   ++survey->unanswered;
-  peers_.call(node, Ask{std::move(ids)}, [this, survey](std::optional<Ask::Reply> reply) {
-    if (!reply) reply.emplace();
-    for (const PieceId& id : reply->held) ++survey->pieces[id].held;
-    if (--survey->unanswered == 0) conclude(*survey);
-  });
+  peers_.call(node, Ask{std::move(ids), false, ring_.view().life},
+              [this, survey](std::optional<Ask::Reply> reply) {
+                if (!reply) reply.emplace();
+                for (const PieceId& id : reply->held) ++survey->pieces[id].held;
+                if (--survey->unanswered == 0) conclude(*survey);
+              });
 }
 
 void Repair::conclude(const Survey& survey) {

@@ -14,7 +14,6 @@ namespace {
 constexpr Duration wait_for_members = std::chrono::seconds(2);
 constexpr Duration look_again = std::chrono::milliseconds(50);
 constexpr Duration look_for_slowness = std::chrono::milliseconds(500);
-constexpr std::size_t most_refusals = 16;
 constexpr std::size_t refusals_quoted = 3;
 
 std::string shortage(std::size_t copies, std::size_t wanted, std::vector<std::string> refusals) {
@@ -103,6 +102,7 @@ void Replicator::make_offer(const std::shared_ptr<Attempt>& attempt, const Membe
   attempt->awaited.insert(member.name);
   if (!is_slow(member.name)) keep_an_eye_on(attempt, member.name);
   Offer offer = attempt->offer;
+  offer.life = ring_.view().life;
   if (member.name != host_.name() && offer.size > chunk_size && offer.enclosed) {
     offer.enclosed.reset();
     attempt->transfers[member.name] = punctuality_.begin(host_.now(), offer.size);

@@ -12,6 +12,9 @@ namespace adhex::store {
 /// How many machines must hold a piece before it counts as stored.
 inline std::size_t copies_needed(const View& view) { return view.single_machine ? 1 : 2; }
 
+/// A write gives up once this many members have refused it.
+inline constexpr std::size_t most_refusals = 16;
+
 class Replicator {
  public:
   /// `ring` follows the latest view.

@@ -7,6 +7,7 @@
 #include <variant>
 #include <vector>
 
+#include "protocol/view.hpp"
 #include "store/copy.hpp"
 
 namespace adhex::store {
@@ -15,11 +16,13 @@ namespace adhex::store {
 struct Ask {
   std::vector<PieceId> ids;
   bool for_job = false;  ///< A job will rely on the answer: check them, and note them as wanted.
-  ADHEX_FIELDS(ids, for_job)
+  ClusterLife life;
+  ADHEX_FIELDS(ids, for_job, life)
   struct Reply {
     std::vector<PieceId> held;
     std::pair<std::uint64_t, std::uint64_t> view;  ///< The term and version of my view.
-    ADHEX_FIELDS(held, view)
+    bool unsure = false;  ///< I may have others of them, but can't tell now.
+    ADHEX_FIELDS(held, view, unsure)
   };
 };
 
@@ -32,7 +35,9 @@ struct Offer {
   bool check = true;  ///< Whether a copy that you hold already must pass its checksum first.
   Duration idle{};    ///< Since a job last wanted it, so that copying doesn't keep garbage alive.
   std::optional<Copy> enclosed;
-  ADHEX_FIELDS(id, worth, size, check, idle, enclosed)
+  std::optional<Hash> sum;  ///< Given by its maker. A copy with other content is then replaced.
+  ClusterLife life;
+  ADHEX_FIELDS(id, worth, size, check, idle, enclosed, sum, life)
   struct Reply {
     std::optional<std::string> error;
     ADHEX_FIELDS(error)

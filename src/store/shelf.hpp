@@ -1,10 +1,13 @@
-// The copies on this node's disk. A piece is listed only while its file is synced and has not
-// failed its checksum.
+// The copies on this node's disk. A piece is listed once its file is synced. It is dropped only
+// when it has failed its checksum twice: a read that fails leaves it listed, and in doubt.
+//
+// Only the files of the cluster's present life are listed. Others are neither read nor removed.
 #pragma once
 
 #include <deque>
 #include <map>
 
+#include "protocol/view.hpp"
 #include "store/copy.hpp"
 
 namespace adhex::store {
@@ -15,6 +18,12 @@ using Loaded = std::function<void(std::optional<Copy>)>;
 
 class Shelf {
  public:
+  enum class Health : std::uint8_t {
+    sound,
+    unreadable,  ///< The last read ended in an error.
+    missing,     ///< The disk has lately begun to say that there is no such file.
+    gone,        ///< It has said so for long enough to be believed. Each read still looks.
+  };
   struct Entry {
     Worth worth = Worth::recomputable;
     std::uint64_t size = 0;
@@ -22,16 +31,24 @@ class Shelf {
     Duration wanted_at{};      ///< When it was last put or found for a job, here or elsewhere.
     Duration review_due{};
     std::optional<Duration> sound_at;  ///< When it was written, or last passed its checksum.
-    bool leaving = false;  ///< It may be about to go as surplus, so no one else may count on it.
+    bool leaving = false;    ///< It may be about to go as surplus, so no one else may count on it.
+    std::uint64_t life = 0;  ///< In its file's name.
+    Health health = Health::sound;
+    Duration missing_since{};
+
+    bool sound() const { return health == Health::sound; }
+    bool gone() const { return health == Health::gone; }
   };
   using Entries = std::map<PieceId, Entry>;
 
-  /// `damaged` hears of each copy that was dropped as unsound.
+  /// `damaged` hears of each copy that has just been found damaged, unreadable or missing.
   Shelf(Host& host, std::function<void(const PieceId&)> damaged);
 
   /// Runs `callback` once the disk has been listed, which is now except at the start.
   void when_listed(Callback callback);
   bool listed() const { return listed_; }
+  void enter(const ClusterLife& life);
+  const ClusterLife& life() const { return life_; }
   Entries& entries() { return entries_; }
   const Entries& entries() const { return entries_; }
   Entry* find(const PieceId& id);
@@ -40,7 +57,7 @@ class Shelf {
   std::uint64_t room(Worth worth) const;
   std::optional<std::string> refusal(std::uint64_t size, Worth worth) const;
 
-  /// The piece must be neither listed nor being written.
+  /// Replaces any copy that is listed. The piece must not be being written.
   void write(const PieceId& id, const Copy& copy, Stored done);
   /// Gives a copy only if it is sound, and still listed when `done` runs.
   void read(const PieceId& id, Loaded done);
@@ -51,18 +68,29 @@ class Shelf {
     PieceId id;
     Entry entry;
     Loaded done;
+    bool again = false;  ///< The last read failed its checksum.
   };
-  void take_listing(const std::vector<Disk::Entry>& files);
+  struct File {
+    FileName name;
+    std::uint64_t size;
+  };
+  void list();
+  void take_listing(const Disk::Listing& files);
+  void sort_out(const std::vector<File>& files);
+  bool is_ours(const FileName& name) const;
   void add(const FileName& name, std::uint64_t size);
   void start_reads();
-  void check(const Reading& reading, const std::optional<Bytes>& file);
-  void end_read(const Reading& reading, std::optional<Copy> copy, bool readable);
+  void check(const Reading& reading, const Disk::Contents& file);
+  void end_read(const Reading& reading, std::optional<Copy> copy, Health file);
+  void doubt(const PieceId& id, Entry& entry, Health file);
 
   Host& host_;
   std::function<void(const PieceId&)> damaged_;
   bool listed_ = false;
   std::vector<Callback> waiting_for_listing_;
+  ClusterLife life_;
   Entries entries_;
+  std::vector<File> of_other_lives_;
   std::uint64_t serials_ = 0;
   std::uint64_t bytes_ = 0;
   std::uint64_t bytes_writing_ = 0;

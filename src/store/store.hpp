@@ -28,8 +28,8 @@ class Pieces {
  public:
   virtual ~Pieces() = default;
 
-  /// `done` gets nothing once the piece is synced on two machines (on one, in a cluster that was
-  /// made with one). If that can't be done in a few seconds, it gets the reason instead, in words
+  /// `done` gets nothing once the piece is synced on two machines (on one, in a cluster that has
+  /// never had two). If that can't be done in a few seconds, it gets the reason instead, in words
   /// for the user; the caller may try again.
   virtual void put(const PieceId& id, Bytes bytes, Worth worth,
                    std::function<void(std::optional<std::string> error)> done) = 0;

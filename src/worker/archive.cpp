@@ -34,8 +34,9 @@ void Archive::fetch(std::size_t block, sweep::Fetch& request, Callback done) {
   for (std::size_t i = 0; i < names.size(); ++i) {
     const ItemId* item = request.inputs ? nullptr : setup_.saved.find(names[i]);
     ADHEX_CHECK(request.inputs || item != nullptr);
-    const PieceId id = request.inputs ? PieceId{.content = setup_.job.inputs.at(names[i])[original]}
-                                      : setup_.saved.piece(*item, saver);
+    const PieceId id = request.inputs
+                           ? input_piece(setup_.job.owner, setup_.job.inputs.at(names[i])[original])
+                           : setup_.saved.piece(*item, saver);
     get(id, names[i], [&request, i, left, done](Bytes bytes) {
       request.pieces[i] = std::move(bytes);
       if (--*left == 0) done();
@@ -67,9 +68,8 @@ void Archive::save(std::size_t block, sweep::Save save) {
   if (save.kind == Kind::checkpoint) flushing_[block].pending += save.pieces.size();
   for (auto& [name, bytes] : save.pieces) {
     saved_bytes_ += bytes.size();
-    put({.item = {job_, epoch_, save.number, name},
-         .block = static_cast<std::uint32_t>(block),
-         .home = host_.name()},
+    put(setup_.placement.piece({job_, epoch_, save.number, name},
+                               static_cast<std::uint32_t>(block)),
         bytes, save.kind);
   }
   settle(save.number);

@@ -14,7 +14,7 @@ namespace keys = control::keys;
 std::vector<PieceId> inputs_of(const Job& job) {
   std::vector<PieceId> pieces;
   for (const auto& [name, contents] : job.inputs) {
-    for (const Hash& content : contents) pieces.push_back({.content = content});
+    for (const Hash& content : contents) pieces.push_back(input_piece(job.owner, content));
   }
   return pieces;
 }

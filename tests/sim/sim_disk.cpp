@@ -45,11 +45,12 @@ void SimDisk::write(const std::string& name, std::vector<Bytes> parts,
   });
 }
 
-void SimDisk::read(const std::string& name, std::function<void(std::optional<Bytes>)> done) {
+void SimDisk::read(const std::string& name, std::function<void(Contents)> done) {
   const std::size_t size = files.contains(name) ? files[name].size() : 0;
   enqueue(latency + time_for(size), [=, this] {
-    const auto bytes = files.contains(name) ? std::optional(files[name]) : std::nullopt;
-    process_.run([=] { done(bytes); });
+    Contents found;
+    if (readable) found = files.contains(name) ? Contents{files[name]} : Contents{.missing = true};
+    process_.run([=] { done(found); });
   });
 }
 
@@ -62,14 +63,14 @@ void SimDisk::remove(const std::string& name) {
   });
 }
 
-void SimDisk::list(const std::string& folder, std::function<void(std::vector<Entry>)> done) {
+void SimDisk::list(const std::string& folder, std::function<void(Listing)> done) {
   const std::string prefix = folder.empty() || folder.ends_with('/') ? folder : folder + '/';
   enqueue(latency, [=, this] {
     std::vector<Entry> entries;
     for (const auto& [name, bytes] : files) {
       if (name.starts_with(prefix)) entries.push_back({name, bytes.size()});
     }
-    process_.run([=] { done(entries); });
+    process_.run([listing = readable ? Listing(entries) : Listing(), done] { done(listing); });
   });
 }
 

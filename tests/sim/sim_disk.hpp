@@ -18,9 +18,9 @@ class SimDisk final : public Disk {
 
   void write(const std::string& name, std::vector<Bytes> parts,
              std::function<void(std::optional<std::string>)> done) override;
-  void read(const std::string& name, std::function<void(std::optional<Bytes>)> done) override;
+  void read(const std::string& name, std::function<void(Contents)> done) override;
   void remove(const std::string& name) override;
-  void list(const std::string& folder, std::function<void(std::vector<Entry>)> done) override;
+  void list(const std::string& folder, std::function<void(Listing)> done) override;
   std::uint64_t free_bytes() const override;
 
   /// The process dies. Some of what it had asked for still happens.
@@ -37,6 +37,7 @@ class SimDisk final : public Disk {
   std::uint64_t capacity = usual_capacity;
   Duration latency = usual_latency;  ///< A write takes up to ten times as long.
   double bytes_per_second = 800e6;
+  bool readable = true;  ///< If not, reads and listings fail, and no file is harmed.
 
  private:
   struct Removed {

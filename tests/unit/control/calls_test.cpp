@@ -169,7 +169,9 @@ TEST_F(Calls, ASaveFreesEarlierItemsAndARemovalAllThatNoOtherJobNames) {
 
   const ItemId output{id, 1, 3, "out"};
   const ItemId state{id, 1, 2, "state"};
-  node.held = {1, {state, output, {99, 1, 1, "state"}}, {{1, 1}, {2, 2}, {3, 3}}};
+  const Hash mask = input_piece(alice.name, {1, 1}).content;
+  const Hash extra = input_piece(alice.name, {2, 2}).content;
+  node.held = {1, {state, output, {99, 1, 1, "state"}}, {mask, extra, {3, 3}}};
   restart(leader());
   world.run_for(10s);
   EXPECT_THAT(node.collected.items, ElementsAre(state));
@@ -178,7 +180,7 @@ TEST_F(Calls, ASaveFreesEarlierItemsAndARemovalAllThatNoOtherJobNames) {
   ask(alice, jobs::ChangeJob{id, Action::remove});
   world.run_for(70s);
   EXPECT_THAT(node.collected.items, ElementsAre(state, output));
-  EXPECT_THAT(node.collected.inputs, ElementsAre(Hash{2, 2}, Hash{3, 3}));
+  EXPECT_THAT(node.collected.inputs, ElementsAre(extra, Hash{3, 3}));
   EXPECT_THAT(rejection(alice, jobs::Status{id}), HasSubstr("removed"));
 }
 

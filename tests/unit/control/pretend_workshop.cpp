@@ -47,7 +47,7 @@ void PretendWorkshop::describe(Offer& offer) const {
                   std::ranges::any_of(view_->members, is_draining);
 }
 
-void PretendWorkshop::find_inputs(const std::vector<Hash>& contents,
+void PretendWorkshop::find_inputs(const std::string& /*owner*/, const std::vector<Hash>& contents,
                                   std::function<void(std::vector<Hash>)> done) {
   std::vector<Hash> missing;
   std::ranges::set_intersection(contents, stage_.missing_inputs, std::back_inserter(missing));

@@ -44,8 +44,11 @@ class PretendWorkshop final : public Workshop {
   void stop_fit(JobId job) override { runs_.at(job).stop = true; }
   void yield(JobId job, const std::string& cause) override { runs_.at(job).yield = cause; }
   std::vector<driver::Drivers::Running> running() const override;
-  void find_inputs(const std::vector<Hash>& contents,
+  void find_inputs(const std::string& owner, const std::vector<Hash>& contents,
                    std::function<void(std::vector<Hash>)> done) override;
+  void find_lost(std::vector<PieceId> /*pieces*/, std::function<void(bool)> done) override {
+    done(false);
+  }
   store::Holdings review() override { return held; }
   void collect(const store::Holdings& garbage) override { collected = garbage; }
 

@@ -29,13 +29,13 @@ class DataFolder : public testing::Test {
 
   std::optional<Bytes> read(const std::string& name) {
     node.on_host(
-        [&](Host& host) { host.disk().read(name, [&](auto bytes) { contents.put(bytes); }); });
+        [&](Host& host) { host.disk().read(name, [&](auto file) { contents.put(file.bytes); }); });
     return contents.take();
   }
 
   std::map<std::string, std::uint64_t> list(const std::string& folder) {
     node.on_host(
-        [&](Host& host) { host.disk().list(folder, [&](auto found) { listings.put(found); }); });
+        [&](Host& host) { host.disk().list(folder, [&](auto found) { listings.put(found.value_or(std::vector<Disk::Entry>())); }); });
     std::map<std::string, std::uint64_t> sizes;
     for (const Disk::Entry& entry : listings.take()) sizes[entry.name] = entry.size;
     return sizes;
@@ -60,7 +60,7 @@ TEST_F(DataFolder, OperationsOnOneNameKeepTheirOrder) {
     for (int i = 0; i < 20; ++i) {
       host.disk().write("f", {Bytes::copy(std::to_string(i))}, [](auto) {});
       if (i % 2 == 0) host.disk().remove("f");
-      host.disk().read("f", [&](auto bytes) { contents.put(bytes); });
+      host.disk().read("f", [&](auto file) { contents.put(file.bytes); });
     }
   });
   for (int i = 0; i < 20; ++i) {

@@ -17,16 +17,18 @@ class ClientCalls : public testing::Test {
 
   StoreCluster cluster{"abcde"};
   const Bytes bytes = some_bytes(300'000);
-  const PieceId input{.content = content_hash(bytes)};
+  const Hash content = content_hash(bytes);
+  const PieceId input = input_piece("ann", content);
 };
 
 TEST_F(ClientCalls, AnInputIsMissingUnlessTwoMachinesHaveSoundCopies) {
-  const std::vector contents{input.content};
+  const std::vector contents{content};
   EXPECT_EQ(call(FindInputs{contents}).missing, contents);
-  EXPECT_EQ(call(PutInput{input.content, bytes}).status, PutInput::Reply::Status::stored);
+  EXPECT_EQ(call(PutInput{content, bytes}).status, PutInput::Reply::Status::stored);
   EXPECT_EQ(cluster.holders(input), cluster.first(input, {0, 1}));
   EXPECT_TRUE(call(FindInputs{contents}).missing.empty());
-  EXPECT_TRUE(call(GetPiece{input}).bytes == bytes);
+  cluster.jobs[{"ann", 7}] = {.inputs = {{"mask", {content}}}, .owner = "ann"};
+  EXPECT_TRUE(call(GetPiece{input, 7}).bytes == bytes);
   cluster.damage(cluster.preferred(input, 0), input);
   EXPECT_EQ(call(FindInputs{contents}).missing, contents);
 }
@@ -42,7 +44,7 @@ TEST_F(ClientCalls, ALargeInputIsNotReadAgainWithinAMinute) {
 }
 
 TEST_F(ClientCalls, AnInputUnderAnothersHashIsNotStored) {
-  EXPECT_EQ(call(PutInput{input.content, some_bytes(9)}).status, PutInput::Reply::Status::mismatch);
+  EXPECT_EQ(call(PutInput{content, some_bytes(9)}).status, PutInput::Reply::Status::mismatch);
   EXPECT_EQ(cluster.holders(input), Names());
 }
 
@@ -53,7 +55,7 @@ TEST_F(ClientCalls, OnlyAJobsReadersAndTheOperatorGetItsItems) {
   EXPECT_EQ(call(request, {"bob"}).status, GetPiece::Reply::Status::forbidden);
   EXPECT_TRUE(call(request, {"root", true}).bytes == bytes);
   const GetPiece posing_as_input{{input.content, {0, 1, 1, "state"}, 0, "n0"}};
-  EXPECT_EQ(call(posing_as_input, {"bob"}).status, GetPiece::Reply::Status::lost);
+  EXPECT_EQ(call(posing_as_input, {"bob"}).status, GetPiece::Reply::Status::forbidden);
 }
 
 TEST_F(ClientCalls, APathInAnIdReachesNoFile) {
@@ -66,6 +68,34 @@ TEST_F(ClientCalls, MalformedAndOversizedRequestsAreBadInput) {
   for (const Bytes& request : {some_bytes(40), encode(too_many)}) {
     EXPECT_EQ(send(request).failure.value().kind(), FailureKind::bad_input);
   }
+}
+
+TEST_F(ClientCalls, AHashNeitherReadsNorRevealsAnothersInput) {
+  ASSERT_EQ(call(PutInput{content, bytes}).status, PutInput::Reply::Status::stored);
+  const User bob{"bob"};
+  cluster.jobs[{"bob", 8}] = {.inputs = {{"mask", {input.content}}}, .owner = "bob"};
+  for (const Hash& hash : {content, input.content}) {
+    EXPECT_EQ(call(FindInputs{{hash}}, bob).missing, std::vector{hash});
+    for (const JobId job : {0, 7, 8}) {
+      EXPECT_EQ(call(GetPiece{{hash}, job}, bob).status, GetPiece::Reply::Status::forbidden);
+    }
+  }
+  cluster.jobs[{"bob", 9}] = {.inputs = {{"mask", {content}}}, .owner = "ann"};
+  EXPECT_TRUE(call(GetPiece{input, 9}, bob).bytes == bytes) << "Ann's job, in a shared queue";
+}
+
+TEST(Inputs, AreFoundBeyondSeveralFullDisks) {
+  StoreCluster cluster("abcdefg");
+  const Bytes bytes = some_bytes(1000);
+  const PieceId input{.content = content_hash(bytes)};
+  for (const NodeName& full : cluster.first(input, {0, 1, 2, 3})) cluster.disk(full).capacity = 0;
+  NodeStore& store = *cluster.stores["n0"];
+  ASSERT_FALSE(cluster.await<std::optional<std::string>>(
+      [&](auto done) { store.put(input, bytes, Worth::precious, done); }));
+  EXPECT_TRUE(cluster
+                  .await<std::vector<Hash>>(
+                      [&](auto done) { store.find_inputs("", {input.content}, done); })
+                  .empty());
 }
 
 }  // namespace

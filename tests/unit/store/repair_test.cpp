@@ -141,7 +141,7 @@ TEST(Garbage, ALateWordSparesAnInputThatAJobHasFoundSince) {
   cluster.world.run_for(2 * input_grace);
   const Holdings word = store.review();
   ASSERT_EQ(word.inputs, std::vector{input.content});
-  store.find_inputs({input.content}, [](const auto& missing) { EXPECT_TRUE(missing.empty()); });
+  store.find_inputs("", {input.content}, [](const auto& missing) { EXPECT_TRUE(missing.empty()); });
   cluster.world.run_for(2 * input_grace);
   store.collect(word);
   cluster.world.run_for(10ms);

@@ -41,8 +41,13 @@ struct StoreCluster {
     world.host(name).start();
     stores[name] = std::make_unique<NodeStore>(
         world.host(name),
-        [](const User& user, JobId /*job*/, const auto& answer) { answer(user.name == "ann"); },
-        [this](const auto& answer) { answer(view); });
+        LeaderCalls{
+            [](const User& user, JobId /*job*/, const auto& answer) { answer(user.name == "ann"); },
+            [this](const User& user, JobId id, const auto& answer) {
+              answer(jobs.contains({user.name, id}) ? std::optional(jobs[{user.name, id}])
+                                                    : std::nullopt);
+            },
+            [this](const auto& answer) { answer(view); }});
     announce(name, Member::State::up);
   }
 
@@ -78,7 +83,7 @@ struct StoreCluster {
 
   std::optional<std::string> file(const NodeName& node, const PieceId& id) {
     for (const Worth worth : {Worth::recomputable, Worth::precious}) {
-      const std::string name = FileName{id, worth}.text();
+      const std::string name = FileName{id, worth, view.life.id}.text();
       if (disk(node).files.contains(name)) return name;
     }
     return std::nullopt;
@@ -112,6 +117,7 @@ struct StoreCluster {
 
   sim::World world;
   View view{.term = 1};
+  std::map<std::pair<std::string, JobId>, Job> jobs;  ///< For each user who may read it.
   std::map<NodeName, std::unique_ptr<NodeStore>> stores;
 };
 
