@@ -24,7 +24,7 @@ foreach(module IN LISTS modules)
   file(CREATE_LINK ${CMAKE_CURRENT_SOURCE_DIR}/adhex/${module} ${package}/${module} SYMBOLIC)
 endforeach()
 
-pybind11_add_module(adhex_python NO_EXTRAS core/connection.cpp core/module.cpp)
+pybind11_add_module(adhex_python NO_EXTRAS core/connection.cpp core/inputs.cpp core/module.cpp)
 set_target_properties(adhex_python PROPERTIES OUTPUT_NAME _core LIBRARY_OUTPUT_DIRECTORY ${package})
 target_include_directories(adhex_python PRIVATE ${CMAKE_CURRENT_SOURCE_DIR})
 target_compile_definitions(adhex_python PRIVATE ADHEX_VERSION="${PROJECT_VERSION}")

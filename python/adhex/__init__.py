@@ -10,9 +10,9 @@
 from . import _core
 from ._cluster import Cluster, run
 from ._errors import BadInputError, Error, RefusedError
-from ._functions import Objective, value_and_grad
 from ._future import Future
 from ._job import Job
+from ._objective import Objective, value_and_grad
 from ._result import Result
 
 __version__ = _core.version

@@ -2,6 +2,9 @@
 
 import json
 import logging
+import re
+import tempfile
+from dataclasses import replace
 from pathlib import Path
 from typing import Any, Self
 
@@ -47,20 +50,26 @@ class Cluster:
 
     def submit(self, job: JobLike, *, queue: str = "", key: str = "") -> Future:
         """Returns once the job and its inputs are on the cluster. One `key` makes one job."""
-        return self._submit(prepare(as_job(job), self._connection), queue, key)
+        return self._submit(prepare(as_job(job), self._connection)[0], queue, key)
 
     def run(self, job: JobLike, *, queue: str | None = None) -> Result:
         """The job's result. The cluster keeps nothing of it, and Ctrl-C cancels it.
 
+        If a result can't be delivered, or a fit is interrupted, the error says where it is kept.
         By default it gets a new queue, so that it waits for no other job's release.
         """
-        submission = prepare(as_job(job), self._connection)
+        submission, inputs = prepare(as_job(job), self._connection)
         future = self._submit(submission, _core.private_queue() if queue is None else queue, "")
         try:
             self._connection.wait(future.id, None, submission)
-            return future.result()
-        finally:
-            self._discard(future)
+            result = future.result()
+        except BaseException as error:
+            if self._abandon(future, keep_result=True):
+                error.add_note(f"adhex kept what it has of the result: cluster.future({future.id})")
+            raise
+        self._abandon(future, keep_result=False)
+        self._log_once(result.info["notes"])
+        return replace(result, inputs=inputs)
 
     def future(self, job_id: int | str) -> Future:
         """A job that was submitted earlier, by any program."""
@@ -75,21 +84,34 @@ class Cluster:
         return dict(json.loads(self._connection.status(None)))
 
     def _submit(self, submission: _core.Submission, queue: str, key: str) -> Future:
-        for note in json.loads(submission.describe())["notes"]:
-            if note not in self._notes:
-                self._notes.add(note)
-                _log.warning("%s", note)
+        self._log_once(json.loads(submission.describe())["notes"])
         accepted = json.loads(self._connection.submit(submission, queue, key))
         return self.future(accepted["sequence"])
 
-    def _discard(self, future: Future) -> None:
+    def _log_once(self, notes: list[str]) -> None:
+        """An optimiser's evaluations repeat a note with other figures."""
+        for note in notes:
+            if (words := re.sub(r"(?<=[ (])-?\d[\d.e+-]*", "", note)) not in self._notes:
+                self._notes.add(words)
+                _log.warning("%s", note)
+
+    def _abandon(self, future: Future, *, keep_result: bool) -> bool:
+        """Whether the job is still on the cluster."""
         try:
-            self._connection.discard(future.id, _SECONDS_TO_DISCARD)
-        except (Error, TimeoutError) as error:
+            return self._connection.abandon(future.id, keep_result, _SECONDS_TO_DISCARD)
+        except (Error, TimeoutError, MemoryError, RuntimeError) as error:
             _log.warning("job %d is left on the cluster: %s", future.id, error)
+            return True
 
 
 def run(job: JobLike, *, nodes: int | None = None, threads: int | None = None) -> Result:
-    """Runs one job on a temporary cluster."""
+    """Runs one job on a temporary cluster. A result that it can't return is left in a folder."""
     with Cluster(nodes=nodes, threads=threads) as cluster:
-        return cluster.run(job)
+        try:
+            return cluster.run(job)
+        except BaseException as error:
+            for kept in cluster.results() if hasattr(error, "__notes__") else ():
+                folder = tempfile.mkdtemp(prefix="adhex-result-")
+                cluster.future(kept["id"]).write(folder)
+                error.__notes__[-1] = f"adhex wrote the result to {folder}"
+            raise

@@ -1,4 +1,4 @@
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from os import PathLike
 from typing import Any, overload
 
@@ -8,13 +8,35 @@ from numpy.typing import NDArray
 version: str
 
 def private_queue() -> str: ...
+def read_keys(job_file: PathLike[str], /) -> dict[str, Any]: ...
+def parameter_units(model: str | None, /) -> dict[str, str]: ...
+def in_unit(value: float, given: str, wanted: str, /) -> float: ...
+def check_result_folder(folder: PathLike[str], /) -> None: ...
+
+class Array:
+    @overload
+    def __init__(
+        self,
+        values: NDArray[Any],
+        unit: str,
+        axes: Sequence[tuple[str, list[float], str]],
+        in_grid_order: bool,
+        /,
+    ) -> None: ...
+    @overload
+    def __init__(
+        self, values: NDArray[Any], spacing: list[float], origin: list[float], /
+    ) -> None: ...
+    @overload
+    def __init__(self, columns: Sequence[tuple[str, list[float] | list[str]]], /) -> None: ...
 
 class Submission:
     def __init__(
         self,
         json: str,
         folder: PathLike[str],
-        arrays: Mapping[str, NDArray[Any]],
+        arrays: Mapping[str, Array],
+        held_out: float,
         connection: Connection | None,
         /,
     ) -> None: ...
@@ -35,4 +57,5 @@ class Connection:
     def cancel(self, job: int, /) -> str: ...
     def stop(self, job: int, /) -> str: ...
     def remove(self, job: int, /) -> str: ...
-    def discard(self, job: int, timeout: float, /) -> None: ...
+    def rerun(self, job: int, queue: str, /) -> str: ...
+    def abandon(self, job: int, keep_result: bool, timeout: float, /) -> bool: ...

@@ -57,6 +57,11 @@ class Future:
         """Has the cluster forget a released job, and free its disk space."""
         self._connection.remove(self.id)
 
+    def rerun(self, *, queue: str = "") -> "Future":
+        """Submits a finished job again, with the inputs that the cluster keeps."""
+        accepted = json.loads(self._connection.rerun(self.id, queue))
+        return Future(self._connection, accepted["sequence"])
+
     def _fetch(self, *, preview: bool) -> Result:
         info, arrays = self._connection.fetch(self.id, preview)
         return Result(json.loads(info), arrays)

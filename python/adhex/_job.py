@@ -1,40 +1,42 @@
 """A job file's keys as Python values, with arrays in place of file names where the user likes."""
 
 import json
-import tomllib
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping, Set
 from os import PathLike, fspath
 from pathlib import Path
 from typing import Any
 
 import numpy as np
-from numpy.typing import NDArray
 
 from . import _core
+from ._arrays import Described, Input, taken
 from ._errors import BadInputError
 
 StrPath = str | PathLike[str]
 _LONGEST_LIST = 3
+_UNITS = {
+    "mm": ("spacing", "origin", "center", "radius", "lo", "hi", "receivers"),
+    "ms": ("dt", "duration", "start", "offset", "observed", "trace_interval", "wavelet_interval"),
+    "1/ms": ("frequency",),
+}
 
 
 class Job:
     """What to compute. `keys` mirrors a job file; file names in it are relative to `folder`.
 
-    Arrays are not copied. They are read when the job is submitted.
+    It has its own copy of the keys and of every array that could still be written to.
     """
 
+    held_out = 0.0  # Of a gradient job that stands for a fit: the share that its loss leaves out.
+
     def __init__(self, keys: Mapping[str, Any], folder: StrPath = ".") -> None:
-        self.keys = keys
+        self.keys: dict[str, Any] = map_values(keys, _own_value)
         self.folder = Path(folder).absolute()
 
     @classmethod
     def load(cls, path: StrPath) -> "Job":
-        """Reads a job file."""
-        try:
-            with Path(path).open("rb") as file:
-                return cls(tomllib.load(file), Path(path).parent)
-        except (OSError, ValueError) as error:
-            raise BadInputError(f"{fspath(path)}: {error}") from error
+        """Reads a job file, in TOML or JSON."""
+        return cls(_core.read_keys(Path(path)), Path(path).parent)
 
     def replace(self, **changes: Any) -> "Job":
         """A job with other values: `job.replace(kind="forward", tissue={"sigma_t": 0.1})`.
@@ -45,7 +47,15 @@ class Job:
 
     def check(self) -> dict[str, Any]:
         """Validates the job, and gives its size and needs as `adhex check --json` does."""
-        return dict(json.loads(prepare(self).describe()))
+        return dict(json.loads(prepare(self)[0].describe()))
+
+    def unit_of(self, name: str) -> str:
+        """The unit of a key's plain numbers, by the last part of its name."""
+        if name.endswith("_reach"):
+            return "mm"
+        units = {key: unit for unit, keys in _UNITS.items() for key in keys}
+        model = self.keys.get("model") or {}
+        return (units | _core.parameter_units(model.get("name"))).get(name, "1")
 
 
 JobLike = Job | Mapping[str, Any] | StrPath
@@ -58,47 +68,71 @@ def as_job(job: JobLike) -> Job:
     return Job(job) if isinstance(job, Mapping) else Job.load(job)
 
 
-def prepare(job: Job, connection: _core.Connection | None = None) -> _core.Submission:
-    """Has the engine check the job, also against a cluster's size, and cut up its arrays."""
-    arrays: dict[str, NDArray[Any]] = {}
-    keys = _set_arrays_aside(job.keys, "", arrays)
-    return _core.Submission(json.dumps(keys), job.folder, arrays, connection)
+def prepare(
+    job: Job, connection: _core.Connection | None = None
+) -> tuple[_core.Submission, dict[str, Input]]:
+    """Has the engine check the job, also against a cluster's size, and cut up its arrays.
+
+    Also gives those arrays, under the names that stand for them in the result's keys.
+    """
+    inputs: dict[str, Input] = {}
+    arrays: dict[str, _core.Array] = {}
+
+    def set_aside(value: Any, key: str) -> Any:
+        value = _own_value(value, key)
+        if isinstance(value, str | int):
+            return value
+        given = value if isinstance(value, Input) else Described(np.asarray(value))
+        try:
+            if isinstance(given, Described) and _is_short(given):
+                return _plain_numbers(given, job, key)
+            inputs[f"<{key}>"] = given
+            arrays.update(given.for_engine(f"<{key}>"))
+        except BadInputError as error:
+            raise BadInputError(f"{key}: {error}") from None
+        return f"<{key}>"
+
+    keys = json.dumps(map_values(job.keys, set_aside))
+    return _core.Submission(keys, job.folder, arrays, job.held_out, connection), inputs
+
+
+def map_values(value: Any, change: Callable[[Any, str], Any], key: str = "") -> Any:
+    """Copies tables and lists, with change(value, key) for all else. None stays as it is."""
+    if isinstance(value, Mapping):
+        return {
+            name: map_values(item, change, f"{key}.{name}" if key else name)
+            for name, item in value.items()
+        }
+    if isinstance(value, list | tuple) or (key == "accept" and isinstance(value, Set)):
+        return [map_values(item, change, f"{key}[{i}]") for i, item in enumerate(value)]
+    return None if value is None else change(value, key)
 
 
 def _merge(table: Mapping[str, Any], changes: Mapping[str, Any]) -> dict[str, Any]:
     merged = dict(table)
     for key, value in changes.items():
-        both_tables = isinstance(value, Mapping) and isinstance(table.get(key), Mapping)
-        merged[key] = _merge(table[key], value) if both_tables else value
+        own = table.get(key)
+        is_table = isinstance(value, Mapping)
+        merged[key] = _merge(own if isinstance(own, Mapping) else {}, value) if is_table else value
     return {key: value for key, value in merged.items() if value is not None}
 
 
-def _set_arrays_aside(value: Any, key: str, arrays: dict[str, NDArray[Any]]) -> Any:
-    """`value` as JSON has it. Each array moves to `arrays`, and leaves its name there behind."""
-    if isinstance(value, Mapping):
-        return {
-            name: _set_arrays_aside(item, f"{key}.{name}" if key else name, arrays)
-            for name, item in value.items()
-            if item is not None
-        }
-    if isinstance(value, list | tuple):
-        return [_set_arrays_aside(item, f"{key}[{i}]", arrays) for i, item in enumerate(value)]
+def _own_value(value: Any, key: str) -> Any:
     if isinstance(value, str | PathLike):
         return fspath(value)
-    array = _real_array(value, key)
-    if array.ndim > 1 or array.size > _LONGEST_LIST:
-        arrays[f"<{key}>"] = array
-        return f"<{key}>"
-    if not np.isfinite(array).all():
-        raise BadInputError(f"{key}: {value} is not finite")
-    return array.tolist()
+    return value if isinstance(value, int | float) else taken(value, key)
 
 
-def _real_array(value: Any, key: str) -> NDArray[Any]:
-    array = np.asarray(value)
-    if array.dtype.kind not in "biuf":
-        raise BadInputError(f"{key}: expected real numbers, not {array.dtype}")
-    if np.ma.is_masked(value):
-        # What lies under a mask must not be read as data. NaN says "not recorded".
-        return np.where(np.ma.getmaskarray(value), np.nan, array)
-    return array
+def _is_short(given: Described) -> bool:
+    return given.values.ndim <= 1 and given.values.size <= _LONGEST_LIST
+
+
+def _plain_numbers(given: Described, job: Job, key: str) -> Any:
+    """A number or a short list, as JSON has it."""
+    values = given.values
+    if not np.isfinite(values).all():
+        raise BadInputError(f"{values} is not finite")
+    if given.unit:
+        name = key.rpartition(".")[2].partition("[")[0]
+        values = np.vectorize(_core.in_unit)(values, given.unit, job.unit_of(name))
+    return values.tolist()

@@ -1,10 +1,19 @@
 """What a job found."""
 
+import json
+import logging
 from dataclasses import dataclass, field
+from pathlib import Path
+from tempfile import TemporaryDirectory
 from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
+
+from . import _core
+from ._arrays import Input
+from ._errors import BadInputError
+from ._job import Job, StrPath, map_values
 
 Array = NDArray[np.float64]
 
@@ -15,6 +24,45 @@ class Result:
 
     info: dict[str, Any]
     arrays: dict[str, Array] = field(repr=False)
+    inputs: dict[str, Input] = field(default_factory=dict, repr=False)
+
+    @property
+    def job(self) -> Job:
+        """The job as it was settled, which gives this result again."""
+        return Job(self._keys_with(self.inputs))
+
+    def save(self, folder: StrPath) -> None:
+        """Writes result.json, job.json and the arrays, and the inputs that were in memory.
+
+        The folder must be new or empty. It appears whole or not at all.
+        """
+        target = Path(folder).resolve()
+        _core.check_result_folder(target)
+        target.parent.mkdir(parents=True, exist_ok=True)
+        with TemporaryDirectory(prefix=".adhex-partial-", dir=target.parent) as holder:
+            draft = Path(holder, "result")
+            draft.mkdir()
+            for name, values in self.arrays.items():
+                np.save(draft / f"{name}.npy", values)
+            _write_json(draft / "result.json", self.info)
+            if self.info["keys"]:
+                _write_json(draft / "job.json", self._keys_with(self._save_inputs(draft, target)))
+            draft.rename(target)
+
+    def _save_inputs(self, draft: Path, target: Path) -> dict[str, str]:
+        files = {}
+        for name, given in self.inputs.items():
+            (draft / "inputs").mkdir(exist_ok=True)
+            if file := given.save(draft / "inputs" / name.strip("<>")):
+                files[name] = file.replace(str(draft), str(target), 1)
+            else:
+                logging.getLogger("adhex").warning("job.json needs a file in place of %s", name)
+        return files
+
+    def _keys_with(self, arrays: dict[str, Any]) -> dict[str, Any]:
+        if not self.info["keys"]:
+            raise BadInputError("this result has no record of its job's keys")
+        return dict(map_values(self.info["keys"], lambda value, _: arrays.get(value, value)))
 
     def __getitem__(self, name: str) -> Array:
         """An array by its name: "activation_0", "grad_sigma_l", or a fit's "sigma_l"."""
@@ -43,3 +91,7 @@ class Result:
         if parameter == "fibres":
             return np.stack([self[f"grad_fibre_{axis}"] for axis in "xyz"], axis=-1)
         return self[f"grad_{parameter}"]
+
+
+def _write_json(path: Path, value: Any) -> None:
+    path.write_text(json.dumps(value, indent=2) + "\n", encoding="utf-8")

@@ -11,18 +11,24 @@ import numpy as np
 from jax.typing import ArrayLike
 
 from ._cluster import Cluster
-from ._functions import CONDUCTIVITIES, ActivationMaps, Simulation, Traces
+from ._function import CONDUCTIVITIES
 from ._job import JobLike
+from ._simulations import ActivationMaps, Simulation, Traces
 
 
 def activation_maps(
-    job: JobLike, parameters: Sequence[str] = CONDUCTIVITIES, cluster: Cluster | None = None
+    job: JobLike,
+    parameters: Sequence[str] = CONDUCTIVITIES,
+    cluster: Cluster | None = None,
+    *,
+    unreached: float | None = None,
 ) -> Callable[..., jax.Array]:
     """A function from one field for each of `parameters` to times of shape (beats, nx, ny, nz).
 
     Fields are broadcast to the grid. It works under `jax.grad`, `jax.jit` and `jax.vmap`.
+    A cell without a time gets `unreached`, which is by default the run's duration.
     """
-    return _differentiable(ActivationMaps(job, parameters, cluster))
+    return _differentiable(ActivationMaps(job, parameters, cluster, unreached))
 
 
 def traces(
@@ -52,9 +58,15 @@ def _differentiable(simulation: Simulation) -> Callable[..., jax.Array]:
 
     simulate.defvjp(forward, backward)
 
+    def whole(name: str, field: ArrayLike) -> jax.Array:
+        plain = isinstance(field, jax.Array | int | float)
+        return jnp.broadcast_to(
+            field if plain else simulation.field(name, field), simulation.grid_shape
+        )
+
     def function(*fields: ArrayLike) -> jax.Array:
-        whole = jnp.stack([jnp.broadcast_to(field, simulation.grid_shape) for field in fields])
-        return simulate(whole * 1.0)
+        simulation.require_count(fields)
+        return simulate(jnp.stack(list(map(whole, simulation.parameters, fields))) * 1.0)
 
     return function
 

@@ -1,6 +1,7 @@
 #include "core/connection.hpp"
 
 #include <algorithm>
+#include <utility>
 
 #include "app/wiring.hpp"
 
@@ -22,7 +23,19 @@ Connection::Connection(const client::LocalNodes& nodes) : local_(app::start_loca
   call([&](client::Client& client) { client.await_nodes(nodes.count); });
 }
 
+/// A child process shares its parent's sockets and has none of its threads. So it never uses or
+/// destroys what it inherited, and makes links of its own, as any other client of the cluster.
+void Connection::notice_fork() {
+  if (std::exchange(process_, ::getpid()) == ::getpid()) return;
+  static auto* const inherited = new std::vector<std::shared_ptr<void>>();
+  if (local_) config_ = local_->config();
+  inherited->push_back(std::move(local_));
+  inherited->insert(inherited->end(), lines_.begin(), lines_.end());
+  lines_.clear();
+}
+
 void Connection::close() {
+  notice_fork();
   closed_ = true;
   lines_.clear();
   local_.reset();
@@ -30,6 +43,7 @@ void Connection::close() {
 
 std::shared_ptr<Connection::Line> Connection::borrow() {
   if (closed_) fail("the cluster has been closed");
+  notice_fork();
   const auto idle = std::ranges::find(lines_, 1, &std::shared_ptr<Line>::use_count);
   if (idle != lines_.end()) return *idle;
   auto line = std::make_shared<Line>();

@@ -2,6 +2,8 @@
 // can be interrupted without the others. The GIL guards all members.
 #pragma once
 
+#include <unistd.h>
+
 #include <filesystem>
 #include <memory>
 #include <vector>
@@ -16,6 +18,10 @@ class Connection {
   explicit Connection(const std::filesystem::path& cluster_file);
   /// Starts a temporary cluster, which ends with close() or with this process.
   explicit Connection(const client::LocalNodes& nodes);
+
+  Connection(const Connection&) = delete;
+  Connection& operator=(const Connection&) = delete;
+  ~Connection() { close(); }
 
   /// Calls in other threads fail.
   void close();
@@ -33,9 +39,11 @@ class Connection {
     std::optional<client::Client> client;
   };
   std::shared_ptr<Line> borrow();
+  void notice_fork();
 
   std::shared_ptr<client::LocalCluster> local_;
   os::ClusterConfig config_;
+  pid_t process_ = ::getpid();
   std::atomic<bool> closed_ = false;
   std::vector<std::shared_ptr<Line>> lines_;  ///< One that only this list holds is idle.
 };

@@ -6,6 +6,7 @@
 
 #include "client/status_json.hpp"
 #include "core/connection.hpp"
+#include "core/inputs.hpp"
 #include "os/log.hpp"
 #include "os/plugins.hpp"
 
@@ -21,25 +22,20 @@ std::string as_json(const T& value) {
   return client::to_text(client::to_json(value));
 }
 
-/// Reads the NumPy array where it lies.
-formats::ArrayPtr borrow_array(const py::buffer& array) {
-  const std::shared_ptr<py::buffer_info> info(new py::buffer_info(array.request()), [](auto* last) {
-    const py::gil_scoped_acquire gil;
-    delete last;
-  });
-  return formats::make_array({.owner = info,
-                              .data = info->ptr,
-                              .dtype = array.attr("dtype").attr("str").cast<std::string>(),
-                              .shape = info->shape,
-                              .strides = info->strides});
-}
-
 /// For the cluster of `connection`, or if that is null, for any.
 Submission prepare(const std::string& json, const std::filesystem::path& folder,
-                   const std::map<std::string, py::buffer>& arrays, Connection* connection) {
+                   const std::map<std::string, Input>& arrays, double held_out,
+                   Connection* connection) {
   formats::Arrays found{.folder = folder};
-  for (const auto& [name, array] : arrays) found.memory[name] = borrow_array(array);
-  const auto parse = [&] { return formats::parse_job(json, formats::Syntax::json, found); };
+  for (const auto& [name, input] : arrays) {
+    found.memory[name] = input.array;
+    if (input.grid) found.grids[name] = *input.grid;
+  }
+  const auto parse = [&] {
+    formats::JobFile file = formats::parse_job(json, formats::Syntax::json, found);
+    if (held_out > 0) file.fit.held_out = held_out;
+    return file;
+  };
   if (connection != nullptr) return connection->call([&](Client& c) { return c.prepare(parse()); });
   std::atomic<bool> interrupt = false;
   return interruptibly(interrupt, {}, [&] {
@@ -106,8 +102,25 @@ std::string change(Connection& connection, JobId id) {
   return as_json(connection.call([&](Client& client) { return client.change(id, action); }));
 }
 
-void discard(Connection& connection, JobId id, double timeout) {
-  connection.call([&](Client& client) { client.discard(id); }, timeout);
+std::string rerun(Connection& connection, JobId id, const std::string& queue) {
+  return as_json(connection.call([&](Client& client) { return client.rerun(id, queue); }));
+}
+
+/// Ends the job. With `keep_result`, one that has a result or finished iterations stays.
+bool abandon(Connection& connection, JobId id, bool keep_result, double timeout) {
+  using Action = jobs::ChangeJob::Action;
+  const auto end = [&](Client& client) {
+    if (keep_result) {
+      const JobStatus status = client.status(id);
+      const bool iterated = !has_ended(status.summary.state) && status.history.size() > 1;
+      const JobState state = client.change(id, iterated ? Action::stop : Action::cancel).state;
+      if (iterated) client.wait(id);
+      if (iterated || state == JobState::done) return true;
+    }
+    client.discard(id);
+    return false;
+  };
+  return connection.call(end, timeout);
 }
 
 void raise_failure(std::exception_ptr thrown) {
@@ -138,7 +151,8 @@ void bind_connection(py::module_& module) {
       .def("cancel", change<Action::cancel>)
       .def("stop", change<Action::stop>)
       .def("remove", change<Action::remove>)
-      .def("discard", discard);
+      .def("rerun", rerun)
+      .def("abandon", abandon);
 }
 
 void bind(py::module_& module) {
@@ -150,6 +164,8 @@ void bind(py::module_& module) {
   py::class_<Submission>(module, "Submission")
       .def(py::init(&prepare))
       .def("describe", [](const Submission& self) { return as_json(self.prepared()); });
+  module.def("check_result_folder", formats::check_result_folder);
+  bind_inputs(module);
   bind_connection(module);
 }
 

@@ -2,6 +2,9 @@
 
 import os
 import signal
+import subprocess
+import sys
+import tempfile
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -10,7 +13,15 @@ from typing import Any
 import adhex
 import numpy as np
 import pytest
-from harness import LastingCluster, adhex_json, read_result, wait_until, write_endless_job
+from harness import (
+    PATIENCE,
+    LastingCluster,
+    adhex_json,
+    read_result,
+    wait_until,
+    write_endless_job,
+    write_long_fit,
+)
 from tiny import SIGMA_L, tiny_job
 
 
@@ -71,18 +82,19 @@ def test_a_future_waits_for_its_turn(local: adhex.Cluster, tmp_path: Path) -> No
         endless.result()
 
 
-def test_ctrl_c_ends_a_run_and_its_job(local: adhex.Cluster, tmp_path: Path) -> None:
-    def running() -> list[Any]:
-        return [job for job in local.status()["jobs"] if job["state"] == "running"]
+def running(cluster: adhex.Cluster) -> list[Any]:
+    return [job for job in cluster.status()["jobs"] if job["state"] == "running"]
 
+
+def test_ctrl_c_ends_a_run_and_its_job(local: adhex.Cluster, tmp_path: Path) -> None:
     def interrupt() -> None:
-        wait_until(lambda: any(job["step"] > 0 for job in running()))
+        wait_until(lambda: any(job["step"] > 0 for job in running(local)))
         os.kill(os.getpid(), signal.SIGINT)
 
     threading.Thread(target=interrupt).start()
     with pytest.raises(KeyboardInterrupt):
         local.run(write_endless_job(tmp_path))
-    assert running() == []
+    assert running(local) == []
     assert local.run(tiny_job()).loss > 0
 
 
@@ -114,3 +126,54 @@ def test_a_lasting_cluster_keeps_results(shared_cluster: LastingCluster, tmp_pat
     future.remove()
     with pytest.raises(adhex.BadInputError):
         future.status()
+
+
+def fail_to_fetch(_future: adhex.Future, **_options: bool) -> None:
+    raise MemoryError
+
+
+def test_a_result_that_is_not_delivered_is_kept(
+    local: adhex.Cluster, monkeypatch: pytest.MonkeyPatch, tmp_path: Path
+) -> None:
+    digest = local.run(tiny_job()).digest
+    with monkeypatch.context() as patch:
+        patch.setattr(adhex.Future, "_fetch", fail_to_fetch)
+        patch.setattr(tempfile, "tempdir", str(tmp_path))
+        with pytest.raises(MemoryError, match=r"cluster\.future"):
+            local.run(tiny_job(), queue="/kept")
+        with pytest.raises(MemoryError, match="wrote the result"):
+            adhex.run(tiny_job(), threads=1)
+    (kept,) = local.results("/kept")
+    assert local.future(kept["id"]).rerun().result().digest == digest
+    assert read_result(next(tmp_path.glob("adhex-result-*")))["digest"] == digest
+
+
+def test_ctrl_c_keeps_a_fits_iterations(local: adhex.Cluster, tmp_path: Path) -> None:
+    def interrupt() -> None:
+        wait_until(lambda: any(len(job["history"]) > 2 for job in running(local)))
+        os.kill(os.getpid(), signal.SIGINT)
+
+    fit = write_long_fit(tmp_path)
+    threading.Thread(target=interrupt).start()
+    with pytest.raises(KeyboardInterrupt):
+        local.run(fit, queue="/stopped")
+    (kept,) = local.results("/stopped")
+    assert len(local.future(kept["id"]).result().info["history"]) > 2
+
+
+FORKING = """
+import multiprocessing, adhex, tiny
+def digest(_):
+    with cluster:
+        return cluster.run(tiny.tiny_job()).digest
+with adhex.Cluster(threads=1) as cluster:
+    first = cluster.run(tiny.tiny_job()).digest
+    with multiprocessing.get_context("fork").Pool(2, maxtasksperchild=1) as pool:
+        assert pool.map(digest, range(3)) == [first] * 3
+    assert cluster.run(tiny.tiny_job()).digest == first
+"""
+
+
+def test_a_forked_child_uses_its_parents_cluster_and_leaves_it_running() -> None:
+    environment = os.environ | {"PYTHONPATH": os.pathsep.join(sys.path)}
+    subprocess.run([sys.executable, "-c", FORKING], check=True, env=environment, timeout=PATIENCE)

@@ -1,5 +1,7 @@
 """PyTorch's own gradient check. test_derivatives.py runs it."""
 
+from unittest import TestCase
+
 import adhex
 import adhex.torch
 import torch
@@ -17,3 +19,23 @@ with adhex.Cluster(nodes=2, threads=1) as cluster:
     torch.autograd.gradcheck(
         lambda *given: torch.cat(traces(*given)), fields, eps=1e-7, rtol=1e-5, fast_mode=True
     )
+
+    def times(sigma: torch.Tensor) -> torch.Tensor:
+        return maps(sigma, 0.1).square().mean()
+
+    sigma = torch.tensor(0.25, dtype=torch.float64, requires_grad=True)
+    (slope,) = torch.autograd.grad(times(sigma), sigma, create_graph=True)
+    assert slope == torch.autograd.functional.jacobian(times, sigma) != 0
+    for unavailable in (
+        lambda: torch.autograd.functional.hessian(times, sigma),
+        lambda: torch.autograd.functional.jvp(times, sigma, torch.ones_like(sigma)),
+        lambda: torch.autograd.functional.hvp(times, sigma, torch.ones_like(sigma)),
+        slope.backward,
+    ):
+        with TestCase().assertRaisesRegex(NotImplementedError, "no second derivatives"):
+            unavailable()
+
+    by_chi = adhex.torch.activation_maps(tiny_job(), ["chi"], cluster)
+    right = torch.tensor(cluster.run(tiny_job()).activation())
+    for chi in (140, 140.0, torch.tensor(140)):
+        assert torch.equal(by_chi(chi)[0], right)

@@ -1,0 +1,166 @@
+"""A job that is settled once, and then evaluated with other values of its parameters."""
+
+from collections.abc import Mapping, Sequence
+from typing import Any
+
+import numpy as np
+from numpy.typing import ArrayLike
+
+from . import _core
+from ._arrays import Described, taken
+from ._cluster import Cluster
+from ._errors import BadInputError
+from ._job import Job, JobLike, as_job
+from ._result import Array, Result
+
+CONDUCTIVITIES = ("sigma_l", "sigma_t")
+FIBRE = ("fibre_x", "fibre_y", "fibre_z")
+RECORDINGS = ("observed", "electrodes", "observed_traces")
+COTANGENTS = ("cotangent", "trace_cotangent")
+# An optimiser's trial steps raise these, as a fit's do. They judge the first evaluation only.
+_DOUBTS_OF_FIELDS = ("coarse-grid", "coarse-step", "units")
+
+
+class Function:
+    """Evaluates a job in a queue of its own, and leaves no result on the cluster."""
+
+    def __init__(self, job: JobLike, parameters: Sequence[str], cluster: Cluster | None) -> None:
+        self.parameters = _with_components(parameters)
+        given = as_job(job)
+        self._fit = dict(given.keys.get("fit") or {}) if given.keys.get("kind") == "fit" else None
+        self._require_continued_fields()
+        self._size = _for_settling(given).check()
+        self._job = _settled(given, self._size)
+        self.grid_shape: tuple[int, ...] = tuple(self._size["shape"])
+        self._held_out = 0.0
+        self._evaluated = False
+        self._cluster = Cluster() if cluster is None else cluster
+        self._queue = _core.private_queue()
+
+    def field(self, name: str, value: Any) -> Array:
+        """A parameter's whole field, from a number or from an array in the grid's order."""
+        values = self._plain(name, value)
+        shape = (*self.grid_shape, len(FIBRE)) if name == "fibres" else self.grid_shape
+        if same_axes(values.shape, shape):
+            return values.reshape(shape)
+        try:
+            return np.broadcast_to(values, shape)
+        except ValueError:
+            raise BadInputError(f"{name} has the shape {values.shape}, not {shape}") from None
+
+    def require_count(self, fields: Sequence[Any]) -> None:
+        if len(fields) != len(self.parameters):
+            raise BadInputError(f"{len(fields)} fields were given for {self.parameters}")
+
+    def _plain(self, name: str, value: Any) -> Array:
+        given = taken(value, name)
+        if isinstance(given, np.ndarray):
+            return given.astype(np.float64, copy=False)
+        if not isinstance(given, Described) or not _in_grid_order(given):
+            raise BadInputError(f"{name} must be an array whose axes are x, y and z, each rising")
+        return given.values * _core.in_unit(1.0, given.unit, self._job.unit_of(name))
+
+    def _require_continued_fields(self) -> None:
+        if not self._fit or self._fit.get("continue_from") is None:
+            return
+        fitted = _with_components(self._fit.get("parameters", ()))
+        moved = {
+            part for name in fitted for part in (CONDUCTIVITIES if name == "scale" else [name])
+        }
+        if others := sorted(moved - set(self.parameters)):
+            raise BadInputError(
+                f"fit.continue_from gives {others}, which a function would take from the first "
+                "guess; give those fields in the job, and remove continue_from"
+            )
+
+    def _evaluate(self, fields: Sequence[ArrayLike], **changes: Any) -> Result:
+        job = self._job.replace(**changes)
+        for name, field in self._by_key(fields).items():
+            table = "model" if name in job.keys.get("model", {}) else "tissue"
+            job = job.replace(**{table: {name: on_grid(field)}})
+        if self._evaluated:
+            job = job.replace(accept={*_as_names(job.keys.get("accept", ())), *_DOUBTS_OF_FIELDS})
+        job.held_out = self._held_out
+        result = self._cluster.run(job, queue=self._queue)
+        self._evaluated = True
+        return result
+
+    def _differentiate(self, fields: Sequence[ArrayLike], **changes: Any) -> tuple[float, Array]:
+        result = self._evaluate(fields, kind="gradient", differentiate=self.parameters, **changes)
+        gradients = {name: result.gradient(name) for name in self.parameters}
+        if (fibres := self._by_key(fields).get("fibres")) is not None:
+            # The gradient is by the unit fibre. A length of 0 or NaN is outside the tissue.
+            length = np.linalg.norm(fibres, axis=-1)
+            for name in FIBRE:
+                gradients[name] /= np.where(length > 0, length, 1)
+        return result.loss, np.stack(list(gradients.values()))
+
+    def _by_key(self, fields: Sequence[ArrayLike]) -> dict[str, Array]:
+        """Whole fields, under the job's keys."""
+        whole = (np.broadcast_to(field, self.grid_shape) for field in fields)
+        by_key = dict(zip(self.parameters, whole, strict=True))
+        if FIBRE[0] in by_key:
+            by_key["fibres"] = np.stack([by_key.pop(name) for name in FIBRE], axis=-1)
+        return by_key
+
+
+def on_grid(values: ArrayLike) -> Described:
+    """An array whose axes run as the grid's do, however the job's images lie."""
+    return Described(np.asarray(values), in_grid_order=True)
+
+
+def same_axes(shape: Sequence[int], other: Sequence[int]) -> bool:
+    """Whether two shapes differ only by axes of one cell."""
+    return [n for n in shape if n != 1] == [n for n in other if n != 1]
+
+
+def beats_of(job: Job, without: Sequence[str] = ()) -> list[dict[str, Any]]:
+    given = job.keys.get("beat", [])
+    beats: Sequence[Mapping[str, Any]] = [given] if isinstance(given, Mapping) else given
+    return [{k: v for k, v in b.items() if v is not None and k not in without} for b in beats]
+
+
+def _for_settling(job: Job) -> Job:
+    """The job whose grid and step the function takes. A step must suit the bounds under [fit]."""
+    job = job.replace(accept="all", differentiate=None)
+    if job.keys.get("kind") == "fit":
+        return job
+    fit, time = job.keys.get("fit", {}), job.keys.get("time", {})
+    if not fit.get("bounds") or time.get("dt") or time.get("steps"):
+        return job.replace(kind="forward", fit=None)
+    # Only a fit has bounds, and each of its beats needs a recording.
+    beats = [b if b.keys() & RECORDINGS else b | {"observed": 1} for b in beats_of(job, COTANGENTS)]
+    bounded = {"parameters": fit.get("parameters") or list(fit["bounds"]), "bounds": fit["bounds"]}
+    return job.replace(fit=None).replace(kind="fit", beat=beats, fit=bounded)
+
+
+def _settled(job: Job, size: Mapping[str, Any]) -> Job:
+    """A forward job whose grid, step and files no longer depend on its fields, or on later edits."""
+    return job.replace(
+        kind="forward",
+        fit=None,
+        differentiate=None,
+        grid={key: size[key] for key in ("shape", "spacing", "origin")},
+        time={"dt": size["dt"], "steps": size["steps"], "duration": None},
+        inputs={"hashes": size["hashes"]},
+    )
+
+
+def _in_grid_order(given: Described) -> bool:
+    names = [name.lower() for name, _, _ in given.axes if name.lower() in {"x", "y", "z"}]
+    return names == sorted(names) and all(along == sorted(along) for _, along, _ in given.axes)
+
+
+def _as_names(names: str | Sequence[str]) -> Sequence[str]:
+    return (names,) if isinstance(names, str) else names
+
+
+def _with_components(parameters: Sequence[str]) -> tuple[str, ...]:
+    """The names, with the three components in place of "fibres"."""
+    given = _as_names(parameters)
+    names = tuple(part for name in given for part in (FIBRE if name == "fibres" else (name,)))
+    if 0 < len(set(FIBRE) & set(names)) < len(FIBRE):
+        raise BadInputError(f'{names} has only part of the fibre; name "fibres" instead')
+    if len(set(names)) < len(names):
+        raise BadInputError(f"{names} has a parameter twice")
+    return names

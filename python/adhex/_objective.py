@@ -1,0 +1,107 @@
+"""A job's loss as a function of one vector, for optimisers."""
+
+from collections.abc import Sequence
+from typing import Any
+
+import numpy as np
+from numpy.typing import ArrayLike
+
+from ._cluster import Cluster
+from ._errors import BadInputError
+from ._function import CONDUCTIVITIES, FIBRE, Function, beats_of, same_axes
+from ._job import JobLike
+from ._result import Array
+
+_REGULARISER = ("smoothness", "fibre_smoothness", "regulariser")
+
+
+class Objective(Function):
+    """The job's loss and its gradient, as `scipy.optimize.minimize(..., jac=True)` wants them.
+
+    `x` holds the parameters one after the other: a whole field of each, or one number for each.
+    For a fit, the loss is its misfit, without the times that it holds out.
+    """
+
+    def __init__(self, job: JobLike, parameters: Sequence[str], cluster: Cluster | None) -> None:
+        super().__init__(job, parameters, cluster)
+        if self._fit is not None:
+            self._take_misfit(self._fit)
+
+    def __call__(self, x: ArrayLike) -> tuple[float, Array]:
+        """The loss at `x`, and its gradient in the shape of `x`."""
+        values = self._vector(x)
+        fields = self._rows(values)
+        loss, gradient = self._differentiate(list(fields))
+        if fields.size != gradient.size:
+            gradient = gradient.sum(axis=(1, 2, 3))
+        elif self._has_components_last(values.shape):
+            gradient = np.moveaxis(gradient, 0, -1)
+        return loss, gradient.reshape(values.shape)
+
+    def pack(self, **fields: ArrayLike) -> Array:
+        """The `x` with these whole fields. A number stands for a uniform field."""
+        whole = {name: self.field(name, value) for name, value in fields.items()}
+        parts = (
+            dict(zip(FIBRE, np.moveaxis(whole.pop("fibres"), -1, 0), strict=True))
+            if "fibres" in whole
+            else {}
+        )
+        if sorted([*whole, *parts]) != sorted(self.parameters):
+            raise BadInputError(f"x holds {self.parameters}, not {tuple(fields)}")
+        return np.array([(whole | parts)[name] for name in self.parameters]).ravel()
+
+    def unpack(self, x: ArrayLike) -> dict[str, Array]:
+        """Each parameter's field in `x`."""
+        rows = self._rows(self._vector(x))
+        whole = np.broadcast_to(rows, (len(self.parameters), *self.grid_shape))
+        return dict(zip(self.parameters, whole.copy(), strict=True))
+
+    def _take_misfit(self, fit: dict[str, Any]) -> None:
+        weighted = [key for key in _REGULARISER if fit.get(key)]
+        if weighted and not (weighted == ["regulariser"] and fit.get("smoothness") == 0):
+            raise BadInputError(
+                f"fit.{weighted[0]} asks for a regulariser, but a function gives the misfit alone; "
+                f'use job.replace(fit={{"{weighted[0]}": None}}), and add a penalty of your own'
+            )
+        self._held_out = float(fit.get("held_out") or 0)
+        traces = "observed_traces" if self._size["activation_times"] else "observed"
+        beats = [{"gain": "fit"} | b if traces in b else b for b in beats_of(self._job)]
+        self._job = self._job.replace(beat=beats)
+
+    def _vector(self, x: ArrayLike) -> Array:
+        return self._plain(self.parameters[0] if len(self.parameters) == 1 else "x", x)
+
+    def _layouts(self) -> list[tuple[int, ...]]:
+        count, cells = len(self.parameters), int(np.prod(self.grid_shape))
+        return [(count * cells,), (count, cells), (count, *self.grid_shape)]
+
+    def _has_components_last(self, shape: tuple[int, ...]) -> bool:
+        """Whether it is that of fibres in a job or a result."""
+        last = (*self.grid_shape, len(FIBRE))
+        if self.parameters != FIBRE or not same_axes(shape, last) or np.prod(last) == len(FIBRE):
+            return False
+        if shape != last and any(same_axes(shape, other) for other in self._layouts()):
+            return False
+        if shape == (len(FIBRE), *self.grid_shape):
+            raise BadInputError(f"x of shape {shape} could have the components first or last")
+        return True
+
+    def _rows(self, values: Array) -> Array:
+        count = len(self.parameters)
+        if self._has_components_last(values.shape):
+            return np.moveaxis(values.reshape(*self.grid_shape, count), -1, 0)
+        if any(same_axes(values.shape, layout) for layout in self._layouts()):
+            return values.reshape(count, *self.grid_shape)
+        if same_axes(values.shape, [count]):
+            return values.reshape(count, 1, 1, 1)
+        raise BadInputError(
+            f"x has {values.size} values in the shape {values.shape}, but {self.parameters} need "
+            f"one each, or one after the other a field of shape {self.grid_shape} each"
+        )
+
+
+def value_and_grad(
+    job: JobLike, parameters: Sequence[str] = CONDUCTIVITIES, cluster: Cluster | None = None
+) -> Objective:
+    """The job's loss as a function of `parameters`. Without a cluster it starts a temporary one."""
+    return Objective(job, parameters, cluster)

@@ -1,0 +1,115 @@
+"""What a job's beats yield as a function of its parameter fields, for automatic differentiation."""
+
+import logging
+from abc import ABC, abstractmethod
+from collections.abc import Sequence
+from itertools import accumulate, compress, pairwise
+from typing import Any
+
+import numpy as np
+from numpy.typing import ArrayLike
+
+from ._cluster import Cluster
+from ._errors import BadInputError
+from ._function import COTANGENTS, RECORDINGS, Function, beats_of, on_grid
+from ._job import JobLike
+from ._result import Array
+
+_LOSS_KEYS = (*RECORDINGS, *COTANGENTS, "weights", "offset", "trace_weight", "gain")
+_UNREACHED = (
+    "no front reached %d cells of the tissue, so they get the run's duration of %g ms and no "
+    "derivative; lengthen the run, or give activation_maps unreached=nan and leave them out"
+)
+
+
+class Simulation(Function, ABC):
+    """An array that the job's beats yield, and its vector-Jacobian product."""
+
+    @property
+    @abstractmethod
+    def shape(self) -> tuple[int, ...]:
+        """Of forward()'s array."""
+
+    @abstractmethod
+    def forward(self, fields: Sequence[ArrayLike]) -> Array:
+        """The array, for one field of each parameter."""
+
+    @abstractmethod
+    def backward(self, fields: Sequence[ArrayLike], cotangent: ArrayLike) -> Array:
+        """For each parameter, the gradient of the sum of `cotangent` times forward(fields)."""
+
+
+class ActivationMaps(Simulation):
+    """The activation times of all beats, of shape (beats, nx, ny, nz)."""
+
+    def __init__(
+        self,
+        job: JobLike,
+        parameters: Sequence[str],
+        cluster: Cluster | None,
+        unreached: float | None,
+    ) -> None:
+        super().__init__(job, parameters, cluster)
+        self._unreached = unreached
+        self._warned = unreached is not None
+        if not self._size["activation_times"]:
+            raise BadInputError(f"{self._size['model']} yields no activation times; use traces()")
+
+    @property
+    def shape(self) -> tuple[int, ...]:
+        return (self._size["beats"], *self.grid_shape)
+
+    def forward(self, fields: Sequence[ArrayLike]) -> Array:
+        """By default a cell without a time gets the run's duration, as in the engine's own loss."""
+        maps, count = self._simulate(fields)
+        duration = self._size["dt"] * self._size["steps"]
+        if count and not self._warned:
+            self._warned = True
+            logging.getLogger("adhex").warning(_UNREACHED, count, duration)
+        fill = duration if self._unreached is None else self._unreached
+        return np.where(np.isnan(maps), fill, maps)
+
+    def backward(self, fields: Sequence[ArrayLike], cotangent: ArrayLike) -> Array:
+        seeds = np.asarray(cotangent)
+        if self._unreached is not None and not np.isfinite(seeds).all():
+            # A loss that skips such cells still sends NaN back to them. They have no derivative.
+            seeds = np.where(np.isnan(self._simulate(fields)[0]), 0, seeds)
+        seeded = zip(self._bare_beats(), seeds, strict=True)
+        beats = [beat | {"cotangent": on_grid(seed)} for beat, seed in seeded]
+        return self._differentiate(fields, beat=beats)[1]
+
+    def _simulate(self, fields: Sequence[ArrayLike]) -> tuple[Array, int]:
+        """The maps with NaN for no time, and the number of such cells in the tissue."""
+        result = self._evaluate(fields, beat=self._bare_beats())
+        maps = np.stack([result.activation(beat) for beat in range(self.shape[0])])
+        return maps, result.info["unactivated"]
+
+    def _bare_beats(self) -> list[dict[str, Any]]:
+        return beats_of(self._job, (*_LOSS_KEYS, "receivers"))
+
+
+class Traces(Simulation):
+    """The traces of all receivers, of shape (receivers, steps). `rows` has each beat's slice."""
+
+    def __init__(self, job: JobLike, parameters: Sequence[str], cluster: Cluster | None) -> None:
+        super().__init__(job, parameters, cluster)
+        counts = self._size["receivers"]
+        if not any(counts):
+            raise BadInputError("the job has no traces, since no beat has receivers")
+        self.rows = [slice(*ends) for ends in pairwise(accumulate(counts, initial=0))]
+        self._traced_beats = list(compress(beats_of(self._job, _LOSS_KEYS), counts))
+        self._traced_rows = list(compress(self.rows, counts))
+
+    @property
+    def shape(self) -> tuple[int, ...]:
+        return (self.rows[-1].stop, self._size["steps"])
+
+    def forward(self, fields: Sequence[ArrayLike]) -> Array:
+        result = self._evaluate(fields, beat=self._traced_beats)
+        return np.concatenate([result.traces(beat) for beat in range(len(self._traced_beats))])
+
+    def backward(self, fields: Sequence[ArrayLike], cotangent: ArrayLike) -> Array:
+        key = "trace_cotangent" if self._size["activation_times"] else "cotangent"
+        traced = zip(self._traced_beats, self._traced_rows, strict=True)
+        beats = [beat | {key: np.asarray(cotangent)[rows]} for beat, rows in traced]
+        return self._differentiate(fields, beat=beats)[1]

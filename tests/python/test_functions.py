@@ -1,0 +1,105 @@
+"""A function keeps the job that it was made from: its grid, step, inputs and loss."""
+
+import logging
+from pathlib import Path
+
+import adhex
+import adhex.jax
+import jax
+import jax.numpy as jnp
+import nibabel
+import numpy as np
+import pytest
+from tiny import SHAPE, SIGMA_L, tiny_job
+
+jax.config.update("jax_enable_x64", True)
+
+FIT = {"parameters": ["sigma_l"], "bounds": {"sigma_l": [0.05, 2.0]}, "iterations": 0}
+
+
+def image(path: Path, values: np.ndarray) -> Path:
+    """With x falling along its first axis, and away from the origin."""
+    affine = nibabel.affines.from_matvec(np.diag([-0.25, 0.25, 0.25]), [1.25, 0.25, 0.25])
+    nibabel.save(nibabel.Nifti1Image(values[::-1], affine), path)
+    return path
+
+
+def test_the_grid_stays_where_a_replaced_image_put_it(local: adhex.Cluster, tmp_path: Path) -> None:
+    beat = tiny_job()["beat"][0]
+    beat["observed"] = image(tmp_path / "lat.nii", beat["observed"])
+    tissue = {"sigma_l": image(tmp_path / "sigma.nii", SIGMA_L), "sigma_t": 0.1}
+    job = tiny_job(grid={"spacing": 0.25}, tissue=tissue, beat=[beat])
+    right = local.run(job)
+    assert right.info["job"]["origin"] == [0, 0.25, 0.25]
+    assert adhex.value_and_grad(job, ["sigma_l"], local)(SIGMA_L)[0] == right.loss
+    maps = adhex.jax.activation_maps(job, ["sigma_l"], local)
+    np.testing.assert_array_equal(maps(SIGMA_L)[0], right.activation())
+
+
+def test_edits_before_the_backward_pass_change_nothing(local: adhex.Cluster) -> None:
+    job = adhex.Job(tiny_job())
+    maps = adhex.jax.activation_maps(job, ["sigma_l"], local)
+    times, backward = jax.vjp(maps, SIGMA_L)
+    (before,) = backward(times)
+    job.keys["beat"][0]["stimulus"][0]["hi"][0] = 1
+    np.testing.assert_array_equal(backward(times)[0], before)
+
+
+def test_a_file_that_changes_under_a_function_is_refused(local: adhex.Cluster, job: Path) -> None:
+    objective = adhex.value_and_grad(job, ["sigma_l"], local)
+    loss = objective([0.2])[0]
+    (job.parent / "sigma_l.npy").unlink()
+    assert objective([0.2])[0] == loss
+    np.save(job.parent / "lat.npy", np.load(job.parent / "lat.npy") + 1)
+    with pytest.raises(adhex.BadInputError, match=r"lat\.npy has changed"):
+        objective([0.2])
+
+
+def test_x_is_read_by_its_shape(local: adhex.Cluster) -> None:
+    fibres = np.random.default_rng(0).normal(size=(*SHAPE, 3))
+    job = adhex.Job(tiny_job(differentiate=["fibres"])).replace(tissue={"fibres": fibres})
+    right = local.run(job)
+    objective = adhex.value_and_grad(job, ["fibres"], local)
+    loss, gradient = objective(fibres)
+    assert loss == objective(objective.pack(fibres=fibres))[0] == right.loss
+    length = np.linalg.norm(fibres, axis=-1, keepdims=True)
+    np.testing.assert_allclose(gradient, right.gradient("fibres") / length, rtol=1e-12)
+
+    both = adhex.value_and_grad(job, cluster=local)
+    for scrambled in (np.stack([SIGMA_L, SIGMA_L], -1), np.stack([SIGMA_L.T, SIGMA_L.T])):
+        with pytest.raises(adhex.BadInputError, match="shape"):
+            both(scrambled)
+    with pytest.raises(adhex.BadInputError, match="tau_in"):
+        both.pack(sigma_l=0.2, sigma_t=0.1, tau_in=0.3)
+
+
+def test_a_fits_function_is_its_misfit(local: adhex.Cluster) -> None:
+    job = adhex.Job(tiny_job(kind="fit", time={"duration": 5}, fit=FIT | {"held_out": 0.5}))
+    loss = adhex.value_and_grad(job, ["sigma_l"], local)(SIGMA_L)[0]
+    assert loss == pytest.approx(local.run(job).info["misfit"], rel=1e-12)
+    whole = adhex.value_and_grad(job.replace(fit={"held_out": 0}), ["sigma_l"], local)(SIGMA_L)[0]
+    assert loss != pytest.approx(whole, rel=1e-3)
+    with pytest.raises(adhex.BadInputError, match="smoothness"):
+        adhex.value_and_grad(job.replace(fit={"smoothness": 0.1}), ["sigma_l"], local)
+
+
+@pytest.mark.parametrize("kind", ["forward", "gradient"])
+def test_bounds_set_the_step_of_any_kind_of_job(local: adhex.Cluster, kind: str) -> None:
+    job = tiny_job(kind=kind, time={"duration": 5}, fit={"bounds": FIT["bounds"]})
+    if kind == "forward":
+        del job["beat"][0]["observed"]
+    assert np.isfinite(adhex.jax.activation_maps(job, ["sigma_l"], local)(2.0)).all()
+
+
+def test_unreached_cells_are_told_of_or_left_out(
+    local: adhex.Cluster, caplog: pytest.LogCaptureFixture
+) -> None:
+    job = tiny_job(time={"dt": 0.05, "steps": 25})
+    with caplog.at_level(logging.WARNING, "adhex"):
+        filled = adhex.jax.activation_maps(job, ["sigma_l"], local)
+        reached = filled(0.2) < 0.05 * 25
+    assert f"no front reached {(~reached).sum()} cells" in caplog.text
+    holed = adhex.jax.activation_maps(job, ["sigma_l"], local, unreached=np.nan)
+    np.testing.assert_array_equal(np.isnan(holed(0.2)), ~reached)
+    slope = jax.grad(lambda sigma: jnp.nansum(holed(sigma) ** 2))(0.2)
+    assert slope == jax.grad(lambda sigma: jnp.sum(filled(sigma) ** 2))(0.2) != 0
