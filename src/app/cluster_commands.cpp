@@ -38,7 +38,8 @@ void note_risks(const os::ClusterConfig& cluster) {
     print_note(
         "This is a rehearsal: each node counts as a machine, but all share this one's fate.");
   }
-  if (cluster.single_machine) print_note("With one machine, nothing counts as saved.");
+  if (cluster.single_machine)
+    print_note("With one machine, nothing counts as saved until another joins.");
 }
 
 /// As one word of a shell's command.
@@ -110,8 +111,14 @@ void init(const ClusterOptions& options) {
   std::transform(options.hosts.begin(), options.hosts.end(), nodes.begin(), node_on);
   const os::ClusterConfig cluster = os::make_cluster(std::move(nodes), false);
   os::write_config(file, cluster);
+  const std::filesystem::path for_clients = file.parent_path() / "client.toml";
+  os::write_config(for_clients, os::for_operator(cluster));
   note_risks(cluster);
-  if (options.json) return print_json(summary(file, cluster));
+  Json made = summary(file, cluster);
+  made["client"] = for_clients.string();
+  if (options.json) return print_json(made);
+  print_note(fmt::format("Your own commands need only {}, which lacks the authorities' keys.",
+                         for_clients.string()));
   print_note(
       fmt::format("Copy {} to each machine, keep it private, and run there:", file.string()));
   for (const os::ListedNode& node : cluster.nodes) {

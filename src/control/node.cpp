@@ -12,13 +12,15 @@ namespace adhex::control {
 
 class Node::Parts final : public Workshop {
  public:
-  Parts(Host& host, Records& records, NodeSettings settings)
-      : agent_(host, records, std::move(settings), *this),
+  Parts(Host& host, Records& records, const NodeSettings& settings)
+      : agent_(host, records, settings, *this),
         store_(agent_.watched_host(), {std::bind_front(&Agent::may_read, &agent_),
                                        std::bind_front(&Agent::fetch_job, &agent_),
                                        std::bind_front(&Agent::fetch_view, &agent_)}),
         worker_(agent_.watched_host(), store_),
-        drivers_(host, agent_.leadership()) {}
+        drivers_(host, agent_.leadership()) {
+    if (settings.most_piece_bytes) store_.limit_to(*settings.most_piece_bytes);
+  }
 
   const Agent& agent() const { return agent_; }
 
@@ -61,8 +63,8 @@ class Node::Parts final : public Workshop {
   driver::Drivers drivers_;
 };
 
-Node::Node(Host& host, Records& records, NodeSettings settings)
-    : parts_(std::make_unique<Parts>(host, records, std::move(settings))) {}
+Node::Node(Host& host, Records& records, const NodeSettings& settings)
+    : parts_(std::make_unique<Parts>(host, records, settings)) {}
 
 Node::~Node() = default;
 

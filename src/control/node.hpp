@@ -12,7 +12,7 @@ namespace adhex::control {
 class Node {
  public:
   /// Make it on the event thread, or before that starts. `host` and `records` must outlive it.
-  Node(Host& host, Records& records, NodeSettings settings);
+  Node(Host& host, Records& records, const NodeSettings& settings);
   ~Node();
 
   /// The last view that it got. Its term is 0 until it has found a leader.

@@ -4,6 +4,7 @@
 #include <chrono>
 #include <cstdint>
 #include <map>
+#include <optional>
 #include <string>
 
 #include "protocol/host.hpp"
@@ -24,6 +25,7 @@ struct NodeSettings {
   /// first job is not given to the quickest few.
   std::uint32_t expected_nodes = 1;
   std::uint64_t memory = std::uint64_t{4} << 30;  ///< For jobs.
+  std::optional<std::uint64_t> most_piece_bytes;  ///< If not all of the disk.
   double speed = 1;                               ///< See Capacity::speed.
   /// How long a node may be silent before it is suspected. It grows after false suspicions.
   Duration silence = std::chrono::milliseconds(1500);

@@ -28,6 +28,14 @@ void check_user_name(const std::string& name) {
   if (name == operator_name || name == "shared") bad_input("the name '{}' is reserved", name);
 }
 
+ClusterConfig for_client(ClusterConfig cluster, const Holder& holder) {
+  cluster.user = issue(cluster.authority, holder);
+  cluster.authority.key.clear();
+  cluster.etcd_authority = {};
+  cluster.revoked_users.clear();
+  return cluster;
+}
+
 }  // namespace
 
 std::size_t keepers_for(std::size_t machines) {
@@ -85,20 +93,20 @@ ClusterConfig make_cluster(std::vector<ListedNode> nodes, bool rehearsal) {
   return cluster;
 }
 
+ClusterConfig for_operator(const ClusterConfig& cluster) {
+  return for_client(cluster, {Role::cluster_operator, std::string(operator_name)});
+}
+
 ClusterConfig for_researcher(const ClusterConfig& cluster, const std::string& name) {
   check_user_name(name);
   if (cluster.revokes(name)) bad_input("the user '{}' is revoked; choose another name", name);
-  ClusterConfig theirs = cluster;
-  theirs.user = issue(cluster.authority, {Role::researcher, name});
-  theirs.authority.key.clear();
-  theirs.etcd_authority = {};
-  theirs.revoked_users.clear();
-  return theirs;
+  return for_client(cluster, {Role::researcher, name});
 }
 
 ClusterConfig without_researcher(ClusterConfig cluster, const std::string& name) {
   check_user_name(name);
-  if (cluster.user) bad_input("only the operator's cluster file can revoke a user");
+  if (cluster.user)
+    bad_input("this is a client's file; only the operator's cluster.toml can revoke a user");
   if (!cluster.revokes(name)) cluster.revoked_users.push_back(name);
   return cluster;
 }

@@ -39,7 +39,7 @@ struct ClusterConfig {
 
   Credential authority;       ///< Its key is empty in a researcher's file.
   Credential etcd_authority;  ///< Signs etcd's certificates alone. Researchers have none of it.
-  std::optional<Credential> user;  ///< Only in a researcher's file.
+  std::optional<Credential> user;  ///< Only in a file without the authorities' keys.
 
   /// Null if no node of this name is listed.
   const ListedNode* find(std::string_view name) const;
@@ -52,6 +52,9 @@ std::size_t keepers_for(std::size_t machines);
 
 /// A new cluster, with new authorities.
 ClusterConfig make_cluster(std::vector<ListedNode> nodes, bool rehearsal);
+
+/// The file for the operator's everyday commands. It can't make a node or a user, or reach etcd.
+ClusterConfig for_operator(const ClusterConfig& cluster);
 
 /// The file to hand to the researcher `name`.
 ClusterConfig for_researcher(const ClusterConfig& cluster, const std::string& name);

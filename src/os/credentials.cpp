@@ -102,7 +102,9 @@ Credential make_authority(const std::string& name) {
 Credential issue(const Credential& authority, const Holder& holder,
                  const std::vector<std::string>& hosts) {
   if (authority.key.empty()) {
-    bad_input("this is a researcher's cluster file; only the operator's cluster.toml can do that");
+    bad_input(
+        "this is a client's or a researcher's cluster file; only the operator's cluster.toml can "
+        "do that");
   }
   const Owned<EVP_PKEY> key = make_key();
   const std::string_view role = role_names.at(static_cast<std::size_t>(holder.role));

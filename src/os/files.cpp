@@ -1,8 +1,10 @@
 #include "os/files.hpp"
 
 #include <fcntl.h>
+#include <linux/magic.h>
 #include <sys/file.h>
 #include <sys/stat.h>
+#include <sys/vfs.h>
 #include <unistd.h>
 
 #include <cerrno>
@@ -131,10 +133,21 @@ Descriptor lock_folder(const fs::path& folder) {
   fail_with_errno("lock", folder.native());
 }
 
+bool is_in_memory(const fs::path& folder) {
+  struct statfs system {};
+  return ::statfs(folder.c_str(), &system) == 0 &&
+         (system.f_type == TMPFS_MAGIC || system.f_type == RAMFS_MAGIC);
+}
+
 TemporaryFolder::TemporaryFolder() {
   std::error_code error;
-  const fs::path parent = fs::temp_directory_path(error);
+  fs::path parent = fs::temp_directory_path(error);
   if (error) fail("cannot use the temporary folder (TMPDIR): {}", error.message());
+  constexpr const char* lasting = "/var/tmp";
+  const bool chosen = std::getenv("TMPDIR") != nullptr;
+  if (!chosen && is_in_memory(parent) && !is_in_memory(lasting) && ::access(lasting, W_OK) == 0) {
+    parent = lasting;
+  }
   std::string pattern = fs::absolute(parent) / "adhex-XXXXXX";
   if (::mkdtemp(pattern.data()) == nullptr) fail_with_errno("make a folder in", parent.native());
   path_ = pattern;

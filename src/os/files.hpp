@@ -31,7 +31,11 @@ void make_folders(const std::filesystem::path& folder);
 /// Keeps anyone else from locking `folder`, which is made if need be, while the result lives.
 Descriptor lock_folder(const std::filesystem::path& folder);
 
-/// A new folder in the system's temporary one, removed with all that it holds when this dies.
+/// Whether the folder's files are kept in memory, as on tmpfs.
+bool is_in_memory(const std::filesystem::path& folder);
+
+/// A new folder in TMPDIR, or else in the first of /tmp and /var/tmp that is on a disk. It is
+/// removed with all that it holds when this dies.
 class TemporaryFolder {
  public:
   TemporaryFolder();

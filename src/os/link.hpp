@@ -28,6 +28,8 @@ class Link : public std::enable_shared_from_this<Link> {
 
   void start();
   void hand_to(Events events) { events_ = std::move(events); }
+  /// It is open, and the other end has not been admitted yet.
+  bool in_handshake() const { return socket_.is_open() && !wire_.admitted(); }
   int socket() { return socket_.native_handle(); }
 
   /// Messages sent in one turn of the event loop leave in one write. Returns false if this one was

@@ -18,7 +18,8 @@ std::uint64_t usable_memory();
 /// disk, etcd and the system.
 inline std::uint64_t memory_for_jobs() { return usable_memory() / 5 * 4; }
 
-/// The same for every node on one host, and different between hosts, even clones of one image.
+/// Different between hosts, even clones of one image. It changes with the host's name and
+/// addresses, so it is only a proposal for a MachineName.
 /// `own` is the address at which others reach this node.
 std::string machine_identity(const Address& own);
 

@@ -1,5 +1,6 @@
 #include "os/real_host.hpp"
 
+#include <poll.h>
 #include <spdlog/spdlog.h>
 #include <sys/socket.h>
 #include <asio/post.hpp>
@@ -10,6 +11,7 @@
 
 #include "base/numerics.hpp"
 #include "os/compute_pool.hpp"
+#include "os/handshakes.hpp"
 #include "os/peers.hpp"
 #include "os/real_disk.hpp"
 #include "os/services.hpp"
@@ -22,6 +24,7 @@ using Waitable = asio::posix::stream_descriptor;
 
 constexpr std::chrono::seconds patience_with_clients(60);
 constexpr std::chrono::milliseconds pause_after_failed_accept(100);
+constexpr std::chrono::milliseconds pause_for_handshakes(5);
 constexpr std::chrono::seconds task_watch_period(1);
 
 /// Longer than the failure detector's, so that a link never loses messages over a silence that
@@ -67,15 +70,17 @@ struct RealHost::Parts {
   }
 
   void accept() {
-    while (Descriptor socket{
-        ::accept4(listener.native_handle(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC)}) {
+    pollfd waiting{.fd = listener.native_handle(), .events = POLLIN};
+    while (::poll(&waiting, 1, 0) > 0) {
+      if (!handshakes.make_room()) return after(pause_for_handshakes, [this] { accept(); });
+      Descriptor socket{::accept4(waiting.fd, nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC)};
+      if (!socket) {
+        spdlog::warn("cannot accept a connection: {}", std::generic_category().message(errno));
+        return after(pause_after_failed_accept, [this] { accept(); });
+      }
       greet(std::move(socket));
     }
-    if (errno == EAGAIN) {
-      return listener.async_wait(Waitable::wait_read, [this](std::error_code) { accept(); });
-    }
-    spdlog::warn("cannot accept a connection: {}", std::generic_category().message(errno));
-    after(pause_after_failed_accept, [this] { accept(); });
+    listener.async_wait(Waitable::wait_read, [this](std::error_code) { accept(); });
   }
 
   void greet(Descriptor socket) {
@@ -83,7 +88,9 @@ struct RealHost::Parts {
     const auto admit = [this](Link& link, const Holder& peer) {
       peer.role == Role::node ? peers.adopt(peer.name, link) : services.adopt(peer, link);
     };
-    std::make_shared<Link>(io, tls, std::move(socket), Side::acceptor, admit)->start();
+    const auto link = std::make_shared<Link>(io, tls, std::move(socket), Side::acceptor, admit);
+    handshakes.add(link);
+    link->start();
   }
 
   HostSettings settings;
@@ -93,6 +100,7 @@ struct RealHost::Parts {
   Peers peers;
   Services services;
   ComputePool pool;
+  Handshakes handshakes{settings.limits.handshakes};
   Waitable listener{io};
   std::mt19937_64 generator = seeded_generator();
 };

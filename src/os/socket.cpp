@@ -29,11 +29,16 @@ Descriptor open_socket(const tcp::endpoint& endpoint) {
   return socket;
 }
 
+bool has_ipv6() { return bool{Descriptor(::socket(AF_INET6, SOCK_STREAM | SOCK_CLOEXEC, 0))}; }
+
 }  // namespace
 
 Descriptor listen_on(const Address& address) {
-  const tcp::endpoint endpoint(asio::ip::make_address(address.listen_host()), address.port);
+  tcp::endpoint endpoint(asio::ip::make_address(address.listen_host()), address.port);
+  // Others may find either kind of address under a name, whatever this machine finds.
+  if (endpoint.address().is_unspecified() && has_ipv6()) endpoint = {tcp::v6(), address.port};
   Descriptor socket = open_socket(endpoint);
+  set_option(socket.get(), IPPROTO_IPV6, IPV6_V6ONLY, 0);
   set_option(socket.get(), SOL_SOCKET, SO_REUSEADDR, 1);
   if (::bind(socket.get(), endpoint.data(), endpoint.size()) != 0 ||
       ::listen(socket.get(), SOMAXCONN) != 0) {

@@ -9,6 +9,7 @@ struct UserLimits {
   int connections = 256;
   int requests_a_second = 5000;  ///< A second's worth may come at once. Any more are delayed.
   std::uint64_t unanswered_bytes = std::uint64_t{2} << 30;  ///< Of requests, whole or in part.
+  std::size_t handshakes = 256;  ///< Connections that have shown no certificate yet, from anyone.
 };
 
 }  // namespace adhex::os

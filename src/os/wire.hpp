@@ -44,6 +44,7 @@ class Wire {
   /// Tells the other end why it is about to be cut off, if the socket has room for that.
   void abandon(const Failure& failure);
 
+  bool admitted() const { return peer_.has_value(); }
   bool greeted() const { return greeted_; }
   /// Grows whenever bytes of a message come, or go.
   std::uint64_t received() const { return received_; }

@@ -131,8 +131,11 @@ void NodeStore::find_lost(std::vector<PieceId> pieces, std::function<void(bool)>
   });
 }
 
+void NodeStore::limit_to(std::uint64_t bytes) { parts_->shelf.limit_to(bytes); }
+
 void NodeStore::set_view(std::shared_ptr<const View> view) {
   parts_->shelf.enter(view->life);
+  if (copies_needed(*view) > copies_needed(parts_->ring.view())) parts_->repair.survey_now();
   parts_->ring = Ring(std::move(view));
   parts_->repair.survey_soon();
 }

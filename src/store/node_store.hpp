@@ -49,6 +49,9 @@ class NodeStore final : public Pieces {
   /// where they belong.
   void find_lost(std::vector<PieceId> pieces, std::function<void(bool any)> done);
 
+  /// Takes the disk to have room for no more than `bytes` of pieces.
+  void limit_to(std::uint64_t bytes);
+
   /// Pass on every view.
   void set_view(std::shared_ptr<const View> view);
 

@@ -20,6 +20,7 @@ class Repair {
 
   /// The delay lets a node that only restarts come back before its pieces are copied.
   void survey_soon();
+  void survey_now() { survey_within({}); }
   /// Makes the third copy of a precious piece that was just put, unless it is soon garbage.
   void top_up(const PieceId& id);
 

@@ -104,15 +104,19 @@ void Shelf::remove(const PieceId& id) {
   host_.disk().remove(file_of(removed.key(), removed.mapped()).text());
 }
 
+std::uint64_t Shelf::free_bytes() const {
+  return std::min(host_.disk().free_bytes(), most_bytes_ - std::min(most_bytes_, bytes_));
+}
+
 std::uint64_t Shelf::room(Worth worth) const {
-  const std::uint64_t free = host_.disk().free_bytes();
+  const std::uint64_t free = free_bytes();
   return free - std::min(free, bytes_writing_ + reserve(worth, free + bytes_));
 }
 
 std::optional<std::string> Shelf::refusal(std::uint64_t size, Worth worth) const {
   if (size < room(worth)) return std::nullopt;
-  return fmt::format("its disk is full ({} free, and {} of pieces)",
-                     format_bytes(host_.disk().free_bytes()), format_bytes(bytes_));
+  return fmt::format("its disk is full ({} free, and {} of pieces)", format_bytes(free_bytes()),
+                     format_bytes(bytes_));
 }
 
 void Shelf::write(const PieceId& id, const Copy& copy, Stored done) {

@@ -53,6 +53,7 @@ class Shelf {
   const Entries& entries() const { return entries_; }
   Entry* find(const PieceId& id);
 
+  void limit_to(std::uint64_t bytes) { most_bytes_ = bytes; }
   /// Checkpoints leave room for precious pieces, and those leave room for the cluster's records.
   std::uint64_t room(Worth worth) const;
   std::optional<std::string> refusal(std::uint64_t size, Worth worth) const;
@@ -74,6 +75,7 @@ class Shelf {
     FileName name;
     std::uint64_t size;
   };
+  std::uint64_t free_bytes() const;
   void list();
   void take_listing(const Disk::Listing& files);
   void sort_out(const std::vector<File>& files);
@@ -93,6 +95,7 @@ class Shelf {
   std::vector<File> of_other_lives_;
   std::uint64_t serials_ = 0;
   std::uint64_t bytes_ = 0;
+  std::uint64_t most_bytes_ = UINT64_MAX;
   std::uint64_t bytes_writing_ = 0;
   std::uint64_t bytes_reading_ = 0;
   std::deque<Reading> reads_;

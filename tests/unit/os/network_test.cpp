@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 #include <openssl/err.h>
+#include <poll.h>
 
 #include "mutation.hpp"
 #include "os/caller.hpp"
@@ -227,6 +228,29 @@ TEST_F(Network, AResearcherCannotIssueCertificates) {
   forged.user = issue(own, {Role::cluster_operator, "operator"});
   Caller caller(forged);
   EXPECT_THROW(call(caller, Service::pieces, ""), Failure);
+}
+
+TEST_F(Network, ConnectionsWithoutACertificateAreBoundedAndKeepNobodyOut) {
+  constexpr int most = 4;
+  const TestNode node(cluster, "c", 0, {.handshakes = most});
+  std::vector<Descriptor> strangers(3 * most);
+  for (Descriptor& socket : strangers) socket = start_connecting({"127.0.0.1", node.port()});
+  Caller caller(cluster);
+  EXPECT_EQ(caller.call(node.address(), Service::pieces, Bytes::copy("x"), hang).view(), "x");
+  const auto is_open = [](const Descriptor& socket) {
+    pollfd closed{.fd = socket.get(), .events = POLLRDHUP};
+    return ::poll(&closed, 1, 0) == 0;
+  };
+  EXPECT_LE(std::ranges::count_if(strangers, is_open), most);
+}
+
+TEST_F(Network, TheClientsFileCallsAsTheOperatorAndCannotIssueCertificates) {
+  const ClusterConfig file = parse_config(format_config(for_operator(cluster)));
+  EXPECT_TRUE(file.authority.key.empty() && file.etcd_authority.key.empty());
+  Caller caller(file);
+  EXPECT_TRUE(caller.user().is_operator);
+  EXPECT_EQ(call(caller, Service::pieces, "x").view(), "x");
+  EXPECT_NE(failure_of([&] { for_researcher(file, "ada"); }), "");
 }
 
 }  // namespace

@@ -6,6 +6,7 @@
 #include <csignal>
 
 #include "os/machine.hpp"
+#include "os/machine_name.hpp"
 #include "test_cluster.hpp"
 
 namespace adhex::os {
@@ -74,6 +75,19 @@ TEST(Machine, CoresFollowTheAffinity) {
     ASSERT_EQ(::sched_setaffinity(0, sizeof one, &one), 0);
     EXPECT_EQ(usable_cores(), 1);
   }).join();
+}
+
+TEST(MachineName, StaysWhileAnyNodeOfTheClusterRunsOnTheHost) {
+  const std::string cluster = TemporaryFolder().path();
+  const std::string longest(77, 'a');
+  auto first = std::make_optional<MachineName>(cluster, longest);
+  auto second = std::make_optional<MachineName>(cluster, "with-a-new-address");
+  EXPECT_EQ(second->text(), longest);
+  EXPECT_EQ(MachineName(cluster + "2", "other").text(), "other");
+  first.reset();
+  EXPECT_EQ(MachineName(cluster, "third").text(), longest);
+  second.reset();
+  EXPECT_EQ(MachineName(cluster, "fourth").text(), "fourth");
 }
 
 }  // namespace

@@ -202,5 +202,12 @@ TEST(Ring, GivesEachOfAThousandNodesOneOthersCopies) {
   EXPECT_EQ(seconds.size(), view->members.size());
 }
 
+TEST(Put, KeepsWithinALimitBelowTheDisksSize) {
+  StoreCluster cluster("ab");
+  cluster.stores["n1"]->limit_to(100'000);
+  EXPECT_EQ(cluster.put(item_piece("n0", 1), some_bytes(60'000)), "");
+  EXPECT_NE(cluster.put(item_piece("n0", 2), some_bytes(60'000)), "");
+}
+
 }  // namespace
 }  // namespace adhex::store

@@ -1,0 +1,87 @@
+"""What the store promises, as a user sees it."""
+
+import shutil
+import tempfile
+from pathlib import Path
+
+import disks
+import numpy as np
+import pytest
+from harness import (
+    LastingCluster,
+    adhex,
+    adhex_json,
+    lasting_cluster,
+    wait_until,
+    write_job,
+    write_long_fit,
+)
+
+
+def test_a_cluster_of_one_machine_saves_once_another_joins(job: Path, tmp_path: Path) -> None:
+    with lasting_cluster(tmp_path / "cluster", nodes=1) as cluster:
+        early = cluster.submit(job)
+        assert not cluster.result(early, tmp_path / "early")["saved"]
+        fit = cluster.submit(write_long_fit(tmp_path / "fit"))
+        wait_until(lambda: cluster.json("status", fit)["history"])
+        adhex("cluster", "add-node", "--dir", cluster.folder)
+        wait_until(lambda: not cluster.json("status")["single_machine"])
+        wait_until(lambda: "second machine" in str(cluster.json("status", fit)["recoveries"]))
+        cluster.run("stop", fit)
+        assert cluster.result(fit, tmp_path / "fitted")["saved"]
+        assert cluster.result(cluster.submit(job), tmp_path / "late")["saved"]
+
+        def names(node: str) -> set[str]:
+            return {p.name for p in cluster.data(node).glob(f"pieces-1/precious-{early}-*")}
+
+        wait_until(lambda: names("n0") and names("n1") == names("n0"))
+
+
+def test_a_result_is_done_only_while_a_copy_is_left(
+    cluster: LastingCluster, job: Path, tmp_path: Path
+) -> None:
+    job_id = cluster.submit(job)
+    digest = cluster.result(job_id, tmp_path / "before")["digest"]
+    adhex("cluster", "down", "--dir", cluster.folder)
+    taken = [c.path for c in disks.copies(cluster) if (c.item, c.block) == ("activation_0", 1)]
+    assert len(taken) >= 2
+    shutil.copy(taken[0], tmp_path / "copy")
+    for path in taken:
+        path.unlink()
+    adhex("cluster", "up", "--dir", cluster.folder)
+    wait_until(lambda: cluster.json("results")["state"] == "refused")
+    assert "no machine has" in cluster.json("status", job_id)["reason"]
+    cluster.run("result", job_id, "--out", tmp_path / "during", code=3)
+
+    shutil.copy(tmp_path / "copy", taken[0])
+    cluster.restart(taken[0].parents[2].name)
+    wait_until(lambda: cluster.json("status", job_id)["state"] == "done")
+    assert cluster.result(job_id, tmp_path / "after")["digest"] == digest
+
+
+def test_researchers_share_inputs_only_through_a_job(
+    shared_cluster: LastingCluster, tmp_path: Path
+) -> None:
+    job = write_job(tmp_path / "job", mask=np.indices((24, 16, 8)).sum(axis=0) < 35)
+    ada, bob = (("--cluster", tmp_path / f"{name}.toml") for name in ("ada", "bob"))
+    for _, file in ada, bob:
+        shared_cluster.run("user", "add", file.stem, "--out", file)
+    first = adhex_json("submit", job, "--queue", "ada+bob", *ada)
+    assert first["uploaded_bytes"] > 0
+    assert adhex_json("submit", job, *ada)["uploaded_bytes"] == 0
+    adhex("result", first["id"], "--out", tmp_path / "out", *bob)
+    assert np.isnan(np.load(tmp_path / "out/activation_0.npy")[-1, -1, -1])
+    assert adhex_json("submit", job, *bob)["uploaded_bytes"] == first["uploaded_bytes"]
+
+
+@pytest.mark.skipif(not Path("/dev/shm").is_dir(), reason="there is no tmpfs")
+def test_pieces_on_tmpfs_count_as_memory() -> None:
+    memory = 300 << 20
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as folder:
+        try:
+            adhex("cluster", "up", "--nodes", 1, "--memory", "300MiB", "--dir", folder)
+            node = LastingCluster(Path(folder)).member("n0")
+        finally:
+            adhex("cluster", "down", "--dir", folder)
+    assert memory / 2 < node["memory"] < memory
+    assert node["memory"] + node["free_disk"] <= memory
