@@ -18,6 +18,7 @@ BeatState part_of_loss(model::Observation observation, std::span<const ExactSum>
     outcome.misfit = sums[model::sum_residual].value();
   } else if (state.weight > 0) {
     outcome.misfit = sums[model::sum_square].value() / state.weight / 2;
+    outcome.unreached = state.unreached_weight / state.weight;
     outcome.rms = std::sqrt(2 * outcome.misfit);
   }
   if (state.held_out_weight > 0) {

@@ -16,7 +16,8 @@ struct BeatState {
   double weight = 0;
   double held_out_weight = 0;
   double unreached_weight = 0;
-  ADHEX_FIELDS(outcome, weight, held_out_weight, unreached_weight)
+  std::optional<double> misfit_as_before;  ///< As in fit::Evaluated.
+  ADHEX_FIELDS(outcome, weight, held_out_weight, unreached_weight, misfit_as_before)
 };
 
 /// From the sums of a Measure with this offset.
@@ -38,7 +39,9 @@ struct JobState {
   Bytes optimiser;
   EvaluationState evaluation;
   Effort earlier_effort;  ///< Of the epochs before the one that saved this.
-  ADHEX_FIELDS(evaluations, receipt, optimiser, evaluation, earlier_effort)
+  /// For each beat, the points that a fit's last accepted iteration set aside.
+  std::vector<std::vector<std::uint64_t>> set_aside;
+  ADHEX_FIELDS(evaluations, receipt, optimiser, evaluation, earlier_effort, set_aside)
 };
 
 Bytes encode_state(const JobState& state);

@@ -93,7 +93,17 @@ class Program {
   Routine iterate(bool restored);
   Routine tell_sums(Ops ops);
   Routine commit(Ops& ops);
-  fit::Evaluated evaluated() const;
+
+  // In program_screen.cpp.
+  struct Screened {
+    std::optional<fit::Findings> findings;
+    std::optional<double> misfit_as_before;
+  };
+  /// Sets the turn's wrong annotations aside, and measures it again without them.
+  Routine screen(const Turn& turn, int tick, sweep::Totals& measured,
+                 std::vector<Screened>& screened);
+  /// Once the last evaluation has become an iteration.
+  void accept_screening();
 
   // In program_verify.cpp.
   Routine verify();

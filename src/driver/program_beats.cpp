@@ -1,31 +1,13 @@
 // An evaluation: its beats, a turn at a time. See turn.hpp.
 #include <algorithm>
 
+#include "driver/measures.hpp"
 #include "driver/program.hpp"
 #include "model/loss.hpp"
 #include "model/readout.hpp"
 
 namespace adhex::driver {
 namespace {
-
-std::span<const ExactSum> sums_of(const sweep::Totals& measured, int team) {
-  return std::span(measured.sums).subspan(team * sweep::Measure::sums, sweep::Measure::sums);
-}
-
-double given_offset(const model::Beat& beat) {
-  return beat.fit_offset || beat.observation == model::Observation::cotangent ? 0 : beat.offset;
-}
-
-/// `sums` are those with the given_offset().
-double final_offset(const model::Beat& beat, std::span<const ExactSum> sums) {
-  const double weight = sums[model::sum_weight].value();
-  if (!beat.fit_offset || weight <= 0) return given_offset(beat);
-  return -sums[model::sum_residual].value() / weight;
-}
-
-double final_gain(const model::Beat& beat, std::span<const ExactSum> sums) {
-  return model::gain_of(beat, sums.subspan(model::loss_sums));
-}
 
 /// With the offset and the gain that the first measure gave.
 bool is_measured_again(const model::Beat& beat) { return beat.fit_offset || beat.fit_gain; }
@@ -70,6 +52,8 @@ Routine Program::run_turn(bool reverse) {
   beats_at_once_ = state_.evaluation.turn_beats = now.beats;
   sweep::Totals measured;
   co_await stage(forward_ops(now, reverse), measured, tick);
+  std::vector<Screened> screened(now.beats);
+  if (optimiser_) co_await screen(now, std::max(tick, problem_.rounds()), measured, screened);
 
   TeamOps ops;
   for (int team = 0; team < plan_.teams(); ++team) {
@@ -84,6 +68,8 @@ Routine Program::run_turn(bool reverse) {
     const auto sums = sums_of(is_measured_again(beat) ? totals : measured, team);
     const double offset = final_offset(beat, sums_of(measured, team));
     BeatState& state = state_.evaluation.beats.emplace_back(beat_state(beat, sums, offset));
+    state.outcome.findings = std::move(screened[team].findings);
+    state.misfit_as_before = screened[team].misfit_as_before;
     state.outcome.gain = final_gain(beat, sums_of(measured, team));
   }
 }

@@ -1,61 +1,16 @@
 // A fit: the optimiser's requests, as stages. Each is saved before its evaluation has ended.
 #include <algorithm>
-#include <cmath>
 
+#include "driver/pooling.hpp"
 #include "driver/program.hpp"
+#include "driver/verdict.hpp"
 
 namespace adhex::driver {
 
 using Then = fit::Request::Then;
 
-namespace {
-
-/// Each beat's traces count alike, as they do in the loss.
-std::optional<double> pooled(const std::vector<BeatState>& beats,
-                             std::optional<double> BeatOutcome::*rms) {
-  double square = 0;
-  int count = 0;
-  for (const BeatState& beat : beats) {
-    const std::optional<double>& value = beat.outcome.*rms;
-    if (!value) continue;
-    square += *value * *value;
-    ++count;
-  }
-  return count > 0 ? std::optional(std::sqrt(square / count)) : std::nullopt;
-}
-
-}  // namespace
-
 int Program::iterations_done() const {
   return optimiser_ ? static_cast<int>(optimiser_->history().size()) : 0;
-}
-
-fit::Evaluated Program::evaluated() const {
-  double weight = 0;
-  double square = 0;
-  double unreached = 0;
-  double held_out_weight = 0;
-  double held_out_square = 0;
-  for (const BeatState& beat : beats_) {
-    const double held_out_rms = beat.outcome.held_out_rms.value_or(0);
-    weight += beat.weight;
-    square += beat.weight * beat.outcome.rms * beat.outcome.rms;
-    unreached += beat.unreached_weight;
-    held_out_weight += beat.held_out_weight;
-    held_out_square += beat.held_out_weight * held_out_rms * held_out_rms;
-  }
-  fit::Evaluated result{.misfit = misfit(),
-                        .trace_rms = pooled(beats_, &BeatOutcome::trace_rms),
-                        .held_out_trace_rms = pooled(beats_, &BeatOutcome::held_out_trace_rms)};
-  if (weight == 0) {
-    result.rms = result.trace_rms.value_or(0);
-    result.held_out_rms = result.held_out_trace_rms;
-    return result;
-  }
-  result.rms = std::sqrt(square / weight);
-  result.unreached = unreached / weight;
-  if (held_out_weight > 0) result.held_out_rms = std::sqrt(held_out_square / held_out_weight);
-  return result;
 }
 
 /// Saves the optimiser in the background, once its last save has been recorded.
@@ -87,7 +42,8 @@ Routine Program::tell_sums(Ops ops) {
 
 /// Answers the optimiser's requests, up to the forward pass with its final fields.
 Routine Program::iterate(bool restored) {
-  for (;; restored = false) {
+  for (int done = iterations_done();; restored = false) {
+    if (std::exchange(done, iterations_done()) < iterations_done()) accept_screening();
     // A saved evaluation is finished first: its checkpoints are of no use to any other.
     const bool can_stop = !restored && iterations_done() > 0;
     if (stopping_ && can_stop && optimiser_->ask().then == Then::evaluate) optimiser_->stop();
@@ -101,7 +57,7 @@ Routine Program::iterate(bool restored) {
     }
     co_await evaluate(std::move(ops), request.then == Then::evaluate);
     if (request.then == Then::finish) co_return;
-    optimiser_->tell(evaluated());
+    optimiser_->tell(pooled(beats_));
   }
 }
 
@@ -111,7 +67,9 @@ Routine Program::fit() {
   if (restored) co_await recall_kept();
   co_await iterate(restored);
   outcome_.history = optimiser_->history();
-  outcome_.verdict = optimiser_->verdict();
+  std::vector<BeatOutcome> beats;
+  for (const BeatState& beat : beats_) beats.push_back(beat.outcome);
+  outcome_.verdict = verdict({optimiser_->verdict(), beats});
   outcome_.loss = outcome_.history.empty() ? misfit() : outcome_.history.back().loss;
   sweep::Names outputs = readout_names(problem_.beats.size());
   std::ranges::copy(differentiated(), std::back_inserter(outputs));

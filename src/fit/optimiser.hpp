@@ -23,7 +23,13 @@ struct Evaluated {
   double unreached = 0;             ///< The share of observations that no front reached.
   std::optional<double> trace_rms;  ///< Relative.
   std::optional<double> held_out_trace_rms;
-  ADHEX_FIELDS(misfit, rms, held_out_rms, unreached, trace_rms, held_out_trace_rms)
+  /// Set if other points were set aside than at the last accepted iteration: the misfit without
+  /// that iteration's, which alone can be compared with its misfit.
+  std::optional<double> misfit_as_before;
+  double count = 0;   ///< How many recorded points of equal weight the fitted ones are worth.
+  double spread = 0;  ///< The deviation of their times, in ms.
+  ADHEX_FIELDS(misfit, rms, held_out_rms, unreached, trace_rms, held_out_trace_rms,
+               misfit_as_before, count, spread)
 };
 
 /// One line of a fit's history. Iteration 0 is the first guess.

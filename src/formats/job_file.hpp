@@ -91,6 +91,7 @@ struct FitSpec {
   std::map<std::string, std::optional<FieldSpec>> replaced;
   std::optional<FieldSpec> regions;
   double held_out = 0;
+  model::Recording recording{.screened = true};  ///< What all beats' have in common.
 };
 
 /// The parameters that `fibres` stands for.

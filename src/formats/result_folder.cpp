@@ -12,6 +12,7 @@
 #include "formats/mapping.hpp"
 #include "formats/report/report.hpp"
 #include "formats/result/assemble.hpp"
+#include "formats/result/residuals.hpp"
 
 namespace adhex::formats {
 namespace {
@@ -72,6 +73,20 @@ const std::string& checked_name(const ResultArray& array) {
   return array.name;
 }
 
+/// A fit's residuals, and what it held out.
+void write_points(const Draft& draft, const Result& result, const Canvases& canvases,
+                  ArrayFormat format, int threads) {
+  for (int beat = 0; beat < std::ssize(result.outcome.beats); ++beat) {
+    if (const auto text = residuals_csv(result, beat, canvases, threads)) {
+      draft.write(fmt::format("residuals_{}.csv", beat), *text);
+    }
+    if (!holds_out_of_map(result, beat)) continue;
+    const Canvas canvas = create_array_file(draft.path(), fmt::format("held_out_{}", beat),
+                                            {result.job.problem.grid}, format);
+    paint_held_out(result, beat, canvases, canvas, threads);
+  }
+}
+
 }  // namespace
 
 void check_result_folder(const fs::path& folder) {
@@ -104,6 +119,7 @@ void write_result_folder(const fs::path& folder, const Result& result, ArrayForm
     if (const nlohmann::json keys = recorded_keys(result.job); !keys.is_null()) {
       draft.write("job.json", keys.dump(2) + '\n');
     }
+    write_points(draft, result, canvases, format, threads);
     draft.write("report.html", report_html(result, canvases, threads));
     canvases.clear();
     draft.publish();

@@ -1,5 +1,6 @@
 #include "model/loss.hpp"
 
+#include <algorithm>
 #include <cmath>
 #include <span>
 
@@ -23,6 +24,8 @@ struct TimeLoss::Term {
   double observed;
   double weight;
   bool held_out;
+  std::uint64_t point = 0;               ///< As in a Residual.
+  const Electrode* electrode = nullptr;  ///< Null in a map.
   double time = 0;
   bool reached = true;
 };
@@ -34,6 +37,13 @@ TimeLoss::TimeLoss(const Problem& problem, int beat, const Cells& cells, const F
   if (!reads_ghosts()) {
     observed_ = &observed;
     if (beat_.weighted) weights_ = &input(inputs, weights_name(beat));
+    if (beat_.recording && beat_.recording->pixelated) pixels_ = &input(inputs, pixels_name(beat));
+    const auto outside = [&](double pixel) {
+      return !(pixel >= 0 && pixel < static_cast<double>(cells.grid().box().size()));
+    };
+    if (pixels_ != nullptr && std::ranges::any_of(*pixels_, outside)) {
+      bad_input("a pixel lies outside the grid");
+    }
     return;
   }
   electrodes_ = Bytes::adopt(observed).to_vector<Electrode>();
@@ -44,8 +54,17 @@ TimeLoss::TimeLoss(const Problem& problem, int beat, const Cells& cells, const F
   }
 }
 
+std::uint64_t TimeLoss::pixel_at(const Index& cell, std::size_t place) const {
+  return pixels_ == nullptr ? cells_.grid().box().index(cell)
+                            : static_cast<std::uint64_t>((*pixels_)[place]);
+}
+
+bool TimeLoss::is_set_aside(const Term& term) const {
+  return std::ranges::binary_search(set_aside_, term.point);
+}
+
 template <class Visit>
-void TimeLoss::for_each_term(const Values& times, Visit visit) const {
+void TimeLoss::for_each_term(const Values& times, const Box& box, Visit visit) const {
   const auto interpolate = [&](Term term) {
     for (std::size_t i = 0; i < term.places.size(); ++i) {
       const double time = times[term.places[i]];
@@ -55,6 +74,7 @@ void TimeLoss::for_each_term(const Values& times, Visit visit) const {
     visit(term);
   };
   for (const Electrode& electrode : electrodes_) {
+    if (!box.contains(electrode.element)) continue;
     std::array<std::size_t, 8> places{};
     std::array<double, 8> shares{};
     const auto corners = shares_of(cells_.grid(), electrode.element, electrode.fraction);
@@ -63,27 +83,56 @@ void TimeLoss::for_each_term(const Values& times, Visit visit) const {
       shares[i] = corners[i].second;
     }
     interpolate({places, shares, electrode.observed, electrode.weight,
-                 is_held_out(beat_, electrode.number)});
+                 is_held_out(beat_, cells_.grid(), electrode),
+                 static_cast<std::uint64_t>(electrode.number), &electrode});
   }
   if (observed_ == nullptr) return;
   const double whole = 1;
-  cells_.for_each(cells_.owned(), [&](Index cell, std::size_t i) {
+  cells_.for_each(box, [&](Index cell, auto) {
+    const std::size_t i = cells_.owned_index(cell);
     const double observed = (*observed_)[i];
     if (std::isnan(observed)) return;
     if (beat_.observation == Observation::cotangent) {
       return interpolate({{&i, 1}, {&whole, 1}, 0, observed, false});
     }
+    const std::uint64_t pixel = pixel_at(cell, i);
     interpolate({{&i, 1},
                  {&whole, 1},
                  observed,
                  weights_ == nullptr ? 1 : (*weights_)[i],
-                 beat_.held_out > 0 && is_held_out(beat_, cells_.grid().box().index(cell))});
+                 is_held_out(beat_, cells_.grid(), pixel),
+                 pixel});
   });
+}
+
+std::vector<Residual> TimeLoss::residuals(const Values& times, double offset,
+                                          const Box& box) const {
+  std::vector<Residual> found;
+  if (beat_.observation == Observation::cotangent) return found;
+  const Grid& grid = cells_.grid();
+  for_each_term(times, box, [&](const Term& term) {
+    if (term.electrode == nullptr && term.weight == 0) return;
+    const Point position = term.electrode == nullptr ? grid.position(grid.box().cell(term.point))
+                                                     : position_of(grid, *term.electrode);
+    found.push_back({term.point, position, term.weight, term.observed, term.time + offset,
+                     term.held_out, term.reached});
+  });
+  return found;
+}
+
+std::vector<Index> TimeLoss::held_out_cells() const {
+  std::vector<Index> found;
+  cells_.for_each(cells_.owned(), [&](Index cell, std::size_t i) {
+    if (observed_ == nullptr || std::isnan((*observed_)[i])) return;
+    if (is_held_out(beat_, cells_.grid(), pixel_at(cell, i))) found.push_back(cell);
+  });
+  return found;
 }
 
 std::vector<ExactSum> TimeLoss::sums(const Values& times, double offset) const {
   std::vector<ExactSum> sums(loss_sums);
-  for_each_term(times, [&](const Term& term) {
+  for_each_term(times, cells_.owned(), [&](const Term& term) {
+    if (is_set_aside(term)) return;
     const double residual = term.time + offset - term.observed;
     sums[term.held_out ? sum_held_out_weight : sum_weight].add(term.weight);
     sums[term.held_out ? sum_held_out_square : sum_square].add(term.weight * residual * residual);
@@ -96,8 +145,8 @@ std::vector<ExactSum> TimeLoss::sums(const Values& times, double offset) const {
 
 Values TimeLoss::pull(const Values& times, double offset, double total_weight) const {
   Values pull(times.size());
-  for_each_term(times, [&](const Term& term) {
-    if (term.held_out) return;
+  for_each_term(times, cells_.owned(), [&](const Term& term) {
+    if (term.held_out || is_set_aside(term)) return;
     const double slope = beat_.observation == Observation::cotangent
                              ? term.weight
                              : term.weight * (term.time + offset - term.observed) / total_weight;
@@ -153,6 +202,15 @@ Values TraceLoss::pull(const Values& traces, double gain, double total_weight) c
     pull[i] += beat_.trace_weight * slope;
   });
   return pull;
+}
+
+void TraceLoss::for_each_step(const Values& traces, double gain,
+                              const std::function<void(double, double)>& visit) const {
+  if (beat_.of_traces() != Observation::traces) return;
+  for_each_observed([&](std::size_t i, double observed, bool held_out) {
+    if (held_out || i % steps_ == 0 || std::isnan((*observed_)[i - 1])) return;
+    visit(gain * traces[i - 1] - (*observed_)[i - 1], gain * traces[i] - observed);
+  });
 }
 
 double gain_of(const Beat& beat, std::span<const ExactSum> sums) {

@@ -2,11 +2,13 @@
 // times and a part on the traces. Each is zero for a beat with no such observation.
 #pragma once
 
+#include <functional>
 #include <span>
 #include <vector>
 
 #include "base/exact_sum.hpp"
 #include "model/equation.hpp"
+#include "model/residual.hpp"
 
 namespace adhex::model {
 
@@ -32,6 +34,14 @@ class TimeLoss {
   /// If so, times and pulls are padded vectors. If not, they are owned ones.
   bool reads_ghosts() const { return beat_.of_times() == Observation::electrodes; }
 
+  /// The sums and the pull leave these out from now on. They are sorted values of Residual::point.
+  void set_aside(std::vector<std::uint64_t> points) { set_aside_ = std::move(points); }
+
+  /// Of the recorded points in `box`, those set aside included. Each pixel has its cells in it.
+  std::vector<Residual> residuals(const Values& times, double offset, const Box& box) const;
+  /// Those of a map.
+  std::vector<Index> held_out_cells() const;
+
   /// Indexed by LossSum.
   std::vector<ExactSum> sums(const Values& times, double offset) const;
 
@@ -41,14 +51,18 @@ class TimeLoss {
  private:
   struct Term;
   template <class Visit>
-  void for_each_term(const Values& times, Visit visit) const;
+  void for_each_term(const Values& times, const Box& box, Visit visit) const;
+  bool is_set_aside(const Term& term) const;
+  std::uint64_t pixel_at(const Index& cell, std::size_t place) const;
 
   const Beat& beat_;
   const Cells& cells_;
   double end_time_;
   const Values* observed_ = nullptr;
   const Values* weights_ = nullptr;
+  const Values* pixels_ = nullptr;
   std::vector<Electrode> electrodes_;
+  std::vector<std::uint64_t> set_aside_;
 };
 
 /// Traces have no natural unit, so their misfit is relative: in the sums of the weights, each
@@ -63,6 +77,10 @@ class TraceLoss {
 
   /// d loss / d trace. `total_weight` is that of all blocks.
   Values pull(const Values& traces, double gain, double total_weight) const;
+
+  /// Calls visit(before, now) with the fitted residuals of each two recorded steps in a row.
+  void for_each_step(const Values& traces, double gain,
+                     const std::function<void(double, double)>& visit) const;
 
  private:
   template <class Visit>

@@ -1,11 +1,28 @@
 #include "model/problem.hpp"
 
+#include <bit>
+#include <cmath>
 #include <numbers>
 
 #include "base/hash.hpp"
 #include "model/numbers/math.hpp"
 
 namespace adhex::model {
+namespace {
+
+/// A number for the patch that holds a position, if whole patches are held out. They start at the
+/// grid's first cell, and rounding moves no point on a patch's lower face into the one before.
+std::optional<std::uint64_t> patch_at(const Beat& beat, const Grid& grid, const Point& position) {
+  if (!beat.recording || beat.recording->held_out_patch <= 0) return std::nullopt;
+  std::uint64_t patch = 0;
+  for (int axis = 0; axis < 3; ++axis) {
+    const double place = (position[axis] - grid.origin[axis]) / beat.recording->held_out_patch;
+    patch = mix(patch + std::bit_cast<std::uint64_t>(std::floor(place + 1e-6)));
+  }
+  return patch;
+}
+
+}  // namespace
 
 double Ricker::at(int step) const {
   const double phase = std::numbers::pi * (periods_at(step) - delay);
@@ -27,7 +44,27 @@ Box Stimulus::bounds(const Grid& grid, const Box& among) const {
 }
 
 bool is_held_out(const Beat& beat, std::uint64_t place) {
-  return beat.held_out > 0 && (seeded_uniform(0x401d, place) + 1) / 2 < beat.held_out;
+  const std::uint64_t seed =
+      0x401d + std::uint64_t{beat.recording.value_or(Recording()).held_out_seed};
+  return beat.held_out > 0 && (seeded_uniform(seed, place) + 1) / 2 < beat.held_out;
+}
+
+bool is_held_out(const Beat& beat, const Grid& grid, const Electrode& electrode) {
+  return is_held_out(beat,
+                     patch_at(beat, grid, position_of(grid, electrode)).value_or(electrode.number));
+}
+
+bool is_held_out(const Beat& beat, const Grid& grid, std::uint64_t pixel) {
+  if (beat.held_out == 0) return false;
+  return is_held_out(beat,
+                     patch_at(beat, grid, grid.position(grid.box().cell(pixel))).value_or(pixel));
+}
+
+Point position_of(const Grid& grid, const Electrode& electrode) {
+  Point position = grid.position(electrode.element);
+  for (int axis = 0; axis < 3; ++axis)
+    position[axis] += electrode.fraction[axis] * grid.spacing[axis];
+  return position;
 }
 
 }  // namespace adhex::model

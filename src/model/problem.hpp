@@ -96,6 +96,16 @@ struct Receiver {
   bool operator==(const Receiver&) const = default;
 };
 
+/// How a fit takes a beat's recorded points: its electrodes, or its map's pixels.
+struct Recording {
+  std::uint64_t points = 0;
+  bool pixelated = false;  ///< Whether a map comes with the input pixels_name(beat).
+  bool screened = false;   ///< Whether wrong annotations are set aside.
+  std::uint32_t held_out_seed = 0;
+  double held_out_patch = 0;  ///< mm. If not 0, whole cubes of this width are held out.
+  ADHEX_FIELDS(points, pixelated, screened, held_out_seed, held_out_patch)
+};
+
 struct Beat {
   std::vector<Stimulus> stimuli;
   Observation observation = Observation::none;
@@ -110,12 +120,14 @@ struct Beat {
   double trace_weight = 1;  ///< What the traces' misfit is multiplied by.
   double gain = 1;          ///< The recorded traces over the simulated ones.
   bool fit_gain = false;    ///< If so, the gain is the one with the least misfit.
+  std::optional<Recording> recording;
   ADHEX_FIELDS(stimuli, observation, weighted, offset, fit_offset, held_out, receivers,
-               trace_observation, trace_weight, gain, fit_gain)
+               trace_observation, trace_weight, gain, fit_gain, recording)
   /// A job that needs none of them keeps the checksum by which a stored key knows it.
   std::uint32_t unwritten_fields() const {
-    if (fit_gain || gain != 1) return 0;
-    return trace_observation ? 2 : 4;
+    if (recording) return 0;
+    if (fit_gain || gain != 1) return 1;
+    return trace_observation ? 3 : 5;
   }
 
   /// Whether it yields traces, and whether it yields activation times.
@@ -180,6 +192,8 @@ struct Problem {
 inline const char* const mask_name = "mask";
 inline std::string observed_name(int beat) { return "observed_" + std::to_string(beat); }
 inline std::string weights_name(int beat) { return "weights_" + std::to_string(beat); }
+/// For each cell, the global index of the cell at the centre of the map's pixel that it lies in.
+inline std::string pixels_name(int beat) { return "pixels_" + std::to_string(beat); }
 inline std::string activation_name(int beat) { return "activation_" + std::to_string(beat); }
 inline std::string traces_name(int beat) { return "traces_" + std::to_string(beat); }
 inline std::string observed_traces_name(const Beat& beat, int number) {
@@ -190,5 +204,11 @@ inline std::string gradient_name(const std::string& parameter) { return "grad_" 
 /// Whether the observation at `place` (a map's global cell, an electrode's or a receiver's number)
 /// is held out.
 bool is_held_out(const Beat& beat, std::uint64_t place);
+/// The same for an electrode, and for the pixel at a global cell. Either may go with its patch.
+bool is_held_out(const Beat& beat, const Grid& grid, const Electrode& electrode);
+bool is_held_out(const Beat& beat, const Grid& grid, std::uint64_t pixel);
+
+/// In mm.
+Point position_of(const Grid& grid, const Electrode& electrode);
 
 }  // namespace adhex::model

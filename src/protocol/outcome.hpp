@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "fit/screen.hpp"
 #include "protocol/piece.hpp"
 #include "sweep/receipt.hpp"
 
@@ -100,9 +101,11 @@ struct BeatOutcome {
   std::uint64_t late = 0;  ///< Cells that crossed the threshold in the last 5% of the steps.
   std::optional<double> trace_rms;  ///< Relative. Set if traces were recorded.
   std::optional<double> held_out_trace_rms;
-  double gain = 1;  ///< The recorded traces over the simulated ones.
+  double gain = 1;                        ///< The recorded traces over the simulated ones.
+  double unreached = 0;                   ///< The share of the observations that no front reached.
+  std::optional<fit::Findings> findings;  ///< In a fit.
   ADHEX_FIELDS(misfit, offset, rms, held_out_rms, unactivated, late, trace_rms, held_out_trace_rms,
-               gain)
+               gain, unreached, findings)
 };
 
 /// One of `verify`'s tests.

@@ -135,6 +135,7 @@ void validate_beats(const Job& job, const model::EquationInfo& equation) {
       require_input(job, model::observed_traces_name(beat, number));
     }
     validate_readout(job.problem, beat, equation.readout);
+    if (beat.recording && beat.recording->pixelated) require_input(job, model::pixels_name(number));
     if (beat.weighted) require_input(job, model::weights_name(number));
     ++number;
   }

@@ -55,6 +55,9 @@ class Block {
   // In block_teams.cpp.
   Routine run(const HandOut& op);
   Routine run(const HandIn& op);
+  // In block_screen.cpp.
+  Routine run(const SetAside& op);
+  Routine run(const Screen& op);
   // In block_checks.cpp.
   Routine run(const Direct& op);
   Routine run(const Tangent& op);

@@ -11,6 +11,7 @@
 #include "base/exact_sum.hpp"
 #include "base/hash.hpp"
 #include "fit/field_op.hpp"
+#include "fit/screen.hpp"
 #include "model/loss.hpp"
 #include "schedule/schedule.hpp"
 #include "sweep/receipt.hpp"
@@ -76,6 +77,19 @@ struct Forward {
 /// those that crossed late.
 struct Measure {
   static constexpr std::size_t sums = 2 * model::loss_sums + 2;  ///< Of each team, in turn.
+  double offset = 0;
+  double gain = 1;
+  ADHEX_FIELDS(offset, gain)
+};
+
+/// Leaves these recorded points out of the last Forward's loss.
+struct SetAside {
+  std::vector<std::uint64_t> points;
+  ADHEX_FIELDS(points)
+};
+
+/// Hands over the screening of the last Forward's residuals.
+struct Screen {
   double offset = 0;
   double gain = 1;
   ADHEX_FIELDS(offset, gain)
@@ -154,8 +168,9 @@ struct Seal {
   ADHEX_FIELDS(registers)
 };
 
-using Op = std::variant<Load, Recall, Keep, Prepare, Forward, Measure, Pull, Reverse, Direct,
-                        Tangent, Dot, TestExchange, HandOut, HandIn, Settle, Seal, fit::FieldOp>;
+using Op =
+    std::variant<Load, Recall, Keep, Prepare, Forward, Measure, Pull, Reverse, Direct, Tangent, Dot,
+                 TestExchange, HandOut, HandIn, Settle, Seal, fit::FieldOp, SetAside, Screen>;
 using Ops = std::vector<Op>;
 
 inline std::string direction_name(const std::string& parameter) { return "direction_" + parameter; }
@@ -177,11 +192,15 @@ struct Totals {
   Digest digest;
   std::vector<Survivor> survivors;  ///< After a Load.
   bool log_dropped = false;         ///< Whether a block's log of this beat outgrew its memory.
-  ADHEX_FIELDS(sums, receipt, digest, survivors, log_dropped)
+  std::vector<fit::Screening> screenings;  ///< Of each team, after a Screen.
+  ADHEX_FIELDS(sums, receipt, digest, survivors, log_dropped, screenings)
 
   void add(const Totals& other) {
     sums.resize(std::max(sums.size(), other.sums.size()));
     for (std::size_t i = 0; i < other.sums.size(); ++i) sums[i].add(other.sums[i]);
+    screenings.resize(std::max(screenings.size(), other.screenings.size()));
+    for (std::size_t i = 0; i < other.screenings.size(); ++i)
+      screenings[i].add(other.screenings[i]);
     receipt.add(other.receipt);
     digest.add(other.digest);
     survivors.insert(survivors.end(), other.survivors.begin(), other.survivors.end());

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "fit/screen.hpp"
 #include "formats/blame.hpp"
 #include "formats/inputs/electrodes.hpp"
 #include "formats/inputs/stimuli.hpp"
@@ -36,6 +37,10 @@ bool holds_traces(const ArrayPtr& array, const model::Beat& beat, const Grid& gr
          !array->trimmed && !holds_electrodes(array, grid) && !Volume::of(array, grid.shape, 1);
 }
 
+bool has_times(const model::Beat& beat) {
+  return beat.observation == Observation::map || beat.observation == Observation::electrodes;
+}
+
 }  // namespace
 
 BeatCutter::BeatCutter(const JobFile& file, int number, ArrayShelf& shelf,
@@ -63,6 +68,9 @@ BeatCutter::BeatCutter(const JobFile& file, int number, ArrayShelf& shelf,
     beat_.weighted = spec_.weights.has_value();
     if (spec_.weights) weights_.emplace(*spec_.weights, shelf, problem.grid);
   }
+  if (file.kind != JobKind::fit) return;
+  beat_.recording = file.fit.recording;
+  beat_.recording->pixelated = has_times(beat_) && observed_ && observed_->resampled() != nullptr;
 }
 
 void BeatCutter::take_receivers(ArrayShelf& shelf, const Grid& grid,
@@ -100,41 +108,23 @@ void BeatCutter::take_electrodes(const FieldSpec& spec, ArrayShelf& shelf,
     return place_electrodes(table, partition.grid, mask, spec_.electrode_reach, threads);
   });
   if (!placed.note.empty()) notes_.push_back(observed_name_ + ": " + placed.note);
-  Spread times;
-  Spread held_out;
   for (const model::Electrode& electrode : placed.electrodes) {
     electrodes_[partition.block_at(partition.place_of(electrode.element))].push_back(electrode);
-    if (electrode.weight == 0) continue;
-    (is_held_out(beat_, electrode.number) ? held_out : times).add(electrode.observed);
   }
-  times_.add(times);
-  held_out_.add(held_out);
   placed_ = std::move(placed);
 }
 
-void BeatCutter::cut_map(const Field& map, const Block& block) {
-  const Cells& cells = block.cells;
-  Values observed = map.read(cells, cells.owned());
-  Values weights = weights_ ? weights_->read(cells, cells.owned()) : Values();
-  Spread times;
-  Spread held_out;
-  cells.for_each(cells.owned(), [&](Index cell, std::size_t i) {
-    if (is_missing_time(observed[i])) {
-      observed[i] = NAN;
-      if (weights_) weights[i] = 0;
-      return;
-    }
-    if (weights_ && (!std::isfinite(weights[i]) || weights[i] < 0)) {
-      reject_value(*weights_, cells, cells.owned(), i,
-                   fmt::format("has {}, but a weight must be finite and 0 or more", weights[i]));
-    }
-    const bool held = beat_.held_out > 0 && is_held_out(beat_, cells.grid().global_index(cell));
-    if (!weights_ || weights[i] > 0) (held ? held_out : times).add(observed[i]);
-  });
-  times_.add(times);
-  held_out_.add(held_out);
-  block.emit(model::observed_name(number_), Bytes::adopt(std::move(observed)));
-  if (weights_) block.emit(model::weights_name(number_), Bytes::adopt(std::move(weights)));
+void BeatCutter::cut_times(const Block& block) {
+  PacedCells paced(block.cells);
+  for (const Source& source : sources_) {
+    if (!fit::sets_aside(beat_)) break;
+    source.region ? paced.add_region(*source.region)
+                  : paced.add_shape(with_slack(source.stimulus, block.cells.grid()));
+  }
+  if (observed_) return times_.cut_map(*observed_, weights_, paced, block);
+  const auto held = electrodes_.find(block.id);
+  times_.cut_electrodes(held == electrodes_.end() ? std::vector<model::Electrode>() : held->second,
+                        paced, block);
 }
 
 void BeatCutter::cut_cotangent(const Field& cotangent, const Block& block) const {
@@ -157,12 +147,8 @@ void BeatCutter::cut(const Block& block) {
         covered_by_shape(with_slack(source.stimulus, block.cells.grid()), block.cells));
     source.without_slack.add(covered_by_shape(source.stimulus, block.cells));
   }
-  if (observed_) spec_.cotangent ? cut_cotangent(*observed_, block) : cut_map(*observed_, block);
-  if (beat_.observation == Observation::electrodes) {
-    const auto held = electrodes_.find(block.id);
-    block.emit(model::observed_name(number_),
-               held == electrodes_.end() ? Bytes() : Bytes::adopt(held->second));
-  }
+  if (observed_ && spec_.cotangent) cut_cotangent(*observed_, block);
+  if (has_times(beat_)) cut_times(block);
 }
 
 void BeatCutter::lay_traces(const model::Problem& problem, const TimeSpec& time, Notes& notes) {
@@ -171,6 +157,23 @@ void BeatCutter::lay_traces(const model::Problem& problem, const TimeSpec& time,
 
 void BeatCutter::cut_traces(const Block& block) const {
   if (traces_) block.emit(model::observed_traces_name(beat_, number_), traces_->cut(block.cells));
+}
+
+void BeatCutter::finish_times(model::Beat& beat, Notes& notes) const {
+  if (times().count == 0 && times_.paced() > 0 && times_.held_out() == 0) {
+    bad_input(
+        "{}: all {} recorded times lie within a cell of a stimulus, which decides them whatever "
+        "the tissue. Record further off, or set fit.screen = false to fit them all the same",
+        observed_name_, times_.paced());
+  }
+  if (times().count == 0) {
+    bad_input("{}: no recorded time in the tissue has any weight{}", observed_name_,
+              beat.held_out > 0 ? ", once fit.held_out has taken its share" : "");
+  }
+  if (beat.recording) beat.recording->points = times_.points();
+  if (times_.paced() == 0) return;
+  notes.push_back(fmt::format("{}: the fit leaves out {} times within a cell of a stimulus",
+                              observed_name_, times_.paced()));
 }
 
 model::Beat BeatCutter::finish(const model::Problem& problem, Notes& notes) const {
@@ -192,12 +195,7 @@ model::Beat BeatCutter::finish(const model::Problem& problem, Notes& notes) cons
     notes.push_back(fmt::format("{} is on at none of the {} steps of {} ms; its times are in ms",
                                 spec.key, problem.steps, problem.dt));
   }
-  const bool recorded =
-      beat.observation == Observation::map || beat.observation == Observation::electrodes;
-  if (recorded && times().count == 0) {
-    bad_input("{}: no recorded time in the tissue has any weight{}", observed_name_,
-              beat.held_out > 0 ? ", once fit.held_out has taken its share" : "");
-  }
+  if (has_times(beat)) finish_times(beat, notes);
   notes.insert(notes.end(), notes_.begin(), notes_.end());
   return beat;
 }

@@ -7,6 +7,7 @@
 
 #include "formats/inputs/cutting.hpp"
 #include "formats/inputs/electrodes.hpp"
+#include "formats/inputs/recorded_times.hpp"
 #include "formats/inputs/traces.hpp"
 #include "model/problem.hpp"
 
@@ -30,10 +31,10 @@ class BeatCutter {
   Spread traces() const { return traces_ ? traces_->recorded() : Spread(); }
 
   /// The recorded times that count in the loss.
-  Spread times() const { return times_.total(); }
+  Spread times() const { return times_.fitted(); }
 
   /// Their number, with those that are held out.
-  std::uint64_t recorded_times() const { return times().count + held_out_.total().count; }
+  std::uint64_t recorded_times() const { return times().count + times_.held_out(); }
 
   const PlacedElectrodes& electrodes() const { return placed_; }
   const Moves& receiver_moves() const { return receiver_moves_; }
@@ -54,7 +55,8 @@ class BeatCutter {
   void take_receivers(ArrayShelf& shelf, const Grid& grid, const std::optional<Field>& mask);
   void take_electrodes(const FieldSpec& spec, ArrayShelf& shelf, const Partition& partition,
                        const std::optional<Field>& mask, int threads);
-  void cut_map(const Field& map, const Block& block);
+  void cut_times(const Block& block);
+  void finish_times(model::Beat& beat, Notes& notes) const;
   void cut_cotangent(const Field& cotangent, const Block& block) const;
 
   const BeatSpec& spec_;
@@ -69,8 +71,7 @@ class BeatCutter {
   std::optional<TraceCutter> traces_;
   std::string observed_name_;
   Notes notes_;
-  Tally times_;
-  Tally held_out_;
+  RecordedTimes times_{beat_, number_};
 };
 
 }  // namespace adhex::formats

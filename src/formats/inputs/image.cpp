@@ -104,16 +104,26 @@ Box ImageFrame::near(const Point& position, double reach) const {
   return box;
 }
 
-bool Image::read(const Point& position, double* out) const {
+std::optional<Index> Image::voxel_at(const Point& position) const {
   const Point place = frame_.voxel(position);
   Index voxel;
   for (int i = 0; i < 3; ++i) {
     const double from_face = place[i] + (0.5 + slack);
-    if (!(from_face >= 0 && from_face < volume_.box().hi[i] + 2 * slack)) return false;
+    if (!(from_face >= 0 && from_face < volume_.box().hi[i] + 2 * slack)) return std::nullopt;
     voxel[i] = std::min(static_cast<int>(from_face), volume_.box().hi[i] - 1);
   }
-  volume_.read(voxel, out);
-  return true;
+  return voxel;
+}
+
+bool Image::read(const Point& position, double* out) const {
+  const std::optional<Index> voxel = voxel_at(position);
+  if (voxel) volume_.read(*voxel, out);
+  return voxel.has_value();
+}
+
+std::optional<Point> Image::centre_of_voxel_at(const Point& position) const {
+  const std::optional<Index> voxel = voxel_at(position);
+  return voxel ? std::optional(frame_.position(as_point(*voxel))) : std::nullopt;
 }
 
 std::optional<double> Image::read_nearest(const Point& position, double reach,

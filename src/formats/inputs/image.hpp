@@ -43,11 +43,16 @@ class Image {
   /// False, with `out` untouched, for a point outside the image.
   bool read(const Point& position, double* out) const;
 
+  /// Of the voxel that read() takes.
+  std::optional<Point> centre_of_voxel_at(const Point& position) const;
+
   /// Reads the nearest voxel within `reach` whose values are `usable`, and gives its distance.
   std::optional<double> read_nearest(const Point& position, double reach,
                                      bool (*usable)(const double*), Point& out) const;
 
  private:
+  std::optional<Index> voxel_at(const Point& position) const;
+
   Volume volume_;
   ImageFrame frame_;
 };

@@ -8,7 +8,8 @@ namespace {
 
 constexpr double slack = 1e-9;
 
-/// The cells that a sphere or a box could cover, with one to spare for rounding.
+}  // namespace
+
 Box cells_near(const model::Stimulus& stimulus, const Grid& grid) {
   const bool sphere = stimulus.shape == model::Stimulus::Shape::sphere;
   Box box;
@@ -22,8 +23,6 @@ Box cells_near(const model::Stimulus& stimulus, const Grid& grid) {
   }
   return box;
 }
-
-}  // namespace
 
 model::Stimulus with_slack(model::Stimulus stimulus, const Grid& grid) {
   stimulus.radius += slack * std::ranges::min(grid.spacing);

@@ -6,6 +6,9 @@
 
 namespace adhex::formats {
 
+/// The cells that a sphere or a box could cover, with one to spare for rounding.
+Box cells_near(const model::Stimulus& stimulus, const Grid& grid);
+
 /// The sphere or box grown by 1e-9 of a cell, so that rounding loses no cell on its surface.
 model::Stimulus with_slack(model::Stimulus stimulus, const Grid& grid);
 

@@ -1,5 +1,6 @@
 #include <algorithm>
 #include <cmath>
+#include <limits>
 
 #include "formats/job/sections.hpp"
 #include "formats/limits.hpp"
@@ -70,12 +71,25 @@ Names read_unknowns(const Section& table, JobFile& job) {
   return moved;
 }
 
+/// Which recorded points are fitted.
+void read_points(const Section& table, FitSpec& fit) {
+  if (table["screen"]) fit.recording.screened = table["screen"].boolean();
+  if (table["held_out"]) fit.held_out = table["held_out"].between(0, 0.9);
+  if (const Entry seed = table["held_out_seed"]) {
+    fit.recording.held_out_seed = seed.whole(0, std::numeric_limits<int>::max());
+  }
+  if (const Entry patch = table["held_out_patch"]) {
+    if (!table["held_out"]) bad_input("{} needs fit.held_out, the share to hold out", patch.key());
+    fit.recording.held_out_patch = patch.between(0, INFINITY);
+  }
+}
+
 }  // namespace
 
 void read_fit(const Section& root, JobFile& job) {
-  const Section table =
-      root["fit"].section({"parameters", "bounds", "iterations", "smoothness", "fibre_smoothness",
-                           "regulariser", "regions", "held_out", "continue_from"});
+  const Section table = root["fit"].section(
+      {"parameters", "bounds", "iterations", "smoothness", "fibre_smoothness", "regulariser",
+       "regions", "held_out", "held_out_seed", "held_out_patch", "screen", "continue_from"});
   // One file may serve as a fit and, with only its kind changed, as a forward job.
   if (job.kind != JobKind::fit) return;
   const Names moved = read_unknowns(table, job);
@@ -89,7 +103,7 @@ void read_fit(const Section& root, JobFile& job) {
     settings.regulariser = fit::Regulariser::total_variation;
   }
   if (table["regions"]) job.fit.regions = table["regions"].array_name();
-  if (table["held_out"]) job.fit.held_out = table["held_out"].between(0, 0.9);
+  read_points(table, job.fit);
   if (table["continue_from"]) continue_from(table["continue_from"], job);
 }
 

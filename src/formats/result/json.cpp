@@ -110,6 +110,31 @@ Json json_of(const std::vector<T>& items) {
   return list;
 }
 
+/// An electrode by its row in the user's list, from 1, and a pixel by its cell.
+Json points_json(const model::Problem& problem, const model::Beat& beat,
+                 const std::vector<std::uint64_t>& points) {
+  Json list = Json::array();
+  for (const std::uint64_t point : points) {
+    const bool electrode = beat.observation == model::Observation::electrodes;
+    list.push_back(electrode ? Json(point + 1) : Json(problem.grid.box().cell(point)));
+  }
+  return list;
+}
+
+Json beats_json(const Result& result) {
+  const model::Problem& problem = result.job.problem;
+  Json list = json_of(result.outcome.beats);
+  for (std::size_t i = 0; i < list.size(); ++i) {
+    const BeatOutcome& beat = result.outcome.beats[i];
+    if (!beat.findings) continue;
+    list[i]["unreached"] = beat.unreached;
+    list[i]["correlation"] = json_of(beat.findings->correlation);
+    if (beat.trace_rms) list[i]["trace_correlation"] = json_of(beat.findings->trace_correlation);
+    list[i]["set_aside"] = points_json(problem, problem.beats[i], beat.findings->set_aside);
+  }
+  return list;
+}
+
 }  // namespace
 
 std::string_view name_of(JobKind kind) {
@@ -147,7 +172,7 @@ std::string result_json(const Result& result) {
                   {"notes", result.notes},
                   {"job", json_of(result.job)},
                   {"keys", recorded_keys(result.job)},
-                  {"beats", json_of(outcome.beats)},
+                  {"beats", beats_json(result)},
                   {"receipt", json_of(outcome.receipt)},
                   {"effort", json_of(outcome.effort)},
                   {"recoveries", json_of(outcome.recoveries)},

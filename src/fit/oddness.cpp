@@ -1,0 +1,77 @@
+#include "fit/oddness.hpp"
+
+#include <algorithm>
+#include <cmath>
+
+namespace adhex::fit {
+namespace {
+
+/// Noise may cause this many of its own deviations.
+constexpr double most_by_noise = 5;
+/// A normal distribution's deviation over its median absolute value.
+constexpr double deviation_per_median = 1.4826;
+/// Tissue may cause this many deviations of the neighbours' residuals, and never more than the time
+/// that a front takes from a point to its neighbours.
+constexpr double most_by_tissue = 8;
+/// ms. Keeps the points of data that have no noise.
+constexpr double least_error = 0.1;
+
+double median(std::span<double> values) {
+  const auto upper = values.begin() + std::ssize(values) / 2;
+  std::ranges::nth_element(values, upper);
+  return values.size() % 2 == 1 ? *upper : (*upper + *std::max_element(values.begin(), upper)) / 2;
+}
+
+double deviation(std::span<const double> values) {
+  const auto count = static_cast<double>(values.size());
+  double mean = 0;
+  for (const double value : values) mean += value / count;
+  double variance = 0;
+  for (const double value : values) variance += (value - mean) * (value - mean) / count;
+  return std::sqrt(variance);
+}
+
+/// A point among its neighbours, in ms.
+struct Setting {
+  double difference = 0;  ///< From their median residual.
+  double deviation = 0;   ///< Of their residuals.
+  double crossing = 0;    ///< The longest simulated time from it to one of them.
+};
+
+Setting setting_of(const model::Residual& point, std::span<const model::Residual> points,
+                   const Neighbours& neighbours) {
+  std::array<double, neighbour_count> around{};
+  double crossing = 0;
+  for (std::size_t k = 0; k < neighbour_count; ++k) {
+    const model::Residual& other = points[neighbours[k]];
+    around[k] = other.value();
+    crossing = std::max(crossing, std::abs(other.simulated - point.simulated));
+  }
+  const double scatter = deviation(around);
+  return {std::abs(point.value() - median(around)), scatter, crossing};
+}
+
+}  // namespace
+
+std::vector<double> oddness(std::span<const model::Residual> points,
+                            std::span<const Neighbours> neighbours) {
+  std::vector<Setting> settings;
+  std::vector<double> differences;  // At a weight of 1: a weight is the inverse of a variance.
+  std::vector<double> crossings;
+  for (std::size_t i = 0; i < points.size(); ++i) {
+    const Setting& setting = settings.emplace_back(setting_of(points[i], points, neighbours[i]));
+    differences.push_back(setting.difference * std::sqrt(points[i].weight));
+    crossings.push_back(setting.crossing);
+  }
+  const double noise = deviation_per_median * median(differences);
+  const double crossing = median(crossings);
+  std::vector<double> found;
+  for (std::size_t i = 0; i < points.size(); ++i) {
+    const double by_noise = most_by_noise * noise / std::sqrt(points[i].weight);
+    const double by_tissue = std::min(crossing, most_by_tissue * settings[i].deviation);
+    found.push_back(settings[i].difference / std::max({by_noise, by_tissue, least_error}));
+  }
+  return found;
+}
+
+}  // namespace adhex::fit

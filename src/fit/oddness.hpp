@@ -1,0 +1,17 @@
+// The test that tells a wrong annotation from noise and from scar.
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "fit/neighbours.hpp"
+#include "model/residual.hpp"
+
+namespace adhex::fit {
+
+/// For each point: how far its residual lies from its neighbours' median, over the most that noise
+/// or tissue could cause. Above 1 it is a wrong annotation.
+std::vector<double> oddness(std::span<const model::Residual> points,
+                            std::span<const Neighbours> neighbours);
+
+}  // namespace adhex::fit

@@ -1,0 +1,153 @@
+#include "fit/screen.hpp"
+
+#include <algorithm>
+#include <cmath>
+
+#include "fit/oddness.hpp"
+
+namespace adhex::fit {
+namespace {
+
+using model::Residual;
+using Residuals = std::vector<Residual>;
+
+/// Among fewer, a point's neighbours are most of the others.
+constexpr std::size_t fewest_screened = 20;
+
+/// Points with their neighbours.
+struct Comparison {
+  Residuals points;
+  std::vector<Neighbours> neighbours;  ///< Empty if there are too few points.
+  std::vector<double> oddness;
+
+  Comparison(Residuals residuals, bool rejects)
+      : points(std::move(residuals)), oddness(points.size()) {
+    if (points.size() < fewest_screened) return;
+    std::vector<Point> positions;
+    for (const Residual& point : points) positions.push_back(point.position);
+    neighbours = nearest_neighbours(positions);
+    if (rejects) oddness = fit::oddness(points, neighbours);
+  }
+
+  bool odd(std::size_t i) const { return oddness[i] > 1; }
+
+  /// The mean residual of the neighbours that are kept.
+  std::optional<double> around(std::size_t i) const {
+    if (neighbours.empty()) return std::nullopt;
+    double sum = 0;
+    double weight = 0;
+    for (const std::uint32_t other : neighbours[i]) {
+      if (odd(other)) continue;
+      sum += points[other].weight * points[other].value();
+      weight += points[other].weight;
+    }
+    return weight > 0 ? std::optional(sum / weight) : std::nullopt;
+  }
+};
+
+}  // namespace
+
+bool gathers(const model::Problem& problem, const model::Beat& beat) {
+  if (!beat.recording) return beat.observation == model::Observation::electrodes;
+  return beat.recording->points <= std::max<std::size_t>(16384 / problem.beats.size(), 2048);
+}
+
+std::size_t most_set_aside(const model::Problem& problem) { return 32768 / problem.beats.size(); }
+
+// A point that no front reached has no residual to compare. Held-out points are screened too, or
+// their score would be that of the wrong annotations, but they have no say in what is fitted.
+void Screening::screen(Residuals points, bool rejects) {
+  std::erase_if(points, [](const Residual& point) { return point.weight == 0; });
+  model::join_pixels(points);
+  for (const Residual& point : points) {
+    if (!point.reached && !point.held_out) measure(point, std::nullopt);
+  }
+  std::erase_if(points, [](const Residual& point) { return !point.reached; });
+  if (rejects && std::ranges::any_of(points, &Residual::held_out)) {
+    const Comparison all(points, true);
+    for (std::size_t i = 0; i < points.size(); ++i) {
+      if (points[i].held_out && all.odd(i)) suspect(points[i], all.oddness[i]);
+    }
+  }
+  std::erase_if(points, [](const Residual& point) { return point.held_out; });
+  const Comparison fitted(std::move(points), rejects);
+  for (std::size_t i = 0; i < fitted.points.size(); ++i) {
+    const Residual& point = fitted.points[i];
+    fitted.odd(i) ? suspect(point, fitted.oddness[i]) : measure(point, fitted.around(i));
+  }
+  keep_oddest();
+}
+
+void Screening::gather(std::span<const Residual> points) {
+  gathered_.insert(gathered_.end(), points.begin(), points.end());
+}
+
+void Screening::suspect(const Residual& point, double oddness) {
+  oddest_.push_back({oddness, point.point});
+  ++suspects_;
+}
+
+void Screening::measure(const Residual& point, std::optional<double> around) {
+  const double weight = point.weight;
+  const double r = point.value();
+  const auto add = [&](Sum sum, double value) { sums_[sum].add(weight * value); };
+  add(w, 1);
+  add(ww, weight);
+  add(wr, r);
+  add(wrr, r * r);
+  add(wt, point.recorded);
+  add(wtt, point.recorded * point.recorded);
+  if (!around) return;
+  add(near_w, 1);
+  add(near_wr, r);
+  add(near_wm, *around);
+  add(near_wrr, r * r);
+  add(near_wrm, r * *around);
+}
+
+void Screening::add_trace_step(double before, double now) {
+  sums_[trace_square].add((before * before + now * now) / 2);
+  sums_[trace_product].add(before * now);
+}
+
+void Screening::keep_oddest() {
+  if (oddest_.size() <= most_) return;
+  std::ranges::sort(oddest_, std::greater(), [](const Suspect& one) { return one.fields(); });
+  oddest_.resize(most_);
+}
+
+void Screening::add(const Screening& other) {
+  most_ = std::max(most_, other.most_);
+  gather(other.gathered_);
+  oddest_.insert(oddest_.end(), other.oddest_.begin(), other.oddest_.end());
+  keep_oddest();
+  suspects_ += other.suspects_;
+  for (std::size_t i = 0; i < sums; ++i) sums_[i].add(other.sums_[i]);
+}
+
+std::vector<std::uint64_t> Screening::set_aside() const {
+  std::vector<std::uint64_t> points;
+  for (const Suspect& one : oddest_) points.push_back(one.point);
+  std::ranges::sort(points);
+  points.erase(std::unique(points.begin(), points.end()), points.end());
+  return points;
+}
+
+Findings Screening::findings(double shift) const {
+  const auto sum = [this](Sum which) { return sums_[which].value(); };
+  const auto shifted = [&](Sum product, Sum left, Sum right, Sum weight) {
+    return sum(product) + shift * (sum(left) + sum(right) + shift * sum(weight));
+  };
+  Findings found{.set_aside = set_aside(), .suspects = suspects_};
+  if (sum(trace_square) > 0) found.trace_correlation = sum(trace_product) / sum(trace_square);
+  if (sum(ww) == 0) return found;
+  found.points = sum(w) * sum(w) / sum(ww);
+  found.rms = std::sqrt(std::max(shifted(wrr, wr, wr, w) / sum(w), 0.0));
+  found.spread = std::sqrt(std::max(sum(wtt) - sum(wt) * sum(wt) / sum(w), 0.0) / sum(w));
+  if (const double square = shifted(near_wrr, near_wr, near_wr, near_w); square > 0) {
+    found.correlation = shifted(near_wrm, near_wr, near_wm, near_w) / square;
+  }
+  return found;
+}
+
+}  // namespace adhex::fit

@@ -1,0 +1,108 @@
+// Compares each recorded point's residual with those of its nearest neighbours.
+//
+// A wrong annotation differs from all its neighbours, by more than tissue could cause, and is set
+// aside. A scar delays several points and those behind them, and is not. What is left should be
+// noise, in which a residual says nothing of its neighbours'.
+//
+// A beat's few points are gathered and screened together. Where it has many, they lie so close
+// that each block screens its own.
+#pragma once
+
+#include <array>
+#include <optional>
+#include <span>
+#include <utility>
+#include <vector>
+
+#include "base/exact_sum.hpp"
+#include "model/problem.hpp"
+#include "model/residual.hpp"
+
+namespace adhex::fit {
+
+/// Whether a beat's points are screened together.
+bool gathers(const model::Problem& problem, const model::Beat& beat);
+
+inline bool sets_aside(const model::Beat& beat) {
+  return beat.recording && beat.recording->screened;
+}
+
+/// The most points that a beat sets aside. Their list is part of each save.
+std::size_t most_set_aside(const model::Problem& problem);
+
+/// What a beat's residuals look like.
+struct Findings {
+  std::vector<std::uint64_t> set_aside;  ///< Sorted values of Residual::point.
+  std::uint64_t suspects = 0;            ///< Those, and any past most_set_aside().
+  /// How many points of equal weight the fitted ones are worth.
+  double points = 0;
+  double rms = 0;     ///< Over the fitted points, a pixel counting with its mean. In ms.
+  double spread = 0;  ///< The deviation of their recorded times, in ms.
+  /// The mean product of a residual and its neighbours' mean, over the mean square. Near 0 for
+  /// noise, and near 1 for a smooth pattern. Too few points give none.
+  std::optional<double> correlation;
+  /// The same for the traces' residuals, from one step to the next.
+  std::optional<double> trace_correlation;
+  ADHEX_FIELDS(set_aside, suspects, points, rms, spread, correlation, trace_correlation)
+  bool operator==(const Findings&) const = default;
+};
+
+/// The screening of some of a beat's points. It adds up over the blocks, in any order.
+class Screening {
+ public:
+  Screening() = default;
+  explicit Screening(std::size_t most_set_aside) : most_(most_set_aside) {}
+
+  /// Screens these points against each other. Unless it `rejects`, it only measures them.
+  void screen(std::vector<model::Residual> points, bool rejects);
+  /// Keeps them for screen_gathered().
+  void gather(std::span<const model::Residual> points);
+  void screen_gathered(bool rejects) { screen(std::exchange(gathered_, {}), rejects); }
+  /// A trace's residual, and the one of the step before.
+  void add_trace_step(double before, double now);
+
+  void add(const Screening& other);
+
+  std::vector<std::uint64_t> set_aside() const;
+  /// For residuals that are all greater by `shift` than those that were screened.
+  Findings findings(double shift) const;
+
+ private:
+  struct Suspect {
+    double oddness = 0;
+    std::uint64_t point = 0;
+    ADHEX_FIELDS(oddness, point)
+  };
+  /// With r a residual, m its neighbours' mean, and t a recorded time less the offset.
+  enum Sum : std::uint8_t {
+    w,
+    ww,
+    wr,
+    wrr,
+    wt,
+    wtt,
+    near_w,  ///< These five are over the points that have neighbours.
+    near_wr,
+    near_wm,
+    near_wrr,
+    near_wrm,
+    trace_square,
+    trace_product,
+    sums
+  };
+
+  void suspect(const model::Residual& point, double oddness);
+  void measure(const model::Residual& point, std::optional<double> around);
+  void keep_oddest();
+
+  std::size_t most_ = 0;
+  std::vector<model::Residual> gathered_;
+  std::vector<Suspect> oddest_;
+  std::uint64_t suspects_ = 0;
+  std::array<ExactSum, sums> sums_;
+
+ public:
+  ADHEX_FIELDS(most_, gathered_, oddest_, suspects_, sums_)
+};
+
+}  // namespace adhex::fit

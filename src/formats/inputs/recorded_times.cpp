@@ -1,0 +1,81 @@
+#include "formats/inputs/recorded_times.hpp"
+
+#include <algorithm>
+
+#include "formats/inputs/electrodes.hpp"
+
+namespace adhex::formats {
+namespace {
+
+void check_weight(const Field& field, const Cells& cells, const Values& weights, std::size_t i) {
+  if (std::isfinite(weights[i]) && weights[i] >= 0) return;
+  reject_value(field, cells, cells.owned(), i,
+               fmt::format("has {}, but a weight must be finite and 0 or more", weights[i]));
+}
+
+}  // namespace
+
+/// One block's.
+struct RecordedTimes::Part {
+  Spread fitted;
+  Spread held_out;
+  Spread paced;
+  std::vector<std::uint64_t> points;
+};
+
+void RecordedTimes::add(Part& part) {
+  fitted_.add(part.fitted);
+  held_out_.add(part.held_out);
+  paced_.add(part.paced);
+  if (!std::ranges::is_sorted(part.points)) std::ranges::sort(part.points);
+  points_ += std::unique(part.points.begin(), part.points.end()) - part.points.begin();
+}
+
+void RecordedTimes::cut_map(const Field& map, const std::optional<Field>& weights,
+                            const PacedCells& paced, const Block& block) {
+  const Cells& cells = block.cells;
+  const bool pixelated = beat_.recording && beat_.recording->pixelated;
+  Values times = map.read(cells, cells.owned());
+  Values weight = weights ? weights->read(cells, cells.owned()) : Values();
+  Values pixels = pixelated ? pixels_of(*map.resampled(), cells) : Values();
+  Part part;
+  cells.for_each(cells.owned(), [&](Index cell, std::size_t i) {
+    if (!is_missing_time(times[i]) && paced.has(cell)) part.paced.add(std::exchange(times[i], NAN));
+    if (is_missing_time(times[i])) {
+      times[i] = NAN;
+      if (weights) weight[i] = 0;
+      return;
+    }
+    if (weights) check_weight(*weights, cells, weight, i);
+    if (weights && weight[i] == 0) return;
+    const auto pixel =
+        pixelated ? static_cast<std::uint64_t>(pixels[i]) : cells.grid().box().index(cell);
+    (is_held_out(beat_, cells.grid(), pixel) ? part.held_out : part.fitted).add(times[i]);
+    if (beat_.recording) part.points.push_back(pixel);
+  });
+  add(part);
+  block.emit(model::observed_name(number_), Bytes::adopt(std::move(times)));
+  if (weights) block.emit(model::weights_name(number_), Bytes::adopt(std::move(weight)));
+  if (pixelated) block.emit(model::pixels_name(number_), Bytes::adopt(std::move(pixels)));
+}
+
+void RecordedTimes::cut_electrodes(std::vector<model::Electrode> electrodes,
+                                   const PacedCells& paced, const Block& block) {
+  Part part;
+  for (model::Electrode& electrode : electrodes) {
+    part.points.push_back(electrode.number);
+    if (electrode.weight == 0) continue;
+    if (paced.has(electrode)) {
+      part.paced.add(electrode.observed);
+      electrode.weight = 0;
+    } else {
+      const bool held_out = is_held_out(beat_, block.cells.grid(), electrode);
+      (held_out ? part.held_out : part.fitted).add(electrode.observed);
+    }
+  }
+  add(part);
+  block.emit(model::observed_name(number_),
+             electrodes.empty() ? Bytes() : Bytes::adopt(std::move(electrodes)));
+}
+
+}  // namespace adhex::formats

@@ -1,0 +1,23 @@
+// A fit's recorded points beside its result: their residuals, and the part that each played.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "formats/result/assemble.hpp"
+
+namespace adhex::formats {
+
+/// The text of "residuals_<beat>.csv", if the beat is a fit's and has recorded times. A map with
+/// over most_electrodes pixels lists only those that were set aside.
+std::optional<std::string> residuals_csv(const Result& result, int beat, const Canvases& canvases,
+                                         int threads);
+
+/// Whether the beat is a fit's, and has a map of which a part was held out.
+bool holds_out_of_map(const Result& result, int beat);
+
+/// Writes 1 at that map's held-out cells. The canvas must hold zeros.
+void paint_held_out(const Result& result, int beat, const Canvases& canvases, const Canvas& canvas,
+                    int threads);
+
+}  // namespace adhex::formats

@@ -1,0 +1,29 @@
+// A recorded point beside the simulation: an electrode, or a pixel of a map.
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "grid/box.hpp"
+
+namespace adhex::model {
+
+struct Residual {
+  /// An electrode's number, or the global index of the cell at a pixel's centre.
+  std::uint64_t point = 0;
+  Point position{};
+  double weight = 0;
+  double recorded = 0;
+  double simulated = 0;  ///< With the offset.
+  bool held_out = false;
+  bool reached = true;
+  ADHEX_FIELDS(point, position, weight, recorded, simulated, held_out, reached)
+
+  double value() const { return simulated - recorded; }
+};
+
+/// Sorts them by point, and joins the parts of each pixel in their weighted mean. No bit depends on
+/// the order in which they come.
+void join_pixels(std::vector<Residual>& residuals);
+
+}  // namespace adhex::model
