@@ -33,8 +33,10 @@ class BeatCutter {
   /// The recorded times that count in the loss.
   Spread times() const { return times_.fitted(); }
 
-  /// Their number, with those that are held out.
-  std::uint64_t recorded_times() const { return times().count + times_.held_out(); }
+  /// Their number, with those that are held out or paced.
+  std::uint64_t recorded_times() const {
+    return times().count + times_.held_out() + times_.paced();
+  }
 
   const PlacedElectrodes& electrodes() const { return placed_; }
   const Moves& receiver_moves() const { return receiver_moves_; }
