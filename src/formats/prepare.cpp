@@ -24,7 +24,7 @@ namespace {
 class Preparation {
  public:
   Preparation(const JobFile& file, const PieceSink& sink, int threads)
-      : file_(file), sink_(sink), threads_(threads), shelf_(file.arrays) {
+      : file_(file), sink_(sink), threads_(threads), shelf_(file) {
     job_ = {.kind = file.kind, .resources = file.resources, .label = file.label};
     job_.accepted = file.accepted;
     if (file.kind == JobKind::fit) job_.fit = file.fit.settings;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "formats/arrays/unit.hpp"
 #include "formats/limits.hpp"
 #include "formats/parallel.hpp"
 
@@ -22,7 +23,27 @@ class Locator {
  public:
   Locator(const Grid& grid, const std::optional<Field>& mask) : grid_(grid), mask_(mask) {}
 
+  /// A position up to one period beyond a seam is the same as its image in the grid.
   std::optional<Spot> nearest(const Point& position, double reach) const {
+    std::optional<Spot> best = nearest_unwrapped(position, 0);
+    if (best) return best;
+    const auto around = [&](int axis) { return grid_.periodic[axis] && !grid_.thin(axis) ? 1 : 0; };
+    const Index most{around(0), around(1), around(2)};
+    best = nearest_unwrapped(position, reach);
+    Box{Index{} - most, most + Index{1, 1, 1}}.for_each([&](Index periods) {
+      if (periods == Index{}) return;
+      Point image = position;
+      for (int axis = 0; axis < 3; ++axis) {
+        image[axis] += periods[axis] * grid_.shape[axis] * grid_.spacing[axis];
+      }
+      const auto spot = nearest_unwrapped(image, best ? best->distance : reach);
+      if (spot && (!best || spot->distance < best->distance - no_move)) best = spot;
+    });
+    return best;
+  }
+
+ private:
+  std::optional<Spot> nearest_unwrapped(const Point& position, double reach) const {
     reach += no_move;
     for (double radius = no_move;; radius = std::max(2 * radius, std::ranges::min(grid_.spacing))) {
       const auto spot = nearest_within(position, std::min(radius, reach));
@@ -30,7 +51,6 @@ class Locator {
     }
   }
 
- private:
   double in_cells(const Point& position, int axis) const {
     return (position[axis] - grid_.origin[axis]) / grid_.spacing[axis];
   }
@@ -117,6 +137,29 @@ void check(const Recording& recording) {
   }
 }
 
+/// Without a header, nothing else would show that each column is one place to the right.
+void refuse_unsure_columns(const Array& table, const Values& values, std::size_t width) {
+  if (const std::string& unit = table.description.unit; !unit.empty()) {
+    const auto change = find_unit_change(unit, "ms");
+    if (!change || (*change)(1) != 1) {
+      bad_input("it has the one unit {} for positions and times; give each column a heading", unit);
+    }
+  }
+  const std::size_t rows = values.size() / width;
+  bool numbered = width == 5 && rows >= 5 && (values[0] == 0 || values[0] == 1);
+  bool on_a_line = true;
+  for (std::size_t row = 0; row < rows && numbered; ++row) {
+    numbered = values[row * width] == values[0] + static_cast<double>(row);
+    on_a_line =
+        on_a_line && values[row * width + 1] == values[1] && values[row * width + 2] == values[2];
+  }
+  if (numbered && !on_a_line) {
+    bad_input(
+        "its first column may number the rows; remove it, or add a header such as "
+        "x,y,z,lat,weight");
+  }
+}
+
 std::vector<Recording> recordings(const ArrayPtr& listed) {
   const ArrayPtr& table = listed->trimmed ? listed->trimmed : listed;
   const Shape& shape = table->view.shape;
@@ -135,6 +178,7 @@ std::vector<Recording> recordings(const ArrayPtr& listed) {
   const Box cells{{}, {static_cast<int>(shape[0]), static_cast<int>(shape[1]), 1}};
   Values values(cells.size());
   if (const auto volume = Volume::of(table, cells.hi, 1)) volume->read(cells, cells, values.data());
+  if (!table->electrodes) refuse_unsure_columns(*listed, values, shape[1]);
   std::vector<Recording> found;
   for (std::int32_t i = 0; i < shape[0]; ++i) {
     const double* row = &values[i * shape[1]];

@@ -6,7 +6,6 @@
 #include "formats/blame.hpp"
 #include "formats/inputs/headings.hpp"
 #include "formats/mapping.hpp"
-#include "formats/text.hpp"
 
 namespace adhex::formats {
 namespace {
@@ -23,38 +22,17 @@ std::string hint_on_axes(Shape found, Shape wanted) {
   return std::ranges::is_permutation(found, wanted) ? "; its axes seem to be in another order" : "";
 }
 
-ArrayPtr placed_on(const Grid& grid, Array array) {
-  Affine& affine = array.affine.emplace();
-  for (int axis = 0; axis < 3; ++axis) {
-    affine[axis][axis] = grid.spacing[axis];
-    affine[axis][3] = grid.origin[axis];
+/// Whether an edge of the image strays from its axis by over a hundredth of a voxel.
+bool is_tilted(const Affine& affine, const Index& shape) {
+  for (int j = 0; j < 3; ++j) {
+    Point edge{std::abs(affine[0][j]), std::abs(affine[1][j]), std::abs(affine[2][j])};
+    std::ranges::sort(edge);
+    if (edge[1] * (shape[j] - 1) > edge[2] / 100) return true;
   }
-  return std::make_shared<Array>(std::move(array));
+  return false;
 }
 
 }  // namespace
-
-ArrayPtr ArrayShelf::get(const FieldSpec& spec) {
-  if (spec.array() == nullptr) return nullptr;
-  const std::string& name = *spec.array();
-  if (open_.contains(name)) return open_.at(name);
-  ArrayPtr array = arrays_.memory.contains(name) ? arrays_.memory.at(name) : nullptr;
-  if (!array) array = blaming(describe(spec), [&] { return open_array(arrays_.folder / name); });
-  if (!array->note.empty()) notes_.push_back(describe(spec) + ": " + array->note);
-  if (arrays_.grids.contains(name)) array = placed_on(arrays_.grids.at(name), *array);
-  return open_[name] = array;
-}
-
-std::vector<std::string> ArrayShelf::names() const {
-  std::vector<std::string> names;
-  for (const auto& entry : open_) names.push_back(entry.first);
-  return names;
-}
-
-std::string describe(const FieldSpec& spec) {
-  if (spec.array() == nullptr) return spec.key;
-  return fmt::format("{} ({})", spec.key, excerpt(*spec.array(), 200));
-}
 
 std::string describe(const Point& point) {
   return fmt::format("({:.6g}, {:.6g}, {:.6g})", point[0], point[1], point[2]);
@@ -73,7 +51,7 @@ std::string describe_extent(const Grid& grid) {
 
 Field::Field(const FieldSpec& spec, ArrayShelf& shelf, const Grid& grid, int components)
     : name_(describe(spec)), grid_(grid), components_(components) {
-  const ArrayPtr array = shelf.get(spec);
+  const ArrayPtr array = shelf.get(spec, grid);
   if (!array) {
     number_ = *spec.number();
     return;
@@ -95,19 +73,16 @@ void Field::take_array(const ArrayPtr& array) {
 }
 
 void Field::take_image(const ArrayPtr& array, const Affine& affine) {
-  const auto shape = Volume::own_shape(*array, components_);
-  const auto volume = shape ? Volume::of(array, *shape, components_) : std::nullopt;
-  if (!shape || !volume) {
-    bad_input("it has the shape {}, where (x, y, z{}) is needed", to_string(array->view.shape),
-              components_ > 1 ? ", 3" : "");
-  }
+  const auto volume = Volume::of(array, components_);
+  if (!volume) bad_input("it has the shape {}, which no image has", to_string(array->view.shape));
   const ImageFrame& frame = image_.emplace(*volume, affine).frame();
-  coincides_ = frame.coincides(grid_);
+  const bool tilted = is_tilted(affine, volume->box().hi);
+  coincides_ = !tilted && frame.coincides(grid_);
   // An array that was saved with a careless affine would be sampled in one corner only.
   const Grid own = frame.covering_grid(frame.spacing());
   const bool in_place = coincides_ && squared_distance(own.origin, grid_.origin) <
                                           squared_distance(own.spacing, {}) / 100;
-  if (*shape == grid_.shape && !in_place) {
+  if (volume->box().hi == grid_.shape && !in_place && !tilted) {
     bad_input(
         "it has the grid's shape but not its place: its voxels of {} mm span {}, and the grid's "
         "cells of {} mm span {}; correct its affine or [grid]",

@@ -1,35 +1,16 @@
 // A job's field as values on its grid, whether it was a number, an array or an image.
 #pragma once
 
-#include <map>
 #include <optional>
 #include <string>
 
 #include "formats/inputs/image.hpp"
+#include "formats/inputs/shelf.hpp"
 #include "formats/job_file.hpp"
 #include "grid/cells.hpp"
 
 namespace adhex::formats {
 
-/// Opens each of a job's arrays once.
-class ArrayShelf {
- public:
-  /// `arrays` must outlive it.
-  explicit ArrayShelf(const Arrays& arrays) : arrays_(arrays) {}
-  /// Null for a number.
-  ArrayPtr get(const FieldSpec& spec);
-  const std::vector<std::string>& notes() const { return notes_; }
-  /// Of the arrays that have been asked for.
-  std::vector<std::string> names() const;
-
- private:
-  const Arrays& arrays_;
-  std::map<std::string, ArrayPtr> open_;
-  std::vector<std::string> notes_;
-};
-
-/// "tissue.sigma_l (sigma.npy)"
-std::string describe(const FieldSpec& spec);
 /// "cell [3, 4, 5] at (0.3, 0.4, 0.5) mm"
 std::string describe(const Grid& grid, const Index& cell);
 /// "(0, 0, 0) to (4, 4, 2) mm"
@@ -67,8 +48,5 @@ class Field {
   std::optional<Image> image_;
   bool coincides_ = false;
 };
-
-/// A mask's or a region's cell counts if it holds any number but 0.
-inline bool is_set(double value) { return value < 0 || value > 0; }
 
 }  // namespace adhex::formats

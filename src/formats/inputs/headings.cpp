@@ -107,6 +107,11 @@ ArrayPtr rows_by_name(const Array& array, const Words& names) {
   }
   refuse_misplaced_names(array.headings, names);
   refuse_shuffled_numbers(array.headings);
+  if (array.view.shape[0] == array.view.shape[1] && array.headings.size() > 1) {
+    bad_input(
+        "it is square, so its headings may be receivers or times; give the table of receivers a "
+        "column \"name\" with these headings, or remove the header");
+  }
   return nullptr;
 }
 

@@ -3,6 +3,9 @@
 #include <algorithm>
 #include <climits>
 
+#include "formats/mapping.hpp"
+#include "formats/parallel.hpp"
+
 namespace adhex::formats {
 
 std::optional<Volume> Volume::of(const ArrayPtr& array, const Index& shape, int components) {
@@ -22,6 +25,11 @@ std::optional<Volume> Volume::of(const ArrayPtr& array, const Index& shape, int 
   }
   skip_ones();
   return axis == wanted.size() ? std::optional(volume) : std::nullopt;
+}
+
+std::optional<Volume> Volume::of(const ArrayPtr& array, int components) {
+  const auto shape = own_shape(*array, components);
+  return shape ? of(array, *shape, components) : std::nullopt;
 }
 
 std::optional<Index> Volume::own_shape(const Array& array, int components) {
@@ -51,6 +59,12 @@ void Volume::read_line(const char* first, int axis, int count, double* out,
 
 void Volume::read(const Index& voxel, double* out) const {
   read_line(address(voxel), 3, components_, out, 1);
+  if (array_->turn) turn(out);
+}
+
+void Volume::turn(double* vector) const {
+  if (!array_->turn || components_ != 3) return;
+  std::ranges::copy(turned(*array_->turn, {vector[0], vector[1], vector[2]}), vector);
 }
 
 void Volume::read(const Box& part, const Box& frame, double* out) const {
@@ -70,6 +84,38 @@ void Volume::read(const Box& part, const Box& frame, double* out) const {
                 out + frame.index(voxel) * components_ + c, stride);
     }
   });
+  if (!array_->turn) return;
+  part.for_each([&](Index voxel) { turn(out + frame.index(voxel) * components_); });
+}
+
+Values Volume::read(const Box& part) const {
+  Values values(part.size() * components_);
+  read(part, part, values.data());
+  return values;
+}
+
+void Volume::for_each_slab(const std::function<void(const Box&)>& visit) const {
+  constexpr std::uint64_t fewest_voxels = 1 << 18;
+  const int axis =
+      std::ranges::max(Index{0, 1, 2}, {}, [&](int a) { return std::abs(strides_[a]); });
+  const int length = box_.hi[axis];
+  const int thickness =
+      static_cast<int>(std::clamp<std::uint64_t>(fewest_voxels * length / box_.size(), 1, length));
+  parallel_for((length - 1) / thickness + 1, 0, [&](std::size_t i) {
+    Box slab = box_;
+    slab.lo[axis] = static_cast<int>(i) * thickness;
+    slab.hi[axis] = slab.lo[axis] + std::min(thickness, length - slab.lo[axis]);
+    trim_mappings();
+    visit(slab);
+  });
+}
+
+ArrayPtr Volume::as_image(const Affine& affine) const {
+  Array image = *array_;
+  image.view.shape = {box_.hi[0], box_.hi[1], box_.hi[2], components_};
+  image.view.strides.assign(strides_.begin(), strides_.end());
+  image.affine = affine;
+  return std::make_shared<Array>(std::move(image));
 }
 
 }  // namespace adhex::formats

@@ -49,7 +49,8 @@ Wrapping nifti_wrapping(Header* (*make)(const std::int64_t*, int), const Frame& 
   ADHEX_CHECK(header != nullptr);
   const std::string no_extensions(4, '\0');
   header->vox_offset = sizeof(Header) + no_extensions.size();
-  if (vectors) header->intent_code = NIFTI_INTENT_VECTOR;
+  // ITK takes the components of a plain "vector" for LPS, and converts these from RAS.
+  if (vectors) header->intent_code = NIFTI_INTENT_DISPVECT;
   header->xyzt_units = NIFTI_UNITS_MM | NIFTI_UNITS_MSEC;
   header->qform_code = header->sform_code = NIFTI_XFORM_SCANNER_ANAT;
   header->pixdim[0] = 1;

@@ -18,7 +18,10 @@ double value_outside_tissue(const Result& result, const std::string& output) {
   for (int beat = 0; beat < std::ssize(result.job.problem.beats); ++beat) {
     if (output == model::activation_name(beat)) return NAN;
   }
-  return 0;
+  // A fitted field of 0 would pass for scar when it is interpolated. A fibre of 0 is no direction.
+  const auto& parameters = result.job.problem.parameters;
+  const bool fitted = std::ranges::count(parameters, output, &model::Parameter::name) > 0;
+  return fitted && std::ranges::count(fibre_names, output) == 0 ? NAN : 0;
 }
 
 Values values_of(const Bytes& piece, std::size_t count, const std::string& name) {

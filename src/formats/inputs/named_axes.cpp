@@ -1,0 +1,178 @@
+#include "formats/inputs/named_axes.hpp"
+
+#include <algorithm>
+#include <cmath>
+#include <optional>
+
+#include "formats/arrays/unit.hpp"
+#include "formats/blame.hpp"
+#include "formats/text.hpp"
+
+namespace adhex::formats {
+namespace {
+
+/// Evenly spaced coordinates.
+struct Ticks {
+  double first = 0;
+  double step = 0;  ///< 0 if there is one coordinate.
+};
+
+bool agree(double a, double b) { return std::abs(a - b) <= 1e-4 * std::abs(b); }
+
+/// Without the digits that single precision adds to a decimal number.
+double tidied(double value) {
+  const double rounded = parse_number(fmt::format("{:.5g}", value)).value_or(value);
+  return std::abs(rounded - value) <= 1e-6 * std::abs(value) ? rounded : value;
+}
+
+Ticks ticks_of(const Axis& axis, const std::string& unit) {
+  return blaming("its axis " + excerpt(axis.name), [&] {
+    const UnitChange change = unit_change(axis.unit, unit);
+    const std::vector<double>& places = axis.coordinates;
+    const double gaps = std::max(static_cast<double>(places.size()) - 1, 1.0);
+    const double step = (places.back() - places.front()) / gaps;
+    for (std::size_t i = 0; i < places.size(); ++i) {
+      const double off = std::abs(places[i] - places[0] - step * static_cast<double>(i));
+      if (off <= 0.01 * std::abs(step) && (step != 0 || i == 0)) continue;
+      bad_input("its coordinates are not evenly spaced: number {} is {}", i + 1, places[i]);
+    }
+    return Ticks{tidied(change(places.front())), tidied(change(step))};
+  });
+}
+
+/// Whole numbers with no unit count the cells or samples, unless they are `step` apart.
+bool are_indices(const Axis& axis, const Ticks& ticks, std::optional<double> step) {
+  return axis.unit.empty() && ticks.first == std::floor(ticks.first) &&
+         ticks.step == std::floor(ticks.step) && step && !agree(std::abs(ticks.step), *step);
+}
+
+/// For x, y, z and the components: the array's axis that it is. Unnamed ones keep their order.
+using Slots = std::array<std::optional<std::size_t>, 4>;
+
+std::optional<Slots> find_slots(const Array& array, int components) {
+  const Shape& shape = array.view.shape;
+  Slots slots;
+  std::vector<std::size_t> others;
+  for (std::size_t own = 0; own < array.description.axes.size(); ++own) {
+    const std::string name = lowercase(array.description.axes[own].name);
+    if (name == "x" || name == "y" || name == "z") {
+      if (std::exchange(slots[name[0] - 'x'], own)) bad_input("it has two axes named {}", name);
+    } else if (shape[own] > 1) {
+      others.push_back(own);
+    }
+  }
+  if (slots == Slots{}) return std::nullopt;
+  const auto last = std::ranges::find(others.rbegin(), others.rend(), components,
+                                      [&](std::size_t own) { return shape[own]; });
+  if (last != others.rend()) {
+    slots[3] = *last;
+    others.erase(std::next(last).base());
+  }
+  for (const std::size_t own : others) {
+    auto* free = std::find(slots.begin(), slots.begin() + 3, std::nullopt);
+    const std::string& name = array.description.axes[own].name;
+    if (free == slots.begin() + 3 || lowercase(name) == "time") {
+      bad_input("its axis \"{}\" of {} is none of x, y and z", excerpt(name), shape[own]);
+    }
+    *free = own;
+  }
+  return slots;
+}
+
+void reverse_axis(ArrayView& view, int axis) {
+  view.data = static_cast<const char*>(view.data) + (view.shape[axis] - 1) * view.strides[axis];
+  view.strides[axis] = -view.strides[axis];
+}
+
+/// Rising, in mm. Nothing if the axis has no coordinates, or has indices.
+std::optional<Ticks> place_along(int slot, const Axis& axis, const GridSpec& grid,
+                                 ArrayView& view) {
+  if (std::ssize(axis.coordinates) != view.shape[slot]) return std::nullopt;
+  Ticks ticks = ticks_of(axis, "mm");
+  if (ticks.step < 0) {
+    reverse_axis(view, slot);
+    Axis rising = axis;
+    std::ranges::reverse(rising.coordinates);
+    ticks = ticks_of(rising, "mm");
+  }
+  if (!grid.spacing) return ticks;
+  const double spacing = (*grid.spacing)[slot];
+  if (are_indices(axis, ticks, spacing)) return std::nullopt;
+  if (ticks.step == 0 || agree(ticks.step, spacing)) return Ticks{ticks.first, spacing};
+  if (axis.unit.empty()) {
+    bad_input(
+        "its coordinates along {} are {} apart and grid.spacing is {} mm; give them their units",
+        axis.name, ticks.step, spacing);
+  }
+  return ticks;
+}
+
+/// An axis without coordinates lies as the job's grid does.
+Affine affine_from(const std::array<std::optional<Ticks>, 3>& places, const Shape& shape,
+                   const GridSpec& grid) {
+  double any_step = 0;
+  for (const auto& ticks : places) any_step = std::max(any_step, ticks.value_or(Ticks{}).step);
+  Affine affine{};
+  for (int axis = 0; axis < 3; ++axis) {
+    Ticks ticks = places[axis].value_or(Ticks{grid.origin.value_or(Point{})[axis]});
+    if (ticks.step == 0 && !grid.spacing && shape[axis] > 1) {
+      bad_input("it has no coordinates along {}, and there is no grid.spacing", "xyz"[axis]);
+    }
+    if (ticks.step == 0) ticks.step = grid.spacing ? (*grid.spacing)[axis] : any_step;
+    affine[axis][axis] = ticks.step;
+    affine[axis][3] = ticks.first;
+  }
+  return affine;
+}
+
+bool is_time(const Axis& axis) {
+  const std::string name = lowercase(axis.name);
+  return name == "t" || name == "time" || name == "times" || name == "step" || name == "sample";
+}
+
+}  // namespace
+
+Array with_axes_as_xyz(Array array, int components, const GridSpec& grid) {
+  const auto slots = find_slots(array, components);
+  if (!slots) return array;
+  const ArrayView given = array.view;
+  const std::vector<Axis> axes = std::exchange(array.description.axes, {});
+  array.view.shape.assign(components > 1 ? 4 : 3, 1);
+  array.view.strides.assign(components > 1 ? 4 : 3, 0);
+  std::array<std::optional<Ticks>, 3> places;
+  for (int slot = 0; slot < std::ssize(array.view.shape); ++slot) {
+    const auto own = (*slots)[slot];
+    if (!own) continue;
+    array.view.shape[slot] = given.shape[*own];
+    array.view.strides[slot] = given.strides[*own];
+    if (slot < 3) places[slot] = place_along(slot, axes[*own], grid, array.view);
+  }
+  if (places[0] || places[1] || places[2]) {
+    array.affine = affine_from(places, array.view.shape, grid);
+  }
+  return array;
+}
+
+bool has_time_axis(const Array& array) {
+  return std::ranges::any_of(array.description.axes, is_time);
+}
+
+ArrayPtr with_time_last(Array array, const TimeSpec& time) {
+  const std::vector<Axis>& axes = array.description.axes;
+  const auto axis = std::ranges::find_if(axes, is_time);
+  const std::optional<double> step = time.trace_interval ? time.trace_interval : time.dt;
+  if (axis != axes.end() && axis->coordinates.size() > 1) {
+    const Ticks ticks = ticks_of(*axis, "ms");
+    const bool same = step && agree(ticks.step, *step) && std::abs(ticks.first) < 0.01 * *step;
+    if (!same && !(ticks.step == 1 && are_indices(*axis, ticks, step.value_or(0)))) {
+      bad_input(
+          "its times start at {} ms and are {} ms apart; they must start at 0, and "
+          "time.trace_interval must be that interval",
+          ticks.first, ticks.step);
+    }
+  }
+  const bool time_first = axes.size() == 2 && axis == axes.begin();
+  return time_first ? transposed(std::move(array)) : std::make_shared<Array>(std::move(array));
+}
+
+}  // namespace adhex::formats

@@ -1,0 +1,17 @@
+// What the names and coordinates of an array's axes say, as xarray and netCDF give them.
+#pragma once
+
+#include "formats/job_file.hpp"
+
+namespace adhex::formats {
+
+/// With its axes as x, y, z and the components, if any is named x, y or z. Coordinates that are
+/// lengths make it an image.
+Array with_axes_as_xyz(Array array, int components, const GridSpec& grid);
+
+bool has_time_axis(const Array& array);
+
+/// With a column for each time, if an axis is named for it. Other times than the job's are refused.
+ArrayPtr with_time_last(Array array, const TimeSpec& time);
+
+}  // namespace adhex::formats

@@ -1,0 +1,46 @@
+// Opens each of a job's arrays once, from a file or from memory, and reads it as its key means it.
+// Whatever came with the numbers is used here, or refused.
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "formats/inputs/orientation.hpp"
+#include "formats/inputs/use.hpp"
+
+namespace adhex::formats {
+
+class ArrayShelf {
+ public:
+  /// `file` must outlive it.
+  explicit ArrayShelf(const JobFile& file) : file_(file) {}
+
+  /// In its key's unit, with named axes in the grid's order. Null for a number.
+  ArrayPtr get(const FieldSpec& spec);
+
+  /// The same for a field, once the grid is known: a plain array that was made from an image's
+  /// voxels gets that image's place, and fibres are turned to the world's axes.
+  ArrayPtr get(const FieldSpec& spec, const Grid& grid);
+
+  const std::vector<std::string>& notes() const { return notes_; }
+  /// Of the arrays that have been asked for.
+  std::vector<std::string> names() const;
+
+ private:
+  ArrayPtr open(const FieldSpec& spec);
+  Reporter reporter_for(const FieldSpec& spec);
+
+  const JobFile& file_;
+  std::map<std::string, ArrayPtr> open_;
+  /// By name and use, so that many beats may share an array at no cost.
+  std::map<std::pair<std::string, Use>, ArrayPtr> read_;
+  std::map<std::pair<std::string, Use>, ArrayPtr> placed_;
+  std::vector<NamedImage> images_;
+  std::vector<std::string> notes_;
+};
+
+/// "tissue.sigma_l (sigma.npy)"
+std::string describe(const FieldSpec& spec);
+
+}  // namespace adhex::formats

@@ -1,0 +1,141 @@
+#include "formats/inputs/use.hpp"
+
+#include <algorithm>
+#include <cmath>
+#include <map>
+
+#include "formats/arrays/options.hpp"
+#include "formats/arrays/unit.hpp"
+#include "formats/inputs/headings.hpp"
+#include "formats/inputs/named_axes.hpp"
+#include "formats/inputs/volume.hpp"
+#include "model/equation.hpp"
+
+namespace adhex::formats {
+namespace {
+
+Array in_unit(Array array, const std::string& wanted) {
+  const UnitChange change = unit_change(array.description.unit, wanted);
+  return change.times == change.over ? array : converted(std::move(array), change);
+}
+
+/// A mark for "no time" is known before the unit changes, and even if scaling has moved it.
+Array as_times(Array array) {
+  if (array.resolution > 0 || !array.description.unit.empty()) {
+    const double slack = array.resolution > 0 ? 0.51 * array.resolution + 0.01 : 0;
+    array = converted(std::move(array), [slack](double time) {
+      const bool mark = std::abs(time + 10000) <= slack || std::abs(time + 9999) <= slack;
+      return mark ? NAN : time;
+    });
+  }
+  return in_unit(std::move(array), "ms");
+}
+
+/// Results once had 0 where a cell is not simulated, which is no value of a positive parameter.
+Array as_parameter(Array array, const Use& use) {
+  if (use.positive && array.description.in_grid_order && array.affine) {
+    array = converted(std::move(array), [](double value) { return value == 0 ? NAN : value; });
+  }
+  return in_unit(std::move(array), use.unit);
+}
+
+/// Only a model that rests far below 0 counts its state in a unit, the millivolt.
+Array as_recording(Array array, const JobFile& file, const Reporter& reporter) {
+  const std::string& unit = array.description.unit;
+  const bool millivolts = model::find_equation(file.model)->info().states.front().initial < -10;
+  if (millivolts && find_unit_change(unit, "mV")) return in_unit(std::move(array), "mV");
+  if (!unit.empty()) reporter.note("its values in " + unit + " are taken as they stand");
+  return array;
+}
+
+void weigh_gaps(const Use& use, const Array& array, const JobFile& file, const Reporter& reporter) {
+  const Gaps& gaps = array.gaps;
+  if (!gaps.cut_off.empty()) {
+    reporter.doubt({"incomplete-file", "it seems to be cut off: " + gaps.cut_off,
+                    "Copy it again, or if it is whole, end its last line"});
+  }
+  if (!gaps.unwritten.empty() && (use.positive || use.kind == Use::fibres)) {
+    reporter.note(gaps.unwritten);  // A 0 in the tissue is refused.
+  } else if (!gaps.unwritten.empty()) {
+    reporter.doubt(
+        {"incomplete-file", gaps.unwritten, "Write all of it, or give it a fill value of NaN"});
+  }
+  // Elsewhere the number of rows is checked.
+  const bool timed_by_rows =
+      use.kind == Use::wavelet || (use.kind == Use::recording && file.time.trace_interval);
+  if (timed_by_rows && !gaps.unsure_row.empty() && array.view.shape[0] > array.view.shape[1]) {
+    reporter.doubt(
+        {"table-rows", gaps.unsure_row + ", and the time of each later row depends on it",
+         "Remove that line, or write its values with decimals, and NaN for a missing one"});
+  }
+}
+
+void weigh_square(const Array& array, const Reporter& reporter) {
+  const Shape& shape = array.view.shape;
+  if (shape.size() != 2 || shape[0] != shape[1] || shape[0] == 1) return;
+  if (array.description.in_grid_order || !array.headings.empty() || has_time_axis(array)) return;
+  reporter.doubt({"orientation",
+                  fmt::format("it has the shape {}, so a receiver may have a row, as is assumed, "
+                              "or a column",
+                              to_string(shape)),
+                  "Head its columns with the receivers' names, or name its axis \"time\""});
+}
+
+}  // namespace
+
+Use use_of(const FieldSpec& spec, const JobFile& file) {
+  static const std::map<std::string, Use::Kind> by_key{
+      {"mask", Use::mask},       {"region", Use::mask},        {"regions", Use::labels},
+      {"fibres", Use::fibres},   {"observed", Use::times},     {"electrodes", Use::times},
+      {"wavelet", Use::wavelet}, {"receivers", Use::positions}};
+  for (const BeatSpec& beat : file.beats) {
+    if (beat.observed_traces && beat.observed_traces->key == spec.key) return {Use::recording};
+    if (beat.trace_cotangent && beat.trace_cotangent->key == spec.key) return {Use::trace_factors};
+  }
+  // An earlier result's arrays share one key, and are named after what they hold.
+  const std::string name = spec.key == "fit.continue_from"
+                               ? std::filesystem::path(*spec.array()).stem().string()
+                               : spec.key.substr(spec.key.rfind('.') + 1);
+  const bool of_model = !spec.key.starts_with("beat") && !spec.key.starts_with("grid.");
+  for (const model::ParameterInfo& info : model::find_equation(file.model)->info().parameters) {
+    if (of_model && info.name == name) {
+      return {Use::parameter, info.unit, info.sign == model::positive};
+    }
+  }
+  return {by_key.contains(name) ? by_key.at(name) : Use::factors};
+}
+
+ArrayPtr read_for(const Use& use, Array array, const JobFile& file, const Reporter& reporter) {
+  weigh_gaps(use, array, file, reporter);
+  if (use.is_field()) array = with_axes_as_xyz(std::move(array), use.components(), file.grid);
+  if (use.is_field() && array.affine && !Volume::own_shape(array, use.components())) {
+    bad_input("it has the shape {}, where (x, y, z{}) is needed", to_string(array.view.shape),
+              use.kind == Use::fibres ? ", 3" : "");
+  }
+  switch (use.kind) {
+    case Use::mask:
+    case Use::labels:
+      array = as_labels(std::move(array));
+      break;
+    case Use::parameter:
+      array = as_parameter(std::move(array), use);
+      break;
+    case Use::times:
+      array = as_times(std::move(array));
+      break;
+    case Use::positions:
+      return in_order_of_axes(std::make_shared<Array>(in_unit(std::move(array), "mm")));
+    case Use::recording:
+      weigh_square(array, reporter);
+      array = as_recording(std::move(array), file, reporter);
+      [[fallthrough]];
+    case Use::wavelet:
+    case Use::trace_factors:
+      return with_time_last(std::move(array), file.time);
+    default:
+      break;
+  }
+  return std::make_shared<Array>(std::move(array));
+}
+
+}  // namespace adhex::formats

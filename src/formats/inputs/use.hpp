@@ -1,0 +1,39 @@
+// What a job takes an array for. That decides its unit, its marks, and which of its gaps matter.
+#pragma once
+
+#include <compare>
+#include <string>
+
+#include "formats/inputs/reporter.hpp"
+#include "formats/job_file.hpp"
+
+namespace adhex::formats {
+
+struct Use {
+  /// Those up to `factors` have a value for each cell, though `times` may list electrodes.
+  enum Kind : std::uint8_t {
+    mask,
+    labels,
+    parameter,
+    fibres,
+    times,
+    factors,
+    positions,
+    recording,
+    wavelet,
+    trace_factors
+  };
+  Kind kind = factors;
+  std::string unit;       ///< Of a parameter.
+  bool positive = false;  ///< Whether it is a parameter that can't be 0.
+
+  bool is_field() const { return kind <= factors; }
+  int components() const { return kind == fibres ? 3 : 1; }
+  auto operator<=>(const Use&) const = default;
+};
+
+Use use_of(const FieldSpec& spec, const JobFile& file);
+
+ArrayPtr read_for(const Use& use, Array array, const JobFile& file, const Reporter& reporter);
+
+}  // namespace adhex::formats
