@@ -115,6 +115,7 @@ void write_result_folder(const fs::path& folder, const Result& result, ArrayForm
                    canvases);
     }
     assemble(result, canvases, threads);
+    if (format == ArrayFormat::nifti) write_value_masks(draft.path(), result, canvases);
     draft.write("result.json", result_json(result));
     if (const nlohmann::json keys = recorded_keys(result.job); !keys.is_null()) {
       draft.write("job.json", keys.dump(2) + '\n');

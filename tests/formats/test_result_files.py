@@ -13,6 +13,7 @@ import pytest
 from harness import adhex, read_result, write_job
 from matplotlib.image import imread
 from slab import MASK, ORIGIN, SHAPE, SPACING, affine, write_slab
+from vtkmodules.vtkIOXML import vtkXMLImageDataReader
 
 
 def result(folder: Path, form: str) -> Path:
@@ -45,7 +46,7 @@ def test_hdf5(tmp_path: Path, times: Any) -> None:
 
 
 def test_vti(tmp_path: Path, times: Any) -> None:
-    reader = pytest.importorskip("vtkmodules.vtkIOXML").vtkXMLImageDataReader()
+    reader = vtkXMLImageDataReader()
     reader.SetFileName(str(result(tmp_path, "vti") / "activation_0.vti"))
     reader.Update()
     image = reader.GetOutput()

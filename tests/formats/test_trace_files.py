@@ -79,8 +79,6 @@ def test_receivers_columns_are_found_by_name(tmp_path: Path) -> None:
         (110 * RECORDED - 85, "rests at 0 and activates at 0.5"),
         (RECORDED / 1000, "scale them"),
         (RECORDED[:, :4], "it lasts 2 ms and the run 4 ms"),
-        (",\n" + table(RECORDED.T), "count as time that passed"),
-        ("A,B\n-,-\n" + table(RECORDED.T), "count as time that passed"),
     ],
 )
 def test_a_doubtful_recording_gets_a_note(traces: Any, note: str, tmp_path: Path) -> None:

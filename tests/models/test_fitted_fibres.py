@@ -7,6 +7,7 @@ import numpy as np
 import pytest
 from harness import LastingCluster, adhex, adhex_json, read_result, wait_until
 from model_jobs import Job, save, write
+from vtkmodules.vtkIOXML import vtkXMLImageDataReader
 
 SHEET = (24, 24, 1)
 SPACING = 0.3
@@ -94,7 +95,7 @@ def test_the_next_job_reads_the_fitted_fibres(form: str, tmp_path: Path) -> None
 
 
 def test_paraview_reads_the_fitted_fibres(tmp_path: Path) -> None:
-    reader = pytest.importorskip("vtkmodules.vtkIOXML").vtkXMLImageDataReader()
+    reader = vtkXMLImageDataReader()
     job = fit_job(tmp_path, swirl((10, 8, 3)), iterations=1)
     for form in ("npy", "vti"):
         run(tmp_path, form, job, "--format", form)

@@ -79,6 +79,8 @@ void BeatCutter::take_receivers(ArrayShelf& shelf, const Grid& grid,
   beat_.receivers = std::move(placed.receivers);
   receiver_moves_ = std::move(placed.moves);
   if (!beat_.traced()) return;
+  const FieldSpec listed{spec_.key + ".receivers"};
+  blaming(listed.key, [&] { weigh_seams(receiver_moves_.given, grid, shelf.reporter_for(listed)); });
   if (!placed.note.empty()) notes_.push_back(spec_.key + ".receivers: " + placed.note);
   Observation& observation = spec_.timed ? beat_.trace_observation.emplace() : beat_.observation;
   if (spec_.observed_traces) observation = Observation::traces;
@@ -105,7 +107,9 @@ void BeatCutter::take_electrodes(const FieldSpec& spec, ArrayShelf& shelf,
   observed_name_ = describe(spec);
   const ArrayPtr table = shelf.get(spec);
   PlacedElectrodes placed = blaming(observed_name_, [&] {
-    return place_electrodes(table, partition.grid, mask, spec_.electrode_reach, threads);
+    auto found = place_electrodes(table, partition.grid, mask, spec_.electrode_reach, threads);
+    weigh_seams(found.moves.given, partition.grid, shelf.reporter_for(spec));
+    return found;
   });
   if (!placed.note.empty()) notes_.push_back(observed_name_ + ": " + placed.note);
   for (const model::Electrode& electrode : placed.electrodes) {

@@ -23,27 +23,7 @@ class Locator {
  public:
   Locator(const Grid& grid, const std::optional<Field>& mask) : grid_(grid), mask_(mask) {}
 
-  /// A position up to one period beyond a seam is the same as its image in the grid.
   std::optional<Spot> nearest(const Point& position, double reach) const {
-    std::optional<Spot> best = nearest_unwrapped(position, 0);
-    if (best) return best;
-    const auto around = [&](int axis) { return grid_.periodic[axis] && !grid_.thin(axis) ? 1 : 0; };
-    const Index most{around(0), around(1), around(2)};
-    best = nearest_unwrapped(position, reach);
-    Box{Index{} - most, most + Index{1, 1, 1}}.for_each([&](Index periods) {
-      if (periods == Index{}) return;
-      Point image = position;
-      for (int axis = 0; axis < 3; ++axis) {
-        image[axis] += periods[axis] * grid_.shape[axis] * grid_.spacing[axis];
-      }
-      const auto spot = nearest_unwrapped(image, best ? best->distance : reach);
-      if (spot && (!best || spot->distance < best->distance - no_move)) best = spot;
-    });
-    return best;
-  }
-
- private:
-  std::optional<Spot> nearest_unwrapped(const Point& position, double reach) const {
     reach += no_move;
     for (double radius = no_move;; radius = std::max(2 * radius, std::ranges::min(grid_.spacing))) {
       const auto spot = nearest_within(position, std::min(radius, reach));
@@ -51,6 +31,7 @@ class Locator {
     }
   }
 
+ private:
   double in_cells(const Point& position, int axis) const {
     return (position[axis] - grid_.origin[axis]) / grid_.spacing[axis];
   }
@@ -106,8 +87,27 @@ class Locator {
   const std::optional<Field>& mask_;
 };
 
-/// Names the unit that would bring a far electrode into the grid.
+/// The same place inside the grid, for a position that is up to one period beyond a seam.
+std::optional<Point> image_across_seams(const Grid& grid, const Point& position) {
+  Point image = position;
+  for (int axis = 0; axis < 3; ++axis) {
+    if (!grid.periodic[axis] || grid.thin(axis)) continue;
+    const double period = grid.shape[axis] * grid.spacing[axis];
+    const double from_middle = position[axis] - grid.origin[axis] - period / 2;
+    if (std::abs(from_middle) > 1.5 * period) return std::nullopt;
+    // Rounded coordinates may lie just outside, and are then hardly moved.
+    if (std::abs(from_middle) <= period / 2 + grid.spacing[axis] / 100) continue;
+    image[axis] -= std::copysign(period, from_middle);
+  }
+  return image == position ? std::nullopt : std::optional(image);
+}
+
+/// Names the seam or the unit that would bring a far electrode into the grid.
 std::string hint_on_units(const Grid& grid, const Point& position) {
+  if (const auto image = image_across_seams(grid, position)) {
+    return fmt::format("; positions do not wrap round a periodic axis, so give it as {}",
+                       describe(*image));
+  }
   for (const auto& [unit, to_mm] :
        {std::pair{"micrometres", 1e-3}, {"cm", 10.0}, {"metres", 1e3}}) {
     bool inside = to_mm > 1 || squared_distance(position, {}) > 500 * 500;
@@ -234,6 +234,18 @@ PlacedElectrodes place_electrodes(const ArrayPtr& table, const Grid& grid,
   return {std::move(placed),
           note_on_moves("electrode", moves, [&](auto i) { return recorded[i].number; }),
           {std::move(given), moves}};
+}
+
+void weigh_seams(const std::vector<Point>& given, const Grid& grid, const Reporter& reporter) {
+  for (const Point& position : given) {
+    const auto image = image_across_seams(grid, position);
+    if (!image) continue;
+    return reporter.doubt({"moved-electrodes",
+                           fmt::format("the point {} lies beyond a periodic seam; it would be "
+                                       "moved to the grid's edge, and not wrapped to {}",
+                                       describe(position), describe(*image)),
+                           "Give each position within the grid's period"});
+  }
 }
 
 PlacedReceivers place_receivers(const std::vector<Point>& positions, const Grid& grid,

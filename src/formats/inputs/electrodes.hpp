@@ -29,6 +29,9 @@ struct PlacedElectrodes {
 PlacedElectrodes place_electrodes(const ArrayPtr& table, const Grid& grid,
                                   const std::optional<Field>& mask, double reach, int threads);
 
+/// Positions do not wrap, as stimuli don't. One beyond a periodic seam raises "moved-electrodes".
+void weigh_seams(const std::vector<Point>& given, const Grid& grid, const Reporter& reporter);
+
 struct PlacedReceivers {
   std::vector<model::Receiver> receivers;
   std::string note;

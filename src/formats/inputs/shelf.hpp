@@ -23,13 +23,13 @@ class ArrayShelf {
   /// voxels gets that image's place, and fibres are turned to the world's axes.
   ArrayPtr get(const FieldSpec& spec, const Grid& grid);
 
+  Reporter reporter_for(const FieldSpec& spec);
   const std::vector<std::string>& notes() const { return notes_; }
   /// Of the arrays that have been asked for.
   std::vector<std::string> names() const;
 
  private:
   ArrayPtr open(const FieldSpec& spec);
-  Reporter reporter_for(const FieldSpec& spec);
 
   const JobFile& file_;
   std::map<std::string, ArrayPtr> open_;

@@ -4,6 +4,7 @@
 #include <nifti2_io.h>
 
 #include <algorithm>
+#include <cmath>
 
 #include "formats/arrays/hdf5.hpp"
 #include "formats/mapping.hpp"
@@ -39,13 +40,12 @@ Wrapping npy_wrapping(const Frame& frame) {
 }
 
 template <class Header>
-Wrapping nifti_wrapping(Header* (*make)(const std::int64_t*, int), const Frame& frame) {
+Wrapping nifti_wrapping(Header* (*make)(const std::int64_t*, int), const Frame& frame, int type) {
   const Grid& grid = frame.grid;
   const bool vectors = frame.components > 1;
   const std::array<std::int64_t, 8> dims{
       vectors ? 5 : 3, grid.shape[0], grid.shape[1], grid.shape[2], 1, frame.components, 1, 1};
-  const std::unique_ptr<Header, decltype(&std::free)> header(make(dims.data(), DT_FLOAT64),
-                                                             std::free);
+  const std::unique_ptr<Header, decltype(&std::free)> header(make(dims.data(), type), std::free);
   ADHEX_CHECK(header != nullptr);
   const std::string no_extensions(4, '\0');
   header->vox_offset = sizeof(Header) + no_extensions.size();
@@ -65,10 +65,10 @@ Wrapping nifti_wrapping(Header* (*make)(const std::int64_t*, int), const Frame& 
 }
 
 /// NIfTI-1 opens everywhere, but counts an axis in 16 bits.
-Wrapping nifti_wrapping(const Frame& frame) {
+Wrapping nifti_wrapping(const Frame& frame, int type = DT_FLOAT64) {
   return std::ranges::max(frame.grid.shape) <= INT16_MAX
-             ? nifti_wrapping(nifti_make_new_n1_header, frame)
-             : nifti_wrapping(nifti_make_new_n2_header, frame);
+             ? nifti_wrapping(nifti_make_new_n1_header, frame, type)
+             : nifti_wrapping(nifti_make_new_n2_header, frame, type);
 }
 
 /// VTK's XML image, with the values appended raw.
@@ -181,6 +181,22 @@ Canvas create_array_file(const std::filesystem::path& folder, const std::string&
   std::ranges::copy(head, file.data.get());
   std::ranges::copy(tail, file.data.get() + file.size - tail.size());
   return canvas_at(file, head.size(), frame, format);
+}
+
+void write_value_mask(const std::filesystem::path& folder, const std::string& name,
+                      const Frame& frame, const Canvas& canvas) {
+  constexpr std::uint64_t part = 1 << 22;
+  const std::string head = nifti_wrapping(frame, DT_UINT8).head;
+  const std::filesystem::path path = folder / ("has_" + name + extension(ArrayFormat::nifti));
+  const Writable file = map_for_writing(path, head.size() + frame.size());
+  char* const flags = std::ranges::copy(head, file.data.get()).out;
+  bool complete = true;
+  for (std::uint64_t i = 0; i < frame.size(); ++i) {
+    if (i % part == 0) trim_mappings();
+    flags[i] = std::isnan(canvas.data[i]) ? 0 : 1;
+    complete = complete && flags[i] == 1;
+  }
+  if (complete) std::filesystem::remove(path);
 }
 
 }  // namespace adhex::formats

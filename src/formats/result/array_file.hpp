@@ -41,4 +41,9 @@ std::string extension(ArrayFormat format);
 Canvas create_array_file(const std::filesystem::path& folder, const std::string& name,
                          const Frame& frame, ArrayFormat format);
 
+/// ITK reads NaN as 0. So a NIfTI array of one component that has any gets a companion
+/// "has_NAME.nii", which is 1 where the array has a value.
+void write_value_mask(const std::filesystem::path& folder, const std::string& name,
+                      const Frame& frame, const Canvas& canvas);
+
 }  // namespace adhex::formats

@@ -146,6 +146,15 @@ void assemble(const Result& result, const Canvases& canvases, int threads) {
          digest.sum.hex(), result.outcome.digest.sum.hex());
 }
 
+void write_value_masks(const std::filesystem::path& folder, const Result& result,
+                       const Canvases& canvases) {
+  for (const ResultArray& array : arrays_of(result)) {
+    const std::string& output = array.outputs.front();
+    if (!std::isnan(value_outside_tissue(result, output))) continue;
+    write_value_mask(folder, array.name, frame_of(result.job.problem, array), canvases.at(output));
+  }
+}
+
 void assemble_outputs(const Result& result, const std::map<std::string, std::span<double>>& arrays,
                       int threads) {
   Canvases canvases;

@@ -26,4 +26,8 @@ Cells result_cells(const Result& result, std::uint32_t place);
 /// A piece as an owned vector. One of another length is refused.
 Values owned_values(const Bytes& piece, const Cells& cells, const std::string& name);
 
+/// For each assembled NIfTI array that needs one: see write_value_mask().
+void write_value_masks(const std::filesystem::path& folder, const Result& result,
+                       const Canvases& canvases);
+
 }  // namespace adhex::formats
