@@ -69,7 +69,8 @@ Routine Program::fit() {
   outcome_.history = optimiser_->history();
   std::vector<BeatOutcome> beats;
   for (const BeatState& beat : beats_) beats.push_back(beat.outcome);
-  outcome_.verdict = verdict({optimiser_->verdict(), beats});
+  const double on_bound = outcome_.history.empty() ? 0 : outcome_.history.back().on_bound;
+  outcome_.verdict = verdict({optimiser_->verdict(), beats, assignment_.job.fit.noise, on_bound});
   outcome_.loss = outcome_.history.empty() ? misfit() : outcome_.history.back().loss;
   sweep::Names outputs = readout_names(problem_.beats.size());
   std::ranges::copy(differentiated(), std::back_inserter(outputs));

@@ -30,9 +30,9 @@ double dot(const Values& row, const Values& factors, std::size_t first, std::siz
 
 }  // namespace
 
-void Curvature::add(int evaluation, std::span<const double> record) {
+void Curvature::add(int evaluation, std::span<const double> record, bool spoilt) {
   if (!evaluations_.empty()) {
-    pairs_.push_back({record[Record::sy], record[Record::ss], record[Record::yy]});
+    pairs_.push_back({record[Record::sy], record[Record::ss], record[Record::yy], spoilt});
   }
   evaluations_.push_back(evaluation);
   if (std::ssize(pairs_) > most_pairs) {
@@ -46,39 +46,63 @@ void Curvature::forget() {
   pairs_.clear();
 }
 
-Memory Curvature::memory(double values) const {
+Memory Curvature::memory(double values, double first_curvature) const {
   Memory memory{evaluations_, {}, 0, 0};
   for (const Pair& pair : pairs_) {
-    const double weight = pair.sy > 0 ? 1 / pair.sy : 0;
+    const double weight = pair.sy > 0 && !pair.spoilt ? 1 / pair.sy : 0;
     memory.weights.push_back(weight);
     memory.s_floor += floor_share * weight * pair.ss / values;
     memory.y_floor += floor_share * weight * pair.yy / values;
   }
-  if (memory.s_floor == 0 || memory.y_floor == 0) memory.s_floor = memory.y_floor = 1;
+  if (memory.s_floor == 0 || memory.y_floor == 0) {
+    memory.s_floor = 1;
+    memory.y_floor = first_curvature * first_curvature;
+  }
   return memory;
+}
+
+std::vector<std::size_t> Curvature::curved(const Matrix& sy) const {
+  std::vector<std::size_t> curved;
+  for (std::size_t i = 0; i < pairs_.size(); ++i) {
+    if (sy[i][i] > 0 && !pairs_[i].spoilt) curved.push_back(i);
+  }
+  return curved;
+}
+
+Direction Curvature::unwind(std::span<const double> products) const {
+  const std::size_t count = pairs_.size();
+  const Matrix sy = take_triangle(products, count, count + 1);
+  const std::vector<std::size_t> used = curved(sy);
+  Direction step{Values(count), Values(count + 1)};
+  step.by_y[count] = -1;
+  for (const std::size_t i : std::vector(used.rbegin(), used.rend())) {
+    step.by_s[i] = dot(sy[i], step.by_y, i + 1, count + 1) / sy[i][i];
+    step.by_y[i] = -step.by_s[i];
+  }
+  return step;
+}
+
+Values Curvature::rewind(std::span<const double> products, const Values& outcome) const {
+  Values by_s = unwind(products).by_s;
+  const Matrix sy = take_triangle(products, pairs_.size(), pairs_.size() + 1);
+  for (const std::size_t i : curved(sy))
+    by_s[i] -= (outcome[i] + dot(sy[i], by_s, 0, i)) / sy[i][i];
+  return by_s;
 }
 
 Direction Curvature::direction(std::span<const double> products, double loss) const {
   const std::size_t count = pairs_.size();
-  const Matrix sy = take_triangle(products, count, count + 1);
-  const Matrix ydy = take_triangle(products, count + 1, count + 1);
-  std::vector<std::size_t> curved;
-  for (std::size_t i = 0; i < count; ++i) {
-    if (sy[i][i] > 0 && ydy[i][i] > 0) curved.push_back(i);
-  }
-
-  Direction step{Values(count), Values(count + 1)};
-  step.by_y[count] = -1;
-  for (const std::size_t i : std::vector(curved.rbegin(), curved.rend())) {
-    step.by_s[i] = dot(sy[i], step.by_y, i + 1, count + 1) / sy[i][i];
-    step.by_y[i] = -step.by_s[i];
-  }
-  const std::size_t newest = curved.empty() ? count : curved.back();
-  const double scale = (curved.empty() ? std::abs(loss) : sy[newest][newest]) / ydy[newest][newest];
+  std::span<const double> rest = products;
+  const Matrix sy = take_triangle(rest, count, count + 1);
+  const Matrix ydy = take_triangle(rest, count + 1, count + 1);
+  const std::vector<std::size_t> used = curved(sy);
+  const std::size_t newest = used.empty() ? count : used.back();
+  const double scale = (used.empty() ? std::abs(loss) : sy[newest][newest]) / ydy[newest][newest];
+  Direction step = unwind(products);
   for (double& factor : step.by_y) factor *= scale;
-  for (const std::size_t i : curved) {
-    step.by_s[i] -= (dot(ydy[i], step.by_y, 0, count + 1) + dot(sy[i], step.by_s, 0, i)) / sy[i][i];
-  }
+  Values outcome;
+  for (const Values& row : ydy) outcome.push_back(dot(row, step.by_y, 0, count + 1));
+  step.by_s = rewind(products, outcome);
   return step;
 }
 

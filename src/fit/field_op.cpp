@@ -5,6 +5,8 @@
 #include "fit/memory.hpp"
 #include "fit/registers.hpp"
 #include "fit/regulariser.hpp"
+#include "fit/smoother.hpp"
+#include "fit/turn.hpp"
 #include "model/problem.hpp"
 
 namespace adhex::fit {
@@ -46,18 +48,29 @@ class Block {
   }
 
   Sums operator()(const Start& op) {
-    if (op.unknown.is_factor()) return start_factor(op.unknown);
+    for (const std::string& name : op.unknown.components()) {
+      write(level_name(name)) = first_levels(op.unknown, name);
+    }
+    if (op.unknown.is_factor()) return (*this)(Expand{op.unknown});
     const Range range(op.unknown);
     for (const std::string& name : op.unknown.targets) {
-      const Values& guess = read(guess_name(name));
-      Values& level = write(level_name(name));
-      Values& target = write(name);
-      for (std::size_t i = 0; i < count_; ++i) {
-        target[i] = range.nearest_value(guess[i]);
-        level[i] = range.nearest_level(range.level(target[i]));
-      }
+      for (double& value : write(name) = read(guess_name(name))) value = range.nearest_value(value);
     }
     return {};
+  }
+
+  Sums operator()(const SumPlaces& /*op*/) {
+    const Point& spacing = cells_.grid().spacing;
+    Sums sums(SumPlaces::sums);
+    cells_.for_each(cells_.owned(), [&](Index cell, std::size_t /*i*/) {
+      const Point place{cell[0] * spacing[0], cell[1] * spacing[1], cell[2] * spacing[2]};
+      for (int axis = 0; axis < 3; ++axis) sums[SumPlaces::x + axis].add(place[axis]);
+      sums[SumPlaces::square].add(dot(place, place));
+    });
+    const auto count = static_cast<double>(count_);
+    sums[SumPlaces::count].add(count);
+    sums[SumPlaces::neighbourhood].add_product(count, neighbourhood(cells_.grid()));
+    return sums;
   }
 
   Sums operator()(const SumRegions& op) {
@@ -82,13 +95,22 @@ class Block {
     return {};
   }
 
+  Sums operator()(const Deviate& op) {
+    std::ranges::transform(read(level_name(op.unknown.name)),
+                           first_levels(op.unknown, op.unknown.name), write(solution_name).begin(),
+                           std::minus());
+    return {};
+  }
+
   Sums operator()(const Expand& op) {
     if (op.unknown.is_fibre()) {
       normalise<double>(op.unknown, op.unknown.targets);
       return {};
     }
     const Range range(op.unknown);
-    Values values = read(level_name(op.unknown.name));
+    Values values =
+        op.blurred ? first_levels(op.unknown, op.unknown.name) : read(level_name(op.unknown.name));
+    if (op.blurred) add_solution_to(values);
     for (double& value : values) value = range.value(value);
     if (!op.unknown.is_factor()) {
       write(op.unknown.name) = values;
@@ -102,15 +124,22 @@ class Block {
     return {};
   }
 
+  Sums operator()(const Chain& op) {
+    std::vector slopes(1, Values(count_));
+    add_misfit_slopes(op.unknown, slopes);
+    write(solution_name) = std::move(slopes.front());
+    return {};
+  }
+
   Sums operator()(const Differentiate& op) {
-    const Range range(op.unknown);
     const Names components = op.unknown.components();
-    Penalty penalty = penalty_of(op);
-    for (std::size_t t = 0; t < op.unknown.targets.size(); ++t) {
-      const Values& target = read(op.unknown.targets[t]);
-      const Values& gradient = read(model::gradient_name(op.unknown.targets[t]));
-      Values& slopes = penalty.slopes[op.unknown.is_fibre() ? t : 0];
-      for (std::size_t i = 0; i < count_; ++i) slopes[i] += gradient[i] * range.rate(target[i]);
+    const std::vector<Values> padded = take_padded(op);
+    Penalty penalty = padded.empty() ? Penalty{{}, std::vector(components.size(), Values(count_))}
+                                     : regularise(op.term, cells_, padded);
+    if (op.blurred) {
+      add_solution_to(penalty.slopes.front());
+    } else {
+      add_misfit_slopes(op.unknown, penalty.slopes);
     }
     for (std::size_t c = 0; c < components.size(); ++c) {
       registers_[slope_name(components[c])] = std::move(penalty.slopes[c]);
@@ -143,16 +172,71 @@ class Block {
     return {};
   }
 
+  Sums operator()(const Pose& op) {
+    pose(op, registers_);
+    return {};
+  }
+
+  Sums operator()(const Stiffen& op) {
+    const std::vector<Values> padded = take_padded(op);
+    set_links(regularise(op.term, cells_, padded).stiffness,
+              std::span(padded).first(op.unknown.is_fibre() ? 3 : 0), cells_, registers_);
+    return {};
+  }
+
+  Sums operator()(const SetBlur& op) {
+    set_blur(op.area, cells_, registers_);
+    return {};
+  }
+
+  Sums operator()(const Sweep& op) {
+    sweep(op, padded_.at(solution_name), registers_);
+    return {};
+  }
+
+  Sums operator()(const StepProducts& op) {
+    return over_components(
+        op.unknown, [&](const std::string& name) { return step_products(op, name, registers_); });
+  }
+
+  Sums operator()(const CountCrossed& op) { return {ExactSum(count_crossed(op.of, registers_))}; }
+
+  Sums operator()(const TurnLevels& op) {
+    turn_levels(op, cells_.grid(), registers_);
+    return {};
+  }
+
+  Sums operator()(const TurnTargets& op) {
+    turn_targets(op.of, cells_.grid(), registers_);
+    return {};
+  }
+
  private:
-  Sums start_factor(const Unknown& unknown) {
+  /// A component's levels at the start of the fit.
+  Values first_levels(const Unknown& unknown, const std::string& component) const {
     const Range range(unknown);
-    const Values& guess = read(guess_name(unknown.targets.front()));
-    const Values& start = registers_.contains(continued_name) ? read(continued_name) : guess;
-    Values& level = write(level_name(unknown.name));
+    const bool factor = unknown.is_factor();
+    const Values& guess = read(guess_name(factor ? unknown.targets.front() : component));
+    Values levels = factor && registers_.contains(continued_name) ? read(continued_name) : guess;
     for (std::size_t i = 0; i < count_; ++i) {
-      level[i] = range.nearest_level(range.level(start[i] / guess[i]));
+      const double value = factor ? levels[i] / guess[i] : range.nearest_value(guess[i]);
+      levels[i] = range.nearest_level(range.level(value));
     }
-    return (*this)(Expand{unknown});
+    return levels;
+  }
+
+  void add_solution_to(Values& values) const {
+    std::ranges::transform(values, read(solution_name), values.begin(), std::plus());
+  }
+
+  void add_misfit_slopes(const Unknown& unknown, std::vector<Values>& by_component) const {
+    const Range range(unknown);
+    for (std::size_t t = 0; t < unknown.targets.size(); ++t) {
+      const Values& target = read(unknown.targets[t]);
+      const Values& gradient = read(model::gradient_name(unknown.targets[t]));
+      Values& slopes = by_component[unknown.is_fibre() ? t : 0];
+      for (std::size_t i = 0; i < count_; ++i) slopes[i] += gradient[i] * range.rate(target[i]);
+    }
   }
 
   /// Writes the unit fibres of the levels to three registers, rounded to a Number.
@@ -167,12 +251,11 @@ class Block {
     }
   }
 
-  Penalty penalty_of(const Differentiate& op) {
+  std::vector<Values> take_padded(const FieldOp& op) {
     std::vector<Values> padded;
     for (const std::string& name : reads_ghosts_of(op))
       padded.push_back(std::move(padded_.at(name)));
-    if (padded.empty()) return {{}, std::vector(op.unknown.components().size(), Values(count_))};
-    return regularise(op.regulariser, op.cell_weight, cells_, padded);
+    return padded;
   }
 
   const Values& read(const std::string& name) const {
@@ -201,8 +284,10 @@ class Block {
 }  // namespace
 
 std::vector<std::string> reads_ghosts_of(const FieldOp& op) {
+  if (std::holds_alternative<Sweep>(op)) return {solution_name};
+  if (const auto* stiffen = std::get_if<Stiffen>(&op)) return level_names(stiffen->unknown);
   const auto* differentiate = std::get_if<Differentiate>(&op);
-  if (differentiate == nullptr || differentiate->cell_weight <= 0) return {};
+  if (differentiate == nullptr || differentiate->term.cell_weight <= 0) return {};
   const Unknown& unknown = differentiate->unknown;
   return unknown.is_fibre() ? unknown.targets : level_names(unknown);
 }

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "base/exact_sum.hpp"
+#include "fit/regulariser.hpp"
 #include "fit/settings.hpp"
 #include "grid/cells.hpp"
 
@@ -41,6 +42,12 @@ struct SumRegions {
   ADHEX_FIELDS(name, regions, times)
 };
 
+/// Sums what an Extent is made from, over the cells' positions.
+struct SumPlaces {
+  enum Sum : std::uint8_t { count, x, y, z, square, neighbourhood, sums };
+  ADHEX_FIELDS()
+};
+
 /// Writes a register with one value for each region.
 struct FillRegions {
   std::string name;
@@ -48,24 +55,40 @@ struct FillRegions {
   ADHEX_FIELDS(name, values)
 };
 
-/// Writes the targets from the levels.
-struct Expand {
+/// Writes the smoother's u: how far the levels are from those of the first guess.
+struct Deviate {
   Unknown unknown;
   ADHEX_FIELDS(unknown)
 };
 
-/// Writes the slopes, from the targets' gradients and the regulariser, and sums the regulariser.
+/// Writes the targets from the levels, or if `blurred` from the first guess's plus the smoother's
+/// u.
+struct Expand {
+  Unknown unknown;
+  bool blurred = false;
+  ADHEX_FIELDS(unknown, blurred)
+};
+
+/// Writes the smoother's u: the misfit's slopes, from the targets' gradients.
+struct Chain {
+  Unknown unknown;
+  ADHEX_FIELDS(unknown)
+};
+
+/// Writes the slopes, and sums the regulariser. The misfit's part comes from the targets'
+/// gradients, or if `blurred` is the smoother's u.
 struct Differentiate {
   Unknown unknown;
-  Regulariser regulariser = Regulariser::smoothness;
-  double cell_weight = 0;
-  ADHEX_FIELDS(unknown, regulariser, cell_weight)
+  Term term;
+  bool blurred = false;
+  ADHEX_FIELDS(unknown, term, blurred)
 };
 
 /// Writes the Iterates of an evaluation. Sums products of its slopes g, and of the changes s of the
-/// levels and y of the slopes since the evaluation `previous`.
+/// levels and y of the slopes since the evaluation `previous`; then the levels, the slopes, and the
+/// cells on a bound.
 struct Record {
-  enum Sum : std::uint8_t { sg, sy, ss, yy, free_gg, sums };
+  enum Sum : std::uint8_t { sg, sy, ss, yy, free_gg, level, slope, on_bound, sums };
   Unknown unknown;
   int evaluation = 0;
   int previous = 0;
@@ -107,11 +130,79 @@ struct Move {
   Memory memory;
   Direction direction;
   double length = 1;
-  ADHEX_FIELDS(unknown, memory, direction, length)
+  double shift = 0;         ///< Is added to the direction in every cell.
+  std::optional<int> step;  ///< The evaluation whose step_name() registers are added to it.
+  ADHEX_FIELDS(unknown, memory, direction, length, shift, step)
+};
+
+/// Writes the smoother's b = sum of by_y y, its M = `mass` / D and u = 0, for one component.
+struct Pose {
+  Unknown unknown;
+  std::string component;
+  Memory memory;
+  Values by_y;
+  double mass = 1;
+  ADHEX_FIELDS(unknown, component, memory, by_y, mass)
+};
+
+/// Writes the smoother's L: the Hessian of the quadratic that touches the regulariser from above
+/// at the levels.
+struct Stiffen {
+  Unknown unknown;
+  Term term;
+  ADHEX_FIELDS(unknown, term)
+};
+
+/// Writes the smoother's M and L for an implicit step of diffusion over this area, in mm^2.
+struct SetBlur {
+  double area = 0;
+  ADHEX_FIELDS(area)
+};
+
+/// Changes the smoother's u by `momentum` times its last change, plus `gain` times Jacobi's.
+struct Sweep {
+  double momentum = 0;
+  double gain = 1;
+  ADHEX_FIELDS(momentum, gain)
+};
+
+/// Sums y_i . step for each pair, where the step is in the step_name() registers of an evaluation.
+struct StepProducts {
+  Unknown unknown;
+  Memory memory;
+  int step = 0;
+  ADHEX_FIELDS(unknown, memory, step)
+};
+
+/// The unknowns that together make up the conductivity tensor. turn.hpp explains the ops on them.
+struct Anisotropy {
+  Unknown fibre;
+  Unknown along;
+  Unknown across;
+  ADHEX_FIELDS(fibre, along, across)
+};
+
+struct CountCrossed {
+  Anisotropy of;
+  ADHEX_FIELDS(of)
+};
+
+/// Turns the levels of crossed cells: about the grid's thinnest axis, or towards it.
+struct TurnLevels {
+  Anisotropy of;
+  bool through_wall = false;
+  ADHEX_FIELDS(of, through_wall)
+};
+
+/// Turns the targets of those crossed cells whose conduction that leaves as it is.
+struct TurnTargets {
+  Anisotropy of;
+  ADHEX_FIELDS(of)
 };
 
 using FieldOp = std::variant<Drop, Copy, Start, SumRegions, FillRegions, Expand, Differentiate,
-                             Record, Products, Move>;
+                             Record, Products, Move, SumPlaces, Deviate, Chain, Pose, Stiffen,
+                             SetBlur, Sweep, StepProducts, CountCrossed, TurnLevels, TurnTargets>;
 
 /// The registers whose ghosts the op reads.
 std::vector<std::string> reads_ghosts_of(const FieldOp& op);

@@ -2,6 +2,8 @@
 
 #include <cmath>
 
+#include "fit/smoother.hpp"
+
 namespace adhex::fit {
 namespace {
 
@@ -32,6 +34,13 @@ Row combination(const Values& factors, const std::vector<Row>& rows) {
     for (std::size_t i = 0; i < chunk; ++i) sum[i] += factor * rows[k][i];
   }
   return sum;
+}
+
+/// Beyond the block's last cell it is zero.
+Row chunk_of(const Values& values, std::size_t first) {
+  Row row{};
+  std::copy_n(&values[first], std::min(chunk, values.size() - first), row.begin());
+  return row;
 }
 
 /// The Iterates of one chunk. Beyond the block's last cell they are zero.
@@ -70,6 +79,7 @@ class Pairs {
   std::vector<Row> y;  ///< The last is the newest slope.
   Row diagonal{};
   Row level{};
+  Row free{};
 
   Pairs(const Range& range, const std::string& component, const Memory& memory,
         const Fields& registers)
@@ -84,7 +94,7 @@ class Pairs {
 
   void load(std::size_t first) {
     Iterates later(*packed_.back(), first);
-    const Row free = later.freedom(range_);
+    free = later.freedom(range_);
     level = later.level;
     y.back() = times(later.slope, free);
     for (std::size_t k = s.size(); k-- > 0;) {
@@ -128,6 +138,15 @@ std::vector<ExactSum> compare(const Range& range, const Values& earlier, const V
     sums[Record::ss].add(dot(s, s));
     sums[Record::yy].add(dot(y, y));
     sums[Record::free_gg].add(dot(times(to.slope, to.freedom(range)), to.slope));
+    Row ones{};
+    Row on_bound{};
+    for (std::size_t i = 0; i < std::min(chunk, later.size() - first); ++i) {
+      ones[i] = 1;
+      on_bound[i] = range.on_bound(to.level[i]) ? 1 : 0;
+    }
+    sums[Record::level].add(dot(ones, to.level));
+    sums[Record::slope].add(dot(ones, to.slope));
+    sums[Record::on_bound].add(dot(ones, on_bound));
   }
   return sums;
 }
@@ -149,16 +168,48 @@ std::vector<ExactSum> products(const Products& op, const std::string& component,
   return sums;
 }
 
+void pose(const Pose& op, Fields& registers) {
+  Pairs pairs(Range(op.unknown), op.component, op.memory, registers);
+  Values& source = registers[source_name] = Values(pairs.cells());
+  Values& mass = registers[mass_name] = Values(pairs.cells());
+  registers[solution_name] = Values(pairs.cells());
+  for (std::size_t first = 0; first < pairs.cells(); first += chunk) {
+    pairs.load(first);
+    const Row along_y = combination(op.by_y, pairs.y);
+    for (std::size_t i = 0; i < std::min(chunk, pairs.cells() - first); ++i) {
+      source[first + i] = along_y[i];
+      mass[first + i] = pairs.free[i] == 0 ? INFINITY : op.mass / pairs.diagonal[i];
+    }
+  }
+}
+
+std::vector<ExactSum> step_products(const StepProducts& op, const std::string& component,
+                                    const Fields& registers) {
+  Pairs pairs(Range(op.unknown), component, op.memory, registers);
+  const Values& steps = read_register(registers, step_name(component, op.step));
+  std::vector<ExactSum> sums(pairs.y.size());
+  for (std::size_t first = 0; first < pairs.cells(); first += chunk) {
+    pairs.load(first);
+    const Row step = chunk_of(steps, first);
+    for (std::size_t k = 0; k < sums.size(); ++k) sums[k].add(dot(pairs.y[k], step));
+  }
+  return sums;
+}
+
 void move_levels(const Move& op, const std::string& component, const Fields& registers,
                  Values& levels) {
   const Range range(op.unknown);
   const double longest = range.longest_move();
-  const double lift = op.unknown.lift() * op.direction.lift;
+  const double lift = op.unknown.lift() * op.direction.lift + op.shift;
+  const Values* steps =
+      op.step ? &read_register(registers, step_name(component, *op.step)) : nullptr;
   Pairs pairs(range, component, op.memory, registers);
   for (std::size_t first = 0; first < pairs.cells(); first += chunk) {
     pairs.load(first);
     const Row along_s = combination(op.direction.by_s, pairs.s);
-    const Row along_y = times(combination(op.direction.by_y, pairs.y), pairs.diagonal);
+    const Row along_y = steps != nullptr
+                            ? chunk_of(*steps, first)
+                            : times(combination(op.direction.by_y, pairs.y), pairs.diagonal);
     for (std::size_t i = 0; i < std::min(chunk, pairs.cells() - first); ++i) {
       const double move = std::clamp(along_s[i] + along_y[i], -longest, longest);
       levels[first + i] = range.nearest_level(pairs.level[i] + op.length * (move + lift));

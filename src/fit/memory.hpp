@@ -12,6 +12,11 @@ std::vector<ExactSum> compare(const Range& range, const Values& earlier, const V
 std::vector<ExactSum> products(const Products& op, const std::string& component,
                                const Fields& registers);
 
+void pose(const Pose& op, Fields& registers);
+
+std::vector<ExactSum> step_products(const StepProducts& op, const std::string& component,
+                                    const Fields& registers);
+
 void move_levels(const Move& op, const std::string& component, const Fields& registers,
                  Values& levels);
 

@@ -2,15 +2,18 @@
 
 #include "base/codec.hpp"
 #include "fit/means.hpp"
+#include "fit/preconditioner.hpp"
 #include "fit/registers.hpp"
 #include "fit/search.hpp"
+#include "fit/smoother.hpp"
+#include "fit/turn.hpp"
 #include "model/problem.hpp"
 
 namespace adhex::fit {
 namespace {
 
-/// An iteration is evaluate, (average,) judge, aim. Each is one request.
-enum class Stage : std::uint8_t { survey, evaluate, average, judge, aim, finish };
+/// An iteration is evaluate, (average,) judge, aim(, precondition). Each is one request.
+enum class Stage : std::uint8_t { survey, evaluate, average, judge, aim, finish, precondition };
 
 struct State {
   Stage stage = Stage::survey;
@@ -21,7 +24,9 @@ struct State {
   Evaluated evaluated;
   double penalty = 0;
   std::vector<std::string> stale;  ///< Registers that the last judgement made needless.
-  ADHEX_FIELDS(stage, search, cells, means, evaluated, penalty, stale)
+  Extent extent;
+  Values products;  ///< The sums of the last aim, until its direction is whole.
+  ADHEX_FIELDS(stage, search, cells, means, evaluated, penalty, stale, extent, products)
 };
 
 std::vector<std::string> components_of(const Settings& settings) {
@@ -32,26 +37,40 @@ std::vector<std::string> components_of(const Settings& settings) {
   return names;
 }
 
+/// The one whose weight the history gives.
+const Unknown& weighed(const Settings& settings) {
+  const auto found = std::ranges::find_if_not(settings.unknowns, &Unknown::is_fibre);
+  return found == settings.unknowns.end() ? settings.unknowns.front() : *found;
+}
+
 /// Turns the Search's decisions into ops, and the ops' sums into its inputs.
 class Lbfgs final : public Optimiser {
  public:
   Lbfgs(Settings settings, State state)
       : settings_(std::move(settings)),
         components_(components_of(settings_)),
+        anisotropy_(settings_.staged ? fitted_anisotropy(settings_) : std::nullopt),
         state_(std::move(state)) {}
 
   Request ask() const override {
     Request request{{Drop{state_.stale}}};
+    if (state_.stage == Stage::survey) request.ops.emplace_back(SumPlaces{});
+    if (state_.stage == Stage::evaluate && !past().empty()) add_moves(request.ops);
     for (const Unknown& unknown : settings_.unknowns) add_ops(unknown, request.ops);
+    if (anisotropy_ && state_.stage == Stage::judge)
+      request.ops.emplace_back(CountCrossed{*anisotropy_});
+    if (anisotropy_ && state_.stage == Stage::finish && !past().empty())
+      request.ops.emplace_back(TurnTargets{*anisotropy_});
     if (state_.stage == Stage::evaluate) request.then = Request::Then::evaluate;
-    request.screens = state_.stage == Stage::evaluate && past().empty();
     if (state_.stage == Stage::finish) request.then = Request::Then::finish;
     return request;
   }
 
-  void tell(const std::vector<double>& sums) override {
+  void tell(const std::vector<double>& answer) override {
+    std::span<const double> sums = answer;
     switch (state_.stage) {
       case Stage::survey:
+        state_.extent = Extent::take(sums);
         take_means(sums);
         state_.stage = Stage::evaluate;
         return;
@@ -60,10 +79,13 @@ class Lbfgs final : public Optimiser {
         state_.stage = Stage::judge;
         return;
       case Stage::judge:
-        return judge(over_unknowns(sums));
+        return judge(trial_from(sums));
+      case Stage::aim:
+        return aim(over_unknowns(sums));
       default:
-        ADHEX_CHECK(state_.stage == Stage::aim);
-        state_.search.aim(over_unknowns(sums));
+        ADHEX_CHECK(state_.stage == Stage::precondition);
+        const Values products = std::exchange(state_.products, {});
+        state_.search.aim({.by_s = curvature().rewind(products, over_unknowns(sums))}, true);
         state_.stage = Stage::evaluate;
     }
   }
@@ -83,6 +105,7 @@ class Lbfgs final : public Optimiser {
     for (const Unknown& unknown : settings_.unknowns) {
       for (const std::string& name : unknown.components()) {
         for (const int evaluation : past()) names.push_back(iterate_name(name, evaluation));
+        if (const auto step = state_.search.step()) names.push_back(step_name(name, *step));
       }
       for (const std::string& target : unknown.targets) names.push_back(accepted(target));
     }
@@ -98,18 +121,31 @@ class Lbfgs final : public Optimiser {
     state_.stage = Stage::finish;
   }
   const std::vector<Iteration>& history() const override { return state_.search.history(); }
-  std::string verdict() const override { return state_.search.verdict(); }
+  std::string verdict() const override { return state_.search.reason(); }
 
  private:
   using Ops = std::vector<FieldOp>;
 
   bool by_region() const { return settings_.regions > 0; }
-  const std::vector<int>& past() const { return state_.search.curvature().evaluations(); }
-  Memory memory() const {
-    return state_.search.curvature().memory(state_.cells * static_cast<double>(components_.size()));
+  bool preconditioned() const {
+    return settings_.staged && !by_region() &&
+           (settings_.automatic || settings_.regulariser == Regulariser::total_variation);
   }
-  Differentiate differentiate(const Unknown& unknown) const {
-    return {unknown, settings_.regulariser, regulariser_weight(settings_, unknown) / state_.cells};
+  const Curvature& curvature() const { return state_.search.curvature(); }
+  const std::vector<int>& past() const { return curvature().evaluations(); }
+  Objective objective() const { return {settings_, state_.cells, state_.extent}; }
+
+  Memory memory() const {
+    const double values = state_.cells * static_cast<double>(components_.size());
+    return curvature().memory(values, preconditioned() ? first_curvature() : 1);
+  }
+
+  /// Of one cell. Without times, it is that with which a step would take a linear loss to 0.
+  double first_curvature() const {
+    const Iteration& last = history().back();
+    if (settings_.timed_beats > 0)
+      return objective().whole_curvature(last.evaluated) / state_.cells;
+    return last.gradient_norm * last.gradient_norm / std::abs(last.loss);
   }
 
   const Values& means(const std::string& component) const {
@@ -124,13 +160,17 @@ class Lbfgs final : public Optimiser {
       case Stage::evaluate:
         return add_trial(unknown, ops);
       case Stage::average:
-        ops.emplace_back(differentiate(unknown));
+        objective().add_differentiate(unknown, state_.evaluated, ops);
         return sum_slopes(unknown, settings_.regions, ops);
       case Stage::judge:
         return add_record(unknown, ops);
       case Stage::aim:
         ops.emplace_back(Products{unknown, memory()});
         return;
+      case Stage::precondition:
+        return add_preconditioned(unknown, objective().term(unknown, history().back().evaluated),
+                                  state_.extent, memory(), curvature().unwind(state_.products).by_y,
+                                  state_.search.evaluations(), ops);
       case Stage::finish:
         for (const std::string& target : unknown.targets) {
           ops.emplace_back(Copy{accepted(target), target});
@@ -138,11 +178,17 @@ class Lbfgs final : public Optimiser {
     }
   }
 
-  void add_trial(const Unknown& unknown, Ops& ops) const {
+  void add_moves(Ops& ops) const {
     const Search& search = state_.search;
+    for (std::size_t u = 0; u < settings_.unknowns.size(); ++u) {
+      ops.emplace_back(search.move(settings_, u, memory()));
+    }
+    if (search.turning()) ops.emplace_back(TurnLevels{*anisotropy_, search.turning_through_wall()});
+  }
+
+  void add_trial(const Unknown& unknown, Ops& ops) const {
     if (!past().empty()) {
-      ops.insert(ops.end(),
-                 {Move{unknown, memory(), search.direction(), search.length()}, Expand{unknown}});
+      objective().add_expand(unknown, ops);
     } else if (by_region()) {
       for (const std::string& name : unknown.components()) {
         Values levels = means(name);
@@ -163,7 +209,7 @@ class Lbfgs final : public Optimiser {
       if (by_region()) ops.emplace_back(FillRegions{slope_name(name), means(name)});
       slopes.names.push_back(slope_name(name));
     }
-    if (!by_region()) ops.emplace_back(differentiate(unknown));
+    if (!by_region()) objective().add_differentiate(unknown, state_.evaluated, ops);
     ops.emplace_back(Record{unknown, evaluation, past().empty() ? evaluation : past().back()});
     ops.emplace_back(std::move(slopes));
     for (const std::string& target : unknown.targets) {
@@ -173,7 +219,7 @@ class Lbfgs final : public Optimiser {
   }
 
   /// Every unknown asks for the same sums. This adds them up.
-  Values over_unknowns(const Values& sums) const {
+  Values over_unknowns(std::span<const double> sums) const {
     Values total(sums.size() / settings_.unknowns.size());
     for (std::size_t i = 0; i < sums.size(); ++i) total[i % total.size()] += sums[i];
     return total;
@@ -193,7 +239,40 @@ class Lbfgs final : public Optimiser {
     }
   }
 
-  void judge(const Values& sums) {
+  /// Each unknown has the sums of a Record, after its penalty unless the fit has regions.
+  Trial trial_from(std::span<const double> sums) const {
+    const Evaluated& now = state_.evaluated;
+    const Evaluated& before = history().empty() ? now : history().back().evaluated;
+    Trial trial{now, state_.penalty, state_.penalty};
+    trial.weight = objective().weight(weighed(settings_), now);
+    trial.whole_curvature = objective().whole_curvature(now);
+    trial.record.resize(Record::sums);
+    for (const Unknown& unknown : settings_.unknowns) {
+      const double penalty = by_region() ? 0 : std::exchange(sums, sums.subspan(1)).front();
+      const auto record = std::exchange(sums, sums.subspan(Record::sums)).first(Record::sums);
+      const double weight = objective().weight(unknown, now);
+      trial.penalty += penalty;
+      if (weight > 0)
+        trial.penalty_as_before += penalty * (objective().weight(unknown, before) / weight);
+      std::ranges::transform(trial.record, record, trial.record.begin(), std::plus());
+      trial.levels.push_back({record[Record::level] / state_.cells, record[Record::slope]});
+      trial.on_bound = std::max(trial.on_bound, record[Record::on_bound] / state_.cells);
+    }
+    if (anisotropy_) trial.crossed = sums.front() / state_.cells;
+    return trial;
+  }
+
+  void aim(Values products) {
+    if (preconditioned()) {
+      state_.products = std::move(products);
+      state_.stage = Stage::precondition;
+      return;
+    }
+    state_.search.aim(curvature().direction(products, history().back().loss), false);
+    state_.stage = Stage::evaluate;
+  }
+
+  void judge(const Trial& trial) {
     state_.stale = kept();
     for (const Unknown& unknown : settings_.unknowns) {
       for (const std::string& name : unknown.components()) {
@@ -203,9 +282,7 @@ class Lbfgs final : public Optimiser {
         state_.stale.push_back(value_name(target, state_.search.evaluations()));
       }
     }
-    const double penalty = by_region() ? state_.penalty : sums[0];
-    const Search::Next next =
-        state_.search.judge(state_.evaluated, penalty, std::span(sums).last(Record::sums));
+    const Search::Next next = state_.search.judge(trial, settings_);
     for (const std::string& name : kept()) std::erase(state_.stale, name);
     state_.stage = next == Search::Next::evaluate ? Stage::evaluate
                    : next == Search::Next::aim    ? Stage::aim
@@ -214,6 +291,7 @@ class Lbfgs final : public Optimiser {
 
   Settings settings_;
   std::vector<std::string> components_;
+  std::optional<Anisotropy> anisotropy_;
   State state_;
 };
 
@@ -221,21 +299,22 @@ class Lbfgs final : public Optimiser {
 
 std::unique_ptr<Optimiser> make_optimiser(const Settings& settings, const Bytes& state) {
   if (!state.empty()) return std::make_unique<Lbfgs>(settings, decode<State>(state));
-  const bool liftable = std::ranges::any_of(settings.unknowns, &Unknown::lift);
-  return std::make_unique<Lbfgs>(settings, State{.search = Search(settings.iterations, liftable)});
+  return std::make_unique<Lbfgs>(settings, State{.search = Search(settings)});
 }
 
 int most_registers(const Settings& settings) {
-  constexpr int for_component = Curvature::most_pairs + 4;  // Two more iterates, levels and slopes.
-  constexpr int for_target = 4;                             // Its guess, itself and two values.
-  int count = 2;                                            // Optional inputs.
+  constexpr int for_component =
+      Curvature::most_pairs + 5;  // Two more iterates, levels, slopes, a step.
+  constexpr int for_target = 4;   // Its guess, itself and two values.
+  int count = 2;                  // Optional inputs.
   int widest = 0;
   for (const Unknown& unknown : settings.unknowns) {
     const auto components = static_cast<int>(unknown.components().size());
     count += for_component * components + for_target * static_cast<int>(unknown.targets.size());
     widest = std::max(widest, components);
   }
-  return count + 2 * widest;  // The regulariser's padded vectors.
+  return count + 2 * widest + 1 +
+         (settings.staged ? smoother_vectors : 0);  // With the regulariser's.
 }
 
 }  // namespace adhex::fit

@@ -40,7 +40,9 @@ struct Iteration {
   Evaluated evaluated;
   double gradient_norm = 0;
   double step = 0;
-  ADHEX_FIELDS(number, evaluations, loss, evaluated, gradient_norm, step)
+  double weight = 0;    ///< The regulariser's, on the first unknown that is no fibre, if any.
+  double on_bound = 0;  ///< The share of cells, for the unknown that has most.
+  ADHEX_FIELDS(number, evaluations, loss, evaluated, gradient_norm, step, weight, on_bound)
 };
 
 struct Request {
@@ -54,10 +56,6 @@ struct Request {
   };
   std::vector<FieldOp> ops;
   Then then = Then::tell_sums;
-  /// With `evaluate`: the fields are the first guess or those last accepted, and no loss is
-  /// compared with this one's. So the misfit may change here, and nowhere else: in which
-  /// recordings it sets aside.
-  bool screens = false;
 };
 
 /// Deterministic: equal answers give equal requests.

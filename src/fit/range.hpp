@@ -56,6 +56,8 @@ class Range {
   /// fibre that outruns its neighbours may end up half a turn from them, and stay there.
   double longest_move() const { return logarithmic_ ? 1 : (fibre_ ? 0.15 : 0.5); }
 
+  bool on_bound(double level) const { return level <= lowest_ || level >= highest_; }
+
   /// Whether the slope presses the level against a bound.
   bool holds(Iterate at) const {
     return (at.level <= lowest_ && at.slope > 0) || (at.level >= highest_ && at.slope < 0);

@@ -27,6 +27,11 @@ inline std::string value_name(const std::string& target, int evaluation) {
   return "value." + target + "." + std::to_string(evaluation);
 }
 
+/// The preconditioned part of a direction, which is kept from the evaluation that first tries it.
+inline std::string step_name(const std::string& component, int evaluation) {
+  return "step." + component + "." + std::to_string(evaluation);
+}
+
 inline const Values& read_register(const Fields& registers, const std::string& name) {
   const auto found = registers.find(name);
   if (found == registers.end()) bad_input("the fit lacks the field \"{}\"", name);

@@ -34,23 +34,24 @@ Gap<3> gap(const Point& here, const Point& next) {
 }
 
 /// A cell's term, and twice its derivative by the squared gradient.
-std::pair<double, double> term(Regulariser kind, double squared) {
-  if (kind == Regulariser::smoothness) return {squared / 2, 1};
-  const double length = std::sqrt(squared + gentle_gradient * gentle_gradient);
-  return {squared / (length + gentle_gradient), 1 / length};
+std::pair<double, double> unweighted(const Term& term, double squared) {
+  if (term.kind == Regulariser::smoothness) return {squared / 2, 1};
+  const double length = std::sqrt(squared + term.rounding * term.rounding);
+  return {squared / (length + term.rounding), 1 / length};
 }
 
 template <std::size_t components>
 class Terms {
  public:
-  Terms(Regulariser kind, double cell_weight, const Cells& cells, std::span<const Values> padded)
-      : kind_(kind), cell_weight_(cell_weight), cells_(cells), padded_(padded) {
+  Terms(const Term& term, const Cells& cells, std::span<const Values> padded)
+      : term_(term), cells_(cells), padded_(padded) {
     const Point& h = cells.grid().spacing;
     inverse_square_ = {1 / (h[0] * h[0]), 1 / (h[1] * h[1]), 1 / (h[2] * h[2])};
   }
 
   Penalty sum() const {
-    Penalty penalty{{}, std::vector(components, Values(cells_.padded_count()))};
+    Penalty penalty{
+        {}, std::vector(components, Values(cells_.padded_count())), Values(cells_.padded_count())};
     // The terms of the ghosts below the block reach into it. Their values count in their own
     // blocks.
     const Box reaching{cells_.owned().lo - Index{1, 1, 1}, cells_.owned().hi};
@@ -79,9 +80,9 @@ class Terms {
       gaps[axis] = gap(at(here), at(next[axis]));
       squared += gaps[axis].squared * inverse_square_[axis];
     }
-    const auto [cost, stiffness] = term(kind_, squared);
-    if (cells_.owned().contains(cell)) penalty.value.add(cell_weight_ * cost);
-    const double weight = cell_weight_ * stiffness;
+    const auto [cost, stiffness] = unweighted(term_, squared);
+    if (cells_.owned().contains(cell)) penalty.value.add(term_.cell_weight * cost);
+    const double weight = penalty.stiffness[here] = term_.cell_weight * stiffness;
     for (int axis = 0; axis < 3; ++axis) {
       for (std::size_t c = 0; c < components; ++c) {
         penalty.slopes[c][next[axis]] += weight * gaps[axis].by_next[c] * inverse_square_[axis];
@@ -90,8 +91,7 @@ class Terms {
     }
   }
 
-  Regulariser kind_;
-  double cell_weight_;
+  Term term_;
   const Cells& cells_;
   std::span<const Values> padded_;
   Point inverse_square_{};
@@ -99,10 +99,9 @@ class Terms {
 
 }  // namespace
 
-Penalty regularise(Regulariser kind, double cell_weight, const Cells& cells,
-                   std::span<const Values> padded) {
-  return padded.size() == 1 ? Terms<1>(kind, cell_weight, cells, padded).sum()
-                            : Terms<3>(kind, cell_weight, cells, padded).sum();
+Penalty regularise(const Term& term, const Cells& cells, std::span<const Values> padded) {
+  return padded.size() == 1 ? Terms<1>(term, cells, padded).sum()
+                            : Terms<3>(term, cells, padded).sum();
 }
 
 }  // namespace adhex::fit

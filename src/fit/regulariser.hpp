@@ -12,18 +12,32 @@
 
 namespace adhex::fit {
 
-/// Total variation is rounded off below this gradient, in 1/mm, so that it has a derivative at 0.
+/// Total variation is rounded off below some gradient, in 1/mm, so that it has a derivative at 0:
+/// the first with a fixed weight, and the second with the weight from the data.
 inline constexpr double gentle_gradient = 0.05;
+inline constexpr double sharp_gradient = 0.003;
+
+/// With q the squared gradient, a cell adds `cell_weight` times q / 2 for smoothness, or times
+/// sqrt(q + rounding^2) - rounding for total variation.
+struct Term {
+  Regulariser kind = Regulariser::smoothness;
+  double cell_weight = 0;
+  double rounding = gentle_gradient;
+  ADHEX_FIELDS(kind, cell_weight, rounding)
+
+  /// Twice its derivative by q, where that is largest.
+  double most_stiffness() const {
+    return kind == Regulariser::smoothness ? cell_weight : cell_weight / rounding;
+  }
+};
 
 struct Penalty {
   ExactSum value;
   std::vector<Values> slopes;  ///< An owned vector for each component.
+  Values stiffness;            ///< Padded: twice each term's derivative by its q.
 };
 
-/// One block's share. With q the squared gradient, a cell adds `cell_weight` times q / 2 for
-/// smoothness, or sqrt(q + gentle^2) - gentle for total variation. `padded` has one field of
-/// levels, or a unit fibre's three components.
-Penalty regularise(Regulariser kind, double cell_weight, const Cells& cells,
-                   std::span<const Values> padded);
+/// One block's share. `padded` has one field of levels, or a unit fibre's three components.
+Penalty regularise(const Term& term, const Cells& cells, std::span<const Values> padded);
 
 }  // namespace adhex::fit

@@ -5,6 +5,9 @@
 #include <algorithm>
 #include <cmath>
 #include <numbers>
+#include <numeric>
+
+#include "fit/objective.hpp"
 
 namespace adhex::fit {
 namespace {
@@ -12,114 +15,194 @@ namespace {
 /// A step must gain this share of what its slope promises (Armijo's condition).
 constexpr double least_gain = 1e-4;
 constexpr int most_rejected = 5;
+constexpr int most_rejected_shifts = 3;
 
 /// A fit has converged once this many iterations together gain less than this share of the loss.
+/// With the weight from the data, the last gains would be far below what the noise decides.
 constexpr std::size_t settling_iterations = 5;
 constexpr double settled_gain = 1e-6;
+constexpr double settled_gain_in_noise = 3e-4;
+const char* const converged = "Converged: the loss has stopped falling.";
 
 /// The fields are lifted while more than this share of the observations is unreached.
 constexpr double lift_above = 0.05;
+constexpr double blocked_above = 0.5;
 constexpr double longest_lift = 4;  // Doublings in one step.
 
-/// Fewer unreached observations are those that the run's end cuts off by chance.
-constexpr double mention_above = 0.001;
-
-/// The held-out residual over the fitted one.
-constexpr double overfitted_above = 1.5;
+/// Fibres are turned after the shifts if most are crossed, and then at intervals if many are.
+constexpr int most_whole_turns = 2;
+constexpr int most_turns = 4;
+constexpr int turn_interval = 10;
+constexpr double many_crossed = 0.05;
 
 /// The change in the loss that the slope at a step's start promised.
-double promised(std::span<const double> record) { return record[Record::sg] - record[Record::sy]; }
+double promised(const Trial& trial) { return trial.record[Record::sg] - trial.record[Record::sy]; }
 
-std::string advice(const Evaluated& last) {
-  if (last.unreached > mention_above) {
-    return fmt::format(
-        " No front reached {:.3g}% of the observations, so they were not fitted: the tissue is too "
-        "slow or the run too short. Start from faster tissue, widen the bounds, lengthen the run, "
-        "or check that the stimuli capture.",
-        100 * last.unreached);
-  }
-  const auto overfitted = [](std::optional<double> held_out, std::optional<double> fitted) {
-    return held_out && fitted && *held_out > overfitted_above * *fitted;
-  };
-  if (!overfitted(last.held_out_rms, last.rms) &&
-      !overfitted(last.held_out_trace_rms, last.trace_rms))
-    return {};
-  return " The held-out residual is well above the fitted one, so the fields have detail that the "
-         "data do not support. Raise fit.smoothness, or fit regions.";
+double slight_gain(double loss) {
+  return settled_gain_in_noise * std::max(loss, least_noise * least_noise / 2);
+}
+
+/// With the recordings and the weights of the last accepted iteration.
+double loss_as_before(const Trial& trial) {
+  return trial.evaluated.misfit_as_before.value_or(trial.evaluated.misfit) +
+         trial.penalty_as_before;
 }
 
 }  // namespace
 
-Search::Next Search::judge(const Evaluated& evaluated, double penalty,
-                           std::span<const double> record) {
-  const double loss = evaluated.misfit + penalty;
-  const double gradient_norm = std::sqrt(record[Record::free_gg]);
-  const bool finite = std::isfinite(loss) && std::isfinite(gradient_norm);
-  const Iteration iteration{
-      static_cast<int>(history_.size()), ++evaluations_, loss, evaluated, gradient_norm, length_};
-  if (history_.empty()) {
-    if (!finite) refuse("the first guess gives a loss or a gradient that is not finite");
-    return accept(iteration, record);
-  }
-  if (finite && loss < history_.back().loss + least_gain * std::min(promised(record), 0.0)) {
-    return accept(iteration, record);
-  }
-  return lifting() ? lift_further(evaluated, record) : shorten(loss, record);
+Search::Search(const Settings& settings)
+    : iterations_(settings.iterations),
+      liftable_(std::ranges::any_of(settings.unknowns, &Unknown::lift)) {
+  if (settings.staged && settings.timed_beats > 0) whole_.emplace();
 }
 
-Search::Next Search::accept(Iteration iteration, std::span<const double> record) {
-  const bool may_lift = liftable_ && (history_.empty() || lifting());
+Search::Next Search::judge(const Trial& trial, const Settings& settings) {
+  const Iteration iteration{static_cast<int>(history_.size()),
+                            ++evaluations_,
+                            trial.evaluated.misfit + trial.penalty,
+                            trial.evaluated,
+                            std::sqrt(trial.record[Record::free_gg]),
+                            length_,
+                            trial.weight,
+                            trial.on_bound};
+  const bool finite = std::isfinite(iteration.loss) && std::isfinite(iteration.gradient_norm);
+  if (history_.empty() && !finite) {
+    refuse("the first guess gives a loss or a gradient that is not finite");
+  }
+  if (history_.empty() || (finite && is_better(trial, loss_as_before(trial)))) {
+    return accept(trial, iteration, settings);
+  }
+  if (turning_) return descend();
+  if (!lifting()) return shorten(trial, loss_as_before(trial), settings);
+  if (lift_further(trial)) return Next::evaluate;
+  return before_lift_ ? go_on(Trial(*before_lift_), settings) : descend();
+}
+
+// Where little conducts, the loss says little: with a fitted clock it is the times' variance.
+bool Search::is_better(const Trial& trial, double loss) const {
+  const double before = history_.back().evaluated.unreached;
+  const double now = trial.evaluated.unreached;
+  if (turning_) return now <= before + lift_above;
+  if (lifting() && (whole_ || length_ < 0)) {
+    if (now >= before) return false;
+    if (before > blocked_above && now < before / 2) return true;
+  }
+  return loss < history_.back().loss + least_gain * std::min(promised(trial), 0.0);
+}
+
+Search::Next Search::accept(const Trial& trial, Iteration iteration, const Settings& settings) {
+  const bool may_lift = liftable_ && (history_.empty() || (lifting() && length_ > 0));
+  const double gain = history_.empty() ? 0 : history_.back().loss - loss_as_before(trial);
+  const Evaluated& found = trial.evaluated;
+  const double screened = std::abs(found.misfit - found.misfit_as_before.value_or(found.misfit));
+  curvature_.add(evaluations_ - 1, trial.record, screened > std::abs(gain));
+  if (lifting() || turning_) {
+    curvature_.forget();
+    gains_.clear();
+  } else if (!history_.empty() && !whole_) {
+    gains_.push_back(gain);
+    if (gains_.size() > settling_iterations) gains_.erase(gains_.begin());
+  }
   history_.push_back(iteration);
-  curvature_.add(evaluations_ - 1, record);
-  if (lifting()) curvature_.forget();
+  clear_move();
+  if (settings.automatic && has_settled(settings)) return finish(converged);
   if (iteration.number >= iterations_) {
     return finish(fmt::format("Reached the limit of {} iterations.", iterations_));
   }
-  if (may_lift && iteration.evaluated.unreached > lift_above) {
-    direction_ = {.lift = std::numbers::ln2};
-    length_ = 1;
+  if (may_lift && found.unreached > lift_above) {
+    direction_.lift = std::numbers::ln2;
+    before_lift_ = trial;
     return Next::evaluate;
   }
-  if (has_settled()) return finish("Converged: the loss has stopped falling.");
-  return descend();
+  return has_settled(settings) ? finish(converged) : go_on(trial, settings);
 }
 
-bool Search::has_settled() const {
+/// From the accepted `trial`, once lifts are over.
+Search::Next Search::go_on(const Trial& trial, const Settings& settings) {
+  clear_move();
+  if (!whole_) {
+    const bool due = history_.back().number % turn_interval == 0;
+    return due && turns_ < most_turns && trial.crossed > many_crossed ? turn() : descend();
+  }
+  shifts_ = whole_->aim(settings.unknowns, trial.levels, trial.whole_curvature);
+  if (!shifts_.empty()) return Next::evaluate;
+  return trial.crossed > 0.5 && turns_ < most_whole_turns ? turn() : descend();
+}
+
+bool Search::has_settled(const Settings& settings) const {
+  if (settings.automatic) {
+    return gains_.size() == settling_iterations &&
+           std::accumulate(gains_.begin(), gains_.end(), 0.0) < slight_gain(history_.back().loss);
+  }
   if (history_.size() <= settling_iterations) return false;
   const double earlier = history_[history_.size() - 1 - settling_iterations].loss;
-  return earlier - history_.back().loss < settled_gain * std::abs(earlier);
+  return std::abs(earlier - history_.back().loss) < settled_gain * std::abs(earlier);
 }
 
 /// Goes to the minimum of the parabola through the two losses and the first slope, within limits.
-Search::Next Search::shorten(double loss, std::span<const double> record) {
-  if (++rejected_ < most_rejected && record[Record::ss] > 0) {
-    const double slope = promised(record);
+Search::Next Search::shorten(const Trial& trial, double loss, const Settings& settings) {
+  const double slope = promised(trial);
+  if (++rejected_ < (whole_ ? most_rejected_shifts : most_rejected) &&
+      trial.record[Record::ss] > 0) {
     const double share = -slope / (2 * (loss - history_.back().loss - slope));
     length_ *= share > 0.1 ? std::min(share, 0.5) : 0.1;
     return Next::evaluate;
   }
+  if (whole_) return descend();
+  // The loss has slight kinks, which end a search that has nothing left to gain.
+  const double slight = slight_gain(history_.back().loss) / settling_iterations;
+  if (settings.automatic && !gains_.empty() && gains_.back() < slight) return finish(converged);
   if (curvature_.evaluations().size() == 1) return finish("Stopped: no step lowers the loss.");
   curvature_.forget();
+  clear_move();
   return Next::aim;
 }
 
-/// Where conduction is blocked, a small lift changes nothing and a larger one may.
-Search::Next Search::lift_further(const Evaluated& evaluated, std::span<const double> record) {
-  const bool still_blocked = evaluated.unreached > 0.5;
-  if (!still_blocked || length_ >= longest_lift || record[Record::ss] == 0) return descend();
-  length_ *= 2;
+/// Where conduction is blocked, a small lift changes nothing and a larger one may. Then it tries
+/// slower tissue, since a stimulus fails to capture where too much of its charge drains away.
+bool Search::lift_further(const Trial& trial) {
+  const bool still_blocked = trial.evaluated.unreached > blocked_above;
+  if (still_blocked && std::abs(length_) < longest_lift && trial.record[Record::ss] > 0) {
+    length_ *= 2;
+    return true;
+  }
+  if (length_ < 0 || !(whole_ || still_blocked)) return false;
+  length_ = -1;
+  return true;
+}
+
+Search::Next Search::turn() {
+  turning_ = true;
+  ++turns_;
+  if (whole_) whole_.emplace();
   return Next::evaluate;
 }
 
 Search::Next Search::descend() {
+  clear_move();
+  whole_.reset();
   if (history_.back().gradient_norm > 0) return Next::aim;
   return finish("Stopped: the gradient is zero wherever the bounds allow a change.");
 }
 
-void Search::aim(std::span<const double> products) {
-  direction_ = curvature_.direction(products, history_.back().loss);
+void Search::clear_move() {
+  direction_ = {};
+  before_lift_.reset();
+  shifts_.clear();
+  step_.reset();
+  turning_ = false;
   length_ = 1;
   rejected_ = 0;
+}
+
+void Search::aim(Direction direction, bool preconditioned) {
+  direction_ = std::move(direction);
+  if (preconditioned) step_ = evaluations_;
+}
+
+Move Search::move(const Settings& settings, std::size_t unknown, Memory memory) const {
+  const double shift = shifts_.empty() ? 0 : shifts_[unknown];
+  return {settings.unknowns[unknown], std::move(memory), direction_, length_, shift, step_};
 }
 
 void Search::stop() {
@@ -127,12 +210,9 @@ void Search::stop() {
 }
 
 Search::Next Search::finish(std::string reason) {
+  clear_move();
   reason_ = std::move(reason);
   return Next::finish;
-}
-
-std::string Search::verdict() const {
-  return history_.empty() ? reason_ : reason_ + advice(history_.back().evaluated);
 }
 
 }  // namespace adhex::fit

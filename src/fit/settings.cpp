@@ -31,7 +31,6 @@ double regulariser_weight(const Settings& settings, const Unknown& unknown) {
 // averages out. The powers and the ceiling are measured: see journal/regulariser-weight.md.
 bool strengthen_defaults(Settings& settings, double cells_per_time) {
   constexpr double dense = 2;
-  constexpr double most_growth = 16;
   if (settings.weight || settings.regions > 0 || cells_per_time <= dense) return false;
   const double growth = std::min(cells_per_time / dense, most_growth);
   if (!settings.fibre_weight && std::ranges::any_of(settings.unknowns, &Unknown::is_fibre)) {

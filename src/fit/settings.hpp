@@ -49,8 +49,19 @@ struct Settings {
   /// are 0 .. regions - 1.
   int regions = 0;
   std::optional<double> fibre_weight;
-  ADHEX_FIELDS(unknowns, iterations, regulariser, weight, regions, fibre_weight)
-  std::uint32_t unwritten_fields() const { return fibre_weight ? 0 : 1; }  ///< As for a Beat.
+  /// Whether whole fields are fitted first, crossed fibres turned, and total variation
+  /// preconditioned. See search.hpp.
+  bool staged = false;
+  /// Whether the weights come from the data, and every unknown but a fibre takes sharp total
+  /// variation. See objective.hpp.
+  bool automatic = false;
+  int timed_beats = 0;          ///< Those with recorded times. Set if `staged`.
+  double blur = 0;              ///< The deviation of the Gaussian that smooths changes, in mm.
+  std::optional<double> noise;  ///< Of the recorded times, in ms, if the user knows it.
+  ADHEX_FIELDS(unknowns, iterations, regulariser, weight, regions, fibre_weight, staged, automatic,
+               timed_beats, blur, noise)
+  /// As for a Beat.
+  std::uint32_t unwritten_fields() const { return staged || noise ? 0 : (fibre_weight ? 5 : 6); }
 };
 
 /// A fit's inputs hold each target's first guess under this name, always as a field.
@@ -60,8 +71,11 @@ inline std::string guess_name(const std::string& parameter) { return "guess_" + 
 /// left it. The factor then starts there, and its bounds and its regulariser stay what they were.
 inline const char* const continued_name = "continued";
 
-/// The regulariser's weight on one unknown: the one given, or the default.
+/// The regulariser's weight on one unknown: the one given, or the fixed default.
 double regulariser_weight(const Settings& settings, const Unknown& unknown);
+
+/// The most by which a fixed default weight grows.
+inline constexpr double most_growth = 16;
 
 /// Writes stronger defaults into the settings where recorded times are sparse, and says whether it
 /// did. That happens once, as a job is prepared, so a stored job keeps its objective.

@@ -61,6 +61,7 @@ struct BeatSpec {
   bool fit_gain = false;
   double offset = 0;
   bool fit_offset = false;
+  bool offset_given = false;
   double electrode_reach = 5;  ///< mm: how far an electrode or a receiver may be moved.
 };
 
@@ -89,6 +90,9 @@ struct FitSpec {
   std::optional<FieldSpec> continued;  ///< See fit::continued_name.
   /// For the name of each array of an earlier result, the first guess that it replaces, if any.
   std::map<std::string, std::optional<FieldSpec>> replaced;
+  bool quadratic = false;  ///< Whether the file names the regulariser "smoothness".
+  /// Whether it continues a fit from before weights came from the data, on that fit's objective.
+  bool first_defaults = false;
   std::optional<FieldSpec> regions;
   double held_out = 0;
   model::Recording recording{.screened = true};  ///< What all beats' have in common.

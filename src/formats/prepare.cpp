@@ -7,6 +7,7 @@
 #include "base/numerics.hpp"
 #include "formats/inputs/beats.hpp"
 #include "formats/inputs/find_grid.hpp"
+#include "formats/inputs/fit_defaults.hpp"
 #include "formats/inputs/layout.hpp"
 #include "formats/inputs/parameters.hpp"
 #include "formats/inputs/regions.hpp"
@@ -125,28 +126,6 @@ class Preparation {
                   parameters_->spread("threshold").most, doubts_);
   }
 
-  /// In the mean over the beats that have recorded times, or 0 if none has.
-  double cells_per_time() const {
-    std::uint64_t cells = 0;
-    std::uint64_t times = 0;
-    for (const BeatCutter& beat : beats_) {
-      if (beat.recorded_times() == 0) continue;
-      times += beat.recorded_times();
-      for (const model::BlockInfo& block : job_.problem.blocks) cells += block.cells;
-    }
-    return times == 0 ? 0 : static_cast<double>(cells) / static_cast<double>(times);
-  }
-
-  void settle_weights(Notes& notes) {
-    const double sparsity = cells_per_time();
-    if (!fit::strengthen_defaults(job_.fit, sparsity)) return;
-    for (const fit::Unknown& unknown : job_.fit.unknowns) {
-      notes.push_back(fmt::format(
-          "with a recorded time for every {:.1f} cells, the regulariser's weight on {} is {:.3g}",
-          sparsity, unknown.name, regulariser_weight(job_.fit, unknown)));
-    }
-  }
-
   Prepared finish() {
     model::Problem& problem = job_.problem;
     doubt_conductivity(parameters_->spread("sigma_l"), doubts_);
@@ -159,7 +138,7 @@ class Preparation {
       if (is_heart_tissue()) doubt_recordings(file_.beats[problem.beats.size()].key, beat);
       problem.beats.push_back(beat.finish(problem, notes));
     }
-    if (job_.kind == JobKind::fit) settle_weights(notes);
+    if (job_.kind == JobKind::fit) settle_fit(file_, beats_, job_, notes);
     std::ranges::copy(doubts_, std::back_inserter(notes));
     return {job_, parameters_->stable_step(), notes, shelf_.names()};
   }

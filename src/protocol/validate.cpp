@@ -176,6 +176,10 @@ void validate_unknown(const fit::Unknown& unknown, const fit::Settings& settings
 void validate_fit(const Job& job) {
   within("the number of iterations", job.fit.iterations, 0, limits::iterations);
   within("the number of regions", job.fit.regions, 0, limits::regions);
+  within("the number of beats with times", job.fit.timed_beats, int{job.fit.automatic},
+         static_cast<int>(job.problem.beats.size()));
+  if (job.fit.blur != 0) positive("a fit's blur", job.fit.blur);
+  if (job.fit.noise) positive("a fit's noise", *job.fit.noise);
   if (job.fit.regions > 0) require_input(job, "regions");
   within("the number of unknowns", job.fit.unknowns.size(), std::size_t{1},
          job.problem.parameters.size());

@@ -38,6 +38,9 @@ class BeatCutter {
     return times().count + times_.held_out() + times_.paced();
   }
 
+  /// The usual distance between a fit's recorded points, in mm.
+  double points_apart() const { return times_.apart(); }
+
   const PlacedElectrodes& electrodes() const { return placed_; }
   const Moves& receiver_moves() const { return receiver_moves_; }
   std::uint64_t covered_cells(std::size_t stimulus) const {

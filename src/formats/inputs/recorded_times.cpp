@@ -21,12 +21,14 @@ struct RecordedTimes::Part {
   Spread held_out;
   Spread paced;
   std::vector<std::uint64_t> points;
+  std::vector<Point> places;  ///< Of those that a fit fits.
 };
 
 void RecordedTimes::add(Part& part) {
   fitted_.add(part.fitted);
   held_out_.add(part.held_out);
   paced_.add(part.paced);
+  spacing_.add(part.places);
   if (!std::ranges::is_sorted(part.points)) std::ranges::sort(part.points);
   points_ += std::unique(part.points.begin(), part.points.end()) - part.points.begin();
 }
@@ -50,7 +52,9 @@ void RecordedTimes::cut_map(const Field& map, const std::optional<Field>& weight
     if (weights && weight[i] == 0) return;
     const auto pixel =
         pixelated ? static_cast<std::uint64_t>(pixels[i]) : cells.grid().box().index(cell);
-    (is_held_out(beat_, cells.grid(), pixel) ? part.held_out : part.fitted).add(times[i]);
+    const bool held_out = is_held_out(beat_, cells.grid(), pixel);
+    (held_out ? part.held_out : part.fitted).add(times[i]);
+    if (beat_.recording && !held_out) part.places.push_back(cells.grid().position(cell));
     if (beat_.recording) part.points.push_back(pixel);
   });
   add(part);
@@ -71,6 +75,8 @@ void RecordedTimes::cut_electrodes(std::vector<model::Electrode> electrodes,
     } else {
       const bool held_out = is_held_out(beat_, block.cells.grid(), electrode);
       (held_out ? part.held_out : part.fitted).add(electrode.observed);
+      if (beat_.recording && !held_out)
+        part.places.push_back(position_of(block.cells.grid(), electrode));
     }
   }
   add(part);

@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "formats/inputs/fitted_points.hpp"
+#include "formats/inputs/point_spacing.hpp"
 
 namespace adhex::formats {
 
@@ -25,6 +26,8 @@ class RecordedTimes {
   std::uint64_t paced() const { return paced_.total().count; }
   /// Electrodes or pixels. A pixel counts once for each block that it lies in.
   std::uint64_t points() const { return points_; }
+  /// The usual distance between a fit's fitted cells or electrodes, in mm.
+  double apart() const { return spacing_.median(); }
 
  private:
   struct Part;
@@ -35,6 +38,7 @@ class RecordedTimes {
   Tally fitted_;
   Tally held_out_;
   Tally paced_;
+  PointSpacing spacing_;
   std::atomic<std::uint64_t> points_ = 0;
 };
 

@@ -56,6 +56,7 @@ StimulusSpec read_stimulus(const Entry& entry, bool traced) {
 }
 
 void read_offset(const Entry& offset, BeatSpec& beat) {
+  beat.offset_given = true;
   beat.fit_offset = offset.is_text();
   if (beat.fit_offset && offset.text() != "fit") offset.reject("a number or \"fit\"");
   if (!beat.fit_offset) beat.offset = offset.number();

@@ -9,7 +9,7 @@ namespace adhex::formats {
 namespace {
 
 /// A folder of arrays alone will do, but a newer result's arrays may mean something else.
-std::optional<Grid> earlier_grid(const Entry& folder, const Arrays& arrays) {
+std::optional<Json> earlier_result(const Entry& folder, const Arrays& arrays) {
   const std::filesystem::path file = arrays.folder / folder.text() / "result.json";
   if (!exists(file)) return std::nullopt;
   const Json result = Json::parse(map_file(file).view(), nullptr, false);
@@ -20,10 +20,20 @@ std::optional<Grid> earlier_grid(const Entry& folder, const Arrays& arrays) {
     bad_input("{}: {} has format {}, and this adhex reads only up to format {}", folder.key(),
               file.string(), format, result_format);
   }
+  return result;
+}
+
+Grid earlier_grid(const Entry& folder, const Json& result) {
   const Entry job = Entry(&result, "").peek("job");
-  return blaming(file, [&] {
+  return blaming(folder.key() + ": result.json", [&] {
     return Grid{.spacing = job.peek("spacing").point(), .origin = job.peek("origin").point()};
   });
+}
+
+/// A history has stated the regulariser's weight for as long as that has come from the data.
+bool has_first_defaults(const Json& result) {
+  return result.contains(Json::json_pointer("/history/0/loss")) &&
+         !result.contains(Json::json_pointer("/history/0/weight"));
 }
 
 FieldSpec earlier_field(const Entry& folder, const std::string& parameter, const Arrays& arrays) {
@@ -38,10 +48,11 @@ FieldSpec earlier_field(const Entry& folder, const std::string& parameter, const
 }  // namespace
 
 void continue_from(const Entry& folder, JobFile& job) {
-  const std::optional<Grid> grid = earlier_grid(folder, job.arrays);
+  const std::optional<Json> result = earlier_result(folder, job.arrays);
+  job.fit.first_defaults = result && has_first_defaults(*result) && !job.fit.settings.noise;
   const auto take = [&](const std::string& parameter, const std::optional<FieldSpec>& guess) {
     const FieldSpec field = earlier_field(folder, parameter, job.arrays);
-    if (grid) job.arrays.grids[*field.array()] = *grid;
+    if (result) job.arrays.grids[*field.array()] = earlier_grid(folder, *result);
     job.fit.replaced[*field.array()] = guess;
     return field;
   };

@@ -73,7 +73,7 @@ Names read_unknowns(const Section& table, JobFile& job) {
 
 /// Which recorded points are fitted.
 void read_points(const Section& table, FitSpec& fit) {
-  if (table["screen"]) fit.recording.screened = table["screen"].boolean();
+  fit.recording.screened = table["screen"] ? table["screen"].boolean() : !fit.first_defaults;
   if (table["held_out"]) fit.held_out = table["held_out"].between(0, 0.9);
   if (const Entry seed = table["held_out_seed"]) {
     fit.recording.held_out_seed = seed.whole(0, std::numeric_limits<int>::max());
@@ -87,9 +87,10 @@ void read_points(const Section& table, FitSpec& fit) {
 }  // namespace
 
 void read_fit(const Section& root, JobFile& job) {
-  const Section table = root["fit"].section(
-      {"parameters", "bounds", "iterations", "smoothness", "fibre_smoothness", "regulariser",
-       "regions", "held_out", "held_out_seed", "held_out_patch", "screen", "continue_from"});
+  const Section table =
+      root["fit"].section({"parameters", "bounds", "iterations", "smoothness", "fibre_smoothness",
+                           "regulariser", "noise", "regions", "held_out", "held_out_seed",
+                           "held_out_patch", "screen", "continue_from"});
   // One file may serve as a fit and, with only its kind changed, as a forward job.
   if (job.kind != JobKind::fit) return;
   const Names moved = read_unknowns(table, job);
@@ -102,9 +103,11 @@ void read_fit(const Section& root, JobFile& job) {
   if (table["regulariser"] && table["regulariser"].choice({"smoothness", "total_variation"}) == 1) {
     settings.regulariser = fit::Regulariser::total_variation;
   }
+  job.fit.quadratic = table["regulariser"] && settings.regulariser == fit::Regulariser::smoothness;
+  if (table["noise"]) settings.noise = table["noise"].positive();
   if (table["regions"]) job.fit.regions = table["regions"].array_name();
-  read_points(table, job.fit);
   if (table["continue_from"]) continue_from(table["continue_from"], job);
+  read_points(table, job.fit);
 }
 
 }  // namespace adhex::formats

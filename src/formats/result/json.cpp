@@ -67,7 +67,9 @@ Json json_of(const fit::Iteration& iteration) {
                       {"held_out_rms", json_of(iteration.evaluated.held_out_rms)},
                       {"unreached", iteration.evaluated.unreached},
                       {"gradient_norm", iteration.gradient_norm},
-                      {"step", iteration.step}},
+                      {"step", iteration.step},
+                      {"weight", iteration.weight},
+                      {"on_bound", iteration.on_bound}},
                      iteration.evaluated);
 }
 

@@ -86,7 +86,7 @@ double penalty(Rig& rig, Regulariser kind, const Fibres& fibres) {
     rig.scatter(name, values);
     rig.scatter("grad_" + name, Values(values.size()));
   }
-  return rig.run({Differentiate{fibre, kind, 0.5}})[0];
+  return rig.run({Differentiate{fibre, {kind, 0.5}}})[0];
 }
 
 TEST(Fibre, AFitFindsAnyDirectionWithinItsMemory) {

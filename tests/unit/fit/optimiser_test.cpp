@@ -211,6 +211,79 @@ TEST(Optimiser, AFitThatDoesNotPredictHeldOutDataSaysSo) {
   }
 }
 
+/// As travel_times(), with all that the weight is taken from.
+Rig::Loss recorded_times(const Values& truth, double end = 1e9) {
+  return [=](Fields& fields) {
+    Evaluated found = travel_times(truth, end)(fields);
+    found.rms = std::sqrt(2 * found.misfit);
+    found.count = cells;
+    found.spread = 14;
+    return found;
+  };
+}
+
+Settings from_data(int iterations, double blur = 0) {
+  return {.unknowns = {a},
+          .iterations = iterations,
+          .staged = true,
+          .automatic = true,
+          .timed_beats = 1,
+          .blur = blur};
+}
+
+TEST(Optimiser, TheWholeFieldIsFittedBeforeItsParts) {
+  Rig rig = rig_from(0.4);
+  rig.fit(from_data(3), recorded_times(Values(cells, 1)));
+  const Values fitted = rig.gather("a");
+  EXPECT_THAT(fitted, Each(fitted.front()));
+  EXPECT_NEAR(fitted.front(), 1, 0.1);
+}
+
+TEST(Optimiser, AGuessTooHighToCaptureIsLowered) {
+  Rig rig = rig_from(1.8);
+  rig.fit(from_data(20), [&](Fields& fields) {
+    if (std::ranges::min(fields.at("a")) > 1.2) fields["a"] = Values(cells, 1e-9);
+    return recorded_times(Values(cells, 1), 55)(fields);
+  });
+  EXPECT_THAT(rig.gather("a"), Each(DoubleNear(1, 0.01)));
+}
+
+TEST(Optimiser, TheWeightFollowsTheResidualUnlessTheNoiseIsGiven) {
+  const double radius = 0.5 * std::sqrt((40 * 40 + 4 * 4 + 2 * 2 - 3) / 12.0);
+  const double pull = 0.5 * 14 * radius / std::sqrt(cells);
+  Settings settings = from_data(8);
+  const auto followed = rig_from(0.5).fit(settings, recorded_times(scar));
+  for (const Iteration& at : followed->history()) {
+    EXPECT_NEAR(at.weight, pull * at.evaluated.rms, 1e-9);
+  }
+  settings.noise = 0.3;
+  EXPECT_NEAR(rig_from(0.5).fit(settings, recorded_times(scar))->history().back().weight,
+              pull * 0.3, 1e-9);
+}
+
+TEST(Optimiser, PreconditionedTotalVariationConvergesInTensOfSteps) {
+  const auto loss_after = [](int iterations, bool staged) {
+    Settings settings = from_data(iterations);
+    settings.noise = 0.1;
+    settings.staged = staged;
+    return rig_from(0.8).fit(settings, recorded_times(scar))->history().back().loss;
+  };
+  const double least = loss_after(300, true);
+  EXPECT_LT(loss_after(40, true), 1.02 * least);
+  EXPECT_GT(loss_after(40, false), 1.05 * least);
+}
+
+TEST(Optimiser, AStagedFitLosesNoBitInACrashAndStaysWithinItsMemory) {
+  const Settings settings = from_data(16, 0.7);
+  Rig steady = rig_from(0.05);
+  Rig crashing = rig_from(0.05);
+  const auto expected = steady.fit(settings, recorded_times(scar, 60));
+  EXPECT_EQ(crashing.fit(settings, recorded_times(scar, 60), true)->state(), expected->state());
+  EXPECT_EQ(crashing.gather("a"), steady.gather("a"));
+  EXPECT_LT(expected->history().back().loss, 0.01 * expected->history().front().loss);
+  EXPECT_LE(steady.peak(), most_registers(settings));
+}
+
 TEST(Optimiser, StoppingGivesTheLastAcceptedIteration) {
   const Settings settings{{a}};
   for (const std::size_t iterations : {0, 3}) {

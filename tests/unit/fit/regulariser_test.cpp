@@ -16,7 +16,7 @@ std::pair<double, Values> penalty(Rig& rig, Regulariser kind, const Values& leve
   rig.scatter("level.a", levels);
   rig.scatter("a", Values(levels.size()));
   rig.scatter("grad_a", Values(levels.size()));
-  const double value = rig.run({Differentiate{unknown, kind, 0.5}})[0];
+  const double value = rig.run({Differentiate{unknown, {kind, 0.5}}})[0];
   return {value, rig.gather("slope.a")};
 }
 

@@ -1,0 +1,66 @@
+#include "fit/objective.hpp"
+
+#include <algorithm>
+#include <cmath>
+
+#include "fit/sweeps.hpp"
+
+namespace adhex::fit {
+
+Extent Extent::take(std::span<const double>& sums) {
+  const double cells = sums[SumPlaces::count];
+  double variance = sums[SumPlaces::square] / cells;
+  for (int axis = 0; axis < 3; ++axis) {
+    const double centre = sums[SumPlaces::x + axis] / cells;
+    variance -= centre * centre;
+  }
+  const Extent extent{std::sqrt(std::max(variance, 0.0)), sums[SumPlaces::neighbourhood] / cells};
+  sums = sums.subspan(SumPlaces::sums);
+  return extent;
+}
+
+// Electrodes at one distance from a stimulus have nearly one time, though the front took long.
+double Objective::spread(const Evaluated& at) const {
+  constexpr double fastest = 4;  // mm/ms
+  return std::max(at.spread, extent_.radius / fastest);
+}
+
+// The weight from the data is about the pull of pure noise on the largest regions, so no region
+// gives way to noise alone. It has no spacing in it. See journal/default-objective.md.
+double Objective::weight(const Unknown& unknown, const Evaluated& at) const {
+  const double fixed = regulariser_weight(settings_, unknown);
+  if (!settings_.automatic || (unknown.is_fibre() && settings_.fibre_weight)) return fixed;
+  const double noise = settings_.noise.value_or(std::max(at.rms, least_noise));
+  const double pull = 0.5 * settings_.timed_beats * noise * spread(at) * extent_.radius /
+                      std::sqrt(std::max<double>(at.count, 1));
+  // True fibres turn across every wall, which a stiffer term would straighten.
+  return unknown.is_fibre() ? std::clamp(pull, fixed, most_growth * fixed) : pull;
+}
+
+Term Objective::term(const Unknown& unknown, const Evaluated& at) const {
+  const double cell_weight = weight(unknown, at) / cells_;
+  if (!settings_.automatic || unknown.is_fibre()) return {settings_.regulariser, cell_weight};
+  return {Regulariser::total_variation, cell_weight, sharp_gradient};
+}
+
+void Objective::add_expand(const Unknown& unknown, std::vector<FieldOp>& ops) const {
+  if (!blurs(unknown)) return ops.push_back(Expand{unknown});
+  ops.emplace_back(Deviate{unknown});
+  add_blur(settings_.blur, extent_.neighbourhood, ops);
+  ops.insert(ops.end(), {Expand{unknown, true}, drop_smoother()});
+}
+
+void Objective::add_differentiate(const Unknown& unknown, const Evaluated& at,
+                                  std::vector<FieldOp>& ops) const {
+  if (!blurs(unknown)) return ops.push_back(Differentiate{unknown, term(unknown, at)});
+  ops.emplace_back(Chain{unknown});
+  add_blur(settings_.blur, extent_.neighbourhood, ops);
+  ops.insert(ops.end(), {Differentiate{unknown, term(unknown, at), true}, drop_smoother()});
+}
+
+// Times go as the conductivity to the power -1/2.
+double Objective::whole_curvature(const Evaluated& at) const {
+  return settings_.timed_beats * spread(at) * spread(at) / 4;
+}
+
+}  // namespace adhex::fit

@@ -1,0 +1,93 @@
+#include "fit/smoother.hpp"
+
+#include <bit>
+#include <cmath>
+
+#include "fit/registers.hpp"
+
+namespace adhex::fit {
+namespace {
+
+constexpr std::size_t sides = 6;
+
+/// An entry of -L. A side that has no neighbour has the weight 0.
+struct Link {
+  std::uint32_t neighbour;  ///< Its place in a padded vector.
+  float weight;
+
+  static Link unpack(double bits) { return std::bit_cast<Link>(bits); }
+  double pack() const { return std::bit_cast<double>(*this); }
+};
+
+/// weigh(lower, upper) takes two neighbours' padded places, and is multiplied by 1 / spacing^2.
+Values make_links(const Cells& cells, const auto& weigh) {
+  Values links(sides * cells.owned_count());
+  cells.for_each(cells.owned(), [&](Index cell, std::size_t i) {
+    const std::size_t here = cells.padded_index(cell);
+    for (std::size_t side = 0; side < sides; ++side) {
+      const int axis = static_cast<int>(side / 2);
+      const bool above = side % 2 == 1;
+      Index neighbour = cell;
+      neighbour[axis] += above ? 1 : -1;
+      if (!cells.simulated(neighbour)) continue;
+      const std::size_t there = cells.padded_index(neighbour);
+      const double h = cells.grid().spacing[axis];
+      const double weight = (above ? weigh(here, there) : weigh(there, here)) / (h * h);
+      links[sides * i + side] =
+          Link{static_cast<std::uint32_t>(there), static_cast<float>(weight)}.pack();
+    }
+  });
+  return links;
+}
+
+}  // namespace
+
+double neighbourhood(const Grid& grid) {
+  double sum = 0;
+  for (int axis = 0; axis < 3; ++axis) {
+    if (!grid.thin(axis)) sum += 2 / (grid.spacing[axis] * grid.spacing[axis]);
+  }
+  return sum;
+}
+
+void set_blur(double area, const Cells& cells, Fields& registers) {
+  registers[links_name] = make_links(cells, [&](std::size_t, std::size_t) { return area; });
+  registers[mass_name] = Values(cells.owned_count(), 1);
+  registers[pivot_name] = Values(cells.owned_count(), 1 + area * neighbourhood(cells.grid()));
+}
+
+void set_links(const Values& stiffness, std::span<const Values> fibres, const Cells& cells,
+               Fields& registers) {
+  const Values& links = registers[links_name] =
+      make_links(cells, [&](std::size_t lower, std::size_t upper) {
+        double cosine = 0;
+        for (const Values& part : fibres) cosine += part[lower] * part[upper];
+        return cosine < 0 ? -stiffness[lower] : stiffness[lower];
+      });
+  Values& pivots = registers[pivot_name] = read_register(registers, mass_name);
+  for (std::size_t i = 0; i < links.size(); ++i) {
+    pivots[i / sides] += std::abs(Link::unpack(links[i]).weight);
+  }
+}
+
+void sweep(const Sweep& op, const Values& padded, Fields& registers) {
+  const Values& links = read_register(registers, links_name);
+  const Values& mass = read_register(registers, mass_name);
+  const Values& pivots = read_register(registers, pivot_name);
+  const Values& source = read_register(registers, source_name);
+  Values& solution = registers.at(solution_name);
+  Values& change = registers[change_name];
+  if (op.momentum == 0) change.assign(solution.size(), 0);
+  for (std::size_t i = 0; i < solution.size(); ++i) {
+    if (std::isinf(mass[i])) continue;
+    double residual = source[i] - mass[i] * solution[i];
+    for (std::size_t side = 0; side < sides; ++side) {
+      const Link link = Link::unpack(links[sides * i + side]);
+      residual += link.weight * padded[link.neighbour] - std::abs(link.weight) * solution[i];
+    }
+    change[i] = op.momentum * change[i] + op.gain * residual / pivots[i];
+    solution[i] += change[i];
+  }
+}
+
+}  // namespace adhex::fit

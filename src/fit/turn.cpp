@@ -1,0 +1,96 @@
+#include "fit/turn.hpp"
+
+#include <algorithm>
+
+#include "fit/fibre.hpp"
+#include "fit/registers.hpp"
+
+namespace adhex::fit {
+namespace {
+
+/// Of sigma_t over sigma_l. Below it tissue is too near isotropic to say where its fibres lie.
+constexpr double clearly_crossed = 1.1;
+
+int thinnest_axis(const Grid& grid) {
+  return std::ranges::min(Index{2, 1, 0}, {},
+                          [&](int axis) { return (grid.shape[axis] - 1) * grid.spacing[axis]; });
+}
+
+/// A unit vector across the fibre: perpendicular to the axis, or else as near to it as can be.
+Point turned(const Point& fibre, int axis, bool towards_axis) {
+  if (std::abs(fibre[axis]) > 0.9) axis = (axis + 1) % 3;
+  Point to{};
+  if (towards_axis) {
+    to[axis] = 1;
+    return normalised(across(fibre, to));
+  }
+  to[(axis + 1) % 3] = -fibre[(axis + 2) % 3];
+  to[(axis + 2) % 3] = fibre[(axis + 1) % 3];
+  return normalised(to);
+}
+
+/// Calls turn(along, across, fibre) for each crossed cell of the registers that `named` gives.
+void for_each_crossed(const Anisotropy& of, const auto& named, Fields& registers,
+                      const auto& turn) {
+  const auto at = [&](const std::string& name) -> Values& { return registers.at(named(name)); };
+  Values& along = at(of.along.name);
+  Values& across = at(of.across.name);
+  const std::array parts{&at(of.fibre.targets[0]), &at(of.fibre.targets[1]),
+                         &at(of.fibre.targets[2])};
+  for (std::size_t i = 0; i < along.size(); ++i) {
+    if (across[i] <= along[i]) continue;
+    Point fibre{(*parts[0])[i], (*parts[1])[i], (*parts[2])[i]};
+    turn(along[i], across[i], fibre);
+    for (int c = 0; c < 3; ++c) (*parts[c])[i] = fibre[c];
+  }
+}
+
+}  // namespace
+
+std::optional<Anisotropy> fitted_anisotropy(const Settings& settings) {
+  const auto& all = settings.unknowns;
+  const auto fibre = std::ranges::find_if(all, &Unknown::is_fibre);
+  const auto along = std::ranges::find(all, "sigma_l", &Unknown::name);
+  const auto across = std::ranges::find(all, "sigma_t", &Unknown::name);
+  if (fibre == all.end() || along == all.end() || across == all.end()) return std::nullopt;
+  if (!along->is_logarithmic() || !across->is_logarithmic()) return std::nullopt;
+  return Anisotropy{*fibre, *along, *across};
+}
+
+double count_crossed(const Anisotropy& of, const Fields& registers) {
+  const Values& along = read_register(registers, of.along.name);
+  const Values& across = read_register(registers, of.across.name);
+  double count = 0;
+  for (std::size_t i = 0; i < along.size(); ++i) {
+    if (across[i] > clearly_crossed * along[i]) ++count;
+  }
+  return count;
+}
+
+void turn_levels(const TurnLevels& op, const Grid& grid, Fields& registers) {
+  const int axis = thinnest_axis(grid);
+  const Range of_along(op.of.along);
+  const Range of_across(op.of.across);
+  for_each_crossed(op.of, level_name, registers, [&](double& along, double& across, Point& fibre) {
+    along = of_along.nearest_level(std::exchange(across, of_across.nearest_level(along)));
+    fibre = turned(fibre, axis, op.through_wall && !grid.thin(axis));
+    for (double& part : fibre) part = static_cast<float>(part);
+  });
+}
+
+void turn_targets(const Anisotropy& of, const Grid& grid, Fields& registers) {
+  const int axis = thinnest_axis(grid);
+  if (!grid.thin(axis)) return;
+  const Range of_along(of.along);
+  const Range of_across(of.across);
+  for_each_crossed(
+      of, std::identity(), registers, [&](double& along, double& across, Point& fibre) {
+        const bool allowed =
+            of_along.nearest_value(across) == across && of_across.nearest_value(along) == along;
+        if (!allowed || fibre[axis] != 0) return;
+        std::swap(along, across);
+        fibre = turned(fibre, axis, false);
+      });
+}
+
+}  // namespace adhex::fit
