@@ -127,7 +127,8 @@ def compare(name: str, case: Case, cluster: adhex.Cluster) -> bool:
         "parameters": case.parameters,
         "bounds": {p: [HEALTHY[p] * factor for factor in case.bounds] for p in case.parameters},
         "regulariser": case.regulariser,
-        "smoothness": case.weight,
+        "smoothness": DEFAULT_WEIGHTS[case.regulariser] if case.weight is None else case.weight,
+        "screen": False,
     }
     history = cluster.run(job.replace(kind="fit", fit=settings)).info["history"]
     losses = scipy_losses(case, job, cluster)

@@ -21,7 +21,7 @@ constexpr int most_rejected_shifts = 3;
 /// With the weight from the data, the last gains would be far below what the noise decides.
 constexpr std::size_t settling_iterations = 5;
 constexpr double settled_gain = 1e-6;
-constexpr double settled_gain_in_noise = 3e-4;
+constexpr double settled_gain_in_noise = 1e-3;
 const char* const converged = "Converged: the loss has stopped falling.";
 
 /// The fields are lifted while more than this share of the observations is unreached.
