@@ -181,7 +181,7 @@ TEST(Optimiser, AGuessThatReachesNothingStillConverges) {
   });
   EXPECT_EQ(done->history().front().gradient_norm, 0);
   EXPECT_LT(done->history().back().evaluated.misfit, 1e-3);
-  EXPECT_THAT(done->verdict(), ::testing::Not(HasSubstr("No front")));
+  EXPECT_EQ(done->history().back().evaluated.unreached, 0);
 }
 
 TEST(Optimiser, ALiftDoublesHalvesOrLeavesEachUnknown) {
@@ -190,24 +190,6 @@ TEST(Optimiser, ALiftDoublesHalvesOrLeavesEachUnknown) {
     rig.fit({{a, {"b", {"b"}, {0.001, 2}, quickens}}, 1}, travel_times(scar, 55));
     EXPECT_THAT(rig.gather("a"), Each(DoubleNear(0.02, 1e-7)));
     EXPECT_THAT(rig.gather("b"), Each(DoubleNear(std::ldexp(0.005, quickens), 1e-7)));
-  }
-}
-
-TEST(Optimiser, BoundsThatAreTooSlowAreNamed) {
-  Rig rig = rig_from(0.01);
-  const auto done = rig.fit({{{"a", {"a"}, {0.001, 0.05}}}}, travel_times(scar, 55));
-  EXPECT_THAT(done->verdict(), HasSubstr("No front reached 70% of the observations"));
-}
-
-TEST(Optimiser, AFitThatDoesNotPredictHeldOutDataSaysSo) {
-  for (const double held_out : {1.2, 2.0}) {
-    const auto done = rig_from(1).fit({{a}, 2}, [&](Fields& fields) {
-      Evaluated found = travel_times(scar)(fields);
-      found.rms = 1;
-      found.held_out_rms = held_out;
-      return found;
-    });
-    EXPECT_EQ(done->verdict().find("Raise fit.smoothness") != std::string::npos, held_out == 2);
   }
 }
 

@@ -47,11 +47,11 @@ class Rig {
     Values values;
     for (const FieldOp& op : ops) {
       std::vector<ExactSum> total;
+      Fields before;
+      for (const std::string& name : reads_ghosts_of(op)) before[name] = gather(name);
       for (auto& [cells, registers] : blocks_) {
         Fields padded;
-        for (const std::string& name : reads_ghosts_of(op)) {
-          padded[name] = part(gather(name), cells, cells.padded());
-        }
+        for (const auto& [name, whole] : before) padded[name] = part(whole, cells, cells.padded());
         const auto sums = apply(op, cells, registers, padded);
         total.resize(sums.size());
         for (std::size_t i = 0; i < sums.size(); ++i) total[i].add(sums[i]);
