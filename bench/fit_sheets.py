@@ -19,6 +19,7 @@ class Sheet:
     noise: float = 0.2  # ms
     every: int = 1  # Above 1: electrodes on the face z = 0, this many cells apart.
     late: float = 0  # The share of the recorded times that are annotated 20 ms late.
+    clumps: int = 0  # Squares of 3 x 3 recorded times that are all 20 ms late.
     clock: float = 0  # ms
     guess: float = 1  # The first guess over the truth.
     # What the fit's own model does not have:
@@ -88,6 +89,9 @@ def recording(sheet: Sheet, times: Array) -> Array:
     random = np.random.default_rng([sheet.seed, 1])
     noise = correlated(random, times.shape, sheet.noise_length / sheet.spacing)
     late = random.random(times.shape) < sheet.late
+    width = 3 * sheet.every
+    for x, y in random.integers(np.subtract(times.shape[:2], width), size=(sheet.clumps, 2)):
+        late[x : x + width, y : y + width] = True
     times = times + sheet.clock + sheet.noise * noise + 20 * late
     if sheet.every == 1:
         return times

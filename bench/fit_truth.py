@@ -19,6 +19,8 @@ from fit_trial import Scores, Trial, run
 SHEETS: dict[str, Callable[[int], Sheet]] = {
     "varied": varied,
     "late-pixels": lambda seed: replace(flat(seed), every=1, late=0.02),
+    "late-clumps": lambda seed: replace(flat(seed), every=1 + seed // 2 % 2, clumps=2),
+    "no-noise": lambda seed: replace(flat(seed), noise=0),
     "smooth": lambda seed: Sheet(seed, smooth=True),
     "smooth-sparse": lambda seed: Sheet(seed, smooth=True, every=4, noise=0.5),
     "finer-grid": lambda seed: replace(flat(seed), finer=2),
@@ -26,6 +28,7 @@ SHEETS: dict[str, Callable[[int], Sheet]] = {
         flat(seed), model={"name": "aliev-panfilov", "time_scale": 2.5}
     ),
     "correlated": lambda seed: replace(flat(seed), noise_length=1),
+    "correlated-widely": lambda seed: replace(flat(seed), noise_length=3),
     "wrong-site": lambda seed: replace(flat(seed), site_error=3),
 }
 # With the option that gives each one's data.

@@ -80,7 +80,8 @@ void BeatCutter::take_receivers(ArrayShelf& shelf, const Grid& grid,
   receiver_moves_ = std::move(placed.moves);
   if (!beat_.traced()) return;
   const FieldSpec listed{spec_.key + ".receivers"};
-  blaming(listed.key, [&] { weigh_seams(receiver_moves_.given, grid, shelf.reporter_for(listed)); });
+  blaming(listed.key,
+          [&] { weigh_seams(receiver_moves_.given, grid, shelf.reporter_for(listed)); });
   if (!placed.note.empty()) notes_.push_back(spec_.key + ".receivers: " + placed.note);
   Observation& observation = spec_.timed ? beat_.trace_observation.emplace() : beat_.observation;
   if (spec_.observed_traces) observation = Observation::traces;
@@ -175,9 +176,10 @@ void BeatCutter::finish_times(model::Beat& beat, Notes& notes) const {
               beat.held_out > 0 ? ", once fit.held_out has taken its share" : "");
   }
   if (beat.recording) beat.recording->points = times_.points();
-  if (times_.paced() == 0) return;
-  notes.push_back(fmt::format("{}: the fit leaves out {} times within a cell of a stimulus",
-                              observed_name_, times_.paced()));
+  if (10 * times_.paced() <= recorded_times()) return;
+  notes.push_back(fmt::format(
+      "{}: the fit leaves out {} of the {} times, which lie within a cell of a stimulus",
+      observed_name_, times_.paced(), recorded_times()));
 }
 
 model::Beat BeatCutter::finish(const model::Problem& problem, Notes& notes) const {

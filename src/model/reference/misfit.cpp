@@ -29,17 +29,22 @@ std::vector<Reading> map_readings(const Problem& problem, int number, const Cell
   const Values observed = input_field(inputs, observed_name(number), cells);
   const Values weights = beat.weighted ? input_field(inputs, weights_name(number), cells)
                                        : Values(observed.size(), 1.0);
+  const bool pixelated = beat.recording && beat.recording->pixelated;
+  const Values pixels = pixelated ? input_field(inputs, pixels_name(number), cells) : Values();
   std::vector<Reading> readings;
   cells.for_each(cells.owned(), [&](Index cell, std::size_t i) {
     if (std::isnan(observed[i])) return;
-    const bool held_out = is_held_out(beat, problem.grid.global_index(cell));
+    const auto pixel =
+        pixelated ? static_cast<std::uint64_t>(pixels[i]) : problem.grid.global_index(cell);
+    const bool held_out = is_held_out(beat, problem.grid, pixel);
     readings.push_back({{{i, 1.0}}, observed[i], weights[i], held_out});
   });
   return readings;
 }
 
 Reading electrode_reading(const Beat& beat, const Cells& cells, const Electrode& electrode) {
-  Reading reading{{}, electrode.observed, electrode.weight, is_held_out(beat, electrode.number)};
+  Reading reading{
+      {}, electrode.observed, electrode.weight, is_held_out(beat, cells.grid(), electrode)};
   element_corners.for_each([&](Index corner) {
     Index cell = electrode.element;
     double share = 1;

@@ -1,0 +1,101 @@
+#include "driver/verdict.hpp"
+
+#include <gmock/gmock.h>
+
+#include <cmath>
+
+#include "driver/pooling.hpp"
+
+namespace adhex::driver {
+namespace {
+
+using ::testing::AllOf;
+using ::testing::HasSubstr;
+using ::testing::StartsWith;
+
+const std::string converged = "Converged: the loss has stopped falling.";
+const fit::Findings noise{.points = 400, .rms = 0.5, .spread = 20, .correlation = 0.02};
+
+/// Of a fit whose first beat is sound.
+std::string with_second(const BeatOutcome& beat, std::optional<double> given = std::nullopt) {
+  const std::array beats{BeatOutcome{.rms = 0.5, .findings = noise}, beat};
+  return verdict({converged, beats, given});
+}
+
+BeatOutcome changed(const auto& change) {
+  fit::Findings found = noise;
+  change(found);
+  return {.rms = found.rms, .findings = found};
+}
+
+auto stops_for(const std::string& cause) {
+  return AllOf(StartsWith("Stopped"), HasSubstr("In beat 1, "), HasSubstr(cause));
+}
+
+TEST(Verdict, NoiseInEveryBeatHasConverged) {
+  EXPECT_EQ(with_second({.findings = noise}), converged);
+  EXPECT_EQ(with_second({.findings = noise}, 0.45), converged);
+}
+
+TEST(Verdict, APatternHasNotUnlessItIsNegligible) {
+  BeatOutcome beat = changed([](auto& found) { found.correlation = 0.5; });
+  EXPECT_THAT(with_second(beat), stops_for("has a pattern"));
+  beat.findings->rms = 0.01;
+  EXPECT_EQ(with_second(beat), converged);
+}
+
+TEST(Verdict, ALargeResidualHasNot) {
+  EXPECT_THAT(with_second(changed([](auto& found) { found.rms = 1; }), 0.5),
+              stops_for("fit.noise only 0.5 ms"));
+  EXPECT_THAT(with_second(changed([](auto& found) { found.rms = 15; })), stops_for("spread by"));
+}
+
+TEST(Verdict, AnUnreachedBeatHasNot) {
+  EXPECT_THAT(with_second({.unreached = 0.7, .findings = noise}),
+              stops_for("no front reached 70% of the observations"));
+}
+
+TEST(Verdict, FewPointsNeedTheNoiseToBeGiven) {
+  const BeatOutcome beat = changed([](auto& found) { found.correlation.reset(); });
+  EXPECT_THAT(with_second(beat), stops_for("too few points"));
+  EXPECT_EQ(with_second(beat, 0.5), converged);
+}
+
+TEST(Verdict, AFewWrongAnnotationsAreCountedAndManyAreAFault) {
+  BeatOutcome beat{.findings = noise};
+  beat.findings->set_aside = {3, 4};
+  beat.findings->suspects = 2;
+  EXPECT_EQ(with_second(beat), converged + " Set aside as wrongly annotated: 2 points.");
+  beat.findings->suspects = 80;
+  EXPECT_THAT(with_second(beat), stops_for("80 recorded points disagree"));
+}
+
+TEST(Verdict, TracesHaveConvergedIfTheirResidualIsWhite) {
+  BeatOutcome beat{.trace_rms = 0.2, .findings = fit::Findings{.trace_correlation = 0.01}};
+  EXPECT_EQ(with_second(beat), converged);
+  beat.findings->trace_correlation = 0.95;
+  EXPECT_THAT(with_second(beat), stops_for("traces' residual is 20%"));
+}
+
+TEST(Verdict, NamesBoundsAndOverfitting) {
+  EXPECT_THAT(verdict({converged, {}, {}, 0.25}), HasSubstr("25% of the fitted cells lie on a"));
+  EXPECT_EQ(with_second({.rms = 1, .held_out_rms = 1.2}), converged);
+  EXPECT_THAT(with_second({.rms = 1, .held_out_rms = 2}), HasSubstr("Raise fit.smoothness"));
+}
+
+TEST(Pooling, BeatsCountAlikeWhateverTheirWeights) {
+  for (const double weight : {1.0, 1e6}) {
+    const std::array beats{
+        BeatState{{.misfit = 0.5, .rms = 1, .held_out_rms = 1}, weight, weight},
+        BeatState{{.misfit = 24.5, .rms = 7, .held_out_rms = 7}, 10, 1, 10, 30.0}};
+    const fit::Evaluated all = pooled(beats);
+    EXPECT_EQ(all.rms, 5);
+    EXPECT_EQ(all.held_out_rms, 5);
+    EXPECT_EQ(all.unreached, 0.5);
+    EXPECT_EQ(all.misfit, 25);
+    EXPECT_EQ(all.misfit_as_before, 30.5);
+  }
+}
+
+}  // namespace
+}  // namespace adhex::driver

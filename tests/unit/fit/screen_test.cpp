@@ -1,0 +1,139 @@
+#include "fit/screen.hpp"
+
+#include <gmock/gmock.h>
+
+#include <cmath>
+
+#include "base/hash.hpp"
+#include "fit/neighbours.hpp"
+
+namespace adhex::fit {
+namespace {
+
+using model::Residual;
+using ::testing::ElementsAre;
+using ::testing::IsEmpty;
+using Residuals = std::vector<Residual>;
+
+constexpr int side = 20;
+
+/// Electrodes 2 mm apart under a front of 0.25 mm/ms, with a deviation of 0.29 ms.
+Residuals noisy_sheet(std::uint64_t seed = 0) {
+  Residuals points;
+  Box{{}, {side, side, 1}}.for_each([&](Index at) {
+    const double time = 8.0 * at[0];
+    const double recorded = time + seeded_uniform(seed, points.size()) / 2;
+    points.push_back({points.size(), {2.0 * at[0], 2.0 * at[1], 0}, 1, recorded, time});
+  });
+  return points;
+}
+
+Findings screened(const Residuals& points, std::size_t most = 100, double shift = 0) {
+  Screening screening(most);
+  screening.screen(points, true);
+  return screening.findings(shift);
+}
+
+TEST(Neighbours, AreTheNearestAndOfEqualsTheEarliest) {
+  std::vector<Point> points;
+  for (std::uint64_t i = 0; i < 300; ++i) {
+    const auto whole = [&](int axis) { return std::round(4 * seeded_uniform(axis, i)); };
+    points.push_back({whole(0), whole(1), whole(2)});
+  }
+  const std::vector<Neighbours> found = nearest_neighbours(points);
+  for (std::uint32_t i = 0; i < points.size(); ++i) {
+    std::vector<std::pair<double, std::uint32_t>> others;
+    for (std::uint32_t j = 0; j < points.size(); ++j) {
+      const auto square = [&](int axis) { return std::pow(points[i][axis] - points[j][axis], 2); };
+      if (j != i) others.emplace_back(square(0) + square(1) + square(2), j);
+    }
+    std::ranges::sort(others);
+    for (std::size_t k = 0; k < neighbour_count; ++k) ASSERT_EQ(found[i][k], others[k].second);
+  }
+}
+
+TEST(Screening, KeepsNoiseAndMeasuresIt) {
+  for (std::uint64_t seed = 0; seed < 20; ++seed) {
+    const Findings found = screened(noisy_sheet(seed));
+    EXPECT_THAT(found.set_aside, IsEmpty());
+    EXPECT_EQ(found.points, side * side);
+    EXPECT_NEAR(found.rms, 0.29, 0.03);
+    EXPECT_NEAR(found.spread, 8 * std::sqrt((side * side - 1) / 12.0), 0.1);
+    EXPECT_NEAR(found.correlation.value_or(1), 0, 0.1);
+  }
+}
+
+TEST(Screening, SetsAsideWrongAnnotationsEvenSideBySide) {
+  Residuals points = noisy_sheet();
+  for (const int late : {0, 105, 106}) points[late].recorded += 20;
+  points[333].recorded -= 4;
+  const Findings found = screened(points);
+  EXPECT_THAT(found.set_aside, ElementsAre(0, 105, 106, 333));
+  EXPECT_NEAR(found.rms, 0.29, 0.03);
+  EXPECT_THAT(screened(points, 3).set_aside, ElementsAre(0, 105, 106));
+  EXPECT_EQ(screened(points, 3).suspects, 4U);
+}
+
+TEST(Screening, KeepsTheDelayOfAScarAndSeesItsPattern) {
+  Residuals points = noisy_sheet();
+  for (Residual& point : points) {
+    const double behind = point.position[0] - 16;
+    const double aside = std::abs(point.position[1] - 20);
+    if (behind > 0 && aside < 3) point.recorded += std::min(3 * behind, 12.0) * (1 - aside / 5);
+  }
+  const Findings found = screened(points);
+  EXPECT_THAT(found.set_aside, IsEmpty());
+  EXPECT_GT(found.correlation, 0.5);
+}
+
+TEST(Screening, AllowsAPointOfLessWeightMoreNoise) {
+  Residuals points = noisy_sheet();
+  points[50].recorded += 6;
+  points[150].recorded += 6;
+  points[150].weight = 0.01;
+  EXPECT_THAT(screened(points).set_aside, ElementsAre(50));
+}
+
+TEST(Screening, LeavesUnreachedPointsAndIgnoresHeldOutOnes) {
+  Residuals points = noisy_sheet();
+  points[7].simulated += 300;
+  points[7].reached = false;
+  for (std::size_t i = 0; i < points.size(); i += 5) points[i].held_out = true;
+  Findings before = screened(points);
+  EXPECT_THAT(before.set_aside, IsEmpty());
+  points[200].recorded += 20;
+  const Findings after = screened(points);
+  EXPECT_THAT(after.set_aside, ElementsAre(200));
+  EXPECT_EQ(after.rms, before.rms);
+  EXPECT_EQ(after.correlation, before.correlation);
+}
+
+TEST(Screening, AShiftGivesTheFindingsOfShiftedResiduals) {
+  Residuals points = noisy_sheet();
+  const Findings shifted = screened(points, 100, 0.4);
+  for (Residual& point : points) point.simulated += 0.4;
+  EXPECT_NEAR(shifted.rms, screened(points).rms, 1e-12);
+  EXPECT_NEAR(shifted.correlation.value_or(0), screened(points).correlation.value_or(1), 1e-12);
+  EXPECT_GT(shifted.correlation, 0.5);
+}
+
+TEST(Screening, JoinsAPixelsPartsWhateverTheOrderOfTheBlocks) {
+  std::array<Screening, 3> blocks{Screening(9), Screening(9), Screening(9)};
+  for (std::uint64_t part = 0; part < blocks.size(); ++part) {
+    Residuals points = noisy_sheet(part);
+    points[42].recorded += 20;
+    blocks[part].gather(points);
+  }
+  const auto in_order = [&](std::array<int, 3> order) {
+    Screening all;
+    for (const int block : order) all.add(blocks[block]);
+    all.screen_gathered(true);
+    return all.findings(0);
+  };
+  EXPECT_EQ(in_order({0, 1, 2}), in_order({2, 0, 1}));
+  EXPECT_THAT(in_order({0, 1, 2}).set_aside, ElementsAre(42));
+  EXPECT_EQ(in_order({0, 1, 2}).points, side * side - 1);
+}
+
+}  // namespace
+}  // namespace adhex::fit
