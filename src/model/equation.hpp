@@ -123,6 +123,7 @@ struct EquationInfo {
   ReadoutKind readout = ReadoutKind::activation;
   std::vector<StateInfo> states;
   std::vector<ParameterInfo> parameters;
+  std::string wave_speed;  ///< See StencilSummary.
 };
 
 /// Bytes that a Stepper holds.

@@ -4,11 +4,12 @@
 #include <numeric>
 
 #include "base/error.hpp"
+#include "model/interpolation.hpp"
 #include "model/readout.hpp"
 
 namespace adhex::model {
 
-Receivers::Receivers(const Beat& beat, const Cells& cells,
+Receivers::Receivers(const Beat& beat, const Cells& cells, int radius,
                      const std::function<Place(Index)>& locate)
     : first_sample_(first_receiver_sample(beat, cells)) {
   for (const int number : receivers_in(beat, cells.owned())) {
@@ -16,11 +17,31 @@ Receivers::Receivers(const Beat& beat, const Cells& cells,
     if (!cells.element_active(receiver.element)) {
       bad_input("receiver {} lies in no active element", number + 1);
     }
-    for (const auto& [cell, share] : shares_of(cells.grid(), receiver.element, receiver.fraction)) {
-      corners_.push_back({locate(cell), share, corners_.size()});
+    Reading reading;
+    for (const auto& [cell, share] : shares_of(receiver, radius)) {
+      if (!cells.simulated(cell)) {
+        reading.at_rest += share;
+        continue;
+      }
+      corners_.push_back({locate(cell), share, static_cast<std::uint32_t>(corners_.size()),
+                          static_cast<std::uint32_t>(count())});
+      ++reading.corners;
     }
+    readings_.push_back(reading);
   }
   std::ranges::stable_sort(corners_, {}, &Corner::rank);
+}
+
+std::uint64_t Receivers::bytes(const Problem& problem, const BlockInfo& block, int radius) {
+  std::uint64_t most = 0;
+  for (const Beat& beat : problem.beats) {
+    std::uint64_t corners = 0;
+    for (const int number : receivers_in(beat, problem.partition().box(block.id))) {
+      corners += count_shares(beat.receivers[number], radius);
+    }
+    most = std::max(most, corners);
+  }
+  return most * (sizeof(Corner) + 2 * sizeof(double) * problem.round_steps);
 }
 
 std::span<const Receivers::Corner> Receivers::corners_in(Ranks ranks) const {
@@ -35,18 +56,22 @@ void Receivers::note(int stage, const double* field, Ranks ranks, Values& noted)
   }
 }
 
-void Receivers::read(Round round, const Values& noted, std::vector<Sample>& samples) const {
+void Receivers::read(Round round, const Values& noted, std::vector<Sample>& samples,
+                     double rest) const {
   const double* terms = noted.data();
   for (int step = round.first_step; step < round.first_step + round.steps; ++step) {
-    for (std::uint32_t place = 0; place < count(); ++place, terms += 8) {
-      samples.push_back({first_sample_ + place, step, std::accumulate(terms, terms + 8, 0.0), 0});
+    for (std::uint32_t place = 0; place < count(); ++place) {
+      const auto& [corners, at_rest] = readings_[place];
+      const double value = std::accumulate(terms, terms + corners, 0.0) + at_rest * rest;
+      samples.push_back({first_sample_ + place, step, value, 0});
+      terms += corners;
     }
   }
 }
 
 void Receivers::add(int stage, std::span<const Sample> seeds, Ranks ranks, double* adjoint) const {
-  for (const auto& [place, share, number] : corners_in(ranks)) {
-    const double seed = seeds[stage * count() + number / 8].before;
+  for (const auto& [place, share, number, receiver] : corners_in(ranks)) {
+    const double seed = seeds[stage * count() + receiver].before;
     adjoint[place.offset] += share * seed * place.adjoint_scale;
   }
 }

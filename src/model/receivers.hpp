@@ -1,6 +1,6 @@
 // One block's receivers, as a stepper reads them and seeds their adjoint.
 //
-// A receiver reads the first state before each step. Its element may reach into the ghosts, which
+// A receiver reads the first state before each step. Its cells may reach into the ghosts, which
 // are still valid then, and which pass their part of a seed on with the rest of the adjoint.
 #pragma once
 
@@ -27,14 +27,19 @@ class Receivers {
   };
 
   Receivers() = default;
-  Receivers(const Beat& beat, const Cells& cells, const std::function<Place(Index)>& locate);
+  Receivers(const Beat& beat, const Cells& cells, int radius,
+            const std::function<Place(Index)>& locate);
 
-  std::size_t count() const { return corners_.size() / 8; }
+  /// What the block's receivers hold in the beat where that is most, with two vectors' notes.
+  static std::uint64_t bytes(const Problem& problem, const BlockInfo& block, int radius);
+
+  std::size_t count() const { return readings_.size(); }
 
   /// Notes the field's values at these ranks, as they are before a step of the round.
   void note(int stage, const double* field, Ranks ranks, Values& noted) const;
-  /// Appends a round's samples, once all ranks are noted for each of its steps.
-  void read(Round round, const Values& noted, std::vector<Sample>& samples) const;
+  /// Appends a round's samples, once all ranks are noted for each of its steps. The field is
+  /// `rest` where it is not simulated.
+  void read(Round round, const Values& noted, std::vector<Sample>& samples, double rest = 0) const;
   /// The transpose of the two. `seeds` has one for each sample that read() gave.
   void add(int stage, std::span<const Sample> seeds, Ranks ranks, double* adjoint) const;
 
@@ -42,13 +47,19 @@ class Receivers {
   struct Corner {
     Place place;
     double share;
-    std::size_t number;  ///< Eight for each receiver, in the order of their sum.
+    std::uint32_t number;  ///< In the order of the receivers' sums.
+    std::uint32_t receiver;
 
     std::ptrdiff_t rank() const { return place.rank; }
+  };
+  struct Reading {
+    std::size_t corners = 0;
+    double at_rest = 0;  ///< The share of the cells that are not simulated.
   };
   std::span<const Corner> corners_in(Ranks ranks) const;
 
   std::uint32_t first_sample_ = 0;
+  std::vector<Reading> readings_;
   std::vector<Corner> corners_;  ///< Sorted by rank.
 };
 

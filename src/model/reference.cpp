@@ -133,8 +133,7 @@ ReferenceResult run_reference(const Problem& problem, const ReferenceInputs& inp
   Simulation simulation(problem, equation, cells, inputs);
   ReferenceResult result;
   for (int beat = 0; beat < std::ssize(problem.beats); ++beat) {
-    reference::Recorder recorder(problem, problem.beats[beat], cells,
-                                 equation.info().states.size());
+    reference::Recorder recorder(problem, problem.beats[beat], cells, equation.info());
     BeatRun run(problem, simulation, cells.owned_count(), recorder);
     run.forward(problem.beats[beat], pass);
     auto [summary, by_time, by_trace] = reference::beat_misfit(

@@ -4,6 +4,8 @@
 #include <regex>
 #include <set>
 
+#include "model/claims.hpp"
+
 namespace adhex::model {
 
 // Each is made by ADHEX_CELL_MODEL in cell_models/, or by ADHEX_STENCIL_MODEL in stencil_models/.
@@ -64,6 +66,7 @@ const Equation& install(CompiledModel model, std::string_view version) {
   std::visit([&](auto& compiled) { compiled.summary.version = version; }, model);
   std::unique_ptr<Equation> equation = make_equation(model);
   check_names(equation->info());
+  check_claims(*equation);
   return *installed().emplace_back(std::move(equation));
 }
 

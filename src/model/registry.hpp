@@ -14,7 +14,8 @@ using CompiledModel = std::variant<CompiledCell, CompiledStencil>;
 std::string_view interface_hash();
 
 /// Adds a model under `version`, in place of its own. Call it before any other thread starts.
-/// Throws a bad-input Failure if its name is taken, or if a name in it can't serve in a job.
+/// Throws a bad-input Failure if its name is taken, if a name in it can't serve in a job, or if
+/// one of its claims is false.
 const Equation& install(CompiledModel model, std::string_view version);
 
 }  // namespace adhex::model

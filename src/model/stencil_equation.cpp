@@ -32,7 +32,9 @@ StencilEquation::StencilEquation(const CompiledStencil& model)
             .summary = std::string(model.summary.summary),
             .radius = model.summary.radius,
             .round_steps = 4,
-            .readout = ReadoutKind::traces} {
+            .longest_step = model.summary.longest_step,
+            .readout = ReadoutKind::traces,
+            .wave_speed = std::string(model.summary.wave_speed)} {
   for (const CellState& state : model.states) {
     info_.states.push_back({std::string(state.name), info_.states.empty(), state.initial});
   }

@@ -17,9 +17,10 @@
 //     }
 //   };
 //
-// `stencil` is the sum of weight(offset) times the first state at each offset. That state is 0
-// beyond a wall and outside the mask, and it is what receivers record. `source` is the sum of the
-// stimuli. `norm` is the sum of the weights' magnitudes, which bounds the stencil's eigenvalues.
+// `stencil` is the sum of weight(offset) times the first state at each offset. That state keeps
+// its initial value beyond a wall and outside the mask, and it is what receivers record. `source`
+// is the sum of the stimuli. `norm` is the sum of the weights' magnitudes, which bounds the
+// stencil's eigenvalues.
 //
 // step() follows the rules in cell_model.hpp. Its derivatives and the stencil's transpose are
 // derived, so the weights need no symmetry.
@@ -27,6 +28,7 @@
 
 #include <cstdlib>
 #include <initializer_list>
+#include <limits>
 
 #include "model/cell_model.hpp"
 
@@ -40,6 +42,10 @@ struct StencilSummary {
   /// Whether step() is affine in the states, the stencil and the source together. The reverse pass
   /// then needs no tape of them.
   bool linear = false;
+  /// For a wave equation that is stepped by the leapfrog, the parameter that is its speed. Its grid
+  /// and its step are then judged by the waves that they must carry.
+  std::string_view wave_speed = {};
+  double longest_step = std::numeric_limits<double>::infinity();  ///< ms, for a job with no dt.
 };
 
 /// A weight of the Laplacian whose second difference is `line` at the distances 0, 1, 2, ...
@@ -77,6 +83,7 @@ struct ScalarStencil {
   decltype(ScalarCell::step) step;        ///< Of its Pointwise.
   decltype(ScalarCell::retreat) retreat;  ///< Likewise.
   double (*stable_step)(const double* parameters, double norm);
+  bool linear;
 };
 
 template <class Model>
@@ -86,7 +93,8 @@ constexpr ScalarStencil scalar_stencil_of() {
           [](const double* parameters, double norm) -> double {
             return Model::stable_step(Scalars::template plain<Model::parameters.size()>(parameters),
                                       norm);
-          }};
+          },
+          Model::summary.linear};
 }
 
 }  // namespace adhex::model

@@ -5,7 +5,7 @@
 namespace adhex::model {
 
 void Probes::start(const Beat& beat) {
-  receivers_ = Receivers(beat, pencils_.cells(), [&](Index cell) {
+  receivers_ = Receivers(beat, pencils_.cells(), 1, [&](Index cell) {
     const Index local = pencils_.local(cell);
     const std::size_t offset = pencils_.offset(local);
     return Receivers::Place{static_cast<std::ptrdiff_t>(offset),

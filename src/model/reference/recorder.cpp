@@ -1,22 +1,31 @@
 #include "model/reference/recorder.hpp"
 
-#include "model/readout.hpp"
+#include "model/interpolation.hpp"
 
 namespace adhex::model::reference {
 
-Recorder::Recorder(const Problem& problem, const Beat& beat, const Cells& cells, std::size_t states)
+Recorder::Recorder(const Problem& problem, const Beat& beat, const Cells& cells,
+                   const EquationInfo& info)
     : steps_(problem.steps), traces_(beat.receivers.size() * steps_) {
-  for (const auto& [element, fraction] : beat.receivers) {
+  for (const Receiver& receiver : beat.receivers) {
     Terms& terms = receivers_.emplace_back();
-    for (const auto& [cell, share] : shares_of(problem.grid, element, fraction)) {
-      terms.emplace_back(cells.owned_index(problem.grid.wrap(cell)) * states, share);
+    double outside = 0;
+    for (const auto& [unwrapped, share] : shares_of(receiver, info.radius)) {
+      const Index cell = problem.grid.wrap(unwrapped);
+      if (cells.simulated(cell)) {
+        terms.emplace_back(cells.owned_index(cell) * info.states.size(), share);
+      } else {
+        outside += share;
+      }
     }
+    at_rest_.push_back(outside * info.states[0].initial);
   }
 }
 
 void Recorder::read(int step, const State& state) {
   for (std::size_t r = 0; r < receivers_.size(); ++r) {
     for (const auto& [at, share] : receivers_[r]) traces_[r * steps_ + step] += share * state[at];
+    traces_[r * steps_ + step] += at_rest_[r];
   }
 }
 

@@ -10,8 +10,8 @@ using Terms = std::vector<std::pair<std::size_t, double>>;
 
 class Recorder {
  public:
-  /// `cells` own the whole grid, and each has this many states.
-  Recorder(const Problem& problem, const Beat& beat, const Cells& cells, std::size_t states);
+  /// `cells` own the whole grid, and each has the states of `info`.
+  Recorder(const Problem& problem, const Beat& beat, const Cells& cells, const EquationInfo& info);
 
   /// Reads the state before `step`.
   void read(int step, const State& state);
@@ -23,6 +23,7 @@ class Recorder {
  private:
   std::size_t steps_;
   std::vector<Terms> receivers_;
+  Values at_rest_;  ///< What each reads from cells that are not simulated.
   Values traces_;
 };
 

@@ -65,7 +65,7 @@ std::vector<Source> sources_of(const Beat& beat, const Cells& cells,
     Source& source = sources.emplace_back(Source{stimulus, {}});
     cells.for_each(cells.owned(), [&](Index cell, std::size_t i) {
       if (by_region ? region[i] != 0 : stimulus.covers(cells.grid().position(cell))) {
-        source.cells.push_back(i);
+        source.cells.emplace_back(i, 1);
       }
     });
   }
@@ -75,7 +75,8 @@ std::vector<Source> sources_of(const Beat& beat, const Cells& cells,
 Values amplitudes(const std::vector<Source>& sources, std::size_t cells, int step) {
   Values sums(cells);
   for (const auto& [stimulus, covered] : sources) {
-    for (const std::size_t i : covered) sums[i] += stimulus.amplitude_at(step);
+    const double amplitude = stimulus.amplitude_at(step);
+    for (const auto& [i, share] : covered) sums[i] += share * amplitude;
   }
   return sums;
 }

@@ -26,7 +26,7 @@ Fields gradient_fields(const Problem& problem, const Values& table);
 
 struct Source {
   Stimulus stimulus;
-  std::vector<std::size_t> cells;
+  std::vector<std::pair<std::size_t, double>> cells;  ///< Each with its share.
 };
 std::vector<Source> sources_of(const Beat& beat, const Cells& cells, const ReferenceInputs& inputs);
 /// Each cell's sum of the stimuli.

@@ -4,6 +4,7 @@
 
 #include "model/reference/misfit.hpp"
 #include "model/reference/recorder.hpp"
+#include "model/stencil/source_shares.hpp"
 #include "model/stencil_equation.hpp"
 
 namespace adhex::model::reference {
@@ -26,8 +27,8 @@ class StencilRun {
 
   /// Returns the traces, and keeps the state at the start of each segment.
   Values forward(const Beat& beat) {
-    sources_ = sources_of(beat, cells_, inputs_);
-    recorder_.emplace(problem_, beat, cells_, info_.states.size());
+    sources_ = place_sources(beat);
+    recorder_.emplace(problem_, beat, cells_, info_);
     checkpoints_.clear();
     State state = initial_state(info_, cells_);
     for (int step = 0; step < problem_.steps; ++step) {
@@ -59,6 +60,19 @@ class StencilRun {
     return cells_.owned_index(cell) * info_.states.size();
   }
 
+  std::vector<Source> place_sources(const Beat& beat) const {
+    std::vector<Source> sources = sources_of(beat, cells_, inputs_);
+    for (auto& [stimulus, covered] : sources) {
+      if (stimulus.shape == Stimulus::Shape::region) continue;
+      covered.clear();
+      for (const auto& [cell, share] :
+           stencil::source_shares(stimulus, problem_.grid, info_.radius, cells_.owned())) {
+        if (cells_.simulated(cell)) covered.emplace_back(cells_.owned_index(cell), share);
+      }
+    }
+    return sources;
+  }
+
   /// Calls visit(i, terms, inputs) for each cell, with its stencil and its Pointwise's inputs.
   void for_each_cell(const State& state, int step, const auto& visit) const {
     const Values sources = amplitudes(sources_, cells_.owned_count(), step);
@@ -69,8 +83,10 @@ class StencilRun {
       double sum = 0;
       for (const Tap& tap : taps_) {
         const Index other = problem_.grid.wrap(cell + tap.offset);
-        if (!cells_.simulated(other)) continue;
-        sum = fma(tap.weight, state[terms.emplace_back(first_state(other), tap.weight).first], sum);
+        const double value = cells_.simulated(other)
+                                 ? state[terms.emplace_back(first_state(other), tap.weight).first]
+                                 : info_.states[0].initial;
+        sum = fma(tap.weight, value, sum);
       }
       inputs[stencil_input] = sum;
       inputs[source_input] = sources[i];

@@ -40,13 +40,13 @@ ADHEX_INLINE const double* group_of(const Line& line, std::ptrdiff_t i) {
   return line.data + ((i & line.wrap) - line.back);
 }
 
-/// Keeps the live cells of the group at cell i, and gives the others 0.
+/// Keeps the live cells of the group at cell i, and gives the others `rest`.
 class Live {
  public:
   ADHEX_INLINE Live(const std::uint8_t* bits, std::ptrdiff_t i) : bits_(bits + (i >> 3)) {}
 
-  ADHEX_INLINE Lanes operator()(int place, Lanes a) const {
-    return blend(lanes_of(bits_[place / 8] >> place % 8), a, Lanes{});
+  ADHEX_INLINE Lanes operator()(int place, Lanes a, Lanes rest = Lanes{}) const {
+    return blend(lanes_of(bits_[place / 8] >> place % 8), a, rest);
   }
 
  private:
@@ -180,7 +180,9 @@ struct Compiled {
       const auto next = step(input_at, stretch.dt);
       if constexpr (recorded) record(stretch, tape + place, input_at);
       unroll<states>([&](auto s) {
-        store(places.outputs[s] + place, live(place, widen<Lanes>(std::get<s>(next))));
+        constexpr double rest = s == 0 ? Model::states[0].initial : 0;
+        store(places.outputs[s] + place,
+              live(place, widen<Lanes>(std::get<s>(next)), widen<Lanes>(rest)));
       });
     });
   }

@@ -1,4 +1,4 @@
-// Where a block's cells lie in a stencil stepper's arrays: as planes of rows, with enough zeros
+// Where a block's cells lie in a stencil stepper's arrays: as planes of rows, with enough room
 // around them that every tap is one fixed distance in memory. A plane is then a plain line of
 // cells, and what is no simulated cell is told by a bit alone.
 #pragma once

@@ -12,7 +12,7 @@ namespace adhex::model::stencil {
 
 class Sources {
  public:
-  Sources(const Problem& problem, const Cells& cells, const Layout& layout);
+  Sources(const Problem& problem, const Cells& cells, const Layout& layout, int radius);
 
   /// Finds the cells of every beat's stimuli. `padded` has their regions.
   void locate(const Fields& padded);
@@ -24,7 +24,8 @@ class Sources {
   }
 
  private:
-  using Cover = std::vector<std::ptrdiff_t>;
+  /// Offsets, each with its share of the amplitude.
+  using Cover = std::vector<std::pair<std::ptrdiff_t, double>>;
   struct Stage {
     Pages sums;
     std::vector<const Cover*> applied;
@@ -37,6 +38,7 @@ class Sources {
   const Problem& problem_;
   const Cells& cells_;
   const Layout& layout_;
+  int radius_;
   std::map<const Stimulus*, Cover> covers_;
   std::vector<Stage> stages_;
 };

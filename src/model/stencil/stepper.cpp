@@ -33,7 +33,7 @@ StencilStepper::StencilStepper(const EquationInfo& info, const Kernels& kernels,
       wanted_(wanted_parameters(problem)),
       tape_lines_(kernels.tape_lines(wanted_)),
       tape_starts_(tape_starts(layout_, problem.round_steps, tape_lines_)),
-      sources_(problem, cells, layout_) {
+      sources_(problem, cells, layout_, info.radius) {
   for (const Tap& tap : taps_) {
     weights_.push_back(tap.weight);
     distances_.push_back(
@@ -57,7 +57,8 @@ StepperMemory StencilStepper::memory(const EquationInfo& info, const Kernels& ke
           .back();
   // Beside the states: the next value of the first, and each step's sources and bits.
   return {.forward = array * (states + fields + 1 + problem.round_steps) +
-                     array * (problem.round_steps + 1) / 64,
+                     array * (problem.round_steps + 1) / 64 +
+                     Receivers::bytes(problem, block, info.radius),
           .reverse = array * (states + wanted) + Windows::bytes(layout, problem.round_steps),
           .tangent = array * (states + wanted + 1),
           .taped_round = std::max<std::uint64_t>(tape, 1) * sizeof(double),
@@ -109,11 +110,15 @@ void StencilStepper::set_parameters(const Fields& padded) {
 
 void StencilStepper::start(int beat, std::span<const Sample> /*sampled*/) {
   beat_ = beat;
-  receivers_ = Receivers(problem_.beats[beat], cells_, [&](Index cell) {
+  receivers_ = Receivers(problem_.beats[beat], cells_, info_.radius, [&](Index cell) {
     return Receivers::Place{layout_.offset(cell), layout_.offset(cell)};
   });
   clear(Vector::state);
-  for (int field = 0; field < std::ssize(info_.states); ++field) {
+  // The first state keeps its initial value wherever it is not simulated.
+  for (double* array : {of(Vector::state).fields[0], of(Vector::state).next}) {
+    if (rest() != 0) std::fill_n(array, layout_.size(), rest());
+  }
+  for (int field = 1; field < std::ssize(info_.states); ++field) {
     const double initial = info_.states[field].initial;
     double* array = values(Vector::state, field);
     if (initial != 0) layout_.for_each(cells_, [&](auto at, auto /*i*/) { array[at] = initial; });
@@ -184,13 +189,13 @@ void StencilStepper::take_round(Round round, std::optional<std::size_t> tape_slo
 void StencilStepper::advance(Round round, std::optional<std::size_t> tape_slot,
                              std::vector<Sample>* samples) {
   take_round(round, tape_slot, std::array{Vector::state});
-  if (samples != nullptr) receivers_.read(round, of(Vector::state).noted, *samples);
+  if (samples != nullptr) receivers_.read(round, of(Vector::state).noted, *samples, rest());
 }
 
 void StencilStepper::advance_tangent(Round round, std::vector<Sample>& samples,
                                      std::vector<Sample>& tangents) {
   take_round(round, std::nullopt, std::array{Vector::state, Vector::tangent});
-  receivers_.read(round, of(Vector::state).noted, samples);
+  receivers_.read(round, of(Vector::state).noted, samples, rest());
   receivers_.read(round, of(Vector::tangent).noted, tangents);
 }
 

@@ -53,6 +53,7 @@ class StencilStepper final : public Stepper {
   using Uniform = std::function<std::optional<double>(const Parameter&)>;
 
   Arrays& of(Vector vector) { return arrays_[static_cast<int>(vector)]; }
+  double rest() const { return info_.states[0].initial; }
   /// A zeroed array for the block, which `owner` keeps.
   double* add_array(std::vector<Pages>& owner);
   void clear(Vector vector);

@@ -58,7 +58,7 @@ struct Tape {
 
 struct Stretch {
   Interval cells;
-  const std::uint8_t* live;  ///< A bit for each cell, lowest first. The others get 0.
+  const std::uint8_t* live;  ///< A bit for each cell, lowest first. The others are at rest.
   double dt;
   Taps taps;
   Line source;
