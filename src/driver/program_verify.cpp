@@ -17,6 +17,15 @@ Check agreement(std::string name, double left, double right, double tolerance) {
   return {std::move(name), left, right, error, tolerance, error <= tolerance};
 }
 
+/// One that any derivative would pass does not hold.
+Check of_derivatives(Check check) {
+  constexpr double loosest = 0.25;
+  if ((check.left != 0 || check.right != 0) && check.tolerance <= loosest) return check;
+  check.name += " (tests nothing)";
+  check.passed = false;
+  return check;
+}
+
 double total(std::span<const ExactSum> sums) {
   ExactSum all;
   for (const ExactSum& sum : sums) all.add(sum);
@@ -71,8 +80,8 @@ Routine Program::verify_tangent(bool observed, double& slope) {
   if (!observed) co_return;
   const std::span<const ExactSum> sums = totals.sums;
   slope = total(sums.subspan(beats));
-  outcome_.checks.push_back(agreement("gradient times direction = tangent run", slope,
-                                      total(sums.first(beats)), promised));
+  outcome_.checks.push_back(of_derivatives(agreement("gradient times direction = tangent run",
+                                                     slope, total(sums.first(beats)), promised)));
 }
 
 Routine Program::verify_transpose() {
@@ -88,8 +97,9 @@ Routine Program::verify_transpose() {
   sweep::Totals totals;
   co_await stage(std::move(ops), totals);
   const std::span<const ExactSum> sums = totals.sums;
-  outcome_.checks.push_back(agreement("whole run: <L x, y> = <x, L^T y>", total(sums.first(beats)),
-                                      total(sums.subspan(beats)), promised));
+  outcome_.checks.push_back(
+      of_derivatives(agreement("whole run: <L x, y> = <x, L^T y>", total(sums.first(beats)),
+                               total(sums.subspan(beats)), promised)));
 }
 
 /// With a right gradient the remainder falls with the square of the step, and with a wrong one
@@ -104,8 +114,9 @@ Routine Program::verify_taylor(double loss, double slope) {
       std::max({1e-3 * coarse_remainder, 1e-5 * fine * std::abs(slope), 1e-14 * std::abs(loss)});
   const double difference = (misfit() - loss) / fine;
   const double size = std::max({std::abs(slope), std::abs(difference), 1e-300});
-  outcome_.checks.push_back(agreement("Taylor: finite difference = gradient times direction",
-                                      difference, slope, allowed / fine / size));
+  outcome_.checks.push_back(
+      of_derivatives(agreement("Taylor: finite difference = gradient times direction", difference,
+                               slope, allowed / fine / size)));
 }
 
 }  // namespace adhex::driver

@@ -5,6 +5,7 @@
 #include <list>
 
 #include "base/numerics.hpp"
+#include "formats/doubts/stencil_survey.hpp"
 #include "formats/inputs/beats.hpp"
 #include "formats/inputs/find_grid.hpp"
 #include "formats/inputs/fit_defaults.hpp"
@@ -70,6 +71,7 @@ class Preparation {
     for (int beat = 0; beat < std::ssize(file_.beats); ++beat) {
       beats_.emplace_back(file_, beat, shelf_, job_.problem, mask_, threads_);
     }
+    if (!is_heart_tissue()) stencil_.emplace(file_, shelf_, job_.problem);
   }
 
   void emit(const std::string& name, std::uint32_t block, Bytes bytes) {
@@ -105,6 +107,7 @@ class Preparation {
       parameters_->cut(block);
       for (BeatCutter& beat : beats_) beat.cut(block);
       if (regions) regions->cut(block);
+      if (stencil_) stencil_->cut(block);
     });
     if (!mask_) return;
     parallel_for(masks_.size(), threads_,
@@ -126,10 +129,16 @@ class Preparation {
                   parameters_->spread("threshold").most, doubts_);
   }
 
+  double accurate_step() const {
+    const double longest = equation_of(job_.problem).info().longest_step;
+    if (!stencil_ || file_.time.dt || file_.time.steps) return longest;
+    return std::min(longest, stencil_->accurate_step(parameters_->stable_step()));
+  }
+
   Prepared finish() {
     model::Problem& problem = job_.problem;
     doubt_conductivity(parameters_->spread("sigma_l"), doubts_);
-    settle_time(file_, parameters_->stable_step(), problem);
+    settle_time(file_, parameters_->stable_step(), accurate_step(), problem);
     parameters_->orient_unknowns();
     Notes notes = shelf_.notes();
     std::ranges::copy(parameters_->notes(), std::back_inserter(notes));
@@ -138,6 +147,7 @@ class Preparation {
       if (is_heart_tissue()) doubt_recordings(file_.beats[problem.beats.size()].key, beat);
       problem.beats.push_back(beat.finish(problem, notes));
     }
+    if (stencil_) stencil_->doubt(notes);
     if (job_.kind == JobKind::fit) settle_fit(file_, beats_, job_, notes);
     std::ranges::copy(doubts_, std::back_inserter(notes));
     return {job_, parameters_->stable_step(), notes, shelf_.names()};
@@ -153,6 +163,7 @@ class Preparation {
   std::vector<Bytes> masks_;
   std::optional<ParameterCutter> parameters_;
   std::list<BeatCutter> beats_;
+  std::optional<StencilSurvey> stencil_;
   Notes doubts_;
 };
 

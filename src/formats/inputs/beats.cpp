@@ -7,6 +7,8 @@
 #include "formats/blame.hpp"
 #include "formats/inputs/electrodes.hpp"
 #include "formats/inputs/stimuli.hpp"
+#include "formats/inputs/wavelets.hpp"
+#include "model/stencil/source_shares.hpp"
 
 namespace adhex::formats {
 namespace {
@@ -22,6 +24,21 @@ Spread cut_region(const Field& region, const std::string& name, const Block& blo
   }
   block.emit(name, Bytes::adopt(std::move(values)));
   return covered;
+}
+
+/// A stencil model's source lies between cells, and touches those that are less than a cell away.
+Spread touched_by_shape(const model::Stimulus& stimulus, const Cells& cells) {
+  Spread touched;
+  for (const auto& [cell, share] :
+       model::stencil::source_shares(stimulus, cells.grid(), 1, cells.owned())) {
+    if (cells.simulated(cell)) ++touched.count;
+  }
+  return touched;
+}
+
+bool is_scored(const BeatSpec& beat) {
+  return beat.observed || beat.electrodes || beat.cotangent || beat.observed_traces ||
+         beat.trace_cotangent;
 }
 
 /// A table that could be either is a map if it has the grid's shape and no header says otherwise.
@@ -68,9 +85,21 @@ BeatCutter::BeatCutter(const JobFile& file, int number, ArrayShelf& shelf,
     beat_.weighted = spec_.weights.has_value();
     if (spec_.weights) weights_.emplace(*spec_.weights, shelf, problem.grid);
   }
+  if (file.kind == JobKind::verify && std::ranges::none_of(file.beats, is_scored)) {
+    take_own_cotangent(shelf, problem.grid);
+  }
   if (file.kind != JobKind::fit) return;
   beat_.recording = file.fit.recording;
   beat_.recording->pixelated = has_times(beat_) && observed_ && observed_->resampled() != nullptr;
+}
+
+void BeatCutter::take_own_cotangent(ArrayShelf& shelf, const Grid& grid) {
+  beat_.observation = Observation::cotangent;
+  if (spec_.timed) {
+    observed_.emplace(FieldSpec{spec_.key, 1.0}, shelf, grid);
+  } else {
+    traces_.emplace(beat_);
+  }
 }
 
 void BeatCutter::take_receivers(ArrayShelf& shelf, const Grid& grid,
@@ -148,11 +177,15 @@ void BeatCutter::cut(const Block& block) {
       source.covered.add(cut_region(*source.region, source.stimulus.region, block));
       continue;
     }
+    if (!spec_.timed) {
+      source.covered.add(touched_by_shape(source.stimulus, block.cells));
+      continue;
+    }
     source.covered.add(
         covered_by_shape(with_slack(source.stimulus, block.cells.grid()), block.cells));
     source.without_slack.add(covered_by_shape(source.stimulus, block.cells));
   }
-  if (observed_ && spec_.cotangent) cut_cotangent(*observed_, block);
+  if (observed_ && beat_.observation == Observation::cotangent) cut_cotangent(*observed_, block);
   if (has_times(beat_)) cut_times(block);
 }
 
@@ -192,7 +225,8 @@ model::Beat BeatCutter::finish(const model::Problem& problem, Notes& notes) cons
     }
     model::Stimulus& stimulus = beat.stimuli.emplace_back(source.stimulus);
     // Where the slack adds no cell, the job stays the one that a stored key knows.
-    if (!source.region && source.without_slack.total().count < source.covered.total().count) {
+    if (spec_.timed && !source.region &&
+        source.without_slack.total().count < source.covered.total().count) {
       stimulus = with_slack(stimulus, problem.grid);
     }
     lay_on_steps(spec, problem, stimulus);

@@ -60,6 +60,8 @@ class BeatCutter {
   void take_receivers(ArrayShelf& shelf, const Grid& grid, const std::optional<Field>& mask);
   void take_electrodes(const FieldSpec& spec, ArrayShelf& shelf, const Partition& partition,
                        const std::optional<Field>& mask, int threads);
+  /// For `verify`, which needs some loss to test.
+  void take_own_cotangent(ArrayShelf& shelf, const Grid& grid);
   void cut_times(const Block& block);
   void finish_times(model::Beat& beat, Notes& notes) const;
   void cut_cotangent(const Field& cotangent, const Block& block) const;

@@ -4,7 +4,6 @@
 #include <cmath>
 
 #include "formats/limits.hpp"
-#include "model/equation.hpp"
 
 namespace adhex::formats {
 namespace {
@@ -28,9 +27,8 @@ int steps_in(double duration, double dt) {
   return std::max(static_cast<int>(steps), 1);
 }
 
-double choose_step(const TimeSpec& time, double stable_step, const model::EquationInfo& equation) {
-  const double longest =
-      floor_to_digits(std::min(chosen_share * stable_step, equation.longest_step), 10);
+double choose_step(const TimeSpec& time, double stable_step, double accurate_step) {
+  const double longest = floor_to_digits(std::min(chosen_share * stable_step, accurate_step), 10);
   if (!time.trace_interval) return longest;
   return *time.trace_interval / std::ceil(*time.trace_interval / longest * (1 - 1e-12));
 }
@@ -48,12 +46,12 @@ int steps_between_values(double trace_interval, double dt) {
   return static_cast<int>(steps);
 }
 
-void settle_time(const JobFile& file, double stable_step, model::Problem& problem) {
+void settle_time(const JobFile& file, double stable_step, double accurate_step,
+                 model::Problem& problem) {
   const TimeSpec& time = file.time;
   const double duration = time.duration.value_or(0);
-  problem.dt =
-      time.dt.value_or(time.steps ? duration / *time.steps
-                                  : choose_step(time, stable_step, equation_of(problem).info()));
+  problem.dt = time.dt.value_or(time.steps ? duration / *time.steps
+                                           : choose_step(time, stable_step, accurate_step));
   if (!(problem.dt > 0 && problem.dt <= stable_step)) {
     bad_input("time.dt = {} ms is unstable: at this spacing {} allow at most {} ms", problem.dt,
               file.kind == JobKind::fit ? "the fit's bounds" : "the model's parameters",

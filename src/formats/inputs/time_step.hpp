@@ -5,8 +5,10 @@
 
 namespace adhex::formats {
 
-/// Sets dt and steps. A dt above `stable_step` is bad input.
-void settle_time(const JobFile& file, double stable_step, model::Problem& problem);
+/// Sets dt and steps. A dt above `stable_step` is bad input. A chosen one is no longer than
+/// `accurate_step`.
+void settle_time(const JobFile& file, double stable_step, double accurate_step,
+                 model::Problem& problem);
 
 /// Bad input unless it is a whole number.
 int steps_between_values(double trace_interval, double dt);

@@ -2,39 +2,17 @@
 
 #include <algorithm>
 #include <cmath>
-#include <numbers>
 #include <ranges>
 
+#include "base/hash.hpp"
 #include "formats/blame.hpp"
 #include "formats/inputs/headings.hpp"
 #include "formats/inputs/time_step.hpp"
 #include "formats/limits.hpp"
-#include "model/numbers/math.hpp"
 #include "model/readout.hpp"
 
 namespace adhex::formats {
 namespace {
-
-/// A Ricker wavelet peaks this many periods after its start, where it is 1e-8 of its peak.
-constexpr double ricker_delay = 1.5;
-
-/// The values of a matrix in C order. One of a single row may come as a vector.
-Values read_rows(const ArrayPtr& array, std::int64_t rows, std::string_view wanted) {
-  if (!array) bad_input("it must be {}, not a number", wanted);
-  double count = 1;
-  for (const std::int64_t extent : array->view.shape) count *= static_cast<double>(extent);
-  if (count > limits::trace_values) {
-    bad_input("it is past the limit of {} values", limits::trace_values);
-  }
-  const Box box{{}, {static_cast<int>(rows), static_cast<int>(count) / static_cast<int>(rows), 1}};
-  const auto volume = box.empty() ? std::nullopt : Volume::of(array, box.hi, 1);
-  if (!volume) {
-    bad_input("it has the shape {}, but must be {}", to_string(array->view.shape), wanted);
-  }
-  Values values(box.size());
-  volume->read(box, box, values.data());
-  return values;
-}
 
 /// A list of electrodes will do: its header says that x, y and z come first.
 std::vector<Point> read_positions(const ArrayPtr& listed) {
@@ -76,12 +54,24 @@ ArrayPtr by_receiver(const ArrayPtr& array, std::int64_t receivers,
   return shape[0] == receivers || shape[1] != receivers ? array : transposed(*array);
 }
 
-double ricker(double periods) {
-  const double phase = std::numbers::pi * (periods - ricker_delay);
-  return (1 - 2 * phase * phase) * model::exp(-phase * phase);
-}
-
 }  // namespace
+
+Values read_rows(const ArrayPtr& array, std::int64_t rows, std::string_view wanted) {
+  if (!array) bad_input("it must be {}, not a number", wanted);
+  double count = 1;
+  for (const std::int64_t extent : array->view.shape) count *= static_cast<double>(extent);
+  if (count > limits::trace_values) {
+    bad_input("it is past the limit of {} values", limits::trace_values);
+  }
+  const Box box{{}, {static_cast<int>(rows), static_cast<int>(count) / static_cast<int>(rows), 1}};
+  const auto volume = box.empty() ? std::nullopt : Volume::of(array, box.hi, 1);
+  if (!volume) {
+    bad_input("it has the shape {}, but must be {}", to_string(array->view.shape), wanted);
+  }
+  Values values(box.size());
+  volume->read(box, box, values.data());
+  return values;
+}
 
 PlacedReceivers find_receivers(const BeatSpec& spec, ArrayShelf& shelf, const Grid& grid,
                                const std::optional<Field>& mask) {
@@ -97,27 +87,6 @@ PlacedReceivers find_receivers(const BeatSpec& spec, ArrayShelf& shelf, const Gr
       describe(*file), [&] { return place_receivers(read_positions(array), grid, mask, reach); });
   placed.names = array->row_names;
   return placed;
-}
-
-void shape_in_time(const StimulusSpec& spec, const ArrayPtr& wavelet, const model::Problem& problem,
-                   model::Stimulus& stimulus) {
-  if (!spec.frequency && !spec.wavelet) return;
-  Values& factors = stimulus.wavelet;
-  if (spec.wavelet) {
-    if (spec.start < 0) bad_input("{}: a wavelet can't start before 0", spec.key);
-    factors = blaming(describe(*spec.wavelet),
-                      [&] { return read_rows(wavelet, 1, "a factor for each step"); });
-    factors.resize(std::min<std::size_t>(factors.size(), problem.steps - stimulus.first_step));
-  }
-  for (int step = stimulus.first_step; spec.frequency && step < problem.steps; ++step) {
-    const double periods = (step * problem.dt - spec.start) * *spec.frequency;
-    if (periods > 2 * ricker_delay) break;
-    factors.push_back(ricker(periods));
-  }
-  if (!std::ranges::all_of(factors, [](double factor) { return std::isfinite(factor); })) {
-    bad_input("{}: the wavelet has a value that is not finite", spec.key);
-  }
-  stimulus.end_step = stimulus.first_step + static_cast<int>(factors.size());
 }
 
 TraceCutter::TraceCutter(const FieldSpec& spec, ArrayShelf& shelf, const model::Beat& beat,
@@ -137,7 +106,13 @@ TraceCutter::TraceCutter(const FieldSpec& spec, ArrayShelf& shelf, const model::
 
 void TraceCutter::lay_on_steps(const model::Problem& problem, std::optional<double> interval,
                                Notes& notes) {
-  if (interval && is_recording()) {
+  if (values_.empty()) {
+    columns_ = problem.steps;
+    check_size(columns_);
+    while (values_.size() < beat_.receivers.size() * columns_) {
+      values_.push_back(seeded_uniform(0xc07, values_.size()));
+    }
+  } else if (interval && is_recording()) {
     const std::size_t stride = steps_between_values(*interval, problem.dt);
     const std::size_t within = (problem.steps - 1) / stride + 1;
     if (columns_ > within + 1 || columns_ + 1 < within) {
@@ -156,12 +131,17 @@ void TraceCutter::lay_on_steps(const model::Problem& problem, std::optional<doub
   blaming(name_, [&] { check_values(); });
 }
 
-void TraceCutter::spread_out(std::size_t stride, std::size_t steps) {
+void TraceCutter::check_size(std::size_t steps) const {
   const std::size_t rows = beat_.receivers.size();
   if (rows * steps > limits::trace_values) {
     bad_input("{} receivers and {} steps are past the limit of {} values", rows, steps,
               limits::trace_values);
   }
+}
+
+void TraceCutter::spread_out(std::size_t stride, std::size_t steps) {
+  check_size(steps);
+  const std::size_t rows = beat_.receivers.size();
   Values by_step(rows * steps, NAN);
   for (std::size_t row = 0; row < rows; ++row) {
     for (std::size_t i = 0; i < columns_ && i * stride < steps; ++i) {

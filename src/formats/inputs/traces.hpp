@@ -1,4 +1,4 @@
-// What changes with time in a beat: its receivers' recorded traces, and a stencil model's sources.
+// A beat's receivers, and their recorded traces.
 #pragma once
 
 #include <optional>
@@ -11,13 +11,12 @@
 
 namespace adhex::formats {
 
+/// The values of a matrix in C order. One of a single row may come as a vector.
+Values read_rows(const ArrayPtr& array, std::int64_t rows, std::string_view wanted);
+
 /// Empty if the beat names none. A heart's are moved onto the tissue, as its electrodes are.
 PlacedReceivers find_receivers(const BeatSpec& spec, ArrayShelf& shelf, const Grid& grid,
                                const std::optional<Field>& mask);
-
-/// Gives a stimulus with a frequency or a `wavelet` its factors and its last step.
-void shape_in_time(const StimulusSpec& spec, const ArrayPtr& wavelet, const model::Problem& problem,
-                   model::Stimulus& stimulus);
 
 /// A beat's recorded traces, or their cotangent: a row for each receiver.
 class TraceCutter {
@@ -25,6 +24,8 @@ class TraceCutter {
   /// Reads them all. `beat` must outlive it. `names` are its receivers', if they have any.
   TraceCutter(const FieldSpec& spec, ArrayShelf& shelf, const model::Beat& beat,
               const std::vector<std::string>& names);
+  /// A cotangent of seeded noise.
+  explicit TraceCutter(const model::Beat& beat) : beat_(beat) {}
 
   /// Gives each row a value for each step, once those are known. A recording with an `interval` of
   /// its own gets NaN between its values and after its end.
@@ -38,6 +39,7 @@ class TraceCutter {
 
  private:
   bool is_recording() const { return beat_.of_traces() == model::Observation::traces; }
+  void check_size(std::size_t steps) const;
   void spread_out(std::size_t stride, std::size_t steps);
   void check_values() const;
 

@@ -1,0 +1,57 @@
+// A stencil job's sources, gathered by their course in time.
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "formats/inputs/cutting.hpp"
+#include "formats/inputs/spectrum.hpp"
+
+namespace adhex::formats {
+
+/// All the stimuli that have one course.
+struct Pulse {
+  const StimulusSpec* first;
+  Values wavelet;
+  double start = INFINITY;       ///< The earliest.
+  double half_width = INFINITY;  ///< mm, of the smallest.
+  /// For each axis, the way from a source to a receiver that is longest along it.
+  std::array<Point, 3> ways{};
+
+  /// Whether it is not just on for a duration.
+  bool oscillates() const { return first->frequency || first->wavelet; }
+  /// In a run of this length. A wavelet with no interval of its own has `dt`.
+  Spectrum spectrum(double duration, double dt) const;
+};
+
+class Pulses {
+ public:
+  /// `file` and `grid` must outlive it.
+  Pulses(const JobFile& file, ArrayShelf& shelf, const Grid& grid);
+
+  /// Finds where the regions lie.
+  void cut(const Block& block);
+  /// Then, with the finished beats.
+  void find_ways(const std::vector<model::Beat>& beats);
+
+  const std::deque<Pulse>& all() const { return pulses_; }
+
+ private:
+  struct Region {
+    explicit Region(Field given) : field(std::move(given)) {}
+    Field field;
+    std::array<Tally, 3> positions;
+  };
+
+  /// The corners of a box in which its waves start.
+  std::pair<Point, Point> corners(const StimulusSpec& spec) const;
+  void lengthen_ways(const StimulusSpec& spec, const std::vector<model::Receiver>& receivers);
+
+  const JobFile& file_;
+  const Grid& grid_;
+  std::deque<Pulse> pulses_;
+  std::map<const StimulusSpec*, Pulse*> pulse_of_;
+  std::map<std::string, Region> regions_;
+};
+
+}  // namespace adhex::formats
