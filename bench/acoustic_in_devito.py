@@ -26,6 +26,7 @@ class Problem:
         self.damping = 4000 * (depth / 16) ** 2 + (random.uniform(0, 1, shape) if rough else 0)
         self.source = np.array(shape) // 2 * SPACING
         around = random.uniform((-6, -6, 5), (6, 6, 5), (256, 3))
+        around = np.round(around / SPACING) * SPACING  # The two interpolate differently.
         self.receivers = self.source + around * (np.array(shape) > 1)
         phase = np.pi * (300 * DT * np.arange(steps) - 1.5)
         self.wavelet = (1 - 2 * phase**2) * np.exp(-(phase**2))

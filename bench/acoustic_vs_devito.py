@@ -29,6 +29,7 @@ def write_job(problem: Problem, folder: Path, blocks: list[int] | None, k: int |
     beat = {"receivers": "receivers.npy", "observed": "observed.npy"}
     job = {
         "kind": "gradient",
+        "accept": ["coarse-step"],
         "grid": {"spacing": SPACING} | ({"blocks": blocks} if blocks else {}),
         "time": {"dt": DT, "steps": problem.steps} | ({"round_steps": k} if k else {}),
         "model": {"name": "acoustic", "speed": "speed.npy", "damping": "damping.npy"},

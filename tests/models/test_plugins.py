@@ -22,15 +22,16 @@ from plugins import SOURCES, blocks, build
 
 WRONG_SLOPE = """
 template <class X>
-auto square(const X& x) {
+auto square(const X& x, double error) {
   if constexpr (is_dual<X>) {
-    return chain(value_of(x) * value_of(x), 2.1 * value_of(x), x);
+    return chain(value_of(x) * value_of(x), 2 * error * value_of(x), x);
   } else {
     return x * x;
   }
 }
 
 struct"""
+FASTEST_GATE = "static double fastest_gate(const auto&) { return %g; }"
 
 
 def test_the_tutorial_fits_a_new_model_on_a_cluster(tmp_path: Path) -> None:
@@ -76,24 +77,58 @@ def failed_checks(source: str, folder: Path, monkeypatch: pytest.MonkeyPatch) ->
 @pytest.mark.parametrize(
     ("name", "term", "with_square"),
     [
-        ("fitzhugh", "v * (v - a)", "(square(v) - a * v)"),
-        ("lopsided", "u * stencil", "square(stencil)"),
+        ("fitzhugh", "v * (v - a)", "(square(v, dt == 0.02 ? 1.05 : 1) - a * v)"),
+        ("lopsided", "u * stencil", "square(stencil, dt == 4e-5 ? 1.05 : 1)"),
     ],
 )
 def test_a_wrong_derivative_fails_verify(
     name: str, term: str, with_square: str, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
+    """The slope is wrong only at the job's dt, which the build does not try."""
     assert term in SOURCES[name]
     wrong = SOURCES[name].replace(term, with_square).replace("\nstruct", WRONG_SLOPE)
     (failed,) = failed_checks(wrong, tmp_path, monkeypatch)
     assert failed.startswith("Taylor")
 
 
-def test_a_false_claim_to_be_linear_fails_verify(
+@pytest.mark.parametrize(
+    ("name", "true", "false", "message"),
+    [
+        ("lopsided", 'transpose", 2}', 'transpose", 2, true}', "says that it is linear"),
+        ("heat", "loss * u +", "loss * clamp(u, -1e4, 1e4) +", "says that it is linear"),
+        ("heat", "{-2, 1}", "{-2.5, 4.0 / 3, -1.0 / 12}", "reach 2 cells"),
+        ("fitzhugh", "v * (v - a)", "(square(v, 1.01) - a * v)", "chain()"),
+        ("fitzhugh", "(v - w)};\n  }", "(v - w * w)};\n  }" + FASTEST_GATE % 1, "not affine"),
+        ("fitzhugh", "(v - w)};\n  }", "(v - w)};\n  }" + FASTEST_GATE % 1e-4, "rate of 0.01"),
+    ],
+    ids=["linear", "clamp", "radius", "slope", "affine", "rate"],
+)
+def test_a_false_claim_does_not_build(
+    name: str, true: str, false: str, message: str, tmp_path: Path
+) -> None:
+    assert true in SOURCES[name]
+    wrong = SOURCES[name].replace(true, false).replace("\nstruct", WRONG_SLOPE)
+    assert message in build(wrong, tmp_path / "models", code=2)["error"]
+
+
+def test_a_slow_model_keeps_its_rest_and_gets_its_own_step(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    wrong = SOURCES["lopsided"].replace('transpose", 2}', 'transpose", 2, true}')
-    assert any(name.startswith("whole run") for name in failed_checks(wrong, tmp_path, monkeypatch))
+    warm = SOURCES["heat"].replace('"u", 0}', '"u", 37}').replace("loss * u", "loss * (u - 37)")
+    warm = warm.replace("{-2, 1}", "{-2.5, 4.0 / 3, -1.0 / 12}").replace('", 1, true', '", 2, true')
+    build(warm, tmp_path / "models")
+    monkeypatch.setenv("ADHEX_MODELS", str(tmp_path / "models"))
+    source = {"center": [10, 10, 0], "radius": 1, "duration": 1000, "amplitude": 1e-12}
+    job = {
+        "kind": "forward",
+        "grid": {"shape": [21, 21, 1], "spacing": 1, "blocks": [2, 1, 1]},
+        "time": {"duration": 600_000},
+        "model": {"name": "heat", "k": 1.4e-4, "loss": 1e-5},
+        "beat": [{"stimulus": [source], "receivers": [[0.5, 0.3, 0], [10, 19, 0]]}],
+    }
+    adhex("run", write(tmp_path, "job", job), "--threads", 1, "--out", tmp_path / "out")
+    assert read_result(tmp_path / "out")["job"]["dt"] == 330
+    assert np.load(tmp_path / "out/traces_0.npy") == pytest.approx(37, abs=1e-6)
 
 
 def test_only_nodes_with_the_jobs_version_take_it(

@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "model/cell_model.hpp"
+#include "model/claims.hpp"
 #include "model/equation.hpp"
 #include "model/tissue.hpp"
 
@@ -78,6 +79,12 @@ TEST(AlievPanfilov, FiresOnlyAboveItsThresholdAndRecovers) {
   EXPECT_GT(fired.state[0], 0.5);
   fired.run(200, 0.05);
   EXPECT_LT(fired.state[0], 0.01);
+}
+
+TEST(Claims, HoldForEveryBuiltInModel) {
+  for (const Equation* equation : equations()) {
+    EXPECT_NO_THROW(check_claims(*equation)) << equation->info().name;
+  }
 }
 
 }  // namespace
