@@ -81,7 +81,7 @@ def test_a_fit_finds_the_speed_from_traces_with_gaps(tmp_path: Path) -> None:
     job["grid"]["blocks"] = [2, 2, 1]
     recorded = traces(tmp_path, "truth", job | {"model": {"name": "acoustic", "speed": 1540.0}})
     recorded[::3, 100:120] = np.nan
-    job["beat"][0]["observed"] = save(tmp_path, "recorded", recorded)
+    job["beat"][0] |= {"observed": save(tmp_path, "recorded", recorded), "gain": 1}
     fit = {"parameters": ["speed"], "bounds": {"speed": [1300, 1800]}, "held_out": 0.25}
     job |= {"kind": "fit", "fit": fit | {"iterations": 25}}
     adhex("run", write(tmp_path, "fit", job), "--nodes", 2, "--threads", 1, "--out", tmp_path / "o")
