@@ -1,4 +1,4 @@
-"""A stencil model's sources, receivers and wavelets between cells and steps, and its traces' gain."""
+"""A stencil model's sources, receivers and wavelets between cells and steps, and its gain."""
 
 from pathlib import Path
 from typing import Any
@@ -88,13 +88,15 @@ def test_a_doubt_gives_the_error_and_a_cure_that_works(
 
 @pytest.mark.parametrize("depth", [1, 24])
 @pytest.mark.parametrize("shape", ["point", "sphere", "box"])
-def test_a_source_is_the_same_wherever_the_cells_lie(shape: str, depth: int, tmp_path: Path) -> None:
+def test_a_source_is_the_same_wherever_the_cells_lie(
+    shape: str, depth: int, tmp_path: Path
+) -> None:
     wide = np.array([1, 1, depth > 1])
-    center = 5.0 * wide
+    center, half = 5.0 * wide, np.array([0.4, 0.1, 0.6])
     source = {
         "point": point(*center),
         "sphere": {"center": list(center), "radius": 0.6},
-        "box": {"lo": list(center - [0.4, 0.1, 0.6]), "hi": list(center + [0.4, 0.1, 0.6])},
+        "box": {"lo": list(center - half), "hi": list(center + half)},
     }[shape]
     job = sound([24, 24, depth], {"dt": 5e-5, "steps": 200}, source | RICKER, [list(8.0 * wide)])
     job["grid"]["periodic"] = [True] * 3
@@ -194,6 +196,6 @@ def test_beats_share_their_receivers_and_wavelets_in_the_record(tmp_path: Path) 
     long["beat"] = [job["beat"][0] | {"receivers": [[1, 0, 0]]}] * 40
     adhex("check", write(tmp_path, "long", long))
 
-    own = [save(tmp_path, f"own{i}", places + [0.01 * i, 0, 0]) for i in range(40)]
+    own = [save(tmp_path, f"own{i}", places * (1 + i / 1000)) for i in range(40)]
     job["beat"] = [job["beat"][0] | {"receivers": name} for name in own]
     assert "same receivers" in refusal(tmp_path, job)
