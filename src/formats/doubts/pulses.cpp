@@ -26,14 +26,14 @@ double half_width_of(const model::Stimulus& stimulus, const Grid& grid) {
 
 Spectrum Pulse::spectrum(double duration, double dt) const {
   constexpr int count = 256;
-  if (first->wavelet) return spectrum_of(wavelet, first->wavelet_interval.value_or(dt));
+  if (first->wavelet) return spectrum_of(wavelet, first->wavelet_interval.value_or(dt), duration);
   if (!first->frequency) {
-    return spectrum_of(Values(count, 1.0), std::min(first->duration, duration) / count);
+    return spectrum_of(Values(count, 1.0), std::min(first->duration, duration) / count, duration);
   }
   const model::Ricker ricker{1, 0, 2 * model::Ricker::delay / count};
   Values values;
   for (int i = 0; i < count; ++i) values.push_back(ricker.at(i));
-  return spectrum_of(values, ricker.dt / *first->frequency);
+  return spectrum_of(values, ricker.dt / *first->frequency, duration);
 }
 
 Pulses::Pulses(const JobFile& file, ArrayShelf& shelf, const Grid& grid)

@@ -173,7 +173,8 @@ void StencilSurvey::doubt_sampling(Notes& notes) const {
   for (const Pulse& pulse : pulses_.all()) {
     const StimulusSpec& spec = *pulse.first;
     if (!spec.frequency && spec.wavelet_interval.value_or(INFINITY) >= problem_.dt) continue;
-    const double lost = undersampled(pulse.spectrum(INFINITY, problem_.dt), problem_.dt);
+    const double lost =
+        undersampled(pulse.spectrum(problem_.dt * problem_.steps, problem_.dt), problem_.dt);
     if (!(lost > doubted_error)) continue;
     return notes.push_back(raise_doubt(
         file_.accepted,

@@ -14,8 +14,8 @@ struct SpectralLine {
 };
 using Spectrum = std::vector<SpectralLine>;
 
-/// Of values at this interval, with neighbouring frequencies gathered into 12 lines an octave.
-Spectrum spectrum_of(const Values& values, double interval);
+/// Of values at this interval in a run of `duration`, gathered into at most 12 lines an octave.
+Spectrum spectrum_of(const Values& values, double interval, double duration);
 
 double cosine(double angle);
 
