@@ -65,3 +65,9 @@ def refusal(job: Path) -> str:
     message = adhex("run", job, "--reference", "--out", job.parent / "refused", code=2).stderr
     assert set(job.parent.iterdir()) == before
     return message
+
+
+def doubt(job: Path, name: str) -> str:
+    """What the doubt of that name found, or "". The tests accept every doubt."""
+    notes = adhex_json("check", job)["notes"]
+    return "".join(note for note in notes if f"(accepted: {name})" in note)

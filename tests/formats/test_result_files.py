@@ -2,6 +2,7 @@
 
 import base64
 import io
+import json
 import re
 from pathlib import Path
 from typing import Any
@@ -36,6 +37,8 @@ def test_nifti(tmp_path: Path, times: Any) -> None:
     np.testing.assert_allclose(image.get_sform(), affine(), atol=1e-7)
     np.testing.assert_allclose(image.get_qform(), affine(), atol=1e-7)
     assert image.header.get_xyzt_units()[0] == "mm"
+    known: Any = nib.load(tmp_path / "nifti/has_activation_0.nii")
+    np.testing.assert_array_equal(known.get_fdata(), np.isfinite(times))
 
 
 def test_hdf5(tmp_path: Path, times: Any) -> None:
@@ -75,3 +78,33 @@ def test_a_fit_goes_on_from_a_result(tmp_path: Path, parameters: str, form: str)
     first, second = (read_result(tmp_path / name)["history"] for name in ("first", "second"))
     assert first[-1]["loss"] < first[0]["loss"]
     assert second[0]["loss"] == pytest.approx(first[-1]["loss"], rel=1e-9)
+
+
+@pytest.mark.parametrize("outside", [np.nan, 0], ids=["now", "earlier"])
+def test_a_masked_fit_goes_on_on_a_finer_grid(tmp_path: Path, outside: float) -> None:
+    radius = np.linalg.norm(np.indices((20, 20, 1)).T - [9.5, 9.5, 0], axis=-1).T
+    nib.save(nib.Nifti1Image((radius < 9) * 1.0, np.diag([0.25] * 3 + [1])), tmp_path / "mask.nii")
+    np.save(tmp_path / "points.npy", [[3, 3, 0, 4], [3.5, 2, 0, 5]])
+
+    def fit(name: str, spacing: float, **keys: Any) -> Any:
+        stimulus = {"center": [1.5, 1.5, 0], "radius": 1.2, "duration": 2, "amplitude": 0.5}
+        job = {
+            "kind": "fit",
+            "grid": {"mask": "mask.nii", "spacing": spacing},
+            "time": {"duration": 10},
+            "tissue": {"sigma_l": 0.2, "sigma_t": 0.2},
+            "beat": [{"observed": "points.npy", "stimulus": [stimulus]}],
+            "fit": {"parameters": ["sigma_l"], "bounds": {"sigma_l": [0.1, 0.3]}} | keys,
+        }
+        (tmp_path / "job.json").write_text(json.dumps(job))
+        adhex("run", tmp_path / "job.json", "--out", tmp_path / name, "--format", "nifti")
+        return nib.load(tmp_path / name / "sigma_l.nii", mmap=False)
+
+    coarse = fit("coarse", 0.5, iterations=1)
+    values = coarse.get_fdata()
+    assert np.isnan(values[0, 0, 0])
+    earlier = nib.Nifti1Image(np.nan_to_num(values, nan=outside), coarse.affine)
+    nib.save(earlier, tmp_path / "coarse/sigma_l.nii")
+    fine = fit("fine", 0.25, iterations=0, continue_from="coarse").get_fdata()
+    assert np.nanmin(fine) == pytest.approx(np.nanmin(values), rel=0.2)
+    assert np.isfinite(fine).sum() > 3 * np.isfinite(values).sum()

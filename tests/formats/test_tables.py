@@ -5,7 +5,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 from harness import adhex
-from slab import digest, refusal
+from slab import digest, doubt, refusal
 
 ELECTRODES = "x,y,z,lat\n0.5,0.25,0,1.5\n1,0.75,0,-2.25\n0.25,1,0,NaN\n1.25,0.5,0,3\n"
 MAP = "1.5,2,2.5\n2,NaN,3.25\n2.5,3,3.5\n3,3.5,4\n4,4.5,5\n5,5.5,-6\n"
@@ -29,7 +29,20 @@ stimulus = [{{ center = [0, 0, 0], radius = 1.2, duration = 2, amplitude = 0.5 }
 
 def respellings(table: str) -> list[str]:
     semicolons = table.replace(",", ";")
-    marks = ["", "NA", "#N/A", "n/a", "nan", "-", "inf", "-Inf", "-10000", "NULL"]
+    marks = [
+        "",
+        "NA",
+        "#N/A",
+        "n/a",
+        "nan",
+        "-",
+        "inf",
+        "-Inf",
+        "-10000",
+        "NULL",
+        "#REF!",
+        "#WERT!",
+    ]
     return [
         "\ufeff" + table,
         table.replace("\n", "\r\n"),
@@ -66,6 +79,18 @@ def test_electrode_columns_are_found_by_name(tmp_path: Path) -> None:
         "# " + ELECTRODES.replace(",", " "),
         "LAT (ms),Name,Z,Y,X\n1.5,A,0,0.25,0.5\n-2.25,B,0,0.75,1\n3,D,0,0.5,1.25\n",
         "x [\u00b5m],y_um,z,t_us,weight\n500,250,0,1500,1\n1000,750,0,-2250,1\n1250,500,0,3000,1\n",
+        *(ELECTRODES.replace("lat", word) for word in ("times", "LATs", "activation_times")),
+        ELECTRODES.replace("x,y,z", "Points:0,Points:1,Points:2"),
+        ELECTRODES.replace(",", " ").replace("lat", "activation time (msec)"),
+        "x,y,z,lat\nmm,mm,mm,us\n0.5,0.25,0,1500\n1,0.75,0,-2250\n1.25,0.5,0,3000\n0,0,0,-10000\n",
+        "x y z time_s\n0.5 0.25 0 0.0015\n1 0.75 0 -0.00225\n1.25 0.5 0 0.003\n",
+        "Map:,one\nroving x,roving y,roving z,surface x,surface y,surface z,LAT\n"
+        + "".join(f"9,9,9,{line}\n" for line in ELECTRODES.split()[1:]),
+        "VERSION_6_0 one\n"
+        + "".join(
+            "P\t0\t1\t0\t{}\t{}\t{}\t0\t0\t1\t2.5\t1.5\t{}\t0\tNone\n".format(*line.split(","))
+            for line in ELECTRODES.split()[1:]
+        ),
     ]:
         assert digest(write_sheet(tmp_path, text)) == clean, text
 
@@ -92,6 +117,10 @@ def test_a_map_is_read_as_numpy_reads_it(tmp_path: Path) -> None:
         (ELECTRODES.replace("1,0.75", ",0.75"), "electrode 2 has a time but no position"),
         (ELECTRODES.replace("x,y,z,lat", "when,a,b,c"), "which column is which"),
         (ELECTRODES.replace("x,y,z,lat", "0,1,2,3"), "may number the columns"),
+        ("x y z peak voltage lat bipolar\n1 1 0 2.5 7 1.5\n", "header has 7 columns"),
+        ("x,y,z,peak (a, b),lat,bipolar\n1,1,0,2.5,7,1.5\n", "header has 7 columns"),
+        ("x y z voltage lat bipolar\n1 1 0 2.5 7 1.5\n1 0 0 7 1.5\n", "line 3 has 5 cells"),
+        ("".join(f"{i},0.{i},1,0,3\n" for i in range(5)), "may number the rows"),
         (MAP.replace("1.5,", "1.5x,"), 'line 1, column 1: "1.5x"'),
         (MAP.replace("3,3.5,4", "3,3.5"), "line 4 has 2 cells"),
         (MAP + "1,2,3\n", "(7, 3), but the grid needs (6, 3, 1)"),
@@ -109,6 +138,20 @@ def test_a_last_number_that_may_be_cut_off_gets_a_note(tmp_path: Path) -> None:
     whole = ELECTRODES + "1,1,0,12.75\n"
     assert "last line" not in adhex("check", write_sheet(tmp_path, whole)).stdout
     assert "last line" in adhex("check", write_sheet(tmp_path, whole[:-2])).stdout
+
+
+def test_a_last_number_with_too_few_digits_is_doubted(tmp_path: Path) -> None:
+    whole = "x,y,z,lat\n" + "".join(f"1,0.{i},0,{10 + i / 7:.3f}\n" for i in range(5))
+    assert not doubt(write_sheet(tmp_path, whole.rstrip()), "incomplete-file")
+    for lost in (2, 4, 6):
+        assert "line 6" in doubt(write_sheet(tmp_path, whole[:-lost]), "incomplete-file")
+
+
+def test_a_point_beyond_a_periodic_seam_is_doubted(tmp_path: Path) -> None:
+    ring = "shape = [6, 3, 1]\nperiodic = [true, false, false]"
+    for x, found in (("2.9", False), ("-0.25", True), ("5.75", True)):
+        job = write_sheet(tmp_path, ELECTRODES.replace("1.25", x), ring)
+        assert ("wrapped to (2.75, " in doubt(job, "moved-electrodes")) == found
 
 
 def test_empty_rows_cannot_give_the_shape(tmp_path: Path) -> None:

@@ -7,6 +7,7 @@ from typing import Any
 import numpy as np
 import pytest
 from harness import adhex_json
+from slab import doubt
 
 POSITIONS = [[1, 0.5, 0], [2.25, 0.25, 0]]
 RECORDED = np.random.default_rng(0).random((2, 8)).round(3)
@@ -97,6 +98,44 @@ def test_a_doubtful_recording_gets_a_note(traces: Any, note: str, tmp_path: Path
 )
 def test_an_unfit_recording_is_refused(traces: Any, time: Any, cause: str, tmp_path: Path) -> None:
     assert cause in adhex_json("check", write_job(tmp_path, traces, time), code=2)["error"]
+
+
+def test_a_missing_sample_keeps_its_time(tmp_path: Path) -> None:
+    gaps = RECORDED.T.copy()
+    gaps[2] = np.nan
+    two = loss(write_job(tmp_path, gaps, EVERY_HALF_MS))
+    for text in (
+        table(gaps).replace("nan", "#REF!"),
+        table(gaps).replace("nan", "").replace(",", "\t"),
+    ):
+        assert loss(write_job(tmp_path, text, EVERY_HALF_MS)) == two, text
+    one = loss(write_job(tmp_path, gaps[:, :1], EVERY_HALF_MS, POSITIONS[:1]))
+    column = table(gaps[:, :1])
+    for text in (
+        column.replace("nan", ""),
+        column.replace("nan", '""'),
+        column.replace("\n", "\n\n"),
+    ):
+        assert loss(write_job(tmp_path, text, EVERY_HALF_MS, POSITIONS[:1])) == one, text
+
+
+@pytest.mark.parametrize("line", ["1,2", "7,3", ",", "A,B\n-,-", "0.5x,0.25", "0.1,0.2\n#0.5,0.25"])
+def test_a_line_that_may_be_a_sample_is_doubted(line: str, tmp_path: Path) -> None:
+    job = write_job(tmp_path, f"{line}\n{table(RECORDED.T)}", EVERY_HALF_MS)
+    assert "may be a row of values" in doubt(job, "table-rows")
+
+
+@pytest.mark.parametrize(
+    "line", ["A,B", "0,0", "1.0,2.0", "NaN,NaN", "# day 2", "0.1,0.2\n# later"]
+)
+def test_a_plain_header_or_sample_is_not(line: str, tmp_path: Path) -> None:
+    assert not doubt(
+        write_job(tmp_path, f"{line}\n{table(RECORDED.T)}", EVERY_HALF_MS), "table-rows"
+    )
+
+
+def test_a_square_recording_is_doubted(tmp_path: Path) -> None:
+    assert "(2, 2)" in doubt(write_job(tmp_path, RECORDED[:, :2], EVERY_HALF_MS), "orientation")
 
 
 NAMED = "name,x,y,z\n{},1,0.5,0\n{},2.25,0.25,0\n"
