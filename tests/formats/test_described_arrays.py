@@ -115,7 +115,11 @@ def test_what_is_no_array_is_refused_for_what_it_is(tmp_path: Path) -> None:
     with h5py.File(tmp_path / "a.h5", "w") as file:
         file.create_dataset("mask", data=np.ones(MASK.shape), compression="lzf")
     nib.save(nib.Nifti1Image(np.ones((*MASK.shape, 2)), affine()), tmp_path / "a.nii")
+    with (tmp_path / "two.npy").open("wb") as stream:
+        for array in (MASK, SIGMA):
+            np.save(stream, array)
     for name, cause in [
+        ("two.npy", "several arrays"),
         ("a.mat:text", "MATLAB char"),
         ("a.mat:none", "empty"),
         ("a.h5", "lzf"),

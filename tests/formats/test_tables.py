@@ -80,6 +80,8 @@ def test_electrode_columns_are_found_by_name(tmp_path: Path) -> None:
         "LAT (ms),Name,Z,Y,X\n1.5,A,0,0.25,0.5\n-2.25,B,0,0.75,1\n3,D,0,0.5,1.25\n",
         "x [\u00b5m],y_um,z,t_us,weight\n500,250,0,1500,1\n1000,750,0,-2250,1\n1250,500,0,3000,1\n",
         *(ELECTRODES.replace("lat", word) for word in ("times", "LATs", "activation_times")),
+        "beat,x,y,z,lat,valid\n1,0.5,0.25,0,1.5,1\n2,1,0.75,0,-2.25,True\n3,1,1,0,7,False\n"
+        "4,1.25,0.5,0,3,1\nTotal,2.75,1.5,0,2.25,3\n",
         ELECTRODES.replace("x,y,z", "Points:0,Points:1,Points:2"),
         ELECTRODES.replace(",", " ").replace("lat", "activation time (msec)"),
         "x,y,z,lat\nmm,mm,mm,us\n0.5,0.25,0,1500\n1,0.75,0,-2250\n1.25,0.5,0,3000\n0,0,0,-10000\n",
@@ -121,6 +123,8 @@ def test_a_map_is_read_as_numpy_reads_it(tmp_path: Path) -> None:
         ("x,y,z,peak (a, b),lat,bipolar\n1,1,0,2.5,7,1.5\n", "header has 7 columns"),
         ("x y z voltage lat bipolar\n1 1 0 2.5 7 1.5\n1 0 0 7 1.5\n", "line 3 has 5 cells"),
         ("".join(f"{i},0.{i},1,0,3\n" for i in range(5)), "may number the rows"),
+        ("beat,x,y,z,lat\nS1,1,1,0,2\nS2,1,1,0,3\n", "a table of its own"),
+        (",0,0.5,1\n0,1,2,3\n0.5,2,3,4\n1,3,4,5\n", "may hold coordinates"),
         (MAP.replace("1.5,", "1.5x,"), 'line 1, column 1: "1.5x"'),
         (MAP.replace("3,3.5,4", "3,3.5"), "line 4 has 2 cells"),
         (MAP + "1,2,3\n", "(7, 3), but the grid needs (6, 3, 1)"),

@@ -115,8 +115,9 @@ Columns point_columns(const std::vector<std::string>& headings) {
   return columns;
 }
 
-std::optional<std::size_t> column_of_names(const std::vector<std::string>& headings) {
-  for (const char* word : {"name", "label", "channel", "electrode", "receiver", "id"}) {
+std::optional<std::size_t> column_called(std::initializer_list<const char*> words,
+                                         const std::vector<std::string>& headings) {
+  for (const char* word : words) {
     const auto found = std::ranges::find_if(
         headings, [&](const std::string& heading) { return squashed(heading).text == word; });
     if (found != headings.end()) return found - headings.begin();

@@ -22,7 +22,9 @@ using Columns = std::map<Role, Column>;
 /// Empty unless they head points. Without a time those serve only as receivers.
 Columns point_columns(const std::vector<std::string>& headings);
 
-std::optional<std::size_t> column_of_names(const std::vector<std::string>& headings);
+/// By the first of these lower-case words that heads a column.
+std::optional<std::size_t> column_called(std::initializer_list<const char*> words,
+                                         const std::vector<std::string>& headings);
 
 /// Joins the words of a header that was split at spaces, where they are one known heading.
 std::vector<std::string> rejoined(const std::vector<std::string>& words);

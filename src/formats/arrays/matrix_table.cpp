@@ -72,6 +72,33 @@ void drop_numbering(Body& body) {
   body.first_column = 1;
 }
 
+/// Whether there are three numbers or more, and each is as far from the one before.
+bool evenly_spaced(auto cells) {
+  std::size_t count = 0;
+  double last = 0;
+  double step = 0;
+  for (const std::string_view cell : cells) {
+    const double value = cell_value(cell).value_or(NAN);
+    if (++count == 2) step = value - last;
+    if (count >= 2 && !(std::abs(value - last - step) < 0.02 * std::abs(step))) return false;
+    last = value;
+  }
+  return count >= 3;
+}
+
+/// A pivoted table has them along two edges, where they would pass for values.
+void refuse_coordinates(const Body& body) {
+  const Row top = body.table[body.first_row];
+  const Body rest{body.table, body.first_row + 1};
+  if (body.first_column == 0 && top[0].empty() && evenly_spaced(top.part(1).cells()) &&
+      evenly_spaced(rest.rows() | std::views::transform([](Row row) { return row[0]; }))) {
+    bad_input(
+        "line {} and the first column may hold coordinates: remove them, or if they hold values "
+        "write NaN in the corner",
+        top.line);
+  }
+}
+
 /// In a table of one column an empty cell is an empty line, unless every row is followed by one.
 bool empty_lines_are_cells(const Body& body) {
   const Table& table = body.table;
@@ -88,7 +115,8 @@ Array whole_matrix(const Body& body) {
   const std::size_t width = table[body.first_row].size() - body.first_column;
   NumberReader numbers;
   std::vector<double> values;
-  values.reserve((table.size() - body.first_row) * width);
+  values.reserve(by_lines ? table[table.size() - 1].line
+                          : std::ranges::distance(body.rows()) * width);
   for (std::size_t i = body.first_row; i < table.size(); ++i) {
     if (by_lines && i > body.first_row) {
       values.resize(values.size() + table[i].line - table[i - 1].line - 1, NAN);
@@ -151,6 +179,8 @@ Array both_readings(const Body& body) {
   for (const Row row : body.rows()) {
     if (row.size() != width) return tight;
   }
+  const Shape full{std::ranges::distance(body.rows()), static_cast<std::int64_t>(width)};
+  if (tight.view.shape == full && !empty_lines_are_cells(body)) return tight;
   Array whole = headed(whole_matrix(body), body);
   if (whole.view.shape != tight.view.shape) whole.trimmed = std::make_shared<Array>(tight);
   return whole;
@@ -214,6 +244,7 @@ Array matrix_in(const Table& table) {
   if (body.first_row == table.size()) bad_input("it holds no row of numbers");
   const bool unknown = body.first_row > 0 && has_unknown_headings(table[body.first_row - 1], table);
   drop_numbering(body);
+  refuse_coordinates(body);
   Array array = both_readings(body);
   array.unknown_headings = unknown;
   array.gaps.unsure_row = find_unsure_row(body);

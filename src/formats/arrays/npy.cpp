@@ -103,9 +103,14 @@ Array parse_npy(const Bytes& bytes) {
   const std::size_t values_at = header_at + length;
   if (values_at > bytes.size()) bad_input("it is cut off inside its header");
   const std::string_view header = bytes.view().substr(header_at, length);
-  return packed_array(
+  Array array = packed_array(
       bytes.slice(values_at, bytes.size() - values_at), parse_dtype(after_key(header, "descr")),
       parse_shape(after_key(header, "shape")), parse_order(after_key(header, "fortran_order")));
+  const std::size_t end = values_at + packed_size(array.view.shape, Dtype(array.view.dtype).size());
+  if (bytes.view().substr(end).starts_with("\x93NUMPY")) {
+    bad_input("it holds several arrays, one after another; save each by itself, or as .npz");
+  }
+  return array;
 }
 
 Array read_npy(const ArraySource& source) { return parse_npy(map_file(source.path)); }

@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <set>
 
 #include "formats/arrays/columns.hpp"
 #include "formats/arrays/table_kinds.hpp"
@@ -29,7 +30,16 @@ std::optional<Header> carto_header(const Table& table) {
   return Header{layout, 1, false};
 }
 
-bool holds_values(const Row& row) { return !row.blank() && !row.is_remark(); }
+/// Without remarks, repeated headers, and the totals that end a spreadsheet.
+auto rows_under(const Header& header, const Table& table) {
+  const auto is_point = [above = table[header.first_row - 1]](const Row& row) {
+    static const std::set<std::string> totals{"total", "totals",  "sum",
+                                              "mean",  "average", "median"};
+    return !row.blank() && !row.is_remark() && !totals.contains(lowercase(row[0])) &&
+           !std::ranges::equal(row.cells(), above.cells());
+  };
+  return table.rows(header.first_row) | std::views::filter(is_point);
+}
 
 /// Takes in a second row of the header that gives the units: "mm", "(s)".
 void take_units(const Table& table, Header& header) {
@@ -67,8 +77,7 @@ void check_widths(const Table& table, const Header& header) {
       std::ranges::find_if_not(headings.rbegin(), headings.rend(), &std::string::empty);
   const auto headed = static_cast<std::size_t>(headings.rend() - last);
   std::optional<Row> widest;
-  for (const Row row : table.rows(header.first_row) | std::views::filter(holds_values)) {
-    if (std::ranges::equal(row.cells(), table[header.first_row - 1].cells())) continue;
+  for (const Row row : rows_under(header, table)) {
     if (row.filled() > headings.size()) {
       bad_input("line {} has more cells than the header; do commas mark its decimals?", row.line);
     }
@@ -83,14 +92,64 @@ void check_widths(const Table& table, const Header& header) {
   }
 }
 
-std::string note_on_unused(Words headings, const Columns& columns) {
-  for (const auto& column : columns) headings[column.second.place].clear();
-  if (const auto named = column_of_names(headings); named && !columns.contains(Role::time)) {
-    headings[*named].clear();
+/// The columns beside those of numbers that say something about a point.
+struct SideColumns {
+  explicit SideColumns(const Words& headings)
+      : name(column_called({"name", "label", "channel", "electrode", "receiver", "id"}, headings)),
+        valid(column_called({"valid", "utilized", "include", "included", "accepted"}, headings)),
+        beat(column_called({"beat", "map", "pacing", "pacingsite"}, headings)) {}
+
+  std::optional<std::size_t> name;
+  std::optional<std::size_t> valid;
+  std::optional<std::size_t> beat;
+};
+
+std::string_view cell_in(const Row& row, std::optional<std::size_t> column) {
+  return column && *column < row.size() ? row[*column] : "";
+}
+
+bool is_false(std::string_view cell) {
+  const std::string word = lowercase(cell);
+  return word == "false" || word == "no" || parse_number(cell) == 0.0;
+}
+
+/// Times of several beats at one place would be fitted as one beat's. Sequential mapping is sound:
+/// it has a beat for each point.
+class BeatCheck {
+ public:
+  void add(const Row& row, const std::array<double, 3>& position, std::string_view beat) {
+    if (beat.empty() || !std::isfinite(position[0] + position[1] + position[2])) return;
+    const std::string_view first = beats_.emplace(position, beat).first->second;
+    if (first == beat) return;
+    bad_input(
+        "line {} has the place of an earlier point, for the beat \"{}\" and not \"{}\"; give each "
+        "[[beat]] a table of its own, or if they repeat one beat remove that column",
+        row.line, excerpt(beat), excerpt(first));
   }
+
+ private:
+  std::map<std::array<double, 3>, std::string_view> beats_;
+};
+
+std::string note_on_unused(Words headings, const Columns& columns, const SideColumns& side) {
+  for (const auto& column : columns) headings[column.second.place].clear();
+  const auto used = columns.contains(Role::time) ? side.valid : side.name;
+  if (used) headings[*used].clear();
   std::erase(headings, std::string());
   if (headings.empty()) return {};
   return "columns not used: " + excerpt(fmt::to_string(fmt::join(headings, ", ")), 200);
+}
+
+void read_point(const Row& row, const Columns& columns, bool valid, NumberReader& numbers,
+                std::vector<double>& values) {
+  if (values.size() == most_electrodes * columns.size()) {
+    bad_input("it is past the limit of {} electrodes", most_electrodes);
+  }
+  for (const auto& [role, column] : columns) {
+    const double value = numbers.read(row, column.place);
+    const bool no_time = role == Role::time && (is_missing_time(value) || !valid);
+    values.push_back(no_time ? NAN : column.to_mm_or_ms(value));
+  }
 }
 
 }  // namespace
@@ -101,26 +160,23 @@ std::optional<Array> points_in(const Table& table) {
   const Columns columns = point_columns(header->headings);
   if (columns.empty()) bad_input("line {} has an unknown unit", table[header->first_row - 1].line);
   if (header->complete) check_widths(table, *header);
-  const auto named = column_of_names(header->headings);
+  const SideColumns side(header->headings);
   NumberReader numbers;
+  BeatCheck beats;
   std::vector<double> values;
   Words names;
-  for (const Row row : table.rows(header->first_row) | std::views::filter(holds_values)) {
-    if (std::ranges::equal(row.cells(), table[header->first_row - 1].cells())) continue;
-    if (values.size() == most_electrodes * columns.size()) {
-      bad_input("it is past the limit of {} electrodes", most_electrodes);
+  for (const Row row : rows_under(*header, table)) {
+    const std::size_t at = values.size();
+    read_point(row, columns, !is_false(cell_in(row, side.valid)), numbers, values);
+    if (columns.contains(Role::time) && !std::isnan(values[at + 3])) {
+      beats.add(row, {values[at], values[at + 1], values[at + 2]}, cell_in(row, side.beat));
     }
-    for (const auto& [role, column] : columns) {
-      const double value = numbers.read(row, column.place);
-      values.push_back(role == Role::time && is_missing_time(value) ? NAN
-                                                                    : column.to_mm_or_ms(value));
-    }
-    if (named) names.emplace_back(*named < row.size() ? row[*named] : "");
+    if (side.name) names.emplace_back(cell_in(row, side.name));
   }
   Array array = matrix_of(std::move(values), columns.size());
   array.electrodes = true;
   array.row_names = std::move(names);
-  array.note = note_on_unused(header->headings, columns);
+  array.note = note_on_unused(header->headings, columns, side);
   return array;
 }
 

@@ -74,7 +74,8 @@ TEST(Mutation, Npy) {
 TEST(Mutation, Tables) {
   for (const char* clean :
        {"Map 3\nlabel;X (um);y;z;LAT\n\"A;1\";1,5;2;3;4\nB;1;2;3;#N/A\n",
-        ",0,1,2\n0,1.5,,3\n1,4,5,6\n2,7,NaN,9\n", "# t\n1 2\n3  4\n", "1,2,\n,,\n3,4,\n"}) {
+        ",0,1,2\n0,1.5,,3\n1,4,5,6\n2,7,NaN,9\n", "# t\n1 2\n3  4\n", "1,2,\n,,\n3,4,\n",
+        "x y z time (us) beat\nmm mm mm us -\n1 2 3 4 a\n", "v [mV]\n1\n2\n\n#REF!\n3.25"}) {
     read_or_refuse(clean, 5'000, [](const std::string& text) { read_all(parse_csv(text)); });
   }
 }
