@@ -92,7 +92,10 @@ void Agent::review() {
 
 void Agent::take_news(const Bulletin& news) {
   for (const Seat& seat : news.seats) host_.learn_address(seat.member.name, seat.member.address);
-  if (news.since == 0 || !news.seats.empty()) {
+  // The cluster was made afresh while this node was paused or cut off, so job ids will recur.
+  const bool new_life = view_->life.id != 0 && view_->life.id != news.life.id;
+  if (new_life) driver_link_.forget_jobs();
+  if (new_life || news.since == 0 || !news.seats.empty()) {
     view_ = std::make_shared<const View>(relay_.board().view());
     workshop_.set_view(view_);
     records_.set_view(*view_);

@@ -39,7 +39,7 @@ void Applicant::receive(const NodeName& from, const Seek& seek) {
 void Applicant::receive(const NodeName& from, const Challenge& challenge) {
   leader_heard_ = offered_at_ = host_.now();
   offered_ = offer();
-  send(host_, from, Join{offered_, challenge.stamp});
+  send(host_, from, Join{offered_, challenge.stamp, relay_.board().life().id});
 }
 
 bool Applicant::admitted() const {

@@ -20,6 +20,8 @@ class Applicant {
   const LeaderId& leader() const { return leader_; }
   std::uint64_t incarnation() const { return incarnation_; }
 
+  bool is_member(const NodeName& node) const { return relay_.board().find(node) != nullptr; }
+
   void hear_of(const LeaderId& leader);
   /// This node leads no more. As the root of its tree it would never miss a parent, so it seeks.
   void resign() { resigned_ = leader_.name == host_.name(); }

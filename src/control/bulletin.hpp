@@ -64,6 +64,7 @@ class Board {
 
   const LeaderId& leader() const { return head_.leader; }
   std::uint64_t version() const { return head_.version; }
+  const ClusterLife& life() const { return head_.life; }
   Duration silence() const { return head_.silence; }
   const std::vector<Seat>& seats() const { return seats_; }
   /// Null if there is none of this name.

@@ -93,6 +93,12 @@ void DriverLink::repeat_all() {
   send_soon_.pull();
 }
 
+void DriverLink::forget_jobs() {
+  driven_.clear();
+  fences_.clear();
+  workshop_.forget_jobs();
+}
+
 void DriverLink::read_standings() {
   for (auto& [job, epoch, standing] : workshop_.running()) {
     if (Driven* driven = find(job, epoch)) driven->report.standing = std::move(standing);

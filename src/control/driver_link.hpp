@@ -25,6 +25,7 @@ class DriverLink final : public driver::Leadership {
   void receive(const Word& word);
   /// Tells a new leader everything at once.
   void repeat_all();
+  void forget_jobs();
 
  private:
   struct Driven {

@@ -16,6 +16,7 @@ class Leader::Office {
   Office(const Surroundings& the, const LeaderId& self, Recorder& recorder)
       : host_(the.host),
         recorder_(recorder),
+        board_(the.relay.board()),
         publisher_(
             host_, recorder, {self, 0, 0, the.settings.single_machine, the.settings.silence},
             [&relay = the.relay, self](const Bulletin& news) { relay.receive(self.name, news); }),
@@ -63,7 +64,9 @@ class Leader::Office {
                      for (const auto& [node, silent] : suspects.silent) watch_.doubt(node, silent);
                    },
                    [&](const Probe& probe) { watch_.receive(probe); },
-                   [&](const Report& report) { epochs_.receive(from, report); },
+                   [&](const Report& report) {
+                     if (roster_.find(from) != nullptr) epochs_.receive(from, report);
+                   },
                    [&](const Complaint& complaint) { diagnosis_.receive(from, complaint); },
                    [&](const Call& call) { desk_.receive(from, call); },
                    [&](const Review& review) { answer(review); },
@@ -104,7 +107,9 @@ class Leader::Office {
 
   void admit(const NodeName& from, const Join& join) {
     host_.learn_address(from, join.offer.address);
-    if (watch_.is_fresh(join.stamp)) {
+    if (join.life != 0 && join.life != board_.life().id) {
+      send(host_, from, board_.since(0, 0));
+    } else if (watch_.is_fresh(join.stamp)) {
       roster_.admit(from, join.offer);
     } else {
       send(host_, from, Challenge{watch_.stamp()});
@@ -126,6 +131,7 @@ class Leader::Office {
 
   Host& host_;
   Recorder& recorder_;
+  const Board& board_;
   Publisher publisher_;
   Roster roster_;
   Watch watch_;

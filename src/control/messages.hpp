@@ -45,7 +45,9 @@ struct Stamp {
 struct Join {
   Offer offer;
   Stamp stamp;
-  ADHEX_FIELDS(offer, stamp)
+  /// Of the last news that it had. A node is not admitted while it may hold another life's jobs.
+  std::uint64_t life = 0;
+  ADHEX_FIELDS(offer, stamp, life)
 };
 
 struct Challenge {

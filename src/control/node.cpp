@@ -13,12 +13,12 @@ namespace adhex::control {
 class Node::Parts final : public Workshop {
  public:
   Parts(Host& host, Records& records, const NodeSettings& settings)
-      : agent_(host, records, settings, *this),
+      : host_(host),
+        agent_(host, records, settings, *this),
         store_(agent_.watched_host(), {std::bind_front(&Agent::may_read, &agent_),
                                        std::bind_front(&Agent::fetch_job, &agent_),
-                                       std::bind_front(&Agent::fetch_view, &agent_)}),
-        worker_(agent_.watched_host(), store_),
-        drivers_(host, agent_.leadership()) {
+                                       std::bind_front(&Agent::fetch_view, &agent_)}) {
+    forget_jobs();
     if (settings.most_piece_bytes) store_.limit_to(*settings.most_piece_bytes);
   }
 
@@ -29,22 +29,27 @@ class Node::Parts final : public Workshop {
       offer.equations[equation->info().name] = equation->info().version;
     }
     offer.capacity.free_disk = store_.room();
-    offer.drained = store_.drained() && worker_.jobs().empty();
+    offer.drained = store_.drained() && worker_->jobs().empty();
   }
 
   void set_view(std::shared_ptr<const View> view) override { store_.set_view(std::move(view)); }
 
+  void forget_jobs() override {
+    drivers_ = std::make_unique<driver::Drivers>(host_, agent_.leadership());
+    worker_ = std::make_unique<worker::Worker>(agent_.watched_host(), store_);
+  }
+
   /// Every node hears of every job, so the worker is told only of its own.
   void obey(const Word& word) override {
-    if (std::ranges::count(worker_.jobs(), word.job) > 0) worker_.fence(word.job, word.fence);
+    if (std::ranges::count(worker_->jobs(), word.job) > 0) worker_->fence(word.job, word.fence);
     store_.keep_only(word.job, word.epoch, word.save, word.keep);
   }
 
-  void start(const Assignment& assignment) override { drivers_.start(assignment); }
-  void end(JobId job) override { drivers_.end(job); }
-  void stop_fit(JobId job) override { drivers_.stop_fit(job); }
-  void yield(JobId job, const std::string& cause) override { drivers_.yield(job, cause); }
-  std::vector<driver::Drivers::Running> running() const override { return drivers_.running(); }
+  void start(const Assignment& assignment) override { drivers_->start(assignment); }
+  void end(JobId job) override { drivers_->end(job); }
+  void stop_fit(JobId job) override { drivers_->stop_fit(job); }
+  void yield(JobId job, const std::string& cause) override { drivers_->yield(job, cause); }
+  std::vector<driver::Drivers::Running> running() const override { return drivers_->running(); }
 
   void find_inputs(const std::string& owner, const std::vector<Hash>& contents,
                    std::function<void(std::vector<Hash>)> done) override {
@@ -57,10 +62,11 @@ class Node::Parts final : public Workshop {
   void collect(const store::Holdings& garbage) override { store_.collect(garbage); }
 
  private:
+  Host& host_;
   Agent agent_;
   store::NodeStore store_;
-  worker::Worker worker_;
-  driver::Drivers drivers_;
+  std::unique_ptr<worker::Worker> worker_;
+  std::unique_ptr<driver::Drivers> drivers_;
 };
 
 Node::Node(Host& host, Records& records, const NodeSettings& settings)

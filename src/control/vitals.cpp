@@ -59,6 +59,12 @@ void Vitals::listen(Channel channel, Listener listener) {
       listener(from, bytes);
     });
   }
+  // A node that this life has not admitted may still run an earlier life's job of the same id.
+  if (listener && (channel == Channel::ghosts || channel == Channel::work)) {
+    listener = lifetime_.bind([this, listener](const NodeName& from, const Bytes& bytes) {
+      if (applicant_.is_member(from)) listener(from, bytes);
+    });
+  }
   host_.listen(channel, std::move(listener));
 }
 

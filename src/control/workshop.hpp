@@ -18,6 +18,8 @@ class Workshop {
   /// Fills in the equations, the free disk, and whether all blocks and pieces are handed on.
   virtual void describe(Offer& offer) const = 0;
   virtual void set_view(std::shared_ptr<const View> view) = 0;
+  /// Drops all drivers, blocks and fences.
+  virtual void forget_jobs() = 0;
   /// Drops the blocks and pieces that `word` says are of no more use.
   virtual void obey(const Word& word) = 0;
 

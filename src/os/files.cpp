@@ -127,7 +127,7 @@ void make_folders(const fs::path& folder) {
 
 Descriptor lock_folder(const fs::path& folder) {
   make_folders(folder);
-  Descriptor lock = open_file(folder / ".lock", O_RDWR | O_CREAT);
+  Descriptor lock = open_file(folder / lock_name, O_RDWR | O_CREAT);
   if (::flock(lock.get(), LOCK_EX | LOCK_NB) == 0) return lock;
   if (errno == EWOULDBLOCK) fail("another adhex process is using {}", folder.native());
   fail_with_errno("lock", folder.native());

@@ -28,6 +28,8 @@ Bytes read_file(const std::filesystem::path& file);
 /// Makes what is missing of `folder`, for its owner alone, and syncs each new name.
 void make_folders(const std::filesystem::path& folder);
 
+inline constexpr std::string_view lock_name = ".lock";
+
 /// Keeps anyone else from locking `folder`, which is made if need be, while the result lives.
 Descriptor lock_folder(const std::filesystem::path& folder);
 

@@ -56,7 +56,7 @@ fs::path RealDisk::path_of(const std::string& name) const {
 
 bool RealDisk::is_mounted() const {
   std::error_code error;
-  return fs::is_directory(folder_, error);
+  return fs::exists(folder_ / lock_name, error);
 }
 
 template <class Result, class Work>

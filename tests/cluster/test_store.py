@@ -1,6 +1,7 @@
 """What the store promises, as a user sees it."""
 
 import shutil
+import signal
 import tempfile
 from pathlib import Path
 
@@ -13,6 +14,7 @@ from harness import (
     adhex_json,
     lasting_cluster,
     wait_until,
+    write_endless_job,
     write_job,
     write_long_fit,
 )
@@ -57,6 +59,32 @@ def test_a_result_is_done_only_while_a_copy_is_left(
     cluster.restart(taken[0].parents[2].name)
     wait_until(lambda: cluster.json("status", job_id)["state"] == "done")
     assert cluster.result(job_id, tmp_path / "after")["digest"] == digest
+
+
+def test_a_node_that_slept_through_a_fresh_start_forgets_its_jobs(tmp_path: Path) -> None:
+    old = write_endless_job(tmp_path / "old")
+    new = write_job(tmp_path / "new", kind="forward", steps=3000, seed=1)
+    digest = adhex_json("run", new, "--out", tmp_path / "calm", "--threads", 1)["digest"]
+    keepers = "n0", "n1", "n2"
+    with lasting_cluster(tmp_path / "cluster", nodes=4) as cluster:
+        old_id = cluster.submit(old)
+        wait_until(lambda: cluster.json("status", old_id)["step"])
+        assert "n3" in cluster.json("status", old_id)["nodes"]
+        cluster.signal("n3", signal.SIGSTOP)
+        for number in signal.SIGSTOP, signal.SIGKILL:
+            for node in keepers:
+                cluster.signal(node, number)
+        for node in keepers:
+            cluster.data(node).rename(tmp_path / f"{node}-before")
+        for node in keepers:
+            cluster.restart(node)
+        wait_until(lambda: cluster.count_up() == 3)
+        # The sleeper follows only a leader of a later term than the one that it knows.
+        cluster.restart(cluster.json("status")["leader"])
+        cluster.signal("n3", signal.SIGCONT)
+        wait_until(lambda: cluster.count_up() == 4)
+        assert cluster.submit(new) == old_id
+        assert cluster.result(old_id, tmp_path / "out")["digest"] == digest
 
 
 def test_researchers_share_inputs_only_through_a_job(

@@ -49,6 +49,7 @@ class PretendWorkshop final : public Workshop {
   void find_lost(std::vector<PieceId> /*pieces*/, std::function<void(bool)> done) override {
     done(false);
   }
+  void forget_jobs() override {}
   store::Holdings review() override { return held; }
   void collect(const store::Holdings& garbage) override { collected = garbage; }
 
