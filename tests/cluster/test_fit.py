@@ -63,6 +63,40 @@ def test_a_few_noisy_times_leave_a_smooth_field(tmp_path: Path, truth: Any) -> N
     assert np.linalg.norm(error) < 0.65 * np.linalg.norm(0.3 - truth)
 
 
+def record(folder: Path, noise: float, clock: float = 0, every: int = 1) -> None:
+    """Spoils the true times as a recording would."""
+    file = folder / "truth/activation_0.npy"
+    noisy = np.load(file) + clock + np.random.default_rng(0).normal(0, noise, SHAPE)
+    recorded = (np.indices(SHAPE) % every == 0).all(axis=0)
+    np.save(file, np.where(recorded, noisy, np.nan))
+
+
+@pytest.mark.parametrize("every", [1, 3])
+def test_noise_a_clock_and_a_low_guess_leave_uniform_tissue_uniform(
+    tmp_path: Path, every: int
+) -> None:
+    run_strip(tmp_path / "truth", 0.3)
+    record(tmp_path, noise=0.3, clock=10, every=every)
+    fit = run_strip(tmp_path / "fit", 0.2, "bounds.scale = [0.1, 2]")
+    np.testing.assert_allclose(np.load(tmp_path / "fit/sigma_l.npy"), 0.3, rtol=0.15)
+    assert fit["beats"][0]["offset"] == pytest.approx(10, abs=0.5)
+    assert fit["verdict"].startswith("Converged")
+
+
+def test_a_slow_band_keeps_its_edges_in_noise(tmp_path: Path, truth: Any) -> None:
+    record(tmp_path, noise=0.2)
+    run_strip(tmp_path / "fit", 0.3, "bounds.scale = [0.1, 1.5]")
+    assert np.mean((np.load(tmp_path / "fit/sigma_l.npy") < 0.2) == (truth < 0.2)) > 0.95
+
+
+def test_a_smoothed_fit_has_one_digest_on_one_node_and_on_two(tmp_path: Path, truth: Any) -> None:
+    record(tmp_path, noise=0.2, every=3)
+    one = run_strip(tmp_path / "fit", 0.2, "bounds.scale = [0.1, 2]\niterations = 8")
+    adhex("run", tmp_path / "fit.toml", "--out", tmp_path / "two", "--nodes", 2, "--threads", 1)
+    assert read_result(tmp_path / "two")["digest"] == one["digest"]
+    assert np.ptp(np.load(tmp_path / "two/sigma_l.npy")) > 0.05
+
+
 def test_bounds_that_are_too_slow_are_named(tmp_path: Path, truth: Any) -> None:
     fit = run_strip(tmp_path / "fit", 0.01, "bounds.scale = [0.5, 2]\niterations = 10")
     assert "too slow" in fit["verdict"]

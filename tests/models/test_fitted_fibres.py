@@ -76,9 +76,28 @@ def test_regions_give_fibres_a_conductivity_and_a_cell_parameter_together(tmp_pa
     np.testing.assert_allclose(np.load(tmp_path / "fit/v_gate.npy"), 0.13, rtol=0.01)
 
 
+@pytest.mark.parametrize(
+    ("shape", "fibre"),
+    [(SHEET, [0, 1, 0]), (SHEET, [0.4, 0.9165, 0]), ((16, 16, 3), [0, 1, 0])],
+    ids=["across", "aslant", "wall"],
+)
+def test_fitted_fibres_lie_along_the_fast_direction(
+    shape: tuple[int, ...], fibre: list[float], tmp_path: Path
+) -> None:
+    bounds = {"sigma_l": [0.03, 0.4], "sigma_t": [0.03, 0.4]}
+    job = fit_job(tmp_path, np.tile(fibre, (*shape, 1)), bounds=bounds, iterations=30)
+    job["fit"]["parameters"] += list(bounds)
+    run(tmp_path, "fit", job)
+    assert np.median(degrees_between(np.load(tmp_path / "fit/fibres.npy"), fibre)) < 5
+    np.testing.assert_allclose(np.load(tmp_path / "fit/sigma_l.npy"), 0.3, rtol=0.15)
+    np.testing.assert_allclose(np.load(tmp_path / "fit/sigma_t.npy"), 0.1, rtol=0.15)
+
+
 @pytest.mark.parametrize("form", ["npy", "nifti", "hdf5"])
 def test_the_next_job_reads_the_fitted_fibres(form: str, tmp_path: Path) -> None:
-    job = fit_job(tmp_path, swirl((10, 8, 3)), iterations=2)
+    job = fit_job(tmp_path, swirl((10, 8, 3)), iterations=2, screen=False)
+    for beat in job["beat"]:
+        beat["offset"] = "fit"  # As a fit has it, and a forward job does not.
     mask = np.ones((10, 8, 3), bool)
     mask[5, 3] = False
     job["grid"]["mask"] = save(tmp_path, "mask", mask)
@@ -146,6 +165,7 @@ def test_the_step_is_stable_in_any_direction(
 def test_a_crash_changes_no_bit(cluster: LastingCluster, tmp_path: Path) -> None:
     job = fit_job(tmp_path, swirl(), iterations=5000, bounds={"scale": [0.5, 1.5]})
     job["fit"]["parameters"].append("scale")
+    job["fit"] |= {"regulariser": "total_variation", "smoothness": 0.003}  # To outlast the test.
     job["resources"] = {"save_every": 200}
     job_id = cluster.submit(write(tmp_path, "job", job))
 

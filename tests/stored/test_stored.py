@@ -43,6 +43,14 @@ def assert_same_result(old: Path, new: Path) -> None:
         np.testing.assert_array_equal(np.load(new / f"{name}.npy"), np.load(old / f"{name}.npy"))
 
 
+def with_first_defaults(stored: Path) -> Path:
+    """The stored fit's file, with the keys that say what its release did by default."""
+    job = stored / "fit/job.toml"
+    text = job.read_text().replace("[[beat]]", "[[beat]]\noffset = 0")
+    job.write_text(text + '\nregulariser = "smoothness"\nscreen = false\n')
+    return job
+
+
 @pytest.mark.parametrize("archive", ["format-1.tar.xz", "format-2.tar.xz"])
 def test_a_stored_cluster_opens_whole(stored: Path, tmp_path: Path) -> None:
     with lasting_cluster(stored / "cluster", nodes=3) as cluster:
@@ -51,10 +59,15 @@ def test_a_stored_cluster_opens_whole(stored: Path, tmp_path: Path) -> None:
             assert_same_result(stored / f"result-{job_id}", tmp_path / f"result-{job_id}")
         assert cluster.json("status", 3)["state"] == "cancelled"
         resumed = cluster.result(4, tmp_path / "resumed")
-        assert cluster.submit(stored / "fit/job.toml", "--key", "monday") == "2"
+        assert cluster.submit(with_first_defaults(stored), "--key", "monday") == "2"
         assert cluster.submit(stored / "unfinished/job.toml") == "5"
         assert resumed["digest"] == cluster.result(5, tmp_path / "again")["digest"]
     assert resumed["recoveries"][0]["phase"] == "reverse"
+
+
+def test_the_first_defaults_give_a_stored_fit_again(stored: Path, tmp_path: Path) -> None:
+    adhex("run", with_first_defaults(stored), "--out", tmp_path / "again", "--threads", 1)
+    assert read_result(tmp_path / "again")["digest"] == read_result(stored / "result-2")["digest"]
 
 
 def continued(stored: Path) -> Path:

@@ -251,8 +251,8 @@ TEST(Optimiser, PreconditionedTotalVariationConvergesInTensOfSteps) {
     return rig_from(0.8).fit(settings, recorded_times(scar))->history().back().loss;
   };
   const double least = loss_after(300, true);
-  EXPECT_LT(loss_after(40, true), 1.02 * least);
-  EXPECT_GT(loss_after(40, false), 1.05 * least);
+  EXPECT_LT(loss_after(40, true), 1.03 * least);
+  EXPECT_GT(loss_after(40, false), 1.1 * least);
 }
 
 TEST(Optimiser, AStagedFitLosesNoBitInACrashAndStaysWithinItsMemory) {

@@ -162,22 +162,58 @@ fit::Settings settings_for(int sparsity, const std::string& keys = "") {
   return cut(job_text(changes, R"({"observed": "map"})"), arrays).job.fit;
 }
 
-TEST(Prepare, DefaultWeightsGrowWithTheCellsForEachTime) {
-  EXPECT_THAT(settings_for(8).weight, ::testing::Optional(0.005 * 16));
-  EXPECT_THAT(settings_for(8).fibre_weight, ::testing::Optional(0.2 * 4));
-  EXPECT_THAT(settings_for(90).weight, ::testing::Optional(0.005 * 256));
-  EXPECT_THAT(settings_for(8, R"("regulariser": "total_variation",)").weight,
-              ::testing::Optional(0.03 * 4));
-  EXPECT_EQ(settings_for(8, R"("held_out": 0.5,)").weight, settings_for(8).weight);
+const std::string quadratic = R"("regulariser": "smoothness",)";
+
+TEST(Prepare, TheQuadraticWeightsGrowWithTheCellsForEachTime) {
+  EXPECT_THAT(settings_for(8, quadratic).weight, ::testing::Optional(0.005 * 16));
+  EXPECT_THAT(settings_for(8, quadratic).fibre_weight, ::testing::Optional(0.2 * 4));
+  EXPECT_THAT(settings_for(90, quadratic).weight, ::testing::Optional(0.005 * 256));
+  EXPECT_EQ(settings_for(8, quadratic + R"("held_out": 0.5,)").weight,
+            settings_for(8, quadratic).weight);
+}
+
+TEST(Prepare, TheWeightComesFromTheDataUnlessOneIsFixed) {
+  EXPECT_TRUE(settings_for(8).automatic);
+  EXPECT_TRUE(settings_for(8, R"("regulariser": "total_variation",)").automatic);
+  for (const std::string keys : {R"("smoothness": 0.1,)", R"("regions": "one",)", quadratic.c_str()}) {
+    EXPECT_FALSE(settings_for(8, keys).automatic) << keys;
+    EXPECT_EQ(settings_for(8, keys).blur, 0) << keys;
+  }
+}
+
+TEST(Prepare, AFitSmoothsOverAThirdOfTheDistanceBetweenSparsePoints) {
+  const auto every = [](int step) {
+    const auto time = [=](Index cell) {
+      return cell[0] % step + cell[1] % step + cell[2] % step == 0 ? 1.5 : NAN;
+    };
+    const std::string changes = R"({"kind": "fit", "fit": {
+        "parameters": ["scale"], "bounds": {"scale": [0.5, 1.1]}, "screen": false}})";
+    return cut(job_text(changes, R"({"observed": "map"})"), {{"map", array_of(small_shape, time)}}).job;
+  };
+  EXPECT_EQ(every(1).fit.blur, 0);
+  EXPECT_NEAR(every(3).fit.blur, std::ranges::min(every(3).problem.grid.spacing), 0.01);
+}
+
+TEST(Prepare, AFitFitsEachClockThatIsNotGiven) {
+  const auto fits_clock = [](const std::string& kind, const std::string& offset) {
+    const std::string changes = R"({"kind": ")" + kind + R"(", "fit": {
+        "parameters": ["scale"], "bounds": {"scale": [0.5, 1.1]}}})";
+    const Memory arrays{{"map", array_of(small_shape, [](Index) { return 1.5; })}};
+    const Cut found = cut(job_text(changes, "{" + offset + R"("observed": "map"})"), arrays);
+    return found.job.problem.beats[0].fit_offset;
+  };
+  EXPECT_TRUE(fits_clock("fit", ""));
+  EXPECT_FALSE(fits_clock("fit", R"("offset": 0,)"));
+  EXPECT_FALSE(fits_clock("gradient", ""));
 }
 
 TEST(Prepare, DenseMapsAndGivenWeightsAreLeftAlone) {
-  for (const fit::Settings& dense : {settings_for(2), settings_for(1, R"("held_out": 0.8,)")}) {
+  for (const fit::Settings& dense : {settings_for(2, quadratic), settings_for(1, quadratic + R"("held_out": 0.8,)")}) {
     EXPECT_FALSE(dense.weight || dense.fibre_weight);
   }
   EXPECT_EQ(settings_for(8, R"("smoothness": 0.001,)").weight, 0.001);
   EXPECT_FALSE(settings_for(8, R"("smoothness": 0.001,)").fibre_weight);
-  EXPECT_EQ(settings_for(8, R"("fibre_smoothness": 0.1,)").fibre_weight, 0.1);
+  EXPECT_EQ(settings_for(8, quadratic + R"("fibre_smoothness": 0.1,)").fibre_weight, 0.1);
   EXPECT_FALSE(settings_for(8, R"("regions": "one",)").weight);
 }
 
