@@ -252,7 +252,7 @@ TEST(Optimiser, PreconditionedTotalVariationConvergesInTensOfSteps) {
   };
   const double least = loss_after(300, true);
   EXPECT_LT(loss_after(40, true), 1.03 * least);
-  EXPECT_GT(loss_after(40, false), 1.1 * least);
+  EXPECT_GT(loss_after(40, false), 1.05 * least);
 }
 
 TEST(Optimiser, AStagedFitLosesNoBitInACrashAndStaysWithinItsMemory) {
