@@ -58,7 +58,8 @@ class Function:
             return given.astype(np.float64, copy=False)
         if not isinstance(given, Described) or not _in_grid_order(given):
             raise BadInputError(f"{name} must be an array whose axes are x, y and z, each rising")
-        return given.values * _core.in_unit(1.0, given.unit, self._job.unit_of(name))
+        factor = _core.in_unit(1.0, given.unit, self._job.unit_of(name))
+        return given.values.astype(np.float64) * factor
 
     def _require_continued_fields(self) -> None:
         if not self._fit or self._fit.get("continue_from") is None:
@@ -135,7 +136,7 @@ def _for_settling(job: Job) -> Job:
 
 
 def _settled(job: Job, size: Mapping[str, Any]) -> Job:
-    """A forward job whose grid, step and files no longer depend on its fields, or on later edits."""
+    """A forward job whose grid, step and files depend neither on its fields nor on later edits."""
     return job.replace(
         kind="forward",
         fit=None,

@@ -1,6 +1,7 @@
 """A job file's keys as Python values, with arrays in place of file names where the user likes."""
 
 import json
+import re
 from collections.abc import Callable, Mapping, Set
 from os import PathLike, fspath
 from pathlib import Path
@@ -14,6 +15,10 @@ from ._errors import BadInputError
 
 StrPath = str | PathLike[str]
 _LONGEST_LIST = 3
+_IMAGE_FILE = re.compile(r"\.(nii|nii\.gz|h5|hdf5|nc)(:|$)", re.IGNORECASE)
+_FIELD_KEY = re.compile(
+    r"(tissue|model)\.\w+|grid\.mask|fit\.regions|beat.*\.(observed|weights|cotangent|region)"
+)
 _UNITS = {
     "mm": ("spacing", "origin", "center", "radius", "lo", "hi", "receivers"),
     "ms": ("dt", "duration", "start", "offset", "observed", "trace_interval", "wavelet_interval"),
@@ -42,8 +47,14 @@ class Job:
         """A job with other values: `job.replace(kind="forward", tissue={"sigma_t": 0.1})`.
 
         Tables are merged, anything else is replaced, and None removes a key.
+        An image that is replaced still places the grid, unless another one does.
         """
-        return Job(_merge(self.keys, changes), self.folder)
+        job = Job(_merge(self.keys, changes), self.folder)
+        kept = _images(job.keys)
+        gone = {key: image for key, image in _images(self.keys).items() if key not in kept}
+        if gone and "origin" not in job.keys.get("grid", {}):
+            job.keys = _merge(job.keys, {"inputs": {"replaced": gone}})
+        return job
 
     def check(self) -> dict[str, Any]:
         """Validates the job, and gives its size and needs as `adhex check --json` does."""
@@ -115,6 +126,20 @@ def _merge(table: Mapping[str, Any], changes: Mapping[str, Any]) -> dict[str, An
         is_table = isinstance(value, Mapping)
         merged[key] = _merge(own if isinstance(own, Mapping) else {}, value) if is_table else value
     return {key: value for key, value in merged.items() if value is not None}
+
+
+def _images(keys: Mapping[str, Any]) -> dict[str, Any]:
+    """By key, the fields that may say where they are."""
+    found = {}
+
+    def look(value: Any, key: str) -> None:
+        named = isinstance(value, str) and _IMAGE_FILE.search(value)
+        placed = isinstance(value, Described) and any(along for _, along, _ in value.axes)
+        if (named or placed) and _FIELD_KEY.fullmatch(key):
+            found[key] = value
+
+    map_values(keys, look)
+    return found
 
 
 def _own_value(value: Any, key: str) -> Any:

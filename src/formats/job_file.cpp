@@ -77,7 +77,6 @@ JobFile parse_job(std::string_view text, Syntax syntax, Arrays arrays) {
                            .section({"kind", "name", "accept", "grid", "time", "model", "tissue",
                                      "differentiate", "beat", "fit", "resources", "inputs"});
   JobFile job{.arrays = std::move(arrays), .keys = document.dump()};
-  read_inputs(root["inputs"], job.arrays);
   if (!root["kind"]) root["kind"].reject(R"("forward", "gradient" or "fit")");
   job.kind = static_cast<JobKind>(root["kind"].choice({"forward", "gradient", "fit"}));
   if (root["name"]) job.label = root["name"].text();
@@ -86,6 +85,7 @@ JobFile parse_job(std::string_view text, Syntax syntax, Arrays arrays) {
   }
   job.accepted = read_accepted(root["accept"]);
   job.grid = read_grid(root["grid"]);
+  read_inputs(root["inputs"], job);
   job.time = read_time(root["time"]);
   read_model(root, job);
   read_beats(root, job);

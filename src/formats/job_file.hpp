@@ -72,6 +72,8 @@ struct GridSpec {
   std::optional<Index> blocks;
   std::array<bool, 3> periodic{};
   std::optional<FieldSpec> mask;
+  /// Images that the job was derived with, under the keys that they had. They may place the grid.
+  std::vector<FieldSpec> replaced;
 };
 
 /// Two of dt, steps and duration, or duration alone.

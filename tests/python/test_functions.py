@@ -36,6 +36,15 @@ def test_the_grid_stays_where_a_replaced_image_put_it(local: adhex.Cluster, tmp_
     np.testing.assert_array_equal(maps(SIGMA_L)[0], right.activation())
 
 
+def test_a_derived_job_keeps_the_place_of_its_replaced_images(tmp_path: Path) -> None:
+    tissue = {"sigma_l": image(tmp_path / "sigma.nii", SIGMA_L), "sigma_t": 0.1}
+    beats = [beat | {"observed": 1} for beat in tiny_job()["beat"]]
+    job = adhex.Job(tiny_job(grid={}, tissue=tissue, beat=beats))
+    derived = job.replace(tissue={"sigma_l": 0.2}).replace(tissue={"sigma_t": 0.05})
+    assert derived.check()["origin"] == job.check()["origin"] == [0, 0.25, 0.25]
+    assert derived.replace(grid={"origin": [0, 0, 0]}).check()["origin"] == [0, 0, 0]
+
+
 def test_edits_before_the_backward_pass_change_nothing(local: adhex.Cluster) -> None:
     job = adhex.Job(tiny_job())
     maps = adhex.jax.activation_maps(job, ["sigma_l"], local)

@@ -54,6 +54,13 @@ std::vector<Witness> witnesses(const JobFile& file, ArrayShelf& shelf) {
     const ArrayPtr observed = beat.observed ? shelf.get(*beat.observed) : nullptr;
     if (observed && !may_be_electrodes(*observed)) hear(beat.observed);
   }
+  for (const FieldSpec& spec : file.grid.replaced) {
+    // A beat with no activation times has traces under the keys of maps.
+    const bool traces =
+        !file.beats.front().timed && spec.key.starts_with("beat") && !spec.key.ends_with("region");
+    if (file.grid.origin || traces || !has_array(file.arrays, *spec.array())) continue;
+    if (shelf.get(spec)->affine) hear(spec, spec.key.ends_with("fibres") ? 3 : 1);
+  }
   for (const auto& [name, guess] : file.fit.replaced) {
     hear(FieldSpec{"fit.continue_from", name},
          file.fibres && *file.fibres->array() == name ? 3 : 1);

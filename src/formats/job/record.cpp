@@ -17,17 +17,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-/// "a.npz:x" is in "a.npz".
-fs::path file_of(const Arrays& arrays, const std::string& name) {
-  std::error_code unreadable;
-  std::size_t end = name.find(':');
-  while (end != std::string::npos &&
-         !fs::is_regular_file(arrays.folder / name.substr(0, end), unreadable)) {
-    end = name.find(':', end + 1);
-  }
-  return arrays.folder / name.substr(0, end);
-}
-
 /// From the lowest address of a value to the highest.
 std::string_view memory_of(const ArrayView& view) {
   const char* first = static_cast<const char*>(view.data);
@@ -58,7 +47,7 @@ Hash checksum_of_file(const fs::path& path) {
 
 Hash hash_of(const Arrays& arrays, const std::string& name) {
   return arrays.memory.contains(name) ? checksum(memory_of(arrays.memory.at(name)->view))
-                                      : checksum_of_file(file_of(arrays, name));
+                                      : checksum_of_file(array_file_of(arrays.folder / name));
 }
 
 std::map<std::string, std::string> checked_hashes(const Arrays& arrays, const Names& names) {
@@ -100,17 +89,22 @@ void write_layout(const model::Problem& problem, Json& keys) {
 
 }  // namespace
 
-void read_inputs(const Entry& entry, Arrays& arrays) {
-  const Section table = entry.section({"folder", "hashes"});
+void read_inputs(const Entry& entry, JobFile& job) {
+  Arrays& arrays = job.arrays;
+  const Section table = entry.section({"folder", "hashes", "replaced"});
   if (table["folder"]) arrays.folder /= table["folder"].text();
   for (const std::string& name : table["hashes"].names()) {
     arrays.hashes[name] = table["hashes"].peek(name).text();
+  }
+  for (const std::string& key : table["replaced"].names()) {
+    job.grid.replaced.push_back({key, table["replaced"].peek(key).array_name().value});
   }
 }
 
 bool has_array(const Arrays& arrays, const std::string& name) {
   std::error_code unreadable;
-  return arrays.memory.contains(name) || fs::is_regular_file(file_of(arrays, name), unreadable);
+  return arrays.memory.contains(name) ||
+         fs::is_regular_file(array_file_of(arrays.folder / name), unreadable);
 }
 
 void record(const JobFile& file, Prepared& prepared) {

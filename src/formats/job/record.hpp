@@ -15,7 +15,7 @@ namespace adhex::formats {
 class Entry;
 
 /// The table [inputs].
-void read_inputs(const Entry& entry, Arrays& arrays);
+void read_inputs(const Entry& entry, JobFile& job);
 
 /// Whether `name` is in memory, or its file exists.
 bool has_array(const Arrays& arrays, const std::string& name);
