@@ -36,7 +36,7 @@ class Submission:
         json: str,
         folder: PathLike[str],
         arrays: Mapping[str, Array],
-        held_out: float,
+        misfit_only: bool,
         connection: Connection | None,
         /,
     ) -> None: ...

@@ -32,7 +32,6 @@ class Function:
         self._size = _for_settling(given).check()
         self._job = _settled(given, self._size)
         self.grid_shape: tuple[int, ...] = tuple(self._size["shape"])
-        self._held_out = 0.0
         self._evaluated = False
         self._cluster = Cluster() if cluster is None else cluster
         self._queue = _core.private_queue()
@@ -81,13 +80,14 @@ class Function:
             job = job.replace(**{table: {name: on_grid(field)}})
         if self._evaluated:
             job = job.replace(accept={*_as_names(job.keys.get("accept", ())), *_DOUBTS_OF_FIELDS})
-        job.held_out = self._held_out
+        job.misfit_only = job.keys["kind"] == "fit"
         result = self._cluster.run(job, queue=self._queue)
         self._evaluated = True
         return result
 
     def _differentiate(self, fields: Sequence[ArrayLike], **changes: Any) -> tuple[float, Array]:
-        result = self._evaluate(fields, kind="gradient", differentiate=self.parameters, **changes)
+        changes = {"kind": "gradient", "differentiate": self.parameters} | changes
+        result = self._evaluate(fields, **changes)
         gradients = {name: result.gradient(name) for name in self.parameters}
         if (fibres := self._by_key(fields).get("fibres")) is not None:
             # The gradient is by the unit fibre. A length of 0 or NaN is outside the tissue.

@@ -32,7 +32,7 @@ class Job:
     It has its own copy of the keys and of every array that could still be written to.
     """
 
-    held_out = 0.0  # Of a gradient job that stands for a fit: the share that its loss leaves out.
+    misfit_only = False  # Whether a fit stands for the gradient of its misfit, as in a function.
 
     def __init__(self, keys: Mapping[str, Any], folder: StrPath = ".") -> None:
         self.keys: dict[str, Any] = map_values(keys, _own_value)
@@ -104,7 +104,7 @@ def prepare(
         return f"<{key}>"
 
     keys = json.dumps(map_values(job.keys, set_aside))
-    return _core.Submission(keys, job.folder, arrays, job.held_out, connection), inputs
+    return _core.Submission(keys, job.folder, arrays, job.misfit_only, connection), inputs
 
 
 def map_values(value: Any, change: Callable[[Any, str], Any], key: str = "") -> Any:

@@ -8,11 +8,11 @@ from numpy.typing import ArrayLike
 
 from ._cluster import Cluster
 from ._errors import BadInputError
-from ._function import CONDUCTIVITIES, FIBRE, Function, beats_of, same_axes
+from ._function import CONDUCTIVITIES, FIBRE, Function, same_axes
 from ._job import JobLike
 from ._result import Array
 
-_REGULARISER = ("smoothness", "fibre_smoothness", "regulariser")
+_BEYOND_THE_MISFIT = ("smoothness", "fibre_smoothness", "regulariser", "noise", "screen")
 
 
 class Objective(Function):
@@ -24,14 +24,13 @@ class Objective(Function):
 
     def __init__(self, job: JobLike, parameters: Sequence[str], cluster: Cluster | None) -> None:
         super().__init__(job, parameters, cluster)
-        if self._fit is not None:
-            self._take_misfit(self._fit)
+        self._loss = {} if self._fit is None else _misfit_keys(self._fit)
 
     def __call__(self, x: ArrayLike) -> tuple[float, Array]:
         """The loss at `x`, and its gradient in the shape of `x`."""
         values = self._vector(x)
         fields = self._rows(values)
-        loss, gradient = self._differentiate(list(fields))
+        loss, gradient = self._differentiate(list(fields), **self._loss)
         if fields.size != gradient.size:
             gradient = gradient.sum(axis=(1, 2, 3))
         elif self._has_components_last(values.shape):
@@ -55,18 +54,6 @@ class Objective(Function):
         rows = self._rows(self._vector(x))
         whole = np.broadcast_to(rows, (len(self.parameters), *self.grid_shape))
         return dict(zip(self.parameters, whole.copy(), strict=True))
-
-    def _take_misfit(self, fit: dict[str, Any]) -> None:
-        weighted = [key for key in _REGULARISER if fit.get(key)]
-        if weighted and not (weighted == ["regulariser"] and fit.get("smoothness") == 0):
-            raise BadInputError(
-                f"fit.{weighted[0]} asks for a regulariser, but a function gives the misfit alone; "
-                f'use job.replace(fit={{"{weighted[0]}": None}}), and add a penalty of your own'
-            )
-        self._held_out = float(fit.get("held_out") or 0)
-        traces = "observed_traces" if self._size["activation_times"] else "observed"
-        beats = [{"gain": "fit"} | b if traces in b else b for b in beats_of(self._job)]
-        self._job = self._job.replace(beat=beats)
 
     def _vector(self, x: ArrayLike) -> Array:
         return self._plain(self.parameters[0] if len(self.parameters) == 1 else "x", x)
@@ -98,6 +85,17 @@ class Objective(Function):
             f"x has {values.size} values in the shape {values.shape}, but {self.parameters} need "
             f"one each, or one after the other a field of shape {self.grid_shape} each"
         )
+
+
+def _misfit_keys(fit: dict[str, Any]) -> dict[str, Any]:
+    """What makes a settled job stand for this fit's misfit."""
+    asked = [key for key in _BEYOND_THE_MISFIT if fit.get(key)]
+    if asked and not (asked == ["regulariser"] and fit.get("smoothness") == 0):
+        raise BadInputError(
+            f"fit.{asked[0]} is given, but a function has no regulariser and sets no outliers "
+            f'aside; use job.replace(fit={{"{asked[0]}": None}}), and add terms of your own'
+        )
+    return {"kind": "fit", "fit": fit | {"continue_from": None, "regions": None}}
 
 
 def value_and_grad(

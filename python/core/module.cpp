@@ -24,7 +24,7 @@ std::string as_json(const T& value) {
 
 /// For the cluster of `connection`, or if that is null, for any.
 Submission prepare(const std::string& json, const std::filesystem::path& folder,
-                   const std::map<std::string, Input>& arrays, double held_out,
+                   const std::map<std::string, Input>& arrays, bool misfit_only,
                    Connection* connection) {
   formats::Arrays found{.folder = folder};
   for (const auto& [name, input] : arrays) {
@@ -33,8 +33,7 @@ Submission prepare(const std::string& json, const std::filesystem::path& folder,
   }
   const auto parse = [&] {
     formats::JobFile file = formats::parse_job(json, formats::Syntax::json, found);
-    if (held_out > 0) file.fit.held_out = held_out;
-    return file;
+    return misfit_only ? formats::misfit_of(std::move(file)) : file;
   };
   if (connection != nullptr) return connection->call([&](Client& c) { return c.prepare(parse()); });
   std::atomic<bool> interrupt = false;

@@ -86,6 +86,7 @@ struct TimeSpec {
 };
 
 struct FitSpec {
+  bool misfit_only = false;  ///< See misfit_of().
   fit::Settings settings;
   /// Bounds on the targets of "scale", where it has none itself. Its own then follow from these.
   std::map<std::string, std::array<double, 2>> target_bounds;
@@ -129,6 +130,10 @@ Syntax syntax_of(const std::filesystem::path& path);
 /// Both throw a bad-input Failure that names the key and the cause.
 JobFile read_job_file(const std::filesystem::path& path);
 JobFile parse_job(std::string_view text, Syntax syntax, Arrays arrays);
+
+/// A gradient job whose loss is the fit's misfit: its beats are settled as the fit's are, and it
+/// has no unknowns.
+JobFile misfit_of(JobFile fit);
 
 /// "2GiB", "500 MB" or "1048576" as bytes; nothing if it is no size.
 std::optional<std::uint64_t> parse_bytes(std::string_view text);

@@ -30,6 +30,7 @@ class Preparation {
     job_ = {.kind = file.kind, .resources = file.resources, .label = file.label};
     job_.accepted = file.accepted;
     if (file.kind == JobKind::fit) job_.fit = file.fit.settings;
+    if (file.fit.misfit_only) job_.kind = JobKind::gradient;
   }
 
   Prepared run(bool as_one_block, const Vet& vet = {}) {
