@@ -92,7 +92,7 @@ def taken(value: Any, key: str) -> NDArray[Any] | Input:
         return value
     if isinstance(value, _ResultLike):
         fitted = {k: _frozen(v) for k, v in value.arrays.items() if not k.startswith(_UNFITTED)}
-        return Earlier({name: value.info[name] for name in ("format", "job")}, fitted)
+        return Earlier({name: value.info[name] for name in ("format", "job", "history")}, fitted)
     if columns := _columns(value):
         return Table([_column(str(name), cells, key) for name, cells in columns])
     value = _in_order_of_labels(value)

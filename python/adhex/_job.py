@@ -52,7 +52,7 @@ class Job:
         job = Job(_merge(self.keys, changes), self.folder)
         kept = _images(job.keys)
         gone = {key: image for key, image in _images(self.keys).items() if key not in kept}
-        if gone and "origin" not in job.keys.get("grid", {}):
+        if gone and not {"shape", "spacing", "origin"} <= set(job.keys.get("grid") or ()):
             job.keys = _merge(job.keys, {"inputs": {"replaced": gone}})
         return job
 

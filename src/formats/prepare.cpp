@@ -148,7 +148,7 @@ class Preparation {
       if (is_heart_tissue()) doubt_recordings(file_.beats[problem.beats.size()].key, beat);
       problem.beats.push_back(beat.finish(problem, notes));
     }
-    if (job_.kind == JobKind::fit) settle_fit(file_, beats_, job_, notes);
+    if (file_.kind == JobKind::fit) settle_fit(file_, beats_, job_, notes);
     std::ranges::copy(doubts_, std::back_inserter(notes));
     if (stencil_) stencil_->doubt(notes);
     return {job_, parameters_->stable_step(), notes, shelf_.names()};

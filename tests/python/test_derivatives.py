@@ -42,8 +42,9 @@ def test_the_gradient_of_whole_fields_matches_differences(local: adhex.Cluster) 
 
 
 def test_a_fits_time_step_is_kept_for_all_fields(local: adhex.Cluster) -> None:
-    bounds = {"parameters": ["sigma_l"], "bounds": {"sigma_l": [0.05, 2.0]}}
-    fit = adhex.Job(tiny_job(kind="fit", time={"duration": 5}, fit=bounds))
+    bounds = {"parameters": ["sigma_l"], "bounds": {"sigma_l": [0.05, 2.0]}, "screen": False}
+    beats = [beat | {"offset": 0} for beat in tiny_job()["beat"]]
+    fit = adhex.Job(tiny_job(kind="fit", time={"duration": 5}, fit=bounds, beat=beats))
     size = fit.check()
     same = tiny_job(time={"dt": size["dt"], "steps": size["steps"]})
     assert adhex.value_and_grad(fit, ["sigma_l"], local)(SIGMA_L)[0] == local.run(same).loss

@@ -54,11 +54,12 @@ std::vector<Witness> witnesses(const JobFile& file, ArrayShelf& shelf) {
     const ArrayPtr observed = beat.observed ? shelf.get(*beat.observed) : nullptr;
     if (observed && !may_be_electrodes(*observed)) hear(beat.observed);
   }
+  const bool stated = file.grid.shape && file.grid.spacing && file.grid.origin;
   for (const FieldSpec& spec : file.grid.replaced) {
     // A beat with no activation times has traces under the keys of maps.
     const bool traces =
         !file.beats.front().timed && spec.key.starts_with("beat") && !spec.key.ends_with("region");
-    if (file.grid.origin || traces || !has_array(file.arrays, *spec.array())) continue;
+    if (stated || traces || !has_array(file.arrays, *spec.array())) continue;
     if (shelf.get(spec)->affine) hear(spec, spec.key.ends_with("fibres") ? 3 : 1);
   }
   for (const auto& [name, guess] : file.fit.replaced) {
