@@ -13,6 +13,9 @@ constexpr double chosen_share = 0.9;
 
 /// Rounds down to a step that can be typed, and that the limit's last bits rarely move.
 double floor_to_digits(double value, double least_digits) {
+  double unit = 1;
+  while (value / unit >= 10 * least_digits && unit < 1e22) unit *= 10;
+  if (unit > 1) return std::floor(value / unit) * unit;
   double scale = 1;
   while (value * scale < least_digits && scale < 1e22) scale *= 10;
   return std::floor(value * scale) / scale;
