@@ -179,7 +179,8 @@ Array both_readings(const Body& body) {
   for (const Row row : body.rows()) {
     if (row.size() != width) return tight;
   }
-  const Shape full{std::ranges::distance(body.rows()), static_cast<std::int64_t>(width)};
+  const Shape full{static_cast<std::int64_t>(std::ranges::distance(body.rows())),
+                   static_cast<std::int64_t>(width)};
   if (tight.view.shape == full && !empty_lines_are_cells(body)) return tight;
   Array whole = headed(whole_matrix(body), body);
   if (whole.view.shape != tight.view.shape) whole.trimmed = std::make_shared<Array>(tight);
