@@ -134,6 +134,12 @@ def test_a_plain_header_or_sample_is_not(line: str, tmp_path: Path) -> None:
     )
 
 
+def test_a_first_0_may_be_the_header_of_a_column_from_python(tmp_path: Path) -> None:
+    for values, doubted in ((RECORDED[:1].T, False), (RECORDED[:1].T / 7, True)):
+        job = write_job(tmp_path, "0\n" + table(values), EVERY_HALF_MS, POSITIONS[:1])
+        assert bool(doubt(job, "table-rows")) == doubted
+
+
 def test_a_square_recording_is_doubted(tmp_path: Path) -> None:
     assert "(2, 2)" in doubt(write_job(tmp_path, RECORDED[:, :2], EVERY_HALF_MS), "orientation")
 

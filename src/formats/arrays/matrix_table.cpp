@@ -191,12 +191,23 @@ bool is_whole_number(std::string_view cell) {
   return !cell.empty() && cell.find_first_not_of("0123456789") == std::string_view::npos;
 }
 
-/// Whether a first row of different whole numbers stands out from the next one.
-bool may_number_channels(const Row& top, const Row& next) {
+/// Python writes every digit of a float, and its 0 as "0.0". Spreadsheets do neither.
+bool is_python_float(const Row& row) {
+  const std::string_view digits =
+      row[0].substr(std::min(row[0].find_first_of("123456789"), row[0].size()));
+  return row[0].ends_with(".0") || digits.substr(0, digits.find_first_of("eE")).size() > 16;
+}
+
+/// Whether a first row of different whole numbers stands out from those after it.
+bool may_number_channels(const Body& body) {
+  const Row top = body.table[body.first_row];
   if (!std::ranges::all_of(top.cells(), is_whole_number)) return false;
+  // A single trace often starts at 0, which is also how pandas heads a single column.
+  if (top.size() == 1 && top[0] == "0") return std::ranges::any_of(body.rows(), is_python_float);
   const std::vector<std::string> cells = top.headings();
   if (std::set(cells.begin(), cells.end()).size() != top.size()) return false;
-  return counts_up(top.cells()) || std::ranges::none_of(next.cells(), is_whole_number);
+  return counts_up(top.cells()) ||
+         std::ranges::none_of(body.table[body.first_row + 1].cells(), is_whole_number);
 }
 
 std::string find_unsure_row(const Body& body) {
@@ -206,7 +217,7 @@ std::string find_unsure_row(const Body& body) {
     return fmt::format("line {} may be a row of values, or {}", row.line, what);
   };
   if (body.first_column > 0 || body.first_row + 1 == table.size()) return {};
-  if (may_number_channels(top, table[body.first_row + 1])) return say(top, "a header of numbers");
+  if (may_number_channels(body)) return say(top, "a header of numbers");
   const auto is_nan = [](auto cell) { return parse_number(cell) || cell.starts_with('#'); };
   if (numbers_in(top) == 0 && std::ranges::none_of(top.cells(), is_nan)) {
     return say(top, "part of the header");
