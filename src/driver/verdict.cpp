@@ -6,6 +6,8 @@
 #include <cmath>
 #include <functional>
 
+#include "fit/objective.hpp"
+
 namespace adhex::driver {
 namespace {
 
@@ -13,10 +15,11 @@ namespace {
 
 /// Fewer unreached observations are those that the run's end cuts off by chance.
 constexpr double most_unreached = 0.001;
-constexpr double most_correlation = 0.3;
+/// Sound fits leave up to this, and chance adds the second over the root of the number of points.
+constexpr double most_correlation = 0.12;
+constexpr double correlation_by_chance = 1.25;
 constexpr double most_trace_correlation = 0.5;
-/// A residual below this share of the recording is too small to matter, whatever its pattern.
-constexpr double negligible = 0.003;
+/// A residual below this share of the traces is too small to matter, whatever its pattern.
 constexpr double negligible_in_traces = 0.02;
 /// A residual above this share leaves the recording unexplained, whatever its pattern.
 constexpr double unexplained = 0.5;
@@ -46,7 +49,8 @@ std::string many_suspects(const BeatOutcome& /*beat*/, const fit::Findings& foun
   return fmt::format("{} recorded points disagree with their neighbours", found.suspects);
 }
 
-bool matters(const fit::Findings& found) { return found.rms > negligible * found.spread; }
+/// Below the least noise that a fit assumes, the residual is only its regulariser's.
+bool matters(const fit::Findings& found) { return found.rms > fit::least_noise; }
 
 std::string too_large(const fit::Findings& found, std::optional<double> noise) {
   if (found.points == 0 || !matters(found)) return {};
@@ -60,7 +64,8 @@ std::string too_large(const fit::Findings& found, std::optional<double> noise) {
 }
 
 std::string patterned(const BeatOutcome& /*beat*/, const fit::Findings& found) {
-  if (!matters(found) || found.correlation <= most_correlation) return {};
+  if (!matters(found) || !found.correlation) return {};
+  if (*found.correlation <= most_correlation + correlation_by_chance / std::sqrt(found.points)) return {};
   return fmt::format("the residual of {:.3g} ms has a pattern (neighbours correlate by {:.2f})",
                      found.rms, *found.correlation);
 }

@@ -54,7 +54,7 @@ Setting setting_of(const model::Residual& point, std::span<const model::Residual
 }  // namespace
 
 std::vector<double> oddness(std::span<const model::Residual> points,
-                            std::span<const Neighbours> neighbours) {
+                            std::span<const Neighbours> neighbours, bool whole) {
   std::vector<Setting> settings;
   std::vector<double> differences;  // At a weight of 1: a weight is the inverse of a variance.
   std::vector<double> crossings;
@@ -68,7 +68,7 @@ std::vector<double> oddness(std::span<const model::Residual> points,
   std::vector<double> found;
   for (std::size_t i = 0; i < points.size(); ++i) {
     const double by_noise = most_by_noise * noise / std::sqrt(points[i].weight);
-    const double by_tissue = std::min(crossing, most_by_tissue * settings[i].deviation);
+    const double by_tissue = whole ? std::min(crossing, most_by_tissue * settings[i].deviation) : crossing;
     found.push_back(settings[i].difference / std::max({by_noise, by_tissue, least_error}));
   }
   return found;

@@ -14,34 +14,45 @@ using Residuals = std::vector<Residual>;
 /// Among fewer, a point's neighbours are most of the others.
 constexpr std::size_t fewest_screened = 20;
 
-/// Points with their neighbours.
-struct Comparison {
-  Residuals points;
-  std::vector<Neighbours> neighbours;  ///< Empty if there are too few points.
-  std::vector<double> oddness;
+/// A clump of wrong annotations is found from its rim inwards, a layer in each round.
+constexpr int most_rounds = 6;
 
-  Comparison(Residuals residuals, bool rejects)
-      : points(std::move(residuals)), oddness(points.size()) {
-    if (points.size() < fewest_screened) return;
-    std::vector<Point> positions;
-    for (const Residual& point : points) positions.push_back(point.position);
-    neighbours = nearest_neighbours(positions);
-    if (rejects) oddness = fit::oddness(points, neighbours);
+/// Points, parted into those that are kept and the others.
+struct Comparison {
+  Residuals kept;
+  std::vector<Neighbours> neighbours;  ///< Of those that are kept, or empty if they are too few.
+  std::vector<std::pair<Residual, double>> odd;  ///< Each with its oddness.
+
+  Comparison(Residuals points, bool rejects) : kept(std::move(points)) {
+    for (int round = 0; kept.size() >= fewest_screened; ++round) {
+      std::vector<Point> positions;
+      for (const Residual& point : kept) positions.push_back(point.position);
+      neighbours = nearest_neighbours(positions);
+      if (!rejects || round == most_rounds || !reject(oddness(kept, neighbours, round == 0))) return;
+    }
+    neighbours.clear();
   }
 
-  bool odd(std::size_t i) const { return oddness[i] > 1; }
+  /// Whether any point went.
+  bool reject(const std::vector<double>& oddness) {
+    Residuals left;
+    for (std::size_t i = 0; i < kept.size(); ++i) {
+      oddness[i] > 1 ? odd.push_back({kept[i], oddness[i]}) : left.push_back(kept[i]);
+    }
+    kept = std::move(left);
+    return kept.size() < oddness.size();
+  }
 
-  /// The mean residual of the neighbours that are kept.
+  /// The mean residual of a kept point's neighbours.
   std::optional<double> around(std::size_t i) const {
     if (neighbours.empty()) return std::nullopt;
     double sum = 0;
     double weight = 0;
     for (const std::uint32_t other : neighbours[i]) {
-      if (odd(other)) continue;
-      sum += points[other].weight * points[other].value();
-      weight += points[other].weight;
+      sum += kept[other].weight * kept[other].value();
+      weight += kept[other].weight;
     }
-    return weight > 0 ? std::optional(sum / weight) : std::nullopt;
+    return sum / weight;
   }
 };
 
@@ -65,16 +76,14 @@ void Screening::screen(Residuals points, bool rejects) {
   std::erase_if(points, [](const Residual& point) { return !point.reached; });
   if (rejects && std::ranges::any_of(points, &Residual::held_out)) {
     const Comparison all(points, true);
-    for (std::size_t i = 0; i < points.size(); ++i) {
-      if (points[i].held_out && all.odd(i)) suspect(points[i], all.oddness[i]);
+    for (const auto& [point, oddness] : all.odd) {
+      if (point.held_out) suspect(point, oddness);
     }
   }
   std::erase_if(points, [](const Residual& point) { return point.held_out; });
   const Comparison fitted(std::move(points), rejects);
-  for (std::size_t i = 0; i < fitted.points.size(); ++i) {
-    const Residual& point = fitted.points[i];
-    fitted.odd(i) ? suspect(point, fitted.oddness[i]) : measure(point, fitted.around(i));
-  }
+  for (const auto& [point, oddness] : fitted.odd) suspect(point, oddness);
+  for (std::size_t i = 0; i < fitted.kept.size(); ++i) measure(fitted.kept[i], fitted.around(i));
   keep_oddest();
 }
 

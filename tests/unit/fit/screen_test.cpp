@@ -74,6 +74,14 @@ TEST(Screening, SetsAsideWrongAnnotationsEvenSideBySide) {
   EXPECT_EQ(screened(points, 3).suspects, 4U);
 }
 
+TEST(Screening, SetsAsideAWholeClump) {
+  Residuals points = noisy_sheet();
+  std::vector<std::uint64_t> clump;
+  Box{{5, 5, 0}, {8, 8, 1}}.for_each([&](Index at) { clump.push_back(at[0] * side + at[1]); });
+  for (const std::uint64_t late : clump) points[late].recorded += 30;
+  EXPECT_EQ(screened(points).set_aside, clump);
+}
+
 TEST(Screening, KeepsTheDelayOfAScarAndSeesItsPattern) {
   Residuals points = noisy_sheet();
   for (Residual& point : points) {
