@@ -72,7 +72,7 @@ def score(options: argparse.Namespace, case: str, seed: int) -> tuple[Scores, st
     scores = trial.judge(fit) | {"converged": float(verdict.startswith("Converged"))}
     if "holds" in scores:
         scores["wrong_but_converged"] = scores["converged"] * (1 - scores["holds"])
-    scores |= {"rms": beat["rms"], "correlation": beat["correlation"] or 0}
+    scores |= {key: beat[key] or 0 for key in ("rms", "correlation", "unevenness")}
     scores["set_aside"] = len(beat["set_aside"])
     return scores | {"evaluations": fit.summary["history"][-1]["evaluations"]}, verdict
 

@@ -18,6 +18,7 @@ constexpr double most_unreached = 0.001;
 /// Sound fits leave up to this, and chance adds the second over the root of the number of points.
 constexpr double most_correlation = 0.12;
 constexpr double correlation_by_chance = 1.25;
+constexpr double most_unevenness = 1.25;
 constexpr double most_trace_correlation = 0.5;
 /// A residual below this share of the traces is too small to matter, whatever its pattern.
 constexpr double negligible_in_traces = 0.02;
@@ -70,6 +71,11 @@ std::string patterned(const BeatOutcome& /*beat*/, const fit::Findings& found) {
                      found.rms, *found.correlation);
 }
 
+std::string uneven(const BeatOutcome& /*beat*/, const fit::Findings& found) {
+  if (!matters(found) || found.unevenness <= most_unevenness) return {};
+  return fmt::format("a few points hold most of the residual of {:.3g} ms", found.rms);
+}
+
 std::string patterned_traces(const BeatOutcome& beat, const fit::Findings& found) {
   if (beat.trace_rms <= negligible_in_traces) return {};
   if (found.trace_correlation <= most_trace_correlation && beat.trace_rms <= unexplained) return {};
@@ -94,6 +100,7 @@ std::vector<Fault> faults(std::optional<double> noise) {
       {patterned,
        "The model misses something, or the noise is correlated, so the fields may have false "
        "detail: check the pacing sites, the fibres and the bounds."},
+      {uneven, "See where they lie: the model misses something there, or they need less weight."},
       {patterned_traces, "Check the first guess, the stimuli and the bounds."},
       {[=](const auto&, const auto& found) { return too_few(found, noise); }, "Give fit.noise."}};
 }

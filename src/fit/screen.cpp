@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numbers>
 
 #include "fit/oddness.hpp"
 
@@ -84,6 +85,7 @@ void Screening::screen(Residuals points, bool rejects) {
   const Comparison fitted(std::move(points), rejects);
   for (const auto& [point, oddness] : fitted.odd) suspect(point, oddness);
   for (std::size_t i = 0; i < fitted.kept.size(); ++i) measure(fitted.kept[i], fitted.around(i));
+  if (!fitted.neighbours.empty()) measure_sizes(fitted.kept);
   keep_oddest();
 }
 
@@ -112,6 +114,21 @@ void Screening::measure(const Residual& point, std::optional<double> around) {
   add(near_wm, *around);
   add(near_wrr, r * r);
   add(near_wrm, r * *around);
+}
+
+void Screening::measure_sizes(std::span<const Residual> points) {
+  double sum = 0;
+  double weight = 0;
+  for (const Residual& point : points) {
+    sum += point.weight * point.value();
+    weight += point.weight;
+  }
+  for (const Residual& point : points) {
+    const double z = std::sqrt(point.weight) * (point.value() - sum / weight);
+    sums_[sized].add(1);
+    sums_[size].add(std::abs(z));
+    sums_[size_square].add(z * z);
+  }
 }
 
 void Screening::add_trace_step(double before, double now) {
@@ -155,6 +172,9 @@ Findings Screening::findings(double shift) const {
   found.spread = std::sqrt(std::max(sum(wtt) - sum(wt) * sum(wt) / sum(w), 0.0) / sum(w));
   if (const double square = shifted(near_wrr, near_wr, near_wr, near_w); square > 0) {
     found.correlation = shifted(near_wrm, near_wr, near_wm, near_w) / square;
+  }
+  if (sum(size) > 0) {
+    found.unevenness = std::sqrt(2 / std::numbers::pi * sum(sized) * sum(size_square)) / sum(size);
   }
   return found;
 }

@@ -43,7 +43,10 @@ struct Findings {
   std::optional<double> correlation;
   /// The same for the traces' residuals, from one step to the next.
   std::optional<double> trace_correlation;
-  ADHEX_FIELDS(set_aside, suspects, points, rms, spread, correlation, trace_correlation)
+  /// Their deviation over the one that their mean size implies. It is 1 for normal noise, and more
+  /// where a few points hold most of the residual.
+  std::optional<double> unevenness;
+  ADHEX_FIELDS(set_aside, suspects, points, rms, spread, correlation, trace_correlation, unevenness)
   bool operator==(const Findings&) const = default;
 };
 
@@ -86,6 +89,9 @@ class Screening {
     near_wm,
     near_wrr,
     near_wrm,
+    sized,  ///< These three are over z = sqrt(w) (r - the mean r of the points screened together).
+    size,
+    size_square,
     trace_square,
     trace_product,
     sums
@@ -93,6 +99,7 @@ class Screening {
 
   void suspect(const model::Residual& point, double oddness);
   void measure(const model::Residual& point, std::optional<double> around);
+  void measure_sizes(std::span<const model::Residual> points);
   void keep_oddest();
 
   std::size_t most_ = 0;

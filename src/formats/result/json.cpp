@@ -131,6 +131,7 @@ Json beats_json(const Result& result) {
     if (!beat.findings) continue;
     list[i]["unreached"] = beat.unreached;
     list[i]["correlation"] = json_of(beat.findings->correlation);
+    list[i]["unevenness"] = json_of(beat.findings->unevenness);
     if (beat.trace_rms) list[i]["trace_correlation"] = json_of(beat.findings->trace_correlation);
     list[i]["set_aside"] = points_json(problem, problem.beats[i], beat.findings->set_aside);
   }

@@ -50,6 +50,12 @@ TEST(Verdict, ALargeResidualHasNot) {
   EXPECT_THAT(with_second(changed([](auto& found) { found.rms = 15; })), stops_for("spread by"));
 }
 
+TEST(Verdict, AResidualInAFewPointsHasNot) {
+  EXPECT_EQ(with_second(changed([](auto& found) { found.unevenness = 1.05; })), converged);
+  EXPECT_THAT(with_second(changed([](auto& found) { found.unevenness = 2; })),
+              stops_for("a few points hold most"));
+}
+
 TEST(Verdict, AnUnreachedBeatHasNot) {
   EXPECT_THAT(with_second({.unreached = 0.7, .findings = noise}),
               stops_for("no front reached 70% of the observations"));

@@ -60,6 +60,7 @@ TEST(Screening, KeepsNoiseAndMeasuresIt) {
     EXPECT_NEAR(found.rms, 0.29, 0.03);
     EXPECT_NEAR(found.spread, 8 * std::sqrt((side * side - 1) / 12.0), 0.1);
     EXPECT_NEAR(found.correlation.value_or(1), 0, 0.1);
+    EXPECT_NEAR(found.unevenness.value_or(0), 0.92, 0.04);  // That of uniform noise.
   }
 }
 
@@ -92,6 +93,7 @@ TEST(Screening, KeepsTheDelayOfAScarAndSeesItsPattern) {
   const Findings found = screened(points);
   EXPECT_THAT(found.set_aside, IsEmpty());
   EXPECT_GT(found.correlation, 0.5);
+  EXPECT_GT(found.unevenness, 1.25);
 }
 
 TEST(Screening, AllowsAPointOfLessWeightMoreNoise) {
