@@ -66,7 +66,8 @@ std::string too_large(const fit::Findings& found, std::optional<double> noise) {
 
 std::string patterned(const BeatOutcome& /*beat*/, const fit::Findings& found) {
   if (!matters(found) || !found.correlation) return {};
-  if (*found.correlation <= most_correlation + correlation_by_chance / std::sqrt(found.points)) return {};
+  if (*found.correlation <= most_correlation + correlation_by_chance / std::sqrt(found.points))
+    return {};
   return fmt::format("the residual of {:.3g} ms has a pattern (neighbours correlate by {:.2f})",
                      found.rms, *found.correlation);
 }

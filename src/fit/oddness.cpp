@@ -68,7 +68,8 @@ std::vector<double> oddness(std::span<const model::Residual> points,
   std::vector<double> found;
   for (std::size_t i = 0; i < points.size(); ++i) {
     const double by_noise = most_by_noise * noise / std::sqrt(points[i].weight);
-    const double by_tissue = whole ? std::min(crossing, most_by_tissue * settings[i].deviation) : crossing;
+    const double by_tissue =
+        whole ? std::min(crossing, most_by_tissue * settings[i].deviation) : crossing;
     found.push_back(settings[i].difference / std::max({by_noise, by_tissue, least_error}));
   }
   return found;

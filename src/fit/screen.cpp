@@ -29,7 +29,8 @@ struct Comparison {
       std::vector<Point> positions;
       for (const Residual& point : kept) positions.push_back(point.position);
       neighbours = nearest_neighbours(positions);
-      if (!rejects || round == most_rounds || !reject(oddness(kept, neighbours, round == 0))) return;
+      if (!rejects || round == most_rounds || !reject(oddness(kept, neighbours, round == 0)))
+        return;
     }
     neighbours.clear();
   }
