@@ -34,8 +34,10 @@ class DataFolder : public testing::Test {
   }
 
   std::map<std::string, std::uint64_t> list(const std::string& folder) {
-    node.on_host(
-        [&](Host& host) { host.disk().list(folder, [&](auto found) { listings.put(found.value_or(std::vector<Disk::Entry>())); }); });
+    node.on_host([&](Host& host) {
+      host.disk().list(
+          folder, [&](auto found) { listings.put(found.value_or(std::vector<Disk::Entry>())); });
+    });
     std::map<std::string, std::uint64_t> sizes;
     for (const Disk::Entry& entry : listings.take()) sizes[entry.name] = entry.size;
     return sizes;
