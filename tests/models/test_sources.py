@@ -3,6 +3,7 @@
 from pathlib import Path
 from typing import Any
 
+import h5py
 import numpy as np
 import pytest
 from harness import adhex, adhex_json, read_result
@@ -64,6 +65,17 @@ def test_a_wavelet_keeps_its_length_under_any_step(time: Job, tmp_path: Path) ->
     job = line(time, wavelet | {"wavelet_interval": 2e-4, "start": 0.00123})
     assert error_on_a_line(tmp_path, job, 100.15, 0.00123) < 0.02
     assert "wavelet_interval" in refusal(tmp_path, line({"duration": 0.08}, wavelet))
+
+
+def test_a_wavelets_own_times_must_be_its_interval(tmp_path: Path) -> None:
+    with h5py.File(tmp_path / "wavelet.h5", "w") as file:
+        file["time"], file["wavelet"] = 2e-4 * np.arange(50), np.hanning(50)
+        file["time"].make_scale("time")
+        file["wavelet"].dims[0].attach_scale(file["time"])
+    time = {"dt": 2e-5, "steps": 100, "trace_interval": 2e-4}
+    wavelet = {"wavelet": "wavelet.h5:wavelet"}
+    assert "wavelet_interval must be" in refusal(tmp_path, line(time, wavelet))
+    adhex("check", write(tmp_path, "job", line(time, wavelet | {"wavelet_interval": 2e-4})))
 
 
 @pytest.mark.parametrize(

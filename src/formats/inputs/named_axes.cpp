@@ -157,18 +157,17 @@ bool has_time_axis(const Array& array) {
   return std::ranges::any_of(array.description.axes, is_time);
 }
 
-ArrayPtr with_time_last(Array array, const TimeSpec& time) {
+ArrayPtr with_time_last(Array array, std::optional<double> step, std::string_view key) {
   const std::vector<Axis>& axes = array.description.axes;
   const auto axis = std::ranges::find_if(axes, is_time);
-  const std::optional<double> step = time.trace_interval ? time.trace_interval : time.dt;
   if (axis != axes.end() && axis->coordinates.size() > 1) {
     const Ticks ticks = ticks_of(*axis, "ms");
     const bool same = step && agree(ticks.step, *step) && std::abs(ticks.first) < 0.01 * *step;
     if (!same && !(ticks.step == 1 && are_indices(*axis, ticks, step.value_or(0)))) {
       bad_input(
           "its times start at {} ms and are {} ms apart; they must start at 0, and "
-          "time.trace_interval must be that interval",
-          ticks.first, ticks.step);
+          "{} must be that interval",
+          ticks.first, ticks.step, key);
     }
   }
   const bool time_first = axes.size() == 2 && axis == axes.begin();

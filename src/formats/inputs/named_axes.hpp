@@ -11,7 +11,8 @@ Array with_axes_as_xyz(Array array, int components, const GridSpec& grid);
 
 bool has_time_axis(const Array& array);
 
-/// With a column for each time, if an axis is named for it. Other times than the job's are refused.
-ArrayPtr with_time_last(Array array, const TimeSpec& time);
+/// With a column for each time, if an axis is named for it. Times that are not `step` apart are
+/// refused. `key` is where a job gives that.
+ArrayPtr with_time_last(Array array, std::optional<double> step, std::string_view key);
 
 }  // namespace adhex::formats

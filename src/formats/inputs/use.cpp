@@ -85,12 +85,17 @@ void weigh_square(const Array& array, const Reporter& reporter) {
 
 Use use_of(const FieldSpec& spec, const JobFile& file) {
   static const std::map<std::string, Use::Kind> by_key{
-      {"mask", Use::mask},       {"region", Use::mask},        {"regions", Use::labels},
-      {"fibres", Use::fibres},   {"observed", Use::times},     {"electrodes", Use::times},
-      {"wavelet", Use::wavelet}, {"receivers", Use::positions}};
+      {"mask", Use::mask},          {"region", Use::mask},    {"regions", Use::labels},
+      {"fibres", Use::fibres},      {"observed", Use::times}, {"electrodes", Use::times},
+      {"receivers", Use::positions}};
   for (const BeatSpec& beat : file.beats) {
-    if (beat.observed_traces && beat.observed_traces->key == spec.key) return {Use::recording};
+    if (beat.observed_traces && beat.observed_traces->key == spec.key)
+      return {.kind = Use::recording, .interval = file.time.trace_interval};
     if (beat.trace_cotangent && beat.trace_cotangent->key == spec.key) return {Use::trace_factors};
+    for (const StimulusSpec& stimulus : beat.stimuli) {
+      if (!stimulus.wavelet || stimulus.wavelet->key != spec.key) continue;
+      return {.kind = Use::wavelet, .interval = stimulus.wavelet_interval};
+    }
   }
   // An earlier result's arrays share one key, and are named after what they hold.
   const std::string name = spec.key == "fit.continue_from"
@@ -112,6 +117,7 @@ ArrayPtr read_for(const Use& use, Array array, const JobFile& file, const Report
     bad_input("it has the shape {}, where (x, y, z{}) is needed", to_string(array.view.shape),
               use.kind == Use::fibres ? ", 3" : "");
   }
+  const std::optional<double> interval = use.interval ? use.interval : file.time.dt;
   switch (use.kind) {
     case Use::mask:
     case Use::labels:
@@ -128,10 +134,11 @@ ArrayPtr read_for(const Use& use, Array array, const JobFile& file, const Report
     case Use::recording:
       weigh_square(array, reporter);
       array = as_recording(std::move(array), file, reporter);
-      [[fallthrough]];
+      return with_time_last(std::move(array), interval, "time.trace_interval");
     case Use::wavelet:
+      return with_time_last(std::move(array), interval, "wavelet_interval");
     case Use::trace_factors:
-      return with_time_last(std::move(array), file.time);
+      return with_time_last(std::move(array), interval, "time.dt");
     default:
       break;
   }

@@ -24,8 +24,9 @@ struct Use {
     trace_factors
   };
   Kind kind = factors;
-  std::string unit;       ///< Of a parameter.
-  bool positive = false;  ///< Whether it is a parameter that can't be 0.
+  std::string unit;                ///< Of a parameter.
+  bool positive = false;           ///< Whether it is a parameter that can't be 0.
+  std::optional<double> interval;  ///< Between the values of a wavelet or a recording, if given.
 
   bool is_field() const { return kind <= factors; }
   int components() const { return kind == fibres ? 3 : 1; }

@@ -60,11 +60,15 @@ std::string trace_figure(const Result& result, int beat, const Canvas& simulated
   const model::Problem& problem = result.job.problem;
   const auto receivers = static_cast<int>(problem.beats[beat].receivers.size());
   const int drawn = std::min(receivers, most_drawn);
+  const std::vector<BeatOutcome>& found = result.outcome.beats;
+  const double gain = beat < std::ssize(found) ? found[beat].gain : 1;
   std::string svg;
   for (int i = 0; i < drawn; ++i) {
     const int receiver = i * receivers / drawn;
     Values trace(problem.steps);
-    for (int step = 0; step < problem.steps; ++step) trace[step] = simulated[{receiver, step, 0}];
+    for (int step = 0; step < problem.steps; ++step) {
+      trace[step] = gain * simulated[{receiver, step, 0}];
+    }
     svg += row(recorded_trace(result, beat, receiver), trace, receiver,
                i * row_height + row_height / 2);
   }
