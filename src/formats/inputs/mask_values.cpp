@@ -13,6 +13,8 @@ namespace adhex::formats {
 namespace {
 
 constexpr std::size_t most_listed = 8;
+/// Of a larger mask only some slabs are read, so that a job that is too large is refused quickly.
+constexpr std::uint64_t most_cells_read = 1 << 30;
 
 /// What a mask holds beside 0 and NaN.
 struct Held {
@@ -31,7 +33,9 @@ struct Held {
 Held held_in(const Volume& volume) {
   std::mutex mutex;
   Held all;
+  const std::uint64_t every = (volume.box().size() - 1) / most_cells_read + 1;
   volume.for_each_slab([&](const Box& slab) {
+    if ((slab.lo[0] + slab.lo[1] + slab.lo[2]) % every != 0) return;
     Held held;
     double last = 0;
     for (const double value : volume.read(slab)) {
