@@ -25,6 +25,10 @@ struct RerunOptions : IdOptions {
   std::string queue;
 };
 
+struct ChangeOptions : ClientOptions {
+  std::vector<JobId> ids;
+};
+
 struct ResultOptions : IdOptions {
   OutputOptions output;
   bool preview = false;
@@ -70,13 +74,29 @@ void print_job(const JobSummary& job, bool json) {
 }
 
 void results(const ResultsOptions& options) {
-  connect(options).results(options.queue, options.after, options.follow,
-                           [&](const JobSummary& job) { print_job(job, options.json); });
+  std::pair<std::uint64_t, JobId> said;
+  const auto held = [&](std::uint64_t count, JobId behind) {
+    if (std::exchange(said, {count, behind}) == std::pair(count, behind)) return;
+    print_note(fmt::format("{} held back behind job {}, which has not ended{}",
+                           count == 1 ? "1 result is" : fmt::format("{} results are", count),
+                           behind,
+                           options.queue ? "" : "; with --queue, only that queue's jobs count"));
+  };
+  connect(options).results(
+      options.queue, options.after, options.follow,
+      [&](const JobSummary& job) { print_job(job, options.json); }, held);
 }
 
+/// It ends at the first id that fails.
 template <Action action>
-void change(const IdOptions& options) {
-  print_job(connect(options).change(options.id, action), options.json);
+void change(const ChangeOptions& options) {
+  client::Client client = connect(options);
+  for (const JobId id : options.ids) {
+    const JobSummary job = client.change(id, action);
+    // Nothing is known of a job that was removed before, or forgotten.
+    job.queue.empty() && !options.json ? print_line(fmt::format("{:<6} removed", id))
+                                       : print_job(job, options.json);
+  }
 }
 
 void add_submit(CLI::App& app) {
@@ -116,7 +136,9 @@ void add_results(CLI::App& app) {
 template <Action action>
 void add_change(CLI::App& app, const std::string& name, const std::string& summary) {
   auto [command, options] = add_command(app, name, summary, change<action>);
-  add_job_id(command, options.id)->required();
+  command.add_option("id", options.ids, "The jobs' ids")
+      ->check(CLI::PositiveNumber.description(""))
+      ->required();
   add_client_options(command, options, brief_timeout);
 }
 

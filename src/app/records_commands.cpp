@@ -1,6 +1,8 @@
 // adhex records backup, restore and accept-loss
 #include "app/operator_commands.hpp"
 #include "app/terminal.hpp"
+#include "client/status_json.hpp"
+#include "control/stored.hpp"
 #include "etcd/orders.hpp"
 
 namespace adhex::app {
@@ -9,6 +11,7 @@ namespace {
 struct RecordsOptions : CommonOptions {
   std::string data;
   std::string file;
+  bool assume_ours = false;
 };
 
 void back_up(const RecordsOptions& options) {
@@ -19,19 +22,65 @@ void back_up(const RecordsOptions& options) {
   print_line(fmt::format("Wrote {} records to {}", count, options.file));
 }
 
-void report_order(const RecordsOptions& options) {
-  if (options.json) return print_json({{"accepted", true}});
-  print_line("The node is restarting the records; `adhex status` shows when they are served");
+std::map<JobId, JobSummary> jobs_in(const etcd::Copy& copy) {
+  std::map<JobId, JobSummary> jobs;
+  for (const auto& [key, value] : copy.records) {
+    if (!key.starts_with(control::keys::job)) continue;
+    jobs[control::keys::id_in(key)] =
+        control::from_record<control::JobRecord>({key, value}).summary;
+  }
+  return jobs;
+}
+
+/// Going back to an older release's backup must work even if the newer records can't be read.
+std::vector<JobSummary> forgotten_by(const etcd::Setback& setback) {
+  std::vector<JobSummary> forgotten;
+  try {
+    const auto kept = jobs_in(setback.after);
+    for (const auto& [id, job] : jobs_in(setback.before)) {
+      if (!kept.contains(id)) forgotten.push_back(job);
+    }
+  } catch (const Failure& failure) {
+    print_note(fmt::format("the forgotten jobs can't be listed: {}", failure.what()));
+  }
+  return forgotten;
+}
+
+Json to_json(const etcd::Setback& setback) {
+  Json json = {{"accepted", true},
+               {"forgotten", Json::array()},
+               {"set_aside", nullptr},
+               {"unread", Json::array()}};
+  for (const JobSummary& job : forgotten_by(setback))
+    json["forgotten"].push_back(client::to_json(job));
+  if (!setback.set_aside.empty()) json["set_aside"] = setback.set_aside.string();
+  for (const auto& folder : setback.unread) json["unread"].push_back(folder.string());
+  return json;
+}
+
+void report(const etcd::Setback& setback, const RecordsOptions& options) {
+  if (options.json) return print_json(to_json(setback));
+  print_line("The records are served again.");
+  Table rows;
+  for (const JobSummary& job : forgotten_by(setback)) {
+    rows.push_back({"forgotten", fmt::format("job {} in {}, {}: {}", job.id, job.queue,
+                                             name_of(job.state), job.label)});
+  }
+  if (!setback.set_aside.empty()) rows.push_back({"earlier records", setback.set_aside.string()});
+  for (const auto& folder : setback.unread)
+    rows.push_back({"unreadable, and kept", folder.string()});
+  print_table(rows);
+  print_line(
+      "The arrays of forgotten jobs are kept: `adhex status` lists them, and `adhex remove` frees "
+      "them.");
 }
 
 void restore(const RecordsOptions& options) {
-  etcd::restore(options.data, options.file);
-  report_order(options);
+  report(etcd::restore(options.data, options.file, options.assume_ours), options);
 }
 
 void accept_loss(const RecordsOptions& options) {
-  etcd::accept_loss(options.data);
-  report_order(options);
+  report(etcd::accept_loss(options.data), options);
 }
 
 Command<RecordsOptions> on_a_node(const Command<RecordsOptions>& added) {
@@ -41,8 +90,9 @@ Command<RecordsOptions> on_a_node(const Command<RecordsOptions>& added) {
   return added;
 }
 
-void with_file(const Command<RecordsOptions>& added) {
+Command<RecordsOptions> with_file(const Command<RecordsOptions>& added) {
   added.command.add_option("file", added.options.file, "The backup")->required();
+  return added;
 }
 
 }  // namespace
@@ -51,7 +101,10 @@ void add_records_commands(CLI::App& app) {
   CLI::App& records = *app.add_subcommand("records", "The cluster's queues and list of results");
   records.require_subcommand(1);
   with_file(on_a_node(add_command(records, "backup", "Copy the records to a file", back_up)));
-  with_file(on_a_node(add_command(records, "restore", "Replace the records by a backup", restore)));
+  const auto restorer = with_file(
+      on_a_node(add_command(records, "restore", "Replace the records by a backup", restore)));
+  restorer.command.add_flag("--assume-ours", restorer.options.assume_ours,
+                            "Take an older release's backup, which names no cluster");
   on_a_node(add_command(records, "accept-loss",
                         "Go on from this node's copy, which may lack the latest changes",
                         accept_loss));

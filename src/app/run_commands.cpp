@@ -1,11 +1,13 @@
 // run, check and verify: the commands that take a job file and need no lasting cluster.
 #include "app/commands.hpp"
+#include "app/delivery.hpp"
 #include "app/reference_run.hpp"
 #include "app/result_output.hpp"
 #include "app/session.hpp"
 #include "app/terminal.hpp"
 #include "base/sizes.hpp"
 #include "client/estimate.hpp"
+#include "os/caller.hpp"
 
 namespace adhex::app {
 namespace {
@@ -23,15 +25,24 @@ formats::Result run_on_nodes(const RunOptions& options, const formats::JobFile& 
   const client::Submission submission = options.prepare(file);
   print_notes(submission.prepared());
   Session session(options, submission);
-  session.wait();
-  return session.write_result(options.output.folder, options.output.format());
+  const auto write = [&] {
+    return session.write_result(options.output.folder, options.output.format());
+  };
+  try {
+    session.wait();
+    return write();
+  } catch (const os::Interrupted&) {
+    if (!session.stop_fit()) throw;
+  }
+  print_result(write(), options.output, options.json);
+  throw Reported(FailureKind::other, "interrupted; the fit's finished iterations are written");
 }
 
 formats::Result run_reference(const RunOptions& options, const formats::JobFile& file) {
   formats::Result result = reference_result(file);
-  // Until now Ctrl-C could end the process. From here it would leave a half-written folder.
-  terminal_patience();
-  formats::write_result_folder(options.output.folder, result, options.output.format());
+  deliver(options.output.folder, [&](const std::filesystem::path& place) {
+    formats::write_result_folder(place, result, options.output.format());
+  });
   return result;
 }
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "app/delivery.hpp"
 #include "app/progress.hpp"
 #include "app/terminal.hpp"
 #include "app/wiring.hpp"
@@ -67,6 +68,10 @@ Session::Session(const SessionOptions& options, const client::Submission& submis
 
 Session::~Session() {
   if (local_) return;
+  if (undelivered_) {
+    print_note(fmt::format("the result is kept on the cluster: `adhex result {} --out DIR`", id_));
+    return;
+  }
   try {
     // client_ may have been interrupted.
     client::Client(config_, {.timeout = std::chrono::seconds(5)}).discard(id_);
@@ -84,7 +89,25 @@ formats::Result Session::wait() {
 
 formats::Result Session::write_result(const std::filesystem::path& folder,
                                       formats::ArrayFormat format) {
-  return client_.write_result(id_, folder, {.format = format});
+  formats::Result written;
+  const auto write = [&](const std::filesystem::path& place) {
+    written = client_.write_result(id_, place, {.format = format});
+  };
+  undelivered_ = true;
+  local_ ? deliver(folder, write) : write(folder);
+  undelivered_ = false;
+  return written;
+}
+
+bool Session::stop_fit() {
+  if (submission_.job().kind != JobKind::fit) return false;
+  resume_after_interrupt();
+  const JobStatus status = client_.status(id_);
+  if (status.history.size() < 2 && !status.released) return false;
+  print_note("stopping the fit at its last finished iteration; a second Ctrl-C gives that up");
+  client_.change(id_, jobs::ChangeJob::Action::stop);
+  client_.wait(id_, {}, &submission_);
+  return true;
 }
 
 }  // namespace adhex::app

@@ -1,5 +1,5 @@
 // One job from submission to result, on a temporary cluster or on a lasting one. Neither keeps
-// anything of it afterwards.
+// anything of it afterwards, unless a lasting one has a result that could not be written.
 #pragma once
 
 #include <memory>
@@ -38,6 +38,9 @@ class Session {
   /// Waits, with progress. Throws a refused Failure if the job gives no result.
   formats::Result wait();
   formats::Result write_result(const std::filesystem::path& folder, formats::ArrayFormat format);
+  /// After an interrupt: ends a fit at its last finished iteration, and waits for its result.
+  /// Returns false at once if the job is no fit, or has finished no iteration.
+  bool stop_fit();
 
  private:
   const client::Submission& submission_;
@@ -45,6 +48,7 @@ class Session {
   os::ClusterConfig config_;
   client::Client client_;
   JobId id_ = 0;
+  bool undelivered_ = false;  ///< Writing the result has failed.
 };
 
 }  // namespace adhex::app

@@ -82,6 +82,11 @@ void print_cluster(const ClusterStatus& cluster) {
     print_table(table);
   }
   for (const std::string& warning : cluster.warnings) print_line("warning: " + warning);
+  if (cluster.forgotten.empty()) return;
+  print_line(
+      fmt::format("The records were set back, and the arrays of forgotten jobs are kept. To free "
+                  "them: adhex remove {}",
+                  fmt::join(cluster.forgotten, " ")));
 }
 
 void status(const StatusOptions& options) {

@@ -13,10 +13,23 @@ std::atomic<bool>& interrupt_flag() {
   return flag;
 }
 
+/// `timeout` and the like send one signal twice, so only a later one counts as a second.
+void on_interrupt(int number) {
+  constexpr auto moment = std::chrono::milliseconds(500);
+  static std::atomic<client::Clock::time_point> first{};
+  const auto now = client::Clock::now();
+  if (client::Clock::time_point none; first.compare_exchange_strong(none, now)) {
+    interrupt_flag() = true;
+  } else if (now - first.load() > moment) {
+    std::signal(number, SIG_DFL);
+    std::raise(number);
+  }
+}
+
 void catch_interrupts() {
   struct sigaction action {};
-  action.sa_handler = [](int) { interrupt_flag() = true; };
-  action.sa_flags = SA_RESETHAND | SA_RESTART;
+  action.sa_handler = on_interrupt;
+  action.sa_flags = SA_RESTART;
   for (const int number : {SIGINT, SIGTERM}) sigaction(number, &action, nullptr);
 }
 
@@ -29,6 +42,8 @@ client::Patience terminal_patience() {
   return {.interrupted = [] { return interrupt_flag().load(); },
           .on_delay = client::now_and_then(explain_delay)};
 }
+
+void resume_after_interrupt() { interrupt_flag() = false; }
 
 void add_client_options(CLI::App& command, ClientOptions& options, double default_timeout) {
   constexpr double year = 365 * 24 * 3600;

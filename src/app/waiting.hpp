@@ -10,6 +10,9 @@ namespace adhex::app {
 /// the process at once.
 client::Patience terminal_patience();
 
+/// Lets the waits go on after an interrupt. The next one still ends the process at once.
+void resume_after_interrupt();
+
 struct ClientOptions : CommonOptions {
   double timeout = 0;  ///< Seconds for which one call may fail; 0 is for ever.
 };

@@ -1,6 +1,10 @@
 #include "app/wiring.hpp"
 
+#include <poll.h>
 #include <spdlog/spdlog.h>
+#include <unistd.h>
+
+#include <thread>
 
 #include "control/memory_records.hpp"
 #include "control/node.hpp"
@@ -68,21 +72,41 @@ class TemporaryNode {
 };
 
 /// Another node's pieces and records would be taken for this one's, and then removed as garbage.
+/// But a keeper that stays away can stop a cluster, and one flipped bit can spell another node's
+/// name. So the folder says twice whose it is, and one sound copy mends the other.
 void claim_data_folder(const os::ClusterConfig& cluster, const NodeName& name,
                        const std::filesystem::path& data) {
-  const std::filesystem::path file = data / "identity";
   const std::string ours =
       fmt::format("node {} of cluster {}, in data format {}\n", name, cluster.id, data_format);
-  if (!std::filesystem::exists(file)) return os::write_file(file, ours);
-  const std::string theirs(os::read_file(file).view());
-  if (theirs == ours) return;
-  // A damaged disk leaves it cut short or zeroed, and a keeper that stays away can stop a cluster.
-  if (ours.starts_with(theirs.substr(0, theirs.find_last_not_of('\0') + 1))) {
-    spdlog::warn("{} was damaged, and is written again", file.string());
-    return os::write_file(file, ours);
+  const auto read = [&](const char* file) {
+    return std::filesystem::exists(data / file) ? std::string(os::read_file(data / file).view())
+                                                : "";
+  };
+  const auto is_blank = [&](const std::string& text) {
+    return ours.starts_with(text.substr(0, text.find_last_not_of('\0') + 1));
+  };
+  const std::string first = read("identity");
+  const std::string second = read("identity-again");
+  if (first != ours && second != ours && !(is_blank(first) && is_blank(second))) {
+    const auto line = [](const std::string& text) { return text.substr(0, text.find('\n')); };
+    bad_input("{} belongs to {:.200}; this is {}", data.string(),
+              line(is_blank(first) ? second : first), line(ours));
   }
-  const auto line = [](const std::string& text) { return text.substr(0, text.find('\n')); };
-  bad_input("{} belongs to {:.200}; this is {}", data.string(), line(theirs), line(ours));
+  if (first != ours && !first.empty())
+    spdlog::warn("{}/identity was damaged, and is written again", data.string());
+  if (first != ours) os::write_file(data / "identity", ours);
+  if (second != ours) os::write_file(data / "identity-again", ours);
+}
+
+/// A task can compute for minutes, and the host waits for it. So this thread ends the process.
+void end_soon_after(const Descriptor& lifeline, Callback clean_up) {
+  std::thread([end = Descriptor(::dup(lifeline.get())), clean_up = std::move(clean_up)] {
+    pollfd closed{.fd = end.get(), .events = POLLIN};
+    TEMP_FAILURE_RETRY(::poll(&closed, 1, -1));
+    std::this_thread::sleep_for(std::chrono::seconds(1));
+    clean_up();
+    std::_Exit(EXIT_SUCCESS);
+  }).detach();
 }
 
 }  // namespace
@@ -123,6 +147,7 @@ void run_temporary_node(const os::ClusterConfig& cluster, os::HostSettings setti
   const std::filesystem::path data = settings.data;
   const auto folder = client::ClusterFolder::around(data);
   os::RealHost host(cluster, std::move(settings));
+  end_soon_after(lifeline, [folder, cluster] { folder.remove(cluster); });
   host.when_closed(std::move(lifeline), [&] { host.stop(); });
   const TemporaryNode node(host, cluster, share_out(memory, data));
   host.run();

@@ -72,10 +72,12 @@ std::vector<Capacity> Client::capacities() {
 Accepted Client::submit(const Submission& submission, const std::string& queue,
                         const std::string& key) {
   check_fits(submission.job(), {});
-  const jobs::Submit request{key.empty() ? random_key() : key, queue, submission.job()};
+  jobs::Submit request{key.empty() ? random_key() : key, queue, submission.job()};
+  if (!key.empty()) request.after = 0;
   link_.refresh_view();  // It also finds a node that answers, sooner than the long call would.
   Accepted accepted{link_.call(request)};
   for (Retry retry(link_.patience()); accepted.id == 0;) {
+    if (accepted.removed != 0) request.after = accepted.removed;
     accepted.uploaded_bytes += upload(link_, submission, accepted.missing);
     static_cast<jobs::Submitted&>(accepted) = link_.call(request);
     if (accepted.id == 0) retry.after("the machines that took the job's inputs are silent");
@@ -155,15 +157,17 @@ formats::Result Client::write_result(JobId id, const std::filesystem::path& fold
 }
 
 void Client::results(const std::optional<std::string>& queue, JobId after, bool follow,
-                     const std::function<void(const JobSummary&)>& each) {
-  const Duration patience = follow ? limits::longest_wait / 2 : 0s;
-  for (;;) {
+                     const std::function<void(const JobSummary&)>& each, const Held& held) {
+  for (Duration patience{};;) {
     const jobs::Released released = link_.call(jobs::ListResults{queue, after, patience});
-    if (released.jobs.empty() && !follow) return;
     for (const JobSummary& job : released.jobs) {
       each(job);
       after = job.id;
     }
+    if (released.jobs.empty() && released.held > 0 && held)
+      held(released.held, released.held_behind);
+    if (released.jobs.empty() && !follow) return;
+    patience = released.jobs.empty() ? limits::longest_wait / 2 : 0s;
   }
 }
 

@@ -64,9 +64,11 @@ class Client {
   formats::Result write_result(JobId id, const std::filesystem::path& folder,
                                const Download& download = {});
 
+  /// Told how many jobs have ended, but are not released until the job `behind` has.
+  using Held = std::function<void(std::uint64_t count, JobId behind)>;
   /// Gives `each` the released jobs after `after`, in order; with `follow`, for ever.
   void results(const std::optional<std::string>& queue, JobId after, bool follow,
-               const std::function<void(const JobSummary&)>& each);
+               const std::function<void(const JobSummary&)>& each, const Held& held = {});
 
   /// Cancels the job if it has not ended, and forgets it. No job before it may be running.
   void discard(JobId id);

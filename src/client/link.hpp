@@ -7,17 +7,14 @@
 #include <vector>
 
 #include "client/routes.hpp"
+#include "formats/result_folder.hpp"
 #include "os/caller.hpp"
 #include "protocol/job_calls.hpp"
 #include "protocol/piece_calls.hpp"
 
 namespace adhex::client {
 
-/// Every member says that it has no sound copy of a piece.
-class PieceLost : public Failure {
- public:
-  explicit PieceLost(const std::string& message) : Failure(FailureKind::refused, message) {}
-};
+using formats::PieceLost;
 
 /// Any number of threads may call at once.
 class Link {

@@ -40,6 +40,8 @@ Json recovery_json(const Recovery& recovery) {
           {"replayed_blocks", or_null(recovery.replayed_blocks)}};
 }
 
+Json id_json(const JobId& id) { return std::to_string(id); }
+
 Json node_json(const NodeStatus& node) {
   return {{"name", node.member.name},
           {"state", name_of(node.member.state)},
@@ -144,6 +146,7 @@ Json to_json(const ClusterStatus& cluster) {
           {"nodes", list_of(cluster.nodes, node_json)},
           {"queues", list_of(cluster.queues, queue_json)},
           {"jobs", list_of(cluster.jobs, to_json)},
+          {"forgotten", list_of(cluster.forgotten, id_json)},
           {"warnings", cluster.warnings}};
 }
 

@@ -81,6 +81,10 @@ void Desk::attempt(const Ticket& ticket, const std::function<Served(Open&)>& ste
 const JobRecord& Desk::readable(const User& user, JobId id) const {
   const auto record = the_.book.kept().find(id);
   if (record == the_.book.kept().end()) {
+    if (the_.book.forgotten().contains(id)) {
+      bad_input("job {} has been removed, or never was: the records were set back to before it",
+                id);
+    }
     if (id > 0 && id <= the_.book.last_id()) bad_input("job {} has been removed", id);
     bad_input("there is no job {}", id);
   }
@@ -123,7 +127,8 @@ Desk::Served Desk::serve(Open& open, const jobs::Submit& call) {
     bad_input("a submission needs a token of 1 to {} bytes", limits::name_length);
   }
   resolve_queue(open.user, call.queue);
-  if (the_.book.find(open.user.name, call.token) != nullptr) return take(open, {});
+  if (const JobRecord* made = the_.book.find(open.user.name, call.token))
+    return repeat(open, *made);
   validate(call.job);
   if (const auto few = the_.overview.too_few_machines()) return jobs::Unavailable{*few};
   if (call.job.inputs.empty()) return take(open, {});
@@ -136,16 +141,32 @@ Desk::Served Desk::serve(Open& open, const jobs::Submit& call) {
   return std::nullopt;
 }
 
+/// The checksum that an older release recorded covers more, so the job itself is compared too.
+Desk::Served Desk::repeat(Open& open, const JobRecord& made) {
+  const Hash sent = checksum_of(std::get<jobs::Submit>(open.request).job);
+  if (made.checksum == sent || made.summary.state != JobState::done) return take(open, {});
+  return load_result(open, made.summary.id, [this, &open, sent](const ResultRecord& result) {
+    return take(open, {}, checksum_of(result.job) == sent);
+  });
+}
+
 /// A retry may have made the job while this call's inputs were looked for.
-jobs::Reply Desk::take(const Open& open, std::vector<Hash> missing) {
+jobs::Reply Desk::take(const Open& open, std::vector<Hash> missing, bool same_job) {
   const auto& call = std::get<jobs::Submit>(open.request);
   const std::string queue = resolve_queue(open.user, call.queue);
   const JobRecord* record = the_.book.find(open.user.name, call.token);
   if (record == nullptr) {
+    const JobId removed = the_.book.removed_with({open.user.name, call.token});
+    if (removed > call.after.value_or(0)) {
+      if (!call.after)
+        bad_input("the key was used for job {}, which has just been removed", removed);
+      return jobs::Submitted{.removed = removed};
+    }
     if (!missing.empty()) return jobs::Submitted{.missing = std::move(missing)};
     record = &the_.book.add(open.user.name, call.token, queue, call.job);
     the_.census.add(call.job);
-  } else if (record->checksum != checksum_of(call.job) || record->summary.queue != queue) {
+  } else if (!(same_job || the_.book.is_same(*record, call.job)) ||
+             record->summary.queue != queue) {
     bad_input("the key was used for job {}, which is another job or in another queue",
               record->summary.id);
   }
@@ -204,7 +225,12 @@ Desk::Served Desk::serve(Open& open, const jobs::ChangeJob& call) {
   using Action = jobs::ChangeJob::Action;
   JobBook& book = the_.book;
   const bool removed = call.id > 0 && call.id <= book.last_id() && !book.kept().contains(call.id);
-  if (removed && call.action == Action::remove) return JobSummary{call.id};
+  if (removed && call.action == Action::remove) {
+    if (!book.forgotten().contains(call.id)) return JobSummary{call.id};
+    if (!open.user.is_operator) bad_input("only the operator can remove a forgotten job");
+    book.remove_forgotten(call.id);
+    return JobSummary{call.id};
+  }
   const JobRecord& record = readable(open.user, call.id);
   const JobSummary summary = record.summary;
   if (!open.user.is_operator && summary.user != open.user.name) {

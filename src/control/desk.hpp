@@ -53,7 +53,8 @@ class Desk {
   void attempt(const Ticket& ticket);
   const JobRecord& readable(const User& user, JobId id) const;
   Served load_result(Open& open, JobId id, std::function<jobs::Reply(ResultRecord)> make_reply);
-  jobs::Reply take(const Open& open, std::vector<Hash> missing);
+  Served repeat(Open& open, const JobRecord& made);
+  jobs::Reply take(const Open& open, std::vector<Hash> missing, bool same_job = false);
 
   Served serve(Open& open, const jobs::GetView& call);
   Served serve(Open& open, const jobs::Submit& call);

@@ -34,14 +34,20 @@ double LiveJob::seconds_left() const {
 }
 
 JobBook::JobBook(Host& host, Recorder& recorder, Publisher& publisher, Callback changed)
-    : host_(host), recorder_(recorder), publisher_(publisher), changed_(std::move(changed)) {}
+    : host_(host),
+      recorder_(recorder),
+      publisher_(publisher),
+      changed_(std::move(changed)),
+      forgotten_(host, recorder) {}
 
 void JobBook::load(const Record& record) {
   const auto is = [&](const char* prefix) { return record.key.starts_with(prefix); };
   const JobId id = keys::id_in(record.key);
   if (is(keys::count)) last_id_ = from_record<JobId>(record);
   if (is(keys::job)) index(kept_[id] = from_record<JobRecord>(record));
-  if (is(keys::progress)) live_.at(id).progress = from_record<Progress>(record);
+  if (is(keys::forgotten)) forgotten_.load(record);
+  if (is(keys::progress)) live_.at(id).progress = live_.at(id).saves.load_whole(record);
+  if (is(keys::save)) live_.at(id).progress = live_.at(id).saves.load_difference(record);
   if (is(keys::run)) live_.at(id).run = from_record<RunRecord>(record);
   if (is(keys::token)) spend(from_record<Token>(record), id);
   if (is(keys::spec)) specify(live_.at(id), from_record<SpecRecord>(record));
@@ -59,8 +65,9 @@ void JobBook::skip_forgotten(const Record& setback) {
       recorder_.change({{run_record(live)}});
     }
   }
-  last_id_ = std::max(last_id_, number * ids_each);
-  recorder_.change({{to_record(keys::count, last_id_)}, {setback.key}});
+  const JobId known = std::exchange(last_id_, std::max(last_id_, number * ids_each));
+  recorder_.change(
+      {{to_record(keys::count, last_id_), forgotten_.add(known, last_id_)}, {setback.key}});
 }
 
 void JobBook::index(const JobRecord& record) {
@@ -84,10 +91,18 @@ void JobBook::specify(LiveJob& live, SpecRecord spec) {
 const JobRecord* JobBook::find(const std::string& user, const std::string& token) const {
   const auto made = tokens_.find({user, token});
   if (made == tokens_.end() || planted("submit-retry-duplicates")) return nullptr;
-  if (!kept_.contains(made->second)) {
-    bad_input("the key was used for job {}, which has just been removed", made->second);
-  }
   return &kept_.at(made->second);
+}
+
+bool JobBook::is_same(const JobRecord& record, const Job& job) const {
+  const auto live = live_.find(record.summary.id);
+  return checksum_of(job) ==
+         (live == live_.end() ? record.checksum : checksum_of(live->second.job));
+}
+
+JobId JobBook::removed_with(const Token& token) const {
+  const auto removed = last_removed_.find(token);
+  return removed == last_removed_.end() || planted("submit-retry-duplicates") ? 0 : removed->second;
 }
 
 void JobBook::check_room(const std::string& user, std::size_t bytes) const {
@@ -166,12 +181,14 @@ bool JobBook::refuse_if_too_large(JobId id, const Record& record) {
 }
 
 bool JobBook::save(LiveJob& live, const Progress& progress) {
-  Record saved = to_record(keys::of(keys::progress, live.id), progress);
+  const Record saved = to_record(keys::of(keys::progress, live.id), progress);
   if (refuse_if_too_large(live.id, saved)) return false;
   live.progress = progress;
   live.run.interruptions.clear();
   live.run.unsound_in_a_row = 0;
-  recorder_.change({{run_record(live), std::move(saved)}});
+  Change change{{run_record(live)}};
+  live.saves.record(saved, change);
+  recorder_.change(std::move(change));
   publisher_.tell(word(live.id));
   return true;
 }
@@ -207,9 +224,9 @@ void JobBook::end(JobRecord& record, JobState state, std::optional<Record> resul
   bytes_ -= std::exchange(record.bytes, result ? result->value.size() : 0);
   bytes_ += record.bytes;
   queues_.at(record.summary.queue).live.erase(id);
-  live_.erase(id);
   Change change{{to_record(keys::of(keys::job, id), record)},
-                {keys::of(keys::spec, id), keys::of(keys::run, id), keys::of(keys::progress, id)}};
+                {keys::of(keys::spec, id), keys::of(keys::run, id)}};
+  live_.extract(id).mapped().saves.erase(id, change);
   if (result) change.puts.push_back(std::move(*result));
   recorder_.change(std::move(change));
   publisher_.tell(word(id));
@@ -227,25 +244,30 @@ void JobBook::remove(JobId id) {
   Change change{{to_record(keys::of(keys::token, id), token)},
                 {keys::of(keys::job, id), keys::of(keys::result, id)}};
   forget_old_tokens(change);
+  tokens_.erase(token);
   spend(token, id);
   recorder_.change(std::move(change));
   publisher_.tell(word(id));
 }
 
+void JobBook::remove_forgotten(JobId id) {
+  forgotten_.remove(id);
+  publisher_.tell(word(id));
+}
+
 void JobBook::spend(const Token& token, JobId id) {
-  tokens_[token] = id;
-  spent_tokens_.emplace_back(host_.now(), token);
+  last_removed_[token] = id;
+  spent_tokens_.emplace_back(host_.now(), token, id);
 }
 
 void JobBook::forget_old_tokens(Change& change) {
   constexpr Duration latest_copy = 10min;
   constexpr std::size_t most_at_once = 100;
-  while (!spent_tokens_.empty() && host_.now() - spent_tokens_.front().first > latest_copy &&
-         change.erases.size() < most_at_once) {
-    if (const auto spent = tokens_.extract(spent_tokens_.front().second)) {
-      change.erases.push_back(keys::of(keys::token, spent.mapped()));
-    }
-    spent_tokens_.pop_front();
+  for (; !spent_tokens_.empty() && change.erases.size() < most_at_once; spent_tokens_.pop_front()) {
+    const auto& [removed_at, token, id] = spent_tokens_.front();
+    if (host_.now() - removed_at <= latest_copy) return;
+    if (removed_with(token) == id) last_removed_.erase(token);
+    change.erases.push_back(keys::of(keys::token, id));
   }
 }
 
@@ -269,6 +291,7 @@ Word JobBook::word(JobId id) const {
   }
   constexpr auto all = std::numeric_limits<std::uint32_t>::max();
   const auto record = kept_.find(id);
+  if (forgotten_.contains(id)) return {id, all};
   if (record == kept_.end()) return {id, all, all, all};
   // No higher a fence than it needs, since a setback of the records may bring the job back.
   return {id, record->second.epoch + 1, all, all, record->second.outputs};

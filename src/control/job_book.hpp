@@ -10,7 +10,9 @@
 #include <set>
 
 #include "control/demand.hpp"
+#include "control/forgotten.hpp"
 #include "control/publisher.hpp"
+#include "control/saves.hpp"
 
 namespace adhex::control {
 
@@ -22,6 +24,7 @@ struct LiveJob {
   Demand demand;
   RunRecord run;
   std::optional<Progress> progress;
+  RecordedSaves saves;
 
   // Not recorded.
   Duration aged{};  ///< The moment at which the times in `run` hold.
@@ -65,8 +68,12 @@ class JobBook {
   /// the fences of what was forgotten, and may still run it, so no id or epoch of it is used again.
   void skip_forgotten(const Record& setback);
 
-  /// The job that this user's token made, if any. Throws a Failure if it was removed lately.
+  /// The job that this user's token made, if it is kept.
   const JobRecord* find(const std::string& user, const std::string& token) const;
+  /// Whether `job` is the one of `record`. A finished job of an older release may fail this.
+  bool is_same(const JobRecord& record, const Job& job) const;
+  /// The last job that `token` made, if that was removed lately, and else 0.
+  JobId removed_with(const Token& token) const;
   /// Throws a Failure if a limit leaves no room for it.
   const JobRecord& add(const std::string& user, const std::string& token, const std::string& queue,
                        const Job& job);
@@ -79,10 +86,13 @@ class JobBook {
   void finish(JobId id, const Outcome& outcome);
   void drop(JobId id, JobState state, const std::string& reason);
   void remove(JobId id);
+  void remove_forgotten(JobId id);
 
   const std::map<JobId, JobRecord>& kept() const { return kept_; }
   std::map<JobId, LiveJob>& live() { return live_; }
   const std::map<JobId, LiveJob>& live() const { return live_; }
+  Forgotten& forgotten() { return forgotten_; }
+  const Forgotten& forgotten() const { return forgotten_; }
   JobId last_id() const { return last_id_; }
   /// How many jobs this leader has dropped or removed.
   std::size_t gone() const { return gone_; }
@@ -119,7 +129,9 @@ class JobBook {
   std::map<std::string, Queue> queues_;
   std::map<Token, JobId> tokens_;
   /// The tokens of removed jobs, oldest first, against a late copy of their submission.
-  std::deque<std::pair<Duration, Token>> spent_tokens_;
+  std::deque<std::tuple<Duration, Token, JobId>> spent_tokens_;
+  std::map<Token, JobId> last_removed_;
+  Forgotten forgotten_;
   std::uint64_t bytes_ = 0;
   std::size_t gone_ = 0;
 };

@@ -17,6 +17,7 @@ class Leader::Office {
       : host_(the.host),
         recorder_(recorder),
         board_(the.relay.board()),
+        founded_(the.records.life()),
         publisher_(
             host_, recorder, {self, 0, 0, the.settings.single_machine, the.settings.silence},
             [&relay = the.relay, self](const Bulletin& news) { relay.receive(self.name, news); }),
@@ -76,11 +77,12 @@ class Leader::Office {
   }
 
  private:
-  /// The first leader draws it.
+  /// The first leader records it, and draws it if the records came without one.
   ClusterLife life_of(const std::vector<Record>& records) {
     const auto found = std::ranges::find(records, keys::life, &Record::key);
     if (found != records.end()) return from_record<ClusterLife>(*found);
-    const ClusterLife life{host_.random() | 1, !records.empty()};
+    const ClusterLife life =
+        founded_.id != 0 ? founded_ : ClusterLife{host_.random() | 1, !records.empty()};
     recorder_.change({{to_record(keys::life, life)}});
     return life;
   }
@@ -118,6 +120,8 @@ class Leader::Office {
 
   void answer(Review review) {
     store::Holdings& garbage = review.holdings;
+    for (const ItemId& item : garbage.items) book_.forgotten().notice(item.job);
+    if (book_.forgotten().may_name_inputs()) garbage.inputs.clear();
     std::erase_if(garbage.items,
                   [&](const ItemId& item) { return !is_garbage(book_.word(item.job), item); });
     std::erase_if(garbage.inputs, [&](const Hash& input) { return !census_.is_unnamed(input); });
@@ -132,6 +136,7 @@ class Leader::Office {
   Host& host_;
   Recorder& recorder_;
   const Board& board_;
+  ClusterLife founded_;
   Publisher publisher_;
   Roster roster_;
   Watch watch_;

@@ -107,6 +107,8 @@ ClusterStatus Overview::cluster(const User& user) const {
   std::ranges::sort(status.jobs, {},
                     [](const JobStatus& job) { return std::pair(job.released, job.summary.id); });
   status.warnings = warnings();
+  const std::set<JobId>& forgotten = book_.forgotten().noticed();
+  if (user.is_operator) status.forgotten.assign(forgotten.begin(), forgotten.end());
   return status;
 }
 
@@ -162,17 +164,25 @@ std::optional<std::string> Overview::too_few_machines() const {
 jobs::Released Overview::released(const User& user, const std::optional<std::string>& queue,
                                   JobId after) const {
   jobs::Released list;
+  const auto add = [&](const JobRecord& record, std::optional<JobId> waits_for) {
+    if (!has_ended(record.summary.state)) return;
+    if (!waits_for) return list.jobs.push_back(summary(record));
+    ++list.held;
+    list.held_behind = *waits_for;
+  };
   const auto has_room = [&] { return list.jobs.size() < limits::results_per_reply; };
   if (!queue) {
+    std::optional<JobId> waits_for;
     for (auto at = book_.kept().upper_bound(after); at != book_.kept().end() && has_room(); ++at) {
-      if (!book_.live().empty() && at->first >= book_.live().begin()->first) break;
-      if (may_use(user, at->second.summary.queue)) list.jobs.push_back(summary(at->second));
+      const auto& live = book_.live();
+      if (!live.empty() && at->first > live.begin()->first) waits_for = live.begin()->first;
+      if (may_use(user, at->second.summary.queue)) add(at->second, waits_for);
     }
   } else if (const auto found = book_.queues().find(*queue); found != book_.queues().end()) {
     const std::set<JobId>& kept = found->second.kept;
     for (auto id = kept.upper_bound(after); id != kept.end() && has_room(); ++id) {
-      const JobSummary& job = book_.kept().at(*id).summary;
-      if (book_.released(job)) list.jobs.push_back(inventory_.correct(job));
+      const JobRecord& record = book_.kept().at(*id);
+      add(record, book_.release_waits_for(record.summary));
     }
   }
   return list;

@@ -20,6 +20,7 @@ JobId keys::id_in(std::string_view key) {
 Hash checksum_of(Job job) {
   job.provenance = {};  // The same job may be submitted again later, or from another folder.
   job.accepted.clear();
+  job.notes.clear();
   job.owner.clear();
   return checksum(encode(job).view());
 }
@@ -46,7 +47,9 @@ T from_record(const Record& record) {
   template Record to_record(std::string, const T&); \
   template T from_record<T>(const Record&)
 
+ADHEX_STORED(Bytes);
 ADHEX_STORED(Claim);
+ADHEX_STORED(ForgottenRecord);
 ADHEX_STORED(ClusterLife);
 ADHEX_STORED(JobId);
 ADHEX_STORED(Token);

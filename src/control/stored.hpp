@@ -3,11 +3,13 @@
 //
 //   leader              Claim
 //   state/count         the last JobId
+//   state/forgotten     ForgottenRecord
 //   state/job/ID        JobRecord
 //   state/life          ClusterLife
 //   state/node/NAME     NodeRecord
 //   state/progress/ID   Progress    until the job ends
 //   state/run/ID        RunRecord   until the job ends
+//   state/save/N/ID     Bytes       the Nth difference from that Progress; see saves.hpp
 //   state/setback/N     nothing     until a leader has acted on it; see protocol/records.hpp
 //   state/spec/ID       SpecRecord  until the job ends
 //   state/token/ID      Token       for some minutes after the job was removed
@@ -15,6 +17,7 @@
 #pragma once
 
 #include <algorithm>
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -26,7 +29,7 @@
 namespace adhex::control {
 
 /// Raised by a change that an older build would misread. A field added at the end needs none.
-inline constexpr std::uint32_t record_format = 2;
+inline constexpr std::uint32_t record_format = 3;
 
 struct Claim {
   /// The term is the revision at which the claim was first written, so that write has 0 here.
@@ -87,6 +90,12 @@ struct RunRecord {
   Epoch last_used() const { return std::max(epoch, skipped); }
 };
 
+struct ForgottenRecord {
+  std::vector<std::pair<JobId, JobId>> ranges;  ///< Each from after its first id up to its second.
+  std::set<JobId> removed;
+  ADHEX_FIELDS(ranges, removed)
+};
+
 struct ResultRecord {
   Job job;
   Outcome outcome;
@@ -97,11 +106,13 @@ namespace keys {
 inline constexpr const char* leader = "leader";
 inline constexpr const char* state = "state/";
 inline constexpr const char* count = "state/count";
+inline constexpr const char* forgotten = "state/forgotten";
 inline constexpr const char* job = "state/job/";
 inline constexpr const char* life = "state/life";
 inline constexpr const char* node = "state/node/";
 inline constexpr const char* progress = "state/progress/";
 inline constexpr const char* run = "state/run/";
+inline constexpr const char* save = "state/save/";
 inline constexpr const char* spec = "state/spec/";
 inline constexpr const char* token = "state/token/";
 inline constexpr const char* result = "result/";

@@ -57,6 +57,11 @@ std::optional<Copy> read_copy(const fs::path& file) {
   }
 }
 
+bool is_set_back(const Roster& newer, const Roster& older) {
+  return newer.position.generation - older.position.generation >= setback_leap ||
+         !older.belongs_to(newer.cluster_life);
+}
+
 fs::path Folder::member(std::int64_t generation, Life life) const {
   return file(fmt::format("{}{}-{:016x}", member_prefix, generation, life));
 }
@@ -92,9 +97,28 @@ Holding Folder::read() const {
 }
 
 void Folder::keep_if_better(const Copy& copy, Holding& holding) const {
-  if (holding.copy && holding.copy->position >= copy.roster.position) return;
+  if (holding.copy && holding.copy->position >= copy.roster.position) {
+    if (is_set_back(*holding.copy, copy.roster)) set_aside(copy);
+    return;
+  }
+  if (holding.copy && is_set_back(copy.roster, *holding.copy)) {
+    set_aside(read_copy(file("copy")).value_or(Copy{}));
+  }
   write_copy(file("copy"), copy);
   describe(copy, holding);
+}
+
+fs::path Folder::aside(const Roster& roster) const {
+  const auto [generation, revision] = roster.position;
+  return file(
+      fmt::format("set-aside/{:016x}-{}-{}.bak", roster.cluster_life.id, generation, revision));
+}
+
+void Folder::set_aside(const Copy& copy) const {
+  const fs::path name = aside(copy.roster);
+  if (fs::exists(name)) return;
+  write_copy(name, copy);
+  spdlog::warn("records: what this node had is kept as {}", name.native());
 }
 
 void Folder::write_roster(const std::string& name, const Roster& roster) const {

@@ -152,6 +152,25 @@ std::int64_t next_generation(const Reports& reports) {
                        best != nullptr ? best->holding.copy->position.generation : 0});
 }
 
+ClusterLife life_to_continue(const Reports& reports, std::uint64_t fresh) {
+  const Report* best = best_copy(reports);
+  if (best != nullptr && best->holding.copy->cluster_life.id != 0) {
+    return best->holding.copy->cluster_life;
+  }
+  const ClusterLife known = latest(reports, &Holding::known).cluster_life;
+  return known.id != 0 ? known : ClusterLife{fresh, std::ranges::any_of(reports, shows_history)};
+}
+
+void disregard_other_lives(Holding& holding, const ClusterLife& ours) {
+  if (holding.copy && !holding.copy->belongs_to(ours)) {
+    holding.copy.reset();
+    holding.has_records = false;
+  }
+  for (Roster* roster : {&holding.entered, &holding.known}) {
+    if (!roster->belongs_to(ours)) *roster = {};
+  }
+}
+
 std::string way_out(const NodeName& node) {
   return fmt::format(
       "If what is missing is gone for good, run `adhex records accept-loss` or "

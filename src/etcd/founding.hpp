@@ -35,6 +35,12 @@ const Report* best_copy(const Reports& reports);
 /// Above every generation that the reporting nodes have entered or heard of.
 std::int64_t next_generation(const Reports& reports);
 
+/// The life that a new generation continues. If no node knows of one, it gets the id `fresh`.
+ClusterLife life_to_continue(const Reports& reports, std::uint64_t fresh);
+
+/// Makes a disk of another life of the cluster look empty.
+void disregard_other_lives(Holding& holding, const ClusterLife& ours);
+
 /// What to tell an operator who can't bring the missing keepers or disks back.
 std::string way_out(const NodeName& node);
 

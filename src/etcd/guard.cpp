@@ -19,12 +19,32 @@ constexpr Duration longest_backoff = 30s;
 constexpr Duration stall_limit = 15s;
 /// For a member that fails to follow the others. Copying large records takes a while.
 constexpr Duration catch_up_limit = 120s;
-/// An override also outranks the generations that only unreachable nodes have seen.
-constexpr std::int64_t override_leap = 100;
+/// For the other keepers to hear of a damaged member before it is given up.
+constexpr Duration damage_notice = 2s;
+
+const Report* first_damaged(const Roster& roster, const Reports& reports) {
+  for (const Seat& seat : roster.seats) {
+    const auto found = reports.find(seat.node);
+    if (state_of(seat, reports) && !found->second.damage.empty()) return &found->second;
+  }
+  return nullptr;
+}
+
+bool all_serve(const Roster& roster, const Reports& reports) {
+  return std::ranges::all_of(roster.seats, [&](const Seat& seat) {
+    return state_of(seat, reports) == Report::State::serving;
+  });
+}
 
 std::string risk_of(const Launch& launch, const Reports& reports,
                     const std::set<NodeName>& silent) {
   const Roster& roster = launch.roster;
+  if (const Report* damaged = first_damaged(roster, reports)) {
+    return fmt::format(
+        "the records on the disk of {} are damaged, and are replaced once all "
+        "keepers serve: {}",
+        damaged->seat.node, damaged->damage);
+  }
   if (roster.seats.size() == 1) {
     return fmt::format(
         "only {} keeps the records: the cluster waits while it is down, and loses its queues and "
@@ -32,7 +52,8 @@ std::string risk_of(const Launch& launch, const Reports& reports,
         roster.seats.front().node);
   }
   const std::size_t alive = std::ranges::count_if(roster.seats, [&](const Seat& seat) {
-    return !silent.contains(seat.node) && !has_ended(seat, launch.founder, reports);
+    return !silent.contains(seat.node) && !has_ended(seat, launch.founder, reports) &&
+           state_of(seat, reports).value_or(Report::State::serving) == Report::State::serving;
   });
   if (alive > roster.seats.size() / 2 + 1) return "";
   return fmt::format("only {} keepers are left, and the cluster waits if one more is lost", alive);
@@ -48,7 +69,7 @@ Guard::Guard(Host& host, Replica& replica, GuardSettings settings)
                      .heard_of = [this](const Roster& known) { hear_of(known); },
                      .launched = [this](const Launch& launch) { enter(launch); }}),
       gossiped_at_(host.now()) {
-  for (const NodeName& node : settings_.origin.nodes) survey_.address_is_known(node);
+  for (const auto& [node, address] : settings_.origin.addresses) survey_.suggest(node, address);
   begin_life({});
   tick({});
 }
@@ -60,26 +81,38 @@ void Guard::set_view(const View& view) {
   for (const Member& member : view.members) survey_.address_is_known(member.name);
 }
 
-std::optional<std::string> Guard::obey(Override order) {
+/// A disk from before the cluster was made afresh would keep this node from hearing its keepers.
+void Guard::follow_life_of_view() {
+  if (holding_.known.belongs_to(view_.life)) return;
+  holding_.known = {.cluster_life = view_.life};
+  replica_.remember(holding_.known);
+}
+
+std::optional<Failure> Guard::obey(Override order, Obeyed obeyed) {
+  if (obeyed_) return Failure(FailureKind::other, "this node is still obeying an earlier order");
   const Reports reports = survey_.reports();
-  const bool served = anyone_is(State::serving, reports);
-  if (order.seed == Seed::doubtful_copy) {
-    if (served) return "the records are being served, so there is no loss to accept";
-    const Report* best = best_copy(reports);
-    const auto& own = holding_.copy;
-    if (!is_keeper() && best != nullptr && (!own || own->position < best->holding.copy->position)) {
-      return fmt::format("{} has a newer copy of the records: run this there", best->seat.node);
-    }
-  } else if (served && !is_keeper()) {
-    return fmt::format("run this on one of the keepers: {}", fmt::join(health().keepers, ", "));
+  if (auto refusal = refusal_of(order, host_.name(), is_keeper(), settings_.origin, reports)) {
+    return refusal;
   }
-  order.generation = std::max(order.generation, next_generation(reports));
-  override_ = order;
+  order.generation = std::max(order.backup.position.generation, next_generation(reports));
+  if (order.backup.cluster_life.id == 0) {
+    order.backup.cluster_life = life_to_continue(reports, life_.id);
+    order.backup.cluster_life.inherited |= order.seed == Seed::backup;
+  }
+  if (is_keeper() && anyone_is(State::serving, reports)) replica_.close_generation();
   end_life("the operator has ordered a new generation");
+  override_ = order;
+  obeyed_ = std::move(obeyed);
   return std::nullopt;
 }
 
+void Guard::conclude_order(std::optional<Failure> failure) {
+  override_.reset();
+  if (const Obeyed obeyed = std::exchange(obeyed_, {})) obeyed(std::move(failure));
+}
+
 void Guard::tick(Duration period) {
+  if (life_.state == State::idle) follow_life_of_view();
   const Reports reports = survey_.reports();
   if (life_.state == State::idle) {
     consider_founding(reports, period);
@@ -136,7 +169,8 @@ Report Guard::report() const {
           life_.state,
           life_.launch.founder,
           holding_,
-          warning_};
+          warning_,
+          life_.damage};
 }
 
 std::string Guard::warning(const Reports& reports) const {
@@ -161,9 +195,11 @@ std::string Guard::warning(const Reports& reports) const {
 }
 
 void Guard::hear_of(const Roster& known) {
-  if (known.position <= holding_.known.position) return;
+  const ClusterLife ours = holding_.known.cluster_life;
+  if (!known.belongs_to(ours) || known.position <= holding_.known.position) return;
   const bool changed = known.seats != holding_.known.seats;
   holding_.known = known;
+  if (known.cluster_life.id == 0) holding_.known.cluster_life = ours;
   if (changed) survey_.introduce(known);
   if (changed || host_.now() - remembered_at_ >= remember_period) {
     remembered_at_ = host_.now();
@@ -188,6 +224,7 @@ void Guard::begin_life(Duration delay) {
 
 void Guard::end_life(const std::string& reason, Duration delay) {
   spdlog::warn("records: this node's etcd member is given up: {}", reason);
+  conclude_order(Failure(FailureKind::other, "the records were not restarted: " + reason));
   begin_life(delay);
 }
 
@@ -198,11 +235,13 @@ void Guard::opened(Holding holding) {
   survey_.introduce(holding_.entered);
   survey_.introduce(holding_.known);
   life_.state = State::idle;
-  if (const auto order = std::exchange(override_, std::nullopt)) {
-    const auto newest = std::max(order->generation, next_generation(survey_.reports()));
-    life_.seed = order->seed;
-    enter({{{newest + override_leap}, {report().seat}}, life_.id, true});
-  }
+  if (const auto order = std::exchange(override_, std::nullopt)) found_alone(*order);
+}
+
+void Guard::found_alone(const Override& order) {
+  const auto newest = std::max(order.generation, next_generation(survey_.reports()));
+  life_.seed = order.seed;
+  enter({{{newest + setback_leap}, {report().seat}, order.backup.cluster_life}, life_.id, true});
 }
 
 void Guard::consider_founding(const Reports& reports, Duration period) {
@@ -217,7 +256,8 @@ void Guard::consider_founding(const Reports& reports, Duration period) {
   }
   if (verdict.kind != Verdict::Kind::found || verdict.source != host_.name()) return;
 
-  Launch launch{{.position = {next_generation(reports)}}, life_.id, true};
+  Launch launch{
+      {{next_generation(reports)}, {}, life_to_continue(reports, life_.id)}, life_.id, true};
   for (const NodeName& node : verdict.needed) launch.roster.seats.push_back(reports.at(node).seat);
   enter(launch);
   for (const Seat& seat : launch.roster.seats) survey_.tell(seat.node, launch);
@@ -229,6 +269,9 @@ void Guard::enter(const Launch& launch) {
                launch.roster.position.generation, fmt::join(nodes_of(launch.roster.seats), ", "));
   life_.state = State::waiting;
   life_.launch = launch;
+  if (holding_.known.cluster_life.id != 0 && !holding_.known.belongs_to(cluster_life())) {
+    holding_.known = {};
+  }
   life_.verdict = {};
   life_.unserved = {};
   survey_.forget();
@@ -239,6 +282,7 @@ void Guard::enter(const Launch& launch) {
 void Guard::watch(const Reports& reports, Duration period) {
   const bool excused = life_.state == State::serving || anyone_is(State::seeding, reports);
   life_.unserved = excused ? Duration{} : life_.unserved + period;
+  if (!life_.damage.empty()) life_.damaged_for += period;
   if (const auto reason = reason_to_end(reports)) return end_life(*reason);
 
   for (const Seat& seat : life_.launch.roster.seats) {
@@ -260,6 +304,13 @@ std::optional<std::string> Guard::reason_to_end(const Reports& reports) const {
   if (2 * ended >= seats.size()) return "too many of the other members have ended";
   const bool others_serve = anyone_is(State::serving, reports);
   if (launch.founding && ended > 0 && !others_serve) return "one of the founders has ended";
+
+  // One at a time, and only while the others can make up for it.
+  const Report* damaged = first_damaged(launch.roster, reports);
+  if (damaged != nullptr && damaged->seat.life == life_.id && life_.damaged_for > damage_notice &&
+      all_serve(launch.roster, reports)) {
+    return life_.damage;
+  }
 
   const bool all_answer =
       std::ranges::all_of(seats, [&](const Seat& seat) { return reports.contains(seat.node); });
@@ -284,7 +335,9 @@ void Guard::inspected(const Standing& standing) {
   life_.has_served = true;
   failure_.clear();
   backoff_ = {};
+  life_.damage = standing.damage;
   adopt(*standing.roster);
+  conclude_order({});
   tend(standing);
 }
 
@@ -305,7 +358,8 @@ void Guard::seed_if_all_entered() {
                 }));
 }
 
-void Guard::adopt(const Roster& roster) {
+void Guard::adopt(Roster roster) {
+  roster.cluster_life = cluster_life();
   if (roster.seats != life_.launch.roster.seats) {
     spdlog::info("records: the keepers are {}", fmt::join(nodes_of(roster.seats), ", "));
   }

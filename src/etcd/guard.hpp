@@ -15,6 +15,7 @@
 #include <string>
 
 #include "etcd/founding.hpp"
+#include "etcd/override.hpp"
 #include "etcd/replica.hpp"
 #include "etcd/survey.hpp"
 #include "protocol/records.hpp"
@@ -27,12 +28,6 @@ struct GuardSettings {
   Duration patience = std::chrono::seconds(10);  ///< With a silent keeper.
 };
 
-/// An operator's word to found a generation on this node alone, whatever that loses.
-struct Override {
-  Seed seed = Seed::doubtful_copy;
-  std::int64_t generation = 0;  ///< Of the backup.
-};
-
 class Guard {
  public:
   Guard(Host& host, Replica& replica, GuardSettings settings);
@@ -41,8 +36,14 @@ class Guard {
   bool is_keeper() const { return life_.has_served; }
   RecordsHealth health() const;
   void set_view(const View& view);
-  /// Gives the reason if it refuses.
-  std::optional<std::string> obey(Override order);
+  /// Whether the node has read its disk, without which it can judge no order.
+  bool is_open() const { return life_.state != Report::State::opening; }
+  ClusterLife cluster_life() const { return life_.launch.roster.cluster_life; }
+
+  /// Gets nothing once the ordered generation serves, or else the reason why it never will.
+  using Obeyed = std::function<void(std::optional<Failure>)>;
+  /// Gives the reason if it refuses, and then `obeyed` does not run.
+  std::optional<Failure> obey(Override order, Obeyed obeyed = {});
 
  private:
   using State = Report::State;
@@ -58,12 +59,15 @@ class Guard {
     Duration unserved{};   ///< Counted in ticks, so that a pause of this node adds nothing.
     Duration canvassed{};  ///< Likewise.
     Verdict verdict;
+    std::string damage;
+    Duration damaged_for{};
   };
 
   void tick(Duration period);
   Duration next_period() const;
   Report report() const;
   std::string warning(const Reports& reports) const;
+  void follow_life_of_view();
   void hear_of(const Roster& known);
   std::set<NodeName> whom_to_ask(const Reports& reports);
   bool is_concerned() const;
@@ -71,6 +75,8 @@ class Guard {
   void begin_life(Duration delay);
   void end_life(const std::string& reason, Duration delay = {});
   void opened(Holding holding);
+  void found_alone(const Override& order);
+  void conclude_order(std::optional<Failure> failure);
   void consider_founding(const Reports& reports, Duration period);
   void enter(const Launch& launch);
 
@@ -78,7 +84,7 @@ class Guard {
   std::optional<std::string> reason_to_end(const Reports& reports) const;
   void inspected(const Standing& standing);
   void seed_if_all_entered();
-  void adopt(const Roster& roster);
+  void adopt(Roster roster);
   void tend(const Standing& standing);
 
   /// Makes a callback for the replica that does nothing once this life is over.
@@ -100,6 +106,7 @@ class Guard {
   Holding holding_;
   Current life_;
   std::optional<Override> override_;
+  Obeyed obeyed_;
   std::string failure_;  ///< Of the disk or of etcd, until this node serves.
   std::string warning_;
   Duration backoff_{};

@@ -19,8 +19,11 @@ constexpr Duration call_limit = 3s;
 constexpr Duration order_period = 500ms;
 
 Origin origin_of(const os::ClusterConfig& cluster) {
-  Origin origin{.keepers = cluster.keepers};
-  for (const os::ListedNode& node : cluster.nodes) origin.nodes.push_back(node.name);
+  Origin origin{.keepers = cluster.keepers, .cluster = cluster.id};
+  for (const os::ListedNode& node : cluster.nodes) {
+    origin.nodes.push_back(node.name);
+    origin.addresses[node.name] = node.address;
+  }
   return origin;
 }
 
@@ -39,7 +42,7 @@ struct Keeper::Parts {
         folder(prepared_folder(settings)),
         tls(make_tls(cluster.etcd_authority, address)),
         gateway(address, tls),
-        replica(host, Server(folder, address), folder, tls, gateway),
+        replica(host, Server(folder, address), folder, tls, gateway, settings.scrub_period),
         guard(host, replica, {origin_of(cluster), settings.address, settings.patience}),
         calls(host, calling_threads) {
     lifetime.repeat(host, order_period, [this] { look_for_order(); });
@@ -64,16 +67,24 @@ struct Keeper::Parts {
   }
 
   void look_for_order() {
-    const auto ignore = [](const auto& /*result*/, const std::string& /*failure*/) {};
-    const auto obey = [this, ignore](const auto& order, const std::string& /*failure*/) {
-      if (!order || !*order) return;
-      const auto answer = [this, refusal = guard.obey(**order)] {
-        answer_order(folder, refusal);
-        return true;
-      };
-      calls.run(answer, ignore);
+    if (!guard.is_open()) return;
+    const auto obey = [this](const auto& order, const std::string& failure) {
+      if (!order) return answer(Failure(FailureKind::other, failure));
+      if (!*order) return;
+      if (auto refusal = guard.obey(**order, std::bind_front(&Parts::answer, this)))
+        answer(refusal);
     };
     calls.run([this] { return take_order(folder); }, obey);
+  }
+
+  void answer(const std::optional<Failure>& failure) {
+    const auto write = [this, failure] {
+      answer_order(folder, failure);
+      return true;
+    };
+    calls.run(write, [](const auto& written, const std::string& why) {
+      if (!written) spdlog::error("records: cannot answer an order: {}", why);
+    });
   }
 
   const os::Address address;
@@ -114,6 +125,8 @@ void Keeper::commit(Transaction transaction, std::function<void(Committed)> done
 }
 
 void Keeper::set_view(const View& view) { parts_->guard.set_view(view); }
+
+ClusterLife Keeper::life() const { return parts_->guard.cluster_life(); }
 
 RecordsHealth Keeper::health() const { return parts_->guard.health(); }
 

@@ -20,6 +20,7 @@ struct KeeperSettings {
   std::filesystem::path data;  ///< The node's data folder, of which `records/` is the Keeper's.
   /// How long the views must show a keeper down before another node takes its place.
   Duration patience = std::chrono::seconds(10);
+  Duration scrub_period = std::chrono::seconds(30);
 };
 
 class Keeper final : public Records {
@@ -35,6 +36,7 @@ class Keeper final : public Records {
             std::function<void(std::optional<std::vector<Record>>)> done) override;
   void commit(Transaction transaction, std::function<void(Committed)> done) override;
   void set_view(const View& view) override;
+  ClusterLife life() const override;
   RecordsHealth health() const override;
 
  private:

@@ -1,5 +1,9 @@
 #include "etcd/orders.hpp"
 
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include "base/codec.hpp"
 #include "os/files.hpp"
 #include "os/process.hpp"
 
@@ -9,7 +13,15 @@ namespace {
 namespace fs = std::filesystem;
 using namespace std::chrono_literals;
 
-constexpr Duration answer_limit = 10s;
+constexpr Duration taking_limit = 10s;
+constexpr Duration answer_limit = 15min;
+
+/// Why an order failed, or no message if it did not.
+struct Answer {
+  FailureKind kind = FailureKind::other;
+  std::string message;
+  ADHEX_FIELDS(kind, message)
+};
 
 Folder folder_of_node(const fs::path& data) {
   const Folder folder(data);
@@ -19,17 +31,46 @@ Folder folder_of_node(const fs::path& data) {
   return folder;
 }
 
-/// An order holds the generation of the backup to restore, or 0 to accept the loss.
-void give_order(const Folder& folder, std::int64_t generation) {
-  const fs::path answer = folder.file("answer");
-  fs::remove(answer);
-  os::write_file(folder.file("order"), std::to_string(generation));
-  if (!os::wait_until([&] { return fs::exists(answer); }, answer_limit)) {
-    fs::remove(folder.file("order"));
-    fail("the node did not take the order: it must be running");
+/// Gives `draft` the name `file`, and the owner of its folder, so that the node can read it even if
+/// the operator is root and the node is not.
+void hand_over(const fs::path& draft, const fs::path& file) {
+  struct stat folder {};
+  if (::stat(file.parent_path().c_str(), &folder) != 0 ||
+      (folder.st_uid != ::geteuid() &&
+       ::lchown(draft.c_str(), folder.st_uid, folder.st_gid) != 0)) {
+    os::fail_with_errno("give the node", file.native());
   }
-  const Bytes refusal = os::read_file(answer);
-  if (!refusal.empty()) fail("{}", refusal.view());
+  fs::rename(draft, file);
+}
+
+void give_order(const Folder& folder, const Override& order) {
+  const fs::path answer = folder.file("answer");
+  const fs::path file = folder.file("order");
+  fs::remove(answer);
+  os::write_file(folder.file("draft"), encode(order).view());
+  hand_over(folder.file("draft"), file);
+  if (!os::wait_until([&] { return !fs::exists(file); }, taking_limit) && fs::remove(file)) {
+    fail("the node did not take the order: it must be running, and have read its records");
+  }
+  if (!os::wait_until([&] { return fs::exists(answer); }, answer_limit)) {
+    fail("the node took the order, but has not finished; see its log");
+  }
+  const auto [kind, message] = decode<Answer>(os::read_file(answer));
+  if (!message.empty()) throw Failure(kind, message);
+}
+
+/// The node's copy stays as it was until its new member has ended.
+Setback setback_in(const Folder& folder) {
+  const Holding holding = folder.read();
+  Setback setback;
+  if (holding.copy) {
+    setback.set_aside = folder.aside(*holding.copy);
+    setback.before = read_copy(setback.set_aside).value_or(Copy{});
+  }
+  for (const Folder::Leftover& leftover : folder.members()) {
+    if (leftover.is_set_back_by(holding.entered)) setback.unread.push_back(leftover.path);
+  }
+  return setback;
 }
 
 }  // namespace
@@ -39,34 +80,45 @@ std::size_t back_up(const os::ClusterConfig& cluster, const fs::path& data, cons
   const auto address = os::Address::parse(os::read_file(folder.file("address")).view());
   const Holding holding = folder.read();
   Gateway gateway(address, make_tls(cluster.etcd_authority, address));
-  const auto copy = has_leader(gateway) ? Table(gateway, holding.entered.position.generation).dump()
-                                        : std::nullopt;
+  auto copy = has_leader(gateway) ? Table(gateway, holding.entered.position.generation).dump()
+                                  : std::nullopt;
   if (!copy) fail("this node serves no records now; `adhex status` names the keepers");
+  copy->cluster = cluster.id;
   write_copy(file, *copy);
   return copy->records.size();
 }
 
-void restore(const fs::path& data, const fs::path& backup) {
+Setback restore(const fs::path& data, const fs::path& backup, bool assume_ours) {
   const Folder folder = folder_of_node(data);
-  const auto copy = read_copy(backup);
+  auto copy = read_copy(backup);
   if (!copy) bad_input("there is no backup at {}", backup.native());
-  write_copy(folder.file("backup"), *copy);
-  give_order(folder, copy->roster.position.generation);
+  write_copy(folder.file("draft"), *copy);
+  hand_over(folder.file("draft"), folder.file("backup"));
+  give_order(folder, {Seed::backup, copy->roster, copy->cluster, assume_ours});
+  Setback setback = setback_in(folder);
+  setback.after = std::move(*copy);
+  return setback;
 }
 
-void accept_loss(const fs::path& data) { give_order(folder_of_node(data), 0); }
+Setback accept_loss(const fs::path& data) {
+  const Folder folder = folder_of_node(data);
+  give_order(folder, {});
+  Setback setback = setback_in(folder);
+  setback.after = setback.before;
+  return setback;
+}
 
 std::optional<Override> take_order(const Folder& folder) {
   const fs::path file = folder.file("order");
   if (!fs::exists(file)) return std::nullopt;
-  const std::string text(os::read_file(file).view());
-  fs::remove(file);
-  const std::int64_t generation = std::stoll(text);
-  return Override{generation > 0 ? Seed::backup : Seed::doubtful_copy, generation};
+  const fs::path taken = folder.file("order-taken");
+  fs::rename(file, taken);
+  return decode<Override>(os::read_file(taken));
 }
 
-void answer_order(const Folder& folder, const std::optional<std::string>& refusal) {
-  os::write_file(folder.file("answer"), refusal.value_or(""));
+void answer_order(const Folder& folder, const std::optional<Failure>& failure) {
+  const Answer answer = failure ? Answer{failure->kind(), failure->what()} : Answer{};
+  os::write_file(folder.file("answer"), encode(answer).view());
 }
 
 }  // namespace adhex::etcd

@@ -16,12 +16,22 @@ namespace adhex::etcd {
 std::size_t back_up(const os::ClusterConfig& cluster, const std::filesystem::path& data,
                     const std::filesystem::path& file);
 
-/// These return once the node has taken the order, and throw a Failure if it refuses.
-void restore(const std::filesystem::path& data, const std::filesystem::path& backup);
-void accept_loss(const std::filesystem::path& data);
+/// What `restore` or `accept_loss` has done.
+struct Setback {
+  Copy before;                      ///< What the node had, which may be nothing.
+  std::filesystem::path set_aside;  ///< Where that is kept, as a backup.
+  Copy after;
+  /// Folders of etcd that the node could not read. They stay, and it tries again at each start.
+  std::vector<std::filesystem::path> unread;
+};
+
+/// These return once the node serves the records again, and throw a Failure if it refuses.
+Setback restore(const std::filesystem::path& data, const std::filesystem::path& backup,
+                bool assume_ours = false);
+Setback accept_loss(const std::filesystem::path& data);
 
 /// The node's side. The order is gone afterwards, so that it is obeyed at most once.
 std::optional<Override> take_order(const Folder& folder);
-void answer_order(const Folder& folder, const std::optional<std::string>& refusal);
+void answer_order(const Folder& folder, const std::optional<Failure>& failure);
 
 }  // namespace adhex::etcd

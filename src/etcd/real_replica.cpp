@@ -30,38 +30,81 @@ auto log_failure(const char* what) {
 }  // namespace
 
 RealReplica::RealReplica(os::RealHost& host, Server server, Folder folder, Tls tls,
-                         Gateway& gateway)
+                         Gateway& gateway, Duration scrub_period)
     : server_(std::move(server)),
       folder_(std::move(folder)),
       tls_(std::move(tls)),
       gateway_(gateway),
+      scrubber_(folder_, scrub_period),
       background_(host, 1) {}
 
 RealReplica::~RealReplica() { stopping_ = true; }
 
 void RealReplica::open(std::function<void(std::optional<Holding>, std::string)> done) {
-  background_.run([this] { return read_disk(); }, std::move(done));
+  const auto work = [this, table = table_] {
+    if (!std::exchange(damage_, {}).empty() && is_alone_) rescue_lone_member(*table);
+    return read_disk();
+  };
+  background_.run(work, std::move(done));
+}
+
+/// No other disk can make up for its log, so its records are read from the running member.
+void RealReplica::rescue_lone_member(Table& table) {
+  table.close();
+  copy_from(table);
+  process_.reset();
+  folder_.remove(member_folder_);
+}
+
+void RealReplica::copy_from(Table& table) const {
+  Holding holding = folder_.read();
+  if (const auto copy = table.dump()) folder_.keep_if_better(*copy, holding);
+}
+
+void RealReplica::close_generation() {
+  const auto work = [this, table = table_] {
+    table->close();
+    copy_from(*table);
+    return true;
+  };
+  background_.run(work, log_failure("close the generation"));
 }
 
 Holding RealReplica::read_disk() {
   process_.reset();
   Holding holding = folder_.read();
-  for (const Folder::Leftover& leftover : folder_.members()) {
-    std::optional<Copy> copy;
-    try {
-      copy = server_.salvage(leftover, stopping_);
-    } catch (const Failure& failure) {
-      if (stopping_) throw;
-      // It stays, in case the cause passes, until a member of this node serves again.
-      spdlog::warn("records: cannot read {}: {}", leftover.path.native(), failure.what());
-      holding.damaged = true;
-      continue;
-    }
-    if (copy) folder_.keep_if_better(*copy, holding);
-    folder_.remove(leftover.path);
+  std::vector<Folder::Leftover> unread = folder_.members();
+  std::erase_if(unread,
+                [&](const Folder::Leftover& leftover) { return salvage(leftover, holding); });
+  for (const Folder::Leftover& leftover : unread) {
+    holding.damaged |= !leftover.is_set_back_by(holding.copy.value_or(Roster{}));
   }
-  reported_ = holding.copy.value_or(Roster{}).position;
+  reported_ = holding.copy;
   return holding;
+}
+
+/// What can't be read stays, in case the cause passes.
+bool RealReplica::salvage(const Folder::Leftover& leftover, Holding& holding) {
+  std::optional<Copy> copy;
+  try {
+    copy = server_.salvage(leftover, stopping_);
+  } catch (const Failure& failure) {
+    if (stopping_) throw;
+    spdlog::warn("records: cannot read {}: {}", leftover.path.native(), failure.what());
+    return false;
+  }
+  if (copy) folder_.keep_if_better(*copy, holding);
+  folder_.remove(leftover.path);
+  return true;
+}
+
+/// A copy of another life of the cluster must go, since its position may be the higher.
+void RealReplica::make_way_for(const Roster& roster) {
+  if (!reported_ || !is_set_back(roster, *reported_)) return;
+  if (const auto copy = read_copy(folder_.file("copy"))) folder_.set_aside(*copy);
+  if (reported_->belongs_to(roster.cluster_life)) return;
+  std::filesystem::remove(folder_.file("copy"));
+  reported_.reset();
 }
 
 void RealReplica::start(const Seat& self, const Launch& launch) {
@@ -72,7 +115,8 @@ void RealReplica::start(const Seat& self, const Launch& launch) {
     tidied_at_.reset();
     if (launch.founding) wait_for_turn(self, launch.roster.seats);
     try {
-      folder_.write_roster("entered", launch.roster);
+      make_way_for(launch.roster);
+      folder_.write_roster("entered", entered_ = launch.roster);
       process_.emplace(server_.member(self, launch, tls_));
     } catch (const std::exception& error) {
       start_failure_ = error.what();
@@ -83,23 +127,36 @@ void RealReplica::start(const Seat& self, const Launch& launch) {
 }
 
 void RealReplica::inspect(std::function<void(Standing)> done) {
-  background_.run([this, table = table_] { return look(*table); },
+  background_.run([this, table = table_] { return look(table); },
                   [done = std::move(done)](std::optional<Standing> standing, const std::string&) {
                     done(std::move(standing).value_or(Standing{}));
                   });
 }
 
-Standing RealReplica::look(Table& table) {
+Standing RealReplica::look(const std::shared_ptr<Table>& table) {
   if (!process_) return {.failure = start_failure_};
   if (const auto code = process_->exit_code()) return {.failure = server_.obituary(*code)};
-  if (table.is_damaged()) return {.failure = "etcd's database is damaged"};
+  if (table->is_damaged()) return {.failure = "etcd's database is damaged"};
   relieve_quota(gateway_);
-  const auto found = table.roster();
+  const auto found = table->roster();
   if (!found) return {};
   Standing standing{.roster = found->roster, .roster_version = found->version};
   for (const auto& [life, id] : member_ids()) standing.members.push_back(life);
+  is_alone_ = standing.members.size() == 1;
   tidy();
+  scrub(table);
+  standing.damage = damage_;
   return standing;
+}
+
+/// The member serves, so it has all that a damaged copy had.
+void RealReplica::scrub(const std::shared_ptr<Table>& table) {
+  const Scrubber::Findings findings = scrubber_.poll(member_folder_, table);
+  if (!findings.in_member.empty()) damage_ = findings.in_member;
+  if (!findings.in_own_files) return;
+  copy_from(*table);
+  folder_.write_roster("entered", entered_);
+  folder_.write_roster("known", known_);
 }
 
 std::map<Life, std::string> RealReplica::member_ids() {
@@ -111,13 +168,15 @@ std::map<Life, std::string> RealReplica::member_ids() {
   return ids;
 }
 
-/// Runs only while the member serves, when it holds all that any unreadable leftover did.
+/// Runs only while the member serves, when it holds all that an unreadable leftover did, unless
+/// the records have been set back since.
 void RealReplica::tidy() {
   const auto now = std::chrono::steady_clock::now();
   if (tidied_at_ && now - *tidied_at_ < tidy_period) return;
   tidied_at_ = now;
   for (const Folder::Leftover& leftover : folder_.members()) {
-    if (leftover.path != member_folder_) folder_.remove(leftover.path);
+    if (leftover.path == member_folder_ || leftover.is_set_back_by(entered_)) continue;
+    folder_.remove(leftover.path);
   }
   shrink_if_wasteful(gateway_);
 }
@@ -125,8 +184,10 @@ void RealReplica::tidy() {
 /// The node may have waited for hours since it read its disk, and was chosen for what it said then.
 Copy RealReplica::read_seed(Seed seed) const {
   const bool restoring = seed == Seed::backup;
+  if (!restoring && !reported_) return {};
   std::optional<Copy> copy = read_copy(folder_.file(restoring ? "backup" : "copy"));
-  if (restoring ? !copy : (copy ? copy->roster.position : Position{}) != reported_) {
+  const Position found = copy ? copy->roster.position : Position{};
+  if (restoring ? !copy : found != reported_.value_or(Roster{}).position) {
     fail("the copy of the records on this node's disk has been removed or replaced");
   }
   return std::move(copy).value_or(Copy{});
@@ -143,7 +204,7 @@ void RealReplica::seed(Seed seed, std::function<void(bool)> done) {
       first.records.emplace_back(setback_prefix + std::to_string(roster.position.generation),
                                  Bytes());
     }
-    table->seed(first, roster.seats);
+    table->seed(first, roster);
     return true;
   };
   background_.run(work, [done = std::move(done)](const auto& worked, const std::string& failure) {
@@ -179,7 +240,7 @@ Roster RealReplica::apply(Table& table, const Change& change, const Standing& ba
 
 void RealReplica::remember(const Roster& known) {
   const auto work = [this, known] {
-    folder_.write_roster("known", known);
+    folder_.write_roster("known", known_ = known);
     return true;
   };
   background_.run(work, log_failure("note the keepers"));

@@ -7,16 +7,19 @@
 
 #include "etcd/background.hpp"
 #include "etcd/replica.hpp"
+#include "etcd/scrubber.hpp"
 #include "etcd/server.hpp"
 
 namespace adhex::etcd {
 
 class RealReplica final : public Replica {
  public:
-  RealReplica(os::RealHost& host, Server server, Folder folder, Tls tls, Gateway& gateway);
+  RealReplica(os::RealHost& host, Server server, Folder folder, Tls tls, Gateway& gateway,
+              Duration scrub_period);
   ~RealReplica() override;
 
   void open(std::function<void(std::optional<Holding>, std::string)> done) override;
+  void close_generation() override;
   void start(const Seat& self, const Launch& launch) override;
   void inspect(std::function<void(Standing)> done) override;
   void seed(Seed seed, std::function<void(bool)> done) override;
@@ -29,11 +32,16 @@ class RealReplica final : public Replica {
 
  private:
   Holding read_disk();
+  bool salvage(const Folder::Leftover& leftover, Holding& holding);
   Copy read_seed(Seed seed) const;
-  Standing look(Table& table);
+  Standing look(const std::shared_ptr<Table>& table);
   std::map<Life, std::string> member_ids();
   Roster apply(Table& table, const Change& change, const Standing& basis);
   void tidy();
+  void rescue_lone_member(Table& table);
+  void copy_from(Table& table) const;
+  void make_way_for(const Roster& roster);
+  void scrub(const std::shared_ptr<Table>& table);
 
   const Server server_;
   const Folder folder_;
@@ -48,7 +56,12 @@ class RealReplica final : public Replica {
   // Of the background thread.
   std::optional<os::Process> process_;
   std::filesystem::path member_folder_;
-  Position reported_;  ///< Of the copy that the last open() found.
+  std::optional<Roster> reported_;  ///< Of the copy that the last open() found.
+  Roster entered_;
+  Roster known_;
+  bool is_alone_ = false;  ///< The member was the only one when it last served.
+  std::string damage_;
+  Scrubber scrubber_;
   std::string start_failure_;
   std::optional<std::chrono::steady_clock::time_point> tidied_at_;
 

@@ -17,6 +17,7 @@ struct Standing {
   std::optional<Roster> roster;
   std::int64_t roster_version = 0;
   std::vector<Life> members;  ///< By etcd's own list, read after the roster.
+  std::string damage;         ///< What the member has on disk, and could not read again.
 };
 
 /// What a new generation begins with. Only `own_copy` is known to have every change.
@@ -29,6 +30,9 @@ class Replica {
 
   /// Kills the member if there is one, and turns what it left into the node's copy.
   virtual void open(std::function<void(std::optional<Holding>, std::string failure)> done) = 0;
+  /// Has all members of this generation acknowledge nothing more, and makes what they did
+  /// acknowledge the node's copy. Without a quorum it does nothing.
+  virtual void close_generation() = 0;
   /// Notes the launch on disk as `entered`, then starts a member with an empty log.
   virtual void start(const Seat& self, const Launch& launch) = 0;
   virtual void inspect(std::function<void(Standing)> done) = 0;

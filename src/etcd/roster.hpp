@@ -11,6 +11,7 @@
 
 #include "base/fields.hpp"
 #include "protocol/host.hpp"
+#include "protocol/view.hpp"
 
 namespace adhex::etcd {
 
@@ -39,13 +40,22 @@ struct Position {
   auto operator<=>(const Position&) const = default;
 };
 
+/// A generation that an operator orders is this far above all known ones, so that it also outranks
+/// those that only unreachable nodes have seen.
+inline constexpr std::int64_t setback_leap = 100;
+
 /// Who may vote, as of a position. It is stored among the records, and a life gets its seat before
 /// it may start, so the roster always covers the members that can acknowledge a write.
 struct Roster {
   Position position;
   std::vector<Seat> seats;
-  ADHEX_FIELDS(position, seats)
+  ClusterLife cluster_life;  ///< Positions of different ones can't be compared.
+  ADHEX_FIELDS(position, seats, cluster_life)
 
+  /// Anything may belong to a cluster whose life is not known.
+  bool belongs_to(const ClusterLife& ours) const {
+    return ours.id == 0 || cluster_life.id == ours.id || (cluster_life.id == 0 && ours.inherited);
+  }
   bool has(Life life) const { return std::ranges::count(seats, life, &Seat::life) > 0; }
   bool has(const NodeName& node) const { return std::ranges::count(seats, node, &Seat::node) > 0; }
 };
@@ -83,7 +93,8 @@ struct Report {
   Life founder = 0;  ///< Of the generation that its member is in.
   Holding holding;
   std::string warning;
-  ADHEX_FIELDS(seat, state, founder, holding, warning)
+  std::string damage;  ///< What its running member could not read again.
+  ADHEX_FIELDS(seat, state, founder, holding, warning, damage)
 };
 
 /// The nodes that have answered lately.
@@ -118,6 +129,8 @@ inline std::vector<NodeName> nodes_of(const std::vector<Seat>& seats) {
 struct Origin {
   std::vector<NodeName> nodes;
   std::vector<NodeName> keepers;
+  std::map<NodeName, std::string> addresses;
+  std::string cluster;  ///< Its id.
 };
 
 }  // namespace adhex::etcd

@@ -5,6 +5,7 @@
 #include <charconv>
 
 #include "etcd/space.hpp"
+#include "etcd/version.hpp"
 #include "os/files.hpp"
 
 namespace adhex::etcd {
@@ -20,8 +21,6 @@ constexpr Duration salvage_limit = 5min;
 const std::vector<std::string> common_flags = {
     "--client-cert-auth",
     "--peer-client-cert-auth",
-    // A peer may call from any of its machine's addresses. The authority vouches for it.
-    "--experimental-peer-skip-client-san-verification",
     "--logger=zap",
     // At "warn" it writes a line for every call through the gateway.
     "--log-level=error",
@@ -30,8 +29,6 @@ const std::vector<std::string> common_flags = {
     "--quota-backend-bytes=" + std::to_string(quota_bytes),
     "--auto-compaction-mode=revision",
     "--auto-compaction-retention=10000",
-    "--snapshot-count=10000",
-    "--max-snapshots=2",
     "--max-wals=2",
 };
 
@@ -47,6 +44,14 @@ void add_flags(os::Command& command, const std::vector<std::string>& flags) {
 
 void rotate(const fs::path& log) {
   if (fs::exists(log) && fs::file_size(log) > largest_log) fs::rename(log, log.native() + ".old");
+}
+
+Version version_of(const fs::path& program, const fs::path& output) {
+  os::write_file(output, "");
+  os::Process process(
+      {.program = program, .arguments = {"--version"}, .withheld_prefix = "ETCD_", .log = output});
+  os::wait_until([&] { return process.exit_code().has_value(); }, 1min);
+  return parse_version(os::read_file(output).view());
 }
 
 }  // namespace
@@ -70,6 +75,7 @@ Server::Server(Folder folder, os::Address address)
     fail("a lasting cluster needs the program etcd, beside adhex or on PATH (Debian: etcd-server)");
   }
   program_ = *program;
+  version_flags_ = flags_for(version_of(program_, folder_.file("etcd-version")));
 }
 
 os::Command Server::command(const fs::path& data, const Tls& tls) const {
@@ -80,6 +86,7 @@ os::Command Server::command(const fs::path& data, const Tls& tls) const {
                       .withheld_prefix = "ETCD_",
                       .log = folder_.file("etcd.log"),
                       .dies_with_parent = true};
+  add_flags(command, version_flags_);
   rotate(command.log);
   const auto add_file = [&](const std::string& flag, const std::string& text) {
     const std::string file = folder_.file(flag + ".pem");

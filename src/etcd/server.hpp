@@ -18,7 +18,7 @@ Life life_in(const std::string& peer_url);
 
 class Server {
  public:
-  /// Throws a Failure if there is no etcd program.
+  /// Throws a Failure if there is no etcd program, or too old a one.
   Server(Folder folder, os::Address address);
 
   /// The member of `self`, with an empty log.
@@ -39,6 +39,7 @@ class Server {
   Folder folder_;
   os::Address address_;
   std::filesystem::path program_;
+  std::vector<std::string> version_flags_;
 };
 
 }  // namespace adhex::etcd

@@ -1,6 +1,7 @@
 #include "etcd/survey.hpp"
 
 #include "base/codec.hpp"
+#include "etcd/founding.hpp"
 
 namespace adhex::etcd {
 namespace {
@@ -43,6 +44,7 @@ void Survey::ask(const std::set<NodeName>& nodes, Duration period) {
   for (const NodeName& node : nodes) {
     if (node == host_.name()) continue;
     silence_[node] += period;
+    try_another_address(node);
     host_.send(node, Channel::records, question);
   }
 }
@@ -62,6 +64,8 @@ Reports Survey::reports() const {
     if (heard.report && host_.now() - heard.asked <= freshness)
       reports.emplace(node, *heard.report);
   }
+  const ClusterLife ours = reports.at(host_.name()).holding.known.cluster_life;
+  for (auto& [node, report] : reports) disregard_other_lives(report.holding, ours);
   return reports;
 }
 
@@ -73,15 +77,37 @@ std::set<NodeName> Survey::silent_for(Duration span) const {
   return nodes;
 }
 
+void Survey::suggest(const NodeName& node, const std::string& address) {
+  if (addressed_.contains(node)) return;
+  std::vector<std::string>& addresses = suggested_[node];
+  if (addresses.empty()) host_.learn_address(node, address);
+  if (std::ranges::count(addresses, address) == 0) addresses.push_back(address);
+}
+
 void Survey::introduce(const Roster& roster) {
-  for (const Seat& seat : roster.seats) {
-    if (!addressed_.contains(seat.node)) host_.learn_address(seat.node, seat.address);
-  }
+  for (const Seat& seat : roster.seats) suggest(seat.node, seat.address);
+}
+
+void Survey::address_is_known(const NodeName& node) {
+  addressed_.insert(node);
+  suggested_.erase(node);
+}
+
+void Survey::heard_from(const NodeName& node, const std::string& address) {
+  host_.learn_address(node, address);
+  address_is_known(node);
+}
+
+/// At random, since a fixed turn could keep step with the dials that time out.
+void Survey::try_another_address(const NodeName& node) {
+  const auto found = suggested_.find(node);
+  if (found == suggested_.end() || found->second.size() < 2) return;
+  host_.learn_address(node, found->second[host_.random() % found->second.size()]);
 }
 
 void Survey::receive(const NodeName& from, const Bytes& bytes) {
   const auto on_question = [&](const Question& question) {
-    if (addressed_.insert(from).second) host_.learn_address(from, question.address);
+    heard_from(from, question.address);
     hooks_.heard_of(question.known);
     host_.send(from, Channel::records,
                encode(Message(Answer{question.round, question.asked, hooks_.own()})));
@@ -97,6 +123,7 @@ void Survey::take(const NodeName& from, Heard heard) {
     return;
   }
   silence_.erase(from);
+  heard_from(from, heard.report->seat.address);
   const Holding& holding = heard.report->holding;
   if (holding.copy) introduce(*holding.copy);
   introduce(holding.entered);

@@ -27,14 +27,16 @@ class Survey {
   void forget();
   void forget(const NodeName& node) { heard_[node] = {host_.now()}; }
 
-  /// With this node's own.
+  /// With this node's own, and without what is of another life of the cluster.
   Reports reports() const;
   /// Those that have left questions unanswered for this long.
   std::set<NodeName> silent_for(Duration span) const;
 
-  /// Lets the host reach a node that neither cluster.toml nor a view has named.
+  /// Either cluster.toml or the records may be out of date. So a node is tried at each address that
+  /// is suggested for it, until the node itself or a view has told the right one.
+  void suggest(const NodeName& node, const std::string& address);
   void introduce(const Roster& roster);
-  void address_is_known(const NodeName& node) { addressed_.insert(node); }
+  void address_is_known(const NodeName& node);
 
  private:
   struct Heard {
@@ -43,6 +45,8 @@ class Survey {
   };
   void receive(const NodeName& from, const Bytes& bytes);
   void take(const NodeName& from, Heard heard);
+  void heard_from(const NodeName& node, const std::string& address);
+  void try_another_address(const NodeName& node);
 
   Host& host_;
   Hooks hooks_;
@@ -50,6 +54,7 @@ class Survey {
   std::map<NodeName, Heard> heard_;
   std::map<NodeName, Duration> silence_;
   std::set<NodeName> addressed_;
+  std::map<NodeName, std::vector<std::string>> suggested_;
   Lifetime lifetime_;
 };
 

@@ -7,6 +7,7 @@
 #pragma once
 
 #include <atomic>
+#include <functional>
 #include <optional>
 #include <string>
 #include <vector>
@@ -21,7 +22,8 @@ namespace adhex::etcd {
 struct Copy {
   Roster roster;
   std::vector<std::pair<std::string, Bytes>> records;
-  ADHEX_FIELDS(roster, records)
+  std::string cluster;  ///< Its id, in a backup.
+  ADHEX_FIELDS(roster, records, cluster)
 };
 
 struct VersionedRoster {
@@ -44,9 +46,14 @@ class Table {
   /// Fails if the roster is no longer at `version`.
   VersionedRoster set_seats(const std::vector<Seat>& seats, std::int64_t version);
 
-  void seed(const Copy& copy, const std::vector<Seat>& seats);
+  void seed(const Copy& copy, const Roster& roster);
+  /// No later call to this generation is acknowledged, by any member. dump() still works.
+  void close();
   /// Nothing if the generation was never seeded.
   std::optional<Copy> dump();
+
+  /// Reads every record from this member's database, and keeps none.
+  void scrub();
 
   /// Whether a value has ever failed its checksum.
   bool is_damaged() const { return damaged_; }
@@ -57,8 +64,9 @@ class Table {
     Json header;
   };
   Range read(const std::string& prefix, std::int64_t revision, Duration timeout);
+  Json walk(const std::string& prefix, std::int64_t revision, Duration timeout,
+            const std::function<void(Record)>& each);
   std::vector<Record> records_in(Range range) const;
-  Record open(const Json& pair);
   std::optional<VersionedRoster> roster_in(const Range& range) const;
   Json transact(Json conditions, Json operations, Duration timeout);
   void confirm(Json header, Duration timeout);

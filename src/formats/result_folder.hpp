@@ -11,12 +11,25 @@
 #include <vector>
 
 #include "base/bytes.hpp"
+#include "base/error.hpp"
 #include "protocol/outcome.hpp"
 
 namespace adhex::formats {
 
 /// In result.json. Keys may be added without raising it.
 inline constexpr int result_format = 1;
+
+/// Every machine that could hold a piece has said that it doesn't.
+class PieceLost : public Failure {
+ public:
+  explicit PieceLost(const std::string& message) : Failure(FailureKind::refused, message) {}
+};
+
+/// The result is sound, and another folder might take it.
+class Unwritable : public Failure {
+ public:
+  using Failure::Failure;
+};
 
 /// Gives a block's piece by name; `block` is its place in Problem::blocks. It is called from
 /// several threads at once, and once for each output's piece.
@@ -51,7 +64,8 @@ ArrayFormat parse_array_format(std::string_view name);
 /// a long run, so that the run is not wasted.
 void check_result_folder(const std::filesystem::path& folder);
 
-/// Never replaces anything but an empty folder. Throws a refused Failure on a wrong digest.
+/// Never replaces anything. Throws Unwritable, or a refused Failure on a wrong digest. What only
+/// shows an input is left out if that input is lost.
 void write_result_folder(const std::filesystem::path& folder, const Result& result,
                          ArrayFormat format = ArrayFormat::npy, int threads = 0);
 

@@ -35,12 +35,15 @@ struct GetView {
 };
 
 struct Submitted {
-  JobId id = 0;  ///< 0 if inputs are missing.
+  JobId id = 0;  ///< 0 if inputs are missing, or `removed` is set.
   std::string queue;
   bool saved = false;  ///< False in a cluster that has only ever had one machine.
   /// Inputs that the cluster does not have. Upload them and submit again, with the same token.
   std::vector<Hash> missing;
-  ADHEX_FIELDS(id, queue, saved, missing)
+  /// If not 0, the token made this job, which is removed. To use the token again, say so in
+  /// `after`.
+  JobId removed = 0;
+  ADHEX_FIELDS(id, queue, saved, missing, removed)
 };
 
 /// Answered once the job is recorded and its inputs are on two machines.
@@ -49,7 +52,11 @@ struct Submit {
   std::string token;  ///< Random, and the same in each retry: one token never makes two jobs.
   std::string queue;
   Job job;
-  ADHEX_FIELDS(token, queue, job)
+  /// Set if the token is a user's key, which may be used again once its job is removed: the last
+  /// such job that the client knows of. So a late copy of a submission can't bring a removed job
+  /// back.
+  std::optional<JobId> after;
+  ADHEX_FIELDS(token, queue, job, after)
 };
 
 /// Answered as soon as the job is released, or else after `patience`.
@@ -86,7 +93,9 @@ struct GetResult {
 
 struct Released {
   std::vector<JobSummary> jobs;  ///< By sequence; at most limits::results_per_reply.
-  ADHEX_FIELDS(jobs)
+  std::uint64_t held = 0;  ///< Jobs that have ended, and are not listed until `held_behind` has.
+  JobId held_behind = 0;
+  ADHEX_FIELDS(jobs, held, held_behind)
 };
 
 /// Released results. If there is none past `after`, it waits for one for at most `patience`.

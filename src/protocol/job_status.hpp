@@ -91,7 +91,10 @@ struct ClusterStatus {
   std::vector<QueueStatus> queues;
   std::vector<JobStatus> jobs;  ///< All that are not released, then the last few that are.
   std::vector<std::string> warnings;
-  ADHEX_FIELDS(leader, term, single_machine, keepers, nodes, queues, jobs, warnings)
+  /// For the operator: jobs that a setback of the records forgot, and whose arrays nodes still
+  /// keep.
+  std::vector<JobId> forgotten;
+  ADHEX_FIELDS(leader, term, single_machine, keepers, nodes, queues, jobs, warnings, forgotten)
 };
 
 }  // namespace adhex

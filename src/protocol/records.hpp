@@ -67,6 +67,8 @@ class Records {
   virtual void commit(Transaction transaction, std::function<void(Committed)> done) = 0;
   /// Every node passes on each view, by which lost or draining keepers are replaced.
   virtual void set_view(const View& view) = 0;
+  /// The identity that these records were founded with, if they have one of their own.
+  virtual ClusterLife life() const { return {}; }
   virtual RecordsHealth health() const = 0;
 };
 

@@ -1,8 +1,10 @@
 """A lasting cluster's records outlast its nodes and their disks, through the real program."""
 
+import os
 import shutil
 from pathlib import Path
 
+import pytest
 from harness import LastingCluster, adhex_json, wait_until, write_endless_job, write_job
 
 
@@ -37,6 +39,17 @@ def test_a_keeper_whose_small_files_were_cut_short_returns_unattended(
     assert cluster.result(job_id, tmp_path / "after")["digest"] == digest
 
 
+def test_one_flipped_bit_may_spell_another_nodes_name(cluster: LastingCluster, job: Path) -> None:
+    cluster.cut_power()
+    file = cluster.data("n1") / "identity"
+    sound = file.read_text()
+    file.write_text(sound.replace("node n1", "node n0"))
+    for node in cluster.nodes:
+        cluster.restart(node)
+    assert cluster.submit(job)
+    assert file.read_text() == sound
+
+
 def test_two_empty_disks_stop_the_cluster_until_the_loss_is_accepted(
     cluster: LastingCluster, job: Path, tmp_path: Path
 ) -> None:
@@ -63,6 +76,38 @@ def test_a_backup_brings_back_the_queues_of_its_time(
     cluster.run("records", "restore", backup, "--data", cluster.data("n1"))
     wait_until(lambda: len(cluster.run("results", "--json").stdout.splitlines()) == 1)
     assert cluster.result(first, tmp_path / "after")["digest"] == digest
+
+
+def test_a_restore_lists_what_it_forgets_and_can_be_undone(
+    cluster: LastingCluster, job: Path, tmp_path: Path
+) -> None:
+    node = ("--data", cluster.data("n1"))
+    cluster.run("records", "backup", tmp_path / "backup", *node)
+    kept, removed = cluster.submit(job), cluster.submit(job)
+    digest = cluster.result(kept, tmp_path / "before")["digest"]
+    cluster.result(removed, tmp_path / "removed")
+
+    restored = cluster.json("records", "restore", tmp_path / "backup", *node)
+    assert [entry["id"] for entry in restored["forgotten"]] == [kept, removed]
+    wait_until(lambda: cluster.json("status")["forgotten"] == [kept, removed])
+    pieces = len(list(cluster.data("n0").glob("pieces-*/**/*")))
+    cluster.run("remove", removed)
+    wait_until(lambda: len(list(cluster.data("n0").glob("pieces-*/**/*"))) < pieces)
+    assert cluster.json("status")["forgotten"] == [kept]
+
+    cluster.run("records", "restore", restored["set_aside"], *node)
+    assert cluster.result(kept, tmp_path / "after")["digest"] == digest
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can give files away")
+def test_what_root_hands_to_a_node_gets_the_owner_of_its_folder(
+    cluster: LastingCluster, tmp_path: Path
+) -> None:
+    records = cluster.data("n0") / "records"
+    os.chown(records, 65534, 65534)
+    cluster.run("records", "backup", tmp_path / "backup", "--data", records.parent)
+    cluster.run("records", "restore", tmp_path / "backup", "--data", records.parent)
+    assert {(records / name).stat().st_uid for name in ("backup", "order-taken")} == {65534}
 
 
 def test_no_job_after_a_restore_is_taken_for_a_forgotten_one(

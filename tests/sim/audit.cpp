@@ -70,7 +70,9 @@ void Audit::committed(const Transaction& transaction) {
     check_saved(inputs_of(jobs_[id].job), "a submission");
   });
   for_each(keys::progress,
-           [&](JobId id, auto& put) { check_save(id, from_record<Progress>(put)); });
+           [&](JobId id, auto& put) { check_save(id, recorded_[id].load_whole(put)); });
+  for_each(keys::save,
+           [&](JobId id, auto& put) { check_save(id, recorded_[id].load_difference(put)); });
   for_each(keys::result, [&](JobId id, const Record& put) {
     jobs_[id].result = from_record<control::ResultRecord>(put).outcome.manifest;
     check_saved(pieces_of(jobs_[id].result, jobs_[id].job), "a result");

@@ -5,7 +5,7 @@
 #include <map>
 #include <set>
 
-#include "control/stored.hpp"
+#include "control/saves.hpp"
 #include "protocol/job_calls.hpp"
 #include "sim/sim_cluster.hpp"
 
@@ -69,6 +69,7 @@ class Audit {
   std::string violation_;
   std::map<JobId, History> jobs_;
   std::map<std::string, JobId> tokens_;
+  std::map<JobId, control::RecordedSaves> recorded_;
   Copies excused_;
   std::size_t saves_ = 0;
   Duration last_advance_{};

@@ -166,17 +166,31 @@ std::string parameter_figures(const Result& result, const Slices& slices,
   return html;
 }
 
+/// A lost input must not keep a whole result from its user.
+std::string unless_lost(const std::function<std::string()>& figures) {
+  try {
+    return figures();
+  } catch (const PieceLost&) {
+    return "<p>These figures are left out, since the cluster has lost an input that they show.</p>";
+  }
+}
+
 std::string pictures(const Result& result, const Canvases& canvases, int threads) {
   const Slices slices(result, threads);
-  std::string html = section(result.job.kind == JobKind::fit ? "Fitted fields" : "Gradient",
-                             parameter_figures(result, slices, canvases));
+  std::string html =
+      section(result.job.kind == JobKind::fit ? "Fitted fields" : "Gradient",
+              unless_lost([&] { return parameter_figures(result, slices, canvases); }));
   const auto beats = std::min<std::size_t>(result.job.problem.beats.size(), most_beats_drawn);
   for (int beat = 0; std::cmp_less(beat, beats); ++beat) {
     const auto times = canvases.find(model::activation_name(beat));
     const auto traces = canvases.find(model::traces_name(beat));
     std::string figures;
-    if (times != canvases.end()) figures += beat_figures(result, slices, beat, times->second);
-    if (traces != canvases.end()) figures += trace_figure(result, beat, traces->second);
+    if (times != canvases.end()) {
+      figures += unless_lost([&] { return beat_figures(result, slices, beat, times->second); });
+    }
+    if (traces != canvases.end()) {
+      figures += unless_lost([&] { return trace_figure(result, beat, traces->second); });
+    }
     html += section(fmt::format("Beat {}", beat), figures);
   }
   if (!is_timed(result)) return html;

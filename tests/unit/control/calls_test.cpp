@@ -97,6 +97,21 @@ TEST_F(Calls, ALateCopyOfASubmissionDoesNotBringARemovedJobBack) {
   EXPECT_EQ(records.table.load(keys::token).size(), 1U);
 }
 
+TEST_F(Calls, AKeyIsFreeOnceItsJobIsRemovedButNotForALateCopy) {
+  const jobs::Submit first{"key", "", tiny_job, 0};
+  ask(alice, jobs::ChangeJob{wait(ask(alice, first).id).summary.id, Action::remove});
+  EXPECT_EQ(ask(alice, first).removed, 1U);
+  const jobs::Submit second{"key", "", long_job, 1};
+  EXPECT_EQ(ask(alice, second).id, 2U);
+  kill(leader());
+  world.run_for(11min);
+  ask(bob, jobs::ChangeJob{wait(submit(bob, tiny_job)).summary.id, Action::remove});
+  EXPECT_EQ(ask(alice, second).id, 2U);
+  for (const Action action : {Action::cancel, Action::remove})
+    ask(alice, jobs::ChangeJob{2, action});
+  EXPECT_EQ(ask(alice, second).removed, 2U);
+}
+
 TEST_F(Calls, AJobIsTakenOnlyWithItsInputs) {
   jobs::Submit call{"token", "", tiny_job};
   call.job.inputs["mask"] = {{7, 7}};
@@ -194,7 +209,7 @@ TEST_F(Calls, ARecordOfANewerFormatIsRefusedByName) {
   const auto answer =
       world.call_and_wait("n0", Service::jobs, alice, jobs::encode_request(jobs::Status{1}));
   EXPECT_FALSE(jobs::read_reply<jobs::Status>(answer.reply.value(), &reason));
-  EXPECT_THAT(reason, HasSubstr("'" + key + "': it has format 3"));
+  EXPECT_THAT(reason, HasSubstr("'" + key + "': it has format 4"));
 }
 
 TEST(OneMachine, TakesJobsUnsavedIfItWasMadeSoAndWaitsIfItHasShrunk) {

@@ -176,13 +176,13 @@ TEST_F(GuardStory, EmptyKeepersDoNotStartASecondHistory) {
 
 TEST_F(GuardStory, OnlyTheOperatorAcceptsALoss) {
   begin(3);
-  EXPECT_THAT(node(2).guard->obey({}), testing::Optional(HasSubstr("being served")));
+  EXPECT_THAT(node(2).guard->obey({}).value().what(), HasSubstr("being served"));
   empty({0, 1});
   start({0, 1});
   EXPECT_FALSE(cluster->takes_a_write());
   EXPECT_THAT(warning(0), HasSubstr("n0, n1 are gone"));
-  EXPECT_THAT(node(0).guard->obey({}), testing::Optional(HasSubstr("n2 has a newer copy")));
-  EXPECT_EQ(node(2).guard->obey({}), std::nullopt);
+  EXPECT_THAT(node(0).guard->obey({}).value().what(), HasSubstr("n2 has a newer copy"));
+  EXPECT_FALSE(node(2).guard->obey({}));
   pass(20s);
   EXPECT_EQ(cluster->keepers().size(), 3);
   EXPECT_LE(losses_accepted = cluster->wrong_answers, 1);

@@ -101,6 +101,23 @@ TEST(Keeper, TheLargestTransactionOutlastsARestart) {
   EXPECT_GT(cluster.load(0, "first").value().at(0).revision, before);
 }
 
+// Until 3.4.17, etcd's gateway passes no reply over 4 MiB.
+TEST(Keeper, LargeRecordsOutlastARestartAndLeaveNoPartsBehind) {
+  RealCluster cluster(1);
+  Texts expected;
+  const auto put = [&](const std::string& key, std::size_t mebibytes, char letter) {
+    cluster.put(0, key, expected[key] = std::string(mebibytes << 20, letter));
+  };
+  for (const char* key : {"a", "b", "c"}) put(key, 2, 'x');
+  for (const char* key : {"kept", "shrunk", "erased"}) put(key, 7, 'y');
+  put("shrunk", 4, 'z');
+  EXPECT_EQ(cluster.commit(0, {.erases = {"erased"}}).status, Status::done);
+  expected.erase("erased");
+  cluster.kill(0);
+  cluster.start(0);
+  EXPECT_TRUE(cluster.contents(0) == expected);
+}
+
 TEST(Keeper, PagesMissNoRecordOfAnyFolder) {
   RealCluster cluster(1);
   Transaction all;

@@ -41,6 +41,7 @@ void ModelReplica::start(const Seat& self, const Launch& launch) {
     generation_->running[life_] = this;
     if (!is_new) return;
     generation_->contents.roster.position = launch.roster.position;
+    generation_->contents.roster.cluster_life = launch.roster.cluster_life;
     for (const Seat& seat : launch.roster.seats) generation_->members.insert(seat.life);
   });
 }

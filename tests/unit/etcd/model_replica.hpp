@@ -46,6 +46,7 @@ class ModelReplica final : public Replica {
   ~ModelReplica() override { crash(); }
 
   void open(std::function<void(std::optional<Holding>, std::string)> done) override;
+  void close_generation() override {}
   void start(const Seat& self, const Launch& launch) override;
   void inspect(std::function<void(Standing)> done) override;
   void seed(Seed seed, std::function<void(bool)> done) override;

@@ -27,7 +27,8 @@ bool eventually(const std::function<bool()>& condition) { return os::wait_until(
 RealCluster::Running::Running(const os::ClusterConfig& config, const os::ListedNode& node,
                               const std::filesystem::path& data)
     : host(config, {.name = node.name, .address = node.address, .data = data}),
-      keeper(host, config, {.address = node.address, .data = data, .patience = 2s}),
+      keeper(host, config,
+             {.address = node.address, .data = data, .patience = 2s, .scrub_period = 1s}),
       thread([this] { host.run(); }) {}
 
 RealCluster::Running::~Running() {
@@ -43,7 +44,7 @@ RealCluster::RealCluster(int size) : config(loopback_cluster(size)) {
 RealCluster::~RealCluster() = default;
 
 void RealCluster::start(int index) {
-  running_[index] = std::make_unique<Running>(config, config.nodes[index], data(index));
+  running_[index] = std::make_unique<Running>(config, nodes_[index], data(index));
 }
 
 void RealCluster::kill(int index) { running_.erase(index); }
@@ -52,14 +53,24 @@ std::filesystem::path RealCluster::data(int index) const {
   return folder.path() / config.nodes[index].name;
 }
 
-void RealCluster::send_view() {
-  View view;
-  for (const auto& [name, address] : config.nodes) {
+void RealCluster::move(int index) {
+  os::Address address = os::Address::parse(nodes_[index].address);
+  address.port += 100;
+  nodes_[index].address = address.text();
+}
+
+void RealCluster::send_view(const ClusterLife& life) {
+  View view{.life = life};
+  for (const auto& [name, address] : nodes_) {
     const bool is_up = running_.contains(static_cast<int>(view.members.size()));
     view.members.push_back({name, address, name, is_up ? Member::State::up : Member::State::down});
   }
   for (const auto& entry : running_) {
-    entry.second->host.post([&keeper = entry.second->keeper, view] { keeper.set_view(view); });
+    entry.second->host.post([&node = *entry.second, view] {
+      for (const Member& member : view.members)
+        node.host.learn_address(member.name, member.address);
+      node.keeper.set_view(view);
+    });
   }
 }
 

@@ -26,7 +26,9 @@ class RealCluster {
   void kill(int index);
   std::filesystem::path data(int index) const;
   /// Tells every running node that all are up, but for those that are not running.
-  void send_view();
+  void send_view(const ClusterLife& life = {});
+  /// Gives the node another port from its next start, and leaves `config` as it is.
+  void move(int index);
 
   /// Runs `action` on the node's event thread, and waits for what it passes on.
   template <class Result>
@@ -58,6 +60,7 @@ class RealCluster {
     Keeper keeper;
     std::thread thread;
   };
+  std::vector<os::ListedNode> nodes_ = config.nodes;
   std::map<int, std::unique_ptr<Running>> running_;
 };
 

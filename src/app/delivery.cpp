@@ -1,0 +1,49 @@
+#include "app/delivery.hpp"
+
+#include "app/terminal.hpp"
+#include "app/waiting.hpp"
+#include "os/caller.hpp"
+#include "os/process.hpp"
+
+namespace adhex::app {
+namespace {
+
+namespace fs = std::filesystem;
+
+std::vector<fs::path> spare_places() {
+  const std::string name = "adhex-result-" + client::random_key().substr(0, 8);
+  std::vector<fs::path> places;
+  std::error_code absent;
+  for (const fs::path& parent : {fs::current_path(absent), fs::temp_directory_path(absent)}) {
+    if (!parent.empty()) places.push_back(parent / name);
+  }
+  return places;
+}
+
+/// Why `place` did not take the result, if it did not.
+std::optional<std::string> try_place(const fs::path& place,
+                                     const std::function<void(const fs::path&)>& write) {
+  try {
+    write(place);
+    return std::nullopt;
+  } catch (const formats::Unwritable& failure) {
+    return failure.what();
+  }
+}
+
+}  // namespace
+
+void deliver(const fs::path& folder, const std::function<void(const fs::path&)>& write) {
+  const client::Patience patience = terminal_patience();
+  while (const auto trouble = try_place(folder, write)) {
+    for (const fs::path& spare : spare_places()) {
+      if (!try_place(spare, write))
+        fail("{}. The result is in {} instead", *trouble, spare.string());
+    }
+    print_note(fmt::format("waiting: {}. Make room there or in TMPDIR; Ctrl-C gives the result up",
+                           *trouble));
+    if (os::wait_until(patience.interrupted, std::chrono::seconds(10))) throw os::Interrupted();
+  }
+}
+
+}  // namespace adhex::app

@@ -1,0 +1,15 @@
+// Writes a result that exists nowhere else, so that a full or vanished folder does not lose it.
+#pragma once
+
+#include <filesystem>
+#include <functional>
+
+namespace adhex::app {
+
+/// Calls `write` with `folder`. If that place fails, it tries new folders in the working folder and
+/// in TMPDIR, and throws a Failure that names the one that took the result. If all fail, it says so
+/// and tries again, until it is interrupted.
+void deliver(const std::filesystem::path& folder,
+             const std::function<void(const std::filesystem::path&)>& write);
+
+}  // namespace adhex::app

@@ -1,0 +1,64 @@
+// How a record lies in etcd's key-value pairs, and how a range of them is read in pages.
+//
+// etcd's database has no checksums, so each value starts with one. Until etcd 3.4.17 the gateway
+// passes no reply over 4 MiB, so a large value is cut into parts, under keys that follow its own.
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "base/error.hpp"
+#include "etcd/gateway.hpp"
+#include "protocol/records.hpp"
+
+namespace adhex::etcd {
+
+/// These append to the operations of a transaction. No key holds a zero byte.
+void add_put(Json& operations, const std::string& key, std::string_view value);
+void add_erase(Json& operations, const std::string& key);
+
+/// Makes records of pairs that come in the order of their keys.
+class Joiner {
+ public:
+  explicit Joiner(std::function<void(Record)> each) : each_(std::move(each)) {}
+
+  /// Returns the bytes of its value.
+  std::size_t add(const Json& pair);
+  /// Call it after the last pair.
+  void flush();
+  /// Whether a record was left out because it failed its checksum.
+  bool found_damage() const { return found_damage_; }
+
+ private:
+  std::function<void(Record)> each_;
+  std::optional<std::string> key_;
+  std::string sealed_;
+  std::int64_t revision_ = 0;
+  bool found_damage_ = false;
+};
+
+/// etcd limits a page by its count of keys, and needs several times its bytes in memory. So pages
+/// grow by what the last one held, and start small in each folder, whose records may be far larger.
+class Pager {
+ public:
+  explicit Pager(const std::string& prefix);
+
+  bool done() const { return from_ == end_; }
+  Json request() const;
+  /// After a full page.
+  void go_past(const std::string& last_key, std::size_t bytes);
+  /// After the last page of a folder, or of all.
+  void go_on();
+  /// After `failure`. Returns whether a smaller page will do better.
+  bool shrink(const Failure& failure);
+
+ private:
+  std::string from_;
+  std::string end_;
+  std::string to_;
+  std::size_t limit_;
+};
+
+}  // namespace adhex::etcd

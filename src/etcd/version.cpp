@@ -1,0 +1,32 @@
+#include "etcd/version.hpp"
+
+#include <regex>
+
+#include "base/error.hpp"
+
+namespace adhex::etcd {
+
+Version parse_version(std::string_view printed) {
+  const std::string text(printed.substr(0, 1000));
+  std::smatch match;
+  if (!std::regex_search(text, match, std::regex(R"(etcd Version: (\d{1,4})\.(\d{1,4})\.)"))) {
+    fail("`etcd --version` names no version: {:.200}", text);
+  }
+  const Version version{std::stoi(match[1]), std::stoi(match[2])};
+  if (version < Version{3, 4}) {
+    fail("a lasting cluster needs etcd 3.4 or later, and this is {}.{}", version.major,
+         version.minor);
+  }
+  return version;
+}
+
+/// A peer may call from any of its machine's addresses, since the authority vouches for it.
+/// From 3.6 that flag has lost its prefix, a snapshot comes every 10,000 entries anyway, and the
+/// flag for their number is on its way out.
+std::vector<std::string> flags_for(Version version) {
+  if (version >= Version{3, 6}) return {"--peer-skip-client-san-verification"};
+  return {"--experimental-peer-skip-client-san-verification", "--snapshot-count=10000",
+          "--max-snapshots=2"};
+}
+
+}  // namespace adhex::etcd

@@ -1,0 +1,22 @@
+// Which etcd a node has, and the flags that differ between its releases.
+#pragma once
+
+#include <compare>
+#include <string>
+#include <string_view>
+#include <vector>
+
+namespace adhex::etcd {
+
+struct Version {
+  int major = 0;
+  int minor = 0;
+  auto operator<=>(const Version&) const = default;
+};
+
+/// From what `etcd --version` prints. Throws a Failure unless it is 3.4 or later.
+Version parse_version(std::string_view printed);
+
+std::vector<std::string> flags_for(Version version);
+
+}  // namespace adhex::etcd

@@ -1,0 +1,102 @@
+#include "formats/result/draft.hpp"
+
+#include <fcntl.h>
+#include <sys/file.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <cerrno>
+#include <cstdlib>
+#include <vector>
+
+#include "base/descriptor.hpp"
+#include "base/error.hpp"
+#include "formats/mapping.hpp"
+
+namespace adhex::formats {
+namespace {
+
+namespace fs = std::filesystem;
+
+const std::string draft_prefix = ".adhex-partial-";
+
+/// Absolute, with links followed and no trailing slash, so that it has a parent and a name.
+fs::path resolved(const fs::path& folder) {
+  const fs::path path = fs::weakly_canonical(fs::absolute(folder));
+  return path.has_filename() ? path : path.parent_path();
+}
+
+/// A new file system has lost+found, and a command that was killed leaves its draft.
+bool holds_nothing(const fs::path& folder) {
+  return std::all_of(fs::directory_iterator(folder), {}, [](const fs::directory_entry& entry) {
+    const std::string name = entry.path().filename();
+    return name == "lost+found" || name.starts_with(draft_prefix);
+  });
+}
+
+}  // namespace
+
+void check_vacant(const fs::path& folder) {
+  fs::path place = resolved(folder);
+  if (fs::exists(place) && !(fs::is_directory(place) && holds_nothing(place))) {
+    bad_input("it already exists, and is never overwritten; remove it or choose another");
+  }
+  while (!fs::exists(place)) place = place.parent_path();
+  if (!fs::is_directory(place) || ::access(place.c_str(), W_OK | X_OK) != 0) {
+    bad_input("{} is not a folder that you can write to", place.string());
+  }
+}
+
+Draft::Draft(const fs::path& folder) : target_(resolved(folder)) {
+  fs::create_directories(target_.parent_path());
+  std::string name =
+      (fs::exists(target_) ? target_ : target_.parent_path()) / (draft_prefix + "XXXXXX");
+  if (::mkdtemp(name.data()) == nullptr) {
+    throw fs::filesystem_error("", std::error_code(errno, std::generic_category()));
+  }
+  holder_ = name;
+  // mkdtemp's folder is private. This one gets the permissions that the user's umask gives.
+  fs::create_directory(path());
+}
+
+Draft::~Draft() {
+  std::error_code ignored;
+  fs::remove_all(holder_, ignored);
+}
+
+void Draft::write(const std::string& name, std::string_view text) const {
+  std::ranges::copy(text, map_for_writing(path() / name, text.size()).data.get());
+}
+
+void Draft::publish() const {
+  for (const fs::directory_entry& file : fs::directory_iterator(path())) sync_to_disk(file);
+  if (fs::exists(target_)) return move_files_in();
+  sync_to_disk(path());
+  fs::rename(path(), target_);
+  sync_to_disk(target_.parent_path());
+}
+
+/// The lock keeps two commands from mixing their results, where the file system has locks.
+void Draft::move_files_in() const {
+  const Descriptor lock(::open(target_.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  ::flock(lock.get(), LOCK_EX);
+  if (!holds_nothing(target_)) {
+    throw fs::filesystem_error("", std::make_error_code(std::errc::directory_not_empty));
+  }
+  const fs::path last = "result.json";
+  std::vector<fs::path> moved;
+  try {
+    for (const fs::path& file : std::vector<fs::path>(fs::directory_iterator(path()), {})) {
+      if (file.filename() != last) fs::rename(file, moved.emplace_back(target_ / file.filename()));
+    }
+    sync_to_disk(target_);
+    fs::rename(path() / last, moved.emplace_back(target_ / last));
+    sync_to_disk(target_);
+  } catch (...) {
+    std::error_code ignored;
+    for (const fs::path& file : moved) fs::remove(file, ignored);
+    throw;
+  }
+}
+
+}  // namespace adhex::formats

@@ -1,0 +1,103 @@
+"""What a command has computed reaches its user, through the real program."""
+
+import os
+import signal
+import stat
+import subprocess
+from pathlib import Path
+
+import pytest
+from harness import (
+    LastingCluster,
+    adhex,
+    finish,
+    lasting_cluster,
+    read_result,
+    start,
+    write_endless_job,
+    write_job,
+    write_long_fit,
+)
+
+
+def start_fit(folder: Path) -> "subprocess.Popen[str]":
+    """A run of a fit that has printed its second iteration."""
+    process = start("run", write_long_fit(folder / "job"), "--out", folder / "out", "--threads", 1)
+    assert process.stderr is not None
+    assert any(line.split()[0] == "2" for line in process.stderr)
+    return process
+
+
+@pytest.mark.parametrize("number", [signal.SIGINT, signal.SIGTERM])
+def test_an_interrupted_fit_keeps_its_finished_iterations(tmp_path: Path, number: int) -> None:
+    process = start_fit(tmp_path)
+    for _ in range(2):  # As `timeout` does.
+        os.killpg(process.pid, number)
+    finish(process, 1)
+    history = read_result(tmp_path / "out")["history"]
+    assert len(history) >= 3
+    assert history[-1]["loss"] < history[0]["loss"]
+    assert (tmp_path / "out/sigma_l.npy").exists()
+
+
+def test_a_result_whose_folder_was_taken_meanwhile_is_written_elsewhere(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.chdir(tmp_path)
+    process = start_fit(tmp_path)
+    (tmp_path / "out").write_text("mine")
+    process.terminate()
+    message = finish(process, 1).stderr
+    (spare,) = tmp_path.glob("adhex-result-*")
+    assert str(spare) in message
+    assert read_result(spare)["history"]
+    assert (tmp_path / "out").read_text() == "mine"
+
+
+@pytest.mark.parametrize("how", [["--threads", "1"], ["--reference"]])
+def test_a_prepared_folder_is_filled_and_stays_the_same_folder(
+    job: Path, tmp_path: Path, monkeypatch: pytest.MonkeyPatch, how: list[str]
+) -> None:
+    out = tmp_path / "out"
+    out.mkdir(mode=0o700)
+    (out / "lost+found").mkdir()
+    before = out.stat()
+    monkeypatch.chdir(out)
+    adhex("run", job, "--out", ".", *how)
+    assert (out.stat().st_ino, stat.S_IMODE(out.stat().st_mode)) == (before.st_ino, 0o700)
+    assert read_result(Path())["digest"]
+    assert not list(out.glob(".*"))
+    assert "never overwritten" in adhex("run", job, "--out", ".", code=2).stderr
+
+
+@pytest.mark.parametrize("kind", ["gradient", "fit"])
+def test_a_result_is_fetched_without_its_recording(kind: str, tmp_path: Path) -> None:
+    job = write_job(tmp_path / "job", kind=kind, iterations=1)
+    job.write_text(job.read_text().replace('"sigma_l.npy"', "0.3"))
+    with lasting_cluster(tmp_path / "cluster", nodes=1) as cluster:
+        job_id = cluster.submit(job)
+        digest = cluster.result(job_id, tmp_path / "before")["digest"]
+        for piece in cluster.data("n0").glob("pieces-*/**/input-*"):
+            piece.unlink()
+        assert cluster.result(job_id, tmp_path / "after")["digest"] == digest
+    assert "lost an input" in (tmp_path / "after/report.html").read_text()
+
+
+def test_results_says_what_it_holds_back_and_removing_frees_keys(
+    shared_cluster: LastingCluster, job: Path, tmp_path: Path
+) -> None:
+    slow = shared_cluster.submit(write_endless_job(tmp_path / "endless"))
+    quick = shared_cluster.submit(job, "--queue", "/other", "--key", "monday")
+    shared_cluster.result(quick, tmp_path / "quick")
+    listed = shared_cluster.run("results")
+    assert not listed.stdout
+    assert f"1 result is held back behind job {slow}," in listed.stderr
+    assert not shared_cluster.run("results", "--queue", "/other").stderr
+
+    shared_cluster.run("cancel", slow)
+    assert len(shared_cluster.run("remove", slow, quick).stdout.splitlines()) == 2
+    assert not shared_cluster.run("results").stdout
+    other = write_job(tmp_path / "other", seed=1)
+    again = shared_cluster.submit(other, "--key", "monday")
+    assert again not in (slow, quick)
+    assert shared_cluster.submit(other, "--key", "monday") == again

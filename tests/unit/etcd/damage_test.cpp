@@ -1,0 +1,86 @@
+// Damage to a running keeper's disk is found and mended, on real etcd.
+#include <gmock/gmock.h>
+
+#include <fstream>
+
+#include "etcd/folder.hpp"
+#include "etcd/log_check.hpp"
+#include "real_cluster.hpp"
+
+namespace adhex::etcd::test {
+namespace {
+
+namespace fs = std::filesystem;
+using Texts = std::map<std::string, std::string>;
+
+fs::path member_of(const RealCluster& cluster, int index) {
+  return Folder(cluster.data(index)).members().at(0).path;
+}
+
+fs::path last_log_in(const fs::path& member) {
+  fs::path last;
+  for (const fs::directory_entry& file : fs::directory_iterator(member / "member/wal")) {
+    if (file.path().extension() == ".wal") last = std::max(last, file.path());
+  }
+  return last;
+}
+
+void flip_a_bit(const fs::path& path, std::streamoff at) {
+  std::fstream file(path, std::ios::in | std::ios::out | std::ios::binary);
+  const int byte = file.seekg(at).get();
+  file.seekp(at).put(static_cast<char>(byte ^ 1));
+}
+
+/// Returns once those members have been replaced.
+void damage_logs(RealCluster& cluster, const std::vector<int>& indices) {
+  std::vector<fs::path> members;
+  for (const int index : indices) {
+    cluster.contents(index);
+    flip_a_bit(last_log_in(members.emplace_back(member_of(cluster, index))), 200);
+  }
+  cluster.send_view();
+  for (const fs::path& member : members)
+    ASSERT_TRUE(eventually([&] { return !fs::exists(member); }));
+}
+
+// A file after the first carries on the checksum of the one before.
+TEST(Damage, ASoundLogOfSeveralFilesPassesAndOneFlippedBitDoesNot) {
+  RealCluster cluster(1);
+  cluster.contents(0);
+  const fs::path member = member_of(cluster, 0);
+  for (const fs::path first = last_log_in(member); last_log_in(member) == first;) {
+    cluster.put(0, "a", std::string(7 << 20, 'x'));
+  }
+  cluster.put(0, "a", std::string(1000, 'y'));
+  cluster.kill(0);
+  EXPECT_EQ(find_damage_in_log(member), std::nullopt);
+  flip_a_bit(last_log_in(member), 500);
+  EXPECT_THAT(find_damage_in_log(member), testing::Optional(testing::HasSubstr("is damaged")));
+}
+
+TEST(Damage, TwoDamagedLogsAreReplacedInTurnAndThenMakeUpForTheThirdDisk) {
+  RealCluster cluster(3);
+  cluster.put(0, "a", "1");
+  damage_logs(cluster, {1, 2});
+  for (const int index : {0, 1, 2}) cluster.contents(index);
+  for (const int index : {0, 1, 2}) cluster.kill(index);
+  fs::remove_all(cluster.data(0));
+  for (const int index : {0, 1, 2}) cluster.start(index);
+  EXPECT_EQ(cluster.contents(0), (Texts{{"a", "1"}}));
+}
+
+TEST(Damage, ALoneKeeperMendsItsLogAndItsCopy) {
+  RealCluster cluster(1);
+  cluster.put(0, "a", "1");
+  damage_logs(cluster, {0});
+  cluster.put(0, "b", "2");
+  const Folder folder(cluster.data(0));
+  for (const char* name : {"copy", "entered", "known"}) flip_a_bit(folder.file(name), 25);
+  EXPECT_TRUE(eventually([&] { return !folder.read().damaged; }));
+  cluster.kill(0);
+  cluster.start(0);
+  EXPECT_EQ(cluster.contents(0), (Texts{{"a", "1"}, {"b", "2"}}));
+}
+
+}  // namespace
+}  // namespace adhex::etcd::test

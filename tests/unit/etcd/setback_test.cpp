@@ -1,0 +1,130 @@
+// What restoring, accepting a loss, moving keepers and making a cluster afresh keep, on real etcd.
+#include <gmock/gmock.h>
+
+#include "etcd/orders.hpp"
+#include "real_cluster.hpp"
+
+namespace adhex::etcd::test {
+namespace {
+
+namespace fs = std::filesystem;
+using testing::Contains;
+using testing::HasSubstr;
+using testing::Pair;
+using testing::ThrowsMessage;
+
+fs::path backup_of(RealCluster& cluster, const std::string& name) {
+  const fs::path file = cluster.folder.path() / name;
+  cluster.contents(0);
+  back_up(cluster.config, cluster.data(0), file);
+  return file;
+}
+
+ClusterLife life_of(RealCluster& cluster, int index) {
+  cluster.contents(index);
+  return cluster.ask<ClusterLife>(index, [](Keeper& keeper, auto done) { done(keeper.life()); });
+}
+
+TEST(Setback, ABackupOfAnotherClusterOrLifeIsRefused) {
+  RealCluster other(1);
+  RealCluster cluster(1);
+  const fs::path earlier = backup_of(cluster, "earlier");
+  cluster.kill(0);
+  fs::remove_all(cluster.data(0));
+  cluster.start(0);
+  cluster.put(0, "a", "1");
+  EXPECT_THAT([&] { restore(cluster.data(0), backup_of(other, "other")); },
+              ThrowsMessage<Failure>(HasSubstr("is of cluster " + other.config.id)));
+  EXPECT_THAT([&] { restore(cluster.data(0), earlier, true); },
+              ThrowsMessage<Failure>(HasSubstr("made afresh")));
+  EXPECT_THAT(cluster.contents(0), testing::ElementsAre(Pair("a", "1")));
+}
+
+TEST(Setback, EveryAcknowledgedWriteIsEitherSetAsideOrServed) {
+  RealCluster cluster(3);
+  const ClusterLife life = life_of(cluster, 1);
+  const fs::path backup = backup_of(cluster, "backup");
+  std::vector<std::string> before{"first"};
+  cluster.put(2, before.front(), "");
+  auto restoring = std::async(std::launch::async, [&] { return restore(cluster.data(1), backup); });
+  for (int index = 0; restoring.wait_for(Duration{}) != std::future_status::ready; ++index) {
+    const Committed committed = cluster.commit(2, {.puts = {{std::to_string(index)}}});
+    if (committed.status == Committed::Status::done) before.push_back(std::to_string(index));
+  }
+  const Setback setback = restoring.get();
+  cluster.send_view();
+  cluster.put(2, "after", "");
+  EXPECT_THAT(cluster.contents(1), Contains(Pair("after", "")));
+  EXPECT_FALSE(cluster.contents(1).contains("first"));
+
+  restore(cluster.data(1), setback.set_aside);
+  const auto undone = cluster.contents(1);
+  for (const std::string& key : before) EXPECT_TRUE(undone.contains(key)) << key;
+  EXPECT_EQ(life_of(cluster, 1), life);
+}
+
+TEST(Setback, AcceptingALossKeepsWhatCouldNotBeRead) {
+  RealCluster cluster(1);
+  cluster.put(0, "a", "1");
+  const ClusterLife life = life_of(cluster, 0);
+  cluster.kill(0);
+  const Folder folder(cluster.data(0));
+  const fs::path database = folder.members().at(0).path / "member/snap/db";
+  const Bytes sound = os::read_file(database);
+  os::write_file(database, std::string(1 << 16, 'x'));
+  cluster.start(0);
+  ASSERT_TRUE(
+      eventually([&] { return cluster.health(0).warning.starts_with("too much is lost"); }));
+  EXPECT_EQ(accept_loss(cluster.data(0)).unread.size(), 1);
+  EXPECT_FALSE(cluster.contents(0).contains("a"));
+
+  cluster.kill(0);
+  os::write_file(database, sound.view());
+  cluster.start(0);
+  EXPECT_EQ(life_of(cluster, 0), life);
+  restore(cluster.data(0), fs::directory_iterator(folder.file("set-aside"))->path());
+  EXPECT_THAT(cluster.contents(0), Contains(Pair("a", "1")));
+}
+
+TEST(Setback, ADiskOfAnEarlierLifeCountsAsEmptyHoweverAdvancedItIs) {
+  RealCluster cluster(3);
+  cluster.put(0, "old", "1");
+  restore(cluster.data(0), backup_of(cluster, "backup"));
+  const fs::path image = cluster.folder.path() / "image";
+  for (const int index : {0, 1, 2}) cluster.kill(index);
+  fs::rename(cluster.data(0), image);
+  for (const int index : {1, 2}) fs::remove_all(cluster.data(index));
+  for (const int index : {0, 1, 2}) cluster.start(index);
+  cluster.put(0, "new", "2");
+  const ClusterLife life = life_of(cluster, 0);
+  for (const int index : {1, 2}) cluster.contents(index);
+
+  cluster.kill(0);
+  fs::remove_all(cluster.data(0));
+  fs::rename(image, cluster.data(0));
+  cluster.start(0);
+  cluster.send_view(life);
+  EXPECT_TRUE(eventually([&] { return cluster.contents(0).contains("new"); }));
+  for (const int index : {0, 1, 2}) cluster.kill(index);
+  for (const int index : {0, 1, 2}) cluster.start(index);
+  EXPECT_THAT(cluster.contents(0), testing::ElementsAre(Pair("new", "2")));
+}
+
+TEST(Setback, KeepersThatMovedRestartThoughTheClustersFileIsOutOfDate) {
+  RealCluster cluster(3);
+  cluster.put(0, "a", "1");
+  for (const int index : {0, 1, 2}) {
+    for (const int other : {0, 1, 2}) cluster.contents(other);
+    cluster.kill(index);
+    cluster.move(index);
+    cluster.start(index);
+    cluster.send_view();
+  }
+  for (const int index : {0, 1, 2}) cluster.contents(index);
+  for (const int index : {0, 1, 2}) cluster.kill(index);
+  for (const int index : {0, 1, 2}) cluster.start(index);
+  EXPECT_THAT(cluster.contents(0), Contains(Pair("a", "1")));
+}
+
+}  // namespace
+}  // namespace adhex::etcd::test

@@ -1,0 +1,34 @@
+#include "etcd/version.hpp"
+
+#include <gmock/gmock.h>
+
+#include "base/error.hpp"
+
+namespace adhex::etcd {
+namespace {
+
+using testing::Contains;
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+
+std::vector<std::string> flags_of(const std::string& release) {
+  return flags_for(
+      parse_version("etcd Version: " + release + "\nGit SHA: none\nGo Version: go1.13.15\n"));
+}
+
+TEST(Version, EachReleaseGetsFlagsThatItKnows) {
+  for (const char* release : {"3.4.16", "3.5.30"}) {
+    EXPECT_THAT(flags_of(release), Contains("--experimental-peer-skip-client-san-verification"));
+  }
+  for (const char* release : {"3.6.0", "3.7.0-rc.1", "3.10.2"}) {
+    EXPECT_THAT(flags_of(release), testing::ElementsAre("--peer-skip-client-san-verification"));
+  }
+}
+
+TEST(Version, AnOlderEtcdOrAnotherProgramIsRefused) {
+  EXPECT_THAT([] { flags_of("3.3.25"); }, ThrowsMessage<Failure>(HasSubstr("3.4 or later")));
+  EXPECT_THAT([] { parse_version("no"); }, ThrowsMessage<Failure>(HasSubstr("names no version")));
+}
+
+}  // namespace
+}  // namespace adhex::etcd
