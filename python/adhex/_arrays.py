@@ -2,6 +2,7 @@
 
 import csv
 import json
+import re
 from collections.abc import Mapping
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -14,6 +15,7 @@ from . import _core
 from ._errors import BadInputError
 
 Axis = tuple[str, list[float], str]  # A name, coordinates or none, and their unit.
+_TABLE_AXES = 2
 _UNFITTED = ("activation_", "traces_", "grad_")
 
 
@@ -93,9 +95,9 @@ def taken(value: Any, key: str) -> NDArray[Any] | Input:
     if isinstance(value, _ResultLike):
         fitted = {k: _frozen(v) for k, v in value.arrays.items() if not k.startswith(_UNFITTED)}
         return Earlier({name: value.info[name] for name in ("format", "job", "history")}, fitted)
+    value = _in_order_of_labels(value)
     if columns := _columns(value):
         return Table([_column(str(name), cells, key) for name, cells in columns])
-    value = _in_order_of_labels(value)
     values, unit, axes = _frozen(_numbers(value, key)), _unit(value), _axes(value)
     return Described(values, unit, axes) if unit or axes else values
 
@@ -119,7 +121,7 @@ def _attributes(value: Any) -> Mapping[str, Any]:
 
 def _quantity(value: Any) -> Any:
     """What may have a unit: an xarray's data, a series' array, or else the value itself."""
-    if hasattr(value, "dims") and hasattr(value, "coords"):
+    if _is_xarray(value):
         return value.data
     return getattr(getattr(value, "array", None), "quantity", value)
 
@@ -151,7 +153,7 @@ def _numbers(value: Any, key: str) -> NDArray[Any]:
 
 
 def _axes(value: Any) -> list[Axis]:
-    if not (hasattr(value, "dims") and hasattr(value, "coords")):
+    if not _is_xarray(value):
         return []
 
     def axis(name: Any) -> Axis:
@@ -163,18 +165,41 @@ def _axes(value: Any) -> list[Axis]:
     return [axis(name) for name in value.dims]
 
 
+def _is_xarray(value: Any) -> bool:
+    return hasattr(value, "dims") and hasattr(value, "coords")
+
+
+def _labels(value: Any) -> dict[Any, list[str]]:
+    """For each axis of an xarray or a series that has text in place of coordinates, that text."""
+    if _is_xarray(value):
+        along = {name: value.coords[name] for name in value.dims if name in value.coords}
+    else:
+        along = {None: value.index} if hasattr(value, "iloc") and value.ndim == 1 else {}
+    return {
+        axis: list(map(_text, np.asarray(labels)))
+        for axis, labels in along.items()
+        if labels.dtype.kind in "OUST"
+    }
+
+
 def _in_order_of_labels(value: Any) -> Any:
-    """A position from a table's row has its x, y and z in any order."""
-    labels = {str(label).lower(): label for label in value.index} if _is_row(value) else {}
-    return value[[labels[axis] for axis in "xyz"]] if set(labels) == set("xyz") else value
-
-
-def _is_row(value: Any) -> bool:
-    return hasattr(value, "iloc") and value.shape == (len("xyz"),)
+    """A vector's components may be labelled in any order: "y", "fx", "fibre_z"."""
+    for axis, labels in _labels(value).items():
+        letters = [label[-1:].lower() for label in labels]
+        if sorted(letters) == list("xyz"):
+            order = [letters.index(letter) for letter in "xyz"]
+            value = value.iloc[order] if axis is None else value.isel({axis: order})
+    return value
 
 
 def _columns(value: Any) -> list[tuple[Any, Any]]:
-    """Of a structured array, or of a table of pandas, Polars or Arrow. None for anything else."""
+    """Of a structured array, a table, or an xarray of electrodes. None for anything else."""
+    if _is_xarray(value):
+        for axis, labels in _labels(value).items() if value.ndim == _TABLE_AXES else ():
+            is_vector = len(labels) == len("xyz")
+            if not is_vector and any(re.match(r"[xX]($|[\W_])", label) for label in labels):
+                return [(label, value.isel({axis: i})) for i, label in enumerate(labels)]
+        return []
     if hasattr(value, "iloc") and hasattr(value, "columns"):
         return list((value.reset_index() if any(value.index.names) else value).items())
     names = getattr(getattr(value, "dtype", None), "names", None) or getattr(

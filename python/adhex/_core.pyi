@@ -36,7 +36,7 @@ class Submission:
         json: str,
         folder: PathLike[str],
         arrays: Mapping[str, Array],
-        misfit_only: bool,
+        use: str,
         connection: Connection | None,
         /,
     ) -> None: ...

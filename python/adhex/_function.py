@@ -15,8 +15,6 @@ from ._result import Array, Result
 
 CONDUCTIVITIES = ("sigma_l", "sigma_t")
 FIBRE = ("fibre_x", "fibre_y", "fibre_z")
-RECORDINGS = ("observed", "electrodes", "observed_traces")
-COTANGENTS = ("cotangent", "trace_cotangent")
 # An optimiser's trial steps raise these, as a fit's do. They judge the first evaluation only.
 _DOUBTS_OF_FIELDS = ("coarse-grid", "coarse-step", "units")
 
@@ -80,7 +78,7 @@ class Function:
             job = job.replace(**{table: {name: on_grid(field)}})
         if self._evaluated:
             job = job.replace(accept={*_as_names(job.keys.get("accept", ())), *_DOUBTS_OF_FIELDS})
-        job.misfit_only = job.keys["kind"] == "fit"
+        job.use = "misfit" if job.keys["kind"] == "fit" else "job"
         result = self._cluster.run(job, queue=self._queue)
         self._evaluated = True
         return result
@@ -115,24 +113,19 @@ def same_axes(shape: Sequence[int], other: Sequence[int]) -> bool:
     return [n for n in shape if n != 1] == [n for n in other if n != 1]
 
 
-def beats_of(job: Job, without: Sequence[str] = ()) -> list[dict[str, Any]]:
-    given = job.keys.get("beat", [])
-    beats: Sequence[Mapping[str, Any]] = [given] if isinstance(given, Mapping) else given
-    return [{k: v for k, v in b.items() if v is not None and k not in without} for b in beats]
-
-
 def _for_settling(job: Job) -> Job:
     """The job whose grid and step the function takes. A step must suit the bounds under [fit]."""
     job = job.replace(accept="all", differentiate=None)
     if job.keys.get("kind") == "fit":
         return job
     fit, time = job.keys.get("fit", {}), job.keys.get("time", {})
+    forward = job.replace(kind="forward", fit=None)
     if not fit.get("bounds") or time.get("dt") or time.get("steps"):
-        return job.replace(kind="forward", fit=None)
-    # Only a fit has bounds, and each of its beats needs a recording.
-    beats = [b if b.keys() & RECORDINGS else b | {"observed": 1} for b in beats_of(job, COTANGENTS)]
-    bounded = {"parameters": fit.get("parameters") or list(fit["bounds"]), "bounds": fit["bounds"]}
-    return job.replace(fit=None).replace(kind="fit", beat=beats, fit=bounded)
+        return forward
+    names = fit.get("parameters") or list(fit["bounds"])
+    bounded = forward.replace(fit={"parameters": names, "bounds": fit["bounds"]})
+    bounded.use = "bounds"
+    return bounded
 
 
 def _settled(job: Job, size: Mapping[str, Any]) -> Job:

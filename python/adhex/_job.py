@@ -5,7 +5,7 @@ import re
 from collections.abc import Callable, Mapping, Set
 from os import PathLike, fspath
 from pathlib import Path
-from typing import Any
+from typing import Any, Literal
 
 import numpy as np
 
@@ -32,7 +32,8 @@ class Job:
     It has its own copy of the keys and of every array that could still be written to.
     """
 
-    misfit_only = False  # Whether a fit stands for the gradient of its misfit, as in a function.
+    # Functions set it: to a fit's "misfit" as a gradient job, or to a check within its "bounds".
+    use: Literal["job", "misfit", "bounds"] = "job"
 
     def __init__(self, keys: Mapping[str, Any], folder: StrPath = ".") -> None:
         self.keys: dict[str, Any] = map_values(keys, _own_value)
@@ -104,7 +105,7 @@ def prepare(
         return f"<{key}>"
 
     keys = json.dumps(map_values(job.keys, set_aside))
-    return _core.Submission(keys, job.folder, arrays, job.misfit_only, connection), inputs
+    return _core.Submission(keys, job.folder, arrays, job.use, connection), inputs
 
 
 def map_values(value: Any, change: Callable[[Any, str], Any], key: str = "") -> Any:

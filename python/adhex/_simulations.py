@@ -11,11 +11,14 @@ from numpy.typing import ArrayLike
 
 from ._cluster import Cluster
 from ._errors import BadInputError
-from ._function import COTANGENTS, RECORDINGS, Function, beats_of, on_grid
+from ._function import Function, on_grid
 from ._job import JobLike
 from ._result import Array
 
-_LOSS_KEYS = (*RECORDINGS, *COTANGENTS, "weights", "offset", "trace_weight", "gain")
+_LOSS_KEYS = (
+    *("observed", "electrodes", "weights", "offset", "cotangent"),
+    *("observed_traces", "trace_cotangent", "trace_weight", "gain"),
+)
 _UNREACHED = (
     "no front reached %d cells of the tissue, so they get the run's duration of %g ms and no "
     "derivative; lengthen the run, or give activation_maps unreached=nan and leave them out"
@@ -37,6 +40,11 @@ class Simulation(Function, ABC):
     @abstractmethod
     def backward(self, fields: Sequence[ArrayLike], cotangent: ArrayLike) -> Array:
         """For each parameter, the gradient of the sum of `cotangent` times forward(fields)."""
+
+    def _beats_without(self, *keys: str) -> list[dict[str, Any]]:
+        given = self._job.keys["beat"]
+        beats = given if isinstance(given, list) else [given]
+        return [{k: v for k, v in beat.items() if k not in keys} for beat in beats]
 
 
 class ActivationMaps(Simulation):
@@ -85,7 +93,7 @@ class ActivationMaps(Simulation):
         return maps, result.info["unactivated"]
 
     def _bare_beats(self) -> list[dict[str, Any]]:
-        return beats_of(self._job, (*_LOSS_KEYS, "receivers"))
+        return self._beats_without(*_LOSS_KEYS, "receivers")
 
 
 class Traces(Simulation):
@@ -97,7 +105,7 @@ class Traces(Simulation):
         if not any(counts):
             raise BadInputError("the job has no traces, since no beat has receivers")
         self.rows = [slice(*ends) for ends in pairwise(accumulate(counts, initial=0))]
-        self._traced_beats = list(compress(beats_of(self._job, _LOSS_KEYS), counts))
+        self._traced_beats = list(compress(self._beats_without(*_LOSS_KEYS), counts))
         self._traced_rows = list(compress(self.rows, counts))
 
     @property

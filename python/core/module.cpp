@@ -7,6 +7,7 @@
 #include "client/status_json.hpp"
 #include "core/connection.hpp"
 #include "core/inputs.hpp"
+#include "formats/job/derived.hpp"
 #include "os/log.hpp"
 #include "os/plugins.hpp"
 
@@ -22,9 +23,15 @@ std::string as_json(const T& value) {
   return client::to_text(client::to_json(value));
 }
 
+/// What Python's functions derive from a job.
+formats::JobFile derived(formats::JobFile file, const std::string& use) {
+  if (use == "misfit") return formats::misfit_of(std::move(file));
+  return use == "bounds" ? formats::within_bounds(std::move(file)) : file;
+}
+
 /// For the cluster of `connection`, or if that is null, for any.
 Submission prepare(const std::string& json, const std::filesystem::path& folder,
-                   const std::map<std::string, Input>& arrays, bool misfit_only,
+                   const std::map<std::string, Input>& arrays, const std::string& use,
                    Connection* connection) {
   formats::Arrays found{.folder = folder};
   for (const auto& [name, input] : arrays) {
@@ -32,8 +39,7 @@ Submission prepare(const std::string& json, const std::filesystem::path& folder,
     if (input.grid) found.grids[name] = *input.grid;
   }
   const auto parse = [&] {
-    formats::JobFile file = formats::parse_job(json, formats::Syntax::json, found);
-    return misfit_only ? formats::misfit_of(std::move(file)) : file;
+    return derived(formats::parse_job(json, formats::Syntax::json, found), use);
   };
   if (connection != nullptr) return connection->call([&](Client& c) { return c.prepare(parse()); });
   std::atomic<bool> interrupt = false;

@@ -100,12 +100,6 @@ JobFile read_job_file(const std::filesystem::path& path) {
   });
 }
 
-JobFile misfit_of(JobFile fit) {
-  fit.fit.misfit_only = true;
-  fit.fit.settings = {};
-  return fit;
-}
-
 Syntax syntax_of(const std::filesystem::path& path) {
   return lowercase(path.extension().string()) == ".json" ? Syntax::json : Syntax::toml;
 }

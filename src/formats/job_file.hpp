@@ -131,10 +131,6 @@ Syntax syntax_of(const std::filesystem::path& path);
 JobFile read_job_file(const std::filesystem::path& path);
 JobFile parse_job(std::string_view text, Syntax syntax, Arrays arrays);
 
-/// A gradient job whose loss is the fit's misfit: its beats are settled as the fit's are, and it
-/// has no unknowns.
-JobFile misfit_of(JobFile fit);
-
 /// "2GiB", "500 MB" or "1048576" as bytes; nothing if it is no size.
 std::optional<std::uint64_t> parse_bytes(std::string_view text);
 

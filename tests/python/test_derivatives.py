@@ -66,7 +66,8 @@ def test_jax_checks_the_gradient_by_fibres_of_any_length(local: adhex.Cluster) -
 
 def test_a_fit_gives_fibres_that_the_next_job_takes(local: adhex.Cluster) -> None:
     fit = {"parameters": ["fibres"], "iterations": 2, "screen": False}
-    job = adhex.Job(tiny_job(kind="fit", fit=fit))
+    beats = [beat | {"offset": 0} for beat in tiny_job()["beat"]]
+    job = adhex.Job(tiny_job(kind="fit", fit=fit, beat=beats))
     fitted = local.run(job)
     assert fitted["fibres"].shape == (*SHAPE, 3)
     again = job.replace(

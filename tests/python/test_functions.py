@@ -83,7 +83,9 @@ def test_x_is_read_by_its_shape(local: adhex.Cluster) -> None:
 
 
 def test_a_fits_function_is_its_misfit(local: adhex.Cluster) -> None:
-    job = adhex.Job(tiny_job(kind="fit", time={"duration": 5}, fit=FIT | {"held_out": 0.5, "held_out_seed": 3}))
+    job = adhex.Job(
+        tiny_job(kind="fit", time={"duration": 5}, fit=FIT | {"held_out": 0.5, "held_out_seed": 3})
+    )
     loss = adhex.value_and_grad(job, ["sigma_l"], local)(SIGMA_L)[0]
     assert loss == pytest.approx(local.run(job).info["misfit"], rel=1e-12)
     whole = adhex.value_and_grad(job.replace(fit={"held_out": 0}), ["sigma_l"], local)(SIGMA_L)[0]

@@ -54,6 +54,7 @@ def test_arrays_that_cannot_change_are_not_copied(job: Path) -> None:
         POINTS.assign(name=["a", "b", None]).convert_dtypes(),
         POINTS[["y", "x", "z", "lat"]].to_records(index=False),
         pd.DataFrame(POINTS.to_numpy()[:, :4]),
+        xr.DataArray(POINTS[["y", "lat", "x", "z"]]),
     ],
 )
 def test_a_table_is_read_by_its_headings(local: adhex.Cluster, table: Any) -> None:
@@ -70,7 +71,10 @@ def test_axes_and_units_are_used(local: adhex.Cluster) -> None:
     beats = tiny_job()["beat"]
     beats[0]["observed"] = beats[0]["observed"] / 1000 * UNITS.s
     beats[1]["stimulus"][0]["lo"] = pd.Series({"z": 0, "y": 0, "x": 1})
+    fibres = np.broadcast_to([0.1, 0.9, 0.3], (*SHAPE, 3))
+    labelled = xr.DataArray(fibres, dims=["x", "y", "z", "c"], coords={"c": ["fz", "fx", "fy"]})
     for changes in (
+        {"tissue": {"fibres": labelled}},
         {"tissue": {"sigma_l": named.transpose("z", "x", "y")}},
         {"tissue": {"sigma_l": placed[::-1]}},
         {"tissue": {"sigma_l": 10 * SIGMA_L * UNITS("mS/cm"), "sigma_t": 1 * UNITS("mS/cm")}},

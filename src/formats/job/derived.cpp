@@ -1,0 +1,20 @@
+#include "formats/job/derived.hpp"
+
+#include "formats/job/sections.hpp"
+
+namespace adhex::formats {
+
+JobFile misfit_of(JobFile fit) {
+  fit.fit.misfit_only = true;
+  fit.fit.settings = {};
+  return fit;
+}
+
+JobFile within_bounds(JobFile job) {
+  const Json document = Json::parse(job.keys);
+  job.kind = JobKind::fit;
+  read_fit(Section(Entry(&document, "")), job);
+  return job;
+}
+
+}  // namespace adhex::formats
