@@ -6,8 +6,6 @@
 #include <cmath>
 #include <functional>
 
-#include "fit/objective.hpp"
-
 namespace adhex::driver {
 namespace {
 
@@ -20,7 +18,9 @@ constexpr double most_correlation = 0.12;
 constexpr double correlation_by_chance = 1.25;
 constexpr double most_unevenness = 1.25;
 constexpr double most_trace_correlation = 0.5;
-/// A residual below this share of the traces is too small to matter, whatever its pattern.
+/// A residual below this, in ms or as a share of the traces, is too small to matter. It is well
+/// below any recording's noise, since the fields take up most of a noise that is smooth.
+constexpr double negligible = 0.005;
 constexpr double negligible_in_traces = 0.02;
 /// A residual above this share leaves the recording unexplained, whatever its pattern.
 constexpr double unexplained = 0.5;
@@ -50,8 +50,7 @@ std::string many_suspects(const BeatOutcome& /*beat*/, const fit::Findings& foun
   return fmt::format("{} recorded points disagree with their neighbours", found.suspects);
 }
 
-/// Below the least noise that a fit assumes, the residual is only its regulariser's.
-bool matters(const fit::Findings& found) { return found.rms > fit::least_noise; }
+bool matters(const fit::Findings& found) { return found.rms > negligible; }
 
 std::string too_large(const fit::Findings& found, std::optional<double> noise) {
   if (found.points == 0 || !matters(found)) return {};

@@ -39,7 +39,11 @@ struct Comparison {
   bool reject(const std::vector<double>& oddness) {
     Residuals left;
     for (std::size_t i = 0; i < kept.size(); ++i) {
-      oddness[i] > 1 ? odd.push_back({kept[i], oddness[i]}) : left.push_back(kept[i]);
+      if (oddness[i] > 1) {
+        odd.emplace_back(kept[i], oddness[i]);
+      } else {
+        left.push_back(kept[i]);
+      }
     }
     kept = std::move(left);
     return kept.size() < oddness.size();

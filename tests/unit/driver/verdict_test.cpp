@@ -40,7 +40,7 @@ TEST(Verdict, NoiseInEveryBeatHasConverged) {
 TEST(Verdict, APatternHasNotUnlessItIsNegligible) {
   BeatOutcome beat = changed([](auto& found) { found.correlation = 0.5; });
   EXPECT_THAT(with_second(beat), stops_for("has a pattern"));
-  beat.findings->rms = 0.01;
+  beat.findings->rms = 0.001;
   EXPECT_EQ(with_second(beat), converged);
 }
 
