@@ -11,8 +11,9 @@ The 14 tests of the keeper pass on 3.4.16. The flags for 3.6 and 3.7 come from e
 
 Each save held the whole history, twice: for the status, and in the optimiser's state. Giving iterations records of their own would have
 left the second copy. So a save is recorded as zstd's difference from the one before, and whole again once the differences add up to its
-size or number 200. A fit of 1,024 cells then grew etcd's file to 0.4 MiB at 200 iterations and 1.3 MiB at 801. The cap of 200 leaves a
-square term, at a two-hundredth of the old one.
+size or reach a cap. With a cap of 200, a fit of 1,024 cells grew etcd's file to 0.4 MiB at 200 iterations and 1.3 MiB at 801. The cap leaves a
+square term: with 200, the unit test wrote 6.1 times as much for 4 times the iterations, against its bound of 6. It is now 450, about the most
+that one transaction can erase.
 
 ## Damage
 

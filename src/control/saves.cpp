@@ -11,8 +11,8 @@ namespace adhex::control {
 namespace {
 
 constexpr std::size_t smallest_worth_it = 4096;
-/// One transaction erases them all.
-constexpr std::size_t most_differences = 200;
+/// One transaction erases them all, beside the 500 other keys that the recorder may add.
+constexpr std::size_t most_differences = 450;
 
 std::string key_of(std::size_t number, JobId id) {
   return keys::of(fmt::format("{}{:03}/", keys::save, number), id);
