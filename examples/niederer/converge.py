@@ -26,6 +26,7 @@ def job_at(spacing: float) -> dict[str, Any]:
     job = tomllib.loads((HERE / "job.toml").read_text())
     job["grid"] = {"shape": [round(size / spacing) + 1 for size in SIZE_MM], "spacing": spacing}
     job["time"]["duration"] = DURATIONS_MS[spacing]
+    job["accept"] = ["coarse-grid"]
     return job
 
 

@@ -46,6 +46,12 @@ CLI::Option* add_output_options(CLI::App& command, OutputOptions& options) {
   return out->type_name("DIR");
 }
 
+void add_speed_row(Table& rows, const Job& job) {
+  const std::string error = describe(job.provenance.appraisal.speed_error);
+  if (error.empty()) return;
+  rows.push_back({"a front", error + (job.kind == JobKind::fit ? ", at the first guess" : "")});
+}
+
 void print_notes(const formats::Prepared& prepared) {
   for (const std::string& note : prepared.notes) print_note("note: " + note);
 }
@@ -60,6 +66,7 @@ void print_result(const formats::Result& result, const OutputOptions& output, bo
   rows.push_back({"loss", fmt::format("{}", outcome.loss)});
   if (result.job.kind == JobKind::fit)
     rows.push_back({"misfit", fmt::format("{}", outcome.misfit)});
+  add_speed_row(rows, result.job);
   if (!result.preview) add_checked_rows(rows, outcome);
   rows.push_back({"written to", output.folder});
   print_table(rows);

@@ -4,6 +4,7 @@
 #include <string>
 
 #include "app/command.hpp"
+#include "app/terminal.hpp"
 #include "client/client.hpp"
 
 namespace adhex::app {
@@ -19,6 +20,9 @@ struct OutputOptions {
 
 /// Adds --format, and returns --out.
 CLI::Option* add_output_options(CLI::App& command, OutputOptions& options);
+
+/// How far off a front's speed is, if that is known.
+void add_speed_row(Table& rows, const Job& job);
 
 void print_notes(const formats::Prepared& prepared);
 

@@ -7,6 +7,7 @@
 #include "app/terminal.hpp"
 #include "base/sizes.hpp"
 #include "client/estimate.hpp"
+#include "formats/doubts/outcome.hpp"
 #include "os/caller.hpp"
 
 namespace adhex::app {
@@ -40,6 +41,7 @@ formats::Result run_on_nodes(const RunOptions& options, const formats::JobFile& 
 
 formats::Result run_reference(const RunOptions& options, const formats::JobFile& file) {
   formats::Result result = reference_result(file);
+  formats::examine_outcome(result);
   deliver(options.output.folder, [&](const std::filesystem::path& place) {
     formats::write_result_folder(place, result, options.output.format());
   });
@@ -89,6 +91,7 @@ void check(const JobOptions& options) {
     return print_json(json);
   }
   Table rows = size_rows(submission.prepared());
+  add_speed_row(rows, submission.job());
   rows.push_back(
       {"estimated time", fmt::format("{:.3g} s for each evaluation on {}", seconds,
                                      options.is_local() ? "this machine" : "the cluster")});

@@ -5,6 +5,7 @@
 
 #include "client/estimate.hpp"
 #include "client/upload.hpp"
+#include "formats/doubts/outcome.hpp"
 #include "protocol/limits.hpp"
 
 namespace adhex::client {
@@ -133,6 +134,7 @@ formats::Result Client::attach_pieces(jobs::Result record) {
 void Client::with_result(JobId id, bool preview, const std::function<void(formats::Result&)>& use) {
   for (Retry retry(link_.patience());;) {
     formats::Result result = attach_pieces(link_.call(jobs::GetResult{id, preview}));
+    formats::examine_outcome(result);
     link_.refresh_view();
     try {
       return use(result);

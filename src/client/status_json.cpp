@@ -160,6 +160,8 @@ Json to_json(const formats::Prepared& prepared) {
   const Estimate needs = estimate(prepared.job);
   std::vector<std::size_t> receivers;
   for (const model::Beat& beat : problem.beats) receivers.push_back(beat.receivers.size());
+  const SpeedError& error = prepared.job.provenance.appraisal.speed_error;
+  const auto share = [](const std::optional<double>& one) { return one ? Json(*one) : Json(); };
   const bool timed = equation_of(problem).info().readout == model::ReadoutKind::activation;
   return {{"kind", name_of(prepared.job.kind)},
           {"model", problem.model},
@@ -181,6 +183,7 @@ Json to_json(const formats::Prepared& prepared) {
           {"disk", needs.disk},
           {"core_seconds", needs.core_seconds},
           {"hashes", prepared.hashes},
+          {"speed_error", {{"along", share(error.along)}, {"across", share(error.across)}}},
           {"notes", prepared.notes}};
 }
 

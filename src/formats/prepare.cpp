@@ -5,7 +5,9 @@
 #include <list>
 
 #include "base/numerics.hpp"
+#include "formats/doubts/heart.hpp"
 #include "formats/doubts/stencil_survey.hpp"
+#include "formats/doubts/units.hpp"
 #include "formats/inputs/beats.hpp"
 #include "formats/inputs/find_grid.hpp"
 #include "formats/inputs/fit_defaults.hpp"
@@ -13,7 +15,6 @@
 #include "formats/inputs/parameters.hpp"
 #include "formats/inputs/regions.hpp"
 #include "formats/inputs/time_step.hpp"
-#include "formats/inputs/units.hpp"
 #include "formats/limits.hpp"
 #include "formats/parallel.hpp"
 #include "protocol/footprint.hpp"
@@ -43,8 +44,8 @@ class Preparation {
       cut();
       return finish();
     } catch (const Failure& failure) {
-      if (failure.kind() != FailureKind::bad_input || doubts_.empty()) throw;
-      bad_input("{}. Check the units: {}", failure.what(), fmt::join(doubts_, "; "));
+      if (failure.kind() != FailureKind::bad_input || hints_.empty()) throw;
+      bad_input("{}. Check the units: {}", failure.what(), fmt::join(hints_, "; "));
     }
   }
 
@@ -62,8 +63,7 @@ class Preparation {
       check_partition(problem.partition());
     }
     problem.round_steps = file_.time.round_steps.value_or(default_round_steps(problem));
-    if (is_heart_tissue()) doubt_spacing(problem.grid, doubts_);
-    if (is_heart_tissue() && file_.time.dt) doubt_step(*file_.time.dt, doubts_);
+    if (is_heart_tissue()) hints_ = hints_on_units(problem.grid, file_.time);
   }
 
   void open_fields() {
@@ -96,6 +96,16 @@ class Preparation {
     });
   }
 
+  void cut_and_survey(const Block& block) {
+    const Fields padded = parameters_->cut(block);
+    std::map<std::string, Bytes> pieces;
+    const auto keep = [&](const std::string& name, Bytes piece) {
+      block.emit(name, pieces[name] = std::move(piece));
+    };
+    for (BeatCutter& beat : beats_) beat.cut({block.id, block.cells, keep});
+    if (heart_) heart_->add(block.cells, padded, pieces);
+  }
+
   void cut() {
     const ForEachBlock blocks = [this](const auto& visit) { for_each_block(visit); };
     parameters_->bound_scale(blocks);
@@ -104,9 +114,9 @@ class Preparation {
       job_.fit.regions =
           regions.emplace(Field(*file_.fit.regions, shelf_, job_.problem.grid), blocks).count();
     }
+    if (is_heart_tissue()) heart_.emplace(file_, job_.problem, beats_, mask_, threads_);
     for_each_block([&](const Block& block) {
-      parameters_->cut(block);
-      for (BeatCutter& beat : beats_) beat.cut(block);
+      cut_and_survey(block);
       if (regions) regions->cut(block);
       if (stencil_) stencil_->cut(block);
     });
@@ -123,13 +133,6 @@ class Preparation {
     });
   }
 
-  void doubt_recordings(const std::string& key, const BeatCutter& beat) {
-    const model::Problem& problem = job_.problem;
-    doubt_times(key, beat.times(), problem.dt * problem.steps, doubts_);
-    doubt_voltage(key, beat.traces(), equation_of(problem).info().states.front().initial,
-                  parameters_->spread("threshold").most, doubts_);
-  }
-
   double accurate_step() const {
     const double longest = equation_of(job_.problem).info().longest_step;
     if (!stencil_ || file_.time.dt || file_.time.steps) return longest;
@@ -138,18 +141,17 @@ class Preparation {
 
   Prepared finish() {
     model::Problem& problem = job_.problem;
-    doubt_conductivity(parameters_->spread("sigma_l"), doubts_);
     settle_time(file_, parameters_->stable_step(), accurate_step(), problem);
     parameters_->orient_unknowns();
     Notes notes = shelf_.notes();
     std::ranges::copy(parameters_->notes(), std::back_inserter(notes));
     cut_traces(notes);
     for (const BeatCutter& beat : beats_) {
-      if (is_heart_tissue()) doubt_recordings(file_.beats[problem.beats.size()].key, beat);
       problem.beats.push_back(beat.finish(problem, notes));
     }
     if (file_.kind == JobKind::fit) settle_fit(file_, beats_, job_, notes);
-    std::ranges::copy(doubts_, std::back_inserter(notes));
+    hints_.clear();
+    if (heart_) job_.provenance.appraisal = appraise_heart(file_, job_, beats_, *heart_, notes);
     if (stencil_) stencil_->doubt(notes);
     return {job_, parameters_->stable_step(), notes, shelf_.names()};
   }
@@ -165,7 +167,8 @@ class Preparation {
   std::optional<ParameterCutter> parameters_;
   std::list<BeatCutter> beats_;
   std::optional<StencilSurvey> stencil_;
-  Notes doubts_;
+  std::optional<Survey> heart_;
+  Notes hints_;  ///< On units, for a job that is refused for another cause.
 };
 
 }  // namespace

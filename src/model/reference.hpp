@@ -27,6 +27,7 @@ struct ReferenceBeat {
   std::optional<double> trace_rms;
   std::optional<double> held_out_trace_rms;
   double gain = 1;
+  double unreached = 0;
 };
 
 struct ReferenceResult {

@@ -1,6 +1,7 @@
 #include "protocol/doubt.hpp"
 
 #include <algorithm>
+#include <cmath>
 
 #include "base/error.hpp"
 
@@ -41,6 +42,16 @@ std::string raise_doubt(const Accepted& accepted, const Doubt& doubt) {
               doubt.cure, doubt.name);
   }
   return fmt::format("{} (accepted: {})", doubt.finding, doubt.name);
+}
+
+std::string describe(const SpeedError& error) {
+  const auto size = [](double share) {
+    if (share <= -1) return std::string("stops");
+    return fmt::format("is {:.1f}% {}", 100 * std::abs(share), share > 0 ? "fast" : "slow");
+  };
+  if (!error.along) return error.across ? size(*error.across) + " across the fibres" : "";
+  const std::string along = size(*error.along) + " along the fibres";
+  return error.across ? fmt::format("{} and {} across them", along, size(*error.across)) : along;
 }
 
 }  // namespace adhex

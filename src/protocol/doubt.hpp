@@ -2,9 +2,13 @@
 // input, before or after the run, unless the user has weighed it and accepts it by name.
 #pragma once
 
+#include <cstdint>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
+
+#include "base/fields.hpp"
 
 namespace adhex {
 
@@ -25,5 +29,23 @@ bool accepts(const Accepted& accepted, std::string_view name);
 /// Throws a bad-input Failure with the finding, the cure and the name, unless the name is accepted.
 /// Then it returns a note of the finding for the result.
 std::string raise_doubt(const Accepted& accepted, const Doubt& doubt);
+
+/// A front's speed on the job's grid and step over its converged speed, less 1, in typical tissue.
+/// It is -1 where the front stops, and unset for a direction that the grid does not have.
+struct SpeedError {
+  std::optional<double> along;
+  std::optional<double> across;
+  ADHEX_FIELDS(along, across)
+};
+
+/// "is 3% slow along the fibres and is 12% slow across them". Empty if neither is known.
+std::string describe(const SpeedError& error);
+
+/// What the client found of a cardiac job, for its result.
+struct Appraisal {
+  SpeedError speed_error;                  ///< For a fit, at its first guess.
+  std::vector<std::uint64_t> paced_cells;  ///< For each beat.
+  ADHEX_FIELDS(speed_error, paced_cells)
+};
 
 }  // namespace adhex

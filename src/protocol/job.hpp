@@ -35,7 +35,8 @@ struct Provenance {
   std::int64_t date = 0;  ///< By the client's clock, in seconds since 1970; 0 if it is not known.
   /// JSON: a job file that makes this job again. See formats/job/record.hpp.
   std::string keys;
-  ADHEX_FIELDS(release, date, keys)
+  Appraisal appraisal;
+  ADHEX_FIELDS(release, date, keys, appraisal)
 };
 
 struct Job {

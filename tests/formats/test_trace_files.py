@@ -77,8 +77,6 @@ def test_receivers_columns_are_found_by_name(tmp_path: Path) -> None:
 @pytest.mark.parametrize(
     ("traces", "note"),
     [
-        (110 * RECORDED - 85, "rests at 0 and activates at 0.5"),
-        (RECORDED / 1000, "scale them"),
         (RECORDED[:, :4], "it lasts 2 ms and the run 4 ms"),
     ],
 )

@@ -31,6 +31,7 @@ def run_shell(page: str, folder: Path, **environment: str) -> str:
     )
 
 
+@pytest.mark.usefixtures("doubting")
 def test_the_python_page(tmp_path: Path) -> None:
     environment = os.environ | {"PYTHONPATH": str(Path(adhex.__file__).parents[1])}
     command = [sys.executable, "-c", examples("python.md", "python")]
@@ -42,6 +43,7 @@ def test_the_commands_page(cluster: LastingCluster, job: Path) -> None:
     assert (job.parent / "kept" / "result.json").exists()
 
 
+@pytest.mark.usefixtures("doubting")
 def test_the_first_fit(tmp_path: Path) -> None:
     try:
         printed = run_shell("first-fit.md", tmp_path)

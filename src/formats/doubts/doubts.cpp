@@ -8,19 +8,27 @@
 #include "formats/text.hpp"
 
 namespace adhex::formats {
+namespace {
 
-Accepted read_accepted(const Entry& accept) {
-  std::set<std::string> names;
-  const auto add = [&](const Entry& name) {
-    names.insert(doubt_names()[name.choice(doubt_names())]);
-  };
-  std::ranges::for_each(accept.list(doubt_names().size()), add);
+const std::string& known(const Entry& name) { return doubt_names()[name.choice(doubt_names())]; }
+
+}  // namespace
+
+Accepted accepted_by_environment() {
+  Accepted names;
   const char* given = ::secure_getenv("ADHEX_ACCEPT");
   std::istringstream list(given != nullptr ? given : "");
   for (std::string item; std::getline(list, item, ',');) {
     const Json name = std::string(trimmed(item));
-    if (name != "") add(Entry(&name, "ADHEX_ACCEPT"));
+    if (!trimmed(item).empty()) names.push_back(known(Entry(&name, "ADHEX_ACCEPT")));
   }
+  return names;
+}
+
+Accepted read_accepted(const Entry& accept) {
+  const Accepted everywhere = accepted_by_environment();
+  std::set<std::string> names(everywhere.begin(), everywhere.end());
+  for (const Entry& name : accept.list(doubt_names().size())) names.insert(known(name));
   return {names.begin(), names.end()};
 }
 

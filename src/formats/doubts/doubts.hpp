@@ -14,4 +14,7 @@ class Entry;
 /// The names in the job's key `accept` and in ADHEX_ACCEPT, sorted. An unknown one is bad input.
 Accepted read_accepted(const Entry& accept);
 
+/// Those in ADHEX_ACCEPT alone.
+Accepted accepted_by_environment();
+
 }  // namespace adhex::formats

@@ -71,7 +71,7 @@ BeatCutter::BeatCutter(const JobFile& file, int number, ArrayShelf& shelf,
     if (stimulus.wavelet) source.wavelet = shelf.get(*stimulus.wavelet);
     if (!stimulus.region) continue;
     source.region.emplace(*stimulus.region, shelf, problem.grid);
-    source.stimulus.region = fmt::format("region_{}_{}", number, sources_.size() - 1);
+    source.stimulus.region = region_name(number, sources_.size() - 1);
   }
   take_receivers(shelf, problem.grid, mask);
   const auto& field = spec_.observed ? spec_.observed : spec_.cotangent;
@@ -201,7 +201,8 @@ void BeatCutter::finish_times(model::Beat& beat, Notes& notes) const {
   if (times().count == 0 && times_.paced() > 0 && times_.held_out() == 0) {
     bad_input(
         "{}: all {} recorded times lie within a cell of a stimulus, which decides them whatever "
-        "the tissue. Record further off, or set fit.screen = false to fit them all the same",
+        "the tissue. Check that their positions are in mm, not in cm or metres. Record further "
+        "off, or set fit.screen = false to fit them all the same",
         observed_name_, times_.paced());
   }
   if (times().count == 0) {

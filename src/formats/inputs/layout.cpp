@@ -18,16 +18,6 @@ int ghost_depth(const model::Problem& problem) {
   return equation_of(problem).info().radius * problem.round_steps;
 }
 
-/// Empty if the block has no tissue.
-Bytes cut_mask(const model::Problem& problem, BlockId id, const Field& mask) {
-  const Box owned = problem.partition().box(id);
-  const Values values = mask.read(Cells::mask_box(problem.grid, owned, ghost_depth(problem)));
-  if (std::ranges::none_of(values, is_set)) return {};
-  const double* next = values.data();
-  return Cells::pack_mask(problem.grid, owned, ghost_depth(problem),
-                          [&](Index /*in C order*/) { return is_set(*next++); });
-}
-
 struct MaskedBlock {
   model::BlockInfo info;
   Bytes bits;
@@ -70,6 +60,15 @@ void check_partition(const Partition& partition) {
     bad_input("grid.blocks makes blocks of {} cells, past the limit of {}", largest.size(),
               limits::cells_per_block);
   }
+}
+
+Bytes cut_mask(const model::Problem& problem, BlockId id, const Field& mask) {
+  const Box owned = problem.partition().box(id);
+  const Values values = mask.read(Cells::mask_box(problem.grid, owned, ghost_depth(problem)));
+  if (std::ranges::none_of(values, is_set)) return {};
+  const double* next = values.data();
+  return Cells::pack_mask(problem.grid, owned, ghost_depth(problem),
+                          [&](Index /*in C order*/) { return is_set(*next++); });
 }
 
 Cells block_cells(const model::Problem& problem, BlockId block, const Bytes& mask) {

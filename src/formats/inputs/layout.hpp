@@ -13,6 +13,9 @@ namespace adhex::formats {
 /// Refuses a partition that the grid or the limits don't allow.
 void check_partition(const Partition& partition);
 
+/// A block's piece of the mask. Empty if it has no tissue.
+Bytes cut_mask(const model::Problem& problem, BlockId id, const Field& mask);
+
 Cells block_cells(const model::Problem& problem, BlockId block, const Bytes& mask);
 
 /// Fills Problem::blocks, and gives each one's piece of the mask, empty if there is no mask. It

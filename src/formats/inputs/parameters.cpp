@@ -122,7 +122,9 @@ Values ParameterCutter::read_scalar(Source& source, const Cells& cells) const {
     if (!std::isfinite(value) || !allows(sign, value)) {
       reject(i, fmt::format("but {} must be finite{}{}", source.info->name,
                             sign == model::any_sign ? "" : fmt::format(" and {}", describe(sign)),
-                            advice_on_images(source.field, file_.wall_reach)));
+                            value == 0 && source.info->name.starts_with("sigma_")
+                                ? "; to block a front, cut those cells out of the mask"
+                                : advice_on_images(source.field, file_.wall_reach)));
     }
     if (bounded && (value < lower - bound_slack * std::abs(lower) ||
                     value > upper + bound_slack * std::abs(upper))) {
@@ -154,7 +156,7 @@ void ParameterCutter::cut_fibres(Source& source, const Block& block, Fields& pad
   }
 }
 
-void ParameterCutter::cut(const Block& block) {
+Fields ParameterCutter::cut(const Block& block) {
   Fields padded;
   for (Source& source : sources_) {
     if (source.info == nullptr) {
@@ -170,6 +172,7 @@ void ParameterCutter::cut(const Block& block) {
                Bytes::adopt(block.cells.unpad(read_scalar(*continued_, block.cells))));
   }
   find_stable_steps(block.cells, padded);
+  return padded;
 }
 
 void ParameterCutter::find_stable_steps(const Cells& cells, const Fields& guess) {

@@ -18,7 +18,8 @@ class ParameterCutter {
   /// Narrows the bounds of "scale" to keep each of its targets inside its own.
   void bound_scale(const ForEachBlock& for_each_block);
 
-  void cut(const Block& block);
+  /// Returns the parameters that are fields, padded. A fit's are its first guess.
+  Fields cut(const Block& block);
 
   // These know the blocks that have been cut.
   double stable_step() const { return least_stable_step(0, 0); }

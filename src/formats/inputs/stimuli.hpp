@@ -1,6 +1,7 @@
 // A stimulus on the grid's cells and on the run's steps.
 #pragma once
 
+#include "base/error.hpp"
 #include "formats/inputs/cutting.hpp"
 #include "model/problem.hpp"
 
@@ -8,6 +9,11 @@ namespace adhex::formats {
 
 /// The cells that a sphere or a box could cover, with one to spare for rounding.
 Box cells_near(const model::Stimulus& stimulus, const Grid& grid);
+
+/// The input that holds a stimulus's region.
+inline std::string region_name(int beat, std::size_t stimulus) {
+  return fmt::format("region_{}_{}", beat, stimulus);
+}
 
 /// The sphere or box grown by 1e-9 of a cell, so that rounding loses no cell on its surface.
 model::Stimulus with_slack(model::Stimulus stimulus, const Grid& grid);

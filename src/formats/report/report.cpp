@@ -36,6 +36,8 @@ std::string summary(const Result& result) {
       {"grid", fmt::format("{} cells of {} mm, in {} blocks", fmt::join(problem.grid.shape, " × "),
                            fmt::join(problem.grid.spacing, " × "),
                            fmt::join(problem.block_counts, " × "))});
+  const std::string error = describe(result.job.provenance.appraisal.speed_error);
+  if (!error.empty()) rows.push_back({"a front", error});
   for (const std::string& note : result.notes) rows.push_back({"note", note});
   return table({}, rows);
 }

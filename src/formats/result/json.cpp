@@ -14,6 +14,10 @@ Json json_of(const std::optional<T>& value) {
   return value ? Json(*value) : Json();
 }
 
+Json json_of(const SpeedError& error) {
+  return {{"along", json_of(error.along)}, {"across", json_of(error.across)}};
+}
+
 Json json_of(const sweep::Receipt& receipt) {
   return {{"expected", receipt.expected},
           {"sent", receipt.sent},
@@ -173,6 +177,7 @@ std::string result_json(const Result& result) {
                   {"computed_cells", outcome.computed_cells},
                   {"outputs", json_of(arrays_of(result))},
                   {"notes", result.notes},
+                  {"speed_error", json_of(result.job.provenance.appraisal.speed_error)},
                   {"job", json_of(result.job)},
                   {"keys", recorded_keys(result.job)},
                   {"beats", beats_json(result)},

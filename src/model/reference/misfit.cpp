@@ -77,7 +77,9 @@ double total(const std::vector<Reading>& readings, bool held_out, const auto& te
   return sum.value();
 }
 
-Part least_squares(const Beat& beat, std::vector<Reading> readings, const Values& times) {
+/// A cell that never activates has the time `end`.
+Part least_squares(const Beat& beat, std::vector<Reading> readings, const Values& times,
+                   double end) {
   for (Reading& reading : readings) {
     for (const auto& [cell, share] : reading.shares) reading.error += share * times[cell];
     reading.error -= reading.observed;
@@ -91,6 +93,13 @@ Part least_squares(const Beat& beat, std::vector<Reading> readings, const Values
   const double variance = total(readings, false, squared) / weight;
 
   Part misfit{{variance / 2, offset, std::sqrt(variance)}, Values(times.size())};
+  const auto unreached = [&](const Reading& r) {
+    const auto never = [&](const auto& part) {
+      return part.second > 0 && times[part.first] == end;
+    };
+    return std::ranges::any_of(r.shares, never) ? 1.0 : 0.0;
+  };
+  misfit.summary.unreached = total(readings, false, unreached) / weight;
   if (const double held = total(readings, true, one); held > 0) {
     misfit.summary.held_out_rms = std::sqrt(total(readings, true, squared) / held);
   }
@@ -151,11 +160,12 @@ Part relative(const Beat& beat, const Values& recorded, const Values& traces) {
 Part of_times(const Problem& problem, int beat, const Cells& cells, const ReferenceInputs& inputs,
               const Values& times) {
   const Beat& settings = problem.beats[beat];
+  const double end = problem.dt * problem.steps;
   switch (settings.of_times()) {
     case Observation::map:
-      return least_squares(settings, map_readings(problem, beat, cells, inputs), times);
+      return least_squares(settings, map_readings(problem, beat, cells, inputs), times, end);
     case Observation::electrodes:
-      return least_squares(settings, electrode_readings(problem, beat, cells, inputs), times);
+      return least_squares(settings, electrode_readings(problem, beat, cells, inputs), times, end);
     case Observation::cotangent:
       return linear(inputs.at(observed_name(beat)).to_vector<double>(), times);
     default:

@@ -1,0 +1,156 @@
+#include "formats/doubts/membrane.hpp"
+
+#include <algorithm>
+#include <cmath>
+
+#include "model/tissue.hpp"
+
+namespace adhex::formats {
+namespace {
+
+/// No experiment takes more steps.
+constexpr int most_steps = 50'000;
+
+// The foot of a front decays over D / speed, and passes in that length squared over D.
+constexpr double cable_feet = 24;
+constexpr double fine_cells_per_foot = 4;
+
+/// How far above rest a cell is put to excite it, as a multiple of the threshold's height.
+constexpr double kick = 1.3;
+
+/// Sealed at both ends.
+void diffuse(const Values& voltage, double rate, std::vector<Values>& cells) {
+  const std::size_t last = voltage.size() - 1;
+  for (std::size_t i = 0; i <= last; ++i) {
+    const double around = voltage[i == 0 ? 1 : i - 1] + voltage[i == last ? last - 1 : i + 1];
+    cells[i].front() += rate * (around - 2 * voltage[i]);
+  }
+}
+
+}  // namespace
+
+Membrane::Membrane(const model::Equation& equation, const Values& parameters)
+    : info_(equation.info()),
+      cell_(*equation.scalar_cell()),
+      parameters_(parameters.begin() + model::first_cell_parameter, parameters.end()),
+      threshold_(info_.parameters[model::threshold_parameter].fallback.value_or(0)),
+      stiffness_(cell_.stiffness(parameters_.data())) {
+  for (const model::StateInfo& state : info_.states) rest_.push_back(state.initial);
+  if (!(stiffness_ > 0)) stiffness_ = 1 / info_.longest_step;
+}
+
+Values Membrane::excited() const {
+  Values state = rest_;
+  state.front() += kick * (threshold_ - rest());
+  return state;
+}
+
+bool Membrane::is_excited(double amplitude, int steps, double dt, double threshold) const {
+  constexpr double longest_latency = 100;  // ms
+  Values state = rest_;
+  for (int step = 0; (step - steps) * dt < longest_latency; ++step) {
+    const double before = state.front();
+    cell_.step(state.data(), parameters_.data(), dt);
+    if (step < steps) state.front() += dt * amplitude;
+    if (step == most_steps || !(state.front() < threshold)) return true;
+    if (step > steps && state.front() < before && before < (9 * rest() + threshold) / 10 &&
+        before > rest()) {
+      break;
+    }
+  }
+  return false;
+}
+
+double Membrane::action_potential(double dt, double longest) const {
+  dt = std::max(dt, std::min(info_.longest_step, 1 / stiffness_));
+  Values state = excited();
+  int step = 0;
+  for (; step * dt < longest && step < most_steps; ++step) {
+    if (state.front() < (rest() + threshold_) / 2) break;
+    cell_.step(state.data(), parameters_.data(), dt);
+  }
+  return std::min(step * dt, longest);
+}
+
+/// A step multiplies a state's own error by 1 - rate * dt.
+std::optional<Membrane::Instability> Membrane::instability_at(const Values& state,
+                                                              double dt) const {
+  Values unused(parameters_.size());
+  for (std::size_t i = 0; i < state.size(); ++i) {
+    Values adjoint(state.size());
+    adjoint[i] = 1;
+    cell_.retreat(state.data(), parameters_.data(), dt, adjoint.data(), unused.data());
+    if (adjoint[i] < -1) return Instability{info_.states[i].name, (1 - adjoint[i]) / dt};
+  }
+  return std::nullopt;
+}
+
+std::optional<Membrane::Instability> Membrane::instability(double dt, int steps) const {
+  if (auto found = instability_at(rest_, dt)) return found;
+  Values state = excited();
+  for (int step = 0, next = 0; step < std::min(steps, most_steps / 2); ++step) {
+    if (step == next) {
+      if (auto found = instability_at(state, dt)) return found;
+      next += 1 + step / 8;
+    }
+    cell_.step(state.data(), parameters_.data(), dt);
+  }
+  return std::nullopt;
+}
+
+double Membrane::fine_step(double spacing) const {
+  return std::min(0.2 * spacing * spacing, 0.1 / stiffness_);
+}
+
+/// Holds the first fifth above the threshold for a while, and times the front in the second half.
+double Membrane::cable_speed(double foot, double spacing, double dt) const {
+  const int count = static_cast<int>(std::max(cable_feet * foot / spacing, 20.0));
+  const int start = count / 2;
+  const int finish = count * 5 / 6;
+  const double patience = 20 * foot * foot + 8 * foot * spacing;
+  std::vector<Values> cells(count, rest_);
+  Values voltage(count);
+  Values crossed;
+  for (int step = 0; step < most_steps; ++step) {
+    for (int i = 0; i < count; ++i) {
+      voltage[i] = cells[i].front();
+      cell_.step(cells[i].data(), parameters_.data(), dt);
+    }
+    diffuse(voltage, dt / (spacing * spacing), cells);
+    const double passages = step * dt / (foot * foot);
+    const double held = rest() + std::min(passages / 2, 1.0) * kick * (threshold_ - rest());
+    for (int i = 0; i < count / 5 && passages < 4; ++i) cells[i][0] = std::max(cells[i][0], held);
+    for (auto i = crossed.size(); cells[i].front() >= threshold_; ++i) {
+      const double part = (threshold_ - voltage[i]) / (cells[i].front() - voltage[i]);
+      crossed.push_back(dt * (step + std::clamp(part, 0.0, 1.0)));
+      if (std::cmp_equal(i, finish))
+        return (finish - start) * spacing / (crossed[i] - crossed[start]);
+    }
+    if (step * dt > (crossed.empty() ? 0 : crossed.back()) + patience) break;
+  }
+  return 0;
+}
+
+/// The stiffness gives a first guess at the foot's length, and each speed a better one.
+std::optional<double> Membrane::converged_speed() const {
+  if (!(threshold_ > rest())) return std::nullopt;
+  double foot = 2 / std::sqrt(stiffness_);
+  for (int attempt = 0; attempt < 4 && std::isnormal(foot * foot); ++attempt) {
+    const double spacing = foot / fine_cells_per_foot;
+    const double speed = cable_speed(foot, spacing, fine_step(spacing));
+    if (std::abs(speed * foot - 1) < 0.3) return speed;
+    foot = speed > 0 ? 1 / speed : 3 * foot;
+  }
+  return std::nullopt;
+}
+
+double Membrane::speed_error(double converged, double spacing, double dt) const {
+  const double foot = 1 / converged;
+  if (!(spacing < 40 * foot)) return -1;
+  const double fine = foot / fine_cells_per_foot;
+  spacing = std::max(spacing, fine);
+  dt = std::min(std::max(dt, fine_step(fine)), 2 / (4 / (spacing * spacing) + stiffness_));
+  return cable_speed(foot, spacing, dt) / converged - 1;
+}
+
+}  // namespace adhex::formats

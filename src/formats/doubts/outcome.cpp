@@ -1,0 +1,65 @@
+#include "formats/doubts/outcome.hpp"
+
+#include "formats/doubts/doubts.hpp"
+
+namespace adhex::formats {
+namespace {
+
+/// The share of the recorded times' weight that may lie in cells that never activate. A fit is
+/// allowed more, since scar that it finds may block.
+constexpr double most_unreached = 0.02;
+constexpr double most_unreached_in_fit = 0.25;
+
+std::optional<Doubt> doubt_capture(const Job& job, const BeatOutcome& outcome, std::size_t number) {
+  std::uint64_t cells = 0;
+  for (const model::BlockInfo& block : job.problem.blocks) cells += block.cells;
+  const std::uint64_t activated = cells - outcome.unactivated;
+  const model::Beat& beat = job.problem.beats[number];
+  // Traces mean something below the threshold too.
+  const bool only_traces = beat.traced() && beat.of_times() == model::Observation::none;
+  if (only_traces || outcome.late > 0 || activated > outcome.unactivated ||
+      2 * activated > 3 * job.provenance.appraisal.paced_cells[number]) {
+    return std::nullopt;
+  }
+  return Doubt{
+      "no-capture",
+      fmt::format("the stimuli of beat {} did not capture: they cover {} cells, and only "
+                  "{} of {} activated",
+                  number + 1, job.provenance.appraisal.paced_cells[number], activated, cells),
+      "Make them stronger, longer or wider, and check that they start within the run"};
+}
+
+/// Fronts that still travel at the end are sound, unless the cells ahead pull a fitted offset.
+std::optional<Doubt> doubt_reach(const Job& job, const BeatOutcome& outcome, std::size_t number) {
+  const bool travelling = outcome.late > 0;
+  const model::Beat& beat = job.problem.beats[number];
+  const bool recorded = beat.of_times() == model::Observation::map ||
+                        beat.of_times() == model::Observation::electrodes;
+  const double most = job.kind == JobKind::fit ? most_unreached_in_fit : most_unreached;
+  if (!recorded || outcome.unreached <= most || (travelling && !beat.fit_offset)) return {};
+  return Doubt{"unreached-tissue",
+               fmt::format("in beat {} no front reached {:.3g}% of the recorded times, which count "
+                           "as activated at the run's end",
+                           number + 1, 100 * outcome.unreached),
+               travelling ? "A front was still travelling, so lengthen the run"
+                          : "The front was blocked, so check the scar and the spacing, or write "
+                            "NaN for those times"};
+}
+
+}  // namespace
+
+void examine_outcome(Result& result) {
+  const Job& job = result.job;
+  Accepted accepted = accepted_by_environment();
+  accepted.insert(accepted.end(), job.accepted.begin(), job.accepted.end());
+  if (result.preview || job.kind == JobKind::verify || accepts(accepted, "all")) return;
+  const std::size_t beats = std::min({job.provenance.appraisal.paced_cells.size(),
+                                      job.problem.beats.size(), result.outcome.beats.size()});
+  for (std::size_t beat = 0; beat < beats; ++beat) {
+    auto doubt = doubt_capture(job, result.outcome.beats[beat], beat);
+    if (!doubt) doubt = doubt_reach(job, result.outcome.beats[beat], beat);
+    if (doubt) result.notes.push_back(raise_doubt(accepted, *doubt));
+  }
+}
+
+}  // namespace adhex::formats

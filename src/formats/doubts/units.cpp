@@ -1,0 +1,185 @@
+#include "formats/doubts/units.hpp"
+
+#include <cmath>
+
+#include "model/tissue.hpp"
+
+namespace adhex::formats {
+namespace {
+
+/// mm/ms along the fibres. The atrioventricular node has 0.05, and Purkinje fibres up to 4.
+constexpr double slowest_front = 0.04;
+constexpr double quickest_front = 5;
+/// Recordings this many times off the tissue's speed are in other units, whatever the tissue.
+constexpr double wild_ratio = 25;
+
+double widest_spacing(const Grid& grid) {
+  double widest = 0;
+  for (int axis = 0; axis < 3; ++axis) {
+    if (!grid.thin(axis)) widest = std::max(widest, grid.spacing[axis]);
+  }
+  return widest;
+}
+
+const char* unit_of_spacing(double spacing) {
+  if (spacing >= 10) return "micrometres";
+  if (spacing == 0 || spacing > 0.1) return nullptr;
+  return spacing < 0.002 ? "metres" : "cm";
+}
+
+std::optional<Doubt> doubt_size(const Grid& grid, const TypicalTissue& tissue) {
+  const double spacing = widest_spacing(grid);
+  const char* unit = unit_of_spacing(spacing);
+  const double size = distance_between(grid.origin, grid.position(grid.shape - Index{1, 1, 1}), {});
+  const double foot = tissue.slowest() * tissue.upstroke();
+  // A grid much finer than a front, with room for only a few, was meant to be larger.
+  const bool cramped = size < 12 * foot && spacing < foot / 5 && std::ranges::max(grid.shape) > 8;
+  if (unit == nullptr || (spacing < 10 && !cramped && spacing > foot / 100)) return std::nullopt;
+  return Doubt{"units",
+               fmt::format("grid.spacing = {:g} looks like {}: the grid is {:.3g} mm across, and a "
+                           "front about {:.2g} mm wide",
+                           spacing, unit, size, 4 * foot),
+               "Give all lengths in mm"};
+}
+
+std::optional<Doubt> doubt_membrane(const TypicalTissue& tissue) {
+  const double chi = tissue.parameters()[at_chi];
+  const double cm = tissue.parameters()[at_cm];
+  const double diffusivity = diffusivity_of(tissue.parameters(), at_sigma_l);
+  // Other units do no harm where the conductivity's make up for them.
+  if (chi * cm < 7 || diffusivity > 0.08) return std::nullopt;
+  return Doubt{"units",
+               fmt::format("chi = {:g} and cm = {:g} look like values per cm or per metre: they "
+                           "make a diffusivity of only {:.2g} mm^2/ms, and a speed of {:.2g} m/s",
+                           chi, cm, diffusivity, tissue.quickest()),
+               "Give chi in 1/mm and cm in uF/mm^2: 1400/cm is 140, and 1 uF/cm^2 is 0.01"};
+}
+
+std::optional<Doubt> doubt_speed(const TypicalTissue& tissue) {
+  const bool slow = tissue.quickest() * tissue.leeway()[1] < slowest_front;
+  if (!slow && tissue.quickest() * tissue.leeway()[0] < quickest_front) return std::nullopt;
+  const Values& typical = tissue.parameters();
+  return Doubt{"units",
+               fmt::format("a front would travel at {:.2g} m/s, where a heart's have 0.05 to 4: "
+                           "sigma_l is typically {:.3g}, chi {:g} and cm {:g}",
+                           tissue.quickest(), typical[at_sigma_l], typical[at_chi], typical[at_cm]),
+               fmt::format("Their units are S/m (not {}), 1/mm and uF/mm^2",
+                           slow ? "S/cm or S/mm" : "mS/m or mS/cm")};
+}
+
+/// Whether the electrodes, with their positions times `factor`, would still lie in the grid.
+bool fit_when_scaled(const Pacing& pacing, double factor) {
+  const Grid& grid = pacing.problem.grid;
+  return pacing.beat.observation == model::Observation::electrodes &&
+         share_of(pacing.arrivals, [&](const Arrival& at) {
+           return std::ranges::all_of(Index{0, 1, 2}, [&](int axis) {
+             const double place = factor * at.position[axis] - grid.origin[axis];
+             const double length = grid.shape[axis] * grid.spacing[axis];
+             return place > -0.1 * length - 1 && place < 1.1 * length + 1;
+           });
+         }) > 0.95;
+}
+
+/// mm across most of the recorded points.
+double width_of(const std::vector<Arrival>& arrivals) {
+  Point sides{};
+  for (int axis = 0; axis < 3; ++axis) {
+    sides[axis] =
+        robust_span(values_of(arrivals, [&](const Arrival& at) { return at.position[axis]; }));
+  }
+  return distance_between(sides, {}, {});
+}
+
+/// The way that a front takes between the points can't be far longer than their cloud is wide.
+std::optional<Doubt> doubt_slow_recording(const Pacing& pacing) {
+  const auto [first, last] = std::ranges::minmax(values_of(pacing.sites, &Site::start));
+  const double span = robust_span(values_of(pacing.arrivals, &Arrival::time));
+  const double width = width_of(pacing.arrivals);
+  const double unexplained = span - (last - first) - 2 * pacing.tissue.upstroke();
+  const double ratio = pacing.tissue.slowest() * unexplained / width;
+  const bool in_cm = ratio > 2 && fit_when_scaled(pacing, 10);
+  if (width == 0 || !(in_cm || ratio * pacing.tissue.leeway()[0] > wild_ratio)) return std::nullopt;
+  const char* suspect = "the times look like microseconds";
+  if (in_cm && ratio < 8 * wild_ratio) suspect = "the positions look like cm";
+  if (ratio > wild_ratio && fit_when_scaled(pacing, 1000))
+    suspect = "the positions look like metres";
+  return Doubt{
+      "units",
+      fmt::format("{}: {}: points within {:.3g} mm differ by {:.4g} ms, but a front "
+                  "travels at {:.2g} mm/ms or more",
+                  pacing.cutter.observed_name(), suspect, width, span, pacing.tissue.slowest()),
+      "Give positions in mm, and times in ms"};
+}
+
+bool suits_voltage(const Spread& traces, const model::Beat& beat, double rest, double threshold) {
+  const auto suits = [&](double gain, double lowest) {
+    // Here 0 is rest and 1 the threshold. A beat peaks near 2, and noise may add as much again.
+    const auto [least, most] = std::minmax({(traces.least / gain - rest) / (threshold - rest),
+                                            (traces.most / gain - rest) / (threshold - rest)});
+    return least > lowest && least < 0.9 && most > 0.5 && most < 8;
+  };
+  if (!beat.fit_gain) return suits(beat.gain, -4);
+  // A gain can make up for the traces' size, but not for their baseline.
+  const double gain = (traces.most - traces.least) / (2 * (threshold - rest));
+  const bool millivolts = rest > -40 && traces.least < -40 && traces.least > -110 &&
+                          traces.most > 10 && traces.most < 60;
+  return !millivolts && (suits(gain, -1.5) || suits(-gain, -1.5));
+}
+
+}  // namespace
+
+Notes hints_on_units(const Grid& grid, const TimeSpec& time) {
+  Notes hints;
+  const double spacing = widest_spacing(grid);
+  const char* unit = unit_of_spacing(spacing);
+  if (unit != nullptr && (spacing < 0.04 || spacing >= 10)) {
+    hints.push_back(fmt::format("grid.spacing is in mm, but {} looks like {}", spacing, unit));
+  }
+  if (time.dt && (*time.dt >= 1 || *time.dt <= 2e-4)) {
+    hints.push_back(fmt::format("time.dt is in ms, but {} looks like {}", *time.dt,
+                                *time.dt >= 1 ? "microseconds" : "seconds"));
+  }
+  return hints;
+}
+
+std::optional<Doubt> doubt_scales(const model::Problem& problem, const TypicalTissue& tissue) {
+  if (auto doubt = doubt_membrane(tissue)) return doubt;
+  if (auto doubt = doubt_speed(tissue)) return doubt;
+  if (auto doubt = doubt_size(problem.grid, tissue)) return doubt;
+  const double duration = problem.dt * problem.steps;
+  if (duration > std::min(tissue.upstroke(), 1.0)) return std::nullopt;
+  return Doubt{"units",
+               fmt::format("the run lasts {:.3g} ms, less than a cell's upstroke, so its times "
+                           "look like seconds",
+                           duration),
+               "Give all times in ms"};
+}
+
+std::optional<Doubt> doubt_recorded_units(const Pacing& pacing) {
+  if (pacing.arrivals.size() < 3) return std::nullopt;
+  if (auto doubt = doubt_slow_recording(pacing)) return doubt;
+  const TypicalTissue& tissue = pacing.tissue;
+  const double speed = pacing.apparent_speed(pacing.arrivals).value_or(1) * tissue.slowest();
+  if (speed < wild_ratio * tissue.quickest() * tissue.leeway()[1]) return std::nullopt;
+  const Spread times = pacing.cutter.times();
+  return Doubt{"units",
+               fmt::format("{}: the times look like seconds: they span {:.3g}, which makes a speed "
+                           "of {:.3g} mm/ms where the tissue has {:.2g}",
+                           pacing.cutter.observed_name(), times.most - times.least, speed,
+                           tissue.quickest()),
+               "Give the times in ms"};
+}
+
+std::optional<Doubt> doubt_voltage(const Pacing& pacing) {
+  const Spread traces = pacing.cutter.traces();
+  const double rest = pacing.tissue.membrane().rest();
+  const double threshold = pacing.tissue.parameters()[model::threshold_parameter];
+  if (traces.count == 0 || suits_voltage(traces, pacing.beat, rest, threshold)) return std::nullopt;
+  return Doubt{"units",
+               fmt::format("{}: recorded traces run from {:.3g} to {:.3g}, but this model's "
+                           "voltage rests at {} and activates at {}",
+                           pacing.spec.key, traces.least, traces.most, rest, threshold),
+               "Scale them to it"};
+}
+
+}  // namespace adhex::formats

@@ -1,0 +1,21 @@
+// Numbers in other units than mm, ms and S/m. They are never converted. One number proves little,
+// so each doubt judges what the numbers make together: a speed, a size, or times against places.
+#pragma once
+
+#include "formats/doubts/pacing.hpp"
+
+namespace adhex::formats {
+
+/// For a cardiac job that is refused for another cause: what looks like another unit.
+Notes hints_on_units(const Grid& grid, const TimeSpec& time);
+
+/// Doubts the size of the grid, the speed of a front, and the length of the run.
+std::optional<Doubt> doubt_scales(const model::Problem& problem, const TypicalTissue& tissue);
+
+/// Doubts recorded times and their positions against the tissue's speed.
+std::optional<Doubt> doubt_recorded_units(const Pacing& pacing);
+
+/// Doubts recorded traces against the model's voltage.
+std::optional<Doubt> doubt_voltage(const Pacing& pacing);
+
+}  // namespace adhex::formats

@@ -1,0 +1,210 @@
+"""Units, marks, clocks and places that make a loss mean nothing, beside their sound twins."""
+
+import contextlib
+
+import numpy as np
+import pytest
+from harness import adhex
+from sheet import (
+    SHAPE,
+    SPACING,
+    Array,
+    Keys,
+    activation,
+    check,
+    electrodes,
+    fitted,
+    pace,
+    refusal,
+    run,
+    save,
+    scored,
+    sheet,
+    write,
+)
+
+FIT_CLOCK = {"offset": "fit"}
+
+
+@pytest.fixture(scope="module")
+def truth(tmp_path_factory: pytest.TempPathFactory) -> Array:
+    with contextlib.chdir(tmp_path_factory.mktemp("truth")):
+        return activation(sheet())
+
+
+def isotropic(sigma: float) -> Keys:
+    return {"sigma_l": sigma, "sigma_t": sigma}
+
+
+@pytest.mark.parametrize(
+    ("tables", "unit"),
+    [
+        ({"model": {"chi": 1400, "cm": 1}}, "per cm"),
+        ({"model": {"chi": 1400}}, "per cm"),
+        ({"tissue": isotropic(2e-4)}, "S/mm"),
+        ({"tissue": isotropic(200)}, "mS/m"),
+        ({"grid": {"shape": SHAPE, "spacing": 0.025}}, "like cm"),
+        (
+            {"grid": {"shape": SHAPE, "spacing": 250}, "beat": [{"stimulus": [pace((0, 0, 0))]}]},
+            "micrometres",
+        ),
+        ({"time": {"duration": 0.06}}, "seconds"),
+    ],
+)
+def test_a_job_in_other_units(tables: Keys, unit: str) -> None:
+    assert unit in refusal(sheet(**tables), "units")
+
+
+@pytest.mark.parametrize(
+    "tables",
+    [
+        {"tissue": isotropic(1.0)},
+        {"tissue": isotropic(2.0), "model": {"chi": 1400}},
+        {"tissue": isotropic(0.1), "model": {"chi": 1, "cm": 1}},
+    ],
+)
+def test_numbers_that_make_a_sound_speed_are_not_doubted(tables: Keys) -> None:
+    assert check(sheet(**tables))["notes"] == []
+
+
+@pytest.mark.parametrize(
+    ("length", "time", "unit"),
+    [(0.1, 1, "like cm"), (1e-3, 1, "like metres"), (1, 1e-3, "like seconds"), (1, 1e3, "micro")],
+)
+def test_electrodes_in_other_units(truth: Array, length: float, time: float, unit: str) -> None:
+    job = scored(electrodes(truth) * [length, length, length, time], FIT_CLOCK)
+    assert unit in refusal(job, "units")
+    assert unit.split()[-1] in adhex("check", write(fitted(job)), code=2).stderr
+
+
+@pytest.mark.parametrize(("gain", "baseline"), [(110, -85), (1e-3, 0), (100, 1000)])
+def test_traces_on_another_scale(gain: float, baseline: float) -> None:
+    beat = {"stimulus": [pace()], "receivers": [[2, 2, 0], [5, 5, 0]]}
+    traces = np.load(run(sheet(beat=[beat])) / "traces_0.npy")
+    check(sheet(kind="gradient", beat=[beat | {"observed_traces": save(traces)}]))
+    beat["observed_traces"] = save(gain * traces + baseline)
+    assert "rests at 0 and activates at 0.5" in refusal(
+        sheet(kind="gradient", beat=[beat]), "units"
+    )
+    job = sheet(kind="gradient", beat=[beat | {"gain": "fit"}])
+    if baseline == 0:
+        check(job)
+    else:
+        refusal(job, "units")
+
+
+@pytest.mark.parametrize("mark", [-1, 0, 60, 999, 9999, -999, 1e30])
+def test_marks_for_no_time(truth: Array, mark: float) -> None:
+    marked = truth.copy()
+    marked[36:] = mark
+    for recorded in (marked, electrodes(marked)):
+        assert "no time" in refusal(scored(recorded, FIT_CLOCK), "time-marks")
+    check(scored(marked, {"weights": save(marked != mark)}))
+
+
+def test_one_mark_and_marks_amid_relative_times(truth: Array) -> None:
+    rows = electrodes(truth)
+    rows[-1, 3] = 0
+    refusal(scored(rows), "time-marks")
+    relative = truth - np.median(truth)
+    relative[40:] = 0
+    refusal(scored(relative, FIT_CLOCK), "time-marks")
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_rounded_noisy_times_are_sound(truth: Array, seed: int) -> None:
+    random = np.random.default_rng(seed)
+    times = np.round(truth + random.normal(0, seed / 4, SHAPE))
+    for recorded in (times, electrodes(times, every=4 + 2 * seed)):
+        check(scored(recorded, tissue=isotropic(random.uniform(0.05, 0.8))))
+    for zero in (times.min(), np.median(times)):
+        check(scored(times - zero, FIT_CLOCK))
+        check(scored(electrodes(times - zero, every=4 + seed), FIT_CLOCK))
+
+
+@pytest.mark.parametrize(("ahead", "way"), [(10, "late"), (330, "late"), (-10, "early")])
+def test_a_clock_that_is_off(truth: Array, ahead: float, way: str) -> None:
+    for recorded in (truth + ahead, electrodes(truth + ahead, every=3)):
+        assert f"too {way}" in refusal(scored(recorded), "clock")
+        refusal(scored(recorded, {"offset": -ahead}), "clock")
+        check(scored(recorded, {"offset": ahead}))
+        check(scored(recorded, FIT_CLOCK))
+
+
+def test_a_detour_is_no_late_clock() -> None:
+    mask = np.ones(SHAPE, bool)
+    mask[12, :34] = False
+    tables = {"grid": {"spacing": SPACING, "mask": save(mask)}, "time": {"duration": 90}}
+    behind = activation(sheet(**tables))
+    behind[:13] = np.nan
+    check(scored(behind, **tables))
+
+
+def test_times_of_a_second_wave(truth: Array) -> None:
+    twice = {"stimulus": [pace(), pace(start=330)]}
+    time = {"duration": 400}
+    check(scored(truth, twice, time=time))
+    refusal(scored(truth + 330, twice, time=time), "repeated-activation")
+    refusal(scored(truth, twice | FIT_CLOCK, time=time), "repeated-activation")
+    check(scored(truth, {"stimulus": [pace(), pace((11, 9, 0), start=20)]} | FIT_CLOCK))
+
+
+@pytest.mark.parametrize("periodic", [False, True])
+def test_times_in_tissue_that_is_cut_off(truth: Array, periodic: bool) -> None:
+    mask = np.ones(SHAPE, bool)
+    mask[38:41] = False
+    grid = {"spacing": SPACING, "mask": save(mask), "blocks": [3, 2, 1]}
+    grid |= {"periodic": [periodic, False, False]}
+    for recorded in (truth, electrodes(truth)):
+        job = scored(recorded, FIT_CLOCK, grid=grid)
+        if periodic:
+            check(job)
+        else:
+            assert "cut off" in refusal(job, "unreached-tissue")
+    check(scored(truth, {"stimulus": [pace(), pace((11, 1, 0), start=25)]}, grid=grid))
+
+
+def test_times_that_the_run_did_not_reach(truth: Array) -> None:
+    sigma = np.full(SHAPE, 0.2)
+    sigma[24:27] = 1e-9
+    blocked = scored(truth, tissue={"sigma_l": save(sigma), "sigma_t": save(sigma)})
+    short = {"duration": 25}
+    for how in ("--reference", "--threads=1"):
+        assert "blocked" in refusal(blocked, "unreached-tissue", how)
+        assert "lengthen" in refusal(scored(truth, FIT_CLOCK, time=short), "unreached-tissue", how)
+    run(scored(truth, time=short))
+
+
+def test_a_stimulus_too_weak_for_a_lone_cell() -> None:
+    refusal(sheet(beat=[{"stimulus": [pace(), pace((10, 8, 0), amplitude=-0.5)]}]), "no-capture")
+    fine = {"shape": SHAPE, "spacing": 0.1}
+    assert "try 85" in refusal(sheet(model={"name": "ten-tusscher"}, grid=fine), "no-capture")
+    check(sheet(beat=[{"stimulus": [pace(amplitude=0.04)] * 10}]))
+    run(sheet(beat=[{"stimulus": [pace(amplitude=0.01)], "receivers": [[1, 1, 0]]}]))
+
+
+def test_electrodes_far_outside_the_tissue(truth: Array) -> None:
+    rows = electrodes(truth)
+    check(scored(rows + np.array([1, 0, 0, 0])))
+    assert "up to 3.25 mm" in refusal(scored(rows + np.array([4, 0, 0, 0])), "moved-electrodes")
+
+
+@pytest.mark.parametrize("duration", [0.14, 0.04, 0.3])
+def test_a_short_stimulus_keeps_its_charge(duration: float) -> None:
+    stimulus = pace(radius=99, duration=duration, amplitude=0.05 / duration)
+    inert = {"tau_in": 1e12, "tau_out": 1e12}
+    beat = {"stimulus": [stimulus], "receivers": [[0, 0, 0]]}
+    job = sheet(model=inert, time={"dt": 0.1, "steps": 10}, beat=[beat], accept=["all"])
+    assert np.load(run(job) / "traces_0.npy")[0, -1] == pytest.approx(0.05, rel=1e-9)
+
+
+@pytest.mark.parametrize(
+    "shape", [{"lo": [0, 0, 0], "hi": [0.7, 0, 0]}, {"center": [0, 0, 0], "radius": 0.7}]
+)
+def test_a_stimulus_covers_the_cells_on_its_surface(shape: Keys) -> None:
+    def paced(keys: Keys) -> Array:
+        stimulus = keys | {"duration": 2, "amplitude": 0.5}
+        grid = {"shape": [61, 1, 1], "spacing": 0.1}
+        return activation(sheet(grid=grid, beat=[{"stimulus": [stimulus]}]))
+
+    assert np.array_equal(paced(shape), paced({"lo": [0, 0, 0], "hi": [0.71, 0, 0]}))
