@@ -34,6 +34,9 @@ The date and the folder are left out of the checksum by which a key knows its jo
 fields judge its first evaluation alone, since a line search goes to the bounds at once.
 
 ## Wrong guesses
+- A fit's function first passed on `held_out` alone, and so missed the fit's clocks, gains and paced cells. It now submits the fit
+  itself, without its unknowns.
+- A made-up recording first let bounds set the step of a forward job. That refused acoustic jobs, whose recordings can't be a number.
 - The first test of the step's limit expected the formula to 1e-15. It is met to 1.7e-14. The test now asks for equal bits across
   blocks and rounds, and for the formula to 1e-12.
 - Stated hashes were at first checked for arrays in memory too. Those are named after their key, so any new field would have been refused.
