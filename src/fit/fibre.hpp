@@ -14,6 +14,10 @@ inline double dot(const Point& a, const Point& b) {
   return a[0] * b[0] + a[1] * b[1] + a[2] * b[2];
 }
 
+inline Point cross(const Point& a, const Point& b) {
+  return {a[1] * b[2] - a[2] * b[1], a[2] * b[0] - a[0] * b[2], a[0] * b[1] - a[1] * b[0]};
+}
+
 inline Point normalised(const Point& f) {
   const double length = std::sqrt(dot(f, f));
   return {f[0] / length, f[1] / length, f[2] / length};

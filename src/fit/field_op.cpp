@@ -199,7 +199,14 @@ class Block {
         op.unknown, [&](const std::string& name) { return step_products(op, name, registers_); });
   }
 
-  Sums operator()(const CountCrossed& op) { return {ExactSum(count_crossed(op.of, registers_))}; }
+  Sums operator()(const SumTorque& op) { return sum_torque(op, registers_); }
+
+  Sums operator()(const Rotate& op) {
+    rotate(op, registers_);
+    return {};
+  }
+
+  Sums operator()(const CountCrossed& op) { return {ExactSum(count_crossed(op, registers_))}; }
 
   Sums operator()(const TurnLevels& op) {
     turn_levels(op, cells_.grid(), registers_);

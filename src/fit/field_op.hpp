@@ -174,6 +174,20 @@ struct StepProducts {
   ADHEX_FIELDS(unknown, memory, step)
 };
 
+/// Sums the loss's derivative by a rotation vector of all fibres, from an evaluation's Iterates.
+struct SumTorque {
+  Unknown fibre;
+  int evaluation = 0;
+  ADHEX_FIELDS(fibre, evaluation)
+};
+
+/// Changes each fibre's levels f to the direction of f + by x f.
+struct Rotate {
+  Unknown fibre;
+  Point by{};
+  ADHEX_FIELDS(fibre, by)
+};
+
 /// The unknowns that together make up the conductivity tensor. turn.hpp explains the ops on them.
 struct Anisotropy {
   Unknown fibre;
@@ -182,9 +196,11 @@ struct Anisotropy {
   ADHEX_FIELDS(fibre, along, across)
 };
 
+/// Sums the cells whose `across` is over `ratio` times their `along`.
 struct CountCrossed {
   Anisotropy of;
-  ADHEX_FIELDS(of)
+  double ratio = 1;
+  ADHEX_FIELDS(of, ratio)
 };
 
 /// Turns the levels of crossed cells: about the grid's thinnest axis, or towards it.
@@ -200,9 +216,10 @@ struct TurnTargets {
   ADHEX_FIELDS(of)
 };
 
-using FieldOp = std::variant<Drop, Copy, Start, SumRegions, FillRegions, Expand, Differentiate,
-                             Record, Products, Move, SumPlaces, Deviate, Chain, Pose, Stiffen,
-                             SetBlur, Sweep, StepProducts, CountCrossed, TurnLevels, TurnTargets>;
+using FieldOp =
+    std::variant<Drop, Copy, Start, SumRegions, FillRegions, Expand, Differentiate, Record,
+                 Products, Move, SumPlaces, Deviate, Chain, Pose, Stiffen, SetBlur, Sweep,
+                 StepProducts, SumTorque, Rotate, CountCrossed, TurnLevels, TurnTargets>;
 
 /// The registers whose ghosts the op reads.
 std::vector<std::string> reads_ghosts_of(const FieldOp& op);

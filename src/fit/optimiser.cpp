@@ -55,10 +55,11 @@ class Lbfgs final : public Optimiser {
   Request ask() const override {
     Request request{{Drop{state_.stale}}};
     if (state_.stage == Stage::survey) request.ops.emplace_back(SumPlaces{});
-    if (state_.stage == Stage::evaluate && !past().empty()) add_moves(request.ops);
+    if (state_.stage == Stage::evaluate && !past().empty())
+      state_.search.add_move(settings_, memory(), request.ops);
     for (const Unknown& unknown : settings_.unknowns) add_ops(unknown, request.ops);
     if (anisotropy_ && state_.stage == Stage::judge)
-      request.ops.emplace_back(CountCrossed{*anisotropy_});
+      request.ops.emplace_back(CountCrossed{*anisotropy_, state_.search.crossed_above()});
     if (anisotropy_ && state_.stage == Stage::finish && !past().empty())
       request.ops.emplace_back(TurnTargets{*anisotropy_});
     if (state_.stage == Stage::evaluate) request.then = Request::Then::evaluate;
@@ -79,7 +80,7 @@ class Lbfgs final : public Optimiser {
         state_.stage = Stage::judge;
         return;
       case Stage::judge:
-        return judge(trial_from(sums));
+        return judge(take_trial(sums));
       case Stage::aim:
         return aim(over_unknowns(sums));
       default:
@@ -178,14 +179,6 @@ class Lbfgs final : public Optimiser {
     }
   }
 
-  void add_moves(Ops& ops) const {
-    const Search& search = state_.search;
-    for (std::size_t u = 0; u < settings_.unknowns.size(); ++u) {
-      ops.emplace_back(search.move(settings_, u, memory()));
-    }
-    if (search.turning()) ops.emplace_back(TurnLevels{*anisotropy_, search.turning_through_wall()});
-  }
-
   void add_trial(const Unknown& unknown, Ops& ops) const {
     if (!past().empty()) {
       objective().add_expand(unknown, ops);
@@ -211,6 +204,7 @@ class Lbfgs final : public Optimiser {
     }
     if (!by_region()) objective().add_differentiate(unknown, state_.evaluated, ops);
     ops.emplace_back(Record{unknown, evaluation, past().empty() ? evaluation : past().back()});
+    if (unknown.is_fibre()) ops.emplace_back(SumTorque{unknown, evaluation});
     ops.emplace_back(std::move(slopes));
     for (const std::string& target : unknown.targets) {
       ops.emplace_back(Drop{{model::gradient_name(target)}});
@@ -239,26 +233,17 @@ class Lbfgs final : public Optimiser {
     }
   }
 
-  /// Each unknown has the sums of a Record, after its penalty unless the fit has regions.
-  Trial trial_from(std::span<const double> sums) const {
-    const Evaluated& now = state_.evaluated;
-    const Evaluated& before = history().empty() ? now : history().back().evaluated;
-    Trial trial{now, state_.penalty, state_.penalty};
-    trial.weight = objective().weight(weighed(settings_), now);
-    trial.whole_curvature = objective().whole_curvature(now);
-    trial.record.resize(Record::sums);
+  /// With regions, the penalty was summed before the slopes were averaged.
+  Trial take_trial(std::span<const double> sums) const {
+    const Evaluated& before = history().empty() ? state_.evaluated : history().back().evaluated;
+    Trial trial{state_.evaluated, state_.penalty, state_.penalty};
     for (const Unknown& unknown : settings_.unknowns) {
-      const double penalty = by_region() ? 0 : std::exchange(sums, sums.subspan(1)).front();
-      const auto record = std::exchange(sums, sums.subspan(Record::sums)).first(Record::sums);
-      const double weight = objective().weight(unknown, now);
-      trial.penalty += penalty;
-      if (weight > 0)
-        trial.penalty_as_before += penalty * (objective().weight(unknown, before) / weight);
-      std::ranges::transform(trial.record, record, trial.record.begin(), std::plus());
-      trial.levels.push_back({record[Record::level] / state_.cells, record[Record::slope]});
-      trial.on_bound = std::max(trial.on_bound, record[Record::on_bound] / state_.cells);
+      if (!by_region()) trial.take_penalty(unknown, objective(), before, sums);
+      trial.take_record(unknown, state_.cells, sums);
     }
     if (anisotropy_) trial.crossed = sums.front() / state_.cells;
+    trial.weight = objective().weight(weighed(settings_), trial.evaluated);
+    trial.whole.curvature = objective().whole_curvature(trial.evaluated);
     return trial;
   }
 
@@ -303,18 +288,18 @@ std::unique_ptr<Optimiser> make_optimiser(const Settings& settings, const Bytes&
 }
 
 int most_registers(const Settings& settings) {
-  constexpr int for_component =
-      Curvature::most_pairs + 5;  // Two more iterates, levels, slopes, a step.
-  constexpr int for_target = 4;   // Its guess, itself and two values.
-  int count = 2;                  // Optional inputs.
+  // Beside the pairs: two more iterates, levels, slopes and a step.
+  constexpr int for_component = Curvature::most_pairs + 5;
+  constexpr int for_target = 4;  // Its guess, itself and two values.
+  int count = 2;                 // Optional inputs.
   int widest = 0;
   for (const Unknown& unknown : settings.unknowns) {
     const auto components = static_cast<int>(unknown.components().size());
     count += for_component * components + for_target * static_cast<int>(unknown.targets.size());
     widest = std::max(widest, components);
   }
-  return count + 2 * widest + 1 +
-         (settings.staged ? smoother_vectors : 0);  // With the regulariser's.
+  const int regulariser = 2 * widest + 1;  // Its padded vectors.
+  return count + regulariser + (settings.staged ? smoother_vectors : 0);
 }
 
 }  // namespace adhex::fit

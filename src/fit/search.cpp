@@ -8,6 +8,7 @@
 #include <numeric>
 
 #include "fit/objective.hpp"
+#include "fit/turn.hpp"
 
 namespace adhex::fit {
 namespace {
@@ -124,8 +125,8 @@ Search::Next Search::go_on(const Trial& trial, const Settings& settings) {
     const bool due = history_.back().number % turn_interval == 0;
     return due && turns_ < most_turns && trial.crossed > many_crossed ? turn() : descend();
   }
-  shifts_ = whole_->aim(settings.unknowns, trial.levels, trial.whole_curvature);
-  if (!shifts_.empty()) return Next::evaluate;
+  shift_ = whole_->aim(settings.unknowns, trial.whole, history_.back().step);
+  if (shift_) return Next::evaluate;
   return trial.crossed > 0.5 && turns_ < most_whole_turns ? turn() : descend();
 }
 
@@ -188,7 +189,7 @@ Search::Next Search::descend() {
 void Search::clear_move() {
   direction_ = {};
   before_lift_.reset();
-  shifts_.clear();
+  shift_.reset();
   step_.reset();
   turning_ = false;
   length_ = 1;
@@ -200,10 +201,23 @@ void Search::aim(Direction direction, bool preconditioned) {
   if (preconditioned) step_ = evaluations_;
 }
 
-Move Search::move(const Settings& settings, std::size_t unknown, Memory memory) const {
-  const double shift = shifts_.empty() ? 0 : shifts_[unknown];
-  return {settings.unknowns[unknown], std::move(memory), direction_, length_, shift, step_};
+void Search::add_move(const Settings& settings, const Memory& memory,
+                      std::vector<FieldOp>& ops) const {
+  for (std::size_t u = 0; u < settings.unknowns.size(); ++u) {
+    const Unknown& unknown = settings.unknowns[u];
+    const double shift = shift_ ? shift_->by_unknown[u] : 0;
+    ops.emplace_back(Move{unknown, memory, direction_, length_, shift, step_});
+    if (!shift_ || !unknown.is_fibre()) continue;
+    Rotate rotate{unknown, shift_->rotation};
+    for (double& part : rotate.by) part *= length_;
+    ops.emplace_back(std::move(rotate));
+  }
+  const std::optional<Anisotropy> anisotropy = fitted_anisotropy(settings);
+  if (turning_ && anisotropy) ops.emplace_back(TurnLevels{*anisotropy, whole_ && turns_ > 1});
 }
+
+// Single cells of nearly isotropic tissue cross by chance, and whole fields do not.
+double Search::crossed_above() const { return whole_ ? 1.03 : 1.1; }
 
 void Search::stop() {
   if (reason_.empty()) finish("Stopped on request.");

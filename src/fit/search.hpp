@@ -3,7 +3,7 @@
 //
 //   lifts    While fronts miss many observations, whole fields are doubled or halved: cells that no
 //            front reaches give no derivative.
-//   shifts   Each whole field is fitted by one number, so that the parts need not make up for it.
+//   shifts   Each whole field is fitted by one number, and all fibres by one rotation.
 //   turns    Crossed fibres are turned (see turn.hpp), here and now and then later.
 //   descent  Projected L-BFGS. A step that does not lower the loss enough is shortened.
 #pragma once
@@ -14,24 +14,9 @@
 
 #include "fit/curvature.hpp"
 #include "fit/optimiser.hpp"
-#include "fit/whole.hpp"
+#include "fit/trial.hpp"
 
 namespace adhex::fit {
-
-/// An evaluation, and the sums that followed it.
-struct Trial {
-  Evaluated evaluated;
-  double penalty = 0;
-  double penalty_as_before = 0;  ///< With the weights of the last accepted iteration.
-  double weight = 0;
-  double on_bound = 0;
-  double crossed = 0;  ///< The share of cells.
-  double whole_curvature = 0;
-  Values record;              ///< The sums of its Records, over all unknowns.
-  std::vector<Level> levels;  ///< For each unknown.
-  ADHEX_FIELDS(evaluated, penalty, penalty_as_before, weight, on_bound, crossed, whole_curvature,
-               record, levels)
-};
 
 class Search {
  public:
@@ -55,11 +40,11 @@ class Search {
   const std::vector<Iteration>& history() const { return history_; }
   const std::string& reason() const { return reason_; }
 
-  /// The move in hand, from the last accepted iteration.
-  Move move(const Settings& settings, std::size_t unknown, Memory memory) const;
+  /// The ops that write the levels of the move in hand, from the last accepted iteration.
+  void add_move(const Settings& settings, const Memory& memory, std::vector<FieldOp>& ops) const;
+  /// Above this ratio of sigma_t to sigma_l, a cell counts as crossed.
+  double crossed_above() const;
   std::optional<int> step() const { return step_; }
-  bool turning() const { return turning_; }
-  bool turning_through_wall() const { return whole_ && turns_ > 1; }
 
  private:
   bool lifting() const { return direction_.lift != 0; }
@@ -85,7 +70,7 @@ class Search {
   bool liftable_ = true;              ///< Whether a lift moves any unknown.
   std::optional<WholeSearch> whole_;  ///< Until descent begins.
   std::optional<Trial> before_lift_;  ///< The accepted one, while a lift from it is tried.
-  Values shifts_;
+  std::optional<Shift> shift_;
   std::optional<int> step_;
   bool turning_ = false;
   int turns_ = 0;
@@ -93,7 +78,7 @@ class Search {
 
  public:
   ADHEX_FIELDS(iterations_, evaluations_, rejected_, curvature_, direction_, length_, history_,
-               reason_, liftable_, whole_, before_lift_, shifts_, step_, turning_, turns_, gains_)
+               reason_, liftable_, whole_, before_lift_, shift_, step_, turning_, turns_, gains_)
 };
 
 }  // namespace adhex::fit

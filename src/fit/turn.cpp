@@ -8,9 +8,6 @@
 namespace adhex::fit {
 namespace {
 
-/// Of sigma_t over sigma_l. Below it tissue is too near isotropic to say where its fibres lie.
-constexpr double clearly_crossed = 1.1;
-
 int thinnest_axis(const Grid& grid) {
   return std::ranges::min(Index{2, 1, 0}, {},
                           [&](int axis) { return (grid.shape[axis] - 1) * grid.spacing[axis]; });
@@ -20,13 +17,8 @@ int thinnest_axis(const Grid& grid) {
 Point turned(const Point& fibre, int axis, bool towards_axis) {
   if (std::abs(fibre[axis]) > 0.9) axis = (axis + 1) % 3;
   Point to{};
-  if (towards_axis) {
-    to[axis] = 1;
-    return normalised(across(fibre, to));
-  }
-  to[(axis + 1) % 3] = -fibre[(axis + 2) % 3];
-  to[(axis + 2) % 3] = fibre[(axis + 1) % 3];
-  return normalised(to);
+  to[axis] = 1;
+  return normalised(towards_axis ? across(fibre, to) : cross(to, fibre));
 }
 
 /// Calls turn(along, across, fibre) for each crossed cell of the registers that `named` gives.
@@ -57,12 +49,45 @@ std::optional<Anisotropy> fitted_anisotropy(const Settings& settings) {
   return Anisotropy{*fibre, *along, *across};
 }
 
-double count_crossed(const Anisotropy& of, const Fields& registers) {
-  const Values& along = read_register(registers, of.along.name);
-  const Values& across = read_register(registers, of.across.name);
+std::vector<ExactSum> sum_torque(const SumTorque& op, const Fields& registers) {
+  std::vector<const Values*> parts;
+  for (const std::string& name : op.fibre.targets) {
+    parts.push_back(&read_register(registers, iterate_name(name, op.evaluation)));
+  }
+  std::vector<ExactSum> sums(3);
+  for (std::size_t i = 0; i < parts[0]->size(); ++i) {
+    Point fibre{};
+    Point slope{};
+    for (int c = 0; c < 3; ++c) {
+      const Iterate iterate = Iterate::unpack((*parts[c])[i]);
+      fibre[c] = iterate.level;
+      slope[c] = iterate.slope;
+    }
+    const Point torque = cross(fibre, slope);
+    for (int c = 0; c < 3; ++c) sums[c].add(torque[c]);
+  }
+  return sums;
+}
+
+void rotate(const Rotate& op, Fields& registers) {
+  Values& x = registers.at(level_name(op.fibre.targets[0]));
+  Values& y = registers.at(level_name(op.fibre.targets[1]));
+  Values& z = registers.at(level_name(op.fibre.targets[2]));
+  for (std::size_t i = 0; i < x.size(); ++i) {
+    const Point move = cross(op.by, {x[i], y[i], z[i]});
+    const Point fibre = normalised({x[i] + move[0], y[i] + move[1], z[i] + move[2]});
+    x[i] = static_cast<float>(fibre[0]);
+    y[i] = static_cast<float>(fibre[1]);
+    z[i] = static_cast<float>(fibre[2]);
+  }
+}
+
+double count_crossed(const CountCrossed& op, const Fields& registers) {
+  const Values& along = read_register(registers, op.of.along.name);
+  const Values& across = read_register(registers, op.of.across.name);
   double count = 0;
   for (std::size_t i = 0; i < along.size(); ++i) {
-    if (across[i] > clearly_crossed * along[i]) ++count;
+    if (across[i] > op.ratio * along[i]) ++count;
   }
   return count;
 }

@@ -1,3 +1,5 @@
+// The ops that rotate fibres.
+//
 // Where the fibres and both conductivities are fitted, a cell can match the times with sigma_t
 // above sigma_l, and its fibre across the fast direction. Such a cell is "crossed". Turning its
 // fibre by a right angle and exchanging the two changes nothing in a sheet, and in a wall it leads
@@ -13,8 +15,10 @@ namespace adhex::fit {
 /// None unless all three are fitted.
 std::optional<Anisotropy> fitted_anisotropy(const Settings& settings);
 
-/// How many cells' targets are clearly crossed.
-double count_crossed(const Anisotropy& of, const Fields& registers);
+std::vector<ExactSum> sum_torque(const SumTorque& op, const Fields& registers);
+void rotate(const Rotate& op, Fields& registers);
+
+double count_crossed(const CountCrossed& op, const Fields& registers);
 
 void turn_levels(const TurnLevels& op, const Grid& grid, Fields& registers);
 void turn_targets(const Anisotropy& of, const Grid& grid, Fields& registers);

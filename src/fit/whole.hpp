@@ -1,36 +1,46 @@
-// The search for one shift of each whole field, which a fit makes before it moves any cell alone.
-// It is BFGS on the fields' mean levels.
+// The search for one shift of each whole field and one rotation of all fibres, which a fit makes
+// before it moves any cell alone. It is BFGS on those few numbers.
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "fit/field_op.hpp"
 
 namespace adhex::fit {
 
-/// An unknown's mean level, and the loss's derivative by a shift of all its levels.
-struct Level {
-  double mean = 0;
-  double slope = 0;
-  ADHEX_FIELDS(mean, slope)
+/// An accepted evaluation, as that search sees it.
+struct Whole {
+  Values levels;         ///< Each unknown's mean.
+  Values slopes;         ///< The loss's derivative by a shift of all of each unknown's levels.
+  Point torque{};        ///< Its derivative by a rotation vector of all fibres.
+  double curvature = 0;  ///< A guess at the second derivative by any of them.
+  ADHEX_FIELDS(levels, slopes, torque, curvature)
+};
+
+struct Shift {
+  Values by_unknown;  ///< 0 for the fibres.
+  Point rotation{};
+  ADHEX_FIELDS(by_unknown, rotation)
 };
 
 class WholeSearch {
  public:
-  /// The next shift of each unknown, from an accepted evaluation; none once all would be slight,
-  /// or after a few steps.
-  /// `curvature` serves until steps have measured it. Fibres are not shifted.
-  Values aim(const std::vector<Unknown>& unknowns, std::vector<Level> levels, double curvature);
+  /// The next shift; none once it would be slight, or after a few. `length` is the share of the
+  /// last one that led to `at`.
+  std::optional<Shift> aim(const std::vector<Unknown>& unknowns, const Whole& at, double length);
 
  private:
-  void learn(const std::vector<Level>& levels);
+  void learn(const Values& slopes, double length);
 
   int steps_ = 0;
-  std::vector<Level> last_;
+  // These run over the unknowns, and then over the three axes of the rotation.
+  Values step_;
+  Values slopes_;
   std::vector<Values> inverse_;  ///< Of the Hessian.
 
  public:
-  ADHEX_FIELDS(steps_, last_, inverse_)
+  ADHEX_FIELDS(steps_, step_, slopes_, inverse_)
 };
 
 }  // namespace adhex::fit

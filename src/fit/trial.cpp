@@ -1,0 +1,31 @@
+#include "fit/trial.hpp"
+
+#include <algorithm>
+
+namespace adhex::fit {
+namespace {
+
+std::span<const double> take(std::size_t count, std::span<const double>& sums) {
+  return std::exchange(sums, sums.subspan(count)).first(count);
+}
+
+}  // namespace
+
+void Trial::take_penalty(const Unknown& unknown, const Objective& objective,
+                         const Evaluated& before, std::span<const double>& sums) {
+  const double part = take(1, sums).front();
+  const double now = objective.weight(unknown, evaluated);
+  penalty += part;
+  if (now > 0) penalty_as_before += part * (objective.weight(unknown, before) / now);
+}
+
+void Trial::take_record(const Unknown& unknown, double cells, std::span<const double>& sums) {
+  const std::span<const double> part = take(Record::sums, sums);
+  std::ranges::transform(record, part, record.begin(), std::plus());
+  on_bound = std::max(on_bound, part[Record::on_bound] / cells);
+  whole.levels.push_back(part[Record::level] / cells);
+  whole.slopes.push_back(part[Record::slope]);
+  if (unknown.is_fibre()) std::ranges::copy(take(3, sums), whole.torque.begin());
+}
+
+}  // namespace adhex::fit
