@@ -1,5 +1,7 @@
 # The regulariser and its default weight
 
+These fixed weights are no longer the default: see [default-objective.md](default-objective.md).
+
 ## The problem
 One default must serve a 7 mm optical map and a 110 mm heart, at any spacing.
 
