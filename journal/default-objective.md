@@ -65,7 +65,9 @@ shifts a third of them, and broke that.
 
 At first the fibres were held during the shifts. A wall whose fibres lay at 45 degrees to the guess then came out isotropic, where fibres
 have no gradient. After 30 iterations their median error was 6.5 degrees, against 2.4 with no shifts at all. So the shifts now include
-one rotation of all fibres, whose derivative, the sum of f x slope, does not depend on their signs.
+one rotation of all fibres, whose derivative, the sum of f x slope, does not depend on their signs. That wall now converges in 22
+iterations, to 0.6 degrees. With the fibres through the wall, the error fell from 81 to 0.7 degrees; for that the ratio at which whole
+fields count as crossed also went from 1.1 to 1.03.
 
 ## Fibres across the fast direction
 A guess at right angles to the truth is a saddle for the fibres, and the conductivities exchange their parts instead. Forbidding

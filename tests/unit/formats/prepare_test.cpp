@@ -175,7 +175,8 @@ TEST(Prepare, TheQuadraticWeightsGrowWithTheCellsForEachTime) {
 TEST(Prepare, TheWeightComesFromTheDataUnlessOneIsFixed) {
   EXPECT_TRUE(settings_for(8).automatic);
   EXPECT_TRUE(settings_for(8, R"("regulariser": "total_variation",)").automatic);
-  for (const std::string keys : {R"("smoothness": 0.1,)", R"("regions": "one",)", quadratic.c_str()}) {
+  for (const std::string keys :
+       {R"("smoothness": 0.1,)", R"("regions": "one",)", quadratic.c_str()}) {
     EXPECT_FALSE(settings_for(8, keys).automatic) << keys;
     EXPECT_EQ(settings_for(8, keys).blur, 0) << keys;
   }
@@ -188,7 +189,8 @@ TEST(Prepare, AFitSmoothsOverAThirdOfTheDistanceBetweenSparsePoints) {
     };
     const std::string changes = R"({"kind": "fit", "fit": {
         "parameters": ["scale"], "bounds": {"scale": [0.5, 1.1]}, "screen": false}})";
-    return cut(job_text(changes, R"({"observed": "map"})"), {{"map", array_of(small_shape, time)}}).job;
+    return cut(job_text(changes, R"({"observed": "map"})"), {{"map", array_of(small_shape, time)}})
+        .job;
   };
   EXPECT_EQ(every(1).fit.blur, 0);
   EXPECT_NEAR(every(3).fit.blur, std::ranges::min(every(3).problem.grid.spacing), 0.01);
@@ -208,7 +210,8 @@ TEST(Prepare, AFitFitsEachClockThatIsNotGiven) {
 }
 
 TEST(Prepare, DenseMapsAndGivenWeightsAreLeftAlone) {
-  for (const fit::Settings& dense : {settings_for(2, quadratic), settings_for(1, quadratic + R"("held_out": 0.8,)")}) {
+  for (const fit::Settings& dense :
+       {settings_for(2, quadratic), settings_for(1, quadratic + R"("held_out": 0.8,)")}) {
     EXPECT_FALSE(dense.weight || dense.fibre_weight);
   }
   EXPECT_EQ(settings_for(8, R"("smoothness": 0.001,)").weight, 0.001);
