@@ -28,9 +28,10 @@ STALL = 4.5
 class Machine:
     """One node's process, and the faults that it can be given."""
 
-    def __init__(self, name: str, data: str) -> None:
+    def __init__(self, name: str, data: str, threads: int) -> None:
         self.name = name
-        self.command = [*ADHEX, "node", "--name", name, "--data", data, "--threads", "1"]
+        self.command = [*ADHEX, "node", "--name", name, "--data", data, "--threads", str(threads)]
+        self.threads = threads
         self.node = subprocess.Popen(self.command)
 
     @contextmanager
@@ -48,8 +49,9 @@ class Machine:
 
     @contextmanager
     def slowed(self, count: int = 3) -> Iterator[None]:
-        """Three busy loops leave a one-core machine's node a quarter of it."""
-        loops = [subprocess.Popen([sys.executable, "-c", "while True: pass"]) for _ in range(count)]
+        """Three busy loops for each core leave the node a quarter of the machine."""
+        spin = [sys.executable, "-c", "while True: pass"]
+        loops = [subprocess.Popen(spin) for _ in range(count * self.threads)]
         yield
         for loop in loops:
             loop.kill()
@@ -159,7 +161,7 @@ def wait_for_start(job: int) -> Any:
 
 
 def run_machine(options: argparse.Namespace) -> None:
-    machine = Machine(options.name, options.data)
+    machine = Machine(options.name, options.data, options.threads)
     for job, word in enumerate(options.plan, options.first_job):
         if fault := FAULTS[word]:
             fault(machine, wait_for_start(job))
@@ -191,6 +193,7 @@ def main() -> None:
     machine.add_argument("name")
     machine.add_argument("--data", required=True)
     machine.add_argument("--first-job", type=int, default=1)
+    machine.add_argument("--threads", type=int, default=1)
     machine.set_defaults(run=run_machine)
     client = commands.add_parser("client")
     client.add_argument("--machines", type=int, required=True)

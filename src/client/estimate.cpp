@@ -15,7 +15,7 @@ Estimate estimate(const Job& job) {
     const Footprint bytes = footprint(job, block);
     total.cells += block.cells;
     total.least_memory += bytes.least();
-    total.ample_memory += bytes.ample(job.problem.rounds());
+    total.ample_memory += bytes.ample;
     total.largest_block = std::max(total.largest_block, bytes.least());
     total.disk += bytes.disk;
     total.core_seconds += estimated_seconds(job, block);

@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <deque>
+#include <limits>
 #include <memory>
 #include <vector>
 
@@ -33,6 +34,8 @@ struct Word {
   std::vector<ItemId> keep;
   std::uint64_t version = 0;
   ADHEX_FIELDS(job, fence, epoch, save, keep, version)
+
+  bool job_has_ended() const { return epoch == std::numeric_limits<Epoch>::max(); }
 };
 
 struct LeaderId {

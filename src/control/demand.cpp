@@ -25,20 +25,14 @@ double evaluations(const Job& job) {
   return job.kind == JobKind::verify ? 4 : 1;
 }
 
-Demand with_logs(Demand demand) {
-  for (Weight& block : demand.blocks) block.least = block.ample += std::exchange(block.log, 0);
-  return demand;
-}
-
 Demand demand_of(const Job& job) {
   const model::Problem& problem = job.problem;
   Demand demand{.block_shape = problem.partition().box(0).shape()};
   Weight total;
   for (const model::BlockInfo& block : problem.blocks) {
     const Footprint bytes = footprint(job, block);
-    const std::uint64_t ample = std::max(bytes.least(), bytes.ample(problem.rounds()));
     total += demand.blocks.emplace_back(
-        Weight{estimated_seconds(job, block), bytes.least(), ample, block.cells, bytes.log});
+        Weight{estimated_seconds(job, block), bytes.least(), bytes.ample, block.cells});
     demand.corners.push_back(problem.partition().box(block.id).lo);
   }
   if (nearly_equal(problem.blocks)) {

@@ -13,15 +13,13 @@ struct Weight {
   std::uint64_t least = 0;
   std::uint64_t ample = 0;
   std::uint64_t cells = 0;
-  std::uint64_t log = 0;  ///< More memory, with which a recovery is local.
-  ADHEX_FIELDS(seconds, least, ample, cells, log)
+  ADHEX_FIELDS(seconds, least, ample, cells)
 
   Weight& operator+=(const Weight& other) {
     seconds += other.seconds;
     least += other.least;
     ample += other.ample;
     cells += other.cells;
-    log += other.log;
     return *this;
   }
 };
@@ -43,9 +41,6 @@ struct Demand {
 /// About how many the whole job takes.
 double evaluations(const Job& job);
 Demand demand_of(const Job& job);
-
-/// One that fits only where its logs do too.
-Demand with_logs(Demand demand);
 
 /// That of `teams` copies of the blocks, which share the beats.
 Demand with_teams(const Demand& demand, int teams);

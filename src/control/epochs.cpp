@@ -96,34 +96,18 @@ void Epochs::lose(const NodeName& node, const std::string& cause, Duration ago) 
     // A death is found sooner than a silence. Two heartbeats more find those that came with it.
     const bool died = ago > Duration{} && ago < watch_.silence();
     if (died) live.not_before = host_.now() + watch_.silence() / 3;
-    live.original = {node, live.run.placement, live.run.shares};
     interrupt(live, cause, ago);
   }
 }
 
-/// The node still has its blocks where they stopped, so it is ahead of their duplicates.
-void Epochs::regain(const NodeName& node, Duration marked_down_ago) {
-  const Duration silence = watch_.silence();
-  const auto answers = [&](const NodeName& other) {
-    return other == node || roster_.answers(other);
-  };
-  for (auto& [id, live] : book_.live()) {
-    const std::vector<Interruption>& unsaved = live.run.interruptions;
-    if (unsaved.size() > 1 && unsaved.back().cause.starts_with(node + " was silent")) {
-      watch_.outlast(marked_down_ago + silence);
-    }
-    if (!live.original || live.original->node != node) continue;
-    LiveJob::Original original = *std::exchange(live.original, std::nullopt);
-    if (!live.run.active || !std::ranges::all_of(original.placement.nodes, answers)) continue;
-    live.run.placement = std::move(original.placement);
-    live.run.shares = std::move(original.shares);
-    interrupt(live, node + " came back before its blocks had been replayed", {});
-  }
-}
-
-void Epochs::interrupt(LiveJob& live, const std::string& cause, Duration ago, bool rules_out_logs) {
+void Epochs::interrupt(LiveJob& live, const std::string& cause, Duration ago) {
   spdlog::warn("job {} ends epoch {}: {}", live.id, live.run.epoch, cause);
-  book_.end_epoch(live, {cause, live.standing, seconds(ago), rules_out_logs});
+  book_.end_epoch(live, {.cause = cause,
+                         .standing = live.standing,
+                         .seconds_ago = seconds(ago),
+                         .epoch = live.run.epoch});
+  live.standing.effort = {};
+  live.standing.cell_steps_left.reset();
 }
 
 void Epochs::receive(const NodeName& from, const Report& report) {
@@ -151,10 +135,6 @@ void Epochs::hear(LiveJob& live, const Standing& standing) {
   live.driver_heard = host_.now();
   live.assigning.restart(host_.now());
   live.standing = standing;
-  // If other blocks replay too, the original's return would only have them start again.
-  const bool worth_its_return =
-      live.original && standing.replaying > 0 && standing.replaying <= live.original->blocks();
-  if (!worth_its_return) live.original.reset();
   live.age(host_.now());
   if (!live.run.seconds && standing.position.phase != Phase::loading) live.run.seconds = 0;
   measure(live);
@@ -189,8 +169,7 @@ void Epochs::take(LiveJob& live, const Trouble& trouble) {
   // A trouble that no new epoch cures must not keep the cluster busy with new epochs.
   const int excess = std::clamp(++live.troubles_in_a_row - 2, 0, 10);
   live.not_before = host_.now() + excess * 300ms;
-  interrupt(live, trouble.cause, trouble.silences.empty() ? Duration{} : watch_.silence(),
-            trouble.rules_out_logs());
+  interrupt(live, trouble.cause, trouble.silences.empty() ? Duration{} : watch_.silence());
 }
 
 /// Compares each node's rate, for its blocks and its offered speed, with that of the job's median

@@ -15,22 +15,18 @@ class Epochs {
   void begin(LiveJob& live, Placement placement, std::vector<Share> shares);
   /// Asks the driver to end its epoch after its next save.
   void yield(LiveJob& live, const std::string& cause);
-  /// The same without waiting: the blocks that move replay from the last save.
+  /// The same without waiting: the job goes back to its last save.
   void move_now(LiveJob& live, const std::string& cause);
   /// Tells the driver what the leader wishes of it, if anything.
   void send_order(const LiveJob& live);
   /// Ends every epoch that has blocks on the node.
   void lose(const NodeName& node, const std::string& cause, Duration ago);
-  /// Gives a node that was only stalled its blocks back, where their duplicates are still behind.
-  /// If a job has saved nothing between two faults, such pauses are waited out for a while.
-  void regain(const NodeName& node, Duration marked_down_ago);
   void receive(const NodeName& from, const Report& report);
 
  private:
   void tick();
   void assign(JobId id, Epoch epoch);
-  void interrupt(LiveJob& live, const std::string& cause, Duration ago,
-                 bool rules_out_logs = false);
+  void interrupt(LiveJob& live, const std::string& cause, Duration ago);
   void hear(LiveJob& live, const Standing& standing);
   void take(LiveJob& live, const NodeName& from, const Progress& progress);
   void take(LiveJob& live, const Trouble& trouble);

@@ -36,19 +36,6 @@ struct LiveJob {
   int troubles_in_a_row = 0;
   std::string yield;      ///< Why it has been asked to give way, if it has.
   std::string waits_for;  ///< Why it has no nodes.
-  /// Where it ran before it lost `node`, until that node's blocks have been replayed.
-  struct Original {
-    NodeName node;
-    Placement placement;
-    std::vector<Share> shares;
-
-    std::size_t blocks() const {
-      return std::ranges::count_if(placement.node_of_block, [&](std::uint32_t place) {
-        return placement.nodes[place] == node;
-      });
-    }
-  };
-  std::optional<Original> original;
 
   /// Brings the times in `run` up to `now`.
   void age(Duration now);

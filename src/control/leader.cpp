@@ -21,14 +21,14 @@ class Leader::Office {
         publisher_(
             host_, recorder, {self, 0, 0, the.settings.single_machine, the.settings.silence},
             [&relay = the.relay, self](const Bulletin& news) { relay.receive(self.name, news); }),
-        roster_(
-            host_, recorder, publisher_, the.settings.single_machine,
-            {std::bind_front(&Epochs::lose, &epochs_), std::bind_front(&Office::welcome_back, this),
-             [this] {
-               inventory_.look_at_all_soon();
-               changed();
-             },
-             [this] { start_saving(); }}),
+        roster_(host_, recorder, publisher_, the.settings.single_machine,
+                {std::bind_front(&Epochs::lose, &epochs_),
+                 [this](const NodeName&, Duration ago) { watch_.reconsider(ago); },
+                 [this] {
+                   inventory_.look_at_all_soon();
+                   changed();
+                 },
+                 [this] { start_saving(); }}),
         watch_(host_, self.term, the.settings.silence, roster_, publisher_,
                [this] { scheduler_.reconsider(); }),
         book_(host_, recorder, publisher_, [this] { changed(); }),
@@ -100,11 +100,6 @@ class Leader::Office {
         epochs_.yield(live, "a second machine has joined, so it can save");
       }
     }
-  }
-
-  void welcome_back(const NodeName& node, Duration marked_down_ago) {
-    watch_.reconsider(marked_down_ago);
-    epochs_.regain(node, marked_down_ago);
   }
 
   void admit(const NodeName& from, const Join& join) {

@@ -42,6 +42,7 @@ class Node::Parts final : public Workshop {
   /// Every node hears of every job, so the worker is told only of its own.
   void obey(const Word& word) override {
     if (std::ranges::count(worker_->jobs(), word.job) > 0) worker_->fence(word.job, word.fence);
+    if (word.job_has_ended()) worker_->release(word.job);
     store_.keep_only(word.job, word.epoch, word.save, word.keep);
   }
 

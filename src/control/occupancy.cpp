@@ -32,14 +32,6 @@ bool is_small(const LiveJob& live) {
   return std::max(live.demand.core_seconds, live.run.seconds.value_or(0)) <= small_core_seconds;
 }
 
-bool has_logs(const LiveJob& live) {
-  if (live.run.shares.size() < 2) return false;
-  const auto suffices = [](const Share& share, const Weight& weight) {
-    return share.memory >= weight.ample + weight.log;
-  };
-  return std::ranges::equal(live.run.shares, weights_of(live.demand, live.run.placement), suffices);
-}
-
 bool holds_nodes(const LiveJob& live) { return live.run.epoch > 0 && live.waits_for.empty(); }
 
 double Occupancy::Use::slack() const {
@@ -159,7 +151,6 @@ std::set<NodeName> Occupancy::least_harmed(std::size_t blocks, double threads) c
 
 std::vector<Share> Occupancy::shares(const LiveJob& live, const Plan& plan,
                                      const std::map<NodeName, std::uint64_t>& wanted) const {
-  const bool logged = has_logs(live);
   std::vector<Share> shares;
   for (std::size_t node = 0; node < plan.weights.size(); ++node) {
     const NodeName& name = plan.placement.nodes[node];
@@ -167,13 +158,11 @@ std::vector<Share> Occupancy::shares(const LiveJob& live, const Plan& plan,
     const Capacity& capacity = use.capacity();
     const Weight& weight = plan.weights[node];
     std::uint64_t spare = minus(capacity.memory, use.reserved + weight.least);
-    const bool keeps_logs = logged && weight.ample + weight.log <= weight.least + spare;
-    if (!is_small(live) && !keeps_logs) spare = minus(spare, capacity.memory / headroom_divisor);
+    if (!is_small(live)) spare = minus(spare, capacity.memory / headroom_divisor);
     if (wanted.contains(name)) spare = minus(spare, wanted.at(name)) / 2;
     const std::uint64_t most = within_limit(live.job, weight.least + spare);
-    const bool logs = plan.weights.size() > 1 && weight.ample + weight.log <= most;
-    shares.push_back({logs ? weight.ample + weight.log : std::min(weight.ample, most),
-                      capacity.free_disk / (use.jobs.size() + 1), capacity.threads});
+    shares.push_back({std::min(weight.ample, most), capacity.free_disk / (use.jobs.size() + 1),
+                      capacity.threads});
   }
   return shares;
 }

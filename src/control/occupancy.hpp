@@ -14,9 +14,6 @@ namespace adhex::control {
 /// It is over so soon that it may start beside any other, unless it has shown otherwise.
 bool is_small(const LiveJob& live);
 
-/// Whether every one of its nodes gave it the memory for a local recovery.
-bool has_logs(const LiveJob& live);
-
 class Occupancy {
  public:
   /// With no job on any node.

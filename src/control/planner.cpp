@@ -19,16 +19,13 @@ constexpr double never = std::numeric_limits<double>::infinity();
 
 /// A guess at what recomputing more than once costs. It only has to favour room.
 constexpr double short_of_memory = 1.2;
-/// The same for a node with no room for logs, which makes every block roll back after a fault.
-constexpr double short_of_logs = 1.1;
 /// More nodes must gain this much to be worth taking.
 constexpr double worth_a_node = 1.03;
 /// A node may lag this much before its blocks are moved, or compactness is given up.
 constexpr double tolerated_lag = 1.1;
 
 double handicap(const Weight& weight, std::uint64_t memory) {
-  if (weight.ample > memory) return short_of_memory;
-  return weight.ample + weight.log > memory ? short_of_logs : 1;
+  return weight.ample > memory ? short_of_memory : 1;
 }
 
 /// Blocks on candidates, some perhaps nowhere yet.

@@ -8,14 +8,6 @@
 namespace adhex::control {
 namespace {
 
-/// Without logs every fault rolls all blocks back, so a job gives them up only to be this much
-/// quicker.
-constexpr double worth_the_logs = 2.5;
-
-bool has_room_for_logs(const Plan& plan, const std::vector<Candidate>& candidates) {
-  return fits(plan, candidates, [](const Weight& weight) { return weight.ample + weight.log; });
-}
-
 /// The node of the placement that is in the most cuts within it, if there is a cut.
 std::optional<NodeName> most_cut(const Placement& placement, const std::vector<Link>& cuts) {
   const auto placed = [&](const NodeName& node) {
@@ -49,15 +41,15 @@ std::optional<Plan> Siting::plan(const LiveJob& live, const Occupancy& occupancy
   return plan_on(live, occupancy.candidates(live.job, scope));
 }
 
-std::optional<Plan> Siting::plan_on(const LiveJob& live, std::vector<Candidate> candidates, Aim aim,
-                                    Logs logs) const {
+std::optional<Plan> Siting::plan_on(const LiveJob& live, std::vector<Candidate> candidates,
+                                    Aim aim) const {
   // A small job would be over before the verdict.
   if (live.run.epoch == 0 && is_small(live)) {
     std::erase_if(candidates, [&](const Candidate& node) { return watch_.doubts(node.name); });
   }
   const std::vector<Link> cuts = watch_.cuts();
   const Placement& previous = live.run.placement;
-  const Demand demand = logs == Logs::required ? with_logs(live.demand) : live.demand;
+  const Demand& demand = live.demand;
   while (true) {
     std::optional<Plan> plan = aim == Aim::speed
                                    ? plan_teams(live, demand, candidates, spread_)
@@ -75,12 +67,7 @@ std::optional<Plan> Siting::best(const LiveJob& live, const Occupancy& occupancy
   const double threads = std::min<double>(entitled, blocks);
   std::optional<Plan> best;
   if (occupancy.idle_threads() >= threads) {
-    const std::vector<Candidate> idle = occupancy.candidates(live.job, Occupancy::Scope::idle);
-    best = plan_on(live, idle);
-    if (best && best->weights.size() > 1 && !has_room_for_logs(*best, idle)) {
-      std::optional<Plan> logged = plan_on(live, idle, Aim::speed, Logs::required);
-      if (logged && logged->seconds < best->seconds * worth_the_logs) best = std::move(logged);
-    }
+    best = plan_on(live, occupancy.candidates(live.job, Occupancy::Scope::idle));
   } else {
     best = plan_on(live, own_and(occupancy.least_harmed(blocks, threads), live, occupancy));
   }
@@ -108,12 +95,11 @@ std::optional<Plan> Siting::in_gaps(const LiveJob& live, const Occupancy& occupa
   return plan_on(live, std::move(nodes));
 }
 
-std::optional<Plan> Siting::mend(const LiveJob& live, const Occupancy& others, Logs logs) const {
+std::optional<Plan> Siting::mend(const LiveJob& live, const Occupancy& others) const {
   const std::optional<Plan> plan =
-      plan_on(live, own_and(others.idle_nodes(), live, others), Aim::least_change, logs);
+      plan_on(live, own_and(others.idle_nodes(), live, others), Aim::least_change);
   return plan ? plan
-              : plan_on(live, others.candidates(live.job, Occupancy::Scope::up), Aim::least_change,
-                        logs);
+              : plan_on(live, others.candidates(live.job, Occupancy::Scope::up), Aim::least_change);
 }
 
 std::optional<Plan> Siting::next(const LiveJob& live, const Occupancy& others, double fair) const {
@@ -121,10 +107,7 @@ std::optional<Plan> Siting::next(const LiveJob& live, const Occupancy& others, d
   const std::vector<NodeName>& nodes = live.run.placement.nodes;
   std::optional<Plan> plan;
   if (!live.yield.empty() && std::ranges::all_of(nodes, is_up)) plan = better(live, others, fair);
-  if (!plan && std::ranges::any_of(nodes, is_up)) {
-    if (has_logs(live)) plan = mend(live, others, Logs::required);
-    if (!plan) plan = mend(live, others, Logs::optional);
-  }
+  if (!plan && std::ranges::any_of(nodes, is_up)) plan = mend(live, others);
   return plan ? plan : best(live, others, fair);
 }
 
@@ -141,14 +124,7 @@ std::optional<Plan> Siting::better(const LiveJob& live, const Occupancy& others,
       own_and(claims ? others.least_harmed(blocks, due) : others.idle_nodes(), live, others);
   // One block behind a slow link may hold up a job as much as many.
   std::erase_if(nodes, [&](const Candidate& node) { return others.of(node.name).node->slow_link; });
-  std::optional<Plan> quickest = plan_on(live, nodes);
-  if (!quickest || !has_logs(live)) return quickest;
-  std::optional<Plan> logged = plan_on(live, std::move(nodes), Aim::speed, Logs::required);
-  const double seconds =
-      logged ? logged->seconds
-             : seconds_of(live.demand, others.candidates(live.job, Occupancy::Scope::up),
-                          live.run.placement);
-  return quickest->seconds * worth_the_logs < seconds ? quickest : logged;
+  return plan_on(live, std::move(nodes));
 }
 
 std::optional<std::string> Siting::never_fits(const LiveJob& live,

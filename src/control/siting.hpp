@@ -32,10 +32,9 @@ class Siting {
 
  private:
   enum class Aim : std::uint8_t { speed, least_change };
-  enum class Logs : std::uint8_t { optional, required };
   std::optional<Plan> plan_on(const LiveJob& live, std::vector<Candidate> candidates,
-                              Aim aim = Aim::speed, Logs logs = Logs::optional) const;
-  std::optional<Plan> mend(const LiveJob& live, const Occupancy& others, Logs logs) const;
+                              Aim aim = Aim::speed) const;
+  std::optional<Plan> mend(const LiveJob& live, const Occupancy& others) const;
 
   const Watch& watch_;
   Spread spread_;

@@ -15,12 +15,20 @@ constexpr Duration least_wait_for_holders = std::chrono::seconds(30);
 
 }  // namespace
 
+Driver::Work::Work(const Assignment& assignment, Duration now)
+    : plan(assignment),
+      saves(assignment, plan),
+      program(assignment, plan, saves),
+      recoveries(assignment,
+                 {program.planned_cell_steps(), program.evaluation_cell_steps(), plan.cells()},
+                 now) {}
+
 Driver::Driver(Host& host, Leadership& leadership, Assignment assignment)
     : host_(host),
       leadership_(leadership),
       assignment_(std::move(assignment)),
       root_(host, {assignment_.placement.nodes.front()}, assignment_.silence),
-      pacer_(assignment_.job.problem.rounds(), host.now()),
+      pacer_(host.now()),
       late_(host.now()),
       order_{.job = assignment_.id, .epoch = assignment_.epoch},
       started_(host.now()),
@@ -46,16 +54,14 @@ void Driver::guarded(Action&& action) {
 
 void Driver::begin() {
   const Job& job = assignment_.job;
-  if (!work_) work_.emplace(assignment_);
-  list_recoveries();
+  if (!work_) work_.emplace(assignment_, started_);
   pacer_.expect(work_->plan.save_seconds());
-  const auto& every = job.resources.save_every;
-  if (work_->plan.saves() && every)
-    order_.save_plan.every = std::max(*every / job.problem.round_steps, 1);
+  // One fault may be a move, or a machine that is gone for good.
+  if (work_->recoveries.all().size() > 1) pacer_.expect_faults(host_.now());
+  if (work_->plan.saves()) order_.save_plan.every = save_every_rounds(job);
   const auto& progress = assignment_.progress;
   order_.setup = encode(Setup{job_as_run(job), assignment_.placement,
-                              progress ? progress->manifest : Manifest(), assignment_.silence,
-                              work_->plan.log_room()});
+                              progress ? progress->manifest : Manifest(), assignment_.silence});
   run_program();
 }
 
@@ -92,7 +98,10 @@ void Driver::advance() {
     if (work_->saves.kept() && !recording_) run_program();
   } else if (report_.done && report_.stage == order_.stage_number) {
     (*dispatch)->totals = report_.totals;
-    if (!loaded_) pacer_.saved(*(loaded_ = host_.now()));
+    if (!loaded_) {
+      pacer_.saved(*(loaded_ = host_.now()));
+      work_->recoveries.count(report_.earlier_work);
+    }
     run_program();
   }
 }
@@ -104,12 +113,6 @@ void Driver::run_program() {
   if (work_->saves.exhausted()) yield("the epoch has run out of numbers for its saves");
   auto* const* dispatch = std::get_if<Dispatch*>(need_);
   if (dispatch == nullptr) return advance();
-  if (const auto& handover = (*dispatch)->stage.handover) {
-    credit_survivors(*handover);
-    // One rollback may be a move, or a machine that is gone for good.
-    if (handover->kept.empty() && recoveries_.size() > 1) pacer_.expect_rollbacks(host_.now());
-  }
-  skip_passed_saves();
   order_.stage = encode((*dispatch)->stage);
   order_.stage_number = (*dispatch)->stage.number;
   root_.send(order_);
@@ -118,39 +121,30 @@ void Driver::run_program() {
 void Driver::record(Progress progress, const Callback& then) {
   recording_ = true;
   progress.epoch = epoch();
-  progress.recoveries = recoveries_;
+  progress.recoveries = work_->recoveries.all();
+  JobState state = decode_state(progress.state);
+  state.earlier_effort = earlier_effort();
+  progress.state = encode_state(state);
   leadership_.record(assignment_.id, progress, lifetime_.bind([this, progress, then] {
     recording_ = false;
     work_->saves.recorded(progress);
     order_.recorded = progress.save;
-    order_.settled = work_->plan.place_of(progress.position);
     last_record_ = host_.now();
     if (progress.position.phase == Phase::loading) pacer_.saved(host_.now());
     guarded(then);
   }));
 }
 
-/// In the epoch's first beat, a save needs the blocks that replay and those that are ahead.
-void Driver::skip_passed_saves() {
-  const auto first_save = work_->saves.first_save();
-  const auto& handover = work_->program.handover();
-  if (!first_save || !handover || order_.save_plan.first != 0) return;
-  order_.save_plan.first = *first_save + sweep::tick_at(handover->fastest) + 1;
-}
-
-bool Driver::replaying() const {
-  const auto& handover = work_->program.handover();
-  return handover && work_->plan.place_of(position()) + 1 < handover->slowest;
-}
-
 void Driver::pace_saves() {
   const auto first_save = work_->saves.first_save();
   if (!work_->plan.saves() || !first_save || report_.stage != order_.stage_number) return;
-  if (replaying()) return;
   if (order_.save_plan.every != 0 && !yielding_) return;
   sweep::SavePlan& plan = order_.save_plan;
+  const bool resumed = work_->saves.resumed();
+  const SavePacer::Beat beat{work_->plan.shape(resumed).segments, *first_save,
+                             work_->plan.work(resumed)};
   const std::uint32_t last =
-      std::exchange(plan.next, pacer_.plan(host_.now(), *first_save, report_, order_.recorded));
+      std::exchange(plan.next, pacer_.plan(host_.now(), beat, report_, order_.recorded));
   // Teams share no ghosts, so one may be several saves behind another.
   if (last != plan.next && last <= *first_save + report_.fastest_tick) plan.owed.push_back(last);
   std::erase_if(plan.owed,
@@ -180,8 +174,6 @@ double Driver::seconds_to_wait_for_holders() const {
 void Driver::handle(const Fault& fault) {
   if (fault.kind == Fault::Kind::refused) refuse("{}", fault.message);
   if (fault.kind == Fault::Kind::unsound) throw halo::Unsound(fault.message);
-  if (fault.kind == Fault::Kind::cramped)
-    return end_epoch({.cause = fault.message, .cramped = true});
   if (!missing_since_) missing_since_ = host_.now();
   const bool lost = fault.kind == Fault::Kind::lost;
   const double patience = lost ? seconds(assignment_.silence) : seconds_to_wait_for_holders();
@@ -203,9 +195,9 @@ void Driver::finish() {
   outcome.seconds =
       assignment_.seconds_so_far + seconds(host_.now() - (first ? *loaded_ : started_));
   outcome.load_seconds = seconds(*loaded_ - started_);
-  outcome.effort = work_->program.earlier_effort();
+  outcome.effort = earlier_effort();
   outcome.effort.add(report_.effort);
-  outcome.recoveries = recoveries_;
+  outcome.recoveries = work_->recoveries.all();
   outcome.nodes = static_cast<std::uint32_t>(assignment_.shares.size());
   for (const Share& share : assignment_.shares) outcome.threads += share.threads;
   ended_ = true;
@@ -225,7 +217,7 @@ void Driver::leave() {
 
 void Driver::stop_fit() {
   guarded([this] {
-    if (!work_) work_.emplace(assignment_);
+    if (!work_) work_.emplace(assignment_, started_);
     work_->program.stop_fit();
   });
 }
@@ -236,6 +228,55 @@ void Driver::yield(const std::string& cause) {
   const Duration patience = std::max(yield_patience, (host_.now() - last_record_) / 2);
   yield_by_ = host_.now() + (loaded_ && work_->plan.saves() ? patience : Duration());
   pacer_.hurry();
+}
+
+Effort Driver::earlier_effort() const {
+  const auto& saved = assignment_.progress;
+  Effort effort = decode_state(saved ? saved->state : Bytes()).earlier_effort;
+  effort.add(work_->recoveries.ended_effort());
+  return effort;
+}
+
+Position Driver::position() const {
+  const Position& beat = work_->program.position();
+  if (beat.phase != Phase::forward || need_ == nullptr) return beat;
+  auto* const* dispatch = std::get_if<Dispatch*>(need_);
+  const int first_tick = dispatch == nullptr ? 0 : (*dispatch)->stage.first_tick;
+  const bool current = report_.stage == order_.stage_number;
+  return work_->plan.at_tick(beat, current ? report_.slowest_tick : first_tick);
+}
+
+void Driver::time_recoveries() {
+  work_->recoveries.time(host_.now(), loaded_ ? std::optional(position()) : std::nullopt);
+}
+
+Standing Driver::standing() const {
+  if (!work_) return {};
+  const Program& program = work_->program;
+  Standing standing{.position = position(), .note = report_.note, .effort = report_.effort};
+  standing.beats_at_once = program.beats_at_once();
+  if (report_.fault) standing.note = report_.fault->message;
+  const auto& saved = work_->saves.last();
+  if (saved && !assignment_.single_machine) standing.saved = saved->position;
+
+  const std::uint64_t planned = program.planned_cell_steps();
+  const std::uint64_t done = report_.effort.cell_steps;
+  standing.cell_steps_left = planned - std::min(planned, done);
+  standing.fraction_done = std::clamp(program.fraction_done(done), 0.0, 1.0);
+
+  const std::vector<NodeName>& nodes = assignment_.placement.nodes;
+  standing.rates.resize(nodes.size());
+  // Until the job is back where it was, a node that has just come in is touching fresh memory.
+  if (!work_->recoveries.under_way()) {
+    for (const Pace& pace : report_.paces) standing.rates.at(pace.node) = pace.rate;
+    if (report_.paces.size() == nodes.size() && loaded_) {
+      standing.busy.resize(nodes.size());
+      for (const Pace& pace : report_.paces) standing.busy.at(pace.node) = pace.busy;
+    }
+  }
+  const auto busiest = std::ranges::max_element(report_.paces, {}, &Pace::busy);
+  if (busiest != report_.paces.end()) standing.waiting_for = nodes[busiest->node];
+  return standing;
 }
 
 }  // namespace adhex::driver

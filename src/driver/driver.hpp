@@ -4,6 +4,7 @@
 
 #include "driver/drivers.hpp"
 #include "driver/program.hpp"
+#include "driver/recoveries.hpp"
 #include "driver/save_pacer.hpp"
 #include "protocol/branches.hpp"
 
@@ -23,11 +24,11 @@ class Driver {
 
  private:
   struct Work {
-    explicit Work(const Assignment& assignment)
-        : plan(assignment), saves(assignment, plan), program(assignment, plan, saves) {}
+    Work(const Assignment& assignment, Duration now);
     Plan plan;
     SaveBook saves;
     Program program;
+    Recoveries recoveries;
   };
 
   template <class Action>
@@ -41,17 +42,12 @@ class Driver {
   void watch();
   double seconds_to_wait_for_holders() const;
   void handle(const Fault& fault);
-  void skip_passed_saves();
-  bool replaying() const;
   void pace_saves();
   void record(Progress progress, const Callback& then);
   void end_epoch(const Trouble& trouble);
-
-  // In driver_standing.cpp.
   Position position() const;
-  void list_recoveries();
-  void credit_survivors(const Handover& handover);
   void time_recoveries();
+  Effort earlier_effort() const;
 
   Host& host_;
   Leadership& leadership_;
@@ -74,10 +70,6 @@ class Driver {
   Duration started_;
   Duration last_record_;
   std::optional<Duration> loaded_;
-  std::vector<Recovery> recoveries_;
-  std::uint64_t spared_ = 0;  ///< Cell-steps of the plan that surviving blocks have done already.
-  /// Those of recoveries_ that the job has not yet made up, with when each began.
-  std::map<std::size_t, Duration> unrecovered_;
   Lifetime lifetime_;
 };
 

@@ -2,7 +2,6 @@
 
 #include <cmath>
 
-#include "driver/handover.hpp"
 #include "halo/exchange.hpp"
 #include "model/readout.hpp"
 
@@ -22,9 +21,6 @@ Program::Program(const Assignment& assignment, const Plan& plan, SaveBook& saves
       saves_(saves),
       state_(decode_state(assignment.progress ? assignment.progress->state : Bytes())),
       position_{state_.evaluations, static_cast<int>(state_.evaluation.beats.size())} {
-  for (const Interruption& ended : assignment.interruptions) {
-    state_.earlier_effort.add(ended.standing.effort);
-  }
   plan_evaluation(assignment.job.kind != JobKind::forward);
   port_.start(run());
 }
@@ -69,7 +65,6 @@ Routine Program::stage(Ops ops, sweep::Totals& totals, int first_tick) {
 Routine Program::stage(TeamOps ops, sweep::Totals& totals, int first_tick) {
   Dispatch dispatch;
   dispatch.stage = {++stages_, std::move(ops), first_tick};
-  if (stages_ == 2) dispatch.stage.handover = handover_;
   co_await port_.ask(&dispatch);
   totals = std::move(dispatch.totals);
   if (!totals.receipt.balanced()) {
@@ -102,25 +97,11 @@ Routine Program::load() {
   sweep::Totals totals;
   co_await stage(std::move(ops), totals);
   outcome_.computed_cells = static_cast<std::uint64_t>(totals.sums[0].value());
-  if (plan_.log_room() == 0) totals.survivors.clear();
-  handover_ = choose_handover(totals.survivors, mark_at(saves_.resumption().tick));
   position_.phase = Phase::forward;
 }
 
 Turn Program::turn() const {
-  return Turn::next(problem_, state_.evaluation, plan_.teams(), saves_.resumption().tick > 0);
-}
-
-/// In the turn that is under way, or is next.
-sweep::Mark Program::mark_at(int tick) const {
-  const Position beat{state_.evaluations, static_cast<int>(state_.evaluation.beats.size())};
-  return {plan_.place_of(beat) + tick, checksum(state_.optimiser.view()), turn().beats};
-}
-
-/// A gradient's log is of no use without its first rounds, unless other blocks have those.
-bool Program::logs_beat(bool reverse) const {
-  const bool replays = handover_ && !handover_->kept.empty();
-  return plan_.log_room() > 0 && (!reverse || saves_.resumption().tick == 0 || replays);
+  return Turn::next(problem_, state_.evaluation, plan_.teams(), saves_.resumed());
 }
 
 sweep::Names Program::readout_names(std::size_t beats) const {
@@ -166,13 +147,12 @@ double Program::misfit() const {
 }
 
 void Program::plan_evaluation(bool reverse) {
-  const std::uint64_t whole_turn = plan_.cell_steps({}, reverse, plan_.log_room() > 0);
+  const std::uint64_t whole_turn = plan_.cell_steps(false, reverse);
   const auto turns_from = [this](int beat) {
     return (problem_.beats.size() - beat + plan_.teams() - 1) / plan_.teams();
   };
   whole_evaluation_ = whole_turn * turns_from(0);
-  planned_ += plan_.cell_steps(saves_.resumption(), reverse, logs_beat(reverse)) +
-              turns_from(turn().end()) * whole_turn;
+  planned_ += plan_.cell_steps(saves_.resumed(), reverse) + turns_from(turn().end()) * whole_turn;
 }
 
 double Program::fraction_done(std::uint64_t cell_steps) const {
@@ -180,7 +160,7 @@ double Program::fraction_done(std::uint64_t cell_steps) const {
   if (assignment_.job.kind == JobKind::verify) {
     // Two gradients, the tangent run, and the Taylor test's two forward runs.
     const std::uint64_t beat =
-        2 * plan_.cell_steps({}, true, false) + 3 * plan_.cell_steps({}, false, false);
+        2 * plan_.cell_steps(false, true) + 3 * plan_.cell_steps(false, false);
     return done / static_cast<double>(beat * problem_.beats.size());
   }
   const double left =

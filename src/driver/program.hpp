@@ -45,10 +45,6 @@ class Program {
   std::uint64_t evaluation_cell_steps() const { return whole_evaluation_; }
   /// Of the whole job, once this epoch has computed `cell_steps`.
   double fraction_done(std::uint64_t cell_steps) const;
-  const Effort& earlier_effort() const { return state_.earlier_effort; }
-
-  /// Null until the blocks have loaded.
-  const std::optional<Handover>& handover() const { return handover_; }
 
   /// Without its times and recoveries.
   Outcome& outcome() { return outcome_; }
@@ -73,8 +69,6 @@ class Program {
   /// The one that is under way, or is next.
   Turn turn() const;
   Progress point() const;
-  sweep::Mark mark_at(int tick) const;
-  bool logs_beat(bool reverse) const;
   double misfit() const;
 
   // In program_beats.cpp.
@@ -122,7 +116,6 @@ class Program {
   std::vector<BeatState> beats_;
   Position position_;
   int beats_at_once_ = 1;
-  std::optional<Handover> handover_;
   std::uint32_t stages_ = 0;
   std::uint64_t planned_ = 0;
   std::uint64_t whole_evaluation_ = 0;

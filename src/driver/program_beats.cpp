@@ -41,13 +41,13 @@ Routine Program::prepare(Ops first_ops, bool reverse, double shift) {
     ops[team].emplace_back(sweep::Settle{team == 0});
   }
   sweep::Totals totals;
-  co_await stage(std::move(ops), totals, saves_.resumption().tick);
+  co_await stage(std::move(ops), totals, saves_.first_tick());
   if (!std::exchange(state_.evaluation.prepared, true)) state_.evaluation.receipt = totals.receipt;
 }
 
 Routine Program::run_turn(bool reverse) {
   const Turn now = turn();
-  const int tick = saves_.resumption().tick;
+  const int tick = saves_.first_tick();
   position_.beat = now.first;
   beats_at_once_ = state_.evaluation.turn_beats = now.beats;
   sweep::Totals measured;
@@ -76,10 +76,7 @@ Routine Program::run_turn(bool reverse) {
 
 /// Also opens the turn's saves.
 Program::TeamOps Program::forward_ops(const Turn& turn, bool reverse) {
-  sweep::Forward forward{.from = std::min(saves_.resumption().tick, problem_.rounds())};
-  if (logs_beat(reverse)) forward.log = mark_at(0);
-  if (reverse) forward.shape = plan_.shape(forward.log.has_value());
-  saves_.begin_beat(point(), carried(reverse), forward);
+  sweep::Forward forward = saves_.begin_beat(point(), carried(reverse), reverse);
   TeamOps ops;
   for (int team = 0; team < plan_.teams(); ++team) {
     forward.saved_by = turn.follows(team);
@@ -104,11 +101,8 @@ Program::Ops Program::closing_ops(const Turn& turn, int team, const sweep::Total
   if (reverse) {
     const double weight = sums[model::sum_weight].value();
     const double traces = sums[model::loss_sums + model::sum_weight].value();
-    const Resumption& from = saves_.resumption();
-    const int round = std::min(2 * problem_.rounds() - from.tick, problem_.rounds());
-    const bool logged = logs_beat(reverse) && !measured.log_dropped;
     ops.emplace_back(sweep::Pull{offset, weight > 0 ? weight : 1, pull, traces, gain});
-    ops.emplace_back(sweep::Reverse{pull, round, from.bases, logged});
+    ops.emplace_back(sweep::Reverse{pull});
   }
   if (assignment_.job.kind != JobKind::verify) ops.emplace_back(fit::Drop{{pull}});
   ops.emplace_back(sweep::Settle{team < turn.beats});

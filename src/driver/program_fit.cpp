@@ -27,7 +27,7 @@ Routine Program::recall_kept() {
   for (const ItemId& item : saves_.manifest().items) recall.registers.push_back(item.name);
   Ops ops{std::move(recall)};
   sweep::Totals totals;
-  co_await stage(std::move(ops), totals, saves_.resumption().tick);
+  co_await stage(std::move(ops), totals, saves_.first_tick());
 }
 
 Routine Program::tell_sums(Ops ops) {

@@ -88,8 +88,9 @@ Routine Program::verify_transpose() {
   const int beats = static_cast<int>(problem_.beats.size());
   Ops ops;
   for (int beat = 0; beat < beats; ++beat) {
-    ops.emplace_back(sweep::Forward{.beat = beat, .shape = plan_.shape(false), .first_save = 1});
-    ops.emplace_back(sweep::Reverse{change_name(beat), problem_.rounds()});
+    ops.emplace_back(sweep::Forward{
+        .beat = beat, .shape = plan_.shape(false), .reversed = true, .first_save = 1});
+    ops.emplace_back(sweep::Reverse{change_name(beat)});
     ops.emplace_back(sweep::Dot{change_name(beat), change_name(beat)});
   }
   append_dots_with_direction(ops);

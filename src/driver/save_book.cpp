@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/planted.hpp"
 #include "driver/job_state.hpp"
 #include "sweep/saves.hpp"
 
@@ -9,10 +10,10 @@ namespace adhex::driver {
 namespace {
 
 /// What depends on an item grows from one kind to the next.
-enum class Role : std::uint8_t { base, sweep, carried, kept };
+enum class Role : std::uint8_t { checkpoint, sweep, carried, kept };
 
 Role role_of(const std::string& name) {
-  if (sweep::round_of_state(name)) return Role::base;
+  if (sweep::round_of_state(name)) return Role::checkpoint;
   if (name == sweep::samples_item || name == sweep::adjoint_item) return Role::sweep;
   const bool carried =
       name.starts_with("activation_") || name.starts_with("traces_") || name.starts_with("grad_");
@@ -25,16 +26,15 @@ SaveBook::SaveBook(const Assignment& assignment, const Plan& plan)
     : assignment_(assignment),
       plan_(plan),
       rounds_(assignment.job.problem.rounds()),
+      resumed_(plan.resumption().tick > 0),
       last_(assignment.progress) {
   if (!last_) return;
-  resumption_.tick = plan.tick_of(last_->position);
   for (const ItemId& id : last_->manifest.items) {
     if (role_of(id.name) == Role::kept) kept_[id.name] = id;
     if (role_of(id.name) == Role::carried) carried_[id.name] = id;
-    if (const auto round = sweep::round_of_state(id.name)) bases_[*round] = id;
-    if (id.name == sweep::samples_item && resumption_.tick > rounds_) all_samples_ = id;
+    if (const auto round = sweep::round_of_state(id.name)) inherited_[*round] = id;
+    if (id.name == sweep::samples_item && first_tick() > rounds_) all_samples_ = id;
   }
-  for (const auto& base : bases_) resumption_.bases.push_back(base.first);
 }
 
 ItemId SaveBook::item(std::uint32_t save, const std::string& name) const {
@@ -82,14 +82,20 @@ sweep::Keep SaveBook::keep(const sweep::Names& registers, std::optional<Progress
 
 bool SaveBook::kept() const { return !commit_ && is_complete(kept_); }
 
-void SaveBook::begin_beat(const Progress& point, const sweep::Names& carried, sweep::Forward& op) {
-  op.first_save = next_;
+sweep::Forward SaveBook::begin_beat(const Progress& point, const sweep::Names& carried,
+                                    bool reverse) {
+  sweep::Forward op{.from = resumed_ ? plan_.resumption() : schedule::Resumption(),
+                    .shape = plan_.shape(resumed_),
+                    .reversed = reverse,
+                    .first_save = next_};
   next_ += 2 * rounds_ + 1;
   beat_ = {point, op.first_save};
+  if (reverse) beat_->cursor.emplace(op.shape, op.from);
   for (const std::string& name : carried) {
     if (carried_.try_emplace(name, item(op.first_save, name)).second) op.carried.push_back(name);
   }
   if (!all_samples_) all_samples_ = item(op.first_save + rounds_, sweep::samples_item);
+  return op;
 }
 
 void SaveBook::end_beat(bool last) {
@@ -101,31 +107,32 @@ void SaveBook::end_beat(bool last) {
   });
   beat_.reset();
   all_samples_.reset();
-  bases_.clear();
-  resumption_ = {};
+  inherited_.clear();
+  resumed_ = false;
 }
 
 std::optional<std::uint32_t> SaveBook::first_save() const {
   return beat_ ? std::optional(beat_->first_save) : std::nullopt;
 }
 
-/// Thins this epoch's bases where they are densest. Blocks may still fetch earlier epochs' ones.
-void SaveBook::add_base(int round) {
-  bases_[round] = item(beat_->first_save + round, sweep::state_item(round));
-  if (bases_.size() <= plan_.most_bases() + 1) return;
-  auto victim = bases_.end();
-  int least_gap = rounds_ + 1;
-  int before = 0;
-  for (auto base = bases_.begin(); std::next(base) != bases_.end(); before = (base++)->first) {
-    const int gap = std::next(base)->first - before;
-    if (base->second.epoch != assignment_.epoch || gap >= least_gap) continue;
-    least_gap = gap;
-    victim = base;
+std::vector<schedule::Checkpoint> SaveBook::checkpoints_at(int tick) {
+  using Kind = schedule::Action::Kind;
+  Beat& beat = beat_.value();
+  if (!beat.cursor) return {{tick, tick}};
+  const int round = std::min(tick, 2 * rounds_ - tick);
+  const auto reaches = [&](const schedule::Action& action) {
+    return tick < rounds_ ? action.end > round
+                          : action.kind == Kind::reverse && action.first <= round;
+  };
+  while (!reaches(beat.action)) {
+    const auto action = beat.cursor->next();
+    ADHEX_CHECK(action.has_value());
+    beat.action = *action;
   }
-  if (victim != bases_.end()) bases_.erase(victim);
+  return beat.cursor->saved_at(round);
 }
 
-SaveBook::Items SaveBook::items_at(int tick) const {
+SaveBook::Items SaveBook::items_at(int tick) {
   Items items = kept_;
   items.insert(carried_.begin(), carried_.end());
   const std::uint32_t save = beat_->first_save + tick;
@@ -135,25 +142,26 @@ SaveBook::Items SaveBook::items_at(int tick) const {
     items[sweep::samples_item] = *all_samples_;
     items[sweep::adjoint_item] = item(save, sweep::adjoint_item);
   }
+  for (const auto& [round, first_tick, slot] : checkpoints_at(tick)) {
+    if (round != tick && planted("save-drops-checkpoints")) continue;
+    const std::string name = sweep::state_item(round);
+    items[name] = first_tick ? item(beat_->first_save + *first_tick, name) : inherited_.at(round);
+  }
   return items;
 }
 
 std::optional<Progress> SaveBook::next_record() {
-  for (auto save = complete_.rbegin(); beat_ && save != complete_.rend(); ++save) {
-    if (*save <= std::max(beat_->first_save, last_number())) break;
-    const int tick = static_cast<int>(*save - beat_->first_save);
-    Items items = items_at(tick);
-    if (tick == rounds_ || !is_complete(items)) continue;
-    if (tick < rounds_) add_base(tick);
-    std::erase_if(bases_, [&](const auto& base) { return base.first >= 2 * rounds_ - tick; });
-    for (const auto& base : bases_) items[base.second.name] = base.second;
+  if (!is_complete(kept_)) return std::nullopt;
+  const std::uint32_t latest = complete_.empty() ? 0 : complete_.back();
+  if (beat_ && latest > std::max(beat_->first_save, last_number())) {
+    const int tick = static_cast<int>(latest - beat_->first_save);
     Progress progress = beat_->point;
-    progress.save = *save;
+    progress.save = latest;
     progress.position = plan_.at_tick(progress.position, tick);
-    progress.manifest = manifest_of(items);
+    progress.manifest = manifest_of(items_at(tick));
     return progress;
   }
-  if (!commit_ || !is_complete(kept_)) return std::nullopt;
+  if (!commit_) return std::nullopt;
   commit_->manifest = manifest_of(kept_);
   return commit_;
 }
@@ -171,7 +179,8 @@ Progress SaveBook::fallback(const std::string& item) {
   const Role role = item == start ? Role::sweep : role_of(item);
   Items items;
   for (const ItemId& id : progress.manifest.items) {
-    if (role_of(id.name) > role || (role == Role::base && id.name == start)) items[id.name] = id;
+    if (role_of(id.name) > role || (role == Role::checkpoint && id.name == start))
+      items[id.name] = id;
   }
   JobState state = decode_state(progress.state);
   if (role >= Role::sweep) progress.position = {state.evaluations, progress.position.beat};

@@ -1,7 +1,7 @@
 // Which saves a job has ordered, which items each depends on, and which may be recorded.
 //
 // A save may be recorded only when every item in its manifest is on two machines for every block.
-// The manifest also names all that the running blocks may still fetch, since the rest is deleted.
+// The manifest names every checkpoint that the rest of the schedule uses, and all else is deleted.
 #pragma once
 
 #include <map>
@@ -25,11 +25,12 @@ class SaveBook {
   /// Of the kept registers.
   Manifest manifest() const { return manifest_of(kept_); }
 
-  /// Where the beat that the epoch starts in goes on from.
-  const Resumption& resumption() const { return resumption_; }
+  /// Whether the beat that is open, or is next, goes on from a saved step.
+  bool resumed() const { return resumed_; }
+  int first_tick() const { return resumed_ ? plan_.resumption().tick : 0; }
 
-  /// Opens the saves of a beat, whose start is `point`. Fills in op.first_save and op.carried.
-  void begin_beat(const Progress& point, const sweep::Names& carried, sweep::Forward& op);
+  /// Opens the saves of a beat, whose start is `point`. Returns its op, for the first team.
+  sweep::Forward begin_beat(const Progress& point, const sweep::Names& carried, bool reverse);
   /// With `last`, the evaluation ends too.
   void end_beat(bool last);
   /// The number of the save at tick 0, while a beat is open.
@@ -55,18 +56,21 @@ class SaveBook {
   struct Beat {
     Progress point;
     std::uint32_t first_save;
+    /// The blocks' own, as far as the last save. A forward pass that is not reversed has none.
+    std::optional<schedule::Cursor> cursor;
+    schedule::Action action{schedule::Action::Kind::load, 0};  ///< The cursor's last.
   };
 
   ItemId item(std::uint32_t save, const std::string& name) const;
   bool is_complete(const Items& items) const;
   Manifest manifest_of(const Items& items) const;
-  Items items_at(int tick) const;
-  void add_base(int round);
+  std::vector<schedule::Checkpoint> checkpoints_at(int tick);
+  Items items_at(int tick);
 
   const Assignment& assignment_;
   const Plan& plan_;
   int rounds_;
-  Resumption resumption_;
+  bool resumed_;
   std::optional<Progress> last_;
   std::vector<std::uint32_t> complete_;
   std::uint32_t next_ = 1;
@@ -76,7 +80,7 @@ class SaveBook {
   std::optional<Beat> beat_;
   Items carried_;
   std::optional<ItemId> all_samples_;
-  std::map<int, ItemId> bases_;
+  std::map<int, ItemId> inherited_;  ///< Checkpoints, by round.
 };
 
 }  // namespace adhex::driver

@@ -29,27 +29,41 @@ void SavePacer::measure(Duration now, std::uint32_t save) {
 }
 
 int SavePacer::soonest_tick(int fastest) const {
-  return fastest + 2 + static_cast<int>(ticks_per_second_ * lead);
+  return next_tick(fastest + 2 + static_cast<int>(ticks_per_second_ * lead), false);
+}
+
+/// The first from `tick` on that can be saved, or the beat's last. A forward save is `cheap` where
+/// its state is a checkpoint anyway, and a reverse one at a fold, where it is half the size.
+int SavePacer::next_tick(int tick, bool cheap) const {
+  const schedule::Segments& segments = beat_.segments;
+  const int last = 2 * segments.rounds;
+  const auto is_cheap = [&](int at) {
+    return at < segments.rounds ? segments.begins_at(at) : (last - at) % schedule::fold_rounds == 0;
+  };
+  while (tick < last && !(is_lossless(segments, beat_.work, tick) && (!cheap || is_cheap(tick))))
+    ++tick;
+  return std::min(tick, last);
 }
 
 std::optional<int> SavePacer::choose_tick(int fastest, double waited, double interval,
                                           bool wary) const {
   const int tick = soonest_tick(fastest);
-  const int round = std::min(2 * rounds_ - tick, rounds_ - 1);
-  const double fold_period = sweep::fold_rounds / ticks_per_second_;
-  if (tick < rounds_ || hurried_ || wary || fold_period > wait_for_fold_) {
-    if (waited + lead < interval && !hurried_) return std::nullopt;
-    return tick < rounds_ ? tick : 2 * rounds_ - round;
-  }
-  // A reverse save at a fold is half the size.
-  const int fold = 2 * rounds_ - (round - round % sweep::fold_rounds);
-  const double due = waited + (fold - fastest) / ticks_per_second_;
-  if (due < interval && due + fold_period < longest_interval) return std::nullopt;
-  return fold;
+  if (hurried_) return tick;
+  const auto due = [&](int at) {
+    return waited + (at - fastest) / std::max(ticks_per_second_, 1e-3);
+  };
+  const int spacing = tick < beat_.segments.rounds ? beat_.segments.length : schedule::fold_rounds;
+  const bool cheap = !wary && spacing <= wait_for_fold_ * ticks_per_second_ &&
+                     next_tick(tick, true) <= tick + 2 * spacing;
+  const int end = next_tick(tick, cheap);
+  const bool early = due(end) < interval && due(next_tick(end + 1, cheap)) < longest_interval;
+  return early ? std::nullopt : std::optional(end);
 }
 
-std::uint32_t SavePacer::plan(Duration now, std::uint32_t first_save, const Report& report,
+std::uint32_t SavePacer::plan(Duration now, const Beat& beat, const Report& report,
                               std::uint32_t recorded) {
+  const std::uint32_t first_save = beat.first_save;
+  beat_ = beat;
   if (seen_ && seen_->second < first_save) seen_.reset();
   measure(now, first_save + report.fastest_tick);
   if (next_ < first_save) next_ = 0;
@@ -67,7 +81,8 @@ std::uint32_t SavePacer::plan(Duration now, std::uint32_t first_save, const Repo
   // A fold that was chosen at the forward pass's rate comes far later than was thought.
   if (next_ != 0 && !reached_ && waited >= wait_for_fold_) {
     const int tick = soonest_tick(report.fastest_tick);
-    if (tick > rounds_ + 1 && first_save + soonest_tick(tick) < next_) next_ = first_save + tick;
+    if (tick > beat.segments.rounds + 1 && first_save + soonest_tick(tick) < next_)
+      next_ = first_save + tick;
   }
   // Blocks would wait for the last save to be written, and one slow disk would hold up the job.
   if (report.writing) return next_;
@@ -78,7 +93,7 @@ std::uint32_t SavePacer::plan(Duration now, std::uint32_t first_save, const Repo
   // A tick that is chosen before the blocks' speed is known is likely to be missed.
   if (ticks_per_second_ == 0 && seconds(now - seen_->first) < lead) return next_;
   const auto tick = choose_tick(report.fastest_tick, waited, interval, wary);
-  if (!tick || *tick >= 2 * rounds_) return next_;
+  if (!tick || *tick >= 2 * beat.segments.rounds) return next_;
   reached_ = false;
   return next_ = first_save + *tick;
 }

@@ -56,21 +56,16 @@ Exchange::Exchange(const Partition& partition, BlockId block, const Cells& cells
 }
 
 std::vector<Parcel> Exchange::send(const Occasion& occasion, std::span<const Strand> strands,
-                                   Ledger& ledger,
-                                   const std::function<bool(BlockId)>& wanted) const {
-  std::vector<std::reference_wrapper<const Routes>> links;
-  for (const Routes& link : links_) {
-    if (wanted(link.neighbour)) links.emplace_back(link);
-  }
+                                   Ledger& ledger) const {
   std::size_t total = 0;
-  for (const Routes& link : links) total += link.outgoing(occasion.pass).size(strands);
+  for (const Routes& link : links_) total += link.outgoing(occasion.pass).size(strands);
   ledger.expected_sent += total;
   auto [buffer, next] = Bytes::allocate<double>(total);
   std::size_t used = 0;
 
   std::vector<Parcel> parcels;
-  parcels.reserve(links.size());
-  for (const Routes& link : links) {
+  parcels.reserve(links_.size());
+  for (const Routes& link : links_) {
     Parcel parcel{{occasion, block_, link.neighbour, -link.direction}};
     for (std::size_t s = 0; s < strands.size(); ++s) {
       const Route& route = link.outgoing(occasion.pass).of(strands[s]);

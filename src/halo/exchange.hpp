@@ -44,10 +44,9 @@ class Exchange {
            const Layout& layout, const std::function<bool(BlockId)>& has_cells,
            BlockId first_id = 0);
 
-  /// One parcel for each link to a `wanted` neighbour, in plan order.
-  std::vector<Parcel> send(
-      const Occasion& occasion, std::span<const Strand> strands, Ledger& ledger,
-      const std::function<bool(BlockId)>& wanted = [](BlockId) { return true; }) const;
+  /// One parcel for each link, in plan order.
+  std::vector<Parcel> send(const Occasion& occasion, std::span<const Strand> strands,
+                           Ledger& ledger) const;
 
   /// The names of the parcels that receive() needs, in plan order.
   std::vector<Name> expected(const Occasion& occasion) const;

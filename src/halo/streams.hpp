@@ -1,42 +1,36 @@
-// Codes the parcels of one lane of a block, with a stream each way on each link.
-//
-// A stream is cut into chapters, and a parcel's `age` is how many came before it in its chapter.
-// Coded bytes depend only on the values since the chapter began, so it does not matter which copy
-// of a block made them. A block that joins a chapter midway sends plain values until the next.
+// Codes the parcels of one lane of a block, with a predictor each way on each link. Both ends of a
+// link must restart at the same exchange.
 #pragma once
 
 #include <map>
-#include <optional>
 
 #include "halo/parcel.hpp"
 #include "halo/predictor.hpp"
 
 namespace adhex::halo {
 
-/// The length of a logged lane's chapters. Longer ones code better, and take longer to enter.
-inline constexpr int chapter_rounds = 16;
-
 class Streams {
  public:
-  void encode(Parcel& parcel, int age);
-  /// The parcel has `count` values once it is decoded. Throws Unsound if it is coded, and not all
-  /// earlier parcels of its chapter were decoded just before.
-  void decode(Parcel& parcel, int age, std::size_t count);
+  /// Call it before an exchange whose values don't follow from the last one's.
+  void restart() {
+    for (auto& [direction, predictor] : out_) predictor.forget();
+    for (auto& [direction, predictor] : in_) predictor.forget();
+  }
 
-  /// Whether a coded parcel of this name could be decoded next.
-  bool can_decode(const Name& name, int age) const;
+  void encode(Parcel& parcel) {
+    parcel.values = out_[parcel.name.direction].encode(parcel.values);
+    parcel.coded = true;
+  }
+
+  /// The parcel has `count` values once it is decoded.
+  void decode(Parcel& parcel, std::size_t count) {
+    parcel.values = in_[parcel.name.direction].decode(parcel.values, count);
+    parcel.coded = false;
+  }
 
  private:
-  struct Stream {
-    Predictor predictor;
-    std::optional<std::uint64_t> next;  ///< The place that follows what the predictor has seen.
-
-    /// Whether the predictor is ready for this parcel, which it must then be given.
-    bool enter(std::uint64_t place, int age);
-  };
-
-  std::map<Index, Stream> out_;
-  std::map<Index, Stream> in_;
+  std::map<Index, Predictor> out_;
+  std::map<Index, Predictor> in_;
 };
 
 }  // namespace adhex::halo

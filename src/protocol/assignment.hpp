@@ -1,6 +1,5 @@
 // The leader gives a job to nodes for one epoch. Every recovery, and every move, is a new epoch
-// with a new driver that starts from the job's recorded Progress. Blocks that stay on their nodes
-// may be further than that, and then wait for the others.
+// with a new driver that starts from the job's recorded Progress.
 #pragma once
 
 #include <cstdint>
@@ -25,9 +24,9 @@ struct Interruption {
   std::string cause;
   Standing standing;  ///< The last that the leader heard.
   double seconds_ago = 0;
-  /// The next epoch trusts nothing that is in memory, and keeps no logs.
-  bool rules_out_logs = false;
-  ADHEX_FIELDS(cause, standing, seconds_ago, rules_out_logs)
+  bool unused = false;  ///< Holds its place in stored records.
+  Epoch epoch = 0;
+  ADHEX_FIELDS(cause, standing, seconds_ago, unused, epoch)
 };
 
 struct Assignment {
@@ -59,10 +58,7 @@ struct Trouble {
   /// A ledger or a recomputed state did not agree, or memory ran out. A new epoch may repair that;
   /// if it keeps happening, the job is refused.
   bool unsound = false;
-  bool cramped = false;  ///< Logs outgrew their memory, which is nobody's fault.
-  ADHEX_FIELDS(cause, silences, unsound, cramped)
-
-  bool rules_out_logs() const { return unsound || cramped; }
+  ADHEX_FIELDS(cause, silences, unsound)
 };
 
 }  // namespace adhex

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <cmath>
 
-#include "halo/parcel.hpp"
 #include "model/readout.hpp"
 
 namespace adhex {
@@ -11,31 +10,37 @@ namespace {
 
 constexpr std::uint64_t word = sizeof(double);
 
-/// A gradient logs the whole forward pass both ways. Besides, a block keeps what it has sent since
-/// the last save. Coded parcels seldom take more than these shares of their raw size.
-std::uint64_t log_bytes(const Job& job, std::uint64_t raw_round) {
-  constexpr double forward_share = 0.35;
-  constexpr double reverse_share = 0.5;
-  constexpr int rounds_between_saves = 48;
-  const model::Problem& problem = job.problem;
-  int neighbours = 1;
-  for (const int axis : {0, 1, 2}) {
-    neighbours *= problem.block_counts[axis] > 1 || problem.grid.periodic[axis] ? 3 : 1;
-  }
-  const auto round = [&](double share) {
-    return share * static_cast<double>(raw_round) + (neighbours - 1.0) * halo::parcel_overhead;
-  };
+/// The length at which tape and checkpoints take least memory. Each checkpoint is also written to
+/// two disks, so segments go from fold to fold where that leaves enough of them.
+int segment_length(const model::Problem& problem) {
+  constexpr int fewest_segments = 8;
+  const model::Equation& equation = equation_of(problem);
+  const model::BlockInfo& block = problem.blocks.front();
+  const auto state = static_cast<double>(block.stored * word * equation.info().states.size());
+  const auto taped = static_cast<double>(equation.memory(problem, block).taped_round);
   const int rounds = problem.rounds();
-  const double whole = job.kind == JobKind::forward ? 0 : 2 * rounds * round(forward_share);
-  return static_cast<std::uint64_t>(whole +
-                                    std::min(rounds, rounds_between_saves) * round(reverse_share));
+  const auto balanced = static_cast<int>(std::sqrt(rounds * state / std::max(taped, state / 64)));
+  return std::max({balanced, std::min(schedule::fold_rounds, rounds / fewest_segments), 1});
+}
+
+/// Frequent saves make segments short, but don't earn a job more memory.
+std::uint64_t ample_memory(const Job& job, const Footprint& print) {
+  const schedule::Segments segments = preferred_segments(job);
+  const int most = 2 * (segments.rounds / segment_length(job.problem) + 1);
+  const int slots = std::clamp(segments.count(0, segments.rounds) - 1, 1, most);
+  return print.fixed + slots * print.per_slot + segments.length * print.per_taped_round;
 }
 
 }  // namespace
 
-std::uint64_t Footprint::ample(int rounds) const {
-  const double product = static_cast<double>(per_slot) * static_cast<double>(per_taped_round);
-  return least() + static_cast<std::uint64_t>(2 * std::sqrt(product * rounds));
+int save_every_rounds(const Job& job) {
+  const int steps = job.resources.save_every.value_or(0);
+  return steps == 0 ? 0 : std::max(steps / job.problem.round_steps, 1);
+}
+
+schedule::Segments preferred_segments(const Job& job) {
+  return schedule::Segments::cut(job.problem.rounds(), save_every_rounds(job),
+                                 segment_length(job.problem));
 }
 
 Footprint footprint(const Job& job, const model::BlockInfo& block) {
@@ -74,8 +79,8 @@ Footprint footprint(const Job& job, const model::BlockInfo& block) {
   }
   if (job.kind == JobKind::verify) print.fixed += kernel.tangent + longest * (2 * wanted + 2);
   print.save = save;
-  print.log = log_bytes(job, ghosts * equation.info().states.size());
   print.fixed += 2 * save + (std::uint64_t{64} << 10);
+  print.ample = ample_memory(job, print);
   return print;
 }
 

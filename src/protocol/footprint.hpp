@@ -4,6 +4,7 @@
 #include <cstdint>
 
 #include "protocol/job.hpp"
+#include "schedule/segments.hpp"
 
 namespace adhex {
 
@@ -14,15 +15,19 @@ struct Footprint {
   std::uint64_t per_taped_round = 0;
   std::uint64_t disk = 0;  ///< For one copy of its saves and results, at the least.
   std::uint64_t save = 0;  ///< Its largest save.
-  std::uint64_t log = 0;   ///< A guess at the log of a beat, which it can do without.
+  /// With this much it has the preferred segments, and recomputes each at most once.
+  std::uint64_t ample = 0;
 
   /// The least with which it runs at all.
   std::uint64_t least() const { return fixed + per_slot + per_taped_round; }
-  /// With this much, it recomputes each round at most once.
-  std::uint64_t ample(int rounds) const;
 };
 
 Footprint footprint(const Job& job, const model::BlockInfo& block);
+
+/// The rounds between the saves that the job asks for, or 0.
+int save_every_rounds(const Job& job);
+/// Those of a job that has the memory and the disks for them.
+schedule::Segments preferred_segments(const Job& job);
 
 /// Estimated seconds of one core for one evaluation of the block, with one recomputation.
 double estimated_seconds(const Job& job, const model::BlockInfo& block);

@@ -24,6 +24,12 @@ void Report::merge(const Report& other) {
   silences.insert(silences.end(), other.silences.begin(), other.silences.end());
   if (other.fault && (!fault || fault->kind < other.fault->kind)) fault = other.fault;
   if (note.empty()) note = other.note;
+  for (const EpochWork& work : other.earlier_work) {
+    auto own = std::ranges::find(earlier_work, work.epoch, &EpochWork::epoch);
+    if (own == earlier_work.end()) own = earlier_work.insert(own, {work.epoch});
+    own->cell_steps += work.cell_steps;
+    own->cells += work.cells;
+  }
 }
 
 Bytes encode_work(const WorkMessage& message) { return encode(message); }

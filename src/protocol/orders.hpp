@@ -3,7 +3,6 @@
 // lost.
 #pragma once
 
-#include <algorithm>
 #include <cstdint>
 #include <optional>
 #include <string>
@@ -24,19 +23,7 @@ struct Setup {
   Placement placement;
   Manifest saved;  ///< What it can fetch.
   Duration silence{};
-  double log_room = 0;  ///< A block's log may take this many times its Footprint::log.
-  ADHEX_FIELDS(job, placement, saved, silence, log_room)
-};
-
-/// Which blocks go on where an earlier epoch left them. The others replay from the saved step.
-struct Handover {
-  std::vector<std::uint32_t> kept;  ///< Sorted places in the placement.
-  /// Where the first and the last of them stand (see sweep/saves.hpp), or 0 if there are none.
-  std::uint64_t slowest = 0;
-  std::uint64_t fastest = 0;
-  ADHEX_FIELDS(kept, slowest, fastest)
-
-  bool keeps(std::size_t block) const { return std::ranges::binary_search(kept, block); }
+  ADHEX_FIELDS(job, placement, saved, silence)
 };
 
 /// The ops that every block runs before the driver hears from all of them.
@@ -44,8 +31,7 @@ struct Stage {
   std::uint32_t number = 0;     ///< From 1.
   std::vector<sweep::Ops> ops;  ///< For each team.
   int first_tick = 0;
-  std::optional<Handover> handover;  ///< With the stage that follows the Load.
-  ADHEX_FIELDS(number, ops, first_tick, handover)
+  ADHEX_FIELDS(number, ops, first_tick)
 };
 
 struct Order {
@@ -58,9 +44,7 @@ struct Order {
   std::uint32_t recorded = 0;  ///< Saves up to this one need no more reports.
   bool dismiss = false;        ///< The epoch is over.
   bool job_over = false;       ///< And no other will follow.
-  std::uint64_t settled = 0;   ///< The place of the recorded save. No replay starts before it.
-  ADHEX_FIELDS(job, epoch, setup, stage, stage_number, save_plan, recorded, dismiss, job_over,
-               settled)
+  ADHEX_FIELDS(job, epoch, setup, stage, stage_number, save_plan, recorded, dismiss, job_over)
 };
 
 /// Why blocks have stopped.
@@ -68,7 +52,6 @@ struct Fault {
   enum class Kind : std::uint8_t {
     unreachable,  ///< No copy of `item` answers. The worker keeps trying.
     lost,         ///< No copy of `item` is left.
-    cramped,      ///< A replay's logs outgrew their memory.
     unsound,
     refused,
   };
@@ -84,6 +67,14 @@ struct Pace {
   float rate = 0;  ///< See Standing::rates.
   float busy = 0;  ///< The share of its threads' time.
   ADHEX_FIELDS(node, rate, busy)
+};
+
+/// What some blocks had computed when an epoch ended.
+struct EpochWork {
+  Epoch epoch = 0;
+  std::uint64_t cell_steps = 0;
+  std::uint64_t cells = 0;
+  ADHEX_FIELDS(epoch, cell_steps, cells)
 };
 
 /// Of all blocks on the nodes of a subtree.
@@ -103,8 +94,9 @@ struct Report {
   std::optional<Fault> fault;  ///< The gravest.
   std::string note;
   bool writing = false;  ///< Whether any checkpoint is still on its way to the disks.
+  std::vector<EpochWork> earlier_work;  ///< In the first stage: one for each epoch.
   ADHEX_FIELDS(job, epoch, stage, done, totals, slowest_tick, fastest_tick, saves, save_seconds,
-               effort, paces, silences, fault, note, writing)
+               effort, paces, silences, fault, note, writing, earlier_work)
 
   void merge(const Report& other);
 };

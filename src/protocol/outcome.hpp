@@ -53,11 +53,10 @@ struct Standing {
   std::optional<std::uint64_t> cell_steps_left;
   /// For each node, the share of its threads' time that the job used lately; empty if unknown.
   std::vector<float> busy;
-  /// How many blocks the others are waiting for to catch up. While they load, it is taken to be 1.
-  std::uint32_t replaying = 0;
-  int beats_at_once = 1;  ///< From position.beat on.
+  std::uint32_t unused = 0;  ///< Holds its place in stored records.
+  int beats_at_once = 1;     ///< From position.beat on.
   ADHEX_FIELDS(position, saved, fraction_done, waiting_for, note, effort, rates, cell_steps_left,
-               busy, replaying, beats_at_once)
+               busy, unused, beats_at_once)
 };
 
 struct Recovery {
@@ -66,7 +65,7 @@ struct Recovery {
   Position saved;      ///< Where it went on from.
   double seconds = 0;  ///< From the fault until the job was back at `position`.
   std::uint64_t redone_cell_steps = 0;
-  /// How many blocks went back to `saved`; the others waited for them. Older results don't say.
+  /// How many blocks went back to `saved`. Results of 0.1.0 don't say.
   std::optional<std::uint32_t> replayed_blocks;
   ADHEX_FIELDS(cause, position, saved, seconds, redone_cell_steps, replayed_blocks)
 };

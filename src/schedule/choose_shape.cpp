@@ -1,82 +1,65 @@
-#include <algorithm>
+#include "schedule/choose_shape.hpp"
 
-#include "schedule/schedule.hpp"
+#include <algorithm>
+#include <cstdlib>
+#include <utility>
 
 namespace adhex::schedule {
 namespace {
 
-using Budgets = std::vector<Budget>;
-
-/// How many items of `each` bytes fit into `bytes` beside `taken`, up to `limit`.
-int room(std::uint64_t bytes, std::uint64_t taken, std::uint64_t each, int limit) {
-  if (taken > bytes) return 0;
-  if (each == 0) return limit;
-  return static_cast<int>(std::min<std::uint64_t>((bytes - taken) / each, limit));
-}
-
-int most_slots(const Budgets& budgets, int tape, int limit) {
-  for (const Budget& b : budgets)
-    limit = room(b.bytes, tape * b.per_taped_round, b.per_slot, limit);
-  return limit;
-}
-
-int most_tape(const Budgets& budgets, int slots, int limit) {
-  for (const Budget& b : budgets)
-    limit = room(b.bytes, slots * b.per_slot, b.per_taped_round, limit);
-  return limit;
-}
-
-/// The bytes on the node that needs most, or nothing if the shape does not fit.
-std::optional<std::uint64_t> peak_bytes(const Budgets& budgets, Shape shape) {
-  std::uint64_t peak = 0;
-  for (const Budget& budget : budgets) {
-    const std::uint64_t bytes = shape.slots * budget.per_slot + shape.tape * budget.per_taped_round;
-    if (bytes > budget.bytes) return std::nullopt;
-    peak = std::max(peak, bytes);
+/// With as many slots as fit beside the tape and can be of use.
+std::optional<Shape> fit(const Limits& limits, const Segments& segments) {
+  const int useful = std::max(segments.count(0, segments.rounds) - 1, 1);
+  auto slots = static_cast<std::uint64_t>(std::min(useful, limits.most_checkpoints));
+  for (const Budget& budget : limits.budgets) {
+    const std::uint64_t tape = segments.length * budget.per_taped_round;
+    if (tape + budget.per_slot > budget.bytes) return std::nullopt;
+    if (budget.per_slot > 0) slots = std::min(slots, (budget.bytes - tape) / budget.per_slot);
   }
-  return peak;
+  return Shape{segments, static_cast<int>(slots), limits.most_checkpoints};
 }
 
-/// A slot for each segment but the last. Only the shortest tape for each count of segments is
-/// tried, so there are at most 2 sqrt(rounds) candidates.
-std::optional<Shape> smallest_with_one_recomputation(int rounds, const Budgets& budgets) {
-  std::optional<Shape> best;
-  std::uint64_t least = 0;
-  for (int tape = 1; tape <= rounds;) {
-    const int earlier_segments = (rounds - 1) / tape;
-    const Shape shape{std::max(earlier_segments, 1), tape};
-    if (const auto bytes = peak_bytes(budgets, shape); bytes && (!best || *bytes <= least)) {
-      best = shape;
-      least = *bytes;
-    }
-    if (earlier_segments == 0) break;
-    tape = (rounds - 1) / earlier_segments + 1;
+/// About how many rounds are advanced outside the forward pass.
+double repeated_rounds(const Shape& shape, const Resumption& from) {
+  const int rounds = shape.segments.rounds;
+  int end = std::min(rounds, 2 * rounds - from.tick);
+  double repeated = 0;
+  for (auto below = std::ssize(from.checkpoints); below >= 0; --below) {
+    const int first = below == 0 ? 0 : from.checkpoints[below - 1];
+    if (first >= end) continue;
+    const int count = shape.segments.count(first, end);
+    const int slots = std::clamp(shape.depth - static_cast<int>(below), 1, shape.slots);
+    const std::uint64_t again = advanced_segments(count, slots) - (end == rounds ? count - 1 : 0);
+    repeated += static_cast<double>(again) * (end - first) / count;
+    end = first;
+  }
+  return repeated;
+}
+
+std::optional<Shape> search(const Limits& limits, const Resumption& from) {
+  const auto cost = [&](const Shape& shape) {
+    return std::pair(repeated_rounds(shape, from),
+                     std::abs(shape.segments.length - limits.preferred.length));
+  };
+  const int rounds = limits.preferred.rounds;
+  std::optional<Shape> best = fit(limits, limits.preferred);
+  for (int most = 1; most <= rounds; most += 1 + most / fold_rounds) {
+    const auto shape = fit(limits, Segments::cut(rounds, limits.save_every, most));
+    if (!shape) break;
+    if (!best || cost(*shape) < cost(*best)) best = shape;
   }
   return best;
 }
 
 }  // namespace
 
-/// Walks the shapes in which neither the slots nor the tape can grow.
-std::optional<Shape> fewest_rounds(int rounds, const Budgets& budgets) {
-  std::optional<Shape> best;
-  for (int tape = 1; tape <= rounds; ++tape) {
-    const int slots = most_slots(budgets, tape, rounds);
-    if (slots == 0) break;
-    tape = most_tape(budgets, slots, rounds);
-    const Shape shape{slots, tape};
-    if (!best || computed_rounds(rounds, shape) < computed_rounds(rounds, *best)) best = shape;
-  }
-  return best;
-}
-
-std::optional<Shape> choose_shape(int rounds, const std::vector<Budget>& budgets) {
-  const Shape whole{1, std::max(rounds, 1)};
-  if (const auto bytes = peak_bytes(budgets, whole); bytes && *bytes <= whole_tape_bytes) {
-    return whole;
-  }
-  if (const auto shape = smallest_with_one_recomputation(whole.tape, budgets)) return shape;
-  return fewest_rounds(whole.tape, budgets);
+/// A resumed beat never computes more than the rest of a new one's schedule.
+std::optional<Shape> choose_shape(const Limits& limits, const Resumption& from) {
+  std::optional<Shape> fresh = search(limits, {});
+  if (fresh) fresh->depth = fresh->slots;
+  if (!fresh || from.tick == 0 || repeated_rounds(*fresh, from) == 0) return fresh;
+  const Shape other = search(limits, from).value_or(*fresh);
+  return work_of(other, from).rounds < work_of(*fresh, from).rounds ? other : fresh;
 }
 
 }  // namespace adhex::schedule

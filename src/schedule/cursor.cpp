@@ -1,10 +1,14 @@
+#include "schedule/cursor.hpp"
+
 #include <algorithm>
+#include <utility>
 
 #include "base/error.hpp"
-#include "schedule/schedule.hpp"
 
 namespace adhex::schedule {
 namespace {
+
+using Kind = Action::Kind;
 
 /// With s slots, C(s + r, s) segments can be reversed while none is advanced more than r times.
 struct Binomial {
@@ -24,10 +28,8 @@ struct Binomial {
   }
 };
 
-int segment_count(int rounds, int tape) { return (rounds - 1) / tape + 1; }
-
 /// How many of the segments, at least two, lie beyond the next stop. Of the optimal stops this is
-/// the latest, which gives the short first segment the most repeats.
+/// the latest.
 int segments_beyond_stop(int segments, int slots) {
   const Binomial b(segments, slots);
   const std::int64_t least = b.fewer * b.slots / (b.slots + b.repeats - 1);
@@ -36,51 +38,110 @@ int segments_beyond_stop(int segments, int slots) {
 
 }  // namespace
 
-Cursor::Cursor(int first, int end, Shape shape)
+Cursor::Cursor(const Shape& shape, const Resumption& from)
     : shape_(shape),
-      first_(first),
-      end_(end),
-      segment_(std::max(first, end - shape.tape)),
-      at_(first),
-      goal_(first) {
-  ADHEX_CHECK(first <= end && shape.slots >= 1 && shape.tape >= 1);
+      stack_(1),
+      end_(std::min(shape.segments.rounds, 2 * shape.segments.rounds - from.tick)),
+      first_sweep_(from.tick < shape.segments.rounds) {
+  ADHEX_CHECK(shape.slots >= 1 && end_ > 0);
+  const int below = first_sweep_ ? from.tick : end_;
+  for (const int round : from.checkpoints) {
+    if (round < below) stack_.push_back({round});
+  }
+  floor_ = static_cast<int>(stack_.size()) - 1;
+  at_ = first_sweep_ ? from.tick : stack_.back().round;
+  // A forward save may lie between two stops, and is then of no use once it has been loaded.
+  if (at_ > stack_.back().round && next_stop() <= at_) {
+    stack_.push_back({at_});
+    ++floor_;
+  }
+}
+
+int Cursor::segment_start() const {
+  return std::max(stack_.back().round, shape_.segments.start(shape_.segments.of(end_ - 1)));
+}
+
+/// On the way from the top of the stack to the segment that is reversed next.
+int Cursor::next_stop() const {
+  const Segments& segments = shape_.segments;
+  const int count = segments.count(stack_.back().round, end_);
+  if (count == 1) return stack_.back().round;
+  const int top = static_cast<int>(stack_.size()) - 1;
+  const int slots = std::clamp(shape_.depth - top, 1, shape_.slots - (top - floor_));
+  return segments.start(segments.of(end_ - 1) + 1 - segments_beyond_stop(count, slots));
 }
 
 std::optional<Action> Cursor::next() {
-  if (end_ == first_) return std::nullopt;
-  if (end_ == segment_) return begin_segment();
-  if (at_ < segment_) return approach_segment();
-  const bool recorded = at_ >= end_;
-  const int round = recorded ? --end_ : at_++;
-  return Action{recorded ? Action::Kind::reverse : Action::Kind::record, round, round - segment_};
-}
-
-Action Cursor::begin_segment() {
-  segment_ = std::max(first_, end_ - shape_.tape);
-  if (stored_.back() == end_) stored_.pop_back();
-  at_ = goal_ = stored_.back();
-  return {Action::Kind::restore, at_, static_cast<int>(stored_.size()) - 1};
-}
-
-Action Cursor::approach_segment() {
-  const auto used = static_cast<int>(stored_.size());
-  if (at_ == goal_) {
-    if (stored_.empty() || stored_.back() != at_) {
-      stored_.push_back(at_);
-      return {Action::Kind::store, at_, used};
-    }
-    const int segments = segment_count(end_ - at_, shape_.tape);
-    goal_ = end_ - shape_.tape * segments_beyond_stop(segments, shape_.slots - used + 1);
+  if (end_ == 0) return std::nullopt;
+  if (stage_ == Stage::approach) return approach();
+  if (stage_ == Stage::turn_back) return turn_back();
+  if (stage_ == Stage::load) {
+    stage_ = Stage::approach;
+    return Action{Kind::load, at_};
   }
-  return {Action::Kind::advance, at_++, 0};
+  stage_ = Stage::turn_back;
+  first_sweep_ = false;
+  const int first = segment_start();
+  return Action{Kind::reverse, first, std::exchange(end_, first)};
 }
 
-std::uint64_t computed_rounds(int rounds, Shape shape) {
-  if (rounds <= shape.tape) return rounds;
-  const std::int64_t segments = segment_count(rounds, shape.tape);
-  const Binomial b(static_cast<int>(segments), shape.slots);
+Action Cursor::approach() {
+  const int start = segment_start();
+  if (at_ == start) {
+    stage_ = Stage::reverse;
+    return {Kind::record, start, end_};
+  }
+  const int stop = next_stop();
+  if (at_ == stop) stack_.push_back({at_, first_sweep_ ? at_ : 2 * shape_.segments.rounds - start});
+  if (Checkpoint& top = stack_.back(); top.round == at_ && !top.slot) {
+    top.slot = static_cast<int>(stack_.size()) - 1 - floor_;
+    return {Kind::store, at_, 0, *top.slot};
+  }
+  return {Kind::advance, std::exchange(at_, stop), stop};
+}
+
+Action Cursor::turn_back() {
+  stage_ = Stage::approach;
+  if (stack_.back().round == end_) stack_.pop_back();
+  floor_ = std::min(floor_, static_cast<int>(stack_.size()) - 1);
+  const Checkpoint& top = stack_.back();
+  at_ = top.round;
+  return top.slot ? Action{Kind::restore, at_, 0, *top.slot} : Action{Kind::load, at_};
+}
+
+std::vector<Checkpoint> Cursor::saved_at(int round) const {
+  std::vector<Checkpoint> saved(stack_.begin() + 1, stack_.end());
+  std::erase_if(saved,
+                [&](const Checkpoint& entry) { return !first_sweep_ && entry.round >= round; });
+  if (first_sweep_ && stack_.back().round != round) saved.push_back({round, round});
+  return saved;
+}
+
+Work work_of(const Shape& shape, const Resumption& from) {
+  Work work;
+  bool reversing = from.tick > shape.segments.rounds;
+  Cursor cursor(shape, from);
+  while (const auto action = cursor.next()) {
+    reversing = reversing || action->kind == Kind::reverse;
+    if (action->kind != Kind::advance && action->kind != Kind::record) continue;
+    work.rounds += action->end - action->first;
+    work.advances_again = work.advances_again || (reversing && action->kind == Kind::advance);
+  }
+  return work;
+}
+
+bool is_lossless(const Segments& segments, const Work& work, int tick) {
+  const int round = std::min(tick, 2 * segments.rounds - tick);
+  const int last_start = segments.start(segments.of(segments.rounds - 1));
+  const bool has_its_start = tick < segments.rounds || !work.advances_again;
+  return round > 0 && round <= last_start && (segments.begins_at(round) || has_its_start);
+}
+
+std::uint64_t advanced_segments(int segments, int slots) {
+  if (segments == 1) return 0;
+  const Binomial b(segments, slots);
   const std::int64_t spared = b.fewer * (b.slots + b.repeats) / (b.slots + 1);  // C(s + r, s + 1)
-  return rounds + b.repeats * rounds - spared * shape.tape;
+  return b.repeats * segments - spared;
 }
 
 }  // namespace adhex::schedule

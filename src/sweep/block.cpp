@@ -35,7 +35,6 @@ void Block::start(std::shared_ptr<const std::vector<Op>> ops) {
 }
 
 void Block::reset() {
-  if (passes_) passes_->park();
   desk_.port.start({});
   desk_.spent = {};
   ferry_.reset();
@@ -130,9 +129,10 @@ Routine Block::run(const Recall& op) {
 }
 
 Routine Block::run(const Keep& op) {
-  Save save{op.save, Save::Kind::precious};
+  Save save{op.save, true};
   desk_.timed(&Spent::saving, [&] {
-    for (const auto& name : op.registers) save.pieces.emplace_back(name, Bytes::adopt(get(name)));
+    for (const auto& name : op.registers)
+      save.pieces.push_back({op.save, name, Bytes::adopt(get(name))});
   });
   co_await desk_.port.ask(&save);
 }
@@ -157,8 +157,6 @@ Routine Block::run(const Prepare& op) {
       co_await pad(stimulus.region, get(stimulus.region), padded);
     }
   }
-  if (passes_->parked()) co_return;
-  passes_->discard();
   stepper_->set_parameters(padded);
 }
 
@@ -213,7 +211,7 @@ Routine Block::run(const Reverse& op) {
     if (parameter.differentiate) gradient[parameter.name].resize(info_.padded);
   }
   auto seeds = readout_->seeds(passes_->samples(), get(op.pull));
-  co_await passes_->reverse(op, std::move(seeds), gradient);
+  co_await passes_->reverse(std::move(seeds), gradient);
   for (auto& entry : gradient) {
     co_await ghosts_->scatter_add(entry.first, entry.second);
     put(model::gradient_name(entry.first), cells_->unpad(entry.second),

@@ -27,14 +27,8 @@ class Block {
   /// check fails, and a Failure if the job can't be run at all.
   const Request* resume() { return desk_.port.resume(); }
 
-  /// Abandons the ops, and all but its inputs and any logged passes, for a new epoch.
+  /// Abandons the ops, and all but its inputs and its buffers, for a new epoch.
   void reset();
-  /// Where those passes stand. The epoch's first Forward goes on with them, unless discarded.
-  std::optional<Mark> mark() const { return passes_ ? passes_->mark() : std::nullopt; }
-  std::vector<BlockId> companions() const { return ghosts_->companions(); }
-  void discard_passes() {
-    if (passes_) passes_->discard();
-  }
 
   Desk& desk() { return desk_; }
   const Totals& totals() const { return totals_; }

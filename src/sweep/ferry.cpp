@@ -25,7 +25,7 @@ Routine Ferry::pass(Way way, Bytes& held) {
     trade.expected.push_back({trade.occasion, other, own, {side, 0, 0}});
   }
   held = {};
-  Swap swap{{&trade}, halo::lane_of(trade.occasion)};
+  Swap swap{{&trade}, halo::lane_of(halo::Pass::ferry)};
   co_await desk_.port.ask(&swap);
   for (const halo::Parcel& parcel : trade.in) {
     if (tally_of(parcel.values) != parcel.tally) {

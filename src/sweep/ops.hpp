@@ -13,7 +13,7 @@
 #include "fit/field_op.hpp"
 #include "fit/screen.hpp"
 #include "model/loss.hpp"
-#include "schedule/schedule.hpp"
+#include "schedule/cursor.hpp"
 #include "sweep/receipt.hpp"
 
 namespace adhex::sweep {
@@ -51,26 +51,17 @@ struct Prepare {
   ADHEX_FIELDS(evaluation, shift)
 };
 
-/// A place in a beat whose exchanges are logged.
-struct Mark {
-  std::uint64_t place = 0;  ///< See saves.hpp.
-  Hash parameters;          ///< Tells apart the fields that a fit might try in one evaluation.
-  int beats = 1;            ///< That run side by side, which decides each team's.
-  ADHEX_FIELDS(place, parameters, beats)
-};
-
-/// A beat's forward pass. Writes its readout's registers. A block that has kept its passes from an
-/// earlier epoch goes on where it was, here and in Reverse.
+/// A beat's forward pass, or what a save has left of it. Writes its readout's registers.
 struct Forward {
   int beat = 0;
-  int from = 0;  ///< The round that it goes on from, with the saved samples and state.
-  std::optional<schedule::Shape> shape;  ///< Set if a Reverse follows.
+  schedule::Resumption from;
+  schedule::Shape shape;
+  bool reversed = false;  ///< Whether a Reverse follows. If not, only the shape's segments count.
   /// The save at tick t (see saves.hpp) is number first_save + t.
   std::uint32_t first_save = 0;
-  Names carried;  ///< Earlier beats' registers, which go with the first save, as first_save.
-  std::optional<Mark> log;  ///< The beat's start, if its exchanges are to be logged.
-  int saved_by = 0;         ///< The team whose saves it goes on from.
-  ADHEX_FIELDS(beat, from, shape, first_save, carried, log, saved_by)
+  Names carried;     ///< Earlier beats' registers that no save has yet.
+  int saved_by = 0;  ///< The team whose saves it goes on from.
+  ADHEX_FIELDS(beat, from, shape, reversed, first_save, carried, saved_by)
 };
 
 /// Sums: model::LossSum's for the times and for the traces, then the cells that never crossed, and
@@ -109,11 +100,7 @@ struct Pull {
 /// registers, or for the first team's later beats adds to them.
 struct Reverse {
   std::string pull;
-  int from = 0;  ///< The round that it goes on from, with the saved adjoint.
-  /// The rounds, in order, whose states were saved by an earlier epoch.
-  std::vector<int> bases;
-  bool logged = false;  ///< Whether every block has logged the forward pass.
-  ADHEX_FIELDS(pull, from, bases, logged)
+  ADHEX_FIELDS(pull)
 };
 
 /// Writes a seeded direction for each differentiated parameter, uphill if there is a gradient.
@@ -175,25 +162,13 @@ using Ops = std::vector<Op>;
 
 inline std::string direction_name(const std::string& parameter) { return "direction_" + parameter; }
 
-/// A block that has kept its passes from an earlier epoch.
-struct Survivor {
-  std::uint32_t block = 0;  ///< Its place in the placement.
-  Mark mark;
-  std::uint64_t floor = 0;  ///< Its log serves a replay from any saved step at or after this place.
-  /// It has no log for these, so it goes on only with them.
-  std::vector<std::uint32_t> companions;
-  ADHEX_FIELDS(block, mark, floor, companions)
-};
-
 /// What a list of ops hands back. It is added up over the blocks, in any order.
 struct Totals {
   std::vector<ExactSum> sums;
   Receipt receipt;
   Digest digest;
-  std::vector<Survivor> survivors;  ///< After a Load.
-  bool log_dropped = false;         ///< Whether a block's log of this beat outgrew its memory.
   std::vector<fit::Screening> screenings;  ///< Of each team, after a Screen.
-  ADHEX_FIELDS(sums, receipt, digest, survivors, log_dropped, screenings)
+  ADHEX_FIELDS(sums, receipt, digest, screenings)
 
   void add(const Totals& other) {
     sums.resize(std::max(sums.size(), other.sums.size()));
@@ -203,8 +178,6 @@ struct Totals {
       screenings[i].add(other.screenings[i]);
     receipt.add(other.receipt);
     digest.add(other.digest);
-    survivors.insert(survivors.end(), other.survivors.begin(), other.survivors.end());
-    log_dropped = log_dropped || other.log_dropped;
   }
 };
 

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <numeric>
 
+#include "sweep/observer.hpp"
+
 namespace adhex::sweep {
 
 using halo::Pass;
@@ -16,113 +18,185 @@ Passes::Passes(const model::Problem& problem, const Cells& cells, int fields,
       stepper_(stepper),
       ghosts_(ghosts),
       desk_(desk),
-      registers_(registers),
-      snapshots_(cells, fields, stepper) {}
+      snapshots_(cells, fields, stepper),
+      saver_(stepper, snapshots_, ghosts.ledger(), beat_, desk, registers) {}
 
 model::Round Passes::steps_of(int round) const {
   const int first = round * problem_.round_steps;
   return {first, std::min(problem_.round_steps, problem_.steps - first)};
 }
 
-Routine Passes::forward(Forward op) {
-  ghosts_.set_beat(op.beat);
-  carried_saved_ = false;
-  samples_saved_ = op.from == problem_.rounds();
-  if (parked_) {
-    co_await take_over(std::move(op));
-    co_return;
+void Passes::count(Pass pass, int round) {
+  desk_.spent.cell_steps += cells_.owned_count() * steps_of(round).steps;
+  if (const auto& observe = round_observer()) {
+    observe({op_, ghosts_.evaluation(), desk_.team.number, cells_, pass, round, desk_.tick});
   }
+}
+
+Routine Passes::forward(Forward op) {
   start_beat(std::move(op));
-  if (op_.from > 0) co_await restore_samples();
-  if (op_.from < problem_.rounds()) co_await run(first_sweep());
+  if (op_.from.tick > 0) co_await saver_.restore_samples();
+  if (op_.from.tick < problem_.rounds()) co_await first_sweep();
 }
 
 void Passes::start_beat(Forward op) {
-  discard();
   op_ = std::move(op);
-  if (op_.log) ghosts_.start_log(op_.log->place, op_.shape.has_value());
-  cursor_.reset();
-  samples_.clear();
-  samples_.reserve(cells_.owned_count());
+  ghosts_.set_beat(op_.beat);
+  saver_.begin_beat(op_);
+  beat_.samples.clear();
+  beat_.samples.reserve(cells_.owned_count());
   snapshots_.hashes().clear();
-  if (op_.shape && *op_.shape != reserved_) {
-    snapshots_.set_slots(op_.shape->slots);
-    stepper_.reserve_tape(op_.shape->tape);
-    reserved_ = *op_.shape;
-  }
+  cursor_.reset();
+  action_.reset();
+  if (!op_.reversed) return;
+  cursor_.emplace(op_.shape, op_.from);
+  snapshots_.set_slots(op_.shape.slots);
+  const int length = op_.shape.segments.length;
+  if (std::exchange(tape_rounds_, length) != length) stepper_.reserve_tape(length);
   taped_.clear();
-  free_tape_.resize(op_.shape ? op_.shape->tape : 0);
+  free_tape_.resize(length);
   std::iota(free_tape_.begin(), free_tape_.end(), 0);
 }
 
-Routine Passes::start_at(int round) {
-  stepper_.start(op_.beat, samples_);
-  if (round > 0) co_await restore_state(round);
+Routine Passes::load(int round) {
+  stepper_.start(op_.beat, beat_.samples);
+  if (round == 0) co_return;
+  const auto& saved = op_.from.checkpoints;
+  const auto place = std::ranges::lower_bound(saved, round);
+  const bool goes_back = round != op_.from.tick && place != saved.begin();
+  co_await saver_.restore_state(round, goes_back ? *std::prev(place) : 0);
+}
+
+Routine Passes::next_rounds() {
+  while (cursor_ && (action_ = cursor_->next())) {
+    const schedule::Action action = *action_;
+    if (action.kind == Kind::load) {
+      co_await load(action.first);
+    } else if (action.kind == Kind::store) {
+      if (snapshots_.is_shared(action.slot)) co_await saver_.flush();
+      desk_.timed(&Spent::recomputing, [&] { snapshots_.store(action.first, action.slot); });
+    } else if (action.kind == Kind::restore) {
+      desk_.timed(&Spent::recomputing, [&] { snapshots_.restore(action.first, action.slot); });
+    } else {
+      co_return;
+    }
+  }
 }
 
 Routine Passes::first_sweep() {
   const int rounds = problem_.rounds();
-  co_await start_at(op_.from);
-  if (op_.shape) cursor_.emplace(op_.from, rounds, *op_.shape);
-  reach(op_.from);
-  // A neighbour that replays in reverse needs the ghosts of every round.
-  if (op_.log && (op_.from == 0 || !op_.shape)) stand_ = Stand::forward;
-  for (int round = op_.from; round < rounds;) {
-    const auto action = cursor_ ? *cursor_->next() : schedule::Action{Kind::advance, round, 0};
-    if (action.kind == Kind::store) {
-      move_checkpoint(action);
-      continue;
+  if (!cursor_) {
+    co_await load(op_.from.tick);
+    action_ = {Kind::advance, op_.from.tick, rounds};
+  }
+  for (int round = op_.from.tick; round < rounds; desk_.tick = ++round) {
+    if (!action_ || action_->first == action_->end) co_await next_rounds();
+    if (round > op_.from.tick && saver_.is_due(round)) {
+      Saver::Checkpoints checkpoints(1, {round, round});
+      if (cursor_) checkpoints = cursor_->saved_at(round);
+      co_await saver_.save_forward(std::move(checkpoints));
     }
     ghosts_.begin(Pass::forward, round);
     co_await ghosts_.finish(Pass::forward);
-    compute(action, &samples_);
-    reach(++round);
-    if (round < rounds && wants_save(round)) co_await save_forward(round);
+    advance(&beat_.samples);
   }
-  if (stand_ == Stand::forward) stand_ = Stand::turning;
-  ledger_ = ghosts_.ledger();
   // A map of crossings would hide it. A gradient shows it by itself, and a fit then steps back.
-  if (!op_.shape && !snapshots_.state_is_finite()) {
+  if (!op_.reversed && !snapshots_.state_is_finite()) {
     refuse(
         "the simulation blew up: some values are no longer finite. Try a smaller time.dt, or "
         "weaker stimuli");
   }
 }
 
-void Passes::move_checkpoint(schedule::Action action) {
-  desk_.timed(&Spent::recomputing, [&] {
-    if (action.kind == Kind::store) snapshots_.store(action.round, action.slot);
-    if (action.kind == Kind::restore) snapshots_.restore(action.round, action.slot);
-  });
-}
-
-void Passes::compute(schedule::Action action, std::vector<Sample>* samples) {
-  const model::Round steps = steps_of(action.round);
+void Passes::advance(std::vector<Sample>* samples) {
+  const int round = action_.value().first++;
+  const model::Round steps = steps_of(round);
   std::optional<std::size_t> place;
-  if (action.kind == Kind::record) {
+  if (action_->kind == Kind::record) {
     ADHEX_CHECK(!free_tape_.empty());
-    place = taped_[action.round] = free_tape_.back();
+    place = taped_[round] = free_tape_.back();
     free_tape_.pop_back();
   }
   desk_.timed(samples != nullptr ? &Spent::computing : &Spent::recomputing, [&] {
     stepper_.advance(steps, place, samples);
-    // Segments move when a recovery plans anew, so some checks are at rounds that the job fixes.
-    if (op_.shape && (action.round + 1) % fold_rounds == 0) snapshots_.check(action.round + 1);
+    // Segments may move when a recovery plans anew, so the folds have a hash too.
+    const int end = round + 1;
+    if (!op_.reversed || (end % schedule::fold_rounds != 0 && !op_.shape.segments.begins_at(end)))
+      return;
+    samples != nullptr ? snapshots_.note_hash(end) : snapshots_.check(end);
   });
-  desk_.spent.cell_steps += cells_.owned_count() * steps.steps;
+  count(samples != nullptr ? Pass::forward : Pass::recomputation, round);
 }
 
 Routine Passes::tangent(int beat, std::vector<Sample>& tangents) {
   ghosts_.set_beat(beat);
-  samples_.clear();
+  beat_.samples.clear();
   for (int round = 0; round < problem_.rounds(); ++round) {
     const model::Round steps = steps_of(round);
     ghosts_.begin(Pass::tangent, round);
     co_await ghosts_.finish(Pass::tangent);
-    desk_.timed(&Spent::computing, [&] { stepper_.advance_tangent(steps, samples_, tangents); });
-    desk_.spent.cell_steps += cells_.owned_count() * steps.steps;
+    desk_.timed(&Spent::computing,
+                [&] { stepper_.advance_tangent(steps, beat_.samples, tangents); });
+    count(Pass::tangent, round);
     desk_.tick = round + 1;
   }
+}
+
+/// Sends the ghosts of the next round to recompute, unless a segment is on the tape.
+Routine Passes::begin_recomputing() {
+  if (!action_ || action_->first == action_->end) co_await next_rounds();
+  if (action_ && action_->kind != Kind::reverse) ghosts_.begin(Pass::recomputation, action_->first);
+}
+
+Routine Passes::recompute() {
+  co_await ghosts_.finish(Pass::recomputation);
+  advance(nullptr);
+  co_await begin_recomputing();
+}
+
+void Passes::retreat(int round, std::span<const Sample> seeds) {
+  const model::Round steps = steps_of(round);
+  const auto from = [&](int step) {
+    return std::ranges::lower_bound(seeds, step, {}, &Sample::step);
+  };
+  free_tape_.push_back(taped_.extract(round).mapped());
+  desk_.timed(&Spent::computing, [&] {
+    stepper_.retreat(steps, free_tape_.back(),
+                     {from(steps.first_step), from(steps.first_step + steps.steps)});
+    if (round % schedule::fold_rounds == 0) stepper_.fold(beat_.gradient);
+  });
+  count(Pass::reverse, round);
+  desk_.tick = 2 * problem_.rounds() - round;
+  ghosts_.begin(Pass::reverse, round);
+}
+
+Routine Passes::reverse_segment(std::span<const Sample> seeds) {
+  const schedule::Action segment = std::exchange(action_, std::nullopt).value();
+  Saver::Checkpoints checkpoints = cursor_.value().saved_at(segment.end);
+  co_await begin_recomputing();
+  for (int round = segment.end - 1; round >= segment.first; --round) {
+    co_await ghosts_.finish(Pass::reverse);
+    retreat(round, seeds);
+    if (round > 0 && saver_.is_due(round)) {
+      co_await ghosts_.finish(Pass::reverse);
+      std::erase_if(checkpoints, [&](const auto& entry) { return entry.round >= round; });
+      co_await saver_.save_reverse(round, checkpoints);
+    }
+    if (round > segment.first && action_ && action_->kind != Kind::reverse) co_await recompute();
+  }
+}
+
+Routine Passes::reverse(std::vector<Sample> seeds, Fields& gradient) {
+  beat_.gradient = std::move(gradient);
+  stepper_.start_adjoint();
+  if (op_.from.tick > problem_.rounds()) co_await saver_.restore_adjoint();
+  co_await begin_recomputing();
+  while (action_) {
+    Routine next = action_->kind == Kind::reverse ? reverse_segment(seeds) : recompute();
+    co_await next;
+  }
+  co_await ghosts_.finish(Pass::reverse);
+  gradient = std::move(beat_.gradient);
 }
 
 }  // namespace adhex::sweep

@@ -1,10 +1,7 @@
 // What a block asks of whoever runs it. It touches no socket, clock or disk itself.
 #pragma once
 
-#include <algorithm>
 #include <functional>
-#include <map>
-#include <span>
 #include <string>
 #include <variant>
 #include <vector>
@@ -22,17 +19,6 @@ struct Trade {
   std::vector<halo::Parcel> out;
   std::vector<halo::Name> expected;
   std::vector<halo::Parcel> in;
-
-  /// The sorted neighbours on this node whose parcels are not logged, though the trade is.
-  std::span<const BlockId> companions;
-  int age = 0;  ///< See halo/streams.hpp.
-  /// Whether a recomputation will ask for the same parcels again.
-  bool needed_again = false;
-  /// For each link on which the block has not followed this chapter, by its place in `expected`:
-  /// room for the chapter's earlier parcels. It may stay empty if the link's own is not coded.
-  std::map<std::size_t, std::vector<halo::Parcel>> earlier;
-
-  bool is_companion(BlockId block) const { return std::ranges::binary_search(companions, block); }
 };
 
 /// Take and start the `fresh` trades, and answer once the trade in `lane`, if there is one, is
@@ -47,22 +33,25 @@ struct Fetch {
   bool inputs = false;
   std::vector<std::string> names;
   std::vector<Bytes> pieces;
-  int team = 0;  ///< Whose copy of this block saved them.
+  int team = 0;                    ///< Whose copy of this block saved them.
+  std::vector<std::string> later;  ///< Saved items that it will ask for soon.
 };
 
-/// Answer once the block's earlier checkpoints have been written or given up.
-struct Flush {};
+/// Answer once the block's last save, unless it was precious, has been written or given up.
+struct Flush {
+  std::size_t written = 0;  ///< How many of its pieces, from the first, are on two machines.
+};
 
-/// Write these pieces in the background.
+/// Write these pieces in the background. They are all that save `number` still lacks of the block.
 struct Save {
-  enum class Kind : std::uint8_t {
-    checkpoint,    ///< May be given up.
-    prerequisite,  ///< Later checkpoints depend on it.
-    precious,
+  struct Piece {
+    std::uint32_t number;  ///< Of its item.
+    std::string name;
+    Bytes bytes;
   };
   std::uint32_t number = 0;
-  Kind kind = Kind::checkpoint;
-  std::vector<std::pair<std::string, Bytes>> pieces;
+  bool precious = false;  ///< If not, it is given up at the first piece that can't be written.
+  std::vector<Piece> pieces;
 };
 
 using Request = std::variant<Swap*, Fetch*, Flush*, Save*>;
@@ -83,8 +72,6 @@ struct Desk {
   SavePlan save_plan;
   /// Whether a neighbour is on another node. Both must say the same throughout an epoch.
   std::function<bool(BlockId)> is_remote = [](BlockId) { return false; };
-  /// Whether a neighbour is on this node, and starts the beat from where this block does.
-  std::function<bool(BlockId)> starts_alongside = [](BlockId) { return true; };
   int tick = 0;
   Spent spent;
   std::function<double()> clock = [] { return 0.0; };  ///< Seconds; for `spent` only.

@@ -15,18 +15,22 @@ Snapshots::Snapshots(const Cells& cells, int fields, model::Stepper& stepper)
       fields_(fields),
       route_(cells, cells.owned(), [&](Index cell) { return stepper.offset(cell); }) {}
 
-void Snapshots::hold_to(int round, std::uint64_t hash) {
-  if (hashes_.try_emplace(round, hash).first->second != hash) {
+void Snapshots::hold_to(int round, std::uint64_t hash) const {
+  if (const auto first = hashes_.find(round); first != hashes_.end() && first->second != hash) {
     throw halo::Unsound(fmt::format("the state before round {} is not what it first was", round));
   }
 }
 
-void Snapshots::check(int round) {
+std::uint64_t Snapshots::hash() {
   std::uint64_t hash = 0;
   for (int f = 0; f < fields_; ++f) {
     hash += route_.hash(stepper_.values(Vector::state, f), mix(f)).hash;
   }
-  hold_to(round, hash);
+  return hash;
+}
+
+void Snapshots::check(int round) {
+  if (hashes_.contains(round)) hold_to(round, hash());
 }
 
 std::uint64_t Snapshots::read(Vector vector, std::span<double> into) {
@@ -46,8 +50,10 @@ std::uint64_t Snapshots::write(Vector vector, std::span<const double> from) {
   return hash;
 }
 
-void Snapshots::read_state(int round, std::span<double> into) {
-  hold_to(round, read(Vector::state, into));
+Bytes Snapshots::read_state(int round) {
+  Values state(size());
+  hold_to(round, read(Vector::state, state));
+  return Bytes::adopt(std::move(state));
 }
 
 void Snapshots::write_state(int round, std::span<const double> from) {
@@ -72,8 +78,16 @@ Values Snapshots::read_adjoint() {
 void Snapshots::write_adjoint(std::span<const double> from) { write(Vector::adjoint, from); }
 
 void Snapshots::store(int round, std::size_t slot) {
-  if (slots_.at(slot).size() == 0) slots_[slot] = Pages(size());
-  read_state(round, slots_[slot].span());
+  Slot& into = slots_.at(slot);
+  if (into.shared) into = {};
+  if (!into.values) into.values = std::make_shared<Pages>(size());
+  hold_to(round, read(Vector::state, into.values->span()));
+}
+
+Bytes Snapshots::share(std::size_t slot) {
+  Slot& from = slots_.at(slot);
+  from.shared = true;
+  return {from.values, from.values->data(), size() * sizeof(double)};
 }
 
 }  // namespace adhex::sweep

@@ -3,8 +3,10 @@
 #pragma once
 
 #include <map>
+#include <memory>
 #include <span>
 
+#include "base/bytes.hpp"
 #include "base/pages.hpp"
 #include "halo/route.hpp"
 #include "model/equation.hpp"
@@ -20,9 +22,11 @@ class Snapshots {
   /// Doubles in one snapshot.
   std::size_t size() const { return route_.size() * fields_; }
 
-  /// The state is that before `round`. These throw halo::Unsound if it is not as it first was.
+  /// The state is that before `round`. The forward pass notes its hash, and the others throw
+  /// halo::Unsound if it is not as it was then.
+  void note_hash(int round) { hashes_[round] = hash(); }
   void check(int round);
-  void read_state(int round, std::span<double> into);
+  Bytes read_state(int round);
   void write_state(int round, std::span<const double> from);
 
   bool state_is_finite();
@@ -33,19 +37,28 @@ class Snapshots {
   /// Checkpoints in memory.
   void set_slots(std::size_t count) { slots_.resize(count); }
   void store(int round, std::size_t slot);
-  void restore(int round, std::size_t slot) { write_state(round, slots_.at(slot).span()); }
+  void restore(int round, std::size_t slot) { write_state(round, slots_.at(slot).values->span()); }
+  /// The slot's bytes, with no copy. The next store() there takes new memory.
+  Bytes share(std::size_t slot);
+  bool is_shared(std::size_t slot) const { return slots_.at(slot).shared; }
 
   Hashes& hashes() { return hashes_; }
 
  private:
+  struct Slot {
+    std::shared_ptr<Pages> values;
+    bool shared = false;
+  };
+
+  std::uint64_t hash();
   std::uint64_t read(model::Vector vector, std::span<double> into);
   std::uint64_t write(model::Vector vector, std::span<const double> from);
-  void hold_to(int round, std::uint64_t hash);
+  void hold_to(int round, std::uint64_t hash) const;
 
   model::Stepper& stepper_;
   int fields_;
   halo::Route route_;
-  std::vector<Pages> slots_;
+  std::vector<Slot> slots_;
   Hashes hashes_;
 };
 

@@ -8,7 +8,6 @@ namespace adhex::worker {
 namespace {
 
 constexpr Duration retry_delay = std::chrono::milliseconds(500);
-using Kind = sweep::Save::Kind;
 using Status = store::Fetched::Status;
 
 }  // namespace
@@ -23,25 +22,49 @@ Archive::Archive(Host& host, store::Pieces& pieces, JobId job, Epoch epoch, cons
       blocks_(blocks),
       changed_(std::move(changed)) {}
 
-void Archive::fetch(std::size_t block, sweep::Fetch& request, Callback done) {
-  const std::vector<std::string> names = request.names;
-  request.pieces.resize(names.size());
-  if (names.empty()) return done();
+PieceId Archive::saved_piece(std::size_t block, int team, const std::string& name) const {
   const model::Problem& problem = setup_.job.problem;
-  const std::size_t original = sweep::original_of(problem, block);
-  const std::size_t saver = request.team * problem.blocks.size() + original;
-  const auto left = std::make_shared<std::size_t>(names.size());
-  for (std::size_t i = 0; i < names.size(); ++i) {
-    const ItemId* item = request.inputs ? nullptr : setup_.saved.find(names[i]);
-    ADHEX_CHECK(request.inputs || item != nullptr);
-    const PieceId id = request.inputs
-                           ? input_piece(setup_.job.owner, setup_.job.inputs.at(names[i])[original])
-                           : setup_.saved.piece(*item, saver);
-    get(id, names[i], [&request, i, left, done](Bytes bytes) {
+  const ItemId* item = setup_.saved.find(name);
+  ADHEX_CHECK(item != nullptr);
+  return setup_.saved.piece(*item,
+                            team * problem.blocks.size() + sweep::original_of(problem, block));
+}
+
+void Archive::fetch(std::size_t block, sweep::Fetch& request, Callback done) {
+  const sweep::Fetch asked = request;  // The block may go on before this returns.
+  request.pieces.resize(asked.names.size());
+  if (asked.names.empty()) return done();
+  const std::size_t original = sweep::original_of(setup_.job.problem, block);
+  const auto left = std::make_shared<std::size_t>(asked.names.size());
+  for (std::size_t i = 0; i < asked.names.size(); ++i) {
+    const std::string& name = asked.names[i];
+    const PieceId id = asked.inputs
+                           ? input_piece(setup_.job.owner, setup_.job.inputs.at(name)[original])
+                           : saved_piece(block, asked.team, name);
+    read(block, id, name, [&request, i, left, done](Bytes bytes) {
       request.pieces[i] = std::move(bytes);
       if (--*left == 0) done();
     });
   }
+  for (const std::string& name : asked.later) {
+    read(block, saved_piece(block, asked.team, name), name, {});
+  }
+}
+
+void Archive::read(std::size_t block, const PieceId& id, const std::string& name,
+                   std::function<void(Bytes)> wanted) {
+  const auto [place, is_new] = reads_.try_emplace({block, name});
+  const auto hand_over = [this, place = place] {
+    if (!place->second.bytes || !place->second.wanted) return;
+    const Read read = std::move(reads_.extract(place).mapped());
+    read.wanted(read.bytes.value_or(Bytes()));
+  };
+  if (wanted) place->second.wanted = std::move(wanted);
+  if (!is_new) return hand_over();
+  get(id, name, [place = place, hand_over](Bytes bytes) {
+    place->second.bytes = std::move(bytes);
+    hand_over();
+  });
 }
 
 void Archive::get(const PieceId& id, const std::string& name, std::function<void(Bytes)> found) {
@@ -64,34 +87,54 @@ void Archive::get(const PieceId& id, const std::string& name, std::function<void
 void Archive::save(std::size_t block, sweep::Save save) {
   Saving& saving = saving_[save.number];
   if (saving.blocks++ == 0) saving.since = host_.now();
-  saving.pending += save.pieces.size();
-  if (save.kind == Kind::checkpoint) flushing_[block].pending += save.pieces.size();
-  for (auto& [name, bytes] : save.pieces) {
-    saved_bytes_ += bytes.size();
-    put(setup_.placement.piece({job_, epoch_, save.number, name},
-                               static_cast<std::uint32_t>(block)),
-        bytes, save.kind);
+  if (save.precious) {
+    saving.pending += save.pieces.size();
+    for (const sweep::Save::Piece& piece : save.pieces) put_precious(block, piece);
+  } else {
+    ++saving.pending;
+    ADHEX_CHECK(writers_[block].left.empty() && !save.pieces.empty());
+    writers_[block] = {save.number, {save.pieces.begin(), save.pieces.end()}};
+    write_next(block);
   }
   settle(save.number);
 }
 
-void Archive::put(const PieceId& id, const Bytes& bytes, Kind kind) {
-  const auto worth = kind == Kind::precious ? store::Worth::precious : store::Worth::recomputable;
-  pieces_.put(id, bytes, worth, lifetime_.bind([=, this](const std::optional<std::string>& error) {
-    note_ = error.value_or("");
-    if (error && kind != Kind::checkpoint) {
-      return host_.after(retry_delay, lifetime_.bind([=, this] { put(id, bytes, kind); }));
+void Archive::put(std::size_t block, const sweep::Save::Piece& piece, store::Worth worth,
+                  std::function<void(bool)> done) {
+  const PieceId id = setup_.placement.piece({job_, epoch_, piece.number, piece.name},
+                                            static_cast<std::uint32_t>(block));
+  pieces_.put(id, piece.bytes, worth,
+              lifetime_.bind([this, size = piece.bytes.size(),
+                              done = std::move(done)](const std::optional<std::string>& error) {
+                note_ = error.value_or("");
+                saved_bytes_ += error ? 0 : size;
+                done(!error);
+              }));
+}
+
+void Archive::put_precious(std::size_t block, const sweep::Save::Piece& piece) {
+  put(block, piece, store::Worth::precious, [=, this](bool written) {
+    if (!written) {
+      return host_.after(retry_delay, lifetime_.bind([=, this] { put_precious(block, piece); }));
     }
-    Saving& saving = saving_.at(id.item.save);
+    --saving_.at(piece.number).pending;
+    settle(piece.number);
+  });
+}
+
+void Archive::write_next(std::size_t block) {
+  put(block, writers_.at(block).left.front(), store::Worth::recomputable, [=, this](bool written) {
+    Writer& writer = writers_.at(block);
+    writer.written += written ? 1 : 0;
+    written ? writer.left.pop_front() : writer.left.clear();
+    if (!writer.left.empty()) return write_next(block);
+    Saving& saving = saving_.at(writer.save);
     --saving.pending;
-    saving.failed = saving.failed || error.has_value();
-    if (kind == Kind::checkpoint) {
-      save_seconds_ = seconds(host_.now() - saving.since);
-      Flushing& flushing = flushing_[id.block];
-      if (--flushing.pending == 0 && flushing.done) std::exchange(flushing.done, {})();
-    }
-    settle(id.item.save);
-  }));
+    saving.failed = saving.failed || !written;
+    save_seconds_ = seconds(host_.now() - saving.since);
+    settle(writer.save);
+    if (writer.flushed) std::exchange(writer.flushed, {})();
+  });
 }
 
 void Archive::settle(std::uint32_t save) {
@@ -104,10 +147,13 @@ void Archive::settle(std::uint32_t save) {
   changed_();
 }
 
-void Archive::flush(std::size_t block, Callback done) {
-  Flushing& flushing = flushing_[block];
-  if (flushing.pending == 0) return done();
-  flushing.done = std::move(done);
+void Archive::flush(std::size_t block, sweep::Flush& request, Callback done) {
+  Writer& writer = writers_[block];
+  writer.flushed = [&writer, &request, done = std::move(done)] {
+    request.written = writer.written;
+    done();
+  };
+  if (writer.left.empty()) std::exchange(writer.flushed, {})();
 }
 
 void Archive::forget_up_to(std::uint32_t save) {
@@ -122,7 +168,7 @@ void Archive::add_to(Report& report) const {
   report.effort.saved_bytes += saved_bytes_;
   report.note = note_;
   report.writing =
-      std::ranges::any_of(flushing_, [](const auto& of) { return of.second.pending > 0; });
+      std::ranges::any_of(writers_, [](const auto& of) { return !of.second.left.empty(); });
   for (const auto& [id, fault] : missing_) {
     if (!report.fault || report.fault->kind < fault.kind) report.fault = fault;
   }

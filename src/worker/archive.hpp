@@ -2,6 +2,7 @@
 // in the background, and knows which saves are complete.
 #pragma once
 
+#include <deque>
 #include <map>
 #include <set>
 
@@ -20,8 +21,8 @@ class Archive {
   /// `request` must stay in place until `done`, which is never called if a piece is lost.
   void fetch(std::size_t block, sweep::Fetch& request, Callback done);
   void save(std::size_t block, sweep::Save save);
-  /// Calls `done` once the block has no checkpoint on its way.
-  void flush(std::size_t block, Callback done);
+  /// `request` must stay in place until `done`.
+  void flush(std::size_t block, sweep::Flush& request, Callback done);
 
   void forget_up_to(std::uint32_t save);
   void add_to(Report& report) const;
@@ -33,13 +34,28 @@ class Archive {
     bool failed = false;
     Duration since{};
   };
-  struct Flushing {
-    std::size_t pending = 0;
-    Callback done;
+  /// A block's last save that is not precious. Its pieces go one at a time, so that however many
+  /// there are, no other node has to hold more than one in memory.
+  struct Writer {
+    std::uint32_t save = 0;
+    std::deque<sweep::Save::Piece> left;
+    std::size_t written = 0;
+    Callback flushed;
+  };
+  /// A piece that has been asked for, by a block or ahead of it.
+  struct Read {
+    std::optional<Bytes> bytes;
+    std::function<void(Bytes)> wanted;
   };
 
+  PieceId saved_piece(std::size_t block, int team, const std::string& name) const;
+  void read(std::size_t block, const PieceId& id, const std::string& name,
+            std::function<void(Bytes)> wanted);
   void get(const PieceId& id, const std::string& name, std::function<void(Bytes)> found);
-  void put(const PieceId& id, const Bytes& bytes, sweep::Save::Kind kind);
+  void put(std::size_t block, const sweep::Save::Piece& piece, store::Worth worth,
+           std::function<void(bool written)> done);
+  void put_precious(std::size_t block, const sweep::Save::Piece& piece);
+  void write_next(std::size_t block);
   void settle(std::uint32_t save);
 
   Host& host_;
@@ -50,7 +66,8 @@ class Archive {
   std::size_t blocks_;
   Callback changed_;
   std::map<std::uint32_t, Saving> saving_;
-  std::map<std::size_t, Flushing> flushing_;
+  std::map<std::size_t, Writer> writers_;
+  std::map<std::pair<std::size_t, std::string>, Read> reads_;  ///< By block and name.
   std::set<std::uint32_t> complete_;
   std::map<PieceId, Fault> missing_;
   std::string note_;

@@ -48,6 +48,7 @@ Crew::Crew(Host& host, store::Pieces& pieces, JobId job, Epoch epoch, const Setu
            const Blocks& earlier, Callback changed)
     : host_(host),
       job_(job),
+      epoch_(epoch),
       setup_(setup),
       changed_(changed),
       problem_(std::make_shared<const model::Problem>(setup.job.problem)),
@@ -68,7 +69,6 @@ void Crew::begin(Stage stage) {
   totals_ = {};
   unfinished_ = members_.size();
   ops_ = std::make_shared<const std::vector<sweep::Ops>>(std::move(stage.ops));
-  if (stage.handover) hand_over(*stage.handover);
   for (auto& [index, member] : members_) {
     member.tick = stage.first_tick;
     stage_ == 1 ? take_seat(index) : start(index);
@@ -90,34 +90,12 @@ void Crew::take_seat(std::size_t index) {
       return seconds(host.now() + std::chrono::duration_cast<Duration>(Relay::borrowed()));
     };
     seat->block->desk().is_remote = [here = here_](BlockId id) { return !here->contains(id); };
-    post_.serve(index, seat->log);
   });
   if (fault) {
     fault_ = fault;
   } else {
     start(index);
   }
-}
-
-void Crew::hand_over(const Handover& handover) {
-  post_.set_handover(handover);
-  const auto kept = std::make_shared<std::set<BlockId>>();
-  for (auto& [index, member] : members_) {
-    const bool keeps = handover.keeps(index);
-    member.seat->block->desk().starts_alongside = [keeps, kept, here = here_](BlockId id) {
-      return here->contains(id) && kept->contains(id) == keeps;
-    };
-    if (keeps) {
-      kept->insert(sweep::id_of(*problem_, index));
-    } else {
-      member.seat->log.clear();
-      member.seat->block->discard_passes();
-    }
-  }
-}
-
-void Crew::settle(std::uint64_t place) {
-  for (auto& [index, member] : members_) member.seat->log.settle(place, problem_->rounds());
 }
 
 void Crew::start(std::size_t index) {
@@ -164,24 +142,8 @@ void Crew::end_turn(std::size_t index, const Turn& turn, Duration took) {
 }
 
 void Crew::finish(std::size_t index) {
-  const Seat& seat = *members_.at(index).seat;
-  totals_.add(seat.block->totals());
-  totals_.log_dropped = totals_.log_dropped || seat.log.dropped();
-  if (stage_ == 1) offer_survivor(index);
+  totals_.add(members_.at(index).seat->block->totals());
   if (--unfinished_ == 0) changed_();
-}
-
-void Crew::offer_survivor(std::size_t index) {
-  const Seat& seat = *members_.at(index).seat;
-  const auto mark = seat.block->mark();
-  if (!mark) return;
-  sweep::Survivor survivor{static_cast<std::uint32_t>(index), *mark, seat.log.floor()};
-  for (const BlockId id : seat.block->companions()) {
-    // Another node may have a copy of it that can go on, but not as this block's companion.
-    if (!here_->contains(id)) return;
-    survivor.companions.push_back(static_cast<std::uint32_t>(sweep::index_of(*problem_, id)));
-  }
-  totals_.survivors.push_back(std::move(survivor));
 }
 
 void Crew::give_up_turn() {
@@ -193,7 +155,7 @@ void Crew::serve(std::size_t index, const sweep::Request& request) {
   const auto go_on = [this, index] { resume(index); };
   std::visit(Overloaded{[&](sweep::Swap* swap) { post_.swap(index, *swap); },
                         [&](sweep::Fetch* fetch) { archive_.fetch(index, *fetch, go_on); },
-                        [&](sweep::Flush*) { archive_.flush(index, go_on); },
+                        [&](sweep::Flush* flush) { archive_.flush(index, *flush, go_on); },
                         [&](sweep::Save* save) {
                           archive_.save(index, std::move(*save));
                           go_on();
@@ -242,6 +204,14 @@ Report Crew::report() const {
   post_.add_to(report);
   archive_.add_to(report);
   return report;
+}
+
+EpochWork Crew::work() const {
+  EpochWork work{epoch_, effort_.cell_steps};
+  for (const auto& [index, member] : members_) {
+    work.cells += problem_->blocks[sweep::original_of(*problem_, index)].cells;
+  }
+  return work;
 }
 
 Blocks Crew::blocks() const {

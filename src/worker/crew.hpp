@@ -11,10 +11,9 @@
 
 namespace adhex::worker {
 
-/// What a node has of one block. It may outlive an epoch, even in the middle of a turn on the pool.
+/// What a node has of one block. Its inputs and buffers may serve the next epoch.
 struct Seat {
   std::shared_ptr<sweep::Block> block;
-  Log log;
   bool running = false;
   bool broken = false;  ///< A turn has failed, or never ended.
   Callback freed;       ///< For the next epoch, which waits for the last one's turn to end.
@@ -32,8 +31,6 @@ class Crew {
   void begin(Stage stage);
   std::uint32_t stage() const { return stage_; }
   void set_save_plan(const sweep::SavePlan& plan) { save_plan_ = plan; }
-  /// Tells it the place of the last recorded save.
-  void settle(std::uint64_t place);
 
   Post& post() { return post_; }
   Archive& archive() { return archive_; }
@@ -44,6 +41,8 @@ class Crew {
 
   /// The blocks that a later epoch can use again.
   Blocks blocks() const;
+  /// What they have computed so far.
+  EpochWork work() const;
 
  private:
   struct Member {
@@ -54,18 +53,17 @@ class Crew {
   struct Turn;
 
   void take_seat(std::size_t index);
-  void hand_over(const Handover& handover);
   void start(std::size_t index);
   void resume(std::size_t index);
   void end_turn(std::size_t index, const Turn& turn, Duration took);
   void finish(std::size_t index);
-  void offer_survivor(std::size_t index);
   void give_up_turn();
   void account(sweep::Spent spent, Duration took);
   void serve(std::size_t index, const sweep::Request& request);
 
   Host& host_;
   JobId job_;
+  Epoch epoch_;
   const Setup& setup_;
   Callback changed_;
   std::shared_ptr<const model::Problem> problem_;

@@ -2,7 +2,7 @@
 //
 // A block that has waited asks its peers which of its parcels they have sent, and asks for those
 // again that did not come before the answer. So nothing is sent twice merely because a link is
-// slow. A block that replays asks at once, and ahead, for what its neighbours have in their logs.
+// slow.
 #pragma once
 
 #include <functional>
@@ -11,7 +11,7 @@
 #include <variant>
 
 #include "protocol/orders.hpp"
-#include "worker/log.hpp"
+#include "worker/mailbox.hpp"
 
 namespace adhex::worker {
 
@@ -43,10 +43,6 @@ class Post {
   Post(Host& host, JobId job, Epoch epoch, const Setup& setup,
        std::function<void(std::size_t block)> complete);
 
-  /// Carries the parcels of a block on this node. `log` must outlive it.
-  void serve(std::size_t block, Log& log);
-  void set_handover(Handover handover) { handover_ = std::move(handover); }
-
   void swap(std::size_t block, sweep::Swap& swap);
   void hear(const NodeName& from, GhostMessage message);
 
@@ -57,48 +53,31 @@ class Post {
   void forgive();
 
  private:
-  /// A block's wait for one lane's trade.
-  struct Wait {
-    bool awaited = false;  ///< Whether the block can't go on without it.
+  struct Lane {
+    Mailbox mailbox;
+    bool awaited = false;  ///< Whether the block can't go on without its trade.
     Duration since{};
     int repeats = 0;
-    std::uint64_t first_asked = 0;  ///< The places that it has asked for ahead.
-    std::uint64_t end_asked = 0;
   };
-  struct Customer {
-    Log* log;
-    std::uint64_t room;  ///< Bytes for the log.
-    std::array<Wait, halo::lanes> waits;
-  };
-  using Queries = std::map<NodeName, Query>;
 
   std::size_t index_of(BlockId block) const { return sweep::index_of(setup_.job.problem, block); }
-  const NodeName& node_of(BlockId block) const { return setup_.placement.of(index_of(block)); }
-  Customer* customer_of(BlockId block);
+  /// Null if the block is on another node.
+  Lane* find_lane(BlockId block, const halo::Name& name);
   void start(std::size_t block, sweep::Trade& trade);
-  void limit_log(const Customer& customer, const sweep::Trade& trade);
-  void dispatch(sweep::Trade& trade);
   void deliver(halo::Parcel parcel);
-  void finish_trade(std::size_t block, std::size_t lane);
+  void finish_trade(std::size_t block, Lane& lane);
   void send(const NodeName& to, std::variant<Delivery, Query> body);
-
-  // In post_queries.cpp.
-  void ask_ahead(Customer& customer, const sweep::Trade& trade);
   void answer(const NodeName& from, const Query& query);
-  const halo::Parcel* find_sent(const halo::Name& name);
-  bool still_lacks(const halo::Name& name);
 
   Host& host_;
   JobId job_;
   Epoch epoch_;
   const Setup& setup_;
   std::function<void(std::size_t)> complete_;
-  std::map<std::size_t, Customer> customers_;
-  Handover handover_;
+  std::map<std::size_t, std::array<Lane, halo::lanes>> blocks_;
   /// For each peer that blocks are waiting for, since when.
   std::map<NodeName, Duration> overdue_;
   std::uint64_t bytes_sent_ = 0;
-  bool out_of_room_ = false;
 };
 
 }  // namespace adhex::worker

@@ -7,7 +7,7 @@
 namespace adhex::worker {
 
 Shift::Shift(Host& host, store::Pieces& pieces, NodeName parent, const Order& order,
-             const Blocks& earlier)
+             const Blocks& earlier, std::vector<EpochWork> earlier_work)
     : host_(host),
       parent_(std::move(parent)),
       order_{.job = order.job, .epoch = order.epoch, .setup = order.setup},
@@ -16,6 +16,7 @@ Shift::Shift(Host& host, store::Pieces& pieces, NodeName parent, const Order& or
              setup_.placement.nodes.begin()),
       branches_(host, children_of(setup_.placement, place_), setup_.silence),
       crew_(host, pieces, order.job, order.epoch, setup_, earlier, [this] { report_news(); }),
+      earlier_work_(std::move(earlier_work)),
       last_order_(host.now()),
       late_(host.now()) {
   lifetime_.repeat(host, order_period, [this] { tick(); });
@@ -34,7 +35,6 @@ void Shift::obey(const Order& order) {
   const bool news = new_stage || order.dismiss || order.save_plan != order_.save_plan;
   order_.save_plan = order.save_plan;
   order_.recorded = std::max(order_.recorded, order.recorded);
-  order_.settled = std::max(order_.settled, order.settled);
   order_.dismiss = order.dismiss;
   order_.job_over = order.job_over;
   if (new_stage) {
@@ -44,7 +44,6 @@ void Shift::obey(const Order& order) {
   if (news) branches_.send(order_);
   crew_.set_save_plan(order_.save_plan);
   crew_.archive().forget_up_to(order_.recorded);
-  crew_.settle(order_.settled);
   if (new_stage) crew_.begin(decode<Stage>(order.stage));
 }
 
@@ -72,6 +71,7 @@ Report Shift::gather() const {
   Report report = crew_.report();
   report.job = order_.job;
   report.epoch = order_.epoch;
+  if (report.stage == 1) report.earlier_work = earlier_work_;
   branches_.merge_into(report);
   return report;
 }

@@ -10,7 +10,7 @@ class Shift {
  public:
   /// `order` is the first, and has the setup.
   Shift(Host& host, store::Pieces& pieces, NodeName parent, const Order& order,
-        const Blocks& earlier);
+        const Blocks& earlier, std::vector<EpochWork> earlier_work);
 
   Epoch epoch() const { return order_.epoch; }
   void obey(const Order& order);
@@ -36,6 +36,7 @@ class Shift {
   std::size_t place_;
   Branches branches_;
   Crew crew_;
+  std::vector<EpochWork> earlier_work_;
   Duration last_order_;
   LateTicks late_;
   Report last_report_;

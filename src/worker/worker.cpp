@@ -9,12 +9,13 @@ namespace adhex::worker {
 namespace {
 
 constexpr Duration tidy_period = std::chrono::seconds(1);
-/// How long an ended epoch's blocks are kept for the next, which may go on where they are.
+/// How long an ended epoch's blocks are kept for the next, which then need not load them.
 constexpr Duration blocks_kept = std::chrono::seconds(15);
 /// How long an idle node keeps freed memory for a next job.
 constexpr Duration memory_kept = std::chrono::seconds(60);
 /// Longer than any message can be on its way.
 constexpr Duration fence_kept = std::chrono::hours(1);
+constexpr std::size_t most_epochs_kept = 16;
 
 }  // namespace
 
@@ -46,7 +47,13 @@ class Worker::Jobs {
     if (shift == shifts_.end() || shift->second->epoch() >= epoch) return;
     ended.when = host_.now();
     ended.blocks = shift->second->crew().blocks();
+    if (ended.work.size() == most_epochs_kept) ended.work.erase(ended.work.begin());
+    ended.work.push_back(shift->second->crew().work());
     shifts_.erase(shift);
+  }
+
+  void release(JobId job) {
+    if (const auto ended = ended_.find(job); ended != ended_.end()) ended->second.blocks.clear();
   }
 
  private:
@@ -54,6 +61,7 @@ class Worker::Jobs {
     Epoch below = 0;
     Duration when{};
     Blocks blocks;
+    std::vector<EpochWork> work;
   };
 
   Shift* find(JobId job, Epoch epoch) {
@@ -72,8 +80,8 @@ class Worker::Jobs {
     Ended& ended = ended_[order.job];
     if (order.epoch < ended.below) return;
     if (!shifts_.contains(order.job) && !order.setup.empty()) {
-      shifts_[order.job] =
-          std::make_unique<Shift>(host_, pieces_, from, order, std::exchange(ended.blocks, {}));
+      shifts_[order.job] = std::make_unique<Shift>(host_, pieces_, from, order,
+                                                   std::exchange(ended.blocks, {}), ended.work);
       // Another job would not fit the holes that the last one left, and must not pay for them.
       const Hash sizes = shifts_[order.job]->sizes();
       if (std::exchange(last_sizes_, sizes) != sizes) release_memory();
@@ -119,5 +127,7 @@ Worker::~Worker() = default;
 std::vector<JobId> Worker::jobs() const { return jobs_->running(); }
 
 void Worker::fence(JobId job, Epoch epoch) { jobs_->fence(job, epoch); }
+
+void Worker::release(JobId job) { jobs_->release(job); }
 
 }  // namespace adhex::worker

@@ -20,6 +20,8 @@ class Worker {
   /// Drops the job's blocks unless they are of `epoch` or later, and takes no more orders from
   /// before it. A worker also drops a job by itself when its driver says so or stays silent.
   void fence(JobId job, Epoch epoch);
+  /// Frees the blocks that were kept for a next epoch, since none will come.
+  void release(JobId job);
 
  private:
   class Jobs;

@@ -89,15 +89,15 @@ class Story {
     return placement;
   }
 
-  /// With little memory, there is about enough for the logs.
+  /// With little memory, there is about enough for one recomputation.
   void assign(const Nodes& placement) {
-    const Footprint block = footprint(rig_.job, rig_.job.problem.blocks[1]);
+    const Footprint block = rig_.largest_footprint();
     std::ptrdiff_t most = 0;
     for (int node = 0; node < nodes; ++node) {
       most = std::max(most, std::ranges::count(placement, node));
     }
-    const std::uint64_t enough = most * (block.ample(rig_.job.problem.rounds()) + block.log);
-    if (little_memory_) rig_.memory = enough * (9 + below(6)) / 10;
+    const std::uint64_t enough = most * block.ample;
+    if (little_memory_) rig_.memory = std::max(enough * (9 + below(6)) / 10, most * block.least());
     rig_.assign(placement);
   }
 

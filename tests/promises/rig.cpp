@@ -2,8 +2,6 @@
 
 #include <gtest/gtest.h>
 
-#include "protocol/footprint.hpp"
-
 namespace adhex::testing {
 
 using namespace std::chrono_literals;
@@ -37,7 +35,7 @@ void Rig::restart(std::size_t node) {
 
 void Rig::assign(std::vector<std::uint32_t> node_of_block) {
   if (epoch_ > 0)
-    interruptions_.push_back({"the test", standing(), 0, std::exchange(without_logs_, false)});
+    interruptions_.push_back({.cause = "the test", .standing = standing(), .epoch = epoch_});
   Assignment assignment{.id = 1,
                         .epoch = ++epoch_,
                         .job = job,
@@ -53,7 +51,7 @@ void Rig::assign(std::vector<std::uint32_t> node_of_block) {
     assignment.placement.node_of_block.push_back(std::ranges::find(used, nodes_[node]) -
                                                  used.begin());
   }
-  assignment.shares.assign(assignment.placement.nodes.size(), {memory, std::uint64_t{1} << 36});
+  assignment.shares.assign(assignment.placement.nodes.size(), {memory, disk});
   drivers_->start(assignment);
 }
 
@@ -70,6 +68,12 @@ void Rig::run(const std::function<bool()>& until) {
     }
     assign();
   }
+}
+
+Footprint Rig::largest_footprint() const {
+  return footprint(job, std::ranges::max(job.problem.blocks, {}, [&](const auto& block) {
+                     return footprint(job, block).least();
+                   }));
 }
 
 Standing Rig::standing() const { return drivers_->running().at(0).standing; }
@@ -113,7 +117,6 @@ void Rig::record(JobId /*job*/, const Progress& saved, Callback recorded) {
 
 void Rig::report(JobId /*job*/, Epoch /*epoch*/, const Trouble& trouble) {
   troubles.push_back(trouble);
-  without_logs_ = trouble.rules_out_logs();
 }
 
 void Rig::put(const PieceId& id, Bytes bytes, store::Worth /*worth*/,

@@ -4,6 +4,7 @@
 
 #include "driver/drivers.hpp"
 #include "promises/jobs.hpp"
+#include "protocol/footprint.hpp"
 #include "sim/sim_host.hpp"
 #include "worker/worker.hpp"
 
@@ -22,6 +23,8 @@ class Rig : driver::Leadership, store::Pieces {
   /// Runs until the job has ended or `until` holds. Each trouble gets a new epoch, up to a limit.
   void run(const std::function<bool()>& until = [] { return false; });
 
+  /// That of the block that needs most.
+  Footprint largest_footprint() const;
   Standing standing() const;
   /// An output on the whole grid, with 0 where no cell is simulated.
   Values output(const std::string& name) const;
@@ -31,6 +34,7 @@ class Rig : driver::Leadership, store::Pieces {
   sim::World world;
   Job job;
   std::uint64_t memory = std::uint64_t{1} << 32;
+  std::uint64_t disk = std::uint64_t{1} << 36;
   int teams = 1;  ///< For the next assign().
   std::size_t most_troubles = 3;
 
@@ -53,7 +57,6 @@ class Rig : driver::Leadership, store::Pieces {
   std::vector<std::unique_ptr<worker::Worker>> workers_;
   std::optional<driver::Drivers> drivers_;
   std::vector<Interruption> interruptions_;
-  bool without_logs_ = false;
   Epoch epoch_ = 0;
 };
 

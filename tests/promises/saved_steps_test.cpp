@@ -77,7 +77,7 @@ TEST(SavedSteps, AFitSurvivesCrashesInAndBetweenIterations) {
 TEST(SavedSteps, TheseTestsSeeABrokenSaveOrRestore) {
   const Outcome clean = outcome_of(two_beats());
   for (const char* bug :
-       {"save-forgets-accumulators", "restore-forgets-ledger", "replay-adds-again"}) {
+       {"save-forgets-accumulators", "restore-forgets-ledger", "resume-adds-again"}) {
     const PlantBug plant(bug);
     Rig rig(cut(two_beats()), 3);
     rig.run([&] { return saved_at(rig, 1, Phase::reverse, 70); });
@@ -96,7 +96,6 @@ TEST(SavedSteps, WithEveryCopyOfAnItemLostTheJobFallsBack) {
     Rig rig(cut(two_beats()), 3);
     rig.run([&] { return saved_at(rig, 1, Phase::reverse, 70); });
     rig.lose(item);
-    for (std::size_t node = 0; node < 3; ++node) rig.restart(node);  // A survivor needs no copy.
     rig.assign();
     rig.run();
     expect_same(rig, clean);

@@ -94,7 +94,7 @@ void slow_down(Rig& rig) {
   }
 }
 
-TEST(Teams, OnlyTheLostBlocksReplay) {
+TEST(Teams, GoOnAfterOneOfThemLosesANode) {
   const Outcome serial = outcome_of(beats(3));
   for (const int beat : {0, 2}) {
     Rig rig(cut(beats(3)), 8);
@@ -107,7 +107,7 @@ TEST(Teams, OnlyTheLostBlocksReplay) {
     rig.assign({0, 1, 2, 3, 4, 1, 6, 7});
     rig.run();
     expect_same(rig, serial);
-    EXPECT_EQ(rig.outcome->recoveries.at(0).replayed_blocks, 1U) << beat;
+    EXPECT_EQ(rig.outcome->recoveries.at(0).saved.beat, beat);
   }
 }
 

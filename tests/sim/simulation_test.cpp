@@ -60,8 +60,7 @@ INSTANTIATE_TEST_SUITE_P(Simulation, Planted,
                                          "missing-epoch-check", "release-out-of-order",
                                          "submit-retry-duplicates", "save-reported-early",
                                          "save-forgets-accumulators", "restore-forgets-ledger",
-                                         "replay-adds-again", "survivor-forgets-ledger",
-                                         "log-forgets-chapter"),
+                                         "resume-adds-again", "save-forgets-checkpoint"),
                          test_name);
 
 }  // namespace

@@ -105,23 +105,7 @@ TEST_F(Slowness, OfALinkThatSoonPassesIsForgotten) {
   EXPECT_THAT(notes(), IsEmpty());
 }
 
-/// The first fault's blocks replay at each new epoch, so one more would set them back again.
-TEST_F(Slowness, OfAMomentIsNoRaceWhileOtherBlocksReplayToo) {
-  SimHost& stalled = world.host(audit.placements().at(0).at(6));
-  cluster.kill(*std::ranges::find(cluster.nodes(), patient, &SimNode::name));
-  world.run_for(12s);
-  stalled.pause();
-  world.run_for(2200ms);
-  stalled.resume();
-  finish_and_compare();
-  const auto& recoveries = errand.outcome().recoveries;
-  EXPECT_THAT(recoveries.at(1).cause, HasSubstr("paused"));
-  for (const Recovery& recovery : recoveries)
-    EXPECT_THAT(recovery.cause, testing::Not(HasSubstr("came back")));
-}
-
-/// No save is made while blocks replay, so each pause would only start their replay again.
-TEST_F(Slowness, OfOneNodeAfterAnotherIsWaitedOutWhereReplaysCannotKeepUp) {
+TEST_F(Slowness, OfOneNodeAfterAnotherStillLetsTheJobEnd) {
   std::vector<NodeName> nodes = audit.placements().at(0);
   std::erase(nodes, cluster.leader()->name());
   for (std::size_t turn = 0; turn < 100 && !errand.finished(); ++turn) {

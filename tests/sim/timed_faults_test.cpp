@@ -149,10 +149,10 @@ TEST(TimedFaults, TheDriverOrTheLeaderLosesPowerAtEachInstantOfTheRelease) {
   }
 }
 
-/// From a pause that nobody notices to one that the duplicates outlast.
-TEST(TimedFaults, APausedNodeRacesItsDuplicates) {
-  int won = 0;
-  int lost = 0;
+/// From a pause that nobody notices to one that ends the epoch.
+TEST(TimedFaults, APausedNodeMayWakeAtAnyInstantOfItsReplacement) {
+  int unnoticed = 0;
+  int replaced = 0;
   for (Duration pause = 1400ms; pause < 4s; pause += 100ms) {
     SCOPED_TRACE(pause.count());
     Scene scene(1);
@@ -164,12 +164,10 @@ TEST(TimedFaults, APausedNodeRacesItsDuplicates) {
     scene.world.run_for(pause);
     stalled.resume();
     scene.expect_undisturbed_result();
-    const auto& recoveries = scene.errand->outcome().recoveries;
-    if (recoveries.empty()) continue;
-    ++(recoveries.back().cause.find("came back") != std::string::npos ? won : lost);
+    ++(scene.errand->outcome().recoveries.empty() ? unnoticed : replaced);
   }
-  EXPECT_GT(won, 0);
-  EXPECT_GT(lost, 0);
+  EXPECT_GT(unnoticed, 0);
+  EXPECT_GT(replaced, 0);
 }
 
 TEST(TimedFaults, FullDisksDelayTheResultAndAreNamed) {

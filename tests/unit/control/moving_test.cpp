@@ -88,44 +88,6 @@ TEST(ASlowMachine, CostsAMinutesJobUnderFifteenPercentAndOnlyItsBlockMoves) {
   }
 }
 
-/// Five nodes, each with the memory for the logs of one block but not of two.
-class TightLogs : public ::testing::Test, public PretendCluster {
- protected:
-  static Job job() { return job_taking(600, {4, 1, 1}); }
-  static std::uint64_t room() { return with_logs(demand_of(job())).blocks[1].least * 3 / 2; }
-  TightLogs() : PretendCluster({.nodes = 5, .keepers = 1, .memory = room()}) {}
-  std::vector<NodeName> nodes_in(std::size_t start) {
-    return start_of(id, start).assignment.placement.nodes;
-  }
-  const JobId id = submit(alice, job());
-};
-
-TEST_F(TightLogs, AreKeptOnASlowSpareUnlessItIsFarTooSlow) {
-  const std::vector<NodeName> first = nodes_in(1);
-  world.host(first[1]).slowness = 4;
-  EXPECT_THAT(nodes_in(2), testing::Not(testing::Contains(first[1])));
-  kill(first[2]);
-  EXPECT_THAT(nodes_in(3), testing::Contains(first[1]));
-  world.run_for(2min);
-  EXPECT_EQ(stage.starts[id].size(), 3U);
-  world.host(first[1]).slowness = 10;
-  EXPECT_EQ(nodes_in(4).size(), 3U);
-}
-
-TEST_F(TightLogs, AreWorthASomewhatSlowNodeToANewJob) {
-  const std::vector<NodeName> first = nodes_in(1);
-  world.host(first[1]).slowness = 3;
-  EXPECT_THAT(nodes_in(2), testing::Not(testing::Contains(first[1])));
-  ask(alice, jobs::ChangeJob{id, jobs::ChangeJob::Action::cancel});
-  kill(first[2]);
-  world.run_for(5s);
-  const Assignment next = start_of(submit(alice, job())).assignment;
-  const std::vector<Weight> needs = weights_of(with_logs(demand_of(job())), next.placement);
-  for (std::size_t node = 0; node < needs.size(); ++node) {
-    EXPECT_GE(next.shares[node].memory, needs[node].least) << next.placement.nodes[node];
-  }
-}
-
 TEST(AKeeper, IsNotCalledSlowForWhatEtcdTakesAndIsTheLastToGetWork) {
   PretendCluster cluster({.nodes = 8});
   const JobId few = cluster.submit(alice, job_taking(40, {5, 1, 1}));

@@ -113,11 +113,11 @@ TEST(Mending, GivesLostBlocksToIdleNodesFirstAndThenToNeighbours) {
   EXPECT_EQ(after.at(before.of(18)), 4);
 }
 
-TEST(Mending, PrefersANodeThatHasRoomForLogs) {
+TEST(Mending, PrefersANodeThatHasAmpleMemory) {
   const Demand demand = demand_of(job_of({3, 1, 1}));
   const Placement before = make_plan(demand, equal_nodes(3), {}, Spread::all).value().placement;
   std::vector<Candidate> nodes = equal_nodes(5);
-  nodes[3].memory = demand.blocks[1].ample;
+  nodes[3].memory = demand.blocks[1].least;
   nodes.erase(nodes.begin());
   EXPECT_TRUE(counts(mend_plan(demand, nodes, before).value().placement).contains("n4"));
 }

@@ -14,7 +14,7 @@ using namespace std::chrono_literals;
 double longest_gap(int rounds, double forward, double reverse) {
   constexpr std::uint32_t first_save = 1;
   constexpr Duration period = 100ms;
-  SavePacer pacer(rounds, {});
+  SavePacer pacer({});
   pacer.expect(1);
   std::uint32_t recorded = 0;
   Duration now{};
@@ -24,7 +24,7 @@ double longest_gap(int rounds, double forward, double reverse) {
   while (tick < 2 * rounds) {
     Report report;
     report.fastest_tick = static_cast<int>(tick);
-    const std::uint32_t next = pacer.plan(now, first_save, report, recorded);
+    const std::uint32_t next = pacer.plan(now, {{rounds, 32, 1}, first_save}, report, recorded);
     if (next > recorded && first_save + report.fastest_tick >= next) {
       recorded = next;
       last = now;
@@ -45,28 +45,42 @@ TEST(SavePacer, DoesNotWaitForAFoldThatItChoseAtTheForwardRate) {
 TEST(SavePacer, WhereSavesAreSlowItWaitsLongerForAFold) {
   constexpr int rounds = 320;
   const auto saves_between_folds = [](double save_seconds) {
-    SavePacer pacer(rounds, {});
+    SavePacer pacer({});
     Report report{.save_seconds = save_seconds};
     std::set<std::uint32_t> ordered;
     std::uint32_t recorded = 0;
     for (int tenth = 0; tenth < 4 * rounds; ++tenth) {  // A fold comes every 12.8 s.
       report.fastest_tick = rounds + tenth / 4;
-      const std::uint32_t next = pacer.plan(tenth * 100ms, 0, report, recorded);
+      const std::uint32_t next = pacer.plan(tenth * 100ms, {{rounds, 32, 1}, 0}, report, recorded);
       if (std::cmp_greater_equal(report.fastest_tick, next)) ordered.insert(recorded = next);
     }
-    return std::ranges::count_if(ordered, [](auto tick) { return tick % sweep::fold_rounds != 0; });
+    return std::ranges::count_if(ordered,
+                                 [](auto tick) { return tick % schedule::fold_rounds != 0; });
   };
   EXPECT_GT(saves_between_folds(0.5), 8);
   EXPECT_LE(saves_between_folds(3), 1);
 }
 
+TEST(SavePacer, SavesOnlyAtTheEndsOfSegmentsThatAreQuick) {
+  const schedule::Segments segments{1000, 32, 16};
+  SavePacer pacer({});
+  Report report;
+  std::set<std::uint32_t> ordered{0};
+  for (; report.fastest_tick < 2000; report.fastest_tick += 3) {
+    const std::uint32_t recorded = *std::prev(ordered.upper_bound(report.fastest_tick));
+    ordered.insert(pacer.plan(report.fastest_tick * 30ms, {segments, 0}, report, recorded));
+  }
+  EXPECT_GT(ordered.size(), 10U);
+  for (const int tick : ordered) EXPECT_TRUE(segments.begins_at(std::min(tick, 2000 - tick)));
+}
+
 TEST(SavePacer, OrdersNoSaveWhileASlowDiskWritesTheLast) {
-  SavePacer pacer(10'000, {});
+  SavePacer pacer({});
   Report report;
   Duration now{};
   const auto a_second_on = [&] {
     report.fastest_tick += 10;
-    return pacer.plan(now += 1s, 1, report, 0);
+    return pacer.plan(now += 1s, {{10'000, 32, 1}, 1}, report, 0);
   };
   std::uint32_t first = 0;
   while (first == 0) first = a_second_on();

@@ -1,15 +1,20 @@
-#include "schedule/schedule.hpp"
-
 #include <gtest/gtest.h>
 
 #include <map>
 #include <random>
 #include <set>
 
-#include "base/codec.hpp"
+#include "schedule/choose_shape.hpp"
 
 namespace adhex::schedule {
 namespace {
+
+using Kind = Action::Kind;
+
+Shape shape_of(int rounds, int slots, int tape, int save_every = 0) {
+  return {save_every > 0 ? Segments::cut(rounds, save_every, tape) : Segments{rounds, tape, tape},
+          slots, slots};
+}
 
 std::vector<Action> drain(Cursor cursor) {
   std::vector<Action> actions;
@@ -20,106 +25,118 @@ std::vector<Action> drain(Cursor cursor) {
 /// Plays actions on positions in place of states, and notes whether each one was legal and needed.
 class Checker {
  public:
-  Checker(int first, int end, Shape shape) : first_(first), at_(first), end_(end), shape_(shape) {}
+  Checker(const Shape& shape, const Resumption& from)
+      : shape_(shape),
+        saved_(from.checkpoints.begin(), from.checkpoints.end()),
+        end_(std::min(shape.segments.rounds, 2 * shape.segments.rounds - from.tick)) {}
 
   bool accepts(const std::vector<Action>& actions) {
     return std::ranges::all_of(actions, [&](const Action& action) { return play(action); }) &&
-           end_ == first_ && unread_.empty() && tape_.empty();
+           end_ == 0 && unread_.empty();
   }
-  std::uint64_t computed() const { return computed_; }
-
-  std::vector<int> bases;
 
  private:
   bool play(const Action& a) {
     switch (a.kind) {
-      case Action::Kind::store:
+      case Kind::load:
+        at_ = a.first;
+        return a.first == 0 || saved_.erase(a.first) == 1;
+      case Kind::store:
         slots_[a.slot] = at_;
-        return a.round == at_ && a.slot < shape_.slots && unread_.insert(a.slot).second;
-      case Action::Kind::restore:
+        return a.first == at_ && a.slot < shape_.slots && unread_.insert(a.slot).second;
+      case Kind::restore:
         unread_.erase(a.slot);
-        return reversing_ && slots_.contains(a.slot) && slots_[a.slot] == a.round &&
-               std::exchange(at_, a.round) != a.round;
-      case Action::Kind::load:
-        at_ = a.round;
-        return a.round == 0 || std::ranges::count(bases, a.round) > 0;
-      case Action::Kind::record:
-        if (a.slot >= shape_.tape || !tape_.emplace(a.slot, a.round).second) return false;
+        return slots_.contains(a.slot) && slots_[a.slot] == a.first &&
+               std::exchange(at_, a.first) != a.first;
+      case Kind::record:
+        if (a.end - a.first > shape_.segments.length || std::exchange(taped_, a)) return false;
         [[fallthrough]];
-      case Action::Kind::advance:
-        ++computed_;
-        return a.round == at_++ && a.round < end_;
-      case Action::Kind::reverse:
-        reversing_ = true;
-        return a.round == --end_ && tape_[a.slot] == a.round && tape_.erase(a.slot) == 1;
+      case Kind::advance:
+        return std::exchange(at_, a.end) == a.first && a.first < a.end && a.end <= end_;
+      case Kind::reverse:
+        return std::exchange(taped_, std::nullopt) == Action{Kind::record, a.first, a.end} &&
+               std::exchange(end_, a.first) == a.end;
     }
     return false;
   }
 
-  int first_;
-  int at_;
-  int end_;
   Shape shape_;
-  bool reversing_ = false;
+  std::set<int> saved_;
+  int at_ = -1;
+  int end_;
   std::map<int, int> slots_;
-  std::map<int, int> tape_;
+  std::optional<Action> taped_;
   std::set<int> unread_;
-  std::uint64_t computed_ = 0;
 };
 
-/// The most rounds that are advanced, and not recorded, between two segments.
-int longest_wait(const std::vector<Action>& actions) {
-  int longest = 0;
-  int wait = 0;
-  for (auto action = std::ranges::find(actions, Action::Kind::reverse, &Action::kind);
-       action != actions.end(); ++action) {
-    if (action->kind == Action::Kind::reverse) wait = 0;
-    if (action->kind == Action::Kind::advance) longest = std::max(longest, ++wait);
-  }
-  return longest;
+bool is_legal(const Shape& shape, const Resumption& from = {}) {
+  return Checker(shape, from).accepts(drain({shape, from}));
 }
 
-TEST(Rebuild, ReversesFromAnySavedStatesAndComputesNoRoundMoreThanTwice) {
-  std::mt19937 random(1);
-  for (int trial = 0; trial < 2000; ++trial) {
-    const int end = 1 + static_cast<int>(random() % 60);
-    const int tape = 1 + static_cast<int>(random() % 9);
-    const Shape shape{(end - 1) / tape, tape};
-    Checker checker(0, end, shape);
-    for (int round = 1; round < 70; ++round) {
-      if (random() % 12 == 0) checker.bases.push_back(round);
+struct Save {
+  Resumption from;
+  std::uint64_t rounds_left;  ///< For the cursor that made it to compute, or on its tape.
+};
+
+/// Every lossless save, in both passes.
+std::vector<Save> all_saves(const Shape& shape) {
+  const int rounds = shape.segments.rounds;
+  std::vector<Save> saves;
+  const Work work = work_of(shape);
+  std::uint64_t left = work.rounds;
+  Cursor cursor(shape, {});
+  const auto save = [&](int tick, int round, int taped) {
+    if (!is_lossless(shape.segments, work, tick)) return;
+    saves.push_back({{tick}, left + taped});
+    for (const Checkpoint& checkpoint : cursor.saved_at(round)) {
+      saves.back().from.checkpoints.push_back(checkpoint.round);
     }
-    ASSERT_TRUE(checker.accepts(rebuild(checker.bases, end, shape))) << trial;
-    EXPECT_LE(checker.computed(), 2U * end);
+  };
+  bool forward = true;
+  while (const auto action = cursor.next()) {
+    forward = forward && action->kind != Kind::reverse;
+    if (action->kind == Kind::reverse) {
+      for (int round = action->first; round < action->end; ++round) {
+        save(2 * rounds - round, round, round - action->first);
+      }
+      continue;
+    }
+    for (int round = action->first; round < action->end; ++round, --left) {
+      if (forward) save(round, round, 0);
+    }
   }
+  return saves;
 }
 
-TEST(Rebuild, SpreadsEachStretchOverTheOneAboveIt) {
-  const std::vector<int> bases{80, 160};
-  EXPECT_EQ(longest_wait(rebuild(bases, 240, {29, 8})), 8);
+TEST(Segments, EndAtEachSaveOrElseAtTheFolds) {
+  EXPECT_EQ(Segments::cut(1000, 0, 17), (Segments{1000, 32, 16}));
+  EXPECT_EQ(Segments::cut(1000, 0, 70), (Segments{1000, 64, 64}));
+  const Segments segments = Segments::cut(100, 61, 17);
+  std::vector<int> starts;
+  for (int segment = 0; segment <= segments.count(0, 100); ++segment) {
+    starts.push_back(segments.start(segment));
+  }
+  EXPECT_EQ(starts, (std::vector{0, 16, 32, 48, 61, 77, 93, 100}));
 }
 
-void check(int first, int rounds, Shape shape) {
-  SCOPED_TRACE(testing::Message() << rounds << " rounds, " << shape.slots << " x " << shape.tape);
-  Checker checker(first, first + rounds, shape);
-  ASSERT_TRUE(checker.accepts(drain({first, first + rounds, shape})));
-  ASSERT_EQ(checker.computed(), computed_rounds(rounds, shape));
-}
-
-TEST(Cursor, EveryScheduleIsLegalAndCostsWhatIsPredicted) {
-  for (const int rounds : {0, 1, 2, 3, 4, 5, 7, 10, 11, 12, 13, 31, 35, 36, 64, 97, 211}) {
+TEST(Cursor, EveryScheduleIsLegal) {
+  for (const int rounds : {1, 2, 3, 4, 5, 7, 10, 11, 12, 13, 31, 35, 36, 64, 97, 211}) {
     for (const int slots : {1, 2, 3, 4, 7, 300}) {
-      for (const int tape : {1, 2, 3, 5, 16, 300}) check(rounds % 3 * 5, rounds, {slots, tape});
+      for (const int tape : {1, 2, 3, 5, 16, 300}) {
+        EXPECT_TRUE(is_legal(shape_of(rounds, slots, tape, rounds % 3 * 7)))
+            << rounds << " rounds, " << slots << " x " << tape;
+      }
     }
   }
 }
 
 TEST(Cursor, TheCheckerNoticesAnyDroppedAction) {
-  const std::vector<Action> actions = drain({3, 20, {2, 2}});
+  const Shape shape = shape_of(17, 2, 2);
+  const std::vector<Action> actions = drain({shape, {}});
   for (std::size_t i = 0; i < actions.size(); ++i) {
     std::vector<Action> damaged = actions;
     damaged.erase(damaged.begin() + static_cast<std::ptrdiff_t>(i));
-    EXPECT_FALSE(Checker(3, 20, {2, 2}).accepts(damaged)) << i;
+    EXPECT_FALSE(Checker(shape, {}).accepts(damaged)) << i;
   }
 }
 
@@ -128,61 +145,89 @@ TEST(Cursor, AdvancesAsFewRoundsAsRevolve) {
       {10, 3, 15},       {100, 5, 316},    {1000, 10, 3636}, {4000, 16, 14860},
       {4000, 32, 11405}, {4000, 64, 9789}, {4000, 90, 7908}, {4000, 128, 7870}};
   for (const auto& [rounds, slots, advances] : known) {
-    check(0, rounds, {slots, 1});
-    EXPECT_EQ(computed_rounds(rounds, {slots, 1}), advances + rounds);
+    EXPECT_TRUE(is_legal(shape_of(rounds, slots, 1)));
+    EXPECT_EQ(work_of(shape_of(rounds, slots, 1)).rounds, advances + rounds);
+    EXPECT_EQ(advanced_segments(rounds, slots), advances);
   }
 }
 
-TEST(Cursor, GoesOnFromItsEncodingAtEveryAction) {
-  Cursor cursor(2, 43, {3, 2});
-  for (const Action& expected : drain(cursor)) {
-    cursor = decode<Cursor>(encode(cursor));
-    ASSERT_EQ(cursor.next(), expected);
+TEST(Cursor, FromAnySaveComputesJustWhatWasLeft) {
+  std::mt19937 random(1);
+  const auto up_to = [&](int most) { return 1 + static_cast<int>(random() % most); };
+  for (int trial = 0; trial < 500; ++trial) {
+    const Shape shape = shape_of(up_to(80), up_to(8), up_to(9), up_to(20) - 1);
+    for (const auto& [from, left] : all_saves(shape)) {
+      ASSERT_LE(std::ssize(from.checkpoints), shape.depth) << trial;
+      ASSERT_TRUE(is_legal(shape, from)) << trial << " at " << from.tick;
+      ASSERT_EQ(work_of(shape, from).rounds, left) << trial << " at " << from.tick;
+    }
   }
-  EXPECT_FALSE(cursor.next());
+}
+
+TEST(Cursor, GoesOnFromTheSavesOfAnyOtherShape) {
+  std::mt19937 random(2);
+  const auto up_to = [&](int most) { return 1 + static_cast<int>(random() % most); };
+  for (int trial = 0; trial < 500; ++trial) {
+    const int rounds = up_to(80);
+    Shape other = shape_of(rounds, up_to(8), up_to(9), up_to(20) - 1);
+    other.depth += up_to(5) - 1;
+    for (const Save& save : all_saves(shape_of(rounds, up_to(8), up_to(9), up_to(20) - 1))) {
+      ASSERT_TRUE(is_legal(other, save.from)) << trial << " at " << save.from.tick;
+    }
+  }
 }
 
 constexpr std::uint64_t mib = 1 << 20;
 
-TEST(ChooseShape, TapesASmallRunWhole) {
-  EXPECT_EQ(choose_shape(100, {{1000 * mib, 1000, 4000}}), (Shape{1, 100}));
+Limits limits_of(int rounds, int tape, std::vector<Budget> budgets, int checkpoints = 10'000) {
+  return {Segments::cut(rounds, 0, tape), 0, checkpoints, std::move(budgets)};
 }
 
-TEST(ChooseShape, TakesLittleMemoryForOneRecomputation) {
-  EXPECT_EQ(choose_shape(1000, {{100000 * mib, 40 * mib, 100 * mib}}), (Shape{49, 20}));
+TEST(ChooseShape, TakesThePreferredSegmentsWhereTheyFit) {
+  EXPECT_EQ(choose_shape(limits_of(1000, 32, {{100000 * mib, 40 * mib, 100 * mib}})),
+            (Shape{{1000, 32, 32}, 31, 31}));
+}
+
+TEST(ChooseShape, ShortensThemForMemoryAndLengthensThemForDisks) {
+  EXPECT_EQ(choose_shape(limits_of(1000, 32, {{4100 * mib, 40 * mib, 100 * mib}})),
+            (Shape{{1000, 32, 16}, 62, 62}));
+  EXPECT_EQ(choose_shape(limits_of(1000, 32, {{100000 * mib, 40 * mib, 100 * mib}}, 12)),
+            (Shape{{1000, 96, 96}, 10, 10}));
 }
 
 TEST(ChooseShape, RefusesWhatDoesNotFit) {
-  EXPECT_FALSE(choose_shape(10, {{1000, 1, 1}, {10, 6, 5}}));
+  EXPECT_FALSE(choose_shape(limits_of(10, 1, {{1000, 1, 1}, {10, 6, 5}})));
 }
 
-TEST(ChooseShape, RecomputesTwiceOnlyIfNothingThatFitsIsQuicker) {
+TEST(ChooseShape, FitsEveryBudgetAndNeverAddsWorkAfterASave) {
   std::mt19937_64 random(1);
   for (int trial = 0; trial < 300; ++trial) {
-    const int rounds = 1 + static_cast<int>(random() % 200);
     std::vector<Budget> budgets(3);
     for (Budget& b : budgets) b = {20 + random() % 100, 1 + random() % 9, 1 + random() % 9};
-    const auto fits = [&](Shape shape) {
-      return std::ranges::all_of(budgets, [&](const Budget& b) {
-        return shape.slots * b.per_slot + shape.tape * b.per_taped_round <= b.bytes;
-      });
+    const Limits limits = limits_of(1 + static_cast<int>(random() % 200), 8, budgets,
+                                    2 + static_cast<int>(random() % 20));
+    const auto fits = [&](const Shape& shape) {
+      return shape.depth <= limits.most_checkpoints &&
+             std::ranges::all_of(budgets, [&](const Budget& b) {
+               return shape.slots * b.per_slot + shape.segments.length * b.per_taped_round <=
+                      b.bytes;
+             });
     };
-    const Shape chosen = choose_shape(rounds, budgets).value_or(Shape{1000, 1000});
-    ASSERT_TRUE(fits(chosen));
-    if ((chosen.slots + 1) * chosen.tape >= rounds) continue;
-    for (int slots = 1; fits({slots, 1}); ++slots) {
-      for (int tape = 1; fits({slots, tape}); ++tape) {
-        ASSERT_LE(computed_rounds(rounds, chosen), computed_rounds(rounds, {slots, tape}));
-      }
+    const Shape first = choose_shape(limits).value_or(shape_of(1, 1000, 1000));
+    ASSERT_TRUE(fits(first));
+    for (const auto& [from, left] : all_saves(first)) {
+      const Shape second = choose_shape(limits, from).value_or(shape_of(1, 1000, 1000));
+      ASSERT_TRUE(fits(second));
+      ASSERT_LE(work_of(second, from).rounds, left) << trial;
     }
   }
 }
 
 TEST(ChooseShape, ServesAMillionRoundsOnAThousandNodes) {
   const std::vector<Budget> budgets(1000, {1500 * mib, mib, mib});
-  const Shape shape = choose_shape(1'000'000, budgets).value_or(Shape{});
-  EXPECT_EQ(shape.slots + shape.tape, 1500);
-  EXPECT_LT(computed_rounds(1'000'000, shape), 2'500'000);
+  const Shape shape = choose_shape(limits_of(1'000'000, 1000, budgets)).value_or(Shape{});
+  EXPECT_EQ(shape.slots + shape.segments.length, 1500);
+  EXPECT_LT(work_of(shape).rounds, 2'500'000);
 }
 
 }  // namespace

@@ -1,0 +1,69 @@
+#include "driver/recoveries.hpp"
+
+#include <algorithm>
+
+#include "driver/plan.hpp"
+
+namespace adhex::driver {
+namespace {
+
+std::int64_t cell_steps_of(const Interruption& ended, const std::vector<EpochWork>& of_survivors,
+                           std::uint64_t cells) {
+  const auto heard = static_cast<std::int64_t>(ended.standing.effort.cell_steps);
+  const auto work = std::ranges::find(of_survivors, ended.epoch, &EpochWork::epoch);
+  if (work == of_survivors.end() || work->cells == 0) return heard;
+  const auto scaled = __int128_t{work->cell_steps} * std::max(cells, work->cells) / work->cells;
+  return std::max(heard, static_cast<std::int64_t>(scaled));
+}
+
+}  // namespace
+
+Recoveries::Recoveries(const Assignment& assignment, Amounts amounts, Duration now)
+    : assignment_(assignment), amounts_(amounts) {
+  const auto& saved = assignment.progress;
+  if (saved) all_ = saved->recoveries;
+  for (const Interruption& ended : assignment.interruptions) {
+    const std::chrono::duration<double> ago(ended.seconds_ago);
+    began_[all_.size()] = now - std::chrono::duration_cast<Duration>(ago);
+    all_.push_back({.cause = ended.cause,
+                    .position = ended.standing.position,
+                    .saved = saved ? saved->position : Position(),
+                    .seconds = ended.seconds_ago,
+                    .replayed_blocks = assignment.placement.node_of_block.size()});
+  }
+  count({});
+}
+
+/// A fault's share is what the next epoch had to compute, less what the ended one had left. Both
+/// are counted to the end of the saved evaluation, so they may be negative.
+void Recoveries::count(const std::vector<EpochWork>& of_survivors) {
+  effort_ = {};
+  auto next_had = static_cast<std::int64_t>(amounts_.left);
+  auto recovery = all_.rbegin();
+  const auto& interruptions = assignment_.interruptions;
+  for (auto ended = interruptions.rbegin(); ended != interruptions.rend(); ++ended, ++recovery) {
+    const Standing& was = ended->standing;
+    const std::int64_t done = cell_steps_of(*ended, of_survivors, amounts_.cells);
+    std::int64_t had = next_had;
+    if (was.cell_steps_left) {
+      const std::int64_t later = std::max(was.position.evaluation - recovery->saved.evaluation, 0);
+      had = static_cast<std::int64_t>(*was.cell_steps_left + was.effort.cell_steps) -
+            later * static_cast<std::int64_t>(amounts_.evaluation);
+    }
+    recovery->redone_cell_steps = std::max<std::int64_t>(next_had - (had - done), 0);
+    next_had = had;
+    Effort effort = was.effort;
+    effort.cell_steps = done;
+    effort_.add(effort);
+  }
+}
+
+void Recoveries::time(Duration now, const std::optional<Position>& position) {
+  std::erase_if(began_, [&](const auto& entry) {
+    Recovery& recovery = all_[entry.first];
+    recovery.seconds = seconds(now - entry.second);
+    return position && comes_before(recovery.position, *position);
+  });
+}
+
+}  // namespace adhex::driver

@@ -1,0 +1,30 @@
+// Fits a schedule to the nodes' memory and disks.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "schedule/cursor.hpp"
+
+namespace adhex::schedule {
+
+/// The memory that one node can spend.
+struct Budget {
+  std::uint64_t bytes;
+  std::uint64_t per_slot;
+  std::uint64_t per_taped_round;
+};
+
+struct Limits {
+  Segments preferred;
+  int save_every = 0;  ///< See Segments::cut().
+  int most_checkpoints = 1;
+  std::vector<Budget> budgets;
+};
+
+/// Of the shapes that recompute least from `from` on, the one nearest to the preferred segments.
+/// Nothing, if not even one slot and one round of tape fit.
+std::optional<Shape> choose_shape(const Limits& limits, const Resumption& from = {});
+
+}  // namespace adhex::schedule

@@ -1,0 +1,27 @@
+// Lets a test count the rounds that blocks compute, without taking any node's word for them.
+#pragma once
+
+#include <functional>
+
+#include "halo/parcel.hpp"
+#include "sweep/ops.hpp"
+
+namespace adhex::sweep {
+
+struct ComputedRound {
+  const Forward& beat;
+  int evaluation;
+  int team;
+  const Cells& cells;
+  halo::Pass pass;
+  int round;
+  int tick;  ///< The block's, before the round.
+};
+
+/// Called after each round, on its thread. Only tests set it, and only while no block runs.
+inline std::function<void(const ComputedRound&)>& round_observer() {
+  static std::function<void(const ComputedRound&)> observer;
+  return observer;
+}
+
+}  // namespace adhex::sweep

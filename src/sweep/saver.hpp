@@ -1,0 +1,62 @@
+// Writes a block's beat out between two rounds, and reads it back. See saves.hpp.
+#pragma once
+
+#include <functional>
+#include <set>
+
+#include "halo/exchange.hpp"
+#include "sweep/ops.hpp"
+#include "sweep/requests.hpp"
+#include "sweep/snapshots.hpp"
+
+namespace adhex::sweep {
+
+/// All that a beat has computed and that no checkpoint holds.
+struct BeatData {
+  std::vector<model::Sample> samples;
+  Fields gradient;  ///< Padded, and without what the stepper's accumulators hold.
+};
+
+class Saver {
+ public:
+  using Checkpoints = std::vector<schedule::Checkpoint>;
+
+  Saver(model::Stepper& stepper, Snapshots& snapshots, halo::Ledger& ledger, BeatData& beat,
+        Desk& desk, const Fields& registers);
+
+  void begin_beat(const Forward& op);
+
+  /// Whether the driver wants a save at the block's tick, which is at `round`.
+  bool is_due(int round) const;
+  Routine save_forward(Checkpoints checkpoints);
+  Routine save_reverse(int round, Checkpoints checkpoints);
+  /// Waits until the last save has been written or given up.
+  Routine flush();
+
+  Routine restore_samples();
+  /// `next` is the checkpoint that will be restored after it, or 0.
+  Routine restore_state(int round, int next);
+  Routine restore_adjoint();
+
+ private:
+  using Key = std::pair<std::uint32_t, std::string>;
+
+  /// Adds an item of this tick to `save`, unless it has been written.
+  void add(Save& save, int tick, const std::string& name, const std::function<Bytes()>& bytes);
+  Save start_save(const Checkpoints& checkpoints);
+  Bytes samples_piece(const halo::Ledger& ledger) const;
+  Bytes adjoint_piece(int round);
+  Routine fetch(std::string item, Bytes& piece, Names later = {});
+
+  model::Stepper& stepper_;
+  Snapshots& snapshots_;
+  halo::Ledger& ledger_;
+  BeatData& beat_;
+  Desk& desk_;
+  const Fields& registers_;
+  Forward op_;
+  std::set<Key> written_;
+  std::vector<Key> writing_;
+};
+
+}  // namespace adhex::sweep
