@@ -162,7 +162,7 @@ std::vector<Share> Occupancy::shares(const LiveJob& live, const Plan& plan,
     if (wanted.contains(name)) spare = minus(spare, wanted.at(name)) / 2;
     const std::uint64_t most = within_limit(live.job, weight.least + spare);
     shares.push_back({std::min(weight.ample, most), capacity.free_disk / (use.jobs.size() + 1),
-                      capacity.threads});
+                      capacity.threads, most});
   }
   return shares;
 }

@@ -124,6 +124,7 @@ void Driver::record(Progress progress, const Callback& then) {
   progress.recoveries = work_->recoveries.all();
   JobState state = decode_state(progress.state);
   state.earlier_effort = earlier_effort();
+  state.segments = work_->plan.shape(work_->saves.resumed()).segments;
   progress.state = encode_state(state);
   leadership_.record(assignment_.id, progress, lifetime_.bind([this, progress, then] {
     recording_ = false;

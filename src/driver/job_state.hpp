@@ -7,6 +7,7 @@
 #include "base/exact_sum.hpp"
 #include "model/problem.hpp"
 #include "protocol/outcome.hpp"
+#include "schedule/segments.hpp"
 
 namespace adhex::driver {
 
@@ -41,7 +42,8 @@ struct JobState {
   Effort earlier_effort;  ///< Of the epochs before the one that saved this.
   /// For each beat, the points that a fit's last accepted iteration set aside.
   std::vector<std::vector<std::uint64_t>> set_aside;
-  ADHEX_FIELDS(evaluations, receipt, optimiser, evaluation, earlier_effort, set_aside)
+  std::optional<schedule::Segments> segments;  ///< Of the beat that was saved.
+  ADHEX_FIELDS(evaluations, receipt, optimiser, evaluation, earlier_effort, set_aside, segments)
 };
 
 Bytes encode_state(const JobState& state);

@@ -16,7 +16,8 @@ struct Share {
   std::uint64_t memory = 0;  ///< Already within the job's memory_per_node.
   std::uint64_t disk = 0;
   int threads = 1;
-  ADHEX_FIELDS(memory, disk, threads)
+  std::uint64_t most_memory = 0;  ///< What it could give to more blocks; 0 if that is not known.
+  ADHEX_FIELDS(memory, disk, threads, most_memory)
 };
 
 /// Why the epoch before ended.

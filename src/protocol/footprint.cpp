@@ -38,8 +38,9 @@ int save_every_rounds(const Job& job) {
   return steps == 0 ? 0 : std::max(steps / job.problem.round_steps, 1);
 }
 
+/// A job that is still being read may have no steps yet.
 schedule::Segments preferred_segments(const Job& job) {
-  return schedule::Segments::cut(job.problem.rounds(), save_every_rounds(job),
+  return schedule::Segments::cut(std::max(job.problem.rounds(), 1), save_every_rounds(job),
                                  segment_length(job.problem));
 }
 

@@ -18,7 +18,8 @@ using Nodes = std::vector<std::uint32_t>;
 /// Six blocks on three nodes. The fourth is a spare.
 constexpr int nodes = 4;
 const Nodes at_first{0, 0, 3, 3, 2, 2};
-const Nodes without_node_3{0, 0, 1, 1, 2, 2};
+const Nodes on_the_spare{0, 0, 1, 1, 2, 2};
+const Nodes on_the_others{0, 0, 0, 2, 2, 2};
 
 Scene scene_of(std::optional<int> save_every, JobKind kind = JobKind::gradient) {
   return {.grid = {{9, 8, 6}, {0.25, 0.27, 0.23}},
@@ -28,7 +29,7 @@ Scene scene_of(std::optional<int> save_every, JobKind kind = JobKind::gradient) 
           .resources = {.save_every = save_every}};
 }
 
-enum class Room : std::uint8_t { ample, little_memory, small_disks };
+enum class Room : std::uint8_t { ample, little_memory, small_disks, no_spare };
 
 /// Slow enough that a report can tell each round.
 class Trial : public Rig {
@@ -38,6 +39,7 @@ class Trial : public Rig {
     for (int node = 0; node < nodes; ++node) world.host(fmt::format("n{}", node)).slowness = 5000;
     const Footprint block = largest_footprint();
     if (room == Room::little_memory) memory = (3 * block.least() + block.ample) / 2;
+    if (room == Room::no_spare) most_memory = memory = 3 * (block.least() + block.ample) / 2;
     if (room == Room::small_disks) disk = 0;
     sweep::round_observer() = [this](const sweep::ComputedRound& round) {
       cell_rounds_[round.tick] += round.cells.owned_count();
@@ -62,7 +64,7 @@ class Trial : public Rig {
     const int round = saved.step / job.problem.round_steps;
     const bool reverse = saved.phase == Phase::reverse;
     restart(3);
-    assign(without_node_3);
+    assign(most_memory == 0 ? on_the_spare : on_the_others);
     run([&] { return standing().position.phase != Phase::loading; });
     allowed += rounds_from(reverse ? 2 * job.problem.rounds() - round : round);
     allowed += reverse ? segment_ : 0;
@@ -128,12 +130,12 @@ constexpr double rounding = 1e-9;
 
 TEST(LostWork, IsWithinTheBoundWhereverANodeIsLost) {
   int recomputes_twice = 0;
-  for (const Room room : {Room::ample, Room::little_memory, Room::small_disks}) {
+  for (const Room room : {Room::ample, Room::little_memory, Room::small_disks, Room::no_spare}) {
     for (const std::optional<int> save_every : {std::optional(22), {62}, {}}) {
       const Calm calm = run_calmly(scene_of(save_every), room);
       recomputes_twice += calm.computed > 3 * 150 ? 1 : 0;
       for (const Phase phase : {Phase::forward, Phase::reverse}) {
-        for (const int step : {290, 201, 97, 30}) {
+        for (const int step : {290, 201, 60}) {
           Trial run(scene_of(save_every), room);
           run.run_to(phase, step);
           run.lose_node_3();

@@ -51,7 +51,7 @@ void Rig::assign(std::vector<std::uint32_t> node_of_block) {
     assignment.placement.node_of_block.push_back(std::ranges::find(used, nodes_[node]) -
                                                  used.begin());
   }
-  assignment.shares.assign(assignment.placement.nodes.size(), {memory, disk});
+  assignment.shares.assign(assignment.placement.nodes.size(), {memory, disk, 1, most_memory});
   drivers_->start(assignment);
 }
 

@@ -34,6 +34,7 @@ class Rig : driver::Leadership, store::Pieces {
   sim::World world;
   Job job;
   std::uint64_t memory = std::uint64_t{1} << 32;
+  std::uint64_t most_memory = 0;
   std::uint64_t disk = std::uint64_t{1} << 36;
   int teams = 1;  ///< For the next assign().
   std::size_t most_troubles = 3;
