@@ -36,7 +36,7 @@ SIZES = {
     "medium": Size((64, 48, 32), (4, 3, 2), 1000, 14, 1, tuple(KINDS)),
     # Leaves threads idle, on which its beats can run side by side.
     "narrow": Size((64, 48, 32), (2, 1, 1), 1000, 10, 1, ("beats", "fibres")),
-    # Spreads over many nodes, and its blocks' logs fit in their memory.
+    # Spreads over many nodes.
     "large": Size((128, 128, 64), (4, 4, 1), 1600, 8, 1, ("forward", "gradient", "beats")),
 }
 
