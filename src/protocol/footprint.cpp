@@ -1,6 +1,7 @@
 #include "protocol/footprint.hpp"
 
 #include <algorithm>
+#include <bit>
 #include <cmath>
 
 #include "model/readout.hpp"
@@ -20,7 +21,8 @@ int segment_length(const model::Problem& problem) {
   const auto taped = static_cast<double>(equation.memory(problem, block).taped_round);
   const int rounds = problem.rounds();
   const auto balanced = static_cast<int>(std::sqrt(rounds * state / std::max(taped, state / 64)));
-  return std::max({balanced, std::min(schedule::fold_rounds, rounds / fewest_segments), 1});
+  const auto share = static_cast<int>(std::bit_ceil(0U + rounds / fewest_segments));
+  return std::max(balanced, std::min(schedule::fold_rounds, share));
 }
 
 /// Frequent saves make segments short, but don't earn a job more memory.

@@ -28,12 +28,6 @@ def expectations(
         return known | dict(zip(recipes, runs, strict=True))
 
 
-def local_recoveries(summary: dict[str, Any]) -> list[Any]:
-    """Those in which some blocks went on where they were."""
-    blocks = math.prod(summary["job"]["blocks"])
-    return [r for r in summary["recoveries"] if r["replayed_blocks"] in range(blocks)]
-
-
 def extent(history: History) -> dict[str, Any]:
     """How much the record exercised, since an idle one breaks no promise."""
     summaries = history.summaries().values()
@@ -48,7 +42,6 @@ def extent(history: History) -> dict[str, Any]:
         ),
         "downloads": sum(bool(call["folder"]) for call in history.honest("result")),
         "recoveries": Counter(r["phase"] for s in summaries for r in s["recoveries"]),
-        "local recoveries": Counter(r["phase"] for s in summaries for r in local_recoveries(s)),
         "longest job's seconds": max((s["seconds"] for s in summaries), default=0),
         "trespasses": sum("trespass" in call for call in history.calls),
         "bad jobs": sum("bad" in call for call in history.calls),
