@@ -134,7 +134,7 @@ def test_a_clock_that_is_off(truth: Array, ahead: float, way: str) -> None:
 def test_a_detour_is_no_late_clock() -> None:
     mask = np.ones(SHAPE, bool)
     mask[12, :34] = False
-    tables = {"grid": {"spacing": SPACING, "mask": save(mask)}, "time": {"duration": 90}}
+    tables: Keys = {"grid": {"spacing": SPACING, "mask": save(mask)}, "time": {"duration": 90}}
     behind = activation(sheet(**tables))
     behind[:13] = np.nan
     check(scored(behind, **tables))
