@@ -18,10 +18,17 @@ JobId keys::id_in(std::string_view key) {
 }
 
 Hash checksum_of(Job job) {
+  // Such a Recording changes no bit, and a job of an earlier release had none.
+  const auto only_reports = [](const model::Recording& r) {
+    return !r.pixelated && !r.screened && r.held_out_seed == 0 && r.held_out_patch == 0;
+  };
   job.provenance = {};  // The same job may be submitted again later, or from another folder.
   job.accepted.clear();
   job.notes.clear();
   job.owner.clear();
+  for (model::Beat& beat : job.problem.beats) {
+    if (beat.recording && only_reports(*beat.recording)) beat.recording.reset();
+  }
   return checksum(encode(job).view());
 }
 
