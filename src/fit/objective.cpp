@@ -44,18 +44,21 @@ Term Objective::term(const Unknown& unknown, const Evaluated& at) const {
 }
 
 void Objective::add_expand(const Unknown& unknown, std::vector<FieldOp>& ops) const {
-  if (!blurs(unknown)) return ops.push_back(Expand{unknown});
-  ops.emplace_back(Deviate{unknown});
-  add_blur(settings_.blur, extent_.neighbourhood, ops);
-  ops.insert(ops.end(), {Expand{unknown, true}, drop_smoother()});
+  if (blurs(unknown)) add_blurred(Deviate{unknown}, ops);
+  ops.insert(ops.end(), {Expand{unknown, blurs(unknown)}, drop_smoother()});
 }
 
 void Objective::add_differentiate(const Unknown& unknown, const Evaluated& at,
                                   std::vector<FieldOp>& ops) const {
-  if (!blurs(unknown)) return ops.push_back(Differentiate{unknown, term(unknown, at)});
-  ops.emplace_back(Chain{unknown});
+  if (blurs(unknown)) add_blurred(Chain{unknown}, ops);
+  ops.insert(ops.end(),
+             {Differentiate{unknown, term(unknown, at), blurs(unknown)}, drop_smoother()});
+}
+
+/// `source` writes the smoother's u.
+void Objective::add_blurred(FieldOp source, std::vector<FieldOp>& ops) const {
+  ops.push_back(std::move(source));
   add_blur(settings_.blur, extent_.neighbourhood, ops);
-  ops.insert(ops.end(), {Differentiate{unknown, term(unknown, at), true}, drop_smoother()});
 }
 
 // Times go as the conductivity to the power -1/2.

@@ -42,6 +42,7 @@ class Objective {
 
  private:
   bool blurs(const Unknown& unknown) const { return settings_.blur > 0 && !unknown.is_fibre(); }
+  void add_blurred(FieldOp source, std::vector<FieldOp>& ops) const;
   double spread(const Evaluated& at) const;
 
   const Settings& settings_;
