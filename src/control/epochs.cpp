@@ -96,8 +96,17 @@ void Epochs::lose(const NodeName& node, const std::string& cause, Duration ago) 
     // A death is found sooner than a silence. Two heartbeats more find those that came with it.
     const bool died = ago > Duration{} && ago < watch_.silence();
     if (died) live.not_before = host_.now() + watch_.silence() / 3;
+    live.lost_node = node;
     interrupt(live, cause, ago);
   }
+}
+
+void Epochs::welcome_back(const NodeName& node, Duration marked_down_ago) {
+  watch_.reconsider(marked_down_ago);
+  const bool starves = std::ranges::any_of(book_.live(), [&](const auto& entry) {
+    return entry.second.lost_node == node && entry.second.run.interruptions.size() > 1;
+  });
+  if (starves) watch_.outlast(marked_down_ago + watch_.silence());
 }
 
 void Epochs::interrupt(LiveJob& live, const std::string& cause, Duration ago) {

@@ -34,6 +34,7 @@ struct LiveJob {
   Duration placed_at{};
   Duration not_before{};  ///< For its next epoch.
   int troubles_in_a_row = 0;
+  NodeName lost_node;     ///< The last that it lost.
   std::string yield;      ///< Why it has been asked to give way, if it has.
   std::string waits_for;  ///< Why it has no nodes.
 

@@ -23,7 +23,7 @@ class Leader::Office {
             [&relay = the.relay, self](const Bulletin& news) { relay.receive(self.name, news); }),
         roster_(host_, recorder, publisher_, the.settings.single_machine,
                 {std::bind_front(&Epochs::lose, &epochs_),
-                 [this](const NodeName&, Duration ago) { watch_.reconsider(ago); },
+                 std::bind_front(&Epochs::welcome_back, &epochs_),
                  [this] {
                    inventory_.look_at_all_soon();
                    changed();

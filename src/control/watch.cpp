@@ -129,6 +129,12 @@ void Watch::reconsider(Duration ago) {
   if (ago < silence_) false_alarm();
 }
 
+void Watch::outlast(Duration pause) {
+  const auto wanted = std::min<std::int64_t>(pause / least_silence_ + 2, most_limits);
+  while (std::ssize(false_alarms_) < wanted) false_alarms_.push_back(host_.now());
+  adjust_silence();
+}
+
 void Watch::false_alarm() {
   const bool same_stall = !false_alarms_.empty() && host_.now() - false_alarms_.back() < silence_;
   if (!same_stall) false_alarms_.push_back(host_.now());

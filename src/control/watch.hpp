@@ -27,6 +27,9 @@ class Watch {
   /// A node that was marked down `ago` turned out to be running.
   void reconsider(Duration ago);
 
+  /// Raises the limit, as false alarms do, so that another pause of this length is waited out.
+  void outlast(Duration pause);
+
   bool doubts(const NodeName& node) const;
   /// Pairs that both answer the leader, but should not share a job.
   std::vector<Link> cuts() const;

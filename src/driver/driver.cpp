@@ -8,7 +8,7 @@
 namespace adhex::driver {
 namespace {
 
-/// A move waits this long for a save, or half as long as the work that it would throw away took.
+/// A move waits this long for a save, or twice as long as the work that it would throw away took.
 constexpr Duration yield_patience = std::chrono::seconds(10);
 /// Long enough for a restart or a short cut in the network.
 constexpr Duration least_wait_for_holders = std::chrono::seconds(30);
@@ -226,7 +226,7 @@ void Driver::stop_fit() {
 void Driver::yield(const std::string& cause) {
   if (yielding_) return;
   yielding_ = cause;
-  const Duration patience = std::max(yield_patience, (host_.now() - last_record_) / 2);
+  const Duration patience = std::max(yield_patience, 2 * (host_.now() - last_record_));
   yield_by_ = host_.now() + (loaded_ && work_->plan.saves() ? patience : Duration());
   pacer_.hurry();
 }

@@ -182,7 +182,8 @@ TEST(LostWork, SurvivorsWithLessMemoryUseTheSavedCheckpoints) {
   Trial run(scene_of(22));
   run.run_to(Phase::reverse, 280);
   const Footprint block = run.largest_footprint();
-  run.memory = 2 * (block.least() + preferred_segments(run.job).length * block.per_taped_round);
+  run.memory =
+      2 * (block.least() + (preferred_segments(run.job).length - 1) * block.per_taped_round);
   ASSERT_LT(run.memory, 2 * block.ample);
   run.lose_node_3();
   EXPECT_LE(excess(run, calm), rounding);
