@@ -30,7 +30,7 @@ struct Settings {
 };
 
 /// The first three are counted for each cell, and the others for each cell-step.
-enum Phase : std::uint8_t { construct, prepare, fold, forward, taped, retreat, phases };
+enum Phase : std::uint8_t { construct, prepare, fold, forward, taped, reverse, phases };
 
 /// A stencil model's parameters are all fields, and the first is differentiated.
 Problem make_problem(const Settings& settings, const EquationInfo& info) {
@@ -104,8 +104,8 @@ class Benchmark {
     const auto computed = equation_.stepper(problem_, cells_)->computed_cells();
     fmt::print("ns a cell: construct {:.0f}, prepare {:.0f}, fold {:.0f}; lanes a cell {:.2f}; ",
                ns[construct], ns[prepare], ns[fold], 1.0 * computed / cells_.owned_count());
-    fmt::print("ns a cell-step: forward {:.2f}, taped {:.2f}, retreat {:.2f}, gradient {:.2f}\n",
-               ns[forward], ns[taped], ns[retreat], ns[forward] + ns[taped] + ns[retreat]);
+    fmt::print("ns a cell-step: forward {:.2f}, taped {:.2f}, reverse {:.2f}, gradient {:.2f}\n",
+               ns[forward], ns[taped], ns[reverse], ns[forward] + ns[taped] + ns[reverse]);
   }
 
  private:
@@ -134,12 +134,12 @@ class Benchmark {
     });
     time(forward, blocks, [&](Block& b, int r) { b.stepper->advance({r * k, k}, {}, &b.samples); });
     time(taped, blocks, [&](Block& b, int r) { b.stepper->advance({r * k, k}, r, nullptr); });
-    time(retreat, blocks, [&](Block& b, int done) {
+    time(reverse, blocks, [&](Block& b, int done) {
       const int r = problem_.rounds() - 1 - done;
       const auto first = [&](int step) {
         return std::ranges::lower_bound(b.samples, step, {}, &Sample::step);
       };
-      b.stepper->retreat({r * k, k}, r, {first(r * k), first(r * k + k)});
+      b.stepper->reverse({r * k, k}, r, {first(r * k), first(r * k + k)});
     });
     time(fold, blocks, [&](Block& b, int) { b.stepper->fold(b.gradient); });
     for (Block& block : blocks) block.samples.clear();

@@ -2,7 +2,7 @@
 // blocks. To the planner, a job with T teams is one with T times the blocks and a T-th of the
 // beats.
 //
-// Any number of teams can go on from any save (see driver/turn.hpp), so this is only about speed.
+// Any number of teams can go on from any save (see driver/batch.hpp), so this is only about speed.
 #pragma once
 
 #include "control/job_book.hpp"

@@ -26,7 +26,7 @@ class Driver {
   struct Work {
     Work(const Assignment& assignment, Duration now);
     Plan plan;
-    SaveBook saves;
+    SaveTracker saves;
     Program program;
     Recoveries recoveries;
   };

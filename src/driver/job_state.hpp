@@ -30,8 +30,8 @@ struct EvaluationState {
   bool prepared = false;
   std::vector<BeatState> beats;
   sweep::Receipt receipt;
-  int turn_beats = 1;  ///< How many run side by side, after `beats`.
-  ADHEX_FIELDS(prepared, beats, receipt, turn_beats)
+  int batch_beats = 1;  ///< How many run side by side, after `beats`.
+  ADHEX_FIELDS(prepared, beats, receipt, batch_beats)
 };
 
 struct JobState {

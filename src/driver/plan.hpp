@@ -31,7 +31,7 @@ class Plan {
   /// A guess at how long the largest node takes to save.
   double save_seconds() const { return static_cast<double>(largest_state_) / 50e6; }
 
-  /// The cell-steps of a turn, or of what is left of it, recomputation included.
+  /// The cell-steps of a batch, or of what is left of it, recomputation included.
   std::uint64_t cell_steps(bool resumed, bool reverse) const;
 
   int tick_of(const Position& position) const;

@@ -14,7 +14,7 @@ Job job_as_run(Job job) {
   return job;
 }
 
-Program::Program(const Assignment& assignment, const Plan& plan, SaveBook& saves)
+Program::Program(const Assignment& assignment, const Plan& plan, SaveTracker& saves)
     : assignment_(assignment),
       problem_(assignment.job.problem),
       plan_(plan),
@@ -100,8 +100,8 @@ Routine Program::load() {
   position_.phase = Phase::forward;
 }
 
-Turn Program::turn() const {
-  return Turn::next(problem_, state_.evaluation, plan_.teams(), saves_.resumed());
+Batch Program::batch() const {
+  return Batch::next(problem_, state_.evaluation, plan_.teams(), saves_.resumed());
 }
 
 sweep::Names Program::readout_names(std::size_t beats) const {
@@ -147,12 +147,13 @@ double Program::misfit() const {
 }
 
 void Program::plan_evaluation(bool reverse) {
-  const std::uint64_t whole_turn = plan_.cell_steps(false, reverse);
-  const auto turns_from = [this](int beat) {
+  const std::uint64_t whole_batch = plan_.cell_steps(false, reverse);
+  const auto batchs_from = [this](int beat) {
     return (problem_.beats.size() - beat + plan_.teams() - 1) / plan_.teams();
   };
-  whole_evaluation_ = whole_turn * turns_from(0);
-  planned_ += plan_.cell_steps(saves_.resumed(), reverse) + turns_from(turn().end()) * whole_turn;
+  whole_evaluation_ = whole_batch * batchs_from(0);
+  planned_ +=
+      plan_.cell_steps(saves_.resumed(), reverse) + batchs_from(batch().end()) * whole_batch;
 }
 
 double Program::fraction_done(std::uint64_t cell_steps) const {

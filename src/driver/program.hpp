@@ -4,9 +4,9 @@
 #include <memory>
 
 #include "base/routine.hpp"
+#include "driver/batch.hpp"
 #include "driver/job_state.hpp"
-#include "driver/save_book.hpp"
-#include "driver/turn.hpp"
+#include "driver/save_tracker.hpp"
 #include "protocol/orders.hpp"
 
 namespace adhex::driver {
@@ -16,7 +16,7 @@ struct Dispatch {
   Stage stage;
   sweep::Totals totals;
 };
-/// Answer once SaveBook::kept().
+/// Answer once SaveTracker::kept().
 struct AwaitKept {};
 using Need = std::variant<Dispatch*, AwaitKept>;
 
@@ -27,7 +27,7 @@ Job job_as_run(Job job);
 class Program {
  public:
   /// All three must outlive it.
-  Program(const Assignment& assignment, const Plan& plan, SaveBook& saves);
+  Program(const Assignment& assignment, const Plan& plan, SaveTracker& saves);
   Program(const Program&) = delete;
   Program& operator=(const Program&) = delete;
 
@@ -67,7 +67,7 @@ class Program {
   sweep::Names differentiated() const;
   bool wants_maps(bool reverse) const { return assignment_.job.kind != JobKind::fit || !reverse; }
   /// The one that is under way, or is next.
-  Turn turn() const;
+  Batch batch() const;
   Progress point() const;
   double misfit() const;
 
@@ -75,10 +75,10 @@ class Program {
   /// One forward or gradient evaluation, after `ops`. Leaves its beats in beats_.
   Routine evaluate(Ops ops, bool reverse, double shift = 0);
   Routine prepare(Ops first_ops, bool reverse, double shift);
-  Routine run_turn(bool reverse);
-  TeamOps forward_ops(const Turn& turn, bool reverse);
-  Ops closing_ops(const Turn& turn, int team, const sweep::Totals& measured, bool reverse) const;
-  Ops hand_in(const Turn& turn, bool reverse) const;
+  Routine run_batch(bool reverse);
+  TeamOps forward_ops(const Batch& batch, bool reverse);
+  Ops closing_ops(const Batch& batch, int team, const sweep::Totals& measured, bool reverse) const;
+  Ops hand_in(const Batch& batch, bool reverse) const;
 
   // In program_fit.cpp.
   Routine fit();
@@ -93,8 +93,8 @@ class Program {
     std::optional<fit::Findings> findings;
     std::optional<double> misfit_as_before;
   };
-  /// Sets the turn's wrong annotations aside, and measures it again without them.
-  Routine screen(const Turn& turn, int tick, sweep::Totals& measured,
+  /// Sets the batch's wrong annotations aside, and measures it again without them.
+  Routine screen(const Batch& batch, int tick, sweep::Totals& measured,
                  std::vector<Screened>& screened);
   /// Once the last evaluation has become an iteration.
   void accept_screening();
@@ -110,7 +110,7 @@ class Program {
   const Assignment& assignment_;
   const model::Problem& problem_;
   const Plan& plan_;
-  SaveBook& saves_;
+  SaveTracker& saves_;
   JobState state_;
   std::unique_ptr<fit::Optimiser> optimiser_;
   std::vector<BeatState> beats_;

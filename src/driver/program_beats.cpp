@@ -1,4 +1,4 @@
-// An evaluation: its beats, a turn at a time. See turn.hpp.
+// An evaluation: its beats, a batch at a time. See batch.hpp.
 #include <algorithm>
 
 #include "driver/measures.hpp"
@@ -21,9 +21,9 @@ void append(sweep::Ops& ops, const sweep::Ops& more) {
 Routine Program::evaluate(Ops ops, bool reverse, double shift) {
   if (beats_.empty()) planned_ = 0;
   plan_evaluation(reverse);
-  position_ = {state_.evaluations, turn().first, Phase::forward};
+  position_ = {state_.evaluations, batch().first, Phase::forward};
   co_await prepare(std::move(ops), reverse, shift);
-  while (state_.evaluation.beats.size() < problem_.beats.size()) co_await run_turn(reverse);
+  while (state_.evaluation.beats.size() < problem_.beats.size()) co_await run_batch(reverse);
   state_.receipt.add(state_.evaluation.receipt);
   beats_ = std::exchange(state_.evaluation, {}).beats;
   ++state_.evaluations;
@@ -45,11 +45,11 @@ Routine Program::prepare(Ops first_ops, bool reverse, double shift) {
   if (!std::exchange(state_.evaluation.prepared, true)) state_.evaluation.receipt = totals.receipt;
 }
 
-Routine Program::run_turn(bool reverse) {
-  const Turn now = turn();
+Routine Program::run_batch(bool reverse) {
+  const Batch now = batch();
   const int tick = saves_.first_tick();
   position_.beat = now.first;
-  beats_at_once_ = state_.evaluation.turn_beats = now.beats;
+  beats_at_once_ = state_.evaluation.batch_beats = now.beats;
   sweep::Totals measured;
   co_await stage(forward_ops(now, reverse), measured, tick);
   std::vector<Screened> screened(now.beats);
@@ -74,13 +74,13 @@ Routine Program::run_turn(bool reverse) {
   }
 }
 
-/// Also opens the turn's saves.
-Program::TeamOps Program::forward_ops(const Turn& turn, bool reverse) {
+/// Also opens the batch's saves.
+Program::TeamOps Program::forward_ops(const Batch& batch, bool reverse) {
   sweep::Forward forward = saves_.begin_beat(point(), carried(reverse), reverse);
   TeamOps ops;
   for (int team = 0; team < plan_.teams(); ++team) {
-    forward.saved_by = turn.follows(team);
-    forward.beat = turn.first + forward.saved_by;
+    forward.saved_by = batch.follows(team);
+    forward.beat = batch.first + forward.saved_by;
     const model::Beat& beat = problem_.beats[forward.beat];
     ops.push_back({forward, sweep::Measure{given_offset(beat), beat.gain}});
     forward.carried.clear();
@@ -89,9 +89,9 @@ Program::TeamOps Program::forward_ops(const Turn& turn, bool reverse) {
 }
 
 /// What a team has left to do of its beat, once the forward pass has been `measured`.
-Program::Ops Program::closing_ops(const Turn& turn, int team, const sweep::Totals& measured,
+Program::Ops Program::closing_ops(const Batch& batch, int team, const sweep::Totals& measured,
                                   bool reverse) const {
-  const int number = turn.first + turn.follows(team);
+  const int number = batch.first + batch.follows(team);
   const auto sums = sums_of(measured, team);
   const double offset = final_offset(problem_.beats[number], sums);
   const double gain = final_gain(problem_.beats[number], sums);
@@ -105,16 +105,16 @@ Program::Ops Program::closing_ops(const Turn& turn, int team, const sweep::Total
     ops.emplace_back(sweep::Reverse{pull});
   }
   if (assignment_.job.kind != JobKind::verify) ops.emplace_back(fit::Drop{{pull}});
-  ops.emplace_back(sweep::Settle{team < turn.beats});
+  ops.emplace_back(sweep::Settle{team < batch.beats});
   return ops;
 }
 
 /// Brings the other teams' beats to the first, which adds their gradients in the beats' order.
-Program::Ops Program::hand_in(const Turn& turn, bool reverse) const {
-  const std::size_t givers = turn.beats - 1;
+Program::Ops Program::hand_in(const Batch& batch, bool reverse) const {
+  const std::size_t givers = batch.beats - 1;
   std::vector<sweep::HandIn> lists;
   for (std::size_t giver = 0; giver < givers && wants_maps(reverse); ++giver) {
-    const auto names = model::readout_names(problem_, turn.first + 1 + static_cast<int>(giver));
+    const auto names = model::readout_names(problem_, batch.first + 1 + static_cast<int>(giver));
     if (lists.size() < names.size()) lists.resize(names.size(), {sweep::Names(givers)});
     for (std::size_t i = 0; i < names.size(); ++i) lists[i].names[giver] = names[i];
   }

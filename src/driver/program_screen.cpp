@@ -21,9 +21,9 @@ double least_misfit(const model::Beat& beat, std::span<const ExactSum> sums) {
 
 }  // namespace
 
-Routine Program::screen(const Turn& turn, int tick, sweep::Totals& measured,
+Routine Program::screen(const Batch& batch, int tick, sweep::Totals& measured,
                         std::vector<Screened>& screened) {
-  const auto beat_of = [&](int team) { return turn.first + turn.follows(team); };
+  const auto beat_of = [&](int team) { return batch.first + batch.follows(team); };
   state_.set_aside.resize(problem_.beats.size());
   Values offsets;
   TeamOps ops;
@@ -50,7 +50,7 @@ Routine Program::screen(const Turn& turn, int tick, sweep::Totals& measured,
   co_await stage(std::move(ops), after, tick);
   measured.sums = std::move(after.sums);
 
-  for (int team = 0; team < turn.beats; ++team) {
+  for (int team = 0; team < batch.beats; ++team) {
     const model::Beat& beat = problem_.beats[beat_of(team)];
     const double shift = final_offset(beat, sums_of(measured, team)) - offsets[team];
     const fit::Findings& found =

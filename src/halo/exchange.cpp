@@ -8,9 +8,9 @@
 namespace adhex::halo {
 namespace {
 
-/// Ties a tally to its step, pass, strand and direction, so that no value passes for another's.
-std::uint64_t salt(const Occasion& occasion, Index direction, std::size_t strand) {
-  std::uint64_t salt = mix(occasion.field + (strand << 32));
+/// Ties a tally to its step, pass, array and direction, so that no value passes for another's.
+std::uint64_t salt(const Occasion& occasion, Index direction, std::size_t array) {
+  std::uint64_t salt = mix(occasion.field + (array << 32));
   for (const int part : {occasion.evaluation, occasion.beat, static_cast<int>(occasion.pass),
                          occasion.step, direction[0], direction[1], direction[2]}) {
     salt = (salt + static_cast<std::uint64_t>(part)) * 0xbf58476d1ce4e5b9;
@@ -30,9 +30,9 @@ bool is_exposed(Index direction) {
 
 }  // namespace
 
-std::size_t Exchange::Side::size(std::span<const Strand> strands) const {
+std::size_t Exchange::Side::size(std::span<const Array> arrays) const {
   std::size_t total = 0;
-  for (const Strand& strand : strands) total += of(strand).size();
+  for (const Array& array : arrays) total += of(array).size();
   return total;
 }
 
@@ -55,31 +55,31 @@ Exchange::Exchange(const Partition& partition, BlockId block, const Cells& cells
   }
 }
 
-std::vector<Parcel> Exchange::send(const Occasion& occasion, std::span<const Strand> strands,
-                                   Ledger& ledger) const {
+std::vector<Message> Exchange::send(const Occasion& occasion, std::span<const Array> arrays,
+                                    Ledger& ledger) const {
   std::size_t total = 0;
-  for (const Routes& link : links_) total += link.outgoing(occasion.pass).size(strands);
+  for (const Routes& link : links_) total += link.outgoing(occasion.pass).size(arrays);
   ledger.expected_sent += total;
   auto [buffer, next] = Bytes::allocate<double>(total);
   std::size_t used = 0;
 
-  std::vector<Parcel> parcels;
-  parcels.reserve(links_.size());
+  std::vector<Message> messages;
+  messages.reserve(links_.size());
   for (const Routes& link : links_) {
-    Parcel parcel{{occasion, block_, link.neighbour, -link.direction}};
-    for (std::size_t s = 0; s < strands.size(); ++s) {
-      const Route& route = link.outgoing(occasion.pass).of(strands[s]);
+    Message message{{occasion, block_, link.neighbour, -link.direction}};
+    for (std::size_t s = 0; s < arrays.size(); ++s) {
+      const Route& route = link.outgoing(occasion.pass).of(arrays[s]);
       const std::uint64_t key = salt(occasion, -link.direction, s);
-      parcel.tally.add(transposed(occasion.pass) ? route.take(strands[s].values, next, key)
-                                                 : route.read(strands[s].values, next, key));
+      message.tally.add(transposed(occasion.pass) ? route.take(arrays[s].values, next, key)
+                                                  : route.read(arrays[s].values, next, key));
       next += route.size();
     }
-    parcel.values = buffer.slice(used, link.outgoing(occasion.pass).size(strands) * sizeof(double));
-    used += parcel.values.size();
-    ledger.sent.add(parcel.tally);
-    parcels.push_back(std::move(parcel));
+    message.values = buffer.slice(used, link.outgoing(occasion.pass).size(arrays) * sizeof(double));
+    used += message.values.size();
+    ledger.sent.add(message.tally);
+    messages.push_back(std::move(message));
   }
-  return parcels;
+  return messages;
 }
 
 std::vector<Name> Exchange::expected(const Occasion& occasion) const {
@@ -89,37 +89,37 @@ std::vector<Name> Exchange::expected(const Occasion& occasion) const {
   return names;
 }
 
-std::size_t Exchange::incoming(std::size_t link, Pass pass, std::span<const Strand> strands) const {
-  return links_[link].incoming(pass).size(strands);
+std::size_t Exchange::incoming(std::size_t link, Pass pass, std::span<const Array> arrays) const {
+  return links_[link].incoming(pass).size(arrays);
 }
 
-void Exchange::receive(const Occasion& occasion, std::span<const Parcel> parcels,
-                       std::span<const Strand> strands, Ledger& ledger) const {
-  ADHEX_CHECK(parcels.size() == links_.size());
+void Exchange::receive(const Occasion& occasion, std::span<const Message> messages,
+                       std::span<const Array> arrays, Ledger& ledger) const {
+  ADHEX_CHECK(messages.size() == links_.size());
   for (std::size_t l = 0; l < links_.size(); ++l) {
     const Name name = name_from(links_[l], occasion);
-    const std::size_t count = incoming(l, occasion.pass, strands);
+    const std::size_t count = incoming(l, occasion.pass, arrays);
     ledger.expected_applied += count;
-    if (parcels[l].name != name) unsound(name, "has another name");
-    if (parcels[l].values.size() != count * sizeof(double)) unsound(name, "has the wrong size");
-    const Tally applied = apply(links_[l], occasion, parcels[l].values, strands);
-    if (applied != parcels[l].tally) unsound(name, "was not applied as it was sent");
+    if (messages[l].name != name) unsound(name, "has another name");
+    if (messages[l].values.size() != count * sizeof(double)) unsound(name, "has the wrong size");
+    const Tally applied = apply(links_[l], occasion, messages[l].values, arrays);
+    if (applied != messages[l].tally) unsound(name, "was not applied as it was sent");
     ledger.applied.add(applied);
   }
 }
 
 Tally Exchange::apply(const Routes& link, const Occasion& occasion, const Bytes& bytes,
-                      std::span<const Strand> strands) {
+                      std::span<const Array> arrays) {
   const bool aligned = std::bit_cast<std::uintptr_t>(bytes.data()) % alignof(double) == 0;
   const Values copy = aligned ? Values() : bytes.to_vector<double>();
   const double* next = aligned ? std::bit_cast<const double*>(bytes.data()) : copy.data();
   Tally applied;
-  for (std::size_t s = 0; s < strands.size(); ++s) {
-    const Route& route = link.incoming(occasion.pass).of(strands[s]);
+  for (std::size_t s = 0; s < arrays.size(); ++s) {
+    const Route& route = link.incoming(occasion.pass).of(arrays[s]);
     const std::uint64_t key = salt(occasion, link.direction, s);
     applied.add(transposed(occasion.pass)
-                    ? route.add(strands[s].values, next, key, is_exposed(link.direction))
-                    : route.write(strands[s].values, next, key));
+                    ? route.add(arrays[s].values, next, key, is_exposed(link.direction))
+                    : route.write(arrays[s].values, next, key));
     next += route.size();
   }
   return applied;

@@ -8,7 +8,7 @@
 #include <stdexcept>
 #include <vector>
 
-#include "halo/parcel.hpp"
+#include "halo/message.hpp"
 #include "halo/plan.hpp"
 
 namespace adhex::halo {
@@ -30,7 +30,7 @@ struct Ledger {
 };
 
 /// An array that takes part in an exchange.
-struct Strand {
+struct Array {
   double* values;
   /// If not, its ghosts are filled only to the shallow depth.
   bool deep = true;
@@ -39,33 +39,33 @@ struct Strand {
 class Exchange {
  public:
   /// Links to empty blocks, and links with no simulated cell on either side, are left out.
-  /// Parcels add `first_id` to the ids of the blocks that they name.
+  /// Messages add `first_id` to the ids of the blocks that they name.
   Exchange(const Partition& partition, BlockId block, const Cells& cells, int shallow_depth,
            const Layout& layout, const std::function<bool(BlockId)>& has_cells,
            BlockId first_id = 0);
 
-  /// One parcel for each link, in plan order.
-  std::vector<Parcel> send(const Occasion& occasion, std::span<const Strand> strands,
-                           Ledger& ledger) const;
+  /// One message for each link, in plan order.
+  std::vector<Message> send(const Occasion& occasion, std::span<const Array> arrays,
+                            Ledger& ledger) const;
 
-  /// The names of the parcels that receive() needs, in plan order.
+  /// The names of the messages that receive() needs, in plan order.
   std::vector<Name> expected(const Occasion& occasion) const;
 
-  /// Throws Unsound unless each parcel is the expected one, and what was applied from it is what
+  /// Throws Unsound unless each message is the expected one, and what was applied from it is what
   /// its sender tallied.
-  void receive(const Occasion& occasion, std::span<const Parcel> parcels,
-               std::span<const Strand> strands, Ledger& ledger) const;
+  void receive(const Occasion& occasion, std::span<const Message> messages,
+               std::span<const Array> arrays, Ledger& ledger) const;
 
   /// How many values receive() takes from a link.
-  std::size_t incoming(std::size_t link, Pass pass, std::span<const Strand> strands) const;
+  std::size_t incoming(std::size_t link, Pass pass, std::span<const Array> arrays) const;
 
  private:
-  /// The routes through one box, for deep and for shallow strands.
+  /// The routes through one box, for deep and for shallow arrays.
   struct Side {
     Route deep;
     Route shallow;
-    const Route& of(const Strand& strand) const { return strand.deep ? deep : shallow; }
-    std::size_t size(std::span<const Strand> strands) const;
+    const Route& of(const Array& array) const { return array.deep ? deep : shallow; }
+    std::size_t size(std::span<const Array> arrays) const;
   };
   struct Routes {
     BlockId neighbour;
@@ -80,7 +80,7 @@ class Exchange {
     return {occasion, link.neighbour, block_, link.direction};
   }
   static Tally apply(const Routes& link, const Occasion& occasion, const Bytes& bytes,
-                     std::span<const Strand> strands);
+                     std::span<const Array> arrays);
 
   BlockId block_;
   std::vector<Routes> links_;

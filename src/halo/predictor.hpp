@@ -1,9 +1,9 @@
-// Lossless coding of a stream of parcels, from each value's own past.
+// Lossless coding of a stream of messages, from each value's own past.
 //
 // Ahead of a front a value grows exponentially, and behind it it decays so. It is therefore
 // extrapolated in logarithms, as a product of ratios, ratios of ratios and so on, and only the
 // distance between the guess's bits and the value's is sent. Both ends run the same IEEE
-// arithmetic; if they ever disagreed, the parcel's tally would show it.
+// arithmetic; if they ever disagreed, the message's tally would show it.
 #pragma once
 
 #include <vector>
@@ -12,7 +12,7 @@
 
 namespace adhex::halo {
 
-/// One end of one stream. The two ends must see the same parcels in the same order.
+/// One end of one stream. The two ends must see the same messages in the same order.
 class Predictor {
  public:
   /// Starts again with no past.

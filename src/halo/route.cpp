@@ -4,8 +4,8 @@
 #include <bit>
 #include <limits>
 
+#include "base/pipeline.hpp"
 #include "base/planted.hpp"
-#include "base/relay.hpp"
 
 namespace adhex::halo {
 namespace {
@@ -93,7 +93,7 @@ template <class Field, class Move>
 Tally Route::walk(Field* field, const double* values, std::uint64_t salt, Move move) const {
   if (part_ends_.empty()) return walk_part(0, field, values, salt, move);
   std::vector<Tally> tallies(part_ends_.size() + 1);
-  Relay::run(static_cast<int>(tallies.size()), [&](Relay& /*relay*/, int part) {
+  Pipeline::run(static_cast<int>(tallies.size()), [&](Pipeline& /*pipeline*/, int part) {
     tallies[part] = walk_part(part, field, values, salt, move);
   });
   Tally total;

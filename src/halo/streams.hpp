@@ -1,10 +1,10 @@
-// Codes the parcels of one lane of a block, with a predictor each way on each link. Both ends of a
+// Codes the messages of one lane of a block, with a predictor each way on each link. Both ends of a
 // link must restart at the same exchange.
 #pragma once
 
 #include <map>
 
-#include "halo/parcel.hpp"
+#include "halo/message.hpp"
 #include "halo/predictor.hpp"
 
 namespace adhex::halo {
@@ -17,15 +17,15 @@ class Streams {
     for (auto& [direction, predictor] : in_) predictor.forget();
   }
 
-  void encode(Parcel& parcel) {
-    parcel.values = out_[parcel.name.direction].encode(parcel.values);
-    parcel.coded = true;
+  void encode(Message& message) {
+    message.values = out_[message.name.direction].encode(message.values);
+    message.coded = true;
   }
 
-  /// The parcel has `count` values once it is decoded.
-  void decode(Parcel& parcel, std::size_t count) {
-    parcel.values = in_[parcel.name.direction].decode(parcel.values, count);
-    parcel.coded = false;
+  /// The message has `count` values once it is decoded.
+  void decode(Message& message, std::size_t count) {
+    message.values = in_[message.name.direction].decode(message.values, count);
+    message.coded = false;
   }
 
  private:

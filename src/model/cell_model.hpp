@@ -88,7 +88,7 @@ struct ScalarCell {
   void (*step)(double* state, const double* parameters, double dt);
   /// Replaces `adjoint`, that of the next state, by that of `state`, and adds to `gradient`, which
   /// has an entry for each of the cell model's parameters.
-  void (*retreat)(const double* state, const double* parameters, double dt, double* adjoint,
+  void (*reverse)(const double* state, const double* parameters, double dt, double* adjoint,
                   double* gradient);
   double (*stiffness)(const double* parameters);
   /// Null unless the gates are rewindable.
@@ -110,7 +110,7 @@ struct OnScalars {
     unroll<states>([&](auto i) { state[i] = std::get<i>(next); });
   }
 
-  static void retreat(const double* state, const double* parameter, double dt, double* adjoint,
+  static void reverse(const double* state, const double* parameter, double dt, double* adjoint,
                       double* gradient) {
     const auto next = Model::step(
         tuple_of<states>([&](auto i) { return input<i>(state[i]); }),
@@ -127,11 +127,11 @@ struct OnScalars {
 
   static constexpr ScalarCell cell() {
     if constexpr (HasRewindableGates<Model>) {
-      return {step, retreat, stiffness, [](const double* parameter) -> double {
+      return {step, reverse, stiffness, [](const double* parameter) -> double {
                 return Model::fastest_gate(plain<parameters>(parameter));
               }};
     } else {
-      return {step, retreat, stiffness, nullptr};
+      return {step, reverse, stiffness, nullptr};
     }
   }
 };

@@ -7,7 +7,7 @@
 #pragma once
 
 #include "model/kernel/advance.hpp"
-#include "model/kernel/retreat.hpp"
+#include "model/kernel/reverse.hpp"
 
 namespace adhex::model {
 inline namespace ADHEX_VECTORS_NAME {
@@ -15,9 +15,9 @@ inline namespace ADHEX_VECTORS_NAME {
 template <class Model>
 inline constexpr Kernels compiled_kernels{
     advance_slice<Model, Lanes, UniformParameters<Model>>,
-    retreat_slice<Model, UniformParameters<Model>>,
+    reverse_slice<Model, UniformParameters<Model>>,
     advance_slice<Model, Lanes, VaryingParameters<Model>>,
-    retreat_slice<Model, VaryingParameters<Model>>,
+    reverse_slice<Model, VaryingParameters<Model>>,
     advance_slice<Model, Tangent<Lanes>, VaryingParameters<Model>>};
 
 }  // namespace ADHEX_VECTORS_NAME

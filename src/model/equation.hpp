@@ -41,7 +41,7 @@ struct Round {
 enum class Vector : std::uint8_t { state, tangent, adjoint };
 
 /// One block's time stepping. One thread calls it at a time, with subnormals flushed. It may hand
-/// parts of a round to that thread's helpers: see base/relay.hpp.
+/// parts of a round to that thread's helpers: see base/pipeline.hpp.
 class Stepper {
  public:
   virtual ~Stepper() = default;
@@ -62,7 +62,7 @@ class Stepper {
   virtual void reserve_tape(std::size_t rounds) = 0;
 
   /// Takes the state, with filled ghosts, through one round. Records into `tape_slot` what
-  /// retreat() needs. Appends to `samples`, sorted by (step, cell), the owned cells that cross the
+  /// reverse() needs. Appends to `samples`, sorted by (step, cell), the owned cells that cross the
   /// threshold for the first time, and every receiver. A recomputation passes no `samples`.
   virtual void advance(Round round, std::optional<std::size_t> tape_slot,
                        std::vector<Sample>* samples) = 0;
@@ -79,8 +79,8 @@ class Stepper {
 
   /// Takes the adjoint, with zero ghosts, from the end of a recorded round to its start, and adds
   /// to the accumulators. `seeds` are those of this round's steps, sorted by (step, cell). The
-  /// state is left alone. The slot is used up: it must be recorded again before another retreat().
-  virtual void retreat(Round round, std::size_t tape_slot, std::span<const Sample> seeds) = 0;
+  /// state is left alone. The slot is used up: it must be recorded again before another reverse().
+  virtual void reverse(Round round, std::size_t tape_slot, std::span<const Sample> seeds) = 0;
 
   /// Adds the accumulators' part of each differentiated parameter's gradient to its padded vector,
   /// which is filed under the parameter's name, and zeroes them.

@@ -47,7 +47,7 @@ std::unique_ptr<Stepper> Monodomain::stepper(const Problem& problem, const Cells
   const bool uniform = suits_uniform_kernels(problem);
   const KernelChoice choice{uniform ? kernels.advance_uniform : kernels.advance,
                             kernels.advance_tangent,
-                            uniform ? kernels.retreat_uniform : kernels.retreat, rewinds(problem)};
+                            uniform ? kernels.reverse_uniform : kernels.reverse, rewinds(problem)};
   return std::make_unique<MonodomainStepper>(info_, choice, problem, cells);
 }
 

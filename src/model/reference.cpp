@@ -77,7 +77,7 @@ class BeatRun {
       }
       for (int step = last; step >= first; --step) {
         seed(step, End::after, by_time, adjoint);
-        simulation_.retreat(states[step - first], adjoint);
+        simulation_.reverse(states[step - first], adjoint);
         seed(step, End::before, by_time, adjoint);
         recorder_.seed(step, by_trace, adjoint);
       }

@@ -55,7 +55,7 @@ std::uint64_t digest_of_known_gradient() {
   std::vector<std::vector<Sample>> samples(problem.rounds());
   for (int r = 0; r < problem.rounds(); ++r) stepper->advance({r * k, k}, r, &samples[r]);
   stepper->start_adjoint();
-  for (int r = problem.rounds() - 1; r >= 0; --r) stepper->retreat({r * k, k}, r, samples[r]);
+  for (int r = problem.rounds() - 1; r >= 0; --r) stepper->reverse({r * k, k}, r, samples[r]);
   Fields gradient;
   stepper->fold(gradient);
 

@@ -81,7 +81,7 @@ struct Pointwise {
 struct ScalarStencil {
   double (*weight)(Index offset, Point spacing);
   decltype(ScalarCell::step) step;        ///< Of its Pointwise.
-  decltype(ScalarCell::retreat) retreat;  ///< Likewise.
+  decltype(ScalarCell::reverse) reverse;  ///< Likewise.
   double (*stable_step)(const double* parameters, double norm);
   bool linear;
 };
@@ -89,7 +89,7 @@ struct ScalarStencil {
 template <class Model>
 constexpr ScalarStencil scalar_stencil_of() {
   using Scalars = OnScalars<Pointwise<Model>>;
-  return {Model::weight, Scalars::step, Scalars::retreat,
+  return {Model::weight, Scalars::step, Scalars::reverse,
           [](const double* parameters, double norm) -> double {
             return Model::stable_step(Scalars::template plain<Model::parameters.size()>(parameters),
                                       norm);

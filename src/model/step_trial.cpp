@@ -32,11 +32,11 @@ StepTrial::StepTrial(const Equation& equation)
   if (const ScalarStencil* stencil = equation.scalar_stencil()) {
     names_.insert(names_.end(), {"stencil", "source"});
     step_ = stencil->step;
-    retreat_ = stencil->retreat;
+    reverse_ = stencil->reverse;
   } else {
     parameters_ = parameters_.subspan(first_cell_parameter);
     step_ = equation.scalar_cell()->step;
-    retreat_ = equation.scalar_cell()->retreat;
+    reverse_ = equation.scalar_cell()->reverse;
   }
   for (const ParameterInfo& parameter : parameters_) names_.push_back(parameter.name);
 }
@@ -51,7 +51,7 @@ Values StepTrial::step(const Place& place) const {
 Values StepTrial::slopes(const Place& place, std::size_t state) const {
   Values slopes(names_.size());
   slopes[state] = 1;
-  retreat_(place.inputs.data(), place.inputs.data() + states(), place.dt, slopes.data(),
+  reverse_(place.inputs.data(), place.inputs.data() + states(), place.dt, slopes.data(),
            slopes.data() + states());
   return slopes;
 }

@@ -43,7 +43,7 @@ class StepTrial {
   std::span<const ParameterInfo> parameters_;
   std::vector<std::string> names_;
   decltype(ScalarCell::step) step_;
-  decltype(ScalarCell::retreat) retreat_;
+  decltype(ScalarCell::reverse) reverse_;
 };
 
 }  // namespace adhex::model

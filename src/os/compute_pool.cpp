@@ -88,25 +88,25 @@ void ComputePool::charge(std::uint64_t group, Duration spent) {
 
 int ComputePool::available() { return std::max(size_ / unfinished_ - 1, 0); }
 
-void ComputePool::offer(Relay& relay) {
+void ComputePool::offer(Pipeline& pipeline) {
   std::unique_lock lock(mutex_);
   const auto owner = std::ranges::find(threads_, std::this_thread::get_id(), &Thread::id);
-  offers_.push_back({&relay, &*owner});
-  const int wanted = std::min(relay.untaken(), size_ - unfinished_);
+  offers_.push_back({&pipeline, &*owner});
+  const int wanted = std::min(pipeline.untaken(), size_ - unfinished_);
   lock.unlock();
   for (int i = 0; i < wanted; ++i) changed_.notify_one();
 }
 
-void ComputePool::withdraw(Relay& relay) {
+void ComputePool::withdraw(Pipeline& pipeline) {
   const std::lock_guard lock(mutex_);
-  offers_.remove_if([&](const Offer& offer) { return offer.relay == &relay; });
+  offers_.remove_if([&](const Offer& offer) { return offer.pipeline == &pipeline; });
 }
 
 void ComputePool::work(Thread& self) {
   ::pthread_setname_np(::pthread_self(), "adhex-compute");
   yield_to_event_thread();
   const FlushSubnormals flush;
-  Relay::set_helpers(this);
+  Pipeline::set_helpers(this);
   std::unique_lock lock(mutex_);
   self.id = std::this_thread::get_id();
   while (!self.replaced) {
@@ -126,9 +126,9 @@ void ComputePool::run_task(Thread& self, Group& group, std::unique_lock<std::mut
   self.overdue = std::move(task.overdue);
   lock.unlock();
   const std::uint64_t id = task.group;
-  const auto start = Clock::now() + Relay::borrowed();
+  const auto start = Clock::now() + Pipeline::borrowed();
   task.work();
-  const auto spent = std::chrono::ceil<Duration>(Clock::now() + Relay::borrowed() - start);
+  const auto spent = std::chrono::ceil<Duration>(Clock::now() + Pipeline::borrowed() - start);
   --unfinished_;  // Before its successor can be added.
   finished_(std::move(task), spent);
   lock.lock();
@@ -137,13 +137,13 @@ void ComputePool::run_task(Thread& self, Group& group, std::unique_lock<std::mut
 
 void ComputePool::help(Thread& self, std::unique_lock<std::mutex>& lock) {
   const Offer offer = offers_.front();
-  const std::optional<int> leg = offer.owner->replaced ? std::nullopt : offer.relay->take();
-  if (!leg) return offers_.pop_front();
-  // A leg that follows an endless one is endless too. The owner's task reports it.
+  const std::optional<int> stage = offer.owner->replaced ? std::nullopt : offer.pipeline->take();
+  if (!stage) return offers_.pop_front();
+  // A stage that follows an endless one is endless too. The owner's task reports it.
   self.patience = offer.owner->patience;
   self.overdue = [] {};
   lock.unlock();
-  offer.relay->run_leg(*leg);
+  offer.pipeline->run_stage(*stage);
   lock.lock();
 }
 

@@ -1,5 +1,5 @@
 // The threads that run Tasks. They yield to the event thread, so that a node whose cores are all
-// busy still answers. A thread that finds no task waiting helps with a running task's Relay.
+// busy still answers. A thread that finds no task waiting helps with a running task's Pipeline.
 #pragma once
 
 #include <atomic>
@@ -12,12 +12,12 @@
 #include <thread>
 #include <vector>
 
-#include "base/relay.hpp"
+#include "base/pipeline.hpp"
 #include "protocol/host.hpp"
 
 namespace adhex::os {
 
-class ComputePool : private Relay::Helpers {
+class ComputePool : private Pipeline::Helpers {
  public:
   /// Called on a compute thread. It gets the whole Task, so that what the Task holds can die on
   /// the thread that made it.
@@ -50,13 +50,13 @@ class ComputePool : private Relay::Helpers {
   };
 
   struct Offer {
-    Relay* relay;
+    Pipeline* pipeline;
     const Thread* owner;
   };
 
   int available() override;
-  void offer(Relay& relay) override;
-  void withdraw(Relay& relay) override;
+  void offer(Pipeline& pipeline) override;
+  void withdraw(Pipeline& pipeline) override;
 
   void add_thread();
   void work(Thread& self);

@@ -14,7 +14,8 @@ static_assert(std::endian::native == std::endian::little);
 /// About what a queued message costs beside its bytes, so that empty ones fill a queue too.
 constexpr std::size_t overhead = 128;
 
-/// A word that a parcel was sent must not overtake the parcel, or it would be sent again.
+/// A word that a halo message was sent must not overtake the halo message, or it would be sent
+/// again.
 constexpr Kind kept_in_order{Kind::Type::message, static_cast<std::uint8_t>(Channel::ghosts)};
 
 FrameHeader header_of(Kind kind, std::size_t size) {

@@ -65,10 +65,10 @@ Footprint footprint(const Job& job, const model::BlockInfo& block) {
 
   const std::uint64_t geometry =
       problem.partition().box(block.id).size() * 2 + owned / 2 + 3 * ghosts;
-  // Two exchanges' parcels each way, and each way's history for predicting them.
-  const std::uint64_t parcels = 16 * ghosts * equation.info().states.size();
+  // Two exchanges' messages each way, and each way's history for predicting them.
+  const std::uint64_t messages = 16 * ghosts * equation.info().states.size();
   const std::uint64_t registers = longest * (inputs + outputs + 1) + owned * kept;
-  Footprint print{.fixed = kernel.forward + geometry + parcels + registers + samples};
+  Footprint print{.fixed = kernel.forward + geometry + messages + registers + samples};
   // A save is held until it is written, and so is a neighbour's that arrives here.
   std::uint64_t save = std::max({state + samples, longest * outputs, padded * inputs / 2});
   print.disk = longest * (inputs + outputs) + owned * kept + 2 * save;

@@ -25,19 +25,19 @@ Block::Block(std::shared_ptr<const model::Problem> problem, std::size_t index)
     : problem_(std::move(problem)),
       info_(problem_->blocks[original_of(*problem_, index)]),
       equation_(exact_equation(*problem_)),
-      ferry_(*problem_, info_.id, desk_) {
-  desk_.team.number = team_of(*problem_, index);
+      team_chain_(*problem_, info_.id, context_) {
+  context_.team.number = team_of(*problem_, index);
 }
 
 void Block::start(std::shared_ptr<const std::vector<Op>> ops) {
   totals_ = {};
-  desk_.port.start(run_all(std::move(ops)));
+  context_.port.start(run_all(std::move(ops)));
 }
 
 void Block::reset() {
-  desk_.port.start({});
-  desk_.spent = {};
-  ferry_.reset();
+  context_.port.start({});
+  context_.spent = {};
+  team_chain_.reset();
   time_loss_.reset();
   trace_loss_.reset();
   std::erase_if(registers_, [&](const auto& entry) { return !inputs_.contains(entry.first); });
@@ -80,9 +80,9 @@ void Block::build(const Bytes& mask) {
     bad_input("block {} does not have the cells that the job says", info_.id);
   }
   stepper_ = equation_.stepper(*problem_, *cells_);
-  ghosts_.emplace(*problem_, info_.id, *cells_, equation, *stepper_, desk_);
+  ghosts_.emplace(*problem_, info_.id, *cells_, equation, *stepper_, context_);
   passes_.emplace(*problem_, *cells_, static_cast<int>(equation.states.size()), *stepper_, *ghosts_,
-                  desk_, registers_);
+                  context_, registers_);
 }
 
 void Block::check_size(const std::string& input, const Values& values) const {
@@ -100,7 +100,7 @@ Routine Block::run(const Load& op) {
   if (!loaded_) {
     Fetch fetch{.inputs = true, .names = op.inputs};
     if (op.masked) fetch.names.emplace_back(model::mask_name);
-    co_await desk_.port.ask(&fetch);
+    co_await context_.port.ask(&fetch);
     build(op.masked ? fetch.pieces.back() : Bytes());
     if (op.larchmont_seed) {
       registers_ = model::larchmont_inputs(*problem_, *cells_, *op.larchmont_seed);
@@ -117,12 +117,12 @@ Routine Block::run(const Load& op) {
     for (const auto& entry : registers_) inputs_.insert(entry.first);
     loaded_ = true;
   }
-  if (desk_.team.number == 0) add_count(stepper_->computed_cells());
+  if (context_.team.number == 0) add_count(stepper_->computed_cells());
 }
 
 Routine Block::run(const Recall& op) {
   Fetch fetch{.names = op.registers};
-  co_await desk_.port.ask(&fetch);
+  co_await context_.port.ask(&fetch);
   for (std::size_t i = 0; i < op.registers.size(); ++i) {
     registers_[op.registers[i]] = fetch.pieces[i].to_vector<double>();
   }
@@ -130,11 +130,11 @@ Routine Block::run(const Recall& op) {
 
 Routine Block::run(const Keep& op) {
   Save save{op.save, true};
-  desk_.timed(&Spent::saving, [&] {
+  context_.timed(&Spent::saving, [&] {
     for (const auto& name : op.registers)
       save.pieces.push_back({op.save, name, Bytes::adopt(get(name))});
   });
-  co_await desk_.port.ask(&save);
+  co_await context_.port.ask(&save);
 }
 
 Routine Block::run(const Prepare& op) {
@@ -186,7 +186,7 @@ const Values& Block::loss_traces() const {
 
 Routine Block::run(const Measure& op) {
   const model::Stragglers stragglers = readout_->stragglers(passes_->samples());
-  totals_.sums.resize(desk_.team.number * Measure::sums);
+  totals_.sums.resize(context_.team.number * Measure::sums);
   add_sums(time_loss_->sums(loss_times(), op.offset));
   add_sums(trace_loss_->sums(loss_traces(), op.gain));
   add_count(stragglers.never);
@@ -215,7 +215,7 @@ Routine Block::run(const Reverse& op) {
   for (auto& entry : gradient) {
     co_await ghosts_->scatter_add(entry.first, entry.second);
     put(model::gradient_name(entry.first), cells_->unpad(entry.second),
-        desk_.team.number == 0 && passes_->beat() > 0);
+        context_.team.number == 0 && passes_->beat() > 0);
   }
 }
 

@@ -8,8 +8,8 @@
 
 #include "model/loss.hpp"
 #include "model/readout.hpp"
-#include "sweep/ferry.hpp"
 #include "sweep/passes.hpp"
+#include "sweep/team_chain.hpp"
 
 namespace adhex::sweep {
 
@@ -19,18 +19,18 @@ class Block {
   Block(std::shared_ptr<const model::Problem> problem, std::size_t index);
   Block(const Block&) = delete;
   Block& operator=(const Block&) = delete;
-  ~Block() { desk_.port.start({}); }
+  ~Block() { context_.port.start({}); }
 
   void start(std::shared_ptr<const std::vector<Op>> ops);
 
   /// Runs to the next request, or returns null when the ops are done. Throws halo::Unsound if a
   /// check fails, and a Failure if the job can't be run at all.
-  const Request* resume() { return desk_.port.resume(); }
+  const Request* resume() { return context_.port.resume(); }
 
   /// Abandons the ops, and all but its inputs and its buffers, for a new epoch.
   void reset();
 
-  Desk& desk() { return desk_; }
+  Context& context() { return context_; }
   const Totals& totals() const { return totals_; }
 
  private:
@@ -72,8 +72,8 @@ class Block {
   std::shared_ptr<const model::Problem> problem_;
   model::BlockInfo info_;
   const model::Equation& equation_;
-  Desk desk_;
-  Ferry ferry_;
+  Context context_;
+  TeamChain team_chain_;
   Totals totals_;
   Fields registers_;
   std::set<std::string, std::less<>> inputs_;

@@ -21,7 +21,7 @@ Routine Block::run(const SetAside& op) {
 
 Routine Block::run(const Screen& op) {
   const model::Beat& beat = problem_->beats[passes_->beat()];
-  totals_.screenings.resize(desk_.team.number);
+  totals_.screenings.resize(context_.team.number);
   fit::Screening& screening = totals_.screenings.emplace_back(fit::most_set_aside(*problem_));
   const Partition tiles = tiles_of(cells_->owned());
   tiles.blocks().for_each([&](Index place) {

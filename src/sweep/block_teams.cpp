@@ -4,21 +4,21 @@
 namespace adhex::sweep {
 
 Routine Block::run(const HandOut& op) {
-  const Team team = desk_.team;
+  const Team team = context_.team;
   Bytes held = team.number == 0 ? Bytes::adopt(get(op.name)) : Bytes();
   for (int reached = 1; reached < team.count; ++reached) {
-    co_await ferry_.pass(Ferry::Way::outward, held);
+    co_await team_chain_.pass(TeamChain::Way::outward, held);
     if (team.number == reached) registers_[op.name] = held.to_vector<double>();
   }
 }
 
 Routine Block::run(const HandIn& op) {
-  const int team = desk_.team.number;
+  const int team = context_.team.number;
   const auto givers = static_cast<int>(op.names.size());
   const bool gives = team > 0 && team <= givers && !op.names[team - 1].empty();
   Bytes held = gives ? Bytes::adopt(std::move(registers_.at(op.names[team - 1]))) : Bytes();
   for (const std::string& name : op.names) {
-    co_await ferry_.pass(Ferry::Way::inward, held);
+    co_await team_chain_.pass(TeamChain::Way::inward, held);
     if (team == 0 && !name.empty()) put(name, held.to_vector<double>(), op.adds);
   }
 }

@@ -13,7 +13,7 @@ namespace adhex::sweep {
 class Ghosts {
  public:
   Ghosts(const model::Problem& problem, BlockId block, const Cells& cells,
-         const model::EquationInfo& equation, model::Stepper& stepper, Desk& desk);
+         const model::EquationInfo& equation, model::Stepper& stepper, Context& context);
 
   /// Starts a new epoch.
   void reset();
@@ -37,25 +37,25 @@ class Ghosts {
  private:
   struct Lane {
     std::uint64_t places = 0;
-    const halo::Exchange* exchange = nullptr;  ///< Null unless a trade is under way.
-    std::vector<halo::Strand> strands;
-    Trade trade;
+    const halo::Exchange* exchange = nullptr;  ///< Null unless a transfer is under way.
+    std::vector<halo::Array> arrays;
+    Transfer transfer;
     halo::Streams streams;
   };
 
   void begin(const halo::Exchange& exchange, halo::Occasion occasion,
-             std::vector<halo::Strand> strands);
-  Routine trade_field(halo::Pass pass, std::string_view name, Values& padded);
+             std::vector<halo::Array> arrays);
+  Routine transfer_field(halo::Pass pass, std::string_view name, Values& padded);
   halo::Ledger& ledger_for(halo::Pass pass);
 
   const model::Problem& problem_;
   const model::EquationInfo& equation_;
   model::Stepper& stepper_;
-  Desk& desk_;
+  Context& context_;
   halo::Exchange of_stepper_;
   halo::Exchange of_vectors_;
   std::array<Lane, halo::lanes> lanes_;
-  std::vector<Trade*> fresh_;
+  std::vector<Transfer*> fresh_;
   int evaluation_ = 0;
   int beat_ = 0;
   halo::Ledger ledger_;

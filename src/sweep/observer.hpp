@@ -3,7 +3,7 @@
 
 #include <functional>
 
-#include "halo/parcel.hpp"
+#include "halo/message.hpp"
 #include "sweep/ops.hpp"
 
 namespace adhex::sweep {

@@ -12,14 +12,14 @@ using model::Sample;
 using Kind = schedule::Action::Kind;
 
 Passes::Passes(const model::Problem& problem, const Cells& cells, int fields,
-               model::Stepper& stepper, Ghosts& ghosts, Desk& desk, const Fields& registers)
+               model::Stepper& stepper, Ghosts& ghosts, Context& context, const Fields& registers)
     : problem_(problem),
       cells_(cells),
       stepper_(stepper),
       ghosts_(ghosts),
-      desk_(desk),
+      context_(context),
       snapshots_(cells, fields, stepper),
-      saver_(stepper, snapshots_, ghosts.ledger(), beat_, desk, registers) {}
+      saver_(stepper, snapshots_, ghosts.ledger(), beat_, context, registers) {}
 
 model::Round Passes::steps_of(int round) const {
   const int first = round * problem_.round_steps;
@@ -27,9 +27,9 @@ model::Round Passes::steps_of(int round) const {
 }
 
 void Passes::count(Pass pass, int round) {
-  desk_.spent.cell_steps += cells_.owned_count() * steps_of(round).steps;
+  context_.spent.cell_steps += cells_.owned_count() * steps_of(round).steps;
   if (const auto& observe = round_observer()) {
-    observe({op_, ghosts_.evaluation(), desk_.team.number, cells_, pass, round, desk_.tick});
+    observe({op_, ghosts_.evaluation(), context_.team.number, cells_, pass, round, context_.tick});
   }
 }
 
@@ -74,9 +74,9 @@ Routine Passes::next_rounds() {
       co_await load(action.first);
     } else if (action.kind == Kind::store) {
       if (snapshots_.is_shared(action.slot)) co_await saver_.flush();
-      desk_.timed(&Spent::recomputing, [&] { snapshots_.store(action.first, action.slot); });
+      context_.timed(&Spent::recomputing, [&] { snapshots_.store(action.first, action.slot); });
     } else if (action.kind == Kind::restore) {
-      desk_.timed(&Spent::recomputing, [&] { snapshots_.restore(action.first, action.slot); });
+      context_.timed(&Spent::recomputing, [&] { snapshots_.restore(action.first, action.slot); });
     } else {
       co_return;
     }
@@ -89,7 +89,7 @@ Routine Passes::first_sweep() {
     co_await load(op_.from.tick);
     action_ = {Kind::advance, op_.from.tick, rounds};
   }
-  for (int round = op_.from.tick; round < rounds; desk_.tick = ++round) {
+  for (int round = op_.from.tick; round < rounds; context_.tick = ++round) {
     if (!action_ || action_->first == action_->end) co_await next_rounds();
     if (round > op_.from.tick && saver_.is_due(round)) {
       Saver::Checkpoints checkpoints(1, {round, round});
@@ -117,7 +117,7 @@ void Passes::advance(std::vector<Sample>* samples) {
     place = taped_[round] = free_tape_.back();
     free_tape_.pop_back();
   }
-  desk_.timed(samples != nullptr ? &Spent::computing : &Spent::recomputing, [&] {
+  context_.timed(samples != nullptr ? &Spent::computing : &Spent::recomputing, [&] {
     stepper_.advance(steps, place, samples);
     // Segments may move when a recovery plans anew, so the folds have a hash too.
     const int end = round + 1;
@@ -135,10 +135,10 @@ Routine Passes::tangent(int beat, std::vector<Sample>& tangents) {
     const model::Round steps = steps_of(round);
     ghosts_.begin(Pass::tangent, round);
     co_await ghosts_.finish(Pass::tangent);
-    desk_.timed(&Spent::computing,
-                [&] { stepper_.advance_tangent(steps, beat_.samples, tangents); });
+    context_.timed(&Spent::computing,
+                   [&] { stepper_.advance_tangent(steps, beat_.samples, tangents); });
     count(Pass::tangent, round);
-    desk_.tick = round + 1;
+    context_.tick = round + 1;
   }
 }
 
@@ -154,19 +154,19 @@ Routine Passes::recompute() {
   co_await begin_recomputing();
 }
 
-void Passes::retreat(int round, std::span<const Sample> seeds) {
+void Passes::reverse_round(int round, std::span<const Sample> seeds) {
   const model::Round steps = steps_of(round);
   const auto from = [&](int step) {
     return std::ranges::lower_bound(seeds, step, {}, &Sample::step);
   };
   free_tape_.push_back(taped_.extract(round).mapped());
-  desk_.timed(&Spent::computing, [&] {
-    stepper_.retreat(steps, free_tape_.back(),
+  context_.timed(&Spent::computing, [&] {
+    stepper_.reverse(steps, free_tape_.back(),
                      {from(steps.first_step), from(steps.first_step + steps.steps)});
     if (round % schedule::fold_rounds == 0) stepper_.fold(beat_.gradient);
   });
   count(Pass::reverse, round);
-  desk_.tick = 2 * problem_.rounds() - round;
+  context_.tick = 2 * problem_.rounds() - round;
   ghosts_.begin(Pass::reverse, round);
 }
 
@@ -176,7 +176,7 @@ Routine Passes::reverse_segment(std::span<const Sample> seeds) {
   co_await begin_recomputing();
   for (int round = segment.end - 1; round >= segment.first; --round) {
     co_await ghosts_.finish(Pass::reverse);
-    retreat(round, seeds);
+    reverse_round(round, seeds);
     if (round > 0 && saver_.is_due(round)) {
       co_await ghosts_.finish(Pass::reverse);
       std::erase_if(checkpoints, [&](const auto& entry) { return entry.round >= round; });

@@ -17,7 +17,7 @@ namespace adhex::sweep {
 class Passes {
  public:
   Passes(const model::Problem& problem, const Cells& cells, int fields, model::Stepper& stepper,
-         Ghosts& ghosts, Desk& desk, const Fields& registers);
+         Ghosts& ghosts, Context& context, const Fields& registers);
 
   /// Leaves the beat's samples in samples().
   Routine forward(Forward op);
@@ -41,13 +41,13 @@ class Passes {
   Routine begin_recomputing();
   Routine recompute();
   Routine reverse_segment(std::span<const model::Sample> seeds);
-  void retreat(int round, std::span<const model::Sample> seeds);
+  void reverse_round(int round, std::span<const model::Sample> seeds);
 
   const model::Problem& problem_;
   const Cells& cells_;
   model::Stepper& stepper_;
   Ghosts& ghosts_;
-  Desk& desk_;
+  Context& context_;
   Snapshots snapshots_;
   BeatData beat_;
   Saver saver_;

@@ -7,24 +7,24 @@
 #include <vector>
 
 #include "base/routine.hpp"
-#include "halo/parcel.hpp"
+#include "halo/message.hpp"
 #include "sweep/saves.hpp"
 #include "sweep/team.hpp"
 
 namespace adhex::sweep {
 
-/// One exchange: parcels to deliver, and room for those that `expected` names, in that order.
-struct Trade {
+/// One exchange: messages to deliver, and room for those that `expected` names, in that order.
+struct Transfer {
   halo::Occasion occasion;
-  std::vector<halo::Parcel> out;
+  std::vector<halo::Message> out;
   std::vector<halo::Name> expected;
-  std::vector<halo::Parcel> in;
+  std::vector<halo::Message> in;
 };
 
-/// Take and start the `fresh` trades, and answer once the trade in `lane`, if there is one, is
-/// complete. A trade stays in place until then, and may be filled while the block computes.
-struct Swap {
-  std::vector<Trade*> fresh;
+/// Take and start the `fresh` transfers, and answer once the transfer in `lane`, if there is one,
+/// is complete. A transfer stays in place until then, and may be filled while the block computes.
+struct Await {
+  std::vector<Transfer*> fresh;
   std::size_t lane = 0;
 };
 
@@ -54,7 +54,7 @@ struct Save {
   std::vector<Piece> pieces;
 };
 
-using Request = std::variant<Swap*, Fetch*, Flush*, Save*>;
+using Request = std::variant<Await*, Fetch*, Flush*, Save*>;
 
 /// Seconds that a block has spent, and the cell-steps that it has computed.
 struct Spent {
@@ -66,7 +66,7 @@ struct Spent {
 };
 
 /// What a block shares with whoever runs it, who may touch it only while the block waits.
-struct Desk {
+struct Context {
   Port<Request> port;
   Team team;
   SavePlan save_plan;

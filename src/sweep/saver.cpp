@@ -42,12 +42,12 @@ Piece decode_piece(const Bytes& bytes) {
 }  // namespace
 
 Saver::Saver(model::Stepper& stepper, Snapshots& snapshots, halo::Ledger& ledger, BeatData& beat,
-             Desk& desk, const Fields& registers)
+             Context& context, const Fields& registers)
     : stepper_(stepper),
       snapshots_(snapshots),
       ledger_(ledger),
       beat_(beat),
-      desk_(desk),
+      context_(context),
       registers_(registers) {}
 
 void Saver::begin_beat(const Forward& op) {
@@ -57,12 +57,12 @@ void Saver::begin_beat(const Forward& op) {
 }
 
 bool Saver::is_due(int round) const {
-  return desk_.save_plan.wants(round, op_.first_save + desk_.tick);
+  return context_.save_plan.wants(round, op_.first_save + context_.tick);
 }
 
 Routine Saver::flush() {
   Flush flush;
-  co_await desk_.port.ask(&flush);
+  co_await context_.port.ask(&flush);
   writing_.resize(std::min(writing_.size(), flush.written));
   written_.insert(writing_.begin(), writing_.end());
   writing_.clear();
@@ -72,19 +72,19 @@ void Saver::add(Save& save, int tick, const std::string& name,
                 const std::function<Bytes()>& bytes) {
   Key key{op_.first_save + tick, name};
   if (written_.contains(key)) return;
-  desk_.timed(&Spent::saving, [&] { save.pieces.push_back({key.first, name, bytes()}); });
+  context_.timed(&Spent::saving, [&] { save.pieces.push_back({key.first, name, bytes()}); });
   writing_.push_back(std::move(key));
 }
 
 /// What later saves can use comes first, since a save is given up at its first failure.
 Save Saver::start_save(const Checkpoints& checkpoints) {
-  Save save{op_.first_save + desk_.tick};
+  Save save{op_.first_save + context_.tick};
   for (const std::string& name : op_.carried) {
     add(save, 0, name, [&] { return Bytes::adopt(registers_.at(name)); });
   }
   for (const schedule::Checkpoint& checkpoint : checkpoints) {
     if (!checkpoint.tick) continue;
-    if (checkpoint.round != desk_.tick && planted("save-forgets-checkpoint")) continue;
+    if (checkpoint.round != context_.tick && planted("save-forgets-checkpoint")) continue;
     add(save, *checkpoint.tick, state_item(checkpoint.round), [&] {
       return checkpoint.slot ? snapshots_.share(*checkpoint.slot)
                              : snapshots_.read_state(checkpoint.round);
@@ -110,8 +110,8 @@ Bytes Saver::adjoint_piece(int round) {
 Routine Saver::save_forward(Checkpoints checkpoints) {
   co_await flush();
   Save save = start_save(checkpoints);
-  add(save, desk_.tick, samples_item, [&] { return samples_piece(ledger_); });
-  co_await desk_.port.ask(&save);
+  add(save, context_.tick, samples_item, [&] { return samples_piece(ledger_); });
+  co_await context_.port.ask(&save);
 }
 
 Routine Saver::save_reverse(int round, Checkpoints checkpoints) {
@@ -119,14 +119,14 @@ Routine Saver::save_reverse(int round, Checkpoints checkpoints) {
   Save save = start_save(checkpoints);
   const int rounds = op_.shape.segments.rounds;
   if (op_.from.tick < rounds) add(save, rounds, samples_item, [&] { return samples_piece({}); });
-  add(save, desk_.tick, adjoint_item, [&] { return adjoint_piece(round); });
-  co_await desk_.port.ask(&save);
+  add(save, context_.tick, adjoint_item, [&] { return adjoint_piece(round); });
+  co_await context_.port.ask(&save);
 }
 
 Routine Saver::fetch(std::string item, Bytes& piece, Names later) {
   Fetch request{.team = op_.saved_by, .later = std::move(later)};
   request.names.push_back(std::move(item));
-  co_await desk_.port.ask(&request);
+  co_await context_.port.ask(&request);
   piece = request.pieces[0];
 }
 

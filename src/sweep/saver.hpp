@@ -22,7 +22,7 @@ class Saver {
   using Checkpoints = std::vector<schedule::Checkpoint>;
 
   Saver(model::Stepper& stepper, Snapshots& snapshots, halo::Ledger& ledger, BeatData& beat,
-        Desk& desk, const Fields& registers);
+        Context& context, const Fields& registers);
 
   void begin_beat(const Forward& op);
 
@@ -52,7 +52,7 @@ class Saver {
   Snapshots& snapshots_;
   halo::Ledger& ledger_;
   BeatData& beat_;
-  Desk& desk_;
+  Context& context_;
   const Fields& registers_;
   Forward op_;
   std::set<Key> written_;

@@ -2,7 +2,7 @@
 // share no ghosts. The first holds the optimiser, the finished beats and the result.
 //
 // A block's index is its place among the blocks of the first team, then of the second, and so on.
-// Its id, by which parcels name it, is its id in the partition plus its team's first_id().
+// Its id, by which messages name it, is its id in the partition plus its team's first_id().
 #pragma once
 
 #include <algorithm>

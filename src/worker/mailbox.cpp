@@ -4,15 +4,15 @@
 
 namespace adhex::worker {
 
-void Mailbox::open(sweep::Trade& trade) {
-  trade_ = &trade;
-  sent_[trade.occasion.place % sent_.size()] = trade.out;
+void Mailbox::open(sweep::Transfer& transfer) {
+  transfer_ = &transfer;
+  sent_[transfer.occasion.place % sent_.size()] = transfer.out;
 }
 
-void Mailbox::accept(halo::Parcel parcel) {
-  const halo::Name name = parcel.name;
+void Mailbox::accept(halo::Message message) {
+  const halo::Name name = message.name;
   if (name.occasion.place < first_wanted_) return;
-  received_[name.occasion.place].try_emplace(name.direction, std::move(parcel));
+  received_[name.occasion.place].try_emplace(name.direction, std::move(message));
 }
 
 bool Mailbox::lacks(const halo::Name& name) const {
@@ -23,28 +23,28 @@ bool Mailbox::lacks(const halo::Name& name) const {
 
 std::vector<halo::Name> Mailbox::missing() const {
   std::vector<halo::Name> names;
-  if (trade_ == nullptr) return names;
-  std::ranges::copy_if(trade_->expected, std::back_inserter(names),
+  if (transfer_ == nullptr) return names;
+  std::ranges::copy_if(transfer_->expected, std::back_inserter(names),
                        [this](const halo::Name& name) { return lacks(name); });
   return names;
 }
 
-const halo::Parcel* Mailbox::find_sent(const halo::Name& name) const {
-  const auto& parcels = sent_[name.occasion.place % sent_.size()];
-  const auto found = std::ranges::find(parcels, name, &halo::Parcel::name);
-  return found == parcels.end() ? nullptr : &*found;
+const halo::Message* Mailbox::find_sent(const halo::Name& name) const {
+  const auto& messages = sent_[name.occasion.place % sent_.size()];
+  const auto found = std::ranges::find(messages, name, &halo::Message::name);
+  return found == messages.end() ? nullptr : &*found;
 }
 
 bool Mailbox::complete() {
-  if (trade_ == nullptr) return false;
-  auto& row = received_[trade_->occasion.place];
-  if (row.size() < trade_->expected.size() || !missing().empty()) return false;
-  for (const halo::Name& name : trade_->expected) {
-    trade_->in.push_back(std::move(row.at(name.direction)));
+  if (transfer_ == nullptr) return false;
+  auto& row = received_[transfer_->occasion.place];
+  if (row.size() < transfer_->expected.size() || !missing().empty()) return false;
+  for (const halo::Name& name : transfer_->expected) {
+    transfer_->in.push_back(std::move(row.at(name.direction)));
   }
-  first_wanted_ = trade_->occasion.place + 1;
+  first_wanted_ = transfer_->occasion.place + 1;
   received_.erase(received_.begin(), received_.lower_bound(first_wanted_));
-  trade_ = nullptr;
+  transfer_ = nullptr;
   return true;
 }
 

@@ -3,7 +3,7 @@
 #include <map>
 
 #include "base/pages.hpp"
-#include "worker/shift.hpp"
+#include "worker/epoch_worker.hpp"
 
 namespace adhex::worker {
 namespace {
@@ -26,30 +26,30 @@ class Worker::Jobs {
       std::visit([&](auto message) { hear(from, std::move(message)); }, decode_work(bytes));
     }));
     host.listen(Channel::ghosts, lifetime_.bind([this](const NodeName& from, const Bytes& bytes) {
-      GhostMessage message = decode_ghosts(bytes);
-      Shift* shift = find(message.job, message.epoch);
-      if (shift != nullptr) shift->crew().post().hear(from, std::move(message));
+      GhostPacket message = decode_ghosts(bytes);
+      EpochWorker* epoch_worker = find(message.job, message.epoch);
+      if (epoch_worker != nullptr) epoch_worker->local().router().hear(from, std::move(message));
     }));
     lifetime_.repeat(host, tidy_period, [this] { tidy(); });
   }
 
   std::vector<JobId> running() const {
     std::vector<JobId> jobs;
-    for (const auto& entry : shifts_) jobs.push_back(entry.first);
+    for (const auto& entry : epochs_) jobs.push_back(entry.first);
     return jobs;
   }
 
   void fence(JobId job, Epoch epoch) {
     Ended& ended = ended_[job];
     ended.below = std::max(ended.below, epoch);
-    const auto shift = shifts_.find(job);
+    const auto epoch_worker = epochs_.find(job);
     if (ended.blocks.empty()) ended.when = host_.now();
-    if (shift == shifts_.end() || shift->second->epoch() >= epoch) return;
+    if (epoch_worker == epochs_.end() || epoch_worker->second->epoch() >= epoch) return;
     ended.when = host_.now();
-    ended.blocks = shift->second->crew().blocks();
+    ended.blocks = epoch_worker->second->local().blocks();
     if (ended.work.size() == most_epochs_kept) ended.work.erase(ended.work.begin());
-    ended.work.push_back(shift->second->crew().work());
-    shifts_.erase(shift);
+    ended.work.push_back(epoch_worker->second->local().work());
+    epochs_.erase(epoch_worker);
   }
 
   void release(JobId job) {
@@ -64,14 +64,15 @@ class Worker::Jobs {
     std::vector<EpochWork> work;
   };
 
-  Shift* find(JobId job, Epoch epoch) {
-    const auto found = shifts_.find(job);
-    return found != shifts_.end() && found->second->epoch() == epoch ? found->second.get()
+  EpochWorker* find(JobId job, Epoch epoch) {
+    const auto found = epochs_.find(job);
+    return found != epochs_.end() && found->second->epoch() == epoch ? found->second.get()
                                                                      : nullptr;
   }
 
   void hear(const NodeName& from, Report report) {
-    if (Shift* shift = find(report.job, report.epoch)) shift->hear(from, std::move(report));
+    if (EpochWorker* epoch_worker = find(report.job, report.epoch))
+      epoch_worker->hear(from, std::move(report));
   }
 
   void hear(const NodeName& from, const Order& order) {
@@ -79,14 +80,14 @@ class Worker::Jobs {
     fence(order.job, order.epoch);
     Ended& ended = ended_[order.job];
     if (order.epoch < ended.below) return;
-    if (!shifts_.contains(order.job) && !order.setup.empty()) {
-      shifts_[order.job] = std::make_unique<Shift>(host_, pieces_, from, order,
-                                                   std::exchange(ended.blocks, {}), ended.work);
+    if (!epochs_.contains(order.job) && !order.setup.empty()) {
+      epochs_[order.job] = std::make_unique<EpochWorker>(
+          host_, pieces_, from, order, std::exchange(ended.blocks, {}), ended.work);
       // Another job would not fit the holes that the last one left, and must not pay for them.
-      const Hash sizes = shifts_[order.job]->sizes();
+      const Hash sizes = epochs_[order.job]->sizes();
       if (std::exchange(last_sizes_, sizes) != sizes) release_memory();
     }
-    if (Shift* shift = find(order.job, order.epoch)) shift->obey(order);
+    if (EpochWorker* epoch_worker = find(order.job, order.epoch)) epoch_worker->obey(order);
     if (!order.dismiss) return;
     fence(order.job, order.epoch + 1);
     if (order.job_over) ended.blocks.clear();
@@ -102,7 +103,7 @@ class Worker::Jobs {
       release_memory();
     }
     for (const JobId job : running()) {
-      if (shifts_[job]->abandoned()) fence(job, shifts_[job]->epoch() + 1);
+      if (epochs_[job]->abandoned()) fence(job, epochs_[job]->epoch() + 1);
     }
     for (auto& [job, ended] : ended_) {
       if (host_.now() - ended.when > blocks_kept) ended.blocks.clear();
@@ -113,7 +114,7 @@ class Worker::Jobs {
 
   Host& host_;
   store::Pieces& pieces_;
-  std::map<JobId, std::unique_ptr<Shift>> shifts_;
+  std::map<JobId, std::unique_ptr<EpochWorker>> epochs_;
   std::map<JobId, Ended> ended_;
   Hash last_sizes_;
   std::optional<Duration> last_busy_;

@@ -1,5 +1,5 @@
 // Runs this node's blocks of every job that it has a part in. It takes its orders from each job's
-// driver, on Channel::work, and trades ghosts with its neighbours on Channel::ghosts.
+// driver, on Channel::work, and transfers ghosts with its neighbours on Channel::ghosts.
 #pragma once
 
 #include <memory>

@@ -4,14 +4,14 @@
 
 #include "base/planted.hpp"
 #include "promises/rig.hpp"
-#include "worker/post.hpp"
+#include "worker/router.hpp"
 
 namespace adhex::testing {
 namespace {
 
-using halo::Parcel;
+using halo::Message;
 using halo::Pass;
-using Parcels = std::vector<Parcel>;
+using Parcels = std::vector<halo::Message>;
 
 constexpr BlockId middle = 13;
 constexpr Box directions{{-1, -1, -1}, {2, 2, 2}};
@@ -28,28 +28,29 @@ void tap(Rig& rig, Index direction, Pass pass, int times, int& count,
          const std::function<void(Parcels& message, const Parcels& earlier)>& tamper) {
   rig.world.network.tap = [=, &count, earlier = Parcels()](sim::Message& message) mutable {
     if (message.channel != Channel::ghosts) return true;
-    worker::GhostMessage decoded = worker::decode_ghosts(message.bytes);
+    worker::GhostPacket decoded = worker::decode_ghosts(message.bytes);
     auto* delivery = std::get_if<worker::Delivery>(&decoded.body);
-    if (delivery == nullptr || delivery->parcels.empty()) return true;
-    const halo::Name name = delivery->parcels[0].name;
+    if (delivery == nullptr || delivery->messages.empty()) return true;
+    const halo::Name name = delivery->messages[0].name;
     if (name.target != middle || name.occasion.pass != pass) return true;
     if (name.direction != direction || name.occasion.step != 20) {
-      earlier.push_back(delivery->parcels[0]);
+      earlier.push_back(delivery->messages[0]);
     } else if (count < times) {
       ++count;
-      tamper(delivery->parcels, earlier);
+      tamper(delivery->messages, earlier);
       message.bytes = worker::encode_ghosts(decoded);
     }
     return true;
   };
 }
 
-const Parcel& last_from(const Parcels& earlier, Index direction) {
-  return *std::find_if(earlier.rbegin(), earlier.rend(),
-                       [&](const Parcel& parcel) { return parcel.name.direction == direction; });
+const halo::Message& last_from(const Parcels& earlier, Index direction) {
+  return *std::find_if(earlier.rbegin(), earlier.rend(), [&](const halo::Message& parcel) {
+    return parcel.name.direction == direction;
+  });
 }
 
-void disguise(Parcel& parcel, const Parcel& other) {
+void disguise(halo::Message& parcel, const halo::Message& other) {
   parcel = {parcel.name, other.tally, other.values};
 }
 

@@ -3,7 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "sim/sim_client.hpp"
-#include "worker/post.hpp"
+#include "worker/router.hpp"
 
 namespace adhex::sim {
 namespace {
@@ -38,8 +38,8 @@ class Scene {
       if (seen || message.channel != Channel::ghosts) return true;
       const auto body = worker::decode_ghosts(message.bytes).body;
       const auto* delivery = std::get_if<worker::Delivery>(&body);
-      if (delivery == nullptr || delivery->parcels.empty()) return true;
-      const halo::Occasion& occasion = delivery->parcels[0].name.occasion;
+      if (delivery == nullptr || delivery->messages.empty()) return true;
+      const halo::Occasion& occasion = delivery->messages[0].name.occasion;
       if (occasion.pass == pass && occasion.step == step) seen = message;
       return true;
     };

@@ -79,7 +79,7 @@ std::optional<Membrane::Instability> Membrane::instability_at(const Values& stat
   for (std::size_t i = 0; i < state.size(); ++i) {
     Values adjoint(state.size());
     adjoint[i] = 1;
-    cell_.retreat(state.data(), parameters_.data(), dt, adjoint.data(), unused.data());
+    cell_.reverse(state.data(), parameters_.data(), dt, adjoint.data(), unused.data());
     if (adjoint[i] < -1) return Instability{info_.states[i].name, (1 - adjoint[i]) / dt};
   }
   return std::nullopt;

@@ -142,12 +142,12 @@ void MonodomainStepper::start_adjoint() {
   parameters_.set_sensitivities(arrays_.sensitivities + tensor_lines * pencils_.size());
 }
 
-void MonodomainStepper::retreat(Round round, std::size_t tape_slot, std::span<const Sample> seeds) {
+void MonodomainStepper::reverse(Round round, std::size_t tape_slot, std::span<const Sample> seeds) {
   const Seeds filed(pencils_, rates_, arrays_.adjoint, round, probes_.take_seeds(seeds));
   for (int x = 0; x < pencils_.planes(); ++x) filed.add(round.steps, x, {0, pencils_.rows()});
   Wavefront(pencils_, Pass::reverse, round.steps, states()).for_each([&](Slice& slice) {
     slice.tape = tape(tape_slot, round, slice.step);
-    kernels_.retreat(arrays_, slice);
+    kernels_.reverse(arrays_, slice);
     filed.add(slice.step, slice.x, slice.rows);
     probes_.seed(slice, arrays_.adjoint);
   });

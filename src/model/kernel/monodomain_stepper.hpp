@@ -17,7 +17,7 @@ namespace adhex::model {
 struct KernelChoice {
   AdvanceKernel advance;
   AdvanceKernel advance_tangent;
-  RetreatKernel retreat;
+  ReverseKernel reverse;
   bool rewinds;
 };
 
@@ -40,7 +40,7 @@ class MonodomainStepper final : public Stepper {
   void advance_tangent(Round round, std::vector<Sample>& samples,
                        std::vector<Sample>& tangents) override;
   void start_adjoint() override;
-  void retreat(Round round, std::size_t tape_slot, std::span<const Sample> seeds) override;
+  void reverse(Round round, std::size_t tape_slot, std::span<const Sample> seeds) override;
   void fold(Fields& padded_gradient) override;
   Values accumulators() const override;
   void set_accumulators(const Values& values) override;

@@ -101,15 +101,15 @@ struct Crossing {
 
 /// Writes the crossings from `crossings` on, and returns their end.
 using AdvanceKernel = Crossing* (*)(const Arrays&, const Slice&, Crossing* crossings);
-using RetreatKernel = void (*)(const Arrays&, const Slice&);
+using ReverseKernel = void (*)(const Arrays&, const Slice&);
 
 /// One cell model on one instruction set. The first two need all of its parameters uniform,
 /// differentiate none, and rewind the gates if the model allows it.
 struct Kernels {
   AdvanceKernel advance_uniform;
-  RetreatKernel retreat_uniform;
+  ReverseKernel reverse_uniform;
   AdvanceKernel advance;
-  RetreatKernel retreat;
+  ReverseKernel reverse;
   AdvanceKernel advance_tangent;
 };
 

@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <limits>
 
-#include "base/relay.hpp"
+#include "base/pipeline.hpp"
 #include "model/scratch.hpp"
 
 namespace adhex::model {
@@ -38,7 +38,7 @@ int tile_count(const Pencils& pencils, int rows, int most) {
   const int fitting = (rows + most - 1) / most;
   const int worthwhile = std::min<int>(rows / least_tile_rows, pencils.size() / least_tile_cells);
   if (worthwhile <= fitting || pencils.planes() == 1) return fitting;
-  const int runners = std::min(Relay::runners(), most_runners);
+  const int runners = std::min(Pipeline::runners(), most_runners);
   return std::min((fitting + runners - 1) / runners * runners, worthwhile);
 }
 
@@ -105,12 +105,12 @@ Wavefront::Tile Wavefront::begin_tile(int number) const {
 
 void Wavefront::for_each(const std::function<void(Slice&)>& visit) const {
   const int steps = static_cast<int>(stages_.size());
-  Relay::run(tiles(), [&](Relay& relay, int number) {
+  Pipeline::run(tiles(), [&](Pipeline& pipeline, int number) {
     const Tile tile = begin_tile(number);
     for (int front = 0; front < pencils_.planes() + steps - 1; ++front) {
-      relay.follow(number, front);
+      pipeline.follow(number, front);
       for (int n = 0; n < steps; ++n) visit_slice(tile, front, n, visit);
-      relay.pass(number, front);
+      pipeline.pass(number, front);
     }
     _mm_sfence();  // The tape's stores bypass the cache, and another thread may read them next.
   });

@@ -4,8 +4,8 @@
 // one plane and one row behind the step before it, and the planes between stay in the cache. No bit
 // depends on the tiles' height, which differs between processors.
 //
-// A tile needs only that the one before it is a plane further on. So the tiles are the legs of a
-// relay, and several threads can work on one block without any ghosts between them.
+// A tile needs only that the one before it is a plane further on. So the tiles are the stages of a
+// pipeline, and several threads can work on one block without any ghosts between them.
 #pragma once
 
 #include <functional>

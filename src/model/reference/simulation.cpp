@@ -134,13 +134,13 @@ void Simulation::advance(State& state, int step) {
   }
 }
 
-void Simulation::retreat(const State& state, State& adjoint) {
+void Simulation::reverse(const State& state, State& adjoint) {
   Values p = voltages(adjoint);
   for (std::size_t i = 0; i < p.size(); ++i) p[i] *= rates_[i];
   mesh_.subtract_sensitivities(p, voltages(state));
   const Values& kp = mesh_.multiply(p);  // K is its own transpose.
   for (std::size_t i = 0; i < p.size(); ++i) {
-    cell_model_.retreat(&state[voltage(i)], parameters(i) + first_cell_parameter, problem_.dt,
+    cell_model_.reverse(&state[voltage(i)], parameters(i) + first_cell_parameter, problem_.dt,
                         &adjoint[voltage(i)], &gradient_[i * width_ + first_cell_parameter]);
     adjoint[voltage(i)] -= kp[i];
   }

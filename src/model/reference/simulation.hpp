@@ -42,13 +42,13 @@ class Simulation {
   State start(const Beat& beat);
   void advance(State& state, int step);
   /// Takes `adjoint` back through the step that began at `state`, and adds to the gradient.
-  void retreat(const State& state, State& adjoint);
+  void reverse(const State& state, State& adjoint);
 
   /// Where a cell's voltage is in a State.
   std::size_t voltage(std::size_t cell) const { return cell * info_.states.size(); }
   double threshold(std::size_t cell) const { return parameters(cell)[threshold_parameter]; }
 
-  /// The gradient by each differentiated parameter, summed over all calls of retreat().
+  /// The gradient by each differentiated parameter, summed over all calls of reverse().
   Fields gradients() const;
 
  private:

@@ -47,7 +47,7 @@ class StencilRun {
       std::vector<State> states{checkpoints_.back()};
       for (int step = first; step < last; ++step) states.push_back(advanced(states.back(), step));
       for (int step = last; step >= first; --step) {
-        retreat(states[step - first], step, adjoint);
+        reverse(states[step - first], step, adjoint);
         recorder_->seed(step, by_trace, adjoint);
       }
     }
@@ -103,13 +103,13 @@ class StencilRun {
     return next;
   }
 
-  void retreat(const State& state, int step, State& adjoint) {
+  void reverse(const State& state, int step, State& adjoint) {
     State scattered(adjoint.size());
     Values by_input;
     for_each_cell(state, step, [&](std::size_t i, const Terms& terms, const double* inputs) {
       const std::size_t own = i * info_.states.size();
       by_input.assign(stencil_inputs + width_, 0);
-      model_.retreat(&state[own], inputs, problem_.dt, &adjoint[own], by_input.data());
+      model_.reverse(&state[own], inputs, problem_.dt, &adjoint[own], by_input.data());
       for (const auto& [at, weight] : terms) scattered[at] += weight * by_input[stencil_input];
       for (std::size_t p = 0; p < width_; ++p) {
         gradient_[i * width_ + p] += by_input[stencil_inputs + p];

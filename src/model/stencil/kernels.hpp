@@ -72,15 +72,15 @@ ADHEX_INLINE double* tape_at(const Tape& tape, std::ptrdiff_t along) {
   return tape.values + along * tape.lines;
 }
 
-ADHEX_INLINE bool works_at(const Retreat::Part& part, std::ptrdiff_t along) {
+ADHEX_INLINE bool works_at(const Reverse::Part& part, std::ptrdiff_t along) {
   return part.cells.begin <= part.start + along && part.start + along < part.cells.end;
 }
 
-ADHEX_INLINE void gather_group(const Retreat& retreat, std::ptrdiff_t along) {
-  const std::ptrdiff_t i = retreat.gather.start + along;
-  const Live live(retreat.gather.live, i);
-  const Group sums = sums_at(retreat.taps, retreat.window + along);
-  double* adjoint = retreat.adjoints[0] + i;
+ADHEX_INLINE void gather_group(const Reverse& reverse, std::ptrdiff_t along) {
+  const std::ptrdiff_t i = reverse.gather.start + along;
+  const Live live(reverse.gather.live, i);
+  const Group sums = sums_at(reverse.taps, reverse.window + along);
+  double* adjoint = reverse.adjoints[0] + i;
   for_each_vector([&](int place) {
     store(adjoint + place, live(place, load(adjoint + place) + sums.at(place)));
   });
@@ -217,11 +217,11 @@ struct Compiled {
   }
 
   /// Adds the taped slopes times the adjoints to the gradients, for the group at cell i.
-  ADHEX_INLINE static void accumulate(const Retreat& retreat, std::ptrdiff_t i,
+  ADHEX_INLINE static void accumulate(const Reverse& reverse, std::ptrdiff_t i,
                                       const double* slopes, const Live& live) {
-    for_each_taped(retreat.tape.wanted, [&](auto p, auto s) {
-      double* sums = retreat.gradients[p] + i;
-      const double* adjoint = retreat.adjoints[s] + i;
+    for_each_taped(reverse.tape.wanted, [&](auto p, auto s) {
+      double* sums = reverse.gradients[p] + i;
+      const double* adjoint = reverse.adjoints[s] + i;
       fetch_ahead(sums);
       fetch_ahead(slopes);
       for_each_vector([&](int place) {
@@ -233,19 +233,19 @@ struct Compiled {
   }
 
   /// The pointwise part for the group at cell i. The adjoints of its sums go to `window`.
-  ADHEX_INLINE static void retreat_group(const Retreat& retreat, std::ptrdiff_t i, double* window) {
-    double* const* adjoints = retreat.adjoints;
-    const Places places({adjoints[0], adjoints[0], adjoints, retreat.parameters}, {}, i);
-    const Live live(retreat.pointwise.live, i);
-    const double* tape = tape_at(retreat.tape, i - retreat.pointwise.cells.begin);
+  ADHEX_INLINE static void reverse_group(const Reverse& reverse, std::ptrdiff_t i, double* window) {
+    double* const* adjoints = reverse.adjoints;
+    const Places places({adjoints[0], adjoints[0], adjoints, reverse.parameters}, {}, i);
+    const Live live(reverse.pointwise.live, i);
+    const double* tape = tape_at(reverse.tape, i - reverse.pointwise.cells.begin);
     places.fetch();
-    accumulate(retreat, i, tape + taped_inputs * group, live);
+    accumulate(reverse, i, tape + taped_inputs * group, live);
     for_each_vector([&](int place) {
       const auto input_at = [&](int n) {
         if (n >= first_parameter) return load(places.inputs[n] + place);
         return n < taped_inputs ? load(tape + n * group + place) : Lanes{};
       };
-      auto next = step_with_partials(input_at, retreat.dt);  // If const, GCC 12 keeps it in memory.
+      auto next = step_with_partials(input_at, reverse.dt);  // If const, GCC 12 keeps it in memory.
       Lanes adjoint[states];
       unroll<states>([&](auto s) { adjoint[s] = load(places.outputs[s] + place); });
       unroll<states>([&](auto s) {
@@ -256,20 +256,20 @@ struct Compiled {
   }
 
   /// The two parts take short turns, since one waits for memory and the other for arithmetic.
-  [[gnu::flatten]] static void retreat(const Retreat& given) {
-    const Retreat retreat = given;
-    for (std::ptrdiff_t along = 0; along < retreat.count; along += group) {
-      double* window = retreat.window + along;
-      if (works_at(retreat.pointwise, along)) {
-        retreat_group(retreat, retreat.pointwise.start + along, window);
+  [[gnu::flatten]] static void reverse(const Reverse& given) {
+    const Reverse reverse = given;
+    for (std::ptrdiff_t along = 0; along < reverse.count; along += group) {
+      double* window = reverse.window + along;
+      if (works_at(reverse.pointwise, along)) {
+        reverse_group(reverse, reverse.pointwise.start + along, window);
       } else {
         for_each_vector([&](int place) { store(window + place, Lanes{}); });
       }
-      if (works_at(retreat.gather, along)) gather_group(retreat, along);
+      if (works_at(reverse.gather, along)) gather_group(reverse, along);
     }
   }
 
-  static constexpr Kernels kernels{advance, advance_tangent, retreat, tape_lines};
+  static constexpr Kernels kernels{advance, advance_tangent, reverse, tape_lines};
 };
 
 // NOLINTEND(*-avoid-c-arrays)

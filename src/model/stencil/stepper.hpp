@@ -31,7 +31,7 @@ class StencilStepper final : public Stepper {
   void advance_tangent(Round round, std::vector<Sample>& samples,
                        std::vector<Sample>& tangents) override;
   void start_adjoint() override;
-  void retreat(Round round, std::size_t tape_slot, std::span<const Sample> seeds) override;
+  void reverse(Round round, std::size_t tape_slot, std::span<const Sample> seeds) override;
   void fold(Fields& padded_gradient) override;
   Values accumulators() const override;
   void set_accumulators(const Values& values) override;
@@ -67,7 +67,7 @@ class StencilStepper final : public Stepper {
                   std::span<const Vector> vectors);
 
   // In stepper_reverse.cpp.
-  Retreat retreat_at(std::size_t slot, const Windows& windows, const Visit& visit);
+  Reverse reverse_at(std::size_t slot, const Windows& windows, const Visit& visit);
 
   const EquationInfo& info_;
   const Kernels& kernels_;

@@ -15,12 +15,12 @@ void StencilStepper::start_adjoint() {
   if (seams_.size() == 0) seams_ = Pages(Windows::seams(layout_, problem_.round_steps));
 }
 
-Retreat StencilStepper::retreat_at(std::size_t slot, const Windows& windows, const Visit& visit) {
+Reverse StencilStepper::reverse_at(std::size_t slot, const Windows& windows, const Visit& visit) {
   const auto part = [&](int left, std::ptrdiff_t plane, Interval line) {
-    return Retreat::Part{layout_.offset(plane, line.begin), cells_in(left, plane, line),
+    return Reverse::Part{layout_.offset(plane, line.begin), cells_in(left, plane, line),
                          live_[left].data()};
   };
-  const Retreat::Part pointwise = part(visit.stage, visit.plane, visit.line);
+  const Reverse::Part pointwise = part(visit.stage, visit.plane, visit.line);
   return {.pointwise = pointwise,
           .gather = part(visit.stage + 1, visit.plane - layout_.plane_reach(),
                          visit.line.shifted(-layout_.reach())),
@@ -34,16 +34,16 @@ Retreat StencilStepper::retreat_at(std::size_t slot, const Windows& windows, con
           .tape = tape_at(slot, visit.stage, pointwise.cells)};
 }
 
-void StencilStepper::retreat(Round round, std::size_t tape_slot, std::span<const Sample> seeds) {
+void StencilStepper::reverse(Round round, std::size_t tape_slot, std::span<const Sample> seeds) {
   const Wavefront wavefront(layout_, round.steps);
   const Windows windows(layout_, wavefront, taps_, seams_.data());
   wavefront.sweep([&](const Visit& visit) {
-    const Retreat retreat = retreat_at(tape_slot, windows, visit);
+    const Reverse reverse = reverse_at(tape_slot, windows, visit);
     windows.take_seam(visit);
-    kernels_.retreat(retreat);
+    kernels_.reverse(reverse);
     windows.leave_seam(visit);
-    const auto [begin, end] = retreat.gather.cells;
-    receivers_.add(round.steps - 1 - visit.stage, seeds, {begin, end}, retreat.adjoints[0]);
+    const auto [begin, end] = reverse.gather.cells;
+    receivers_.add(round.steps - 1 - visit.stage, seeds, {begin, end}, reverse.adjoints[0]);
   });
 }
 

@@ -68,7 +68,7 @@ struct Stretch {
 
 /// A step's transpose has two parts. The pointwise one gives the adjoint of each cell's stencil
 /// sum, and the gather adds that to the first state's with the taps mirrored.
-struct Retreat {
+struct Reverse {
   struct Part {
     std::ptrdiff_t start;  ///< The offset at which it is while the window is at its start.
     Interval cells;        ///< Those that it works on.
@@ -90,7 +90,7 @@ struct Kernels {
   void (*advance)(const Stretch& stretch);
   /// Leaves the state as it was, so advance() follows it.
   void (*advance_tangent)(const Stretch& stretch, const Lines& tangent);
-  void (*retreat)(const Retreat& retreat);
+  void (*reverse)(const Reverse& reverse);
   std::ptrdiff_t (*tape_lines)(std::uint64_t wanted);
 };
 

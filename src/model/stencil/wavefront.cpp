@@ -2,7 +2,7 @@
 
 #include <immintrin.h>
 
-#include "base/relay.hpp"
+#include "base/pipeline.hpp"
 
 namespace adhex::model::stencil {
 namespace {
@@ -39,7 +39,7 @@ std::ptrdiff_t stride_of_processor() { return __builtin_cpu_is("amd") ? 2 : 32; 
 Wavefront::Wavefront(const Layout& layout, int stages)
     : layout_(layout),
       stages_(stages),
-      tiles_(tile_count(layout, stages, Relay::runners())),
+      tiles_(tile_count(layout, stages, Pipeline::runners())),
       tile_length_(length_of_tiles(layout, stages, tiles_)),
       stride_(stride_of_processor()) {}
 
@@ -64,12 +64,12 @@ void Wavefront::cross(std::ptrdiff_t tile, const auto& visit) const {
 
 void Wavefront::sweep(const std::function<void(const Visit&)>& visit) const {
   const auto batch = static_cast<int>(round_up(cells_between_marks, tile_length_) / tile_length_);
-  Relay::run(static_cast<int>(tiles_), [&](Relay& relay, int tile) {
+  Pipeline::run(static_cast<int>(tiles_), [&](Pipeline& pipeline, int tile) {
     int visits = 0;
     cross(tile, [&](const Visit& next) {
-      if (visits % batch == 0) relay.follow(tile, visits / batch);
+      if (visits % batch == 0) pipeline.follow(tile, visits / batch);
       visit(next);
-      if (++visits % batch == 0) relay.pass(tile, visits / batch - 1);
+      if (++visits % batch == 0) pipeline.pass(tile, visits / batch - 1);
     });
     _mm_sfence();  // The tape is written past the cache, and another thread may read it.
   });

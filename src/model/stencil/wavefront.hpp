@@ -3,7 +3,7 @@
 // Planes are cut into tiles, and a front crosses the planes of one tile after another. Each step,
 // or stage, trails the last by a stencil's reach, across the planes and within them. So it finds
 // what it reads complete and still in the cache, and overwrites nothing that the last needs. A tile
-// needs only that the one before it keeps ahead, so the tiles are the legs of a relay.
+// needs only that the one before it keeps ahead, so the tiles are the stages of a pipeline.
 //
 // No cell's arithmetic depends on that order, so it may differ between machines and rounds.
 #pragma once

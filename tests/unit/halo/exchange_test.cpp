@@ -35,24 +35,24 @@ struct Blocks {
     }
   }
 
-  void run(Pass pass, bool deep = true, const std::function<void(Parcel&)>& tamper = {}) {
+  void run(Pass pass, bool deep = true, const std::function<void(Message&)>& tamper = {}) {
     const Occasion occasion{.pass = pass, .step = 8};
-    std::map<std::pair<BlockId, Index>, Parcel> wire;
+    std::map<std::pair<BlockId, Index>, Message> wire;
     for (BlockId id = 0; id < cells.size(); ++id) {
-      const Strand strand{values[id].data(), deep};
-      for (Parcel& parcel : exchanges[id].send(occasion, {&strand, 1}, ledger)) {
-        const std::pair key(parcel.name.target, parcel.name.direction);
-        if (tamper) tamper(parcel);
-        ASSERT_TRUE(wire.emplace(key, parcel).second);
+      const Array array{values[id].data(), deep};
+      for (Message& message : exchanges[id].send(occasion, {&array, 1}, ledger)) {
+        const std::pair key(message.name.target, message.name.direction);
+        if (tamper) tamper(message);
+        ASSERT_TRUE(wire.emplace(key, message).second);
       }
     }
     for (BlockId id = 0; id < cells.size(); ++id) {
-      std::vector<Parcel> in;
+      std::vector<Message> in;
       for (const Name& name : exchanges[id].expected(occasion)) {
         in.push_back(wire.extract({id, name.direction}).mapped());
       }
-      const Strand strand{values[id].data(), deep};
-      exchanges[id].receive(occasion, in, {&strand, 1}, ledger);
+      const Array array{values[id].data(), deep};
+      exchanges[id].receive(occasion, in, {&array, 1}, ledger);
     }
     EXPECT_TRUE(wire.empty());
   }
@@ -146,13 +146,12 @@ TEST(Exchange, RefusesAnotherStepsOrDirectionsValuesUnderTheRightName) {
     Blocks blocks = cube(3, 1);
     blocks.set([](BlockId, Index) { return 0.0; });
     Ledger unused;
-    const Strand strand{blocks.values[13].data()};
-    const auto stale =
-        blocks.exchanges[13].send({.step = other_step ? 4 : 8}, {&strand, 1}, unused);
-    const auto swap = [&](Parcel& parcel) {
-      if (parcel.name.source != 13 || parcel.name.direction != stale[0].name.direction) return;
-      parcel.values = stale[other_step ? 0 : 25].values;
-      parcel.tally = stale[other_step ? 0 : 25].tally;
+    const Array array{blocks.values[13].data()};
+    const auto stale = blocks.exchanges[13].send({.step = other_step ? 4 : 8}, {&array, 1}, unused);
+    const auto swap = [&](Message& message) {
+      if (message.name.source != 13 || message.name.direction != stale[0].name.direction) return;
+      message.values = stale[other_step ? 0 : 25].values;
+      message.tally = stale[other_step ? 0 : 25].tally;
     };
     EXPECT_THROW(blocks.run(Pass::forward, true, swap), Unsound);
   }

@@ -57,7 +57,7 @@ TEST(TenTusscher, IsSmoothWhereItsCalciumCurrentIsZeroOverZero) {
     Values adjoint(cell.state.size());
     Values gradient(cell.parameters.size());
     adjoint[0] = 1;
-    cell.equation.scalar_cell()->retreat(cell.state.data(), cell.parameters.data(), 0.02,
+    cell.equation.scalar_cell()->reverse(cell.state.data(), cell.parameters.data(), 0.02,
                                          adjoint.data(), gradient.data());
     return adjoint[0];
   };

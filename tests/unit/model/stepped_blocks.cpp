@@ -55,7 +55,7 @@ Fields SteppedBlocks::gradient(const Samples& seeds, bool restart) {
         own.push_back(seeds.at(grid_.global_index(block.cells.owned().cell(sample.cell))));
         own.back().cell = sample.cell;
       }
-      block.stepper->retreat(round(r), r, own);
+      block.stepper->reverse(round(r), r, own);
       if (restart) block.stepper->set_accumulators(block.stepper->accumulators());
     }
     for_each_ghost(Vector::adjoint, [&](double& ghost, double& owner) {

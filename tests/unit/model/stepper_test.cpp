@@ -8,7 +8,7 @@
 
 #include "base/error.hpp"
 #include "base/numerics.hpp"
-#include "base/relay.hpp"
+#include "base/pipeline.hpp"
 #include "model/kernel/wavefront.hpp"
 #include "model/reference.hpp"
 #include "model/tissue.hpp"
@@ -206,22 +206,22 @@ TEST(Tiles, ChangeNeitherTheForwardBitsNorTheTranspose) {
   }
 }
 
-/// Gives each leg a thread of its own.
-class EagerHelpers : public Relay::Helpers {
+/// Gives each stage a thread of its own.
+class EagerHelpers : public Pipeline::Helpers {
  public:
-  EagerHelpers() { Relay::set_helpers(this); }
-  ~EagerHelpers() override { Relay::set_helpers(nullptr); }
+  EagerHelpers() { Pipeline::set_helpers(this); }
+  ~EagerHelpers() override { Pipeline::set_helpers(nullptr); }
 
   int available() override { return 7; }
-  void offer(Relay& relay) override {
-    while (const auto leg = relay.take()) {
-      threads_.emplace_back([&relay, leg] {
+  void offer(Pipeline& pipeline) override {
+    while (const auto stage = pipeline.take()) {
+      threads_.emplace_back([&pipeline, stage] {
         const FlushSubnormals flush;
-        relay.run_leg(*leg);
+        pipeline.run_stage(*stage);
       });
     }
   }
-  void withdraw(Relay& /*relay*/) override { threads_.clear(); }
+  void withdraw(Pipeline& /*pipeline*/) override { threads_.clear(); }
 
  private:
   std::vector<std::jthread> threads_;

@@ -75,8 +75,8 @@ TEST(Helpers, RunLegsSideBySideAndTheTaskIsChargedForThem) {
   constexpr std::chrono::milliseconds nap(20);
   std::latch all_running(3);
   const Duration spent = run_alone(3, [&] {
-    EXPECT_EQ(Relay::runners(), 3);
-    Relay::run(3, [&](Relay&, int) {
+    EXPECT_EQ(Pipeline::runners(), 3);
+    Pipeline::run(3, [&](Pipeline&, int) {
       all_running.arrive_and_wait();
       std::this_thread::sleep_for(nap);
     });
@@ -85,42 +85,43 @@ TEST(Helpers, RunLegsSideBySideAndTheTaskIsChargedForThem) {
 }
 
 TEST(Helpers, KeepEachLegBehindTheOneBefore) {
-  constexpr int legs = 9;
+  constexpr int stages = 9;
   for (const int threads : {1, 4}) {
     std::vector<int> visits(200);
     run_alone(threads, [&] {
-      Relay::run(legs, [&](Relay& relay, int leg) {
+      Pipeline::run(stages, [&](Pipeline& pipeline, int stage) {
         for (int mark = 0; mark < std::ssize(visits); ++mark) {
-          if (leg == 0 && mark % 50 == 0) std::this_thread::sleep_for(std::chrono::milliseconds(2));
-          relay.follow(leg, mark);
-          EXPECT_EQ(visits[mark]++, leg);
-          relay.pass(leg, mark);
+          if (stage == 0 && mark % 50 == 0)
+            std::this_thread::sleep_for(std::chrono::milliseconds(2));
+          pipeline.follow(stage, mark);
+          EXPECT_EQ(visits[mark]++, stage);
+          pipeline.pass(stage, mark);
         }
       });
     });
-    EXPECT_THAT(visits, testing::Each(legs));
+    EXPECT_THAT(visits, testing::Each(stages));
   }
 }
 
 TEST(Helpers, HandAFailureToTheTaskAndLeaveNoLegWaiting) {
   std::latch all_running(3);
-  const auto work = [&](Relay& relay, int leg) {
+  const auto work = [&](Pipeline& pipeline, int stage) {
     all_running.arrive_and_wait();
-    if (leg == 1) throw std::bad_alloc();
-    relay.follow(leg, 0);
+    if (stage == 1) throw std::bad_alloc();
+    pipeline.follow(stage, 0);
   };
-  run_alone(3, [&] { EXPECT_THROW(Relay::run(3, work), std::bad_alloc); });
+  run_alone(3, [&] { EXPECT_THROW(Pipeline::run(3, work), std::bad_alloc); });
 }
 
 TEST(Helpers, AreReplacedWithATaskThatOutlastsThePatience) {
   Inbox<bool> running;
   std::latch gate(1);
-  const auto stick = [&](Relay&, int) {
+  const auto stick = [&](Pipeline&, int) {
     running.put(true);
     gate.wait();
   };
   ComputePool pool(2, [](const Task&, Duration) {});
-  pool.add({.work = [&] { Relay::run(2, stick); }});
+  pool.add({.work = [&] { Pipeline::run(2, stick); }});
   running.take();
   running.take();
   EXPECT_EQ(pool.age(Task().patience()).size(), 2U);

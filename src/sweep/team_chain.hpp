@@ -1,6 +1,6 @@
 // Carries whole registers between the teams' copies of one block. The copies stand in a line, and
-// each trade moves what they hold one place along it, so a block never holds more than one parcel
-// however many teams there are. None of it is in the ledger, which one team would not have.
+// each transfer moves what they hold one place along it, so a block never holds more than one
+// message however many teams there are. None of it is in the ledger, which one team would not have.
 #pragma once
 
 #include "sweep/requests.hpp"
@@ -8,12 +8,12 @@
 
 namespace adhex::sweep {
 
-class Ferry {
+class TeamChain {
  public:
   enum class Way : std::int8_t { inward = -1, outward = 1 };
 
-  Ferry(const model::Problem& problem, BlockId block, Desk& desk)
-      : problem_(problem), block_(block), desk_(desk) {}
+  TeamChain(const model::Problem& problem, BlockId block, Context& context)
+      : problem_(problem), block_(block), context_(context) {}
 
   /// Starts a new epoch.
   void reset() { places_ = 0; }
@@ -25,7 +25,7 @@ class Ferry {
  private:
   const model::Problem& problem_;
   BlockId block_;
-  Desk& desk_;
+  Context& context_;
   std::uint64_t places_ = 0;
 };
 

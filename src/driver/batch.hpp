@@ -3,7 +3,7 @@
 //
 // A team for which no beat is left repeats the last one, from the same saved pieces, and nothing of
 // it counts. So any number of teams can go on from any save: fewer leave the last beats for a later
-// turn, and more get beats of their own in the next.
+// batch, and more get beats of their own in the next.
 #pragma once
 
 #include <algorithm>
@@ -12,17 +12,17 @@
 
 namespace adhex::driver {
 
-struct Turn {
+struct Batch {
   int first = 0;
   int beats = 1;
 
   /// The first that the evaluation has not finished. If it is `resumed`, a saved step is part of
   /// it.
-  static Turn next(const model::Problem& problem, const EvaluationState& evaluation, int teams,
-                   bool resumed) {
+  static Batch next(const model::Problem& problem, const EvaluationState& evaluation, int teams,
+                    bool resumed) {
     const auto first = static_cast<int>(evaluation.beats.size());
     const int left = static_cast<int>(problem.beats.size()) - first;
-    return {first, std::min(teams, resumed ? evaluation.turn_beats : left)};
+    return {first, std::min(teams, resumed ? evaluation.batch_beats : left)};
   }
 
   int end() const { return first + beats; }

@@ -1,4 +1,4 @@
-#include "worker/shift.hpp"
+#include "worker/epoch_worker.hpp"
 
 #include <algorithm>
 
@@ -6,8 +6,8 @@
 
 namespace adhex::worker {
 
-Shift::Shift(Host& host, store::Pieces& pieces, NodeName parent, const Order& order,
-             const Blocks& earlier, std::vector<EpochWork> earlier_work)
+EpochWorker::EpochWorker(Host& host, store::Pieces& pieces, NodeName parent, const Order& order,
+                         const Blocks& earlier, std::vector<EpochWork> earlier_work)
     : host_(host),
       parent_(std::move(parent)),
       order_{.job = order.job, .epoch = order.epoch, .setup = order.setup},
@@ -15,20 +15,20 @@ Shift::Shift(Host& host, store::Pieces& pieces, NodeName parent, const Order& or
       place_(std::ranges::find(setup_.placement.nodes, host.name()) -
              setup_.placement.nodes.begin()),
       branches_(host, children_of(setup_.placement, place_), setup_.silence),
-      crew_(host, pieces, order.job, order.epoch, setup_, earlier, [this] { report_news(); }),
+      local_(host, pieces, order.job, order.epoch, setup_, earlier, [this] { report_news(); }),
       earlier_work_(std::move(earlier_work)),
       last_order_(host.now()),
       late_(host.now()) {
   lifetime_.repeat(host, order_period, [this] { tick(); });
 }
 
-Hash Shift::sizes() const {
+Hash EpochWorker::sizes() const {
   const model::Problem& problem = setup_.job.problem;
   return checksum(
       encode(std::tuple(setup_.job.kind, problem.model, problem.steps, problem.blocks)).view());
 }
 
-void Shift::obey(const Order& order) {
+void EpochWorker::obey(const Order& order) {
   last_order_ = host_.now();
   if (order.stage_number < order_.stage_number && !order.dismiss) return;
   const bool new_stage = order.stage_number > order_.stage_number && !order.stage.empty();
@@ -42,24 +42,24 @@ void Shift::obey(const Order& order) {
     order_.stage_number = order.stage_number;
   }
   if (news) branches_.send(order_);
-  crew_.set_save_plan(order_.save_plan);
-  crew_.archive().forget_up_to(order_.recorded);
-  if (new_stage) crew_.begin(decode<Stage>(order.stage));
+  local_.set_save_plan(order_.save_plan);
+  local_.save_io().forget_up_to(order_.recorded);
+  if (new_stage) local_.begin(decode<Stage>(order.stage));
 }
 
-void Shift::hear(const NodeName& child, Report report) {
+void EpochWorker::hear(const NodeName& child, Report report) {
   branches_.hear(child, std::move(report));
   report_news();
 }
 
-void Shift::tick() {
+void EpochWorker::tick() {
   if (late_.was_absent(host_.now())) {
     branches_.forgive();
-    crew_.post().forgive();
+    local_.router().forgive();
     last_order_ = host_.now();
   }
-  crew_.tick();
-  crew_.post().chase();
+  local_.tick();
+  local_.router().chase();
   branches_.send(order_);
   Report report = gather();
   if (host_.now() - last_order_ > setup_.silence)
@@ -67,8 +67,8 @@ void Shift::tick() {
   send(std::move(report));
 }
 
-Report Shift::gather() const {
-  Report report = crew_.report();
+Report EpochWorker::gather() const {
+  Report report = local_.report();
   report.job = order_.job;
   report.epoch = order_.epoch;
   if (report.stage == 1) report.earlier_work = earlier_work_;
@@ -76,7 +76,7 @@ Report Shift::gather() const {
   return report;
 }
 
-void Shift::report_news() {
+void EpochWorker::report_news() {
   Report report = gather();
   const Report& last = last_report_;
   const bool finished = report.done && !(last.done && last.stage == report.stage);
@@ -86,7 +86,7 @@ void Shift::report_news() {
   if (finished || saved || troubled) send(std::move(report));
 }
 
-void Shift::send(Report report) {
+void EpochWorker::send(Report report) {
   last_report_ = report;
   host_.send(parent_, place_ == 0 ? Channel::driver : Channel::work,
              encode_work(std::move(report)));

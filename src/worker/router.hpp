@@ -1,6 +1,6 @@
-// Carries parcels between blocks, on this node and off it, and makes up for an unreliable network.
+// Carries messages between blocks, on this node and off it, and makes up for an unreliable network.
 //
-// A block that has waited asks its peers which of its parcels they have sent, and asks for those
+// A block that has waited asks its peers which of its messages they have sent, and asks for those
 // again that did not come before the answer. So nothing is sent twice merely because a link is
 // slow.
 #pragma once
@@ -16,8 +16,8 @@
 namespace adhex::worker {
 
 struct Delivery {
-  std::vector<halo::Parcel> parcels;
-  ADHEX_FIELDS(parcels)
+  std::vector<halo::Message> messages;
+  ADHEX_FIELDS(messages)
 };
 
 struct Query {
@@ -28,34 +28,34 @@ struct Query {
 };
 
 /// What goes on Channel::ghosts.
-struct GhostMessage {
+struct GhostPacket {
   JobId job = 0;
   Epoch epoch = 0;
   std::variant<Delivery, Query> body;
   ADHEX_FIELDS(job, epoch, body)
 };
-Bytes encode_ghosts(const GhostMessage& message);
-GhostMessage decode_ghosts(const Bytes& bytes);
+Bytes encode_ghosts(const GhostPacket& packet);
+GhostPacket decode_ghosts(const Bytes& bytes);
 
-class Post {
+class Router {
  public:
-  /// complete(block) is called to answer a block's Swap. `setup` must outlive it.
-  Post(Host& host, JobId job, Epoch epoch, const Setup& setup,
-       std::function<void(std::size_t block)> complete);
+  /// complete(block) is called to answer a block's Await. `setup` must outlive it.
+  Router(Host& host, JobId job, Epoch epoch, const Setup& setup,
+         std::function<void(std::size_t block)> complete);
 
-  void swap(std::size_t block, sweep::Swap& swap);
-  void hear(const NodeName& from, GhostMessage message);
+  void await(std::size_t block, sweep::Await& await);
+  void hear(const NodeName& from, GhostPacket packet);
 
-  /// Asks after overdue parcels. Call it periodically.
+  /// Asks after overdue messages. Call it periodically.
   void chase();
-  /// Adds the peers that have not answered, or whose parcels never arrive.
+  /// Adds the peers that have not answered, or whose messages never arrive.
   void add_to(Report& report) const;
   void forgive();
 
  private:
   struct Lane {
     Mailbox mailbox;
-    bool awaited = false;  ///< Whether the block can't go on without its trade.
+    bool awaited = false;  ///< Whether the block can't go on without its transfer.
     Duration since{};
     int repeats = 0;
   };
@@ -63,9 +63,9 @@ class Post {
   std::size_t index_of(BlockId block) const { return sweep::index_of(setup_.job.problem, block); }
   /// Null if the block is on another node.
   Lane* find_lane(BlockId block, const halo::Name& name);
-  void start(std::size_t block, sweep::Trade& trade);
-  void deliver(halo::Parcel parcel);
-  void finish_trade(std::size_t block, Lane& lane);
+  void start(std::size_t block, sweep::Transfer& transfer);
+  void deliver(halo::Message message);
+  void finish_transfer(std::size_t block, Lane& lane);
   void send(const NodeName& to, std::variant<Delivery, Query> body);
   void answer(const NodeName& from, const Query& query);
 

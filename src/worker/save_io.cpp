@@ -1,4 +1,4 @@
-#include "worker/archive.hpp"
+#include "worker/save_io.hpp"
 
 #include <algorithm>
 
@@ -12,8 +12,8 @@ using Status = store::Fetched::Status;
 
 }  // namespace
 
-Archive::Archive(Host& host, store::Pieces& pieces, JobId job, Epoch epoch, const Setup& setup,
-                 std::size_t blocks, Callback changed)
+SaveIo::SaveIo(Host& host, store::Pieces& pieces, JobId job, Epoch epoch, const Setup& setup,
+               std::size_t blocks, Callback changed)
     : host_(host),
       pieces_(pieces),
       job_(job),
@@ -22,7 +22,7 @@ Archive::Archive(Host& host, store::Pieces& pieces, JobId job, Epoch epoch, cons
       blocks_(blocks),
       changed_(std::move(changed)) {}
 
-PieceId Archive::saved_piece(std::size_t block, int team, const std::string& name) const {
+PieceId SaveIo::saved_piece(std::size_t block, int team, const std::string& name) const {
   const model::Problem& problem = setup_.job.problem;
   const ItemId* item = setup_.saved.find(name);
   ADHEX_CHECK(item != nullptr);
@@ -30,7 +30,7 @@ PieceId Archive::saved_piece(std::size_t block, int team, const std::string& nam
                             team * problem.blocks.size() + sweep::original_of(problem, block));
 }
 
-void Archive::fetch(std::size_t block, sweep::Fetch& request, Callback done) {
+void SaveIo::fetch(std::size_t block, sweep::Fetch& request, Callback done) {
   const sweep::Fetch asked = request;  // The block may go on before this returns.
   request.pieces.resize(asked.names.size());
   if (asked.names.empty()) return done();
@@ -51,8 +51,8 @@ void Archive::fetch(std::size_t block, sweep::Fetch& request, Callback done) {
   }
 }
 
-void Archive::read(std::size_t block, const PieceId& id, const std::string& name,
-                   std::function<void(Bytes)> wanted) {
+void SaveIo::read(std::size_t block, const PieceId& id, const std::string& name,
+                  std::function<void(Bytes)> wanted) {
   const auto [place, is_new] = reads_.try_emplace({block, name});
   const auto hand_over = [this, place = place] {
     if (!place->second.bytes || !place->second.wanted) return;
@@ -67,7 +67,7 @@ void Archive::read(std::size_t block, const PieceId& id, const std::string& name
   });
 }
 
-void Archive::get(const PieceId& id, const std::string& name, std::function<void(Bytes)> found) {
+void SaveIo::get(const PieceId& id, const std::string& name, std::function<void(Bytes)> found) {
   pieces_.get(id, lifetime_.bind([=, this](store::Fetched fetched) {
     if (fetched.status == Status::found) {
       missing_.erase(id);
@@ -84,7 +84,7 @@ void Archive::get(const PieceId& id, const std::string& name, std::function<void
   }));
 }
 
-void Archive::save(std::size_t block, sweep::Save save) {
+void SaveIo::save(std::size_t block, sweep::Save save) {
   Saving& saving = saving_[save.number];
   if (saving.blocks++ == 0) saving.since = host_.now();
   if (save.precious) {
@@ -99,8 +99,8 @@ void Archive::save(std::size_t block, sweep::Save save) {
   settle(save.number);
 }
 
-void Archive::put(std::size_t block, const sweep::Save::Piece& piece, store::Worth worth,
-                  std::function<void(bool)> done) {
+void SaveIo::put(std::size_t block, const sweep::Save::Piece& piece, store::Worth worth,
+                 std::function<void(bool)> done) {
   const PieceId id = setup_.placement.piece({job_, epoch_, piece.number, piece.name},
                                             static_cast<std::uint32_t>(block));
   pieces_.put(id, piece.bytes, worth,
@@ -112,7 +112,7 @@ void Archive::put(std::size_t block, const sweep::Save::Piece& piece, store::Wor
               }));
 }
 
-void Archive::put_precious(std::size_t block, const sweep::Save::Piece& piece) {
+void SaveIo::put_precious(std::size_t block, const sweep::Save::Piece& piece) {
   put(block, piece, store::Worth::precious, [=, this](bool written) {
     if (!written) {
       return host_.after(retry_delay, lifetime_.bind([=, this] { put_precious(block, piece); }));
@@ -122,7 +122,7 @@ void Archive::put_precious(std::size_t block, const sweep::Save::Piece& piece) {
   });
 }
 
-void Archive::write_next(std::size_t block) {
+void SaveIo::write_next(std::size_t block) {
   put(block, writers_.at(block).left.front(), store::Worth::recomputable, [=, this](bool written) {
     Writer& writer = writers_.at(block);
     writer.written += written ? 1 : 0;
@@ -137,7 +137,7 @@ void Archive::write_next(std::size_t block) {
   });
 }
 
-void Archive::settle(std::uint32_t save) {
+void SaveIo::settle(std::uint32_t save) {
   const Saving saving = saving_.at(save);
   if (saving.blocks < blocks_) return;
   const bool written = saving.pending == 0;
@@ -147,7 +147,7 @@ void Archive::settle(std::uint32_t save) {
   changed_();
 }
 
-void Archive::flush(std::size_t block, sweep::Flush& request, Callback done) {
+void SaveIo::flush(std::size_t block, sweep::Flush& request, Callback done) {
   Writer& writer = writers_[block];
   writer.flushed = [&writer, &request, done = std::move(done)] {
     request.written = writer.written;
@@ -156,13 +156,13 @@ void Archive::flush(std::size_t block, sweep::Flush& request, Callback done) {
   if (writer.left.empty()) std::exchange(writer.flushed, {})();
 }
 
-void Archive::forget_up_to(std::uint32_t save) {
+void SaveIo::forget_up_to(std::uint32_t save) {
   complete_.erase(complete_.begin(), complete_.upper_bound(save));
   std::erase_if(
       saving_, [&](const auto& entry) { return entry.first <= save && entry.second.pending == 0; });
 }
 
-void Archive::add_to(Report& report) const {
+void SaveIo::add_to(Report& report) const {
   report.saves.assign(complete_.begin(), complete_.end());
   report.save_seconds = save_seconds_;
   report.effort.saved_bytes += saved_bytes_;

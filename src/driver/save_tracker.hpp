@@ -12,10 +12,10 @@
 
 namespace adhex::driver {
 
-class SaveBook {
+class SaveTracker {
  public:
   /// Both must outlive it.
-  SaveBook(const Assignment& assignment, const Plan& plan);
+  SaveTracker(const Assignment& assignment, const Plan& plan);
 
   /// Orders the saving of those of `registers` that are new. From then on they replace all that
   /// was kept. With `point`, that is recorded as a place to go on from.

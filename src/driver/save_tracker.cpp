@@ -1,4 +1,4 @@
-#include "driver/save_book.hpp"
+#include "driver/save_tracker.hpp"
 
 #include <algorithm>
 
@@ -22,7 +22,7 @@ Role role_of(const std::string& name) {
 
 }  // namespace
 
-SaveBook::SaveBook(const Assignment& assignment, const Plan& plan)
+SaveTracker::SaveTracker(const Assignment& assignment, const Plan& plan)
     : assignment_(assignment),
       plan_(plan),
       rounds_(assignment.job.problem.rounds()),
@@ -37,16 +37,16 @@ SaveBook::SaveBook(const Assignment& assignment, const Plan& plan)
   }
 }
 
-ItemId SaveBook::item(std::uint32_t save, const std::string& name) const {
+ItemId SaveTracker::item(std::uint32_t save, const std::string& name) const {
   return {assignment_.id, assignment_.epoch, save, name};
 }
 
-std::uint32_t SaveBook::last_number() const {
+std::uint32_t SaveTracker::last_number() const {
   return last_ && last_->epoch == assignment_.epoch ? last_->save : 0;
 }
 
 /// An item that is still wanted, and is no later than the last record, was part of that record.
-bool SaveBook::is_complete(const Items& items) const {
+bool SaveTracker::is_complete(const Items& items) const {
   return std::ranges::all_of(items, [&](const auto& entry) {
     const ItemId& id = entry.second;
     return id.epoch < assignment_.epoch || id.save <= last_number() ||
@@ -54,7 +54,7 @@ bool SaveBook::is_complete(const Items& items) const {
   });
 }
 
-Manifest SaveBook::manifest_of(const Items& items) const {
+Manifest SaveTracker::manifest_of(const Items& items) const {
   Manifest manifest;
   for (const auto& [name, id] : items) {
     manifest.items.push_back(id);
@@ -66,7 +66,7 @@ Manifest SaveBook::manifest_of(const Items& items) const {
   return manifest;
 }
 
-sweep::Keep SaveBook::keep(const sweep::Names& registers, std::optional<Progress> point) {
+sweep::Keep SaveTracker::keep(const sweep::Names& registers, std::optional<Progress> point) {
   sweep::Keep op{next_++};
   Items kept;
   for (const std::string& name : registers) {
@@ -80,10 +80,10 @@ sweep::Keep SaveBook::keep(const sweep::Names& registers, std::optional<Progress
   return op;
 }
 
-bool SaveBook::kept() const { return !commit_ && is_complete(kept_); }
+bool SaveTracker::kept() const { return !commit_ && is_complete(kept_); }
 
-sweep::Forward SaveBook::begin_beat(const Progress& point, const sweep::Names& carried,
-                                    bool reverse) {
+sweep::Forward SaveTracker::begin_beat(const Progress& point, const sweep::Names& carried,
+                                       bool reverse) {
   sweep::Forward op{.from = resumed_ ? plan_.resumption() : schedule::Resumption(),
                     .shape = plan_.shape(resumed_),
                     .reversed = reverse,
@@ -98,7 +98,7 @@ sweep::Forward SaveBook::begin_beat(const Progress& point, const sweep::Names& c
   return op;
 }
 
-void SaveBook::end_beat(bool last) {
+void SaveTracker::end_beat(bool last) {
   // A finished beat's map never changes, but the gradient does with each beat.
   std::erase_if(carried_, [&](const auto& entry) {
     const ItemId* recorded = last_ ? last_->manifest.find(entry.first) : nullptr;
@@ -111,11 +111,11 @@ void SaveBook::end_beat(bool last) {
   resumed_ = false;
 }
 
-std::optional<std::uint32_t> SaveBook::first_save() const {
+std::optional<std::uint32_t> SaveTracker::first_save() const {
   return beat_ ? std::optional(beat_->first_save) : std::nullopt;
 }
 
-std::vector<schedule::Checkpoint> SaveBook::checkpoints_at(int tick) {
+std::vector<schedule::Checkpoint> SaveTracker::checkpoints_at(int tick) {
   using Kind = schedule::Action::Kind;
   Beat& beat = beat_.value();
   if (!beat.cursor) return {{tick, tick}};
@@ -132,7 +132,7 @@ std::vector<schedule::Checkpoint> SaveBook::checkpoints_at(int tick) {
   return beat.cursor->saved_at(round);
 }
 
-SaveBook::Items SaveBook::items_at(int tick) {
+SaveTracker::Items SaveTracker::items_at(int tick) {
   Items items = kept_;
   items.insert(carried_.begin(), carried_.end());
   const std::uint32_t save = beat_->first_save + tick;
@@ -150,7 +150,7 @@ SaveBook::Items SaveBook::items_at(int tick) {
   return items;
 }
 
-std::optional<Progress> SaveBook::next_record() {
+std::optional<Progress> SaveTracker::next_record() {
   if (!is_complete(kept_)) return std::nullopt;
   const std::uint32_t latest = complete_.empty() ? 0 : complete_.back();
   if (beat_ && latest > std::max(beat_->first_save, last_number())) {
@@ -166,14 +166,14 @@ std::optional<Progress> SaveBook::next_record() {
   return commit_;
 }
 
-void SaveBook::recorded(const Progress& progress) {
+void SaveTracker::recorded(const Progress& progress) {
   last_ = progress;
   if (commit_ && commit_->save <= progress.save) commit_.reset();
 }
 
-bool SaveBook::is_precious(const std::string& item) const { return role_of(item) == Role::kept; }
+bool SaveTracker::is_precious(const std::string& item) const { return role_of(item) == Role::kept; }
 
-Progress SaveBook::fallback(const std::string& item) {
+Progress SaveTracker::fallback(const std::string& item) {
   Progress progress = *last_;
   const std::string start = sweep::state_item(plan_.tick_of(progress.position));
   const Role role = item == start ? Role::sweep : role_of(item);

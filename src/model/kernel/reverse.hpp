@@ -14,7 +14,7 @@ inline namespace ADHEX_VECTORS_NAME {
 
 /// Adds to the elements' sensitivities, and leaves K p in the slice's products. `next_run` is the
 /// one at the next x, whose tape is fetched meanwhile.
-ADHEX_INLINE void retreat_elements(const Arrays& arrays, const Slice& slice, const Strip strip,
+ADHEX_INLINE void reverse_elements(const Arrays& arrays, const Slice& slice, const Strip strip,
                                    Prefetcher prefetcher, const Run& next_run) {
   const Source<Lanes> coefficients{arrays.coefficients};
   double* const sums = arrays.sensitivities;
@@ -59,7 +59,7 @@ ADHEX_INLINE void rewind(const StripCells<Model, Lanes, Parameters>& cells,
 }
 
 template <class Model, class Parameters>
-ADHEX_INLINE void retreat_lanes(const StripCells<Model, Lanes, Parameters>& cells,
+ADHEX_INLINE void reverse_lanes(const StripCells<Model, Lanes, Parameters>& cells,
                                 const CellLanes<Lanes>& lanes) {
   constexpr int states = Model::states.size();
   const Arrays& arrays = cells.arrays;
@@ -83,7 +83,7 @@ ADHEX_INLINE void retreat_lanes(const StripCells<Model, Lanes, Parameters>& cell
 
 /// `next_run` is the one at the next x, whose tape is fetched meanwhile.
 template <class Model, class Parameters>
-ADHEX_INLINE void retreat_cells(StripCells<Model, Lanes, Parameters> cells, Prefetcher prefetcher,
+ADHEX_INLINE void reverse_cells(StripCells<Model, Lanes, Parameters> cells, Prefetcher prefetcher,
                                 const Run& next_run) {
   constexpr int states = Model::states.size();
   const std::ptrdiff_t next_gates = next_run.here;
@@ -97,17 +97,17 @@ ADHEX_INLINE void retreat_cells(StripCells<Model, Lanes, Parameters> cells, Pref
     });
     prefetcher.next();
     cells.for_each_part(
-        y, [&](const CellLanes<Lanes>& lanes) ADHEX_INLINE_LAMBDA { retreat_lanes(cells, lanes); });
+        y, [&](const CellLanes<Lanes>& lanes) ADHEX_INLINE_LAMBDA { reverse_lanes(cells, lanes); });
   }
 }
 
 template <class Model, class Parameters>
-[[gnu::flatten]] void retreat_slice(const Arrays& arrays, const Slice& slice) {
+[[gnu::flatten]] void reverse_slice(const Arrays& arrays, const Slice& slice) {
   const Parameters parameters(arrays);
   for_each_strip(slice, [&](const Strip& strip, std::size_t run) {
     const Run& next_run = counterpart(slice.next_runs, run);
-    retreat_elements(arrays, slice, strip, {slice.lookahead, run}, next_run);
-    retreat_cells(StripCells<Model, Lanes, Parameters>::of(arrays, parameters, slice, strip),
+    reverse_elements(arrays, slice, strip, {slice.lookahead, run}, next_run);
+    reverse_cells(StripCells<Model, Lanes, Parameters>::of(arrays, parameters, slice, strip),
                   {slice.lookahead, run}, next_run);
   });
 }

@@ -12,11 +12,11 @@
 
 namespace adhex::worker {
 
-class Archive {
+class SaveIo {
  public:
   /// `changed` is called when there is news for the driver. `setup` must outlive it.
-  Archive(Host& host, store::Pieces& pieces, JobId job, Epoch epoch, const Setup& setup,
-          std::size_t blocks, Callback changed);
+  SaveIo(Host& host, store::Pieces& pieces, JobId job, Epoch epoch, const Setup& setup,
+         std::size_t blocks, Callback changed);
 
   /// `request` must stay in place until `done`, which is never called if a piece is lost.
   void fetch(std::size_t block, sweep::Fetch& request, Callback done);

@@ -1,23 +1,24 @@
-// One node's part in one epoch of a job: its crew, and its place in the tree of orders and reports.
+// One node's part in one epoch of a job: its blocks, and its place in the tree of orders and
+// reports.
 #pragma once
 
 #include "protocol/branches.hpp"
-#include "worker/crew.hpp"
+#include "worker/local_blocks.hpp"
 
 namespace adhex::worker {
 
-class Shift {
+class EpochWorker {
  public:
   /// `order` is the first, and has the setup.
-  Shift(Host& host, store::Pieces& pieces, NodeName parent, const Order& order,
-        const Blocks& earlier, std::vector<EpochWork> earlier_work);
+  EpochWorker(Host& host, store::Pieces& pieces, NodeName parent, const Order& order,
+              const Blocks& earlier, std::vector<EpochWork> earlier_work);
 
   Epoch epoch() const { return order_.epoch; }
   void obey(const Order& order);
   void hear(const NodeName& child, Report report);
   /// Equal for two jobs that allocate alike.
   Hash sizes() const;
-  Crew& crew() { return crew_; }
+  LocalBlocks& local() { return local_; }
 
   /// Whether the driver has been silent for so long that the epoch must be over.
   bool abandoned() const { return host_.now() - last_order_ > 10 * setup_.silence; }
@@ -35,7 +36,7 @@ class Shift {
   Setup setup_;
   std::size_t place_;
   Branches branches_;
-  Crew crew_;
+  LocalBlocks local_;
   std::vector<EpochWork> earlier_work_;
   Duration last_order_;
   LateTicks late_;

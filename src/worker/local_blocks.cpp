@@ -1,9 +1,9 @@
-#include "worker/crew.hpp"
+#include "worker/local_blocks.hpp"
 
 #include <algorithm>
 #include <limits>
 
-#include "base/relay.hpp"
+#include "base/pipeline.hpp"
 #include "protocol/footprint.hpp"
 
 namespace adhex::worker {
@@ -31,39 +31,39 @@ std::optional<Fault> guarded(Work&& work) {
   }
 }
 
-void release(Seat& seat, bool broken) {
-  seat.broken = seat.broken || broken;
-  if (seat.freed) std::exchange(seat.freed, {})();
+void release(KeptBlock& slot, bool broken) {
+  slot.broken = slot.broken || broken;
+  if (slot.freed) std::exchange(slot.freed, {})();
 }
 
 }  // namespace
 
 /// What one run of a block on the pool came to.
-struct Crew::Turn {
+struct LocalBlocks::TaskResult {
   const sweep::Request* request = nullptr;
   std::optional<Fault> fault;
 };
 
-Crew::Crew(Host& host, store::Pieces& pieces, JobId job, Epoch epoch, const Setup& setup,
-           const Blocks& earlier, Callback changed)
+LocalBlocks::LocalBlocks(Host& host, store::Pieces& pieces, JobId job, Epoch epoch,
+                         const Setup& setup, const Blocks& earlier, Callback changed)
     : host_(host),
       job_(job),
       epoch_(epoch),
       setup_(setup),
       changed_(changed),
       problem_(std::make_shared<const model::Problem>(setup.job.problem)),
-      post_(host, job, epoch, setup, [this](std::size_t index) { resume(index); }),
-      archive_(host, pieces, job, epoch, setup, count_here(setup, host.name()), std::move(changed)),
+      router_(host, job, epoch, setup, [this](std::size_t index) { resume(index); }),
+      save_io_(host, pieces, job, epoch, setup, count_here(setup, host.name()), std::move(changed)),
       last_tick_(host.now()) {
   for (std::size_t index = 0; index < setup.placement.node_of_block.size(); ++index) {
     if (setup.placement.of(index) != host.name()) continue;
     here_->insert(sweep::id_of(*problem_, index));
     const auto kept = earlier.find(index);
-    members_[index].seat = kept == earlier.end() ? std::make_shared<Seat>() : kept->second;
+    members_[index].slot = kept == earlier.end() ? std::make_shared<KeptBlock>() : kept->second;
   }
 }
 
-void Crew::begin(Stage stage) {
+void LocalBlocks::begin(Stage stage) {
   if (unfinished_ > 0 || fault_) return;
   stage_ = stage.number;
   totals_ = {};
@@ -71,25 +71,25 @@ void Crew::begin(Stage stage) {
   ops_ = std::make_shared<const std::vector<sweep::Ops>>(std::move(stage.ops));
   for (auto& [index, member] : members_) {
     member.tick = stage.first_tick;
-    stage_ == 1 ? take_seat(index) : start(index);
+    stage_ == 1 ? take_over(index) : start(index);
   }
 }
 
-void Crew::take_seat(std::size_t index) {
-  std::shared_ptr<Seat>& seat = members_.at(index).seat;
-  if (seat->broken) seat = std::make_shared<Seat>();
-  if (seat->running) {
-    seat->freed = lifetime_.bind([this, index] { take_seat(index); });
+void LocalBlocks::take_over(std::size_t index) {
+  std::shared_ptr<KeptBlock>& slot = members_.at(index).slot;
+  if (slot->broken) slot = std::make_shared<KeptBlock>();
+  if (slot->running) {
+    slot->freed = lifetime_.bind([this, index] { take_over(index); });
     return;
   }
   const auto fault = guarded([&] {
-    if (!seat->block) seat->block = std::make_shared<sweep::Block>(problem_, index);
-    seat->block->reset();
-    seat->block->desk().team.count = setup_.placement.teams(problem_->blocks.size());
-    seat->block->desk().clock = [&host = host_] {
-      return seconds(host.now() + std::chrono::duration_cast<Duration>(Relay::borrowed()));
+    if (!slot->block) slot->block = std::make_shared<sweep::Block>(problem_, index);
+    slot->block->reset();
+    slot->block->context().team.count = setup_.placement.teams(problem_->blocks.size());
+    slot->block->context().clock = [&host = host_] {
+      return seconds(host.now() + std::chrono::duration_cast<Duration>(Pipeline::borrowed()));
     };
-    seat->block->desk().is_remote = [here = here_](BlockId id) { return !here->contains(id); };
+    slot->block->context().is_remote = [here = here_](BlockId id) { return !here->contains(id); };
   });
   if (fault) {
     fault_ = fault;
@@ -98,72 +98,72 @@ void Crew::take_seat(std::size_t index) {
   }
 }
 
-void Crew::start(std::size_t index) {
+void LocalBlocks::start(std::size_t index) {
   const Member& member = members_.at(index);
-  member.seat->block->desk().tick = member.tick;
-  member.seat->block->start({ops_, &ops_->at(sweep::team_of(*problem_, index))});
+  member.slot->block->context().tick = member.tick;
+  member.slot->block->start({ops_, &ops_->at(sweep::team_of(*problem_, index))});
   resume(index);
 }
 
-void Crew::resume(std::size_t index) {
+void LocalBlocks::resume(std::size_t index) {
   Member& member = members_.at(index);
-  const std::shared_ptr<Seat> seat = member.seat;
-  seat->running = true;
-  seat->block->desk().save_plan = save_plan_;
-  const auto turn = std::make_shared<Turn>();
-  const auto work = [turn, block = seat->block] {
-    turn->fault = guarded([&] { turn->request = block->resume(); });
+  const std::shared_ptr<KeptBlock> slot = member.slot;
+  slot->running = true;
+  slot->block->context().save_plan = save_plan_;
+  const auto task = std::make_shared<TaskResult>();
+  const auto work = [task, block = slot->block] {
+    task->fault = guarded([&] { task->request = block->resume(); });
   };
-  auto ended = lifetime_.bind([=, this](Duration took) { end_turn(index, *turn, took); });
+  auto ended = lifetime_.bind([=, this](Duration took) { end_task(index, *task, took); });
   const auto done = [=](Duration took) mutable {
-    seat->running = false;
-    release(*seat, turn->fault.has_value());
+    slot->running = false;
+    release(*slot, task->fault.has_value());
     ended(took);
   };
-  const auto overdue = [seat, give_up = lifetime_.bind([this] { give_up_turn(); })]() mutable {
-    release(*seat, true);
+  const auto overdue = [slot, give_up = lifetime_.bind([this] { give_up_task(); })]() mutable {
+    release(*slot, true);
     give_up();
   };
   const double cost =
       estimated_seconds(setup_.job, problem_->blocks[sweep::original_of(*problem_, index)]) /
       (3.0 * problem_->rounds() * static_cast<double>(problem_->beats.size()));
-  host_.compute({work, done, job_, member.turns++, cost, overdue});
+  host_.compute({work, done, job_, member.tasks++, cost, overdue});
 }
 
-void Crew::end_turn(std::size_t index, const Turn& turn, Duration took) {
+void LocalBlocks::end_task(std::size_t index, const TaskResult& task, Duration took) {
   Member& member = members_.at(index);
-  sweep::Desk& desk = member.seat->block->desk();
-  member.tick = desk.tick;
-  account(std::exchange(desk.spent, {}), took);
-  if (turn.request != nullptr) return serve(index, *turn.request);
-  if (!turn.fault) return finish(index);
-  fault_ = turn.fault;
+  sweep::Context& context = member.slot->block->context();
+  member.tick = context.tick;
+  account(std::exchange(context.spent, {}), took);
+  if (task.request != nullptr) return serve(index, *task.request);
+  if (!task.fault) return finish(index);
+  fault_ = task.fault;
   changed_();
 }
 
-void Crew::finish(std::size_t index) {
-  totals_.add(members_.at(index).seat->block->totals());
+void LocalBlocks::finish(std::size_t index) {
+  totals_.add(members_.at(index).slot->block->totals());
   if (--unfinished_ == 0) changed_();
 }
 
-void Crew::give_up_turn() {
+void LocalBlocks::give_up_task() {
   fault_ = {Fault::Kind::unsound, fmt::format("a computation on {} never ended", host_.name())};
   changed_();
 }
 
-void Crew::serve(std::size_t index, const sweep::Request& request) {
+void LocalBlocks::serve(std::size_t index, const sweep::Request& request) {
   const auto go_on = [this, index] { resume(index); };
-  std::visit(Overloaded{[&](sweep::Swap* swap) { post_.swap(index, *swap); },
-                        [&](sweep::Fetch* fetch) { archive_.fetch(index, *fetch, go_on); },
-                        [&](sweep::Flush* flush) { archive_.flush(index, *flush, go_on); },
+  std::visit(Overloaded{[&](sweep::Await* await) { router_.await(index, *await); },
+                        [&](sweep::Fetch* fetch) { save_io_.fetch(index, *fetch, go_on); },
+                        [&](sweep::Flush* flush) { save_io_.flush(index, *flush, go_on); },
                         [&](sweep::Save* save) {
-                          archive_.save(index, std::move(*save));
+                          save_io_.save(index, std::move(*save));
                           go_on();
                         }},
              sweep::Request(request));
 }
 
-void Crew::account(sweep::Spent spent, Duration took) {
+void LocalBlocks::account(sweep::Spent spent, Duration took) {
   const double named = spent.computing + spent.recomputing + spent.packing + spent.saving;
   effort_.add({.computing = spent.computing,
                .recomputing = spent.recomputing,
@@ -176,7 +176,7 @@ void Crew::account(sweep::Spent spent, Duration took) {
   recent_.busy += seconds(took);
 }
 
-void Crew::tick() {
+void LocalBlocks::tick() {
   const double offered =
       seconds(host_.now() - std::exchange(last_tick_, host_.now())) * host_.threads();
   effort_.waiting += offered - seconds(std::exchange(busy_, {}));
@@ -184,7 +184,7 @@ void Crew::tick() {
              (recent_.elapsed + offered) * pace_memory};
 }
 
-Report Crew::report() const {
+Report LocalBlocks::report() const {
   Report report{.stage = stage_,
                 .done = stage_ > 0 && unfinished_ == 0 && !fault_,
                 .slowest_tick = std::numeric_limits<int>::max(),
@@ -201,12 +201,12 @@ Report Crew::report() const {
                             static_cast<float>(recent_.cell_steps / recent_.busy),
                             static_cast<float>(recent_.busy / recent_.elapsed)});
   }
-  post_.add_to(report);
-  archive_.add_to(report);
+  router_.add_to(report);
+  save_io_.add_to(report);
   return report;
 }
 
-EpochWork Crew::work() const {
+EpochWork LocalBlocks::work() const {
   EpochWork work{epoch_, effort_.cell_steps};
   for (const auto& [index, member] : members_) {
     work.cells += problem_->blocks[sweep::original_of(*problem_, index)].cells;
@@ -214,10 +214,10 @@ EpochWork Crew::work() const {
   return work;
 }
 
-Blocks Crew::blocks() const {
+Blocks LocalBlocks::blocks() const {
   Blocks blocks;
   for (const auto& [index, member] : members_) {
-    if (!fault_) blocks[index] = member.seat;
+    if (!fault_) blocks[index] = member.slot;
   }
   return blocks;
 }

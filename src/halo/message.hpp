@@ -1,4 +1,4 @@
-// The values of one copy in one exchange. They are a pure function of the parcel's name, so a
+// The values of one copy in one exchange. They are a pure function of the message's name, so a
 // duplicate is harmless and a replay is safe.
 #pragma once
 
@@ -16,7 +16,7 @@ enum class Pass : std::uint8_t {
   reverse,
   field,
   field_gradient,
-  ferry
+  between_teams
 };
 
 /// Whether a pass runs the plan backwards, as a scatter-add.
@@ -39,11 +39,11 @@ struct Occasion {
 /// A block has at most one exchange under way in each lane.
 inline constexpr std::size_t lanes = 3;
 constexpr std::size_t lane_of(Pass pass) {
-  if (pass == Pass::ferry) return 2;
+  if (pass == Pass::between_teams) return 2;
   return pass == Pass::reverse ? 1 : 0;
 }
 
-/// The job and the epoch are on the message that carries the parcel.
+/// The job and the epoch are on the packet that carries the message.
 struct Name {
   Occasion occasion;
   BlockId source = 0;
@@ -53,7 +53,7 @@ struct Name {
   bool operator==(const Name&) const = default;
 };
 
-struct Parcel {
+struct Message {
   Name name;
   Tally tally;  ///< The sender's, of the decoded values.
   Bytes values;

@@ -6,34 +6,34 @@
 #include <memory>
 
 #include "sweep/block.hpp"
-#include "worker/archive.hpp"
-#include "worker/post.hpp"
+#include "worker/router.hpp"
+#include "worker/save_io.hpp"
 
 namespace adhex::worker {
 
 /// What a node has of one block. Its inputs and buffers may serve the next epoch.
-struct Seat {
+struct KeptBlock {
   std::shared_ptr<sweep::Block> block;
   bool running = false;
-  bool broken = false;  ///< A turn has failed, or never ended.
-  Callback freed;       ///< For the next epoch, which waits for the last one's turn to end.
+  bool broken = false;  ///< A task has failed, or never ended.
+  Callback freed;       ///< For the next epoch, which waits for the last one's task to end.
 };
 /// By their place in the placement.
-using Blocks = std::map<std::size_t, std::shared_ptr<Seat>>;
+using Blocks = std::map<std::size_t, std::shared_ptr<KeptBlock>>;
 
-class Crew {
+class LocalBlocks {
  public:
   /// Takes over those of `earlier` that stay here. `changed` is called when there is news for the
   /// driver. `setup` must outlive it.
-  Crew(Host& host, store::Pieces& pieces, JobId job, Epoch epoch, const Setup& setup,
-       const Blocks& earlier, Callback changed);
+  LocalBlocks(Host& host, store::Pieces& pieces, JobId job, Epoch epoch, const Setup& setup,
+              const Blocks& earlier, Callback changed);
 
   void begin(Stage stage);
   std::uint32_t stage() const { return stage_; }
   void set_save_plan(const sweep::SavePlan& plan) { save_plan_ = plan; }
 
-  Post& post() { return post_; }
-  Archive& archive() { return archive_; }
+  Router& router() { return router_; }
+  SaveIo& save_io() { return save_io_; }
 
   /// Measures the pace since the last call.
   void tick();
@@ -46,18 +46,18 @@ class Crew {
 
  private:
   struct Member {
-    std::shared_ptr<Seat> seat;
+    std::shared_ptr<KeptBlock> slot;
     int tick = 0;
-    std::int64_t turns = 0;
+    std::int64_t tasks = 0;
   };
-  struct Turn;
+  struct TaskResult;
 
-  void take_seat(std::size_t index);
+  void take_over(std::size_t index);
   void start(std::size_t index);
   void resume(std::size_t index);
-  void end_turn(std::size_t index, const Turn& turn, Duration took);
+  void end_task(std::size_t index, const TaskResult& task, Duration took);
   void finish(std::size_t index);
-  void give_up_turn();
+  void give_up_task();
   void account(sweep::Spent spent, Duration took);
   void serve(std::size_t index, const sweep::Request& request);
 
@@ -69,8 +69,8 @@ class Crew {
   std::shared_ptr<const model::Problem> problem_;
   std::shared_ptr<std::set<BlockId>> here_ = std::make_shared<std::set<BlockId>>();
   std::map<std::size_t, Member> members_;
-  Post post_;
-  Archive archive_;
+  Router router_;
+  SaveIo save_io_;
 
   std::uint32_t stage_ = 0;
   std::shared_ptr<const std::vector<sweep::Ops>> ops_;  ///< For each team.

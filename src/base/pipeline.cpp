@@ -1,0 +1,88 @@
+#include "base/pipeline.hpp"
+
+#include <limits>
+#include <thread>
+
+namespace adhex {
+namespace {
+
+/// A mark is usually a few microseconds away, and waking a virtual core takes longer than that.
+constexpr std::chrono::microseconds longest_spin(500);
+
+thread_local Pipeline::Helpers* own_helpers = nullptr;
+thread_local Pipeline::Clock::duration own_borrowed{};
+
+}  // namespace
+
+void Pipeline::set_helpers(Helpers* helpers) { own_helpers = helpers; }
+
+int Pipeline::runners() { return 1 + (own_helpers == nullptr ? 0 : own_helpers->available()); }
+
+Pipeline::Clock::duration Pipeline::borrowed() { return own_borrowed; }
+
+void Pipeline::run(int stages, const Work& work) {
+  Pipeline pipeline(stages, work);
+  const bool shared = stages > 1 && runners() > 1;
+  const auto start = Clock::now();
+  std::optional<int> stage = pipeline.take();
+  if (shared) own_helpers->offer(pipeline);
+  for (; stage; stage = pipeline.take()) pipeline.run_stage(*stage);
+  if (shared) own_helpers->withdraw(pipeline);
+  pipeline.finish();
+  if (shared) own_borrowed += pipeline.worked_ - (Clock::now() - start);
+}
+
+void Pipeline::finish() {
+  std::unique_lock lock(mutex_);
+  all_ended_.wait(lock, [&] { return ended_ == stages_.size(); });
+  for (const Stage& stage : stages_) {
+    if (stage.failure) std::rethrow_exception(stage.failure);
+  }
+}
+
+void Pipeline::follow(int stage, int mark) {
+  if (stage == 0) return;
+  Stage& ahead = stages_[stage - 1];
+  const auto clear = [&] { return ahead.passed >= mark; };
+  if (clear()) return;
+  const auto start = Clock::now();
+  while (!clear() && Clock::now() - start < longest_spin) std::this_thread::yield();
+  std::unique_lock lock(mutex_);
+  ahead.moved.wait(lock, clear);
+  stages_[stage].waited += Clock::now() - start;
+}
+
+void Pipeline::pass(int stage, int mark) {
+  {
+    const std::lock_guard lock(mutex_);
+    stages_[stage].passed = mark;
+  }
+  stages_[stage].moved.notify_one();
+}
+
+int Pipeline::untaken() const {
+  const std::lock_guard lock(mutex_);
+  return static_cast<int>(stages_.size() - taken_);
+}
+
+std::optional<int> Pipeline::take() {
+  const std::lock_guard lock(mutex_);
+  return taken_ < stages_.size() ? std::optional<int>(taken_++) : std::nullopt;
+}
+
+void Pipeline::run_stage(int stage) {
+  const auto start = Clock::now();
+  try {
+    work_(*this, stage);
+  } catch (...) {
+    stages_[stage].failure = std::current_exception();
+  }
+  pass(stage, std::numeric_limits<int>::max());
+  // The lock is held to the end, since the pipeline may be gone as soon as its last stage has
+  // ended.
+  const std::lock_guard lock(mutex_);
+  worked_ += Clock::now() - start - stages_[stage].waited;
+  if (++ended_ == stages_.size()) all_ended_.notify_one();
+}
+
+}  // namespace adhex
