@@ -5,7 +5,7 @@ No node's traffic may grow with the cluster, and a message costs a small machine
 neighbours, so a report of silence does not say who is at fault.
 
 ## Star or tree
-The star is the same code with `fan_out` in `src/control/bulletin.cpp` set to 4,096. All figures are simulated, with a silence limit of
+The star is the same code with `fan_out` in `src/control/cluster_state.cpp` set to 4,096. All figures are simulated, with a silence limit of
 1.5 s, one seed each.
 
 | | star, 64 nodes | star, 1,000 | tree of 16, 64 | tree of 16, 1,000 |

@@ -8,7 +8,7 @@ its speed was relieved only after more than 8 s. Both came from one rule: a fixe
 No fixed wait can serve both, since one move costs 2 s and another 60 s. It is the ski-rental problem: wait until the loss so far
 equals the price. The leader measures the price as the time for which a move kept `fraction_done` from a new high.
 
-These are pretended jobs (`tests/unit/control/moving_test.cpp`). The drift is 700 s on 33 machines, whose speeds differ by up to a
+These are pretended jobs (`tests/unit/node/moving_test.cpp`). The drift is 700 s on 33 machines, whose speeds differ by up to a
 factor of two, and one of which falls to between a half and a quarter every 40 s or so. Work is against a job that never moves, as the
 mean of three seeds.
 

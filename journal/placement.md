@@ -5,7 +5,7 @@ The slowest node sets a job's pace, and each face between two nodes costs bytes 
 have to be whole blocks: bisection by ideal weights can't tell that 512 blocks on 100 nodes run no faster than on 86.
 
 ## Options
-The greedy deal gives the next block to the node that would be done soonest. It is still in `src/control/planner.cpp`, as the fallback
+The greedy deal gives the next block to the node that would be done soonest. It is still in `src/placement/planner.cpp`, as the fallback
 where bisection would overrun memory or lag by 10%; its column was measured by always taking it. Blocks are 128 x 128 x 64 and nodes
 have 4 threads. Surface is in millions of cells on faces between nodes.
 

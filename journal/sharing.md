@@ -5,7 +5,7 @@ Forty users share the cluster, and fits run for hours. Nobody should wait for th
 busy while work waits. A job goes at the pace of its most crowded node, so sharing one node idles all its others.
 
 ## Options
-Each was run on one simulated day of 60 minutes and 3,286 jobs (`tests/unit/control/lab_day_test.cpp`), undisturbed and with the
+Each was run on one simulated day of 60 minutes and 3,286 jobs (`tests/unit/node/lab_day_test.cpp`), undisturbed and with the
 leader's machine lost. Jobs are pretended: loading and moving cost nothing, and a job can't use time that a slowed one leaves. In all
 of them, 99% of light users' small jobs started within 0.008 s.
 

@@ -2,7 +2,7 @@ find_package(CLI11 REQUIRED)
 pkg_check_modules(httplib REQUIRED IMPORTED_TARGET GLOBAL cpp-httplib)
 pkg_check_modules(prometheus REQUIRED IMPORTED_TARGET GLOBAL prometheus-cpp-core)
 
-adhex_layer(app adhex_client adhex_control adhex_etcd CLI11::CLI11)
+adhex_layer(app adhex_client adhex_node adhex_etcd CLI11::CLI11)
 target_link_libraries(adhex_app PRIVATE PkgConfig::httplib PkgConfig::prometheus)
 
 file(READ status_page.html status_page)

@@ -7,8 +7,8 @@
 #include <thread>
 
 #include "control/memory_records.hpp"
-#include "control/node.hpp"
 #include "etcd/keeper.hpp"
+#include "node/node.hpp"
 #include "os/machine.hpp"
 #include "os/machine_name.hpp"
 

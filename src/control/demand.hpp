@@ -38,14 +38,4 @@ struct Demand {
   int turns(int teams) const { return (beats + teams - 1) / teams; }
 };
 
-/// About how many the whole job takes.
-double evaluations(const Job& job);
-Demand demand_of(const Job& job);
-
-/// That of `teams` copies of the blocks, which share the beats.
-Demand with_teams(const Demand& demand, int teams);
-inline Demand as_placed(const Demand& demand, const Placement& placement) {
-  return with_teams(demand, placement.teams(demand.blocks.size()));
-}
-
 }  // namespace adhex::control

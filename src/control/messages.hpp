@@ -7,7 +7,7 @@
 #include <variant>
 #include <vector>
 
-#include "control/bulletin.hpp"
+#include "control/cluster_state.hpp"
 #include "protocol/assignment.hpp"
 #include "protocol/job_status.hpp"
 #include "store/holdings.hpp"
@@ -55,7 +55,7 @@ struct Challenge {
   ADHEX_FIELDS(stamp)
 };
 
-/// To a node's parent in the tree. The answer is a Bulletin.
+/// To a node's parent in the tree. The answer is a StateUpdate.
 struct Heartbeat {
   std::uint64_t term = 0;
   std::uint64_t version = 0;
@@ -88,7 +88,7 @@ struct Order {
   JobId job = 0;
   Epoch epoch = 0;
   bool stop = false;
-  std::string yield;  ///< Why it should give way after its next save, if it should.
+  std::optional<std::string> yield;  ///< Why it should give way after its next save, if it should.
   ADHEX_FIELDS(job, epoch, stop, yield)
 };
 
@@ -102,7 +102,7 @@ struct GiveUp {
 };
 
 /// A driver's heartbeat, with the call that it wants answered, if any. A Progress is answered by
-/// Recorded, and the others by the Word that ends the epoch.
+/// Recorded, and the others by the JobNotice that ends the epoch.
 struct Report {
   JobId job = 0;
   Epoch epoch = 0;
@@ -149,15 +149,15 @@ struct Echo {
 };
 
 /// To the leader.
-struct Complaint {
+struct HealthReport {
   std::vector<NodeName> slow_links;  ///< Ghosts take far longer to these than to other peers.
   bool slow_disk = false;            ///< The sender's own.
   ADHEX_FIELDS(slow_links, slow_disk)
 };
 
 using Message =
-    std::variant<Seek, LeaderId, Join, Challenge, Heartbeat, Bulletin, Suspects, Probe, Assign,
-                 Order, Report, Recorded, Word, Call, Answer, Review, Echo, Complaint>;
+    std::variant<Seek, LeaderId, Join, Challenge, Heartbeat, StateUpdate, Suspects, Probe, Assign,
+                 Order, Report, Recorded, JobNotice, Call, Answer, Review, Echo, HealthReport>;
 
 void send(Host& host, const NodeName& to, const Message& message);
 Message decode_message(const Bytes& bytes);

@@ -5,24 +5,24 @@
 
 namespace adhex::control {
 
-Publisher::Publisher(Host& host, Recorder& recorder, Bulletin head,
-                     std::function<void(const Bulletin&)> publish)
+Publisher::Publisher(Host& host, Recorder& recorder, StateUpdate head,
+                     std::function<void(const StateUpdate&)> publish)
     : recorder_(recorder),
       head_(std::move(head)),
       publish_(std::move(publish)),
       trigger_(host, [this] { flush(); }) {}
 
-void Publisher::tell(const Seat& seat) {
-  members_ = std::max(members_, seat.slot + 1);
-  recorder_.then([this, seat] {
-    seats_[seat.member.name] = seat;
+void Publisher::tell(const TreeNode& tree_node) {
+  slots_ = std::max(slots_, tree_node.slot + 1);
+  recorder_.then([this, tree_node] {
+    nodes_[tree_node.member.name] = tree_node;
     flush_soon();
   });
 }
 
-void Publisher::tell(const Word& word) {
-  recorder_.then([this, word] {
-    words_[word.job] = word;
+void Publisher::tell(const JobNotice& notice) {
+  recorder_.then([this, notice] {
+    notices_[notice.job] = notice;
     flush_soon();
   });
 }
@@ -38,25 +38,25 @@ void Publisher::set_silence(Duration silence) {
   });
 }
 
-/// A bulletin costs every member a message, so a large cluster gets fewer, with more in each.
+/// An update costs every member a message, so a large cluster gets fewer, with more in each.
 void Publisher::flush_soon() {
   changed_ = true;
-  trigger_.pull(members_ * 200us);
+  trigger_.pull(slots_ * 200us);
 }
 
 void Publisher::flush() {
   if (!std::exchange(changed_, false)) return;
   head_.since = head_.version++;
-  Bulletin bulletin = head_;
-  for (auto& [name, seat] : std::exchange(seats_, {})) {
-    seat.version = head_.version;
-    bulletin.seats.push_back(std::move(seat));
+  StateUpdate update = head_;
+  for (auto& [name, tree_node] : std::exchange(nodes_, {})) {
+    tree_node.version = head_.version;
+    update.nodes.push_back(std::move(tree_node));
   }
-  for (auto& [job, word] : std::exchange(words_, {})) {
-    word.version = head_.version;
-    bulletin.words.push_back(std::move(word));
+  for (auto& [job, notice] : std::exchange(notices_, {})) {
+    notice.version = head_.version;
+    update.notices.push_back(std::move(notice));
   }
-  publish_(bulletin);
+  publish_(update);
 }
 
 }  // namespace adhex::control

@@ -1,4 +1,4 @@
-// Turns the leader's recorded changes into bulletins, which its own node's relay spreads.
+// Turns the leader's recorded changes into updates, which its own node sends down the tree.
 #pragma once
 
 #include <functional>
@@ -11,12 +11,12 @@ namespace adhex::control {
 class Publisher {
  public:
   /// `head` has the leader and the cluster's settings.
-  Publisher(Host& host, Recorder& recorder, Bulletin head,
-            std::function<void(const Bulletin&)> publish);
+  Publisher(Host& host, Recorder& recorder, StateUpdate head,
+            std::function<void(const StateUpdate&)> publish);
 
   /// Each is published once all changes so far are recorded.
-  void tell(const Seat& seat);
-  void tell(const Word& word);
+  void tell(const TreeNode& tree_node);
+  void tell(const JobNotice& notice);
   void set_life(const ClusterLife& life);
   void set_silence(Duration silence);
   /// Asking for two copies is always safe, so this does not wait for the records.
@@ -28,12 +28,12 @@ class Publisher {
   void flush_soon();
 
   Recorder& recorder_;
-  Bulletin head_;
-  std::function<void(const Bulletin&)> publish_;
-  std::map<NodeName, Seat> seats_;
-  std::map<JobId, Word> words_;
+  StateUpdate head_;
+  std::function<void(const StateUpdate&)> publish_;
+  std::map<NodeName, TreeNode> nodes_;
+  std::map<JobId, JobNotice> notices_;
   bool changed_ = false;
-  std::uint32_t members_ = 0;
+  std::uint32_t slots_ = 0;
   Trigger trigger_;
 };
 

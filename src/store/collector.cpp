@@ -13,14 +13,14 @@ constexpr Duration longest_interval = std::chrono::seconds(120);
 
 }  // namespace
 
-bool Collector::is_idle(const Shelf::Entry& input) const {
+bool Collector::is_idle(const LocalCopies::Entry& input) const {
   return host_.now() - input.wanted_at >= input_grace;
 }
 
 Holdings Collector::review() {
   const Duration now = host_.now();
   Holdings holdings{.ticket = host_.random()};
-  for (auto& [id, entry] : shelf_.entries()) {
+  for (auto& [id, entry] : local_.entries()) {
     if (now < entry.review_due || (id.is_input() && !is_idle(entry))) continue;
     const bool listed = !holdings.items.empty() && holdings.items.back() == id.item;
     if (!listed && holdings.items.size() + holdings.inputs.size() == most_reviewed) break;
@@ -43,9 +43,9 @@ void Collector::collect(const Holdings& garbage) {
   if (!asked) return;
   for (const Hash& content : garbage.inputs) {
     // A job that the leader had not yet heard of may have wanted it since the review.
-    const Shelf::Entry* entry = shelf_.find({.content = content});
+    const LocalCopies::Entry* entry = local_.find({.content = content});
     if (entry != nullptr && entry->wanted_at + input_grace <= asked.mapped()) {
-      shelf_.remove({.content = content});
+      local_.remove({.content = content});
     }
   }
 }
@@ -58,11 +58,11 @@ void Collector::keep_only(JobId job, Epoch epoch, std::uint32_t save,
 
 void Collector::remove_items(const ItemId& first, const ItemId& last,
                              const std::vector<ItemId>& keep) {
-  const Shelf::Entries& entries = shelf_.entries();
+  const LocalCopies::Entries& entries = local_.entries();
   auto next = entries.lower_bound({.item = first});
   while (next != entries.end() && !next->first.is_input() && next->first.item <= last) {
     const PieceId id = (next++)->first;
-    if (std::ranges::find(keep, id.item) == keep.end()) shelf_.remove(id);
+    if (std::ranges::find(keep, id.item) == keep.end()) local_.remove(id);
   }
 }
 

@@ -2,25 +2,25 @@
 #pragma once
 
 #include "store/holdings.hpp"
-#include "store/shelf.hpp"
+#include "store/local_copies.hpp"
 
 namespace adhex::store {
 
 class Collector {
  public:
-  Collector(Host& host, Shelf& shelf) : host_(host), shelf_(shelf) {}
+  Collector(Host& host, LocalCopies& local) : host_(host), local_(local) {}
 
   Holdings review();
   void collect(const Holdings& garbage);
   void keep_only(JobId job, Epoch epoch, std::uint32_t save, const std::vector<ItemId>& keep);
 
  private:
-  bool is_idle(const Shelf::Entry& input) const;
+  bool is_idle(const LocalCopies::Entry& input) const;
   /// Removes the pieces of the items from `first` to `last`, but for those of `keep`.
   void remove_items(const ItemId& first, const ItemId& last, const std::vector<ItemId>& keep);
 
   Host& host_;
-  Shelf& shelf_;
+  LocalCopies& local_;
   std::map<std::uint64_t, Duration> input_tickets_;  ///< When each review with inputs was made.
 };
 

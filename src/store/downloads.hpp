@@ -5,8 +5,8 @@
 #include <deque>
 #include <map>
 
+#include "store/local_copies.hpp"
 #include "store/peers.hpp"
-#include "store/shelf.hpp"
 
 namespace adhex::store {
 

@@ -13,7 +13,7 @@ void Finder::find(const PieceId& id, Found done) {
   if (searches_.contains(id)) return searches_[id]->waiting.push_back(std::move(done));
   const auto search = std::make_shared<Search>(Search{id, {std::move(done)}});
   searches_[id] = search;
-  shelf_.read(id, [this, search](const std::optional<Copy>& copy) {
+  local_.read(id, [this, search](const std::optional<Copy>& copy) {
     if (copy) return finish(search, Fetched::Status::found, *copy);
     std::vector<const Member*> holders = ring_.holders(search->id, likely_holders);
     std::ranges::stable_partition(
@@ -32,10 +32,10 @@ void Finder::advance(const Shared& search) {
   if (!search->sources.empty()) return pull_next(search);
   if (search->unanswered > 0) return;
   if (search->in_doubt) return finish(search, Fetched::Status::unreachable);
-  if (search->canvasses == canvasses_before_lost) return finish(search, Fetched::Status::lost);
-  if (search->canvasses == 0) return canvass(search, ring_.view());
+  if (search->broadcasts == canvasses_before_lost) return finish(search, Fetched::Status::lost);
+  if (search->broadcasts == 0) return broadcast(search, ring_.view());
   fetch_view_(lifetime_.bind([this, search](const std::optional<View>& view) {
-    view ? canvass(search, *view) : finish(search, Fetched::Status::unreachable);
+    view ? broadcast(search, *view) : finish(search, Fetched::Status::unreachable);
   }));
 }
 
@@ -46,13 +46,13 @@ void Finder::pull_next(const Shared& search) {
   downloads_.pull(source, search->id, [this, search](const std::optional<Copy>& copy) {
     if (copy) return finish(search, Fetched::Status::found, *copy);
     search->pulling = false;
-    if (search->canvasses == canvasses_before_lost) search->in_doubt = true;
+    if (search->broadcasts == canvasses_before_lost) search->in_doubt = true;
     advance(search);
   });
 }
 
-void Finder::canvass(const Shared& search, const View& view) {
-  ++search->canvasses;
+void Finder::broadcast(const Shared& search, const View& view) {
+  ++search->broadcasts;
   const std::pair version(view.term, view.version);
   for (const Member& member : view.members) {
     if (member.state == Member::State::left) continue;

@@ -1,8 +1,9 @@
 // Finds copies. It tries the local disk, then the nodes where the piece belongs, and at last asks
 // every member, since a copy may be anywhere after faults.
 //
-// A piece is lost only if a second canvass fails too, of the members that the leader names at that
-// moment. This node's own view may lack the holders, and a moving copy can escape one canvass.
+// A piece is lost only if a second broadcast fails too, of the members that the leader names at
+// that moment. This node's own view may lack the holders, and a moving copy can escape one
+// broadcast.
 #pragma once
 
 #include <map>
@@ -18,10 +19,10 @@ inline constexpr std::size_t likely_holders = 3;
 
 class Finder {
  public:
-  Finder(Host& host, Shelf& shelf, Peers& peers, Downloads& downloads, const Ring& ring,
+  Finder(Host& host, LocalCopies& local, Peers& peers, Downloads& downloads, const Ring& ring,
          FetchView fetch_view)
       : host_(host),
-        shelf_(shelf),
+        local_(local),
         peers_(peers),
         downloads_(downloads),
         ring_(ring),
@@ -37,18 +38,18 @@ class Finder {
     std::vector<Found> waiting;  ///< Empty once it has ended.
     std::deque<NodeName> sources;
     bool pulling = false;
-    int canvasses = 0;
+    int broadcasts = 0;
     std::size_t unanswered = 0;
     bool in_doubt = false;  ///< Whether a member may have a copy that could not be had.
   };
   using Shared = std::shared_ptr<Search>;
   void advance(const Shared& search);
   void pull_next(const Shared& search);
-  void canvass(const Shared& search, const View& view);
+  void broadcast(const Shared& search, const View& view);
   void finish(const Shared& search, Fetched::Status status, const Copy& copy = {});
 
   Host& host_;
-  Shelf& shelf_;
+  LocalCopies& local_;
   Peers& peers_;
   Downloads& downloads_;
   const Ring& ring_;

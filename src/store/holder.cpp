@@ -6,7 +6,7 @@ namespace adhex::store {
 namespace {
 
 /// Jobs in quick succession share their inputs, and reading large ones again would delay each.
-bool is_trusted(const Shelf::Entry& entry, Duration now) {
+bool is_trusted(const LocalCopies::Entry& entry, Duration now) {
   return entry.size > chunk_size && entry.sound_at &&
          now - *entry.sound_at < std::chrono::minutes(1);
 }
@@ -14,14 +14,14 @@ bool is_trusted(const Shelf::Entry& entry, Duration now) {
 }  // namespace
 
 void Holder::answer(const Ask& ask, std::function<void(Ask::Reply)> done) {
-  if (ask.life.id != shelf_.life().id) return done({.unsure = true});
+  if (ask.life.id != local_.life().id) return done({.unsure = true});
   const auto reply = std::make_shared<Ask::Reply>();
   const auto unfinished = std::make_shared<std::size_t>(1);
   const auto finish_one = [=] {
     if (--*unfinished == 0) done(std::move(*reply));
   };
   for (const PieceId& id : ask.ids) {
-    Shelf::Entry* entry = shelf_.find(id);
+    LocalCopies::Entry* entry = local_.find(id);
     if (entry == nullptr) continue;
     if (ask.for_job) entry->wanted_at = host_.now();
     if (entry->sound() && (!ask.for_job || is_trusted(*entry, host_.now()))) {
@@ -29,8 +29,8 @@ void Holder::answer(const Ask& ask, std::function<void(Ask::Reply)> done) {
       continue;
     }
     ++*unfinished;
-    shelf_.read(id, [=, this](const std::optional<Copy>& copy) {
-      const Shelf::Entry* listed = shelf_.find(id);
+    local_.read(id, [=, this](const std::optional<Copy>& copy) {
+      const LocalCopies::Entry* listed = local_.find(id);
       if (copy) reply->held.push_back(id);
       if (!copy && listed != nullptr && !listed->gone()) reply->unsure = true;
       finish_one();
@@ -40,7 +40,7 @@ void Holder::answer(const Ask& ask, std::function<void(Ask::Reply)> done) {
 }
 
 void Holder::take(const NodeName& from, const Offer& offer, Stored done) {
-  if (offer.life.id != shelf_.life().id) return done("it is in another life of the cluster");
+  if (offer.life.id != local_.life().id) return done("it is in another life of the cluster");
   std::vector<Stored>& waiting = arriving_[offer.id];
   waiting.emplace_back([this, from, offer, done = std::move(done)](const auto& error) {
     done(error ? error : confirm(from, offer));
@@ -50,9 +50,9 @@ void Holder::take(const NodeName& from, const Offer& offer, Stored done) {
     const auto arrived = arriving_.extract(id);
     for (const Stored& waiter : arrived.mapped()) waiter(error);
   };
-  const Shelf::Entry* entry = shelf_.find(offer.id);
+  const LocalCopies::Entry* entry = local_.find(offer.id);
   if (!offer.check && entry != nullptr && entry->sound()) return finish(std::nullopt);
-  shelf_.read(offer.id, [=, this](const std::optional<Copy>& held) {
+  local_.read(offer.id, [=, this](const std::optional<Copy>& held) {
     if (held && held->sum == offer.sum.value_or(held->sum)) return finish(std::nullopt);
     obtain(from, offer, finish);
   });
@@ -60,19 +60,19 @@ void Holder::take(const NodeName& from, const Offer& offer, Stored done) {
 
 void Holder::obtain(const NodeName& from, const Offer& offer, const Stored& done) {
   const Stored written = [this, id = offer.id, idle = offer.idle, done](const auto& error) {
-    if (Shelf::Entry* entry = shelf_.find(id)) entry->wanted_at -= idle;
+    if (LocalCopies::Entry* entry = local_.find(id)) entry->wanted_at -= idle;
     done(error);
   };
-  if (offer.enclosed) return shelf_.write(offer.id, *offer.enclosed, written);
-  if (auto reason = shelf_.refusal(offer.size, offer.worth)) return done(std::move(reason));
+  if (offer.enclosed) return local_.write(offer.id, *offer.enclosed, written);
+  if (auto reason = local_.refusal(offer.size, offer.worth)) return done(std::move(reason));
   downloads_.pull(from, offer.id, [=, this](const std::optional<Copy>& copy) {
     if (!copy) return done(fmt::format("it could not read the piece from {}", from));
-    shelf_.write(offer.id, *copy, written);
+    local_.write(offer.id, *copy, written);
   });
 }
 
 std::optional<std::string> Holder::confirm(const NodeName& from, const Offer& offer) {
-  Shelf::Entry* entry = shelf_.find(offer.id);
+  LocalCopies::Entry* entry = local_.find(offer.id);
   if (entry == nullptr) return "it has dropped the piece";
   if (from == host_.name()) entry->leaving = false;  // The copy is needed here after all.
   if (entry->leaving) return "it is handing the piece on";

@@ -10,8 +10,8 @@ namespace adhex::store {
 
 class Holder {
  public:
-  Holder(Host& host, Shelf& shelf, Downloads& downloads)
-      : host_(host), shelf_(shelf), downloads_(downloads) {}
+  Holder(Host& host, LocalCopies& local, Downloads& downloads)
+      : host_(host), local_(local), downloads_(downloads) {}
 
   void answer(const Ask& ask, std::function<void(Ask::Reply)> done);
   void take(const NodeName& from, const Offer& offer, Stored done);
@@ -22,7 +22,7 @@ class Holder {
   std::optional<std::string> confirm(const NodeName& from, const Offer& offer);
 
   Host& host_;
-  Shelf& shelf_;
+  LocalCopies& local_;
   Downloads& downloads_;
   /// Several holders may offer one piece at once. It is fetched and written once.
   std::map<PieceId, std::vector<Stored>> arriving_;

@@ -3,13 +3,13 @@
 #include <algorithm>
 
 #include "base/planted.hpp"
+#include "store/bulk_lookup.hpp"
+#include "store/chunk_server.hpp"
 #include "store/client_service.hpp"
 #include "store/collector.hpp"
 #include "store/finder.hpp"
 #include "store/holder.hpp"
-#include "store/lender.hpp"
 #include "store/repair.hpp"
-#include "store/roll_call.hpp"
 #include "store/scrub.hpp"
 
 namespace adhex::store {
@@ -17,33 +17,33 @@ namespace adhex::store {
 struct NodeStore::Parts {
   Parts(Host& node, NodeStore& store, const LeaderCalls& leader)
       : host(node),
-        finder(host, shelf, peers, downloads, ring, leader.fetch_view),
+        finder(host, local, peers, downloads, ring, leader.fetch_view),
         clients(host, store, leader) {}
 
   void serve(const NodeName& from, const Request& request, const Peers::Respond& respond);
   void replicate(const PieceId& id, const Copy& copy, const Stored& done);
   void replace_damaged(const PieceId& id);
 
-  /// Runs `callback` outside the present call, and once the shelf knows what it holds.
+  /// Runs `callback` outside the present call, and once the store knows what it holds.
   void later(Callback callback) {
     host.after(
-        {}, lifetime.bind([this, callback = std::move(callback)] { shelf.when_listed(callback); }));
+        {}, lifetime.bind([this, callback = std::move(callback)] { local.when_listed(callback); }));
   }
 
   Host& host;
   Ring ring{std::make_shared<View>()};
-  Shelf shelf{host, [this](const PieceId& id) { replace_damaged(id); }};
+  LocalCopies local{host, [this](const PieceId& id) { replace_damaged(id); }};
   Peers peers{host, [this](const NodeName& from, const Request& request, const auto& respond) {
-                shelf.when_listed([=, this] { serve(from, request, respond); });
+                local.when_listed([=, this] { serve(from, request, respond); });
               }};
-  Lender lender{host, shelf};
+  ChunkServer chunk_server{host, local};
   Downloads downloads{host, peers};
-  Holder holder{host, shelf, downloads};
+  Holder holder{host, local, downloads};
   Replicator replicator{host, peers, ring};
   Finder finder;
-  Repair repair{host, shelf, peers, replicator, ring};
-  Scrub scrub{host, shelf};
-  Collector collector{host, shelf};
+  Repair repair{host, local, peers, replicator, ring};
+  Scrub scrub{host, local};
+  Collector collector{host, local};
   ClientService clients;
   std::uint64_t damaged = 0;
   Lifetime lifetime;
@@ -57,7 +57,7 @@ void NodeStore::Parts::serve(const NodeName& from, const Request& request,
   };
   // A node may be asked before it has its first view.
   const auto learn = [this](const ClusterLife& life) {
-    if (shelf.life().id == 0) shelf.enter(life);
+    if (local.life().id == 0) local.enter(life);
   };
   const auto taken = [respond](const auto& error) { respond(Offer::Reply{error}); };
   if (std::holds_alternative<Offer>(request) && repair.draining()) return taken("it is draining");
@@ -69,16 +69,16 @@ void NodeStore::Parts::serve(const NodeName& from, const Request& request,
                           learn(offer.life);
                           holder.take(from, offer, taken);
                         },
-                        [&](const Read& read) { lender.serve(read, respond); }},
+                        [&](const Read& read) { chunk_server.serve(read, respond); }},
              request);
 }
 
 void NodeStore::Parts::replicate(const PieceId& id, const Copy& copy, const Stored& done) {
-  const auto lent = copy.size() > chunk_size ? lender.lend(id, copy) : nullptr;
+  const auto pinned = copy.size() > chunk_size ? chunk_server.pin(id, copy) : nullptr;
   const Offer offer{
       .id = id, .worth = copy.worth, .size = copy.size(), .enclosed = copy, .sum = copy.sum};
   const std::size_t copies = planted("one-copy-counts") ? 1 : copies_needed(ring.view());
-  replicator.replicate(offer, copies, [=, this, loan = lent](const auto& error) {
+  replicator.replicate(offer, copies, [=, this, loan = pinned](const auto& error) {
     if (!error && copy.worth == Worth::precious) repair.top_up(id);
     done(error);
   });
@@ -88,7 +88,7 @@ void NodeStore::Parts::replace_damaged(const PieceId& id) {
   ++damaged;
   finder.find(id, [this, id](Fetched::Status status, const Copy& copy) {
     if (status != Fetched::Status::found) return;
-    holder.take(host.name(), {.id = id, .enclosed = copy, .life = shelf.life()},
+    holder.take(host.name(), {.id = id, .enclosed = copy, .life = local.life()},
                 [](const auto& /*error*/) {});
   });
 }
@@ -131,10 +131,10 @@ void NodeStore::find_lost(std::vector<PieceId> pieces, std::function<void(bool)>
   });
 }
 
-void NodeStore::limit_to(std::uint64_t bytes) { parts_->shelf.limit_to(bytes); }
+void NodeStore::limit_to(std::uint64_t bytes) { parts_->local.limit_to(bytes); }
 
 void NodeStore::set_view(std::shared_ptr<const View> view) {
-  parts_->shelf.enter(view->life);
+  parts_->local.enter(view->life);
   if (copies_needed(*view) > copies_needed(parts_->ring.view())) parts_->repair.survey_now();
   parts_->ring = Ring(std::move(view));
   parts_->repair.survey_soon();
@@ -151,11 +151,11 @@ void NodeStore::keep_only(JobId job, Epoch epoch, std::uint32_t save,
 
 bool NodeStore::drained() const {
   const auto gone = [](const auto& listed) { return listed.second.gone(); };
-  return parts_->repair.draining() && parts_->shelf.listed() &&
-         std::ranges::all_of(parts_->shelf.entries(), gone) && parts_->holder.idle();
+  return parts_->repair.draining() && parts_->local.listed() &&
+         std::ranges::all_of(parts_->local.entries(), gone) && parts_->holder.idle();
 }
 
-std::uint64_t NodeStore::room() const { return parts_->shelf.room(Worth::recomputable); }
+std::uint64_t NodeStore::room() const { return parts_->local.room(Worth::recomputable); }
 
 std::uint64_t NodeStore::damaged() const { return parts_->damaged; }
 

@@ -30,8 +30,9 @@ struct Repair::Survey {
   std::size_t unanswered = 0;
 };
 
-Repair::Repair(Host& host, Shelf& shelf, Peers& peers, Replicator& replicator, const Ring& ring)
-    : host_(host), shelf_(shelf), peers_(peers), replicator_(replicator), ring_(ring) {}
+Repair::Repair(Host& host, LocalCopies& local, Peers& peers, Replicator& replicator,
+               const Ring& ring)
+    : host_(host), local_(local), peers_(peers), replicator_(replicator), ring_(ring) {}
 
 bool Repair::draining() const {
   const Member* self = ring_.find(host_.name());
@@ -62,7 +63,7 @@ void Repair::survey() {
   if (is_taken_for_down()) return;
   const auto survey = std::make_shared<Survey>();
   std::map<NodeName, std::vector<PieceId>> questions;
-  for (const auto& [id, entry] : shelf_.entries()) {
+  for (const auto& [id, entry] : local_.entries()) {
     if (entry.gone()) continue;  // Any other holder will offer it.
     Survey::Tally& tally = survey->pieces[id];
     for (const Member* member : ring_.holders(id, copies_wanted(entry.worth))) {
@@ -93,60 +94,60 @@ void Repair::conclude(const Survey& survey) {
     if (tally.belongs_here && tally.held == tally.wanted) continue;
     enqueue({.id = id, .urgent = tally.held < needed || draining()});
   }
-  start_chores();
+  start_tasks();
 }
 
 void Repair::top_up(const PieceId& id) {
   host_.after(top_up_after, lifetime_.bind([this, id] {
     enqueue({id});
-    start_chores();
+    start_tasks();
   }));
 }
 
-void Repair::enqueue(const Chore& chore) {
-  const Shelf::Entry* entry = shelf_.find(chore.id);
-  if (entry == nullptr || !queued_.insert(chore.id).second) return;
-  const bool first = chore.urgent && entry->worth == Worth::precious;
-  chores_.insert(first ? chores_.begin() : chores_.end(), chore);
+void Repair::enqueue(const RepairTask& task) {
+  const LocalCopies::Entry* entry = local_.find(task.id);
+  if (entry == nullptr || !queued_.insert(task.id).second) return;
+  const bool first = task.urgent && entry->worth == Worth::precious;
+  tasks_.insert(first ? tasks_.begin() : tasks_.end(), task);
 }
 
-void Repair::start_chores() {
-  while (!chores_.empty() && bytes_under_way_ < most_bytes_under_way) {
-    const Chore chore = std::move(chores_.front());
-    chores_.pop_front();
-    const Shelf::Entry* entry = shelf_.find(chore.id);
+void Repair::start_tasks() {
+  while (!tasks_.empty() && bytes_under_way_ < most_bytes_under_way) {
+    const RepairTask task = std::move(tasks_.front());
+    tasks_.pop_front();
+    const LocalCopies::Entry* entry = local_.find(task.id);
     if (entry == nullptr) {
-      queued_.erase(chore.id);
+      queued_.erase(task.id);
       continue;
     }
     const std::uint64_t bytes = std::max(entry->size, least_chore_bytes);
     // Several small pieces are under way at once, so each rests for longer than its bytes take.
     const std::uint64_t paced = std::max(entry->size, entry->size * most_bytes_under_way / bytes);
-    const Duration rest(chore.urgent ? 0 : paced * 1'000'000 / paced_bytes_per_second);
-    const auto make_way = lifetime_.bind([this, bytes, id = chore.id] {
+    const Duration rest(task.urgent ? 0 : paced * 1'000'000 / paced_bytes_per_second);
+    const auto make_way = lifetime_.bind([this, bytes, id = task.id] {
       queued_.erase(id);
       bytes_under_way_ -= bytes;
-      start_chores();
+      start_tasks();
     });
     bytes_under_way_ += bytes;
-    perform(chore, *entry, [this, rest, make_way] { host_.after(rest, make_way); });
+    perform(task, *entry, [this, rest, make_way] { host_.after(rest, make_way); });
   }
 }
 
-void Repair::perform(const Chore& chore, const Shelf::Entry& entry, Callback done) {
-  const auto holders = ring_.holders(chore.id, copies_wanted(entry.worth));
+void Repair::perform(const RepairTask& task, const LocalCopies::Entry& entry, Callback done) {
+  const auto holders = ring_.holders(task.id, copies_wanted(entry.worth));
   if (holders.empty() || is_taken_for_down()) return done();
   const bool surplus = holders.size() >= copies_needed(ring_.view()) &&
                        std::ranges::find(holders, host_.name(), &Member::name) == holders.end();
-  shelf_.find(chore.id)->leaving = surplus;
-  const Offer offer{chore.id, entry.worth, entry.size, surplus, host_.now() - entry.wanted_at};
+  local_.find(task.id)->leaving = surplus;
+  const Offer offer{task.id, entry.worth, entry.size, surplus, host_.now() - entry.wanted_at};
   replicator_.replicate(offer, holders.size(), [=, this](const std::optional<std::string>& error) {
-    Shelf::Entry* now = shelf_.find(chore.id);
+    LocalCopies::Entry* now = local_.find(task.id);
     const bool leaving = now != nullptr && std::exchange(now->leaving, false);
     if (error) {
       survey_within(retry_after);
     } else if (leaving) {
-      shelf_.remove(chore.id);
+      local_.remove(task.id);
     }
     done();
   });

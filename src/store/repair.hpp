@@ -9,14 +9,14 @@
 #include <deque>
 #include <set>
 
+#include "store/local_copies.hpp"
 #include "store/replicator.hpp"
-#include "store/shelf.hpp"
 
 namespace adhex::store {
 
 class Repair {
  public:
-  Repair(Host& host, Shelf& shelf, Peers& peers, Replicator& replicator, const Ring& ring);
+  Repair(Host& host, LocalCopies& local, Peers& peers, Replicator& replicator, const Ring& ring);
 
   /// The delay lets a node that only restarts come back before its pieces are copied.
   void survey_soon();
@@ -27,7 +27,7 @@ class Repair {
   bool draining() const;
 
  private:
-  struct Chore {
+  struct RepairTask {
     PieceId id;
     bool urgent = false;  ///< Others are paced, to leave the links to running jobs.
   };
@@ -37,17 +37,17 @@ class Repair {
   void survey();
   void ask(const std::shared_ptr<Survey>& survey, const NodeName& node, std::vector<PieceId> ids);
   void conclude(const Survey& survey);
-  void enqueue(const Chore& chore);
-  void start_chores();
-  void perform(const Chore& chore, const Shelf::Entry& entry, Callback done);
+  void enqueue(const RepairTask& task);
+  void start_tasks();
+  void perform(const RepairTask& task, const LocalCopies::Entry& entry, Callback done);
 
   Host& host_;
-  Shelf& shelf_;
+  LocalCopies& local_;
   Peers& peers_;
   Replicator& replicator_;
   const Ring& ring_;
   std::optional<Duration> survey_due_;
-  std::deque<Chore> chores_;
+  std::deque<RepairTask> tasks_;
   std::set<PieceId> queued_;  ///< Waiting or under way.
   std::uint64_t bytes_under_way_ = 0;
   Lifetime lifetime_;

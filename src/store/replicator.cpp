@@ -33,7 +33,7 @@ struct Replicator::Attempt {
   std::set<NodeName> tried;
   std::multiset<std::string> machines;  ///< That have confirmed, or have an offer unanswered.
   std::set<NodeName> awaited;           ///< Those with an unanswered offer that are counted on.
-  std::map<NodeName, Punctuality::Transfer> transfers;
+  std::map<NodeName, TransferTimer::Transfer> transfers;
   std::size_t confirmed = 0;
   std::vector<std::string> refusals;
 };
@@ -77,20 +77,20 @@ const Member* Replicator::next_candidate(const Attempt& attempt) const {
 }
 
 bool Replicator::is_slow(const NodeName& name) const {
-  if (punctuality_.was_late(name, host_.now())) return true;
+  if (timer_.was_late(name, host_.now())) return true;
   const Member* member = ring_.find(name);
   return member != nullptr && (member->slow_disk || (member->slow_link && name != host_.name()));
 }
 
 /// Once the member is known to be slow, another is asked as well, and the first to confirm counts.
-void Replicator::keep_an_eye_on(const std::weak_ptr<Attempt>& watched, const NodeName& name) {
+void Replicator::time_transfer(const std::weak_ptr<Attempt>& watched, const NodeName& name) {
   host_.after(look_for_slowness, lifetime_.bind([this, watched, name] {
     const std::shared_ptr<Attempt> attempt = watched.lock();
     if (!attempt || !attempt->awaited.contains(name)) return;
     // If a second member is late as well, it is this node's link, or everyone's.
     if (attempt->transfers.contains(name) && attempt->transfers.size() == 1)
-      punctuality_.look_at(attempt->transfers.at(name), name, host_.now());
-    if (!is_slow(name)) return keep_an_eye_on(attempt, name);
+      timer_.look_at(attempt->transfers.at(name), name, host_.now());
+    if (!is_slow(name)) return time_transfer(attempt, name);
     attempt->awaited.erase(name);
     advance(attempt);
   }));
@@ -100,18 +100,18 @@ void Replicator::make_offer(const std::shared_ptr<Attempt>& attempt, const Membe
   attempt->tried.insert(member.name);
   attempt->machines.insert(member.machine);
   attempt->awaited.insert(member.name);
-  if (!is_slow(member.name)) keep_an_eye_on(attempt, member.name);
+  if (!is_slow(member.name)) time_transfer(attempt, member.name);
   Offer offer = attempt->offer;
   offer.life = ring_.view().life;
   if (member.name != host_.name() && offer.size > chunk_size && offer.enclosed) {
     offer.enclosed.reset();
-    attempt->transfers[member.name] = punctuality_.begin(host_.now(), offer.size);
+    attempt->transfers[member.name] = timer_.begin(host_.now(), offer.size);
   }
   peers_.call(member.name, std::move(offer), [=, this](const std::optional<Offer::Reply>& reply) {
     const bool stored = reply && !reply->error;
     attempt->awaited.erase(member.name);
     if (const auto transfer = attempt->transfers.extract(member.name)) {
-      punctuality_.end(transfer.mapped(), host_.now(), stored && attempt->done);
+      timer_.end(transfer.mapped(), host_.now(), stored && attempt->done);
     }
     if (stored) {
       ++attempt->confirmed;

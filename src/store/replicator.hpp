@@ -3,9 +3,9 @@
 #pragma once
 
 #include "protocol/ring.hpp"
+#include "store/local_copies.hpp"
 #include "store/peers.hpp"
-#include "store/punctuality.hpp"
-#include "store/shelf.hpp"
+#include "store/transfer_timer.hpp"
 
 namespace adhex::store {
 
@@ -21,7 +21,7 @@ class Replicator {
   Replicator(Host& host, Peers& peers, const Ring& ring)
       : host_(host), peers_(peers), ring_(ring) {}
 
-  /// This node must hold the piece, or else enclose it and, if it exceeds a chunk, lend it.
+  /// This node must hold the piece, or else enclose it and, if it exceeds a chunk, pin it.
   void replicate(Offer offer, std::size_t copies, Stored done);
 
  private:
@@ -29,13 +29,13 @@ class Replicator {
   void advance(const std::shared_ptr<Attempt>& attempt);
   const Member* next_candidate(const Attempt& attempt) const;
   bool is_slow(const NodeName& name) const;
-  void keep_an_eye_on(const std::weak_ptr<Attempt>& watched, const NodeName& name);
+  void time_transfer(const std::weak_ptr<Attempt>& watched, const NodeName& name);
   void make_offer(const std::shared_ptr<Attempt>& attempt, const Member& member);
 
   Host& host_;
   Peers& peers_;
   const Ring& ring_;
-  Punctuality punctuality_;
+  TransferTimer timer_;
   Lifetime lifetime_;
 };
 

@@ -1,13 +1,15 @@
 // Reads every copy again and again, slowly, so that damage is found before a second copy fails.
 #pragma once
 
-#include "store/shelf.hpp"
+#include "store/local_copies.hpp"
 
 namespace adhex::store {
 
 class Scrub {
  public:
-  Scrub(Host& host, Shelf& shelf) : host_(host), shelf_(shelf) { go_on({}, rest_between_laps); }
+  Scrub(Host& host, LocalCopies& local) : host_(host), local_(local) {
+    go_on({}, rest_between_laps);
+  }
 
  private:
   static constexpr Duration rest_between_laps = std::chrono::seconds(30);
@@ -19,14 +21,14 @@ class Scrub {
   }
 
   void check_piece_after(const PieceId& last) {
-    const auto next = shelf_.entries().upper_bound(last);
-    if (next == shelf_.entries().end()) return go_on({}, rest_between_laps);
+    const auto next = local_.entries().upper_bound(last);
+    if (next == local_.entries().end()) return go_on({}, rest_between_laps);
     const Duration rest = rest_between_pieces + Duration(next->second.size / bytes_per_microsecond);
-    shelf_.read(next->first, [this, id = next->first, rest](const auto&) { go_on(id, rest); });
+    local_.read(next->first, [this, id = next->first, rest](const auto&) { go_on(id, rest); });
   }
 
   Host& host_;
-  Shelf& shelf_;
+  LocalCopies& local_;
   Lifetime lifetime_;
 };
 

@@ -3,7 +3,7 @@
 
 #include <deque>
 
-#include "control/node.hpp"
+#include "node/node.hpp"
 #include "sim/sim_records.hpp"
 
 namespace adhex::sim {

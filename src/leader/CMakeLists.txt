@@ -1,0 +1,1 @@
+adhex_layer(leader adhex_placement)

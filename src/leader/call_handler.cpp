@@ -1,0 +1,266 @@
+#include "leader/call_handler.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "leader/queues.hpp"
+#include "protocol/footprint.hpp"
+#include "protocol/limits.hpp"
+
+namespace adhex::control {
+namespace {
+
+std::vector<Hash> inputs_of(const Job& job) {
+  std::set<Hash> contents;
+  for (const auto& [name, pieces] : job.inputs) contents.insert(pieces.begin(), pieces.end());
+  return {contents.begin(), contents.end()};
+}
+
+jobs::Result preview_of(const JobSummary& summary, const LiveJob& live) {
+  if (!live.progress || live.progress->preview.empty() || live.progress->history.empty()) {
+    fail("job {} has no finished iteration to preview", live.id);
+  }
+  const Progress& progress = *live.progress;
+  return {summary, live.job,
+          Outcome{.loss = progress.history.back().loss,
+                  .misfit = progress.history.back().evaluated.misfit,
+                  .manifest = progress.manifest,
+                  .outputs = progress.preview,
+                  .recoveries = progress.recoveries,
+                  .history = progress.history},
+          true};
+}
+
+}  // namespace
+
+CallHandler::CallHandler(Parts parts)
+    : context_(parts), wake_(parts.host, [this] {
+        for (auto next = open_.begin(); next != open_.end();) attempt(Ticket(next++->first));
+      }) {}
+
+void CallHandler::receive(const NodeName& from, const Call& call) {
+  const Ticket ticket{from, call.id};
+  if (open_.contains(ticket)) return;
+  jobs::Request request = jobs::decode_request(call.request);
+  const User user{call.user, call.is_operator};
+  if (auto* submit = std::get_if<jobs::Submit>(&request)) submit->job.owner = user.owner();
+  const Duration patience = jobs::patience_of(request);
+  open_[ticket] = {ticket, user, std::move(request), patience > Duration{}};
+  attempt(ticket);
+  if (patience == Duration{}) return;
+  context_.host.after(patience, lifetime_.bind([this, ticket] {
+    if (open_.contains(ticket)) open_.at(ticket).patient = false;
+    attempt(ticket);
+  }));
+}
+
+void CallHandler::attempt(const Ticket& ticket) {
+  attempt(ticket, [this](Open& open) -> Served {
+    if (open.busy) return std::nullopt;
+    return std::visit([&](const auto& call) { return serve(open, call); }, open.request);
+  });
+}
+
+void CallHandler::attempt(const Ticket& ticket, const std::function<Served(Open&)>& step) {
+  const auto open = open_.find(ticket);
+  if (open == open_.end()) return;
+  Served reply;
+  try {
+    reply = step(open->second);
+  } catch (const Failure& failure) {
+    reply = jobs::Rejected{failure.kind(), failure.what()};
+  }
+  if (!reply) return;
+  open->second.busy = true;
+  context_.recorder.then([this, ticket, bytes = jobs::encode_reply(*reply)] {
+    open_.erase(ticket);
+    send(context_.host, ticket.first, Answer{ticket.second, bytes});
+  });
+}
+
+const JobRecord& CallHandler::readable(const User& user, JobId id) const {
+  const auto record = context_.job_table.kept().find(id);
+  if (record == context_.job_table.kept().end()) {
+    if (context_.job_table.forgotten().contains(id)) {
+      bad_input("job {} has been removed, or never was: the records were set back to before it",
+                id);
+    }
+    if (id > 0 && id <= context_.job_table.last_id()) bad_input("job {} has been removed", id);
+    bad_input("there is no job {}", id);
+  }
+  if (!may_use(user, record->second.summary.queue)) {
+    bad_input("job {} is in a queue that is not {}'s", id, user.name);
+  }
+  return record->second;
+}
+
+/// It first waits for the recorder, which may not have written the result yet.
+CallHandler::Served CallHandler::load_result(Open& open, JobId id,
+                                             std::function<jobs::Reply(ResultRecord)> make_reply) {
+  open.busy = true;
+  auto loaded = [this, ticket = open.ticket, make_reply = std::move(make_reply)](
+                    const std::optional<std::vector<Record>>& found) {
+    attempt(ticket, [&](Open& /*open*/) -> Served {
+      if (!found || found->empty()) return jobs::Unavailable{"the result's record is out of reach"};
+      return make_reply(from_record<ResultRecord>(found->front()));
+    });
+  };
+  context_.recorder.then([this, id, loaded = std::move(loaded)] {
+    context_.records.load(keys::of(keys::result, id), lifetime_.bind(loaded));
+  });
+  return std::nullopt;
+}
+
+/// The view is the published one, so that the nodes get it before the client does.
+CallHandler::Served CallHandler::serve(Open& open, const jobs::GetView& call) {
+  if (open.patient && context_.members.count(Member::State::up) < call.nodes_up)
+    return std::nullopt;
+  open.busy = true;
+  context_.recorder.then([this, ticket = open.ticket] {
+    context_.publisher.flush();
+    attempt(ticket, [this](Open& /*open*/) { return context_.state.view(); });
+  });
+  return std::nullopt;
+}
+
+CallHandler::Served CallHandler::serve(Open& open, const jobs::Submit& call) {
+  if (call.token.empty() || call.token.size() > limits::name_length) {
+    bad_input("a submission needs a token of 1 to {} bytes", limits::name_length);
+  }
+  resolve_queue(open.user, call.queue);
+  if (const JobRecord* made = context_.job_table.find(open.user.name, call.token))
+    return repeat(open, *made);
+  validate(call.job);
+  if (const auto few = context_.status_builder.too_few_machines()) return jobs::Unavailable{*few};
+  if (call.job.inputs.empty()) return take(open, {});
+  open.busy = true;
+  context_.services.find_inputs(
+      call.job.owner, inputs_of(call.job),
+      lifetime_.bind([this, ticket = open.ticket](std::vector<Hash> missing) {
+        attempt(ticket, [&](Open& open) { return take(open, std::move(missing)); });
+      }));
+  return std::nullopt;
+}
+
+/// The checksum that an older release recorded covers more, so the job itself is compared too.
+CallHandler::Served CallHandler::repeat(Open& open, const JobRecord& made) {
+  const Hash sent = checksum_of(std::get<jobs::Submit>(open.request).job);
+  if (made.checksum == sent || made.summary.state != JobState::done) return take(open, {});
+  return load_result(open, made.summary.id, [this, &open, sent](const ResultRecord& result) {
+    return take(open, {}, checksum_of(result.job) == sent);
+  });
+}
+
+/// A retry may have made the job while this call's inputs were looked for.
+jobs::Reply CallHandler::take(const Open& open, std::vector<Hash> missing, bool same_job) {
+  const auto& call = std::get<jobs::Submit>(open.request);
+  const std::string queue = resolve_queue(open.user, call.queue);
+  const JobRecord* record = context_.job_table.find(open.user.name, call.token);
+  if (record == nullptr) {
+    const JobId removed = context_.job_table.removed_with({open.user.name, call.token});
+    if (removed > call.after.value_or(0)) {
+      if (!call.after)
+        bad_input("the key was used for job {}, which has just been removed", removed);
+      return jobs::Submitted{.removed = removed};
+    }
+    if (!missing.empty()) return jobs::Submitted{.missing = std::move(missing)};
+    record = &context_.job_table.add(open.user.name, call.token, queue, call.job);
+    context_.named_inputs.add(call.job);
+  } else if (!(same_job || context_.job_table.is_same(*record, call.job)) ||
+             record->summary.queue != queue) {
+    bad_input("the key was used for job {}, which is another job or in another queue",
+              record->summary.id);
+  }
+  return jobs::Submitted{record->summary.id, record->summary.queue,
+                         !context_.members.single_machine()};
+}
+
+CallHandler::Served CallHandler::serve(Open& open, const jobs::Status& call) {
+  const JobRecord& record = readable(open.user, call.id);
+  if (open.patient && !context_.job_table.released(record.summary)) return std::nullopt;
+  if (call.look && record.summary.state == JobState::done && !std::exchange(open.looked, true)) {
+    open.busy = true;
+    context_.lost_results.look_at(call.id, lifetime_.bind([this, ticket = open.ticket] {
+      if (open_.contains(ticket)) open_.at(ticket).busy = false;
+      attempt(ticket);
+    }));
+    return std::nullopt;
+  }
+  JobStatus status = context_.status_builder.job(record);
+  const bool has_story = record.summary.kind == JobKind::fit || record.epoch > 1;
+  if (record.summary.state != JobState::done || !has_story) return status;
+  return load_result(open, call.id, [status](ResultRecord result) mutable {
+    status.history = std::move(result.outcome.history);
+    status.recoveries = std::move(result.outcome.recoveries);
+    return status;
+  });
+}
+
+CallHandler::Served CallHandler::serve(Open& open, const jobs::GetCluster& /*call*/) const {
+  return context_.status_builder.cluster(open.user);
+}
+
+CallHandler::Served CallHandler::serve(Open& open, const jobs::GetResult& call) {
+  const JobSummary summary = readable(open.user, call.id).summary;
+  const bool released = context_.job_table.released(summary);
+  if (!released && !(call.preview && summary.kind == JobKind::fit)) {
+    fail("job {} is not released yet", call.id);
+  }
+  if (!has_ended(summary.state)) return preview_of(summary, context_.job_table.live().at(call.id));
+  if (summary.state != JobState::done) {
+    refuse("job {} was {}: {}", call.id, name_of(summary.state), summary.reason);
+  }
+  return load_result(open, call.id, [summary, released](ResultRecord result) {
+    return jobs::Result{summary, std::move(result.job), std::move(result.outcome), !released};
+  });
+}
+
+CallHandler::Served CallHandler::serve(Open& open, const jobs::ListResults& call) const {
+  std::optional<std::string> queue;
+  if (call.queue) queue = resolve_queue(open.user, *call.queue);
+  jobs::Released list = context_.status_builder.released(open.user, queue, call.after);
+  if (open.patient && list.jobs.empty()) return std::nullopt;
+  return list;
+}
+
+CallHandler::Served CallHandler::serve(Open& open, const jobs::ChangeJob& call) {
+  using Action = jobs::ChangeJob::Action;
+  JobTable& job_table = context_.job_table;
+  const bool removed =
+      call.id > 0 && call.id <= job_table.last_id() && !job_table.kept().contains(call.id);
+  if (removed && call.action == Action::remove) {
+    if (!job_table.forgotten().contains(call.id)) return JobSummary{call.id};
+    if (!open.user.is_operator) bad_input("only the operator can remove a forgotten job");
+    job_table.remove_forgotten(call.id);
+    return JobSummary{call.id};
+  }
+  const JobRecord& record = readable(open.user, call.id);
+  const JobSummary summary = record.summary;
+  if (!open.user.is_operator && summary.user != open.user.name) {
+    bad_input("job {} is {}'s, and only they or the operator can change it", call.id, summary.user);
+  }
+  if (call.action == Action::remove) {
+    if (!job_table.released(summary))
+      bad_input("job {} is not released, so it can't be removed", call.id);
+    job_table.remove(call.id);
+    return summary;
+  }
+  if (call.action == Action::stop && summary.kind != JobKind::fit) {
+    bad_input("job {} is no fit, so it has no iteration to stop at; cancel it instead", call.id);
+  }
+  if (!has_ended(summary.state) && call.action == Action::stop) {
+    job_table.ask_to_stop(call.id);
+    context_.epochs.send_order(job_table.live().at(call.id));
+  } else if (!has_ended(summary.state) && call.action == Action::cancel) {
+    job_table.drop(call.id, JobState::cancelled, open.user.name + " asked for it");
+  }
+  return context_.status_builder.summary(record);
+}
+
+CallHandler::Served CallHandler::serve(Open& open, const jobs::ChangeNode& call) {
+  if (!open.user.is_operator) bad_input("only the operator can drain or forget a node");
+  context_.members.change(call);
+  return jobs::Done{};
+}
+
+}  // namespace adhex::control

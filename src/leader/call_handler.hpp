@@ -1,0 +1,74 @@
+// Answers clients' calls on the leader. Every reply, even "no such job", waits until the state
+// that it was read from is recorded and this node is known to have led after the call came.
+#pragma once
+
+#include <map>
+
+#include "control/local_services.hpp"
+#include "leader/epochs.hpp"
+#include "leader/named_inputs.hpp"
+#include "leader/status_builder.hpp"
+#include "protocol/job_calls.hpp"
+
+namespace adhex::control {
+
+class CallHandler {
+ public:
+  struct Parts {
+    Host& host;
+    const NodeSettings& settings;
+    Records& records;
+    Recorder& recorder;
+    Publisher& publisher;
+    LocalServices& services;
+    const ClusterState& state;
+    MemberTable& members;
+    JobTable& job_table;
+    Epochs& epochs;
+    NamedInputs& named_inputs;
+    const StatusBuilder& status_builder;
+    LostResults& lost_results;
+  };
+  explicit CallHandler(Parts parts);
+
+  void receive(const NodeName& from, const Call& call);
+  /// Has the calls that wait for a change look again.
+  void wake() { wake_.pull(); }
+
+ private:
+  /// A node, and its number for the call.
+  using Ticket = std::pair<NodeName, std::uint64_t>;
+  struct Open {
+    Ticket ticket;
+    User user;
+    jobs::Request request;
+    bool patient = false;  ///< Whether it may still wait for a change.
+    bool busy = false;     ///< Whether something that it started will answer it.
+    bool looked = false;   ///< Whether the job's arrays have been looked for.
+  };
+  /// Nothing: the call waits, or is busy.
+  using Served = std::optional<jobs::Reply>;
+
+  void attempt(const Ticket& ticket, const std::function<Served(Open&)>& step);
+  void attempt(const Ticket& ticket);
+  const JobRecord& readable(const User& user, JobId id) const;
+  Served load_result(Open& open, JobId id, std::function<jobs::Reply(ResultRecord)> make_reply);
+  Served repeat(Open& open, const JobRecord& made);
+  jobs::Reply take(const Open& open, std::vector<Hash> missing, bool same_job = false);
+
+  Served serve(Open& open, const jobs::GetView& call);
+  Served serve(Open& open, const jobs::Submit& call);
+  Served serve(Open& open, const jobs::Status& call);
+  Served serve(Open& open, const jobs::GetCluster& call) const;
+  Served serve(Open& open, const jobs::GetResult& call);
+  Served serve(Open& open, const jobs::ListResults& call) const;
+  Served serve(Open& open, const jobs::ChangeJob& call);
+  Served serve(Open& open, const jobs::ChangeNode& call);
+
+  Parts context_;
+  std::map<Ticket, Open> open_;
+  Trigger wake_;
+  Lifetime lifetime_;
+};
+
+}  // namespace adhex::control

@@ -1,0 +1,99 @@
+// The leader's jobs: their order, their queues, and what is recorded of each. Every change is
+// recorded in the order in which it was made.
+//
+// A job is released when it and all before it in its queue have ended. That follows from the
+// recorded states alone, so every leader gives the same order, and a release is never taken back.
+#pragma once
+
+#include <deque>
+#include <map>
+#include <set>
+
+#include "control/publisher.hpp"
+#include "leader/forgotten.hpp"
+#include "placement/live_job.hpp"
+
+namespace adhex::control {
+
+class JobTable {
+ public:
+  JobTable(Host& host, Recorder& recorder, Publisher& publisher, Callback changed);
+
+  /// Takes the records in the order of their keys, and ignores those of others.
+  void load(const Record& record);
+
+  /// Acts on the record of a setback, once all others are loaded. Nodes still hold the pieces and
+  /// the fences of what was forgotten, and may still run it, so no id or epoch of it is used again.
+  void skip_forgotten(const Record& setback);
+
+  /// The job that this user's token made, if it is kept.
+  const JobRecord* find(const std::string& user, const std::string& token) const;
+  /// Whether `job` is the one of `record`. A finished job of an older release may fail this.
+  bool is_same(const JobRecord& record, const Job& job) const;
+  /// The last job that `token` made, if that was removed lately, and else 0.
+  JobId removed_with(const Token& token) const;
+  /// Throws a Failure if a limit leaves no room for it.
+  const JobRecord& add(const std::string& user, const std::string& token, const std::string& queue,
+                       const Job& job);
+  void begin_epoch(LiveJob& live, Placement placement, std::vector<Share> shares);
+  void end_epoch(LiveJob& live, Interruption interruption);
+  /// Returns false if the save is too large to record, in which case the job has been refused.
+  bool save(LiveJob& live, const Progress& progress);
+  void ask_to_stop(JobId id);
+  // These two destroy the LiveJob.
+  void finish(JobId id, const Outcome& outcome);
+  void drop(JobId id, JobState state, const std::string& reason);
+  void remove(JobId id);
+  void remove_forgotten(JobId id);
+
+  const std::map<JobId, JobRecord>& kept() const { return kept_; }
+  LiveJobs& live() { return live_; }
+  const LiveJobs& live() const { return live_; }
+  Forgotten& forgotten() { return forgotten_; }
+  const Forgotten& forgotten() const { return forgotten_; }
+  JobId last_id() const { return last_id_; }
+  /// How many jobs this leader has dropped or removed.
+  std::size_t gone() const { return gone_; }
+
+  struct Queue {
+    std::set<JobId> kept;
+    std::set<JobId> live;
+  };
+  const std::map<std::string, Queue>& queues() const { return queues_; }
+  /// The first job before this one in its queue that has not ended.
+  std::optional<JobId> release_waits_for(const JobSummary& job) const;
+  bool released(const JobSummary& job) const;
+
+  /// What is over and what is garbage, of a job that may be live, ended, removed or yet to come.
+  JobNotice notice(JobId id) const;
+
+ private:
+  void index(const JobRecord& record);
+  static void specify(LiveJob& live, SpecRecord spec);
+  void check_room(const std::string& user, std::size_t bytes) const;
+  bool refuse_if_too_large(JobId id, const Record& record);
+  void spend(const Token& token, JobId id);
+  void forget_old_tokens(Change& change);
+  Record run_record(LiveJob& live);
+  void end(JobRecord& record, JobState state, std::optional<Record> result);
+
+  Host& host_;
+  Recorder& recorder_;
+  Publisher& publisher_;
+  Callback changed_;
+  JobId last_id_ = 0;
+  std::map<JobId, JobRecord> kept_;
+  LiveJobs live_;
+  std::map<std::string, Queue> queues_;
+  std::map<Token, JobId> tokens_;
+  /// The tokens of removed jobs, oldest first, against a late copy of their submission.
+  std::deque<std::tuple<Duration, Token, JobId>> spent_tokens_;
+  std::map<Token, JobId> last_removed_;
+  Forgotten forgotten_;
+  std::uint64_t bytes_ = 0;
+  std::size_t gone_ = 0;
+};
+
+bool is_garbage(const JobNotice& notice, const ItemId& item);
+
+}  // namespace adhex::control

@@ -1,0 +1,211 @@
+#include "leader/leader.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include <utility>
+
+#include "leader/call_handler.hpp"
+#include "leader/scheduler.hpp"
+#include "placement/rebalancer.hpp"
+#include "placement/stragglers.hpp"
+
+namespace adhex::control {
+
+class Leader::Parts {
+ public:
+  Parts(const Context& context, const LeaderId& self, Recorder& recorder)
+      : host_(context.host),
+        recorder_(recorder),
+        state_(context.tree.state()),
+        founded_(context.records.life()),
+        publisher_(host_, recorder,
+                   {self, 0, 0, context.settings.single_machine, context.settings.silence},
+                   [&tree = context.tree, self](const StateUpdate& news) {
+                     tree.receive(self.name, news);
+                   }),
+        members_(host_, recorder, publisher_, context.settings.single_machine,
+                 {std::bind_front(&Epochs::lose, &epochs_),
+                  std::bind_front(&Epochs::welcome_back, &epochs_),
+                  [this] {
+                    lost_results_.look_at_all_soon();
+                    changed();
+                  },
+                  [this] { start_saving(); }}),
+        detector_(host_, self.term, context.settings.silence, members_, publisher_,
+                  [this] { scheduler_.reconsider(); }),
+        job_table_(host_, recorder, publisher_, [this] { changed(); }),
+        epochs_(host_, recorder, publisher_, members_, detector_, job_table_),
+        placer_(detector_, context.settings.computes ? Spread::useful : Spread::all),
+        scheduler_(host_, context.settings, members_, detector_, job_table_, epochs_, placer_),
+        rebalancer_(host_, members_, job_table_.live(),
+                    {std::bind_front(&Epochs::yield, &epochs_),
+                     std::bind_front(&Epochs::move_now, &epochs_)},
+                    placer_),
+        stragglers_(host_, members_, job_table_.live()),
+        named_inputs_(host_, context.records, recorder, job_table_),
+        lost_results_(host_, context.records, context.services, job_table_),
+        status_builder_(host_, context.settings, context.records, members_, detector_, job_table_,
+                        lost_results_),
+        calls_({host_, context.settings, context.records, recorder, publisher_, context.services,
+                context.tree.state(), members_, job_table_, epochs_, named_inputs_, status_builder_,
+                lost_results_}) {}
+
+  /// The nodes are taken to be as recorded, until the tree or a driver says otherwise.
+  void open(const std::vector<Record>& records, const NodeName& previous) {
+    publisher_.set_life(life_of(records));
+    for (const Record& record : records) {
+      record.key.starts_with(keys::node) ? members_.load(record) : job_table_.load(record);
+    }
+    for (const Record& record : records) {
+      if (record.key.starts_with(setback_prefix)) job_table_.skip_forgotten(record);
+    }
+    publisher_.set_silence(detector_.silence());
+    detector_.suspect(previous, detector_.silence());
+    lost_results_.look_at_all_soon();
+    changed();
+  }
+
+  void receive(const NodeName& from, const Message& message) {
+    std::visit(Overloaded{
+                   [&](const Join& join) { admit(from, join); },
+                   [&](const Suspects& suspects) {
+                     for (const auto& [node, silent] : suspects.silent)
+                       detector_.suspect(node, silent);
+                   },
+                   [&](const Probe& probe) { detector_.receive(probe); },
+                   [&](const Report& report) {
+                     if (members_.find(from) != nullptr) epochs_.receive(from, report);
+                   },
+                   [&](const HealthReport& report) { stragglers_.receive(from, report); },
+                   [&](const Call& call) { calls_.receive(from, call); },
+                   [&](const Review& review) { answer(review); },
+                   [](const auto& /*other*/) {},
+               },
+               message);
+  }
+
+ private:
+  /// The first leader records it, and draws it if the records came without one.
+  ClusterLife life_of(const std::vector<Record>& records) {
+    const auto found = std::ranges::find(records, keys::life, &Record::key);
+    if (found != records.end()) return from_record<ClusterLife>(*found);
+    const ClusterLife life =
+        founded_.id != 0 ? founded_ : ClusterLife{host_.random() | 1, !records.empty()};
+    recorder_.change({{to_record(keys::life, life)}});
+    return life;
+  }
+
+  void changed() {
+    scheduler_.reconsider();
+    calls_.wake();
+  }
+
+  /// An epoch that began on one machine saves nothing. A fit loses at most an iteration by
+  /// beginning another; any other job would lose all its work, so it runs on.
+  void start_saving() {
+    for (auto& [id, live] : job_table_.live()) {
+      if (live.job.kind == JobKind::fit && live.can_yield()) {
+        epochs_.yield(live, "a second machine has joined, so it can save");
+      }
+    }
+  }
+
+  void admit(const NodeName& from, const Join& join) {
+    host_.learn_address(from, join.offer.address);
+    if (join.life != 0 && join.life != state_.life().id) {
+      send(host_, from, state_.since(0, 0));
+    } else if (detector_.is_fresh(join.stamp)) {
+      members_.admit(from, join.offer);
+    } else {
+      send(host_, from, Challenge{detector_.stamp()});
+    }
+  }
+
+  void answer(Review review) {
+    store::Holdings& garbage = review.holdings;
+    for (const ItemId& item : garbage.items) job_table_.forgotten().notice(item.job);
+    if (job_table_.forgotten().may_name_inputs()) garbage.inputs.clear();
+    std::erase_if(garbage.items, [&](const ItemId& item) {
+      return !is_garbage(job_table_.notice(item.job), item);
+    });
+    std::erase_if(garbage.inputs,
+                  [&](const Hash& input) { return !named_inputs_.is_unnamed(input); });
+    review.answered = true;
+    const bool harmless = garbage.empty();
+    const auto reply = [this, review = std::move(review)] {
+      send(host_, review.path.back(), review);
+    };
+    harmless ? reply() : recorder_.then(reply);
+  }
+
+  Host& host_;
+  Recorder& recorder_;
+  const ClusterState& state_;
+  ClusterLife founded_;
+  Publisher publisher_;
+  MemberTable members_;
+  FailureDetector detector_;
+  JobTable job_table_;
+  Epochs epochs_;
+  Placer placer_;
+  Scheduler scheduler_;
+  Rebalancer rebalancer_;
+  Stragglers stragglers_;
+  NamedInputs named_inputs_;
+  LostResults lost_results_;
+  StatusBuilder status_builder_;
+  CallHandler calls_;
+};
+
+Leader::Leader(Context context, const LeaderId& self, NodeName previous,
+               std::function<void(const std::optional<std::string>&)> ended)
+    : context_(context),
+      self_(self),
+      previous_(std::move(previous)),
+      ended_(std::move(ended)),
+      recorder_(context_.host, context_.records, self, context_.settings.silence,
+                [this] { ended_({}); }) {
+  load();
+}
+
+Leader::~Leader() = default;
+
+void Leader::load() {
+  context_.records.load(keys::state,
+                        lifetime_.bind([this](std::optional<std::vector<Record>> found) {
+                          found ? start_serving(*found)
+                                : context_.host.after(50ms, lifetime_.bind([this] { load(); }));
+                        }));
+}
+
+void Leader::start_serving(const std::vector<Record>& records) {
+  parts_ = std::make_unique<Parts>(context_, self_, recorder_);
+  try {
+    parts_->open(records, previous_);
+  } catch (const Failure& failure) {
+    recorder_.forget();
+    parts_.reset();
+    ended_(failure.what());
+    return;
+  }
+  spdlog::info("{} leads in term {}, with {} records", self_.name, self_.term, records.size());
+  for (const auto& [from, message] : std::exchange(early_, {})) {
+    try {
+      receive(from, message);
+    } catch (const Failure& failure) {
+      spdlog::warn("dropped a message from {}: {}", from, failure.what());
+    }
+  }
+}
+
+/// What comes before the records are loaded is kept, so that nobody has to wait for a repeat.
+void Leader::receive(const NodeName& from, const Message& message) {
+  constexpr std::size_t most_early = 4096;
+  if (parts_) {
+    parts_->receive(from, message);
+  } else if (early_.size() < most_early) {
+    early_.emplace_back(from, message);
+  }
+}
+
+}  // namespace adhex::control

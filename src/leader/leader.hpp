@@ -1,0 +1,50 @@
+// One term of leading: it loads the records, adopts the jobs that are running, and then answers
+// nodes and clients until it is deposed.
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "control/local_services.hpp"
+#include "control/node_settings.hpp"
+#include "control/recorder.hpp"
+#include "membership/heartbeat_tree.hpp"
+
+namespace adhex::control {
+
+class Leader {
+ public:
+  struct Context {
+    Host& host;
+    const NodeSettings& settings;
+    Records& records;
+    LocalServices& services;
+    HeartbeatTree& tree;
+  };
+  /// `previous` led before, and fell silent. Once `ended` has run, destroy the leader in a later
+  /// event. It gets the reason if the records can't be read.
+  Leader(Context context, const LeaderId& self, NodeName previous,
+         std::function<void(const std::optional<std::string>& obstacle)> ended);
+  ~Leader();
+
+  std::uint64_t term() const { return self_.term; }
+  bool serves() const { return parts_ != nullptr; }
+  /// Ignores what is not meant for a leader.
+  void receive(const NodeName& from, const Message& message);
+
+ private:
+  class Parts;
+  void load();
+  void start_serving(const std::vector<Record>& records);
+
+  Context context_;
+  LeaderId self_;
+  NodeName previous_;
+  std::function<void(const std::optional<std::string>&)> ended_;
+  Recorder recorder_;
+  std::unique_ptr<Parts> parts_;
+  std::vector<std::pair<NodeName, Message>> early_;
+  Lifetime lifetime_;
+};
+
+}  // namespace adhex::control

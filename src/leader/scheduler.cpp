@@ -1,0 +1,203 @@
+#include "leader/scheduler.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "placement/fair_share.hpp"
+
+namespace adhex::control {
+namespace {
+
+using Scope = Occupancy::Scope;
+
+/// Small jobs that a user may run whatever else they hold: so many, of so much work in all.
+constexpr int free_small_jobs = 8;
+constexpr double free_core_seconds = 60;
+/// The part of the threads that may stay idle while a job waits for its user's turn.
+constexpr double tolerated_idleness = 0.1;
+/// The same for the time that running jobs leave unused.
+constexpr double tolerated_slack = 0.05;
+/// How long a new leader waits for the nodes that the cluster starts with.
+constexpr Duration gathering_time = 5s;
+/// A cluster that lives for one job does not get its nodes back, unless they were only paused.
+constexpr Duration passing_absence = 60s;
+
+bool is_free(const LiveJob& small, const JobTable& job_table) {
+  int jobs = 1;
+  double core_seconds = small.demand.core_seconds;
+  for (const auto& [id, other] : job_table.live()) {
+    if (other.user != small.user || !holds_nodes(other) || !is_small(other)) continue;
+    ++jobs;
+    core_seconds += other.demand.core_seconds;
+  }
+  return jobs <= free_small_jobs && core_seconds <= free_core_seconds;
+}
+
+}  // namespace
+
+Scheduler::Scheduler(Host& host, const NodeSettings& settings, const MemberTable& members,
+                     const FailureDetector& detector, JobTable& job_table, Epochs& epochs,
+                     const Placer& placer)
+    : host_(host),
+      settings_(settings),
+      members_(members),
+      detector_(detector),
+      job_table_(job_table),
+      epochs_(epochs),
+      placer_(placer),
+      began_(host.now()),
+      trigger_(host, [this] { run(); }) {
+  // For the rules that wait for a time.
+  lifetime_.repeat(host, 300ms, [this] { reconsider(); });
+}
+
+bool Scheduler::gathering() const {
+  return members_.nodes().size() < settings_.expected_nodes &&
+         host_.now() - began_ < gathering_time;
+}
+
+void Scheduler::run() {
+  blocks_held_ = 0;
+  const auto waits = [](const auto& live) { return !live.second.run.active; };
+  if (!job_table_.live().contains(wanted_by_) || job_table_.live().at(wanted_by_).run.active)
+    wanted_.clear();
+  if (std::ranges::none_of(job_table_.live(), waits) || gathering()) return;
+  Pass pass{Occupancy(members_, job_table_.live(), host_.name())};
+  pass.fair = fair_share(job_table_.live(), pass.occupancy);
+  for (auto& [id, live] : job_table_.live()) {
+    if (live.run.epoch > 0 && !live.run.active) resume(live, pass);
+  }
+  admit(pass);
+  for (const auto& [id, reason] : std::exchange(refusals_, {})) {
+    job_table_.drop(id, JobState::refused, reason);
+  }
+}
+
+/// A job waits for the verdict on its nodes, or it might be given to a second one that has died.
+void Scheduler::resume(LiveJob& live, Pass& pass) {
+  const auto doubted = [this](const NodeName& node) { return detector_.suspects(node); };
+  if (host_.now() < live.not_before || std::ranges::any_of(live.run.placement.nodes, doubted)) {
+    return;
+  }
+  if (holds_nodes(live)) pass.occupancy.subtract(live);
+  if (!place(live, placer_.next(live, pass.occupancy, pass.fair), pass)) hold(live, pass);
+}
+
+/// Once one of a user's jobs has to wait, so do their later ones of its size.
+void Scheduler::admit(Pass& pass) {
+  std::map<std::pair<std::string, bool>, JobId> first_to_wait;
+  for (const JobId id : waiting_line(job_table_.live(), pass.occupancy)) {
+    LiveJob& live = job_table_.live().at(id);
+    const std::pair lane(live.user, is_small(live));
+    if (first_to_wait.contains(lane)) {
+      live.waits_for = fmt::format("job {} to start", first_to_wait.at(lane));
+    } else if (!is_due(live, pass)) {
+      if (fill_gaps(live, pass)) continue;
+      live.waits_for = fmt::format("its turn: {} holds a fair share of the threads", live.user);
+    } else if (!may_pass(live, pass)) {
+      live.waits_for = fmt::format("job {}, which waits for memory", pass.blocked->first);
+    } else if (!place(live, placer_.best(live, pass.occupancy, pass.fair), pass)) {
+      hold(live, pass);
+    }
+    if (!live.run.active) first_to_wait.emplace(lane, id);
+  }
+}
+
+bool Scheduler::is_due(const LiveJob& live, const Pass& pass) const {
+  if (is_small(live) && is_free(live, job_table_)) return true;
+  const double idle = pass.occupancy.idle_threads();
+  const double room = std::max(pass.fair - pass.occupancy.holdings()[live.user], idle);
+  return room >= std::min<double>(live.demand.blocks.size(), pass.fair) / 2 ||
+         idle > tolerated_idleness * pass.occupancy.threads();
+}
+
+/// A job passes one that waits for memory only if it should be over before that one can start.
+bool Scheduler::may_pass(const LiveJob& live, const Pass& pass) const {
+  const double threads = std::clamp<double>(pass.fair, 1, live.demand.blocks.size());
+  return !pass.blocked || live.demand.core_seconds / threads < pass.blocked->second;
+}
+
+/// A job on several nodes leaves them idle while it waits for ghosts, or for its most crowded node.
+bool Scheduler::fill_gaps(LiveJob& live, Pass& pass) {
+  const Occupancy& occupancy = pass.occupancy;
+  if (occupancy.slack_threads() <= tolerated_slack * occupancy.threads() || !may_pass(live, pass))
+    return false;
+  std::optional<Plan> plan = placer_.in_gaps(live, occupancy, pass.fair);
+  if (!plan) {
+    blocks_held_ += live.demand.blocks.size();
+    return false;
+  }
+  // It is out of turn, so it leaves memory for the jobs whose turn will come.
+  std::map<NodeName, std::uint64_t> wanted = wanted_;
+  for (const NodeName& node : plan->placement.nodes) wanted.try_emplace(node);
+  begin(live, std::move(*plan), wanted, pass);
+  return true;
+}
+
+bool Scheduler::place(LiveJob& live, std::optional<Plan> plan, Pass& pass) {
+  if (!plan) return false;
+  if (live.id == wanted_by_) wanted_.clear();
+  begin(live, std::move(*plan), wanted_, pass);
+  return true;
+}
+
+void Scheduler::begin(LiveJob& live, Plan plan, const std::map<NodeName, std::uint64_t>& wanted,
+                      Pass& pass) {
+  std::vector<Share> shares = pass.occupancy.shares(live, plan, wanted);
+  epochs_.begin(live, std::move(plan.placement), std::move(shares));
+  pass.occupancy.add(live);
+}
+
+/// Finds out why a job does not fit, and what would help.
+void Scheduler::hold(LiveJob& live, Pass& pass) {
+  blocks_held_ += live.demand.blocks.size();
+  const bool all_known = members_.nodes().size() >= settings_.expected_nodes;
+  const std::optional<std::string> never = placer_.never_fits(live, pass.occupancy);
+  if (never && all_known && live.run.epoch == 0) refusals_[live.id] = *never;
+  double longest = 0;
+  for (const auto& [id, other] : job_table_.live()) {
+    if (other.run.active && !is_small(other)) longest = std::max(longest, other.seconds_left());
+  }
+  if (never || !placer_.plan(live, Occupancy(members_, host_.name()), Scope::up)) {
+    live.waits_for = never ? "more nodes, since " + *never
+                           : "nodes: too few are up and can reach each other to hold its blocks";
+    if (!settings_.computes && host_.now() - live.driver_heard > passing_absence) {
+      refusals_[live.id] = "it waited in vain for " + *live.waits_for;
+    }
+    return;
+  }
+  live.waits_for = "memory that other jobs hold";
+  if (pass.blocked) return;
+  pass.blocked = {live.id, longest};
+  if (const auto plan = placer_.plan(live, pass.occupancy, Scope::squeezed)) {
+    squeeze(live, *plan, pass.occupancy);
+  }
+}
+
+/// Has long jobs that hold more memory than they need, where `plan` lacks some, start again with
+/// less. They then recompute more, but nobody waits for the end of a long fit.
+void Scheduler::squeeze(const LiveJob& live, const Plan& plan, const Occupancy& occupancy) {
+  constexpr double worth_waiting_seconds = 20;
+  std::set<NodeName> tight;
+  wanted_.clear();
+  wanted_by_ = live.id;
+  for (std::size_t node = 0; node < plan.weights.size(); ++node) {
+    const NodeName& name = plan.placement.nodes[node];
+    wanted_[name] = plan.weights[node].least;
+    const Occupancy::Use& use = occupancy.of(name);
+    if (use.reserved + wanted_[name] > use.capacity().memory) tight.insert(name);
+  }
+  for (auto& [id, other] : job_table_.live()) {
+    const RunRecord& run = other.run;
+    if (!other.can_yield() || other.seconds_left() < worth_waiting_seconds) continue;
+    const std::vector<Weight> weights = weights_of(other.demand, run.placement);
+    for (std::size_t node = 0; node < weights.size() && !other.yield; ++node) {
+      if (tight.contains(run.placement.nodes[node]) &&
+          run.shares[node].memory > weights[node].least) {
+        epochs_.yield(other, fmt::format("it gave up memory for job {}", live.id));
+      }
+    }
+  }
+}
+
+}  // namespace adhex::control

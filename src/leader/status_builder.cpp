@@ -1,0 +1,195 @@
+#include "leader/status_builder.hpp"
+
+#include <algorithm>
+
+#include "leader/queues.hpp"
+#include "protocol/limits.hpp"
+
+namespace adhex::control {
+namespace {
+
+constexpr std::size_t released_jobs_shown = 20;
+const char* const unsaved = "the cluster has one machine, so nothing counts as saved";
+
+std::string note_on(const MemberEntry& node, Duration now) {
+  if (node.record.offer.numerics != numerics_version) {
+    return fmt::format("it has numerics version {}, and the leader has {}",
+                       node.record.offer.numerics, numerics_version);
+  }
+  if (node.state() == Member::State::draining && node.record.offer.drained) {
+    return "drained: it can be stopped and forgotten";
+  }
+  const std::string slowness = node.health.slowness(now);
+  return slowness.empty() ? "" : "slow: it " + slowness;
+}
+
+}  // namespace
+
+StatusBuilder::StatusBuilder(Host& host, const NodeSettings& settings, const Records& records,
+                             const MemberTable& members, const FailureDetector& detector,
+                             const JobTable& job_table, const LostResults& lost_results)
+    : host_(host),
+      settings_(settings),
+      records_(records),
+      members_(members),
+      detector_(detector),
+      job_table_(job_table),
+      lost_results_(lost_results) {}
+
+JobSummary StatusBuilder::summary(const JobRecord& record) const {
+  JobSummary summary = lost_results_.correct(record.summary);
+  if (!job_table_.released(summary)) summary.loss.reset();
+  return summary;
+}
+
+JobStatus StatusBuilder::job(const JobRecord& record) const {
+  if (record.summary.state != JobState::queued) return job(record, {});
+  return job(record,
+             forecast(job_table_.live(), Occupancy(members_, job_table_.live(), host_.name())));
+}
+
+JobStatus StatusBuilder::job(const JobRecord& record,
+                             const std::map<JobId, Forecast>& forecasts) const {
+  const JobId id = record.summary.id;
+  JobStatus status{summary(record), job_table_.released(record.summary),
+                   job_table_.release_waits_for(record.summary), record.steps, record.beats};
+  status.leader = host_.name();
+  if (members_.single_machine()) status.warnings.emplace_back(unsaved);
+  if (const auto live = job_table_.live().find(id); live != job_table_.live().end()) {
+    describe(live->second, status);
+  } else {
+    status.epoch = record.epoch;
+    status.standing.position = record.position;
+    status.standing.fraction_done = record.summary.state == JobState::done ? 1 : 0;
+    status.seconds = record.seconds;
+  }
+  if (const auto forecast = forecasts.find(id); forecast != forecasts.end()) {
+    status.place_in_line = forecast->second.place;
+    status.expected_start = forecast->second.start;
+  }
+  return status;
+}
+
+void StatusBuilder::describe(const LiveJob& live, JobStatus& status) const {
+  const RunRecord& run = live.run;
+  status.epoch = run.epoch;
+  status.standing = live.standing;
+  status.standing.saved.reset();
+  status.waits_for = live.waits_for.value_or("");
+  if (holds_nodes(live)) status.nodes = run.placement.nodes;
+  if (run.seconds) status.seconds = *run.seconds + seconds(host_.now() - live.aged);
+  if (live.progress) {
+    if (!members_.single_machine()) status.standing.saved = live.progress->position;
+    status.history = live.progress->history;
+    status.recoveries = live.progress->recoveries;
+  }
+  for (const Interruption& interruption : run.interruptions) {
+    status.recoveries.push_back({interruption.cause, interruption.standing.position,
+                                 live.progress ? live.progress->position : Position{}});
+  }
+  if (!live.standing.note.empty()) status.warnings.push_back(live.standing.note);
+  if (const auto few = too_few_machines()) status.warnings.push_back(*few);
+}
+
+ClusterStatus StatusBuilder::cluster(const User& user) const {
+  const Occupancy occupancy(members_, job_table_.live(), host_.name());
+  ClusterStatus status{host_.name(), detector_.stamp().term, members_.single_machine(),
+                       records_.health().keepers, nodes(user, occupancy)};
+  for (const auto& [name, jobs] : job_table_.queues()) {
+    if (may_use(user, name)) status.queues.push_back(queue(name, jobs));
+  }
+  const std::map<JobId, Forecast> forecasts = forecast(job_table_.live(), occupancy);
+  std::size_t released = 0;
+  for (auto at = job_table_.kept().rbegin(); at != job_table_.kept().rend(); ++at) {
+    const JobRecord& record = at->second;
+    if (!may_use(user, record.summary.queue)) continue;
+    if (job_table_.released(record.summary) && ++released > released_jobs_shown) continue;
+    status.jobs.push_back(job(record, forecasts));
+  }
+  std::ranges::sort(status.jobs, {},
+                    [](const JobStatus& job) { return std::pair(job.released, job.summary.id); });
+  status.warnings = warnings();
+  const std::set<JobId>& forgotten = job_table_.forgotten().noticed();
+  if (user.is_operator) status.forgotten.assign(forgotten.begin(), forgotten.end());
+  return status;
+}
+
+std::vector<NodeStatus> StatusBuilder::nodes(const User& user, const Occupancy& occupancy) const {
+  std::map<NodeName, std::vector<JobId>> jobs;
+  for (const auto& [id, live] : job_table_.live()) {
+    if (!holds_nodes(live) || !may_use(user, job_table_.kept().at(id).summary.queue)) continue;
+    for (const NodeName& node : live.run.placement.nodes) jobs[node].push_back(id);
+  }
+  std::vector<NodeStatus> nodes;
+  for (const auto& [name, node] : members_.nodes()) {
+    nodes.push_back({MemberTable::member(name, node), node.record.offer.capacity,
+                     occupancy.of(name).reserved, jobs[name], note_on(node, host_.now())});
+  }
+  return nodes;
+}
+
+QueueStatus StatusBuilder::queue(const std::string& name, const JobTable::Queue& queue) const {
+  QueueStatus status{name};
+  for (const JobId id : queue.kept) {
+    const JobSummary& job = job_table_.kept().at(id).summary;
+    if (has_ended(job.state)) {
+      ++(job_table_.released(job) ? status.released : status.held);
+    } else {
+      ++(job.state == JobState::queued ? status.queued : status.running);
+    }
+  }
+  return status;
+}
+
+std::vector<std::string> StatusBuilder::warnings() const {
+  std::vector<std::string> warnings;
+  if (members_.single_machine()) warnings.emplace_back(unsaved);
+  if (const auto few = too_few_machines()) warnings.push_back(*few);
+  if (const std::string risk = records_.health().warning; !risk.empty()) warnings.push_back(risk);
+  for (const auto& [a, b] : detector_.cuts()) {
+    warnings.push_back(fmt::format("{} and {} can't reach each other, and share no job", a, b));
+  }
+  if (detector_.silence() > settings_.silence) {
+    warnings.push_back(fmt::format("after false suspicions, a node may be silent for {:.1f} s",
+                                   seconds(detector_.silence())));
+  }
+  return warnings;
+}
+
+std::optional<std::string> StatusBuilder::too_few_machines() const {
+  const std::size_t needed = members_.single_machine() ? 1 : 2;
+  const std::size_t up = members_.machines_up(needed);
+  if (up >= needed) return std::nullopt;
+  return up == 0 ? "no machine is up" : "only one machine is up, and saving takes two";
+}
+
+jobs::Released StatusBuilder::released(const User& user, const std::optional<std::string>& queue,
+                                       JobId after) const {
+  jobs::Released list;
+  const auto add = [&](const JobRecord& record, std::optional<JobId> waits_for) {
+    if (!has_ended(record.summary.state)) return;
+    if (!waits_for) return list.jobs.push_back(summary(record));
+    ++list.held;
+    list.held_behind = *waits_for;
+  };
+  const auto has_room = [&] { return list.jobs.size() < limits::results_per_reply; };
+  if (!queue) {
+    std::optional<JobId> waits_for;
+    for (auto at = job_table_.kept().upper_bound(after);
+         at != job_table_.kept().end() && has_room(); ++at) {
+      const auto& live = job_table_.live();
+      if (!live.empty() && at->first > live.begin()->first) waits_for = live.begin()->first;
+      if (may_use(user, at->second.summary.queue)) add(at->second, waits_for);
+    }
+  } else if (const auto found = job_table_.queues().find(*queue);
+             found != job_table_.queues().end()) {
+    const std::set<JobId>& kept = found->second.kept;
+    for (auto id = kept.upper_bound(after); id != kept.end() && has_room(); ++id) {
+      const JobRecord& record = job_table_.kept().at(*id);
+      add(record, job_table_.release_waits_for(record.summary));
+    }
+  }
+  return list;
+}
+
+}  // namespace adhex::control

@@ -1,0 +1,1 @@
+adhex_layer(membership adhex_control)

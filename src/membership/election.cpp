@@ -1,0 +1,88 @@
+#include "membership/election.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <utility>
+
+namespace adhex::control {
+
+Election::Election(Host& host, Records& records, std::string address, Duration lease, Events events)
+    : host_(host),
+      records_(records),
+      address_(std::move(address)),
+      lease_(lease),
+      events_(std::move(events)) {
+  stand({});
+}
+
+void Election::stand(Duration delay) {
+  host_.after(delay, lifetime_.bind([this] { look(); }));
+}
+
+void Election::look() {
+  if (!records_.is_keeper()) {
+    // A cluster that is starting should not wait long for its first leader.
+    stand(seen_revision_ == 0 ? lease_ / 15 : lease_ / 3);
+    return;
+  }
+  records_.peek(keys::leader, lifetime_.bind([this](std::optional<std::vector<Record>> found) {
+    try {
+      found ? consider(*found) : stand(lease_ / 15);
+    } catch (const Failure& failure) {
+      spdlog::error("{}", failure.what());
+      events_.unreadable(failure.what());
+      stand(10 * lease_);
+    }
+  }));
+}
+
+void Election::consider(const std::vector<Record>& found) {
+  if (found.empty()) {
+    claim(0, {});
+    return;
+  }
+  const Record& record = found.front();
+  const LeaderId holder = from_record<Claim>(record).leader;
+  if (std::exchange(seen_revision_, record.revision) != record.revision) seen_since_ = host_.now();
+  const Duration left = end_of_lease(holder.name) - host_.now();
+  if (holder.name == host_.name() || left <= Duration{}) {
+    claim(record.revision, holder.name);
+    return;
+  }
+  events_.saw(holder);
+  stand(std::min(left, lease_ / 6));
+}
+
+/// A leader that is silent as well gets half the time. Taking over in vain costs little, since jobs
+/// go on, but nothing starts while there is no leader.
+Duration Election::end_of_lease(const NodeName& holder) const {
+  if (is_dead(holder)) return host_.now();
+  const Duration full = seen_since_ + lease_;
+  const std::optional<Duration> heard = host_.last_heard(holder);
+  return heard ? std::min(full, std::max(seen_since_, *heard) + lease_ / 2) : full;
+}
+
+/// A firewall can refuse connections too. So a node that has claimed again since this one replaced
+/// it, and still has not been heard, is alive. Otherwise the two would depose each other for ever.
+bool Election::is_dead(const NodeName& holder) const {
+  if (host_.absence(holder) != Absence::dead) return false;
+  const auto replaced = replaced_.find(holder);
+  return replaced == replaced_.end() || host_.last_heard(holder) > replaced->second;
+}
+
+/// If the outcome is unknown, the next look finds this node's name, and claims again.
+void Election::claim(std::int64_t revision, const NodeName& previous) {
+  Transaction transaction{{{keys::leader, revision}},
+                          {to_record(keys::leader, Claim{{0, host_.name(), address_}})}};
+  records_.commit(std::move(transaction), lifetime_.bind([this, previous](Committed committed) {
+    if (committed.status != Committed::Status::done) {
+      stand(lease_ / 15);
+      return;
+    }
+    replaced_[previous] = host_.now();
+    events_.won({static_cast<std::uint64_t>(committed.revision), host_.name(), address_}, previous);
+  }));
+}
+
+}  // namespace adhex::control

@@ -1,0 +1,174 @@
+#include "membership/failure_detector.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+namespace adhex::control {
+namespace {
+
+/// No verdict rests on fewer, whatever the clock says, since the leader may have been paused.
+constexpr int least_probes = 5;
+constexpr int most_limits = 8;
+constexpr int ticks_per_silence = 15;
+constexpr Duration time_apart = 20s;
+constexpr Duration memory_of_false_alarms = 3min;
+
+}  // namespace
+
+FailureDetector::FailureDetector(Host& host, std::uint64_t term, Duration silence,
+                                 MemberTable& members, Publisher& publisher, Callback settled)
+    : host_(host),
+      term_(term),
+      least_silence_(silence),
+      silence_(silence),
+      members_(members),
+      publisher_(publisher),
+      settled_(std::move(settled)),
+      last_tick_(host.now()) {
+  lifetime_.repeat(host, silence / ticks_per_silence, [this] { tick(); });
+}
+
+void FailureDetector::suspect(const NodeName& node, Duration silent) {
+  if (!members_.answers(node) || node == host_.name() || suspicions_.contains(node)) return;
+  suspicions_[node] = {host_.now() - std::min(silent, silence_), host_.now(), 1};
+  send(host_, node, Probe{stamp(), {node, host_.name()}});
+}
+
+void FailureDetector::suspect(const Trouble::Silence& silence) {
+  suspect(silence.suspect, silence_);
+  suspect(silence.witness, {});
+  if (silence.suspect == silence.witness) return;
+  const Link link = std::minmax(silence.witness, silence.suspect);
+  LinkState& state = links_[link];
+  if (state.test) return;
+  ++state.strikes;
+  state.test = Suspicion{host_.now(), host_.now()};
+  probe_link(link, state);
+}
+
+void FailureDetector::receive(const Probe& probe) {
+  if (probe.stamp.term != term_) return;
+  const NodeName& node = probe.route.front();
+  const auto suspicion = suspicions_.find(node);
+  if (suspicion != suspicions_.end() && probe.stamp.time >= suspicion->second.opened) {
+    suspicions_.erase(suspicion);
+    settled_();
+  }
+  const auto state = probe.route.size() > 2 ? links_.find({node, probe.route[1]}) : links_.end();
+  if (state != links_.end() && state->second.test &&
+      probe.stamp.time >= state->second.test->opened) {
+    end_test(state->second, true);
+  }
+}
+
+void FailureDetector::tick() {
+  if (host_.now() - std::exchange(last_tick_, host_.now()) > least_silence_ / 3) {
+    for (auto& [node, suspicion] : suspicions_) suspicion = {suspicion.silent_since, host_.now()};
+  }
+  probe_nodes();
+  for (auto state = links_.begin(); state != links_.end();) {
+    state = probe_link(state->first, state->second) ? std::next(state) : links_.erase(state);
+  }
+  adjust_silence();
+}
+
+/// A node whose bytes keep coming gets longer, since its answer may be behind a large message. If
+/// none comes even then, it can't hear.
+void FailureDetector::probe_nodes() {
+  const Duration now = host_.now();
+  std::map<NodeName, Duration> lost;
+  for (auto& [node, suspicion] : suspicions_) {
+    const Duration heard = host_.last_heard(node).value_or(suspicion.silent_since);
+    const bool overdue = now - std::max(heard, suspicion.silent_since) > silence_ ||
+                         now - suspicion.opened > 2 * silence_;
+    const bool dead = host_.absence(node) == Absence::dead;
+    if (!members_.answers(node) || dead || (suspicion.probes >= least_probes && overdue)) {
+      lost[node] = now - suspicion.silent_since;
+    } else {
+      ++suspicion.probes;
+      send(host_, node, Probe{stamp(), {node, host_.name()}});
+    }
+  }
+  for (const auto& [node, silent] : lost) {
+    suspicions_.erase(node);
+    members_.mark_down(node, silent, host_.absence(node));
+    settled_();
+  }
+}
+
+/// Returns whether the link is worth remembering.
+bool FailureDetector::probe_link(const Link& link, LinkState& state) {
+  const auto& [a, b] = link;
+  if (!members_.answers(a) || !members_.answers(b)) {
+    settled_();
+    return false;
+  }
+  if (!state.test && host_.now() < state.until) return true;
+  if (!state.test && !state.cut) return false;
+  if (!state.test) state = {.test = Suspicion{host_.now(), host_.now()}, .cut = true, .strikes = 1};
+  // Until both answer the leader, a lost probe says nothing about the link.
+  if (!suspicions_.contains(a) && !suspicions_.contains(b) && ++state.test->probes > least_probes) {
+    if (!state.cut) spdlog::warn("{} and {} can't reach each other, and are kept apart", a, b);
+    end_test(state, false);
+  } else {
+    send(host_, a, Probe{stamp(), {a, b, a, host_.name()}});
+  }
+  return true;
+}
+
+/// A link that keeps stopping jobs is avoided even though it carries probes.
+void FailureDetector::end_test(LinkState& state, bool passed) {
+  if (passed && !state.cut) false_alarm();
+  state.cut = !passed || state.strikes >= 3;
+  state.test.reset();
+  state.until = host_.now() + time_apart;
+  settled_();
+}
+
+void FailureDetector::reconsider(Duration ago) {
+  if (ago < silence_) false_alarm();
+}
+
+void FailureDetector::outlast(Duration pause) {
+  const auto wanted = std::min<std::int64_t>(pause / least_silence_ + 2, most_limits);
+  while (std::ssize(false_alarms_) < wanted) false_alarms_.push_back(host_.now());
+  adjust_silence();
+}
+
+void FailureDetector::false_alarm() {
+  const bool same_stall = !false_alarms_.empty() && host_.now() - false_alarms_.back() < silence_;
+  if (!same_stall) false_alarms_.push_back(host_.now());
+  adjust_silence();
+}
+
+/// The first false alarm is forgiven. Each further one adds the least limit, up to eight times it.
+void FailureDetector::adjust_silence() {
+  while (!false_alarms_.empty() && host_.now() - false_alarms_.front() > memory_of_false_alarms) {
+    false_alarms_.pop_front();
+  }
+  const Duration silence =
+      least_silence_ * std::clamp(static_cast<int>(false_alarms_.size()), 1, most_limits);
+  if (std::exchange(silence_, silence) != silence) publisher_.set_silence(silence);
+}
+
+bool FailureDetector::suspects(const NodeName& node) const {
+  return suspicions_.contains(node) || std::ranges::any_of(links_, [&](const auto& entry) {
+           const auto& [link, state] = entry;
+           return state.test && !state.cut && (link.first == node || link.second == node);
+         });
+}
+
+std::vector<Link> FailureDetector::cuts() const {
+  std::vector<Link> cuts;
+  for (const auto& [link, state] : links_) {
+    if (state.cut) cuts.push_back(link);
+  }
+  return cuts;
+}
+
+bool FailureDetector::is_fresh(const Stamp& stamp) const {
+  return stamp.term == term_ && host_.now() - stamp.time < 2 * silence_;
+}
+
+}  // namespace adhex::control

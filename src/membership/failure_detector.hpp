@@ -1,0 +1,74 @@
+// Decides who is at fault when someone is silent. A stalled node silences its neighbours too, so
+// the leader takes nobody's word: it probes the nodes that are named, and the links between them.
+#pragma once
+
+#include <deque>
+#include <map>
+#include <utility>
+
+#include "membership/member_table.hpp"
+
+namespace adhex::control {
+
+/// Two nodes, the lesser name first.
+using Link = std::pair<NodeName, NodeName>;
+
+class FailureDetector {
+ public:
+  /// `settled` runs whenever a suspicion has ended, or a link's verdict has changed.
+  FailureDetector(Host& host, std::uint64_t term, Duration silence, MemberTable& members,
+                  Publisher& publisher, Callback settled);
+
+  /// Someone has not heard from `node` for this long.
+  void suspect(const NodeName& node, Duration silent);
+  /// A job has stopped because one of these did not hear the other.
+  void suspect(const Trouble::Silence& silence);
+  void receive(const Probe& probe);
+  /// A node that was marked down `ago` turned out to be running.
+  void reconsider(Duration ago);
+
+  /// Raises the limit, as false alarms do, so that another pause of this length is waited out.
+  void outlast(Duration pause);
+
+  bool suspects(const NodeName& node) const;
+  /// Pairs that both answer the leader, but should not share a job.
+  std::vector<Link> cuts() const;
+  /// The limit in force, which grows while false suspicions repeat.
+  Duration silence() const { return silence_; }
+  Stamp stamp() const { return {term_, host_.now()}; }
+  bool is_fresh(const Stamp& stamp) const;
+
+ private:
+  struct Suspicion {
+    Duration silent_since;
+    Duration opened;
+    int probes = 0;
+  };
+  struct LinkState {
+    std::optional<Suspicion> test;
+    bool cut = false;
+    int strikes = 0;   ///< Jobs that it stopped lately.
+    Duration until{};  ///< When a cut is tested again, or else when it is forgotten.
+  };
+  void tick();
+  void probe_nodes();
+  bool probe_link(const Link& link, LinkState& state);
+  void end_test(LinkState& state, bool passed);
+  void false_alarm();
+  void adjust_silence();
+
+  Host& host_;
+  std::uint64_t term_;
+  Duration least_silence_;
+  Duration silence_;
+  MemberTable& members_;
+  Publisher& publisher_;
+  Callback settled_;
+  std::map<NodeName, Suspicion> suspicions_;
+  std::map<Link, LinkState> links_;
+  std::deque<Duration> false_alarms_;
+  Duration last_tick_;
+  Lifetime lifetime_;
+};
+
+}  // namespace adhex::control

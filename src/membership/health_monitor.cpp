@@ -1,0 +1,124 @@
+#include "membership/health_monitor.hpp"
+
+#include <algorithm>
+
+#include "base/hash.hpp"
+
+namespace adhex::control {
+namespace {
+
+constexpr Duration period = 500ms;
+constexpr std::size_t sends_kept = 64;
+/// A link is as quick as the best of its last trips, so that a lost packet or a pause is nothing.
+constexpr std::size_t trips_kept = 3;
+constexpr Duration trips_last = 5s;
+constexpr Duration peers_last = 2min;
+/// A message's latency is about that of sending this much more.
+constexpr double bytes_per_trip = 256 << 10;
+
+/// So many times the time of its fellows is slow, unless it is too little to matter.
+constexpr double slow = 4;
+constexpr Duration harmless_trip = 40ms;
+constexpr Duration harmless_backlog = 2s;
+
+/// Ghosts begin with their name.
+std::uint64_t mark_of(const Bytes& message) { return checksum(message.view().substr(0, 256)).low; }
+
+/// Of two it is the lesser.
+double median(std::vector<double> values) {
+  std::ranges::sort(values);
+  return values[(values.size() - 1) / 2];
+}
+
+}  // namespace
+
+HealthMonitor::HealthMonitor(Host& host, const Joiner& joiner)
+    : host_(host), joiner_(joiner), disk_(host) {
+  lifetime_.repeat(host, period, [this] { tick(); });
+}
+
+HealthMonitor::Peer& HealthMonitor::peer(const NodeName& name) {
+  Peer& peer = peers_[name];
+  peer.used = now();
+  return peer;
+}
+
+void HealthMonitor::send(const NodeName& to, Channel channel, Bytes message) {
+  if (channel == Channel::ghosts) {
+    std::deque<Sent>& sent = peer(to).sent;
+    sent.push_front({mark_of(message), message.size(), now()});
+    if (sent.size() > sends_kept) sent.pop_back();
+  }
+  host_.send(to, channel, std::move(message));
+}
+
+void HealthMonitor::listen(Channel channel, Listener listener) {
+  if (listener && (channel == Channel::ghosts || channel == Channel::store)) {
+    listener = lifetime_.bind([this, channel, listener](const NodeName& from, const Bytes& bytes) {
+      answer(from, channel, bytes);
+      listener(from, bytes);
+    });
+  }
+  // A node that this life has not admitted may still run an earlier life's job of the same id.
+  if (listener && (channel == Channel::ghosts || channel == Channel::work)) {
+    listener = lifetime_.bind([this, listener](const NodeName& from, const Bytes& bytes) {
+      if (joiner_.is_member(from)) listener(from, bytes);
+    });
+  }
+  host_.listen(channel, std::move(listener));
+}
+
+void HealthMonitor::answer(const NodeName& from, Channel channel, const Bytes& message) {
+  Duration& due = peer(from).next_echo[channel];
+  if (from == name() || now() < due) return;
+  due = now() + period;
+  control::send(host_, from, Echo{mark_of(message), disk_.seconds_per_byte()});
+}
+
+void HealthMonitor::receive(const NodeName& from, const Echo& echo) {
+  Peer& other = peer(from);
+  other.disk_seconds_per_byte = echo.disk_seconds_per_byte;
+  const auto sent = std::ranges::find(other.sent, echo.mark, &Sent::mark);
+  if (sent == other.sent.end()) return;
+  if (now() - std::exchange(other.timed, now()) > trips_last) other.trips.clear();
+  const Duration took = now() - sent->time;
+  other.trips.push_front(
+      {took, seconds(took) / (static_cast<double>(sent->bytes) + bytes_per_trip)});
+  if (other.trips.size() > trips_kept) other.trips.pop_back();
+}
+
+void HealthMonitor::tick() {
+  disk_.tick(period);
+  std::erase_if(peers_, [this](const auto& peer) { return now() - peer.second.used > peers_last; });
+  const HealthReport report{slow_links(), has_slow_disk()};
+  if (report.slow_links.empty() && !report.slow_disk) return;
+  control::send(host_, joiner_.leader().name, report);
+}
+
+std::vector<NodeName> HealthMonitor::slow_links() const {
+  std::map<NodeName, Trip> best;
+  std::vector<double> all;
+  for (const auto& [name, peer] : peers_) {
+    if (peer.trips.size() < trips_kept || now() - peer.timed > trips_last) continue;
+    best[name] = std::ranges::min(peer.trips, {}, &Trip::seconds_per_byte);
+    all.push_back(peer.trips.front().seconds_per_byte);
+  }
+  if (all.empty()) return {};
+  const double usual = median(std::move(all));
+  std::vector<NodeName> names;
+  for (const auto& [name, trip] : best) {
+    if (trip.took > harmless_trip && trip.seconds_per_byte > slow * usual) names.push_back(name);
+  }
+  return names;
+}
+
+bool HealthMonitor::has_slow_disk() const {
+  if (disk_.backlog() < harmless_backlog) return false;
+  std::vector<double> others;
+  for (const auto& [name, peer] : peers_) {
+    if (peer.disk_seconds_per_byte > 0) others.push_back(peer.disk_seconds_per_byte);
+  }
+  return !others.empty() && disk_.seconds_per_byte() > slow * median(std::move(others));
+}
+
+}  // namespace adhex::control

@@ -1,0 +1,77 @@
+// How a node's disk and links are doing, seen from the traffic that passes anyway. The store and
+// the worker use this as their Host.
+//
+// Twice a second a node answers one message of each peer with an Echo. That tells the peer how long
+// its ghosts took, and how quick this node's disk is. Nothing is slow but by comparison: a link
+// with the node's other links, and its disk with its peers' disks. Only then does the leader hear.
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "membership/joiner.hpp"
+#include "membership/metered_disk.hpp"
+
+namespace adhex::control {
+
+class HealthMonitor final : public Host {
+ public:
+  HealthMonitor(Host& host, const Joiner& joiner);
+
+  void receive(const NodeName& from, const Echo& echo);
+
+  void send(const NodeName& to, Channel channel, Bytes message) override;
+  void listen(Channel channel, Listener listener) override;
+  Disk& disk() override { return disk_; }
+
+  const NodeName& name() const override { return host_.name(); }
+  Duration now() const override { return host_.now(); }
+  void after(Duration delay, Callback callback) override {
+    host_.after(delay, std::move(callback));
+  }
+  std::uint64_t random() override { return host_.random(); }
+  void learn_address(const NodeName& node, const std::string& address) override {
+    host_.learn_address(node, address);
+  }
+  std::optional<Duration> last_heard(const NodeName& node) const override {
+    return host_.last_heard(node);
+  }
+  Absence absence(const NodeName& node) const override { return host_.absence(node); }
+  void serve(Service service, Handler handler) override {
+    host_.serve(service, std::move(handler));
+  }
+  void compute(Task task) override { host_.compute(std::move(task)); }
+  int threads() const override { return host_.threads(); }
+
+ private:
+  struct Sent {
+    std::uint64_t mark;
+    std::size_t bytes;
+    Duration time;
+  };
+  struct Trip {
+    Duration took;
+    double seconds_per_byte;
+  };
+  struct Peer {
+    std::deque<Sent> sent;   ///< The latest ghosts.
+    std::deque<Trip> trips;  ///< The latest few.
+    Duration timed{};        ///< When the last of those ended.
+    double disk_seconds_per_byte = 0;
+    std::map<Channel, Duration> next_echo;
+    Duration used{};
+  };
+  Peer& peer(const NodeName& name);
+  void answer(const NodeName& from, Channel channel, const Bytes& message);
+  void tick();
+  std::vector<NodeName> slow_links() const;
+  bool has_slow_disk() const;
+
+  Host& host_;
+  const Joiner& joiner_;
+  MeteredDisk disk_;
+  std::map<NodeName, Peer> peers_;
+  Lifetime lifetime_;
+};
+
+}  // namespace adhex::control

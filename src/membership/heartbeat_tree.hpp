@@ -1,0 +1,46 @@
+// A node's place in the tree. It sends heartbeats to its parent, passes updates on to its
+// children, and tells the leader which of them are silent. So while nothing changes, no node, not
+// even the leader, talks to more than a few dozen others.
+#pragma once
+
+#include <functional>
+#include <map>
+
+#include "control/messages.hpp"
+
+namespace adhex::control {
+
+class HeartbeatTree {
+ public:
+  /// `on_news` gets the new part of each update, after the state has taken it.
+  HeartbeatTree(Host& host, Duration period, std::function<void(const StateUpdate&)> on_news);
+
+  void receive(const NodeName& from, const StateUpdate& update);
+  void receive(const NodeName& from, const Heartbeat& heartbeat);
+
+  const ClusterState& state() const { return state_; }
+  /// The next node towards the leader: the parent, or the leader itself if the parent is silent.
+  const NodeName& uplink() const;
+  /// Whether neither has answered for the silence limit.
+  bool orphaned() const;
+
+ private:
+  struct Child {
+    Duration heard{};
+    Heartbeat has;  ///< What it said that it has, or what it was sent since.
+  };
+  void tick();
+  void adopt_neighbours();
+  void send_update(const NodeName& name, Child& child);
+
+  Host& host_;
+  std::function<void(const StateUpdate&)> on_news_;
+  ClusterState state_;
+  NodeName parent_;
+  Duration parent_heard_{};
+  Duration leader_heard_{};
+  std::map<NodeName, Child> children_;
+  Lifetime lifetime_;
+};
+
+}  // namespace adhex::control

@@ -1,0 +1,106 @@
+#include "membership/joiner.hpp"
+
+#include <algorithm>
+#include <iterator>
+#include <utility>
+
+namespace adhex::control {
+
+Joiner::Joiner(Host& host, const NodeSettings& settings, const Records& records,
+               const HeartbeatTree& tree, const LocalServices& services, Callback on_new_leader)
+    : host_(host),
+      settings_(settings),
+      records_(records),
+      tree_(tree),
+      services_(services),
+      on_new_leader_(std::move(on_new_leader)),
+      incarnation_(host.random()) {
+  for (const auto& [name, address] : settings.seeds) host.learn_address(name, address);
+  host.after({}, lifetime_.bind([this] { tick(); }));
+}
+
+void Joiner::hear_of(const LeaderId& leader) {
+  if (leader.term <= leader_.term) return;
+  leader_ = leader;
+  resigned_ = false;
+  leader_heard_ = host_.now();
+  host_.learn_address(leader.name, leader.address);
+  joining_.restart(host_.now());
+  if (settings_.computes && !admitted()) send(host_, leader_.name, Join{offer()});
+  on_new_leader_();
+}
+
+void Joiner::receive(const NodeName& from, const Seek& seek) {
+  if (leader_.term == 0) return;
+  host_.learn_address(from, seek.address);
+  send(host_, from, leader_);
+}
+
+void Joiner::receive(const NodeName& from, const Challenge& challenge) {
+  leader_heard_ = offered_at_ = host_.now();
+  offered_ = offer();
+  send(host_, from, Join{offered_, challenge.stamp, tree_.state().life().id});
+}
+
+bool Joiner::admitted() const {
+  const TreeNode* tree_node = tree_.state().find(host_.name());
+  return tree_.state().leader().term == leader_.term && tree_node != nullptr &&
+         tree_node->member.incarnation == incarnation_ &&
+         tree_node->member.state != Member::State::down;
+}
+
+Offer Joiner::offer() const {
+  Offer offer{settings_.address,
+              settings_.machine,
+              incarnation_,
+              {.threads = host_.threads(), .memory = settings_.memory, .speed = settings_.speed}};
+  services_.describe(offer);
+  offer.keeper = records_.is_keeper();
+  offer.drained = offer.drained && !offer.keeper;
+  return offer;
+}
+
+/// Every offer is a write to the records, so only a large change is worth one.
+bool Joiner::offer_changed() const {
+  const Offer now = offer();
+  const auto [less, more] = std::minmax(now.capacity.free_disk, offered_.capacity.free_disk);
+  const bool worth_repeating = now.drained || less < more - more / 4;
+  return now.drained != offered_.drained || now.keeper != offered_.keeper ||
+         (worth_repeating && host_.now() - offered_at_ > 10s);
+}
+
+void Joiner::tick() {
+  const bool outside = settings_.computes && !admitted();
+  if (!settings_.computes || (!outside && !offer_changed())) {
+    joining_.reset();
+    joins_ = 0;
+  } else if (leader_.term != 0 && joining_.due(host_.now())) {
+    join_again();
+  }
+  const bool unanswered = leader_.term == 0 || host_.now() - leader_heard_ > settings_.silence;
+  if (unanswered && (outside || resigned_ || tree_.orphaned())) seek();
+  host_.after(pause_, lifetime_.bind([this] { tick(); }));
+  pause_ = std::min<Duration>(pause_ + pause_ / 2, 250ms);
+}
+
+/// It may have been admitted and missed the news, which normally comes from its parent.
+void Joiner::join_again() {
+  send(host_, leader_.name, Join{offer()});
+  const ClusterState& state = tree_.state();
+  if (++joins_ > 1) send(host_, leader_.name, Heartbeat{state.leader().term, state.version()});
+}
+
+/// A keeper is the first to know of a leader, but the keepers of old may all have been replaced.
+void Joiner::seek() {
+  const auto ask_one_of = [this](const auto& nodes, const auto& name_of) {
+    if (nodes.empty()) return;
+    const NodeName& name = name_of(*std::next(nodes.begin(), host_.random() % nodes.size()));
+    if (name != host_.name()) send(host_, name, Seek{settings_.address});
+  };
+  ask_one_of(records_.health().keepers, [](const NodeName& name) { return name; });
+  ask_one_of(settings_.seeds, [](const auto& seed) { return seed.first; });
+  ask_one_of(tree_.state().nodes(),
+             [](const TreeNode& tree_node) { return tree_node.member.name; });
+}
+
+}  // namespace adhex::control

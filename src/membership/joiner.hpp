@@ -1,0 +1,57 @@
+// Finds the leader, and keeps this node among its members.
+#pragma once
+
+#include <functional>
+
+#include "control/local_services.hpp"
+#include "control/node_settings.hpp"
+#include "control/timing.hpp"
+#include "membership/heartbeat_tree.hpp"
+#include "protocol/records.hpp"
+
+namespace adhex::control {
+
+class Joiner {
+ public:
+  Joiner(Host& host, const NodeSettings& settings, const Records& records,
+         const HeartbeatTree& tree, const LocalServices& services, Callback on_new_leader);
+
+  /// The leader of the highest term that this node has heard of.
+  const LeaderId& leader() const { return leader_; }
+  std::uint64_t incarnation() const { return incarnation_; }
+
+  bool is_member(const NodeName& node) const { return tree_.state().find(node) != nullptr; }
+
+  void hear_of(const LeaderId& leader);
+  /// This node leads no more. As the root of its tree it would never miss a parent, so it seeks.
+  void resign() { resigned_ = leader_.name == host_.name(); }
+  void receive(const NodeName& from, const Seek& seek);
+  void receive(const NodeName& from, const Challenge& challenge);
+
+ private:
+  void tick();
+  bool admitted() const;
+  Offer offer() const;
+  bool offer_changed() const;
+  void join_again();
+  void seek();
+
+  Host& host_;
+  const NodeSettings& settings_;
+  const Records& records_;
+  const HeartbeatTree& tree_;
+  const LocalServices& services_;
+  Callback on_new_leader_;
+  std::uint64_t incarnation_;
+  LeaderId leader_;
+  Duration leader_heard_{};
+  bool resigned_ = false;
+  Offer offered_;
+  Duration offered_at_{};
+  Duration pause_ = 5ms;
+  Backoff joining_{500ms, 2s};
+  int joins_ = 0;  ///< Since it was last admitted.
+  Lifetime lifetime_;
+};
+
+}  // namespace adhex::control

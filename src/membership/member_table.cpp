@@ -1,0 +1,168 @@
+#include "membership/member_table.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <set>
+#include <utility>
+
+#include "protocol/limits.hpp"
+
+namespace adhex::control {
+namespace {
+
+const char* words_for(Absence absence) {
+  if (absence == Absence::dead) return "its process has ended";
+  return absence == Absence::paused ? "its process is paused or can't answer"
+                                    : "its machine is off or cut off";
+}
+
+/// The part of a core that etcd and its messages take from a keeper. That is no slow machine.
+constexpr double etcd_threads = 0.3;
+
+}  // namespace
+
+Member::State MemberEntry::state() const {
+  if (record.left) return Member::State::left;
+  if (record.down) return Member::State::down;
+  return record.draining ? Member::State::draining : Member::State::up;
+}
+
+MemberTable::MemberTable(Host& host, Recorder& recorder, Publisher& publisher,
+                         bool made_with_one_machine, Events events)
+    : host_(host),
+      recorder_(recorder),
+      publisher_(publisher),
+      single_machine_(made_with_one_machine),
+      events_(std::move(events)) {}
+
+Member MemberTable::member(const NodeName& name, const MemberEntry& node) {
+  const Offer& offer = node.record.offer;
+  return {name,           offer.address, offer.machine, node.state(), offer.incarnation,
+          node.slow_disk, node.slow_link};
+}
+
+void MemberTable::load(const Record& record) {
+  const NodeName name = record.key.substr(std::string_view(keys::node).size());
+  const MemberEntry& node = nodes_[name] = {from_record<NodeRecord>(record)};
+  host_.learn_address(name, node.record.offer.address);
+  count_machine(node);
+  publisher_.tell(TreeNode{member(name, node), node.record.slot});
+}
+
+void MemberTable::store(const NodeName& name, const MemberEntry& node) {
+  recorder_.change({{to_record(keys::node + name, node.record)}});
+  publisher_.tell(TreeNode{member(name, node), node.record.slot});
+  events_.changed();
+}
+
+void MemberTable::admit(const NodeName& name, const Offer& offer) {
+  const bool is_new = !nodes_.contains(name);
+  if (is_new && nodes_.size() - count(Member::State::left) >= limits::nodes) {
+    fail("{} can't join: the cluster has {} nodes, which is the limit", name, limits::nodes);
+  }
+  MemberEntry& node = nodes_[name];
+  NodeRecord& record = node.record;
+  const bool same_process = !is_new && record.offer.incarnation == offer.incarnation;
+  if (same_process && (record.left || !record.down)) {
+    record.offer = offer;
+    recorder_.change({{to_record(keys::node + name, record)}});
+    return;
+  }
+  if (is_new) record.slot = static_cast<std::uint32_t>(nodes_.size() - 1);
+  if (same_process && node.marked_down) events_.returned(name, host_.now() - *node.marked_down);
+  if (!is_new && node.answers()) events_.lost(name, name + " was restarted", {});
+  spdlog::info("{} joined, at {}", name, offer.address);
+  record = {offer, record.slot, false, record.draining && !record.left, false};
+  const bool grew = count_machine(node);
+  store(name, node);
+  if (grew) events_.grew();
+}
+
+bool MemberTable::count_machine(const MemberEntry& node) {
+  const auto is_elsewhere = [&](const auto& other) {
+    return other.second.record.offer.machine != node.record.offer.machine;
+  };
+  if (!single_machine_ || std::ranges::none_of(nodes_, is_elsewhere)) return false;
+  single_machine_ = false;
+  publisher_.set_several_machines();
+  return true;
+}
+
+void MemberTable::mark_down(const NodeName& name, Duration silent, Absence absence) {
+  if (!answers(name)) return;
+  const std::string cause =
+      fmt::format("{} was silent for {:.1f} s: {}", name, seconds(silent), words_for(absence));
+  spdlog::warn("{}. It is marked down", cause);
+  events_.lost(name, cause, silent);
+  MemberEntry& node = nodes_.at(name);
+  node.record.down = true;
+  node.marked_down = host_.now();
+  store(name, node);
+}
+
+void MemberTable::change(const jobs::ChangeNode& change) {
+  using Action = jobs::ChangeNode::Action;
+  if (!nodes_.contains(change.node)) bad_input("there is no node '{}'", change.node);
+  MemberEntry& node = nodes_.at(change.node);
+  if (change.action != Action::forget) {
+    if (node.record.left) bad_input("{} has left; start it again to have it join", change.node);
+    node.record.draining = change.action == Action::drain;
+  } else if (node.answers() && !(node.record.draining && node.record.offer.drained)) {
+    bad_input(
+        "{} is running and may hold the only copies of pieces; drain it first, and wait "
+        "until its status says that it is drained",
+        change.node);
+  } else {
+    events_.lost(change.node, change.node + " left", {});
+    node.record.left = true;
+  }
+  store(change.node, node);
+}
+
+void MemberTable::measure(const NodeName& name, double pace) {
+  MemberEntry& node = nodes_.at(name);
+  const Offer& offer = node.record.offer;
+  node.health.measure(host_.now(),
+                      offer.keeper ? pace / (1 - etcd_threads / offer.capacity.threads) : pace);
+}
+
+void MemberTable::publish_health() {
+  for (auto& [name, node] : nodes_) {
+    const std::pair found(node.health.has_slow_disk(host_.now()),
+                          node.health.has_slow_link(host_.now()));
+    if (found == std::pair(node.slow_disk, node.slow_link)) continue;
+    std::tie(node.slow_disk, node.slow_link) = found;
+    const std::string slowness = node.health.slowness(host_.now());
+    spdlog::info("{} {}", name, slowness.empty() ? "is no longer taken to be slow" : slowness);
+    publisher_.tell(TreeNode{member(name, node), node.record.slot});
+  }
+}
+
+double MemberTable::pace(const MemberEntry& node) const { return node.health.pace(host_.now()); }
+
+const MemberEntry* MemberTable::find(const NodeName& name) const {
+  const auto node = nodes_.find(name);
+  return node == nodes_.end() ? nullptr : &node->second;
+}
+
+bool MemberTable::answers(const NodeName& name) const {
+  const MemberEntry* node = find(name);
+  return node != nullptr && node->answers();
+}
+
+std::size_t MemberTable::count(Member::State state) const {
+  return std::ranges::count_if(nodes_,
+                               [&](const auto& node) { return node.second.state() == state; });
+}
+
+std::size_t MemberTable::machines_up(std::size_t most) const {
+  std::set<std::string_view> machines;
+  for (const auto& [name, node] : nodes_) {
+    if (node.state() == Member::State::up) machines.insert(node.record.offer.machine);
+    if (machines.size() == most) break;
+  }
+  return machines.size();
+}
+
+}  // namespace adhex::control

@@ -1,0 +1,77 @@
+// The leader's list of nodes. Every change is recorded, and then published.
+#pragma once
+
+#include <functional>
+#include <map>
+
+#include "control/publisher.hpp"
+#include "membership/node_health.hpp"
+#include "protocol/job_calls.hpp"
+
+namespace adhex::control {
+
+struct MemberEntry {
+  NodeRecord record;
+  std::optional<Duration> marked_down;  ///< When this leader last did so.
+  NodeHealth health;
+  // As last published.
+  bool slow_disk = false;
+  bool slow_link = false;
+
+  Member::State state() const;
+  bool answers() const { return !record.down && !record.left; }
+};
+
+class MemberTable {
+ public:
+  struct Events {
+    /// The node's process is gone or out of reach. This runs before that is recorded, so that the
+    /// records never show an epoch that is active on an earlier incarnation.
+    std::function<void(const NodeName&, const std::string& cause, Duration ago)> lost;
+    /// A node that was marked down this long ago was running all the time.
+    std::function<void(const NodeName&, Duration ago)> returned;
+    Callback changed;
+    /// A cluster that was made with one machine has just got a second.
+    Callback grew;
+  };
+  MemberTable(Host& host, Recorder& recorder, Publisher& publisher, bool made_with_one_machine,
+              Events events);
+
+  void load(const Record& record);
+  void admit(const NodeName& name, const Offer& offer);
+  void mark_down(const NodeName& name, Duration silent, Absence absence);
+  /// Throws a bad-input Failure if the change does not apply.
+  void change(const jobs::ChangeNode& change);
+  /// Takes a measure of a node's speed against its fellows in a job, where 1 is as offered.
+  void measure(const NodeName& name, double pace);
+  NodeHealth& health(const NodeName& name) { return nodes_.at(name).health; }
+  /// Tells every node of the disks and links whose verdicts have changed.
+  void publish_health();
+
+  const std::map<NodeName, MemberEntry>& nodes() const { return nodes_; }
+  /// Null if there is none of this name.
+  const MemberEntry* find(const NodeName& name) const;
+  bool answers(const NodeName& name) const;
+  /// 1, unless the node has been measured to be far slower than its fellows.
+  double pace(const MemberEntry& node) const;
+  std::size_t count(Member::State state) const;
+  /// It stops counting at `most`.
+  std::size_t machines_up(std::size_t most) const;
+  /// It was made with one machine, and no other has ever joined, so nothing can count as saved.
+  bool single_machine() const { return single_machine_; }
+  static Member member(const NodeName& name, const MemberEntry& node);
+
+ private:
+  void store(const NodeName& name, const MemberEntry& node);
+  /// Returns whether `node` is on the second machine that the cluster has had.
+  bool count_machine(const MemberEntry& node);
+
+  Host& host_;
+  Recorder& recorder_;
+  Publisher& publisher_;
+  bool single_machine_;
+  Events events_;
+  std::map<NodeName, MemberEntry> nodes_;
+};
+
+}  // namespace adhex::control

@@ -1,0 +1,69 @@
+#include "membership/node_health.hpp"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <cmath>
+
+namespace adhex::control {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// The rates of healthy virtual machines swing by a factor of two. The gap between these keeps a
+/// node that is near one of them from changing sides at every measure.
+constexpr double slow = 0.45;
+constexpr double recovered = 0.6;
+/// The weights of a new measure, of which a job gives three a second.
+constexpr double weight_lately = 0.5;
+constexpr double weight_usually = 0.01;
+
+}  // namespace
+
+void Finding::confirm(Duration now) {
+  if (now - confirmed_ > 1h) times_ = 0;
+  if (!holds(now)) {
+    times_ = std::min(times_ + 1, 6);
+    since_ = now;
+  }
+  confirmed_ = now;
+  until_ = now + 30s * (1 << times_);
+}
+
+void NodeHealth::measure(Duration now, double pace) {
+  lately_ += weight_lately * (pace - lately_);
+  usual_ += weight_usually * (pace - usual_);
+  if (lately_ < (threads_.holds(now) ? recovered : slow)) {
+    threads_.confirm(now);
+  } else {
+    threads_.lift();
+  }
+}
+
+/// A node that has lost its blocks holds no job back, but would again if it had them.
+void NodeHealth::blame_link(Duration now, double pace) {
+  link_pace_ = link_.holds(now) ? std::min(link_pace_, pace) : pace;
+  link_.confirm(now);
+}
+
+void NodeHealth::acquit_link_if_blamed_after(Duration time) {
+  if (link_.since() > time) link_.lift();
+}
+
+double NodeHealth::pace(Duration now) const {
+  return std::min(threads_.holds(now) ? lately_ : 1, link_.holds(now) ? link_pace_ : 1);
+}
+
+/// A node that lacks time for its threads is late with its messages too, so that comes first.
+std::string NodeHealth::slowness(Duration now) const {
+  std::vector<std::string> parts;
+  if (threads_.holds(now))
+    parts.push_back(fmt::format("runs at {:.0f}% of its speed", 100 * lately_));
+  if (has_slow_link(now)) parts.emplace_back("has a slow link");
+  if (has_slow_disk(now)) parts.emplace_back("has a slow disk");
+  return fmt::to_string(fmt::join(parts, " and "));
+}
+
+double NodeHealth::usual() const { return std::round(10 * usual_) / 10; }
+
+}  // namespace adhex::control

@@ -1,0 +1,51 @@
+// How a node compares with its fellows. Its pace is its speed in running jobs, where 1 is as it
+// offered.
+#pragma once
+
+#include "protocol/host.hpp"
+
+namespace adhex::control {
+
+/// A finding that a node is slow. A node that is relieved for it is measured no more, so it runs
+/// out. It lasts longer each time, or a machine that stays slow would be tried again and again.
+class Finding {
+ public:
+  bool holds(Duration now) const { return now < until_; }
+  Duration since() const { return since_; }
+  void confirm(Duration now);
+  void lift() { until_ = {}; }
+
+ private:
+  Duration since_{};
+  Duration until_{};
+  Duration confirmed_{};
+  int times_ = 0;
+};
+
+class NodeHealth {
+ public:
+  void measure(Duration now, double pace);
+  void blame_disk(Duration now) { disk_.confirm(now); }
+  /// The link holds the node's jobs to this pace.
+  void blame_link(Duration now, double pace);
+  void acquit_link_if_blamed_after(Duration time);
+
+  /// 1, unless the node's threads are far slower than its fellows', or its link holds it back.
+  double pace(Duration now) const;
+  bool has_slow_disk(Duration now) const { return disk_.holds(now); }
+  bool has_slow_link(Duration now) const { return link_.holds(now) && !threads_.holds(now); }
+  /// What is slow, in words that can follow the node's name; empty if nothing is.
+  std::string slowness(Duration now) const;
+  /// Over the last half minute of measures, to a tenth. It only orders nodes that count as equal.
+  double usual() const;
+
+ private:
+  double lately_ = 1;
+  double usual_ = 1;
+  double link_pace_ = 1;
+  Finding threads_;
+  Finding link_;
+  Finding disk_;
+};
+
+}  // namespace adhex::control

@@ -1,0 +1,1 @@
+adhex_layer(node adhex_leader)

@@ -1,0 +1,167 @@
+#include "node/agent.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <utility>
+
+namespace adhex::control {
+namespace {
+
+constexpr int heartbeats_per_silence = 6;
+/// Longer than any way up the tree. Nodes whose views differ can pass a review in a circle.
+constexpr std::size_t longest_path = 6;
+
+}  // namespace
+
+Agent::Agent(Host& host, Records& records, NodeSettings settings, LocalServices& services)
+    : host_(host),
+      records_(records),
+      settings_(std::move(settings)),
+      services_(services),
+      tree_(host, settings_.silence / heartbeats_per_silence,
+            std::bind_front(&Agent::take_news, this)),
+      joiner_(host, settings_, records, tree_, services, [this] { follow_new_leader(); }),
+      monitor_(host, joiner_),
+      driver_link_(host, settings_.silence / heartbeats_per_silence, joiner_, services),
+      forwarder_(host, joiner_, records),
+      election_(host, records, settings_.address, settings_.silence,
+                {std::bind_front(&Agent::lead, this), std::bind_front(&Joiner::hear_of, &joiner_),
+                 std::bind_front(&CallForwarder::set_obstacle, &forwarder_)}) {
+  host.listen(Channel::cluster, lifetime_.bind([this](const NodeName& from, const Bytes& bytes) {
+    receive(from, decode_message(bytes));
+  }));
+  if (settings_.computes) host.after(1s, lifetime_.bind([this] { review(); }));
+}
+
+void Agent::receive(const NodeName& from, const Message& message) {
+  std::visit(Overloaded{
+                 [&](const Seek& seek) { joiner_.receive(from, seek); },
+                 [&](const LeaderId& leader) { joiner_.hear_of(leader); },
+                 [&](const Challenge& challenge) { joiner_.receive(from, challenge); },
+                 [&](const Heartbeat& heartbeat) { tree_.receive(from, heartbeat); },
+                 [&](const StateUpdate& update) { tree_.receive(from, update); },
+                 [&](const Probe& probe) { pass_on(from, probe); },
+                 [&](const Review& review) { pass_on(from, review); },
+                 [&](const Assign& assign) { driver_link_.receive(assign); },
+                 [&](const Order& order) { driver_link_.receive(order); },
+                 [&](const Recorded& recorded) { driver_link_.receive(recorded); },
+                 [&](const Echo& echo) { monitor_.receive(from, echo); },
+                 [&](const JobNotice& notice) { obey(notice); },
+                 [&](const Answer& answer) { forwarder_.receive(answer); },
+                 [&](const auto& /*for_the_leader*/) {
+                   if (leader_) leader_->receive(from, message);
+                 },
+             },
+             message);
+}
+
+void Agent::pass_on(const NodeName& from, Probe probe) {
+  if (++probe.hop < probe.route.size()) {
+    send(host_, probe.route[probe.hop], probe);
+  } else if (leader_ && !probe.route.empty()) {
+    leader_->receive(from, probe);
+  }
+}
+
+void Agent::pass_on(const NodeName& from, Review review) {
+  if (review.path.empty()) return;
+  if (review.answered) {
+    review.path.pop_back();
+    review.path.empty() ? services_.collect(review.holdings)
+                        : send(host_, review.path.back(), review);
+  } else if (leader_) {
+    leader_->receive(from, review);
+  } else if (review.path.size() < longest_path && !tree_.uplink().empty()) {
+    review.path.push_back(host_.name());
+    send(host_, tree_.uplink(), review);
+  }
+}
+
+/// In a large cluster each node asks less often, so that the leader's work stays the same.
+void Agent::review() {
+  if (!tree_.uplink().empty()) {
+    store::Holdings holdings = services_.review();
+    if (!holdings.empty()) send(host_, tree_.uplink(), Review{std::move(holdings), {host_.name()}});
+  }
+  const Duration period = std::max<Duration>(1s, static_cast<int>(view_->members.size()) * 10ms);
+  host_.after(period, lifetime_.bind([this] { review(); }));
+}
+
+void Agent::take_news(const StateUpdate& news) {
+  for (const TreeNode& tree_node : news.nodes)
+    host_.learn_address(tree_node.member.name, tree_node.member.address);
+  // The cluster was made afresh while this node was paused or cut off, so job ids will recur.
+  const bool new_life = view_->life.id != 0 && view_->life.id != news.life.id;
+  if (new_life) driver_link_.forget_jobs();
+  if (new_life || news.since == 0 || !news.nodes.empty()) {
+    view_ = std::make_shared<const View>(tree_.state().view());
+    services_.set_view(view_);
+    records_.set_view(*view_);
+  }
+  joiner_.hear_of(news.leader);
+  forwarder_.set_obstacle({});  // Only a leader that has read the records has news.
+  for (const JobNotice& notice : news.notices) obey(notice);
+}
+
+void Agent::obey(const JobNotice& notice) {
+  driver_link_.receive(notice);
+  services_.obey(notice);
+}
+
+void Agent::follow_new_leader() {
+  if (leader_ && leader_->term() < joiner_.leader().term) step_down(leader_->term(), {});
+  forwarder_.repeat_all();
+  driver_link_.repeat_all();
+}
+
+void Agent::lead(const LeaderId& self, const NodeName& previous) {
+  joiner_.hear_of(self);
+  leader_ =
+      std::make_unique<Leader>(Leader::Context{host_, settings_, records_, services_, tree_}, self,
+                               previous, std::bind_front(&Agent::step_down, this, self.term));
+}
+
+/// A node that can't read the records leaves the others time to take over.
+void Agent::step_down(std::uint64_t term, const std::optional<std::string>& obstacle) {
+  host_.after({}, lifetime_.bind([this, term, obstacle] {
+    if (!leader_ || leader_->term() != term) return;
+    spdlog::warn("{} leads no more: {}", host_.name(),
+                 obstacle.value_or("it lost the claim, or the records"));
+    leader_.reset();
+    joiner_.resign();
+    forwarder_.set_obstacle(obstacle.value_or(""));
+    election_.stand(obstacle ? 10 * settings_.silence : Duration{});
+  }));
+}
+
+void Agent::may_read(const User& user, JobId job, std::function<void(bool)> answer) {
+  const Bytes request = jobs::encode_request(jobs::Status{job});
+  forwarder_.ask(user, request, [answer = std::move(answer)](const Bytes& bytes) {
+    const jobs::Reply reply = jobs::decode_reply(bytes);
+    if (!std::holds_alternative<jobs::Unavailable>(reply)) {
+      answer(std::holds_alternative<JobStatus>(reply));
+    }
+  });
+}
+
+void Agent::fetch_job(const User& user, JobId job, std::function<void(std::optional<Job>)> answer) {
+  const Bytes request = jobs::encode_request(jobs::GetResult{job, true});
+  forwarder_.ask(user, request, [answer = std::move(answer)](const Bytes& bytes) {
+    jobs::Reply reply = jobs::decode_reply(bytes);
+    if (std::holds_alternative<jobs::Unavailable>(reply)) return;
+    auto* result = std::get_if<jobs::Result>(&reply);
+    answer(result == nullptr ? std::nullopt : std::optional(std::move(result->job)));
+  });
+}
+
+void Agent::fetch_view(std::function<void(std::optional<View>)> answer) {
+  const Bytes request = jobs::encode_request(jobs::GetView{});
+  forwarder_.ask({host_.name()}, request, [answer = std::move(answer)](const Bytes& bytes) {
+    jobs::Reply reply = jobs::decode_reply(bytes);
+    auto* view = std::get_if<View>(&reply);
+    answer(view == nullptr ? std::nullopt : std::optional(std::move(*view)));
+  });
+}
+
+}  // namespace adhex::control

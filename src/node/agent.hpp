@@ -1,0 +1,57 @@
+// A node's part of the control plane: it finds the leader, passes the leader's notices on to the
+// local services, and, on a keeper, leads when it is elected.
+#pragma once
+
+#include <memory>
+
+#include "leader/leader.hpp"
+#include "membership/election.hpp"
+#include "membership/health_monitor.hpp"
+#include "membership/joiner.hpp"
+#include "node/call_forwarder.hpp"
+#include "node/driver_link.hpp"
+
+namespace adhex::control {
+
+class Agent {
+ public:
+  /// It does not call `services` before the next event.
+  Agent(Host& host, Records& records, NodeSettings settings, LocalServices& services);
+
+  driver::Leadership& leadership() { return driver_link_; }
+  /// For the local services, so that their traffic shows a slow disk or link.
+  Host& monitored_host() { return monitor_; }
+  /// `answer` does not run if the leader can't be reached.
+  void may_read(const User& user, JobId job, std::function<void(bool)> answer);
+  void fetch_job(const User& user, JobId job, std::function<void(std::optional<Job>)> answer);
+  void fetch_view(std::function<void(std::optional<View>)> answer);
+  const View& view() const { return *view_; }
+  bool leads() const { return leader_ && leader_->serves(); }
+
+ private:
+  void receive(const NodeName& from, const Message& message);
+  void pass_on(const NodeName& from, Probe probe);
+  void pass_on(const NodeName& from, Review review);
+  void take_news(const StateUpdate& news);
+  void obey(const JobNotice& notice);
+  void follow_new_leader();
+  void lead(const LeaderId& self, const NodeName& previous);
+  void step_down(std::uint64_t term, const std::optional<std::string>& obstacle);
+  void review();
+
+  Host& host_;
+  Records& records_;
+  NodeSettings settings_;
+  LocalServices& services_;
+  std::shared_ptr<const View> view_ = std::make_shared<View>();
+  HeartbeatTree tree_;
+  Joiner joiner_;
+  HealthMonitor monitor_;
+  DriverLink driver_link_;
+  CallForwarder forwarder_;
+  Election election_;
+  std::unique_ptr<Leader> leader_;
+  Lifetime lifetime_;
+};
+
+}  // namespace adhex::control

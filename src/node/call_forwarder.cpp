@@ -1,0 +1,81 @@
+#include "node/call_forwarder.hpp"
+
+#include <utility>
+
+#include "protocol/limits.hpp"
+
+namespace adhex::control {
+namespace {
+
+/// Long enough for a change of leader to pass unnoticed.
+constexpr Duration grace = 5s;
+
+}  // namespace
+
+CallForwarder::CallForwarder(Host& host, const Joiner& joiner, const Records& records)
+    : host_(host), joiner_(joiner), records_(records), started_(host.now()) {
+  host.serve(Service::jobs,
+             lifetime_.bind([this](const User& user, const Bytes& request, Host::Reply reply) {
+               ask(user, request, std::move(reply));
+             }));
+}
+
+void CallForwarder::ask(const User& user, const Bytes& request, Host::Reply reply) {
+  const Duration patience = jobs::patience_of(jobs::decode_request(request));
+  if (open_of_user_[user.name] >= limits::waiting_calls_per_user) {
+    reply(jobs::encode_reply(jobs::Unavailable{fmt::format(
+        "{} already has {} calls open at this node", user.name, limits::waiting_calls_per_user)}));
+    return;
+  }
+  ++open_of_user_[user.name];
+  const std::uint64_t id = host_.random();
+  open_.emplace(id, Open{{id, user.name, user.is_operator, request},
+                         std::move(reply),
+                         host_.now() + patience + grace});
+  pursue(id);
+}
+
+void CallForwarder::pursue(std::uint64_t id) {
+  const auto open = open_.find(id);
+  if (open == open_.end()) return;
+  // A node that has never found a leader says why at once, before a caller's short timeout.
+  const bool stranded = joiner_.leader().term == 0 && host_.now() >= started_ + grace;
+  if (stranded || host_.now() >= open->second.deadline) {
+    receive({id, unavailable()});
+    return;
+  }
+  pass_on(open->second);
+  host_.after(250ms, lifetime_.bind([this, id] { pursue(id); }));
+}
+
+void CallForwarder::pass_on(Open& open) {
+  const LeaderId& leader = joiner_.leader();
+  if (leader.term != 0 && open.sending.due(host_.now())) send(host_, leader.name, open.call);
+}
+
+void CallForwarder::repeat_all() {
+  for (auto& [id, open] : open_) {
+    open.sending.reset();
+    pass_on(open);
+  }
+}
+
+void CallForwarder::receive(const Answer& answer) {
+  const auto closed = open_.extract(answer.id);
+  if (closed.empty()) return;
+  --open_of_user_[closed.mapped().call.user];
+  closed.mapped().reply(answer.reply);
+}
+
+Bytes CallForwarder::unavailable() const {
+  const LeaderId& leader = joiner_.leader();
+  std::string reason = leader.term == 0
+                           ? fmt::format("{} has found no leader", host_.name())
+                           : fmt::format("the leader, {}, does not answer", leader.name);
+  for (const std::string& detail : {obstacle_, records_.health().warning}) {
+    if (!detail.empty()) reason += "; " + detail;
+  }
+  return jobs::encode_reply(jobs::Unavailable{reason});
+}
+
+}  // namespace adhex::control

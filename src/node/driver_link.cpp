@@ -1,0 +1,127 @@
+#include "node/driver_link.hpp"
+
+#include <algorithm>
+#include <utility>
+
+namespace adhex::control {
+
+DriverLink::DriverLink(Host& host, Duration period, const Joiner& joiner, LocalServices& services)
+    : host_(host),
+      joiner_(joiner),
+      services_(services),
+      send_soon_(host, [this] { send_calls(); }) {
+  lifetime_.repeat(host, period, [this] { beat(); });
+  lifetime_.repeat(host, 10min, [this] {
+    std::erase_if(fences_, [this](const auto& fence) {
+      return !driven_.contains(fence.first) && host_.now() - fence.second.second > 1h;
+    });
+  });
+}
+
+void DriverLink::record(JobId job, const Progress& progress, Callback recorded) {
+  call(job, progress.epoch, progress, std::move(recorded));
+}
+
+void DriverLink::finish(JobId job, Epoch epoch, const Outcome& outcome) {
+  call(job, epoch, outcome);
+}
+
+void DriverLink::give_up(JobId job, Epoch epoch, const std::string& reason) {
+  call(job, epoch, GiveUp{reason});
+}
+
+void DriverLink::report(JobId job, Epoch epoch, const Trouble& trouble) {
+  call(job, epoch, trouble);
+}
+
+DriverLink::Driven* DriverLink::find(JobId job, Epoch epoch) {
+  const auto driven = driven_.find(job);
+  return driven != driven_.end() && driven->second.report.epoch == epoch ? &driven->second
+                                                                         : nullptr;
+}
+
+void DriverLink::call(JobId job, Epoch epoch, decltype(Report::call) call, Callback recorded) {
+  Driven* driven = find(job, epoch);
+  if (driven == nullptr) return;
+  driven->report.call = std::move(call);
+  driven->recorded = std::move(recorded);
+  driven->sending.reset();
+  send_soon_.pull();
+}
+
+void DriverLink::fence(JobId job, Epoch epoch) {
+  fences_[job] = {std::max(fences_[job].first, epoch), host_.now()};
+}
+
+void DriverLink::receive(const Assign& assign) {
+  const Assignment& assignment = assign.assignment;
+  if (assign.incarnation != joiner_.incarnation()) return;
+  if (assignment.epoch < fences_[assignment.id].first) return;
+  fence(assignment.id, assignment.epoch + 1);
+  driven_[assignment.id] = {.report = {assignment.id, assignment.epoch}};
+  services_.start(assignment);
+}
+
+void DriverLink::receive(const Order& order) {
+  Driven* driven = find(order.job, order.epoch);
+  if (driven == nullptr) return;
+  if (order.stop && !std::exchange(driven->obeyed.stop, true)) services_.stop_fit(order.job);
+  if (order.yield && !driven->obeyed.yield) {
+    driven->obeyed.yield = order.yield;
+    services_.yield(order.job, *order.yield);
+  }
+}
+
+void DriverLink::receive(const Recorded& recorded) {
+  Driven* driven = find(recorded.job, recorded.epoch);
+  const auto* progress = driven == nullptr ? nullptr : std::get_if<Progress>(&driven->report.call);
+  if (progress == nullptr || progress->save != recorded.save) return;
+  driven->report.call = NoCall{};
+  std::exchange(driven->recorded, {})();
+}
+
+void DriverLink::receive(const JobNotice& notice) {
+  const auto driven = driven_.find(notice.job);
+  if (driven == driven_.end() || driven->second.report.epoch >= notice.fence) return;
+  driven_.erase(driven);
+  fence(notice.job, notice.fence);
+  services_.end(notice.job);
+}
+
+void DriverLink::repeat_all() {
+  for (auto& [job, driven] : driven_) driven.sending.reset();
+  send_soon_.pull();
+}
+
+void DriverLink::forget_jobs() {
+  driven_.clear();
+  fences_.clear();
+  services_.forget_jobs();
+}
+
+void DriverLink::read_standings() {
+  for (auto& [job, epoch, standing] : services_.running()) {
+    if (Driven* driven = find(job, epoch)) driven->report.standing = std::move(standing);
+  }
+}
+
+void DriverLink::send_calls() {
+  if (driven_.empty()) return;
+  read_standings();
+  for (auto& [job, driven] : driven_) {
+    const bool calling = !std::holds_alternative<NoCall>(driven.report.call);
+    if (calling && driven.sending.due(host_.now())) {
+      send(host_, joiner_.leader().name, driven.report);
+    }
+  }
+}
+
+void DriverLink::beat() {
+  send_calls();
+  for (const auto& [job, driven] : driven_) {
+    const Report& report = driven.report;
+    send(host_, joiner_.leader().name, Report{job, report.epoch, report.standing});
+  }
+}
+
+}  // namespace adhex::control

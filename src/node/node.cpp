@@ -1,0 +1,83 @@
+#include "node/node.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "model/equation.hpp"
+#include "node/agent.hpp"
+#include "store/node_store.hpp"
+#include "worker/worker.hpp"
+
+namespace adhex::control {
+
+class Node::Parts final : public LocalServices {
+ public:
+  Parts(Host& host, Records& records, const NodeSettings& settings)
+      : host_(host),
+        agent_(host, records, settings, *this),
+        store_(agent_.monitored_host(), {std::bind_front(&Agent::may_read, &agent_),
+                                         std::bind_front(&Agent::fetch_job, &agent_),
+                                         std::bind_front(&Agent::fetch_view, &agent_)}) {
+    forget_jobs();
+    if (settings.most_piece_bytes) store_.limit_to(*settings.most_piece_bytes);
+  }
+
+  const Agent& agent() const { return agent_; }
+
+  void describe(Offer& offer) const override {
+    for (const model::Equation* equation : model::equations()) {
+      offer.equations[equation->info().name] = equation->info().version;
+    }
+    offer.capacity.free_disk = store_.room();
+    offer.drained = store_.drained() && worker_->jobs().empty();
+  }
+
+  void set_view(std::shared_ptr<const View> view) override { store_.set_view(std::move(view)); }
+
+  void forget_jobs() override {
+    drivers_ = std::make_unique<driver::Drivers>(host_, agent_.leadership());
+    worker_ = std::make_unique<worker::Worker>(agent_.monitored_host(), store_);
+  }
+
+  /// Every node hears of every job, so the worker is told only of its own.
+  void obey(const JobNotice& notice) override {
+    if (std::ranges::count(worker_->jobs(), notice.job) > 0)
+      worker_->fence(notice.job, notice.fence);
+    if (notice.job_has_ended()) worker_->release(notice.job);
+    store_.keep_only(notice.job, notice.epoch, notice.save, notice.keep);
+  }
+
+  void start(const Assignment& assignment) override { drivers_->start(assignment); }
+  void end(JobId job) override { drivers_->end(job); }
+  void stop_fit(JobId job) override { drivers_->stop_fit(job); }
+  void yield(JobId job, const std::string& cause) override { drivers_->yield(job, cause); }
+  std::vector<driver::Drivers::Running> running() const override { return drivers_->running(); }
+
+  void find_inputs(const std::string& owner, const std::vector<Hash>& contents,
+                   std::function<void(std::vector<Hash>)> done) override {
+    store_.find_inputs(owner, contents, std::move(done));
+  }
+  void find_lost(std::vector<PieceId> pieces, std::function<void(bool)> done) override {
+    store_.find_lost(std::move(pieces), std::move(done));
+  }
+  store::Holdings review() override { return store_.review(); }
+  void collect(const store::Holdings& garbage) override { store_.collect(garbage); }
+
+ private:
+  Host& host_;
+  Agent agent_;
+  store::NodeStore store_;
+  std::unique_ptr<worker::Worker> worker_;
+  std::unique_ptr<driver::Drivers> drivers_;
+};
+
+Node::Node(Host& host, Records& records, const NodeSettings& settings)
+    : parts_(std::make_unique<Parts>(host, records, settings)) {}
+
+Node::~Node() = default;
+
+const View& Node::view() const { return parts_->agent().view(); }
+
+bool Node::leads() const { return parts_->agent().leads(); }
+
+}  // namespace adhex::control

@@ -1,0 +1,1 @@
+adhex_layer(placement adhex_membership)

@@ -1,0 +1,50 @@
+#include "placement/fair_share.hpp"
+
+#include <algorithm>
+#include <queue>
+#include <tuple>
+
+namespace adhex::control {
+
+double fair_share(const LiveJobs& live_jobs, const Occupancy& occupancy) {
+  std::set<std::string_view> users;
+  for (const auto& [id, live] : live_jobs) users.insert(live.user);
+  return occupancy.threads() / std::max<double>(users.size(), 1);
+}
+
+std::vector<JobId> waiting_line(const LiveJobs& live_jobs, const Occupancy& occupancy) {
+  std::map<std::string, double> holdings = occupancy.holdings();
+  const double threads = occupancy.threads();
+  std::vector<std::pair<double, JobId>> turns;
+  for (const auto& [id, live] : live_jobs) {
+    if (live.run.epoch > 0) continue;
+    double& holding = holdings[live.user];
+    turns.emplace_back(holding, id);
+    holding += std::min<double>(live.demand.blocks.size(), threads);
+  }
+  std::ranges::sort(turns);
+  std::vector<JobId> line;
+  line.reserve(turns.size());
+  for (const auto& [holding, id] : turns) line.push_back(id);
+  return line;
+}
+
+std::map<JobId, Forecast> forecast(const LiveJobs& live_jobs, const Occupancy& occupancy) {
+  std::priority_queue<double, std::vector<double>, std::greater<>> ends;
+  for (const auto& [id, live] : live_jobs) {
+    if (live.run.active) ends.push(live.seconds_left());
+  }
+  if (ends.empty()) ends.push(0);
+  const double threads = std::max(occupancy.threads() / static_cast<double>(ends.size()), 1.0);
+  std::map<JobId, Forecast> forecasts;
+  for (const JobId id : waiting_line(live_jobs, occupancy)) {
+    const Demand& demand = live_jobs.at(id).demand;
+    const double start = ends.top();
+    ends.pop();
+    ends.push(start + demand.core_seconds / std::min<double>(threads, demand.blocks.size()));
+    forecasts.emplace(id, Forecast{static_cast<std::uint32_t>(forecasts.size() + 1), start});
+  }
+  return forecasts;
+}
+
+}  // namespace adhex::control

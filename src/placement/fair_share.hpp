@@ -1,0 +1,26 @@
+// The order in which waiting jobs get nodes: users take turns, the one who holds least first, and
+// each user's jobs go in the order of submission.
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "placement/occupancy.hpp"
+
+namespace adhex::control {
+
+/// The threads that are due to each user who has a job.
+double fair_share(const LiveJobs& live_jobs, const Occupancy& occupancy);
+
+/// The jobs that have never had nodes.
+std::vector<JobId> waiting_line(const LiveJobs& live_jobs, const Occupancy& occupancy);
+
+struct Forecast {
+  std::uint32_t place = 0;  ///< From 1.
+  double start = 0;         ///< In seconds from now.
+};
+
+/// Supposes that each waiting job takes over the threads of the next job to end.
+std::map<JobId, Forecast> forecast(const LiveJobs& live_jobs, const Occupancy& occupancy);
+
+}  // namespace adhex::control

@@ -1,0 +1,23 @@
+#include "placement/live_job.hpp"
+
+#include <algorithm>
+#include <utility>
+
+namespace adhex::control {
+
+void LiveJob::age(Duration now) {
+  const double passed = adhex::seconds(now - std::exchange(aged, now));
+  if (run.seconds) *run.seconds += passed;
+  for (Interruption& interruption : run.interruptions) interruption.seconds_ago += passed;
+}
+
+double LiveJob::seconds_left() const {
+  const double done = standing.fraction_done;
+  if (run.seconds && done > 0.01) return std::max(*run.seconds * (1 - done) / done, 0.0);
+  double threads = 0;
+  for (const Share& share : run.shares) threads += share.threads;
+  const std::size_t blocks = std::max(demand.blocks.size(), run.placement.node_of_block.size());
+  return demand.core_seconds / std::clamp<double>(threads, 1, blocks);
+}
+
+}  // namespace adhex::control

@@ -1,0 +1,43 @@
+// What the leader knows of each job that has not ended.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+
+#include "control/saves.hpp"
+#include "placement/cost_model.hpp"
+
+namespace adhex::control {
+
+struct LiveJob {
+  JobId id = 0;
+  std::string user;
+  Job job;
+  Demand demand;
+  RunRecord run;
+  std::optional<Progress> progress;
+  RecordedSaves saves;
+
+  // Not recorded.
+  Duration aged{};  ///< The moment at which the times in `run` hold.
+  Standing standing;
+  Duration driver_heard{};
+  Backoff assigning{500ms, 4s};
+  Duration placed_at{};
+  Duration not_before{};  ///< For its next epoch.
+  int troubles_in_a_row = 0;
+  NodeName lost_node;                    ///< The last that it lost.
+  std::optional<std::string> yield;      ///< Why it has been asked to give way, if it has.
+  std::optional<std::string> waits_for;  ///< What for, if it has to wait for nodes.
+
+  /// Brings the times in `run` up to `now`.
+  void age(Duration now);
+  double seconds_left() const;
+  /// A job that saves nothing would start again from its inputs.
+  bool can_yield() const { return run.active && !yield && job.resources.save_every != 0; }
+};
+
+using LiveJobs = std::map<JobId, LiveJob>;
+
+}  // namespace adhex::control

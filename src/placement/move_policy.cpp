@@ -1,0 +1,90 @@
+#include "placement/move_policy.hpp"
+
+#include <algorithm>
+#include <utility>
+
+namespace adhex::control {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// A smaller gain is within the error of the planner's estimates.
+constexpr double least_gain = 0.15;
+/// The rest of the job must gain this many times the cost.
+constexpr double margin = 3;
+/// Nodes that stay free for this long are not just between two jobs.
+constexpr double seconds_to_stay_free = 8;
+/// A node has been slow for about this long before its rate shows it.
+constexpr double seconds_to_notice = 2;
+constexpr int most_wariness = 64;
+/// Each of these without a move halves the wariness.
+constexpr Duration forgetting = 10min;
+
+}  // namespace
+
+void MovePolicy::follow(Duration now, Epoch epoch, const Standing& standing) {
+  now_.time = now;
+  advance(standing);
+  // Only now, since a new epoch has at first the standing of the last.
+  if (std::exchange(epoch_, epoch) != epoch) evidence_.reset();
+}
+
+void MovePolicy::advance(const Standing& standing) {
+  const bool next_evaluation = standing.position.evaluation > position_.evaluation;
+  if (standing.fraction_done <= furthest_ && !next_evaluation) return;
+  if (!next_evaluation) now_.progress += standing.fraction_done - furthest_;
+  furthest_ = standing.fraction_done;
+  position_ = standing.position;
+  measure_move(now_.time - std::exchange(advanced_, now_.time));
+}
+
+/// A move costs the time for which it kept the job from getting further.
+void MovePolicy::measure_move(Duration standstill) {
+  if (!last_move_ || !last_move_->under_way) return;
+  double& cost = costs_[last_move_->phase];
+  cost = std::max(cost, seconds(standstill));
+  last_move_->under_way = epoch_ == last_move_->epoch;
+}
+
+/// No less than a guess: blocks must load, and in reverse rebuild their forward states.
+double MovePolicy::cost(double rate) const {
+  const double evaluation_seconds = 1 / (rate * evaluations_);
+  const double guess = 1 + evaluation_seconds * (position_.phase == Phase::reverse ? 0.06 : 0.005);
+  return costs_.contains(position_.phase) ? std::max(guess, costs_.at(position_.phase)) : guess;
+}
+
+/// The last move is judged up to the moment at which the case for another began.
+int MovePolicy::wariness() const {
+  if (!last_move_) return 1;
+  const Moment& from = last_move_->at;
+  const Moment& to = evidence_->since;
+  const bool paid = to.progress - from.progress > last_move_->rate * seconds(to.time - from.time);
+  const auto halvings = std::min<Duration::rep>((now_.time - from.time) / forgetting, 30);
+  return std::clamp((paid ? wariness_ / 2 : wariness_ * 2) >> halvings, 1, most_wariness);
+}
+
+bool MovePolicy::advises(const MoveEstimate& estimate) {
+  if (estimate.gain < least_gain || (last_move_ && last_move_->under_way)) {
+    evidence_.reset();
+    return false;
+  }
+  if (!evidence_) evidence_ = {now_, now_.time, estimate.gain * seconds_to_notice};
+  evidence_->seconds_lost +=
+      estimate.gain * seconds(now_.time - std::exchange(evidence_->last, now_.time));
+  const double progress = now_.progress - evidence_->since.progress;
+  if (progress <= 0) return false;
+  const double lasted = seconds(now_.time - evidence_->since.time);
+  const double rate = progress / lasted;
+  const double price = cost(rate / (1 - estimate.gain));
+  const int wary = wariness();
+  const bool sure = estimate.speculative ? evidence_->seconds_lost >= wary * price
+                                         : lasted >= wary * std::max(price, seconds_to_stay_free);
+  if (!sure || estimate.gain * (1 - furthest_) / rate < margin * price) return false;
+  wariness_ = wary;
+  last_move_ = {now_, rate, position_.phase, epoch_};
+  costs_.erase(position_.phase);
+  evidence_.reset();
+  return true;
+}
+
+}  // namespace adhex::control

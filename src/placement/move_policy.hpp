@@ -1,0 +1,70 @@
+// Whether a move that promises a gain is worth making. Nobody knows how long a node will stay slow,
+// so a job waits until staying has lost it as much as a move costs. It then loses at most twice
+// what it would with foresight, and sits out every spell that is shorter than that.
+//
+// The cost is measured at each move. A move that has not put the job ahead of where it would have
+// been doubles what the next must show.
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "protocol/host.hpp"
+#include "protocol/outcome.hpp"
+
+namespace adhex::control {
+
+/// What another placement promises.
+struct MoveEstimate {
+  double gain = 0;  ///< The part of the job's time that it would save.
+  /// It rests on measured speeds, which drift, and not only on which nodes are free.
+  bool speculative = true;
+};
+
+class MovePolicy {
+ public:
+  /// `evaluations` is about how many the whole job takes.
+  explicit MovePolicy(double evaluations) : evaluations_(evaluations) {}
+
+  /// Call it once or twice a second, between epochs too.
+  void follow(Duration now, Epoch epoch, const Standing& standing);
+  /// Takes the latest promise. If it says to move, it takes the move as made.
+  bool advises(const MoveEstimate& estimate);
+
+ private:
+  struct Moment {
+    Duration time{};
+    double progress = 0;
+  };
+  /// The looks in favour of a move, since the last that was not.
+  struct Evidence {
+    Moment since;
+    Duration last{};
+    double seconds_lost = 0;
+  };
+  struct Move {
+    Moment at;
+    double rate = 0;  ///< Progress in each second before it.
+    Phase phase = Phase::forward;
+    Epoch epoch = 0;  ///< That it ended.
+    bool under_way = true;
+  };
+  void advance(const Standing& standing);
+  void measure_move(Duration standstill);
+  double cost(double rate) const;
+  int wariness() const;
+
+  double evaluations_;
+  /// Progress counts parts of the job, and never falls: work that is done again adds nothing.
+  Moment now_;
+  Duration advanced_{};  ///< When it last grew.
+  double furthest_ = 0;  ///< The greatest fraction_done in this evaluation.
+  Position position_;
+  Epoch epoch_ = 0;
+  std::optional<Evidence> evidence_;
+  std::optional<Move> last_move_;
+  std::map<Phase, double> costs_;  ///< In seconds, of the last move in each phase.
+  int wariness_ = 1;               ///< That the last move had to overcome.
+};
+
+}  // namespace adhex::control

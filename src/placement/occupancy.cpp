@@ -1,0 +1,207 @@
+#include "placement/occupancy.hpp"
+
+#include <algorithm>
+
+namespace adhex::control {
+namespace {
+
+constexpr double small_core_seconds = 30;
+/// Large jobs leave this part of a node's memory, unless they need it, for small ones to start in.
+constexpr std::uint64_t headroom_divisor = 10;
+/// Speeds within this factor of the median count as equal: measurements are noisier than that.
+constexpr double speed_noise = 1.3;
+/// Jobs that wait for something other than each other would leave time unused, however many came.
+constexpr int most_crowding = 4;
+constexpr double nearly_full = 0.85;
+
+std::uint64_t minus(std::uint64_t a, std::uint64_t b) { return a > b ? a - b : 0; }
+
+bool can_run(const Offer& offer, const Job& job) {
+  const auto equation = offer.equations.find(job.problem.model);
+  return offer.numerics == job.numerics && equation != offer.equations.end() &&
+         equation->second == job.problem.model_version;
+}
+
+std::uint64_t within_limit(const Job& job, std::uint64_t memory) {
+  return std::min(memory, job.resources.memory_per_node.value_or(memory));
+}
+
+}  // namespace
+
+bool is_small(const LiveJob& live) {
+  return std::max(live.demand.core_seconds, live.run.seconds.value_or(0)) <= small_core_seconds;
+}
+
+bool holds_nodes(const LiveJob& live) { return live.run.epoch > 0 && !live.waits_for; }
+
+double Occupancy::Use::slack() const {
+  const int threads = capacity().threads;
+  const bool has_room = up() && busy < most_crowding * threads && used < nearly_full * threads;
+  return has_room ? threads - used : 0;
+}
+
+Occupancy::Occupancy(const MemberTable& members, NodeName leader) : leader_(std::move(leader)) {
+  for (const auto& [name, node] : members.nodes()) {
+    uses_.emplace_hint(uses_.end(), name,
+                       Use{&node, node.record.offer.capacity.speed * members.pace(node)});
+  }
+  level_speeds();
+}
+
+Occupancy::Occupancy(const MemberTable& members, const LiveJobs& live_jobs, const NodeName& leader)
+    : Occupancy(members, leader) {
+  for (const auto& [id, live] : live_jobs) {
+    if (holds_nodes(live)) add(live);
+  }
+}
+
+void Occupancy::level_speeds() {
+  std::vector<double> speeds;
+  for (const auto& [name, use] : uses_) {
+    if (use.up()) speeds.push_back(use.speed);
+  }
+  if (speeds.empty()) return;
+  std::ranges::sort(speeds);
+  const double median = speeds[speeds.size() / 2];
+  for (auto& [name, use] : uses_) {
+    if (use.speed * speed_noise > median && use.speed < median * speed_noise) use.speed = median;
+  }
+}
+
+void Occupancy::count(const LiveJob& live, int sign) {
+  const Placement& placement = live.run.placement;
+  std::vector<int> blocks(placement.nodes.size());
+  for (const std::uint32_t node : placement.node_of_block) ++blocks[node];
+  const std::vector<Weight> weights = weights_of(live.demand, placement);
+  const std::vector<float>& shares = live.standing.busy;
+  const bool measured = live.run.active && shares.size() == blocks.size();
+  for (std::size_t node = 0; node < blocks.size(); ++node) {
+    Use& use = uses_.at(placement.nodes[node]);
+    const int busy = sign * std::min(blocks[node], use.capacity().threads);
+    use.jobs[live.id] = {&live, busy};
+    if (sign < 0) use.jobs.erase(live.id);
+    use.busy += busy;
+    use.used += measured ? sign * 1.0 * shares[node] * use.capacity().threads : busy;
+    use.reserved += sign * live.run.shares[node].memory;
+    use.needed += sign * weights[node].least;
+  }
+}
+
+std::vector<Candidate> Occupancy::candidates(const Job& job, Scope scope) const {
+  std::vector<Candidate> candidates;
+  for (const auto& [name, use] : uses_) {
+    const auto [threads, memory, disk, speed] = use.capacity();
+    if (!can_run(use.node->record.offer, job) || use.node->record.left) continue;
+    if (scope == Scope::empty) {
+      candidates.push_back({name, 1.0 * threads, use.speed, within_limit(job, memory)});
+    } else if (scope == Scope::slack) {
+      const std::uint64_t spare = minus(memory, use.reserved + memory / headroom_divisor);
+      if (use.slack() > 0)
+        candidates.push_back({name, use.slack(), use.speed, within_limit(job, spare)});
+    } else if (use.up() && (scope != Scope::idle || use.busy < threads)) {
+      const std::uint64_t taken = scope == Scope::squeezed ? use.needed : use.reserved;
+      candidates.push_back(
+          {name, std::max<double>(threads - use.busy, 1.0 * threads / (use.jobs.size() + 1)),
+           use.speed, within_limit(job, minus(memory, taken))});
+    }
+  }
+  // A slow disk is no reason to move, but one to choose another node. Keepers have other work,
+  // and losing the leader together with a driver costs more than either.
+  std::ranges::stable_sort(candidates, {}, [this](const Candidate& candidate) {
+    const MemberEntry& node = *of(candidate.name).node;
+    return std::tuple(node.slow_disk || node.slow_link, candidate.name == leader_,
+                      node.record.offer.keeper, -node.health.usual());
+  });
+  return candidates;
+}
+
+/// A job goes at the pace of its most crowded node, and so do all its threads. The harm is the
+/// threads' worth of time that they would lose. One job's nodes sort together, since a second of
+/// them costs it nothing more.
+std::set<NodeName> Occupancy::least_harmed(std::size_t blocks, double threads) const {
+  struct JobPace {
+    double pace = 1;
+    int busy = 0;
+  };
+  std::map<JobId, JobPace> paces;
+  for (const auto& [name, use] : uses_) {
+    for (const auto& [id, job_use] : use.jobs) {
+      paces[id] = {std::min(paces[id].pace, use.pace()), paces[id].busy + job_use.busy};
+    }
+  }
+  std::vector<std::tuple<double, int, JobId, NodeName>> order;
+  for (const auto& [name, use] : uses_) {
+    const double pace = use.pace(std::min(static_cast<int>(blocks), use.capacity().threads));
+    double harm = 0;
+    for (const auto& [id, job_use] : use.jobs) {
+      harm += paces[id].busy * std::max(paces[id].pace - pace, 0.0);
+    }
+    if (use.up())
+      order.emplace_back(harm, use.busy, use.jobs.empty() ? 0 : use.jobs.begin()->first, name);
+  }
+  std::ranges::sort(order);
+  std::set<NodeName> nodes;
+  for (const auto& [harm, busy, job, name] : order) {
+    if (threads <= 0) break;
+    nodes.insert(name);
+    threads -= of(name).capacity().threads;
+  }
+  return nodes;
+}
+
+std::vector<Share> Occupancy::shares(const LiveJob& live, const Plan& plan,
+                                     const std::map<NodeName, std::uint64_t>& wanted) const {
+  std::vector<Share> shares;
+  for (std::size_t node = 0; node < plan.weights.size(); ++node) {
+    const NodeName& name = plan.placement.nodes[node];
+    const Use& use = uses_.at(name);
+    const Capacity& capacity = use.capacity();
+    const Weight& weight = plan.weights[node];
+    std::uint64_t spare = minus(capacity.memory, use.reserved + weight.least);
+    if (!is_small(live)) spare = minus(spare, capacity.memory / headroom_divisor);
+    if (wanted.contains(name)) spare = minus(spare, wanted.at(name)) / 2;
+    const std::uint64_t most = within_limit(live.job, weight.least + spare);
+    shares.push_back({std::min(weight.ample, most), capacity.free_disk / (use.jobs.size() + 1),
+                      capacity.threads, most});
+  }
+  return shares;
+}
+
+double Occupancy::threads() const {
+  double threads = 0;
+  for (const auto& [name, use] : uses_) threads += use.up() ? use.capacity().threads : 0;
+  return threads;
+}
+
+double Occupancy::idle_threads() const {
+  double idle = 0;
+  for (const auto& [name, use] : uses_) {
+    if (use.up()) idle += std::max(use.capacity().threads - use.busy, 0);
+  }
+  return idle;
+}
+
+double Occupancy::slack_threads() const {
+  double slack = 0;
+  for (const auto& [name, use] : uses_) slack += use.slack();
+  return slack;
+}
+
+std::set<NodeName> Occupancy::idle_nodes() const {
+  std::set<NodeName> nodes;
+  for (const auto& [name, use] : uses_) {
+    if (use.up() && use.busy < use.capacity().threads) nodes.insert(nodes.end(), name);
+  }
+  return nodes;
+}
+
+std::map<std::string, double> Occupancy::holdings() const {
+  std::map<std::string, double> holdings;
+  for (const auto& [name, use] : uses_) {
+    for (const auto& [id, job_use] : use.jobs)
+      holdings[job_use.live->user] += job_use.busy * use.pace();
+  }
+  return holdings;
+}
+
+}  // namespace adhex::control

@@ -1,0 +1,86 @@
+// Who uses what, at one moment. Jobs may share a node: its pool divides the threads' time among
+// them, but its memory is reserved.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "membership/member_table.hpp"
+#include "placement/live_job.hpp"
+#include "placement/planner.hpp"
+
+namespace adhex::control {
+
+/// It is over so soon that it may start beside any other, unless it has shown otherwise.
+bool is_small(const LiveJob& live);
+
+class Occupancy {
+ public:
+  /// With no job on any node.
+  Occupancy(const MemberTable& members, NodeName leader);
+  /// A job between two epochs keeps what it had, until it turns out that it has to wait.
+  Occupancy(const MemberTable& members, const LiveJobs& live_jobs, const NodeName& leader);
+
+  void add(const LiveJob& live) { count(live, 1); }
+  void subtract(const LiveJob& live) { count(live, -1); }
+
+  enum class Scope : std::uint8_t {
+    idle,      ///< The nodes that have a thread to spare.
+    slack,     ///< Those whose jobs leave time unused, with that time and the memory to spare.
+    up,        ///< All that are up.
+    squeezed,  ///< The same, if every job had only the memory that it needs.
+    empty,     ///< Every node that has not left, with no job on it.
+  };
+  std::vector<Candidate> candidates(const Job& job, Scope scope) const;
+  /// The first of the nodes that are up, as many as have `threads` threads, in the order in which a
+  /// job of `blocks` blocks would slow the others least.
+  std::set<NodeName> least_harmed(std::size_t blocks, double threads) const;
+  /// What the nodes give to a plan. `wanted` is memory that a waiting job needs. On a node that it
+  /// names, the plan takes only half of what is spare beyond that.
+  std::vector<Share> shares(const LiveJob& live, const Plan& plan,
+                            const std::map<NodeName, std::uint64_t>& wanted) const;
+
+  double threads() const;
+  double idle_threads() const;
+  double slack_threads() const;
+  /// Those that are up, and have a thread to spare.
+  std::set<NodeName> idle_nodes() const;
+  /// The threads' worth of time that each user's jobs get.
+  std::map<std::string, double> holdings() const;
+
+  struct JobUse {
+    const LiveJob* live;
+    int busy;
+  };
+  struct Use {
+    const MemberEntry* node = nullptr;
+    double speed = 1;
+    std::map<JobId, JobUse> jobs;
+    int busy = 0;     ///< Threads that its jobs could keep busy, which may be more than it has.
+    double used = 0;  ///< The threads' worth of time that they were measured to take.
+    std::uint64_t reserved = 0;
+    std::uint64_t needed = 0;
+
+    const Capacity& capacity() const { return node->record.offer.capacity; }
+    /// The part of the time that a job gets, of what it would alone.
+    double pace(int more_busy = 0) const {
+      return 1.0 * capacity().threads / std::max(capacity().threads, busy + more_busy);
+    }
+    /// The threads' worth of time that one more job could take from nobody.
+    double slack() const;
+    bool up() const { return node->state() == Member::State::up; }
+  };
+  const Use& of(const NodeName& node) const { return uses_.at(node); }
+
+ private:
+  void count(const LiveJob& live, int sign);
+  void level_speeds();
+
+  NodeName leader_;
+  std::map<NodeName, Use> uses_;
+};
+
+/// Whether the job's placement still reserves memory and threads.
+bool holds_nodes(const LiveJob& live);
+
+}  // namespace adhex::control

@@ -1,0 +1,151 @@
+#include "placement/placer.hpp"
+
+#include <algorithm>
+
+#include "base/sizes.hpp"
+#include "placement/teams.hpp"
+
+namespace adhex::control {
+namespace {
+
+/// The node of the placement that is in the most cuts within it, if there is a cut.
+std::optional<NodeName> most_cut(const Placement& placement, const std::vector<Link>& cuts) {
+  const auto placed = [&](const NodeName& node) {
+    return std::ranges::find(placement.nodes, node) != placement.nodes.end();
+  };
+  std::map<NodeName, int> counts;
+  for (const auto& [a, b] : cuts) {
+    if (!placed(a) || !placed(b)) continue;
+    ++counts[a];
+    ++counts[b];
+  }
+  if (counts.empty()) return std::nullopt;
+  return std::ranges::max_element(counts, {}, [](const auto& count) { return count.second; })
+      ->first;
+}
+
+/// The job's own nodes that are up, and `others`.
+std::vector<Candidate> own_and(const std::set<NodeName>& others, const LiveJob& live,
+                               const Occupancy& occupancy) {
+  std::set<NodeName> nodes = others;
+  nodes.insert(live.run.placement.nodes.begin(), live.run.placement.nodes.end());
+  std::vector<Candidate> candidates = occupancy.candidates(live.job, Occupancy::Scope::up);
+  std::erase_if(candidates, [&](const Candidate& node) { return !nodes.contains(node.name); });
+  return candidates;
+}
+
+}  // namespace
+
+std::optional<Plan> Placer::plan(const LiveJob& live, const Occupancy& occupancy,
+                                 Occupancy::Scope scope) const {
+  return plan_on(live, occupancy.candidates(live.job, scope));
+}
+
+std::optional<Plan> Placer::plan_on(const LiveJob& live, std::vector<Candidate> candidates,
+                                    Aim aim) const {
+  // A small job would be over before the verdict.
+  if (live.run.epoch == 0 && is_small(live)) {
+    std::erase_if(candidates, [&](const Candidate& node) { return detector_.suspects(node.name); });
+  }
+  const std::vector<Link> cuts = detector_.cuts();
+  const Placement& previous = live.run.placement;
+  const Demand& demand = live.demand;
+  while (true) {
+    std::optional<Plan> plan = aim == Aim::speed
+                                   ? plan_teams(live, demand, candidates, spread_)
+                                   : mend_plan(as_placed(demand, previous), candidates, previous);
+    const std::optional<NodeName> unwanted = plan ? most_cut(plan->placement, cuts) : std::nullopt;
+    if (plan) plan->weights = weights_of(live.demand, plan->placement);
+    if (!unwanted) return plan;
+    std::erase_if(candidates, [&](const Candidate& node) { return node.name == *unwanted; });
+  }
+}
+
+std::optional<Plan> Placer::best(const LiveJob& live, const Occupancy& occupancy,
+                                 double entitled) const {
+  const std::size_t blocks = live.demand.blocks.size();
+  const double threads = std::min<double>(entitled, blocks);
+  std::optional<Plan> best;
+  if (occupancy.idle_threads() >= threads) {
+    best = plan_on(live, occupancy.candidates(live.job, Occupancy::Scope::idle));
+  } else {
+    best = plan_on(live, own_and(occupancy.least_harmed(blocks, threads), live, occupancy));
+  }
+  return best ? best : plan(live, occupancy, Occupancy::Scope::up);
+}
+
+/// A pool divides its time evenly, so a newcomer takes more than the gaps. It therefore keeps off
+/// the nodes of other users who have no more than their share.
+std::optional<Plan> Placer::in_gaps(const LiveJob& live, const Occupancy& occupancy,
+                                    double entitled) const {
+  std::vector<Candidate> nodes = occupancy.candidates(live.job, Occupancy::Scope::slack);
+  std::map<std::string, double> holdings = occupancy.holdings();
+  const auto is_spared = [&](const auto& job_use) {
+    const LiveJob& other = *job_use.second.live;
+    return other.user != live.user && !is_small(other) && holdings[other.user] <= entitled;
+  };
+  std::erase_if(nodes, [&](const Candidate& node) {
+    return std::ranges::any_of(occupancy.of(node.name).jobs, is_spared);
+  });
+  std::ranges::stable_sort(nodes, std::greater(), &Candidate::threads);
+  auto end = nodes.begin();
+  for (; end != nodes.end() && entitled > 0; ++end)
+    entitled -= occupancy.of(end->name).capacity().threads;
+  nodes.erase(end, nodes.end());
+  return plan_on(live, std::move(nodes));
+}
+
+std::optional<Plan> Placer::mend(const LiveJob& live, const Occupancy& others) const {
+  const std::optional<Plan> plan =
+      plan_on(live, own_and(others.idle_nodes(), live, others), Aim::least_change);
+  return plan ? plan
+              : plan_on(live, others.candidates(live.job, Occupancy::Scope::up), Aim::least_change);
+}
+
+std::optional<Plan> Placer::next(const LiveJob& live, const Occupancy& others, double fair) const {
+  const auto is_up = [&](const NodeName& node) { return others.of(node).up(); };
+  const std::vector<NodeName>& nodes = live.run.placement.nodes;
+  std::optional<Plan> plan;
+  if (live.yield && std::ranges::all_of(nodes, is_up)) plan = better(live, others, fair);
+  if (!plan && std::ranges::any_of(nodes, is_up)) plan = mend(live, others);
+  return plan ? plan : best(live, others, fair);
+}
+
+/// On nodes that are not idle a job gains what others lose, so it goes there only if its user has
+/// far less than their share. It can't wait for idle ones then: the waiting jobs take those first.
+std::optional<Plan> Placer::better(const LiveJob& live, const Occupancy& others,
+                                   double fair) const {
+  const std::size_t blocks = live.demand.blocks.size();
+  const double due = std::min<double>(fair - others.holdings()[live.user], blocks);
+  double held = 0;
+  for (const Share& share : live.run.shares) held += share.threads;
+  const bool claims = 2 * held <= due && others.idle_threads() < due;
+  std::vector<Candidate> nodes =
+      own_and(claims ? others.least_harmed(blocks, due) : others.idle_nodes(), live, others);
+  // One block behind a slow link may hold up a job as much as many.
+  std::erase_if(nodes, [&](const Candidate& node) { return others.of(node.name).node->slow_link; });
+  return plan_on(live, std::move(nodes));
+}
+
+std::optional<std::string> Placer::never_fits(const LiveJob& live,
+                                              const Occupancy& occupancy) const {
+  const std::vector<Candidate> nodes = occupancy.candidates(live.job, Occupancy::Scope::empty);
+  if (nodes.empty()) {
+    return fmt::format("no node has the model '{}' in version '{}' with numerics version {}",
+                       live.job.problem.model, live.job.problem.model_version, live.job.numerics);
+  }
+  if (make_plan(live.demand, nodes, {}, Spread::all)) return std::nullopt;
+  Weight total;
+  for (const Weight& block : live.demand.blocks) total += block;
+  std::uint64_t memory = 0;
+  for (const Candidate& node : nodes) memory += node.memory;
+  return fmt::format(
+      "it does not fit in memory: its {} blocks need {} in all and up to {} each, and the {} nodes "
+      "offer {} in all and up to {} each{}",
+      live.demand.blocks.size(), format_bytes(total.least),
+      format_bytes(std::ranges::max(live.demand.blocks, {}, &Weight::least).least), nodes.size(),
+      format_bytes(memory), format_bytes(std::ranges::max(nodes, {}, &Candidate::memory).memory),
+      live.job.resources.memory_per_node ? " within memory_per_node" : "");
+}
+
+}  // namespace adhex::control

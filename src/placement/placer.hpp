@@ -1,0 +1,43 @@
+// Where a job would go, given the other jobs and the links that are cut.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "membership/failure_detector.hpp"
+#include "placement/occupancy.hpp"
+
+namespace adhex::control {
+
+class Placer {
+ public:
+  Placer(const FailureDetector& detector, Spread spread) : detector_(detector), spread_(spread) {}
+
+  /// A plan on the nodes of `scope` that has no cut pair in it.
+  std::optional<Plan> plan(const LiveJob& live, const Occupancy& occupancy,
+                           Occupancy::Scope scope) const;
+  /// On idle nodes alone if they have at least `entitled` threads, or all that the job can use.
+  /// Otherwise on nodes with that many, where it slows others least.
+  std::optional<Plan> best(const LiveJob& live, const Occupancy& occupancy, double entitled) const;
+  /// In the time that other jobs leave unused, on the slackest nodes that have `entitled` threads.
+  std::optional<Plan> in_gaps(const LiveJob& live, const Occupancy& occupancy,
+                              double entitled) const;
+  /// For a job whose epoch has ended. After a fault its surviving nodes keep their blocks, if the
+  /// lost ones fit anywhere. A job that was asked to give way goes to the better() place.
+  std::optional<Plan> next(const LiveJob& live, const Occupancy& others, double fair) const;
+  /// Where a running job would do best. `fair` is a user's fair share of threads.
+  std::optional<Plan> better(const LiveJob& live, const Occupancy& others, double fair) const;
+  /// Why the job could not run even if it had the cluster to itself, if it could not.
+  std::optional<std::string> never_fits(const LiveJob& live, const Occupancy& occupancy) const;
+
+ private:
+  enum class Aim : std::uint8_t { speed, least_change };
+  std::optional<Plan> plan_on(const LiveJob& live, std::vector<Candidate> candidates,
+                              Aim aim = Aim::speed) const;
+  std::optional<Plan> mend(const LiveJob& live, const Occupancy& others) const;
+
+  const FailureDetector& detector_;
+  Spread spread_;
+};
+
+}  // namespace adhex::control

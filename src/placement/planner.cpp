@@ -1,0 +1,316 @@
+#include "placement/planner.hpp"
+
+#include <algorithm>
+#include <limits>
+#include <map>
+#include <numeric>
+#include <queue>
+#include <set>
+#include <span>
+#include <tuple>
+
+#include "placement/bisection.hpp"
+
+namespace adhex::control {
+namespace {
+
+constexpr std::uint32_t nowhere = std::numeric_limits<std::uint32_t>::max();
+constexpr double never = std::numeric_limits<double>::infinity();
+
+/// A guess at what recomputing more than once costs. It only has to favour room.
+constexpr double short_of_memory = 1.2;
+/// More nodes must gain this much to be worth taking.
+constexpr double worth_a_node = 1.03;
+/// A node may lag this much before its blocks are moved, or compactness is given up.
+constexpr double tolerated_lag = 1.1;
+
+double handicap(const Weight& weight, std::uint64_t memory) {
+  return weight.ample > memory ? short_of_memory : 1;
+}
+
+/// Blocks on candidates, some perhaps nowhere yet.
+class Deal {
+ public:
+  Deal(const Demand& demand, std::span<const Candidate> nodes)
+      : demand_(&demand),
+        nodes_(nodes),
+        node_of_(demand.blocks.size(), nowhere),
+        weights_(nodes.size()),
+        longest_(nodes.size()) {}
+
+  void put(std::uint32_t block, std::uint32_t node) {
+    node_of_[block] = node;
+    weights_[node] += demand_->blocks[block];
+    longest_[node] = std::max(longest_[node], demand_->blocks[block].seconds);
+  }
+
+  /// A block is sure of only one thread, so the longest bounds the node.
+  double seconds(std::uint32_t node, Weight more = {}) const {
+    const Candidate& candidate = nodes_[node];
+    const double longest = std::max(longest_[node], more.seconds);
+    more += weights_[node];
+    if (more.least > candidate.memory) return never;
+    return std::max(more.seconds / candidate.threads, longest) / candidate.speed *
+           handicap(more, candidate.memory);
+  }
+
+  double seconds() const {
+    if (std::ranges::find(node_of_, nowhere) != node_of_.end()) return never;
+    double slowest = 0;
+    for (std::uint32_t node = 0; node < nodes_.size(); ++node) {
+      slowest = std::max(slowest, seconds(node));
+    }
+    const auto used = std::ranges::count_if(weights_, [](const Weight& w) { return w.least > 0; });
+    return slowest + (used > 1 ? demand_->exchange_seconds : 0);
+  }
+
+  /// The same, if the nodes that it uses all took their mean time.
+  double mean_seconds() const {
+    double sum = 0;
+    int used = 0;
+    for (std::uint32_t node = 0; node < nodes_.size(); ++node) {
+      sum += seconds(node);
+      used += static_cast<int>(weights_[node].least > 0);
+    }
+    return sum / std::max(used, 1) + (used > 1 ? demand_->exchange_seconds : 0);
+  }
+
+  /// Longest first.
+  std::vector<std::uint32_t> undealt() const {
+    std::vector<std::uint32_t> blocks;
+    for (std::uint32_t block = 0; block < node_of_.size(); ++block) {
+      if (node_of_[block] == nowhere) blocks.push_back(block);
+    }
+    std::ranges::stable_sort(blocks, std::greater(), [&](std::uint32_t block) {
+      return std::pair(demand_->blocks[block].seconds, demand_->blocks[block].least);
+    });
+    return blocks;
+  }
+
+  Deal greedy(std::size_t nodes) const;
+  Deal compact(const Deal& greedy) const;
+  Plan plan() const;
+
+ private:
+  const Demand* demand_;
+  std::span<const Candidate> nodes_;
+  std::vector<std::uint32_t> node_of_;
+  std::vector<Weight> weights_;
+  std::vector<double> longest_;
+};
+
+/// Gives each undealt block to whichever of the first `nodes` nodes would be done soonest.
+Deal Deal::greedy(std::size_t nodes) const {
+  Deal deal = *this;
+  const std::vector<std::uint32_t> blocks = undealt();
+  if (blocks.empty()) return deal;
+  const Weight& typical = demand_->blocks[blocks[blocks.size() / 2]];
+  using Entry = std::tuple<double, double, std::uint32_t>;
+  std::priority_queue<Entry, std::vector<Entry>, std::greater<>> soonest;
+  const auto enter = [&](std::uint32_t node) {
+    const double rate = nodes_[node].threads * nodes_[node].speed;
+    soonest.emplace(deal.seconds(node, typical), deal.weights_[node].seconds / rate, node);
+  };
+  for (std::uint32_t node = 0; node < nodes; ++node) enter(node);
+  for (const std::uint32_t block : blocks) {
+    std::vector<std::uint32_t> tried;
+    while (deal.node_of_[block] == nowhere) {
+      if (soonest.empty()) return deal;
+      const std::uint32_t node = std::get<2>(soonest.top());
+      soonest.pop();
+      if (deal.seconds(node, demand_->blocks[block]) < never) deal.put(block, node);
+      if (deal.seconds(node, demand_->blocks[blocks.back()]) < never) tried.push_back(node);
+    }
+    std::ranges::for_each(tried, enter);
+  }
+  return deal;
+}
+
+/// Deals the undealt blocks in the amounts that `greedy` gave, by bisection.
+Deal Deal::compact(const Deal& greedy) const {
+  std::vector<Quota> quotas;
+  for (std::uint32_t node = 0; node < nodes_.size(); ++node) {
+    if (greedy.weights_[node].least == weights_[node].least) continue;
+    quotas.push_back({node, greedy.weights_[node].seconds - weights_[node].seconds});
+  }
+  std::vector<std::uint32_t> blocks = undealt();
+  std::vector<std::uint32_t> node_of_block(node_of_.size());
+  bisect(*demand_, blocks, quotas, node_of_block);
+  Deal deal = *this;
+  for (const std::uint32_t block : blocks) deal.put(block, node_of_block[block]);
+  return deal;
+}
+
+Plan Deal::plan() const {
+  Plan plan{.seconds = seconds()};
+  std::vector<std::uint32_t> place(nodes_.size());
+  for (std::uint32_t node = 0; node < nodes_.size(); ++node) {
+    if (weights_[node].least == 0) continue;
+    place[node] = static_cast<std::uint32_t>(plan.weights.size());
+    plan.placement.nodes.push_back(nodes_[node].name);
+    plan.weights.push_back(weights_[node]);
+  }
+  for (const std::uint32_t node : node_of_) plan.placement.node_of_block.push_back(place[node]);
+  return plan;
+}
+
+/// Each block's node among the candidates, or nowhere.
+std::vector<std::uint32_t> homes(std::span<const Candidate> nodes, const Placement& placement) {
+  std::map<std::string_view, std::uint32_t> places;
+  for (std::uint32_t node = 0; node < nodes.size(); ++node) places[nodes[node].name] = node;
+  std::vector<std::uint32_t> homes;
+  for (std::size_t block = 0; block < placement.node_of_block.size(); ++block) {
+    const auto place = places.find(placement.of(block));
+    homes.push_back(place == places.end() ? nowhere : place->second);
+  }
+  return homes;
+}
+
+Deal deal_as(const Demand& demand, std::span<const Candidate> nodes,
+             const std::vector<std::uint32_t>& homes) {
+  Deal deal(demand, nodes);
+  for (std::uint32_t block = 0; block < homes.size(); ++block) {
+    if (homes[block] != nowhere) deal.put(block, homes[block]);
+  }
+  return deal;
+}
+
+/// The blocks that stay. A node that would lag keeps only what it can do in `goal` seconds.
+Deal stay(const Demand& demand, std::span<const Candidate> nodes, const Placement& previous,
+          double goal) {
+  const std::vector<std::uint32_t> home = homes(nodes, previous);
+  const Deal before = deal_as(demand, nodes, home);
+  Deal deal(demand, nodes);
+  for (std::uint32_t block = 0; block < home.size(); ++block) {
+    const std::uint32_t node = home[block];
+    if (node == nowhere) continue;
+    const bool keeps_up = before.seconds(node) <= goal * tolerated_lag;
+    if (keeps_up || deal.seconds(node, demand.blocks[block]) <= goal * 1.001) deal.put(block, node);
+  }
+  return deal;
+}
+
+/// The greedy deal on the fewest nodes that are about as quick as all. That goes for the mean node
+/// too: 32 blocks need two on some of 30 nodes, but on 16 nodes any slow one would hold them up.
+Deal on_fewest(const Deal& start, std::size_t nodes) {
+  const Deal all = start.greedy(nodes);
+  const auto too_slow = [&](std::size_t count) {
+    const Deal deal = start.greedy(count);
+    return deal.seconds() > all.seconds() * worth_a_node ||
+           deal.mean_seconds() > all.mean_seconds() * worth_a_node;
+  };
+  // One node pays nothing for exchanges, so it may be quicker than two.
+  Deal alone = start.greedy(1);
+  if (alone.seconds() <= all.seconds() * worth_a_node) return alone;
+  std::vector<std::size_t> counts(nodes);
+  std::iota(counts.begin(), counts.end(), 1);
+  return start.greedy(*std::partition_point(counts.begin(), counts.end() - 1, too_slow));
+}
+
+bool touch(const Demand& demand, std::size_t a, std::size_t b) {
+  for (int axis = 0; axis < 3; ++axis) {
+    const int apart = std::abs(demand.corners[a][axis] - demand.corners[b][axis]);
+    if (apart > demand.block_shape[axis] + 1) return false;
+  }
+  return true;
+}
+
+/// The nodes with a block that touches one which has no home. If many have none, all are near one.
+std::set<std::string_view> neighbours_of_lost(const Demand& demand, const Placement& previous,
+                                              const std::vector<std::uint32_t>& home) {
+  constexpr std::ptrdiff_t many = 256;
+  std::set<std::string_view> neighbours;
+  if (std::ranges::count(home, nowhere) > many) return neighbours;
+  for (std::size_t lost = 0; lost < home.size(); ++lost) {
+    if (home[lost] != nowhere) continue;
+    for (std::size_t block = 0; block < home.size(); ++block) {
+      if (touch(demand, lost, block)) neighbours.insert(previous.of(block));
+    }
+  }
+  return neighbours;
+}
+
+/// The job's own nodes come first, with the neighbours of its lost blocks at their head, and then
+/// the quickest.
+void rank(std::vector<Candidate>& candidates, const Demand& demand, const Placement& previous) {
+  const std::set<std::string_view> own(previous.nodes.begin(), previous.nodes.end());
+  const auto neighbours = neighbours_of_lost(demand, previous, homes(candidates, previous));
+  std::ranges::stable_sort(candidates, std::greater(), [&](const Candidate& candidate) {
+    return std::tuple(own.contains(candidate.name), neighbours.contains(candidate.name),
+                      candidate.threads * candidate.speed);
+  });
+}
+
+/// The driver stays where it was, if its node does.
+void keep_driver(Plan& plan, const Placement& previous) {
+  std::vector<NodeName>& nodes = plan.placement.nodes;
+  const auto driver = std::ranges::find(nodes, previous.nodes.front());
+  if (driver == nodes.end()) return;
+  const auto place = static_cast<std::uint32_t>(driver - nodes.begin());
+  std::swap(nodes[0], nodes[place]);
+  std::swap(plan.weights[0], plan.weights[place]);
+  for (std::uint32_t& node : plan.placement.node_of_block) {
+    if (node == 0 || node == place) node = place - node;
+  }
+}
+
+std::optional<Plan> complete(const Deal& start, std::size_t nodes, Spread spread) {
+  const Deal greedy = spread == Spread::all ? start.greedy(nodes) : on_fewest(start, nodes);
+  if (greedy.seconds() == never) return std::nullopt;
+  const Deal compact = start.compact(greedy);
+  return (compact.seconds() <= greedy.seconds() * tolerated_lag ? compact : greedy).plan();
+}
+
+}  // namespace
+
+std::optional<Plan> make_plan(const Demand& demand, std::vector<Candidate> candidates,
+                              const Placement& previous, Spread spread) {
+  if (candidates.empty()) return std::nullopt;
+  rank(candidates, demand, previous);
+  std::optional<Plan> fresh = complete(Deal(demand, candidates), candidates.size(), spread);
+  if (!fresh || previous.nodes.empty()) return fresh;
+  const double exchange = fresh->weights.size() > 1 ? demand.exchange_seconds : 0;
+  const Deal staying = stay(demand, candidates, previous, fresh->seconds - exchange);
+  std::optional<Plan> kept = complete(staying, candidates.size(), spread);
+  // Only a job that does best on one node gains much by moving more blocks than it must.
+  const bool gathers =
+      fresh->weights.size() == 1 && kept && kept->seconds > fresh->seconds * tolerated_lag;
+  Plan& plan = kept && !gathers ? *kept : *fresh;
+  keep_driver(plan, previous);
+  return plan;
+}
+
+std::optional<Plan> mend_plan(const Demand& demand, std::vector<Candidate> candidates,
+                              const Placement& previous) {
+  rank(candidates, demand, previous);
+  const Deal survivors = deal_as(demand, candidates, homes(candidates, previous));
+  std::optional<Plan> plan = complete(survivors, candidates.size(), Spread::all);
+  if (plan) keep_driver(*plan, previous);
+  return plan;
+}
+
+bool fits(const Plan& plan, const std::vector<Candidate>& candidates,
+          std::uint64_t (*need)(const Weight&)) {
+  std::map<std::string_view, std::uint64_t> memory;
+  for (const Candidate& node : candidates) memory[node.name] = node.memory;
+  for (std::size_t node = 0; node < plan.weights.size(); ++node) {
+    if (need(plan.weights[node]) > memory.at(plan.placement.nodes[node])) return false;
+  }
+  return true;
+}
+
+std::vector<Weight> weights_of(const Demand& demand, const Placement& placement) {
+  const Demand all = as_placed(demand, placement);
+  std::vector<Weight> weights(placement.nodes.size());
+  for (std::size_t block = 0; block < placement.node_of_block.size(); ++block) {
+    weights[placement.node_of_block[block]] += all.blocks[block];
+  }
+  return weights;
+}
+
+double seconds_of(const Demand& demand, const std::vector<Candidate>& candidates,
+                  const Placement& placement) {
+  return deal_as(as_placed(demand, placement), candidates, homes(candidates, placement)).seconds();
+}
+
+}  // namespace adhex::control

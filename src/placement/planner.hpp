@@ -1,0 +1,55 @@
+// Chooses a job's nodes and deals its blocks to them, so that the slowest node is done soonest.
+//
+// A greedy deal that ignores geometry finds how much each node should take. Bisection then deals
+// the same amounts again, in compact groups.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "placement/cost_model.hpp"
+#include "protocol/piece.hpp"
+
+namespace adhex::control {
+
+/// What a node could give to the job.
+struct Candidate {
+  NodeName name;
+  double threads = 1;  ///< Fewer than it has, if it shares them with other jobs.
+  double speed = 1;    ///< Of one thread.
+  std::uint64_t memory = 0;
+};
+
+struct Plan {
+  Placement placement;
+  std::vector<Weight> weights;  ///< For each of the placement's nodes.
+  double seconds = 0;           ///< For one evaluation.
+};
+
+enum class Spread : std::uint8_t {
+  useful,  ///< The fewest nodes that are about as quick as all, and as lightly loaded.
+  all,     ///< Every node, where there are that many blocks.
+};
+
+/// Nothing if the blocks don't fit the candidates' memory. Of equal candidates it prefers the
+/// earlier. Blocks stay where `previous` has them, unless their node is gone or would lag.
+std::optional<Plan> make_plan(const Demand& demand, std::vector<Candidate> candidates,
+                              const Placement& previous, Spread spread);
+
+/// After a fault. Every block stays whose node is still a candidate, and the others go to as many
+/// nodes as will have them done soonest. Nothing if they don't fit.
+std::optional<Plan> mend_plan(const Demand& demand, std::vector<Candidate> candidates,
+                              const Placement& previous);
+
+std::vector<Weight> weights_of(const Demand& demand, const Placement& placement);
+
+/// The time for one evaluation; infinite if a node is no candidate.
+double seconds_of(const Demand& demand, const std::vector<Candidate>& candidates,
+                  const Placement& placement);
+
+/// Whether each node of a plan made from `candidates` has the memory that its blocks `need`.
+bool fits(const Plan& plan, const std::vector<Candidate>& candidates,
+          std::uint64_t (*need)(const Weight&));
+
+}  // namespace adhex::control

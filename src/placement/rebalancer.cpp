@@ -1,0 +1,108 @@
+#include "placement/rebalancer.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "placement/fair_share.hpp"
+
+namespace adhex::control {
+namespace {
+
+constexpr std::size_t looks_per_tick = 8;
+
+}  // namespace
+
+Rebalancer::Rebalancer(Host& host, const MemberTable& members, LiveJobs& live_jobs, Moves moves,
+                       const Placer& placer)
+    : host_(host),
+      members_(members),
+      live_jobs_(live_jobs),
+      moves_(std::move(moves)),
+      placer_(placer) {
+  tick();
+}
+
+/// Planning takes time in step with the blocks, and must stay a small part of the leader's.
+void Rebalancer::tick() {
+  follow_jobs();
+  const Duration pause = std::max<Duration>(500ms, look_around() * 200us);
+  host_.after(pause, lifetime_.bind([this] { tick(); }));
+}
+
+void Rebalancer::follow_jobs() {
+  std::erase_if(policies_, [this](const auto& of) { return !live_jobs_.contains(of.first); });
+  for (const auto& [id, live] : live_jobs_) {
+    if (live.run.epoch == 0) continue;
+    MovePolicy& policy = policies_.try_emplace(id, evaluations(live.job)).first->second;
+    policy.follow(host_.now(), live.run.epoch, live.standing);
+  }
+}
+
+/// Small jobs are neither moved nor counted: they are over before a move would be.
+int Rebalancer::look_around() {
+  std::vector<LiveJob*> movable;
+  for (auto& [id, live] : live_jobs_) {
+    if (live.can_yield() && !is_small(live)) movable.push_back(&live);
+  }
+  if (movable.empty()) return 0;
+  Occupancy occupancy(members_, host_.name());
+  for (const auto& [id, live] : live_jobs_) {
+    if (holds_nodes(live) && !is_small(live)) occupancy.add(live);
+  }
+  const auto next = std::ranges::upper_bound(movable, last_looked_at_, {}, &LiveJob::id);
+  std::rotate(movable.begin(), next, movable.end());
+  movable.resize(std::min(movable.size(), looks_per_tick));
+  int blocks = 0;
+  for (LiveJob* live : movable) {
+    blocks += static_cast<int>(live->demand.blocks.size());
+    occupancy.subtract(*live);
+    look_at(*live, occupancy);
+    occupancy.add(*live);
+    last_looked_at_ = live->id;
+    // Two jobs that moved at once would both go for the same nodes.
+    if (live->yield) break;
+  }
+  return blocks;
+}
+
+void Rebalancer::look_at(LiveJob& live, const Occupancy& occupancy) {
+  for (const NodeName& node : live.run.placement.nodes) {
+    if (members_.find(node)->record.draining &&
+        placer_.plan(live, occupancy, Occupancy::Scope::up)) {
+      moves_.after_save(live, node + " is being drained");
+      return;
+    }
+  }
+  const std::optional<Plan> plan =
+      placer_.better(live, occupancy, fair_share(live_jobs_, occupancy));
+  if (!plan) {
+    policies_.at(live.id).advises({});
+    return;
+  }
+  const std::vector<Candidate> nodes = occupancy.candidates(live.job, Occupancy::Scope::up);
+  const double gain = 1 - plan->seconds / seconds_of(live.demand, nodes, live.run.placement);
+  const std::optional<NodeName> slow = relieved_by(*plan, live);
+  if (!policies_.at(live.id).advises({gain, slow.has_value()})) return;
+  if (!slow) {
+    moves_.after_save(live, fmt::format("it runs faster on {} nodes as they are now",
+                                        plan->placement.nodes.size()));
+    return;
+  }
+  const MemberEntry& node = *members_.find(*slow);
+  const std::string cause = *slow + " " + node.health.slowness(host_.now());
+  // A save would have to cross the slow link.
+  node.slow_link ? moves_.now(live, cause) : moves_.after_save(live, cause);
+}
+
+/// A slow node from which `plan` takes blocks, if there is one.
+std::optional<NodeName> Rebalancer::relieved_by(const Plan& plan, const LiveJob& live) const {
+  const Placement& placement = live.run.placement;
+  for (std::size_t block = 0; block < placement.node_of_block.size(); ++block) {
+    const NodeName& node = placement.of(block);
+    if (block < plan.placement.node_of_block.size() && plan.placement.of(block) == node) continue;
+    if (members_.pace(*members_.find(node)) < 1) return node;
+  }
+  return std::nullopt;
+}
+
+}  // namespace adhex::control

@@ -1,0 +1,42 @@
+// Moves running jobs: off a node that drains or is slow, and onto nodes that have become free. A
+// move is a new epoch, begun right after a save. This finds the better placements, and each job's
+// MovePolicy says whether to go there.
+#pragma once
+
+#include <functional>
+#include <map>
+
+#include "placement/move_policy.hpp"
+#include "placement/placer.hpp"
+
+namespace adhex::control {
+
+class Rebalancer {
+ public:
+  /// The ways to end a job's epoch for a move.
+  struct Moves {
+    std::function<void(LiveJob&, const std::string& cause)> after_save;
+    std::function<void(LiveJob&, const std::string& cause)> now;
+  };
+  Rebalancer(Host& host, const MemberTable& members, LiveJobs& live_jobs, Moves moves,
+             const Placer& placer);
+
+ private:
+  void tick();
+  void follow_jobs();
+  /// Looks at the next few jobs, and returns how many blocks they have.
+  int look_around();
+  void look_at(LiveJob& live, const Occupancy& occupancy);
+  std::optional<NodeName> relieved_by(const Plan& plan, const LiveJob& live) const;
+
+  Host& host_;
+  const MemberTable& members_;
+  LiveJobs& live_jobs_;
+  Moves moves_;
+  const Placer& placer_;
+  std::map<JobId, MovePolicy> policies_;
+  JobId last_looked_at_ = 0;
+  Lifetime lifetime_;
+};
+
+}  // namespace adhex::control

@@ -1,0 +1,34 @@
+// Decides from the nodes' complaints whose disk or link is slow. A node judges its own disk. It
+// can't judge its own link, since all its peers then look alike to it, so that takes two witnesses.
+#pragma once
+
+#include <map>
+
+#include "placement/occupancy.hpp"
+
+namespace adhex::control {
+
+class Stragglers {
+ public:
+  Stragglers(Host& host, MemberTable& members, const LiveJobs& live_jobs);
+
+  void receive(const NodeName& from, const HealthReport& report);
+
+ private:
+  struct Heard {
+    Duration time;
+    HealthReport report;
+  };
+  void tick();
+  std::set<NodeName> blamed_links() const;
+  double pace_beside(const NodeName& node, const Occupancy& occupancy) const;
+  void acquit_links(const std::set<NodeName>& blamed);
+
+  Host& host_;
+  MemberTable& members_;
+  const LiveJobs& live_jobs_;
+  std::map<NodeName, Heard> heard_;
+  Lifetime lifetime_;
+};
+
+}  // namespace adhex::control

@@ -1,0 +1,205 @@
+#include "store/local_copies.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "base/planted.hpp"
+#include "base/sizes.hpp"
+#include "protocol/limits.hpp"
+
+namespace adhex::store {
+namespace {
+
+using limits::mebibyte;
+
+constexpr std::uint64_t most_bytes_reading = 128 * mebibyte;
+constexpr Duration list_again_after = std::chrono::seconds(1);
+/// A file may be away for a moment, as while an operator moves a folder.
+constexpr Duration missing_until_gone = std::chrono::seconds(10);
+
+FileName file_of(const PieceId& id, const LocalCopies::Entry& entry) {
+  return {id, entry.worth, entry.life};
+}
+
+/// The bytes that pieces of this worth leave free, of the `usable` that pieces could fill.
+std::uint64_t reserve(Worth worth, std::uint64_t usable) {
+  return worth == Worth::precious ? std::min(usable / 32, 1024 * mebibyte)
+                                  : std::min(usable / 8, 8192 * mebibyte);
+}
+
+}  // namespace
+
+LocalCopies::LocalCopies(Host& host, std::function<void(const PieceId&)> damaged)
+    : host_(host), damaged_(std::move(damaged)) {
+  list();
+}
+
+void LocalCopies::list() {
+  host_.disk().list(pieces_folder,
+                    lifetime_.bind([this](const auto& files) { take_listing(files); }));
+}
+
+void LocalCopies::take_listing(const Disk::Listing& files) {
+  if (!files) {
+    spdlog::warn("cannot list {}, so this node serves no piece yet", pieces_folder);
+    return host_.after(list_again_after, lifetime_.bind([this] { list(); }));
+  }
+  std::vector<File> named;
+  for (const Disk::Entry& file : *files) {
+    if (const auto name = FileName::parse(file.name)) named.push_back({*name, file.size});
+  }
+  sort_out(named);
+  listed_ = true;
+  for (const Callback& callback : std::exchange(waiting_for_listing_, {})) callback();
+}
+
+void LocalCopies::enter(const ClusterLife& life) {
+  if (life.id == life_.id && life.inherited == life_.inherited) return;
+  life_ = life;
+  std::vector<File> files = std::exchange(of_other_lives_, {});
+  for (const auto& [id, entry] : entries_) files.push_back({file_of(id, entry), entry.size});
+  entries_.clear();
+  bytes_ = 0;
+  sort_out(files);
+}
+
+void LocalCopies::sort_out(const std::vector<File>& files) {
+  for (const File& file : files) add(file.name, file.size);
+  if (life_.id == 0 || of_other_lives_.empty()) return;
+  std::uint64_t bytes = 0;
+  for (const File& file : of_other_lives_) bytes += file.size;
+  spdlog::warn(
+      "{} files in {} ({}) are from another life of the cluster, and are left alone: those whose "
+      "names lack @{:016x}",
+      of_other_lives_.size(), pieces_folder, format_bytes(bytes), life_.id);
+}
+
+bool LocalCopies::is_ours(const FileName& name) const {
+  return name.life == life_.id || (name.life == 0 && life_.inherited);
+}
+
+void LocalCopies::when_listed(Callback callback) {
+  if (listed_) return callback();
+  waiting_for_listing_.push_back(std::move(callback));
+}
+
+LocalCopies::Entry* LocalCopies::find(const PieceId& id) {
+  const auto entry = entries_.find(id);
+  return entry == entries_.end() ? nullptr : &entry->second;
+}
+
+void LocalCopies::add(const FileName& name, std::uint64_t size) {
+  if (!is_ours(name)) return of_other_lives_.push_back({name, size});
+  Entry& entry = entries_[name.id];
+  bytes_ += size - entry.size;
+  entry = {name.worth, size, ++serials_, host_.now(), host_.now()};
+  entry.life = name.life;
+}
+
+void LocalCopies::remove(const PieceId& id) {
+  const auto removed = entries_.extract(id);
+  if (!removed) return;
+  bytes_ -= removed.mapped().size;
+  host_.disk().remove(file_of(removed.key(), removed.mapped()).text());
+}
+
+std::uint64_t LocalCopies::free_bytes() const {
+  return std::min(host_.disk().free_bytes(), most_bytes_ - std::min(most_bytes_, bytes_));
+}
+
+std::uint64_t LocalCopies::room(Worth worth) const {
+  const std::uint64_t free = free_bytes();
+  return free - std::min(free, bytes_writing_ + reserve(worth, free + bytes_));
+}
+
+std::optional<std::string> LocalCopies::refusal(std::uint64_t size, Worth worth) const {
+  if (size < room(worth)) return std::nullopt;
+  return fmt::format("its disk is full ({} free, and {} of pieces)", format_bytes(free_bytes()),
+                     format_bytes(bytes_));
+}
+
+void LocalCopies::write(const PieceId& id, const Copy& copy, Stored done) {
+  const Entry* held = find(id);
+  const FileName name = held != nullptr ? file_of(id, *held) : FileName{id, copy.worth, life_.id};
+  const std::uint64_t size = copy.size();
+  if (auto reason = refusal(size, copy.worth)) return done(std::move(reason));
+  if (planted("ack-before-sync")) {
+    add(name, size);
+    host_.disk().write(name.text(), to_file(id, copy), [](const auto& /*error*/) {});
+    return done(std::nullopt);
+  }
+  bytes_writing_ += size;
+  const auto synced = [this, name, size, done](const std::optional<std::string>& error) {
+    bytes_writing_ -= size;
+    if (error) return done("its disk failed: " + *error);
+    add(name, size);
+    if (Entry* entry = find(name.id)) entry->sound_at = host_.now();
+    done(std::nullopt);
+  };
+  host_.disk().write(name.text(), to_file(id, copy), lifetime_.bind(synced));
+}
+
+void LocalCopies::read(const PieceId& id, Loaded done) {
+  const Entry* entry = find(id);
+  if (entry == nullptr) return done(std::nullopt);
+  reads_.push_back({id, *entry, std::move(done)});
+  start_reads();
+}
+
+void LocalCopies::start_reads() {
+  while (!reads_.empty() && bytes_reading_ < most_bytes_reading) {
+    const Reading reading = std::move(reads_.front());
+    reads_.pop_front();
+    bytes_reading_ += reading.entry.size;
+    host_.disk().read(file_of(reading.id, reading.entry).text(),
+                      lifetime_.bind([this, reading](const auto& file) { check(reading, file); }));
+  }
+}
+
+void LocalCopies::check(const Reading& reading, const Disk::Contents& file) {
+  if (!file.bytes)
+    return end_read(reading, {}, file.missing ? Health::missing : Health::unreadable);
+  process(
+      host_, file.bytes->size(),
+      [id = reading.id, bytes = *file.bytes] { return from_file(id, bytes); },
+      lifetime_.bind(
+          [this, reading](auto copy) { end_read(reading, std::move(copy), Health::sound); }));
+}
+
+void LocalCopies::end_read(const Reading& reading, std::optional<Copy> copy, Health file) {
+  bytes_reading_ -= reading.entry.size;
+  start_reads();
+  Entry* entry = find(reading.id);
+  if (entry == nullptr || entry->serial != reading.entry.serial) {
+    return read(reading.id, reading.done);
+  }
+  if (copy) {
+    entry->health = Health::sound;
+    entry->sound_at = host_.now();
+  } else if (file != Health::sound) {
+    doubt(reading.id, *entry, file);
+  } else if (!reading.again) {  // The bytes may have been harmed on their way from the disk.
+    reads_.push_front({reading.id, *entry, reading.done, true});
+    return start_reads();
+  } else {
+    spdlog::warn("{} is damaged", file_of(reading.id, *entry).text());
+    remove(reading.id);
+    damaged_(reading.id);
+  }
+  reading.done(std::move(copy));
+}
+
+void LocalCopies::doubt(const PieceId& id, Entry& entry, Health file) {
+  const Health before = std::exchange(entry.health, file);
+  if (file == Health::missing) {
+    if (before < Health::missing) entry.missing_since = host_.now();
+    if (host_.now() - entry.missing_since >= missing_until_gone) entry.health = Health::gone;
+  }
+  if (before != Health::sound) return;
+  spdlog::warn("{} is {}", file_of(id, entry).text(),
+               file == Health::missing ? "missing" : "unreadable");
+  damaged_(id);
+}
+
+}  // namespace adhex::store

@@ -1,0 +1,105 @@
+// The copies on this node's disk. A piece is listed once its file is synced. It is dropped only
+// when it has failed its checksum twice: a read that fails leaves it listed, and in doubt.
+//
+// Only the files of the cluster's present life are listed. Others are neither read nor removed.
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "protocol/view.hpp"
+#include "store/copy.hpp"
+
+namespace adhex::store {
+
+/// Gets nothing for success, or else the reason, in words for the user.
+using Stored = std::function<void(std::optional<std::string> error)>;
+using Loaded = std::function<void(std::optional<Copy>)>;
+
+class LocalCopies {
+ public:
+  enum class Health : std::uint8_t {
+    sound,
+    unreadable,  ///< The last read ended in an error.
+    missing,     ///< The disk has lately begun to say that there is no such file.
+    gone,        ///< It has said so for long enough to be believed. Each read still looks.
+  };
+  struct Entry {
+    Worth worth = Worth::recomputable;
+    std::uint64_t size = 0;
+    std::uint64_t serial = 0;  ///< Tells a file from a later one of the same name.
+    Duration wanted_at{};      ///< When it was last put or found for a job, here or elsewhere.
+    Duration review_due{};
+    std::optional<Duration> sound_at;  ///< When it was written, or last passed its checksum.
+    bool leaving = false;    ///< It may be about to go as surplus, so no one else may count on it.
+    std::uint64_t life = 0;  ///< In its file's name.
+    Health health = Health::sound;
+    Duration missing_since{};
+
+    bool sound() const { return health == Health::sound; }
+    bool gone() const { return health == Health::gone; }
+  };
+  using Entries = std::map<PieceId, Entry>;
+
+  /// `damaged` hears of each copy that has just been found damaged, unreadable or missing.
+  LocalCopies(Host& host, std::function<void(const PieceId&)> damaged);
+
+  /// Runs `callback` once the disk has been listed, which is now except at the start.
+  void when_listed(Callback callback);
+  bool listed() const { return listed_; }
+  void enter(const ClusterLife& life);
+  const ClusterLife& life() const { return life_; }
+  Entries& entries() { return entries_; }
+  const Entries& entries() const { return entries_; }
+  Entry* find(const PieceId& id);
+
+  void limit_to(std::uint64_t bytes) { most_bytes_ = bytes; }
+  /// Checkpoints leave room for precious pieces, and those leave room for the cluster's records.
+  std::uint64_t room(Worth worth) const;
+  std::optional<std::string> refusal(std::uint64_t size, Worth worth) const;
+
+  /// Replaces any copy that is listed. The piece must not be being written.
+  void write(const PieceId& id, const Copy& copy, Stored done);
+  /// Gives a copy only if it is sound, and still listed when `done` runs.
+  void read(const PieceId& id, Loaded done);
+  void remove(const PieceId& id);
+
+ private:
+  struct Reading {
+    PieceId id;
+    Entry entry;
+    Loaded done;
+    bool again = false;  ///< The last read failed its checksum.
+  };
+  struct File {
+    FileName name;
+    std::uint64_t size;
+  };
+  std::uint64_t free_bytes() const;
+  void list();
+  void take_listing(const Disk::Listing& files);
+  void sort_out(const std::vector<File>& files);
+  bool is_ours(const FileName& name) const;
+  void add(const FileName& name, std::uint64_t size);
+  void start_reads();
+  void check(const Reading& reading, const Disk::Contents& file);
+  void end_read(const Reading& reading, std::optional<Copy> copy, Health file);
+  void doubt(const PieceId& id, Entry& entry, Health file);
+
+  Host& host_;
+  std::function<void(const PieceId&)> damaged_;
+  bool listed_ = false;
+  std::vector<Callback> waiting_for_listing_;
+  ClusterLife life_;
+  Entries entries_;
+  std::vector<File> of_other_lives_;
+  std::uint64_t serials_ = 0;
+  std::uint64_t bytes_ = 0;
+  std::uint64_t most_bytes_ = UINT64_MAX;
+  std::uint64_t bytes_writing_ = 0;
+  std::uint64_t bytes_reading_ = 0;
+  std::deque<Reading> reads_;
+  Lifetime lifetime_;
+};
+
+}  // namespace adhex::store

@@ -1,0 +1,231 @@
+#include <gmock/gmock.h>
+
+#include "base/codec.hpp"
+#include "base/planted.hpp"
+#include "protocol/limits.hpp"
+#include "unit/node/fake_cluster.hpp"
+
+namespace adhex::control {
+namespace {
+
+using Action = jobs::ChangeJob::Action;
+using ::testing::ElementsAre;
+using ::testing::HasSubstr;
+using ::testing::IsEmpty;
+
+class Calls : public ::testing::Test, public FakeCluster {
+ protected:
+  template <class Call>
+  std::string rejection(const User& user, const Call& call) {
+    try {
+      ask(user, call);
+    } catch (const Failure& failure) {
+      return fmt::format("{}: {}", static_cast<int>(failure.kind()), failure.what());
+    }
+    return "taken";
+  }
+
+  std::vector<JobId> results(const User& user, std::optional<std::string> queue) {
+    std::vector<JobId> ids;
+    for (const JobSummary& job : ask(user, jobs::ListResults{std::move(queue)}).jobs) {
+      ids.push_back(job.id);
+    }
+    return ids;
+  }
+
+  /// Job 1 is alice's and long. Her job 2 and bob's job 3 have ended.
+  void overtake() {
+    submit(alice, long_job);
+    submit(alice, tiny_job);
+    wait(submit(bob, tiny_job));
+    world.run_for(1s);
+  }
+
+  const Job tiny_job = job_taking(0.04, {1, 1, 1});
+  const Job long_job = job_taking(100, {2, 1, 1});
+};
+
+TEST_F(Calls, ATinyJobWaitsForNoTimer) {
+  const Duration began = world.now();
+  const JobId id = submit(alice, tiny_job);
+  EXPECT_EQ(wait(id).summary.state, JobState::done);
+  EXPECT_EQ(ask(alice, jobs::GetResult{id}).outcome.loss, 1);
+  EXPECT_LT(world.now() - began, 100ms) << "of which the pretended job takes 50";
+}
+
+TEST_F(Calls, AQueueReleasesInOrderAndHoldsUpNoOther) {
+  overtake();
+  EXPECT_EQ(status(2).summary.state, JobState::done);
+  EXPECT_EQ(status(2).release_waits_for, 1U);
+  EXPECT_FALSE(status(2).summary.loss);
+  EXPECT_THAT(rejection(alice, jobs::GetResult{2}), HasSubstr("not released"));
+  EXPECT_THAT(results(alice, ""), IsEmpty());
+  EXPECT_THAT(results(bob, ""), ElementsAre(3));
+  EXPECT_THAT(results(admin, {}), IsEmpty());
+
+  ask(alice, jobs::ChangeJob{1, Action::cancel});
+  EXPECT_THAT(results(alice, ""), ElementsAre(1, 2));
+  EXPECT_THAT(results(admin, {}), ElementsAre(1, 2, 3));
+  EXPECT_THAT(results(bob, {}), ElementsAre(3));
+  EXPECT_THAT(rejection(alice, jobs::GetResult{1}), HasSubstr("3: job 1 was cancelled"));
+}
+
+TEST_F(Calls, ThePlantedReleaseOutOfOrderShows) {
+  const PlantBug bug("release-out-of-order");
+  overtake();
+  EXPECT_THAT(results(alice, ""), ElementsAre(2));
+}
+
+TEST_F(Calls, ATokenMakesOneJobForEachUserAcrossLeaders) {
+  const jobs::Submit call{"token", "", tiny_job};
+  EXPECT_EQ(ask(alice, call).id, 1U);
+  kill(leader());
+  EXPECT_EQ(ask(alice, call).id, 1U);
+  EXPECT_EQ(ask(bob, call).id, 2U);
+  EXPECT_THAT(rejection(alice, jobs::Submit{"token", "", long_job}), HasSubstr("another job"));
+  const PlantBug bug("submit-retry-duplicates");
+  EXPECT_GT(ask(alice, call).id, 2U);
+}
+
+TEST_F(Calls, ALateCopyOfASubmissionDoesNotBringARemovedJobBack) {
+  const jobs::Submit call{"token", "", tiny_job};
+  ask(alice, jobs::ChangeJob{wait(ask(alice, call).id).summary.id, Action::remove});
+  kill(leader());
+  EXPECT_THAT(rejection(alice, call), HasSubstr("job 1, which has just been removed"));
+  world.run_for(11min);
+  ask(alice, jobs::ChangeJob{wait(submit(alice, tiny_job)).summary.id, Action::remove});
+  EXPECT_EQ(records.table.load(keys::token).size(), 1U);
+}
+
+TEST_F(Calls, AKeyIsFreeOnceItsJobIsRemovedButNotForALateCopy) {
+  const jobs::Submit first{"key", "", tiny_job, 0};
+  ask(alice, jobs::ChangeJob{wait(ask(alice, first).id).summary.id, Action::remove});
+  EXPECT_EQ(ask(alice, first).removed, 1U);
+  const jobs::Submit second{"key", "", long_job, 1};
+  EXPECT_EQ(ask(alice, second).id, 2U);
+  kill(leader());
+  world.run_for(11min);
+  ask(bob, jobs::ChangeJob{wait(submit(bob, tiny_job)).summary.id, Action::remove});
+  EXPECT_EQ(ask(alice, second).id, 2U);
+  for (const Action action : {Action::cancel, Action::remove})
+    ask(alice, jobs::ChangeJob{2, action});
+  EXPECT_EQ(ask(alice, second).removed, 2U);
+}
+
+TEST_F(Calls, AJobIsTakenOnlyWithItsInputs) {
+  jobs::Submit call{"token", "", tiny_job};
+  call.job.inputs["mask"] = {{7, 7}};
+  stage.missing_inputs = {{7, 7}};
+  const jobs::Submitted refused = ask(alice, call);
+  EXPECT_EQ(refused.id, 0U);
+  EXPECT_THAT(refused.missing, ElementsAre(Hash{7, 7}));
+  stage.missing_inputs.clear();
+  EXPECT_EQ(ask(alice, call).id, 1U);
+}
+
+TEST_F(Calls, OnlyOwnersUseAQueueAndOnlySubmittersChangeAJob) {
+  const JobId own = submit(alice, long_job, "/sweep");
+  const JobId joint = submit(alice, long_job, "alice+bob/paper");
+  EXPECT_EQ(status(own).summary.queue, "alice/sweep");
+  EXPECT_THAT(rejection(bob, jobs::Status{own}), HasSubstr("not bob's"));
+  EXPECT_THAT(rejection(bob, jobs::GetResult{own, true}), HasSubstr("not bob's"));
+  EXPECT_THAT(rejection(bob, jobs::ChangeJob{own}), HasSubstr("not bob's"));
+  for (const char* queue : {"alice", "alice/bob", "bobby", "alice+bobby/x"}) {
+    EXPECT_THAT(rejection(bob, jobs::Submit{"t", queue, tiny_job}), HasSubstr("not bob's"));
+    EXPECT_THAT(rejection(bob, jobs::ListResults{queue}), HasSubstr("not bob's"));
+  }
+  EXPECT_EQ(rejection(bob, jobs::Status{joint}), "taken");
+  EXPECT_THAT(rejection(bob, jobs::ChangeJob{joint}), HasSubstr("is alice's"));
+  EXPECT_EQ(ask(bob, jobs::GetCluster{}).jobs.size(), 1U);
+  EXPECT_EQ(ask(bob, jobs::GetCluster{}).queues.size(), 1U);
+  EXPECT_THAT(rejection(bob, jobs::ChangeNode{"n3"}), HasSubstr("only the operator"));
+  EXPECT_EQ(ask(admin, jobs::ChangeJob{own}).state, JobState::cancelled);
+  EXPECT_EQ(rejection(bob, jobs::Submit{"t", "shared/x", tiny_job}), "taken");
+}
+
+TEST_F(Calls, BadRequestsAreRejectedByCauseAndTakeNoSequence) {
+  Job job = tiny_job;
+  job.problem.steps = limits::steps + 1;
+  EXPECT_THAT(rejection(alice, jobs::Submit{"t", "", job}), HasSubstr("2: the number of steps"));
+  EXPECT_THAT(rejection(alice, jobs::Submit{"", "", tiny_job}), HasSubstr("token"));
+  EXPECT_THAT(rejection(alice, jobs::Submit{"t", "/a\nb", tiny_job}), HasSubstr("control"));
+  EXPECT_THAT(rejection(alice, jobs::Status{9}), HasSubstr("no job 9"));
+  EXPECT_TRUE(world.call_and_wait("n3", Service::jobs, alice, Bytes::copy("junk")).failure);
+  EXPECT_EQ(submit(alice, tiny_job), 1U);
+}
+
+TEST_F(Calls, AUserHasALimitedNumberOfUnfinishedJobs) {
+  const Job endless = job_taking(1e4, {1, 1, 1});
+  for (std::size_t job = 0; job < limits::unfinished_jobs_per_user; ++job) submit(alice, endless);
+  EXPECT_THAT(rejection(alice, jobs::Submit{"t", "", tiny_job}), HasSubstr("the limit"));
+  EXPECT_TRUE(wait(submit(bob, tiny_job), 1s).released);
+}
+
+TEST_F(Calls, AStopOutlivesTheLeaderAndTheEpoch) {
+  EXPECT_THAT(rejection(alice, jobs::ChangeJob{submit(alice, tiny_job), Action::stop}),
+              HasSubstr("no fit"));
+  const JobId id = submit(alice, as_fit(long_job, 50));
+  const NodeName driver = start_of(id).assignment.placement.nodes.front();
+  kill(driver);
+  ask(alice, jobs::ChangeJob{id, Action::stop});
+  restart(leader());
+  EXPECT_EQ(wait(id, 10s).summary.state, JobState::done);
+}
+
+TEST_F(Calls, ASaveFreesEarlierItemsAndARemovalAllThatNoOtherJobNames) {
+  Job job = job_taking(2.5, {1, 1, 1});
+  job.inputs = {{"mask", {{1, 1}}}, {"extra", {{2, 2}}}};
+  const JobId id = submit(alice, job);
+  FakeServices& node = services("n3");
+  ASSERT_TRUE(world.run_until([&] { return node.notices[id].save == 2; }, 2200ms));
+  EXPECT_THAT(node.notices[id].keep, ElementsAre(ItemId{id, 1, 2, "state"}));
+  job.inputs.erase("extra");
+  wait(submit(alice, job));
+
+  const ItemId output{id, 1, 3, "out"};
+  const ItemId state{id, 1, 2, "state"};
+  const Hash mask = input_piece(alice.name, {1, 1}).content;
+  const Hash extra = input_piece(alice.name, {2, 2}).content;
+  node.held = {1, {state, output, {99, 1, 1, "state"}}, {mask, extra, {3, 3}}};
+  restart(leader());
+  world.run_for(10s);
+  EXPECT_THAT(node.collected.items, ElementsAre(state));
+  EXPECT_THAT(node.collected.inputs, ElementsAre(Hash{3, 3}));
+
+  ask(alice, jobs::ChangeJob{id, Action::remove});
+  world.run_for(70s);
+  EXPECT_THAT(node.collected.items, ElementsAre(state, output));
+  EXPECT_THAT(node.collected.inputs, ElementsAre(extra, Hash{3, 3}));
+  EXPECT_THAT(rejection(alice, jobs::Status{id}), HasSubstr("removed"));
+}
+
+TEST_F(Calls, ARecordOfANewerFormatIsRefusedByName) {
+  wait(submit(alice, tiny_job));
+  const std::string key = keys::of(keys::job, 1);
+  records.table.commit({{}, {{key, encode(std::tuple(record_format + 1, Bytes()))}}});
+  for (const NodeName& keeper : records.keepers) restart(keeper);
+  world.run_for(8s);
+  std::string reason;
+  const auto answer =
+      world.call_and_wait("n0", Service::jobs, alice, jobs::encode_request(jobs::Status{1}));
+  EXPECT_FALSE(jobs::read_reply<jobs::Status>(answer.reply.value(), &reason));
+  EXPECT_THAT(reason, HasSubstr("'" + key + "': it has format 4"));
+}
+
+TEST(OneMachine, TakesJobsUnsavedIfItWasMadeSoAndWaitsIfItHasShrunk) {
+  const jobs::Submit call{"token", "", job_taking(0.1, {1, 1, 1})};
+  FakeCluster single({.nodes = 1, .keepers = 1});
+  EXPECT_FALSE(single.ask(alice, call).saved);
+  EXPECT_TRUE(single.wait(1).released);
+
+  FakeCluster pair({.nodes = 2, .keepers = 1});
+  pair.kill("n1");
+  pair.world.run_for(3s);
+  EXPECT_FALSE(pair.ask_once("n0", alice, call));
+  pair.restart("n1");
+  pair.world.run_for(1s);
+  EXPECT_TRUE(pair.ask(alice, call).saved);
+}
+
+}  // namespace
+}  // namespace adhex::control

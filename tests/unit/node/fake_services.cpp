@@ -1,0 +1,197 @@
+#include "unit/node/fake_services.hpp"
+
+#include <gtest/gtest.h>
+
+#include "model/equation.hpp"
+
+namespace adhex::control {
+namespace {
+
+constexpr Duration period = 50ms;
+constexpr std::chrono::duration<double> rate_memory = 2s;  ///< As a real worker's.
+/// A Position's step stands for this part of the job.
+constexpr double fraction_per_step = 1e-6;
+
+/// The threads that `job` gets if it wants `own`, when the pool evens out the jobs' times.
+double share_of(double threads, Stage::RunId job, double own, const Stage::Wants& wants) {
+  std::multiset<double> sorted{own};
+  for (const auto& [run, want] : wants) {
+    if (run != job) sorted.insert(want);
+  }
+  auto left = static_cast<double>(sorted.size());
+  for (const double want : sorted) {
+    const double share = std::min(want, threads / left--);
+    if (want == own) return share;
+    threads -= share;
+  }
+  return 0;
+}
+
+}  // namespace
+
+FakeServices::FakeServices(sim::World& world, Host& host, Stage& stage)
+    : world_(world), host_(host), stage_(stage) {}
+
+FakeServices::~FakeServices() {
+  for (const auto& [job, run] : runs_) release_threads(run);
+}
+
+void FakeServices::describe(Offer& offer) const {
+  for (const model::Equation* equation : model::equations()) {
+    offer.equations[equation->info().name] = equation->info().version;
+  }
+  const auto is_draining = [this](const Member& member) {
+    return member.state == Member::State::draining && member.name == host_.name();
+  };
+  offer.drained = view_ && stage_.wants[host_.name()].empty() &&
+                  std::ranges::any_of(view_->members, is_draining);
+}
+
+void FakeServices::find_inputs(const std::string& /*owner*/, const std::vector<Hash>& contents,
+                               std::function<void(std::vector<Hash>)> done) {
+  std::vector<Hash> missing;
+  std::ranges::set_intersection(contents, stage_.missing_inputs, std::back_inserter(missing));
+  host_.after(world_.random.up_to(20ms), [=] { done(missing); });
+}
+
+void FakeServices::start(const Assignment& assignment) {
+  for (const Stage::Start& earlier : stage_.starts[assignment.id]) {
+    EXPECT_NE(earlier.assignment.epoch, assignment.epoch) << "an epoch was started twice";
+  }
+  stage_.starts[assignment.id].push_back({world_.now(), assignment});
+  end(assignment.id);
+  Run& run = runs_[assignment.id] = {assignment, demand_of(assignment.job)};
+  run.weights = weights_of(run.demand, assignment.placement);
+  run.saved_at = run.moved_at = host_.now();
+  run.ready_at = host_.now() + (assignment.epoch > 1 ? stage_.restart_takes : Duration{});
+  run.standing.rates.assign(run.weights.size(), 0);
+  if (assignment.progress) {
+    run.standing.fraction_done = assignment.progress->position.step * fraction_per_step;
+  }
+  const Placement& placement = assignment.placement;
+  for (std::size_t node = 0; node < placement.nodes.size(); ++node) {
+    const double threads = std::min<double>(std::ranges::count(placement.node_of_block, node),
+                                            assignment.shares[node].threads);
+    run.most_threads.push_back(threads * (placement.nodes.size() > 1 ? stage_.duty : 1));
+    stage_.wants[placement.nodes[node]][{assignment.id, this}] = run.most_threads.back();
+  }
+  host_.after(period, lifetime_.bind(std::bind_front(&FakeServices::tick, this, assignment.id,
+                                                     assignment.epoch)));
+}
+
+void FakeServices::end(JobId job) {
+  if (const auto run = runs_.extract(job)) release_threads(run.mapped());
+}
+
+void FakeServices::release_threads(const Run& run) {
+  for (const NodeName& node : run.assignment.placement.nodes) {
+    stage_.wants[node].erase({run.assignment.id, this});
+  }
+}
+
+std::vector<driver::Drivers::Running> FakeServices::running() const {
+  std::vector<driver::Drivers::Running> running;
+  for (const auto& [job, run] : runs_) running.push_back({job, run.assignment.epoch, run.standing});
+  return running;
+}
+
+/// Each node is taken to trade ghosts with the next in the placement.
+std::vector<Trouble::Silence> FakeServices::silences(const Run& run) const {
+  std::vector<Trouble::Silence> silences;
+  const auto check = [&](const NodeName& witness, const NodeName& suspect) {
+    const sim::SimHost& host = world_.host(suspect);
+    if (!host.alive() || host.paused() || !world_.network.passes(suspect, witness)) {
+      silences.push_back({witness, suspect});
+    }
+  };
+  const std::vector<NodeName>& nodes = run.assignment.placement.nodes;
+  for (std::size_t node = 1; node < nodes.size(); ++node) {
+    check(nodes[node - 1], nodes[node]);
+    check(nodes[node], nodes[node - 1]);
+  }
+  return silences;
+}
+
+void FakeServices::tick(JobId job, Epoch epoch) {
+  if (!runs_.contains(job) || runs_.at(job).assignment.epoch != epoch) return;
+  Run& run = runs_.at(job);
+  if (run.over) return;
+  host_.after(period, lifetime_.bind(std::bind_front(&FakeServices::tick, this, job, epoch)));
+  if (const auto silent = silences(run); !silent.empty()) {
+    if (host_.now() - run.moved_at > run.assignment.silence) conclude(run, {{"silence", silent}});
+    return;
+  }
+  run.moved_at = host_.now();
+  if (host_.now() < run.ready_at) return;
+  advance(run);
+  if (stage_.unsound.contains(job)) {
+    conclude(run, Trouble{.cause = "the ledger is off", .unsound = true});
+  } else if (!run.recording && (run.standing.fraction_done >= 1 || run.stop)) {
+    conclude(run, std::nullopt);
+  } else if (!run.recording && host_.now() - run.saved_at >= stage_.save_every) {
+    save(run);
+  }
+}
+
+void FakeServices::advance(Run& run) {
+  double slowest = 0;
+  double work = 0;
+  for (std::size_t node = 0; node < run.weights.size(); ++node) {
+    const sim::SimHost& host = world_.host(run.assignment.placement.nodes[node]);
+    const double threads = share_of(host.threads(), {run.assignment.id, this},
+                                    run.most_threads[node], stage_.wants[host.name()]);
+    slowest = std::max(slowest, run.weights[node].seconds * host.slowness / threads);
+    work += run.weights[node].seconds;
+    float& rate = run.standing.rates[node];
+    rate += static_cast<float>((rate == 0 ? 1 : period / rate_memory) * (1 / host.slowness - rate));
+  }
+  use_threads(run, slowest);
+  double& done = run.standing.fraction_done;
+  const double more =
+      std::min(seconds(period) / slowest * work / run.demand.core_seconds, 1 - done);
+  done += more;
+  stage_.core_seconds += more * run.demand.core_seconds;
+  run.standing.position = {.phase = Phase::forward,
+                           .step = static_cast<int>(done / fraction_per_step)};
+}
+
+/// What a job leaves of a node, because another holds it back, is there for the other jobs.
+void FakeServices::use_threads(Run& run, double evaluation_seconds) {
+  run.standing.busy.clear();
+  for (std::size_t node = 0; node < run.weights.size(); ++node) {
+    const sim::SimHost& host = world_.host(run.assignment.placement.nodes[node]);
+    const double threads = run.weights[node].seconds * host.slowness / evaluation_seconds;
+    stage_.wants[host.name()][{run.assignment.id, this}] = threads;
+    run.standing.busy.push_back(static_cast<float>(threads / host.threads()));
+  }
+}
+
+void FakeServices::save(Run& run) {
+  const JobId job = run.assignment.id;
+  const Epoch epoch = run.assignment.epoch;
+  ++run.saves;
+  run.recording = true;
+  const Progress progress{
+      epoch, run.saves, run.standing.position, {{{job, epoch, run.saves, "state"}}}};
+  leadership->record(job, progress, [this, &run] {
+    run.recording = false;
+    run.saved_at = host_.now();
+    if (!run.yield.empty() && !run.over) conclude(run, Trouble{run.yield});
+  });
+}
+
+/// The loss tells which epoch found it.
+void FakeServices::conclude(Run& run, const std::optional<Trouble>& trouble) {
+  const JobId job = run.assignment.id;
+  const Epoch epoch = run.assignment.epoch;
+  run.over = true;
+  release_threads(run);
+  if (trouble) {
+    leadership->report(job, epoch, *trouble);
+  } else {
+    leadership->finish(job, epoch,
+                       {.loss = 1.0 * epoch, .manifest = {{{job, epoch, run.saves + 1, "out"}}}});
+  }
+}
+
+}  // namespace adhex::control

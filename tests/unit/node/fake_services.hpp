@@ -1,0 +1,93 @@
+// Drivers that compute nothing. A job moves at the pace of its slowest node, whose threads the
+// jobs on it share evenly; it saves at fixed times, and reports the nodes that can't be heard.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "control/local_services.hpp"
+#include "control/timing.hpp"
+#include "placement/planner.hpp"
+#include "sim/sim_host.hpp"
+
+namespace adhex::control {
+
+/// What all the pretence shares, and what tests look at.
+struct Stage {
+  using RunId = std::pair<JobId, const void*>;
+  using Wants = std::map<RunId, double>;
+  struct Start {
+    Duration time;
+    Assignment assignment;
+  };
+  std::map<JobId, std::vector<Start>> starts;
+  /// The threads that each running epoch wants on each node.
+  std::map<NodeName, Wants> wants;
+  std::set<Hash> missing_inputs;
+  std::set<JobId> unsound;
+  Duration save_every = 1s;
+  Duration restart_takes{};  ///< For which a job stands still in each later epoch.
+  double duty = 1;  ///< The part of the time in which a job on several nodes waits for no ghosts.
+  double core_seconds = 0;  ///< Of work done so far.
+};
+
+class FakeServices final : public LocalServices {
+ public:
+  FakeServices(sim::World& world, Host& host, Stage& stage);
+  ~FakeServices() override;
+
+  void describe(Offer& offer) const override;
+  void set_view(std::shared_ptr<const View> view) override { view_ = std::move(view); }
+  void obey(const JobNotice& notice) override { notices[notice.job] = notice; }
+  void start(const Assignment& assignment) override;
+  void end(JobId job) override;
+  void stop_fit(JobId job) override { runs_.at(job).stop = true; }
+  void yield(JobId job, const std::string& cause) override { runs_.at(job).yield = cause; }
+  std::vector<driver::Drivers::Running> running() const override;
+  void find_inputs(const std::string& owner, const std::vector<Hash>& contents,
+                   std::function<void(std::vector<Hash>)> done) override;
+  void find_lost(std::vector<PieceId> /*pieces*/, std::function<void(bool)> done) override {
+    done(false);
+  }
+  void forget_jobs() override {}
+  store::Holdings review() override { return held; }
+  void collect(const store::Holdings& garbage) override { collected = garbage; }
+
+  driver::Leadership* leadership = nullptr;
+  std::map<JobId, JobNotice> notices;
+  store::Holdings held;
+  store::Holdings collected;
+
+ private:
+  struct Run {
+    Assignment assignment;
+    Demand demand;
+    std::vector<Weight> weights;
+    std::vector<double> most_threads;  ///< That it could use on each node.
+    Standing standing;
+    std::uint32_t saves = 0;
+    Duration saved_at{};
+    Duration moved_at{};
+    Duration ready_at{};
+    bool recording = false;
+    bool over = false;
+    bool stop = false;
+    std::string yield;
+  };
+  void tick(JobId job, Epoch epoch);
+  void advance(Run& run);
+  void use_threads(Run& run, double evaluation_seconds);
+  void save(Run& run);
+  void conclude(Run& run, const std::optional<Trouble>& trouble);
+  void release_threads(const Run& run);
+  std::vector<Trouble::Silence> silences(const Run& run) const;
+
+  sim::World& world_;
+  Host& host_;
+  Stage& stage_;
+  std::shared_ptr<const View> view_;
+  std::map<JobId, Run> runs_;
+  Lifetime lifetime_;
+};
+
+}  // namespace adhex::control

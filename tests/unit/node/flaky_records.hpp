@@ -1,0 +1,59 @@
+// One node's way to a table that all keepers share. It can fail as Records may.
+#pragma once
+
+#include "control/memory_records.hpp"
+#include "sim/sim_host.hpp"
+
+namespace adhex::control {
+
+struct SharedTable {
+  RecordTable table;
+  std::vector<NodeName> keepers;
+  /// The share of commits whose outcome is unknown. Half of these take effect, some much later.
+  double unknown = 0;
+  std::set<NodeName> shut_out;
+  std::uint64_t commits = 0;
+};
+
+class FlakyRecords final : public Records {
+ public:
+  FlakyRecords(sim::World& world, Host& host, SharedTable& shared)
+      : world_(world), host_(host), shared_(shared) {}
+
+  bool is_keeper() const override { return std::ranges::count(shared_.keepers, host_.name()) > 0; }
+
+  void load(const std::string& prefix,
+            std::function<void(std::optional<std::vector<Record>>)> done) override {
+    const auto found = reachable() ? std::optional(shared_.table.load(prefix)) : std::nullopt;
+    host_.after(delay(), [=] { done(found); });
+  }
+
+  void commit(Transaction transaction, std::function<void(Committed)> done) override {
+    ++shared_.commits;
+    Committed committed;
+    if (reachable() && !world_.random.chance(shared_.unknown)) {
+      committed = shared_.table.commit(transaction);
+    } else if (reachable() && world_.random.chance(0.5)) {
+      const Duration late = world_.random.chance(0.5) ? Duration{} : 100 * delay();
+      world_.after(late, [&table = shared_.table, transaction] { table.commit(transaction); });
+    }
+    host_.after(delay(), [=] { done(committed); });
+  }
+
+  void set_view(const View& /*view*/) override {}
+  RecordsHealth health() const override { return {shared_.keepers}; }
+
+ private:
+  Duration delay() { return Duration(1000) + world_.random.up_to(Duration(3000)); }
+  bool reachable() const {
+    const NodeName& name = host_.name();
+    return !shared_.shut_out.contains(name) && !world_.network.mute.contains(name) &&
+           !world_.network.deaf.contains(name);
+  }
+
+  sim::World& world_;
+  Host& host_;
+  SharedTable& shared_;
+};
+
+}  // namespace adhex::control

@@ -1,0 +1,159 @@
+#include <gmock/gmock.h>
+
+#include "unit/node/fake_cluster.hpp"
+
+namespace adhex::control {
+namespace {
+
+class Moving : public ::testing::Test, public FakeCluster {
+ protected:
+  Moving() : FakeCluster({.nodes = 4, .keepers = 1}) { start_of(id); }
+  std::size_t blocks_on(const NodeName& node, std::size_t start) {
+    const Placement placement = start_of(id, start, 15s).assignment.placement;
+    const auto place = std::ranges::find(placement.nodes, node) - placement.nodes.begin();
+    return std::ranges::count(placement.node_of_block, place);
+  }
+  const JobId id = submit(alice, job_taking(60, {4, 4, 4}));
+};
+
+TEST_F(Moving, NothingMovesWithoutCause) {
+  for (int swing = 0; swing < 20; ++swing) {
+    world.host(name(swing % 4)).slowness = swing % 3 == 0 ? 4 : 2;
+    world.run_for(swing % 3 == 0 ? 5s : 20s);
+    world.host(name(swing % 4)).slowness = 1;
+  }
+  EXPECT_EQ(stage.starts[id].size(), 1U);
+}
+
+TEST_F(Moving, AJobThatSavesNothingOrIsNearlyDoneStays) {
+  ask(alice, jobs::ChangeJob{id});
+  Job unsaved = job_taking(10, {4, 4, 4});
+  unsaved.resources.save_every = 0;
+  for (const Job& job : {unsaved, job_taking(1.5, {4, 4, 4})}) {
+    const JobId other = submit(alice, job);
+    const std::size_t nodes = start_of(other).assignment.placement.nodes.size();
+    world.run_for(2s);
+    add(name(static_cast<int>(nodes)));
+    EXPECT_EQ(wait(other).epoch, 1U);
+  }
+}
+
+TEST_F(Moving, WorkLeavesASlowNodeOnceAndReturnsWhenItRecovers) {
+  world.host("n2").slowness = 4;
+  EXPECT_LE(blocks_on("n2", 2), 5U);
+  world.run_for(5min);
+  EXPECT_EQ(stage.starts[id].size(), 2U);
+  world.host("n2").slowness = 1;
+  EXPECT_GE(blocks_on("n2", 3), 15U);
+}
+
+TEST_F(Moving, WorkSpreadsToANodeThatJoins) {
+  add("n4");
+  EXPECT_GE(blocks_on("n4", 2), 12U);
+}
+
+TEST_F(Moving, ANodeIsDrainedBeforeItCanBeForgotten) {
+  using Action = jobs::ChangeNode::Action;
+  EXPECT_THROW(ask(admin, jobs::ChangeNode{"n2", Action::forget}), Failure);
+  ask(admin, jobs::ChangeNode{"n2", Action::drain});
+  EXPECT_EQ(blocks_on("n2", 2), 0U);
+  world.run_for(1s);
+  ask(admin, jobs::ChangeNode{"n2", Action::forget});
+  world.run_for(30s);
+  EXPECT_EQ(view("n1").members[2].state, Member::State::left);
+  restart("n2");
+  world.run_for(1s);
+  EXPECT_EQ(view("n1").members[2].state, Member::State::up);
+}
+
+/// A gradient of a minute on 32 of 33 machines, with moves that take a second and a half.
+TEST(ASlowMachine, CostsAMinutesJobUnderFifteenPercentAndOnlyItsBlockMoves) {
+  for (const Duration when : {3s, 20s, 45s}) {
+    FakeCluster cluster({.nodes = 33});
+    cluster.stage.restart_takes = 1500ms;
+    cluster.stage.save_every = 2s;
+    const JobId id = cluster.submit(alice, job_taking(60, {4, 2, 4}));
+    const Stage::Start first = cluster.start_of(id);
+    const Placement& before = first.assignment.placement;
+    cluster.world.run_for(when);
+    cluster.world.host(before.of(5)).slowness = 4;
+    cluster.wait(id);
+    const double took = seconds(cluster.world.now() - first.time);
+    fmt::print("slow after {} s: {:.1f} s\n", seconds(when), took);
+    EXPECT_LT(took, 60 * 1.15);
+    const Placement after = cluster.start_of(id, 2).assignment.placement;
+    for (int block = 0; block < 32; ++block) {
+      EXPECT_EQ(after.of(block) != before.of(block), block == 5) << block;
+    }
+  }
+}
+
+TEST(AKeeper, IsNotCalledSlowForWhatEtcdTakesAndIsTheLastToGetWork) {
+  FakeCluster cluster({.nodes = 8});
+  const JobId few = cluster.submit(alice, job_taking(40, {5, 1, 1}));
+  EXPECT_THAT(cluster.start_of(few).assignment.placement.nodes,
+              testing::UnorderedElementsAre("n3", "n4", "n5", "n6", "n7"));
+  cluster.wait(few);
+  for (const char* node : {"n1", "n4"}) cluster.world.host(node).slowness = 2 / 0.85;
+  cluster.submit(alice, job_taking(40, {2, 2, 2}));
+  cluster.world.run_for(10s);
+  const std::vector<NodeStatus> nodes = cluster.ask(admin, jobs::GetCluster{}).nodes;
+  EXPECT_EQ(nodes[1].note, "");
+  EXPECT_THAT(nodes[4].note, testing::HasSubstr("slow"));
+}
+
+/// A long fit on machines whose speeds differ by up to a factor of two. Every 40 s or so one of
+/// them falls to between a half and a quarter of its speed, for 5 to 60 s.
+class Drift : public FakeCluster {
+ public:
+  static constexpr int machines = 33;
+  Drift(std::uint64_t seed, Duration move_takes, bool movable)
+      : FakeCluster({.nodes = machines, .threads = 4}) {
+    stage.restart_takes = move_takes;
+    Job fit = as_fit(job_taking(150, {8, 4, 4}), 10);
+    if (!movable) fit.resources.save_every = 0;
+    id_ = submit(alice, fit);
+    sim::Random random(seed);
+    for (int node = 0; node < machines; ++node) {
+      world.host(name(node)).slowness = 1 + random.fraction();
+    }
+    for (Duration time{}; time < length; time += random.up_to(80s)) {
+      double& slowness = world.host(name(random.between(0, machines - 1))).slowness;
+      const double factor = 2 + 2 * random.fraction();
+      world.after(time, [&slowness, factor] { slowness *= factor; });
+      world.after(time + 5s + random.up_to(55s), [&slowness, factor] { slowness /= factor; });
+    }
+    world.run_for(length);
+  }
+  double done() { return status(id_).standing.fraction_done; }
+  std::size_t moves() { return stage.starts[id_].size() - 1; }
+
+ private:
+  static constexpr Duration length = 700s;
+  JobId id_ = 0;
+};
+
+/// The work done in 700 s against that of a job that never moves, and the number of moves.
+std::pair<double, double> mean_of_drifts(Duration move_takes) {
+  constexpr int seeds = 3;
+  std::pair<double, double> mean;
+  for (std::uint64_t seed = 0; seed < seeds; ++seed) {
+    Drift moved(seed, move_takes, true);
+    mean.first += moved.done() / Drift(seed, move_takes, false).done() / seeds;
+    mean.second += static_cast<double>(moved.moves()) / seeds;
+  }
+  fmt::print("moves of {} s: {:.3f} of the work, in {:.1f} moves\n", seconds(move_takes),
+             mean.first, mean.second);
+  return mean;
+}
+
+TEST(DriftingSpeeds, CheapMovesGain) { EXPECT_GT(mean_of_drifts(2s).first, 1.1); }
+
+TEST(DriftingSpeeds, DearMovesAreSoonGivenUp) {
+  const auto [work, moves] = mean_of_drifts(60s);
+  EXPECT_GT(work, 0.9);
+  EXPECT_LE(moves, 2);
+}
+
+}  // namespace
+}  // namespace adhex::control

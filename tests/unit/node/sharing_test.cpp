@@ -1,0 +1,132 @@
+#include <gmock/gmock.h>
+
+#include "unit/node/fake_cluster.hpp"
+
+namespace adhex::control {
+namespace {
+
+using ::testing::HasSubstr;
+
+const Job small_job = job_taking(0.5, {1, 1, 1});
+
+/// Memory for this many of the job's blocks, at the least.
+std::uint64_t room_for(double blocks, const Job& job) {
+  const Weight largest = std::ranges::max(demand_of(job).blocks, {}, &Weight::least);
+  return static_cast<std::uint64_t>(blocks * static_cast<double>(largest.least));
+}
+
+TEST(Sharing, ASweepWaitsItsTurnWhileOthersAndSmallJobsStartAtOnce) {
+  FakeCluster cluster({.nodes = 8});
+  for (int job = 0; job < 25; ++job) cluster.submit(alice, job_taking(60, {4, 1, 1}));
+  cluster.world.run_for(2s);
+  EXPECT_EQ(cluster.ask(alice, jobs::GetCluster{}).queues.at(0).running, 2U);
+  const JobStatus waiting = cluster.status(5);
+  EXPECT_EQ(waiting.place_in_line, 3U);
+  EXPECT_NEAR(waiting.expected_start.value(), 118, 10);
+
+  cluster.start_of(cluster.submit(bob, job_taking(60, {8, 1, 1})), 1, 100ms);
+  cluster.start_of(cluster.submit(alice, small_job, "/other"), 1, 100ms);
+  EXPECT_TRUE(cluster.wait(25, 20min).released);
+}
+
+TEST(Sharing, AUsersBurstOfTinyJobsStartsAtOnceOnAFullCluster) {
+  FakeCluster cluster({.nodes = 4});
+  for (int user = 0; user < 4; ++user)
+    cluster.submit({std::to_string(user)}, job_taking(99, {1, 1, 1}));
+  for (int job = 0; job < 8; ++job) cluster.start_of(cluster.submit(alice, small_job), 1, 100ms);
+  EXPECT_THAT(cluster.status(cluster.submit(alice, small_job)).waits_for, HasSubstr("its turn"));
+}
+
+TEST(Sharing, ASmallJobKeepsOffANodeThatIsInDoubt) {
+  FakeCluster cluster({.nodes = 4});
+  cluster.world.host("n3").pause();
+  cluster.world.run_for(1100ms);
+  const JobId id = cluster.submit(alice, small_job);
+  EXPECT_NE(cluster.start_of(id, 1, 100ms).assignment.placement.of(0), "n3");
+}
+
+TEST(Sharing, AJobThatBeganInACrowdGrowsToItsShareBesideAnEndlessSweep) {
+  FakeCluster cluster({.nodes = 16});
+  for (int job = 0; job < 200; ++job) cluster.submit(alice, job_taking(40 + job % 9, {2, 1, 1}));
+  for (int user = 0; user < 6; ++user)
+    cluster.submit({std::to_string(user)}, job_taking(20, {2, 1, 1}));
+  const JobId id = cluster.submit(bob, job_taking(1000, {4, 4, 2}));
+  EXPECT_EQ(cluster.start_of(id).assignment.placement.nodes.size(), 2U);
+  cluster.world.run_for(5min);
+  const double before = cluster.status(id).standing.fraction_done;
+  cluster.world.run_for(100s);
+  const double threads = (cluster.status(id).standing.fraction_done - before) * 32 * 1000 / 100;
+  EXPECT_NEAR(threads, 8, 2.7);
+}
+
+TEST(Sharing, ALargeJobThatWaitsForMemoryIsNotStarvedBySmallerOnes) {
+  const Job large = job_taking(20, {4, 1, 1});
+  FakeCluster cluster({.nodes = 4, .memory = room_for(1.2, large)});
+  const auto submit_others = [&](int count) {
+    for (int job = 0; job < count; ++job) cluster.submit(bob, job_taking(5 + job % 7, {1, 1, 1}));
+  };
+  submit_others(4);
+  const JobId id = cluster.submit(alice, large);
+  submit_others(50);
+  EXPECT_THAT(cluster.status(id).waits_for, HasSubstr("memory"));
+  cluster.start_of(id, 1, 10s);
+}
+
+TEST(Sharing, ALongJobGivesUpSpareMemoryForAnother) {
+  const Job job = job_taking(1000, {4, 1, 1});
+  FakeCluster cluster({.nodes = 4, .memory = room_for(3, job)});
+  const Assignment first = cluster.start_of(cluster.submit(alice, job)).assignment;
+  EXPECT_GT(first.shares[0].memory, room_for(2.5, job));
+  EXPECT_LT(first.shares[0].memory, room_for(2.8, job)) << "some is left for small jobs";
+  cluster.start_of(cluster.submit(bob, job), 1, 3s);
+  for (const NodeStatus& node : cluster.ask(admin, jobs::GetCluster{}).nodes) {
+    EXPECT_EQ(node.jobs.size(), 2U);
+    EXPECT_LE(node.reserved_memory, node.capacity.memory);
+  }
+}
+
+TEST(Sharing, AJobThatCanNeverFitIsRefusedWithTheNumbersAndOneThatLostANodeWaits) {
+  Job job = job_taking(20, {4, 1, 1});
+  job.resources.memory_per_node = room_for(1, job);
+  FakeCluster cluster({.nodes = 4, .keepers = 1});
+  const JobId id = cluster.submit(alice, job);
+  cluster.start_of(id);
+  cluster.kill("n3");
+  cluster.world.run_for(5min);
+  EXPECT_THAT(cluster.status(id).waits_for, HasSubstr("too few are up"));
+  cluster.restart("n3");
+  EXPECT_EQ(cluster.wait(id).summary.state, JobState::done);
+
+  job.resources.memory_per_node = 1 << 20;
+  EXPECT_THAT(cluster.wait(cluster.submit(alice, job)).summary.reason,
+              HasSubstr("4.0 MiB in all and up to 1.0 MiB each within memory_per_node"));
+}
+
+TEST(Scale, NoNodesTrafficGrowsWithTheClusterAndADeepNodeIsStillMissed) {
+  FakeCluster cluster({.nodes = 400});
+  sim::World& world = cluster.world;
+  world.run_for(2s);
+  EXPECT_LT(world.messages, 400U * 80);
+  const NodeName leader = cluster.leader();
+  std::map<NodeName, std::set<NodeName>> peers;
+  world.network.tap = [&](const sim::Message& message) {
+    peers[message.to].insert(message.from);
+    return true;
+  };
+  const std::uint64_t commits = cluster.records.commits;
+  world.run_for(3s);
+  for (const auto& [node, others] : peers) EXPECT_LE(others.size(), 32U) << node;
+  EXPECT_LE(cluster.records.commits - commits, 12U);
+
+  const auto down = [&] {
+    return std::ranges::count(cluster.view("n399").members, Member::State::down, &Member::state);
+  };
+  for (int node = 3; node < 400; node += 8) cluster.kill(cluster.name(node));
+  cluster.kill(leader);
+  EXPECT_TRUE(world.run_until([&] { return down() == 51; }, 7s)) << down();
+  world.run_for(5s);
+  EXPECT_EQ(down(), 51);
+}
+
+}  // namespace
+}  // namespace adhex::control

@@ -1,0 +1,66 @@
+#include "placement/move_policy.hpp"
+
+#include <gtest/gtest.h>
+
+namespace adhex::control {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// A long fit of short evaluations, which is looked at twice a second.
+class APrudentJob : public ::testing::Test {
+ protected:
+  void run(Duration time, double speed = 1) {
+    for (const Duration end = now_ + time; now_ < end;) look(speed, {});
+  }
+
+  /// The seconds for which a move had to promise half the time. It then takes `takes`.
+  double seconds_to_move(Duration takes) {
+    const Duration start = now_;
+    while (!look(1, {0.5}) && now_ - start < 1h) continue;
+    const double waited = seconds(now_ - start);
+    ++epoch_;
+    run(takes, 0);
+    return waited;
+  }
+
+ private:
+  bool look(double speed, const MoveEstimate& estimate) {
+    now_ += 500ms;
+    standing_.fraction_done += speed * 1e-5;
+    policy_.follow(now_, epoch_, standing_);
+    return policy_.advises(estimate);
+  }
+
+  MovePolicy policy_{5000};
+  Duration now_{};
+  Epoch epoch_ = 1;
+  Standing standing_;
+};
+
+TEST_F(APrudentJob, WaitsUntilStayingHasLostWhatItsLastMoveCost) {
+  EXPECT_NEAR(seconds_to_move(10s), 1, 1);
+  run(30s, 2);
+  EXPECT_NEAR(seconds_to_move(3s), 19, 1);
+  run(30s, 2);
+  EXPECT_NEAR(seconds_to_move(3s), 5, 1);
+}
+
+TEST_F(APrudentJob, WaitsTwiceAsLongAfterEachMoveThatDidNotPayUntilOneDoes) {
+  seconds_to_move(4500ms);
+  for (const double expected : {18, 38, 78}) {
+    run(30s);
+    EXPECT_NEAR(seconds_to_move(4500ms), expected, 1);
+  }
+  run(30s, 2);
+  EXPECT_NEAR(seconds_to_move(4500ms), 38, 1);
+}
+
+TEST_F(APrudentJob, StaysIfWhatIsLeftWouldNotPayThreeTimes) {
+  seconds_to_move(100s);
+  run(1s, 49'500);  // Some 500 s are left.
+  EXPECT_EQ(seconds_to_move(1s), 3600);
+}
+
+}  // namespace
+}  // namespace adhex::control
