@@ -11,7 +11,7 @@ from typing import Any, Self
 from . import _core
 from ._errors import BadInputError, Error
 from ._future import Future
-from ._job import JobLike, StrPath, as_job, prepare
+from ._job import Job, JobLike, StrPath, as_job, prepare
 from ._result import Result
 
 _PROGRAM = Path(__file__).parent / "bin" / "adhex"
@@ -36,6 +36,7 @@ class Cluster:
             self._connection = _core.Connection(Path(file))
         else:
             raise BadInputError("nodes and threads are for a temporary cluster, which has no file")
+        self._temporary = file is None
         self._notes: set[str] = set()
 
     def __enter__(self) -> Self:
@@ -55,17 +56,21 @@ class Cluster:
     def run(self, job: JobLike, *, queue: str | None = None) -> Result:
         """The job's result. The cluster keeps nothing of it, and Ctrl-C cancels it.
 
-        If a result can't be delivered, or a fit is interrupted, the error says where it is kept.
+        If a result is doubted or can't be delivered, or a fit is interrupted, the error says where
+        it is kept.
         By default it gets a new queue, so that it waits for no other job's release.
         """
-        submission, inputs = prepare(as_job(job), self._connection)
+        return self._run(as_job(job), queue, keep_result=True)
+
+    def _run(self, job: Job, queue: str | None, *, keep_result: bool) -> Result:
+        submission, inputs = prepare(job, self._connection)
         future = self._submit(submission, _core.private_queue() if queue is None else queue, "")
         try:
             self._connection.wait(future.id, None, submission)
             result = future.result()
         except BaseException as error:
-            if self._abandon(future, keep_result=True):
-                error.add_note(f"adhex kept what it has of the result: cluster.future({future.id})")
+            if self._abandon(future, keep_result=keep_result):
+                self._keep(future, error)
             raise
         self._abandon(future, keep_result=False)
         self._log_once(result.info["notes"])
@@ -95,6 +100,19 @@ class Cluster:
                 self._notes.add(words)
                 _log.warning("%s", note)
 
+    def _keep(self, future: Future, error: BaseException) -> None:
+        """A temporary cluster may end with the error, so its result goes to a folder too."""
+        error.add_note(f"adhex kept what it has of the result: cluster.future({future.id})")
+        if not self._temporary:
+            return
+        try:
+            folder = tempfile.mkdtemp(prefix="adhex-result-")
+            future.write(folder, even_if_doubted=True)
+        except (Error, OSError) as trouble:
+            error.add_note(f"adhex could not write the result to a folder: {trouble}")
+        else:
+            error.add_note(f"adhex wrote the result to {folder}")
+
     def _abandon(self, future: Future, *, keep_result: bool) -> bool:
         """Whether the job is still on the cluster."""
         try:
@@ -107,11 +125,4 @@ class Cluster:
 def run(job: JobLike, *, nodes: int | None = None, threads: int | None = None) -> Result:
     """Runs one job on a temporary cluster. A result that it can't return is left in a folder."""
     with Cluster(nodes=nodes, threads=threads) as cluster:
-        try:
-            return cluster.run(job)
-        except BaseException as error:
-            for kept in cluster.results() if hasattr(error, "__notes__") else ():
-                folder = tempfile.mkdtemp(prefix="adhex-result-")
-                cluster.future(kept["id"]).write(folder)
-                error.__notes__[-1] = f"adhex wrote the result to {folder}"
-            raise
+        return cluster.run(job)

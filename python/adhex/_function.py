@@ -30,6 +30,7 @@ class Function:
         self._size = _for_settling(given).check()
         self._job = _settled(given, self._size)
         self.grid_shape: tuple[int, ...] = tuple(self._size["shape"])
+        self._accepted = list(_as_names(self._job.keys.get("accept") or ()))
         self._evaluated = False
         self._cluster = Cluster() if cluster is None else cluster
         self._queue = _core.private_queue()
@@ -77,9 +78,9 @@ class Function:
             table = "model" if name in job.keys.get("model", {}) else "tissue"
             job = job.replace(**{table: {name: on_grid(field)}})
         if self._evaluated:
-            job = job.replace(accept={*_as_names(job.keys.get("accept", ())), *_DOUBTS_OF_FIELDS})
+            job = job.replace(accept={*self._accepted, *_DOUBTS_OF_FIELDS})
         job.use = "misfit" if job.keys["kind"] == "fit" else "job"
-        result = self._cluster.run(job, queue=self._queue)
+        result = self._cluster._run(job, self._queue, keep_result=False)
         self._evaluated = True
         return result
 

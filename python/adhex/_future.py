@@ -31,19 +31,21 @@ class Future:
         """Waits for the release. After a TimeoutError or Ctrl-C, the job goes on."""
         self._connection.wait(self.id, timeout, None)
 
-    def result(self, timeout: float | None = None) -> Result:
+    def result(self, timeout: float | None = None, *, even_if_doubted: bool = False) -> Result:
         """Waits, then downloads the result. Raises RefusedError if the job gives none."""
         self.wait(timeout)
-        return self._fetch(preview=False)
+        return self._fetch(preview=False, even_if_doubted=even_if_doubted)
 
     def preview(self) -> Result:
         """A running fit's last finished iteration."""
         return self._fetch(preview=True)
 
-    def write(self, folder: StrPath, array_format: str = "npy") -> None:
+    def write(
+        self, folder: StrPath, array_format: str = "npy", *, even_if_doubted: bool = False
+    ) -> None:
         """Waits, then writes the folder that `adhex result` does, without holding its arrays."""
         self.wait()
-        self._connection.write(self.id, Path(folder), array_format)
+        self._connection.write(self.id, Path(folder), array_format, even_if_doubted)
 
     def cancel(self) -> bool:
         """Drops the job. False if it had ended otherwise."""
@@ -62,6 +64,6 @@ class Future:
         accepted = json.loads(self._connection.rerun(self.id, queue))
         return Future(self._connection, accepted["sequence"])
 
-    def _fetch(self, *, preview: bool) -> Result:
-        info, arrays = self._connection.fetch(self.id, preview)
+    def _fetch(self, *, preview: bool, even_if_doubted: bool = False) -> Result:
+        info, arrays = self._connection.fetch(self.id, preview, even_if_doubted)
         return Result(json.loads(info), arrays)

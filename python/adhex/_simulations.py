@@ -9,6 +9,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import ArrayLike
 
+from . import _core
 from ._cluster import Cluster
 from ._errors import BadInputError
 from ._function import Function, on_grid
@@ -19,9 +20,8 @@ _LOSS_KEYS = (
     *("observed", "electrodes", "weights", "offset", "cotangent"),
     *("observed_traces", "trace_cotangent", "trace_weight", "gain"),
 )
-_UNREACHED = (
-    "no front reached %d cells of the tissue, so they get the run's duration of %g ms and no "
-    "derivative; lengthen the run, or give activation_maps unreached=nan and leave them out"
+_CURE_FOR_UNREACHED = (
+    "Lengthen the run, or give activation_maps unreached=nan and leave those cells out of the loss"
 )
 
 
@@ -59,7 +59,7 @@ class ActivationMaps(Simulation):
     ) -> None:
         super().__init__(job, parameters, cluster)
         self._unreached = unreached
-        self._warned = unreached is not None
+        self._warned = False
         if not self._size["activation_times"]:
             raise BadInputError(f"{self._size['model']} yields no activation times; use traces()")
 
@@ -68,12 +68,11 @@ class ActivationMaps(Simulation):
         return (self._size["beats"], *self.grid_shape)
 
     def forward(self, fields: Sequence[ArrayLike]) -> Array:
-        """By default a cell without a time gets the run's duration, as in the engine's own loss."""
+        """Tissue without a time is a doubt, unless the caller has said what it gets."""
         maps, count = self._simulate(fields)
         duration = self._size["dt"] * self._size["steps"]
-        if count and not self._warned:
-            self._warned = True
-            logging.getLogger("adhex").warning(_UNREACHED, count, duration)
+        if count and self._unreached is None:
+            self._doubt_unreached(count, duration)
         fill = duration if self._unreached is None else self._unreached
         return np.where(np.isnan(maps), fill, maps)
 
@@ -85,6 +84,16 @@ class ActivationMaps(Simulation):
         seeded = zip(self._bare_beats(), seeds, strict=True)
         beats = [beat | {"cotangent": on_grid(seed)} for beat, seed in seeded]
         return self._differentiate(fields, beat=beats)[1]
+
+    def _doubt_unreached(self, count: int, duration: float) -> None:
+        finding = (
+            f"no front reached {count} cells of the tissue, which would get the run's duration of "
+            f"{duration:g} ms as their time, and no derivative"
+        )
+        note = _core.raise_doubt(self._accepted, "unreached-tissue", finding, _CURE_FOR_UNREACHED)
+        if not self._warned:
+            self._warned = True
+            logging.getLogger("adhex").warning("%s", note)
 
     def _simulate(self, fields: Sequence[ArrayLike]) -> tuple[Array, int]:
         """The maps with NaN for no time, and the number of such cells in the tissue."""

@@ -26,7 +26,7 @@ def activation_maps(
     """A function from one field for each of `parameters` to times of shape (beats, nx, ny, nz).
 
     Fields are broadcast to the grid. It works under `jax.grad`, `jax.jit` and `jax.vmap`.
-    A cell without a time gets `unreached`, which is by default the run's duration.
+    A cell without a time gets `unreached`. Without it, tissue that no front reaches is a doubt.
     """
     return _differentiable(ActivationMaps(job, parameters, cluster, unreached))
 

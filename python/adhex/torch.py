@@ -52,8 +52,8 @@ def activation_maps(
 ) -> Callable[..., torch.Tensor]:
     """A function from one tensor for each of `parameters` to times of shape (beats, nx, ny, nz).
 
-    Tensors and numbers are broadcast to the grid. A cell without a time gets `unreached`, which is
-    by default the run's duration.
+    Tensors and numbers are broadcast to the grid. A cell without a time gets `unreached`. Without
+    it, tissue that no front reaches is a doubt.
     """
     return _differentiable(ActivationMaps(job, parameters, cluster, unreached))
 

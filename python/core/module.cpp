@@ -7,6 +7,7 @@
 #include "client/status_json.hpp"
 #include "core/connection.hpp"
 #include "core/inputs.hpp"
+#include "formats/doubts/doubts.hpp"
 #include "formats/job/derived.hpp"
 #include "os/log.hpp"
 #include "os/plugins.hpp"
@@ -61,21 +62,25 @@ std::map<std::string, std::span<double>> allocate(const formats::Result& result,
   return memory;
 }
 
-py::tuple fetch(Connection& connection, JobId id, bool preview) {
+py::tuple fetch(Connection& connection, JobId id, bool preview, bool even_if_doubted) {
   py::dict arrays;
   std::string json;
   connection.call([&](Client& client) {
-    client.with_result(id, preview, [&](formats::Result& result) {
-      formats::assemble_outputs(result, allocate(result, arrays), client.streams());
-      json = formats::result_json(result);
-    });
+    client.with_result(
+        id, preview,
+        [&](formats::Result& result) {
+          formats::assemble_outputs(result, allocate(result, arrays), client.streams());
+          json = formats::result_json(result);
+        },
+        even_if_doubted);
   });
   return py::make_tuple(json, arrays);
 }
 
 void write(Connection& connection, JobId id, const std::filesystem::path& folder,
-           const std::string& format) {
-  const client::Download download{.format = formats::parse_array_format(format)};
+           const std::string& format, bool even_if_doubted) {
+  const client::Download download{.format = formats::parse_array_format(format),
+                                  .even_if_doubted = even_if_doubted};
   connection.call([&](Client& client) { client.write_result(id, folder, download); });
 }
 
@@ -128,6 +133,12 @@ bool abandon(Connection& connection, JobId id, bool keep_result, double timeout)
   return connection.call(end, timeout);
 }
 
+std::string doubt(Accepted accepted, const std::string& name, const std::string& finding,
+                  const std::string& cure) {
+  std::ranges::copy(formats::accepted_by_environment(), std::back_inserter(accepted));
+  return raise_doubt(accepted, {name, finding, cure});
+}
+
 void raise_failure(std::exception_ptr thrown) {
   try {
     if (thrown) std::rethrow_exception(std::move(thrown));
@@ -170,6 +181,7 @@ void bind(py::module_& module) {
       .def(py::init(&prepare))
       .def("describe", [](const Submission& self) { return as_json(self.prepared()); });
   module.def("check_result_folder", formats::check_result_folder);
+  module.def("raise_doubt", doubt);
   bind_inputs(module);
   bind_connection(module);
 }

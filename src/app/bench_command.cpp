@@ -84,7 +84,8 @@ void bench(const BenchOptions& options) {
   const bool download = !options.output.folder.empty();
   if (download) options.output.check();
   Session session(options, submission);
-  BenchReport report{session.wait()};
+  session.wait();
+  BenchReport report{session.result()};
   if (download) {
     const auto start = client::Clock::now();
     session.write_result(options.output.folder, options.output.format());

@@ -2,6 +2,7 @@
 
 #include "app/terminal.hpp"
 #include "app/waiting.hpp"
+#include "formats/doubts/outcome.hpp"
 #include "os/caller.hpp"
 #include "os/process.hpp"
 
@@ -31,6 +32,15 @@ std::optional<std::string> try_place(const fs::path& place,
   }
 }
 
+/// A new name, so that the user's folder stays free for a sound result.
+fs::path place_of_doubted(const fs::path& folder) {
+  std::error_code unknown;
+  fs::path whole = fs::absolute(folder, unknown).lexically_normal();
+  if (!whole.has_filename()) whole = whole.parent_path();
+  const std::string name = whole.string() + "-doubted";
+  return fs::exists(name, unknown) ? name + "-" + client::random_key().substr(0, 8) : name;
+}
+
 }  // namespace
 
 void deliver(const fs::path& folder, const std::function<void(const fs::path&)>& write) {
@@ -43,6 +53,21 @@ void deliver(const fs::path& folder, const std::function<void(const fs::path&)>&
     print_note(fmt::format("waiting: {}. Make room there or in TMPDIR; Ctrl-C gives the result up",
                            *trouble));
     if (os::wait_until(patience.interrupted, std::chrono::seconds(10))) throw os::Interrupted();
+  }
+}
+
+void deliver_examined(const fs::path& folder,
+                      const std::function<void(const fs::path&, bool)>& write) {
+  try {
+    deliver(folder, [&](const fs::path& place) { write(place, false); });
+  } catch (const formats::Doubted& doubt) {
+    const fs::path aside = place_of_doubted(folder);
+    try {
+      deliver(aside, [&](const fs::path& place) { write(place, true); });
+    } catch (const Failure& trouble) {
+      bad_input("{}. As for the doubted result: {}", doubt.what(), trouble.what());
+    }
+    bad_input("{}. The doubted result is kept in {}", doubt.what(), aside.string());
   }
 }
 

@@ -40,9 +40,11 @@ formats::Result run_on_nodes(const RunOptions& options, const formats::JobFile& 
 }
 
 formats::Result run_reference(const RunOptions& options, const formats::JobFile& file) {
-  formats::Result result = reference_result(file);
-  formats::examine_outcome(result);
-  deliver(options.output.folder, [&](const std::filesystem::path& place) {
+  const formats::Result found = reference_result(file);
+  formats::Result result;
+  deliver_examined(options.output.folder, [&](const std::filesystem::path& place, bool doubted) {
+    result = found;
+    formats::examine_outcome(result, doubted);
     formats::write_result_folder(place, result, options.output.format());
   });
   return result;
@@ -108,7 +110,9 @@ void verify(const JobOptions& given) {
   file.fit = {};  // A fit is tested at its first guess.
   const client::Submission submission = options.prepare(std::move(file));
   print_notes(submission.prepared());
-  const formats::Result result = Session(options, submission).wait();
+  Session session(options, submission);
+  session.wait();
+  const formats::Result result = session.result();
   const std::vector<Check>& checks = result.outcome.checks;
   options.json ? print_json(client::to_json(checks)) : print_checks(checks);
   require_passed(result);

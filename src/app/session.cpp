@@ -80,8 +80,9 @@ Session::~Session() {
   }
 }
 
-formats::Result Session::wait() {
-  watch(client_, id_, &submission_);
+void Session::wait() { watch(client_, id_, &submission_); }
+
+formats::Result Session::result() {
   formats::Result found;
   client_.with_result(id_, false, [&](formats::Result& result) { found = std::move(result); });
   return found;
@@ -90,11 +91,13 @@ formats::Result Session::wait() {
 formats::Result Session::write_result(const std::filesystem::path& folder,
                                       formats::ArrayFormat format) {
   formats::Result written;
-  const auto write = [&](const std::filesystem::path& place) {
-    written = client_.write_result(id_, place, {.format = format});
+  const auto write = [&](const std::filesystem::path& place, bool even_if_doubted) {
+    written =
+        client_.write_result(id_, place, {.format = format, .even_if_doubted = even_if_doubted});
   };
-  undelivered_ = true;
-  local_ ? deliver(folder, write) : write(folder);
+  undelivered_ = true;  // Also if the next call fails.
+  undelivered_ = client_.status(id_).summary.state == JobState::done;
+  local_ ? deliver_examined(folder, write) : write(folder, false);
   undelivered_ = false;
   return written;
 }

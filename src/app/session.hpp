@@ -35,8 +35,10 @@ class Session {
   Session& operator=(const Session&) = delete;
   ~Session();
 
-  /// Waits, with progress. Throws a refused Failure if the job gives no result.
-  formats::Result wait();
+  /// Waits, with progress.
+  void wait();
+  /// These throw a refused Failure if the job gives no result.
+  formats::Result result();
   formats::Result write_result(const std::filesystem::path& folder, formats::ArrayFormat format);
   /// After an interrupt: ends a fit at its last finished iteration, and waits for its result.
   /// Returns false at once if the job is no fit, or has finished no iteration.

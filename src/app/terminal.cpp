@@ -24,6 +24,9 @@ void write_line(std::FILE* stream, std::string_view text) {
   std::fflush(stream);
 }
 
+/// A terminal that has gone must not end the work.
+void tell(const std::string& text) { std::fputs(text.c_str(), stderr); }
+
 }  // namespace
 
 std::string printable(std::string_view text) {
@@ -42,7 +45,7 @@ void print_json(const Json& value) { write_line(stdout, client::to_text(value));
 void print_line(std::string_view text) { write_line(stdout, printable(text)); }
 
 void print_note(std::string_view text) {
-  write_line(stderr, (terminal_width() > 0 ? erase_line : "") + printable(text));
+  tell((terminal_width() > 0 ? erase_line : "") + printable(text) + '\n');
 }
 
 StatusLine::~StatusLine() {
@@ -52,7 +55,7 @@ StatusLine::~StatusLine() {
 bool StatusLine::rewrite(std::string_view text) {
   const std::size_t width = terminal_width();
   if (width == 0) return false;
-  fmt::print(stderr, "{}{:.{}}", erase_line, printable(text), width - 1);
+  tell(fmt::format("{}{:.{}}", erase_line, printable(text), width - 1));
   shown_ = true;
   return true;
 }

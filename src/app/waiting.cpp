@@ -13,14 +13,16 @@ std::atomic<bool>& interrupt_flag() {
   return flag;
 }
 
-/// `timeout` and the like send one signal twice, so only a later one counts as a second.
+/// `timeout` and the like send one signal twice, so only a later one counts as a second. A hangup
+/// never does, since nobody is there to mean it.
 void on_interrupt(int number) {
+  std::signal(SIGPIPE, SIG_IGN);  // Whatever reads our output may have had the signal too.
   constexpr auto moment = std::chrono::milliseconds(500);
   static std::atomic<client::Clock::time_point> first{};
   const auto now = client::Clock::now();
   if (client::Clock::time_point none; first.compare_exchange_strong(none, now)) {
     interrupt_flag() = true;
-  } else if (now - first.load() > moment) {
+  } else if (number != SIGHUP && now - first.load() > moment) {
     std::signal(number, SIG_DFL);
     std::raise(number);
   }
@@ -31,6 +33,8 @@ void catch_interrupts() {
   action.sa_handler = on_interrupt;
   action.sa_flags = SA_RESTART;
   for (const int number : {SIGINT, SIGTERM}) sigaction(number, &action, nullptr);
+  // Under nohup it stays ignored.
+  if (std::signal(SIGHUP, SIG_IGN) != SIG_IGN) sigaction(SIGHUP, &action, nullptr);
 }
 
 void explain_delay(const std::string& reason) { print_note("waiting: " + reason); }

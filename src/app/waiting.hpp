@@ -6,8 +6,8 @@
 
 namespace adhex::app {
 
-/// From now on, SIGINT and SIGTERM interrupt the waits, so that destructors run. A second one ends
-/// the process at once.
+/// From now on, SIGINT, SIGTERM and SIGHUP interrupt the waits, so that destructors run. A second
+/// SIGINT or SIGTERM ends the process at once.
 client::Patience terminal_patience();
 
 /// Lets the waits go on after an interrupt. The next one still ends the process at once.

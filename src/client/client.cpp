@@ -131,10 +131,11 @@ formats::Result Client::attach_pieces(jobs::Result record) {
           .preview = shared->preview};
 }
 
-void Client::with_result(JobId id, bool preview, const std::function<void(formats::Result&)>& use) {
+void Client::with_result(JobId id, bool preview, const std::function<void(formats::Result&)>& use,
+                         bool even_if_doubted) {
   for (Retry retry(link_.patience());;) {
     formats::Result result = attach_pieces(link_.call(jobs::GetResult{id, preview}));
-    formats::examine_outcome(result);
+    formats::examine_outcome(result, even_if_doubted);
     link_.refresh_view();
     try {
       return use(result);
@@ -151,10 +152,11 @@ void Client::with_result(JobId id, bool preview, const std::function<void(format
 formats::Result Client::write_result(JobId id, const std::filesystem::path& folder,
                                      const Download& download) {
   formats::Result written;
-  with_result(id, download.preview, [&](formats::Result& result) {
+  const auto write = [&](formats::Result& result) {
     formats::write_result_folder(folder, result, download.format, streams());
     written = std::move(result);
-  });
+  };
+  with_result(id, download.preview, write, download.even_if_doubted);
   return written;
 }
 

@@ -26,6 +26,8 @@ struct Download {
   /// Take a running fit's last finished iteration.
   bool preview = false;
   formats::ArrayFormat format = formats::ArrayFormat::npy;
+  /// Take a result whose doubts are not accepted, with a note of each.
+  bool even_if_doubted = false;
 };
 
 /// 128 random bits, in hexadecimal.
@@ -60,7 +62,8 @@ class Client {
 
   /// Lends `use` a released job's result, whose pieces are fetched as they are asked for. A preview
   /// that a later iteration overtakes is lent again. Throws a refused Failure if there is none.
-  void with_result(JobId id, bool preview, const std::function<void(formats::Result&)>& use);
+  void with_result(JobId id, bool preview, const std::function<void(formats::Result&)>& use,
+                   bool even_if_doubted = false);
   formats::Result write_result(JobId id, const std::filesystem::path& folder,
                                const Download& download = {});
 

@@ -28,7 +28,7 @@ def start_fit(folder: Path) -> "subprocess.Popen[str]":
     return process
 
 
-@pytest.mark.parametrize("number", [signal.SIGINT, signal.SIGTERM])
+@pytest.mark.parametrize("number", [signal.SIGINT, signal.SIGTERM, signal.SIGHUP])
 def test_an_interrupted_fit_keeps_its_finished_iterations(tmp_path: Path, number: int) -> None:
     process = start_fit(tmp_path)
     for _ in range(2):  # As `timeout` does.
@@ -38,6 +38,15 @@ def test_an_interrupted_fit_keeps_its_finished_iterations(tmp_path: Path, number
     assert len(history) >= 3
     assert history[-1]["loss"] < history[0]["loss"]
     assert (tmp_path / "out/sigma_l.npy").exists()
+
+
+def test_a_fit_is_kept_though_its_terminal_has_gone(tmp_path: Path) -> None:
+    process = start_fit(tmp_path)
+    assert process.stderr is not None
+    process.send_signal(signal.SIGHUP)
+    process.stderr.close()
+    assert process.wait(60) == 1
+    assert len(read_result(tmp_path / "out")["history"]) >= 3
 
 
 def test_a_result_whose_folder_was_taken_meanwhile_is_written_elsewhere(

@@ -1,5 +1,7 @@
 """How a user goes on after a doubt, before the run and after it."""
 
+from pathlib import Path
+
 import pytest
 from harness import LastingCluster, adhex, read_result
 from sheet import check, pace, refusal, run, sheet, write
@@ -31,7 +33,14 @@ def test_an_unknown_name_is_refused() -> None:
 def test_a_site_that_does_not_capture_is_refused_after_the_run(how: str) -> None:
     check(TINY_SITE)
     assert "did not capture" in refusal(TINY_SITE, "no-capture", how)
-    assert read_result(run(TINY_SITE | {"accept": ["no-capture"]}, how))["unactivated"] > 1900
+    accepted = read_result(run(TINY_SITE | {"accept": ["no-capture"]}, how))
+    assert accepted["unactivated"] > 1900
+    kept = read_result(Path("refused-doubted"))
+    assert kept["digest"] == accepted["digest"]
+    assert "in doubt" in kept["notes"][-1]
+    again = refusal(TINY_SITE, "no-capture", how).split("kept in ")[1].strip()
+    assert "refused-doubted-" in again
+    assert read_result(Path(again))["digest"] == accepted["digest"]
 
 
 def test_a_cluster_keeps_a_doubted_result(

@@ -149,6 +149,32 @@ def test_times_of_a_second_wave(truth: Array) -> None:
     check(scored(truth, {"stimulus": [pace(), pace((11, 9, 0), start=20)]} | FIT_CLOCK))
 
 
+def test_a_second_wave_on_its_own_clock(truth: Array) -> None:
+    twice = {"stimulus": [pace(), pace((6, 8, 0), start=400)]}
+    time = {"duration": 460}
+    second = activation(sheet(beat=[{"stimulus": [pace((6, 8, 0))]}]))
+    for form in (np.asarray, electrodes):
+        check(scored(form(truth), twice, time=time))
+        refusal(scored(form(second), twice, time=time), "repeated-activation")
+
+
+def test_conductivities_in_millisiemens_per_cm(truth: Array) -> None:
+    check(sheet(tissue={"sigma_l": 1.0, "sigma_t": 0.3}))
+    for tissue in ({"sigma_l": 1.334, "sigma_t": 0.176}, {"sigma_l": 2, "sigma_t": 2}):
+        assert "mS/cm" in refusal(sheet(tissue=tissue), "units")
+    assert "mS/cm" in refusal(scored(truth, tissue=tissue), "units")
+    check(scored(activation(sheet(tissue=tissue, accept=["units"])), tissue=tissue))
+    check(sheet(tissue=tissue, grid={"shape": [200, 1, 1], "spacing": SPACING}))
+
+
+def test_a_large_grid_in_cm() -> None:
+    grid = {"shape": [400, 400, 1], "spacing": 0.025}
+    small = [{"stimulus": [pace((0.1, 0.1, 0), radius=0.15)]}]
+    assert "like cm" in refusal(sheet(grid=grid, beat=small, time={"duration": 350}), "units")
+    check(sheet(grid=grid, beat=small))
+    check(sheet(grid=grid, time={"duration": 350}))
+
+
 @pytest.mark.parametrize("periodic", [False, True])
 def test_times_in_tissue_that_is_cut_off(truth: Array, periodic: bool) -> None:
     mask = np.ones(SHAPE, bool)

@@ -10,6 +10,7 @@ import jax.numpy as jnp
 import nibabel
 import numpy as np
 import pytest
+from sheet import pace, sheet
 from tiny import SHAPE, SIGMA_L, tiny_job
 
 jax.config.update("jax_enable_x64", True)
@@ -100,6 +101,35 @@ def test_bounds_set_the_step_of_any_kind_of_job(local: adhex.Cluster, kind: str)
     if kind == "forward":
         del job["beat"][0]["observed"]
     assert np.isfinite(adhex.jax.activation_maps(job, ["sigma_l"], local)(2.0)).all()
+
+
+def test_a_fits_function_names_what_it_leaves_out(
+    local: adhex.Cluster, caplog: pytest.LogCaptureFixture
+) -> None:
+    job = adhex.Job(tiny_job(kind="fit", time={"duration": 5}, fit=FIT))
+    plain = job.replace(fit={"smoothness": 0, "screen": False})
+    assert not adhex.value_and_grad(plain, ["sigma_l"], local).left_out
+    assert not caplog.text
+    assert adhex.value_and_grad(job, ["sigma_l"], local).left_out == ("regulariser", "screening")
+    assert "not its objective" in caplog.text
+
+
+def test_a_doubted_result_is_kept(
+    doubting: None, monkeypatch: pytest.MonkeyPatch, tmp_path: Path
+) -> None:
+    monkeypatch.setattr("tempfile.tempdir", str(tmp_path))
+    with pytest.raises(adhex.BadInputError, match="no-capture") as raised:
+        adhex.run(sheet(beat=[{"stimulus": [pace(radius=0.1)]}]), threads=1)
+    (folder,) = tmp_path.glob("adhex-result-*")
+    assert str(folder) in raised.value.__notes__[-1]
+    assert np.isnan(np.load(folder / "activation_0.npy")).mean() > 0.9
+
+
+def test_unreached_tissue_is_a_doubt(local: adhex.Cluster, doubting: None) -> None:
+    maps = adhex.jax.activation_maps(sheet(), ["sigma_t"], local)
+    assert maps(0.2).max() < 60
+    with pytest.raises(jax.errors.JaxRuntimeError, match='add "unreached-tissue"'):
+        maps(0.01).block_until_ready()
 
 
 def test_unreached_cells_are_told_of_or_left_out(

@@ -31,6 +31,10 @@ class Examination {
       raise(doubt_recorded_units(beat));
       raise(doubt_voltage(beat));
     }
+    if (tissue_.conducts()) {
+      raise_if_all(doubt_conductivity);
+      raise_if_all(doubt_lengths);
+    }
     examine_thin_things();
     for (const Pacing& beat : beats_) examine_beat(beat);
     if (tissue_.conducts()) examine_resolution();
@@ -39,6 +43,12 @@ class Examination {
  private:
   void raise(const std::optional<Doubt>& doubt) {
     if (doubt) notes_.push_back(raise_doubt(job_.accepted, *doubt));
+  }
+
+  /// For a doubt of the whole job, which any one beat can dispel.
+  void raise_if_all(std::optional<Doubt> (*doubt_of)(const Pacing&)) {
+    const auto doubted = [&](const Pacing& beat) { return doubt_of(beat).has_value(); };
+    if (std::ranges::all_of(beats_, doubted)) raise(doubt_of(beats_.front()));
   }
 
   /// Typical cells, and those with one parameter at an end of its range or of a fit's bounds.

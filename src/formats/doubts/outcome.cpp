@@ -48,7 +48,7 @@ std::optional<Doubt> doubt_reach(const Job& job, const BeatOutcome& outcome, std
 
 }  // namespace
 
-void examine_outcome(Result& result) {
+void examine_outcome(Result& result, bool even_if_doubted) {
   const Job& job = result.job;
   Accepted accepted = accepted_by_environment();
   accepted.insert(accepted.end(), job.accepted.begin(), job.accepted.end());
@@ -58,7 +58,12 @@ void examine_outcome(Result& result) {
   for (std::size_t beat = 0; beat < beats; ++beat) {
     auto doubt = doubt_capture(job, result.outcome.beats[beat], beat);
     if (!doubt) doubt = doubt_reach(job, result.outcome.beats[beat], beat);
-    if (doubt) result.notes.push_back(raise_doubt(accepted, *doubt));
+    try {
+      if (doubt) result.notes.push_back(raise_doubt(accepted, *doubt));
+    } catch (const Failure& failure) {
+      if (!even_if_doubted) throw Doubted(failure);
+      result.notes.push_back(fmt::format("this result is in doubt: {}", failure.what()));
+    }
   }
 }
 

@@ -6,7 +6,14 @@
 
 namespace adhex::formats {
 
-/// Raises them, and notes in `result` those that are accepted.
-void examine_outcome(Result& result);
+/// A finished result is in doubt.
+class Doubted : public Failure {
+ public:
+  explicit Doubted(const Failure& doubt) : Failure(doubt) {}
+};
+
+/// Throws Doubted, and notes in `result` the doubts that are accepted. With `even_if_doubted` it
+/// notes the others too, and does not throw.
+void examine_outcome(Result& result, bool even_if_doubted = false);
 
 }  // namespace adhex::formats

@@ -17,6 +17,32 @@ bool activates_again(const Site& earlier, const Site& later, double action_poten
   return later.start - earlier.start > travel + action_potential;
 }
 
+/// Of pairs of recorded times, the share in which the point nearer to `sites` is the earlier.
+double agreement(const std::vector<Site>& sites, const Pacing& pacing) {
+  const Values distances = values_of(pacing.arrivals, [&](const Arrival& at) {
+    return std::ranges::min(values_of(
+        sites, [&](const Site& site) { return site.distance(at.position, pacing.problem.grid); }));
+  });
+  const std::size_t stride = 1 + distances.size() / 256;
+  double pairs = 0;
+  double agreeing = 0;
+  for (std::size_t i = 0; i < distances.size(); i += stride) {
+    for (std::size_t j = 0; j < i; j += stride, ++pairs) {
+      const double lag = pacing.arrivals[i].time - pacing.arrivals[j].time;
+      if (lag * (distances[i] - distances[j]) > 0) ++agreeing;
+    }
+  }
+  return agreeing / std::max(pairs, 1.0);
+}
+
+/// Whether the recorded wave spreads from `later`, whatever its clock, and not from earlier sites.
+bool spreads_from(const Site& later, const Pacing& pacing) {
+  std::vector<Site> earlier = pacing.sites;
+  std::erase_if(earlier, [&](const Site& site) { return site.start >= later.start; });
+  if (pacing.arrivals.size() < 8) return false;
+  return agreement({later}, pacing) > std::max(0.7, agreement(earlier, pacing) + 0.15);
+}
+
 /// The recorded times that say most of the clock: those nearest to the sites, with no detour.
 std::vector<Arrival> nearest_arrivals(const Pacing& pacing) {
   if (pacing.at_sites.size() >= 3) return pacing.at_sites;
@@ -68,7 +94,8 @@ std::optional<Doubt> doubt_repeated_activation(const Pacing& pacing) {
         sites, [&](const Site& site) { return activates_again(site, later, excited, pacing); });
     if (first == sites.end()) continue;
     const auto is_late = [&](const Arrival& at) { return pacing.simulated(at) >= later.start; };
-    if (!pacing.beat.fit_offset && share_of(pacing.arrivals, is_late) < 0.01) break;
+    const bool early = !pacing.beat.fit_offset && share_of(pacing.arrivals, is_late) < 0.01;
+    if (early && !spreads_from(later, pacing)) continue;
     return Doubt{
         "repeated-activation",
         fmt::format("{} comes {:.4g} ms after {}, so cells activate more than once, but the times "

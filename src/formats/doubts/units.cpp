@@ -13,6 +13,15 @@ constexpr double quickest_front = 5;
 /// Recordings this many times off the tissue's speed are in other units, whatever the tissue.
 constexpr double wild_ratio = 25;
 
+/// mm^2/ms. Working muscle has 0.05 to 0.3, and ten times 0.13 S/m makes 0.95.
+constexpr double most_diffusivity = 0.85;
+/// mm/ms. A slow model, or a coarse grid, may need a high conductivity to reach it.
+constexpr double quickest_muscle = 0.8;
+
+double diagonal_of(const Grid& grid) {
+  return distance_between(grid.origin, grid.position(grid.shape - Index{1, 1, 1}), {});
+}
+
 double widest_spacing(const Grid& grid) {
   double widest = 0;
   for (int axis = 0; axis < 3; ++axis) {
@@ -30,7 +39,7 @@ const char* unit_of_spacing(double spacing) {
 std::optional<Doubt> doubt_size(const Grid& grid, const TypicalTissue& tissue) {
   const double spacing = widest_spacing(grid);
   const char* unit = unit_of_spacing(spacing);
-  const double size = distance_between(grid.origin, grid.position(grid.shape - Index{1, 1, 1}), {});
+  const double size = diagonal_of(grid);
   const double foot = tissue.slowest() * tissue.upstroke();
   // A grid much finer than a front, with room for only a few, was meant to be larger.
   const bool cramped = size < 12 * foot && spacing < foot / 5 && std::ranges::max(grid.shape) > 8;
@@ -111,6 +120,20 @@ std::optional<Doubt> doubt_slow_recording(const Pacing& pacing) {
       "Give positions in mm, and times in ms"};
 }
 
+/// mm: a sphere's radius, or a box's least depth in the grid along an axis that has room.
+double depth_of(const Site& site, const Grid& grid) {
+  const model::Stimulus& stimulus = site.stimulus;
+  if (stimulus.shape == model::Stimulus::Shape::sphere) return stimulus.radius;
+  double depth = INFINITY;
+  for (int axis = 0; axis < 3; ++axis) {
+    const auto [lo, hi] =
+        std::ranges::minmax(values_of(site.cells, [&](const Point& cell) { return cell[axis]; }));
+    const double length = (grid.shape[axis] - 1) * grid.spacing[axis];
+    if (hi - lo < length / 2) depth = std::min(depth, hi - lo);
+  }
+  return depth;
+}
+
 bool suits_voltage(const Spread& traces, const model::Beat& beat, double rest, double threshold) {
   const auto suits = [&](double gain, double lowest) {
     // Here 0 is rest and 1 the threshold. A beat peaks near 2, and noise may add as much again.
@@ -153,6 +176,49 @@ std::optional<Doubt> doubt_scales(const model::Problem& problem, const TypicalTi
                            "look like seconds",
                            duration),
                "Give all times in ms"};
+}
+
+std::optional<Doubt> doubt_conductivity(const Pacing& pacing) {
+  const TypicalTissue& tissue = pacing.tissue;
+  const Grid& grid = pacing.problem.grid;
+  // A strand may be a Purkinje fibre, and recordings may bear the speed out.
+  const bool strand = std::ranges::count_if(grid.shape, [](int cells) { return cells > 3; }) < 2;
+  const double least = tissue.leeway()[0];
+  const double diffusivity = diffusivity_of(tissue.parameters(), at_sigma_l) * least * least;
+  if (strand || diffusivity < most_diffusivity) return std::nullopt;
+  const double speed = tissue.quickest() * (1 + tissue.speed_error().along.value_or(0));
+  const double unknown = pacing.arrivals.empty() ? 0 : 1;
+  const double recorded = pacing.apparent_speed(pacing.arrivals).value_or(unknown);
+  if (speed * least < quickest_muscle || recorded > 0.7 * least) return std::nullopt;
+  const double sigma = tissue.parameters()[at_sigma_l];
+  return Doubt{
+      "units",
+      fmt::format("sigma_l is typically {:.3g}, which looks like mS/cm: a front would "
+                  "travel at {:.2g} m/s, where working muscle's have 0.3 to 0.8",
+                  sigma, speed),
+      fmt::format("Give conductivities in S/m: {:.3g} mS/cm is {:.3g}", sigma, sigma / 10)};
+}
+
+std::optional<Doubt> doubt_lengths(const Pacing& pacing) {
+  const Grid& grid = pacing.problem.grid;
+  const double spacing = widest_spacing(grid);
+  // Recordings speak for themselves, and traces are a reason for a long run.
+  if (spacing > 0.05 || pacing.sites.empty() || !pacing.arrivals.empty() || pacing.beat.traced()) {
+    return std::nullopt;
+  }
+  const double depth = std::ranges::max(
+      values_of(pacing.sites, [&](const Site& site) { return depth_of(site, grid); }));
+  const double crossing = diagonal_of(grid) / pacing.tissue.slowest();
+  const double left = pacing.problem.dt * pacing.problem.steps -
+                      std::ranges::max(values_of(pacing.sites, &Site::end));
+  if (depth > 0.35 || left < 4 * crossing) return std::nullopt;
+  return Doubt{
+      "units",
+      fmt::format("grid.spacing = {:g} looks like cm: the stimuli of {} are only {:.2g} mm "
+                  "deep, and the run goes on for {:.3g} ms where a front crosses the grid "
+                  "in {:.3g}",
+                  spacing, pacing.spec.key, depth, left, crossing),
+      "Give all lengths in mm"};
 }
 
 std::optional<Doubt> doubt_recorded_units(const Pacing& pacing) {

@@ -18,4 +18,8 @@ std::optional<Doubt> doubt_recorded_units(const Pacing& pacing);
 /// Doubts recorded traces against the model's voltage.
 std::optional<Doubt> doubt_voltage(const Pacing& pacing);
 
+/// Conductivities in mS/cm, and lengths in cm where no recording shows it. The tissue conducts.
+std::optional<Doubt> doubt_conductivity(const Pacing& pacing);
+std::optional<Doubt> doubt_lengths(const Pacing& pacing);
+
 }  // namespace adhex::formats
