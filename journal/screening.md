@@ -18,8 +18,9 @@ Later rounds allow a front's whole time between neighbours. Otherwise removing o
 That is reasoned, not measured.
 
 The prototype also allowed that whole time wherever the fitted field was slow. We left this out, since the screening sees no field. On the
-ventricles, after 4 iterations, it set aside 3 points where 3 were late, and none beside a scar (2 seeds each). But one of three finished
-fits of a scar had set aside a sound electrode, and had the worst Dice of them, 0.66. That clause may be worth its cost.
+ventricles, after 4 iterations, it set aside 3 points where 3 were late, and none beside a scar (2 seeds each). But two of ten finished
+fits of a scar had each set aside one sound electrode, and they had the worst Dice: 0.66 and 0.44, against 0.80 to 0.96. We have not shown
+that the screening was the cause, but that clause is the first thing to try.
 
 ## When the points may change
 Only the last option was built.
