@@ -91,6 +91,14 @@ def test_a_wrong_derivative_fails_verify(
     assert failed.startswith("Taylor")
 
 
+def test_a_false_claim_to_be_linear_fails_verify(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """The claim is false only at the job's dt, which the build does not try."""
+    wrong = SOURCES["heat"].replace("loss * u +", "loss * u * (1 + (dt == 4e-5 ? 1e3 : 0) * u) +")
+    assert any(name.startswith("whole run") for name in failed_checks(wrong, tmp_path, monkeypatch))
+
+
 @pytest.mark.parametrize(
     ("name", "true", "false", "message"),
     [
