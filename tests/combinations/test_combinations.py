@@ -1,0 +1,156 @@
+"""Random combinations of features on tiny grids, against the manual's equations in NumPy.
+
+That sees what the engine shares with its own reference. ADHEX_COMBINATIONS=FIRST-LAST asks for
+other seeds.
+"""
+
+import csv
+import json
+import os
+import tempfile
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+import pytest
+from harness import ROOT, adhex, adhex_json
+from numpy_mesh import AXES, FIBRE, Array, Fields, Mesh
+from numpy_run import Beat
+from random_case import Case
+from random_stimuli import Keys
+
+FIRST, LAST = map(int, os.environ.get("ADHEX_COMBINATIONS", "0-35").split("-"))
+
+
+@pytest.fixture(scope="module", autouse=True)
+def plug_in(tmp_path_factory: pytest.TempPathFactory) -> Iterator[None]:
+    folder = tmp_path_factory.mktemp("models")
+    adhex("models", "build", ROOT / "tests/models/lopsided.hpp", "--out", folder)
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setenv("ADHEX_MODELS", str(folder))
+        yield
+
+
+def command(name: str, case: Case, job: Keys, *options: object) -> Any:
+    file = case.folder / "job.json"
+    file.write_text(json.dumps(job))
+    return adhex_json(name, file, *options)
+
+
+class Run:
+    """On random nodes, threads and vector instructions, unless the options say otherwise."""
+
+    def __init__(self, case: Case, job: Keys, *options: object) -> None:
+        self.folder = Path(tempfile.mkdtemp(dir=case.folder))
+        pick = case.dice.pick
+        options = options or ("--nodes", pick(1, 2, 3), "--threads", pick(1, 2))
+        with pytest.MonkeyPatch.context() as patch:
+            patch.setenv("ADHEX_VECTORS", pick("avx512", "avx2", "portable"))
+            self.info = command("run", case, job, "--out", self.folder, *options)
+        self.arrays = {path.stem: np.load(path) for path in self.folder.glob("*.npy")}
+
+
+def assert_close(what: str, found: Array, right: Array, within: float, floor: float = 0) -> None:
+    """Relative to the largest magnitude, or to `floor`. NaN must lie in the same places."""
+    size = max(np.abs(np.nan_to_num(right)).max(), floor)
+    np.testing.assert_allclose(found, right, rtol=0, atol=within * size, err_msg=what)
+
+
+def compare_with_numpy(case: Case, run: Run, p: Fields, beats: list[Beat]) -> None:
+    readouts = case.simulation.readouts(p, beats)
+    for name, values in readouts.items():
+        assert_close(name, run.arrays[name], values, 1e-9, floor=1e-30)
+    assert_close("misfit", run.info["misfit"], case.simulation.loss(beats, readouts), 1e-9, 1e-9)
+
+
+def compare_with_a_complex_step(case: Case, run: Run, key: str) -> None:
+    moved, terms = dict(case.p), []
+    for name in FIBRE if key == "fibres" else [key]:
+        way = case.dice.uniform(-1, 1, case.mesh.size) * (1 if name in FIBRE else case.p[name])
+        gradient = run.arrays[f"grad_{name}"].ravel()
+        assert not gradient[~case.mesh.live].any(), name
+        moved[name] = case.p[name] + 1e-40j * way
+        terms.append(gradient * way)
+    loss = case.simulation.loss(case.beats, case.simulation.readouts(moved, case.beats))
+    floor = max(np.abs(terms).sum(), 1e-6 * abs(loss))
+    assert_close(f"slope by {key}", np.sum(terms), loss.imag / 1e-40, 1e-8, floor)
+
+
+def compare_runs(run: Run, other: Run) -> None:
+    """The readouts have the same bits, and the loss and gradients agree to 1e-12."""
+    assert run.arrays.keys() == other.arrays.keys()
+    assert_close("loss", run.info["loss"], other.info["loss"], 1e-12, floor=1e-3)
+    by_fibres = [np.abs(a).max() for name, a in other.arrays.items() if "fibre" in name]
+    for name, values in other.arrays.items():
+        floor = max(by_fibres) if "fibre" in name else 0
+        assert_close(name, run.arrays[name], values, 1e-12 * name.startswith("grad_"), floor)
+
+
+def check_gradient(case: Case, run: Run) -> None:
+    compare_with_numpy(case, run, case.p, case.beats)
+    for key in case.job["differentiate"]:
+        compare_with_a_complex_step(case, run, key)
+    compare_runs(run, Run(case, case.job, "--reference"))
+    compare_runs(run, Run(case, case.with_other_blocks()))
+    limit = command("check", case, case.job)["stability_limit"]
+    assert_close("stability limit", limit, case.model.stable_step(case.p), 1e-6)
+
+
+def with_fitted_points(case: Case, run: Run, number: int) -> Beat:
+    """The beat with only those times that the result says are in its loss."""
+    beat, fit = case.beats[number], case.job["fit"]
+    if "observed" not in beat or not (fit["screen"] or fit.get("held_out")):
+        return beat
+    times = np.full_like(beat["observed"], np.nan)
+    with (run.folder / f"residuals_{number}.csv").open() as file:
+        rows = [row for row in csv.DictReader(file) if row["role"] in ("fitted", "unreached")]
+    for row in rows:
+        if "electrodes" in beat:
+            point = int(row["electrode"]) - 1
+        else:
+            point = int(np.ravel_multi_index([int(row[axis]) for axis in "ijk"], case.mesh.shape))
+        times[point] = beat["observed"][point]
+    return beat | {"observed": times}
+
+
+def regulariser(mesh: Mesh, kind: str, levels: Array) -> Any:
+    """Of weight 1, for one column of levels or the fibres' three."""
+    q = np.zeros(mesh.size)
+    for offset, spacing in zip(AXES, mesh.h, strict=True):
+        here, there = mesh.neighbours(offset)
+        a, b = levels[here], levels[there]
+        q[here] += ((np.cross(a, b) if a.shape[1] == 3 else b - a) ** 2).sum(1) / spacing**2
+    return (q / 2 if kind == "smoothness" else np.sqrt(q + 0.05**2) - 0.05)[mesh.live].mean()
+
+
+def check_fit(case: Case, run: Run) -> None:
+    fit, live, p, loss = case.job["fit"], case.mesh.live, dict(case.p), run.info["misfit"]
+    for name in fit["parameters"]:
+        values = np.where(live[:, None], run.arrays[name].reshape(case.mesh.size, -1), 1)
+        p |= dict(zip(FIBRE if name == "fibres" else [name], values.T, strict=True))
+        if name == "fibres":
+            assert_close("the fibres' length", np.linalg.norm(values[live], axis=1), 1, 1e-12)
+        else:
+            assert_close(name, values[live], values[live].clip(*fit["bounds"][name]), 1e-15)
+        if "regulariser" in fit:
+            weight = fit["fibre_smoothness" if name == "fibres" else "smoothness"]
+            levels = values if name == "fibres" else np.log(values)
+            loss += weight * regulariser(case.mesh, fit["regulariser"], levels)
+    beats = [with_fitted_points(case, run, number) for number in range(len(case.beats))]
+    compare_with_numpy(case, run, p, beats)
+    if "regulariser" in fit:
+        assert_close("loss", run.info["loss"], loss, 1e-5)
+
+
+@pytest.mark.parametrize("seed", range(FIRST, LAST + 1))
+def test_a_random_job_follows_the_manual(seed: int, tmp_path: Path) -> None:
+    case = Case(seed, tmp_path)
+    run = Run(case, case.job)
+    (check_fit if case.fit else check_gradient)(case, run)
+
+    needs = command("check", case, case.job)
+    least, ample = needs["least_memory"], needs["ample_memory"]
+    memory = int(least + case.dice.pick(0.05, 0.3, 1) * (ample - least)) + 4096
+    resources = {"save_every": case.dice.pick(0, 7, 40), "memory_per_node": memory}
+    assert Run(case, case.job | {"resources": resources}).info["digest"] == run.info["digest"]
