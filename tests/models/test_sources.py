@@ -98,6 +98,15 @@ def test_a_doubt_gives_the_error_and_a_cure_that_works(
     assert error_on_a_line(tmp_path, cured, 100.15) < 0.06
 
 
+@pytest.mark.parametrize("height", [-0.8, 0.2, 0.4, 0.8])
+def test_a_sheet_cuts_a_disc_from_a_sphere_beside_it(height: float, tmp_path: Path) -> None:
+    def traces(z: float, radius: float) -> Any:
+        source = {"center": [5.1, 4.8, z], "radius": radius} | RICKER
+        return run(tmp_path, sound([24, 24, 1], {"dt": 5e-5, "steps": 200}, source, [[8, 6, 0]]))[0]
+
+    assert off(traces(height, 1), traces(0, np.sqrt(1 - height**2))) < 1e-12
+
+
 @pytest.mark.parametrize("depth", [1, 24])
 @pytest.mark.parametrize("shape", ["point", "sphere", "box"])
 def test_a_source_is_the_same_wherever_the_cells_lie(

@@ -47,8 +47,9 @@ class Placement {
                              4 * std::numbers::pi / 3 * square * r};
     if (volumes[wide_.size()] <= cell_volume) return box(center, center);
     for (int axis = 0; axis < 3; ++axis) {
-      const Span span = grid_.thin(axis) ? Span{0, 0} : chord(axis, square);
-      if (add_axis(axis, cut_off(axis, span, center_[axis])).slots() == 0) return {};
+      const Span span =
+          grid_.thin(axis) ? Span{0, 0} : cut_off(axis, chord(axis, square), center_[axis]);
+      if (add_axis(axis, span).slots() == 0) return {};
     }
     return listed(ball(0, square));
   }
