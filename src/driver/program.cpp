@@ -81,6 +81,7 @@ Routine Program::await_kept() {
 Routine Program::load() {
   const Job& job = assignment_.job;
   sweep::Load load{.larchmont_seed = job.larchmont_seed, .as_guess = job.kind == JobKind::fit};
+  load.evaluation = std::max(state_.evaluations - 1, 0);
   for (const auto& input : job.inputs) {
     if (input.first == model::mask_name) {
       load.masked = true;

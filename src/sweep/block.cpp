@@ -117,6 +117,7 @@ Routine Block::run(const Load& op) {
     for (const auto& entry : registers_) inputs_.insert(entry.first);
     loaded_ = true;
   }
+  ghosts_->set_evaluation(op.evaluation);
   if (context_.team.number == 0) add_count(stepper_->computed_cells());
 }
 

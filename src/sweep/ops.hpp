@@ -27,7 +27,8 @@ struct Load {
   std::optional<std::uint64_t> larchmont_seed;
   bool as_guess = false;  ///< Whether the made conductivities are a fit's first guess.
   std::map<std::string, double> constants;  ///< Inputs with one value in every cell.
-  ADHEX_FIELDS(masked, inputs, larchmont_seed, as_guess, constants)
+  int evaluation = 0;  ///< The last finished one, which names the exchanges until a Prepare.
+  ADHEX_FIELDS(masked, inputs, larchmont_seed, as_guess, constants, evaluation)
 };
 
 /// Reads saved registers.

@@ -74,6 +74,20 @@ TEST(SavedSteps, AFitSurvivesCrashesInAndBetweenIterations) {
   expect_same(between, clean);
 }
 
+/// Its blur exchanges ghosts before the evaluation begins, and the receipt names those too.
+TEST(SavedSteps, AFitThatBlursItsStepsKeepsItsReceipt) {
+  CutJob job = cut({.blocks = {3, 1, 1}, .kind = JobKind::fit});
+  job.job.fit.blur = 0.5;
+  Rig calm(job, 3);
+  calm.run();
+  Rig rig(job, 3);
+  rig.run([&] { return rig.progress && rig.progress->position.evaluation == 2; });
+  ASSERT_EQ(rig.progress->position.phase, Phase::loading);
+  rig.assign();
+  rig.run();
+  expect_same(rig, calm.outcome.value());
+}
+
 TEST(SavedSteps, TheseTestsSeeABrokenSaveOrRestore) {
   const Outcome clean = outcome_of(two_beats());
   for (const char* bug :
