@@ -125,6 +125,7 @@ void Driver::record(Progress progress, const Callback& then) {
   JobState state = decode_state(progress.state);
   state.earlier_effort = earlier_effort();
   state.segments = work_->plan.shape(work_->saves.resumed()).segments;
+  state.depth = work_->plan.shape(work_->saves.resumed()).depth;
   progress.state = encode_state(state);
   leadership_.record(assignment_.id, progress, lifetime_.bind([this, progress, then] {
     recording_ = false;

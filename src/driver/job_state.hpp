@@ -43,7 +43,9 @@ struct JobState {
   /// For each beat, the points that a fit's last accepted iteration set aside.
   std::vector<std::vector<std::uint64_t>> set_aside;
   std::optional<schedule::Segments> segments;  ///< Of the beat that was saved.
-  ADHEX_FIELDS(evaluations, receipt, optimiser, evaluation, earlier_effort, set_aside, segments)
+  int depth = 0;  ///< How many checkpoints its saves were planned to hold.
+  ADHEX_FIELDS(evaluations, receipt, optimiser, evaluation, earlier_effort, set_aside, segments,
+               depth)
 };
 
 Bytes encode_state(const JobState& state);

@@ -46,6 +46,9 @@ Plan::Plan(const Assignment& assignment)
   if (resumption_.tick == 0) return;
   const JobState saved = decode_state(assignment.progress.value().state);
   room.limits.preferred = saved.segments.value_or(room.limits.preferred);
+  // The saved checkpoints lie where that depth wanted them. With less they would use it all up, and
+  // leave the rest of the beat one slot.
+  room.limits.most_checkpoints = std::max(room.limits.most_checkpoints, saved.depth);
   rest_ = plan(room.limits, resumption_).value();
 }
 

@@ -177,6 +177,15 @@ TEST(LostWork, TheseTestsSeeASaveWithoutItsCheckpoints) {
   }
 }
 
+TEST(LostWork, SurvivorsWithFullDisksKeepTheSchedule) {
+  const Calm calm = run_calmly(scene_of(22), Room::ample);
+  Trial run(scene_of(22));
+  run.run_to(Phase::forward, 100);
+  run.disk = 0;
+  run.lose_node_3();
+  EXPECT_LE(excess(run, calm), rounding);
+}
+
 TEST(LostWork, SurvivorsWithLessMemoryUseTheSavedCheckpoints) {
   const Calm calm = run_calmly(scene_of(22), Room::ample);
   Trial run(scene_of(22));
