@@ -88,6 +88,8 @@ sweep::Forward SaveTracker::begin_beat(const Progress& point, const sweep::Names
                     .shape = plan_.shape(resumed_),
                     .reversed = reverse,
                     .first_save = next_};
+  ADHEX_CHECK(!last_ ||
+              !comes_before(plan_.at_tick(point.position, op.from.tick), last_->position));
   next_ += 2 * rounds_ + 1;
   beat_ = {point, op.first_save};
   if (reverse) beat_->cursor.emplace(op.shape, op.from);
@@ -150,6 +152,16 @@ SaveTracker::Items SaveTracker::items_at(int tick) {
   return items;
 }
 
+/// A record frees every item up to its number that it does not name, so no later one may name it.
+void SaveTracker::check_follows_last(const Progress& next) const {
+  ADHEX_CHECK(!last_ || !comes_before(next.position, last_->position));
+  for (const ItemId& id : next.manifest.items) {
+    const bool is_new = id.epoch == assignment_.epoch && id.save > last_number();
+    const ItemId* recorded = last_ && !is_new ? last_->manifest.find(id.name) : nullptr;
+    ADHEX_CHECK(is_new ? id.save <= next.save : recorded != nullptr && *recorded == id);
+  }
+}
+
 std::optional<Progress> SaveTracker::next_record() {
   if (!is_complete(kept_)) return std::nullopt;
   const std::uint32_t latest = complete_.empty() ? 0 : complete_.back();
@@ -159,10 +171,12 @@ std::optional<Progress> SaveTracker::next_record() {
     progress.save = latest;
     progress.position = plan_.at_tick(progress.position, tick);
     progress.manifest = manifest_of(items_at(tick));
+    check_follows_last(progress);
     return progress;
   }
   if (!commit_) return std::nullopt;
   commit_->manifest = manifest_of(kept_);
+  check_follows_last(*commit_);
   return commit_;
 }
 

@@ -64,6 +64,7 @@ class SaveTracker {
   ItemId item(std::uint32_t save, const std::string& name) const;
   bool is_complete(const Items& items) const;
   Manifest manifest_of(const Items& items) const;
+  void check_follows_last(const Progress& next) const;
   std::vector<schedule::Checkpoint> checkpoints_at(int tick);
   Items items_at(int tick);
 

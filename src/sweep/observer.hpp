@@ -9,6 +9,8 @@
 namespace adhex::sweep {
 
 struct ComputedRound {
+  std::uint64_t job;
+  std::uint32_t epoch;
   const Forward& beat;
   int evaluation;
   int team;

@@ -27,9 +27,13 @@ model::Round Passes::steps_of(int round) const {
 }
 
 void Passes::count(Pass pass, int round) {
+  // No round is computed that the save has left behind.
+  ADHEX_CHECK(pass == Pass::forward ? round >= op_.from.tick
+                                    : round < 2 * problem_.rounds() - op_.from.tick);
   context_.spent.cell_steps += cells_.owned_count() * steps_of(round).steps;
   if (const auto& observe = round_observer()) {
-    observe({op_, ghosts_.evaluation(), context_.team.number, cells_, pass, round, context_.tick});
+    observe({context_.job, context_.epoch, op_, ghosts_.evaluation(), context_.team.number, cells_,
+             pass, round, context_.tick});
   }
 }
 

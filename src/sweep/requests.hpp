@@ -68,6 +68,8 @@ struct Spent {
 /// What a block shares with whoever runs it, who may touch it only while the block waits.
 struct Context {
   Port<Request> port;
+  std::uint64_t job = 0;  ///< With `epoch`, for round_observer() only.
+  std::uint32_t epoch = 0;
   Team team;
   SavePlan save_plan;
   /// Whether a neighbour is on another node. Both must say the same throughout an epoch.

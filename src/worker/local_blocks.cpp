@@ -85,6 +85,8 @@ void LocalBlocks::take_over(std::size_t index) {
   const auto fault = guarded([&] {
     if (!slot->block) slot->block = std::make_shared<sweep::Block>(problem_, index);
     slot->block->reset();
+    slot->block->context().job = job_;
+    slot->block->context().epoch = epoch_;
     slot->block->context().team.count = setup_.placement.teams(problem_->blocks.size());
     slot->block->context().clock = [&host = host_] {
       return seconds(host.now() + std::chrono::duration_cast<Duration>(Pipeline::borrowed()));

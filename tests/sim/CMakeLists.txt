@@ -3,7 +3,7 @@ target_include_directories(adhex_sim_host PUBLIC ${PROJECT_SOURCE_DIR}/tests)
 target_link_libraries(adhex_sim_host PUBLIC adhex_protocol)
 
 add_library(adhex_simulation STATIC audit.cpp disk_faults.cpp faults.cpp sim_client.cpp
-            sim_cluster.cpp sim_records.cpp simulation.cpp workload.cpp)
+            sim_cluster.cpp sim_records.cpp simulation.cpp work_audit.cpp workload.cpp)
 target_link_libraries(adhex_simulation PUBLIC adhex_sim_host adhex_node adhex_formats)
 
 add_executable(adhex_sim main.cpp)

@@ -27,6 +27,12 @@ bool is_before(const Position& a, const Position& b) {
   return order(a) < order(b);
 }
 
+bool gives_up(const Progress& save, const Progress& last) {
+  if (is_before(last.position, save.position)) return false;
+  return is_before(save.position, last.position) ||
+         save.manifest.items.size() < last.manifest.items.size();
+}
+
 std::string name_of(const PieceId& id) {
   if (id.is_input()) return "input " + id.content.hex();
   return fmt::format("{} of job {}, epoch {}, save {}, block {}", id.item.name, id.item.job,
@@ -102,6 +108,7 @@ void Audit::check_run(JobId id, const control::RunRecord& run) {
   const control::RunRecord last = std::exchange(jobs_[id].run, run);
   expect(run.epoch >= last.epoch, "job {} went back to epoch {}", id, run.epoch);
   if (run.epoch == last.epoch) return;
+  work_.begin_epoch({id, run.epoch, jobs_[id].job, run.placement, run.shares, jobs_[id].last_save});
   const std::size_t blocks = jobs_[id].job.problem.blocks.size();
   if (run.placement.teams(blocks) > 1) ++team_epochs_;
   if (last.epoch > 0 && run.placement.teams(blocks) != last.placement.teams(blocks)) ++regroupings_;
@@ -118,8 +125,11 @@ void Audit::check_save(JobId id, const Progress& progress) {
   if (!history.furthest_saved || is_before(*history.furthest_saved, at)) {
     history.furthest_saved = at;
     last_advance_ = cluster_.world().now();
-  } else if (is_before(at, *history.furthest_saved)) {
+  }
+  if (const auto last = std::exchange(history.last_save, progress);
+      last && gives_up(progress, *last)) {
     ++fallbacks_;
+    work_.fall_back(id, progress.epoch);
   }
   history.saves.emplace_back(cluster_.world().now(), at);
   ++saves_;

@@ -8,6 +8,7 @@
 #include "control/saves.hpp"
 #include "protocol/job_calls.hpp"
 #include "sim/sim_cluster.hpp"
+#include "sim/work_audit.hpp"
 
 namespace adhex::sim {
 
@@ -38,11 +39,12 @@ class Audit {
   std::size_t saves() const { return saves_; }
   /// When a job last ended, or saved a step beyond all that it had saved.
   Duration last_advance() const { return last_advance_; }
-  /// How often a job went back behind a step that was saved.
+  /// How often a job went back behind a step that was saved, or gave up its checkpoints.
   std::size_t fallbacks() const { return fallbacks_; }
   /// How many epochs ran beats side by side, and how many had other teams than the one before.
   std::size_t team_epochs() const { return team_epochs_; }
   std::size_t regroupings() const { return regroupings_; }
+  const WorkAudit::Counts& resumptions() const { return work_.counts(); }
 
  private:
   struct History {
@@ -51,6 +53,7 @@ class Audit {
     control::RunRecord run;
     std::vector<std::pair<Duration, Position>> saves;  ///< When each was recorded.
     std::optional<Position> furthest_saved;
+    std::optional<Progress> last_save;
     Manifest result;
     bool removed = false;
   };
@@ -76,6 +79,7 @@ class Audit {
   std::size_t fallbacks_ = 0;
   std::size_t team_epochs_ = 0;
   std::size_t regroupings_ = 0;
+  WorkAudit work_{[this](const std::string& violation) { expect(false, "{}", violation); }};
 };
 
 /// Each block's piece of each item. Those of a pass have one for each team.

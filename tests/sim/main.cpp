@@ -17,10 +17,12 @@ bool run(const Scenario& scenario) {
   const Verdict verdict = adhex::sim::simulate(scenario);
   fmt::print(
       "{} jobs={} faults={} saves={} recoveries={} in_reverse={} widest={} team_epochs={} "
-      "regroupings={} seconds={:.0f} events={} trace={:016x} {}\n",
+      "regroupings={} resumed={} short_of_room={} left_for_later={} seconds={:.0f} events={} "
+      "trace={:016x} {}\n",
       verdict.violation.empty() ? "ok" : "FAILED", verdict.jobs, verdict.faults, verdict.saves,
       verdict.recoveries, verdict.recoveries_in_reverse, verdict.widest_job, verdict.team_epochs,
-      verdict.regroupings, verdict.seconds, verdict.events, verdict.trace, verdict.violation);
+      verdict.regroupings, verdict.resumed, verdict.short_of_room, verdict.left_for_later,
+      verdict.seconds, verdict.events, verdict.trace, verdict.violation);
   return verdict.violation.empty();
 }
 

@@ -69,10 +69,12 @@ void Errand::watch() {
 }
 
 void Errand::change(jobs::ChangeJob::Action action) {
-  if (id_ == 0 || (finished_ && action != jobs::ChangeJob::Action::remove)) return;
+  if (id_ == 0 || changing_ || (finished_ && action != jobs::ChangeJob::Action::remove)) return;
   spdlog::debug("the user changes job {}: action {}", id_, static_cast<int>(action));
   if (action != jobs::ChangeJob::Action::remove) whole_ = false;
-  client_.ask(jobs::ChangeJob{id_, action}, [](const JobSummary& /*summary*/) {});
+  changing_ = true;
+  client_.ask(jobs::ChangeJob{id_, action},
+              [this](const JobSummary& /*summary*/) { changing_ = false; });
 }
 
 void Errand::fetch() {

@@ -60,7 +60,7 @@ class Errand {
       : client_(client), workload_(workload), submit_(std::move(submit)) {}
 
   void start();
-  /// Once the job has an id.
+  /// Once the job has an id, and the last change has been answered.
   void change(jobs::ChangeJob::Action action);
   void fetch();
 
@@ -84,6 +84,7 @@ class Errand {
   std::size_t pieces_left_ = 0;
   bool finished_ = false;
   bool whole_ = true;
+  bool changing_ = false;
   bool has_gradient_ = false;
   JobStatus status_;
   Outcome outcome_;

@@ -178,7 +178,9 @@ class Story {
       const JobStatus& status = errand.status();
       audit_.expect(errand.finished(), "token-{} is stuck: {}", i, describe(status));
       audit_.expect(!errand.whole() || errand.fingerprint() == plan_.jobs[i]->undisturbed,
-                    "job {} differs from its undisturbed run", status.summary.id);
+                    "job {} differs from its undisturbed run, with {} digest", status.summary.id,
+                    errand.fingerprint().digest == plan_.jobs[i]->undisturbed.digest ? "the same"
+                                                                                     : "another");
     }
     audit_.expect(plan_.trial != Trial::loss || audit_.fallbacks() == 0,
                   "one fault sent a job back behind its last saved step");
@@ -215,6 +217,9 @@ class Story {
                     errands_.size(),    faults_.count(), audit_.saves()};
     verdict.team_epochs = audit_.team_epochs();
     verdict.regroupings = audit_.regroupings();
+    verdict.resumed = audit_.resumptions().resumed;
+    verdict.short_of_room = audit_.resumptions().short_of_room;
+    verdict.left_for_later = audit_.resumptions().left_for_later;
     for (const Errand& errand : errands_) {
       verdict.widest_job = std::max<std::size_t>(verdict.widest_job, errand.outcome().nodes);
       for (const Recovery& recovery : errand.outcome().recoveries) {

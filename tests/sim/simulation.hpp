@@ -26,6 +26,9 @@ struct Verdict {
   std::size_t widest_job = 0;             ///< In nodes.
   std::size_t team_epochs = 0;            ///< That ran beats side by side.
   std::size_t regroupings = 0;  ///< Epochs with another number of teams than the one before.
+  std::size_t resumed = 0;  ///< Blocks that went on from a saved step, within the bound on work.
+  std::size_t short_of_room = 0;   ///< Those of them that lacked the memory for the saved schedule.
+  std::size_t left_for_later = 0;  ///< Blocks whose saved beat began again, for lack of a team.
 };
 
 Verdict simulate(const Scenario& scenario);

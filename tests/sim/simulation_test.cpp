@@ -1,10 +1,10 @@
 #include "sim/simulation.hpp"
 
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <cstdlib>
+#include <array>
 
 namespace adhex::sim {
 namespace {
@@ -16,14 +16,17 @@ class Simulation : public testing::Test {
 TEST_F(Simulation, KeepsEveryPromiseUnderFaults) {
   std::size_t recoveries_in_reverse = 0;
   std::size_t team_epochs = 0;
+  std::size_t resumed_with_room = 0;
   for (std::uint64_t seed = 0; seed < 100; ++seed) {
     const Verdict verdict = simulate({seed});
     EXPECT_EQ(verdict.violation, "") << "replay it: adhex_sim " << seed << " --verbose";
     recoveries_in_reverse += verdict.recoveries_in_reverse;
     team_epochs += verdict.team_epochs;
+    resumed_with_room += verdict.resumed - verdict.short_of_room;
   }
   EXPECT_GT(recoveries_in_reverse, 10U);
   EXPECT_GT(team_epochs, 10U);
+  EXPECT_GT(resumed_with_room, 100U);
 }
 
 TEST_F(Simulation, KeepsThemOnManyMachines) { EXPECT_EQ(simulate({0, 64}).violation, ""); }
@@ -36,32 +39,48 @@ TEST_F(Simulation, ASeedReplaysExactly) {
   EXPECT_NE(traces[0], traces[1]);
 }
 
-class Planted : public Simulation, public testing::WithParamInterface<const char*> {};
+struct Bug {
+  const char* name;
+  const char* violation;  ///< That it causes, as a regular expression.
+};
 
-void exit_once_caught(const std::string& bug) {
+const char* const too_few_copies = "was recorded with .* synced on [01] machines";
+const char* const other_bits = "differs from its undisturbed run";
+
+const std::array bugs{
+    Bug{"ack-before-sync", too_few_copies},
+    Bug{"one-copy-counts", "was recorded with .* synced on 1 machines"},
+    Bug{"same-machine-counts-twice", "was recorded with .* synced on 1 machines"},
+    Bug{"skip-checksum", "differs from its undisturbed run|is sound on only"},
+    Bug{"missing-epoch-check", "recorded a save of epoch .*, which had ended"},
+    Bug{"release-out-of-order", "was released before job"},
+    Bug{"submit-retry-duplicates", "one submission made jobs"},
+    Bug{"save-reported-early", too_few_copies},
+    Bug{"save-forgets-accumulators", other_bits},
+    Bug{"restore-forgets-ledger", other_bits},
+    Bug{"resume-adds-again", other_bits},
+    Bug{"save-forgets-checkpoint", "a save was recorded with state.* synced on 0 machines"},
+    Bug{"save-drops-checkpoints", "redid work from before its last save"}};
+
+class Planted : public Simulation, public testing::WithParamInterface<Bug> {};
+
+TEST_P(Planted, BugIsCaughtByTheViolationThatItCauses) {
+  const auto is_its_own = testing::Matches(testing::ContainsRegex(GetParam().violation));
   for (std::uint64_t seed = 0; seed < 300; ++seed) {
-    if (simulate({.seed = seed, .bug = bug}).violation.empty()) continue;
-    if (simulate({seed}).violation.empty()) std::_Exit(1);
+    if (!is_its_own(simulate({.seed = seed, .bug = GetParam().name}).violation)) continue;
+    EXPECT_EQ(simulate({seed}).violation, "") << "seed " << seed << " fails without the bug too";
+    return;
   }
+  FAIL() << "no seed caught it";
 }
 
-// In a process of its own, since a bug may also break an invariant, which stops the program.
-TEST_P(Planted, BugIsCaught) { EXPECT_DEATH(exit_once_caught(GetParam()), ""); }
-
-std::string test_name(const testing::TestParamInfo<const char*>& bug) {
-  std::string name = bug.param;
+std::string test_name(const testing::TestParamInfo<Bug>& bug) {
+  std::string name = bug.param.name;
   std::ranges::replace(name, '-', '_');
   return name;
 }
 
-INSTANTIATE_TEST_SUITE_P(Simulation, Planted,
-                         testing::Values("ack-before-sync", "one-copy-counts",
-                                         "same-machine-counts-twice", "skip-checksum",
-                                         "missing-epoch-check", "release-out-of-order",
-                                         "submit-retry-duplicates", "save-reported-early",
-                                         "save-forgets-accumulators", "restore-forgets-ledger",
-                                         "resume-adds-again", "save-forgets-checkpoint"),
-                         test_name);
+INSTANTIATE_TEST_SUITE_P(Simulation, Planted, testing::ValuesIn(bugs), test_name);
 
 }  // namespace
 }  // namespace adhex::sim

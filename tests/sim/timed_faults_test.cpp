@@ -59,6 +59,20 @@ class Scene {
     });
   }
 
+  void drain(const SimNode& node) {
+    operator_.ask(jobs::ChangeNode{node.name(), jobs::ChangeNode::Action::drain},
+                  [](jobs::Done) {});
+  }
+
+  bool is_drained(const SimNode& node) {
+    std::optional<ClusterStatus> status;
+    operator_.ask(jobs::GetCluster{}, [&](const ClusterStatus& answer) { status = answer; });
+    world.run_until([&] { return status.has_value(); }, 1min);
+    return std::ranges::any_of(status.value().nodes, [&](const NodeStatus& listed) {
+      return listed.member.name == node.name() && listed.note.starts_with("drained");
+    });
+  }
+
   Fingerprint finish() {
     EXPECT_TRUE(world.run_until([&] { return errand->finished(); }, 30min));
     EXPECT_EQ(audit.violation(), "");
@@ -81,6 +95,7 @@ class Scene {
 
  private:
   SimClient client_{cluster, audit, {"ann"}};
+  SimClient operator_{cluster, audit, {"root", true}};
 };
 
 TEST(TimedFaults, ANodeIsKilledInARecomputationWithMemoryFull) {
@@ -179,6 +194,39 @@ TEST(TimedFaults, FullDisksDelayTheResultAndAreNamed) {
   EXPECT_THAT(scene.errand->status().standing.note, HasSubstr("its disk is full"));
   for (SimNode& node : scene.cluster.nodes()) node.host.disk().capacity = SimDisk::usual_capacity;
   scene.expect_undisturbed_result();
+}
+
+/// The other disks lose all that it holds, and at first have no room to take it back.
+TEST(TimedFaults, TheLastHolderOfAResultIsDrainedOnlyOnceOthersHoldIt) {
+  Scene scene(1);
+  const Fingerprint result = scene.finish();
+  scene.world.run_for(2min);
+  SimNode& last = scene.node("n4");
+  ASSERT_FALSE(last.host.disk().files.empty());
+  for (SimNode& node : scene.cluster.nodes()) {
+    if (&node == &last) continue;
+    scene.cluster.kill(node);
+    for (const auto& [name, bytes] : last.host.disk().files) node.host.disk().files.erase(name);
+    node.host.disk().capacity = 0;
+    scene.cluster.start(node);
+  }
+  scene.drain(last);
+  for (int look = 0; look < 60; ++look) {
+    scene.world.run_for(2s);
+    ASSERT_FALSE(scene.is_drained(last)) << look;
+  }
+  for (SimNode& node : scene.cluster.nodes()) node.host.disk().capacity = SimDisk::usual_capacity;
+  for (int look = 0; !scene.is_drained(last); ++look) {
+    ASSERT_LT(look, 600);
+    scene.world.run_for(500ms);
+  }
+  scene.cluster.cut_power(last);
+  last.gone = true;
+  last.host.disk().files.clear();
+  scene.errand->fetch();
+  EXPECT_TRUE(scene.finish() == result);
+  scene.world.run_for(5min);
+  EXPECT_EQ(scene.audit.untidiness(false), "");
 }
 
 TEST(TimedFaults, AComputationThatNeverEndsIsDoneAgain) {

@@ -63,6 +63,7 @@ formats::Arrays arrays(const Design& design, Random& random) {
 std::string job_text(const Design& design) {
   std::string text = fmt::format(
       "kind = '{}'\n"
+      "accept = ['all']\n"
       "time = {{dt = {}, steps = {}, round_steps = {}}}\n"
       "tissue = {{sigma_l = 'sigma', sigma_t = 0.1, fibres = [0.8, 0.5, 0.3]}}\n"
       "grid = {{shape = [{}], spacing = {}, blocks = [{}], periodic = [{}]{}}}\n",
