@@ -1,6 +1,6 @@
 # The folders of src/, lowest first. A folder includes only those that come before it.
 set(ADHEX_LAYERS
-    base grid halo model schedule fit sweep protocol store worker driver control
+    base grid band halo model schedule fit sweep protocol store worker driver control
     membership placement leader node formats os etcd client app)
 
 # adhex_layer(NAME [LIBRARY...]) makes the library adhex_NAME from the sources of this folder.

@@ -1,7 +1,8 @@
 # What a model outside this tree is built with: the headers, and the package for find_package(adhex).
 # The build folder has the package in the same place as an installation, lib/cmake/adhex.
 set(src ${PROJECT_SOURCE_DIR}/src)
-file(GLOB_RECURSE headers CONFIGURE_DEPENDS ${src}/base/*.hpp ${src}/grid/*.hpp ${src}/model/*.hpp)
+file(GLOB_RECURSE headers CONFIGURE_DEPENDS ${src}/base/*.hpp ${src}/grid/*.hpp ${src}/band/*.hpp
+     ${src}/model/*.hpp)
 set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${headers})
 set(ADHEX_INTERFACE_HASH "")
 foreach(header IN LISTS headers)

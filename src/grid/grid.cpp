@@ -32,9 +32,10 @@ Box Grid::pad(const Box& box, int depth) const {
 Box Partition::box_at(Index place) const {
   Box box;
   for (int axis = 0; axis < 3; ++axis) {
-    const std::int64_t cells = grid.shape[axis];
-    box.lo[axis] = floor_divide(place[axis] * cells, counts[axis]);
-    box.hi[axis] = floor_divide((place[axis] + 1) * cells, counts[axis]);
+    const std::int64_t granules = (grid.shape[axis] + granule - 1) / granule;
+    box.lo[axis] = floor_divide(place[axis] * granules, counts[axis]) * granule;
+    box.hi[axis] = floor_divide((place[axis] + 1) * granules, counts[axis]) * granule;
+    if (granule > 1) box.hi[axis] = std::min(box.hi[axis], grid.shape[axis]);
   }
   return box;
 }
@@ -42,7 +43,9 @@ Box Partition::box_at(Index place) const {
 Index Partition::place_of(Index cell) const {
   Index place;
   for (int axis = 0; axis < 3; ++axis) {
-    place[axis] = floor_divide(std::int64_t{cell[axis] + 1} * counts[axis] - 1, grid.shape[axis]);
+    const std::int64_t before = floor_divide(cell[axis], granule);
+    place[axis] =
+        floor_divide((before + 1) * counts[axis] - 1, (grid.shape[axis] + granule - 1) / granule);
   }
   return place;
 }

@@ -40,10 +40,11 @@ struct Grid {
 /// A block's place in C order among all blocks, empty ones included.
 using BlockId = std::uint32_t;
 
-/// Cuts each axis into `counts` parts whose lengths differ by at most one cell.
+/// Cuts each axis at multiples of `granule`, into `counts` parts of as many granules or one more.
 struct Partition {
   Grid grid;
   Index counts{1, 1, 1};
+  int granule = 1;  ///< Over 1 only without periodic axes. The last may be short.
 
   Box blocks() const { return {{}, counts}; }
   /// The cells of the block at `place`, which may lie beyond a periodic seam.

@@ -16,6 +16,7 @@
 #include <string_view>
 #include <vector>
 
+#include "band/mask.hpp"
 #include "grid/cells.hpp"
 #include "model/problem.hpp"
 #include "model/sign.hpp"
@@ -47,12 +48,22 @@ class Stepper {
   virtual ~Stepper() = default;
 
   /// The simulated padded `cell` of a field is values(vector, field)[offset(cell)]. The adjoint
-  /// may be scaled by a factor for each cell, if a ghost's factor equals its owner's.
+  /// may be scaled by a factor for each cell, if a ghost's factor equals its owner's. A pointer
+  /// holds until that vector is next stepped or started.
   virtual std::size_t offset(Index cell) const = 0;
   virtual double* values(Vector vector, int field) = 0;
 
   /// `padded` has each parameter that is a field, and each stimulus's region.
   virtual void set_parameters(const Fields& padded) = 0;
+
+  /// From now on only the mask's awake cells take part, or all if it is null, as at first. It must
+  /// stay in place. It is null unless the problem sleeps, and changes only between beats.
+  ///
+  /// Only the values of awake cells mean anything. The caller writes a tile's state when it wakes,
+  /// and that of awake ghosts; any other may be left from anywhere, NaN too. A tile's tangent is
+  /// zero when it wakes, and its adjoint when the reverse pass first meets it. fold() and the
+  /// accumulators may leave out tiles that have not been awake since the last fold:
+  virtual void set_mask(const band::Mask* mask) { ADHEX_CHECK(mask == nullptr); }
 
   /// Sets the initial state and the beat's stimuli. `sampled` are the samples that earlier steps
   /// gave, when a saved run goes on.

@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "grid/grid.hpp"
+#include "band/tiles.hpp"
 
 namespace adhex::model {
 
@@ -173,16 +173,19 @@ struct Problem {
   /// Sorted by id. Lists "for each block" everywhere follow this list.
   std::vector<BlockInfo> blocks;
   std::optional<Repeats> repeats;  ///< Set only between folded() and unfold().
+  /// Whether only the tiles near a front are computed: see band/mask.hpp. Blocks are then cut on
+  /// the tiles, k divides a period, and no axis is periodic.
+  bool sleeps = false;
   ADHEX_FIELDS(grid, block_counts, round_steps, dt, steps, model, model_version, parameters, beats,
-               blocks, repeats)
-  std::uint32_t unwritten_fields() const { return repeats ? 0 : 1; }
+               blocks, repeats, sleeps)
+  std::uint32_t unwritten_fields() const { return sleeps ? 0 : repeats ? 1 : 2; }
 
   /// For the codec. A problem with many receivers or long wavelets is written with each distinct
   /// list only once. Nothing for any other.
   std::optional<Problem> folded() const;
   void unfold();
 
-  Partition partition() const { return {grid, block_counts}; }
+  Partition partition() const { return {grid, block_counts, sleeps ? band::tile_side : 1}; }
   int rounds() const { return (steps + round_steps - 1) / round_steps; }
 };
 

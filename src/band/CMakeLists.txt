@@ -1,0 +1,1 @@
+adhex_layer(band adhex_grid)

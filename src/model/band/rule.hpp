@@ -1,0 +1,70 @@
+// Decides when a block's tiles wake and freeze. It gives the same mask for any blocks, one
+// included.
+//
+// A block steps its ghosts, so it needs their tiles' state, and can't work that out in time. So a
+// tile's owner decides a period ahead. Before the first step of each period of a first sweep:
+//
+//   the tiles that wake now are set to rest()
+//   observe()
+//   signals() for each neighbour travel with the ghosts, and take() those that have come
+//   decide()
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <span>
+
+#include "band/mask.hpp"
+#include "model/equation.hpp"
+
+namespace adhex::model {
+
+/// What a tile's owner tells of it: its state in this period, and what its neighbours' rule reads.
+using Signal = std::uint32_t;
+
+/// The largest |v - rest| over the simulated cells of a box within one owned, awake tile, or 0 if
+/// there are none. A NaN counts as infinite.
+using Departure = std::function<double(const Box& cells, double rest)>;
+
+class BandRule {
+ public:
+  /// For a problem that sleeps. Both must outlive it.
+  BandRule(const Problem& problem, const Cells& cells);
+  BandRule(const BandRule&) = delete;
+  BandRule& operator=(const BandRule&) = delete;
+  ~BandRule();
+
+  /// As Stepper::set_parameters(). Only owned cells are read.
+  void set_parameters(const Fields& padded);
+  /// Puts every tile to sleep until the beat's stimuli wake it.
+  void start(int beat);
+
+  /// It stays in place while the rule lives.
+  const band::Mask& mask() const;
+  /// The state of a cell that nothing has reached, before the first step of `period`.
+  std::span<const double> rest(int period) const;
+
+  /// The owned cells' first crossings since the last call.
+  void note(std::span<const Sample> crossings);
+  void observe(int period, const Departure& departure);
+  /// For a box of owned tiles, in C order.
+  std::vector<Signal> signals(int period, const Box& tiles) const;
+  /// The same from a neighbour. Returns false if they go against what it said before.
+  bool take(int period, const Box& tiles, std::span<const Signal> signals);
+  /// Settles the owned tiles' state in the next period, and checks the rule's premises.
+  void decide(int period, const Departure& departure);
+  /// Whether they have held so far. If they fail in any block, the beat is run again densely.
+  bool holds() const;
+
+  /// All that start() and the calls since have left, between two rounds.
+  Bytes save() const;
+  /// Call it after start().
+  void restore(const Bytes& saved);
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace adhex::model
