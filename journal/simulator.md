@@ -60,12 +60,35 @@ A later review held the loosened checks against the promises.
   the manual said each. It is now 10 minutes from the last advance. It still counts all jobs together,
   since one may rightly wait for another. A job that never advances is caught once the others have ended.
 - **Sparing copies** on draining nodes weakens the faults and not the checks: no seed makes a draining
-  node the last holder of a result by destroying the others. It was left.
+  node the last holder of a result by destroying the others. A timed test now does.
 
 Seeds 0 to 2,999 pass the stricter checks.
 
 The digest alone did not catch the ledger that was not restored within 180 seeds, because the
 gradient is still right. With the receipt compared too, 38 of 200 seeds catch it.
+
+## Counting redone work
+A result's own figure for redone work had been 0 when it was not, so the simulator counts rounds through `sweep/observer.hpp`.
+Running each seed's jobs calmly for comparison would not do, since their memory depends on the other jobs of the moment. So the
+calm count is that of the first epoch's schedule, and every reversed beat that no fault touches must take exactly that many rounds.
+
+The bound for survivors with less memory took three tries:
+
+| bound | seeds that broke it | why |
+|---|---|---|
+| the best calm run in the survivors' room | 11 of 2,716, with the full disk below | saved checkpoints lie at the old spacing, so a shorter tape must advance between them |
+| a calm run over each gap between saved checkpoints | 9 of the first 700 | a forward save's own state does not become a checkpoint if the schedule would not stop there |
+| the same, with or without that state | none | chosen |
+
+The same seeds found two faults in the product. Each has a test in `tests/promises` that fails without its fix.
+
+| bug | how often | fix |
+|---|---|---|
+| A survivor's full disk cut the depth to the checkpoints that were saved already, which left the rest of the beat one slot. In the test, a beat of 150 rounds passed the bound by 495. | among the 11 above | a save holds its schedule's depth, and a later epoch plans with at least that. A save that then does not fit is given up |
+| A fit that blurs its steps had another receipt after a crash between evaluations, with the same digest. The blur's exchanges were named after evaluation 0. | 11 of 2,716 | an epoch's first op names the last finished evaluation |
+
+A slow machine still costs the job of `Slowness.*` 22% and a slow link 21%, against a target of 15%. Guessing a move's cost in reverse
+at 0.5% of an evaluation, in place of 6%, gave 19% and 20%, and was not kept.
 
 ## Seen, and left
 On 1,000 healthy nodes with tasks of seconds, whose times vary by half, the leader moved one job six
