@@ -24,5 +24,5 @@ if(SKBUILD)
 endif()
 install(FILES ${PROJECT_BINARY_DIR}/installed/adhexConfig.cmake cmake/Vectors.cmake
         DESTINATION ${prefix}${package} ${component})
-install(DIRECTORY src/base src/grid src/model DESTINATION ${prefix}include/adhex ${component}
+install(DIRECTORY src/base src/grid src/band src/model DESTINATION ${prefix}include/adhex ${component}
         FILES_MATCHING PATTERN "*.hpp")

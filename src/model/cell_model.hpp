@@ -20,9 +20,13 @@
 // If every other state is a gate, whose step is affine in itself and depends only on itself and the
 // voltage, add fastest_gate(parameter): a bound on their rates, in 1/ms. The reverse pass then runs
 // slow gates backwards through a round instead of reading them from the tape.
+//
+// Tissue far from a front is left out only if the model adds band(parameter, threshold): a CellBand
+// for the values at which it has been shown to give a dense run's results, and nothing for others.
 #pragma once
 
 #include <array>
+#include <optional>
 #include <string_view>
 #include <tuple>
 #include <utility>
@@ -54,6 +58,16 @@ struct CellParameter {
   double fallback;
   Sign sign;
   std::string_view meaning;
+};
+
+/// How far from a front a cell still matters: see band/rule.hpp.
+struct CellBand {
+  double floor;  ///< A voltage that is this close to a resting cell's counts as rest.
+  /// A resting cell that is set to this voltage goes through a plateau, which damps disturbances.
+  /// Without one, tiles never freeze.
+  std::optional<double> peak;
+  double wait = 0;     ///< ms from a tile's last crossing until it may freeze.
+  double lengths = 0;  ///< Screening lengths from a frozen tile to any cell that has yet to cross.
 };
 
 /// A gate's exact step towards `limit` at `rate`, in 1/ms. Both are held for the step.
@@ -93,6 +107,7 @@ struct ScalarCell {
   double (*stiffness)(const double* parameters);
   /// Null unless the gates are rewindable.
   double (*fastest_gate)(const double* parameters);
+  std::optional<CellBand> (*band)(const double* parameters, double threshold);
 };
 
 template <class Model>
@@ -125,13 +140,23 @@ struct OnScalars {
     return Model::stiffness(plain<parameters>(parameter));
   }
 
+  static std::optional<CellBand> band(const double* parameter, double threshold) {
+    if constexpr (requires { Model::band(plain<parameters>(parameter), threshold); }) {
+      return Model::band(plain<parameters>(parameter), threshold);
+    } else {
+      return std::nullopt;
+    }
+  }
+
   static constexpr ScalarCell cell() {
     if constexpr (HasRewindableGates<Model>) {
-      return {step, reverse, stiffness, [](const double* parameter) -> double {
+      return {step, reverse, stiffness,
+              [](const double* parameter) -> double {
                 return Model::fastest_gate(plain<parameters>(parameter));
-              }};
+              },
+              band};
     } else {
-      return {step, reverse, stiffness, nullptr};
+      return {step, reverse, stiffness, nullptr, band};
     }
   }
 };

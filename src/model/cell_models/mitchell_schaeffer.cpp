@@ -43,6 +43,14 @@ struct MitchellSchaeffer {
     const auto& [tau_in, tau_out, tau_open, tau_close, v_gate, gate_width] = parameter;
     return 1 / std::min(tau_open, tau_close);
   }
+
+  static std::optional<CellBand> band(const auto& parameter, double threshold) {
+    const auto& [tau_in, tau_out, tau_open, tau_close, v_gate, gate_width] = parameter;
+    const bool rests = 0.08 <= v_gate && v_gate <= 0.2 && gate_width <= v_gate;
+    const bool has_plateau = tau_out >= 10 * tau_in && tau_close >= 100 * tau_in;
+    if (!rests || !has_plateau || threshold < 0.3 || threshold > 0.7) return std::nullopt;
+    return CellBand{.floor = 1e-14, .peak = 1, .wait = 8 / 0.3 * tau_in, .lengths = 24};
+  }
 };
 
 ADHEX_CELL_MODEL(MitchellSchaeffer)
