@@ -5,6 +5,7 @@
 #include "app/terminal.hpp"
 #include "app/waiting.hpp"
 #include "formats/job/record.hpp"
+#include "formats/result/stored_inputs.hpp"
 
 namespace adhex::app {
 namespace {
@@ -61,6 +62,18 @@ void result(const ResultOptions& options) {
   const formats::Result written = client.write_result(options.id, options.output.folder, download);
   print_result(written, options.output, options.json);
   require_passed(written);
+}
+
+void inputs(const ResultOptions& options) {
+  options.output.check();
+  client::Client client = connect(options);
+  const auto write = [&](const formats::Result& result) {
+    formats::write_stored_inputs(options.output.folder, result, options.output.format(),
+                                 client.streams());
+  };
+  client.with_result(options.id, false, write, true);
+  options.json ? print_json({{"written_to", options.output.folder}})
+               : print_table({{"written to", options.output.folder}});
 }
 
 void print_job(const JobSummary& job, bool json) {
@@ -123,6 +136,13 @@ void add_result(CLI::App& app) {
   add_client_options(command, options);
 }
 
+void add_inputs(CLI::App& app) {
+  auto [command, options] = add_command(app, "inputs", "Write a finished job's inputs", inputs);
+  add_job_id(command, options.id)->required();
+  add_output_options(command, options.output)->required()->description("A new folder");
+  add_client_options(command, options);
+}
+
 void add_results(CLI::App& app) {
   auto [command, options] =
       add_command(app, "results", "List results in submission order", results);
@@ -148,6 +168,7 @@ void add_queue_commands(CLI::App& app) {
   add_submit(app);
   add_rerun(app);
   add_result(app);
+  add_inputs(app);
   add_results(app);
   add_change<Action::cancel>(app, "cancel", "Drop a job");
   add_change<Action::stop>(app, "stop", "End a fit at its last finished iteration");

@@ -27,15 +27,6 @@ auto writing_to(const fs::path& folder, const Step& step) {
   }
 }
 
-/// An output's name comes from the cluster, and becomes a file's.
-const std::string& checked_name(const ResultArray& array) {
-  const auto plain = [](unsigned char c) { return std::isalnum(c) != 0 || c == '_' || c == '-'; };
-  if (array.name.empty() || !std::ranges::all_of(array.name, plain)) {
-    refuse("the result has an output whose name cannot be a file's");
-  }
-  return array.name;
-}
-
 /// A draft whose failures are Unwritable, unlike those of fetching what goes into it.
 class Files {
  public:
@@ -93,7 +84,7 @@ void write_result_folder(const fs::path& folder, const Result& result, ArrayForm
   const Files files(folder, format);
   Canvases canvases;
   for (const ResultArray& array : arrays_of(result)) {
-    add_canvases(array, files.create(checked_name(array), frame_of(result.job.problem, array)),
+    add_canvases(array, files.create(file_stem(array), frame_of(result.job.problem, array)),
                  canvases);
   }
   assemble(result, canvases, threads);

@@ -9,6 +9,7 @@ from typing import Any
 import nibabel
 import numpy as np
 import pytest
+import sheet
 from harness import LastingCluster, adhex, adhex_json, read_result
 
 SHAPE = (24, 20, 1)
@@ -61,6 +62,36 @@ def test_a_cluster_reruns_a_job_whose_files_are_gone(cluster: LastingCluster, jo
     assert second != first
     assert (after["digest"], after["keys"]) == (before["digest"], before["keys"])
     assert after["date"] in cluster.run("results").stdout.splitlines()[-1]
+
+
+def test_a_cluster_gives_a_jobs_inputs_back(
+    shared_cluster: LastingCluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.chdir(tmp_path)
+    shape, random = (12, 10, 1), np.random.default_rng(0)
+    mask = np.indices(shape)[0] < 9
+    sigma, times = random.uniform(0.1, 0.2, shape), random.uniform(1, 5, shape)
+    rows, traces = np.array([[1.75, 2, 0, 4], [0.5, 1.125, 0, 3]]), random.random((2, 50))
+    traced = {"receivers": rows[:, :3].tolist(), "observed_traces": sheet.save(traces)}
+    beats = [{"observed": sheet.save(times)} | traced, {"observed": sheet.save(rows)}]
+    fibres = sheet.save(np.tile([0, 2.0, 0], (*shape, 1)))
+    job = sheet.sheet(
+        kind="gradient",
+        grid={"spacing": 0.25, "mask": sheet.save(mask), "blocks": [4, 2, 1]},
+        time={"dt": 0.05, "steps": 50},
+        tissue={"sigma_l": sheet.save(sigma), "sigma_t": 0.1, "fibres": fibres},
+        beat=[beat | {"stimulus": [sheet.pace()]} for beat in beats],
+    )
+    job_id = shared_cluster.submit(Path(sheet.write(job)))
+    shared_cluster.result(job_id, tmp_path / "result")
+    shared_cluster.run("inputs", job_id, "--out", "back")
+    np.testing.assert_array_equal(np.load("back/mask.npy"), mask)
+    np.testing.assert_array_equal(np.load("back/sigma_l.npy"), np.where(mask, sigma, np.nan))
+    np.testing.assert_array_equal(np.load("back/fibres.npy"), mask[..., None] * [0, 1, 0])
+    np.testing.assert_array_equal(np.load("back/observed_0.npy")[mask], times[mask])
+    np.testing.assert_array_equal(np.load("back/observed_traces_0.npy"), traces)
+    listed = np.loadtxt("back/observed_1.csv", delimiter=",", skiprows=1)
+    np.testing.assert_array_equal(listed[:, :4], rows)
 
 
 @pytest.mark.parametrize("guess", ["sigma.nii", "deleted.nii", 0.1])

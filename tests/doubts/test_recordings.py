@@ -167,6 +167,26 @@ def test_conductivities_in_millisiemens_per_cm(truth: Array) -> None:
     check(sheet(tissue=tissue, grid={"shape": [200, 1, 1], "spacing": SPACING}))
 
 
+def test_a_front_that_runs_toward_its_stimulus(truth: Array) -> None:
+    noise = np.random.default_rng(0).normal(0, 10, SHAPE)
+    for form in (np.asarray, electrodes):
+        check(scored(form(truth + noise), FIT_CLOCK))
+        for wrong in (-truth, truth[::-1, ::-1]):
+            assert "toward" in refusal(scored(form(wrong), FIT_CLOCK), "orientation")
+
+
+def test_one_time_for_all_cells_is_a_target_or_an_empty_file() -> None:
+    check(scored(np.full(SHAPE, 20.0)))
+    refusal(scored(np.zeros(SHAPE)), "time-marks")
+    refusal(fitted(scored(np.full(SHAPE, 20.0))), "time-marks")
+
+
+def test_a_mark_of_nines(truth: Array) -> None:
+    times = truth.astype(np.float32)
+    times[30, 30] = -999.9
+    assert "-999.9" in refusal(scored(times), "time-marks")
+
+
 def test_a_large_grid_in_cm() -> None:
     grid = {"shape": [400, 400, 1], "spacing": 0.025}
     small = [{"stimulus": [pace((0.1, 0.1, 0), radius=0.15)]}]

@@ -123,6 +123,12 @@ def test_a_bridge_one_cell_thick(other_way: bool) -> None:
     assert "bridge of 3 cells" in refusal(slab(mask), "thin-tissue")
 
 
+def test_a_slanting_cut_is_sound_and_a_slanting_bridge_is_not() -> None:
+    x, y, _ = np.indices(SHAPE)
+    check(slab(x + y != 40))
+    assert "bridge of 3 cells" in refusal(slab((abs(x - 23) > 1) | (x + y == 40)), "thin-tissue")
+
+
 def test_a_rough_surface_is_sound() -> None:
     x, y, z = np.indices((41, 41, 41)) - 20
     bumps = np.random.default_rng(0).uniform(-0.7, 0.7, x.shape)

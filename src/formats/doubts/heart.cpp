@@ -104,6 +104,7 @@ class Examination {
     raise(doubt_weak_stimulus(beat));
     if (survey_.is_divided()) raise(doubt_cut_off_tissue(beat));
     raise(doubt_repeated_activation(beat));
+    raise(doubt_direction(beat));
     raise(doubt_clock(beat));
   }
 

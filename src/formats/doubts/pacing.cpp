@@ -82,7 +82,11 @@ Pacing::Pacing(const model::Problem& problem, int number, const BeatSpec& spec,
                      stimulus.end_step * problem.dt, site.cells.items(), site.islands});
     std::ranges::copy(site.times.items(), std::back_inserter(paced));
   }
-  const bool one_number = spec.observed && spec.observed->number() != nullptr;
+  // One time for all cells is a target, and no recording. An empty export is all 0 or -1.
+  const Spread all = cutter.times();
+  const bool one_number = (spec.observed && spec.observed->number() != nullptr) ||
+                          (all.least == all.most && all.least > 0 && !beat.fit_offset &&
+                           beat.observation == model::Observation::map);
   if (sites.empty() || !tissue.conducts() || one_number) return;
   for (const RecordedTime& time : found.times.items()) arrivals.push_back(arrival_of(time, *this));
   for (const RecordedTime& time : paced) at_sites.push_back(arrival_of(time, *this));

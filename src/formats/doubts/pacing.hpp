@@ -58,6 +58,7 @@ double distance_between(const Point& a, const Point& b, const Grid& grid);
 
 std::optional<Doubt> doubt_time_marks(const Pacing& pacing);
 std::optional<Doubt> doubt_repeated_activation(const Pacing& pacing);
+std::optional<Doubt> doubt_direction(const Pacing& pacing);
 std::optional<Doubt> doubt_clock(const Pacing& pacing);
 std::optional<Doubt> doubt_weak_stimulus(const Pacing& pacing);
 std::optional<Doubt> doubt_cut_off_tissue(const Pacing& pacing);

@@ -43,10 +43,28 @@ Box around(const std::vector<Index>& cells, const Grid& grid, double margin) {
   return window.intersect(grid.box());
 }
 
+/// Whether `cells` are only a tip beside a slanting cut, whose sides touch by corners all along.
+bool is_beside_cut(const std::vector<Index>& cells, const Islands& elements) {
+  std::set<std::size_t> by_faces;
+  bool sides_touch = false;
+  for (const Index& cell : cells) {
+    neighbourhood.for_each([&](Index offset) {
+      const auto side = island_of_corner(elements, cell + offset);
+      if (!side) return;
+      if (std::ranges::count(offset, 0) == 2) by_faces.insert(*side);
+      neighbourhood.for_each([&](Index further) {
+        sides_touch |= island_of_corner(elements, cell + offset + further).value_or(*side) != *side;
+      });
+    });
+  }
+  return sides_touch && by_faces.size() < 2;
+}
+
 bool is_bridge(const std::vector<Index>& cells, const Islands& elements, const Grid& grid) {
   // The narrow window settles most bumps of a surface, and costs little.
   return std::ranges::all_of(std::array{0.0, detour}, [&](double margin) {
-    return shores(elements.within(around(cells, grid, margin)), cells).size() > 1;
+    const Islands near = elements.within(around(cells, grid, margin));
+    return shores(near, cells).size() > 1 && !is_beside_cut(cells, near);
   });
 }
 

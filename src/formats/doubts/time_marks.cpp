@@ -8,7 +8,7 @@
 namespace adhex::formats {
 namespace {
 
-/// A whole number among the recorded times, and the times that differ from it.
+/// One of the recorded times, and the times that differ from it.
 class Suspect {
  public:
   Suspect(double value, const Pacing& pacing) : value_(value), pacing_(pacing) {
@@ -20,7 +20,9 @@ class Suspect {
   }
 
   std::optional<Doubt> doubt() const {
-    if (others_.size() < 4 || !(is_far_out() || is_heaped() || is_out_of_place())) return {};
+    if (others_.size() < 4) return {};
+    const bool whole = value_ == std::floor(value_);
+    if (!is_far_out() && !(whole && (is_heaped() || is_out_of_place()))) return {};
     const double share = static_cast<double>(std::max<std::size_t>(marked_.size(), 1)) /
                          static_cast<double>(pacing_.arrivals.size());
     return Doubt{
@@ -87,13 +89,26 @@ class Suspect {
   Values times_;  ///< Of the others, sorted.
 };
 
+/// As -999.9 and 99.99 are, also in single precision.
+bool is_all_nines(double value) {
+  return fmt::format("{:.6g}", value).find_first_not_of("-9.") == std::string::npos;
+}
+
 }  // namespace
 
 std::optional<Doubt> doubt_time_marks(const Pacing& pacing) {
   if (pacing.arrivals.empty()) return std::nullopt;
   const Spread all = pacing.cutter.times();
+  if (all.least == all.most && pacing.arrivals.size() > 4) {
+    return Doubt{"time-marks",
+                 fmt::format("{}: every time is exactly {:g}, so it shows no front",
+                             pacing.cutter.observed_name(), all.most),
+                 "Check that the file holds the times"};
+  }
   for (const double value : {all.most, all.least, 0.0, -1.0}) {
-    if (value != std::floor(value) || value < all.least || value > all.most) continue;
+    // Any other wild time is a wrong annotation, which a fit sets aside.
+    const bool round = value == std::floor(value) || is_all_nines(value);
+    if (!round || value < all.least || value > all.most) continue;
     if (auto doubt = Suspect(value, pacing).doubt()) return doubt;
   }
   return std::nullopt;

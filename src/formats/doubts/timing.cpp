@@ -1,4 +1,6 @@
 // Recorded times that are not those of the first front on the simulation's clock.
+#include <cmath>
+
 #include "formats/doubts/pacing.hpp"
 
 namespace adhex::formats {
@@ -18,21 +20,23 @@ bool activates_again(const Site& earlier, const Site& later, double action_poten
 }
 
 /// Of pairs of recorded times, the share in which the point nearer to `sites` is the earlier.
-double agreement(const std::vector<Site>& sites, const Pacing& pacing) {
-  const Values distances = values_of(pacing.arrivals, [&](const Arrival& at) {
-    return std::ranges::min(values_of(
-        sites, [&](const Site& site) { return site.distance(at.position, pacing.problem.grid); }));
+double agreement(const std::vector<Site>& sites, const std::vector<Arrival>& some,
+                 const Grid& grid) {
+  const Values distances = values_of(some, [&](const Arrival& at) {
+    return std::ranges::min(
+        values_of(sites, [&](const Site& site) { return site.distance(at.position, grid); }));
   });
   const std::size_t stride = 1 + distances.size() / 256;
   double pairs = 0;
   double agreeing = 0;
   for (std::size_t i = 0; i < distances.size(); i += stride) {
-    for (std::size_t j = 0; j < i; j += stride, ++pairs) {
-      const double lag = pacing.arrivals[i].time - pacing.arrivals[j].time;
-      if (lag * (distances[i] - distances[j]) > 0) ++agreeing;
+    for (std::size_t j = 0; j < i; j += stride) {
+      const double order = (some[i].time - some[j].time) * (distances[i] - distances[j]);
+      if (order != 0) ++pairs;
+      if (order > 0) ++agreeing;
     }
   }
-  return agreeing / std::max(pairs, 1.0);
+  return pairs > 0 ? agreeing / pairs : 0.5;
 }
 
 /// Whether the recorded wave spreads from `later`, whatever its clock, and not from earlier sites.
@@ -40,7 +44,9 @@ bool spreads_from(const Site& later, const Pacing& pacing) {
   std::vector<Site> earlier = pacing.sites;
   std::erase_if(earlier, [&](const Site& site) { return site.start >= later.start; });
   if (pacing.arrivals.size() < 8) return false;
-  return agreement({later}, pacing) > std::max(0.7, agreement(earlier, pacing) + 0.15);
+  const Grid& grid = pacing.problem.grid;
+  return agreement({later}, pacing.arrivals, grid) >
+         std::max(0.7, agreement(earlier, pacing.arrivals, grid) + 0.15);
 }
 
 /// The recorded times that say most of the clock: those nearest to the sites, with no detour.
@@ -105,6 +111,21 @@ std::optional<Doubt> doubt_repeated_activation(const Pacing& pacing) {
         "Give the recorded wave a [[beat]] with only its own stimuli, or fit traces"};
   }
   return std::nullopt;
+}
+
+std::optional<Doubt> doubt_direction(const Pacing& pacing) {
+  const std::vector<Arrival> direct = pacing.in_sight(pacing.arrivals, 512);
+  const auto later = [&](const Site& site) { return site.start != pacing.sites.front().start; };
+  if (!pacing.apparent_speed(direct) || std::ranges::any_of(pacing.sites, later)) return {};
+  const double share = agreement(pacing.sites, direct, pacing.problem.grid);
+  // Times of pure noise give a half, the more nearly the more there are.
+  if (share > 0.5 - std::max(0.2, 1.3 / std::sqrt(direct.size()))) return std::nullopt;
+  return Doubt{
+      "orientation",
+      fmt::format("{}: the recorded front runs toward the stimuli: in {:.0f}% of pairs of "
+                  "points, the one farther from them is the earlier",
+                  pacing.cutter.observed_name(), 100 * (1 - share)),
+      "Check the stimuli's places, the times' sign, and whether the recording is mirrored"};
 }
 
 std::optional<Doubt> doubt_clock(const Pacing& pacing) {

@@ -109,6 +109,14 @@ std::vector<ResultArray> arrays_of(const Result& result) {
   return arrays;
 }
 
+const std::string& file_stem(const ResultArray& array) {
+  const auto plain = [](unsigned char c) { return std::isalnum(c) != 0 || c == '_' || c == '-'; };
+  if (array.name.empty() || !std::ranges::all_of(array.name, plain)) {
+    refuse("the result has an output whose name cannot be a file's");
+  }
+  return array.name;
+}
+
 Frame frame_of(const model::Problem& problem, const ResultArray& array) {
   Frame frame = frame_of_output(problem, array.outputs.front());
   frame.components = static_cast<int>(array.outputs.size());

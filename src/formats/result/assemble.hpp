@@ -11,6 +11,9 @@ namespace adhex::formats {
 
 using Canvases = std::map<std::string, Canvas>;
 
+/// The array's name. It comes from the cluster, so one that can't be a file's is refused.
+const std::string& file_stem(const ResultArray& array);
+
 /// The job's grid, or for traces a row for each receiver and a column for each step.
 Frame frame_of(const model::Problem& problem, const ResultArray& array);
 
