@@ -1,10 +1,12 @@
 """Units, marks, clocks and places that make a loss mean nothing, beside their sound twins."""
 
 import contextlib
+from typing import Any
 
+import h5py
 import numpy as np
 import pytest
-from harness import adhex
+from harness import adhex, read_result
 from sheet import (
     SHAPE,
     SPACING,
@@ -179,6 +181,40 @@ def test_one_time_for_all_cells_is_a_target_or_an_empty_file() -> None:
     check(scored(np.full(SHAPE, 20.0)))
     refusal(scored(np.zeros(SHAPE)), "time-marks")
     refusal(fitted(scored(np.full(SHAPE, 20.0))), "time-marks")
+
+
+def test_recorded_traces_of_a_beat_that_does_not_capture() -> None:
+    beat = {"stimulus": [pace()], "receivers": [[2, 2, 0], [5, 5, 0]]}
+    strong = save(np.load(run(sheet(beat=[beat])) / "traces_0.npy"))
+    weak = beat | {"stimulus": [pace(radius=0.1)], "observed_traces": strong}
+    refusal(sheet(kind="gradient", beat=[weak]), "no-capture", "--threads=1")
+
+
+def sound(source: Keys, beat: Keys, **grid: Any) -> Keys:
+    ricker = {"center": [2, 5, 0], "radius": 0.3, "frequency": 300, "amplitude": 1} | source
+    return {
+        "kind": "gradient" if beat else "forward",
+        "grid": {"shape": SHAPE, "spacing": SPACING} | grid,
+        "time": {"dt": 4e-5, "steps": 350},
+        "model": {"name": "acoustic"},
+        "beat": [{"receivers": [[10, 5, 0]], "stimulus": [ricker]} | beat],
+    }
+
+
+def test_sound_that_reaches_no_receiver() -> None:
+    recorded = {"observed": save(np.load(run(sound({}, {})) / "traces_0.npy"))}
+    run(sound({}, recorded))
+    for source in ({"frequency": 0.3}, {"start": 1}):
+        assert "kHz" in refusal(sound(source, {}), "units")
+    walled = sound({}, recorded, mask=save(abs(np.indices(SHAPE)[0] - 24) > 4))
+    for how in ("--reference", "--threads=1"):
+        assert "millionth" in refusal(walled, "unreached-tissue", how)
+
+
+def test_a_units_attribute_may_be_capitalised(truth: Array) -> None:
+    with h5py.File("seconds.h5", "w") as file:
+        file.create_dataset("lat", data=truth / 1000).attrs["Units"] = "s"
+    assert read_result(run(scored(truth, {"observed": "seconds.h5"})))["loss"] < 1e-20
 
 
 def test_a_mark_of_nines(truth: Array) -> None:

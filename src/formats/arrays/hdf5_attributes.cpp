@@ -186,8 +186,9 @@ Array with_attributes(Array array, const Hdf5Id& dataset) {
   array = scaled(with_validity(std::move(array), dataset, type),
                  number(dataset, "scale_factor").value_or(1),
                  number(dataset, "add_offset").value_or(0), H5Tget_class(*type) != H5T_FLOAT);
-  array.description.unit = text_attribute(dataset, "units");
-  if (array.description.unit.empty()) array.description.unit = text_attribute(dataset, "unit");
+  for (const char* name : {"units", "unit", "Units", "Unit", "UNITS"}) {
+    if (array.description.unit.empty()) array.description.unit = text_attribute(dataset, name);
+  }
   array.description.axes = axes_of(dataset, array.view.shape);
   if (array.view.shape.size() >= 3) array.affine = affine_of(dataset);
   return array;

@@ -1,5 +1,7 @@
 #include "formats/doubts/outcome.hpp"
 
+#include <cmath>
+
 #include "formats/doubts/doubts.hpp"
 
 namespace adhex::formats {
@@ -15,8 +17,9 @@ std::optional<Doubt> doubt_capture(const Job& job, const BeatOutcome& outcome, s
   for (const model::BlockInfo& block : job.problem.blocks) cells += block.cells;
   const std::uint64_t activated = cells - outcome.unactivated;
   const model::Beat& beat = job.problem.beats[number];
-  // Traces mean something below the threshold too.
-  const bool only_traces = beat.traced() && beat.of_times() == model::Observation::none;
+  // Traces mean something below the threshold too, unless the recorded ones are quite others.
+  const bool only_traces = beat.traced() && beat.of_times() == model::Observation::none &&
+                           outcome.trace_rms.value_or(0) < 0.9;
   if (only_traces || outcome.late > 0 || activated > outcome.unactivated ||
       2 * activated > 3 * job.provenance.appraisal.paced_cells[number]) {
     return std::nullopt;
@@ -46,6 +49,25 @@ std::optional<Doubt> doubt_reach(const Job& job, const BeatOutcome& outcome, std
                             "NaN for those times"};
 }
 
+/// A relative residual of 1 is that of traces that are all 0.
+std::optional<Doubt> doubt_silence(const BeatOutcome& outcome, std::size_t number) {
+  if (std::abs(outcome.trace_rms.value_or(0) - 1) > 1e-6) return std::nullopt;
+  return Doubt{"unreached-tissue",
+               fmt::format("in beat {} the simulated traces account for less than a millionth of "
+                           "the recorded ones",
+                           number + 1),
+               "Check that a wave reaches the receivers within the run, the recording's gain, and "
+               "that it has NaN where nothing was recorded"};
+}
+
+std::optional<Doubt> doubt_beat(const Job& job, const BeatOutcome& outcome, std::size_t number) {
+  if (number < job.provenance.appraisal.paced_cells.size()) {
+    if (auto doubt = doubt_capture(job, outcome, number)) return doubt;
+    if (auto doubt = doubt_reach(job, outcome, number)) return doubt;
+  }
+  return doubt_silence(outcome, number);
+}
+
 }  // namespace
 
 void examine_outcome(Result& result, bool even_if_doubted) {
@@ -53,11 +75,10 @@ void examine_outcome(Result& result, bool even_if_doubted) {
   Accepted accepted = accepted_by_environment();
   accepted.insert(accepted.end(), job.accepted.begin(), job.accepted.end());
   if (result.preview || job.kind == JobKind::verify || accepts(accepted, "all")) return;
-  const std::size_t beats = std::min({job.provenance.appraisal.paced_cells.size(),
-                                      job.problem.beats.size(), result.outcome.beats.size()});
+  if (job.provenance.release.empty()) return;  // It was stored before jobs could accept a doubt.
+  const std::size_t beats = std::min(job.problem.beats.size(), result.outcome.beats.size());
   for (std::size_t beat = 0; beat < beats; ++beat) {
-    auto doubt = doubt_capture(job, result.outcome.beats[beat], beat);
-    if (!doubt) doubt = doubt_reach(job, result.outcome.beats[beat], beat);
+    const auto doubt = doubt_beat(job, result.outcome.beats[beat], beat);
     try {
       if (doubt) result.notes.push_back(raise_doubt(accepted, *doubt));
     } catch (const Failure& failure) {

@@ -1,4 +1,4 @@
-// The doubts of a cardiac job that show only after its run. They are raised as the result is
+// The doubts of a job that show only after its run. They are raised as the result is
 // fetched, so a lasting cluster still has it for a user who then accepts them in ADHEX_ACCEPT.
 #pragma once
 

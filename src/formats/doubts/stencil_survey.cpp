@@ -197,9 +197,32 @@ void StencilSurvey::doubt_walls(Notes& notes) const {
        fmt::format("Make each wall at least {} cells thick, or use a finer grid", info_.radius)}));
 }
 
+/// A run of a few steps is a trial, in which no wave is expected.
+void StencilSurvey::doubt_sources(Notes& notes) const {
+  constexpr int trial = 50;
+  const double duration = problem_.dt * problem_.steps;
+  const auto is_idle = [&](const StimulusSpec& spec) {
+    return spec.start >= duration ||
+           (spec.frequency && (duration - spec.start) * *spec.frequency < 0.05);
+  };
+  for (const BeatSpec& beat : file_.beats) {
+    if (problem_.steps < trial || beat.stimuli.empty()) continue;
+    if (!std::ranges::all_of(beat.stimuli, is_idle)) continue;
+    return notes.push_back(raise_doubt(
+        file_.accepted,
+        {"units",
+         fmt::format("the run ends after {:.3g} ms, before any source of {} has sent out a wave",
+                     duration, beat.key),
+         "Give times in ms, and frequencies in kHz"}));
+  }
+}
+
 void StencilSurvey::doubt(Notes& notes) {
   doubt_walls(notes);
-  if (!speeds_.empty()) doubt_waves(notes);
+  if (!speeds_.empty()) {
+    doubt_sources(notes);
+    doubt_waves(notes);
+  }
   doubt_sampling(notes);
 }
 

@@ -33,6 +33,7 @@ class StencilSurvey {
   void doubt_step(const std::string& key, const Wave& wave, Notes& notes) const;
   void doubt_waves(Notes& notes);
   void doubt_sampling(Notes& notes) const;
+  void doubt_sources(Notes& notes) const;
   void doubt_walls(Notes& notes) const;
 
   const JobFile& file_;
