@@ -13,6 +13,9 @@ constexpr double deviation_per_median = 1.4826;
 /// Tissue may cause this many deviations of the neighbours' residuals, and never more than the time
 /// that a front takes from a point to its neighbours.
 constexpr double most_by_tissue = 8;
+/// Below this share of the usual conductivity a point may lie on a scar that delays it alone, so
+/// neighbours that agree say nothing against it.
+constexpr double slow_below = 0.86;
 /// ms. Keeps the points of data that have no noise.
 constexpr double least_error = 0.1;
 
@@ -58,18 +61,22 @@ std::vector<double> oddness(std::span<const model::Residual> points,
   std::vector<Setting> settings;
   std::vector<double> differences;  // At a weight of 1: a weight is the inverse of a variance.
   std::vector<double> crossings;
+  std::vector<double> conductivities;
   for (std::size_t i = 0; i < points.size(); ++i) {
     const Setting& setting = settings.emplace_back(setting_of(points[i], points, neighbours[i]));
     differences.push_back(setting.difference * std::sqrt(points[i].weight));
     crossings.push_back(setting.crossing);
+    conductivities.push_back(points[i].conductivity);
   }
   const double noise = deviation_per_median * median(differences);
   const double crossing = median(crossings);
+  const double slow = slow_below * median(conductivities);
   std::vector<double> found;
   for (std::size_t i = 0; i < points.size(); ++i) {
     const double by_noise = most_by_noise * noise / std::sqrt(points[i].weight);
+    const bool even = whole && !(points[i].conductivity > 0 && points[i].conductivity < slow);
     const double by_tissue =
-        whole ? std::min(crossing, most_by_tissue * settings[i].deviation) : crossing;
+        even ? std::min(crossing, most_by_tissue * settings[i].deviation) : crossing;
     found.push_back(settings[i].difference / std::max({by_noise, by_tissue, least_error}));
   }
   return found;

@@ -20,6 +20,7 @@ void join_pixels(std::vector<Residual>& residuals) {
     pixel.recorded += (part.recorded - pixel.recorded) * part.weight / pixel.weight;
     pixel.simulated += (part.simulated - pixel.simulated) * part.weight / pixel.weight;
     pixel.reached = pixel.reached && part.reached;
+    pixel.conductivity = std::max(pixel.conductivity, part.conductivity);
   }
   residuals.resize(count);
 }

@@ -17,7 +17,9 @@ struct Residual {
   double simulated = 0;  ///< With the offset.
   bool held_out = false;
   bool reached = true;
-  ADHEX_FIELDS(point, position, weight, recorded, simulated, held_out, reached)
+  double conductivity =
+      0;  ///< The geometric mean of the simulated tissue's there, or 0 if unknown.
+  ADHEX_FIELDS(point, position, weight, recorded, simulated, held_out, reached, conductivity)
 
   double value() const { return simulated - recorded; }
 };

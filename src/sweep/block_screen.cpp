@@ -1,4 +1,7 @@
 // A block's part in screening a fit's recorded points. See fit/screen.hpp.
+#include <algorithm>
+#include <cmath>
+
 #include "sweep/block.hpp"
 
 namespace adhex::sweep {
@@ -10,6 +13,28 @@ Partition tiles_of(const Box& owned) {
   Partition tiles{{.shape = owned.shape()}};
   for (int axis = 0; axis < 3; ++axis) tiles.counts[axis] = (owned.extent(axis) - 1) / longest + 1;
   return tiles;
+}
+
+/// At the block's cell that is nearest to each point.
+void note_conductivity(const model::Problem& problem, const Cells& cells, const Fields& registers,
+                       std::vector<model::Residual>& points) {
+  const Grid& grid = cells.grid();
+  for (model::Residual& point : points) {
+    Index cell;
+    for (int axis = 0; axis < 3; ++axis) {
+      const double place = (point.position[axis] - grid.origin[axis]) / grid.spacing[axis];
+      cell[axis] = std::clamp(static_cast<int>(std::lround(place)), cells.owned().lo[axis],
+                              cells.owned().hi[axis] - 1);
+    }
+    if (!cells.simulated(cell)) continue;
+    point.conductivity = 1;
+    for (const model::Parameter& parameter : problem.parameters) {
+      if (parameter.name != "sigma_l" && parameter.name != "sigma_t") continue;
+      point.conductivity *=
+          std::sqrt(parameter.uniform ? *parameter.uniform
+                                      : registers.at(parameter.name)[cells.owned_index(cell)]);
+    }
+  }
 }
 
 }  // namespace
@@ -27,6 +52,7 @@ Routine Block::run(const Screen& op) {
   tiles.blocks().for_each([&](Index place) {
     const Box tile = tiles.box_at(place).shifted(cells_->owned().lo);
     auto points = time_loss_->residuals(loss_times(), op.offset, tile);
+    note_conductivity(*problem_, *cells_, registers_, points);
     fit::gathers(*problem_, beat) ? screening.gather(points)
                                   : screening.screen(std::move(points), fit::sets_aside(beat));
   });

@@ -34,6 +34,20 @@ Findings screened(const Residuals& points, std::size_t most = 100, double shift 
   return screening.findings(shift);
 }
 
+TEST(Screening, ALoneLatePointStaysWhereTheTissueIsSlow) {
+  constexpr std::uint64_t lone = 210;
+  const auto set_aside = [&](double conductivity, double delay) {
+    Residuals points = noisy_sheet();
+    for (Residual& point : points) point.conductivity = 0.3;
+    points[lone].conductivity = conductivity;
+    points[lone].recorded += delay;
+    return screened(points).set_aside;
+  };
+  EXPECT_THAT(set_aside(0.3, 6), ElementsAre(lone));
+  EXPECT_THAT(set_aside(0.2, 6), IsEmpty());
+  EXPECT_THAT(set_aside(0.2, 20), ElementsAre(lone));
+}
+
 TEST(Neighbours, AreTheNearestAndOfEqualsTheEarliest) {
   std::vector<Point> points;
   for (std::uint64_t i = 0; i < 300; ++i) {
