@@ -56,11 +56,11 @@ void release_spare_memory() {
   malloc_trim(0);
 }
 
-Pages::Pages(std::size_t count) : size_(count) {
+Pages::Pages(std::size_t count, bool zeroed) : size_(count) {
   if (count == 0) return;
   data_ = Spares::all().take(count);
   if (data_ != nullptr) {
-    std::fill_n(data_, count, 0.0);
+    if (zeroed) std::fill_n(data_, count, 0.0);
     return;
   }
   const std::size_t bytes = count * sizeof(double);

@@ -14,7 +14,9 @@ namespace adhex {
 class Pages {
  public:
   Pages() = default;
-  explicit Pages(std::size_t count);
+  explicit Pages(std::size_t count) : Pages(count, true) {}
+  /// With any contents. What is never written costs no memory.
+  static Pages for_overwrite(std::size_t count) { return {count, false}; }
   Pages(Pages&& other) noexcept;
   Pages& operator=(Pages&& other) noexcept;
   ~Pages();
@@ -26,6 +28,8 @@ class Pages {
   std::span<const double> span() const { return {data_, size_}; }
 
  private:
+  Pages(std::size_t count, bool zeroed);
+
   double* data_ = nullptr;
   std::size_t size_ = 0;
 };

@@ -1,13 +1,13 @@
 // The stiffness matrix K of trilinear elements, applied without being stored.
 //
-// Sums and differences along z, x and y turn an element's eight corners into seven modes, on which
-// its matrix is nearly diagonal. The same butterflies, transposed, take the fluxes back along y, x
-// and z, and each adds what the element, row or column before it left. For the cell at (x, y, z):
+// Sums and differences along x, y and z turn an element's eight corners into seven modes, on which
+// its matrix is nearly diagonal. The same butterflies, transposed, take the fluxes back along z, y
+// and x, and each adds what the element, row or plane before it left. For the cell at (x, y, z):
 //
-//   f(x, y, z) = fluxes(coefficients, modes(face(x, y, z), face(x, y + 1, z)))
-//   a(x, y, z) = lower_face(upper_face(f(x, y - 1, z)), f(x, y, z))
-//   b(x, y, z) = lower_edge(upper_edge(a(x - 1, y, z)), a(x, y, z))
-//   K v        = lower_cell(upper_cell(b(x, y, z - 1)), b(x, y, z))
+//   f(x, y, z) = fluxes(coefficients, modes(face(x, y, z), face(x, y, z + 1)))
+//   a(x, y, z) = lower_face(upper_face(f(x, y, z - 1)), f(x, y, z))
+//   b(x, y, z) = lower_edge(upper_edge(a(x, y - 1, z)), a(x, y, z))
+//   K v        = lower_cell(upper_cell(b(x - 1, y, z)), b(x, y, z))
 //   v[n + 1]   = diffuse(cell model's v[n + 1], dt * J, rate, K v)
 //
 // That order defines a cell's bits. An inactive element has zero coefficients and may read any
@@ -25,17 +25,17 @@ struct Tensor {
   N xx, yy, zz, xy, xz, yz;
 };
 
-/// Two cells that follow each other along z: their sum and their difference.
+/// Two cells that follow each other along x: their sum and their difference.
 template <class N>
 struct Edge {
-  N sum, z;
+  N sum, x;
 };
 
-/// Four cells at one y. Each member is a difference along the axes it names, and a sum along
+/// Four cells at one z. Each member is a difference along the axes it names, and a sum along
 /// others.
 template <class N>
 struct Face {
-  N sum, x, z, xz;
+  N sum, x, y, xy;
 };
 
 /// Likewise for an element's eight corners. Their sum carries no flux.
@@ -48,24 +48,24 @@ struct Modes {
 inline constexpr double third = 1.0 / 3;
 
 template <class N>
-ADHEX_INLINE Edge<N> edge(const N& cell, const N& next_z) {
-  return {cell + next_z, next_z - cell};
+ADHEX_INLINE Edge<N> edge(const N& cell, const N& next_x) {
+  return {cell + next_x, next_x - cell};
 }
 
 template <class N>
-ADHEX_INLINE Face<N> face(const Edge<N>& a, const Edge<N>& next_x) {
-  return {a.sum + next_x.sum, next_x.sum - a.sum, a.z + next_x.z, next_x.z - a.z};
+ADHEX_INLINE Face<N> face(const Edge<N>& a, const Edge<N>& next_y) {
+  return {a.sum + next_y.sum, a.x + next_y.x, next_y.sum - a.sum, next_y.x - a.x};
 }
 
 template <class N>
-ADHEX_INLINE Modes<N> modes(const Face<N>& a, const Face<N>& next_y) {
-  return {.x = next_y.x + a.x,
-          .y = next_y.sum - a.sum,
-          .z = next_y.z + a.z,
-          .xy = next_y.x - a.x,
-          .xz = next_y.xz + a.xz,
-          .yz = next_y.z - a.z,
-          .xyz = next_y.xz - a.xz};
+ADHEX_INLINE Modes<N> modes(const Face<N>& a, const Face<N>& next_z) {
+  return {.x = next_z.x + a.x,
+          .y = next_z.y + a.y,
+          .z = next_z.sum - a.sum,
+          .xy = next_z.xy + a.xy,
+          .xz = next_z.x - a.x,
+          .yz = next_z.y - a.y,
+          .xyz = next_z.xy - a.xy};
 }
 
 /// A mode of two axes still lacks a factor 1/3, and xyz lacks 1/9. The way back supplies them.
@@ -83,33 +83,33 @@ ADHEX_INLINE Modes<N> fluxes(const Tensor<N>& c, const Modes<N>& g) {
 
 template <class N>
 ADHEX_INLINE Face<N> upper_face(const Modes<N>& f) {
-  return {f.y, fma(third, f.xy, f.x), fma(third, f.yz, f.z), fma(third, f.xyz, f.xz)};
+  return {f.z, fma(third, f.xz, f.x), fma(third, f.yz, f.y), fma(third, f.xyz, f.xy)};
 }
 
 template <class N>
 ADHEX_INLINE Face<N> lower_face(const Face<N>& carry, const Modes<N>& f) {
-  return {carry.sum - f.y, fma(-third, f.xy, carry.x + f.x), fma(-third, f.yz, carry.z + f.z),
-          fma(-third, f.xyz, carry.xz + f.xz)};
+  return {carry.sum - f.z, carry.x + fma(-third, f.xz, f.x), carry.y + fma(-third, f.yz, f.y),
+          carry.xy + fma(-third, f.xyz, f.xy)};
 }
 
 template <class N>
 ADHEX_INLINE Edge<N> upper_edge(const Face<N>& a) {
-  return {a.sum + a.x, fma(third, a.xz, a.z)};
+  return {a.sum + a.y, fma(third, a.xy, a.x)};
 }
 
 template <class N>
 ADHEX_INLINE Edge<N> lower_edge(const Edge<N>& carry, const Face<N>& a) {
-  return {carry.sum + (a.sum - a.x), carry.z + fma(-third, a.xz, a.z)};
+  return {carry.sum + (a.sum - a.y), carry.x + fma(-third, a.xy, a.x)};
 }
 
 template <class N>
 ADHEX_INLINE N upper_cell(const Edge<N>& b) {
-  return b.sum + b.z;
+  return b.sum + b.x;
 }
 
 template <class N>
 ADHEX_INLINE N lower_cell(const N& carry, const Edge<N>& b) {
-  return carry + (b.sum - b.z);
+  return carry + (b.sum - b.x);
 }
 
 /// `forcing` is +0 where no stimulus is on. Adding it turns a -0 into +0.

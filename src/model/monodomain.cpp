@@ -51,7 +51,7 @@ std::unique_ptr<Stepper> Monodomain::stepper(const Problem& problem, const Cells
   return std::make_unique<MonodomainStepper>(info_, choice, problem, cells);
 }
 
-std::uint64_t Monodomain::stored_cells(const Cells& cells) const { return Pencils(cells).size(); }
+std::uint64_t Monodomain::stored_cells(const Cells& cells) const { return Rows(cells).size(); }
 
 StepperMemory Monodomain::memory(const Problem& problem, const BlockInfo& block) const {
   return MonodomainStepper::memory(info_, rewinds(problem), problem, block);
@@ -59,9 +59,10 @@ StepperMemory Monodomain::memory(const Problem& problem, const BlockInfo& block)
 
 StepLimit Monodomain::step_limit(const Problem& problem, const Cells& cells,
                                  const Fields& padded) const {
-  const Pencils pencils(cells);
-  Pages coefficients(tensor_lines * pencils.size());
-  Elements(pencils).assemble(tissue_values(problem, cells, padded), coefficients.data());
+  const Rows rows(cells);
+  Pages coefficients(tensor_lines * rows.size());
+  const Lists stored = link_lines(rows, Rates(rows, problem.dt));
+  Elements(rows, stored).assemble(tissue_values(problem, cells, padded), coefficients.data());
   return {.diffusion = 4 * largest_eigenvalue(coefficients.span()),
           .reaction = largest_stiffness(problem, cells, padded)};
 }

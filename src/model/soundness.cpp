@@ -8,7 +8,7 @@
 namespace adhex::model {
 namespace {
 
-constexpr std::uint64_t known_digest = 0xcf63d593f220431f;
+constexpr std::uint64_t known_digest = 0xa26ebca49ced0622;
 
 Problem known_problem(const Equation& equation) {
   Problem problem{.grid = {.shape = {5, 6, 11}, .spacing = {0.2, 0.25, 0.3}},

@@ -1,119 +1,148 @@
 // The forward step on one slice, for any cell model. It works in place: a cell is finished after
 // the last element that reads it. N is Lanes, or Tangent<Lanes> to take the tangent along.
-//
-// A strip's elements and its cells have a loop each. One loop for both runs out of registers.
 #pragma once
 
 #include "model/kernel/cell_parameters.hpp"
-#include "model/kernel/prefetch.hpp"
-#include "model/kernel/strip_cells.hpp"
+#include "model/kernel/products.hpp"
 
 namespace adhex::model {
 inline namespace ADHEX_VECTORS_NAME {
 
 template <class N>
-Crossing* append_crossings(Crossing* end, unsigned lanes, int y, int z, const N& before,
+Crossing* append_crossings(Crossing* end, unsigned lanes, std::uint32_t place, const N& before,
                            const N& after) {
   for (; lanes != 0; lanes &= lanes - 1) {
     const int lane = std::countr_zero(lanes);
-    *end++ = {y,
-              z + lane,
-              value_of(before)[lane],
-              value_of(after)[lane],
-              change_of(before)[lane],
+    *end++ = {place + lane, value_of(before)[lane], value_of(after)[lane], change_of(before)[lane],
               change_of(after)[lane]};
   }
   return end;
 }
 
-/// Leaves K v in the slice's products.
-template <class N>
-ADHEX_INLINE void advance_elements(const Arrays& arrays, const Slice& slice, const Strip strip,
-                                   Prefetcher prefetcher) {
-  const Source<N> coefficients{arrays.coefficients, arrays.coefficient_changes};
-  ModeReader<N> reader({arrays.state, arrays.tangent}, strip, arrays.next_y);
-  Assembler<N> assembler(slice, strip);
-  N* products = static_cast<N*>(slice.products);
-  for (std::ptrdiff_t y = strip.rows.begin; y < strip.rows.end; ++y, prefetcher.next()) {
-    prefetcher.tensors(coefficients.values);
-    unroll<line_parts>([&](int part) ADHEX_INLINE_LAMBDA {
-      const Tensor<N> tensor = coefficients.tensor(strip.tensor(y, part));
-      *products++ = assembler.next(fluxes(tensor, reader.next(y, part)), part);
-    });
-  }
-  assembler.finish();
-}
-
-/// Steps one vector's cells, and appends those that cross the threshold.
-template <class Model, class N, class Parameters>
-ADHEX_INLINE Crossing* advance_lanes(const StripCells<Model, N, Parameters>& cells,
-                                     const CellLanes<N>& lanes, Lanes forcing,
-                                     Crossing* crossings) {
-  constexpr int states = Model::states.size();
-  const Arrays& arrays = cells.arrays;
-  const Source<N> state{arrays.state, arrays.tangent};
-  auto now = tuple_of<states>([&](int i) { return state[lanes.at + i * arrays.stride]; });
-  auto next = Model::step(now, cells.parameters.template at<N>(lanes.at), arrays.dt);
-  const N& before = std::get<0>(now);
-  N& after = std::get<0>(next);
-  after = diffuse(after, N{forcing}, lanes.rate, lanes.product);
-  unroll<states>([&](auto i) {
-    const std::ptrdiff_t at = lanes.at + i * arrays.stride;
-    store_where(lanes.live, arrays.state + at, widen<Lanes>(value_of(std::get<i>(next))));
-    if (is_dual<N>) store_where(lanes.live, arrays.tangent + at, change_of(std::get<i>(next)));
-  });
-
-  const Lanes threshold = widen<Lanes>(arrays.threshold);
-  const unsigned risen = rising(lanes.live, value_of(before), threshold, value_of(after));
-  if (risen == 0) [[likely]]
-    return crossings;
-  const int z = cells.strip.pencil * pencil_width + lanes.part * lane_count;
-  return append_crossings(crossings, risen, static_cast<int>(lanes.y), z, before, after);
-}
-
 /// A whole line at once, so that it can bypass the cache.
-ADHEX_INLINE void record(const auto& cells, int field, std::ptrdiff_t y) {
-  double* taped = field == 0 ? cells.tape.voltage : cells.gate(field);
-  unroll<line_parts>([&](int part) {
-    const std::ptrdiff_t at = cells.strip.offset(y, part);
-    bypass_cache(taped + at, load(cells.arrays.state + at + field * cells.arrays.stride));
-  });
+ADHEX_INLINE void record(double* taped, const double* line) {
+  unroll<line_parts>(
+      [&](int part) { bypass_cache(taped + part * lane_count, load(line + part * lane_count)); });
 }
 
-template <class Model, class N, class Parameters>
-ADHEX_INLINE Crossing* advance_cells(StripCells<Model, N, Parameters> cells, const double* forcing,
-                                     Prefetcher prefetcher, Crossing* crossings) {
-  constexpr int states = Model::states.size();
-  const bool taped = cells.tape.voltage != nullptr;
-  prefetcher.rates(cells.arrays);
-  for (std::ptrdiff_t y = cells.strip.rows.begin; y < cells.strip.rows.end; ++y) {
-    const auto record_gates = [&] { unroll<states - 1>([&](int i) { record(cells, i + 1, y); }); };
-    prefetcher.vector<states>(cells.arrays.state, cells.arrays.stride);
-    prefetcher.next();
-    if (taped) record(cells, 0, y);
-    if (taped && !Parameters::rewinds) record_gates();
-    cells.for_each_part(y, [&](const CellLanes<N>& lanes) ADHEX_INLINE_LAMBDA {
-      crossings = advance_lanes(cells, lanes, load(forcing), crossings);
-      forcing += lane_count;
-    });
-    if (taped && Parameters::rewinds && (cells.tape.last || !cells.is_live(y))) record_gates();
+ADHEX_INLINE void record_voltage(const Arrays& arrays, const Slice& slice, Range lines) {
+  if (slice.tape.voltage == nullptr) return;
+  for (std::ptrdiff_t i = lines.begin; i < lines.end; ++i) {
+    record(slice.tape.voltage + i * line_width,
+           arrays.state + slice.start + slice.lines[i].at.here);
   }
-  return crossings;
+}
+
+template <class N>
+ADHEX_INLINE Products<N> state_products(const Arrays& arrays, const Slice& slice, int first) {
+  return {{arrays.state, arrays.tangent},
+          {arrays.coefficients, arrays.coefficient_changes},
+          slice,
+          first};
+}
+
+/// The cells of a slice's live lines. It holds copies, which no store can alias, so that they stay
+/// in registers.
+template <class Model, class N, class Parameters>
+class AdvancedCells {
+ public:
+  ADHEX_INLINE AdvancedCells(const Arrays& arrays, const Slice& slice, Crossing* crossings)
+      : arrays_(arrays),
+        slice_(slice),
+        parameters_(arrays),
+        prefetcher_(slice.lookahead),
+        crossings_(crossings) {}
+
+  ADHEX_INLINE void advance(std::ptrdiff_t i, const auto& product) {
+    const Line& line = slice_.lines[i];
+    const std::ptrdiff_t at = slice_.start + line.at.here;
+    const bool taped = slice_.tape.voltage != nullptr;
+    fetch(i);
+    if (taped) record(slice_.tape.voltage + i * line_width, arrays_.state + at);
+    if (taped && !Parameters::rewinds) record_gates(i, at);
+    const unsigned live = line.cells & slice_.live_lanes[line.z / line_width];
+    for_each_part<Model>([&](int part) ADHEX_INLINE_LAMBDA {
+      if (is_small<Model> || live != 0)
+        advance_part(line, at, part, part_of(live, part), product(part));
+    });
+    if (taped && Parameters::rewinds && !slice_.live_next.contains(static_cast<int>(i)))
+      record_gates(i, at);
+  }
+
+  Crossing* crossings() const { return crossings_; }
+
+ private:
+  static constexpr int states = Model::states.size();
+
+  ADHEX_INLINE void fetch(std::ptrdiff_t i) {
+    const double* soon = arrays_.state + slice_.start + slice_.lines[i + lines_ahead].at.here;
+    if constexpr (is_small<Model>) {
+      for (int field = 1; field < states; ++field) prefetch(soon + field * arrays_.stride, 0);
+    }
+    if (!prefetcher_.due()) return;
+    prefetcher_.vector<states>(arrays_.state, arrays_.stride);
+    prefetcher_.tensors(arrays_.coefficients, tensor_lines);
+  }
+
+  ADHEX_INLINE void record_gates(std::ptrdiff_t i, std::ptrdiff_t at) const {
+    unroll<states - 1>([&](int gate) {
+      record(slice_.tape.gates + gate * slice_.tape.stride + i * line_width,
+             arrays_.state + at + (gate + 1) * arrays_.stride);
+    });
+  }
+
+  ADHEX_INLINE void advance_part(const Line& line, std::ptrdiff_t at, int part, LaneMask live,
+                                 const N& product) {
+    const int lane = part * lane_count;
+    at += lane;
+    const Source<N> state{arrays_.state, arrays_.tangent};
+    auto now = tuple_of<states>([&](int i) { return held(state[at + i * arrays_.stride]); });
+    auto next = Model::step(now, parameters_.template at<N>(at), arrays_.dt);
+    const N& before = std::get<0>(now);
+    N& after = std::get<0>(next);
+    Lanes forcing{};
+    if (slice_.forcing != nullptr) [[unlikely]]
+      forcing = load(slice_.forcing + (line.place - slice_.first_place) + lane);
+    after = diffuse(after, N{forcing}, load(arrays_.distinct_rates + line.rates + lane), product);
+    unroll<states>([&](auto i) {
+      const std::ptrdiff_t to = at + i * arrays_.stride;
+      store_where(live, arrays_.state + to, widen<Lanes>(value_of(std::get<i>(next))));
+      if (is_dual<N>) store_where(live, arrays_.tangent + to, change_of(std::get<i>(next)));
+    });
+
+    const unsigned risen =
+        rising(live, value_of(before), widen<Lanes>(arrays_.threshold), value_of(after));
+    if (risen != 0) [[unlikely]]
+      crossings_ = append_crossings(crossings_, risen, line.place + lane, before, after);
+  }
+
+  Arrays arrays_;
+  Slice slice_;
+  Parameters parameters_;
+  Prefetcher prefetcher_;
+  Crossing* crossings_;
+};
+
+/// The lines below the live ones only leave their carries.
+template <class N>
+[[gnu::flatten, gnu::noinline]] void advance_rim(const Arrays& arrays, const Slice& slice) {
+  const Range low{slice.visited.begin, slice.live.begin};
+  record_voltage(arrays, slice, low);
+  record_voltage(arrays, slice, {slice.live.end, slice.visited.end});
+  for_each_line<true>(state_products<N>(arrays, slice, low.begin), low,
+                      [](std::ptrdiff_t, const auto& product)
+                          ADHEX_INLINE_LAMBDA { unroll<line_parts>(product); });
 }
 
 template <class Model, class N, class Parameters>
 [[gnu::flatten]] Crossing* advance_slice(const Arrays& arrays, const Slice& slice,
                                          Crossing* crossings) {
-  const Parameters parameters(arrays);
-  for_each_strip(slice, [&](const Strip& strip, std::size_t run) {
-    advance_elements<N>(arrays, slice, strip, {slice.lookahead, run});
-    const double* forcing = slice.forcing + strip.pencil * slice.forcing_stride +
-                            (strip.rows.begin - slice.tile_row) * pencil_width;
-    crossings =
-        advance_cells(StripCells<Model, N, Parameters>::of(arrays, parameters, slice, strip),
-                      forcing, {slice.lookahead, run}, crossings);
-  });
-  return crossings;
+  advance_rim<N>(arrays, slice);
+  AdvancedCells<Model, N, Parameters> cells(arrays, slice, crossings);
+  for_each_line<fuses<Model>>(state_products<N>(arrays, slice, slice.live.begin), slice.live,
+                              [&](std::ptrdiff_t i, const auto& product)
+                                  ADHEX_INLINE_LAMBDA { cells.advance(i, product); });
+  return cells.crossings();
 }
 
 }  // namespace ADHEX_VECTORS_NAME

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "model/cell_model.hpp"
-#include "model/kernel/strip.hpp"
+#include "model/kernel/products.hpp"
 
 namespace adhex::model {
 inline namespace ADHEX_VECTORS_NAME {
@@ -22,8 +22,8 @@ class UniformParameters {
     return values_;
   }
   const auto& inputs(std::ptrdiff_t /*offset*/) const { return values_; }
-  void accumulate(std::ptrdiff_t /*offset*/, const auto& /*next*/, const Lanes* /*adjoint*/) const {
-  }
+  void accumulate(std::ptrdiff_t /*offset*/, LaneMask /*live*/, const auto& /*next*/,
+                  const Lanes* /*adjoint*/) const {}
 
  private:
   decltype(tuple_of<Model::parameters.size()>([](auto) { return 0.0; })) values_;
@@ -53,10 +53,11 @@ class VaryingParameters {
         [&](auto i) { return input<first + i>(read(arrays_[i].value, offset)); });
   }
 
-  void accumulate(std::ptrdiff_t offset, const auto& next, const Lanes* adjoint) const {
+  void accumulate(std::ptrdiff_t offset, LaneMask live, const auto& next,
+                  const Lanes* adjoint) const {
     unroll<count>([&](auto i) ADHEX_INLINE_LAMBDA {
       if (double* sum = arrays_[i].sensitivity) {
-        store(sum + offset, load(sum + offset) + pull_back<first + i>(next, adjoint));
+        store(sum + offset, load(sum + offset) + only(live, pull_back<first + i>(next, adjoint)));
       }
     });
   }

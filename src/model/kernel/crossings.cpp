@@ -1,18 +1,18 @@
 #include "model/kernel/crossings.hpp"
 
 #include <algorithm>
+#include <cstdlib>
 
 namespace adhex::model {
 
-TileCrossings::TileCrossings(const Pencils& pencils, int tile_rows)
-    : pencils_(pencils),
-      room_(std::make_unique_for_overwrite<Crossing[]>(tile_rows * pencils.per_plane() *
-                                                       pencil_width)) {}
+StripCrossings::StripCrossings(const Rows& rows, std::size_t most_lines)
+    : rows_(rows), room_(std::make_unique_for_overwrite<Crossing[]>(most_lines * line_width)) {}
 
-void TileCrossings::keep(int x, int step, const Crossing* end) {
-  const Box& owned = pencils_.cells().owned();
+void StripCrossings::keep(int x, int step, const Crossing* end) {
+  const Box& owned = rows_.cells().owned();
   for (const Crossing* crossing = room(); crossing != end; ++crossing) {
-    const Index cell = pencils_.cell({x, crossing->y, crossing->z});
+    const auto [y, z] = std::div(std::int64_t{crossing->place}, std::int64_t{rows_.width()});
+    const Index cell = rows_.cell({x, static_cast<int>(y), static_cast<int>(z)});
     if (!owned.contains(cell)) continue;
     const auto index = static_cast<std::uint32_t>(owned.index(cell));
     found_.push_back({{index, step, crossing->before, crossing->after},
@@ -27,11 +27,11 @@ void FirstCrossings::start(const Box& owned, std::span<const Sample> sampled) {
   }
 }
 
-void FirstCrossings::append(std::span<const TileCrossings> tiles, std::vector<Sample>& samples,
+void FirstCrossings::append(std::span<const StripCrossings> strips, std::vector<Sample>& samples,
                             std::vector<Sample>* tangents) {
-  std::vector<std::pair<std::uint64_t, const TileCrossings::Found*>> ordered;
-  for (const TileCrossings& tile : tiles) {
-    for (const TileCrossings::Found& found : tile.found()) {
+  std::vector<std::pair<std::uint64_t, const StripCrossings::Found*>> ordered;
+  for (const StripCrossings& strip : strips) {
+    for (const StripCrossings::Found& found : strip.found()) {
       ordered.emplace_back(std::uint64_t{0U + found.sample.step} << 32 | found.sample.cell, &found);
     }
   }

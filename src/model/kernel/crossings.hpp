@@ -5,20 +5,20 @@
 #include <vector>
 
 #include "model/equation.hpp"
-#include "model/kernel/pencils.hpp"
+#include "model/kernel/rows.hpp"
 #include "model/kernel/slice.hpp"
 
 namespace adhex::model {
 
-/// What one tile finds in a round, so that tiles share nothing.
-class TileCrossings {
+/// What one strip finds in a round, so that strips share nothing.
+class StripCrossings {
  public:
   struct Found {
     Sample sample;
     Sample tangent;
   };
 
-  TileCrossings(const Pencils& pencils, int tile_rows);
+  StripCrossings(const Rows& rows, std::size_t most_lines);
 
   /// Where a kernel may write a slice's crossings.
   Crossing* room() { return room_.get(); }
@@ -27,7 +27,7 @@ class TileCrossings {
   const std::vector<Found>& found() const { return found_; }
 
  private:
-  const Pencils& pencils_;
+  const Rows& rows_;
   std::unique_ptr<Crossing[]> room_;
   std::vector<Found> found_;
 };
@@ -38,7 +38,7 @@ class FirstCrossings {
   void start(const Box& owned, std::span<const Sample> sampled);
 
   /// Appends the crossings of cells that have none yet, sorted by (step, cell).
-  void append(std::span<const TileCrossings> tiles, std::vector<Sample>& samples,
+  void append(std::span<const StripCrossings> strips, std::vector<Sample>& samples,
               std::vector<Sample>* tangents);
 
  private:

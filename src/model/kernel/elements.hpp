@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "base/pages.hpp"
-#include "model/kernel/pencils.hpp"
+#include "model/kernel/selection.hpp"
 #include "model/tissue.hpp"
 
 namespace adhex::model {
@@ -25,30 +25,27 @@ using TissueGradients = std::array<double*, tissue_parameters>;
 
 class Elements {
  public:
-  explicit Elements(const Pencils& pencils);
-
-  /// Whether the element at `offset` is active and lies wholly within the padded box.
-  bool active(std::size_t offset) const {
-    return (active_[offset / pencil_width] >> offset % pencil_width & 1) != 0;
-  }
+  /// Both must outlive it.
+  Elements(const Rows& rows, const Lists& stored);
 
   /// Each writes an array of Tensors.
   void assemble(const TissueValues& tissue, double* coefficients) const;
   void assemble_changes(const TissueValues& tissue, const TissueValues& direction,
                         double* changes) const;
 
-  /// Adds to the padded gradients. It leaves `sensitivities` zero.
-  void fold(const TissueValues& tissue, double* sensitivities,
+  /// Adds to the padded gradients. It leaves `sensitivities` zero, which they must be
+  /// already outside the selection.
+  void fold(const Selection& selection, const TissueValues& tissue, double* sensitivities,
             const TissueGradients& gradients) const;
 
  private:
   void assemble_from(const auto& cell_tensor, double* tensors) const;
   void sum_corners(int x, double* coefficients) const;
-  void spread_to_corners(int x, double* sensitivities) const;
-  void scale(const Run& run, double* tensors, double factor) const;
+  void spread_to_corners(std::span<const Line> lines, double* plane) const;
+  void scale(const Line& line, double* plane, double factor) const;
 
-  const Pencils& pencils_;
-  std::vector<std::uint8_t> active_;  ///< A bit for each lane.
+  const Rows& rows_;
+  const Lists& stored_;
   std::array<double, tensor_lines> scales_;
   std::array<int, tissue_parameters> order_;  ///< The parameter for each of diffusivity()'s.
 };

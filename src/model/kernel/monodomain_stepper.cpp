@@ -33,19 +33,16 @@ MonodomainStepper::MonodomainStepper(const EquationInfo& info, const KernelChoic
     : info_(info),
       kernels_(kernels),
       problem_(problem),
-      pencils_(cells),
-      rates_(pencils_, problem.dt),
-      elements_(pencils_),
-      parameters_(problem, pencils_),
-      stimuli_(problem, pencils_),
-      forward_(vector_size() + tensor_lines * pencils_.size()),
-      arrays_{.stride = static_cast<std::ptrdiff_t>(pencils_.size()),
-              .next_y = pencils_.next_y(),
+      rows_(cells),
+      rates_(rows_, problem.dt),
+      parameters_(problem, rows_),
+      stimuli_(problem, rows_),
+      forward_(vector_size() + tensor_lines * rows_.size()),
+      arrays_{.stride = static_cast<std::ptrdiff_t>(rows_.size()),
               .dt = problem.dt,
               .threshold = problem.parameters[threshold_parameter].uniform.value(),
               .state = forward_.data(),
               .distinct_rates = rates_.distinct(),
-              .rate_places = rates_.places(),
               .coefficients = forward_.data() + vector_size(),
               .parameters = parameters_.cell().data()} {}
 
@@ -57,7 +54,7 @@ StepperMemory MonodomainStepper::memory(const EquationInfo& info, bool rewinds,
   };
   const std::uint64_t vector = info.states.size() * block.stored;
   const std::uint64_t with_coefficients = bytes(vector + tensor_lines * block.stored);
-  const std::uint64_t tables = page + 2 * block.stored;  // Runs, rates, stimuli and bits.
+  const std::uint64_t tables = page + (List::cell_bytes + 2) * block.stored;  // And rates and bits.
   return {.forward = with_coefficients + bytes(Parameters::values_size(problem, block)) + tables,
           .reverse = bytes(vector + accumulator_fields(problem) * block.stored),
           .tangent = with_coefficients + bytes(Parameters::direction_size(problem, block)),
@@ -70,7 +67,7 @@ double* MonodomainStepper::values(Vector vector, int field) {
                  : vector == Vector::tangent ? tangent_
                                              : reverse_;
   ADHEX_CHECK(pages.size() > 0 && field < states());
-  return pages.data() + field * pencils_.size();
+  return pages.data() + field * rows_.size();
 }
 
 void MonodomainStepper::set_parameters(const Fields& padded) {
@@ -81,17 +78,16 @@ void MonodomainStepper::set_parameters(const Fields& padded) {
 
 void MonodomainStepper::start(int beat, std::span<const Sample> sampled) {
   for (int field = 0; field < states(); ++field) {
-    std::fill_n(values(Vector::state, field), pencils_.size(), info_.states[field].initial);
+    std::fill_n(values(Vector::state, field), rows_.size(), info_.states[field].initial);
   }
   stimuli_.start(beat);
   probes_.start(problem_.beats[beat]);
-  crossings_.start(pencils_.cells().owned(), sampled);
+  crossings_.start(rows_.cells().owned(), sampled);
 }
 
 void MonodomainStepper::reserve_tape(std::size_t rounds) {
-  const std::size_t size =
-      rounds * taped_fields(info_, kernels_.rewinds, problem_) * pencils_.size();
-  if (size != tape_.size()) tape_ = Pages(size);
+  const std::size_t size = rounds * taped_fields(info_, kernels_.rewinds, problem_) * rows_.size();
+  if (size != tape_.size()) tape_ = Pages::for_overwrite(size);
 }
 
 void MonodomainStepper::advance(Round round, std::optional<std::size_t> tape_slot,
@@ -117,36 +113,40 @@ void MonodomainStepper::advance_tangent(Round round, std::vector<Sample>& sample
 void MonodomainStepper::run_forward(Pass pass, Round round, std::size_t tape_slot,
                                     std::vector<Sample>* samples, std::vector<Sample>* tangents) {
   const AdvanceKernel kernel = pass == Pass::tangent ? kernels_.advance_tangent : kernels_.advance;
-  const Wavefront wavefront(pencils_, pass, round.steps, states());
-  std::vector<TileCrossings> tiles;
-  for (int i = 0; i < wavefront.tiles(); ++i) tiles.emplace_back(pencils_, wavefront.tile_rows());
+  wake(round);
+  const Wavefront wavefront(rows_, awake_, pass, round.steps, states());
+  std::vector<StripCrossings> strips;
+  for (int i = 0; i < wavefront.strips(); ++i) strips.emplace_back(rows_, awake_.longest_list());
   probes_.begin(round, arrays_.state, pass == Pass::tangent ? arrays_.tangent : nullptr);
   wavefront.for_each([&](Slice& slice) {
     const int step = round.first_step + slice.step;
     stimuli_.force(slice, step);
-    if (pass == Pass::taped) slice.tape = tape(tape_slot, round, slice.step);
-    const Crossing* end = kernel(arrays_, slice, tiles[slice.tile].room());
+    if (pass == Pass::taped) slice.tape = tape(tape_slot, slice);
+    const Crossing* end = kernel(arrays_, slice, strips[slice.strip].room());
     if (samples == nullptr) return;
     probes_.note(slice);
-    tiles[slice.tile].keep(slice.x, step, end);
+    strips[slice.strip].keep(slice.x, step, end);
   });
   if (samples == nullptr) return;
-  crossings_.append(tiles, *samples, tangents);
+  crossings_.append(strips, *samples, tangents);
   probes_.finish(round, *samples, tangents);
 }
 
 void MonodomainStepper::start_adjoint() {
-  zero(reverse_, vector_size() + accumulator_fields(problem_) * pencils_.size());
+  zero(reverse_, vector_size() + accumulator_fields(problem_) * rows_.size());
+  accumulated_ = TileSet(rows_, false);
   arrays_.adjoint = reverse_.data();
   arrays_.sensitivities = reverse_.data() + vector_size();
-  parameters_.set_sensitivities(arrays_.sensitivities + tensor_lines * pencils_.size());
+  parameters_.set_sensitivities(arrays_.sensitivities + tensor_lines * rows_.size());
 }
 
 void MonodomainStepper::reverse(Round round, std::size_t tape_slot, std::span<const Sample> seeds) {
-  const Seeds filed(pencils_, rates_, arrays_.adjoint, round, probes_.take_seeds(seeds));
-  for (int x = 0; x < pencils_.planes(); ++x) filed.add(round.steps, x, {0, pencils_.rows()});
-  Wavefront(pencils_, Pass::reverse, round.steps, states()).for_each([&](Slice& slice) {
-    slice.tape = tape(tape_slot, round, slice.step);
+  wake(round);
+  accumulated_.add(awake_.tiles());
+  const Seeds filed(rows_, rates_, arrays_.adjoint, round, probes_.take_seeds(seeds));
+  for (int x = 0; x < rows_.planes(); ++x) filed.add(round.steps, x, {0, rows_.rows()});
+  Wavefront(rows_, awake_, Pass::reverse, round.steps, states()).for_each([&](Slice& slice) {
+    slice.tape = tape(tape_slot, slice);
     kernels_.reverse(arrays_, slice);
     filed.add(slice.step, slice.x, slice.rows);
     probes_.seed(slice, arrays_.adjoint);
@@ -158,67 +158,96 @@ void MonodomainStepper::fold(Fields& padded_gradient) {
     const Parameter& parameter = problem_.parameters[number];
     if (!parameter.differentiate) return nullptr;
     Values& values = padded_gradient[parameter.name];
-    values.resize(pencils_.cells().padded_count());
+    values.resize(rows_.cells().padded_count());
     return values.data();
   };
   TissueGradients of_tissue;
   for (int i = 0; i < tissue_parameters; ++i) of_tissue[i] = gradient(i);
-  elements_.fold(parameters_.tissue(), arrays_.sensitivities, of_tissue);
+  awake_.select(std::exchange(accumulated_, TileSet(rows_, false)));
+  elements_.fold(awake_, parameters_.tissue(), arrays_.sensitivities, of_tissue);
 
   for (std::size_t i = 0; i < parameters_.cell().size(); ++i) {
     double* to = gradient(first_cell_parameter + i);
     if (to == nullptr) continue;
     const double* from = parameters_.cell()[i].sensitivity;
-    pencils_.for_each_segment([&](const Segment& segment) {
+    rows_.for_each_segment([&](const Segment& segment) {
       for (int lane = 0; lane < segment.count; ++lane) {
         to[segment.index + lane] += from[segment.offset + lane] / rates_[segment.offset + lane];
       }
     });
   }
-  std::ranges::fill(sums().subspan(tensor_lines * pencils_.size()), 0);
+  std::ranges::fill(sums().subspan(tensor_lines * rows_.size()), 0);
 }
 
-/// Calls visit(accumulator, whether it counts) for each simulated cell. Those of inactive elements
-/// hold products of whatever they read.
-void MonodomainStepper::for_each_accumulator(const auto& visit) const {
-  pencils_.for_each_segment([&](const Segment& segment) {
+/// Calls visit(accumulator) for each simulated cell in `tiles`.
+void MonodomainStepper::for_each_accumulator(const TileSet& tiles, const auto& visit) const {
+  rows_.for_each_segment([&](const Segment& segment) {
+    if (!tiles.contains(rows_.local(segment.first))) return;
     for (std::size_t offset = segment.offset; offset < segment.offset + segment.count; ++offset) {
       double* record = arrays_.sensitivities + tensor_offset(offset);
-      const bool active = elements_.active(offset);
-      for (int m = 0; m < tensor_lines; ++m) visit(record[m * pencil_width], active);
-      for (std::size_t at = tensor_lines * pencils_.size(); at < sums().size();
-           at += pencils_.size()) {
-        visit(arrays_.sensitivities[at + offset], true);
+      for (int m = 0; m < tensor_lines; ++m) visit(record[m * line_width]);
+      for (std::size_t at = tensor_lines * rows_.size(); at < sums().size(); at += rows_.size()) {
+        visit(arrays_.sensitivities[at + offset]);
       }
     }
   });
 }
 
+std::size_t MonodomainStepper::all_accumulators() const {
+  return accumulator_fields(problem_) * rows_.cells().padded_count();
+}
+
+// Either those of all cells or, if that is shorter, a flag for each tile and those of the flagged.
 Values MonodomainStepper::accumulators() const {
+  std::size_t size = accumulated_.flags().size();
+  for_each_accumulator(accumulated_, [&](double /*sum*/) { ++size; });
+  const bool sparse = size < all_accumulators();
   Values values;
-  values.reserve(accumulator_fields(problem_) * pencils_.cells().padded_count());
+  values.reserve(sparse ? size : all_accumulators());
+  if (sparse) values.assign(accumulated_.flags().begin(), accumulated_.flags().end());
   // Adding +0 drops the sign of a zero, which the values read beyond the box decide.
-  for_each_accumulator(
-      [&](double sum, bool counts) { values.push_back(counts ? sum + 0.0 : 0.0); });
+  for_each_accumulator(sparse ? accumulated_ : TileSet(rows_, true),
+                       [&](double sum) { values.push_back(sum + 0.0); });
   return values;
 }
 
 void MonodomainStepper::set_accumulators(const Values& values) {
-  ADHEX_CHECK(values.size() == accumulator_fields(problem_) * pencils_.cells().padded_count());
-  const double* next = values.data();
-  for_each_accumulator([&](double& sum, bool) { sum = *next++; });
+  for_each_accumulator(accumulated_, [](double& sum) { sum = 0; });
+  auto next = values.begin();
+  const auto take = [&] {
+    ADHEX_CHECK(next != values.end());
+    return *next++;
+  };
+  const bool sparse = values.size() < all_accumulators();
+  for (std::uint8_t& flag : accumulated_.flags()) flag = !sparse || take() != 0 ? 1 : 0;
+  for_each_accumulator(accumulated_, [&](double& sum) { sum = take(); });
+  ADHEX_CHECK(next == values.end());
 }
 
 std::span<double> MonodomainStepper::sums() const {
   return {arrays_.sensitivities, reverse_.size() - vector_size()};
 }
 
-Tape MonodomainStepper::tape(std::size_t slot, Round round, int step) {
-  const std::size_t size = taped_fields(info_, kernels_.rewinds, problem_) * pencils_.size();
-  ADHEX_CHECK((slot + 1) * size <= tape_.size() && round.steps <= problem_.round_steps);
-  double* first = tape_.data() + slot * size;
-  const int gates = problem_.round_steps + (kernels_.rewinds ? 0 : step * (states() - 1));
-  return {first + step * pencils_.size(), first + gates * pencils_.size(), step == round.steps - 1};
+void MonodomainStepper::wake(Round round) {
+  ADHEX_CHECK(round.steps <= problem_.round_steps);
+  const int period = band::period_of(round.first_step);
+  ADHEX_CHECK(mask_ == nullptr || period == band::period_of(round.first_step + round.steps - 1));
+  awake_.select(mask_ == nullptr ? TileSet(rows_, true) : TileSet(rows_, *mask_, period));
+}
+
+// A slot has room for all lines, but only as much of it is touched as the awake ones need.
+Tape MonodomainStepper::tape(std::size_t slot, const Slice& slice) {
+  const std::size_t size = taped_fields(info_, kernels_.rewinds, problem_) * rows_.size();
+  ADHEX_CHECK((slot + 1) * size <= tape_.size());
+  double* first = tape_.data() + slot * size + awake_.packed_start(slice.x);
+  const std::ptrdiff_t stride = Rows::staggered(awake_.packed_size());
+  const int gates = problem_.round_steps + (kernels_.rewinds ? 0 : slice.step * (states() - 1));
+  const auto row_start = [&](int ahead) {
+    const int x = std::min(slice.x + ahead, rows_.planes() - 1);
+    return awake_.packed_start(x) + awake_.list(x).rows[slice.rows.begin] * line_width;
+  };
+  return {first + slice.step * stride, first + gates * stride, stride, row_start(1) - row_start(0),
+          row_start(2) - row_start(0)};
 }
 
 }  // namespace adhex::model

@@ -29,9 +29,10 @@ class MonodomainStepper final : public Stepper {
   static StepperMemory memory(const EquationInfo& info, bool rewinds, const Problem& problem,
                               const BlockInfo& block);
 
-  std::size_t offset(Index cell) const override { return pencils_.offset(pencils_.local(cell)); }
+  std::size_t offset(Index cell) const override { return rows_.offset(rows_.local(cell)); }
   double* values(Vector vector, int field) override;
   void set_parameters(const Fields& padded) override;
+  void set_mask(const band::Mask* mask) override { mask_ = mask; }
   void start(int beat, std::span<const Sample> sampled) override;
   void reserve_tape(std::size_t rounds) override;
   void advance(Round round, std::optional<std::size_t> tape_slot,
@@ -44,26 +45,32 @@ class MonodomainStepper final : public Stepper {
   void fold(Fields& padded_gradient) override;
   Values accumulators() const override;
   void set_accumulators(const Values& values) override;
-  std::uint64_t computed_cells() const override { return pencils_.computed_cells(); }
+  std::uint64_t computed_cells() const override { return rows_.computed_cells(); }
 
  private:
   int states() const { return static_cast<int>(info_.states.size()); }
-  std::size_t vector_size() const { return states() * pencils_.size(); }
+  std::size_t vector_size() const { return states() * rows_.size(); }
   std::span<double> sums() const;
-  Tape tape(std::size_t slot, Round round, int step);
+  std::size_t all_accumulators() const;
+  void wake(Round round);
+  Tape tape(std::size_t slot, const Slice& slice);
   void run_forward(Pass pass, Round round, std::size_t tape_slot, std::vector<Sample>* samples,
                    std::vector<Sample>* tangents);
-  void for_each_accumulator(const auto& visit) const;
+  void for_each_accumulator(const TileSet& tiles, const auto& visit) const;
 
   const EquationInfo& info_;
   KernelChoice kernels_;
   const Problem& problem_;
-  Pencils pencils_;
+  Rows rows_;
   Rates rates_;
-  Elements elements_;
+  Lists stored_ = link_lines(rows_, rates_);
+  const band::Mask* mask_ = nullptr;
+  Selection awake_{rows_, stored_};
+  TileSet accumulated_{rows_, false};  ///< Where the accumulators may not be zero.
+  Elements elements_{rows_, stored_};
   Parameters parameters_;
   Stimuli stimuli_;
-  Probes probes_{pencils_, rates_};
+  Probes probes_{rows_, rates_};
   FirstCrossings crossings_;
 
   Pages forward_;  ///< The state, then the coefficients.

@@ -26,8 +26,8 @@ PaddedValues change(const Parameter& parameter, const Cells& cells, const Fields
   return parameter.differentiate ? field(parameter.name, cells, direction) : PaddedValues{&none};
 }
 
-BlockInfo sizes(const Pencils& pencils) {
-  return {.padded = pencils.cells().padded_count(), .stored = pencils.size()};
+BlockInfo sizes(const Rows& rows) {
+  return {.padded = rows.cells().padded_count(), .stored = rows.size()};
 }
 
 }  // namespace
@@ -45,22 +45,22 @@ TissueValues tissue_values(const Problem& problem, const Cells& cells, const Fie
   return tissue;
 }
 
-Parameters::Parameters(const Problem& problem, const Pencils& pencils)
+Parameters::Parameters(const Problem& problem, const Rows& rows)
     : problem_(problem),
-      pencils_(pencils),
-      values_(values_size(problem, sizes(pencils))),
+      rows_(rows),
+      values_(values_size(problem, sizes(rows))),
       cell_(of_cell(problem).size()) {}
 
 std::size_t Parameters::values_size(const Problem& problem, const BlockInfo& block) {
   std::size_t size = 0;
-  for (const Parameter& p : of_cell(problem)) size += p.uniform ? pencil_width : block.stored;
+  for (const Parameter& p : of_cell(problem)) size += p.uniform ? line_width : block.stored;
   for (const Parameter& p : of_tissue(problem)) size += p.uniform ? 0 : block.padded;
   return size;
 }
 
 std::size_t Parameters::direction_size(const Problem& problem, const BlockInfo& block) {
   std::size_t size = 0;
-  for (const Parameter& p : of_cell(problem)) size += p.differentiate ? block.stored : pencil_width;
+  for (const Parameter& p : of_cell(problem)) size += p.differentiate ? block.stored : line_width;
   return size;
 }
 
@@ -69,7 +69,7 @@ std::size_t Parameters::differentiated_in_cell(const Problem& problem) {
 }
 
 void Parameters::set(const Fields& padded) {
-  const Cells& cells = pencils_.cells();
+  const Cells& cells = rows_.cells();
   double* room = values_.data();
   for (std::size_t i = 0; i < cell_.size(); ++i) {
     cell_[i].value = lay_out(padded_values(of_cell(problem_)[i], cells, padded), room);
@@ -84,9 +84,9 @@ void Parameters::set(const Fields& padded) {
 
 TissueValues Parameters::set_direction(const Fields& padded_direction) {
   const auto change_of = [&](const Parameter& parameter) {
-    return change(parameter, pencils_.cells(), padded_direction);
+    return change(parameter, rows_.cells(), padded_direction);
   };
-  direction_ = Pages(direction_size(problem_, sizes(pencils_)));
+  direction_ = Pages(direction_size(problem_, sizes(rows_)));
   double* room = direction_.data();
   for (std::size_t i = 0; i < cell_.size(); ++i) {
     cell_[i].change = lay_out(change_of(of_cell(problem_)[i]), room);
@@ -99,17 +99,17 @@ TissueValues Parameters::set_direction(const Fields& padded_direction) {
 void Parameters::set_sensitivities(double* arrays) {
   for (std::size_t i = 0; i < cell_.size(); ++i) {
     if (!of_cell(problem_)[i].differentiate) continue;
-    cell_[i].sensitivity = std::exchange(arrays, arrays + pencils_.size());
+    cell_[i].sensitivity = std::exchange(arrays, arrays + rows_.size());
   }
 }
 
 // Empty lanes get a real cell's value, so that the cell model stays finite there.
 CellValues Parameters::lay_out(PaddedValues values, double*& room) const {
-  const std::size_t size = values.field ? pencils_.size() : pencil_width;
+  const std::size_t size = values.field ? rows_.size() : line_width;
   double* array = std::exchange(room, room + size);
-  if (!values.field || pencils_.cells().padded_count() > 0) std::fill_n(array, size, values[0]);
-  if (!values.field) return {array, pencil_width - 1};
-  pencils_.for_each_segment([&](const Segment& segment) {
+  if (!values.field || rows_.cells().padded_count() > 0) std::fill_n(array, size, values[0]);
+  if (!values.field) return {array, line_width - 1};
+  rows_.for_each_segment([&](const Segment& segment) {
     std::copy_n(values.values + segment.index, segment.count, array + segment.offset);
   });
   return {array, ~std::size_t{0}};

@@ -17,7 +17,7 @@ TissueValues tissue_values(const Problem& problem, const Cells& cells, const Fie
 
 class Parameters {
  public:
-  Parameters(const Problem& problem, const Pencils& pencils);
+  Parameters(const Problem& problem, const Rows& rows);
 
   /// The doubles that the values, the direction and the sensitivities take.
   static std::size_t values_size(const Problem& problem, const BlockInfo& block);
@@ -37,7 +37,7 @@ class Parameters {
   CellValues lay_out(PaddedValues values, double*& room) const;
 
   const Problem& problem_;
-  const Pencils& pencils_;
+  const Rows& rows_;
   Pages values_;
   Pages direction_;
   TissueValues tissue_;

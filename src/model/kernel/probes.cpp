@@ -5,16 +5,16 @@
 namespace adhex::model {
 
 void Probes::start(const Beat& beat) {
-  receivers_ = Receivers(beat, pencils_.cells(), 1, [&](Index cell) {
-    const Index local = pencils_.local(cell);
-    const std::size_t offset = pencils_.offset(local);
+  receivers_ = Receivers(beat, rows_.cells(), 1, [&](Index cell) {
+    const Index local = rows_.local(cell);
+    const std::size_t offset = rows_.offset(local);
     return Receivers::Place{static_cast<std::ptrdiff_t>(offset),
-                            std::ptrdiff_t{local[0]} * pencils_.rows() + local[1], rates_[offset]};
+                            std::ptrdiff_t{local[0]} * rows_.rows() + local[1], rates_[offset]};
   });
 }
 
 Receivers::Ranks Probes::ranks_of(const Slice& slice) const {
-  const std::ptrdiff_t plane = std::ptrdiff_t{slice.x} * pencils_.rows();
+  const std::ptrdiff_t plane = std::ptrdiff_t{slice.x} * rows_.rows();
   return {plane + slice.rows.begin, plane + slice.rows.end};
 }
 
@@ -53,7 +53,7 @@ std::span<const Sample> Probes::take_seeds(std::span<const Sample> seeds) {
   if (receivers_.count() == 0) return seeds;
   seeds_.clear();
   other_seeds_.clear();
-  const std::uint64_t cells = pencils_.cells().owned().size();
+  const std::uint64_t cells = rows_.cells().owned().size();
   for (const Sample& seed : seeds) (seed.cell < cells ? other_seeds_ : seeds_).push_back(seed);
   return other_seeds_;
 }

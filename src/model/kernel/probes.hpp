@@ -10,13 +10,13 @@ namespace adhex::model {
 
 class Probes {
  public:
-  Probes(const Pencils& pencils, const Rates& rates) : pencils_(pencils), rates_(rates) {}
+  Probes(const Rows& rows, const Rates& rates) : rows_(rows), rates_(rates) {}
 
   void start(const Beat& beat);
 
   /// Notes the voltage before a round, and its tangent unless that is null.
   void begin(Round round, const double* voltage, const double* tangent);
-  /// Notes them again where a slice has just taken its step. Tiles may do so side by side.
+  /// Notes them again where a slice has just taken its step. Strips may do so side by side.
   void note(const Slice& slice);
   /// Merges the round's samples into those of its crossings, which end the two lists.
   void finish(Round round, std::vector<Sample>& samples, std::vector<Sample>* tangents) const;
@@ -30,7 +30,7 @@ class Probes {
   Receivers::Ranks ranks_of(const Slice& slice) const;
   void note(int stage, Receivers::Ranks ranks);
 
-  const Pencils& pencils_;
+  const Rows& rows_;
   const Rates& rates_;
   Receivers receivers_;
   std::array<const double*, 2> fields_{};  ///< The voltage and its tangent.

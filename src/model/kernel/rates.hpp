@@ -5,7 +5,7 @@
 #include <array>
 #include <vector>
 
-#include "model/kernel/pencils.hpp"
+#include "model/kernel/rows.hpp"
 
 namespace adhex::model {
 
@@ -15,10 +15,10 @@ double thin_factor(const Grid& grid);
 
 class Rates {
  public:
-  Rates(const Pencils& pencils, double dt);
+  Rates(const Rows& rows, double dt);
 
   double operator[](std::size_t offset) const {
-    return distinct()[places_[offset / pencil_width] + offset % pencil_width];
+    return distinct()[places_[offset / line_width] + offset % line_width];
   }
 
   const double* distinct() const { return distinct_.front().lanes.data(); }
@@ -26,8 +26,8 @@ class Rates {
   const std::uint32_t* places() const { return places_.data(); }
 
  private:
-  struct alignas(pencil_width * sizeof(double)) Line {
-    std::array<double, pencil_width> lanes;
+  struct alignas(line_width * sizeof(double)) Line {
+    std::array<double, line_width> lanes;
   };
 
   std::vector<Line> distinct_;

@@ -6,16 +6,16 @@
 
 namespace adhex::model {
 
-Seeds::Seeds(const Pencils& pencils, const Rates& rates, double* adjoint, Round round,
+Seeds::Seeds(const Rows& rows, const Rates& rates, double* adjoint, Round round,
              std::span<const Sample> seeds)
-    : planes_(pencils.planes()), adjoint_(adjoint), starts_((round.steps + 1) * planes_ + 2) {
+    : planes_(rows.planes()), adjoint_(adjoint), starts_((round.steps + 1) * planes_ + 2) {
   std::vector<Seed> unsorted;
   unsorted.reserve(2 * seeds.size());
   for (const Sample& seed : seeds) {
     const int step = seed.step - round.first_step;
     ADHEX_CHECK(step >= 0 && step < round.steps);
-    const Index local = pencils.local(pencils.cells().owned().cell(seed.cell));
-    const std::size_t offset = pencils.offset(local);
+    const Index local = rows.local(rows.cells().owned().cell(seed.cell));
+    const std::size_t offset = rows.offset(local);
     unsorted.push_back({offset, seed.before * rates[offset], local[1], step * planes_ + local[0]});
     unsorted.push_back(
         {offset, seed.after * rates[offset], local[1], (step + 1) * planes_ + local[0]});

@@ -12,7 +12,7 @@ namespace adhex::model {
 
 class Seeds {
  public:
-  Seeds(const Pencils& pencils, const Rates& rates, double* adjoint, Round round,
+  Seeds(const Rows& rows, const Rates& rates, double* adjoint, Round round,
         std::span<const Sample> seeds);
 
   /// Adds those of the voltage before `step` of the round, in some rows of one plane.

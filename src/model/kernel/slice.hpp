@@ -5,7 +5,7 @@
 #include <cstdint>
 #include <span>
 
-#include "model/kernel/run.hpp"
+#include "model/kernel/line.hpp"
 
 namespace adhex::model {
 
@@ -24,14 +24,12 @@ struct CellParameterArrays {
 /// A block's arrays. Field i of a vector starts at i * stride.
 struct Arrays {
   std::ptrdiff_t stride = 0;
-  std::ptrdiff_t next_y = 0;
   double dt = 0;
   double threshold = 0;
   double* state = nullptr;
   double* tangent = nullptr;
   double* adjoint = nullptr;  ///< Times each cell's rate, which makes the step's K symmetric again.
   const double* distinct_rates = nullptr;  ///< See Rates.
-  const std::uint32_t* rate_places = nullptr;
   const double* coefficients = nullptr;
   const double* coefficient_changes = nullptr;
   double* sensitivities = nullptr;  ///< A Tensor for each element.
@@ -42,57 +40,60 @@ struct Range {
   int begin = 0;
   int end = 0;
 
+  int size() const { return end - begin; }
   bool contains(int i) const { return static_cast<unsigned>(i - begin) < 0U + (end - begin); }
 };
 
 /// A share of the plane that the wavefront will reach next, to be fetched from memory meanwhile.
 struct Lookahead {
-  std::span<const Run> runs;
-  Range rows;
-  int skipped;  ///< Bytes for each row of a run, which earlier slices fetch.
-  int pace;     ///< Bytes of a field to fetch for each row that is computed.
+  const Line* lines = nullptr;
+  Range share;
+  int pace = 1;              ///< The lines that are computed for each one that is fetched.
+  std::ptrdiff_t start = 0;  ///< Of that plane, in a field.
+  std::ptrdiff_t taped = 0;  ///< From the slice's plane to that one, on the tape.
 };
 
-/// One step's place on the tape. "Gates" are all states but the voltage. Where they are rewound,
-/// the round's steps share one copy of them: it is recorded after the last step, and is taken back.
+/// One step's place on the tape, at the slice's plane. "Gates" are all states but the voltage.
+/// Where they are rewound, the round's steps share one copy of them: it is recorded after a line's
+/// last step, and is taken back.
 struct Tape {
   double* voltage = nullptr;  ///< Before the step.
   double* gates = nullptr;
-  bool last = false;  ///< Whether the step ends the round.
+  std::ptrdiff_t stride = 0;        ///< From gate to gate.
+  std::ptrdiff_t next_x = 0;        ///< From the slice's first line to its like in the next plane,
+  std::ptrdiff_t after_next_x = 0;  ///< and in the one after it.
 };
 
 struct Slice {
-  int tile;
+  int strip;
   int x;
   int step;  ///< Within the round.
-  std::span<const Run> runs;
-  std::span<const Run> next_runs;  ///< Those at x + 1.
   Range rows;
-  int box_row;  ///< The box's lowest row, where nothing is carried in.
 
-  /// The forward step changes only cells in these rows whose rate is above bars[z]. So a ghost that
-  /// the step cannot compute keeps a sound value, and no bit depends on a stale one.
-  Range live_rows;
-  const double* bars;
+  std::ptrdiff_t start;  ///< Of the plane, in a field.
+  const Line* lines;
+  const Corners* taped;
+  /// Places in the list. The forward step changes only the live lines, so a ghost that it cannot
+  /// compute keeps a sound value. Those before them are corners of their elements, and those after
+  /// them the upper corners: no element of these is computed.
+  Range visited;
+  Range live;
+  Range live_next;                 ///< Those that the round's next step changes too.
+  const std::uint8_t* live_lanes;  ///< For each line of a full row.
 
-  /// The carries, and the forcing, have `tile_rows` rows from `tile_row` for each pencil.
-  int tile_row;
-  int tile_rows;
+  std::uint32_t first_place;  ///< The Line::place with which x_carries and forcing begin.
+  std::uint32_t places;       ///< How many they have.
   void* x_carries;
-  void* y_carries;  ///< One for each pencil, from tile to tile.
-  void* z_carries;  ///< For one pencil at a time.
-  void* products;   ///< K v on one strip.
+  void* y_carries;  ///< For one full row.
   Lookahead lookahead;
 
-  const double* forcing = nullptr;
-  std::ptrdiff_t forcing_stride = 0;  ///< From pencil to pencil. It is 0 if all is zero.
+  const double* forcing = nullptr;  ///< Null if all is zero.
   Tape tape;
 };
 
 /// A cell of a slice whose voltage rose through the threshold.
 struct Crossing {
-  int y;
-  int z;
+  std::uint32_t place;
   double before;
   double after;
   double before_change;

@@ -10,9 +10,9 @@ namespace adhex::model {
 // Only thin axes change places, so C order is also the order of local coordinates.
 Stimuli::Cover Stimuli::cover(const Box& box, const auto& covers) const {
   Cover cover;
-  pencils_.cells().for_each(box, [&](Index cell, std::size_t i) {
+  rows_.cells().for_each(box, [&](Index cell, std::size_t i) {
     if (!covers(cell, i)) return;
-    const auto [x, y, z] = pencils_.local(cell);
+    const auto [x, y, z] = rows_.local(cell);
     if (cover.empty() || cover.back().x != x || cover.back().y != y || cover.back().z.end != z) {
       cover.push_back({x, y, {z, z}});
     }
@@ -27,17 +27,16 @@ void Stimuli::set_regions(const Fields& padded) {
     for (const Stimulus& stimulus : beat.stimuli) {
       if (stimulus.shape != Stimulus::Shape::region || regions_.contains(stimulus.region)) continue;
       const auto region = padded.find(stimulus.region);
-      ADHEX_CHECK(region != padded.end() &&
-                  region->second.size() == pencils_.cells().padded_count());
+      ADHEX_CHECK(region != padded.end() && region->second.size() == rows_.cells().padded_count());
       regions_[stimulus.region] = cover(
-          pencils_.cells().padded(), [&](Index, std::size_t i) { return region->second[i] != 0; });
+          rows_.cells().padded(), [&](Index, std::size_t i) { return region->second[i] != 0; });
     }
   }
 }
 
 void Stimuli::start(int beat) {
   covers_.clear();
-  const Box& padded = pencils_.cells().padded();
+  const Box& padded = rows_.cells().padded();
   for (const Stimulus& stimulus : problem_.beats[beat].stimuli) {
     const auto covers = [&](Index cell, std::size_t) {
       return stimulus.covers(problem_.grid.position(cell));
@@ -50,8 +49,7 @@ void Stimuli::start(int beat) {
 }
 
 void Stimuli::force(Slice& slice, int step) const {
-  const std::ptrdiff_t stride = slice.tile_rows * pencil_width;
-  const std::size_t size = stride * pencils_.per_plane();
+  const std::size_t size = slice.places;
   double* forcing = nullptr;
   for (const auto& [stimulus, cover] : covers_) {
     if (step < stimulus->first_step || step >= stimulus->end_step) continue;
@@ -62,19 +60,16 @@ void Stimuli::force(Slice& slice, int step) const {
     for (; stretch != cover.end() && stretch->x == slice.x && stretch->y < slice.rows.end;
          ++stretch) {
       if (forcing == nullptr) std::fill_n(forcing = scratch(Scratch::forcing, size), size, 0);
-      double* row = forcing + (stretch->y - slice.tile_row) * pencil_width;
-      for (int z = stretch->z.begin; z < stretch->z.end; ++z) {
-        row[z / pencil_width * stride + z % pencil_width] += stimulus->amplitude;
-      }
+      double* row = forcing + (std::ptrdiff_t{stretch->y} * rows_.width() - slice.first_place);
+      for (int z = stretch->z.begin; z < stretch->z.end; ++z) row[z] += stimulus->amplitude;
     }
   }
   if (forcing == nullptr) return;
   const double dt = problem_.dt;
-  for (double* line = forcing; line != forcing + size; line += pencil_width) {
-    for (int lane = 0; lane < pencil_width; ++lane) line[lane] *= dt;
+  for (double* line = forcing; line != forcing + size; line += line_width) {
+    for (int lane = 0; lane < line_width; ++lane) line[lane] *= dt;
   }
   slice.forcing = forcing;
-  slice.forcing_stride = stride;
 }
 
 }  // namespace adhex::model

@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "model/kernel/pencils.hpp"
+#include "model/kernel/rows.hpp"
 #include "model/kernel/slice.hpp"
 #include "model/problem.hpp"
 
@@ -13,7 +13,7 @@ namespace adhex::model {
 
 class Stimuli {
  public:
-  Stimuli(const Problem& problem, const Pencils& pencils) : problem_(problem), pencils_(pencils) {}
+  Stimuli(const Problem& problem, const Rows& rows) : problem_(problem), rows_(rows) {}
 
   /// Takes the region of each beat's stimuli from `padded`.
   void set_regions(const Fields& padded);
@@ -35,7 +35,7 @@ class Stimuli {
   Cover cover(const Box& box, const auto& covers) const;
 
   const Problem& problem_;
-  const Pencils& pencils_;
+  const Rows& rows_;
   std::map<std::string, Cover> regions_;
   std::vector<std::pair<const Stimulus*, Cover>> covers_;
 };

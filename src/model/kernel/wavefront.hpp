@@ -1,18 +1,17 @@
 // The order in which a round visits a block, so that all its steps share one pass over memory.
 //
-// The block is cut along y into tiles. A wavefront moves through each tile along x, with every step
-// one plane and one row behind the step before it, and the planes between stay in the cache. No bit
-// depends on the tiles' height, which differs between processors.
+// The awake rows are cut along y into strips of equal work. A wavefront moves through each strip
+// along x, with every step one plane and one row behind the step before it, and the planes between
+// stay in the cache. No bit depends on the cuts, which differ between processors.
 //
-// A tile needs only that the one before it is a plane further on. So the tiles are the stages of a
-// pipeline, and several threads can work on one block without any ghosts between them.
+// A strip needs only that the one before it is a plane further on. So the strips are the stages of
+// a pipeline, and several threads can work on one block without any ghosts between them.
 #pragma once
 
 #include <functional>
 #include <vector>
 
-#include "model/kernel/pencils.hpp"
-#include "model/kernel/slice.hpp"
+#include "model/kernel/selection.hpp"
 
 namespace adhex::model {
 
@@ -20,13 +19,11 @@ enum class Pass : std::uint8_t { forward, taped, tangent, reverse };
 
 class Wavefront {
  public:
-  Wavefront(const Pencils& pencils, Pass pass, int steps, int states);
+  Wavefront(const Rows& rows, const Selection& awake, Pass pass, int steps, int states);
 
-  int tiles() const { return (rows_.end - rows_.begin + tile_rows_ - 1) / tile_rows_; }
-  /// The most rows of a slice.
-  int tile_rows() const { return tile_rows_; }
+  int strips() const { return static_cast<int>(cuts_.size()) - 1; }
 
-  /// Visits each slice that has runs, after those that it depends on. Slices of different tiles
+  /// Visits each slice that has lines, after those that it depends on. Slices of different strips
   /// may be visited at the same time, by this thread's helpers.
   void for_each(const std::function<void(Slice&)>& visit) const;
 
@@ -36,34 +33,35 @@ class Wavefront {
     int step;
     Box visited;
     Box live;
-    double* bars;
+    Box live_next;
+    std::vector<std::uint8_t> live_lanes;
+  };
+
+  /// One strip, and the scratch of the thread that runs it.
+  struct Strip {
+    int number;
+    Range rows;  ///< At the first stage.
+    std::size_t places;
+    double* x_carries;  ///< Stage after stage.
     double* y_carries;
   };
 
-  /// One tile, and the scratch of the thread that runs it.
-  struct Tile {
-    int number;
-    int row;
-    double* x_carries;  ///< Stage after stage.
-    double* z_carries;
-    double* products;
-    const double* zeros;
-  };
-
+  int stages() const { return static_cast<int>(stages_.size()); }
+  std::size_t y_carries_size() const { return 2 * numbers_ * rows_.width(); }
   void add_stages(Pass pass, int steps);
-  void allot_scratch();
-  std::size_t x_carries_size() const;
-  Tile begin_tile(int number) const;
-  void visit_slice(const Tile& tile, int front, int n,
+  void cut(int count);
+  Strip begin_strip(int number) const;
+  Slice slice(const Strip& strip, int n, int x, Range rows) const;
+  void visit_slice(const Strip& strip, int front, int n,
                    const std::function<void(Slice&)>& visit) const;
-  Lookahead lookahead(int tile_row, int front, int n) const;
+  Lookahead lookahead(const Strip& strip, const Slice& slice, int n) const;
 
-  const Pencils& pencils_;
+  const Rows& rows_;
+  const Selection& awake_;
   std::size_t numbers_;  ///< For each cell in a carry: two with a tangent.
   std::vector<Stage> stages_;
-  Range rows_;  ///< Those that the first stage's tiles must cover, for every stage to be covered.
-  int tile_rows_ = 0;
-  std::size_t y_stride_ = 0;  ///< From one plane's y carries to the next one's.
+  std::vector<int> cuts_;
+  double* handed_ = nullptr;  ///< The y carries from strip to strip, for each plane and stage.
 };
 
 }  // namespace adhex::model

@@ -34,6 +34,7 @@ ADHEX_INLINE unsigned rising(LaneMask among, Lanes before, Lanes level, Lanes af
 }
 ADHEX_INLINE LaneMask lanes_of(unsigned bits) { return static_cast<LaneMask>(bits); }
 ADHEX_INLINE Lanes blend(LaneMask mask, Lanes a, Lanes b) { return _mm512_mask_mov_pd(b, mask, a); }
+ADHEX_INLINE Lanes only(LaneMask mask, Lanes a) { return _mm512_maskz_mov_pd(mask, a); }
 ADHEX_INLINE void store_where(LaneMask mask, double* to, Lanes a) {
   _mm512_mask_store_pd(to, mask, a);
 }
@@ -92,6 +93,10 @@ ADHEX_INLINE LaneMask lanes_of(unsigned bits) {
   return (each & bits) == each;
 }
 ADHEX_INLINE Lanes blend(LaneMask mask, Lanes a, Lanes b) { return mask ? a : b; }
+/// +0 in the other lanes, whatever they held.
+ADHEX_INLINE Lanes only(LaneMask mask, Lanes a) {
+  return __builtin_bit_cast(Lanes, mask & __builtin_bit_cast(LaneMask, a));
+}
 ADHEX_INLINE void store_where(LaneMask mask, double* to, Lanes a) {
   Lanes& target = *reinterpret_cast<Lanes*>(to);
   target = blend(mask, a, target);
@@ -102,6 +107,12 @@ ADHEX_INLINE void store_where(LaneMask mask, double* to, Lanes a) {
 /// Addresses are aligned to the vector's size.
 ADHEX_INLINE Lanes load(const double* from) { return *reinterpret_cast<const Lanes*>(from); }
 ADHEX_INLINE void store(double* to, Lanes a) { *reinterpret_cast<Lanes*>(to) = a; }
+
+/// The same value, which the compiler must keep in a register instead of loading it for each use.
+ADHEX_INLINE Lanes held(Lanes a) {
+  asm("" : "+v"(a));
+  return a;
+}
 
 ADHEX_INLINE Lanes load_unaligned(const double* from) {
   using Unaligned = Lanes __attribute__((aligned(sizeof(double))));

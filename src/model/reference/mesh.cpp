@@ -14,8 +14,8 @@ std::size_t neighbour(const Cells& cells, Index cell, Index offset) {
 }
 
 ADHEX_INLINE Modes<double> modes_at(const std::array<std::size_t, 8>& corner, const Values& v) {
-  return modes(face(edge(v[corner[0]], v[corner[1]]), edge(v[corner[4]], v[corner[5]])),
-               face(edge(v[corner[2]], v[corner[3]]), edge(v[corner[6]], v[corner[7]])));
+  return modes(face(edge(v[corner[0]], v[corner[4]]), edge(v[corner[2]], v[corner[6]])),
+               face(edge(v[corner[1]], v[corner[5]]), edge(v[corner[3]], v[corner[7]])));
 }
 
 }  // namespace
@@ -53,13 +53,13 @@ const Values& Mesh::multiply(const Values& v) {
     fluxes_[e.corners[0]] = fluxes(e.coefficients, modes_at(e.corners, v));
   }
   for (std::size_t i = 0; i < v.size(); ++i) {
-    faces_[i] = lower_face(upper_face(fluxes_[before_[i][1]]), fluxes_[i]);
+    faces_[i] = lower_face(upper_face(fluxes_[before_[i][2]]), fluxes_[i]);
   }
   for (std::size_t i = 0; i < v.size(); ++i) {
-    edges_[i] = lower_edge(upper_edge(faces_[before_[i][0]]), faces_[i]);
+    edges_[i] = lower_edge(upper_edge(faces_[before_[i][1]]), faces_[i]);
   }
   for (std::size_t i = 0; i < v.size(); ++i) {
-    product_[i] = lower_cell(upper_cell(edges_[before_[i][2]]), edges_[i]);
+    product_[i] = lower_cell(upper_cell(edges_[before_[i][0]]), edges_[i]);
   }
   return product_;
 }

@@ -2,7 +2,7 @@
 
 #include <cmath>
 
-#include "model/kernel/pencils.hpp"
+#include "model/kernel/rows.hpp"
 #include "unit/model/stepped_blocks.hpp"
 
 namespace adhex::model {
@@ -51,24 +51,24 @@ TEST(StableStep, FindsTheWorstElementAndTheWorstCell) {
   EXPECT_LT(step(), 2e-4 / 0.87);
 }
 
-TEST(Pencils, ACurvedWallTakesLittleMoreThanItsCells) {
+TEST(Rows, ACurvedWallTakesLittleMoreThanItsCells) {
   const Grid grid{.shape = {56, 56, 56}};
   const auto wall = [](Index cell) {
     return std::abs(std::hypot(cell[0] + 80.0, cell[1] + 60.0, cell[2] + 70.0) - 170) < 7;
   };
   const Cells cells(grid, grid.box(), 4, Cells::pack_mask(grid, grid.box(), 4, wall));
-  const Pencils pencils(cells);
+  const Rows rows(cells);
   EXPECT_LT(cells.owned_count(), grid.box().size() / 3);
-  EXPECT_GE(pencils.computed_cells(), cells.owned_count());
-  EXPECT_LT(pencils.computed_cells(), 1.5 * cells.owned_count());
-  EXPECT_LT(pencils.size(), 1.5 * cells.owned_count());
+  EXPECT_GE(rows.computed_cells(), cells.owned_count());
+  EXPECT_LT(rows.computed_cells(), 1.5 * cells.owned_count());
+  EXPECT_LT(rows.size(), 1.5 * cells.owned_count());
 }
 
-TEST(Pencils, SheetsAndLinesFillTheirLanes) {
+TEST(Rows, SheetsAndLinesFillTheirLanes) {
   for (const Index shape : {Index{64, 64, 1}, {64, 1, 64}, {1, 64, 64}, {64, 1, 1}, {1, 64, 1}}) {
     const Grid grid{.shape = shape};
     const Cells cells(grid, grid.box(), 4, {});
-    EXPECT_EQ(Pencils(cells).computed_cells(), grid.box().size());
+    EXPECT_EQ(Rows(cells).computed_cells(), grid.box().size());
   }
 }
 

@@ -12,6 +12,7 @@ SteppedBlocks::SteppedBlocks(const TissueCase& given) : case_(given) {
     Block& block = blocks_.emplace_back(
         Block{Cells(grid_, box, k, Cells::pack_mask(grid_, box, k, case_.tissue))});
     block.stepper = case_.equation->stepper(case_.problem, block.cells);
+    block.stepper->set_mask(case_.mask ? &*case_.mask : nullptr);
     block.stepper->set_parameters(padded(block, case_.fields));
   });
 }
@@ -23,7 +24,7 @@ Samples SteppedBlocks::forward(bool taped) {
     block.samples.clear();
   }
   for (int r = 0; r < case_.problem.rounds(); ++r) {
-    fill(Vector::state);
+    fill(Vector::state, r);
     const auto slot = taped ? std::optional<std::size_t>(r) : std::nullopt;
     for (Block& block : blocks_) block.stepper->advance(round(r), slot, &block.samples);
   }
@@ -38,8 +39,8 @@ Samples SteppedBlocks::tangents(const Fields& direction) {
   }
   std::vector<Sample> values;
   for (int r = 0; r < case_.problem.rounds(); ++r) {
-    fill(Vector::state);
-    fill(Vector::tangent);
+    fill(Vector::state, r);
+    fill(Vector::tangent, r);
     for (Block& block : blocks_) block.stepper->advance_tangent(round(r), values, block.samples);
   }
   return all_samples();
@@ -48,6 +49,7 @@ Samples SteppedBlocks::tangents(const Fields& direction) {
 Fields SteppedBlocks::gradient(const Samples& seeds, bool restart) {
   for (Block& block : blocks_) block.stepper->start_adjoint();
   for (int r = case_.problem.rounds() - 1; r >= 0; --r) {
+    poison_sleepers(Vector::adjoint, r);
     for (Block& block : blocks_) {
       std::vector<Sample> own;
       for (const Sample& sample : block.samples) {
@@ -58,7 +60,7 @@ Fields SteppedBlocks::gradient(const Samples& seeds, bool restart) {
       block.stepper->reverse(round(r), r, own);
       if (restart) block.stepper->set_accumulators(block.stepper->accumulators());
     }
-    for_each_ghost(Vector::adjoint, [&](double& ghost, double& owner) {
+    for_each_ghost(Vector::adjoint, r, [&](double& ghost, double& owner) {
       trace_.push_back(ghost);
       owner += std::exchange(ghost, 0);
     });
@@ -117,14 +119,33 @@ Samples SteppedBlocks::all_samples() const {
   return samples;
 }
 
-void SteppedBlocks::for_each_ghost(Vector vector,
+/// And gives their first values to the cells that the pass meets for the first time.
+void SteppedBlocks::poison_sleepers(Vector vector, int r) {
+  if (!case_.mask) return;
+  const int before = vector == Vector::adjoint ? r + 1 : r - 1;
+  const auto& states = case_.equation->info().states;
+  for (Block& block : blocks_) {
+    block.cells.for_each(block.cells.padded(), [&](Index cell, std::size_t) {
+      const bool awake = case_.awake(cell, round(r).first_step);
+      const bool goes_on = before < 0 || case_.awake(cell, round(before).first_step);
+      const bool filled = vector != Vector::adjoint && !block.cells.owned().contains(cell);
+      for (int field = 0; field < std::ssize(states); ++field) {
+        double& value = block.stepper->values(vector, field)[block.stepper->offset(cell)];
+        if (!goes_on) value = vector == Vector::state ? states[field].initial : 0;
+        if (!awake || filled) value = NAN;
+      }
+    });
+  }
+}
+
+void SteppedBlocks::for_each_ghost(Vector vector, int r,
                                    const std::function<void(double&, double&)>& visit) {
   const Partition partition = case_.problem.partition();
   const int states = static_cast<int>(case_.equation->info().states.size());
   for (Block& block : blocks_) {
     const Box inner = grid_.pad(block.cells.owned(), block.cells.depth() - 1);
     block.cells.for_each(block.cells.padded(), [&](Index cell, std::size_t) {
-      if (block.cells.owned().contains(cell)) return;
+      if (block.cells.owned().contains(cell) || !case_.awake(cell, round(r).first_step)) return;
       Stepper& owner = *blocks_[partition.block_at(partition.place_of(cell))].stepper;
       const std::size_t ghost = block.stepper->offset(cell);
       const std::size_t owned = owner.offset(grid_.wrap(cell));
@@ -135,8 +156,9 @@ void SteppedBlocks::for_each_ghost(Vector vector,
   }
 }
 
-void SteppedBlocks::fill(Vector vector) {
-  for_each_ghost(vector, [](double& ghost, const double& owner) { ghost = owner; });
+void SteppedBlocks::fill(Vector vector, int r) {
+  poison_sleepers(vector, r);
+  for_each_ghost(vector, r, [](double& ghost, const double& owner) { ghost = owner; });
 }
 
 }  // namespace adhex::model

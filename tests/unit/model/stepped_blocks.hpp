@@ -1,4 +1,5 @@
-// Drives the Steppers of all blocks as a sweep would, with the plainest possible exchange.
+// Drives the Steppers of all blocks as a sweep would, with the plainest possible exchange. Under
+// a mask, whatever they must not read is NaN.
 #pragma once
 
 #include <deque>
@@ -37,8 +38,9 @@ class SteppedBlocks {
   Round round(int number) const;
   Fields padded(const Block& block, const Fields& global) const;
   Samples all_samples() const;
-  void for_each_ghost(Vector vector, const std::function<void(double&, double&)>& visit);
-  void fill(Vector vector);
+  void poison_sleepers(Vector vector, int r);
+  void for_each_ghost(Vector vector, int r, const std::function<void(double&, double&)>& visit);
+  void fill(Vector vector, int r);
 
   FlushSubnormals flush_;
   TissueCase case_;

@@ -13,6 +13,7 @@
 #include "model/reference.hpp"
 #include "model/tissue.hpp"
 #include "model/vectors.hpp"
+#include "unit/model/plain_loops.hpp"
 #include "unit/model/stepped_blocks.hpp"
 
 namespace adhex::model {
@@ -80,6 +81,14 @@ class EachModel : public ::testing::TestWithParam<const Equation*> {
       if (seed / 2 % 2 == 1) given.vary_all();
       check(given);
     }
+  }
+
+  static void for_each_masked_case(int count, const std::function<void(TissueCase&)>& check) {
+    for_each_case(count, [&](const TissueCase& dense) {
+      TissueCase given = TissueCase::masked(dense.seed, dense.problem.model);
+      if (given.seed / 2 % 2 == 1) given.vary_all();
+      check(given);
+    });
   }
 };
 
@@ -180,6 +189,40 @@ TEST_P(EachModel, UniformFieldsGiveTheBitsOfNumbers) {
   EXPECT_EQ(forward_bits(given, false), expected);
 }
 
+TEST_P(EachModel, UnderAMaskForwardBitsAreThoseOfPlainLoops) {
+  std::size_t crossings = 0;
+  for_each_masked_case(24, [&](TissueCase& given) {
+    const Samples samples = SteppedBlocks(given).forward(given.seed % 2 == 0);
+    Bits bits;
+    Bits plain;
+    append(bits, samples);
+    append(plain, plain_crossings(given));
+    EXPECT_EQ(bits, plain);
+    crossings += samples.size();
+  });
+  EXPECT_GT(crossings, 100);
+}
+
+TEST_P(EachModel, UnderAMaskTheAdjointIsTheTransposeOfTheTangent) {
+  int checked = 0;
+  for_each_masked_case(24,
+                       [&](TissueCase& given) { checked += expect_transposes(given) > 0 ? 1 : 0; });
+  EXPECT_GE(checked, 3);
+}
+
+TEST_P(EachModel, UnderAMaskNeitherWidthNorRestoredAccumulatorsChangeABit) {
+  for_each_masked_case(8, [](TissueCase& given) {
+    SteppedBlocks blocks(given);
+    const Bits first = gradient_bits(blocks);
+    EXPECT_EQ(gradient_bits(blocks, true), first);
+    const CapVectors cap("avx2");
+    SteppedBlocks narrow(given);
+    EXPECT_EQ(gradient_bits(narrow), first);
+    EXPECT_TRUE(
+        std::ranges::equal(narrow.trace(), std::span(blocks.trace()).first(narrow.trace().size())));
+  });
+}
+
 std::vector<const Equation*> cardiac_equations() {
   std::vector<const Equation*> all = equations();
   std::erase_if(all, [](const Equation* equation) { return equation->scalar_cell() == nullptr; });
@@ -193,16 +236,21 @@ INSTANTIATE_TEST_SUITE_P(Stepper, EachModel, ::testing::ValuesIn(cardiac_equatio
                            return name;
                          });
 
-TEST(Tiles, ChangeNeitherTheForwardBitsNorTheTranspose) {
+int strips_of(const Cells& cells, Pass pass) {
+  const Rows rows(cells);
+  const Lists stored = link_lines(rows, Rates(rows, 1));
+  return Wavefront(rows, Selection(rows, stored), pass, 4, 2).strips();
+}
+
+TEST(Strips, ChangeNeitherTheForwardBitsNorTheTranspose) {
   for (const std::uint64_t seed : {0, 1}) {
     TissueCase given = TissueCase::tiled(seed);
     const Cells cells(given.problem.grid, given.problem.partition().box(0), 4, {});
-    const Pencils pencils(cells);
-    ASSERT_LT(Wavefront(pencils, Pass::forward, 4, 2).tile_rows(), pencils.rows() * 2 / 3);
+    ASSERT_GT(strips_of(cells, Pass::taped), 1);
     EXPECT_GT(expect_transposes(given), 0);
-    const Bits in_tiles = forward_bits(given, false);
+    const Bits in_strips = forward_bits(given, false);
     given.problem.round_steps = 1;
-    EXPECT_TRUE(forward_bits(given, false) == in_tiles);
+    EXPECT_TRUE(forward_bits(given, false) == in_strips);
   }
 }
 
@@ -227,13 +275,14 @@ class EagerHelpers : public Pipeline::Helpers {
   std::vector<std::jthread> threads_;
 };
 
-TEST(Tiles, GiveTheSameBitsOnThreadsOfTheirOwn) {
+TEST(Strips, GiveTheSameBitsOnThreadsOfTheirOwn) {
   const FlushSubnormals flush;
-  for (const std::uint64_t seed : {0, 1}) {
+  for (const std::uint64_t seed : {0, 1, 2, 3}) {
     const Grid grid{{22, 52, 72}, {0.2, 0.25, 0.3}, {}, {false, seed == 1, false}};
     TissueCase given(seed, "mitchell-schaeffer", {grid, {1, 1, 1}});
     given.problem.round_steps = 4;
     given.problem.steps = 23;
+    if (seed >= 2) given.scatter_lives();
     const auto all_bits = [&] {
       SteppedBlocks blocks(given);
       Bits bits = gradient_bits(blocks);
@@ -242,13 +291,23 @@ TEST(Tiles, GiveTheSameBitsOnThreadsOfTheirOwn) {
       return bits;
     };
     const Cells cells(grid, grid.box(), 4, {});
-    const auto tiles = [&] { return Wavefront(Pencils(cells), Pass::forward, 4, 2).tiles(); };
-    const int tiles_alone = tiles();
+    const int strips_alone = strips_of(cells, Pass::forward);
     const Bits alone = all_bits();
     const EagerHelpers helpers;
-    ASSERT_GT(tiles(), tiles_alone);
+    ASSERT_GT(strips_of(cells, Pass::forward), strips_alone);
     EXPECT_TRUE(all_bits() == alone);
   }
+}
+
+TEST(Accumulators, LeaveOutTilesThatHaveNotBeenAwake) {
+  TissueCase given(0, "mitchell-schaeffer", {{{32, 32, 32}}, {1, 1, 1}});
+  given.problem.round_steps = 8;
+  given.mask = band::Mask::around(given.problem.grid, given.problem.grid.box());
+  (*given.mask)[{1, 1, 1}].wakes = 0;
+  SteppedBlocks blocks(given);
+  EXPECT_GT(expect_transposes(given), 0);
+  gradient_bits(blocks);
+  EXPECT_EQ(blocks.trace().size(), 4 * 4 * 4 + 6 * 8 * 8 * 8);
 }
 
 TEST(Rewinding, GatesTooFastToRunBackwardsGoOnTheTape) {

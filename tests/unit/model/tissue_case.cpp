@@ -13,7 +13,7 @@ Values seeded_field(const Grid& grid, std::uint64_t seed, double middle, double 
   return values;
 }
 
-/// Whole pencils go missing, and rows end and start again.
+/// Whole lines go missing, and rows end and start again.
 testing::Tissue slotted(const Grid& grid, std::uint64_t seed) {
   return [=](Index cell) {
     const Index brick{cell[0] / 3, cell[1] / 3, cell[2] / 7};
@@ -54,11 +54,35 @@ TissueCase::TissueCase(std::uint64_t seed, std::string_view model)
     : TissueCase(seed, model, small_partition(seed)) {}
 
 TissueCase TissueCase::tiled(std::uint64_t seed) {
-  const Grid grid{{4, 44, 300}, {0.2, 0.25, 0.3}, {}, {false, seed % 2 == 1, false}};
+  const Grid grid{{4, 44, 400}, {0.2, 0.25, 0.3}, {}, {false, seed % 2 == 1, false}};
   TissueCase given(seed, "mitchell-schaeffer", {grid, {2, 1, 1}});
   given.problem.round_steps = 4;
   given.problem.steps = 23;
   return given;
+}
+
+TissueCase TissueCase::masked(std::uint64_t seed, std::string_view model) {
+  std::mt19937_64 random(seed);
+  const auto below = [&](int end) { return static_cast<int>(random() % end); };
+  Partition partition{.grid = {.spacing = {0.2, 0.25, 0.3}}};
+  for (int axis = 0; axis < 3; ++axis) {
+    const int cells = partition.grid.shape[axis] = below(7) == 0 ? 1 : 9 + below(19);
+    partition.counts[axis] = 1 + below((cells + band::tile_side - 1) / band::tile_side);
+  }
+  TissueCase given(seed, model, partition);
+  given.problem.round_steps = 1 << below(4);
+  given.scatter_lives();
+  return given;
+}
+
+void TissueCase::scatter_lives() {
+  std::mt19937 random(seed);
+  problem.sleeps = true;
+  mask = band::Mask::around(problem.grid, problem.grid.box());
+  for (band::Life& life : mask->lives) {
+    life.wakes = random() % 2 == 0 ? 0 : static_cast<int>(random() % 8);
+    if (random() % 2 == 0) life.freezes = life.wakes + 1 + static_cast<int>(random() % 5);
+  }
 }
 
 TissueCase::TissueCase(std::uint64_t seed, std::string_view model, const Partition& partition)

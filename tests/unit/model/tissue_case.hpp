@@ -13,8 +13,17 @@ struct TissueCase {
   explicit TissueCase(std::uint64_t seed, std::string_view model = "mitchell-schaeffer");
   TissueCase(std::uint64_t seed, std::string_view model, const Partition& partition);
 
-  /// A case whose blocks are so wide along z that a pass cuts them into several tiles along y.
+  /// A case whose blocks are so wide along z that a pass cuts them into several strips along y.
   static TissueCase tiled(std::uint64_t seed);
+
+  /// A case whose tiles wake and freeze at random, in blocks that are cut on them.
+  static TissueCase masked(std::uint64_t seed, std::string_view model = "mitchell-schaeffer");
+
+  /// Gives it such a mask.
+  void scatter_lives();
+  bool awake(Index cell, int step) const {
+    return !mask || (*mask)[band::tile_of(cell)].awake(band::period_of(step));
+  }
 
   /// Makes the parameter a differentiated field that varies by a tenth around `middle`.
   void vary(std::size_t parameter, double middle);
@@ -30,6 +39,7 @@ struct TissueCase {
   Problem problem;
   testing::Tissue tissue;
   Fields fields;
+  std::optional<band::Mask> mask;
 };
 
 }  // namespace adhex::model

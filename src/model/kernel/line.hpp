@@ -1,0 +1,43 @@
+// The unit of storage and of work: eight cells along z. See rows.hpp for the layout.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+namespace adhex::model {
+
+/// One cache line, whatever the vector width.
+inline constexpr int line_width = 8;
+inline constexpr std::ptrdiff_t line_bytes = line_width * sizeof(double);
+
+/// An array of Tensors has these lines, one after the other, for each line of a field.
+inline constexpr int tensor_lines = 6;
+
+/// Where a line and its upper neighbours are, from the start of its plane. A neighbour that is not
+/// in the list is the line itself, which is also what a thin axis needs. The neighbour along z is
+/// the list's next line, or no element reaches it.
+struct Corners {
+  std::uint32_t here;
+  std::uint32_t next_x;
+  std::uint32_t next_y;
+  std::uint32_t next_xy;
+
+  bool operator==(const Corners&) const = default;
+};
+
+/// An entry of a plane's list.
+struct Line {
+  Corners at;             ///< In a field.
+  std::uint32_t place;    ///< In the plane's full rectangle: y * Rows::width() + z.
+  std::uint32_t z;        ///< Of its first lane.
+  std::uint32_t rates;    ///< See Rates::distinct().
+  std::uint8_t cells;     ///< A bit for each lane that is simulated.
+  std::uint8_t elements;  ///< A bit for each lane that is the lowest corner of one that conducts.
+
+  bool operator==(const Line&) const = default;
+};
+
+/// A list can be read this far past its end.
+inline constexpr int lines_ahead = 12;
+
+}  // namespace adhex::model

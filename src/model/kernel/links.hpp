@@ -1,0 +1,33 @@
+// Each plane's list of all its stored lines. A plane that is like the one before it shares its
+// list, so a solid block has only a few, and they stay in the cache.
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "model/kernel/rates.hpp"
+
+namespace adhex::model {
+
+/// Some lines of a plane, by y and then z.
+struct List {
+  std::vector<Line> lines;
+  /// Where each is on the tape, which packs the lists of all planes in their order.
+  std::vector<Corners> taped;
+  std::vector<int> rows;  ///< Each row's first line, and the end.
+
+  int size() const { return rows.back(); }
+  std::span<const Line> all() const { return {lines.data(), lines.data() + size()}; }
+  /// Adds the end of the rows, and the entries that may be read past the last.
+  void close();
+
+  /// What two such lists take for each cell of their lines.
+  static constexpr std::size_t cell_bytes = 2 * (sizeof(Line) + sizeof(Corners)) / line_width;
+};
+
+/// For each plane.
+using Lists = std::vector<std::shared_ptr<const List>>;
+
+Lists link_lines(const Rows& rows, const Rates& rates);
+
+}  // namespace adhex::model

@@ -1,0 +1,113 @@
+#include "model/kernel/selection.hpp"
+
+#include <utility>
+
+namespace adhex::model {
+namespace {
+
+constexpr std::uint32_t left_out = UINT32_MAX;
+constexpr unsigned last_lane = 1U << (line_width - 1);
+
+/// Appends a stored line. `taped` has the place of each stored line of its plane and the next.
+void append(Line line, const std::uint32_t* taped, List& list) {
+  const std::uint32_t here = taped[line.at.here / line_width];
+  const auto link = [&](std::uint32_t& at) {
+    const std::uint32_t* other = taped + at / line_width;
+    if (other[1] == left_out) line.elements &= ~last_lane;
+    if (*other != left_out) return *other;
+    line.elements = 0;
+    at = line.at.here;
+    return here;
+  };
+  list.taped.push_back(
+      {link(line.at.here), link(line.at.next_x), link(line.at.next_y), link(line.at.next_xy)});
+  list.lines.push_back(line);
+}
+
+/// Where a rising list of counts leaves its first value, and reaches its last.
+Range rise(const auto& counts) {
+  const int end = std::ranges::lower_bound(counts, counts.back()) - counts.begin();
+  const int begin = std::ranges::upper_bound(counts, counts.front()) - counts.begin() - 1;
+  return {std::min(begin, end), end};
+}
+
+}  // namespace
+
+Selection::Selection(const Rows& rows, const Lists& stored)
+    : rows_(rows), stored_(stored), tiles_(rows, true), lists_(stored) {
+  count_lines();
+}
+
+void Selection::select(TileSet tiles) {
+  if (std::ranges::equal(tiles.flags(), tiles_.flags())) return;
+  const TileSet before = std::exchange(tiles_, std::move(tiles));
+  const auto changed = [&](int x) {
+    return x < rows_.planes() && !std::ranges::equal(before.layer(x), tiles_.layer(x));
+  };
+  for (int x = 0; x < rows_.planes(); ++x) {
+    if (changed(x) || changed(x + 1)) lists_[x] = repeats(x) ? lists_[x - 1] : make_list(x);
+  }
+  count_lines();
+}
+
+/// Whether plane x has the list of the one before it.
+bool Selection::repeats(int x) const {
+  return x > 0 && x + 1 < rows_.planes() && stored_[x - 1] == stored_[x] &&
+         stored_[x] == stored_[x + 1] && tiles_.layer_of(x - 1) == tiles_.layer_of(x + 1);
+}
+
+void Selection::number_lines(int x, std::uint32_t& count, std::vector<std::uint32_t>& taped) const {
+  std::size_t i = taped.size();
+  taped.resize(i + stored_[x]->size());
+  for (int y = 0; y < rows_.rows(); ++y) {
+    const std::uint8_t* chosen = tiles_.row(x, y);
+    for (const unsigned z : rows_.row(x, y)) {
+      const std::uint32_t in = chosen[z / line_width];
+      taped[i++] = in != 0 ? count * line_width : left_out;
+      count += in;
+    }
+  }
+}
+
+std::shared_ptr<const List> Selection::make_list(int x) const {
+  const int next = std::min(x + 1, rows_.planes() - 1);
+  const auto has = [&](int plane, int flag) {
+    return std::ranges::find(tiles_.layer(plane), flag) != tiles_.layer(plane).end();
+  };
+  if (!has(x, 0) && !has(next, 0)) return stored_[x];
+  const auto list = std::make_shared<List>();
+  list->rows.resize(rows_.rows());
+  if (has(x, 1)) {
+    std::vector<std::uint32_t> taped;
+    std::uint32_t count = 0;
+    number_lines(x, count, taped);
+    list->lines.reserve(count + lines_ahead);
+    list->taped.reserve(count + lines_ahead);
+    if (next != x) number_lines(next, count, taped);
+    taped.push_back(left_out);
+    const List& all = *stored_[x];
+    for (int y = 0; y < rows_.rows(); ++y) {
+      list->rows[y] = static_cast<int>(list->lines.size());
+      for (int i = all.rows[y]; i < all.rows[y + 1]; ++i) {
+        if (taped[i] != left_out) append(all.lines[i], taped.data(), *list);
+      }
+    }
+  }
+  list->close();
+  return list;
+}
+
+void Selection::count_lines() {
+  packed_starts_.assign(1, 0);
+  lines_below_.assign(rows_.rows() + 1, 0);
+  longest_list_ = 0;
+  for (const auto& list : lists_) {
+    packed_starts_.push_back(packed_starts_.back() + std::ptrdiff_t{list->size()} * line_width);
+    longest_list_ = std::max(longest_list_, list->size());
+    std::ranges::transform(lines_below_, list->rows, lines_below_.begin(), std::plus{});
+  }
+  planes_ = rise(packed_starts_);
+  used_rows_ = rise(lines_below_);
+}
+
+}  // namespace adhex::model

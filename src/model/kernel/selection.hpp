@@ -1,0 +1,49 @@
+// The lists of the lines in a set of tiles. An element conducts only if all its corners are in the
+// set, and no entry leads to a line outside it.
+#pragma once
+
+#include "model/kernel/links.hpp"
+#include "model/kernel/slice.hpp"
+#include "model/kernel/tile_set.hpp"
+
+namespace adhex::model {
+
+class Selection {
+ public:
+  /// With all lines. Both must outlive it.
+  Selection(const Rows& rows, const Lists& stored);
+
+  /// Only the planes whose tiles have changed get new lists.
+  void select(TileSet tiles);
+
+  const TileSet& tiles() const { return tiles_; }
+  const List& list(int x) const { return *lists_[x]; }
+  /// Where a plane starts when all lists are packed, and for planes() the end.
+  std::ptrdiff_t packed_start(int x) const { return packed_starts_[x]; }
+  std::ptrdiff_t packed_size() const { return packed_starts_.back(); }
+
+  /// The planes and the rows from the first that has a line to the last.
+  Range planes() const { return planes_; }
+  Range rows() const { return used_rows_; }
+  /// The lines of all planes below row y.
+  std::int64_t lines_below(int y) const { return lines_below_[y]; }
+  int longest_list() const { return longest_list_; }
+
+ private:
+  bool repeats(int x) const;
+  std::shared_ptr<const List> make_list(int x) const;
+  void number_lines(int x, std::uint32_t& count, std::vector<std::uint32_t>& taped) const;
+  void count_lines();
+
+  const Rows& rows_;
+  const Lists& stored_;
+  TileSet tiles_;
+  Lists lists_;
+  std::vector<std::ptrdiff_t> packed_starts_;
+  std::vector<std::int64_t> lines_below_;
+  Range planes_;
+  Range used_rows_;
+  int longest_list_ = 0;
+};
+
+}  // namespace adhex::model

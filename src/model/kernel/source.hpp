@@ -1,0 +1,73 @@
+// Arrays of vectors, with or without a tangent.
+#pragma once
+
+#include "model/cell_model.hpp"
+#include "model/diffusion.hpp"
+#include "model/kernel/slice.hpp"
+
+namespace adhex::model {
+inline namespace ADHEX_VECTORS_NAME {
+
+using model::held;
+using model::only;
+using model::predecessors;
+using model::store;
+using model::successors;
+
+ADHEX_INLINE Tangent<Lanes> held(const Tangent<Lanes>& a) { return a; }
+
+/// An array of N. A Tangent's changes are in an array of their own.
+template <class N>
+struct Source {
+  const double* values;
+  const double* changes = nullptr;
+
+  N operator[](std::ptrdiff_t offset) const {
+    if constexpr (is_dual<N>) {
+      return {load_unaligned(values + offset), {{load_unaligned(changes + offset)}}};
+    } else {
+      return load_unaligned(values + offset);
+    }
+  }
+
+  Source shifted(std::ptrdiff_t offset) const {
+    return {values + offset, is_dual<N> ? changes + offset : nullptr};
+  }
+
+  Tensor<N> tensor(std::ptrdiff_t record) const {
+    const auto line = [&](int m) { return (*this)[record + m * line_width]; };
+    return {line(0), line(1), line(2), line(3), line(4), line(5)};
+  }
+
+  Tensor<N> held_tensor(std::ptrdiff_t record) const {
+    const auto [xx, yy, zz, xy, xz, yz] = tensor(record);
+    return {held(xx), held(yy), held(zz), held(xy), held(xz), held(yz)};
+  }
+};
+
+ADHEX_INLINE void store(double* record, const Tensor<Lanes>& tensor) {
+  store(record + 0 * line_width, tensor.xx);
+  store(record + 1 * line_width, tensor.yy);
+  store(record + 2 * line_width, tensor.zz);
+  store(record + 3 * line_width, tensor.xy);
+  store(record + 4 * line_width, tensor.xz);
+  store(record + 5 * line_width, tensor.yz);
+}
+
+ADHEX_INLINE Lanes change_of(const auto& a) { return derivative<0, Lanes>(a); }
+
+ADHEX_INLINE Tangent<Lanes> only(LaneMask mask, const Tangent<Lanes>& a) {
+  return {only(mask, a.value), {{only(mask, change_of(a))}}};
+}
+
+ADHEX_INLINE Tangent<Lanes> successors(const Tangent<Lanes>& a, const Tangent<Lanes>& next) {
+  return {successors(a.value, next.value), {{successors(change_of(a), change_of(next))}}};
+}
+
+ADHEX_INLINE Tangent<Lanes> predecessors(const Tangent<Lanes>& previous, const Tangent<Lanes>& a) {
+  return {predecessors(previous.value, a.value),
+          {{predecessors(change_of(previous), change_of(a))}}};
+}
+
+}  // namespace ADHEX_VECTORS_NAME
+}  // namespace adhex::model

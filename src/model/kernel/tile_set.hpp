@@ -1,0 +1,41 @@
+// Some of the tiles that a block's padded cells lie in.
+#pragma once
+
+#include <vector>
+
+#include "band/mask.hpp"
+#include "model/kernel/rows.hpp"
+
+namespace adhex::model {
+
+class TileSet {
+ public:
+  /// With all tiles, or none.
+  TileSet(const Rows& rows, bool full);
+  /// With those that are awake.
+  TileSet(const Rows& rows, const band::Mask& mask, int period);
+
+  /// The layer of tiles that holds plane x, from 0 on.
+  int layer_of(int x) const { return (x + shift_[0]) / band::tile_side; }
+  std::span<const std::uint8_t> layer(int x) const {
+    return {row(x, -shift_[1]), static_cast<std::size_t>(tiles_.extent(1)) * tiles_.extent(2)};
+  }
+  /// For each line of a full row, whether it is in the set.
+  const std::uint8_t* row(int x, int y) const {
+    return &flags_[tiles_.index({layer_of(x), (y + shift_[1]) / band::tile_side, 0})];
+  }
+  bool contains(Index local) const { return row(local[0], local[1])[local[2] / line_width] != 0; }
+
+  /// One for each tile, 0 or 1.
+  std::span<std::uint8_t> flags() { return flags_; }
+  std::span<const std::uint8_t> flags() const { return flags_; }
+  bool full() const { return std::ranges::count(flags_, 0) == 0; }
+  void add(const TileSet& other);
+
+ private:
+  Index shift_;  ///< From a tile's lowest corner to the local origin.
+  Box tiles_;
+  std::vector<std::uint8_t> flags_;
+};
+
+}  // namespace adhex::model
