@@ -72,3 +72,11 @@ fields count as crossed also went from 1.1 to 1.03.
 ## Fibres across the fast direction
 A guess at right angles to the truth is a saddle for the fibres, and the conductivities exchange their parts instead. Forbidding
 sigma_t > sigma_l would only end at isotropic tissue there, so I did not try it. The fit turns crossed fibres instead, which is exact on a sheet.
+
+## A scar's lone electrode
+On real ventricles, ten scars gave a mean Dice of 0.82. The two poor ones, 0.66 and 0.44, were the only fits that set an electrode aside.
+Forward runs showed that in each one electrode was 36 ms later than its neighbours' median, where a front takes 43 to 45 ms between
+neighbours. It passed the screening at first; presumably it failed once the neighbours were fitted, and agreed. Now a point where the
+conductivity is below 0.86 of the points' median may differ by the whole crossing time, as in the study. Those two fits then set nothing
+aside, and gave 0.84 and 0.91 in 28 iterations. The other eight and the healthy hearts had set nothing aside at their end, and were not
+run again. The 60 drawn sheets were, and all still hold.
