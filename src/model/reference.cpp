@@ -6,6 +6,7 @@
 #include "base/numerics.hpp"
 #include "model/reference/misfit.hpp"
 #include "model/reference/recorder.hpp"
+#include "model/reference/sleep.hpp"
 #include "model/reference/stencil_reference.hpp"
 
 namespace adhex::model {
@@ -33,19 +34,31 @@ class BeatRun {
         segment_(static_cast<int>(std::sqrt(problem.steps)) + 1),
         crossings_(cells) {}
 
-  void forward(const Beat& beat, ReferencePass pass) {
-    State state = simulation_.start(beat);
+  /// Returns false, having given up, if a premise of the band fails. `sleep` may be null.
+  bool forward(int beat, ReferencePass pass, reference::Sleep* sleep) {
+    std::ranges::fill(crossings_, Crossing{});
+    checkpoints_.clear();
+    cell_steps_ = 0;
+    if (sleep != nullptr) sleep->start(beat);
+    State state =
+        simulation_.start(problem_.beats[beat], sleep != nullptr ? &sleep->rule() : nullptr);
     for (int step = 0; step < problem_.steps; ++step) {
+      if (sleep != nullptr) sleep->look(step, state);
+      if (sleep != nullptr && !sleep->rule().holds()) return false;
       const State before = state;
       if (pass == ReferencePass::gradient && step % segment_ == 0) checkpoints_.push_back(state);
       recorder_.read(step, state);
       simulation_.advance(state, step);
-      note_crossings(step, before, state);
+      cell_steps_ += simulation_.awake_cells();
+      note_crossings(step, before, state, sleep);
     }
     if (!std::ranges::all_of(state, [](double x) { return std::isfinite(x); })) {
       refuse("the simulation blew up: some values are no longer finite");
     }
+    return true;
   }
+
+  std::uint64_t cell_steps() const { return cell_steps_; }
 
   /// `missing` stands for a cell that was not activated.
   Values times(double missing) const {
@@ -77,7 +90,7 @@ class BeatRun {
       }
       for (int step = last; step >= first; --step) {
         seed(step, End::after, by_time, adjoint);
-        simulation_.reverse(states[step - first], adjoint);
+        simulation_.reverse(states[step - first], step, adjoint);
         seed(step, End::before, by_time, adjoint);
         recorder_.seed(step, by_trace, adjoint);
       }
@@ -87,12 +100,13 @@ class BeatRun {
  private:
   enum class End : std::uint8_t { before, after };
 
-  void note_crossings(int step, const State& before, const State& after) {
+  void note_crossings(int step, const State& before, const State& after, reference::Sleep* sleep) {
     for (std::size_t i = 0; i < crossings_.size(); ++i) {
       const Crossing now{step, before[simulation_.voltage(i)], after[simulation_.voltage(i)]};
       const double threshold = simulation_.threshold(i);
       if (crossings_[i].step < 0 && now.before < threshold && threshold <= now.after) {
         crossings_[i] = now;
+        if (sleep != nullptr) sleep->note_crossing(i, step);
       }
     }
   }
@@ -116,6 +130,7 @@ class BeatRun {
   int segment_;
   std::vector<Crossing> crossings_;
   std::vector<State> checkpoints_;
+  std::uint64_t cell_steps_ = 0;
 };
 
 }  // namespace
@@ -131,11 +146,18 @@ ReferenceResult run_reference(const Problem& problem, const ReferenceInputs& inp
     return reference::run_stencil(problem, equation, cells, inputs, pass);
   }
   Simulation simulation(problem, equation, cells, inputs);
+  std::optional<reference::Sleep> sleep;
+  if (problem.sleeps) sleep.emplace(problem, cells, inputs);
   ReferenceResult result;
+  std::uint64_t cell_steps = 0;
   for (int beat = 0; beat < std::ssize(problem.beats); ++beat) {
     reference::Recorder recorder(problem, problem.beats[beat], cells, equation.info());
     BeatRun run(problem, simulation, cells.owned_count(), recorder);
-    run.forward(problem.beats[beat], pass);
+    if (!run.forward(beat, pass, sleep ? &*sleep : nullptr)) {
+      ++result.dense_reruns;
+      run.forward(beat, pass, nullptr);
+    }
+    cell_steps += run.cell_steps();
     auto [summary, by_time, by_trace] = reference::beat_misfit(
         problem, beat, cells, inputs, run.times(problem.dt * problem.steps), recorder.traces());
     run.count_cells(summary);
@@ -145,6 +167,8 @@ ReferenceResult run_reference(const Problem& problem, const ReferenceInputs& inp
     result.outputs[activation_name(beat)] = run.times(std::numeric_limits<double>::quiet_NaN());
     if (problem.beats[beat].traced()) result.outputs[traces_name(beat)] = recorder.traces();
   }
+  const std::uint64_t all = cells.owned_count() * problem.steps * problem.beats.size();
+  if (all > 0) result.computed_share = static_cast<double>(cell_steps) / static_cast<double>(all);
   if (pass == ReferencePass::gradient) result.outputs.merge(simulation.gradients());
   return result;
 }

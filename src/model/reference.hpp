@@ -1,7 +1,8 @@
 // The single-rank reference: one block, plain loops, wrapped indices, and no ghosts or exchange.
 //
 // It shares with the kernel only the arithmetic of one element and of one cell, so its forward
-// values are bit-identical. Its reverse pass, checkpoints and loss are its own.
+// values are bit-identical. Its reverse pass, checkpoints and loss are its own. It leaves out
+// the same cells as the engine, by the same rule.
 #pragma once
 
 #include <cstdint>
@@ -33,7 +34,9 @@ struct ReferenceBeat {
 struct ReferenceResult {
   double loss = 0;
   std::vector<ReferenceBeat> beats;
-  Fields outputs;  ///< Under readout_names() and gradient_name().
+  Fields outputs;                  ///< Under readout_names() and gradient_name().
+  double computed_share = 1;       ///< Of the cell-steps of the runs that gave the outputs.
+  std::uint32_t dense_reruns = 0;  ///< Beats in which a premise of the band failed.
 };
 
 /// The piece of each input, for a problem that has one block.

@@ -1,5 +1,6 @@
 #include "model/reference/mesh.hpp"
 
+#include <algorithm>
 #include <bit>
 
 namespace adhex::model::reference {
@@ -48,9 +49,16 @@ void Mesh::add_element(const Cells& cells, Index lowest,
   elements_.push_back(element);
 }
 
+void Mesh::set_awake(const std::vector<bool>& awake) {
+  for (Element& e : elements_) {
+    e.conducts = std::ranges::all_of(e.corners, [&](std::size_t cell) { return awake[cell]; });
+    fluxes_[e.corners[0]] = {};
+  }
+}
+
 const Values& Mesh::multiply(const Values& v) {
   for (const Element& e : elements_) {
-    fluxes_[e.corners[0]] = fluxes(e.coefficients, modes_at(e.corners, v));
+    if (e.conducts) fluxes_[e.corners[0]] = fluxes(e.coefficients, modes_at(e.corners, v));
   }
   for (std::size_t i = 0; i < v.size(); ++i) {
     faces_[i] = lower_face(upper_face(fluxes_[before_[i][2]]), fluxes_[i]);
@@ -66,6 +74,7 @@ const Values& Mesh::multiply(const Values& v) {
 
 void Mesh::subtract_sensitivities(const Values& p, const Values& v) {
   for (Element& e : elements_) {
+    if (!e.conducts) continue;
     e.sensitivity =
         subtract_sensitivity(e.sensitivity, modes_at(e.corners, p), modes_at(e.corners, v));
   }

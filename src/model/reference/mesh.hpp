@@ -19,6 +19,9 @@ class Mesh {
   /// `cells` own the whole grid. `diffusivities` has each simulated cell's D.
   Mesh(const Cells& cells, const std::vector<Components>& diffusivities);
 
+  /// From now on an element conducts only if all its corners are awake, as all are at first.
+  void set_awake(const std::vector<bool>& awake);
+
   /// K v
   const Values& multiply(const Values& v);
 
@@ -33,6 +36,7 @@ class Mesh {
     std::array<std::size_t, 8> corners;  ///< In C order.
     Tensor<double> coefficients;
     Tensor<double> sensitivity;
+    bool conducts = true;
   };
 
   void add_element(const Cells& cells, Index lowest, const std::vector<Components>& diffusivities);

@@ -1,5 +1,7 @@
 #include "model/reference/simulation.hpp"
 
+#include <algorithm>
+
 #include "base/error.hpp"
 
 namespace adhex::model::reference {
@@ -113,7 +115,9 @@ std::vector<Components> Simulation::diffusivities() const {
   return all;
 }
 
-State Simulation::start(const Beat& beat) {
+State Simulation::start(const Beat& beat, const BandRule* rule) {
+  rule_ = rule;
+  period_.reset();
   sources_ = sources_of(beat, cells_, inputs_);
   return initial_state(info_, cells_);
 }
@@ -124,22 +128,46 @@ Values Simulation::voltages(const State& state) const {
   return v;
 }
 
+void Simulation::enter(int period) {
+  if (period_ == period || (period_ && rule_ == nullptr)) return;
+  period_ = period;
+  awake_.resize(rates_.size());
+  cells_.for_each(cells_.owned(), [&](Index cell, std::size_t i) {
+    awake_[i] = rule_ == nullptr || rule_->mask()[band::tile_of(cell)].awake(period);
+  });
+  awake_cells_ = std::ranges::count(awake_, true);
+  mesh_.set_awake(awake_);
+}
+
+void Simulation::wake(State& state, int period) const {
+  cells_.for_each(cells_.owned(), [&](Index cell, std::size_t i) {
+    if (rule_->mask()[band::tile_of(cell)].wakes != period) return;
+    std::ranges::copy(rule_->rest(period), &state[voltage(i)]);
+  });
+}
+
 void Simulation::advance(State& state, int step) {
+  enter(band::period_of(step));
   const Values& kv = mesh_.multiply(voltages(state));
   const Values amplitude = amplitudes(sources_, rates_.size(), step);
   for (std::size_t i = 0; i < rates_.size(); ++i) {
+    if (!awake_[i]) continue;
     double* cell = &state[voltage(i)];
     cell_model_.step(cell, parameters(i) + first_cell_parameter, problem_.dt);
     cell[0] = diffuse(cell[0], problem_.dt * amplitude[i], rates_[i], kv[i]);
   }
+  if (rule_ != nullptr && (step + 1) % band::period_steps == 0)
+    wake(state, band::period_of(step + 1));
 }
 
-void Simulation::reverse(const State& state, State& adjoint) {
+void Simulation::reverse(const State& state, int step, State& adjoint) {
+  enter(band::period_of(step));
   Values p = voltages(adjoint);
   for (std::size_t i = 0; i < p.size(); ++i) p[i] *= rates_[i];
   mesh_.subtract_sensitivities(p, voltages(state));
   const Values& kp = mesh_.multiply(p);  // K is its own transpose.
   for (std::size_t i = 0; i < p.size(); ++i) {
+    if (!awake_[i]) continue;
     cell_model_.reverse(&state[voltage(i)], parameters(i) + first_cell_parameter, problem_.dt,
                         &adjoint[voltage(i)], &gradient_[i * width_ + first_cell_parameter]);
     adjoint[voltage(i)] -= kp[i];

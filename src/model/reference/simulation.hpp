@@ -3,6 +3,7 @@
 
 #include <vector>
 
+#include "model/band/rule.hpp"
 #include "model/cell_model.hpp"
 #include "model/equation.hpp"
 #include "model/reference.hpp"
@@ -38,11 +39,14 @@ class Simulation {
   Simulation(const Problem& problem, const Equation& equation, const Cells& cells,
              const ReferenceInputs& inputs);
 
-  /// Sets the beat's stimuli, and returns the initial state.
-  State start(const Beat& beat);
+  /// Sets the beat's stimuli, and returns the initial state. Only the cells that `rule` has awake
+  /// take part, or all if it is null.
+  State start(const Beat& beat, const BandRule* rule);
   void advance(State& state, int step);
   /// Takes `adjoint` back through the step that began at `state`, and adds to the gradient.
-  void reverse(const State& state, State& adjoint);
+  void reverse(const State& state, int step, State& adjoint);
+  /// How many cells took part in the latest step.
+  std::size_t awake_cells() const { return awake_cells_; }
 
   /// Where a cell's voltage is in a State.
   std::size_t voltage(std::size_t cell) const { return cell * info_.states.size(); }
@@ -56,6 +60,8 @@ class Simulation {
   std::array<int, tissue_parameters> tissue_order() const;
   std::vector<Components> diffusivities() const;
   Values voltages(const State& state) const;
+  void enter(int period);
+  void wake(State& state, int period) const;
 
   const Problem& problem_;
   const EquationInfo& info_;
@@ -68,6 +74,10 @@ class Simulation {
   Values rates_;
   Mesh mesh_;
   std::vector<Source> sources_;
+  const BandRule* rule_ = nullptr;
+  std::optional<int> period_;  ///< The one that `awake_` is for.
+  std::vector<bool> awake_;
+  std::size_t awake_cells_ = 0;
 };
 
 }  // namespace adhex::model::reference
