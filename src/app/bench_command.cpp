@@ -21,6 +21,7 @@ struct BenchOptions : SessionOptions {
   std::string kind = "gradient";
   int iterations = 3;
   OutputOptions output;
+  bool dense = false;
   bool detach = false;
 };
 
@@ -44,6 +45,7 @@ void cut_into_blocks(model::Problem& problem, const BenchOptions& options) {
   }
   problem.round_steps =
       options.round_steps > 0 ? options.round_steps : formats::default_round_steps(problem);
+  if (!options.dense) formats::sleep_if_sound(problem, problem.block_counts);
   problem.blocks = formats::solid_blocks(problem);
 }
 
@@ -106,6 +108,7 @@ void add_problem_options(CLI::App& command, BenchOptions& options) {
       ->check(from_one_to(limits::cells_per_axis));
   command.add_option("--round-steps", options.round_steps, "Steps between two ghost fills")
       ->check(from_one_to(limits::round_steps));
+  command.add_flag("--dense", options.dense, "Compute every cell at every step");
   command.add_option("--seed", options.seed, "Of the inputs")->capture_default_str();
   command.add_option("--kind", options.kind, "The kind of job")
       ->check(CLI::IsMember(kinds()))

@@ -73,9 +73,10 @@ Resources read_resources(const Entry& entry) {
 
 JobFile parse_job(std::string_view text, Syntax syntax, Arrays arrays) {
   const Json document = parse_document(text, syntax);
-  const Section root = Entry(&document, "")
-                           .section({"kind", "name", "accept", "grid", "time", "model", "tissue",
-                                     "differentiate", "beat", "fit", "resources", "inputs"});
+  const Section root =
+      Entry(&document, "")
+          .section({"kind", "name", "accept", "grid", "time", "model", "tissue", "differentiate",
+                    "dense", "beat", "fit", "resources", "inputs"});
   JobFile job{.arrays = std::move(arrays), .keys = document.dump()};
   if (!root["kind"]) root["kind"].reject(R"("forward", "gradient" or "fit")");
   job.kind = static_cast<JobKind>(root["kind"].choice({"forward", "gradient", "fit"}));
@@ -84,6 +85,7 @@ JobFile parse_job(std::string_view text, Syntax syntax, Arrays arrays) {
     root["name"].reject(fmt::format("at most {} bytes long", limits::name_length));
   }
   job.accepted = read_accepted(root["accept"]);
+  if (root["dense"]) job.dense = root["dense"].boolean();
   job.grid = read_grid(root["grid"]);
   read_inputs(root["inputs"], job);
   job.time = read_time(root["time"]);

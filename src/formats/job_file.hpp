@@ -108,6 +108,7 @@ struct JobFile {
   JobKind kind = JobKind::gradient;
   std::string label;
   Accepted accepted;
+  bool dense = false;  ///< Whether every cell is computed at every step.
   GridSpec grid;
   TimeSpec time;
   std::string model;

@@ -52,14 +52,24 @@ class Preparation {
  private:
   bool is_heart_tissue() const { return file_.parameters.contains("sigma_l"); }
 
+  Index own_blocks() const {
+    const int radius = equation_of(job_.problem).info().radius;
+    return file_.grid.blocks.value_or(default_blocks(job_.problem.grid.shape, radius));
+  }
+
+  bool has_receivers() const {
+    return std::ranges::any_of(file_.beats, [](const BeatSpec& beat) {
+      return !std::holds_alternative<std::monostate>(beat.receivers);
+    });
+  }
+
   void lay_out(bool as_one_block) {
     model::Problem& problem = job_.problem;
     problem.model = file_.model;
     problem.model_version = equation_of(problem).info().version;
     problem.grid = find_grid(file_, shelf_);
     if (!as_one_block) {
-      const int radius = equation_of(problem).info().radius;
-      problem.block_counts = file_.grid.blocks.value_or(default_blocks(problem.grid.shape, radius));
+      problem.block_counts = own_blocks();
       check_partition(problem.partition());
     }
     problem.round_steps = file_.time.round_steps.value_or(default_round_steps(problem));
@@ -69,6 +79,7 @@ class Preparation {
   void open_fields() {
     if (file_.grid.mask) mask_.emplace(*file_.grid.mask, shelf_, job_.problem.grid);
     parameters_.emplace(file_, shelf_, job_);
+    if (!file_.dense && !has_receivers()) sleep_if_sound(job_.problem, own_blocks());
     for (int beat = 0; beat < std::ssize(file_.beats); ++beat) {
       beats_.emplace_back(file_, beat, shelf_, job_.problem, mask_, threads_);
     }

@@ -57,6 +57,10 @@ Index default_blocks(const Index& shape, int radius);
 /// The k of a job that names none: the equation's own, lowered for very small blocks.
 int default_round_steps(const model::Problem& problem);
 
+/// Sets Problem::sleeps if the problem may, and if `counts` blocks, which are the job's own, are
+/// thick enough. It then lowers k to a divisor of a period. Call it before blocks are found.
+void sleep_if_sound(model::Problem& problem, const Index& counts);
+
 /// Problem::blocks for a grid that is all tissue. It needs the grid, block_counts, round_steps and
 /// model, and works out each distinct shape of block once.
 std::vector<model::BlockInfo> solid_blocks(const model::Problem& problem);

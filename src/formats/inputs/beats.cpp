@@ -15,15 +15,19 @@ namespace {
 
 using model::Observation;
 
-Spread cut_region(const Field& region, const std::string& name, const Block& block) {
-  Spread covered;
+Spread cut_region(const Field& region, const std::string& name, const Block& block,
+                  std::array<Tally, 3>& extent) {
+  std::array<Spread, 3> covered;
   Values values = region.read(block.cells, block.cells.owned());
-  for (double& value : values) {
-    value = is_set(value) ? 1 : 0;
-    if (value != 0) ++covered.count;
-  }
+  block.cells.for_each(block.cells.owned(), [&](Index cell, std::size_t i) {
+    values[i] = is_set(values[i]) ? 1 : 0;
+    if (values[i] == 0) return;
+    const Point position = block.cells.grid().position(cell);
+    for (int axis = 0; axis < 3; ++axis) covered[axis].add(position[axis]);
+  });
+  for (int axis = 0; axis < 3; ++axis) extent[axis].add(covered[axis]);
   block.emit(name, Bytes::adopt(std::move(values)));
-  return covered;
+  return covered[0];
 }
 
 /// A stencil model's source lies between cells, and touches those that are less than a cell away.
@@ -174,7 +178,7 @@ void BeatCutter::cut_cotangent(const Field& cotangent, const Block& block) const
 void BeatCutter::cut(const Block& block) {
   for (Source& source : sources_) {
     if (source.region) {
-      source.covered.add(cut_region(*source.region, source.stimulus.region, block));
+      source.covered.add(cut_region(*source.region, source.stimulus.region, block, source.extent));
       continue;
     }
     if (!spec_.timed) {
@@ -229,6 +233,10 @@ model::Beat BeatCutter::finish(const model::Problem& problem, Notes& notes) cons
     if (spec_.timed && !source.region &&
         source.without_slack.total().count < source.covered.total().count) {
       stimulus = with_slack(stimulus, problem.grid);
+    }
+    for (int axis = 0; source.region && problem.sleeps && axis < 3; ++axis) {
+      stimulus.lo[axis] = source.extent[axis].total().least;
+      stimulus.hi[axis] = source.extent[axis].total().most;
     }
     lay_on_steps(spec, problem, stimulus);
     shape_in_time(spec, source.wavelet, problem, stimulus);

@@ -55,6 +55,7 @@ class BeatCutter {
     ArrayPtr wavelet;
     Tally covered;
     Tally without_slack;
+    std::array<Tally, 3> extent;  ///< Of a region's cells, in mm along each axis.
   };
 
   void take_receivers(ArrayShelf& shelf, const Grid& grid, const std::optional<Field>& mask);

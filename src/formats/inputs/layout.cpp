@@ -1,11 +1,13 @@
 #include "formats/inputs/layout.hpp"
 
 #include <algorithm>
+#include <bit>
 #include <span>
 
 #include "formats/limits.hpp"
 #include "formats/parallel.hpp"
 #include "formats/prepare.hpp"
+#include "model/band/premises.hpp"
 
 namespace adhex::formats {
 namespace {
@@ -169,6 +171,17 @@ int default_round_steps(const model::Problem& problem) {
     steps = std::min(steps, grid.shape[axis] / problem.block_counts[axis] / (4 * info.radius));
   }
   return std::max(steps, 1);
+}
+
+void sleep_if_sound(model::Problem& problem, const Index& counts) {
+  constexpr bool engine_sleeps = false;
+  if (!engine_sleeps || !model::may_sleep(problem)) return;
+  for (int axis = 0; axis < 3; ++axis) {
+    if (counts[axis] > 1 && problem.grid.shape[axis] / counts[axis] < 2 * band::tile_side) return;
+  }
+  problem.sleeps = true;
+  const unsigned steps = std::min(problem.round_steps, band::period_steps);
+  problem.round_steps = static_cast<int>(std::bit_floor(steps));
 }
 
 }  // namespace adhex::formats
