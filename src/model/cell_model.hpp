@@ -64,8 +64,10 @@ struct CellParameter {
 struct CellBand {
   double floor;  ///< A voltage that is this close to a resting cell's counts as rest.
   /// A resting cell that is set to this voltage goes through a plateau, which damps disturbances.
-  /// Without one, tiles never freeze.
   std::optional<double> peak;
+  /// For a plateau that damps too little: a speed that fronts exceed, in mm/ms at a diffusivity of
+  /// 1 mm^2/ms, so that they outrun disturbances. With neither this nor a peak, nothing freezes.
+  std::optional<double> least_speed;
   double wait = 0;     ///< ms from a tile's last crossing until it may freeze.
   double lengths = 0;  ///< Screening lengths from a frozen tile to any cell that has yet to cross.
 };

@@ -1,6 +1,7 @@
 #include "model/band/lone_cell.hpp"
 
 #include <algorithm>
+#include <cmath>
 
 #include "base/numerics.hpp"
 #include "model/tissue.hpp"
@@ -19,6 +20,25 @@ std::optional<Values> uniform_parameters(const Problem& problem) {
     values.push_back(*parameter.uniform);
   }
   return values;
+}
+
+/// Whether the tissue is so even, and the grid so fine, that no front should fall below `speed`.
+bool keeps_speed(const Problem& problem, double speed) {
+  constexpr double coarsest = 1.3;  // Screening lengths to a cell.
+  const auto value = [&](std::string_view name) {
+    return std::ranges::find(problem.parameters, name, &Parameter::name)->uniform.value_or(NAN);
+  };
+  std::uint64_t cells = 0;
+  for (const BlockInfo& block : problem.blocks) cells += block.cells;
+  bool keeps = cells == problem.grid.box().size();
+  for (int axis = 0; axis < 3; ++axis) {
+    const double spacing = problem.grid.thin(axis) ? 0 : problem.grid.spacing[axis];
+    for (const char* sigma : {"sigma_l", "sigma_t"}) {
+      keeps = keeps &&
+              speed * spacing * std::sqrt(value("chi") * value("cm") / value(sigma)) <= coarsest;
+    }
+  }
+  return keeps;
 }
 
 class Cell {
@@ -81,7 +101,10 @@ std::optional<CellBand> declared_band(const Problem& problem) {
   const ScalarCell* cell = equation_of(problem).scalar_cell();
   if (cell == nullptr) return std::nullopt;
   const std::optional<Values> values = uniform_parameters(problem);
-  return values ? cell->band(values->data() + 1, values->front()) : std::nullopt;
+  auto band = values ? cell->band(values->data() + 1, values->front()) : std::nullopt;
+  if (band && band->least_speed && !keeps_speed(problem, *band->least_speed))
+    band->least_speed.reset();
+  return band;
 }
 
 LoneCell::LoneCell(const Problem& problem, const CellBand& band)

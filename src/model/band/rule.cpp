@@ -20,7 +20,9 @@ using band::never;
 constexpr int stimulus_margin = 40;
 /// The most that a cell beside a tile may be from rest when that tile wakes, in floors.
 constexpr double rim_floors = 100;
-constexpr int deepest = 0xfff;
+constexpr int deepest = 1 << 28;
+/// A depth rises a tile at a time, so it may lag behind a front by this many screening lengths.
+constexpr double depth_lag = 8;
 
 enum class Phase : std::uint8_t { empty, asleep, awake, frozen };
 
@@ -152,10 +154,11 @@ struct BandRule::State {
 
   /// Damping weakens as a plateau ages, so the run's end sets it.
   double damping(const Tile& tile) const {
+    if (constants.least_speed) return *constants.least_speed * *constants.least_speed;
     return lone.damping(band::period_of(problem.steps) - tile.first_crossing);
   }
 
-  /// For an awake tile whose cells have all crossed. Returns its new depth.
+  /// For a tile whose cells have all crossed. Returns its new depth.
   int deepen(Index at, int period) {
     const Tile* tile = &(*this)[at];
     std::optional<Thickness>& thickness = thicknesses[owned.index(at)];
@@ -166,6 +169,12 @@ struct BandRule::State {
       const int nearer = std::min(tile[offsets[d]].depth, tile[-offsets[d]].depth);
       gap = std::min(gap, nearer);
       depth = std::min(depth, nearer + (*thickness)[d]);
+    }
+    if (!mask[at].awake(period)) {
+      const double frozen = (period - mask[at].freezes) * (band::period_steps * problem.dt);
+      const double needed = constants.lengths - depth_lag + damping(*tile) * frozen;
+      holds = holds && (gap == deepest || gap >= needed * parts_per_length);
+      return depth;
     }
     const double quiet = (period - tile->busy_until) * (band::period_steps * problem.dt);
     if (quiet >= constants.wait && gap >= constants.lengths * parts_per_length &&
@@ -179,7 +188,8 @@ struct BandRule::State {
     std::vector<std::pair<Tile*, int>> depths;
     owned.for_each([&](Index at) {
       Tile& tile = (*this)[at];
-      if (tile.uncrossed == 0 && mask[at].awake(period))
+      if (tile.cells > 0 && tile.uncrossed == 0 &&
+          (mask[at].awake(period) || constants.least_speed))
         depths.emplace_back(&tile, deepen(at, period));
     });
     for (const auto& [tile, depth] : depths) tile->depth = depth;
@@ -207,7 +217,8 @@ BandRule::BandRule(const Problem& problem, const Cells& cells)
 BandRule::~BandRule() = default;
 
 void BandRule::set_parameters(const Fields& padded) {
-  if (state_->constants.peak) state_->screening = Screening(state_->problem, state_->cells, padded);
+  if (state_->constants.peak || state_->constants.least_speed)
+    state_->screening = Screening(state_->problem, state_->cells, padded);
 }
 
 void BandRule::start(int beat) {
@@ -218,7 +229,7 @@ void BandRule::start(int beat) {
   s.thicknesses.assign(s.owned.size(), std::nullopt);
   s.holds = true;
   // A negative stimulus can end a plateau early.
-  s.freezes = s.constants.peak &&
+  s.freezes = (s.constants.peak || s.constants.least_speed) &&
               std::ranges::all_of(stimuli, [](const Stimulus& one) { return one.amplitude >= 0; });
   for (const Stimulus& stimulus : stimuli) s.plan(stimulus);
   s.wake_those_due(0);

@@ -27,6 +27,14 @@ struct AlievPanfilov {
     const double largest_w = k * (1 + a) * (1 + a) / 4;
     return (k * (1 - a) + largest_w) / time_scale;
   }
+
+  static std::optional<CellBand> band(const auto& parameter, double threshold) {
+    const auto& [k, a, epsilon, mu_1, mu_2, time_scale] = parameter;
+    const bool rests = 0.08 <= a && a <= 0.2;
+    const bool has_plateau = k >= 6 && epsilon <= 0.01 && mu_1 <= 0.3 && mu_2 >= 0.2;
+    if (!rests || !has_plateau || threshold < 0.3 || threshold > 0.7) return std::nullopt;
+    return CellBand{.floor = 1e-14, .peak = 1, .wait = 27 * time_scale / k, .lengths = 24};
+  }
 };
 
 ADHEX_CELL_MODEL(AlievPanfilov)

@@ -308,6 +308,21 @@ struct TenTusscher {
   }
 
   static double stiffness(const auto& parameter) { return std::get<ten_tusscher::g_na>(parameter); }
+
+  static std::optional<CellBand> band(const auto& parameter, double threshold) {
+    const auto values = std::apply([](auto... each) { return std::array{each...}; }, parameter);
+    for (std::size_t i = 0; i < values.size(); ++i) {
+      const double factor = values[i] / parameters[i].fallback;
+      const bool shapes_rest =
+          i == ten_tusscher::g_na || i == ten_tusscher::g_k1 || i >= ten_tusscher::k_o;
+      if (factor > 1.5 || (shapes_rest && factor < 0.45)) return std::nullopt;
+    }
+    if (threshold < -40 || threshold > 0) return std::nullopt;
+    CellBand band{.floor = 1e-12, .wait = 4, .lengths = 24};
+    const bool brisk = values[ten_tusscher::g_na] >= 14 && values[ten_tusscher::k_o] <= 6;
+    if (brisk) band.least_speed = 1.2;
+    return band;
+  }
 };
 
 ADHEX_CELL_MODEL(TenTusscher)
