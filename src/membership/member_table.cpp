@@ -123,8 +123,8 @@ void MemberTable::change(const jobs::ChangeNode& change) {
 void MemberTable::measure(const NodeName& name, double pace) {
   MemberEntry& node = nodes_.at(name);
   const Offer& offer = node.record.offer;
-  node.health.measure(host_.now(),
-                      offer.keeper ? pace / (1 - etcd_threads / offer.capacity.threads) : pace);
+  node.health.measure(host_.now(), pace,
+                      offer.keeper ? 1 - etcd_threads / offer.capacity.threads : 1);
 }
 
 void MemberTable::publish_health() {

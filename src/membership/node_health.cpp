@@ -30,13 +30,13 @@ void Finding::confirm(Duration now) {
   until_ = now + 30s * (1 << times_);
 }
 
-void NodeHealth::measure(Duration now, double pace) {
-  lately_ += weight_lately * (pace - lately_);
-  usual_ += weight_usually * (pace - usual_);
+void NodeHealth::measure(Duration now, double pace, double available) {
+  lately_ += weight_lately * (pace / available - lately_);
   if (lately_ < (threads_.holds(now) ? recovered : slow)) {
     threads_.confirm(now);
   } else {
     threads_.lift();
+    usual_ += weight_usually * (pace - usual_);
   }
 }
 

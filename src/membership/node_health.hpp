@@ -24,7 +24,8 @@ class Finding {
 
 class NodeHealth {
  public:
-  void measure(Duration now, double pace);
+  /// It is not to blame for having only the `available` part of its threads' time.
+  void measure(Duration now, double pace, double available);
   void blame_disk(Duration now) { disk_.confirm(now); }
   /// The link holds the node's jobs to this pace.
   void blame_link(Duration now, double pace);
@@ -36,7 +37,8 @@ class NodeHealth {
   bool has_slow_link(Duration now) const { return link_.holds(now) && !threads_.holds(now); }
   /// What is slow, in words that can follow the node's name; empty if nothing is.
   std::string slowness(Duration now) const;
-  /// Over the last half minute of measures, to a tenth. It only orders nodes that count as equal.
+  /// Its pace over the last half minute of measures in any jobs, to a tenth, apart from the spells
+  /// in which it was found slow.
   double usual() const;
 
  private:

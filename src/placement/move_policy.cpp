@@ -15,7 +15,7 @@ constexpr double margin = 3;
 /// Nodes that stay free for this long are not just between two jobs.
 constexpr double seconds_to_stay_free = 8;
 /// A node has been slow for about this long before its rate shows it.
-constexpr double seconds_to_notice = 2;
+constexpr double seconds_to_notice = 3.5;
 constexpr int most_wariness = 64;
 /// Each of these without a move halves the wariness.
 constexpr Duration forgetting = 10min;
@@ -47,9 +47,10 @@ void MovePolicy::measure_move(Duration standstill) {
 }
 
 /// No less than a guess: blocks must load, and in reverse rebuild their forward states.
-double MovePolicy::cost(double rate) const {
+double MovePolicy::cost(double rate, double loading) const {
   const double evaluation_seconds = 1 / (rate * evaluations_);
-  const double guess = 1 + evaluation_seconds * (position_.phase == Phase::reverse ? 0.06 : 0.005);
+  const double rebuilding = evaluation_seconds * (position_.phase == Phase::reverse ? 0.06 : 0.005);
+  const double guess = std::max(loading, 1 + rebuilding);
   return costs_.contains(position_.phase) ? std::max(guess, costs_.at(position_.phase)) : guess;
 }
 
@@ -75,7 +76,7 @@ bool MovePolicy::advises(const MoveEstimate& estimate) {
   if (progress <= 0) return false;
   const double lasted = seconds(now_.time - evidence_->since.time);
   const double rate = progress / lasted;
-  const double price = cost(rate / (1 - estimate.gain));
+  const double price = cost(rate / (1 - estimate.gain), estimate.loading);
   const int wary = wariness();
   const bool sure = estimate.speculative ? evidence_->seconds_lost >= wary * price
                                          : lasted >= wary * std::max(price, seconds_to_stay_free);

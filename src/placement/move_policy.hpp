@@ -19,6 +19,7 @@ struct MoveEstimate {
   double gain = 0;  ///< The part of the job's time that it would save.
   /// It rests on measured speeds, which drift, and not only on which nodes are free.
   bool speculative = true;
+  double loading = 0;  ///< The seconds that a node would take to save its blocks and load others.
 };
 
 class MovePolicy {
@@ -51,7 +52,7 @@ class MovePolicy {
   };
   void advance(const Standing& standing);
   void measure_move(Duration standstill);
-  double cost(double rate) const;
+  double cost(double rate, double loading) const;
   int wariness() const;
 
   double evaluations_;

@@ -10,6 +10,8 @@ constexpr double small_core_seconds = 30;
 constexpr std::uint64_t headroom_divisor = 10;
 /// Speeds within this factor of the median count as equal: measurements are noisier than that.
 constexpr double speed_noise = 1.3;
+/// Healthy machines fall to half their pace while they write saves or touch fresh memory.
+constexpr double straggling_pace = 0.4;
 /// Jobs that wait for something other than each other would leave time unused, however many came.
 constexpr int most_crowding = 4;
 constexpr double nearly_full = 0.85;
@@ -42,8 +44,10 @@ double Occupancy::Use::slack() const {
 
 Occupancy::Occupancy(const MemberTable& members, NodeName leader) : leader_(std::move(leader)) {
   for (const auto& [name, node] : members.nodes()) {
-    uses_.emplace_hint(uses_.end(), name,
-                       Use{&node, node.record.offer.capacity.speed * members.pace(node)});
+    const double pace = members.pace(node);
+    const bool straggles = pace < (node.slow_link ? 1 : straggling_pace);
+    const double speed = node.record.offer.capacity.speed * (straggles ? pace : 1);
+    uses_.emplace_hint(uses_.end(), name, Use{&node, speed, straggles});
   }
   level_speeds();
 }

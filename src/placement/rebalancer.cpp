@@ -9,6 +9,35 @@ namespace adhex::control {
 namespace {
 
 constexpr std::size_t looks_per_tick = 8;
+/// Moves took 3 to 38 s with 4 million cells on each node, on disks that write 150 MB/s.
+constexpr double loading_seconds_per_cell = 2e-6;
+
+/// A straggler from which `plan` takes blocks, if there is one.
+std::optional<NodeName> relieved_by(const Plan& plan, const LiveJob& live,
+                                    const Occupancy& occupancy) {
+  const Placement& placement = live.run.placement;
+  for (std::size_t block = 0; block < placement.node_of_block.size(); ++block) {
+    const NodeName& node = placement.of(block);
+    if (block < plan.placement.node_of_block.size() && plan.placement.of(block) == node) continue;
+    if (occupancy.of(node).straggles) return node;
+  }
+  return std::nullopt;
+}
+
+/// Relieving a straggler wins back only the time for which the typical node waits.
+double idle_share(const LiveJob& live) {
+  std::vector<float> busy = live.standing.busy;
+  if (busy.empty()) return 1;
+  std::ranges::sort(busy);
+  return 1 - busy[(busy.size() - 1) / 2];
+}
+
+double loading_seconds(const Plan& plan) {
+  Weight all;
+  for (const Weight& weight : plan.weights) all += weight;
+  return loading_seconds_per_cell * static_cast<double>(all.cells) /
+         static_cast<double>(plan.weights.size());
+}
 
 }  // namespace
 
@@ -80,9 +109,10 @@ void Rebalancer::look_at(LiveJob& live, const Occupancy& occupancy) {
     return;
   }
   const std::vector<Candidate> nodes = occupancy.candidates(live.job, Occupancy::Scope::up);
-  const double gain = 1 - plan->seconds / seconds_of(live.demand, nodes, live.run.placement);
-  const std::optional<NodeName> slow = relieved_by(*plan, live);
-  if (!policies_.at(live.id).advises({gain, slow.has_value()})) return;
+  double gain = 1 - plan->seconds / seconds_of(live.demand, nodes, live.run.placement);
+  const std::optional<NodeName> slow = relieved_by(*plan, live, occupancy);
+  if (slow) gain = std::min(gain, idle_share(live));
+  if (!policies_.at(live.id).advises({gain, slow.has_value(), loading_seconds(*plan)})) return;
   if (!slow) {
     moves_.after_save(live, fmt::format("it runs faster on {} nodes as they are now",
                                         plan->placement.nodes.size()));
@@ -92,17 +122,6 @@ void Rebalancer::look_at(LiveJob& live, const Occupancy& occupancy) {
   const std::string cause = *slow + " " + node.health.slowness(host_.now());
   // A save would have to cross the slow link.
   node.slow_link ? moves_.now(live, cause) : moves_.after_save(live, cause);
-}
-
-/// A slow node from which `plan` takes blocks, if there is one.
-std::optional<NodeName> Rebalancer::relieved_by(const Plan& plan, const LiveJob& live) const {
-  const Placement& placement = live.run.placement;
-  for (std::size_t block = 0; block < placement.node_of_block.size(); ++block) {
-    const NodeName& node = placement.of(block);
-    if (block < plan.placement.node_of_block.size() && plan.placement.of(block) == node) continue;
-    if (members_.pace(*members_.find(node)) < 1) return node;
-  }
-  return std::nullopt;
 }
 
 }  // namespace adhex::control

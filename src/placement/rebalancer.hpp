@@ -27,7 +27,6 @@ class Rebalancer {
   /// Looks at the next few jobs, and returns how many blocks they have.
   int look_around();
   void look_at(LiveJob& live, const Occupancy& occupancy);
-  std::optional<NodeName> relieved_by(const Plan& plan, const LiveJob& live) const;
 
   Host& host_;
   const MemberTable& members_;

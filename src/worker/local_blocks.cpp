@@ -11,6 +11,8 @@ namespace {
 
 /// How much of the pace is left after each tick.
 constexpr double pace_memory = 0.9;
+/// A rate rests on at least this much recent time in the kernel.
+constexpr double least_measured_seconds = 0.02;
 
 std::size_t count_here(const Setup& setup, const NodeName& node) {
   const auto place = std::ranges::find(setup.placement.nodes, node) - setup.placement.nodes.begin();
@@ -136,6 +138,7 @@ void LocalBlocks::end_task(std::size_t index, const TaskResult& task, Duration t
   Member& member = members_.at(index);
   sweep::Context& context = member.slot->block->context();
   member.tick = context.tick;
+  measure(index, context.spent, took);
   account(std::exchange(context.spent, {}), took);
   if (task.request != nullptr) return serve(index, *task.request);
   if (!task.fault) return finish(index);
@@ -165,6 +168,15 @@ void LocalBlocks::serve(std::size_t index, const sweep::Request& request) {
              sweep::Request(request));
 }
 
+/// A block that mostly sleeps spends its time on ghosts and bookkeeping, and tells nothing of the
+/// machine.
+void LocalBlocks::measure(std::size_t index, const sweep::Spent& spent, Duration took) {
+  const std::uint64_t cells = problem_->blocks[sweep::original_of(*problem_, index)].cells;
+  if (4 * spent.cell_steps < cells * problem_->round_steps) return;
+  recent_.cell_steps += static_cast<double>(spent.cell_steps);
+  recent_.kernel += std::max(seconds(took) - spent.packing - spent.saving, 0.0);
+}
+
 void LocalBlocks::account(sweep::Spent spent, Duration took) {
   const double named = spent.computing + spent.recomputing + spent.packing + spent.saving;
   effort_.add({.computing = spent.computing,
@@ -174,7 +186,6 @@ void LocalBlocks::account(sweep::Spent spent, Duration took) {
                .other = std::max(seconds(took) - named, 0.0),
                .cell_steps = spent.cell_steps});
   busy_ += took;
-  recent_.cell_steps += static_cast<double>(spent.cell_steps);
   recent_.busy += seconds(took);
 }
 
@@ -182,8 +193,8 @@ void LocalBlocks::tick() {
   const double offered =
       seconds(host_.now() - std::exchange(last_tick_, host_.now())) * host_.threads();
   effort_.waiting += offered - seconds(std::exchange(busy_, {}));
-  recent_ = {recent_.cell_steps * pace_memory, recent_.busy * pace_memory,
-             (recent_.elapsed + offered) * pace_memory};
+  recent_ = {recent_.cell_steps * pace_memory, recent_.kernel * pace_memory,
+             recent_.busy * pace_memory, (recent_.elapsed + offered) * pace_memory};
 }
 
 Report LocalBlocks::report() const {
@@ -199,8 +210,9 @@ Report LocalBlocks::report() const {
     report.fastest_tick = std::max(report.fastest_tick, member.tick);
   }
   if (recent_.busy > 0 && recent_.elapsed > 0) {
+    const bool measured = recent_.kernel >= least_measured_seconds;
     report.paces.push_back({setup_.placement.node_of_block[members_.begin()->first],
-                            static_cast<float>(recent_.cell_steps / recent_.busy),
+                            static_cast<float>(measured ? recent_.cell_steps / recent_.kernel : 0),
                             static_cast<float>(recent_.busy / recent_.elapsed)});
   }
   router_.add_to(report);

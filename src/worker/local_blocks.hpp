@@ -58,6 +58,7 @@ class LocalBlocks {
   void end_task(std::size_t index, const TaskResult& task, Duration took);
   void finish(std::size_t index);
   void give_up_task();
+  void measure(std::size_t index, const sweep::Spent& spent, Duration took);
   void account(sweep::Spent spent, Duration took);
   void serve(std::size_t index, const sweep::Request& request);
 
@@ -84,6 +85,7 @@ class LocalBlocks {
   Duration last_tick_;
   struct Recent {
     double cell_steps = 0;
+    double kernel = 0;  ///< The seconds that they took.
     double busy = 0;
     double elapsed = 0;
   } recent_;

@@ -88,6 +88,26 @@ TEST(ASlowMachine, CostsAMinutesJobUnderFifteenPercentAndOnlyItsBlockMoves) {
   }
 }
 
+/// A gradient of 47 s whose nodes each hold 4 million cells.
+std::size_t epochs_of_large_blocks(double slowness, Duration spell) {
+  FakeCluster cluster({.nodes = 9, .threads = 4});
+  Job job = job_of({4, 2, 4}, {128, 128, 64});
+  job.problem.steps *= 47 / estimated_seconds(job, job.problem.blocks.front());
+  const JobId id = cluster.submit(alice, job);
+  sim::SimHost& host = cluster.world.host(cluster.start_of(id).assignment.placement.of(5));
+  cluster.world.run_for(5s);
+  host.slowness = slowness;
+  cluster.world.run_for(spell);
+  host.slowness = 1;
+  return cluster.wait(id).epoch;
+}
+
+TEST(LargeBlocks, MoveOnlyForAGrossAndLastingStraggler) {
+  EXPECT_EQ(epochs_of_large_blocks(4, 8s), 1U);
+  EXPECT_EQ(epochs_of_large_blocks(2.3, 60s), 1U);
+  EXPECT_EQ(epochs_of_large_blocks(4, 20s), 2U);
+}
+
 TEST(AKeeper, IsNotCalledSlowForWhatEtcdTakesAndIsTheLastToGetWork) {
   FakeCluster cluster({.nodes = 8});
   const JobId few = cluster.submit(alice, job_taking(40, {5, 1, 1}));
