@@ -30,9 +30,12 @@ struct Mask {
   Box tiles;
   std::vector<Life> lives;  ///< In C order.
 
+  static Box tiles_around(const Grid& grid, const Box& owned) {
+    return tiles_of(grid.pad(owned, tile_side));
+  }
   /// With every tile asleep.
   static Mask around(const Grid& grid, const Box& owned) {
-    const Box tiles = tiles_of(grid.pad(owned, tile_side));
+    const Box tiles = tiles_around(grid, owned);
     return {tiles, std::vector<Life>(tiles.size())};
   }
 

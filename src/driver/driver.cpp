@@ -249,7 +249,8 @@ Position Driver::position() const {
 }
 
 void Driver::time_recoveries() {
-  work_->recoveries.time(host_.now(), loaded_ ? std::optional(position()) : std::nullopt);
+  work_->recoveries.time(host_.now(), report_.effort,
+                         loaded_ ? std::optional(position()) : std::nullopt);
 }
 
 Standing Driver::standing() const {
@@ -262,7 +263,7 @@ Standing Driver::standing() const {
   if (saved && !assignment_.single_machine) standing.saved = saved->position;
 
   const std::uint64_t planned = program.planned_cell_steps();
-  const std::uint64_t done = report_.effort.cell_steps;
+  const std::uint64_t done = report_.effort.dense_cell_steps;
   standing.cell_steps_left = planned - std::min(planned, done);
   standing.fraction_done = std::clamp(program.fraction_done(done), 0.0, 1.0);
 

@@ -1,6 +1,7 @@
 // The scalars that a driver needs, beside the saved pieces, to go on with a job.
 #pragma once
 
+#include <set>
 #include <span>
 #include <vector>
 
@@ -31,7 +32,8 @@ struct EvaluationState {
   std::vector<BeatState> beats;
   sweep::Receipt receipt;
   int batch_beats = 1;  ///< How many run side by side, after `beats`.
-  ADHEX_FIELDS(prepared, beats, receipt, batch_beats)
+  std::set<int> dense;  ///< The beats that run with every tile awake, though the problem sleeps.
+  ADHEX_FIELDS(prepared, beats, receipt, batch_beats, dense)
 };
 
 struct JobState {
@@ -44,8 +46,9 @@ struct JobState {
   std::vector<std::vector<std::uint64_t>> set_aside;
   std::optional<schedule::Segments> segments;  ///< Of the beat that was saved.
   int depth = 0;  ///< How many checkpoints its saves were planned to hold.
+  std::uint32_t dense_reruns = 0;
   ADHEX_FIELDS(evaluations, receipt, optimiser, evaluation, earlier_effort, set_aside, segments,
-               depth)
+               depth, dense_reruns)
 };
 
 Bytes encode_state(const JobState& state);

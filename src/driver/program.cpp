@@ -44,6 +44,7 @@ Routine Program::run() {
   outcome_.misfit = misfit();
   for (const BeatState& beat : beats_) outcome_.beats.push_back(beat.outcome);
   outcome_.receipt = state_.receipt;
+  outcome_.dense_reruns = state_.dense_reruns;
 }
 
 /// The others hand over empty saves, since one is complete only when every team has.
@@ -149,12 +150,12 @@ double Program::misfit() const {
 
 void Program::plan_evaluation(bool reverse) {
   const std::uint64_t whole_batch = plan_.cell_steps(false, reverse);
-  const auto batchs_from = [this](int beat) {
+  const auto batches_from = [this](int beat) {
     return (problem_.beats.size() - beat + plan_.teams() - 1) / plan_.teams();
   };
-  whole_evaluation_ = whole_batch * batchs_from(0);
+  whole_evaluation_ = whole_batch * batches_from(0);
   planned_ +=
-      plan_.cell_steps(saves_.resumed(), reverse) + batchs_from(batch().end()) * whole_batch;
+      plan_.cell_steps(saves_.resumed(), reverse) + batches_from(batch().end()) * whole_batch;
 }
 
 double Program::fraction_done(std::uint64_t cell_steps) const {

@@ -52,6 +52,14 @@ Routine Program::run_batch(bool reverse) {
   beats_at_once_ = state_.evaluation.batch_beats = now.beats;
   sweep::Totals measured;
   co_await stage(forward_ops(now, reverse), measured, tick);
+  if (needs_dense_rerun(now, measured)) {
+    TeamOps discard(plan_.teams(), Ops{sweep::Settle{false}});
+    co_await stage(std::move(discard), measured, problem_.rounds());
+    planned_ += plan_.cell_steps(false, false);
+    saves_.end_beat(false);
+    co_return;
+  }
+  const std::vector<sweep::BandTotals> bands = measured.bands;
   std::vector<Screened> screened(now.beats);
   if (optimiser_) co_await screen(now, std::max(tick, problem_.rounds()), measured, screened);
 
@@ -69,9 +77,23 @@ Routine Program::run_batch(bool reverse) {
     const double offset = final_offset(beat, sums_of(measured, team));
     BeatState& state = state_.evaluation.beats.emplace_back(beat_state(beat, sums, offset));
     state.outcome.findings = std::move(screened[team].findings);
+    state.outcome.computed_share =
+        static_cast<double>(bands[team].awake) / static_cast<double>(bands[team].all);
+    state.outcome.ran_densely = state_.evaluation.dense.contains(now.first + team);
     state.misfit_as_before = screened[team].misfit_as_before;
     state.outcome.gain = final_gain(beat, sums_of(measured, team));
   }
+}
+
+/// Notes the beats in which a premise of the band's rule has failed.
+bool Program::needs_dense_rerun(const Batch& batch, const sweep::Totals& measured) {
+  const std::uint32_t before = state_.dense_reruns;
+  for (int team = 0; team < batch.beats; ++team) {
+    if (measured.bands.at(team).failures == 0) continue;
+    state_.evaluation.dense.insert(batch.first + team);
+    ++state_.dense_reruns;
+  }
+  return state_.dense_reruns > before;
 }
 
 /// Also opens the batch's saves.
@@ -81,6 +103,7 @@ Program::TeamOps Program::forward_ops(const Batch& batch, bool reverse) {
   for (int team = 0; team < plan_.teams(); ++team) {
     forward.saved_by = batch.follows(team);
     forward.beat = batch.first + forward.saved_by;
+    forward.dense = state_.evaluation.dense.contains(forward.beat);
     const model::Beat& beat = problem_.beats[forward.beat];
     ops.push_back({forward, sweep::Measure{given_offset(beat), beat.gain}});
     forward.carried.clear();

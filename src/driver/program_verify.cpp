@@ -70,7 +70,7 @@ Routine Program::verify_tangent(bool observed, double& slope) {
   const int beats = static_cast<int>(problem_.beats.size());
   Ops ops{sweep::Direct{}};
   for (int beat = 0; beat < beats; ++beat) {
-    ops.emplace_back(sweep::Tangent{beat, change_name(beat)});
+    ops.emplace_back(sweep::Tangent{beat, change_name(beat), beats_[beat].outcome.ran_densely});
     if (observed) ops.emplace_back(sweep::Dot{pull_name(beat), change_name(beat)});
   }
   if (observed) append_dots_with_direction(ops);
@@ -88,8 +88,11 @@ Routine Program::verify_transpose() {
   const int beats = static_cast<int>(problem_.beats.size());
   Ops ops;
   for (int beat = 0; beat < beats; ++beat) {
-    ops.emplace_back(sweep::Forward{
-        .beat = beat, .shape = plan_.shape(false), .reversed = true, .first_save = 1});
+    ops.emplace_back(sweep::Forward{.beat = beat,
+                                    .shape = plan_.shape(false),
+                                    .reversed = true,
+                                    .first_save = 1,
+                                    .dense = beats_[beat].outcome.ran_densely});
     ops.emplace_back(sweep::Reverse{change_name(beat)});
     ops.emplace_back(sweep::Dot{change_name(beat), change_name(beat)});
   }

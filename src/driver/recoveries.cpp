@@ -9,11 +9,18 @@ namespace {
 
 std::int64_t cell_steps_of(const Interruption& ended, const std::vector<EpochWork>& of_survivors,
                            std::uint64_t cells) {
-  const auto heard = static_cast<std::int64_t>(ended.standing.effort.cell_steps);
+  const auto heard = static_cast<std::int64_t>(ended.standing.effort.dense_cell_steps);
   const auto work = std::ranges::find(of_survivors, ended.epoch, &EpochWork::epoch);
   if (work == of_survivors.end() || work->cells == 0) return heard;
   const auto scaled = __int128_t{work->cell_steps} * std::max(cells, work->cells) / work->cells;
   return std::max(heard, static_cast<std::int64_t>(scaled));
+}
+
+/// Those of so many dense cell-steps that are computed, if as many are awake as in `effort`.
+std::uint64_t awake_of(std::uint64_t cell_steps, const Effort& effort) {
+  if (effort.dense_cell_steps == 0) return cell_steps;
+  return static_cast<std::uint64_t>(__uint128_t{cell_steps} * effort.cell_steps /
+                                    effort.dense_cell_steps);
 }
 
 }  // namespace
@@ -38,6 +45,7 @@ Recoveries::Recoveries(const Assignment& assignment, Amounts amounts, Duration n
 /// are counted to the end of the saved evaluation, so they may be negative.
 void Recoveries::count(const std::vector<EpochWork>& of_survivors) {
   effort_ = {};
+  redone_densely_.clear();
   auto next_had = static_cast<std::int64_t>(amounts_.left);
   auto recovery = all_.rbegin();
   const auto& interruptions = assignment_.interruptions;
@@ -47,21 +55,24 @@ void Recoveries::count(const std::vector<EpochWork>& of_survivors) {
     std::int64_t had = next_had;
     if (was.cell_steps_left) {
       const std::int64_t later = std::max(was.position.evaluation - recovery->saved.evaluation, 0);
-      had = static_cast<std::int64_t>(*was.cell_steps_left + was.effort.cell_steps) -
+      had = static_cast<std::int64_t>(*was.cell_steps_left + was.effort.dense_cell_steps) -
             later * static_cast<std::int64_t>(amounts_.evaluation);
     }
     recovery->redone_cell_steps = std::max<std::int64_t>(next_had - (had - done), 0);
+    redone_densely_.push_back(recovery->redone_cell_steps);
     next_had = had;
     Effort effort = was.effort;
-    effort.cell_steps = done;
+    effort.cell_steps = awake_of(done, was.effort);
+    effort.dense_cell_steps = done;
     effort_.add(effort);
   }
 }
 
-void Recoveries::time(Duration now, const std::optional<Position>& position) {
+void Recoveries::time(Duration now, const Effort& effort, const std::optional<Position>& position) {
   std::erase_if(began_, [&](const auto& entry) {
     Recovery& recovery = all_[entry.first];
     recovery.seconds = seconds(now - entry.second);
+    recovery.redone_cell_steps = awake_of(redone_densely_[all_.size() - 1 - entry.first], effort);
     return position && comes_before(recovery.position, *position);
   });
 }

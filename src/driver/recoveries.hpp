@@ -24,7 +24,8 @@ class Recoveries {
   /// far they came, and the lost ones can't have been far from them.
   void count(const std::vector<EpochWork>& of_survivors);
   /// Ends the recoveries that the job has made up, once its blocks are loaded and at `position`.
-  void time(Duration now, const std::optional<Position>& position);
+  /// This epoch's `effort` until then tells how much of what it redid was awake.
+  void time(Duration now, const Effort& effort, const std::optional<Position>& position);
 
   bool under_way() const { return !began_.empty(); }
   /// Those before the last save too.
@@ -36,7 +37,8 @@ class Recoveries {
   const Assignment& assignment_;
   Amounts amounts_;
   std::vector<Recovery> all_;
-  std::map<std::size_t, Duration> began_;  ///< Of each that is under way, by its place in all_.
+  std::vector<std::uint64_t> redone_densely_;  ///< For each interruption, from the last.
+  std::map<std::size_t, Duration> began_;      ///< Of each that is under way, by its place in all_.
   Effort effort_;
 };
 

@@ -14,7 +14,8 @@ enum class Role : std::uint8_t { checkpoint, sweep, carried, kept };
 
 Role role_of(const std::string& name) {
   if (sweep::round_of_state(name)) return Role::checkpoint;
-  if (name == sweep::samples_item || name == sweep::adjoint_item) return Role::sweep;
+  if (name == sweep::samples_item || name == sweep::adjoint_item || sweep::is_chunk(name))
+    return Role::sweep;
   const bool carried =
       name.starts_with("activation_") || name.starts_with("traces_") || name.starts_with("grad_");
   return carried ? Role::carried : Role::kept;
@@ -32,7 +33,7 @@ SaveTracker::SaveTracker(const Assignment& assignment, const Plan& plan)
   for (const ItemId& id : last_->manifest.items) {
     if (role_of(id.name) == Role::kept) kept_[id.name] = id;
     if (role_of(id.name) == Role::carried) carried_[id.name] = id;
-    if (const auto round = sweep::round_of_state(id.name)) inherited_[*round] = id;
+    if (sweep::round_of_state(id.name) || sweep::is_chunk(id.name)) inherited_[id.name] = id;
     if (id.name == sweep::samples_item && first_tick() > rounds_) all_samples_ = id;
   }
 }
@@ -144,10 +145,14 @@ SaveTracker::Items SaveTracker::items_at(int tick) {
     items[sweep::samples_item] = *all_samples_;
     items[sweep::adjoint_item] = item(save, sweep::adjoint_item);
   }
+  for (const int end : sweep::chunk_ends(rounds_, tick)) {
+    const std::string name = sweep::chunk_item(end);
+    items[name] = end > first_tick() ? item(beat_->first_save + end, name) : inherited_.at(name);
+  }
   for (const auto& [round, first_tick, slot] : checkpoints_at(tick)) {
     if (round != tick && planted("save-drops-checkpoints")) continue;
     const std::string name = sweep::state_item(round);
-    items[name] = first_tick ? item(beat_->first_save + *first_tick, name) : inherited_.at(round);
+    items[name] = first_tick ? item(beat_->first_save + *first_tick, name) : inherited_.at(name);
   }
   return items;
 }

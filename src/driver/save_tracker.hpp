@@ -81,7 +81,7 @@ class SaveTracker {
   std::optional<Beat> beat_;
   Items carried_;
   std::optional<ItemId> all_samples_;
-  std::map<int, ItemId> inherited_;  ///< Checkpoints, by round.
+  Items inherited_;  ///< The checkpoints and chunks that the beat goes on from.
 };
 
 }  // namespace adhex::driver

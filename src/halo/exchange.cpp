@@ -30,35 +30,54 @@ bool is_exposed(Index direction) {
 
 }  // namespace
 
-std::size_t Exchange::Side::size(std::span<const Array> arrays) const {
+std::size_t Exchange::Side::size(const Payload& payload) const {
   std::size_t total = 0;
-  for (const Array& array : arrays) total += of(array).size();
+  for (const Array& array : payload.arrays) total += of(array).size(payload.tiles);
   return total;
+}
+
+std::vector<Part> Exchange::Side::parts(const Payload& payload) const {
+  std::vector<Part> parts;
+  std::size_t first = 0;
+  for (const Array& array : payload.arrays) {
+    of(array).list(payload.tiles, first, parts);
+    first += of(array).part_count();
+  }
+  return parts;
+}
+
+std::uint64_t Exchange::Side::mask_hash(const Name& name, const Payload& payload,
+                                        const Bytes& signals) const {
+  if (payload.tiles.mask == nullptr) return 0;
+  const std::uint64_t key = salt(name.occasion, name.direction, 0);
+  return deep.tiles_hash(payload.tiles, key) + mix(key + checksum(signals.view()).low);
 }
 
 Exchange::Exchange(const Partition& partition, BlockId block, const Cells& cells, int shallow_depth,
                    const Layout& layout, const std::function<bool(BlockId)>& has_cells,
-                   BlockId first_id)
+                   BlockId first_id, bool tiled)
     : block_(first_id + block) {
   const std::vector<Link> shallow = plan(partition, block, shallow_depth);
   for (const Link& link : plan(partition, block, cells.depth())) {
     if (!has_cells(link.neighbour)) continue;
     Routes routes{first_id + link.neighbour, link.direction};
-    routes.ghost.deep = Route(cells, link.ghost, layout);
-    routes.edge.deep = Route(cells, link.edge, layout);
+    routes.ghost = {Route(cells, link.ghost, layout, tiled), {}, band::tiles_of(link.ghost)};
+    routes.edge = {Route(cells, link.edge, layout, tiled), {}, band::tiles_of(link.edge)};
     const auto inner = std::ranges::find(shallow, link.direction, &Link::direction);
     if (inner != shallow.end()) {
-      routes.ghost.shallow = Route(cells, inner->ghost, layout);
-      routes.edge.shallow = Route(cells, inner->edge, layout);
+      routes.ghost.shallow = Route(cells, inner->ghost, layout, tiled);
+      routes.edge.shallow = Route(cells, inner->edge, layout, tiled);
     }
-    if (routes.ghost.deep.size() + routes.edge.deep.size() > 0) links_.push_back(std::move(routes));
+    if (tiled || routes.ghost.deep.size() + routes.edge.deep.size() > 0)
+      links_.push_back(std::move(routes));
   }
 }
 
-std::vector<Message> Exchange::send(const Occasion& occasion, std::span<const Array> arrays,
-                                    Ledger& ledger) const {
+std::vector<Message> Exchange::send(const Occasion& occasion, const Payload& payload,
+                                    Ledger& ledger,
+                                    const std::function<Bytes(const Box&)>& signals) const {
   std::size_t total = 0;
-  for (const Routes& link : links_) total += link.outgoing(occasion.pass).size(arrays);
+  for (const Routes& link : links_) total += link.outgoing(occasion.pass).size(payload);
   ledger.expected_sent += total;
   auto [buffer, next] = Bytes::allocate<double>(total);
   std::size_t used = 0;
@@ -66,16 +85,20 @@ std::vector<Message> Exchange::send(const Occasion& occasion, std::span<const Ar
   std::vector<Message> messages;
   messages.reserve(links_.size());
   for (const Routes& link : links_) {
+    const Side& side = link.outgoing(occasion.pass);
     Message message{{occasion, block_, link.neighbour, -link.direction}};
-    for (std::size_t s = 0; s < arrays.size(); ++s) {
-      const Route& route = link.outgoing(occasion.pass).of(arrays[s]);
+    for (std::size_t s = 0; s < payload.arrays.size(); ++s) {
+      const Route& route = side.of(payload.arrays[s]);
+      double* field = payload.arrays[s].values;
       const std::uint64_t key = salt(occasion, -link.direction, s);
-      message.tally.add(transposed(occasion.pass) ? route.take(arrays[s].values, next, key)
-                                                  : route.read(arrays[s].values, next, key));
-      next += route.size();
+      message.tally.add(transposed(occasion.pass) ? route.take(field, next, key, payload.tiles)
+                                                  : route.read(field, next, key, payload.tiles));
+      next += route.size(payload.tiles);
     }
-    message.values = buffer.slice(used, link.outgoing(occasion.pass).size(arrays) * sizeof(double));
+    message.values = buffer.slice(used, side.size(payload) * sizeof(double));
     used += message.values.size();
+    if (signals) message.signals = signals(side.tiles);
+    message.mask_hash = side.mask_hash(message.name, payload, message.signals);
     ledger.sent.add(message.tally);
     messages.push_back(std::move(message));
   }
@@ -89,38 +112,40 @@ std::vector<Name> Exchange::expected(const Occasion& occasion) const {
   return names;
 }
 
-std::size_t Exchange::incoming(std::size_t link, Pass pass, std::span<const Array> arrays) const {
-  return links_[link].incoming(pass).size(arrays);
-}
-
 void Exchange::receive(const Occasion& occasion, std::span<const Message> messages,
-                       std::span<const Array> arrays, Ledger& ledger) const {
+                       const Payload& payload, Ledger& ledger) const {
   ADHEX_CHECK(messages.size() == links_.size());
   for (std::size_t l = 0; l < links_.size(); ++l) {
+    const Message& message = messages[l];
     const Name name = name_from(links_[l], occasion);
-    const std::size_t count = incoming(l, occasion.pass, arrays);
+    const Side& side = links_[l].incoming(occasion.pass);
+    const std::size_t count = side.size(payload);
     ledger.expected_applied += count;
-    if (messages[l].name != name) unsound(name, "has another name");
-    if (messages[l].values.size() != count * sizeof(double)) unsound(name, "has the wrong size");
-    const Tally applied = apply(links_[l], occasion, messages[l].values, arrays);
-    if (applied != messages[l].tally) unsound(name, "was not applied as it was sent");
+    if (message.name != name) unsound(name, "has another name");
+    if (message.mask_hash != side.mask_hash(name, payload, message.signals)) {
+      unsound(name, "has other tiles awake");
+    }
+    if (message.values.size() != count * sizeof(double)) unsound(name, "has the wrong size");
+    const Tally applied = apply(links_[l], occasion, message.values, payload);
+    if (applied != message.tally) unsound(name, "was not applied as it was sent");
     ledger.applied.add(applied);
   }
 }
 
 Tally Exchange::apply(const Routes& link, const Occasion& occasion, const Bytes& bytes,
-                      std::span<const Array> arrays) {
+                      const Payload& payload) {
   const bool aligned = std::bit_cast<std::uintptr_t>(bytes.data()) % alignof(double) == 0;
   const Values copy = aligned ? Values() : bytes.to_vector<double>();
   const double* next = aligned ? std::bit_cast<const double*>(bytes.data()) : copy.data();
   Tally applied;
-  for (std::size_t s = 0; s < arrays.size(); ++s) {
-    const Route& route = link.incoming(occasion.pass).of(arrays[s]);
+  for (std::size_t s = 0; s < payload.arrays.size(); ++s) {
+    const Route& route = link.incoming(occasion.pass).of(payload.arrays[s]);
+    double* field = payload.arrays[s].values;
     const std::uint64_t key = salt(occasion, link.direction, s);
     applied.add(transposed(occasion.pass)
-                    ? route.add(arrays[s].values, next, key, is_exposed(link.direction))
-                    : route.write(arrays[s].values, next, key));
-    next += route.size();
+                    ? route.add(field, next, key, is_exposed(link.direction), payload.tiles)
+                    : route.write(field, next, key, payload.tiles));
+    next += route.size(payload.tiles);
   }
   return applied;
 }

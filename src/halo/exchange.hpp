@@ -2,6 +2,9 @@
 //
 //   fill         send: read the edge                 receive: write the ghosts
 //   scatter-add  send: take the ghosts, zero them    receive: add to the edge, in plan order
+//
+// With a mask both walk only a link's awake tiles. A link still carries a message when it has none,
+// so silence never passes for sleep.
 #pragma once
 
 #include <span>
@@ -36,36 +39,52 @@ struct Array {
   bool deep = true;
 };
 
+/// What one exchange copies.
+struct Payload {
+  std::vector<Array> arrays;
+  Selection tiles;
+};
+
 class Exchange {
  public:
-  /// Links to empty blocks, and links with no simulated cell on either side, are left out.
-  /// Messages add `first_id` to the ids of the blocks that they name.
+  /// Links to empty blocks are left out. So are links with no simulated cell on either side, unless
+  /// it is `tiled`: see Route. Messages add `first_id` to the ids of the blocks that they name.
   Exchange(const Partition& partition, BlockId block, const Cells& cells, int shallow_depth,
            const Layout& layout, const std::function<bool(BlockId)>& has_cells,
-           BlockId first_id = 0);
+           BlockId first_id = 0, bool tiled = false);
 
-  /// One message for each link, in plan order.
-  std::vector<Message> send(const Occasion& occasion, std::span<const Array> arrays,
-                            Ledger& ledger) const;
+  /// One message for each link, in plan order. signals(), if it is given, tells of a box of tiles.
+  std::vector<Message> send(const Occasion& occasion, const Payload& payload, Ledger& ledger,
+                            const std::function<Bytes(const Box&)>& signals = {}) const;
 
   /// The names of the messages that receive() needs, in plan order.
   std::vector<Name> expected(const Occasion& occasion) const;
+  /// Those that a link's signals tell of.
+  const Box& ghost_tiles(std::size_t link) const { return links_[link].ghost.tiles; }
 
-  /// Throws Unsound unless each message is the expected one, and what was applied from it is what
-  /// its sender tallied.
-  void receive(const Occasion& occasion, std::span<const Message> messages,
-               std::span<const Array> arrays, Ledger& ledger) const;
+  /// Throws Unsound unless each message is the expected one, its sender had the same tiles awake,
+  /// and what was applied from it is what its sender tallied.
+  void receive(const Occasion& occasion, std::span<const Message> messages, const Payload& payload,
+               Ledger& ledger) const;
 
-  /// How many values receive() takes from a link.
-  std::size_t incoming(std::size_t link, Pass pass, std::span<const Array> arrays) const;
+  /// What send() puts on a link, and what receive() takes from it.
+  std::vector<Part> outgoing(std::size_t link, Pass pass, const Payload& payload) const {
+    return links_[link].outgoing(pass).parts(payload);
+  }
+  std::vector<Part> incoming(std::size_t link, Pass pass, const Payload& payload) const {
+    return links_[link].incoming(pass).parts(payload);
+  }
 
  private:
   /// The routes through one box, for deep and for shallow arrays.
   struct Side {
     Route deep;
     Route shallow;
+    Box tiles;
     const Route& of(const Array& array) const { return array.deep ? deep : shallow; }
-    std::size_t size(std::span<const Array> arrays) const;
+    std::size_t size(const Payload& payload) const;
+    std::vector<Part> parts(const Payload& payload) const;
+    std::uint64_t mask_hash(const Name& name, const Payload& payload, const Bytes& signals) const;
   };
   struct Routes {
     BlockId neighbour;
@@ -80,7 +99,7 @@ class Exchange {
     return {occasion, link.neighbour, block_, link.direction};
   }
   static Tally apply(const Routes& link, const Occasion& occasion, const Bytes& bytes,
-                     std::span<const Array> arrays);
+                     const Payload& payload);
 
   BlockId block_;
   std::vector<Routes> links_;

@@ -58,7 +58,9 @@ struct Message {
   Tally tally;  ///< The sender's, of the decoded values.
   Bytes values;
   bool coded = false;  ///< Whether `values` are a Predictor's, or plain doubles.
-  ADHEX_FIELDS(name, tally, values, coded)
+  Bytes signals;       ///< What the sender tells of its tiles on the link, when the mask changes.
+  std::uint64_t mask_hash = 0;  ///< Of those, and of the tiles that it has taken to be awake.
+  ADHEX_FIELDS(name, tally, values, coded, signals, mask_hash)
 };
 
 }  // namespace adhex::halo

@@ -5,30 +5,21 @@
 #include <bit>
 #include <cstring>
 #include <span>
-
-#include "halo/exchange.hpp"
+#include <utility>
 
 namespace adhex::halo {
 namespace {
 
-constexpr std::size_t group = Predictor::group;
 constexpr int order = 5;
-/// A wider miss would not fit one unaligned word, and is sent whole.
-constexpr unsigned widest_packed = 56;
 
 using Past = Predictor::Past;
-using Words = std::array<std::uint64_t, group>;
-
-constexpr std::size_t most_bytes = 1 + sizeof(Words);
-/// Eight more bytes at the end let the decoder read whole words.
-constexpr std::size_t padding = sizeof(std::uint64_t);
 
 [[gnu::always_inline]] inline std::uint64_t bits(double value) {
   return std::bit_cast<std::uint64_t>(value);
 }
 
 [[gnu::always_inline]] inline void fetch_ahead(const Past& past) {
-  const auto* ahead = static_cast<const char*>(static_cast<const void*>(&past + 32));
+  const auto* ahead = static_cast<const char*>(static_cast<const void*>(&past + 8));
   for (std::size_t line = 0; line < sizeof past; line += 64) __builtin_prefetch(ahead + line, 1, 2);
 }
 
@@ -59,43 +50,6 @@ struct Guess {
   }
 };
 
-/// A group is one byte with a width, then eight misses of that many bits.
-[[gnu::always_inline]] inline char* pack(const Words& misses, char* out) {
-  std::uint64_t any = 0;
-  for (const std::uint64_t miss : misses) any |= miss;
-  const unsigned width = std::bit_width(any);
-  if (width > widest_packed) {
-    *out = 64;
-    std::memcpy(out + 1, misses.data(), sizeof misses);
-    return out + most_bytes;
-  }
-  *out++ = static_cast<char>(width);
-  if (width == 0) return out;
-  std::uint64_t pending = 0;
-#pragma GCC unroll 8
-  for (unsigned i = 0; i < group; ++i) {
-    const unsigned bit = i * width;
-    pending |= misses[i] << bit % 8;
-    std::memcpy(out + bit / 8, &pending, sizeof pending);
-    pending >>= (bit % 8 + width) & ~7U;
-  }
-  return out + width;
-}
-
-/// Null if the group does not end by `end`.
-[[gnu::always_inline]] inline const char* unpack(const char* in, const char* end, Words& misses) {
-  const unsigned width = static_cast<unsigned char>(*in++);
-  if (width > 64 || width > end - in) return nullptr;
-  const std::uint64_t mask = width == 64 ? ~0ULL : (1ULL << width) - 1;
-#pragma GCC unroll 8
-  for (unsigned i = 0; i < group; ++i) {
-    std::uint64_t word = 0;
-    std::memcpy(&word, in + i * width / 8, sizeof word);
-    misses[i] = word >> i * width % 8 & mask;
-  }
-  return in + width;
-}
-
 // The arithmetic and the bits are done in turn for a batch of groups, since a vector that is loaded
 // just after its lanes were stored one by one stalls the processor.
 constexpr std::size_t batch = 32;
@@ -118,8 +72,7 @@ struct Encoding {
 #pragma omp simd
       for (std::size_t i = 0; i < group; ++i) {
         const Guess guess(pasts[g], i);
-        const std::uint64_t distance = bits(truth[g * group + i]) - bits(guess.value);
-        misses[g][i] = distance << 1 ^ -(distance >> 63);
+        misses[g][i] = zigzag(bits(truth[g * group + i]) - bits(guess.value));
         guess.learn(truth[g * group + i], seen, pasts[g], i);
       }
     }
@@ -140,8 +93,7 @@ struct Decoding {
 #pragma omp simd
       for (std::size_t i = 0; i < group; ++i) {
         const Guess guess(pasts[g], i);
-        const std::uint64_t distance = misses[g][i] >> 1 ^ -(misses[g][i] & 1);
-        values[i] = std::bit_cast<double>(bits(guess.value) + distance);
+        values[i] = std::bit_cast<double>(bits(guess.value) + unzigzag(misses[g][i]));
         guess.learn(values[i], seen, pasts[g], i);
       }
     }
@@ -187,24 +139,14 @@ int Predictor::begin(std::size_t count) {
   return std::exchange(seen_, std::min(seen_ + 1, order - 1));
 }
 
-Bytes Predictor::encode(const Bytes& values) {
-  const std::size_t count = values.size() / sizeof(double);
+char* Predictor::encode(const char* values, std::size_t count, char* out) {
   const int seen = begin(count);
-  auto [bytes, first] = Bytes::allocate<char>(past_.size() * most_bytes + padding);
-  char* end = run_widest(Encoding{values.data(), count, first}, past_, seen).out;
-  std::fill_n(end, padding, 0);
-  return bytes.slice(0, end - first + padding);
+  return run_widest(Encoding{values, count, out}, past_, seen).out;
 }
 
-Bytes Predictor::decode(const Bytes& coded, std::size_t count) {
+const char* Predictor::decode(const char* in, const char* end, std::size_t count, double* values) {
   const int seen = begin(count);
-  auto [bytes, first] = Bytes::allocate<double>(past_.size() * group);
-  const char* end = coded.data() + std::max(coded.size(), padding) - padding;
-  if (coded.size() < padding ||
-      run_widest(Decoding{coded.data(), end, first}, past_, seen).in != end) {
-    throw Unsound("a contribution could not be decoded");
-  }
-  return bytes.slice(0, count * sizeof(double));
+  return run_widest(Decoding{in, end, values}, past_, seen).in;
 }
 
 }  // namespace adhex::halo

@@ -8,22 +8,21 @@
 
 #include <vector>
 
-#include "base/bytes.hpp"
+#include "halo/bit_packing.hpp"
 
 namespace adhex::halo {
 
-/// One end of one stream. The two ends must see the same messages in the same order.
+/// One end of one stream. The two ends must see the same values in the same order.
 class Predictor {
  public:
   /// Starts again with no past.
   void forget() { seen_ = 0; }
 
-  /// `values` are doubles, as many as last time unless the past was forgotten.
-  Bytes encode(const Bytes& values);
-  /// Throws Unsound unless `coded` holds `count` values.
-  Bytes decode(const Bytes& coded, std::size_t count);
-
-  static constexpr std::size_t group = 8;
+  /// Codes `count` doubles, as many as last time unless the past was forgotten, and returns the end
+  /// of their groups: see bit_packing.hpp.
+  char* encode(const char* values, std::size_t count, char* out);
+  /// Writes whole groups of values. Returns null unless their code ends by `end`.
+  const char* decode(const char* in, const char* end, std::size_t count, double* values);
 
   /// The past of `group` values: the last, its ratio to the one before, the ratio of the last two
   /// ratios, and so on.

@@ -3,7 +3,9 @@
 #include <algorithm>
 #include <bit>
 #include <limits>
+#include <utility>
 
+#include "base/hash.hpp"
 #include "base/pipeline.hpp"
 #include "base/planted.hpp"
 
@@ -34,32 +36,67 @@ std::uint64_t term(std::uint64_t key, double value) {
 
 }  // namespace
 
-Route::Route(const Cells& cells, const Box& box, const Layout& layout) {
+Route::Route(const Cells& cells, const Box& box, const Layout& layout, bool tiled) {
+  if (tiled) {
+    const Box tiles = band::Mask::tiles_around(cells.grid(), cells.owned());
+    band::tiles_of(box).for_each([&](Index tile) {
+      append(cells, box.intersect(band::cells_of(tile)), layout, tiles.index(tile));
+    });
+  } else {
+    append(cells, box, layout, 0);
+  }
+  runs_.shrink_to_fit();
+}
+
+void Route::append(const Cells& cells, const Box& box, const Layout& layout, std::size_t tile) {
+  bool fresh = true;
   cells.for_each_run(box, [&](const CellRun& run) {
     const std::uint64_t first = cells.grid().global_index(run.first);
     for (int z = 0; z < run.count; ++z) {
       const std::size_t offset = layout(run.first + Index{0, 0, z});
       ADHEX_CHECK(offset < std::numeric_limits<std::uint32_t>::max());
-      const bool follows = !runs_.empty() && runs_.back().offset + runs_.back().count == offset &&
-                           runs_.back().cell + runs_.back().count == first + z;
-      const bool starts_part = size_ + z == (part_ends_.size() + 1) * part_values;
-      if (starts_part) part_ends_.push_back(runs_.size());
-      if (starts_part || !follows)
+      const bool starts_part = std::exchange(fresh, false) || parts_.back().count == part_values;
+      const auto runs = static_cast<std::uint32_t>(runs_.size());
+      if (starts_part) parts_.push_back({static_cast<std::uint32_t>(tile), 0, runs, runs});
+      if (starts_part || runs_.back().offset + runs_.back().count != offset ||
+          runs_.back().cell + runs_.back().count != first + z) {
         runs_.push_back({static_cast<std::uint32_t>(offset), 0, first + z});
+        ++parts_.back().end;
+      }
       ++runs_.back().count;
+      ++parts_.back().count;
     }
     size_ += run.count;
   });
-  runs_.shrink_to_fit();
+}
+
+std::size_t Route::size(const Selection& selection) const {
+  if (selection.mask == nullptr) return size_;
+  std::size_t size = 0;
+  for (const Runs& part : parts_) size += selection.has(part.tile) ? part.count : 0;
+  return size;
+}
+
+void Route::list(const Selection& selection, std::size_t first, std::vector<Part>& parts) const {
+  for (std::size_t i = 0; i < parts_.size(); ++i) {
+    if (selection.has(parts_[i].tile)) parts.push_back({first + i, parts_[i].count});
+  }
+}
+
+std::uint64_t Route::tiles_hash(const Selection& selection, std::uint64_t salt) const {
+  std::uint64_t hash = 0;
+  for (const Runs& part : parts_) {
+    if (selection.has(part.tile)) hash += mix(salt + runs_[part.begin].cell);
+  }
+  return hash;
 }
 
 /// Calls move(cell's value in the field, its place in the route, note), where note(value) tallies.
 /// Both the field and `values` are fetched ahead, since one core's misses set the pace.
 template <class Field, class Move>
-Tally Route::walk_part(std::size_t part, Field* field, const double* values, std::uint64_t salt,
-                       Move move) const {
+Tally Route::walk_runs(const Runs& part, std::size_t place, Field* field, const double* values,
+                       std::uint64_t salt, Move move) const {
   Tally tally;
-  std::size_t place = part * part_values;
   const auto walk_cells = [&](const Run& run, std::size_t first, auto known_count) {
     const std::size_t count = known_count;
     std::uint64_t key = salt + (run.cell + first) * cell_stride;
@@ -72,10 +109,9 @@ Tally Route::walk_part(std::size_t part, Field* field, const double* values, std
       });
     }
   };
-  const std::size_t end = part < part_ends_.size() ? part_ends_[part] : runs_.size();
-  for (std::size_t r = part == 0 ? 0 : part_ends_[part - 1]; r < end; ++r) {
+  for (std::size_t r = part.begin; r < part.end; ++r) {
     prefetch(field + runs_[std::min(r + runs_ahead, runs_.size() - 1)].offset);
-    if (values != nullptr) prefetch(values + std::min(place + runs_ahead * line_values, size_));
+    if (values != nullptr) fetch_ahead(values + place);
     const Run& run = runs_[r];
     std::size_t first = 0;
     for (; first + line_values < run.count; first += line_values) {
@@ -89,50 +125,78 @@ Tally Route::walk_part(std::size_t part, Field* field, const double* values, std
   return tally;
 }
 
+/// A long route is cut into stages, which idle threads may walk.
 template <class Field, class Move>
-Tally Route::walk(Field* field, const double* values, std::uint64_t salt, Move move) const {
-  if (part_ends_.empty()) return walk_part(0, field, values, salt, move);
-  std::vector<Tally> tallies(part_ends_.size() + 1);
-  Pipeline::run(static_cast<int>(tallies.size()), [&](Pipeline& /*pipeline*/, int part) {
-    tallies[part] = walk_part(part, field, values, salt, move);
+Tally Route::walk(Field* field, const double* values, std::uint64_t salt,
+                  const Selection& selection, Move move) const {
+  struct Stage {
+    std::size_t part = 0;
+    std::size_t place = 0;
+    Tally tally;
+  };
+  const auto walk_stage = [&](Stage& stage, std::size_t end) {
+    for (; stage.part < end; ++stage.part) {
+      const Runs& part = parts_[stage.part];
+      if (!selection.has(part.tile)) continue;
+      stage.tally.add(walk_runs(part, stage.place, field, values, salt, move));
+      stage.place += part.count;
+    }
+    return stage.tally;
+  };
+  Stage all;
+  if (size_ <= part_values) return walk_stage(all, parts_.size());
+  std::vector<Stage> starts(1);
+  for (; all.part < parts_.size(); ++all.part) {
+    if (all.place >= starts.back().place + part_values) starts.push_back(all);
+    if (selection.has(parts_[all.part].tile)) all.place += parts_[all.part].count;
+  }
+  starts.push_back(all);
+  Pipeline::run(static_cast<int>(starts.size()) - 1, [&](Pipeline& /*pipeline*/, int number) {
+    Stage stage{starts[number].part, starts[number].place};
+    starts[number].tally = walk_stage(stage, starts[number + 1].part);
   });
-  Tally total;
-  for (const Tally& tally : tallies) total.add(tally);
-  return total;
+  for (const Stage& stage : starts) all.tally.add(stage.tally);
+  return all.tally;
 }
 
-Tally Route::hash(const double* field, std::uint64_t salt) const {
-  return walk(field, nullptr, salt, [](double cell, std::size_t, auto note) { note(cell); });
+Tally Route::hash(const double* field, std::uint64_t salt, const Selection& selection) const {
+  return walk(field, nullptr, salt, selection,
+              [](double cell, std::size_t, auto note) { note(cell); });
 }
 
-Tally Route::read(const double* field, double* values, std::uint64_t salt) const {
-  return walk(field, values, salt,
+Tally Route::read(const double* field, double* values, std::uint64_t salt,
+                  const Selection& selection) const {
+  return walk(field, values, salt, selection,
               [=](double cell, std::size_t i, auto note) { note(values[i] = cell); });
 }
 
-Tally Route::write(double* field, const double* values, std::uint64_t salt) const {
-  return walk(field, values, salt,
+Tally Route::write(double* field, const double* values, std::uint64_t salt,
+                   const Selection& selection) const {
+  return walk(field, values, salt, selection,
               [=](double& cell, std::size_t i, auto note) { note(cell = values[i]); });
 }
 
-Tally Route::take(double* field, double* values, std::uint64_t salt) const {
-  return walk(field, values, salt, [=](double& cell, std::size_t i, auto note) {
+Tally Route::take(double* field, double* values, std::uint64_t salt,
+                  const Selection& selection) const {
+  return walk(field, values, salt, selection, [=](double& cell, std::size_t i, auto note) {
     note(values[i] = cell);
     cell = 0;
   });
 }
 
-Tally Route::add(double* field, const double* values, std::uint64_t salt, bool exposed) const {
+Tally Route::add(double* field, const double* values, std::uint64_t salt, bool exposed,
+                 const Selection& selection) const {
   const auto add_one = [](double& cell, double value, auto note) {
     cell += value;
     note(value);
   };
   if (!exposed) {
-    return walk(field, values, salt,
+    return walk(field, values, salt, selection,
                 [=](double& cell, std::size_t i, auto note) { add_one(cell, values[i], note); });
   }
-  return walk(field, values, salt, [&](double& cell, std::size_t i, auto note) {
-    const bool victim = i == size_ / 2;
+  const std::size_t middle = size(selection) / 2;
+  return walk(field, values, salt, selection, [&](double& cell, std::size_t i, auto note) {
+    const bool victim = i == middle;
     if (victim && planted("add-drops")) return;
     if (victim && planted("add-repeats")) add_one(cell, values[i], note);
     const auto bits = std::bit_cast<std::uint64_t>(values[i]);

@@ -6,6 +6,7 @@
 #include <functional>
 #include <vector>
 
+#include "band/mask.hpp"
 #include "grid/cells.hpp"
 
 namespace adhex::halo {
@@ -26,23 +27,52 @@ struct Tally {
 /// Where a simulated cell's value lies in an array.
 using Layout = std::function<std::size_t(Index cell)>;
 
-/// The simulated cells of a box, in C order.
+/// The tiles that take part in a copy.
+struct Selection {
+  const band::Mask* mask = nullptr;  ///< Null for all.
+  int woken_by = 0;
+  int period = 0;  ///< In which they are not yet frozen.
+
+  static Selection awake(const band::Mask* mask, int period) { return {mask, period, period}; }
+  bool has(std::size_t tile) const {
+    return mask == nullptr ||
+           (mask->lives[tile].wakes <= woken_by && period < mask->lives[tile].freezes);
+  }
+};
+
+/// Consecutive values of a copy that are selected together.
+struct Part {
+  std::size_t number = 0;  ///< It is the same in every copy along the route.
+  std::size_t count = 0;
+};
+
+/// The simulated cells of a box, in C order. If it is `tiled`, that is tile by tile, and in C order
+/// within each. Only then may a Selection have a mask, which must be the block's.
 class Route {
  public:
   Route() = default;
-  Route(const Cells& cells, const Box& box, const Layout& layout);
+  Route(const Cells& cells, const Box& box, const Layout& layout, bool tiled = false);
 
-  std::size_t size() const { return size_; }
+  std::size_t size(const Selection& selection = {}) const;
+  std::size_t part_count() const { return parts_.size(); }
+  /// Appends the selected parts, numbered from `first`.
+  void list(const Selection& selection, std::size_t first, std::vector<Part>& parts) const;
+  /// Of the selected tiles' places in the grid.
+  std::uint64_t tiles_hash(const Selection& selection, std::uint64_t salt) const;
 
-  Tally hash(const double* field, std::uint64_t salt) const;
+  Tally hash(const double* field, std::uint64_t salt, const Selection& selection = {}) const;
   /// values = field
-  Tally read(const double* field, double* values, std::uint64_t salt) const;
+  Tally read(const double* field, double* values, std::uint64_t salt,
+             const Selection& selection = {}) const;
   /// field = values
-  Tally write(double* field, const double* values, std::uint64_t salt) const;
+  Tally write(double* field, const double* values, std::uint64_t salt,
+              const Selection& selection = {}) const;
   /// values = field, field = 0: the transpose of write().
-  Tally take(double* field, double* values, std::uint64_t salt) const;
+  Tally take(double* field, double* values, std::uint64_t salt,
+             const Selection& selection = {}) const;
   /// field += values: the transpose of read(). Tests can plant a bug in it where `exposed`.
-  Tally add(double* field, const double* values, std::uint64_t salt, bool exposed) const;
+  Tally add(double* field, const double* values, std::uint64_t salt, bool exposed,
+            const Selection& selection = {}) const;
 
  private:
   struct Run {
@@ -50,16 +80,24 @@ class Route {
     std::uint32_t count;
     std::uint64_t cell;
   };
+  /// A tile's runs, or else as many as are worth a thread's while.
+  struct Runs {
+    std::uint32_t tile;  ///< Its place in the mask.
+    std::uint32_t count;
+    std::uint32_t begin;
+    std::uint32_t end;
+  };
 
+  void append(const Cells& cells, const Box& box, const Layout& layout, std::size_t tile);
   template <class Field, class Move>
-  Tally walk(Field* field, const double* values, std::uint64_t salt, Move move) const;
+  Tally walk(Field* field, const double* values, std::uint64_t salt, const Selection& selection,
+             Move move) const;
   template <class Field, class Move>
-  Tally walk_part(std::size_t part, Field* field, const double* values, std::uint64_t salt,
-                  Move move) const;
+  Tally walk_runs(const Runs& part, std::size_t place, Field* field, const double* values,
+                  std::uint64_t salt, Move move) const;
 
   std::vector<Run> runs_;
-  /// A long route is cut into parts, which idle threads may walk. The last ends with the runs.
-  std::vector<std::size_t> part_ends_;
+  std::vector<Runs> parts_;
   std::size_t size_ = 0;
 };
 

@@ -1,8 +1,10 @@
-// Codes the messages of one lane of a block, with a predictor each way on each link. Both ends of a
-// link must restart at the same exchange.
+// Codes the messages of one lane of a block, with a predictor for each part of each link, each way.
+// So a tile keeps its past while others wake and freeze. Both ends of a link must restart at the
+// same exchange.
 #pragma once
 
 #include <map>
+#include <span>
 
 #include "halo/message.hpp"
 #include "halo/predictor.hpp"
@@ -12,25 +14,18 @@ namespace adhex::halo {
 class Streams {
  public:
   /// Call it before an exchange whose values don't follow from the last one's.
-  void restart() {
-    for (auto& [direction, predictor] : out_) predictor.forget();
-    for (auto& [direction, predictor] : in_) predictor.forget();
-  }
+  void restart();
 
-  void encode(Message& message) {
-    message.values = out_[message.name.direction].encode(message.values);
-    message.coded = true;
-  }
-
-  /// The message has `count` values once it is decoded.
-  void decode(Message& message, std::size_t count) {
-    message.values = in_[message.name.direction].decode(message.values, count);
-    message.coded = false;
-  }
+  /// `parts` are those of the message's values, in order.
+  void encode(Message& message, std::span<const Part> parts);
+  /// Throws Unsound unless the message holds just these parts.
+  void decode(Message& message, std::span<const Part> parts);
 
  private:
-  std::map<Index, Predictor> out_;
-  std::map<Index, Predictor> in_;
+  using Stream = std::map<std::size_t, Predictor>;  ///< Of the last message's parts.
+
+  std::map<Index, Stream> out_;
+  std::map<Index, Stream> in_;
 };
 
 }  // namespace adhex::halo

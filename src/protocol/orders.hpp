@@ -72,7 +72,7 @@ struct Pace {
 /// What some blocks had computed when an epoch ended.
 struct EpochWork {
   Epoch epoch = 0;
-  std::uint64_t cell_steps = 0;
+  std::uint64_t cell_steps = 0;  ///< As Effort::dense_cell_steps.
   std::uint64_t cells = 0;
   ADHEX_FIELDS(epoch, cell_steps, cells)
 };

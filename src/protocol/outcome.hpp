@@ -34,8 +34,10 @@ struct Effort {
   std::uint64_t cell_steps = 0;   ///< Of simulated cells: forward, recomputed and reverse.
   std::uint64_t ghost_bytes = 0;  ///< Sent between nodes.
   std::uint64_t saved_bytes = 0;
+  /// What cell_steps would be with every tile awake. Plans and progress count these.
+  std::uint64_t dense_cell_steps = 0;
   ADHEX_FIELDS(computing, recomputing, packing, saving, other, waiting, cell_steps, ghost_bytes,
-               saved_bytes)
+               saved_bytes, dense_cell_steps)
   void add(const Effort& other);
 };
 
@@ -103,8 +105,10 @@ struct BeatOutcome {
   double gain = 1;                        ///< The recorded traces over the simulated ones.
   double unreached = 0;                   ///< The share of the observations that no front reached.
   std::optional<fit::Findings> findings;  ///< In a fit.
+  double computed_share = 1;  ///< Of the forward pass's cell-steps, those that were awake.
+  bool ran_densely = false;   ///< Whether it was run again with every tile awake.
   ADHEX_FIELDS(misfit, offset, rms, held_out_rms, unactivated, late, trace_rms, held_out_trace_rms,
-               gain, unreached, findings)
+               gain, unreached, findings, computed_share, ran_densely)
 };
 
 /// One of `verify`'s tests.
@@ -137,9 +141,13 @@ struct Outcome {
   std::uint64_t computed_cells = 0;  ///< Stepper::computed_cells(), over the blocks.
   std::uint32_t nodes = 0;
   std::uint32_t threads = 0;
+  std::uint32_t dense_reruns = 0;  ///< Of beats, in all evaluations: see BeatOutcome.
   ADHEX_FIELDS(loss, misfit, beats, digest, manifest, outputs, saved, seconds, load_seconds,
                receipt, effort, recoveries, history, verdict, checks, computed_cells, nodes,
-               threads)
+               threads, dense_reruns)
+
+  /// The mean of the beats'.
+  double computed_share() const;
 };
 
 }  // namespace adhex

@@ -7,6 +7,9 @@
 namespace adhex::schedule {
 namespace {
 
+/// What it costs to make one, to load it and to save it.
+constexpr double rounds_for_a_checkpoint = 2;
+
 /// With as many slots as fit beside the tape and can be of use.
 std::optional<Shape> fit(const Limits& limits, const Segments& segments) {
   const int useful = std::max(segments.count(0, segments.rounds) - 1, 1);
@@ -38,7 +41,9 @@ double repeated_rounds(const Shape& shape, const Resumption& from) {
 
 std::optional<Shape> search(const Limits& limits, const Resumption& from) {
   const auto cost = [&](const Shape& shape) {
-    return std::pair(repeated_rounds(shape, from),
+    const int segments = shape.segments.count(0, shape.segments.rounds);
+    const int more = std::max(segments - limits.preferred.count(0, shape.segments.rounds), 0);
+    return std::pair(repeated_rounds(shape, from) + rounds_for_a_checkpoint * more,
                      std::abs(shape.segments.length - limits.preferred.length));
   };
   const int rounds = limits.preferred.rounds;

@@ -23,8 +23,9 @@ struct Limits {
   std::vector<Budget> budgets;
 };
 
-/// Of the shapes that recompute least from `from` on, the one nearest to the preferred segments.
-/// Nothing, if not even one slot and one round of tape fit.
+/// Of the shapes that cost least from `from` on, in recomputation and in checkpoints beyond those
+/// of the preferred segments, the one nearest to those. Nothing, if not even one slot and one round
+/// of tape fit.
 std::optional<Shape> choose_shape(const Limits& limits, const Resumption& from = {});
 
 }  // namespace adhex::schedule

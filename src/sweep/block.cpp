@@ -80,9 +80,10 @@ void Block::build(const Bytes& mask) {
     bad_input("block {} does not have the cells that the job says", info_.id);
   }
   stepper_ = equation_.stepper(*problem_, *cells_);
-  ghosts_.emplace(*problem_, info_.id, *cells_, equation, *stepper_, context_);
-  passes_.emplace(*problem_, *cells_, static_cast<int>(equation.states.size()), *stepper_, *ghosts_,
-                  context_, registers_);
+  band_.emplace(*problem_, *cells_, *stepper_);
+  ghosts_.emplace(*problem_, info_.id, *cells_, equation, *stepper_, *band_, context_);
+  passes_.emplace(*problem_, *cells_, static_cast<int>(equation.states.size()), *stepper_, *band_,
+                  *ghosts_, context_, registers_);
 }
 
 void Block::check_size(const std::string& input, const Values& values) const {
@@ -159,10 +160,13 @@ Routine Block::run(const Prepare& op) {
     }
   }
   stepper_->set_parameters(padded);
+  band_->set_parameters(padded);
 }
 
 Routine Block::run(const Forward& op) {
   co_await passes_->forward(op);
+  totals_.bands.resize(context_.team.number + 1);
+  totals_.bands.back() = passes_->band_totals();
   readout_.emplace(*problem_, op.beat, *cells_);
   for (auto& entry : readout_->values(passes_->samples())) {
     registers_[entry.first] = std::move(entry.second);

@@ -81,6 +81,7 @@ class Block {
 
   std::optional<Cells> cells_;
   std::unique_ptr<model::Stepper> stepper_;
+  std::optional<Band> band_;
   std::optional<Ghosts> ghosts_;
   std::optional<Passes> passes_;
   std::optional<model::Readout> readout_;

@@ -53,10 +53,8 @@ Routine Block::run(const Tangent& op) {
     if (!parameter.differentiate) continue;
     co_await pad(parameter.name, get(direction_name(parameter.name)), direction);
   }
-  stepper_->start(op.beat, {});
-  stepper_->start_tangent(direction);
   std::vector<model::Sample> tangents;
-  co_await passes_->tangent(op.beat, tangents);
+  co_await passes_->tangent(op, direction, tangents);
   registers_[op.into] =
       model::Readout(*problem_, op.beat, *cells_).tangent(passes_->samples(), tangents);
 }

@@ -5,7 +5,7 @@
 
 #include "halo/exchange.hpp"
 #include "halo/streams.hpp"
-#include "model/equation.hpp"
+#include "sweep/band.hpp"
 #include "sweep/requests.hpp"
 
 namespace adhex::sweep {
@@ -13,7 +13,8 @@ namespace adhex::sweep {
 class Ghosts {
  public:
   Ghosts(const model::Problem& problem, BlockId block, const Cells& cells,
-         const model::EquationInfo& equation, model::Stepper& stepper, Context& context);
+         const model::EquationInfo& equation, model::Stepper& stepper, Band& band,
+         Context& context);
 
   /// Starts a new epoch.
   void reset();
@@ -23,7 +24,8 @@ class Ghosts {
 
   /// Fills the ghosts of the stepper's vectors for this pass, or in reverse scatter-adds them, in
   /// two halves. What begin() packs leaves at the next finish() of any pass. Until its own, the
-  /// pass's vectors must be left alone. With nothing begun, finish() only sends.
+  /// pass's vectors must be left alone. With nothing begun, finish() only sends. A first sweep's
+  /// exchanges also carry the band's signals.
   void begin(halo::Pass pass, int round);
   Routine finish(halo::Pass pass);
 
@@ -38,19 +40,21 @@ class Ghosts {
   struct Lane {
     std::uint64_t places = 0;
     const halo::Exchange* exchange = nullptr;  ///< Null unless a transfer is under way.
-    std::vector<halo::Array> arrays;
+    halo::Payload payload;
     Transfer transfer;
     halo::Streams streams;
   };
 
-  void begin(const halo::Exchange& exchange, halo::Occasion occasion,
-             std::vector<halo::Array> arrays);
+  void begin(const halo::Exchange& exchange, halo::Occasion occasion, halo::Payload payload);
+  bool carries_signals(const halo::Occasion& occasion) const;
+  void receive(Lane& lane, const halo::Exchange& exchange);
   Routine transfer_field(halo::Pass pass, std::string_view name, Values& padded);
   halo::Ledger& ledger_for(halo::Pass pass);
 
   const model::Problem& problem_;
   const model::EquationInfo& equation_;
   model::Stepper& stepper_;
+  Band& band_;
   Context& context_;
   halo::Exchange of_stepper_;
   halo::Exchange of_vectors_;

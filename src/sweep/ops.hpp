@@ -60,9 +60,10 @@ struct Forward {
   bool reversed = false;  ///< Whether a Reverse follows. If not, only the shape's segments count.
   /// The save at tick t (see saves.hpp) is number first_save + t.
   std::uint32_t first_save = 0;
-  Names carried;     ///< Earlier beats' registers that no save has yet.
-  int saved_by = 0;  ///< The team whose saves it goes on from.
-  ADHEX_FIELDS(beat, from, shape, reversed, first_save, carried, saved_by)
+  Names carried;       ///< Earlier beats' registers that no save has yet.
+  int saved_by = 0;    ///< The team whose saves it goes on from.
+  bool dense = false;  ///< Whether every tile stays awake, though the problem sleeps.
+  ADHEX_FIELDS(beat, from, shape, reversed, first_save, carried, saved_by, dense)
 };
 
 /// Sums: model::LossSum's for the times and for the traces, then the cells that never crossed, and
@@ -113,7 +114,8 @@ struct Direct {
 struct Tangent {
   int beat = 0;
   std::string into;
-  ADHEX_FIELDS(beat, into)
+  bool dense = false;  ///< As in Forward.
+  ADHEX_FIELDS(beat, into, dense)
 };
 
 /// Sum: the exact inner product of two registers.
@@ -163,13 +165,22 @@ using Ops = std::vector<Op>;
 
 inline std::string direction_name(const std::string& parameter) { return "direction_" + parameter; }
 
+/// Of a forward pass.
+struct BandTotals {
+  std::uint64_t awake = 0;  ///< Cell-steps.
+  std::uint64_t all = 0;
+  std::uint32_t failures = 0;  ///< Blocks in which a premise of the band's rule has failed.
+  ADHEX_FIELDS(awake, all, failures)
+};
+
 /// What a list of ops hands back. It is added up over the blocks, in any order.
 struct Totals {
   std::vector<ExactSum> sums;
   Receipt receipt;
   Digest digest;
   std::vector<fit::Screening> screenings;  ///< Of each team, after a Screen.
-  ADHEX_FIELDS(sums, receipt, digest, screenings)
+  std::vector<BandTotals> bands;           ///< Of each team, after a Forward.
+  ADHEX_FIELDS(sums, receipt, digest, screenings, bands)
 
   void add(const Totals& other) {
     sums.resize(std::max(sums.size(), other.sums.size()));
@@ -177,6 +188,11 @@ struct Totals {
     screenings.resize(std::max(screenings.size(), other.screenings.size()));
     for (std::size_t i = 0; i < other.screenings.size(); ++i)
       screenings[i].add(other.screenings[i]);
+    bands.resize(std::max(bands.size(), other.bands.size()));
+    for (std::size_t i = 0; i < other.bands.size(); ++i) {
+      bands[i] = {bands[i].awake + other.bands[i].awake, bands[i].all + other.bands[i].all,
+                  bands[i].failures + other.bands[i].failures};
+    }
     receipt.add(other.receipt);
     digest.add(other.digest);
   }

@@ -12,14 +12,17 @@ using model::Sample;
 using Kind = schedule::Action::Kind;
 
 Passes::Passes(const model::Problem& problem, const Cells& cells, int fields,
-               model::Stepper& stepper, Ghosts& ghosts, Context& context, const Fields& registers)
+               model::Stepper& stepper, Band& band, Ghosts& ghosts, Context& context,
+               const Fields& registers)
     : problem_(problem),
       cells_(cells),
       stepper_(stepper),
+      band_(band),
       ghosts_(ghosts),
       context_(context),
-      snapshots_(cells, fields, stepper),
-      saver_(stepper, snapshots_, ghosts.ledger(), beat_, context, registers) {}
+      snapshots_(problem, cells, fields, stepper, band),
+      saver_(problem, cells, stepper, band, snapshots_, ghosts.ledger(), beat_, context,
+             registers) {}
 
 model::Round Passes::steps_of(int round) const {
   const int first = round * problem_.round_steps;
@@ -30,11 +33,23 @@ void Passes::count(Pass pass, int round) {
   // No round is computed that the save has left behind.
   ADHEX_CHECK(pass == Pass::forward ? round >= op_.from.tick
                                     : round < 2 * problem_.rounds() - op_.from.tick);
-  context_.spent.cell_steps += cells_.owned_count() * steps_of(round).steps;
+  const model::Round steps = steps_of(round);
+  context_.spent.cell_steps += band_.awake_cells(steps.first_step) * steps.steps;
+  context_.spent.dense_cell_steps += cells_.owned_count() * steps.steps;
   if (const auto& observe = round_observer()) {
     observe({context_.job, context_.epoch, op_, ghosts_.evaluation(), context_.team.number, cells_,
              pass, round, context_.tick});
   }
+}
+
+BandTotals Passes::band_totals() const {
+  BandTotals totals{.failures = band_.holds() ? 0U : 1U};
+  for (int step = 0; step < problem_.steps; step += band::period_steps) {
+    const int steps = std::min(band::period_steps, problem_.steps - step);
+    totals.awake += band_.awake_cells(step) * steps;
+    totals.all += cells_.owned_count() * steps;
+  }
+  return totals;
 }
 
 Routine Passes::forward(Forward op) {
@@ -47,6 +62,8 @@ void Passes::start_beat(Forward op) {
   op_ = std::move(op);
   ghosts_.set_beat(op_.beat);
   saver_.begin_beat(op_);
+  band_.start(op_.beat, op_.dense);
+  beat_.checkpoints.assign(op_.shape.slots, {});
   beat_.samples.clear();
   beat_.samples.reserve(cells_.owned_count());
   snapshots_.hashes().clear();
@@ -54,7 +71,6 @@ void Passes::start_beat(Forward op) {
   action_.reset();
   if (!op_.reversed) return;
   cursor_.emplace(op_.shape, op_.from);
-  snapshots_.set_slots(op_.shape.slots);
   const int length = op_.shape.segments.length;
   if (std::exchange(tape_rounds_, length) != length) stepper_.reserve_tape(length);
   taped_.clear();
@@ -77,14 +93,28 @@ Routine Passes::next_rounds() {
     if (action.kind == Kind::load) {
       co_await load(action.first);
     } else if (action.kind == Kind::store) {
-      if (snapshots_.is_shared(action.slot)) co_await saver_.flush();
-      context_.timed(&Spent::recomputing, [&] { snapshots_.store(action.first, action.slot); });
+      // The one that it replaces may be on its way to the disks, and there is no memory for both.
+      Bytes& slot = beat_.checkpoints.at(action.slot);
+      if (!slot.empty() && saver_.is_writing()) co_await saver_.flush();
+      slot = {};
+      context_.timed(&Spent::recomputing, [&] { slot = snapshots_.read_state(action.first); });
     } else if (action.kind == Kind::restore) {
-      context_.timed(&Spent::recomputing, [&] { snapshots_.restore(action.first, action.slot); });
+      context_.timed(&Spent::recomputing, [&] {
+        snapshots_.write_state(action.first, beat_.checkpoints.at(action.slot));
+      });
     } else {
       co_return;
     }
   }
+}
+
+Routine Passes::fill_ghosts(Pass pass, int round) {
+  const int step = steps_of(round).first_step;
+  band_.wake(step);
+  band_.observe(step, beat_.samples);
+  ghosts_.begin(pass, round);
+  co_await ghosts_.finish(pass);
+  band_.decide(step);
 }
 
 Routine Passes::first_sweep() {
@@ -100,8 +130,7 @@ Routine Passes::first_sweep() {
       if (cursor_) checkpoints = cursor_->saved_at(round);
       co_await saver_.save_forward(std::move(checkpoints));
     }
-    ghosts_.begin(Pass::forward, round);
-    co_await ghosts_.finish(Pass::forward);
+    co_await fill_ghosts(Pass::forward, round);
     advance(&beat_.samples);
   }
   // A map of crossings would hide it. A gradient shows it by itself, and a fit then steps back.
@@ -132,13 +161,15 @@ void Passes::advance(std::vector<Sample>* samples) {
   count(samples != nullptr ? Pass::forward : Pass::recomputation, round);
 }
 
-Routine Passes::tangent(int beat, std::vector<Sample>& tangents) {
-  ghosts_.set_beat(beat);
+Routine Passes::tangent(Tangent op, const Fields& direction, std::vector<Sample>& tangents) {
+  ghosts_.set_beat(op.beat);
+  band_.start(op.beat, op.dense);
+  stepper_.start(op.beat, {});
+  stepper_.start_tangent(direction);
   beat_.samples.clear();
   for (int round = 0; round < problem_.rounds(); ++round) {
     const model::Round steps = steps_of(round);
-    ghosts_.begin(Pass::tangent, round);
-    co_await ghosts_.finish(Pass::tangent);
+    co_await fill_ghosts(Pass::tangent, round);
     context_.timed(&Spent::computing,
                    [&] { stepper_.advance_tangent(steps, beat_.samples, tangents); });
     count(Pass::tangent, round);
@@ -149,7 +180,9 @@ Routine Passes::tangent(int beat, std::vector<Sample>& tangents) {
 /// Sends the ghosts of the next round to recompute, unless a segment is on the tape.
 Routine Passes::begin_recomputing() {
   if (!action_ || action_->first == action_->end) co_await next_rounds();
-  if (action_ && action_->kind != Kind::reverse) ghosts_.begin(Pass::recomputation, action_->first);
+  if (!action_ || action_->kind == Kind::reverse) co_return;
+  band_.wake(steps_of(action_->first).first_step);
+  ghosts_.begin(Pass::recomputation, action_->first);
 }
 
 Routine Passes::recompute() {

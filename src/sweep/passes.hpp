@@ -17,14 +17,17 @@ namespace adhex::sweep {
 class Passes {
  public:
   Passes(const model::Problem& problem, const Cells& cells, int fields, model::Stepper& stepper,
-         Ghosts& ghosts, Context& context, const Fields& registers);
+         Band& band, Ghosts& ghosts, Context& context, const Fields& registers);
 
   /// Leaves the beat's samples in samples().
   Routine forward(Forward op);
-  Routine tangent(int beat, std::vector<model::Sample>& tangents);
+  /// The stepper's tangent starts from `direction`.
+  Routine tangent(Tangent op, const Fields& direction, std::vector<model::Sample>& tangents);
   /// Reverses the last forward(), and leaves each differentiated parameter's padded gradient.
   Routine reverse(std::vector<model::Sample> seeds, Fields& gradient);
 
+  /// Of the last forward().
+  BandTotals band_totals() const;
   int beat() const { return op_.beat; }
   const std::vector<model::Sample>& samples() const { return beat_.samples; }
 
@@ -36,6 +39,8 @@ class Passes {
   Routine next_rounds();
   Routine load(int round);
   Routine first_sweep();
+  /// A first sweep's exchange, round which the band decides what is awake.
+  Routine fill_ghosts(halo::Pass pass, int round);
   /// Does the first round of `action_`, whose ghosts have been filled.
   void advance(std::vector<model::Sample>* samples);
   Routine begin_recomputing();
@@ -46,6 +51,7 @@ class Passes {
   const model::Problem& problem_;
   const Cells& cells_;
   model::Stepper& stepper_;
+  Band& band_;
   Ghosts& ghosts_;
   Context& context_;
   Snapshots snapshots_;

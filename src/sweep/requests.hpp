@@ -63,6 +63,7 @@ struct Spent {
   double packing = 0;
   double saving = 0;
   std::uint64_t cell_steps = 0;
+  std::uint64_t dense_cell_steps = 0;  ///< See Effort.
 };
 
 /// What a block shares with whoever runs it, who may touch it only while the block waits.

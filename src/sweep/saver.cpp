@@ -11,8 +11,9 @@ struct SamplesPiece {
   std::uint32_t numerics = numerics_version;
   halo::Ledger ledger;  ///< Not used in reverse.
   Snapshots::Hashes hashes;
-  Bytes samples;
-  ADHEX_FIELDS(numerics, ledger, hashes, samples)
+  Bytes samples;  ///< Since the last chunk.
+  Bytes band;
+  ADHEX_FIELDS(numerics, ledger, hashes, samples, band)
 };
 
 struct AdjointPiece {
@@ -23,12 +24,6 @@ struct AdjointPiece {
   Bytes accumulators;  ///< Empty just after a fold.
   ADHEX_FIELDS(numerics, ledger, adjoint, gradient, accumulators)
 };
-
-/// For encoding only: it does not keep `values` alive.
-template <class T>
-Bytes borrow(const std::vector<T>& values) {
-  return {nullptr, values.data(), values.size() * sizeof(T)};
-}
 
 template <class Piece>
 Piece decode_piece(const Bytes& bytes) {
@@ -41,9 +36,13 @@ Piece decode_piece(const Bytes& bytes) {
 
 }  // namespace
 
-Saver::Saver(model::Stepper& stepper, Snapshots& snapshots, halo::Ledger& ledger, BeatData& beat,
-             Context& context, const Fields& registers)
-    : stepper_(stepper),
+Saver::Saver(const model::Problem& problem, const Cells& cells, model::Stepper& stepper, Band& band,
+             Snapshots& snapshots, halo::Ledger& ledger, BeatData& beat, Context& context,
+             const Fields& registers)
+    : problem_(problem),
+      padded_(Strides::of(cells.padded())),
+      stepper_(stepper),
+      band_(band),
       snapshots_(snapshots),
       ledger_(ledger),
       beat_(beat),
@@ -82,25 +81,46 @@ Save Saver::start_save(const Checkpoints& checkpoints) {
   for (const std::string& name : op_.carried) {
     add(save, 0, name, [&] { return Bytes::adopt(registers_.at(name)); });
   }
+  int first = 0;
+  for (const int end : chunk_ends(problem_.rounds(), context_.tick)) {
+    if (end > op_.from.tick) {
+      add(save, end, chunk_item(end), [&] { return Bytes::copy(samples_of(first, end).view()); });
+    }
+    first = end;
+  }
   for (const schedule::Checkpoint& checkpoint : checkpoints) {
     if (!checkpoint.tick) continue;
     if (checkpoint.round != context_.tick && planted("save-forgets-checkpoint")) continue;
     add(save, *checkpoint.tick, state_item(checkpoint.round), [&] {
-      return checkpoint.slot ? snapshots_.share(*checkpoint.slot)
+      return checkpoint.slot ? beat_.checkpoints.at(*checkpoint.slot)
                              : snapshots_.read_state(checkpoint.round);
     });
   }
   return save;
 }
 
-Bytes Saver::samples_piece(const halo::Ledger& ledger) const {
-  return encode(SamplesPiece{
-      .ledger = ledger, .hashes = snapshots_.hashes(), .samples = borrow(beat_.samples)});
+Bytes Saver::samples_of(int first, int end) const {
+  const auto from = [&](int round) {
+    return std::ranges::lower_bound(beat_.samples, round * problem_.round_steps, {},
+                                    &model::Sample::step);
+  };
+  const std::span samples(from(first), from(end));
+  return {nullptr, samples.data(), samples.size_bytes()};
+}
+
+Bytes Saver::samples_piece(const halo::Ledger& ledger) {
+  const std::vector<int> ends = chunk_ends(problem_.rounds(), context_.tick);
+  return encode(
+      SamplesPiece{.ledger = ledger,
+                   .hashes = snapshots_.hashes(),
+                   .samples = samples_of(ends.empty() ? 0 : ends.back(), problem_.rounds()),
+                   .band = band_.save(beat_.samples)});
 }
 
 Bytes Saver::adjoint_piece(int round) {
-  AdjointPiece piece{.ledger = ledger_, .adjoint = Bytes::adopt(snapshots_.read_adjoint())};
-  for (const auto& [name, values] : beat_.gradient) piece.gradient[name] = borrow(values);
+  AdjointPiece piece{.ledger = ledger_, .adjoint = snapshots_.read_adjoint(round)};
+  for (const auto& [name, values] : beat_.gradient)
+    piece.gradient[name] = encode_field(values, padded_);
   if (round % schedule::fold_rounds != 0 && !planted("save-forgets-accumulators")) {
     piece.accumulators = Bytes::adopt(stepper_.accumulators());
   }
@@ -117,7 +137,7 @@ Routine Saver::save_forward(Checkpoints checkpoints) {
 Routine Saver::save_reverse(int round, Checkpoints checkpoints) {
   co_await flush();
   Save save = start_save(checkpoints);
-  const int rounds = op_.shape.segments.rounds;
+  const int rounds = problem_.rounds();
   if (op_.from.tick < rounds) add(save, rounds, samples_item, [&] { return samples_piece({}); });
   add(save, context_.tick, adjoint_item, [&] { return adjoint_piece(round); });
   co_await context_.port.ask(&save);
@@ -131,16 +151,22 @@ Routine Saver::fetch(std::string item, Bytes& piece, Names later) {
 }
 
 Routine Saver::restore_samples() {
-  Names later;
-  if (op_.from.tick > op_.shape.segments.rounds) later.emplace_back(adjoint_item);
-  if (!op_.from.checkpoints.empty()) later.push_back(state_item(op_.from.checkpoints.back()));
-  Bytes bytes;
-  co_await fetch(samples_item, bytes, std::move(later));
-  auto piece = decode_piece<SamplesPiece>(bytes);
+  Fetch request{.team = op_.saved_by};
+  for (const int end : chunk_ends(problem_.rounds(), op_.from.tick))
+    request.names.push_back(chunk_item(end));
+  request.names.emplace_back(samples_item);
+  if (op_.from.tick > problem_.rounds()) request.later.emplace_back(adjoint_item);
+  if (!op_.from.checkpoints.empty())
+    request.later.push_back(state_item(op_.from.checkpoints.back()));
+  co_await context_.port.ask(&request);
+  auto piece = decode_piece<SamplesPiece>(request.pieces.back());
+  request.pieces.back() = piece.samples;
+  for (const Bytes& chunk : request.pieces) {
+    std::ranges::copy(chunk.to_vector<model::Sample>(), std::back_inserter(beat_.samples));
+  }
   ledger_ = piece.ledger;
   snapshots_.hashes() = std::move(piece.hashes);
-  const auto samples = piece.samples.to_vector<model::Sample>();
-  beat_.samples.assign(samples.begin(), samples.end());
+  band_.restore(piece.band, beat_.samples.size());
 }
 
 Routine Saver::restore_state(int round, int next) {
@@ -148,7 +174,7 @@ Routine Saver::restore_state(int round, int next) {
   if (next > 0) later.push_back(state_item(next));
   Bytes piece;
   co_await fetch(state_item(round), piece, std::move(later));
-  snapshots_.write_state(round, piece.to_vector<double>());
+  snapshots_.write_state(round, piece);
 }
 
 Routine Saver::restore_adjoint() {
@@ -156,15 +182,19 @@ Routine Saver::restore_adjoint() {
   co_await fetch(adjoint_item, bytes);
   const auto piece = decode_piece<AdjointPiece>(bytes);
   if (!planted("restore-forgets-ledger")) ledger_ = piece.ledger;
-  snapshots_.write_adjoint(piece.adjoint.to_vector<double>());
-  const auto restored = [](const Bytes& saved) {
-    Values values = saved.to_vector<double>();
+  snapshots_.write_adjoint(2 * problem_.rounds() - op_.from.tick, piece.adjoint);
+  const auto plant = [](Values& values) {
     if (planted("resume-adds-again"))
       std::ranges::transform(values, values, values.begin(), std::plus());
-    return values;
   };
-  for (auto& [name, values] : beat_.gradient) values = restored(piece.gradient.at(name));
-  if (!piece.accumulators.empty()) stepper_.set_accumulators(restored(piece.accumulators));
+  for (auto& [name, values] : beat_.gradient) {
+    decode_field(piece.gradient.at(name), values, padded_);
+    plant(values);
+  }
+  if (piece.accumulators.empty()) co_return;
+  Values accumulators = piece.accumulators.to_vector<double>();
+  plant(accumulators);
+  stepper_.set_accumulators(accumulators);
 }
 
 }  // namespace adhex::sweep

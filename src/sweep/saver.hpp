@@ -11,18 +11,20 @@
 
 namespace adhex::sweep {
 
-/// All that a beat has computed and that no checkpoint holds.
+/// What a beat has computed, beside the stepper's own vectors.
 struct BeatData {
   std::vector<model::Sample> samples;
-  Fields gradient;  ///< Padded, and without what the stepper's accumulators hold.
+  std::vector<Bytes> checkpoints;  ///< By slot.
+  Fields gradient;                 ///< Padded, and without what the stepper's accumulators hold.
 };
 
 class Saver {
  public:
   using Checkpoints = std::vector<schedule::Checkpoint>;
 
-  Saver(model::Stepper& stepper, Snapshots& snapshots, halo::Ledger& ledger, BeatData& beat,
-        Context& context, const Fields& registers);
+  Saver(const model::Problem& problem, const Cells& cells, model::Stepper& stepper, Band& band,
+        Snapshots& snapshots, halo::Ledger& ledger, BeatData& beat, Context& context,
+        const Fields& registers);
 
   void begin_beat(const Forward& op);
 
@@ -32,6 +34,7 @@ class Saver {
   Routine save_reverse(int round, Checkpoints checkpoints);
   /// Waits until the last save has been written or given up.
   Routine flush();
+  bool is_writing() const { return !writing_.empty(); }
 
   Routine restore_samples();
   /// `next` is the checkpoint that will be restored after it, or 0.
@@ -44,11 +47,16 @@ class Saver {
   /// Adds an item of this tick to `save`, unless it has been written.
   void add(Save& save, int tick, const std::string& name, const std::function<Bytes()>& bytes);
   Save start_save(const Checkpoints& checkpoints);
-  Bytes samples_piece(const halo::Ledger& ledger) const;
+  /// Those of the rounds [first, end). It does not keep them alive.
+  Bytes samples_of(int first, int end) const;
+  Bytes samples_piece(const halo::Ledger& ledger);
   Bytes adjoint_piece(int round);
   Routine fetch(std::string item, Bytes& piece, Names later = {});
 
+  const model::Problem& problem_;
+  Strides padded_;
   model::Stepper& stepper_;
+  Band& band_;
   Snapshots& snapshots_;
   halo::Ledger& ledger_;
   BeatData& beat_;

@@ -1,13 +1,15 @@
 // Where in a beat blocks save, and under which names. Ticks are those of schedule/cursor.hpp.
 //
 //   a save at     holds
-//   tick r < R    samples_item, so far; state_item() of r and of each checkpoint below it
-//   tick 2R - r   samples_item, complete; state_item() of each checkpoint below r;
+//   tick r < R    samples_item; state_item() of r and of each checkpoint below it
+//   tick 2R - r   samples_item, as at tick R; state_item() of each checkpoint below r;
 //                 adjoint_item: the adjoint, the partial gradient and the ledger, as one
 //
-// Both also hold the registers carried over from earlier beats. An item has the number of the
-// first save that can hold it: that of tick 0 if it is carried, of tick R for the complete samples,
-// and of its own tick for a checkpoint. It is written once, with the first save that does hold it.
+// Both also hold the registers carried over from earlier beats, and a chunk_item() of samples for
+// each of chunk_ends(). samples_item has the samples since, with the mask and the ledger.
+//
+// An item has the number of the first save that can hold it: that of tick 0 if it is carried, and
+// else that of its own tick. It is written once, with the first save that does hold it.
 #pragma once
 
 #include <algorithm>
@@ -26,6 +28,16 @@ inline std::string state_item(int round) { return "state." + std::to_string(roun
 inline std::optional<int> round_of_state(const std::string& item) {
   if (!item.starts_with("state.")) return std::nullopt;
   return std::stoi(item.substr(item.find('.') + 1));
+}
+
+inline std::string chunk_item(int end) { return "chunk." + std::to_string(end); }
+inline bool is_chunk(const std::string& item) { return item.starts_with("chunk."); }
+/// The rounds at which a chunk of samples has ended by `tick`. They depend on the job alone.
+inline std::vector<int> chunk_ends(int rounds, int tick) {
+  const int length = std::max(rounds / 8, 32);
+  std::vector<int> ends;
+  for (int end = length; end < rounds && end <= tick; end += length) ends.push_back(end);
+  return ends;
 }
 
 /// The driver orders only saves that are schedule::is_lossless().

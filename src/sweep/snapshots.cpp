@@ -10,10 +10,15 @@ namespace adhex::sweep {
 
 using model::Vector;
 
-Snapshots::Snapshots(const Cells& cells, int fields, model::Stepper& stepper)
-    : stepper_(stepper),
+Snapshots::Snapshots(const model::Problem& problem, const Cells& cells, int fields,
+                     model::Stepper& stepper, const Band& band)
+    : problem_(problem),
+      stepper_(stepper),
+      band_(band),
       fields_(fields),
-      route_(cells, cells.owned(), [&](Index cell) { return stepper.offset(cell); }) {}
+      route_(
+          cells, cells.owned(), [&](Index cell) { return stepper.offset(cell); }, problem.sleeps),
+      strides_(problem.sleeps ? Strides() : Strides::of(cells.owned())) {}
 
 void Snapshots::hold_to(int round, std::uint64_t hash) const {
   if (const auto first = hashes_.find(round); first != hashes_.end() && first->second != hash) {
@@ -21,73 +26,63 @@ void Snapshots::hold_to(int round, std::uint64_t hash) const {
   }
 }
 
-std::uint64_t Snapshots::hash() {
+std::uint64_t Snapshots::hash(int round) {
   std::uint64_t hash = 0;
   for (int f = 0; f < fields_; ++f) {
-    hash += route_.hash(stepper_.values(Vector::state, f), mix(f)).hash;
+    hash += route_.hash(stepper_.values(Vector::state, f), mix(f), state_at(round)).hash;
   }
   return hash;
 }
 
 void Snapshots::check(int round) {
-  if (hashes_.contains(round)) hold_to(round, hash());
+  if (hashes_.contains(round)) hold_to(round, hash(round));
 }
 
-std::uint64_t Snapshots::read(Vector vector, std::span<double> into) {
+std::uint64_t Snapshots::read(Vector vector, const halo::Selection& tiles, Values& into) {
+  const std::size_t size = route_.size(tiles);
+  into.resize(size * fields_);
   std::uint64_t hash = 0;
   for (int f = 0; f < fields_; ++f) {
-    hash += route_.read(stepper_.values(vector, f), &into[f * route_.size()], mix(f)).hash;
+    hash += route_.read(stepper_.values(vector, f), into.data() + f * size, mix(f), tiles).hash;
   }
   return hash;
 }
 
-std::uint64_t Snapshots::write(Vector vector, std::span<const double> from) {
-  if (from.size() != size()) throw halo::Unsound("a checkpoint has the wrong size");
+std::uint64_t Snapshots::write(Vector vector, const halo::Selection& tiles, const Bytes& from) {
+  const std::size_t size = route_.size(tiles);
+  Values values(size * fields_);
+  decode_field(from, values, strides_);
   std::uint64_t hash = 0;
   for (int f = 0; f < fields_; ++f) {
-    hash += route_.write(stepper_.values(vector, f), &from[f * route_.size()], mix(f)).hash;
+    hash += route_.write(stepper_.values(vector, f), values.data() + f * size, mix(f), tiles).hash;
   }
   return hash;
 }
 
 Bytes Snapshots::read_state(int round) {
-  Values state(size());
-  hold_to(round, read(Vector::state, state));
-  return Bytes::adopt(std::move(state));
+  Values state;
+  hold_to(round, read(Vector::state, state_at(round), state));
+  return encode_field(state, strides_);
 }
 
-void Snapshots::write_state(int round, std::span<const double> from) {
-  hold_to(round, write(Vector::state, from));
+void Snapshots::write_state(int round, const Bytes& from) {
+  hold_to(round, write(Vector::state, state_at(round), from));
 }
 
 bool Snapshots::state_is_finite() {
-  Values field(route_.size());
-  for (int f = 0; f < fields_; ++f) {
-    route_.read(stepper_.values(Vector::state, f), field.data(), 0);
-    if (!std::ranges::all_of(field, [](double x) { return std::isfinite(x); })) return false;
-  }
-  return true;
+  Values state;
+  read(Vector::state, band_.awake_at(problem_.steps - 1), state);
+  return std::ranges::all_of(state, [](double x) { return std::isfinite(x); });
 }
 
-Values Snapshots::read_adjoint() {
-  Values values(size());
-  read(Vector::adjoint, values);
-  return values;
+Bytes Snapshots::read_adjoint(int round) {
+  Values adjoint;
+  read(Vector::adjoint, adjoint_at(round), adjoint);
+  return encode_field(adjoint, strides_);
 }
 
-void Snapshots::write_adjoint(std::span<const double> from) { write(Vector::adjoint, from); }
-
-void Snapshots::store(int round, std::size_t slot) {
-  Slot& into = slots_.at(slot);
-  if (into.shared) into = {};
-  if (!into.values) into.values = std::make_shared<Pages>(size());
-  hold_to(round, read(Vector::state, into.values->span()));
-}
-
-Bytes Snapshots::share(std::size_t slot) {
-  Slot& from = slots_.at(slot);
-  from.shared = true;
-  return {from.values, from.values->data(), size() * sizeof(double)};
+void Snapshots::write_adjoint(int round, const Bytes& from) {
+  write(Vector::adjoint, adjoint_at(round), from);
 }
 
 }  // namespace adhex::sweep

@@ -1,15 +1,12 @@
-// Copies of a stepper's owned cells, in the one layout that is stored: field by field, in C order.
-// Every state that passes through here is held to the hash that it had when it was first seen.
+// Coded copies of a stepper's owned cells, in the one layout that is stored: field by field, along
+// a halo::Route, without the tiles that sleep. Every state that passes through here is held to the
+// hash that it had in the forward pass.
 #pragma once
 
 #include <map>
-#include <memory>
-#include <span>
 
-#include "base/bytes.hpp"
-#include "base/pages.hpp"
-#include "halo/route.hpp"
-#include "model/equation.hpp"
+#include "sweep/band.hpp"
+#include "sweep/field_codec.hpp"
 
 namespace adhex::sweep {
 
@@ -17,48 +14,43 @@ class Snapshots {
  public:
   using Hashes = std::map<int, std::uint64_t>;
 
-  Snapshots(const Cells& cells, int fields, model::Stepper& stepper);
-
-  /// Doubles in one snapshot.
-  std::size_t size() const { return route_.size() * fields_; }
+  Snapshots(const model::Problem& problem, const Cells& cells, int fields, model::Stepper& stepper,
+            const Band& band);
 
   /// The state is that before `round`. The forward pass notes its hash, and the others throw
   /// halo::Unsound if it is not as it was then.
-  void note_hash(int round) { hashes_[round] = hash(); }
+  void note_hash(int round) { hashes_[round] = hash(round); }
   void check(int round);
   Bytes read_state(int round);
-  void write_state(int round, std::span<const double> from);
+  void write_state(int round, const Bytes& from);
 
+  /// After the last step.
   bool state_is_finite();
 
-  Values read_adjoint();
-  void write_adjoint(std::span<const double> from);
-
-  /// Checkpoints in memory.
-  void set_slots(std::size_t count) { slots_.resize(count); }
-  void store(int round, std::size_t slot);
-  void restore(int round, std::size_t slot) { write_state(round, slots_.at(slot).values->span()); }
-  /// The slot's bytes, with no copy. The next store() there takes new memory.
-  Bytes share(std::size_t slot);
-  bool is_shared(std::size_t slot) const { return slots_.at(slot).shared; }
+  /// Once `round` has been reversed.
+  Bytes read_adjoint(int round);
+  void write_adjoint(int round, const Bytes& from);
 
   Hashes& hashes() { return hashes_; }
 
  private:
-  struct Slot {
-    std::shared_ptr<Pages> values;
-    bool shared = false;
-  };
-
-  std::uint64_t hash();
-  std::uint64_t read(model::Vector vector, std::span<double> into);
-  std::uint64_t write(model::Vector vector, std::span<const double> from);
+  halo::Selection state_at(int round) const {
+    return band_.carried_to(round * problem_.round_steps);
+  }
+  halo::Selection adjoint_at(int round) const {
+    return band_.awake_at(round * problem_.round_steps - 1);
+  }
+  std::uint64_t hash(int round);
+  std::uint64_t read(model::Vector vector, const halo::Selection& tiles, Values& into);
+  std::uint64_t write(model::Vector vector, const halo::Selection& tiles, const Bytes& from);
   void hold_to(int round, std::uint64_t hash) const;
 
+  const model::Problem& problem_;
   model::Stepper& stepper_;
+  const Band& band_;
   int fields_;
   halo::Route route_;
-  std::vector<Slot> slots_;
+  Strides strides_;
   Hashes hashes_;
 };
 

@@ -184,7 +184,8 @@ void LocalBlocks::account(sweep::Spent spent, Duration took) {
                .packing = spent.packing,
                .saving = spent.saving,
                .other = std::max(seconds(took) - named, 0.0),
-               .cell_steps = spent.cell_steps});
+               .cell_steps = spent.cell_steps,
+               .dense_cell_steps = spent.dense_cell_steps});
   busy_ += took;
   recent_.busy += seconds(took);
 }
@@ -221,7 +222,7 @@ Report LocalBlocks::report() const {
 }
 
 EpochWork LocalBlocks::work() const {
-  EpochWork work{epoch_, effort_.cell_steps};
+  EpochWork work{epoch_, effort_.dense_cell_steps};
   for (const auto& [index, member] : members_) {
     work.cells += problem_->blocks[sweep::original_of(*problem_, index)].cells;
   }

@@ -175,6 +175,8 @@ std::string result_json(const Result& result) {
                   {"nodes", outcome.nodes},
                   {"threads", outcome.threads},
                   {"computed_cells", outcome.computed_cells},
+                  {"computed_share", outcome.computed_share()},
+                  {"dense_reruns", outcome.dense_reruns},
                   {"outputs", json_of(arrays_of(result))},
                   {"notes", result.notes},
                   {"speed_error", json_of(result.job.provenance.appraisal.speed_error)},

@@ -40,7 +40,7 @@ struct Blocks {
     std::map<std::pair<BlockId, Index>, Message> wire;
     for (BlockId id = 0; id < cells.size(); ++id) {
       const Array array{values[id].data(), deep};
-      for (Message& message : exchanges[id].send(occasion, {&array, 1}, ledger)) {
+      for (Message& message : exchanges[id].send(occasion, {{array}}, ledger)) {
         const std::pair key(message.name.target, message.name.direction);
         if (tamper) tamper(message);
         ASSERT_TRUE(wire.emplace(key, message).second);
@@ -52,7 +52,7 @@ struct Blocks {
         in.push_back(wire.extract({id, name.direction}).mapped());
       }
       const Array array{values[id].data(), deep};
-      exchanges[id].receive(occasion, in, {&array, 1}, ledger);
+      exchanges[id].receive(occasion, in, {{array}}, ledger);
     }
     EXPECT_TRUE(wire.empty());
   }
@@ -147,7 +147,7 @@ TEST(Exchange, RefusesAnotherStepsOrDirectionsValuesUnderTheRightName) {
     blocks.set([](BlockId, Index) { return 0.0; });
     Ledger unused;
     const Array array{blocks.values[13].data()};
-    const auto stale = blocks.exchanges[13].send({.step = other_step ? 4 : 8}, {&array, 1}, unused);
+    const auto stale = blocks.exchanges[13].send({.step = other_step ? 4 : 8}, {{array}}, unused);
     const auto swap = [&](Message& message) {
       if (message.name.source != 13 || message.name.direction != stale[0].name.direction) return;
       message.values = stale[other_step ? 0 : 25].values;

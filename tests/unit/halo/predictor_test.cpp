@@ -1,4 +1,4 @@
-#include "halo/predictor.hpp"
+#include "halo/streams.hpp"
 
 #include <gtest/gtest.h>
 
@@ -10,11 +10,46 @@
 namespace adhex::halo {
 namespace {
 
+/// One end of a stream whose messages are in one part.
+struct Coder {
+  Bytes encode(const Bytes& values) {
+    Message message{.values = values};
+    streams.encode(message, std::array{Part{0, values.size() / sizeof(double)}});
+    return message.values;
+  }
+  Bytes decode(const Bytes& coded, std::size_t count) {
+    Message message{.values = coded};
+    streams.decode(message, std::array{Part{0, count}});
+    return message.values;
+  }
+  Streams streams;
+};
+
+TEST(Predictor, APartKeepsItsPastWhileOthersComeAndGo) {
+  Streams sender;
+  Streams receiver;
+  for (std::size_t round = 0; round < 40; ++round) {
+    std::vector<Part> parts;
+    Values values;
+    for (std::size_t part = round / 2; part < round / 2 + 12; ++part) {
+      parts.push_back({part, 61 + part});
+      for (std::size_t i = 0; i < 61 + part; ++i)
+        values.push_back(std::exp(0.01 * static_cast<double>(round * (i + part))));
+    }
+    const Bytes plain = Bytes::adopt(values);
+    Message message{.values = plain};
+    sender.encode(message, parts);
+    EXPECT_TRUE(round < 5 || message.values.size() < plain.size() / 3) << round;
+    receiver.decode(message, parts);
+    ASSERT_EQ(message.values, plain);
+  }
+}
+
 TEST(Predictor, KeepsEveryBitOfAnyValues) {
   std::mt19937_64 random(1);
   for (const std::size_t count : {0, 1, 7, 8, 9, 300}) {
-    Predictor sender;
-    Predictor receiver;
+    Coder sender;
+    Coder receiver;
     std::vector<std::uint64_t> bits(count);
     for (int round = 0; round < 200; ++round) {
       // Misses of every width, among them NaNs, infinities and subnormal numbers.
@@ -27,7 +62,7 @@ TEST(Predictor, KeepsEveryBitOfAnyValues) {
 }
 
 TEST(Predictor, AGrowingFootTakesFewBits) {
-  Predictor sender;
+  Coder sender;
   Bytes coded;
   for (int round = 0; round < 10; ++round) {
     Values values(800);
@@ -38,10 +73,10 @@ TEST(Predictor, AGrowingFootTakesFewBits) {
   EXPECT_LT(coded.size(), 800 * 4);
 }
 
-TEST(Predictor, RefusesEveryCutOffParcel) {
-  const Bytes coded = Predictor().encode(Bytes::adopt(Values(20, 1.5)));
+TEST(Predictor, RefusesEveryCutOffMessage) {
+  const Bytes coded = Coder().encode(Bytes::adopt(Values(20, 1.5)));
   for (std::size_t size = 0; size < coded.size(); ++size) {
-    EXPECT_THROW(Predictor().decode(Bytes::copy(coded.view().substr(0, size)), 20), Unsound);
+    EXPECT_THROW(Coder().decode(Bytes::copy(coded.view().substr(0, size)), 20), Unsound);
   }
 }
 

@@ -1,0 +1,114 @@
+#include "sweep/band.hpp"
+
+#include <algorithm>
+#include <cmath>
+#include <limits>
+
+#include "base/planted.hpp"
+#include "halo/exchange.hpp"
+
+namespace adhex::sweep {
+
+using band::period_of;
+
+Band::Band(const model::Problem& problem, const Cells& cells, model::Stepper& stepper)
+    : cells_(cells), stepper_(stepper) {
+  if (!problem.sleeps) return;
+  const Box& all = rule_.emplace(problem, cells).mask().tiles;
+  band::tiles_of(cells.owned()).for_each([&](Index place) {
+    Tile tile{place, all.index(place), 0};
+    cells.for_each_run(band::cells_of(place), [&](const CellRun& run) { tile.cells += run.count; });
+    if (tile.cells > 0) tiles_.push_back(tile);
+  });
+}
+
+void Band::set_parameters(const Fields& padded) {
+  if (rule_) rule_->set_parameters(padded);
+}
+
+void Band::start(int beat, bool dense) {
+  mask_ = nullptr;
+  noted_ = 0;
+  if (rule_ && !dense) {
+    rule_->start(beat);
+    mask_ = &rule_->mask();
+  }
+  stepper_.set_mask(mask_);
+}
+
+std::uint64_t Band::awake_cells(int step) const {
+  if (mask_ == nullptr) return cells_.owned_count();
+  std::uint64_t count = 0;
+  for (const Tile& tile : tiles_) {
+    count += mask_->lives[tile.in_mask].awake(period_of(step)) ? tile.cells : 0;
+  }
+  return count;
+}
+
+void Band::wake(int step) {
+  if (!changes_at(step)) return;
+  const std::span<const double> rest = rule_.value().rest(period_of(step));
+  for (const Tile& tile : tiles_) {
+    if (mask_->lives[tile.in_mask].wakes != period_of(step) || planted("tile-wakes-stale"))
+      continue;
+    for (int field = 0; field < std::ssize(rest); ++field) {
+      double* values = stepper_.values(model::Vector::state, field);
+      cells_.for_each_run(band::cells_of(tile.place), [&](const CellRun& run) {
+        std::fill_n(values + stepper_.offset(run.first), run.count, rest[field]);
+      });
+    }
+  }
+}
+
+/// Within a tile, a run along z is contiguous in the stepper's arrays.
+double Band::departure(const Box& cells, double rest) const {
+  const double* voltage = stepper_.values(model::Vector::state, 0);
+  double most = 0;
+  bool finite = true;
+  cells_.for_each_run(cells, [&](const CellRun& run) {
+    for (const double v : std::span(voltage + stepper_.offset(run.first), run.count)) {
+      most = std::max(most, std::abs(v - rest));
+      finite &= !std::isnan(v);
+    }
+  });
+  return finite ? most : std::numeric_limits<double>::infinity();
+}
+
+void Band::note(std::span<const model::Sample> samples) {
+  rule_.value().note(samples.subspan(std::exchange(noted_, samples.size())));
+}
+
+void Band::observe(int step, std::span<const model::Sample> samples) {
+  if (!changes_at(step)) return;
+  note(samples);
+  rule_.value().observe(period_of(step), std::bind_front(&Band::departure, this));
+}
+
+Bytes Band::signals(int step, const Box& tiles) const {
+  return Bytes::adopt(rule_.value().signals(period_of(step), tiles));
+}
+
+void Band::take(int step, const Box& tiles, const Bytes& signals) {
+  const bool whole = signals.size() == tiles.size() * sizeof(model::Signal);
+  if (!whole || !rule_.value().take(period_of(step), tiles, signals.to_vector<model::Signal>())) {
+    throw halo::Unsound(fmt::format("at step {}, a neighbour's mask is not what it was", step));
+  }
+}
+
+void Band::decide(int step) {
+  if (changes_at(step))
+    rule_.value().decide(period_of(step), std::bind_front(&Band::departure, this));
+}
+
+Bytes Band::save(std::span<const model::Sample> samples) {
+  if (mask_ == nullptr) return {};
+  note(samples);
+  return rule_.value().save();
+}
+
+void Band::restore(const Bytes& saved, std::size_t samples) {
+  if (mask_ != nullptr) rule_.value().restore(saved);
+  noted_ = samples;
+}
+
+}  // namespace adhex::sweep
