@@ -24,7 +24,8 @@ Figures figures_of(const formats::Result& result) {
   const Outcome& outcome = result.outcome;
   const auto cells = static_cast<double>(client::estimate(result.job).cells);
   const int evaluations = outcome.history.empty() ? 1 : outcome.history.back().evaluations;
-  const double cell_steps = cells * result.job.problem.steps * evaluations;
+  const double cell_steps =
+      cells * result.job.problem.steps * evaluations * outcome.computed_share();
   const BeatOutcome beat = outcome.beats.empty() ? BeatOutcome() : outcome.beats.front();
   return {.cell_steps = cell_steps,
           .nanoseconds = 1e9 * outcome.seconds * outcome.threads / cell_steps,
@@ -64,7 +65,9 @@ Table figure_table(const BenchReport& report) {
       {"nodes", fmt::format("{}, with {} threads in all", outcome.nodes, outcome.threads)},
       {"seconds",
        fmt::format("{:.3f}, after {:.3f} for the inputs", outcome.seconds, outcome.load_seconds)},
-      {"rate", fmt::format("{:.2f} ns of core time for each cell-step", figures.nanoseconds)},
+      {"rate",
+       fmt::format("{:.2f} ns of core time for each cell-step that was computed, {:.1f}% of all",
+                   figures.nanoseconds, 100 * outcome.computed_share())},
       {"loss", fmt::format("{}", outcome.loss)},
       {"digest", outcome.digest.sum.hex()},
       {"activated", fmt::format("{:.1f}% of the cells; {:.2g}% in the last twentieth of the steps",

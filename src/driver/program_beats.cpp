@@ -56,7 +56,7 @@ Routine Program::run_batch(bool reverse) {
     TeamOps discard(plan_.teams(), Ops{sweep::Settle{false}});
     co_await stage(std::move(discard), measured, problem_.rounds());
     planned_ += plan_.cell_steps(false, false);
-    saves_.end_beat(false);
+    saves_.repeat_beat();
     co_return;
   }
   const std::vector<sweep::BandTotals> bands = measured.bands;

@@ -89,8 +89,7 @@ sweep::Forward SaveTracker::begin_beat(const Progress& point, const sweep::Names
                     .shape = plan_.shape(resumed_),
                     .reversed = reverse,
                     .first_save = next_};
-  ADHEX_CHECK(!last_ ||
-              !comes_before(plan_.at_tick(point.position, op.from.tick), last_->position));
+  ADHEX_CHECK(!goes_back(plan_.at_tick(point.position, op.from.tick)));
   next_ += 2 * rounds_ + 1;
   beat_ = {point, op.first_save};
   if (reverse) beat_->cursor.emplace(op.shape, op.from);
@@ -112,6 +111,15 @@ void SaveTracker::end_beat(bool last) {
   all_samples_.reset();
   inherited_.clear();
   resumed_ = false;
+}
+
+void SaveTracker::repeat_beat() {
+  end_beat(false);
+  repeated_from_ = next_;
+}
+
+bool SaveTracker::goes_back(const Position& to) const {
+  return last_ && last_number() >= repeated_from_ && comes_before(to, last_->position);
 }
 
 std::optional<std::uint32_t> SaveTracker::first_save() const {
@@ -159,7 +167,7 @@ SaveTracker::Items SaveTracker::items_at(int tick) {
 
 /// A record frees every item up to its number that it does not name, so no later one may name it.
 void SaveTracker::check_follows_last(const Progress& next) const {
-  ADHEX_CHECK(!last_ || !comes_before(next.position, last_->position));
+  ADHEX_CHECK(!goes_back(next.position));
   for (const ItemId& id : next.manifest.items) {
     const bool is_new = id.epoch == assignment_.epoch && id.save > last_number();
     const ItemId* recorded = last_ && !is_new ? last_->manifest.find(id.name) : nullptr;

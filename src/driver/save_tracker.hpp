@@ -33,6 +33,8 @@ class SaveTracker {
   sweep::Forward begin_beat(const Progress& point, const sweep::Names& carried, bool reverse);
   /// With `last`, the evaluation ends too.
   void end_beat(bool last);
+  /// Ends the beat, so that it can begin again in another way.
+  void repeat_beat();
   /// The number of the save at tick 0, while a beat is open.
   std::optional<std::uint32_t> first_save() const;
   /// Whether the epoch is running out of numbers for its saves.
@@ -66,6 +68,8 @@ class SaveTracker {
   Manifest manifest_of(const Items& items) const;
   void check_follows_last(const Progress& next) const;
   std::vector<schedule::Checkpoint> checkpoints_at(int tick);
+  /// Whether that is before the last record, unless the beat has been begun again since.
+  bool goes_back(const Position& to) const;
   Items items_at(int tick);
 
   const Assignment& assignment_;
@@ -75,6 +79,7 @@ class SaveTracker {
   std::optional<Progress> last_;
   std::vector<std::uint32_t> complete_;
   std::uint32_t next_ = 1;
+  std::uint32_t repeated_from_ = 0;  ///< The first number after the last repeat_beat().
 
   Items kept_;
   std::optional<Progress> commit_;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <numeric>
 
+#include "base/planted.hpp"
 #include "sweep/observer.hpp"
 
 namespace adhex::sweep {
@@ -43,7 +44,8 @@ void Passes::count(Pass pass, int round) {
 }
 
 BandTotals Passes::band_totals() const {
-  BandTotals totals{.failures = band_.holds() ? 0U : 1U};
+  const bool planted_here = planted("premise-fails") && planted_place() == op_.beat && !op_.dense;
+  BandTotals totals{.failures = band_.holds() && !planted_here ? 0U : 1U};
   for (int step = 0; step < problem_.steps; step += band::period_steps) {
     const int steps = std::min(band::period_steps, problem_.steps - step);
     totals.awake += band_.awake_cells(step) * steps;

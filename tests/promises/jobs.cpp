@@ -36,6 +36,7 @@ std::map<std::string, Source> sources(const Scene& scene) {
 model::Problem problem_of(const Scene& scene, const model::EquationInfo& equation) {
   model::Problem problem{scene.grid,  scene.blocks,  scene.round_steps, 0.05,
                          scene.steps, equation.name, equation.version};
+  problem.sleeps = scene.sleeps;
   for (const model::ParameterInfo& parameter : equation.parameters) {
     const bool sigma = parameter.name.starts_with("sigma_");
     const bool field = sigma || parameter.name.starts_with("fibre_");

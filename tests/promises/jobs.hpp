@@ -20,6 +20,7 @@ struct Scene {
   /// By default, a box around the first cells that is on for the first 40 steps.
   std::vector<model::Stimulus> stimuli;
   Resources resources;
+  bool sleeps = false;
 };
 
 struct CutJob {

@@ -1,0 +1,160 @@
+// Sleeping tiles across blocks. Tiles wake and freeze on faces, edges and corners, and the bits
+// depend on neither nodes nor crashes, nor the maps on the blocks.
+#include <gtest/gtest.h>
+
+#include <cmath>
+
+#include "base/planted.hpp"
+#include "promises/rig.hpp"
+#include "protocol/footprint.hpp"
+#include "worker/router.hpp"
+
+namespace adhex::testing {
+namespace {
+
+/// A bar that the front has not left when the run ends, with a hole across two blocks' edge.
+Scene bar(Index blocks = {5, 2, 2}, int round_steps = 4) {
+  return {.grid = {{157, 19, 16}, {0.25, 0.27, 0.23}},
+          .blocks = blocks,
+          .round_steps = round_steps,
+          .steps = 1203,
+          .tissue =
+              [](Index c) {
+                return !Box{{26, 3, 5}, {41, 12, 11}}.contains(c);
+              },
+          .resources = {.save_every = 172},
+          .sleeps = true};
+}
+
+const Outcome& calm() {
+  static const Outcome outcome = outcome_of(bar());
+  return outcome;
+}
+
+double relative_error(const Values& found, const Values& right) {
+  double error = 0;
+  double size = 0;
+  for (std::size_t i = 0; i < right.size(); ++i) {
+    if (std::isnan(found[i]) != std::isnan(right[i])) return 1;
+    if (std::isnan(right[i])) continue;
+    error = std::max(error, std::abs(found[i] - right[i]));
+    size = std::max(size, std::abs(right[i]));
+  }
+  return error / size;
+}
+
+bool ends_calmly(Rig& rig) {
+  rig.run();
+  return rig.outcome && rig.troubles.empty() && rig.outcome->digest == calm().digest &&
+         rig.outcome->receipt == calm().receipt;
+}
+
+TEST(Band, GivesTheDenseResultForLessWorkInAnyBlocks) {
+  Scene whole = bar({1, 1, 1}, 1);
+  whole.sleeps = false;
+  Rig dense(cut(whole), 1);
+  dense.run();
+  std::optional<Values> map;
+  for (const Scene& scene : {bar({1, 1, 1}, 1), bar({20, 3, 2}, 8), bar({3, 1, 2}, 2)}) {
+    Rig rig(cut(scene), std::min(scene.blocks[0], 3));
+    rig.run();
+    ASSERT_TRUE(rig.outcome) << rig.refusal.value_or("");
+    EXPECT_EQ(rig.outcome->dense_reruns, 0U);
+    EXPECT_EQ(rig.outcome->computed_share(), calm().computed_share());
+    for (const char* name : {"activation_0", "grad_sigma_l", "grad_sigma_t"}) {
+      EXPECT_LT(relative_error(rig.output(name), dense.output(name)), 1e-12) << name;
+    }
+    EXPECT_EQ(relative_error(rig.output("activation_0"), map.value_or(rig.output("activation_0"))),
+              0);
+    map = rig.output("activation_0");
+  }
+  EXPECT_LT(calm().computed_share(), 0.6);
+  EXPECT_LT(calm().effort.cell_steps, calm().effort.dense_cell_steps * 6 / 10);
+  EXPECT_GT(calm().beats.at(0).unactivated, 0U);
+}
+
+TEST(Band, ACrashAfterEverySaveChangesNothing) {
+  for (const bool little_memory : {false, true}) {
+    Rig rig(cut(bar()), 4);
+    const Footprint block = rig.largest_footprint();
+    if (little_memory) rig.memory = 5 * (3 * block.least() + block.ample) / 4;
+    Epoch epoch = 1;
+    for (; !rig.outcome && !rig.refusal; ++epoch) {
+      if (epoch > 1) rig.restart(epoch % 4);
+      rig.assign();
+      rig.run([&] { return rig.progress && rig.progress->epoch == epoch; });
+    }
+    EXPECT_GT(epoch, 12U);
+    EXPECT_TRUE(ends_calmly(rig));
+  }
+}
+
+TEST(Band, TheseTestsSeeATileThatWakesWithAStaleState) {
+  calm();
+  const PlantBug plant("tile-wakes-stale");
+  Rig rig(cut(bar()), 2);
+  EXPECT_FALSE(ends_calmly(rig));
+}
+
+/// Each harms the first message on the network that suits it, once tiles have begun to freeze.
+TEST(Band, AMessageWithAnotherMaskIsNeverApplied) {
+  using Harm = std::function<bool(halo::Message&)>;
+  const Harm alters_a_signal = [](halo::Message& message) {
+    auto signals = message.signals.to_vector<std::uint32_t>();
+    if (signals.empty()) return false;
+    signals.back() ^= 8;
+    message.signals = Bytes::adopt(signals);
+    return true;
+  };
+  const Harm drops_the_signals = [](halo::Message& message) {
+    return !std::exchange(message.signals, {}).empty();
+  };
+  const Harm passes_for_sleep = [](halo::Message& message) {
+    if (message.tally.count == 0 || message.name.occasion.pass != halo::Pass::reverse) return false;
+    message = {message.name};
+    return true;
+  };
+  for (const Harm& harm : {alters_a_signal, drops_the_signals, passes_for_sleep}) {
+    Rig rig(cut(bar()), 4);
+    bool harmed = false;
+    rig.world.network.tap = [&](sim::Message& message) {
+      if (harmed || message.channel != Channel::ghosts) return true;
+      worker::GhostPacket packet = worker::decode_ghosts(message.bytes);
+      auto* delivery = std::get_if<worker::Delivery>(&packet.body);
+      if (delivery == nullptr || delivery->messages.at(0).name.occasion.step < 800) return true;
+      harmed = std::ranges::any_of(delivery->messages, harm);
+      message.bytes = worker::encode_ghosts(packet);
+      return true;
+    };
+    rig.run();
+    ASSERT_EQ(rig.troubles.size(), 1U);
+    EXPECT_TRUE(std::exchange(rig.troubles, {}).front().unsound);
+    EXPECT_TRUE(ends_calmly(rig));
+  }
+}
+
+TEST(Band, ABeatWhosePremiseFailsIsRunAgainDenselyThoughNodesCrash) {
+  Scene scene = bar({5, 2, 1});
+  scene.steps = 400;
+  scene.beats = 2;
+  const PlantBug plant("premise-fails", 1);
+  const Outcome first = outcome_of(scene);
+  EXPECT_EQ(first.dense_reruns, 1U);
+  EXPECT_LT(first.beats.at(0).computed_share, 1);
+  EXPECT_EQ(first.beats.at(1).computed_share, 1);
+  for (const int teams : {1, 2}) {
+    Rig rig(cut(scene), 4);
+    rig.teams = teams;
+    for (Epoch epoch = 1; !rig.outcome && !rig.refusal; ++epoch) {
+      rig.assign();
+      rig.run([&] { return rig.progress && rig.progress->epoch == epoch; });
+    }
+    ASSERT_TRUE(rig.outcome) << rig.refusal.value_or("");
+    EXPECT_EQ(rig.outcome->digest, first.digest);
+    EXPECT_EQ(rig.outcome->receipt, first.receipt);
+    EXPECT_EQ(rig.outcome->dense_reruns, 1U);
+  }
+}
+
+}  // namespace
+}  // namespace adhex::testing

@@ -1,0 +1,48 @@
+#include "sweep/field_codec.hpp"
+
+#include <gtest/gtest.h>
+
+#include <bit>
+#include <cmath>
+#include <random>
+
+#include "grid/cells.hpp"
+#include "halo/exchange.hpp"
+
+namespace adhex::sweep {
+namespace {
+
+TEST(FieldCodec, KeepsEveryBitOfAnyValuesWithAnyStrides) {
+  std::mt19937_64 random(1);
+  for (int trial = 0; trial < 300; ++trial) {
+    const auto up_to = [&](int most) { return 1 + static_cast<int>(random() % most); };
+    const Box box{{}, {up_to(9), up_to(12), up_to(20)}};
+    const Strides strides = trial % 2 == 0 ? Strides() : Strides::of(box);
+    Values values(trial == 0 ? 0 : box.size());
+    std::uint64_t bits = random();
+    for (double& value : values) value = std::bit_cast<double>(bits += random() >> trial % 64);
+    Values back(values.size());
+    decode_field(encode_field(values, strides), back, strides);
+    ASSERT_EQ(Bytes::adopt(back), Bytes::adopt(values)) << trial;
+  }
+}
+
+TEST(FieldCodec, SmoothFieldsShrinkAndConstantOnesVanish) {
+  const Box box{{}, {16, 16, 16}};
+  Values values;
+  box.for_each(
+      [&](Index c) { values.push_back(1 + std::exp(-0.01 * c[0] - 0.002 * c[1] * c[2]) / 2); });
+  EXPECT_LT(encode_field(values, Strides::of(box)).size(), 7 * values.size());
+  EXPECT_LT(encode_field(Values(4096, 1)).size(), 700U);
+}
+
+TEST(FieldCodec, RefusesEveryCutOffField) {
+  Values values(20, 1.5);
+  const Bytes coded = encode_field(values);
+  for (std::size_t size = 0; size < coded.size(); ++size) {
+    EXPECT_THROW(decode_field(Bytes::copy(coded.view().substr(0, size)), values), halo::Unsound);
+  }
+}
+
+}  // namespace
+}  // namespace adhex::sweep
