@@ -1,7 +1,7 @@
 // A cell without neighbours, at rest and through its plateau. It stands for all that are not awake.
+// The cell model's parameters must be uniform.
 #pragma once
 
-#include <optional>
 #include <span>
 
 #include "model/cell_model.hpp"
@@ -9,26 +9,43 @@
 
 namespace adhex::model {
 
-/// What the problem's cell model declares. Nothing if its parameters or the threshold vary.
-std::optional<CellBand> declared_band(const Problem& problem);
-
 class LoneCell {
  public:
-  LoneCell(const Problem& problem, const CellBand& band);
+  explicit LoneCell(const Problem& problem);
 
-  /// Its state before the first step of `period`, if nothing stimulates it.
-  std::span<const double> rest(int period) const;
-
-  /// The least rate, in 1/ms, at which its voltage damps a disturbance in this many periods after
-  /// its upstroke. It is 0 once the plateau nears its end.
-  double damping(int periods) const {
-    return periods < std::ssize(damping_) ? damping_[periods] : 0;
+  std::optional<CellBand> band(double threshold) const {
+    return model_.band(parameters_.data(), threshold);
   }
+  Values initial_state() const { return initial_; }
+  void run_period(Values& state) const;
+  /// The rate at which its voltage damps a disturbance, in 1/ms.
+  double damping(const Values& state) const;
 
  private:
-  std::size_t states_;
-  Values rest_;  ///< For each period, until it no longer moves.
-  Values damping_;
+  const ScalarCell& model_;
+  Values parameters_;
+  Values initial_;
+  double dt_;
 };
+
+/// One that nothing stimulates. It may still drift.
+class RestingCell {
+ public:
+  explicit RestingCell(const Problem& problem)
+      : cell_(problem), state_(cell_.initial_state()), marks_{state_} {}
+
+  /// Its state before the first step of `period`, valid until the next call.
+  std::span<const double> at(int period);
+
+ private:
+  LoneCell cell_;
+  int period_ = 0;
+  Values state_;
+  std::vector<Values> marks_;  ///< Earlier states, at even intervals.
+};
+
+/// The least damping so far in each period after a resting cell is set to `peak`, until the plateau
+/// nears its end, or the run does.
+Values plateau_damping(const Problem& problem, double peak);
 
 }  // namespace adhex::model

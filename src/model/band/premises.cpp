@@ -3,19 +3,36 @@
 #include <algorithm>
 
 #include "model/band/lone_cell.hpp"
+#include "model/tissue.hpp"
 
 namespace adhex::model {
+namespace {
 
-// A declared band implies that no parameter of the cells is a field.
+bool is_all_tissue(const Problem& problem) {
+  std::uint64_t cells = 0;
+  for (const BlockInfo& block : problem.blocks) cells += block.cells;
+  return cells == problem.grid.box().size();
+}
+
+}  // namespace
+
+std::optional<CellBand> band_of(const Problem& problem) {
+  if (equation_of(problem).scalar_cell() == nullptr) return std::nullopt;
+  const auto own = std::span(problem.parameters).subspan(threshold_parameter);
+  if (!std::ranges::all_of(own, [](const Parameter& p) { return p.uniform && !p.differentiate; })) {
+    return std::nullopt;
+  }
+  std::optional<CellBand> band = LoneCell(problem).band(own.front().uniform.value());
+  // A front that must go round a gap takes long to reach the cells just beyond it.
+  if (band && !is_all_tissue(problem)) band->least_speed.reset();
+  return band;
+}
+
 bool may_sleep(const Problem& problem) {
   for (int axis = 0; axis < 3; ++axis) {
     if (problem.grid.periodic[axis] && !problem.grid.thin(axis)) return false;
   }
-  const auto shown_right = [](const Parameter& parameter) {
-    return !parameter.differentiate || parameter.name.starts_with("sigma_");
-  };
-  return declared_band(problem) && std::ranges::all_of(problem.parameters, shown_right) &&
-         std::ranges::none_of(problem.beats, &Beat::traced);
+  return band_of(problem) && std::ranges::none_of(problem.beats, &Beat::traced);
 }
 
 }  // namespace adhex::model

@@ -1,9 +1,16 @@
 // Which problems may sleep, as far as that can be told before they run.
 #pragma once
 
+#include <optional>
+
+#include "model/cell_model.hpp"
 #include "model/problem.hpp"
 
 namespace adhex::model {
+
+/// What the problem's cell model declares, without a least speed if the tissue has gaps.
+/// Nothing if the model's parameters or the threshold vary in space.
+std::optional<CellBand> band_of(const Problem& problem);
 
 /// Whether the band has been shown to give a dense run's results for this grid, model and
 /// parameters. No beat may have receivers, and the blocks must suit the tiles too.

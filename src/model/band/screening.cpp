@@ -20,6 +20,7 @@ struct Steps {
   explicit Steps(const Grid& grid) {
     for (int axis = 0; axis < 3; ++axis) {
       thick[axis] = grid.thin(axis) ? 0 : 1;
+      widest = std::max(widest, grid.spacing[axis] * thick[axis]);
       for (int d = 0; d < directions; ++d) {
         along[axis][d] = neighbourhood.cell(d)[axis] * grid.spacing[axis] * thick[axis];
         squared[d] += along[axis][d] * along[axis][d];
@@ -27,6 +28,7 @@ struct Steps {
     }
   }
   Point thick{};
+  double widest = 0;
   std::array<Times, 3> along{};
   Times squared{};
 };
@@ -45,10 +47,15 @@ void lower_to_cell(Times& least, const Steps& steps,
   });
 }
 
+double longest_time(const Steps& steps, const std::array<double, tissue_parameters>& tissue) {
+  const auto [sigma_l, sigma_t, x, y, z, chi, cm] = tissue;
+  return steps.widest * steps.widest * chi * cm / std::min(sigma_l, sigma_t);
+}
+
 }  // namespace
 
 Screening::Screening(const Problem& problem, const Cells& cells, const Fields& padded)
-    : tiles_(band::tiles_of(cells.owned())) {
+    : tiles_(band::tiles_of(cells.owned())), longest_(tiles_.size()) {
   const FlushSubnormals flush;
   Times unknown;
   unknown.fill(INFINITY);
@@ -64,11 +71,13 @@ Screening::Screening(const Problem& problem, const Cells& cells, const Fields& p
   const Steps steps(problem.grid);
   cells.for_each_run(cells.owned(), [&](const CellRun& run) {
     const std::size_t first = cells.padded_index(run.first);
-    Times* row =
-        &times_[tiles_.index(band::tile_of({run.first[0], run.first[1], cells.owned().lo[2]}))];
+    const std::size_t row =
+        tiles_.index(band::tile_of({run.first[0], run.first[1], cells.owned().lo[2]}));
     for (int i = 0; i < run.count; ++i) {
       for (const auto& [p, values] : fields) tissue[p] = values[first + i];
-      lower_to_cell(row[(run.first[2] + i) / band::tile_side - tiles_.lo[2]], steps, tissue);
+      const std::size_t tile = row + (run.first[2] + i) / band::tile_side - tiles_.lo[2];
+      lower_to_cell(times_[tile], steps, tissue);
+      longest_[tile] = std::max(longest_[tile], longest_time(steps, tissue));
     }
   });
 }
@@ -82,6 +91,10 @@ Thickness Screening::thickness(Index tile, double rate) const {
                                                   : 0);
   });
   return parts;
+}
+
+double Screening::coarsest(Index tile, double rate) const {
+  return std::sqrt(longest_[tiles_.index(tile)] * rate);
 }
 
 }  // namespace adhex::model

@@ -6,13 +6,12 @@
 #include <cstdint>
 #include <vector>
 
-#include "grid/cells.hpp"
+#include "model/band/tile_table.hpp"
 #include "model/problem.hpp"
 
 namespace adhex::model {
 
-/// The offsets to a tile's neighbours, and to itself. Those at i and 26 - i are opposite.
-inline constexpr Box neighbourhood{{-1, -1, -1}, {2, 2, 2}};
+/// The first half of a neighbourhood.
 inline constexpr int directions = 13;
 
 /// Screening lengths are counted in whole parts, so that their sums are exact.
@@ -21,17 +20,19 @@ using Thickness = std::array<std::uint16_t, directions>;
 
 class Screening {
  public:
-  Screening() = default;
   /// `padded` has each of the tissue's parameters that is a field.
   Screening(const Problem& problem, const Cells& cells, const Fields& padded);
 
   /// The fewest parts across an owned tile with tissue, in each direction. `rate` is in 1/ms.
   Thickness thickness(Index tile, double rate) const;
+  /// The most screening lengths from one of its cells to the next.
+  double coarsest(Index tile, double rate) const;
 
  private:
   Box tiles_;
   /// The least of d . D^-1 d over a tile's cells, in ms, for the step d to each next cell.
   std::vector<std::array<double, directions>> times_;
+  Values longest_;  ///< A bound on the most, for the steps along the axes.
 };
 
 }  // namespace adhex::model

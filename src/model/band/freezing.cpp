@@ -1,0 +1,126 @@
+// A disturbance that has travelled the distance d in the time t is at most exp(-d^2 / 4Dt - rt) of
+// what it was, where cells damp it at the rate r. For any speed c that is at most
+// exp(-c d / sqrt(D) + (c^2 - r) t). A plateau that damps gives c^2 = r, and time drops out. One
+// that doesn't needs a front that moves off faster than c.
+#include "model/band/freezing.hpp"
+
+#include <algorithm>
+
+#include "model/band/lone_cell.hpp"
+
+namespace adhex::model {
+namespace {
+
+/// A depth rises a tile at a time, so it may lag behind a front by this many screening lengths.
+constexpr double depth_lag = 8;
+/// A front may fall below its least speed where a cell is wider than this, in screening lengths.
+constexpr double coarsest_cell = 1.3;
+
+using Strides = std::array<std::ptrdiff_t, directions>;
+
+Strides strides_in(const Box& box) {
+  Strides strides{};
+  for (int d = 0; d < directions; ++d) {
+    const auto [x, y, z] = neighbourhood.cell(d);
+    strides[d] = (std::ptrdiff_t{x} * box.extent(1) + y) * box.extent(2) + z;
+  }
+  return strides;
+}
+
+/// From a tile's near side to an uncrossed cell, and from its far side.
+struct Distances {
+  int gap = deepest;
+  int depth = deepest;
+};
+
+Distances relaxed(const TileRecord* tile, const Strides& strides, const Thickness& thickness) {
+  Distances least;
+  for (int d = 0; d < directions; ++d) {
+    const int nearer = std::min(tile[strides[d]].depth, tile[-strides[d]].depth);
+    least = {std::min(least.gap, nearer), std::min(least.depth, nearer + thickness[d])};
+  }
+  return least;
+}
+
+/// A warning travels a tile in each period, far faster than any front.
+void spread_warnings(int period, const Strides& strides, TileTable& tiles) {
+  tiles.owned.for_each([&](Index at) {
+    TileRecord* tile = &tiles[at];
+    const auto warns = [&](auto stride) {
+      return std::min(tile[stride].warned, tile[-stride].warned) <= period;
+    };
+    if (tile->warned == band::never && std::ranges::any_of(strides, warns))
+      tile->warned = period + 1;
+  });
+}
+
+}  // namespace
+
+Freezing::Freezing(const Problem& problem, const Cells& cells, const CellBand& band)
+    : problem_(problem), cells_(cells), band_(band) {
+  if (band.peak) plateau_ = plateau_damping(problem, *band.peak);
+}
+
+void Freezing::set_parameters(const Fields& padded) {
+  if (band_.peak || band_.least_speed) screening_.emplace(problem_, cells_, padded);
+}
+
+void Freezing::start(const Beat& beat, TileTable& tiles) {
+  // A negative stimulus can end a plateau early.
+  const auto excites = [](const Stimulus& stimulus) { return stimulus.amplitude >= 0; };
+  const bool freezes =
+      (band_.peak || band_.least_speed) && std::ranges::all_of(beat.stimuli, excites);
+  thicknesses_.assign(freezes ? tiles.owned.size() : 0, std::nullopt);
+  if (!band_.least_speed) return;
+  tiles.owned.for_each([&](Index at) {
+    if (screening_.value().coarsest(at, damping(tiles[at])) > coarsest_cell) tiles[at].warned = 0;
+  });
+}
+
+/// A plateau's damping weakens as it ages, and a front may stall, so the run's end sets it.
+double Freezing::damping(const TileRecord& tile) const {
+  if (band_.least_speed) return *band_.least_speed * *band_.least_speed;
+  const int age = band::period_of(problem_.steps) - tile.first_crossing;
+  return age < std::ssize(plateau_) ? plateau_[age] : 0;
+}
+
+double Freezing::time_between(int first, int last) const {
+  return (last - first) * (band::period_steps * problem_.dt);
+}
+
+bool Freezing::may_freeze(const TileRecord& tile, int gap, int period) const {
+  return gap >= band_.lengths * parts_per_length && damping(tile) > 0 &&
+         tile.warned == band::never && time_between(tile.busy_until, period) >= band_.wait;
+}
+
+bool Freezing::is_outrun(const TileRecord& tile, int gap, int frozen, int period) const {
+  const double needed = band_.lengths - depth_lag + damping(tile) * time_between(frozen, period);
+  return gap == deepest || gap >= needed * parts_per_length;
+}
+
+bool Freezing::decide(int period, TileTable& tiles) {
+  if (thicknesses_.empty()) return true;
+  const Strides strides = strides_in(tiles.around);
+  if (band_.least_speed) spread_warnings(period, strides, tiles);
+  std::vector<std::pair<TileRecord*, int>> depths;
+  bool outrun = true;
+  tiles.owned.for_each([&](Index at) {
+    TileRecord& tile = tiles[at];
+    if (tile.cells == 0 || tile.uncrossed > 0) return;
+    band::Life& life = tiles.mask[at];
+    if (!life.awake(period) && !band_.least_speed) return;
+    std::optional<Thickness>& thickness = thicknesses_[tiles.owned.index(at)];
+    if (!thickness) thickness = screening_.value().thickness(at, damping(tile));
+    const auto [gap, depth] = relaxed(&tile, strides, *thickness);
+    depths.emplace_back(&tile, depth);
+    if (!life.awake(period)) {
+      outrun = outrun && is_outrun(tile, gap, life.freezes, period);
+    } else if (may_freeze(tile, gap, period)) {
+      life.freezes = period + 1;
+    }
+  });
+  for (const auto& [tile, depth] : depths) tile->depth = depth;
+  return outrun;
+}
+
+}  // namespace adhex::model

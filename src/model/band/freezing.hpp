@@ -1,0 +1,39 @@
+// A tile freezes once its cells have all crossed, and enough excited tissue lies between it and any
+// cell that has not. That depth is relaxed from tile to tile, once a period.
+#pragma once
+
+#include <optional>
+
+#include "model/band/screening.hpp"
+#include "model/cell_model.hpp"
+
+namespace adhex::model {
+
+class Freezing {
+ public:
+  /// `problem` and `cells` must outlive it.
+  Freezing(const Problem& problem, const Cells& cells, const CellBand& band);
+
+  void set_parameters(const Fields& padded);
+  void start(const Beat& beat, TileTable& tiles);
+
+  /// Freezes from the next period on the owned tiles that may. Returns false if a front has fallen
+  /// behind what spreads from a frozen one.
+  bool decide(int period, TileTable& tiles);
+
+ private:
+  double damping(const TileRecord& tile) const;
+  double time_between(int first, int last) const;
+  bool may_freeze(const TileRecord& tile, int gap, int period) const;
+  bool is_outrun(const TileRecord& tile, int gap, int frozen, int period) const;
+
+  const Problem& problem_;
+  const Cells& cells_;
+  CellBand band_;
+  Values plateau_;                      ///< See plateau_damping().
+  std::optional<Screening> screening_;  ///< Unless nothing ever freezes.
+  /// For each owned tile, once it is needed. Empty in a beat in which nothing freezes.
+  std::vector<std::optional<Thickness>> thicknesses_;
+};
+
+}  // namespace adhex::model

@@ -1,0 +1,55 @@
+// What the rule knows of a block's tiles, and of the layer round them.
+#pragma once
+
+#include <vector>
+
+#include "band/mask.hpp"
+#include "grid/cells.hpp"
+
+namespace adhex::model {
+
+/// The offsets to a tile's neighbours, and to itself. Those at i and 26 - i are opposite.
+inline constexpr Box neighbourhood{{-1, -1, -1}, {2, 2, 2}};
+
+/// The depth of a tile that has no tissue, or no path to a cell that has not crossed.
+inline constexpr int deepest = 1 << 27;
+
+/// All times are periods. Only an owned tile has the last four.
+struct TileRecord {
+  int due = band::never;      ///< When it must wake, if it has tissue.
+  int stirred = band::never;  ///< When it was first seen over the floor.
+  /// A lower bound on the parts of a screening length from its far side to an uncrossed cell.
+  int depth = deepest;
+  /// When it learnt of tissue, near or far, in which a front may be slow. Only some models ask.
+  int warned = band::never;
+  int cells = 0;
+  int uncrossed = 0;
+  int first_crossing = band::never;
+  int busy_until = 0;  ///< Its last crossing, or the end of the last stimulus near it.
+};
+
+struct TileTable {
+  /// Before any stimulus.
+  explicit TileTable(const Cells& cells)
+      : owned(band::tiles_of(cells.owned())),
+        around(owned.grown({1, 1, 1})),
+        mask(band::Mask::around(cells.grid(), cells.owned())),
+        records(around.size()) {
+    owned.for_each([&](Index at) {
+      TileRecord& tile = (*this)[at];
+      cells.for_each_run(band::cells_of(at), [&](const CellRun& run) { tile.cells += run.count; });
+      tile.uncrossed = tile.cells;
+      if (tile.cells > 0) tile.depth = 0;
+    });
+  }
+
+  TileRecord& operator[](Index tile) { return records[around.index(tile)]; }
+  const TileRecord& operator[](Index tile) const { return records[around.index(tile)]; }
+
+  Box owned;
+  Box around;  ///< With one more layer, beyond walls too.
+  band::Mask mask;
+  std::vector<TileRecord> records;  ///< For `around`.
+};
+
+}  // namespace adhex::model

@@ -1,0 +1,78 @@
+#include "model/band/waking.hpp"
+
+#include <algorithm>
+
+namespace adhex::model {
+namespace {
+
+/// Cells round a stimulus that wake with it. Its voltage spreads by a cell a step at first, which
+/// is faster than tiles can wake each other.
+constexpr int stimulus_margin = 40;
+/// The most that a cell beside a tile may be from rest when that tile wakes, in floors.
+constexpr double rim_floors = 100;
+
+/// The square of the distance between two boxes, in cells.
+int squared_gap(const Box& a, const Box& b) {
+  int sum = 0;
+  for (int axis = 0; axis < 3; ++axis) {
+    const int gap = std::max({0, a.lo[axis] - b.hi[axis] + 1, b.lo[axis] - a.hi[axis] + 1});
+    sum += gap * gap;
+  }
+  return sum;
+}
+
+}  // namespace
+
+void plan_for(const Stimulus& stimulus, const Cells& cells, TileTable& tiles) {
+  const Grid& grid = cells.grid();
+  const Box covered =
+      stimulus.bounds(grid, grid.pad(cells.owned(), stimulus_margin + band::tile_side));
+  if (covered.empty() || stimulus.first_step >= stimulus.end_step) return;
+  const Box near = band::tiles_of(grid.pad(covered, stimulus_margin));
+  near.intersect(tiles.around).for_each([&](Index at) {
+    const int gap = squared_gap(band::cells_of(at), covered);
+    if (gap > stimulus_margin * stimulus_margin) return;
+    TileRecord& tile = tiles[at];
+    tile.due = std::min(tile.due, band::period_of(std::max(stimulus.first_step, 0)));
+    if (gap > band::tile_side * band::tile_side) return;
+    tile.busy_until = std::max(tile.busy_until, band::period_of(stimulus.end_step));
+  });
+}
+
+void stir(Index tile, int period, TileTable& tiles) {
+  tiles[tile].stirred = period;
+  neighbourhood.shifted(tile).intersect(tiles.around).for_each([&](Index other) {
+    tiles[other].due = std::min(tiles[other].due, period + 1);
+  });
+}
+
+void find_stirred(int period, const Calm& calm, const Departure& departure, const Cells& cells,
+                  TileTable& tiles) {
+  tiles.owned.for_each([&](Index at) {
+    if (tiles[at].stirred != band::never || tiles.mask[at].wakes >= period) return;
+    const Box own = band::cells_of(at).intersect(cells.owned());
+    if (departure(own, calm.voltage) > calm.floor) stir(at, period, tiles);
+  });
+}
+
+void wake_those_due(int period, TileTable& tiles) {
+  tiles.owned.for_each([&](Index at) {
+    if (tiles[at].due == period && tiles[at].cells > 0) tiles.mask[at].wakes = period;
+  });
+}
+
+bool woke_in_time(int period, const Calm& calm, const Departure& departure, const Cells& cells,
+                  const TileTable& tiles) {
+  double most = 0;
+  tiles.mask.tiles.for_each([&](Index waking) {
+    if (tiles.mask[waking].wakes != period) return;
+    const Box rim = band::cells_of(waking).grown({1, 1, 1}).intersect(cells.owned());
+    band::tiles_of(rim).for_each([&](Index at) {
+      if (tiles[at].stirred > period || !tiles.mask[at].awake(period)) return;
+      most = std::max(most, departure(rim.intersect(band::cells_of(at)), calm.voltage));
+    });
+  });
+  return most <= rim_floors * calm.floor;
+}
+
+}  // namespace adhex::model
