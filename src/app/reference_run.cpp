@@ -35,7 +35,9 @@ Outcome outcome_of(const model::ReferenceResult& found, const formats::PreparedW
   for (const model::ReferenceBeat& beat : found.beats) {
     outcome.beats.push_back({beat.misfit, beat.offset, beat.rms, beat.held_out_rms,
                              beat.unactivated, beat.late, beat.trace_rms, beat.held_out_trace_rms,
-                             beat.gain, beat.unreached});
+                             beat.gain, beat.unreached, std::nullopt, beat.computed_share,
+                             beat.ran_densely});
+    outcome.dense_reruns += beat.ran_densely ? 1 : 0;
   }
   for (const auto& [name, values] : found.outputs) outcome.outputs.push_back({name, name});
   return outcome;

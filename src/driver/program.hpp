@@ -103,6 +103,11 @@ class Program {
   // In program_verify.cpp.
   Routine verify();
   Routine verify_exchange(bool integers);
+  /// Runs densely, and keeps the outputs.
+  Routine keep_dense_run(bool observed);
+  /// Compares the last evaluation with that.
+  Routine verify_band(bool observed);
+  std::map<std::string, sweep::Names> compared_outputs(bool observed) const;
   Routine verify_tangent(bool observed, double& slope);
   Routine verify_transpose();
   Routine verify_taylor(double loss, double slope);

@@ -1,6 +1,6 @@
 // `verify`: the inner-product tests of the exchange and of the whole linearised run, the gradient
-// against the tangent run, and a Taylor test. L is the map from a change of the parameters to the
-// change of the readouts.
+// against the tangent run, a Taylor test, and a job that sleeps against a dense run. L is the map
+// from a change of the parameters to the change of the readouts.
 #include <algorithm>
 #include <cmath>
 
@@ -33,6 +33,34 @@ double total(std::span<const ExactSum> sums) {
 }
 
 std::string change_name(int beat) { return "change_" + std::to_string(beat); }
+std::string dense_name(const std::string& output) { return "dense_" + output; }
+
+/// From the totals of some Compares, as if their arrays were one: the two 2-norms, and the worse of
+/// the errors in that norm and in the largest entry.
+Check closeness(std::string name, const sweep::Totals& totals, double tolerance) {
+  std::array<double, 3> norms{};
+  std::array<double, 3> largest{};
+  for (std::size_t i = 0; i < totals.maxima.size(); ++i) {
+    norms[i % 3] = std::hypot(norms[i % 3], std::sqrt(totals.sums[i].value()));
+    largest[i % 3] = std::max(largest[i % 3], totals.maxima[i]);
+  }
+  const auto relative = [](const auto& size) {
+    return size[2] == 0 ? 0 : size[2] / std::max(size[1], size[2]);
+  };
+  const double error = std::max(relative(norms), relative(largest));
+  return {std::move(name), norms[0], norms[1], error, tolerance, error <= tolerance};
+}
+
+/// Near a perfect fit, a time's last bit is more than 1e-12 of the loss and of its gradient.
+double near_a_fit(const model::Problem& problem, double loss) {
+  constexpr double least_residual = 0.1;  // ms
+  if (std::ranges::count(problem.beats, model::Observation::cotangent, &model::Beat::observation) >
+      0) {
+    return promised;
+  }
+  const double residual = std::sqrt(2 * loss / static_cast<double>(problem.beats.size()));
+  return std::clamp(promised * least_residual / residual, promised, 1.0);
+}
 
 }  // namespace
 
@@ -40,7 +68,9 @@ Routine Program::verify() {
   co_await verify_exchange(true);
   co_await verify_exchange(false);
   const bool observed = std::ranges::any_of(problem_.beats, &model::Beat::observed);
+  if (problem_.sleeps) co_await keep_dense_run(observed);
   co_await evaluate(Ops(), observed);
+  if (problem_.sleeps) co_await verify_band(observed);
   const std::vector<BeatState> beats = beats_;
   outcome_.loss = misfit();
   double slope = 0;
@@ -58,6 +88,45 @@ Routine Program::verify_exchange(bool integers) {
   outcome_.checks.push_back(agreement(
       integers ? "exchange: <L x, y> = <x, L^T y> on integers" : "exchange: <L x, y> = <x, L^T y>",
       totals.sums[0].value(), totals.sums[1].value(), integers ? 0 : promised));
+}
+
+/// By the name of their check. A fibre's components count as one array.
+std::map<std::string, sweep::Names> Program::compared_outputs(bool observed) const {
+  std::map<std::string, sweep::Names> outputs{
+      {"activation times", readout_names(problem_.beats.size())}};
+  for (const std::string& name : observed ? differentiated() : sweep::Names()) {
+    const std::string key = name.starts_with("fibre_") ? "fibres" : name;
+    outputs["gradient by " + key].push_back(model::gradient_name(name));
+  }
+  return outputs;
+}
+
+Routine Program::keep_dense_run(bool observed) {
+  for (int beat = 0; beat < std::ssize(problem_.beats); ++beat)
+    state_.evaluation.dense.insert(beat);
+  co_await evaluate(Ops(), observed);
+  Ops ops;
+  for (const auto& [check, names] : compared_outputs(observed)) {
+    for (const std::string& name : names) ops.emplace_back(sweep::Copy{name, dense_name(name)});
+  }
+  sweep::Totals totals;
+  co_await stage(std::move(ops), totals);
+}
+
+Routine Program::verify_band(bool observed) {
+  const double tolerance = near_a_fit(problem_, misfit());
+  const auto outputs = compared_outputs(observed);
+  for (const auto& [check, names] : outputs) {
+    Ops ops;
+    for (const std::string& name : names) {
+      ops.emplace_back(sweep::Compare{name, dense_name(name)});
+      ops.emplace_back(fit::Drop{{dense_name(name)}});
+    }
+    sweep::Totals totals;
+    co_await stage(std::move(ops), totals);
+    outcome_.checks.push_back(closeness("band = dense run: " + check, totals,
+                                        check.starts_with("gradient") ? tolerance : promised));
+  }
 }
 
 void Program::append_dots_with_direction(Ops& ops) const {

@@ -58,8 +58,6 @@ class BeatRun {
     return true;
   }
 
-  std::uint64_t cell_steps() const { return cell_steps_; }
-
   /// `missing` stands for a cell that was not activated.
   Values times(double missing) const {
     Values times(crossings_.size(), missing);
@@ -72,6 +70,8 @@ class BeatRun {
   }
 
   void count_cells(ReferenceBeat& summary) const {
+    summary.computed_share =
+        static_cast<double>(cell_steps_) / static_cast<double>(crossings_.size() * problem_.steps);
     for (const Crossing& crossing : crossings_) {
       if (crossing.step < 0) ++summary.unactivated;
       if (crossing.step >= std::int64_t{problem_.steps} * 19 / 20) ++summary.late;
@@ -149,26 +149,21 @@ ReferenceResult run_reference(const Problem& problem, const ReferenceInputs& inp
   std::optional<reference::Sleep> sleep;
   if (problem.sleeps) sleep.emplace(problem, cells, inputs);
   ReferenceResult result;
-  std::uint64_t cell_steps = 0;
   for (int beat = 0; beat < std::ssize(problem.beats); ++beat) {
     reference::Recorder recorder(problem, problem.beats[beat], cells, equation.info());
     BeatRun run(problem, simulation, cells.owned_count(), recorder);
-    if (!run.forward(beat, pass, sleep ? &*sleep : nullptr)) {
-      ++result.dense_reruns;
-      run.forward(beat, pass, nullptr);
-    }
-    cell_steps += run.cell_steps();
+    const bool held = run.forward(beat, pass, sleep ? &*sleep : nullptr);
+    if (!held) run.forward(beat, pass, nullptr);
     auto [summary, by_time, by_trace] = reference::beat_misfit(
         problem, beat, cells, inputs, run.times(problem.dt * problem.steps), recorder.traces());
     run.count_cells(summary);
+    summary.ran_densely = !held;
     if (pass == ReferencePass::gradient) run.reverse(by_time, by_trace);
     result.loss += summary.misfit;
     result.beats.push_back(summary);
     result.outputs[activation_name(beat)] = run.times(std::numeric_limits<double>::quiet_NaN());
     if (problem.beats[beat].traced()) result.outputs[traces_name(beat)] = recorder.traces();
   }
-  const std::uint64_t all = cells.owned_count() * problem.steps * problem.beats.size();
-  if (all > 0) result.computed_share = static_cast<double>(cell_steps) / static_cast<double>(all);
   if (pass == ReferencePass::gradient) result.outputs.merge(simulation.gradients());
   return result;
 }

@@ -29,14 +29,14 @@ struct ReferenceBeat {
   std::optional<double> held_out_trace_rms;
   double gain = 1;
   double unreached = 0;
+  double computed_share = 1;
+  bool ran_densely = false;
 };
 
 struct ReferenceResult {
   double loss = 0;
   std::vector<ReferenceBeat> beats;
-  Fields outputs;                  ///< Under readout_names() and gradient_name().
-  double computed_share = 1;       ///< Of the cell-steps of the runs that gave the outputs.
-  std::uint32_t dense_reruns = 0;  ///< Beats in which a premise of the band failed.
+  Fields outputs;  ///< Under readout_names() and gradient_name().
 };
 
 /// The piece of each input, for a problem that has one block.

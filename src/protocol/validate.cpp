@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "base/codec.hpp"
+#include "model/band/premises.hpp"
 #include "model/equation.hpp"
 #include "model/larchmont.hpp"
 #include "protocol/footprint.hpp"
@@ -220,6 +221,10 @@ void validate(const Job& job) {
   }
   validate_parameters(job, equation);
   validate_beats(job, equation);
+  const bool suits_tiles = band::period_steps % job.problem.round_steps == 0;
+  if (job.problem.sleeps && !(suits_tiles && model::may_sleep(job.problem))) {
+    bad_input("the job's tiles may not sleep");
+  }
   if (job.kind == JobKind::fit) validate_fit(job);
   validate_size(job);
 }

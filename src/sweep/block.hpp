@@ -56,6 +56,8 @@ class Block {
   Routine run(const Direct& op);
   Routine run(const Tangent& op);
   Routine run(const Dot& op);
+  Routine run(const Copy& op);
+  Routine run(const Compare& op);
   Routine run(const TestExchange& op);
 
   void build(const Bytes& mask);

@@ -64,6 +64,30 @@ Routine Block::run(const Dot& op) {
   co_return;
 }
 
+Routine Block::run(const Copy& op) {
+  put(op.into, get(op.from), false);
+  co_return;
+}
+
+Routine Block::run(const Compare& op) {
+  const Values& left = get(op.left);
+  const Values& right = get(op.right);
+  std::array<ExactSum, 3> squares;
+  std::array<double, 3> largest{};
+  for (std::size_t i = 0; i < left.size(); ++i) {
+    const double a = std::isnan(left[i]) ? 0 : left[i];
+    const double b = std::isnan(right[i]) ? 0 : right[i];
+    const std::array values{a, b, a - b};
+    for (std::size_t part = 0; part < values.size(); ++part) {
+      squares[part].add_product(values[part], values[part]);
+      largest[part] = std::max(largest[part], std::abs(values[part]));
+    }
+  }
+  totals_.sums.insert(totals_.sums.end(), squares.begin(), squares.end());
+  totals_.maxima.insert(totals_.maxima.end(), largest.begin(), largest.end());
+  co_return;
+}
+
 Routine Block::run(const TestExchange& op) {
   Values x = noise(*cells_, cells_->owned(), 1);
   if (op.integers) x = small_integers(std::move(x));

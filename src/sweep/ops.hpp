@@ -125,6 +125,20 @@ struct Dot {
   ADHEX_FIELDS(left, right)
 };
 
+struct Copy {
+  std::string from;
+  std::string into;
+  ADHEX_FIELDS(from, into)
+};
+
+/// Sums: the squares of `left`, of `right` and of their difference. Maxima: the magnitudes of the
+/// same three. A NaN counts as 0.
+struct Compare {
+  std::string left;
+  std::string right;
+  ADHEX_FIELDS(left, right)
+};
+
 /// Sums: <L x, y> and <x, L^T y> for the ghost fill L and a seeded x. With `integers`, x and y are
 /// small integers; without, y = L x.
 struct TestExchange {
@@ -158,9 +172,9 @@ struct Seal {
   ADHEX_FIELDS(registers)
 };
 
-using Op =
-    std::variant<Load, Recall, Keep, Prepare, Forward, Measure, Pull, Reverse, Direct, Tangent, Dot,
-                 TestExchange, HandOut, HandIn, Settle, Seal, fit::FieldOp, SetAside, Screen>;
+using Op = std::variant<Load, Recall, Keep, Prepare, Forward, Measure, Pull, Reverse, Direct,
+                        Tangent, Dot, TestExchange, HandOut, HandIn, Settle, Seal, fit::FieldOp,
+                        SetAside, Screen, Copy, Compare>;
 using Ops = std::vector<Op>;
 
 inline std::string direction_name(const std::string& parameter) { return "direction_" + parameter; }
@@ -180,7 +194,8 @@ struct Totals {
   Digest digest;
   std::vector<fit::Screening> screenings;  ///< Of each team, after a Screen.
   std::vector<BandTotals> bands;           ///< Of each team, after a Forward.
-  ADHEX_FIELDS(sums, receipt, digest, screenings, bands)
+  std::vector<double> maxima;              ///< None is negative.
+  ADHEX_FIELDS(sums, receipt, digest, screenings, bands, maxima)
 
   void add(const Totals& other) {
     sums.resize(std::max(sums.size(), other.sums.size()));
@@ -193,6 +208,9 @@ struct Totals {
       bands[i] = {bands[i].awake + other.bands[i].awake, bands[i].all + other.bands[i].all,
                   bands[i].failures + other.bands[i].failures};
     }
+    maxima.resize(std::max(maxima.size(), other.maxima.size()));
+    for (std::size_t i = 0; i < other.maxima.size(); ++i)
+      maxima[i] = std::max(maxima[i], other.maxima[i]);
     receipt.add(other.receipt);
     digest.add(other.digest);
   }

@@ -174,8 +174,7 @@ int default_round_steps(const model::Problem& problem) {
 }
 
 void sleep_if_sound(model::Problem& problem, const Index& counts) {
-  constexpr bool engine_sleeps = false;
-  if (!engine_sleeps || !model::may_sleep(problem)) return;
+  if (!model::may_sleep(problem)) return;
   for (int axis = 0; axis < 3; ++axis) {
     if (counts[axis] > 1 && problem.grid.shape[axis] / counts[axis] < 2 * band::tile_side) return;
   }
