@@ -7,6 +7,7 @@
 #include "client/upload.hpp"
 #include "formats/doubts/outcome.hpp"
 #include "protocol/limits.hpp"
+#include "protocol/upgrade.hpp"
 
 namespace adhex::client {
 namespace {
@@ -77,6 +78,11 @@ Accepted Client::submit(const Submission& submission, const std::string& queue,
   if (!key.empty()) request.after = 0;
   link_.refresh_view();  // It also finds a node that answers, sooner than the long call would.
   Accepted accepted{link_.call(request)};
+  if (accepted.earlier) {
+    request.job = submission.job_cut_as(*accepted.earlier);
+    accepted = {link_.call(request)};
+    if (accepted.id == 0) bad_input("the key was used for another job");
+  }
   for (Retry retry(link_.patience()); accepted.id == 0;) {
     if (accepted.removed != 0) request.after = accepted.removed;
     accepted.uploaded_bytes += upload(link_, submission, accepted.missing);
@@ -84,6 +90,16 @@ Accepted Client::submit(const Submission& submission, const std::string& queue,
     if (accepted.id == 0) retry.after("the machines that took the job's inputs are silent");
   }
   return accepted;
+}
+
+/// The inputs are another owner's if the job is a colleague's, or from before inputs had owners.
+Accepted Client::rerun(JobId id, const std::string& queue) {
+  const Job stored = link_.call(jobs::GetResult{id}).job;
+  const auto fetch = [&](const Hash& content) {
+    return link_.get_piece({input_piece(stored.owner, content), id},
+                           fmt::format("an input of job {}", id));
+  };
+  return submit(Submission(upgraded(stored), fetch), queue);
 }
 
 JobStatus Client::wait(JobId id, const Watcher& watcher, const Submission* source) {

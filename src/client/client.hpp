@@ -51,9 +51,7 @@ class Client {
                   const std::string& key = {});
 
   /// Submits a released job again, as it was settled and with the inputs that the cluster keeps.
-  Accepted rerun(JobId id, const std::string& queue = {}) {
-    return submit(Submission(link_.call(jobs::GetResult{id}).job), queue);
-  }
+  Accepted rerun(JobId id, const std::string& queue = {});
 
   using Watcher = std::function<void(const JobStatus&)>;
   /// Returns as soon as the job is released. `watcher` hears of it a few times a second.

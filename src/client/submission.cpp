@@ -24,9 +24,19 @@ Submission::Submission(formats::JobFile file, const Patience& patience, std::siz
   validate(job());
 }
 
-Submission::Submission(Job job) : prepared_{.job = std::move(job)} {
+Submission::Submission(Job job, Fetch fetch)
+    : prepared_{.job = std::move(job)}, fetch_(std::move(fetch)) {
   formats::stamp(prepared_.job);
   validate(prepared_.job);
+}
+
+Job Submission::job_cut_as(const jobs::Layout& layout) const {
+  if (!file_) return job();
+  formats::JobFile file = *file_;
+  file.grid.blocks = file.grid.blocks.value_or(layout.block_counts);
+  file.time.round_steps = file.time.round_steps.value_or(layout.round_steps);
+  file.dense = file.dense || !layout.sleeps;
+  return formats::prepare(file, {}).job;
 }
 
 void Submission::supply(std::set<Hash> wanted, const Take& take) const {
@@ -34,6 +44,10 @@ void Submission::supply(std::set<Hash> wanted, const Take& take) const {
     if (wanted.erase(content) > 0) take(content, bytes);
   }
   if (wanted.empty()) return;
+  if (fetch_) {
+    for (const Hash& content : wanted) take(content, fetch_(content));
+    return;
+  }
   if (!file_) fail("the cluster asks for inputs, but the job has none");
   std::mutex mutex;
   formats::prepare(*file_, [&](const formats::InputPiece& piece) {

@@ -10,6 +10,7 @@
 
 #include "client/retry.hpp"
 #include "formats/prepare.hpp"
+#include "protocol/job_calls.hpp"
 
 namespace adhex::client {
 
@@ -20,11 +21,14 @@ class Submission {
   /// Keeps up to `kept_bytes` of pieces. The others are cut from the user's arrays again.
   Submission(formats::JobFile file, const Patience& patience,
              std::size_t kept_bytes = default_kept_bytes, const formats::Vet& vet = {});
-  /// A job whose inputs the nodes make, or have already.
-  explicit Submission(Job job);
+  using Fetch = std::function<Bytes(const Hash& content)>;
+  /// A job whose inputs the nodes make, or have already, or `fetch` gives.
+  explicit Submission(Job job, Fetch fetch = {});
 
   const formats::Prepared& prepared() const { return prepared_; }
   const Job& job() const { return prepared_.job; }
+  /// The job that its file makes with `layout` for the defaults. It reads the arrays again.
+  Job job_cut_as(const jobs::Layout& layout) const;
 
   /// Called from several threads at once.
   using Take = std::function<void(const Hash& content, const Bytes& bytes)>;
@@ -35,6 +39,7 @@ class Submission {
   std::optional<formats::JobFile> file_;
   formats::Prepared prepared_;
   std::map<Hash, Bytes> kept_;
+  Fetch fetch_;
 };
 
 }  // namespace adhex::client

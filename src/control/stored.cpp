@@ -4,6 +4,7 @@
 #include <tuple>
 
 #include "base/codec.hpp"
+#include "model/registry.hpp"
 
 namespace adhex::control {
 
@@ -26,6 +27,11 @@ Hash checksum_of(Job job) {
   job.accepted.clear();
   job.notes.clear();
   job.owner.clear();
+  // Nor is it another job for what a release decides.
+  job.numerics = 0;
+  job.problem.upgraded = false;
+  if (model::is_built_in(job.problem.model)) job.problem.model_version.clear();
+  for (model::BlockInfo& block : job.problem.blocks) block.stored = 0;
   for (model::Beat& beat : job.problem.beats) {
     if (beat.recording && only_reports(*beat.recording)) beat.recording.reset();
   }

@@ -57,7 +57,7 @@ struct JobRecord {
   int beats = 0;
   std::uint64_t bytes = 0;  ///< Of its large record.
   bool stop = false;
-  std::vector<ItemId> outputs;  ///< Once it is done.
+  std::vector<ItemId> outputs;  ///< Once it is done, or is refused with a preview.
   /// How it stood when it ended.
   Epoch epoch = 0;
   Position position;

@@ -23,6 +23,16 @@ Role role_of(const std::string& name) {
 
 }  // namespace
 
+Progress before_evaluation(Progress progress) {
+  JobState state = decode_state(progress.state);
+  state.evaluation = {};
+  progress.state = encode_state(state);
+  progress.position = {state.evaluations};
+  std::erase_if(progress.manifest.items,
+                [](const ItemId& id) { return role_of(id.name) != Role::kept; });
+  return progress;
+}
+
 SaveTracker::SaveTracker(const Assignment& assignment, const Plan& plan)
     : assignment_(assignment),
       plan_(plan),

@@ -12,6 +12,9 @@
 
 namespace adhex::driver {
 
+/// `progress` without all that its evaluation has computed, so with a fit's last iteration alone.
+Progress before_evaluation(Progress progress);
+
 class SaveTracker {
  public:
   /// Both must outlive it.

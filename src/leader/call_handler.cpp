@@ -6,6 +6,7 @@
 #include "leader/queues.hpp"
 #include "protocol/footprint.hpp"
 #include "protocol/limits.hpp"
+#include "protocol/upgrade.hpp"
 
 namespace adhex::control {
 namespace {
@@ -17,18 +18,13 @@ std::vector<Hash> inputs_of(const Job& job) {
 }
 
 jobs::Result preview_of(const JobSummary& summary, const LiveJob& live) {
-  if (!live.progress || live.progress->preview.empty() || live.progress->history.empty()) {
-    fail("job {} has no finished iteration to preview", live.id);
-  }
-  const Progress& progress = *live.progress;
-  return {summary, live.job,
-          Outcome{.loss = progress.history.back().loss,
-                  .misfit = progress.history.back().evaluated.misfit,
-                  .manifest = progress.manifest,
-                  .outputs = progress.preview,
-                  .recoveries = progress.recoveries,
-                  .history = progress.history},
-          true};
+  std::optional<Outcome> preview = live.preview();
+  if (!preview) fail("job {} has no finished iteration to preview", live.id);
+  return {summary, live.job, std::move(*preview), true};
+}
+
+jobs::Layout layout_of(const Job& job) {
+  return {job.problem.block_counts, job.problem.round_steps, job.problem.sleeps};
 }
 
 }  // namespace
@@ -142,13 +138,20 @@ CallHandler::Served CallHandler::serve(Open& open, const jobs::Submit& call) {
   return std::nullopt;
 }
 
-/// The checksum that an older release recorded covers more, so the job itself is compared too.
+/// An older release's checksum covers more, so the job itself is compared too, where it is kept.
 CallHandler::Served CallHandler::repeat(Open& open, const JobRecord& made) {
-  const Hash sent = checksum_of(std::get<jobs::Submit>(open.request).job);
-  if (made.checksum == sent || made.summary.state != JobState::done) return take(open, {});
-  return load_result(open, made.summary.id, [this, &open, sent](const ResultRecord& result) {
-    return take(open, {}, checksum_of(result.job) == sent);
-  });
+  const Job& sent = std::get<jobs::Submit>(open.request).job;
+  if (made.checksum == checksum_of(sent)) return take(open, {});
+  const auto compare = [this, &open, &sent](const Job& stored) -> jobs::Reply {
+    const bool earlier = stored.problem.upgraded || is_outdated(stored);
+    if (earlier && layout_of(stored) != layout_of(sent))
+      return jobs::Submitted{.earlier = layout_of(stored)};
+    return take(open, {}, checksum_of(stored) == checksum_of(sent));
+  };
+  const JobId id = made.summary.id;
+  if (!has_ended(made.summary.state)) return compare(context_.job_table.live().at(id).job);
+  if (made.outputs.empty() && made.summary.state != JobState::done) return take(open, {});
+  return load_result(open, id, [=](const ResultRecord& result) { return compare(result.job); });
 }
 
 /// A retry may have made the job while this call's inputs were looked for.
@@ -166,7 +169,7 @@ jobs::Reply CallHandler::take(const Open& open, std::vector<Hash> missing, bool 
     if (!missing.empty()) return jobs::Submitted{.missing = std::move(missing)};
     record = &context_.job_table.add(open.user.name, call.token, queue, call.job);
     context_.named_inputs.add(call.job);
-  } else if (!(same_job || context_.job_table.is_same(*record, call.job)) ||
+  } else if (!(same_job || record->checksum == checksum_of(call.job)) ||
              record->summary.queue != queue) {
     bad_input("the key was used for job {}, which is another job or in another queue",
               record->summary.id);
@@ -201,17 +204,19 @@ CallHandler::Served CallHandler::serve(Open& open, const jobs::GetCluster& /*cal
 }
 
 CallHandler::Served CallHandler::serve(Open& open, const jobs::GetResult& call) {
-  const JobSummary summary = readable(open.user, call.id).summary;
+  const JobRecord& record = readable(open.user, call.id);
+  const JobSummary summary = record.summary;
   const bool released = context_.job_table.released(summary);
   if (!released && !(call.preview && summary.kind == JobKind::fit)) {
     fail("job {} is not released yet", call.id);
   }
   if (!has_ended(summary.state)) return preview_of(summary, context_.job_table.live().at(call.id));
-  if (summary.state != JobState::done) {
+  const bool done = summary.state == JobState::done;
+  if (!done && !(call.preview && !record.outputs.empty())) {
     refuse("job {} was {}: {}", call.id, name_of(summary.state), summary.reason);
   }
-  return load_result(open, call.id, [summary, released](ResultRecord result) {
-    return jobs::Result{summary, std::move(result.job), std::move(result.outcome), !released};
+  return load_result(open, call.id, [summary, preview = !released || !done](ResultRecord result) {
+    return jobs::Result{summary, std::move(result.job), std::move(result.outcome), preview};
   });
 }
 

@@ -79,12 +79,6 @@ const JobRecord* JobTable::find(const std::string& user, const std::string& toke
   return &kept_.at(made->second);
 }
 
-bool JobTable::is_same(const JobRecord& record, const Job& job) const {
-  const auto live = live_.find(record.summary.id);
-  return checksum_of(job) ==
-         (live == live_.end() ? record.checksum : checksum_of(live->second.job));
-}
-
 JobId JobTable::removed_with(const Token& token) const {
   const auto removed = last_removed_.find(token);
   return removed == last_removed_.end() || planted("submit-retry-duplicates") ? 0 : removed->second;

@@ -26,10 +26,12 @@ class JobTable {
   /// the fences of what was forgotten, and may still run it, so no id or epoch of it is used again.
   void skip_forgotten(const Record& setback);
 
+  /// Once all records are loaded: has each unfinished job of an earlier release begin its
+  /// evaluation again in this one's arithmetic, or refuses it.
+  void upgrade_jobs();
+
   /// The job that this user's token made, if it is kept.
   const JobRecord* find(const std::string& user, const std::string& token) const;
-  /// Whether `job` is the one of `record`. A finished job of an older release may fail this.
-  bool is_same(const JobRecord& record, const Job& job) const;
   /// The last job that `token` made, if that was removed lately, and else 0.
   JobId removed_with(const Token& token) const;
   /// Throws a Failure if a limit leaves no room for it.
@@ -76,6 +78,11 @@ class JobTable {
   void forget_old_tokens(Change& change);
   Record run_record(LiveJob& live);
   void end(JobRecord& record, JobState state, std::optional<Record> result);
+
+  // In job_table_upgrade.cpp.
+  void drop_evaluation(LiveJob& live);
+  void upgrade(LiveJob& live);
+  void refuse_with_preview(const LiveJob& live, const std::string& reason);
 
   Host& host_;
   Recorder& recorder_;

@@ -59,6 +59,7 @@ class Leader::Parts {
     for (const Record& record : records) {
       if (record.key.starts_with(setback_prefix)) job_table_.skip_forgotten(record);
     }
+    job_table_.upgrade_jobs();
     publisher_.set_silence(detector_.silence());
     detector_.suspect(previous, detector_.silence());
     lost_results_.look_at_all_soon();

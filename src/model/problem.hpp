@@ -176,9 +176,12 @@ struct Problem {
   /// Whether only the tiles near a front are computed: see band/mask.hpp. Blocks are then cut on
   /// the tiles, k divides a period, and no axis is periodic.
   bool sleeps = false;
+  /// Whether an earlier release settled it. BlockInfo::stored is then by that release's layout, and
+  /// serves only to plan memory.
+  bool upgraded = false;
   ADHEX_FIELDS(grid, block_counts, round_steps, dt, steps, model, model_version, parameters, beats,
-               blocks, repeats, sleeps)
-  std::uint32_t unwritten_fields() const { return sleeps ? 0 : repeats ? 1 : 2; }
+               blocks, repeats, sleeps, upgraded)
+  std::uint32_t unwritten_fields() const { return upgraded ? 0 : sleeps ? 1 : repeats ? 2 : 3; }
 
   /// For the codec. A problem with many receivers or long wavelets is written with each distinct
   /// list only once. Nothing for any other.

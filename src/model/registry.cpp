@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <regex>
 #include <set>
+#include <span>
 
 #include "model/claims.hpp"
 
@@ -23,14 +24,15 @@ std::unique_ptr<Equation> make_equation(const CompiledModel& model) {
   return std::make_unique<StencilEquation>(std::get<CompiledStencil>(model));
 }
 
+std::vector<CompiledModel> built_in_models() {
+  return {compiled_MitchellSchaeffer(), compiled_AlievPanfilov(), compiled_TenTusscher(),
+          compiled_Acoustic()};
+}
+
 std::vector<std::unique_ptr<Equation>>& installed() {
   static auto all = [] {
     std::vector<std::unique_ptr<Equation>> built_in;
-    for (const CompiledModel& model : std::initializer_list<CompiledModel>{
-             compiled_MitchellSchaeffer(), compiled_AlievPanfilov(), compiled_TenTusscher(),
-             compiled_Acoustic()}) {
-      built_in.push_back(make_equation(model));
-    }
+    for (const CompiledModel& model : built_in_models()) built_in.push_back(make_equation(model));
     return built_in;
   }();
   return all;
@@ -68,6 +70,12 @@ const Equation& install(CompiledModel model, std::string_view version) {
   check_names(equation->info());
   check_claims(*equation);
   return *installed().emplace_back(std::move(equation));
+}
+
+bool is_built_in(std::string_view name) {
+  static const std::size_t count = built_in_models().size();
+  return std::ranges::any_of(std::span(installed()).first(count),
+                             [&](const auto& equation) { return equation->info().name == name; });
 }
 
 std::vector<const Equation*> equations() {

@@ -18,4 +18,7 @@ std::string_view interface_hash();
 /// one of its claims is false.
 const Equation& install(CompiledModel model, std::string_view version);
 
+/// Whether this program has the model without a plug-in.
+bool is_built_in(std::string_view name);
+
 }  // namespace adhex::model

@@ -20,4 +20,14 @@ double LiveJob::seconds_left() const {
   return demand.core_seconds / std::clamp<double>(threads, 1, blocks);
 }
 
+std::optional<Outcome> LiveJob::preview() const {
+  if (!progress || progress->preview.empty() || progress->history.empty()) return std::nullopt;
+  return Outcome{.loss = progress->history.back().loss,
+                 .misfit = progress->history.back().evaluated.misfit,
+                 .manifest = progress->manifest,
+                 .outputs = progress->preview,
+                 .recoveries = progress->recoveries,
+                 .history = progress->history};
+}
+
 }  // namespace adhex::control

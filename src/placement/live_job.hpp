@@ -34,6 +34,8 @@ struct LiveJob {
   /// Brings the times in `run` up to `now`.
   void age(Duration now);
   double seconds_left() const;
+  /// A fit's last saved iteration, if it has one.
+  std::optional<Outcome> preview() const;
   /// A job that saves nothing would start again from its inputs.
   bool can_yield() const { return run.active && !yield && job.resources.save_every != 0; }
 };

@@ -95,7 +95,10 @@ std::vector<Candidate> Occupancy::candidates(const Job& job, Scope scope) const 
   std::vector<Candidate> candidates;
   for (const auto& [name, use] : uses_) {
     const auto [threads, memory, disk, speed] = use.capacity();
-    if (!can_run(use.node->record.offer, job) || use.node->record.left) continue;
+    // What an earlier release recorded of a node holds until that node is back from its upgrade.
+    const bool awaited = scope == Scope::empty && use.node->record.offer.numerics < job.numerics &&
+                         use.node->record.offer.equations.contains(job.problem.model);
+    if (!(awaited || can_run(use.node->record.offer, job)) || use.node->record.left) continue;
     if (scope == Scope::empty) {
       candidates.push_back({name, 1.0 * threads, use.speed, within_limit(job, memory)});
     } else if (scope == Scope::slack) {

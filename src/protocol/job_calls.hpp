@@ -34,8 +34,17 @@ struct GetView {
   ADHEX_FIELDS(nodes_up, patience)
 };
 
+/// How a job is cut, which a release chooses where the job does not say.
+struct Layout {
+  Index block_counts{};
+  int round_steps = 0;
+  bool sleeps = false;
+  ADHEX_FIELDS(block_counts, round_steps, sleeps)
+  bool operator==(const Layout&) const = default;
+};
+
 struct Submitted {
-  JobId id = 0;  ///< 0 if inputs are missing, or `removed` is set.
+  JobId id = 0;  ///< 0 if inputs are missing, or `removed` or `earlier` is set.
   std::string queue;
   bool saved = false;  ///< False in a cluster that has only ever had one machine.
   /// Inputs that the cluster does not have. Upload them and submit again, with the same token.
@@ -43,7 +52,10 @@ struct Submitted {
   /// If not 0, the token made this job, which is removed. To use the token again, say so in
   /// `after`.
   JobId removed = 0;
-  ADHEX_FIELDS(id, queue, saved, missing, removed)
+  /// Set if the token made a job that an earlier release cut in this other way. Only a job that is
+  /// cut alike can be compared with it.
+  std::optional<Layout> earlier;
+  ADHEX_FIELDS(id, queue, saved, missing, removed, earlier)
 };
 
 /// Answered once the job is recorded and its inputs are on two machines.

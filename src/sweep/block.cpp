@@ -76,7 +76,7 @@ void Block::build(const Bytes& mask) {
   cells_.emplace(problem_->grid, problem_->partition().box(info_.id),
                  equation.radius * problem_->round_steps, mask);
   if (cells_->owned_count() != info_.cells || cells_->padded_count() != info_.padded ||
-      equation_.stored_cells(*cells_) != info_.stored) {
+      (!problem_->upgraded && equation_.stored_cells(*cells_) != info_.stored)) {
     bad_input("block {} does not have the cells that the job says", info_.id);
   }
   stepper_ = equation_.stepper(*problem_, *cells_);

@@ -1,23 +1,37 @@
-"""Writes the archive that test_stored.py opens. Run it with PYTHONPATH=tests/support.
+"""Writes an archive for the tests beside it: make.py format-N.tar.xz, or busy-N.tar.xz.
 
-Once a format has been released its archive stays as it is, and a new format gets a new one.
+Run it with PYTHONPATH=tests/support. ADHEX_PROGRAM is the release that stores.
+Once a format has been released its archives stay as they are, and a new format gets new ones.
 """
 
 import json
+import os
 import shutil
 import signal
+import sys
 import tarfile
 import tempfile
 import tomllib
+from collections.abc import Callable
 from pathlib import Path
 
+from busy import keep_busy
 from harness import LastingCluster, adhex, lasting_cluster, wait_until, write_job
 
-ARCHIVE = Path(__file__).with_name("format-2.tar.xz")
 # The records remember addresses. Nothing listens on this one when they are opened again.
 OLD_HOST = "127.86.0.1"
 # Keys, logs, and the space that etcd sets aside for its next log.
-LEFT_OUT = ("*.pem", "cluster.toml", "pid", "log", "etcd.log", "*.tmp", ".lock")
+LEFT_OUT = (
+    "*.pem",
+    "cluster.toml",
+    "client.toml",
+    "ada.toml",
+    "pid",
+    "log",
+    "etcd.log",
+    "*.tmp",
+    ".lock",
+)
 
 
 def use(cluster: LastingCluster, root: Path) -> None:
@@ -42,14 +56,14 @@ def use(cluster: LastingCluster, root: Path) -> None:
         cluster.signal(node, signal.SIGKILL)
 
 
-def make(root: Path) -> None:
+def make(root: Path, work: Callable[[LastingCluster, Path], None]) -> None:
     file = root / "cluster/cluster.toml"
     with lasting_cluster(file.parent, nodes=3):
         pass
     shutil.rmtree(file.parent / "nodes")
     file.write_text(file.read_text().replace("127.0.0.1", OLD_HOST))
     with lasting_cluster(file.parent, nodes=3) as cluster:
-        use(cluster, root)
+        work(cluster, root)
     about = {"id": tomllib.loads(file.read_text())["id"], "by": adhex("--version").stdout.strip()}
     (root / "about.json").write_text(json.dumps(about))
 
@@ -59,7 +73,9 @@ def published(member: tarfile.TarInfo) -> tarfile.TarInfo | None:
 
 
 if __name__ == "__main__":
+    os.environ["ADHEX_ACCEPT"] = "all"
+    target = Path(__file__).with_name(sys.argv[1])
     with tempfile.TemporaryDirectory() as folder:
-        make(Path(folder))
-        with tarfile.open(ARCHIVE, "w:xz") as archive:
+        make(Path(folder), keep_busy if target.name.startswith("busy") else use)
+        with tarfile.open(target, "w:xz") as archive:
             archive.add(folder, ".", filter=published)

@@ -1,54 +1,18 @@
 """What an earlier adhex stored still opens, and what a later one stored is refused by name."""
 
-import json
 import shutil
 import subprocess
-import tomllib
 from pathlib import Path
 
-import numpy as np
 import pytest
 from harness import adhex, lasting_cluster, read_result
-
-
-@pytest.fixture
-def archive() -> str:
-    return "format-1.tar.xz"
-
-
-@pytest.fixture
-def stored(archive: str, tmp_path: Path) -> Path:
-    """The archive that make.py wrote. It has no keys, so its cluster gets new ones, and ports."""
-    folder = tmp_path / "stored"
-    folder.mkdir()
-    subprocess.run(["tar", "-xf", Path(__file__).with_name(archive)], cwd=folder, check=True)
-    with lasting_cluster(tmp_path / "new", nodes=3) as new:
-        text = new.file.read_text()
-    old_id = json.loads((folder / "about.json").read_text())["id"]
-    (folder / "cluster/cluster.toml").write_text(text.replace(tomllib.loads(text)["id"], old_id))
-    return folder
+from old_results import assert_close_result, assert_same_result, with_first_defaults
 
 
 def replace_in(file: Path, old: bytes, new: bytes) -> None:
     content = file.read_bytes()
     assert old in content
     file.write_bytes(content.replace(old, new, 1))
-
-
-def assert_same_result(old: Path, new: Path) -> None:
-    before, after = read_result(old), read_result(new)
-    for key in ("id", "sequence", "digest", "loss", "receipt", "beats", "outputs"):
-        assert after[key] == before[key]
-    for name in before["outputs"]:
-        np.testing.assert_array_equal(np.load(new / f"{name}.npy"), np.load(old / f"{name}.npy"))
-
-
-def with_first_defaults(stored: Path) -> Path:
-    """The stored fit's file, with the keys that say what its release did by default."""
-    job = stored / "fit/job.toml"
-    text = job.read_text().replace("[[beat]]", "[[beat]]\noffset = 0")
-    job.write_text(text + '\nregulariser = "smoothness"\nscreen = false\n')
-    return job
 
 
 @pytest.mark.parametrize("archive", ["format-1.tar.xz", "format-2.tar.xz"])
@@ -59,15 +23,16 @@ def test_a_stored_cluster_opens_whole(stored: Path, tmp_path: Path) -> None:
             assert_same_result(stored / f"result-{job_id}", tmp_path / f"result-{job_id}")
         assert cluster.json("status", 3)["state"] == "cancelled"
         resumed = cluster.result(4, tmp_path / "resumed")
-        assert cluster.submit(with_first_defaults(stored), "--key", "monday") == "2"
+        assert cluster.submit(with_first_defaults(stored / "fit"), "--key", "monday") == "2"
         assert cluster.submit(stored / "unfinished/job.toml") == "5"
         assert resumed["digest"] == cluster.result(5, tmp_path / "again")["digest"]
-    assert resumed["recoveries"][0]["phase"] == "reverse"
+    recovery = resumed["recoveries"][0]
+    assert (recovery["phase"], recovery["saved_step"]) == ("reverse", 0)
 
 
 def test_the_first_defaults_give_a_stored_fit_again(stored: Path, tmp_path: Path) -> None:
-    adhex("run", with_first_defaults(stored), "--out", tmp_path / "again", "--threads", 1)
-    assert read_result(tmp_path / "again")["digest"] == read_result(stored / "result-2")["digest"]
+    adhex("run", with_first_defaults(stored / "fit"), "--out", tmp_path / "again", "--threads", 1)
+    assert_close_result(stored / "result-2", tmp_path / "again")
 
 
 def continued(stored: Path) -> Path:

@@ -1,0 +1,72 @@
+// The unfinished jobs of an earlier release. See protocol/upgrade.hpp.
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "base/sizes.hpp"
+#include "driver/save_tracker.hpp"
+#include "leader/job_table.hpp"
+#include "protocol/upgrade.hpp"
+
+namespace adhex::control {
+namespace {
+
+const char* const cause = "adhex was upgraded";
+
+}  // namespace
+
+void JobTable::upgrade_jobs() {
+  std::vector<JobId> outdated;
+  for (const auto& [id, live] : live_) {
+    if (is_outdated(live.job)) outdated.push_back(id);
+  }
+  for (const JobId id : outdated) {
+    LiveJob& live = live_.at(id);
+    if (live.progress) drop_evaluation(live);
+    try {
+      upgrade(live);
+    } catch (const Failure& failure) {
+      refuse_with_preview(live, failure.what());
+    }
+  }
+}
+
+/// This is recorded before the new job is, so no leader finds that beside the old arithmetic.
+void JobTable::drop_evaluation(LiveJob& live) {
+  live.progress = driver::before_evaluation(*live.progress);
+  Change change;
+  live.saves.record(to_record(keys::of(keys::progress, live.id), *live.progress), change);
+  recorder_.change(std::move(change));
+}
+
+void JobTable::upgrade(LiveJob& live) {
+  SpecRecord spec{upgraded(live.job)};
+  spec.demand = demand_of(spec.job);
+  const std::uint64_t largest = std::ranges::max(spec.demand.blocks, {}, &Weight::least).least;
+  if (largest > spec.job.resources.memory_per_node.value_or(largest)) {
+    refuse("in this release a block needs {}; raise memory_per_node, and submit the job again",
+           format_bytes(largest));
+  }
+  spdlog::info("job {} goes on with numerics {}", live.id, spec.job.numerics);
+  if (live.run.active) end_epoch(live, {.cause = cause, .standing = live.standing});
+  recorder_.change({{to_record(keys::of(keys::spec, live.id), spec)}});
+  specify(live, std::move(spec));
+}
+
+/// A fit's iterations may have taken days, and another fit can go on from the last.
+void JobTable::refuse_with_preview(const LiveJob& live, const std::string& reason) {
+  const JobId id = live.id;
+  const std::optional<Outcome> preview = live.preview();
+  if (!preview) return drop(id, JobState::refused, reason);
+  JobRecord& record = kept_.at(id);
+  record.summary.reason = fmt::format(
+      "{}. To go on from iteration {}, give continue_from the folder of `adhex result {} "
+      "--preview`",
+      reason, preview->history.back().number, id);
+  record.outputs = preview->manifest.items;
+  end(record, JobState::refused,
+      to_record(keys::of(keys::result, id), ResultRecord{live.job, *preview}));
+}
+
+}  // namespace adhex::control
