@@ -4,15 +4,15 @@
 //   ninja -C build bench_kernel && build/bin/bench_kernel --block 128 128 64 --depth 4 --threads 16
 #include <CLI/CLI.hpp>
 #include <barrier>
-#include <chrono>
+#include <ctime>
+#include <latch>
 #include <mutex>
-#include <thread>
 
 #include "base/error.hpp"
 #include "base/hash.hpp"
-#include "base/numerics.hpp"
 #include "model/equation.hpp"
 #include "model/tissue.hpp"
+#include "os/compute_pool.hpp"
 
 namespace adhex::model {
 namespace {
@@ -27,6 +27,17 @@ struct Settings {
   int steps = 24;
   int repeats = 5;
   double wall = 0;
+  int band = 0;
+  bool planar = false;
+  int sharers = 1;
+
+  /// The grid has two tiles more on each side that has ghosts.
+  Index margin() const {
+    Index margin{};
+    for (int a = 0; a < 3; ++a) margin[a] = ghosts[a] && block[a] > 1 ? 2 * band::tile_side : 0;
+    return margin;
+  }
+  Box owned() const { return {margin(), margin() + block}; }
 };
 
 /// The first three are counted for each cell, and the others for each cell-step.
@@ -35,7 +46,7 @@ enum Phase : std::uint8_t { construct, prepare, fold, forward, taped, reverse, p
 /// A stencil model's parameters are all fields, and the first is differentiated.
 Problem make_problem(const Settings& settings, const EquationInfo& info) {
   const bool cardiac = info.readout == ReadoutKind::activation;
-  Problem problem{.grid = {settings.block, {0.125, 0.125, 0.125}, {}, settings.ghosts},
+  Problem problem{.grid = {settings.owned().hi + settings.margin(), {0.125, 0.125, 0.125}},
                   .round_steps = settings.depth,
                   .dt = 0.02,
                   .steps = settings.steps / settings.depth * settings.depth};
@@ -46,15 +57,19 @@ Problem make_problem(const Settings& settings, const EquationInfo& info) {
   }
   const double rise =
       cardiac ? *info.parameters[threshold_parameter].fallback - info.states[0].initial : 1;
-  problem.beats.push_back({.stimuli = {{.radius = 1.5, .end_step = 4, .amplitude = 15 * rise}}});
+  problem.beats.push_back({.stimuli = {{.center = problem.grid.position(settings.margin()),
+                                        .radius = 1.5,
+                                        .end_step = 4,
+                                        .amplitude = 15 * rise}}});
   return problem;
 }
 
 /// A spherical shell through the block's middle, askew to every axis, like a ventricle's wall.
 Bytes wall_mask(const Settings& settings, const Grid& grid) {
   if (settings.wall == 0) return {};
-  return Cells::pack_mask(grid, grid.box(), settings.depth, [&](Index cell) {
+  return Cells::pack_mask(grid, settings.owned(), settings.depth, [&](Index cell) {
     constexpr Point center{-80, -60, -70};
+    cell = cell - settings.margin();
     const auto from_center = [&](double x, double y, double z) {
       return std::hypot(x - center[0], y - center[1], z - center[2]);
     };
@@ -64,13 +79,36 @@ Bytes wall_mask(const Settings& settings, const Grid& grid) {
   });
 }
 
-Fields make_fields(const Problem& problem, const Cells& cells) {
+/// A band askew to every axis. It passes the block's middle at half time, at a cell in a period.
+band::Mask travelling_band(const Settings& settings, const Grid& grid) {
+  band::Mask mask = band::Mask::around(grid, settings.owned());
+  mask.tiles.for_each([&](Index tile) {
+    constexpr Point normal{0.64, 0.6, 0.48};
+    double arrival = band::period_of(settings.steps) / 2.0;
+    for (int a = 0; a < 3; ++a) {
+      arrival += normal[a] * ((tile[a] + 0.5) * band::tile_side - grid.shape[a] / 2.0);
+    }
+    const int wakes = static_cast<int>(std::lround(arrival)) - settings.band / 2;
+    mask[tile] = {wakes, wakes + settings.band};
+  });
+  return mask;
+}
+
+/// The thread's own time, unless threads share its blocks.
+double now(const Settings& settings) {
+  timespec time{};
+  clock_gettime(settings.sharers > 1 ? CLOCK_MONOTONIC : CLOCK_THREAD_CPUTIME_ID, &time);
+  return static_cast<double>(time.tv_sec) + 1e-9 * static_cast<double>(time.tv_nsec);
+}
+
+Fields make_fields(const Settings& settings, const Problem& problem, const Cells& cells) {
   Fields fields;
   for (const Parameter& parameter : problem.parameters) {
     if (parameter.uniform) continue;
     Values& values = fields[parameter.name];
     for (std::size_t i = 0; i < cells.padded_count(); ++i) {
-      values.push_back(0.1 + 0.05 * seeded_uniform(fields.size(), i));
+      const bool zero = settings.planar && parameter.name == "fibre_z";
+      values.push_back(zero ? 0 : 0.1 + 0.05 * seeded_uniform(fields.size(), i));
     }
   }
   return fields;
@@ -82,15 +120,18 @@ class Benchmark {
       : settings_(settings),
         equation_(equation),
         problem_(make_problem(settings, equation.info())),
-        cells_(problem_.grid, problem_.grid.box(), settings.depth * equation.info().radius,
+        cells_(problem_.grid, settings.owned(), settings.depth * equation.info().radius,
                wall_mask(settings, problem_.grid)),
-        fields_(make_fields(problem_, cells_)),
+        fields_(make_fields(settings, problem_, cells_)),
+        mask_(travelling_band(settings, problem_.grid)),
         barrier_(settings.threads) {}
 
   void run() {
-    std::vector<std::jthread> threads;
-    threads.reserve(settings_.threads);
-    for (int i = 0; i < settings_.threads; ++i) threads.emplace_back([this] { work(); });
+    std::latch done(settings_.threads);
+    os::ComputePool pool(settings_.threads * settings_.sharers,
+                         [&](auto&&...) { done.count_down(); });
+    for (int i = 0; i < settings_.threads; ++i) pool.add({.work = [this] { work(); }});
+    done.wait();
   }
 
   void report() {
@@ -99,13 +140,15 @@ class Benchmark {
     for (int phase = 0; phase < phases; ++phase) {
       std::ranges::sort(seconds_[phase]);
       ns[phase] = seconds_[phase][seconds_[phase].size() / 2] * 1e9 / cells;
-      if (phase >= forward) ns[phase] /= problem_.steps;
+      if (phase >= forward) ns[phase] /= problem_.steps * awake_share();
     }
     const auto computed = equation_.stepper(problem_, cells_)->computed_cells();
     fmt::print("ns a cell: construct {:.0f}, prepare {:.0f}, fold {:.0f}; lanes a cell {:.2f}; ",
                ns[construct], ns[prepare], ns[fold], 1.0 * computed / cells_.owned_count());
-    fmt::print("ns a cell-step: forward {:.2f}, taped {:.2f}, reverse {:.2f}, gradient {:.2f}\n",
-               ns[forward], ns[taped], ns[reverse], ns[forward] + ns[taped] + ns[reverse]);
+    fmt::print(
+        "share {:.2f}; ns an awake cell-step: forward {:.2f}, taped {:.2f}, reverse {:.2f}, "
+        "gradient {:.2f}\n",
+        awake_share(), ns[forward], ns[taped], ns[reverse], ns[forward] + ns[taped] + ns[reverse]);
   }
 
  private:
@@ -115,8 +158,20 @@ class Benchmark {
     Fields gradient;
   };
 
+  double awake_share() const {
+    if (settings_.band == 0) return 1;
+    double awake = 0;
+    cells_.for_each(cells_.owned(), [&](Index cell, std::size_t) {
+      const band::Life life = mask_[band::tile_of(cell)];
+      const auto step = [&](int period) {
+        return std::clamp(period * band::period_steps, 0, problem_.steps);
+      };
+      awake += step(life.freezes) - step(life.wakes);
+    });
+    return awake / problem_.steps / static_cast<double>(cells_.owned_count());
+  }
+
   void work() {
-    const FlushSubnormals flush;
     std::vector<Block> blocks(settings_.blocks);
     time(construct, blocks,
          [&](Block& b, int) { b.stepper = equation_.stepper(problem_, cells_); });
@@ -127,6 +182,7 @@ class Benchmark {
     const int k = settings_.depth;
     time(prepare, blocks, [&](Block& b, int) {
       b.stepper->set_parameters(fields_);
+      b.stepper->set_mask(settings_.band > 0 ? &mask_ : nullptr);
       b.stepper->start(0, {});
       b.stepper->reserve_tape(problem_.rounds());
       b.stepper->start_adjoint();
@@ -147,13 +203,13 @@ class Benchmark {
 
   void time(Phase phase, std::vector<Block>& blocks, const auto& act) {
     barrier_.arrive_and_wait();
-    const auto start = std::chrono::steady_clock::now();
+    const double start = now(settings_);
     for (int round = 0; round < (phase >= forward ? problem_.rounds() : 1); ++round) {
       for (Block& block : blocks) act(block, round);
     }
-    const std::chrono::duration<double> taken = std::chrono::steady_clock::now() - start;
+    const double taken = now(settings_) - start;
     const std::scoped_lock lock(mutex_);
-    seconds_[phase].push_back(taken.count());
+    seconds_[phase].push_back(taken);
   }
 
   Settings settings_;
@@ -161,6 +217,7 @@ class Benchmark {
   Problem problem_;
   Cells cells_;
   Fields fields_;
+  band::Mask mask_;
   std::barrier<> barrier_;
   std::mutex mutex_;
   std::array<Values, phases> seconds_;  ///< Of every thread and repeat. The median is reported.
@@ -182,6 +239,10 @@ int main(int argc, char** argv) {
   app.add_option("--steps", settings.steps, "All go on the tape")->check(CLI::PositiveNumber);
   app.add_option("--repeats", settings.repeats)->check(CLI::PositiveNumber);
   app.add_option("--wall", settings.wall, "Tissue is only a curved wall, this many cells thick");
+  app.add_option("--band", settings.band, "Only a travelling band is awake, this many cells wide");
+  app.add_flag("--planar", settings.planar, "Fibres lie in the xy plane");
+  app.add_option("--sharers", settings.sharers, "The threads that share each thread's blocks")
+      ->check(CLI::PositiveNumber);
   CLI11_PARSE(app, argc, argv);
 
   const adhex::model::Equation* equation = adhex::model::find_equation(settings.model);
