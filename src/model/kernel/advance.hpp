@@ -33,27 +33,15 @@ ADHEX_INLINE void record_voltage(const Arrays& arrays, const Slice& slice, Range
   }
 }
 
-template <class N>
-ADHEX_INLINE Products<N> state_products(const Arrays& arrays, const Slice& slice, int first) {
-  return {{arrays.state, arrays.tangent},
-          {arrays.coefficients, arrays.coefficient_changes},
-          slice,
-          first};
-}
-
 /// The cells of a slice's live lines. It holds copies, which no store can alias, so that they stay
 /// in registers.
 template <class Model, class N, class Parameters>
 class AdvancedCells {
  public:
   ADHEX_INLINE AdvancedCells(const Arrays& arrays, const Slice& slice, Crossing* crossings)
-      : arrays_(arrays),
-        slice_(slice),
-        parameters_(arrays),
-        prefetcher_(slice.lookahead),
-        crossings_(crossings) {}
+      : arrays_(arrays), slice_(slice), parameters_(arrays), crossings_(crossings) {}
 
-  ADHEX_INLINE void advance(std::ptrdiff_t i, const auto& product) {
+  ADHEX_INLINE void advance(std::ptrdiff_t i, const N* products) {
     const Line& line = slice_.lines[i];
     const std::ptrdiff_t at = slice_.start + line.at.here;
     const bool taped = slice_.tape.voltage != nullptr;
@@ -63,7 +51,7 @@ class AdvancedCells {
     const unsigned live = line.cells & slice_.live_lanes[line.z / line_width];
     for_each_part<Model>([&](int part) ADHEX_INLINE_LAMBDA {
       if (is_small<Model> || live != 0)
-        advance_part(line, at, part, part_of(live, part), product(part));
+        advance_part(line, at, part, part_of(live, part), products[part]);
     });
     if (taped && Parameters::rewinds && !slice_.live_next.contains(static_cast<int>(i)))
       record_gates(i, at);
@@ -74,14 +62,11 @@ class AdvancedCells {
  private:
   static constexpr int states = Model::states.size();
 
-  ADHEX_INLINE void fetch(std::ptrdiff_t i) {
+  ADHEX_INLINE void fetch(std::ptrdiff_t i) const {
     const double* soon = arrays_.state + slice_.start + slice_.lines[i + lines_ahead].at.here;
     if constexpr (is_small<Model>) {
       for (int field = 1; field < states; ++field) prefetch(soon + field * arrays_.stride, 0);
     }
-    if (!prefetcher_.due()) return;
-    prefetcher_.vector<states>(arrays_.state, arrays_.stride);
-    prefetcher_.tensors(arrays_.coefficients, tensor_lines);
   }
 
   ADHEX_INLINE void record_gates(std::ptrdiff_t i, std::ptrdiff_t at) const {
@@ -119,29 +104,29 @@ class AdvancedCells {
   Arrays arrays_;
   Slice slice_;
   Parameters parameters_;
-  Prefetcher prefetcher_;
   Crossing* crossings_;
 };
-
-/// The lines below the live ones only leave their carries.
-template <class N>
-[[gnu::flatten, gnu::noinline]] void advance_rim(const Arrays& arrays, const Slice& slice) {
-  const Range low{slice.visited.begin, slice.live.begin};
-  record_voltage(arrays, slice, low);
-  record_voltage(arrays, slice, {slice.live.end, slice.visited.end});
-  for_each_line<true>(state_products<N>(arrays, slice, low.begin), low,
-                      [](std::ptrdiff_t, const auto& product)
-                          ADHEX_INLINE_LAMBDA { unroll<line_parts>(product); });
-}
 
 template <class Model, class N, class Parameters>
 [[gnu::flatten]] Crossing* advance_slice(const Arrays& arrays, const Slice& slice,
                                          Crossing* crossings) {
-  advance_rim<N>(arrays, slice);
+  // The lines below the live ones only leave their carries.
+  const Range low{slice.visited.begin, slice.live.begin};
+  record_voltage(arrays, slice, low);
+  record_voltage(arrays, slice, {slice.live.end, slice.visited.end});
+  Progress<N> progress{Prefetcher(slice.lookahead)};
+  for_each_product<N, false>(arrays, slice, low, progress, [](std::ptrdiff_t, const N*) {});
   AdvancedCells<Model, N, Parameters> cells(arrays, slice, crossings);
-  for_each_line<fuses<Model>>(state_products<N>(arrays, slice, slice.live.begin), slice.live,
-                              [&](std::ptrdiff_t i, const auto& product)
-                                  ADHEX_INLINE_LAMBDA { cells.advance(i, product); });
+  const auto finish = [&](std::ptrdiff_t i, const N* products)
+                          ADHEX_INLINE_LAMBDA { cells.advance(i, products); };
+  if constexpr (line_parts == 1 && is_small<Model> &&
+                std::same_as<Parameters, UniformParameters<Model>>) {
+    with_form<N>(arrays.form, [&](auto form) ADHEX_INLINE_LAMBDA {
+      multiply<N, form, false>(arrays, slice, slice.live, progress, finish);
+    });
+  } else {
+    for_each_product<N, false>(arrays, slice, slice.live, progress, finish);
+  }
   return cells.crossings();
 }
 

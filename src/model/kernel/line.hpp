@@ -13,6 +13,20 @@ inline constexpr std::ptrdiff_t line_bytes = line_width * sizeof(double);
 /// An array of Tensors has these lines, one after the other, for each line of a field.
 inline constexpr int tensor_lines = 6;
 
+/// Which members of a block's Tensors matter. The others are neither read nor written, which
+/// changes no bit.
+enum class Form : std::uint8_t {
+  solid,
+  planar,  ///< No fibre has a part along z, and that part is not differentiated.
+  sheet,   ///< x is thin.
+};
+
+/// `member` counts in the order xx, yy, zz, xy, xz, yz.
+constexpr bool has_member(Form form, int member) {
+  if (form == Form::sheet) return member == 1 || member == 2 || member == 5;
+  return form == Form::solid || member < 4;
+}
+
 /// Where a line and its upper neighbours are, from the start of its plane. A neighbour that is not
 /// in the list is the line itself, which is also what a thin axis needs. The neighbour along z is
 /// the list's next line, or no element reaches it.

@@ -26,6 +26,15 @@ void zero(Pages& pages, std::size_t count) {
   }
 }
 
+Form form_of(const Problem& problem, const Rows& rows, const TissueValues& tissue) {
+  if (rows.thin(0)) return Form::sheet;
+  constexpr int fibre_z = 4;
+  const std::span across(tissue[fibre_z].values,
+                         tissue[fibre_z].field ? rows.cells().padded_count() : 1);
+  const bool planar = std::ranges::all_of(across, [](double part) { return part == 0; });
+  return planar && !problem.parameters[fibre_z].differentiate ? Form::planar : Form::solid;
+}
+
 }  // namespace
 
 MonodomainStepper::MonodomainStepper(const EquationInfo& info, const KernelChoice& kernels,
@@ -39,6 +48,7 @@ MonodomainStepper::MonodomainStepper(const EquationInfo& info, const KernelChoic
       stimuli_(problem, rows_),
       forward_(vector_size() + tensor_lines * rows_.size()),
       arrays_{.stride = static_cast<std::ptrdiff_t>(rows_.size()),
+              .states = states(),
               .dt = problem.dt,
               .threshold = problem.parameters[threshold_parameter].uniform.value(),
               .state = forward_.data(),
@@ -73,6 +83,7 @@ double* MonodomainStepper::values(Vector vector, int field) {
 void MonodomainStepper::set_parameters(const Fields& padded) {
   parameters_.set(padded);
   stimuli_.set_regions(padded);
+  arrays_.form = form_of(problem_, rows_, parameters_.tissue());
   elements_.assemble(parameters_.tissue(), forward_.data() + vector_size());
 }
 
@@ -114,7 +125,7 @@ void MonodomainStepper::run_forward(Pass pass, Round round, std::size_t tape_slo
                                     std::vector<Sample>* samples, std::vector<Sample>* tangents) {
   const AdvanceKernel kernel = pass == Pass::tangent ? kernels_.advance_tangent : kernels_.advance;
   wake(round);
-  const Wavefront wavefront(rows_, awake_, pass, round.steps, states());
+  const Wavefront wavefront(rows_, awake_, pass, round.steps, arrays_.form, states());
   std::vector<StripCrossings> strips;
   for (int i = 0; i < wavefront.strips(); ++i) strips.emplace_back(rows_, awake_.longest_list());
   probes_.begin(round, arrays_.state, pass == Pass::tangent ? arrays_.tangent : nullptr);
@@ -145,12 +156,13 @@ void MonodomainStepper::reverse(Round round, std::size_t tape_slot, std::span<co
   accumulated_.add(awake_.tiles());
   const Seeds filed(rows_, rates_, arrays_.adjoint, round, probes_.take_seeds(seeds));
   for (int x = 0; x < rows_.planes(); ++x) filed.add(round.steps, x, {0, rows_.rows()});
-  Wavefront(rows_, awake_, Pass::reverse, round.steps, states()).for_each([&](Slice& slice) {
-    slice.tape = tape(tape_slot, slice);
-    kernels_.reverse(arrays_, slice);
-    filed.add(slice.step, slice.x, slice.rows);
-    probes_.seed(slice, arrays_.adjoint);
-  });
+  Wavefront(rows_, awake_, Pass::reverse, round.steps, arrays_.form, states())
+      .for_each([&](Slice& slice) {
+        slice.tape = tape(tape_slot, slice);
+        kernels_.reverse(arrays_, slice);
+        filed.add(slice.step, slice.x, slice.rows);
+        probes_.seed(slice, arrays_.adjoint);
+      });
 }
 
 void MonodomainStepper::fold(Fields& padded_gradient) {
@@ -246,8 +258,9 @@ Tape MonodomainStepper::tape(std::size_t slot, const Slice& slice) {
     const int x = std::min(slice.x + ahead, rows_.planes() - 1);
     return awake_.packed_start(x) + awake_.list(x).rows[slice.rows.begin] * line_width;
   };
-  return {first + slice.step * stride, first + gates * stride, stride, row_start(1) - row_start(0),
-          row_start(2) - row_start(0)};
+  return {first + slice.step * stride,         first + gates * stride,
+          kernels_.rewinds ? states() - 1 : 0, stride,
+          row_start(1) - row_start(0),         row_start(2) - row_start(0)};
 }
 
 }  // namespace adhex::model

@@ -22,40 +22,45 @@ ADHEX_INLINE void prefetch_later(const double* array, std::ptrdiff_t offset) {
 class Prefetcher {
  public:
   ADHEX_INLINE explicit Prefetcher(const Lookahead& lookahead)
-      : lookahead_(lookahead), next_(lookahead.share.begin) {}
+      : lookahead_(&lookahead), next_(lookahead.share.begin) {}
 
   /// Once for each line that is computed. Says whether one is to be fetched now.
   ADHEX_INLINE bool due() {
     if (--wait_ != 0) [[likely]]
       return false;
-    if (next_ >= lookahead_.share.end) return false;
-    wait_ = lookahead_.pace;
+    if (next_ >= lookahead_->share.end) return false;
+    wait_ = lookahead_->pace;
     ++next_;
     return true;
   }
 
-  /// The coupled field is read one plane further on than the others.
-  template <int states>
-  ADHEX_INLINE void vector(const double* fields, std::ptrdiff_t stride) const {
-    prefetch_later(fields, lookahead_.start + at().next_x);
-    for (int i = 1; i < states; ++i) prefetch_later(fields, offset() + i * stride);
-  }
-
-  ADHEX_INLINE void tensors(const double* array, int members) const {
-#pragma GCC unroll 6
-    for (int m = 0; m < members; ++m)
-      prefetch_later(array, offset() * tensor_lines + m * line_width);
-  }
-
-  ADHEX_INLINE void taped(const double* plane) const {
-    prefetch_later(plane, lookahead_.taped + (next_ - 1) * line_width);
+  /// All that a step needs of that line. The coupled field is read one plane further on.
+  template <Form form, bool reverse>
+  ADHEX_INLINE void fetch(const Arrays& arrays, const Tape& tape) const {
+    const double* fields = reverse ? arrays.adjoint : arrays.state;
+    prefetch_later(fields, lookahead_->start + at().next_x);
+    for (int i = 1; i < arrays.states; ++i) prefetch_later(fields, offset() + i * arrays.stride);
+    tensors<form>(arrays.coefficients);
+    if (!reverse) return;
+    tensors<form>(arrays.sensitivities);
+    for (int i = 0; i < tape.rewound_gates; ++i) {
+      prefetch_later(tape.gates, lookahead_->taped + (next_ - 1) * line_width + i * tape.stride);
+    }
   }
 
  private:
-  ADHEX_INLINE const Corners& at() const { return lookahead_.lines[next_ - 1].at; }
-  ADHEX_INLINE std::ptrdiff_t offset() const { return lookahead_.start + at().here; }
+  template <Form form>
+  ADHEX_INLINE void tensors(const double* array) const {
+#pragma GCC unroll 6
+    for (int m = 0; m < tensor_lines; ++m) {
+      if (has_member(form, m)) prefetch_later(array, offset() * tensor_lines + m * line_width);
+    }
+  }
 
-  const Lookahead& lookahead_;
+  ADHEX_INLINE const Corners& at() const { return lookahead_->lines[next_ - 1].at; }
+  ADHEX_INLINE std::ptrdiff_t offset() const { return lookahead_->start + at().here; }
+
+  const Lookahead* lookahead_;
   std::ptrdiff_t next_;
   int wait_ = 1;
 };

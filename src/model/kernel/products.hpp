@@ -8,180 +8,164 @@
 
 #include <algorithm>
 
-#include "model/kernel/prefetch.hpp"
+#include "model/kernel/butterflies.hpp"
 
 namespace adhex::model {
 inline namespace ADHEX_VECTORS_NAME {
 
-inline constexpr int line_parts = line_width / lane_count;
-
-/// A part's share of a bit for each lane of a line.
-ADHEX_INLINE LaneMask part_of(unsigned bits, int part) {
-  return lanes_of(bits >> part * lane_count);
-}
-
-/// Gives the modes of a field on the elements of consecutive lines.
+/// What the loop over some lines of a slice leaves for the next ones.
 template <class N>
-class ModeReader {
- public:
-  ADHEX_INLINE ModeReader(Source<N> plane, const Corners& first)
-      : plane_(plane), here_(read(first, 0)) {}
-
-  /// They are zero for elements that do not conduct, whatever was read.
-  ADHEX_INLINE Modes<N> next(const Corners& at, const Corners& next, int part, LaneMask conducts) {
-    const Face<N> a = here_;
-    const Face<N> b = here_ = part + 1 < line_parts ? read(at, part + 1) : read(next, 0);
-    const Modes<N> m = modes(a, {successors(a.sum, b.sum), successors(a.x, b.x),
-                                 successors(a.y, b.y), successors(a.xy, b.xy)});
-    return {only(conducts, m.x),  only(conducts, m.y),  only(conducts, m.z),  only(conducts, m.xy),
-            only(conducts, m.xz), only(conducts, m.yz), only(conducts, m.xyz)};
-  }
-
-  /// What a line reads of the row above its own.
-  ADHEX_INLINE void fetch(const Corners& at) const {
-    prefetch(plane_.values + at.next_y, 0);
-    prefetch(plane_.values + at.next_xy, 0);
-  }
-
- private:
-  ADHEX_INLINE Face<N> read(const Corners& at, int part) const {
-    const auto cells = [&](std::ptrdiff_t line) { return held(plane_[line + part * lane_count]); };
-    return face(edge(cells(at.here), cells(at.next_x)), edge(cells(at.next_y), cells(at.next_xy)));
-  }
-
-  Source<N> plane_;
-  Face<N> here_;
+struct Progress {
+  Prefetcher prefetcher;
+  Face<N> z_carry{};
 };
 
-/// Sums the fluxes of consecutive lines' elements into K times the field at their cells.
-template <class N>
-class Assembler {
- public:
-  ADHEX_INLINE explicit Assembler(const Slice& slice)
-      : y_carries_(static_cast<char*>(slice.y_carries)),
-        x_carries_(static_cast<char*>(slice.x_carries)),
-        first_place_(slice.first_place) {}
-
-  ADHEX_INLINE N next(const Line& line, int part, const Modes<N>& fluxes) {
-    const Face<N> below = z_carry_;
-    const Face<N> up = z_carry_ = upper_face(fluxes);
-    const Face<N> a = lower_face({predecessors(below.sum, up.sum), predecessors(below.x, up.x),
-                                  predecessors(below.y, up.y), predecessors(below.xy, up.xy)},
-                                 fluxes);
-    Edge<N>& y_carry = carries<Edge<N>>(y_carries_, line.z)[part];
-    const Edge<N> b = lower_edge(y_carry, a);
-    y_carry = upper_edge(a);
-    N& x_carry = carries<N>(x_carries_, line.place - first_place_)[part];
-    const N product = lower_cell(x_carry, b);
-    x_carry = upper_cell(b);
-    return product;
-  }
-
-  ADHEX_INLINE void fetch(const Line& line) const {
-    prefetch(x_carries_, (std::ptrdiff_t{line.place} - first_place_) * (sizeof(N) / lane_count));
-  }
-
- private:
-  template <class T>
-  ADHEX_INLINE static T* carries(char* first, std::size_t cells) {
-    return reinterpret_cast<T*>(first + cells * (sizeof(T) / lane_count));
-  }
-
-  Face<N> z_carry_{};
-  char* y_carries_;
-  char* x_carries_;
-  std::ptrdiff_t first_place_;
-};
-
-/// K times a field, from the start of a row on.
-template <class Number>
-class Products {
- public:
-  using N = Number;
-
-  ADHEX_INLINE Products(Source<N> field, Source<N> coefficients, const Slice& slice, int first)
-      : lines_(slice.lines),
-        coefficients_(coefficients.shifted(slice.start * tensor_lines)),
-        reader_(field.shifted(slice.start), slice.lines[first].at),
-        assembler_(slice) {}
-
-  ADHEX_INLINE N next(std::ptrdiff_t i, int part) {
-    return next(i, part, [](const Modes<N>&, LaneMask) {});
-  }
-
-  /// Also calls use(the field's modes, the lanes that conduct).
-  ADHEX_INLINE N next(std::ptrdiff_t i, int part, const auto& use) {
-    const Line& line = lines_[i];
-    const LaneMask conducts = part_of(line.elements, part);
-    const Modes<N> modes = reader_.next(line.at, lines_[i + 1].at, part, conducts);
-    use(modes, conducts);
-    const Tensor<N> tensor = coefficients_.held_tensor(record(i) + part * lane_count);
-    return assembler_.next(line, part, fluxes(tensor, modes));
-  }
-
-  /// For a later line, into the first level of the cache.
-  ADHEX_INLINE void fetch(std::ptrdiff_t i) const {
-    reader_.fetch(lines_[i + lines_ahead].at);
-    assembler_.fetch(lines_[i + lines_ahead]);
-    fetch_tensor(coefficients_.values, i);
-  }
-
-  ADHEX_INLINE void fetch_tensor(const double* plane, std::ptrdiff_t i) const {
+template <Form form>
+ADHEX_INLINE void fetch_tensor(const double* record) {
 #pragma GCC unroll 6
-    for (int m = 0; m < tensor_lines; ++m)
-      prefetch(plane + record(i + lines_ahead), m * line_bytes);
-  }
-
-  /// Where a line's Tensors are in their plane.
-  ADHEX_INLINE std::ptrdiff_t record(std::ptrdiff_t i) const {
-    return std::ptrdiff_t{lines_[i].at.here} * tensor_lines;
-  }
-
- private:
-  const Line* lines_;
-  Source<N> coefficients_;
-  ModeReader<N> reader_;
-  Assembler<N> assembler_;
-};
-
-/// Calls finish(i, product) for each of these lines, where product(part) gives K times the field
-/// and must be called once for each part, in order. Unless `fused`, the elements of some lines come
-/// first and their cells after, since one loop for both would run out of registers.
-template <bool fused, class Elements>
-ADHEX_INLINE void for_each_line(Elements elements, Range lines, const auto& finish) {
-  if constexpr (fused) {
-    for (std::ptrdiff_t i = lines.begin; i < lines.end; ++i) {
-      elements.fetch(i);
-      finish(i, [&](int part) ADHEX_INLINE_LAMBDA { return elements.next(i, part); });
-    }
-  } else {
-    constexpr int batch = 32;
-    typename Elements::N products[batch][line_parts];
-    for (std::ptrdiff_t first = lines.begin; first < lines.end; first += batch) {
-      const std::ptrdiff_t end = std::min<std::ptrdiff_t>(first + batch, lines.end);
-      for (std::ptrdiff_t i = first; i < end; ++i) {
-        elements.fetch(i);
-        unroll<line_parts>([&](int part) ADHEX_INLINE_LAMBDA {
-          products[i - first][part] = elements.next(i, part);
-        });
-      }
-      for (std::ptrdiff_t i = first; i < end; ++i) {
-        finish(i, [&](int part) ADHEX_INLINE_LAMBDA { return products[i - first][part]; });
-      }
-    }
+  for (int m = 0; m < tensor_lines; ++m) {
+    if (has_member(form, m)) prefetch(record, m * line_bytes);
   }
 }
 
-#ifndef FUSE
-#define FUSE 1
-#endif
-/// A small model's code is repeated for each part of a line, which is faster.
+/// member(m) gives each that the form has.
+template <Form form, class N>
+ADHEX_INLINE Tensor<OrZero<N>> tensor_of(const auto& member) {
+  const auto get = [&](int m) ADHEX_INLINE_LAMBDA {
+    return has_member(form, m) ? OrZero<N>{member(m), false} : OrZero<N>{};
+  };
+  return {get(0), get(1), get(2), get(3), get(4), get(5)};
+}
+
+/// Adds to the sensitivities of consecutive lines' elements, from the voltage on the tape.
+template <Form form>
+class Sensitivities {
+ public:
+  ADHEX_INLINE Sensitivities(const Arrays& arrays, const Slice& slice, int first)
+      : voltage_({slice.tape.voltage}, slice.taped[first]),
+        taped_(slice.taped),
+        last_(slice.live.end - 1),
+        tape_(slice.tape),
+        sums_(arrays.sensitivities + slice.start * tensor_lines) {}
+
+  ADHEX_INLINE void add(std::ptrdiff_t i, int part, std::ptrdiff_t record,
+                        const Modes<OrZero<Lanes>>& adjoint) {
+    const auto [xx, yy, zz, xy, xz, yz] = subtract_sensitivity(
+        tensor_of<form, Lanes>([&](int m) { return load(sums_ + record + m * line_width); }),
+        adjoint, voltage_.next(taped_[i], taped_[std::min(i + 1, last_)], part));
+    const Lanes sums[]{xx.value, yy.value, zz.value, xy.value, xz.value, yz.value};
+    unroll<tensor_lines>([&](int m) ADHEX_INLINE_LAMBDA {
+      if (has_member(form, m)) store(sums_ + record + m * line_width, sums[m]);
+    });
+  }
+
+  ADHEX_INLINE void fetch(std::ptrdiff_t i, std::ptrdiff_t later_record) const {
+    fetch_tensor<form>(sums_ + later_record);
+    const double* line = tape_.voltage + i * line_width;
+    prefetch(line, 2 * lines_ahead * line_bytes);
+    if (form == Form::sheet) return;
+    prefetch(line, 2 * lines_ahead * line_bytes + tape_.next_x * std::ptrdiff_t{sizeof(double)});
+    prefetch_later(line, tape_.after_next_x);
+  }
+
+ private:
+  ModeReader<Lanes, form> voltage_;
+  const Corners* taped_;
+  std::ptrdiff_t last_;  ///< What the line after it reads may not be on the tape.
+  Tape tape_;
+  double* sums_;
+};
+
+/// Stands in for them on the way forward.
+struct NoSensitivities {
+  ADHEX_INLINE NoSensitivities(const auto&... /*unused*/) {}
+  ADHEX_INLINE void add(const auto&... /*unused*/) {}
+  ADHEX_INLINE void fetch(const auto&... /*unused*/) const {}
+};
+
+/// Calls finish(i, K times the field in each part) for each line. The field is the voltage, or in
+/// reverse its adjoint.
+template <class N, Form form, bool reverse>
+ADHEX_INLINE void multiply(const Arrays& arrays, const Slice& slice, Range range,
+                           Progress<N>& progress, const auto& finish) {
+  // AVX-512 masks a result at no cost, and AVX2 a load.
+  constexpr bool masks_modes = reverse || line_parts == 1;
+  const Line* const lines = slice.lines;
+  const Source<N> field{reverse ? arrays.adjoint : arrays.state, arrays.tangent};
+  const Source<N> tensors = Source<N>{arrays.coefficients, arrays.coefficient_changes}.shifted(
+      slice.start * tensor_lines);
+  ModeReader<N, form> reader(field.shifted(slice.start), lines[range.begin].at);
+  Assembler<N, form> assembler(slice, progress.z_carry);
+  std::conditional_t<reverse, Sensitivities<form>, NoSensitivities> sums(arrays, slice,
+                                                                         range.begin);
+  Prefetcher prefetcher = progress.prefetcher;
+  for (std::ptrdiff_t i = range.begin; i < range.end; ++i) {
+    const Line& later = lines[i + lines_ahead];
+    reader.fetch(later.at);
+    assembler.fetch(later);
+    fetch_tensor<form>(tensors.values + std::ptrdiff_t{later.at.here} * tensor_lines);
+    sums.fetch(i, std::ptrdiff_t{later.at.here} * tensor_lines);
+    if (prefetcher.due()) prefetcher.fetch<form, reverse>(arrays, slice.tape);
+
+    const std::ptrdiff_t record = std::ptrdiff_t{lines[i].at.here} * tensor_lines;
+    N products[line_parts];
+    unroll<line_parts>([&](int part) ADHEX_INLINE_LAMBDA {
+      const std::ptrdiff_t at = record + part * lane_count;
+      const LaneMask conducts = part_of(lines[i].elements, part);
+      auto modes = reader.next(lines[i].at, lines[i + 1].at, part);
+      if (masks_modes) modes = only(conducts, modes);
+      sums.add(i, part, at, modes);
+      const auto tensor = tensor_of<form, N>([&](int m) ADHEX_INLINE_LAMBDA {
+        return masks_modes ? held(tensors[at + m * line_width])
+                           : only(conducts, tensors[at + m * line_width]);
+      });
+      products[part] = assembler.next(lines[i], part, fluxes(tensor, modes));
+    });
+    finish(i, products);
+  }
+  progress = {prefetcher, assembler.z_carry()};
+}
+
+/// Calls visit(the form as a constant). A tangent takes no care of planar fibres.
+template <class N>
+ADHEX_INLINE void with_form(Form form, const auto& visit) {
+  if (form == Form::sheet) return visit(std::integral_constant<Form, Form::sheet>{});
+  if constexpr (!is_dual<N>) {
+    if (form == Form::planar) return visit(std::integral_constant<Form, Form::planar>{});
+  }
+  visit(std::integral_constant<Form, Form::solid>{});
+}
+
+/// Every cell model shares this loop.
+template <class N, bool reverse>
+[[gnu::flatten, gnu::noinline]] void store_products(const Arrays& arrays, const Slice& slice,
+                                                    Range range, Progress<N>& progress, N* to) {
+  with_form<N>(arrays.form, [&](auto form) ADHEX_INLINE_LAMBDA {
+    multiply<N, form, reverse>(arrays, slice, range, progress,
+                               [&](std::ptrdiff_t, const N* products) ADHEX_INLINE_LAMBDA {
+                                 unroll<line_parts>([&](int part) { *to++ = products[part]; });
+                               });
+  });
+}
+
+/// As multiply(), but with a loop each for some lines' elements and for their cells. One loop for
+/// both runs out of registers, except on the way forward with AVX-512.
+template <class N, bool reverse>
+ADHEX_INLINE void for_each_product(const Arrays& arrays, const Slice& slice, Range lines,
+                                   Progress<N>& progress, const auto& finish) {
+  constexpr int batch = 64;
+  N products[batch * line_parts];
+  for (int first = lines.begin; first < lines.end; first += batch) {
+    const int end = std::min(first + batch, lines.end);
+    store_products<N, reverse>(arrays, slice, {first, end}, progress, products);
+    for (std::ptrdiff_t i = first; i < end; ++i) finish(i, products + (i - first) * line_parts);
+  }
+}
+
 template <class Model>
 inline constexpr bool is_small = Model::states.size() <= 4;
 
-template <class Model>
-inline constexpr bool fuses = FUSE&& is_small<Model>&& line_parts == 1;
-
+/// Parts that share their code are slower, so only a large model's do.
 template <class Model>
 ADHEX_INLINE void for_each_part(const auto& visit) {
   if constexpr (is_small<Model>) {

@@ -24,6 +24,8 @@ struct CellParameterArrays {
 /// A block's arrays. Field i of a vector starts at i * stride.
 struct Arrays {
   std::ptrdiff_t stride = 0;
+  int states = 0;
+  Form form = Form::solid;
   double dt = 0;
   double threshold = 0;
   double* state = nullptr;
@@ -59,6 +61,7 @@ struct Lookahead {
 struct Tape {
   double* voltage = nullptr;  ///< Before the step.
   double* gates = nullptr;
+  int rewound_gates = 0;
   std::ptrdiff_t stride = 0;        ///< From gate to gate.
   std::ptrdiff_t next_x = 0;        ///< From the slice's first line to its like in the next plane,
   std::ptrdiff_t after_next_x = 0;  ///< and in the one after it.

@@ -11,7 +11,6 @@ inline namespace ADHEX_VECTORS_NAME {
 using model::held;
 using model::only;
 using model::predecessors;
-using model::store;
 using model::successors;
 
 ADHEX_INLINE Tangent<Lanes> held(const Tangent<Lanes>& a) { return a; }
@@ -33,26 +32,7 @@ struct Source {
   Source shifted(std::ptrdiff_t offset) const {
     return {values + offset, is_dual<N> ? changes + offset : nullptr};
   }
-
-  Tensor<N> tensor(std::ptrdiff_t record) const {
-    const auto line = [&](int m) { return (*this)[record + m * line_width]; };
-    return {line(0), line(1), line(2), line(3), line(4), line(5)};
-  }
-
-  Tensor<N> held_tensor(std::ptrdiff_t record) const {
-    const auto [xx, yy, zz, xy, xz, yz] = tensor(record);
-    return {held(xx), held(yy), held(zz), held(xy), held(xz), held(yz)};
-  }
 };
-
-ADHEX_INLINE void store(double* record, const Tensor<Lanes>& tensor) {
-  store(record + 0 * line_width, tensor.xx);
-  store(record + 1 * line_width, tensor.yy);
-  store(record + 2 * line_width, tensor.zz);
-  store(record + 3 * line_width, tensor.xy);
-  store(record + 4 * line_width, tensor.xz);
-  store(record + 5 * line_width, tensor.yz);
-}
 
 ADHEX_INLINE Lanes change_of(const auto& a) { return derivative<0, Lanes>(a); }
 

@@ -20,9 +20,11 @@ constexpr int most_runners = 8;
 std::size_t cache_bytes() { return __builtin_cpu_is("amd") ? 5 << 20 : 1 << 20; }
 
 /// The most lines of a slice for which the planes that a wavefront spans fit into the cache.
-int fitting_lines(Pass pass, int steps, int states, int planes) {
+int fitting_lines(Pass pass, int steps, Form form, int states, int planes) {
   const bool reverse = pass == Pass::reverse;
-  const int kept = (reverse ? 2 : 1) * (states + tensor_lines);
+  int fields = states;
+  for (int m = 0; m < tensor_lines; ++m) fields += has_member(form, m) ? 1 : 0;
+  const int kept = (reverse ? 2 : 1) * fields;
   const int for_each_step = 1 + (reverse ? 3 : 0);
   const std::size_t lines = std::min(steps + 1, planes + 1) * kept + steps * for_each_step;
   return std::max(static_cast<int>(cache_bytes() / (lines * line_bytes)), 1);
@@ -42,14 +44,15 @@ bool has_plane(const Box& box, int x) { return box.lo[0] <= x && x < box.hi[0]; 
 
 }  // namespace
 
-Wavefront::Wavefront(const Rows& rows, const Selection& awake, Pass pass, int steps, int states)
+Wavefront::Wavefront(const Rows& rows, const Selection& awake, Pass pass, int steps, Form form,
+                     int states)
     : rows_(rows),
       awake_(awake),
       numbers_(pass == Pass::tangent ? 2 : 1),
       cuts_{awake.rows().begin} {
   if (awake.packed_size() == 0) return;
   add_stages(pass, steps);
-  cut(strip_count(awake, fitting_lines(pass, steps, states, rows.planes())));
+  cut(strip_count(awake, fitting_lines(pass, steps, form, states, rows.planes())));
   if (strips() > 1) handed_ = scratch(Scratch::wavefront, y_carries_size() * steps * rows.planes());
 }
 
@@ -83,7 +86,7 @@ void Wavefront::cut(int count) {
 Wavefront::Strip Wavefront::begin_strip(int number) const {
   const Range rows{cuts_[number], cuts_[number + 1]};
   const std::size_t places = static_cast<std::size_t>(rows.size()) * rows_.width();
-  const std::size_t x_size = stages_.size() * numbers_ * places;
+  const std::size_t x_size = stages_.size() * x_carries_size(places);
   double* room = scratch(Scratch::tile, x_size + y_carries_size());
   std::fill_n(room, x_size, 0);
   return {number, rows, places, room, room + x_size};
@@ -123,7 +126,7 @@ Slice Wavefront::slice(const Strip& strip, int n, int x, Range rows) const {
           .live_lanes = stage.live_lanes.data(),
           .first_place = static_cast<std::uint32_t>(first_row) * rows_.width(),
           .places = static_cast<std::uint32_t>(strip.places),
-          .x_carries = strip.x_carries + n * numbers_ * strip.places,
+          .x_carries = strip.x_carries + n * x_carries_size(strip.places),
           .y_carries = strip.y_carries};
 }
 

@@ -19,7 +19,7 @@ enum class Pass : std::uint8_t { forward, taped, tangent, reverse };
 
 class Wavefront {
  public:
-  Wavefront(const Rows& rows, const Selection& awake, Pass pass, int steps, int states);
+  Wavefront(const Rows& rows, const Selection& awake, Pass pass, int steps, Form form, int states);
 
   int strips() const { return static_cast<int>(cuts_.size()) - 1; }
 
@@ -48,6 +48,9 @@ class Wavefront {
 
   int stages() const { return static_cast<int>(stages_.size()); }
   std::size_t y_carries_size() const { return 2 * numbers_ * rows_.width(); }
+  std::size_t x_carries_size(std::size_t places) const {
+    return rows_.thin(0) ? 0 : numbers_ * places;
+  }
   void add_stages(Pass pass, int steps);
   void cut(int count);
   Strip begin_strip(int number) const;

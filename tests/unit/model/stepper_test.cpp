@@ -223,6 +223,26 @@ TEST_P(EachModel, UnderAMaskNeitherWidthNorRestoredAccumulatorsChangeABit) {
   });
 }
 
+// The kernel drops two members of each tensor, unless the fibres' part along z is differentiated.
+TEST_P(EachModel, FibresInAPlaneGiveTheBitsOfTheFullTensors) {
+  for_each_masked_case(8, [](TissueCase& given) {
+    std::ranges::fill(given.fields.at("fibre_z"), 0);
+    const auto bits = [&] {
+      SteppedBlocks blocks(given);
+      const Samples samples = blocks.forward(true);
+      Fields gradient = blocks.gradient(samples);
+      gradient.erase("fibre_z");
+      Bits all;
+      append(all, samples);
+      for (const auto& field : gradient) append(all, field.second);
+      return all;
+    };
+    const Bits full = bits();
+    std::ranges::find(given.problem.parameters, "fibre_z", &Parameter::name)->differentiate = false;
+    EXPECT_EQ(bits(), full);
+  });
+}
+
 std::vector<const Equation*> cardiac_equations() {
   std::vector<const Equation*> all = equations();
   std::erase_if(all, [](const Equation* equation) { return equation->scalar_cell() == nullptr; });
@@ -239,7 +259,7 @@ INSTANTIATE_TEST_SUITE_P(Stepper, EachModel, ::testing::ValuesIn(cardiac_equatio
 int strips_of(const Cells& cells, Pass pass) {
   const Rows rows(cells);
   const Lists stored = link_lines(rows, Rates(rows, 1));
-  return Wavefront(rows, Selection(rows, stored), pass, 4, 2).strips();
+  return Wavefront(rows, Selection(rows, stored), pass, 4, Form::solid, 2).strips();
 }
 
 TEST(Strips, ChangeNeitherTheForwardBitsNorTheTranspose) {
