@@ -5,5 +5,6 @@ foreach(source IN LISTS sources)
   add_executable(${name} EXCLUDE_FROM_ALL ${source})
   target_link_libraries(${name} PRIVATE adhex_os)
 endforeach()
+target_link_libraries(placement_bench PRIVATE adhex_placement)
 
 add_subdirectory(kernel)

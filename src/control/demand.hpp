@@ -4,22 +4,28 @@
 #include <cstdint>
 #include <vector>
 
+#include "protocol/awake.hpp"
 #include "protocol/piece.hpp"
+#include "schedule/segments.hpp"
 
 namespace adhex::control {
 
 struct Weight {
-  double seconds = 0;  ///< Of one core, for one evaluation.
+  double seconds = 0;  ///< Of one core, for one evaluation, if it is always awake.
   std::uint64_t least = 0;
   std::uint64_t ample = 0;
   std::uint64_t cells = 0;
-  ADHEX_FIELDS(seconds, least, ample, cells)
+  std::uint64_t per_slot = 0;  ///< See Footprint.
+  std::uint64_t per_taped_round = 0;
+  ADHEX_FIELDS(seconds, least, ample, cells, per_slot, per_taped_round)
 
   Weight& operator+=(const Weight& other) {
     seconds += other.seconds;
     least += other.least;
     ample += other.ample;
     cells += other.cells;
+    per_slot += other.per_slot;
+    per_taped_round += other.per_taped_round;
     return *this;
   }
 };
@@ -27,12 +33,20 @@ struct Weight {
 struct Demand {
   std::vector<Weight> blocks;
   std::vector<Index> corners;  ///< Each block's lowest cell.
-  Index block_shape{};         ///< Of the first block. The others differ by a cell at most.
+  Index block_shape{};         ///< Of the first block. The others differ by a cell or a tile.
   /// What an evaluation loses to the latency of messages, once it has more than one node.
   double exchange_seconds = 0;
   double core_seconds = 0;  ///< For the whole job.
   int beats = 1;            ///< That may run side by side.
-  ADHEX_FIELDS(blocks, corners, block_shape, exchange_seconds, core_seconds, beats)
+  Awake awake;
+  /// What each end of a link between two nodes spends in an evaluation, and more for each ghost.
+  double message_seconds = 0;
+  double ghost_seconds = 0;
+  int ghost_depth = 0;
+  schedule::Segments segments;  ///< With ample memory.
+  int save_every = 0;           ///< In rounds.
+  ADHEX_FIELDS(blocks, corners, block_shape, exchange_seconds, core_seconds, beats, awake,
+               message_seconds, ghost_seconds, ghost_depth, segments, save_every)
 
   /// How many beats each of `teams` runs.
   int turns(int teams) const { return (beats + teams - 1) / teams; }

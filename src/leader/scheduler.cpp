@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "placement/fair_share.hpp"
+#include "placement/search.hpp"
 
 namespace adhex::control {
 namespace {
@@ -143,6 +144,7 @@ bool Scheduler::place(LiveJob& live, std::optional<Plan> plan, Pass& pass) {
 
 void Scheduler::begin(LiveJob& live, Plan plan, const std::map<NodeName, std::uint64_t>& wanted,
                       Pass& pass) {
+  plan = refined(live.demand, std::move(plan), live.run.placement);
   std::vector<Share> shares = pass.occupancy.shares(live, plan, wanted);
   epochs_.begin(live, std::move(plan.placement), std::move(shares));
   pass.occupancy.add(live);

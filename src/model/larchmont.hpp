@@ -15,6 +15,8 @@ namespace adhex::model {
 inline const char* const larchmont_model = "mitchell-schaeffer";
 inline constexpr Index larchmont_shape{1024, 1024, 512};
 inline constexpr int larchmont_steps = 4000;
+/// About the mm/ms of its fronts along each axis.
+inline constexpr Point larchmont_front{0.38, 0.31, 0.215};
 
 /// A gradient job, without `blocks`. `block_counts` is set only for larchmont_shape.
 Problem larchmont_problem(Index shape, int steps, std::uint64_t seed);

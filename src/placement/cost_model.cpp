@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "model/equation.hpp"
 #include "protocol/footprint.hpp"
 
 namespace adhex::control {
@@ -10,12 +11,46 @@ namespace {
 
 /// Small virtual machines, and a busy host, take 2 ms. A quiet network takes far less.
 constexpr double seconds_per_exchange = 5e-4;
+/// At each end: packing, coding and the network's processing.
+constexpr double seconds_per_message = 3e-5;
+constexpr double seconds_per_ghost_value = 1.5e-8;
 
 /// Blocks at a wall have fewer ghosts, and some are a cell longer. Chasing such differences would
 /// give ragged groups, whose surface costs more than the balance gains.
 bool nearly_equal(const std::vector<model::BlockInfo>& blocks) {
   const auto [least, most] = std::ranges::minmax(blocks, {}, &model::BlockInfo::cells);
   return 4 * most.cells <= 5 * least.cells;
+}
+
+void price_exchanges(const Job& job, Demand& demand) {
+  const model::Problem& problem = job.problem;
+  const model::EquationInfo& equation = equation_of(problem).info();
+  const double exchanges = (job.kind == JobKind::forward ? 1.0 : 3.0) * problem.rounds() *
+                           static_cast<double>(problem.beats.size());
+  demand.exchange_seconds = seconds_per_exchange * exchanges;
+  demand.message_seconds = seconds_per_message * exchanges;
+  demand.ghost_seconds =
+      seconds_per_ghost_value * exchanges * static_cast<double>(equation.states.size());
+  demand.ghost_depth = equation.radius * problem.round_steps;
+}
+
+/// A team runs every `teams`-th beat, and may sleep through the last turn.
+Awake awake_in_teams(const Demand& demand, int teams) {
+  const auto& [phases, shares] = demand.awake;
+  Awake all{phases};
+  if (shares.empty()) return all;
+  const std::size_t beats = shares.size() / demand.blocks.size() / phases;
+  const std::size_t turns = (beats + teams - 1) / std::max(teams, 1);
+  for (int team = 0; team < teams; ++team) {
+    for (std::size_t block = 0; block < demand.blocks.size(); ++block) {
+      for (std::size_t beat = team; beat < turns * teams; beat += teams) {
+        for (int phase = 0; phase < phases; ++phase) {
+          all.shares.push_back(beat < beats ? shares[(block * beats + beat) * phases + phase] : 0);
+        }
+      }
+    }
+  }
+  return all;
 }
 
 }  // namespace
@@ -27,22 +62,25 @@ double evaluations(const Job& job) {
 
 Demand demand_of(const Job& job) {
   const model::Problem& problem = job.problem;
-  Demand demand{.block_shape = problem.partition().box(0).shape()};
+  Demand demand{.block_shape = problem.partition().box(0).shape(),
+                .awake = guess_awake(job),
+                .segments = preferred_segments(job),
+                .save_every = save_every_rounds(job)};
   Weight total;
   for (const model::BlockInfo& block : problem.blocks) {
     const Footprint bytes = footprint(job, block);
-    total += demand.blocks.emplace_back(
-        Weight{estimated_seconds(job, block), bytes.least(), bytes.ample, block.cells});
+    const double awake = demand.awake.mean(demand.blocks.size(), problem.blocks.size());
+    demand.core_seconds += estimated_seconds(job, block) * awake * evaluations(job);
+    total += demand.blocks.emplace_back(Weight{estimated_seconds(job, block), bytes.least(),
+                                               bytes.ample, block.cells, bytes.per_slot,
+                                               bytes.per_taped_round});
     demand.corners.push_back(problem.partition().box(block.id).lo);
   }
   if (nearly_equal(problem.blocks)) {
     const double mean = total.seconds / static_cast<double>(demand.blocks.size());
     for (Weight& block : demand.blocks) block.seconds = mean;
   }
-  const int passes = job.kind == JobKind::forward ? 1 : 3;
-  demand.exchange_seconds =
-      seconds_per_exchange * passes * problem.rounds() * static_cast<double>(problem.beats.size());
-  demand.core_seconds = total.seconds * evaluations(job);
+  price_exchanges(job, demand);
   if (job.kind != JobKind::verify) demand.beats = static_cast<int>(problem.beats.size());
   return demand;
 }
@@ -57,7 +95,14 @@ Demand with_teams(const Demand& demand, int teams) {
   }
   const auto axis = std::ranges::max_element(extent) - extent.begin();
   const double part = 1.0 * demand.turns(std::max(teams, 1)) / demand.beats;
-  Demand all{{}, {}, demand.block_shape, demand.exchange_seconds * part, demand.core_seconds};
+  Demand all = demand;
+  all.blocks.clear();
+  all.corners.clear();
+  all.beats = 1;
+  all.awake = awake_in_teams(demand, teams);
+  all.exchange_seconds *= part;
+  all.message_seconds *= part;
+  all.ghost_seconds *= part;
   for (int team = 0; team < teams; ++team) {
     for (std::size_t block = 0; block < demand.blocks.size(); ++block) {
       all.blocks.emplace_back(demand.blocks[block]).seconds *= part;

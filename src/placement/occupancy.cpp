@@ -47,7 +47,8 @@ Occupancy::Occupancy(const MemberTable& members, NodeName leader) : leader_(std:
     const double pace = members.pace(node);
     const bool straggles = pace < (node.slow_link ? 1 : straggling_pace);
     const double speed = node.record.offer.capacity.speed * (straggles ? pace : 1);
-    uses_.emplace_hint(uses_.end(), name, Use{&node, speed, straggles});
+    const double measured = straggles ? 1 : pace < 1 ? pace : node.health.usual();
+    uses_.emplace_hint(uses_.end(), name, Use{&node, speed, straggles, measured});
   }
   level_speeds();
 }
@@ -104,12 +105,12 @@ std::vector<Candidate> Occupancy::candidates(const Job& job, Scope scope) const 
     } else if (scope == Scope::slack) {
       const std::uint64_t spare = minus(memory, use.reserved + memory / headroom_divisor);
       if (use.slack() > 0)
-        candidates.push_back({name, use.slack(), use.speed, within_limit(job, spare)});
+        candidates.push_back({name, use.slack(), use.speed, within_limit(job, spare), use.measured});
     } else if (use.up() && (scope != Scope::idle || use.busy < threads)) {
       const std::uint64_t taken = scope == Scope::squeezed ? use.needed : use.reserved;
       candidates.push_back(
           {name, std::max<double>(threads - use.busy, 1.0 * threads / (use.jobs.size() + 1)),
-           use.speed, within_limit(job, minus(memory, taken))});
+           use.speed, within_limit(job, minus(memory, taken)), use.measured});
     }
   }
   // A slow disk is no reason to move, but one to choose another node. Keepers have other work,

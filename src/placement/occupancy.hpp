@@ -56,6 +56,7 @@ class Occupancy {
     const MemberEntry* node = nullptr;
     double speed = 1;
     bool straggles = false;  ///< It is so slow that `speed` heeds it.
+    double measured = 1;  ///< See Candidate::pace.
     std::map<JobId, JobUse> jobs;
     int busy = 0;     ///< Threads that its jobs could keep busy, which may be more than it has.
     double used = 0;  ///< The threads' worth of time that they were measured to take.

@@ -44,6 +44,10 @@ class Deal {
     longest_[node] = std::max(longest_[node], demand_->blocks[block].seconds);
   }
 
+  int used() const {
+    return static_cast<int>(weights_.size() - std::ranges::count(weights_, 0U, &Weight::least));
+  }
+
   /// A block is sure of only one thread, so the longest bounds the node.
   double seconds(std::uint32_t node, Weight more = {}) const {
     const Candidate& candidate = nodes_[node];
@@ -60,19 +64,14 @@ class Deal {
     for (std::uint32_t node = 0; node < nodes_.size(); ++node) {
       slowest = std::max(slowest, seconds(node));
     }
-    const auto used = std::ranges::count_if(weights_, [](const Weight& w) { return w.least > 0; });
-    return slowest + (used > 1 ? demand_->exchange_seconds : 0);
+    return slowest + (used() > 1 ? demand_->exchange_seconds : 0);
   }
 
   /// The same, if the nodes that it uses all took their mean time.
   double mean_seconds() const {
     double sum = 0;
-    int used = 0;
-    for (std::uint32_t node = 0; node < nodes_.size(); ++node) {
-      sum += seconds(node);
-      used += static_cast<int>(weights_[node].least > 0);
-    }
-    return sum / std::max(used, 1) + (used > 1 ? demand_->exchange_seconds : 0);
+    for (std::uint32_t node = 0; node < nodes_.size(); ++node) sum += seconds(node);
+    return sum / std::max(used(), 1) + (used() > 1 ? demand_->exchange_seconds : 0);
   }
 
   /// Longest first.
@@ -142,15 +141,17 @@ Deal Deal::compact(const Deal& greedy) const {
 }
 
 Plan Deal::plan() const {
-  Plan plan{.seconds = seconds()};
+  Plan plan;
   std::vector<std::uint32_t> place(nodes_.size());
   for (std::uint32_t node = 0; node < nodes_.size(); ++node) {
     if (weights_[node].least == 0) continue;
     place[node] = static_cast<std::uint32_t>(plan.weights.size());
     plan.placement.nodes.push_back(nodes_[node].name);
     plan.weights.push_back(weights_[node]);
+    plan.nodes.push_back(nodes_[node]);
   }
   for (const std::uint32_t node : node_of_) plan.placement.node_of_block.push_back(place[node]);
+  plan.seconds = Loads(*demand_, plan.nodes, plan.placement.node_of_block).seconds();
   return plan;
 }
 
@@ -249,16 +250,17 @@ void keep_driver(Plan& plan, const Placement& previous) {
   const auto place = static_cast<std::uint32_t>(driver - nodes.begin());
   std::swap(nodes[0], nodes[place]);
   std::swap(plan.weights[0], plan.weights[place]);
+  std::swap(plan.nodes[0], plan.nodes[place]);
   for (std::uint32_t& node : plan.placement.node_of_block) {
     if (node == 0 || node == place) node = place - node;
   }
 }
 
-std::optional<Plan> complete(const Deal& start, std::size_t nodes, Spread spread) {
+std::optional<Deal> complete(const Deal& start, std::size_t nodes, Spread spread) {
   const Deal greedy = spread == Spread::all ? start.greedy(nodes) : on_fewest(start, nodes);
   if (greedy.seconds() == never) return std::nullopt;
   const Deal compact = start.compact(greedy);
-  return (compact.seconds() <= greedy.seconds() * tolerated_lag ? compact : greedy).plan();
+  return compact.seconds() <= greedy.seconds() * tolerated_lag ? compact : greedy;
 }
 
 }  // namespace
@@ -267,15 +269,16 @@ std::optional<Plan> make_plan(const Demand& demand, std::vector<Candidate> candi
                               const Placement& previous, Spread spread) {
   if (candidates.empty()) return std::nullopt;
   rank(candidates, demand, previous);
-  std::optional<Plan> fresh = complete(Deal(demand, candidates), candidates.size(), spread);
-  if (!fresh || previous.nodes.empty()) return fresh;
-  const double exchange = fresh->weights.size() > 1 ? demand.exchange_seconds : 0;
-  const Deal staying = stay(demand, candidates, previous, fresh->seconds - exchange);
-  std::optional<Plan> kept = complete(staying, candidates.size(), spread);
+  const std::optional<Deal> fresh = complete(Deal(demand, candidates), candidates.size(), spread);
+  if (!fresh) return std::nullopt;
+  if (previous.nodes.empty()) return fresh->plan();
+  const double exchange = fresh->used() > 1 ? demand.exchange_seconds : 0;
+  const Deal staying = stay(demand, candidates, previous, fresh->seconds() - exchange);
+  const std::optional<Deal> kept = complete(staying, candidates.size(), spread);
   // Only a job that does best on one node gains much by moving more blocks than it must.
   const bool gathers =
-      fresh->weights.size() == 1 && kept && kept->seconds > fresh->seconds * tolerated_lag;
-  Plan& plan = kept && !gathers ? *kept : *fresh;
+      fresh->used() == 1 && kept && kept->seconds() > fresh->seconds() * tolerated_lag;
+  Plan plan = (kept && !gathers ? *kept : *fresh).plan();
   keep_driver(plan, previous);
   return plan;
 }
@@ -284,8 +287,10 @@ std::optional<Plan> mend_plan(const Demand& demand, std::vector<Candidate> candi
                               const Placement& previous) {
   rank(candidates, demand, previous);
   const Deal survivors = deal_as(demand, candidates, homes(candidates, previous));
-  std::optional<Plan> plan = complete(survivors, candidates.size(), Spread::all);
-  if (plan) keep_driver(*plan, previous);
+  const std::optional<Deal> deal = complete(survivors, candidates.size(), Spread::all);
+  if (!deal) return std::nullopt;
+  Plan plan = deal->plan();
+  keep_driver(plan, previous);
   return plan;
 }
 
@@ -310,7 +315,9 @@ std::vector<Weight> weights_of(const Demand& demand, const Placement& placement)
 
 double seconds_of(const Demand& demand, const std::vector<Candidate>& candidates,
                   const Placement& placement) {
-  return deal_as(as_placed(demand, placement), candidates, homes(candidates, placement)).seconds();
+  const Demand all = as_placed(demand, placement);
+  const Deal deal = deal_as(all, candidates, homes(candidates, placement));
+  return deal.seconds() == never ? never : deal.plan().seconds;
 }
 
 }  // namespace adhex::control

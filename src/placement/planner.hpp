@@ -1,7 +1,8 @@
 // Chooses a job's nodes and deals its blocks to them, so that the slowest node is done soonest.
 //
 // A greedy deal that ignores geometry finds how much each node should take. Bisection then deals
-// the same amounts again, in compact groups.
+// the same amounts again, in compact groups. That is quick, and knows nothing of phases or of
+// measured paces: search.hpp improves on the plan that a job is about to get.
 #pragma once
 
 #include <cstdint>
@@ -9,22 +10,15 @@
 #include <vector>
 
 #include "placement/cost_model.hpp"
-#include "protocol/piece.hpp"
+#include "placement/loads.hpp"
 
 namespace adhex::control {
-
-/// What a node could give to the job.
-struct Candidate {
-  NodeName name;
-  double threads = 1;  ///< Fewer than it has, if it shares them with other jobs.
-  double speed = 1;    ///< Of one thread.
-  std::uint64_t memory = 0;
-};
 
 struct Plan {
   Placement placement;
   std::vector<Weight> weights;  ///< For each of the placement's nodes.
-  double seconds = 0;           ///< For one evaluation.
+  std::vector<Candidate> nodes;  ///< The same.
+  double seconds = 0;  ///< For one evaluation with ample memory: see Loads.
 };
 
 enum class Spread : std::uint8_t {

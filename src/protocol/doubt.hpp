@@ -2,6 +2,7 @@
 // input, before or after the run, unless the user has weighed it and accepts it by name.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <optional>
 #include <string>
@@ -45,7 +46,9 @@ std::string describe(const SpeedError& error);
 struct Appraisal {
   SpeedError speed_error;                  ///< For a fit, at its first guess.
   std::vector<std::uint64_t> paced_cells;  ///< For each beat.
-  ADHEX_FIELDS(speed_error, paced_cells)
+  /// mm/ms along each axis, in typical tissue; 0 if that is not known.
+  std::array<double, 3> front_speed{};
+  ADHEX_FIELDS(speed_error, paced_cells, front_speed)
 };
 
 }  // namespace adhex

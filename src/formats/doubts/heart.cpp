@@ -146,7 +146,10 @@ Appraisal appraise_heart(const JobFile& file, const Job& job, const std::list<Be
     Examination(file, job, beats, survey, tissue, notes).run();
   }
   Appraisal appraisal;
-  if (tissue.conducts()) appraisal.speed_error = tissue.speed_error();
+  if (tissue.conducts()) {
+    appraisal.speed_error = tissue.speed_error();
+    appraisal.front_speed = tissue.axis_speeds();
+  }
   for (const BeatCutter& beat : beats) {
     const std::size_t stimuli = file.beats[appraisal.paced_cells.size()].stimuli.size();
     std::uint64_t& paced = appraisal.paced_cells.emplace_back();

@@ -90,6 +90,10 @@ void TypicalTissue::find_courses(const std::vector<Values>& sample) {
   std::vector<Course> across;
   for (const Values& cell : sample) {
     const Point whole{cell[at_fibre], cell[at_fibre + 1], cell[at_fibre + 2]};
+    for (int axis = 0; axis < 3 && whole != Point{}; ++axis) {
+      alignment_[axis] +=
+          whole[axis] * whole[axis] / dot(whole, whole) / static_cast<double>(sample.size());
+    }
     Point fibre{};
     for (const int axis : deep) fibre[axis] = whole[axis];
     const double lying = dot(fibre, fibre) / dot(whole, whole);
@@ -113,6 +117,15 @@ double TypicalTissue::quickest() const {
 double TypicalTissue::slowest() const {
   return *converged_ * std::sqrt(std::min(diffusivity_of(parameters_, at_sigma_l),
                                           diffusivity_of(parameters_, at_sigma_t)));
+}
+
+Point TypicalTissue::axis_speeds() const {
+  Point speeds = alignment_;
+  for (double& x : speeds) {
+    x = *converged_ * std::sqrt(std::lerp(diffusivity_of(parameters_, at_sigma_t),
+                                          diffusivity_of(parameters_, at_sigma_l), x));
+  }
+  return speeds;
 }
 
 double TypicalTissue::error_on(const Course& course, double refined, double dt) const {

@@ -23,6 +23,8 @@ class TypicalTissue {
   /// mm/ms on a fine grid, in the quickest and the slowest direction.
   double quickest() const;
   double slowest() const;
+  /// The same along each axis, for the mean of the sampled fibres.
+  Point axis_speeds() const;
   /// ms: the time scale of a front's upstroke.
   double upstroke() const { return 1 / (*converged_ * *converged_); }
 
@@ -52,6 +54,7 @@ class TypicalTissue {
   std::array<double, 2> leeway_;
   std::optional<Course> along_;
   std::optional<Course> across_;
+  Point alignment_{};  ///< The mean square of a unit fibre's part along each axis.
 };
 
 /// The places in a cardiac equation's parameters.

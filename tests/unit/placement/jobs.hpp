@@ -2,9 +2,19 @@
 #pragma once
 
 #include "model/equation.hpp"
+#include "placement/loads.hpp"
 #include "protocol/footprint.hpp"
 
 namespace adhex::control {
+
+inline std::vector<Candidate> equal_nodes(int count, double threads = 1) {
+  std::vector<Candidate> nodes;
+  nodes.reserve(count);
+  for (int node = 0; node < count; ++node) {
+    nodes.push_back({"n" + std::to_string(node), threads, 1, std::uint64_t{1} << 50});
+  }
+  return nodes;
+}
 
 inline Job job_of(Index block_counts, Index block_shape = {64, 64, 64}, int steps = 1000) {
   const model::EquationInfo& equation = model::find_equation("mitchell-schaeffer")->info();

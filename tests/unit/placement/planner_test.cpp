@@ -10,15 +10,6 @@ namespace {
 
 using ::testing::Each;
 
-std::vector<Candidate> equal_nodes(int count, double threads = 1) {
-  std::vector<Candidate> nodes;
-  nodes.reserve(count);
-  for (int node = 0; node < count; ++node) {
-    nodes.push_back({"n" + std::to_string(node), threads, 1, std::uint64_t{1} << 50});
-  }
-  return nodes;
-}
-
 std::map<NodeName, int> counts(const Placement& placement) {
   std::map<NodeName, int> counts;
   for (std::size_t block = 0; block < placement.node_of_block.size(); ++block) {

@@ -1,0 +1,175 @@
+#include "placement/search.hpp"
+
+#include <algorithm>
+#include <cmath>
+#include <numeric>
+#include <random>
+
+namespace adhex::control {
+namespace {
+
+constexpr double least_gain = 1.03;
+constexpr double tries_per_block = 800;
+/// A search is a hundredth of an evaluation, and no more than this.
+constexpr double most_seconds = 0.3;
+/// At first, a try may add this much of a block's part of the cost.
+constexpr double heat = 0.04;
+
+double seconds_per_try(std::size_t phases) { return 2e-7 + 3.5e-8 * static_cast<double>(phases); }
+
+class Search {
+ public:
+  Search(const Demand& demand, const Plan& plan, std::vector<std::uint32_t> movable)
+      : demand_(demand),
+        nodes_(plan.nodes),
+        loads_(demand, nodes_, plan.placement.node_of_block),
+        movable_(std::move(movable)),
+        is_movable_(demand.blocks.size()),
+        weights_(plan.weights),
+        powers_(nodes_.size() + 2, std::vector<double>(loads_.phases())),
+        sums_(loads_.phases()) {
+    for (const std::uint32_t block : movable_) is_movable_[block] = true;
+    set_limits();
+    for (std::uint32_t node = 0; node < nodes_.size(); ++node) {
+      find_powers(node, powers_[node]);
+      std::ranges::transform(sums_, powers_[node], sums_.begin(), std::plus());
+    }
+    for (const double sum : sums_) cost_ += root(sum);
+  }
+
+  const Loads& run(int tries) {
+    const double hot = cost_ * heat / static_cast<double>(demand_.blocks.size());
+    for (int left = tries; left > 0; --left) try_one(hot * left / tries * draw(1000) / 1000);
+    return loads_;
+  }
+
+ private:
+  static double root(double sum) { return std::sqrt(std::sqrt(std::sqrt(std::abs(sum)))); }
+  std::uint32_t draw(std::size_t count) { return (random_() >> 32) * count >> 32; }
+
+  /// The node with the least memory for its blocks sets how much all recompute, so none may become
+  /// more crowded than that. A node's saves grow with its blocks too.
+  void set_limits() {
+    double crowding = 0.8;
+    for (std::size_t node = 0; node < nodes_.size(); ++node) {
+      crowding = std::max(crowding, 1.0 * weights_[node].ample / nodes_[node].memory);
+    }
+    for (std::size_t node = 0; node < nodes_.size(); ++node) {
+      most_ample_.push_back(
+          1.001 * std::min(crowding * nodes_[node].memory, 1.6 * weights_[node].ample));
+    }
+  }
+
+  /// The eighth root of the sum of the nodes' eighth powers is a smooth maximum.
+  void find_powers(std::uint32_t node, std::vector<double>& powers) const {
+    loads_.time(node, powers);
+    for (double& x : powers) {
+      x *= x;
+      x *= x;
+      x *= x;
+    }
+  }
+
+  Weight after(std::uint32_t node, const Weight& coming, const Weight& going) const {
+    return {.least = weights_[node].least + coming.least - going.least,
+            .ample = weights_[node].ample + coming.ample - going.ample};
+  }
+
+  bool holds(std::uint32_t node, const Weight& coming, const Weight& going) const {
+    const Weight weight = after(node, coming, going);
+    return weight.least > 0 && weight.least <= nodes_[node].memory &&
+           1.0 * weight.ample <= most_ample_[node];
+  }
+
+  std::uint32_t near(std::uint32_t block) {
+    const auto links = loads_.links(block);
+    return links.empty() ? block : links[draw(links.size())].block;
+  }
+
+  /// A block goes to the node of any other, or of one near it, which may come in return.
+  void try_one(double allowed) {
+    const std::uint32_t kind = draw(4);
+    const std::uint32_t block = movable_[draw(movable_.size())];
+    std::uint32_t other = kind % 2 == 0 ? near(block) : draw(demand_.blocks.size());
+    if (kind == 2) other = near(other);
+    const bool swaps = kind >= 2 && is_movable_[other];
+    const std::uint32_t from = loads_.node_of()[block];
+    const std::uint32_t to = loads_.node_of()[other];
+    const Weight& out = demand_.blocks[block];
+    const Weight back = swaps ? demand_.blocks[other] : Weight();
+    if (from == to || !holds(to, out, back) || !holds(from, back, out)) return;
+    const auto put = [&](std::uint32_t first, std::uint32_t second) {
+      loads_.move(block, first);
+      if (swaps) loads_.move(other, second);
+    };
+    put(to, from);
+    if (!accepts(from, to, allowed)) return put(from, to);
+    weights_[to] = after(to, out, back);
+    weights_[from] = after(from, back, out);
+  }
+
+  /// Takes two nodes' new loads, unless they add more than `allowed` to the cost.
+  bool accepts(std::uint32_t a, std::uint32_t b, double allowed) {
+    std::vector<double>& new_a = powers_[nodes_.size()];
+    std::vector<double>& new_b = powers_[nodes_.size() + 1];
+    find_powers(a, new_a);
+    find_powers(b, new_b);
+    const auto sum = [&](std::size_t i) {
+      return sums_[i] - powers_[a][i] - powers_[b][i] + new_a[i] + new_b[i];
+    };
+    double cost = 0;
+    for (std::size_t phase = 0; phase < sums_.size(); ++phase) cost += root(sum(phase));
+    if (cost >= cost_ + allowed) return false;
+    for (std::size_t phase = 0; phase < sums_.size(); ++phase) sums_[phase] = sum(phase);
+    cost_ = cost;
+    powers_[a].swap(new_a);
+    powers_[b].swap(new_b);
+    return true;
+  }
+
+  const Demand& demand_;
+  const std::vector<Candidate>& nodes_;
+  Loads loads_;
+  std::vector<std::uint32_t> movable_;
+  std::vector<bool> is_movable_;
+  std::vector<Weight> weights_;
+  std::vector<double> most_ample_;
+  std::vector<std::vector<double>> powers_;  ///< For each node and phase, and two rows for a try.
+  std::vector<double> sums_;
+  double cost_ = 0;
+  std::mt19937_64 random_{1};  // NOLINT(cert-msc32-c,cert-msc51-cpp)
+};
+
+std::vector<std::uint32_t> moved_blocks(const Placement& placement, const Placement& previous) {
+  std::vector<std::uint32_t> blocks;
+  for (std::uint32_t block = 0; block < placement.node_of_block.size(); ++block) {
+    const bool stays =
+        block < previous.node_of_block.size() && previous.of(block) == placement.of(block);
+    if (!stays) blocks.push_back(block);
+  }
+  return blocks;
+}
+
+}  // namespace
+
+/// The first deal has balanced a dense job for nodes of one pace.
+Plan refined(const Demand& one_team, Plan plan, const Placement& previous) {
+  const auto [slowest, quickest] = std::ranges::minmax(plan.nodes, {}, &Candidate::pace);
+  const bool even = one_team.awake.shares.empty() && quickest.pace < 1.15 * slowest.pace;
+  if (plan.nodes.size() == 1 || even) return plan;
+  const Demand demand = as_placed(one_team, plan.placement);
+  std::vector<std::uint32_t> movable = moved_blocks(plan.placement, previous);
+  const auto count = static_cast<double>(movable.size());
+  const double affordable = std::min(plan.seconds / 100, most_seconds) /
+                            seconds_per_try(demand.awake.shares.size() / demand.blocks.size());
+  if (movable.empty() || affordable < 10 * count) return plan;
+  Search search(demand, plan, std::move(movable));
+  const Loads& loads = search.run(static_cast<int>(std::min(affordable, tries_per_block * count)));
+  if (loads.seconds() * least_gain > plan.seconds) return plan;
+  plan.seconds = loads.seconds();
+  plan.placement.node_of_block = loads.node_of();
+  plan.weights = weights_of(one_team, plan.placement);
+  return plan;
+}
+
+}  // namespace adhex::control

@@ -1,0 +1,14 @@
+// Improves a plan by simulated annealing: it moves and swaps blocks between the plan's nodes, so
+// that each has about as much to do as the others in every phase, for its measured pace.
+#pragma once
+
+#include "placement/planner.hpp"
+
+namespace adhex::control {
+
+/// Blocks that are where `previous` has them stay there, and every node keeps a block. Returns
+/// `plan` unless that gains 3%. The same arguments give the same plan. It takes at most a hundredth
+/// of the time of an evaluation, and a third of a second.
+Plan refined(const Demand& one_team, Plan plan, const Placement& previous);
+
+}  // namespace adhex::control
