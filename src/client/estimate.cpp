@@ -5,9 +5,38 @@
 
 #include "base/error.hpp"
 #include "base/sizes.hpp"
-#include "protocol/footprint.hpp"
+#include "protocol/awake.hpp"
+#include "protocol/recomputation.hpp"
 
 namespace adhex::client {
+namespace {
+
+double ample_core_seconds(const Job& job) {
+  const std::vector<model::BlockInfo>& blocks = job.problem.blocks;
+  const Awake awake = guess_awake(job);
+  double seconds = 0;
+  for (std::size_t block = 0; block < blocks.size(); ++block) {
+    seconds += estimated_seconds(job, blocks[block]) * awake.mean(block, blocks.size());
+  }
+  return seconds;
+}
+
+/// For a node that has every `nodes`-th block.
+double slowdown_on(const Job& job, std::size_t nodes, const Capacity& node) {
+  if (job.kind == JobKind::forward) return 1;
+  const std::vector<model::BlockInfo>& blocks = job.problem.blocks;
+  Footprint needs;
+  std::uint64_t count = 0;
+  for (std::size_t block = 0; block < blocks.size(); block += nodes, ++count) {
+    needs += footprint(job, blocks[block]);
+  }
+  const std::uint64_t memory =
+      std::min({node.memory, needs.ample, job.resources.memory_per_node.value_or(node.memory)});
+  return slowdown(preferred_segments(job), save_every_rounds(job),
+                  {budget_of(job, needs, memory, std::min<std::uint64_t>(node.threads, count))});
+}
+
+}  // namespace
 
 Estimate estimate(const Job& job) {
   Estimate total;
@@ -18,7 +47,10 @@ Estimate estimate(const Job& job) {
     total.ample_memory += bytes.ample;
     total.largest_block = std::max(total.largest_block, bytes.least());
     total.disk += bytes.disk;
-    total.core_seconds += estimated_seconds(job, block);
+  }
+  total.core_seconds = ample_core_seconds(job);
+  if (const auto& limit = job.resources.memory_per_node) {
+    total.core_seconds *= slowdown_on(job, 1, {.threads = 1, .memory = *limit});
   }
   return total;
 }
@@ -52,7 +84,11 @@ double estimated_wall_seconds(const Job& job, const std::vector<Capacity>& nodes
   for (const Capacity& node : nodes) cores += node.threads * node.speed;
   const std::size_t teams = job.kind == JobKind::verify ? 1 : job.problem.beats.size();
   const auto blocks = static_cast<double>(teams * job.problem.blocks.size());
-  return estimate(job).core_seconds / std::min(cores, blocks);
+  const double seconds = ample_core_seconds(job) / std::min(cores, blocks);
+  if (nodes.empty()) return seconds;
+  std::vector<Capacity> by_memory = nodes;
+  std::ranges::sort(by_memory, {}, &Capacity::memory);
+  return seconds * slowdown_on(job, nodes.size(), by_memory[nodes.size() / 2]);
 }
 
 }  // namespace adhex::client

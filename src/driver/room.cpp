@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "protocol/footprint.hpp"
+#include "protocol/recomputation.hpp"
 #include "sweep/team.hpp"
 
 namespace adhex::driver {
@@ -20,27 +20,13 @@ struct Load {
   std::uint64_t blocks = 0;
 
   void add(const Footprint& block) {
-    bytes.fixed += block.fixed;
-    bytes.per_slot += block.per_slot;
-    bytes.per_taped_round += block.per_taped_round;
-    bytes.disk += block.disk;
-    bytes.save = std::max(bytes.save, block.save);
+    bytes += block;
     ++blocks;
   }
 };
 
-/// `memory_per_node` also covers the process itself, with its buffers, and the copy that each
-/// thread makes while it encodes a save. They get at most a half and a third of what is spare,
-/// so that a small limit still leaves room for checkpoints.
 schedule::Budget budget_of(const Job& job, const Load& load, std::uint64_t memory, int threads) {
-  constexpr std::uint64_t process = std::uint64_t{40} << 20;
-  const Footprint& needs = load.bytes;
-  if (const auto& limit = job.resources.memory_per_node; limit && *limit >= needs.least()) {
-    const std::uint64_t copies = needs.save * std::min<std::uint64_t>(threads, load.blocks);
-    const std::uint64_t spare = *limit - needs.least();
-    memory = std::min(memory, *limit - std::min(process, spare / 2) - std::min(copies, spare / 3));
-  }
-  return {memory - std::min(memory, needs.fixed), needs.per_slot, needs.per_taped_round};
+  return budget_of(job, load.bytes, memory, std::min<std::uint64_t>(threads, load.blocks));
 }
 
 /// A node holds about as much for others as for itself, and leaves a fifth of the rest free.

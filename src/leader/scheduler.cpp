@@ -1,10 +1,12 @@
 #include "leader/scheduler.hpp"
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
 
 #include "placement/fair_share.hpp"
 #include "placement/search.hpp"
+#include "placement/shortage.hpp"
 
 namespace adhex::control {
 namespace {
@@ -22,6 +24,11 @@ constexpr double tolerated_slack = 0.05;
 constexpr Duration gathering_time = 5s;
 /// A cluster that lives for one job does not get its nodes back, unless they were only paused.
 constexpr Duration passing_absence = 60s;
+/// No job is made to give up memory that others will free sooner than this.
+constexpr double worth_waiting_seconds = 20;
+
+/// How long a job of so many seconds can be expected to wait for memory.
+double patience(double seconds) { return std::max(worth_waiting_seconds, 2 * seconds); }
 
 bool is_free(const LiveJob& small, const JobTable& job_table) {
   int jobs = 1;
@@ -66,6 +73,7 @@ void Scheduler::run() {
   Pass pass{Occupancy(members_, job_table_.live(), host_.name())};
   pass.fair = fair_share(job_table_.live(), pass.occupancy);
   for (auto& [id, live] : job_table_.live()) {
+    live.wants_memory = false;
     if (live.run.epoch > 0 && !live.run.active) resume(live, pass);
   }
   admit(pass);
@@ -97,8 +105,10 @@ void Scheduler::admit(Pass& pass) {
       live.waits_for = fmt::format("its turn: {} holds a fair share of the threads", live.user);
     } else if (!may_pass(live, pass)) {
       live.waits_for = fmt::format("job {}, which waits for memory", pass.blocked->first);
-    } else if (!place(live, placer_.best(live, pass.occupancy, pass.fair), pass)) {
+    } else if (auto plan = placer_.best(live, pass.occupancy, pass.fair); !plan) {
       hold(live, pass);
+    } else if (!holds_out(live, *plan, pass)) {
+      place(live, std::move(plan), pass);
     }
     if (!live.run.active) first_to_wait.emplace(lane, id);
   }
@@ -124,13 +134,12 @@ bool Scheduler::fill_gaps(LiveJob& live, Pass& pass) {
   if (occupancy.slack_threads() <= tolerated_slack * occupancy.threads() || !may_pass(live, pass))
     return false;
   std::optional<Plan> plan = placer_.in_gaps(live, occupancy, pass.fair);
-  if (!plan) {
+  // It is out of turn, so it leaves memory for the jobs whose turn will come.
+  const auto wanted = plan ? halves_for(*plan, wanted_) : wanted_;
+  if (!plan || shortage_of(live, *plan, occupancy, wanted).lost > 0) {
     blocks_held_ += live.demand.blocks.size();
     return false;
   }
-  // It is out of turn, so it leaves memory for the jobs whose turn will come.
-  std::map<NodeName, std::uint64_t> wanted = wanted_;
-  for (const NodeName& node : plan->placement.nodes) wanted.try_emplace(node);
   begin(live, std::move(*plan), wanted, pass);
   return true;
 }
@@ -169,37 +178,75 @@ void Scheduler::hold(LiveJob& live, Pass& pass) {
     return;
   }
   live.waits_for = "memory that other jobs hold";
+  live.wants_memory = true;
   if (pass.blocked) return;
   pass.blocked = {live.id, longest};
-  if (const auto plan = placer_.plan(live, pass.occupancy, Scope::squeezed)) {
-    squeeze(live, *plan, pass.occupancy);
+  if (const auto plan = placer_.plan(live, pass.occupancy.squeezed(), Scope::up)) {
+    make_room(live, *plan, pass.occupancy);
   }
 }
 
-/// Has long jobs that hold more memory than they need, where `plan` lacks some, start again with
-/// less. They then recompute more, but nobody waits for the end of a long fit.
-void Scheduler::squeeze(const LiveJob& live, const Plan& plan, const Occupancy& occupancy) {
-  constexpr double worth_waiting_seconds = 20;
-  std::set<NodeName> tight;
+/// A job that can soon have the memory of short jobs leaves that of the longer ones alone.
+void Scheduler::make_room(const LiveJob& live, const Plan& plan, const Occupancy& occupancy) {
+  std::map<NodeName, std::uint64_t> tight;
+  for (std::size_t node = 0; node < plan.weights.size(); ++node) {
+    const NodeName& name = plan.placement.nodes[node];
+    const Occupancy::Use& use = occupancy.of(name);
+    if (use.reserved + plan.weights[node].least > use.capacity().memory) tight[name] = 0;
+  }
+  if (!gains_by_half(live, plan, occupancy)) tight.clear();
+  const double wait = seconds_until_it_fits(plan, occupancy);
+  squeeze(live, plan, tight, wait < patience(plan.seconds) ? wait : INFINITY);
+}
+
+/// A job that fits, but would recompute much, waits if it then ends sooner. If neither is good, it
+/// takes half of what a long job has to spare.
+bool Scheduler::holds_out(LiveJob& live, const Plan& plan, Pass& pass) {
+  const Shortage shortage = shortage_of(live, plan, pass.occupancy);
+  bool squeezes = false;
+  if (!pass.blocked && shortage.lost > patience(shortage.alone) &&
+      gains_by_half(live, plan, pass.occupancy)) {
+    const std::vector<Share> shares = pass.occupancy.shares(live, plan, {});
+    std::map<NodeName, std::uint64_t> kept;
+    for (std::size_t node = 0; node < shares.size(); ++node) {
+      if (shares[node].memory >= plan.weights[node].ample) continue;
+      kept[plan.placement.nodes[node]] = 3 * (shares[node].memory - plan.weights[node].least);
+    }
+    squeezes = squeeze(live, plan, kept, INFINITY);
+  }
+  if (!squeezes && shortage.wait == 0) return false;
+  blocks_held_ += live.demand.blocks.size();
+  live.waits_for = "more memory, with which it will end sooner";
+  live.wants_memory = true;
+  if (!pass.blocked) pass.blocked = {live.id, shortage.wait};
+  return true;
+}
+
+/// Has long jobs start again with less memory, if they have more to spare than is `kept` on one of
+/// those nodes, and at most `longest` seconds left. They recompute more until they get it back.
+/// Returns whether there are any.
+bool Scheduler::squeeze(const LiveJob& live, const Plan& plan,
+                        const std::map<NodeName, std::uint64_t>& kept, double longest) {
+  bool any = false;
+  for (auto& [id, other] : job_table_.live()) {
+    const RunRecord& run = other.run;
+    if (!holds_nodes(other) || (!other.can_yield() && !other.yield)) continue;
+    if (other.seconds_left() < worth_waiting_seconds || other.seconds_left() > longest) continue;
+    const std::vector<Weight> weights = weights_of(other.demand, run.placement);
+    for (std::size_t node = 0; node < weights.size(); ++node) {
+      const auto spare = kept.find(run.placement.nodes[node]);
+      if (spare == kept.end() || run.shares[node].memory <= weights[node].least + spare->second)
+        continue;
+      any = true;
+      if (!other.yield) epochs_.yield(other, fmt::format("it gave up memory for job {}", live.id));
+    }
+  }
   wanted_.clear();
   wanted_by_ = live.id;
   for (std::size_t node = 0; node < plan.weights.size(); ++node) {
-    const NodeName& name = plan.placement.nodes[node];
-    wanted_[name] = plan.weights[node].least;
-    const Occupancy::Use& use = occupancy.of(name);
-    if (use.reserved + wanted_[name] > use.capacity().memory) tight.insert(name);
+    wanted_[plan.placement.nodes[node]] = plan.weights[node].least;
   }
-  for (auto& [id, other] : job_table_.live()) {
-    const RunRecord& run = other.run;
-    if (!other.can_yield() || other.seconds_left() < worth_waiting_seconds) continue;
-    const std::vector<Weight> weights = weights_of(other.demand, run.placement);
-    for (std::size_t node = 0; node < weights.size() && !other.yield; ++node) {
-      if (tight.contains(run.placement.nodes[node]) &&
-          run.shares[node].memory > weights[node].least) {
-        epochs_.yield(other, fmt::format("it gave up memory for job {}", live.id));
-      }
-    }
-  }
+  return any;
 }
 
 }  // namespace adhex::control

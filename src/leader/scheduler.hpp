@@ -38,7 +38,10 @@ class Scheduler {
   bool place(LiveJob& live, std::optional<Plan> plan, Pass& pass);
   void begin(LiveJob& live, Plan plan, const std::map<NodeName, std::uint64_t>& wanted, Pass& pass);
   void hold(LiveJob& live, Pass& pass);
-  void squeeze(const LiveJob& live, const Plan& plan, const Occupancy& occupancy);
+  void make_room(const LiveJob& live, const Plan& plan, const Occupancy& occupancy);
+  bool holds_out(LiveJob& live, const Plan& plan, Pass& pass);
+  bool squeeze(const LiveJob& live, const Plan& plan, const std::map<NodeName, std::uint64_t>& kept,
+               double longest);
 
   Host& host_;
   const NodeSettings& settings_;

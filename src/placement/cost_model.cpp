@@ -4,7 +4,7 @@
 #include <utility>
 
 #include "model/equation.hpp"
-#include "protocol/footprint.hpp"
+#include "protocol/recomputation.hpp"
 
 namespace adhex::control {
 namespace {
@@ -71,9 +71,9 @@ Demand demand_of(const Job& job) {
     const Footprint bytes = footprint(job, block);
     const double awake = demand.awake.mean(demand.blocks.size(), problem.blocks.size());
     demand.core_seconds += estimated_seconds(job, block) * awake * evaluations(job);
-    total += demand.blocks.emplace_back(Weight{estimated_seconds(job, block), bytes.least(),
-                                               bytes.ample, block.cells, bytes.per_slot,
-                                               bytes.per_taped_round});
+    total +=
+        demand.blocks.emplace_back(Weight{estimated_seconds(job, block), bytes.least(), bytes.ample,
+                                          block.cells, bytes.per_slot, bytes.per_taped_round});
     demand.corners.push_back(problem.partition().box(block.id).lo);
   }
   if (nearly_equal(problem.blocks)) {
@@ -110,6 +110,24 @@ Demand with_teams(const Demand& demand, int teams) {
     }
   }
   return all;
+}
+
+double slowdown(const Demand& demand, const std::vector<Weight>& weights,
+                const std::vector<Share>& shares) {
+  const auto is_ample = [](const Weight& weight, const Share& share) {
+    return share.memory >= weight.ample;
+  };
+  if (std::ranges::equal(weights, shares, is_ample)) return 1;
+  std::vector<schedule::Budget> given;
+  std::vector<schedule::Budget> ample;
+  for (std::size_t node = 0; node < weights.size(); ++node) {
+    const Weight& weight = weights[node];
+    const std::uint64_t fixed = weight.least - weight.per_slot - weight.per_taped_round;
+    given.push_back({shares[node].memory - fixed, weight.per_slot, weight.per_taped_round});
+    ample.push_back({weight.ample - fixed, weight.per_slot, weight.per_taped_round});
+  }
+  return adhex::slowdown(demand.segments, demand.save_every, std::move(given)) /
+         adhex::slowdown(demand.segments, demand.save_every, std::move(ample));
 }
 
 }  // namespace adhex::control

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "control/demand.hpp"
+#include "protocol/assignment.hpp"
 
 namespace adhex::control {
 
@@ -14,5 +15,9 @@ Demand with_teams(const Demand& demand, int teams);
 inline Demand as_placed(const Demand& demand, const Placement& placement) {
   return with_teams(demand, placement.teams(demand.blocks.size()));
 }
+
+/// An evaluation's time with these shares, over its time with ample memory.
+double slowdown(const Demand& demand, const std::vector<Weight>& weights,
+                const std::vector<Share>& shares);
 
 }  // namespace adhex::control

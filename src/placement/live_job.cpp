@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "placement/planner.hpp"
+
 namespace adhex::control {
 
 void LiveJob::age(Duration now) {
@@ -17,7 +19,8 @@ double LiveJob::seconds_left() const {
   double threads = 0;
   for (const Share& share : run.shares) threads += share.threads;
   const std::size_t blocks = std::max(demand.blocks.size(), run.placement.node_of_block.size());
-  return demand.core_seconds / std::clamp<double>(threads, 1, blocks);
+  const double slower = slowdown(demand, weights_of(demand, run.placement), run.shares);
+  return slower * demand.core_seconds / std::clamp<double>(threads, 1, blocks);
 }
 
 std::optional<Outcome> LiveJob::preview() const {

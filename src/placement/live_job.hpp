@@ -30,6 +30,7 @@ struct LiveJob {
   NodeName lost_node;                    ///< The last that it lost.
   std::optional<std::string> yield;      ///< Why it has been asked to give way, if it has.
   std::optional<std::string> waits_for;  ///< What for, if it has to wait for nodes.
+  bool wants_memory = false;             ///< Whether it waits for that.
 
   /// Brings the times in `run` up to `now`.
   void age(Duration now);

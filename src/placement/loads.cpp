@@ -1,7 +1,6 @@
 #include "placement/loads.hpp"
 
 #include <algorithm>
-#include <cmath>
 #include <limits>
 #include <map>
 #include <numeric>
@@ -50,8 +49,7 @@ Loads::Loads(const Demand& demand, std::span<const Candidate> nodes,
       awake_(node_of.size() * phases_, 1),
       alone_(awake_.size()),
       load_(nodes.size() * phases_),
-      sum_(load_.size()),
-      squares_(load_.size()) {
+      held_(nodes.size()) {
   std::ranges::transform(demand.awake.shares, awake_.begin(), [](int x) { return x / 255.0; });
   if (nodes.size() > 1) find_links();
   for (std::uint32_t block = 0; block < node_of.size(); ++block) {
@@ -102,11 +100,9 @@ void Loads::count(std::uint32_t block, double sign) {
   const std::uint32_t node = node_of_[block];
   const std::size_t row = node * phases_;
   for (std::size_t phase = 0; phase < phases_; ++phase) {
-    const double seconds = alone_[block * phases_ + phase];
-    load_[row + phase] += sign * seconds;
-    sum_[row + phase] += sign * seconds;
-    squares_[row + phase] += sign * seconds * seconds;
+    load_[row + phase] += sign * alone_[block * phases_ + phase];
   }
+  held_[node] += sign;
   for (const Link& link : links_[block]) {
     if (node_of_[link.block] == node) add_link(block, link, -2 * sign, &load_[row]);
   }
@@ -118,13 +114,12 @@ void Loads::move(std::uint32_t block, std::uint32_t node) {
   count(block, 1);
 }
 
-/// Unequal blocks keep as many threads busy as sum^2 / squares equal ones.
 void Loads::time(std::uint32_t node, std::span<double> seconds) const {
-  const double threads = nodes_[node].threads;
-  const double speed = nodes_[node].speed * nodes_[node].pace;
-  for (std::size_t phase = 0, i = node * phases_; phase < phases_; ++phase, ++i) {
-    const double busy = std::min(sum_[i] * sum_[i] / (std::abs(squares_[i]) + 1e-30), threads);
-    seconds[phase] = load_[i] / (speed * (busy + helper_worth * (threads - busy)));
+  const Candidate& its = nodes_[node];
+  const double busy = std::min(held_[node], its.threads);
+  const double factor = 1 / (its.speed * its.pace * (busy + helper_worth * (its.threads - busy)));
+  for (std::size_t phase = 0; phase < phases_; ++phase) {
+    seconds[phase] = factor * load_[node * phases_ + phase];
   }
 }
 

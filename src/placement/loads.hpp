@@ -1,5 +1,6 @@
 // The time that an evaluation takes on a placement. In each phase a node computes its blocks' awake
-// cells, and trades ghosts with the blocks of other nodes. A phase lasts as long as its slowest node.
+// cells, and trades ghosts with the blocks of other nodes. A phase lasts as long as its slowest
+// node.
 #pragma once
 
 #include <cstdint>
@@ -52,10 +53,8 @@ class Loads {
   // For each block and phase.
   std::vector<double> awake_;
   std::vector<double> alone_;  ///< Its seconds, if all its neighbours are on other nodes.
-  // For each node and phase.
-  std::vector<double> load_;
-  std::vector<double> sum_;      ///< Of its blocks' alone_.
-  std::vector<double> squares_;  ///< Of the same.
+  std::vector<double> load_;   ///< For each node and phase.
+  std::vector<double> held_;   ///< How many blocks each node has.
 };
 
 }  // namespace adhex::control

@@ -9,7 +9,7 @@ namespace {
 using namespace std::chrono_literals;
 
 /// A smaller gain is within the error of the planner's estimates.
-constexpr double least_gain = 0.15;
+constexpr double least_gain = 0.1;
 /// The rest of the job must gain this many times the cost.
 constexpr double margin = 3;
 /// Nodes that stay free for this long are not just between two jobs.

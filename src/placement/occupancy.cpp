@@ -92,6 +92,12 @@ void Occupancy::count(const LiveJob& live, int sign) {
   }
 }
 
+Occupancy Occupancy::squeezed() const {
+  Occupancy occupancy = *this;
+  for (auto& [name, use] : occupancy.uses_) use.reserved = use.needed;
+  return occupancy;
+}
+
 std::vector<Candidate> Occupancy::candidates(const Job& job, Scope scope) const {
   std::vector<Candidate> candidates;
   for (const auto& [name, use] : uses_) {
@@ -105,12 +111,12 @@ std::vector<Candidate> Occupancy::candidates(const Job& job, Scope scope) const 
     } else if (scope == Scope::slack) {
       const std::uint64_t spare = minus(memory, use.reserved + memory / headroom_divisor);
       if (use.slack() > 0)
-        candidates.push_back({name, use.slack(), use.speed, within_limit(job, spare), use.measured});
+        candidates.push_back(
+            {name, use.slack(), use.speed, within_limit(job, spare), use.measured});
     } else if (use.up() && (scope != Scope::idle || use.busy < threads)) {
-      const std::uint64_t taken = scope == Scope::squeezed ? use.needed : use.reserved;
       candidates.push_back(
           {name, std::max<double>(threads - use.busy, 1.0 * threads / (use.jobs.size() + 1)),
-           use.speed, within_limit(job, minus(memory, taken)), use.measured});
+           use.speed, within_limit(job, minus(memory, use.reserved)), use.measured});
     }
   }
   // A slow disk is no reason to move, but one to choose another node. Keepers have other work,

@@ -23,13 +23,14 @@ class Occupancy {
 
   void add(const LiveJob& live) { count(live, 1); }
   void subtract(const LiveJob& live) { count(live, -1); }
+  /// As if every job had only the memory that it needs.
+  Occupancy squeezed() const;
 
   enum class Scope : std::uint8_t {
-    idle,      ///< The nodes that have a thread to spare.
-    slack,     ///< Those whose jobs leave time unused, with that time and the memory to spare.
-    up,        ///< All that are up.
-    squeezed,  ///< The same, if every job had only the memory that it needs.
-    empty,     ///< Every node that has not left, with no job on it.
+    idle,   ///< The nodes that have a thread to spare.
+    slack,  ///< Those whose jobs leave time unused, with that time and the memory to spare.
+    up,     ///< All that are up.
+    empty,  ///< Every node that has not left, with no job on it.
   };
   std::vector<Candidate> candidates(const Job& job, Scope scope) const;
   /// The first of the nodes that are up, as many as have `threads` threads, in the order in which a
@@ -56,7 +57,7 @@ class Occupancy {
     const MemberEntry* node = nullptr;
     double speed = 1;
     bool straggles = false;  ///< It is so slow that `speed` heeds it.
-    double measured = 1;  ///< See Candidate::pace.
+    double measured = 1;     ///< See Candidate::pace.
     std::map<JobId, JobUse> jobs;
     int busy = 0;     ///< Threads that its jobs could keep busy, which may be more than it has.
     double used = 0;  ///< The threads' worth of time that they were measured to take.

@@ -16,9 +16,9 @@ namespace adhex::control {
 
 struct Plan {
   Placement placement;
-  std::vector<Weight> weights;  ///< For each of the placement's nodes.
+  std::vector<Weight> weights;   ///< For each of the placement's nodes.
   std::vector<Candidate> nodes;  ///< The same.
-  double seconds = 0;  ///< For one evaluation with ample memory: see Loads.
+  double seconds = 0;            ///< For one evaluation with ample memory: see Loads.
 };
 
 enum class Spread : std::uint8_t {

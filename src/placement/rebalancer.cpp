@@ -94,6 +94,17 @@ int Rebalancer::look_around() {
   return blocks;
 }
 
+/// The factor by which the job would be quicker for what it recomputes. Memory that has become free
+/// is first for the jobs that wait for some.
+double Rebalancer::gain_by_memory(const LiveJob& live, const Plan& plan,
+                                  const Occupancy& occupancy) const {
+  const Demand& demand = live.demand;
+  const double factor = slowdown(demand, weights_of(demand, live.run.placement), live.run.shares) /
+                        slowdown(demand, plan.weights, occupancy.shares(live, plan, {}));
+  const auto wants = [](const auto& other) { return other.second.wants_memory; };
+  return std::ranges::any_of(live_jobs_, wants) ? std::min(factor, 1.0) : factor;
+}
+
 void Rebalancer::look_at(LiveJob& live, const Occupancy& occupancy) {
   for (const NodeName& node : live.run.placement.nodes) {
     if (members_.find(node)->record.draining &&
@@ -109,13 +120,17 @@ void Rebalancer::look_at(LiveJob& live, const Occupancy& occupancy) {
     return;
   }
   const std::vector<Candidate> nodes = occupancy.candidates(live.job, Occupancy::Scope::up);
-  double gain = 1 - plan->seconds / seconds_of(live.demand, nodes, live.run.placement);
+  const double quicker = seconds_of(live.demand, nodes, live.run.placement) / plan->seconds;
+  const double roomier = gain_by_memory(live, *plan, occupancy);
+  double gain = 1 - 1 / (quicker * roomier);
   const std::optional<NodeName> slow = relieved_by(*plan, live, occupancy);
   if (slow) gain = std::min(gain, idle_share(live));
   if (!policies_.at(live.id).advises({gain, slow.has_value(), loading_seconds(*plan)})) return;
   if (!slow) {
-    moves_.after_save(live, fmt::format("it runs faster on {} nodes as they are now",
-                                        plan->placement.nodes.size()));
+    moves_.after_save(live, roomier > quicker
+                                ? "it gets more memory"
+                                : fmt::format("it runs faster on {} nodes as they are now",
+                                              plan->placement.nodes.size()));
     return;
   }
   const MemberEntry& node = *members_.find(*slow);

@@ -1,6 +1,6 @@
-// Moves running jobs: off a node that drains or is slow, and onto nodes that have become free. A
-// move is a new epoch, begun right after a save. This finds the better placements, and each job's
-// MovePolicy says whether to go there.
+// Moves running jobs: off a node that drains or is slow, and onto nodes or memory that have become
+// free. A move is a new epoch, begun right after a save. This finds the better placements, and each
+// job's MovePolicy says whether to go there.
 #pragma once
 
 #include <functional>
@@ -26,6 +26,7 @@ class Rebalancer {
   void follow_jobs();
   /// Looks at the next few jobs, and returns how many blocks they have.
   int look_around();
+  double gain_by_memory(const LiveJob& live, const Plan& plan, const Occupancy& occupancy) const;
   void look_at(LiveJob& live, const Occupancy& occupancy);
 
   Host& host_;

@@ -12,10 +12,13 @@ constexpr double least_gain = 1.03;
 constexpr double tries_per_block = 800;
 /// A search is a hundredth of an evaluation, and no more than this.
 constexpr double most_seconds = 0.3;
-/// At first, a try may add this much of a block's part of the cost.
-constexpr double heat = 0.04;
 
-double seconds_per_try(std::size_t phases) { return 2e-7 + 3.5e-8 * static_cast<double>(phases); }
+/// Many blocks miss the cache.
+double seconds_per_try(const Demand& demand) {
+  const auto blocks = static_cast<double>(demand.blocks.size());
+  const double phases = static_cast<double>(demand.awake.shares.size()) / blocks;
+  return (3e-7 + 2e-8 * phases) * (1 + blocks / 4096);
+}
 
 class Search {
  public:
@@ -38,8 +41,7 @@ class Search {
   }
 
   const Loads& run(int tries) {
-    const double hot = cost_ * heat / static_cast<double>(demand_.blocks.size());
-    for (int left = tries; left > 0; --left) try_one(hot * left / tries * draw(1000) / 1000);
+    for (; tries > 0; --tries) try_one();
     return loads_;
   }
 
@@ -55,8 +57,8 @@ class Search {
       crowding = std::max(crowding, 1.0 * weights_[node].ample / nodes_[node].memory);
     }
     for (std::size_t node = 0; node < nodes_.size(); ++node) {
-      most_ample_.push_back(
-          1.001 * std::min(crowding * nodes_[node].memory, 1.6 * weights_[node].ample));
+      most_ample_.push_back(1.001 *
+                            std::min(crowding * nodes_[node].memory, 1.6 * weights_[node].ample));
     }
   }
 
@@ -87,7 +89,7 @@ class Search {
   }
 
   /// A block goes to the node of any other, or of one near it, which may come in return.
-  void try_one(double allowed) {
+  void try_one() {
     const std::uint32_t kind = draw(4);
     const std::uint32_t block = movable_[draw(movable_.size())];
     std::uint32_t other = kind % 2 == 0 ? near(block) : draw(demand_.blocks.size());
@@ -103,13 +105,13 @@ class Search {
       if (swaps) loads_.move(other, second);
     };
     put(to, from);
-    if (!accepts(from, to, allowed)) return put(from, to);
+    if (!accepts(from, to)) return put(from, to);
     weights_[to] = after(to, out, back);
     weights_[from] = after(from, back, out);
   }
 
-  /// Takes two nodes' new loads, unless they add more than `allowed` to the cost.
-  bool accepts(std::uint32_t a, std::uint32_t b, double allowed) {
+  /// Takes two nodes' new loads, if they lower the cost.
+  bool accepts(std::uint32_t a, std::uint32_t b) {
     std::vector<double>& new_a = powers_[nodes_.size()];
     std::vector<double>& new_b = powers_[nodes_.size() + 1];
     find_powers(a, new_a);
@@ -119,7 +121,7 @@ class Search {
     };
     double cost = 0;
     for (std::size_t phase = 0; phase < sums_.size(); ++phase) cost += root(sum(phase));
-    if (cost >= cost_ + allowed) return false;
+    if (cost >= cost_) return false;
     for (std::size_t phase = 0; phase < sums_.size(); ++phase) sums_[phase] = sum(phase);
     cost_ = cost;
     powers_[a].swap(new_a);
@@ -160,9 +162,8 @@ Plan refined(const Demand& one_team, Plan plan, const Placement& previous) {
   const Demand demand = as_placed(one_team, plan.placement);
   std::vector<std::uint32_t> movable = moved_blocks(plan.placement, previous);
   const auto count = static_cast<double>(movable.size());
-  const double affordable = std::min(plan.seconds / 100, most_seconds) /
-                            seconds_per_try(demand.awake.shares.size() / demand.blocks.size());
-  if (movable.empty() || affordable < 10 * count) return plan;
+  const double affordable = std::min(plan.seconds / 100, most_seconds) / seconds_per_try(demand);
+  if (movable.empty() || affordable < 2 * count) return plan;
   Search search(demand, plan, std::move(movable));
   const Loads& loads = search.run(static_cast<int>(std::min(affordable, tries_per_block * count)));
   if (loads.seconds() * least_gain > plan.seconds) return plan;

@@ -1,4 +1,4 @@
-// Improves a plan by simulated annealing: it moves and swaps blocks between the plan's nodes, so
+// Improves a plan by local search: it moves and swaps blocks between the plan's nodes, so
 // that each has about as much to do as the others in every phase, for its measured pace.
 #pragma once
 

@@ -35,6 +35,16 @@ std::uint64_t ample_memory(const Job& job, const Footprint& print) {
 
 }  // namespace
 
+Footprint& Footprint::operator+=(const Footprint& block) {
+  fixed += block.fixed;
+  per_slot += block.per_slot;
+  per_taped_round += block.per_taped_round;
+  disk += block.disk;
+  save = std::max(save, block.save);
+  ample += block.ample;
+  return *this;
+}
+
 int save_every_rounds(const Job& job) {
   const int steps = job.resources.save_every.value_or(0);
   return steps == 0 ? 0 : std::max(steps / job.problem.round_steps, 1);

@@ -20,6 +20,8 @@ struct Footprint {
 
   /// The least with which it runs at all.
   std::uint64_t least() const { return fixed + per_slot + per_taped_round; }
+  /// Makes it that of several blocks on one node, whose `save` is the largest.
+  Footprint& operator+=(const Footprint& block);
 };
 
 Footprint footprint(const Job& job, const model::BlockInfo& block);

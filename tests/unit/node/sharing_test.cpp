@@ -72,17 +72,55 @@ TEST(Sharing, ALargeJobThatWaitsForMemoryIsNotStarvedBySmallerOnes) {
   cluster.start_of(id, 1, 10s);
 }
 
-TEST(Sharing, ALongJobGivesUpSpareMemoryForAnother) {
+TEST(Sharing, ALongJobGivesUpSpareMemoryForOneThatThenEndsSooner) {
   const Job job = job_taking(1000, {4, 1, 1});
   FakeCluster cluster({.nodes = 4, .memory = room_for(3, job)});
   const Assignment first = cluster.start_of(cluster.submit(alice, job)).assignment;
   EXPECT_GT(first.shares[0].memory, room_for(2.5, job));
   EXPECT_LT(first.shares[0].memory, room_for(2.8, job)) << "some is left for small jobs";
-  cluster.start_of(cluster.submit(bob, job), 1, 3s);
+  const JobId as_long = cluster.submit(bob, job);
+  cluster.world.run_for(5s);
+  EXPECT_THAT(cluster.status(as_long).waits_for, HasSubstr("memory")) << "it ends sooner so";
+  EXPECT_EQ(cluster.status(1).epoch, 1U);
+  cluster.ask(bob, jobs::ChangeJob{as_long});
+  cluster.start_of(cluster.submit(bob, job_taking(20, {4, 1, 1})), 1, 3s);
   for (const NodeStatus& node : cluster.ask(admin, jobs::GetCluster{}).nodes) {
     EXPECT_EQ(node.jobs.size(), 2U);
     EXPECT_LE(node.reserved_memory, node.capacity.memory);
   }
+}
+
+/// Nodes with room for one block of `job` at full speed, and for `more` at the least.
+Layout roomy_for(const Job& job, double more) {
+  return {.nodes = 4, .memory = demand_of(job).blocks[1].ample + room_for(more, job)};
+}
+
+TEST(Sharing, AJobThatOnlyJustFitsWaitsForAShortJobsMemory) {
+  const Job job = job_taking(5, {4, 1, 1});
+  FakeCluster cluster(roomy_for(job, 1.01));
+  const Stage::Start first = cluster.start_of(cluster.submit(alice, job));
+  const JobId id = cluster.submit(bob, job);
+  cluster.world.run_for(1s);
+  EXPECT_THAT(cluster.status(id).waits_for, HasSubstr("more memory"));
+  EXPECT_EQ(cluster.start_of(id).assignment.shares[1].memory, first.assignment.shares[1].memory);
+}
+
+TEST(Sharing, ALongJobGivesUpMemoryOnceForASweepAndGetsItBack) {
+  const Job gradient = job_taking(40, {4, 1, 1});
+  const Job fit = as_fit(gradient, 200);
+  FakeCluster cluster(roomy_for(fit, 1.01));
+  const JobId id = cluster.submit(alice, fit);
+  const std::uint64_t ample = cluster.start_of(id).assignment.shares[1].memory;
+  JobId last = 0;
+  for (int job = 0; job < 8; ++job) last = cluster.submit(bob, gradient);
+  EXPECT_LT(cluster.start_of(id, 2).assignment.shares[1].memory, ample);
+  cluster.wait(last, 60min);
+  cluster.world.run_for(30s);
+  for (const Stage::Start& start : cluster.stage.starts[id]) {
+    EXPECT_GT(start.assignment.shares[1].memory, room_for(1.5, fit));
+  }
+  EXPECT_LE(cluster.stage.starts[id].size(), 4U);
+  EXPECT_EQ(cluster.stage.starts[id].back().assignment.shares[1].memory, ample);
 }
 
 TEST(Sharing, AJobThatCanNeverFitIsRefusedWithTheNumbersAndOneThatLostANodeWaits) {

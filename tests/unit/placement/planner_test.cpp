@@ -187,8 +187,10 @@ TEST(Planner, BalancesRaggedBlocksOnUnequalNodesWithinMemory) {
       EXPECT_LE(weight.least, nodes[0].memory) << seed;
     }
     const double bound = total.seconds / threads + largest.seconds + demand.exchange_seconds;
-    if (seed % 2 == 1) {
-      EXPECT_LE(plan.seconds, 1.15 * bound) << seed;
+    const double latency = plan.nodes.size() > 1 ? demand.exchange_seconds : 0;
+    for (std::size_t node = 0; node < plan.nodes.size() && seed % 2 == 1; ++node) {
+      const double seconds = plan.weights[node].seconds / plan.nodes[node].threads;
+      EXPECT_LE(seconds + latency, 1.15 * bound) << seed;
     }
   }
 }

@@ -99,7 +99,8 @@ TEST_F(AFront, CrowdsNoNodeThatIsShortOfMemory) {
 TEST_F(AFront, MovesOnlyALostNodesBlocksAndSpreadsThem) {
   const Placement before = refined(demand, first_plan(demand, nodes), {}).placement;
   nodes.erase(nodes.begin() + 3);
-  const Placement after = refined(demand, mend_plan(demand, nodes, before).value(), before).placement;
+  const Placement after =
+      refined(demand, mend_plan(demand, nodes, before).value(), before).placement;
   std::set<NodeName> heirs;
   for (std::size_t block = 0; block < 32; ++block) {
     EXPECT_EQ(before.of(block) == "n3", after.of(block) != before.of(block));
