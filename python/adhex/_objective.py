@@ -13,10 +13,10 @@ from ._function import CONDUCTIVITIES, FIBRE, Function, same_axes
 from ._job import JobLike
 from ._result import Array
 
-_BEYOND_THE_MISFIT = ("smoothness", "fibre_smoothness", "regulariser", "noise", "screen")
+_BEYOND_THE_MISFIT = ("smoothness", "fibre_smoothness", "regulariser", "noise")
 _ONLY_THE_MISFIT = (
-    "this function is the fit's misfit, not its objective: it leaves out the fit's default %s, so "
-    'its minimum is another field. Give the job fit={"smoothness": 0, "screen": False} to say so'
+    "this function is the fit's misfit, not its objective: it leaves out the default regulariser, "
+    'so its minimum is another field. Give the job fit={"smoothness": 0} to say that you know'
 )
 
 
@@ -24,16 +24,14 @@ class Objective(Function):
     """The job's loss and its gradient, as `scipy.optimize.minimize(..., jac=True)` wants them.
 
     `x` holds the parameters one after the other: a whole field of each, or one number for each.
-    For a fit, the loss is its misfit, without the times that it holds out. `left_out` names what
-    the fit's own objective has besides.
+    For a fit, the loss is its misfit, without the times that it holds out or sets aside.
     """
 
     def __init__(self, job: JobLike, parameters: Sequence[str], cluster: Cluster | None) -> None:
         super().__init__(job, parameters, cluster)
         self._loss = {} if self._fit is None else _misfit_keys(self._fit)
-        self.left_out = () if self._fit is None else _default_terms(self._fit)
-        if self.left_out:
-            logging.getLogger("adhex").warning(_ONLY_THE_MISFIT, " and ".join(self.left_out))
+        if self._fit is not None and self._fit.get("smoothness") is None:
+            logging.getLogger("adhex").warning(_ONLY_THE_MISFIT)
 
     def __call__(self, x: ArrayLike) -> tuple[float, Array]:
         """The loss at `x`, and its gradient in the shape of `x`."""
@@ -101,15 +99,10 @@ def _misfit_keys(fit: dict[str, Any]) -> dict[str, Any]:
     asked = [key for key in _BEYOND_THE_MISFIT if fit.get(key)]
     if asked and not (asked == ["regulariser"] and fit.get("smoothness") == 0):
         raise BadInputError(
-            f"fit.{asked[0]} is given, but a function has no regulariser and sets no outliers "
-            f'aside; use job.replace(fit={{"{asked[0]}": None}}), and add terms of your own'
+            f"fit.{asked[0]} is given, but a function has no regulariser; use "
+            f'job.replace(fit={{"{asked[0]}": None}}), and add a term of your own'
         )
     return {"kind": "fit", "fit": fit | {"continue_from": None, "regions": None}}
-
-
-def _default_terms(fit: dict[str, Any]) -> tuple[str, ...]:
-    keys = {"regulariser": "smoothness", "screening": "screen"}
-    return tuple(term for term, key in keys.items() if fit.get(key) is None)
 
 
 def value_and_grad(

@@ -61,7 +61,9 @@ Routine Program::run_batch(bool reverse) {
   }
   const std::vector<sweep::BandTotals> bands = measured.bands;
   std::vector<Screened> screened(now.beats);
-  if (optimiser_) co_await screen(now, std::max(tick, problem_.rounds()), measured, screened);
+  if (optimiser_ || std::ranges::any_of(problem_.beats, fit::sets_aside)) {
+    co_await screen(now, std::max(tick, problem_.rounds()), measured, screened);
+  }
 
   TeamOps ops;
   for (int team = 0; team < plan_.teams(); ++team) {

@@ -10,7 +10,7 @@ import jax.numpy as jnp
 import nibabel
 import numpy as np
 import pytest
-from sheet import pace, sheet
+from sheet import Array, pace, sheet
 from tiny import SHAPE, SIGMA_L, tiny_job
 
 jax.config.update("jax_enable_x64", True)
@@ -103,15 +103,32 @@ def test_bounds_set_the_step_of_any_kind_of_job(local: adhex.Cluster, kind: str)
     assert np.isfinite(adhex.jax.activation_maps(job, ["sigma_l"], local)(2.0)).all()
 
 
-def test_a_fits_function_names_what_it_leaves_out(
+def test_a_fits_function_says_that_it_has_no_regulariser(
     local: adhex.Cluster, caplog: pytest.LogCaptureFixture
 ) -> None:
     job = adhex.Job(tiny_job(kind="fit", time={"duration": 5}, fit=FIT))
-    plain = job.replace(fit={"smoothness": 0, "screen": False})
-    assert not adhex.value_and_grad(plain, ["sigma_l"], local).left_out
+    adhex.value_and_grad(job.replace(fit={"smoothness": 0}), ["sigma_l"], local)
     assert not caplog.text
-    assert adhex.value_and_grad(job, ["sigma_l"], local).left_out == ("regulariser", "screening")
+    adhex.value_and_grad(job, ["sigma_l"], local)
     assert "not its objective" in caplog.text
+
+
+def test_a_fits_function_sets_wrong_annotations_aside(local: adhex.Cluster) -> None:
+    times = local.run(sheet()).activation()
+    wrong, missing = times.copy(), times.copy()
+    wrong[30, 30] += 15.3
+    missing[30, 30] = np.nan
+
+    def job(observed: Array) -> adhex.Job:
+        beats = [{"stimulus": [pace()], "observed": observed}] * 2
+        fit = {"parameters": ["sigma_l"], "bounds": {"sigma_l": [0.05, 0.4]}, "iterations": 0}
+        return adhex.Job(sheet(kind="fit", beat=beats, fit=fit))
+
+    loss, slope = adhex.value_and_grad(job(wrong), ["sigma_l"], local)([0.21])
+    without = adhex.value_and_grad(job(missing), ["sigma_l"], local)([0.21])
+    assert (loss, *slope) == pytest.approx((without[0], *without[1]), rel=1e-9)
+    fitted = local.run(job(wrong).replace(tissue={"sigma_l": 0.21}))
+    assert loss == pytest.approx(fitted.info["misfit"], rel=1e-9)
 
 
 def test_a_doubted_result_is_kept(
