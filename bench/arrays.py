@@ -42,6 +42,7 @@ def write_job(folder: Path, shape: Shape) -> Path:
     stimulus = {"center": [0, 0, 0], "radius": 1e4, "duration": 1, "amplitude": 100}
     job = {
         "kind": "gradient",
+        "accept": ["all"],
         "grid": {"spacing": 0.25},
         "time": {"dt": 0.02, "steps": 1},
         "tissue": {"sigma_l": "sigma_l.npy", "sigma_t": "sigma_t.npy", "fibres": [1, 0, 0]},

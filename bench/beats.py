@@ -21,6 +21,8 @@ def write_job(options: argparse.Namespace) -> Path:
     head, beat = job.read_text().split("[[beat]]")
     head = head.replace('"gradient"', f'"{options.kind}"')
     head = head.replace("[time]", f"blocks = [{options.blocks}]\n[time]")
+    if options.kind == "fit":  # Its runs end long before a front has crossed the grid.
+        head = 'accept = ["unreached-tissue"]\n' + head
     job.write_text(head + options.beats * f"[[beat]]{beat}" + FIT * (options.kind == "fit"))
     return job
 

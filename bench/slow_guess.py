@@ -48,7 +48,9 @@ def recorded_job(cluster: adhex.Cluster) -> adhex.Job:
     )
     truth = cluster.run(job.replace(tissue={"sigma_l": 0.3 * patch, "sigma_t": 0.12 * patch}))
     times = truth.activation() + np.random.default_rng(0).normal(0, 0.1, SHAPE)
-    return job.replace(kind="fit", beat=[beat | {"observed": times}])
+    return job.replace(
+        kind="fit", accept=["units", "coarse-grid"], beat=[beat | {"observed": times}]
+    )
 
 
 def main() -> None:
