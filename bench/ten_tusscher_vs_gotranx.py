@@ -62,7 +62,7 @@ def run_peer(program: Path, steps: int) -> float:
 
 def run_adhex(kind: str, grid: dict[str, Any], steps: int, folder: Path) -> float:
     job = tomllib.loads((ROOT / "examples/niederer/job.toml").read_text())
-    job |= {"kind": kind, "time": {"dt": 0.01, "steps": steps}}
+    job |= {"kind": kind, "accept": ["coarse-grid"], "time": {"dt": 0.01, "steps": steps}}
     job["grid"] |= grid | {"blocks": [1, 1, 1]}
     job["beat"][0]["observed"] = 1.0
     (folder / "job.json").write_text(json.dumps(job))
