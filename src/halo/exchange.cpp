@@ -73,17 +73,16 @@ Exchange::Exchange(const Partition& partition, BlockId block, const Cells& cells
   }
 }
 
-std::vector<Message> Exchange::send(const Occasion& occasion, const Payload& payload,
-                                    Ledger& ledger,
-                                    const std::function<Bytes(const Box&)>& signals) const {
+void Exchange::send(const Occasion& occasion, const Payload& payload, Ledger& ledger,
+                    std::vector<Message>& messages,
+                    const std::function<Bytes(const Box&)>& signals) const {
   std::size_t total = 0;
   for (const Routes& link : links_) total += link.outgoing(occasion.pass).size(payload);
   ledger.expected_sent += total;
   auto [buffer, next] = Bytes::allocate<double>(total);
   std::size_t used = 0;
 
-  std::vector<Message> messages;
-  messages.reserve(links_.size());
+  messages.clear();
   for (const Routes& link : links_) {
     const Side& side = link.outgoing(occasion.pass);
     Message message{{occasion, block_, link.neighbour, -link.direction}};
@@ -102,14 +101,11 @@ std::vector<Message> Exchange::send(const Occasion& occasion, const Payload& pay
     ledger.sent.add(message.tally);
     messages.push_back(std::move(message));
   }
-  return messages;
 }
 
-std::vector<Name> Exchange::expected(const Occasion& occasion) const {
-  std::vector<Name> names;
-  names.reserve(links_.size());
+void Exchange::expect(const Occasion& occasion, std::vector<Name>& names) const {
+  names.clear();
   for (const Routes& link : links_) names.push_back(name_from(link, occasion));
-  return names;
 }
 
 void Exchange::receive(const Occasion& occasion, std::span<const Message> messages,

@@ -53,12 +53,14 @@ class Exchange {
            const Layout& layout, const std::function<bool(BlockId)>& has_cells,
            BlockId first_id = 0, bool tiled = false);
 
-  /// One message for each link, in plan order. signals(), if it is given, tells of a box of tiles.
-  std::vector<Message> send(const Occasion& occasion, const Payload& payload, Ledger& ledger,
-                            const std::function<Bytes(const Box&)>& signals = {}) const;
+  /// Makes one message for each link, in plan order. signals(), if it is given, tells of a box of
+  /// tiles.
+  void send(const Occasion& occasion, const Payload& payload, Ledger& ledger,
+            std::vector<Message>& messages,
+            const std::function<Bytes(const Box&)>& signals = {}) const;
 
   /// The names of the messages that receive() needs, in plan order.
-  std::vector<Name> expected(const Occasion& occasion) const;
+  void expect(const Occasion& occasion, std::vector<Name>& names) const;
   /// Those that a link's signals tell of.
   const Box& ghost_tiles(std::size_t link) const { return links_[link].ghost.tiles; }
 

@@ -48,11 +48,15 @@ std::vector<Callback> ComputePool::age(Duration elapsed) {
   return overdue;
 }
 
+void ComputePool::enqueue(Task&& task) {
+  groups_[task.group].waiting.emplace(task.rank, std::move(task));
+  ++unfinished_;
+}
+
 void ComputePool::add(Task task) {
   {
     const std::lock_guard lock(mutex_);
-    groups_[task.group].waiting.emplace(task.rank, std::move(task));
-    ++unfinished_;
+    enqueue(std::move(task));
   }
   changed_.notify_one();
 }
@@ -116,23 +120,39 @@ void ComputePool::work(Thread& self) {
     if (stopping_) return;
     group != nullptr ? run_task(self, *group, lock) : help(self, lock);
     self.patience.reset();
+    self.overdue = {};
   }
 }
 
 void ComputePool::run_task(Thread& self, Group& group, std::unique_lock<std::mutex>& lock) {
-  Task task = std::exchange(group.waiting.begin()->second, {});
-  group.waiting.erase(group.waiting.begin());
-  self.patience = task.patience();
-  self.overdue = std::move(task.overdue);
+  auto entry = group.waiting.extract(group.waiting.begin());
+  self.patience = entry.mapped().patience();
+  self.overdue = std::move(entry.mapped().overdue);
   lock.unlock();
+  Task task = std::exchange(entry.mapped(), {});
+  entry = {};
   const std::uint64_t id = task.group;
   const auto start = Clock::now() + Pipeline::borrowed();
   task.work();
   const auto spent = std::chrono::ceil<Duration>(Clock::now() + Pipeline::borrowed() - start);
   --unfinished_;  // Before its successor can be added.
-  finished_(std::move(task), spent);
+  std::vector<Task> next = conclude(std::move(task), spent);
   lock.lock();
   charge(id, spent);
+  for (Task& follower : next) enqueue(std::move(follower));
+  // This thread takes one itself.
+  for (std::size_t i = self.replaced ? 0 : 1; i < next.size(); ++i) changed_.notify_one();
+}
+
+std::vector<Task> ComputePool::conclude(Task task, Duration spent) {
+  if (!task.then) {
+    finished_(std::move(task), spent);
+    return {};
+  }
+  Sequel sequel = task.then(spent);
+  if (sequel.done)
+    finished_({.done = [done = std::move(sequel.done)](Duration) { done(); }}, spent);
+  return std::move(sequel.tasks);
 }
 
 void ComputePool::help(Thread& self, std::unique_lock<std::mutex>& lock) {

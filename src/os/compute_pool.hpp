@@ -20,7 +20,7 @@ namespace adhex::os {
 class ComputePool : private Pipeline::Helpers {
  public:
   /// Called on a compute thread. It gets the whole Task, so that what the Task holds can die on
-  /// the thread that made it.
+  /// the thread that made it. For a Task with a sequel, it gets only the sequel's `done`.
   using Finished = std::function<void(Task task, Duration spent)>;
 
   ComputePool(int threads, Finished finished);
@@ -59,6 +59,9 @@ class ComputePool : private Pipeline::Helpers {
   void withdraw(Pipeline& pipeline) override;
 
   void add_thread();
+  void enqueue(Task&& task);
+  /// Returns the tasks that follow from it.
+  std::vector<Task> conclude(Task task, Duration spent);
   void work(Thread& self);
   void run_task(Thread& self, Group& group, std::unique_lock<std::mutex>& lock);
   void help(Thread& self, std::unique_lock<std::mutex>& lock);

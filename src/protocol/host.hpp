@@ -39,6 +39,14 @@ struct User {
   std::string owner() const { return is_operator ? "" : name; }
 };
 
+struct Task;
+
+/// What follows from a task.
+struct Sequel {
+  std::vector<Task> tasks;
+  Callback done;  ///< For the event thread, if there is anything to tell it.
+};
+
 /// One unit of computing. The pool runs the waiting task of the `group` that has had the least
 /// time lately, and within a group the one of lowest `rank`.
 struct Task {
@@ -50,6 +58,9 @@ struct Task {
   /// Called if `work` outlasts the patience. Nothing can stop it, so another thread takes its
   /// place, and `done` may still follow. Without this callback, the node stops.
   Callback overdue;
+  /// If it is given, it is called in place of `done`, on the thread and under the rules of `work`.
+  /// So one task can lead to the next without the event thread.
+  std::function<Sequel(Duration spent)> then;
 
   /// So long that no slow or crowded machine comes near it.
   Duration patience() const {

@@ -97,9 +97,9 @@ void Ghosts::begin(const halo::Exchange& exchange, halo::Occasion occasion, halo
   context_.timed(&Spent::packing, [&] {
     std::function<Bytes(const Box&)> signals;
     if (carries_signals(occasion)) signals = std::bind_front(&Band::signals, &band_, occasion.step);
-    lane.transfer = {occasion,
-                     exchange.send(occasion, lane.payload, ledger_for(occasion.pass), signals),
-                     exchange.expected(occasion)};
+    lane.transfer.occasion = occasion;
+    exchange.send(occasion, lane.payload, ledger_for(occasion.pass), lane.transfer.out, signals);
+    exchange.expect(occasion, lane.transfer.expected);
     for (std::size_t link = 0; link < lane.transfer.out.size(); ++link) {
       halo::Message& message = lane.transfer.out[link];
       if (is_field(occasion.pass) || !context_.is_remote(message.name.target)) continue;
@@ -112,7 +112,7 @@ void Ghosts::begin(const halo::Exchange& exchange, halo::Occasion occasion, halo
 /// The signals come first, since they say which of the ghosts are awake.
 void Ghosts::receive(Lane& lane, const halo::Exchange& exchange) {
   const halo::Occasion& occasion = lane.transfer.occasion;
-  std::vector<halo::Message> messages = std::exchange(lane.transfer.in, {});
+  std::vector<halo::Message>& messages = lane.transfer.in;
   for (std::size_t link = 0; link < messages.size(); ++link) {
     halo::Message& message = messages[link];
     if (carries_signals(occasion))
@@ -121,6 +121,7 @@ void Ghosts::receive(Lane& lane, const halo::Exchange& exchange) {
       lane.streams.decode(message, exchange.incoming(link, occasion.pass, lane.payload));
   }
   exchange.receive(occasion, messages, lane.payload, ledger_for(occasion.pass));
+  messages.clear();
 }
 
 Routine Ghosts::finish(Pass pass) {

@@ -13,7 +13,8 @@
 
 namespace adhex::sweep {
 
-/// One exchange: messages to deliver, and room for those that `expected` names, in that order.
+/// One exchange: messages to deliver, and room for those that `expected` names, in that order,
+/// which is that of their directions.
 struct Transfer {
   halo::Occasion occasion;
   std::vector<halo::Message> out;
@@ -22,7 +23,7 @@ struct Transfer {
 };
 
 /// Take and start the `fresh` transfers, and answer once the transfer in `lane`, if there is one,
-/// is complete. A transfer stays in place until then, and may be filled while the block computes.
+/// is complete. A transfer stays in place until then.
 struct Await {
   std::vector<Transfer*> fresh;
   std::size_t lane = 0;

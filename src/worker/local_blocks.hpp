@@ -5,7 +5,7 @@
 #include <map>
 #include <memory>
 
-#include "sweep/block.hpp"
+#include "worker/block_tasks.hpp"
 #include "worker/router.hpp"
 #include "worker/save_io.hpp"
 
@@ -14,9 +14,9 @@ namespace adhex::worker {
 /// What a node has of one block. Its inputs and buffers may serve the next epoch.
 struct KeptBlock {
   std::shared_ptr<sweep::Block> block;
-  bool running = false;
-  bool broken = false;  ///< A task has failed, or never ended.
-  Callback freed;       ///< For the next epoch, which waits for the last one's task to end.
+  bool running = false;  ///< It has, or may yet get, a task.
+  bool broken = false;   ///< A task has failed, or never ended.
+  Callback freed;        ///< For the next epoch, which waits for the last one's task to end.
 };
 /// By their place in the placement.
 using Blocks = std::map<std::size_t, std::shared_ptr<KeptBlock>>;
@@ -27,10 +27,11 @@ class LocalBlocks {
   /// driver. `setup` must outlive it.
   LocalBlocks(Host& host, store::Pieces& pieces, JobId job, Epoch epoch, const Setup& setup,
               const Blocks& earlier, Callback changed);
+  ~LocalBlocks();
 
   void begin(Stage stage);
   std::uint32_t stage() const { return stage_; }
-  void set_save_plan(const sweep::SavePlan& plan) { save_plan_ = plan; }
+  void set_save_plan(const sweep::SavePlan& plan);
 
   Router& router() { return router_; }
   SaveIo& save_io() { return save_io_; }
@@ -45,43 +46,38 @@ class LocalBlocks {
   EpochWork work() const;
 
  private:
-  struct Member {
-    std::shared_ptr<KeptBlock> slot;
-    int tick = 0;
-    std::int64_t tasks = 0;
-  };
-  struct TaskResult;
-
+  BlockTasks::Listeners listeners();
   void take_over(std::size_t index);
   void start(std::size_t index);
   void resume(std::size_t index);
-  void end_task(std::size_t index, const TaskResult& task, Duration took);
+  void stopped(std::size_t index, const BlockTasks::Stop& stop);
   void finish(std::size_t index);
   void give_up_task();
-  void measure(std::size_t index, const sweep::Spent& spent, Duration took);
-  void account(sweep::Spent spent, Duration took);
   void serve(std::size_t index, const sweep::Request& request);
 
+  Lifetime lifetime_;
   Host& host_;
   JobId job_;
   Epoch epoch_;
   const Setup& setup_;
   Callback changed_;
   std::shared_ptr<const model::Problem> problem_;
-  std::shared_ptr<std::set<BlockId>> here_ = std::make_shared<std::set<BlockId>>();
-  std::map<std::size_t, Member> members_;
+  std::shared_ptr<Blocks> slots_ = std::make_shared<Blocks>();
+  std::shared_ptr<std::vector<bool>> here_ = std::make_shared<std::vector<bool>>();  ///< By id.
+  std::shared_ptr<BlockTasks> tasks_;
   Router router_;
   SaveIo save_io_;
 
   std::uint32_t stage_ = 0;
+  int first_tick_ = 0;
   std::shared_ptr<const std::vector<sweep::Ops>> ops_;  ///< For each team.
   std::size_t unfinished_ = 0;
   sweep::SavePlan save_plan_;
   sweep::Totals totals_;
   std::optional<Fault> fault_;
 
-  Effort effort_;
-  Duration busy_{};
+  Duration began_;
+  Tallies at_last_tick_;
   Duration last_tick_;
   struct Recent {
     double cell_steps = 0;
@@ -89,7 +85,6 @@ class LocalBlocks {
     double busy = 0;
     double elapsed = 0;
   } recent_;
-  Lifetime lifetime_;
 };
 
 }  // namespace adhex::worker

@@ -3,49 +3,54 @@
 #include <algorithm>
 
 namespace adhex::worker {
+namespace {
 
-void Mailbox::open(sweep::Transfer& transfer) {
-  transfer_ = &transfer;
-  sent_[transfer.occasion.place % sent_.size()] = transfer.out;
+auto is_for(std::uint64_t place) {
+  return [place](const halo::Message& message) { return message.name.occasion.place == place; };
 }
 
-void Mailbox::accept(halo::Message message) {
-  const halo::Name name = message.name;
-  if (name.occasion.place < first_wanted_) return;
-  received_[name.occasion.place].try_emplace(name.direction, std::move(message));
+}  // namespace
+
+void Mailbox::open(sweep::Transfer& transfer) {
+  ADHEX_CHECK(transfer_ == nullptr);
+  transfer_ = &transfer;
+  place_ = transfer.occasion.place;
+  wanted_ = transfer.expected.size();
+  arrived_ = std::ranges::count_if(received_, is_for(place_));
 }
 
 bool Mailbox::lacks(const halo::Name& name) const {
-  if (name.occasion.place < first_wanted_) return false;
-  const auto row = received_.find(name.occasion.place);
-  return row == received_.end() || !row->second.contains(name.direction);
+  return name.occasion.place >= place_ &&
+         std::ranges::none_of(received_, [&](const halo::Message& message) {
+           return message.name.direction == name.direction && is_for(name.occasion.place)(message);
+         });
+}
+
+void Mailbox::accept(halo::Message&& message) {
+  arrived_ += is_for(place_)(message) ? 1 : 0;
+  received_.push_back(std::move(message));
+}
+
+void Mailbox::collect() {
+  if (transfer_ == nullptr) return;
+  const std::vector<halo::Name>& expected = transfer_->expected;
+  transfer_->in.resize(expected.size());
+  for (halo::Message& message : received_) {
+    if (!is_for(place_)(message)) continue;
+    const auto name =
+        std::ranges::lower_bound(expected, message.name.direction, {}, &halo::Name::direction);
+    if (name != expected.end()) transfer_->in[name - expected.begin()] = std::move(message);
+  }
+  std::erase_if(received_, is_for(place_++));
+  transfer_ = nullptr;
 }
 
 std::vector<halo::Name> Mailbox::missing() const {
   std::vector<halo::Name> names;
-  if (transfer_ == nullptr) return names;
+  if (complete()) return names;
   std::ranges::copy_if(transfer_->expected, std::back_inserter(names),
                        [this](const halo::Name& name) { return lacks(name); });
   return names;
-}
-
-const halo::Message* Mailbox::find_sent(const halo::Name& name) const {
-  const auto& messages = sent_[name.occasion.place % sent_.size()];
-  const auto found = std::ranges::find(messages, name, &halo::Message::name);
-  return found == messages.end() ? nullptr : &*found;
-}
-
-bool Mailbox::complete() {
-  if (transfer_ == nullptr) return false;
-  auto& row = received_[transfer_->occasion.place];
-  if (row.size() < transfer_->expected.size() || !missing().empty()) return false;
-  for (const halo::Name& name : transfer_->expected) {
-    transfer_->in.push_back(std::move(row.at(name.direction)));
-  }
-  first_wanted_ = transfer_->occasion.place + 1;
-  received_.erase(received_.begin(), received_.lower_bound(first_wanted_));
-  transfer_ = nullptr;
-  return true;
 }
 
 }  // namespace adhex::worker

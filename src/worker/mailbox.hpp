@@ -1,12 +1,6 @@
-// One lane of one block: the messages that it has sent and received, and the transfer that it is
-// waiting for. The first message to come for a place and direction counts.
-//
-// A block is never more than one exchange ahead of a neighbour in a lane, so what it sent in its
-// last two transfers is enough to make up for the network.
+// One lane of one block: the messages that have come, and the transfer that they are for.
 #pragma once
 
-#include <array>
-#include <map>
 #include <vector>
 
 #include "sweep/requests.hpp"
@@ -15,25 +9,26 @@ namespace adhex::worker {
 
 class Mailbox {
  public:
-  /// Keeps what the transfer sends. It must stay in place until it is complete.
+  /// The transfer must stay in place until it is collected.
   void open(sweep::Transfer& transfer);
-  void accept(halo::Message message);
-  /// Fills the open transfer if all that it needs has come, and says whether it did.
-  bool complete();
+  /// Whether a message of this name has yet to come. The first for a place and direction counts.
+  bool lacks(const halo::Name& name) const;
+  /// One that it lacks.
+  void accept(halo::Message&& message);
+  /// Whether no open transfer needs more.
+  bool complete() const { return transfer_ == nullptr || arrived_ >= wanted_; }
+  /// Fills and closes the open transfer, if there is one. It must be complete.
+  void collect();
 
-  /// Null if none is open.
-  const sweep::Transfer* transfer() const { return transfer_; }
   /// What the open transfer still needs.
   std::vector<halo::Name> missing() const;
-  bool lacks(const halo::Name& name) const;
-  /// Null unless it was sent lately.
-  const halo::Message* find_sent(const halo::Name& name) const;
 
  private:
-  std::array<std::vector<halo::Message>, 2> sent_;
-  std::map<std::uint64_t, std::map<Index, halo::Message>> received_;  ///< By place and direction.
+  std::vector<halo::Message> received_;  ///< For the open transfer, and for later ones.
   sweep::Transfer* transfer_ = nullptr;
-  std::uint64_t first_wanted_ = 0;
+  std::uint64_t place_ = 0;  ///< The open transfer's, or else the first that is still wanted.
+  std::size_t wanted_ = 0;
+  std::size_t arrived_ = 0;
 };
 
 }  // namespace adhex::worker

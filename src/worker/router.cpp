@@ -17,13 +17,22 @@ Bytes encode_ghosts(const GhostPacket& packet) { return encode(packet); }
 
 GhostPacket decode_ghosts(const Bytes& bytes) { return decode<GhostPacket>(bytes); }
 
-Router::Router(Host& host, JobId job, Epoch epoch, const Setup& setup,
-               std::function<void(std::size_t)> complete)
-    : host_(host), job_(job), epoch_(epoch), setup_(setup), complete_(std::move(complete)) {
-  for (std::size_t block = 0; block < setup.placement.node_of_block.size(); ++block) {
-    if (setup.placement.of(block) == host.name()) blocks_[block];
-  }
+void Router::Lane::keep(const halo::Message& message) {
+  std::vector<halo::Message>& kept = sent[message.name.direction];
+  if (kept.size() < 2) return kept.push_back(message);
+  const auto place = [](const halo::Message& old) { return old.name.occasion.place; };
+  *std::ranges::min_element(kept, {}, place) = message;
 }
+
+const halo::Message* Router::Lane::find_sent(const halo::Name& name) const {
+  const auto link = sent.find(name.direction);
+  if (link == sent.end()) return nullptr;
+  const auto found = std::ranges::find(link->second, name, &halo::Message::name);
+  return found == link->second.end() ? nullptr : &*found;
+}
+
+Router::Router(Host& host, JobId job, Epoch epoch, const Setup& setup, BlockTasks& tasks)
+    : host_(host), job_(job), epoch_(epoch), setup_(setup), tasks_(tasks) {}
 
 Router::Lane* Router::find_lane(BlockId block, const halo::Name& name) {
   const auto found = blocks_.find(index_of(block));
@@ -36,44 +45,27 @@ void Router::send(const NodeName& to, std::variant<Delivery, Query> body) {
   host_.send(to, Channel::ghosts, std::move(bytes));
 }
 
-void Router::await(std::size_t block, sweep::Await& await) {
-  for (sweep::Transfer* transfer : std::exchange(await.fresh, {})) start(block, *transfer);
-  Lane& lane = blocks_.at(block)[await.lane];
-  lane.awaited = lane.mailbox.transfer() != nullptr;
-  if (!lane.awaited) complete_(block);
-}
-
-void Router::start(std::size_t block, sweep::Transfer& transfer) {
-  if (transfer.expected.empty()) return;
-  Lane& lane = blocks_.at(block)[halo::lane_of(transfer.occasion.pass)];
-  lane.since = host_.now();
-  lane.repeats = 0;
-  lane.mailbox.open(transfer);
-  std::map<NodeName, Delivery> remote;
-  for (halo::Message& message : std::exchange(transfer.out, {})) {
-    const NodeName& node = setup_.placement.of(index_of(message.name.target));
-    node == host_.name() ? deliver(std::move(message))
-                         : remote[node].messages.push_back(std::move(message));
+void Router::send(std::size_t block, std::vector<halo::Message> messages) {
+  std::map<std::pair<std::size_t, std::uint32_t>, Delivery> deliveries;  // By lane and node.
+  std::array<Lane, halo::lanes>& lanes = blocks_[block];
+  const Duration now = host_.now();
+  for (halo::Message& message : messages) {
+    const std::size_t number = halo::lane_of(message.name.occasion.pass);
+    Lane& lane = lanes[number];
+    lane.since = now;
+    lane.step = message.name.occasion.step;
+    lane.repeats = 0;
+    lane.keep(message);
+    const std::uint32_t node = setup_.placement.node_of_block[index_of(message.name.target)];
+    deliveries[{number, node}].messages.push_back(std::move(message));
   }
-  for (auto& [node, delivery] : remote) send(node, std::move(delivery));
-  finish_transfer(block, lane);
-}
-
-void Router::deliver(halo::Message message) {
-  const BlockId target = message.name.target;
-  Lane* lane = find_lane(target, message.name);
-  if (lane == nullptr) return;
-  lane->mailbox.accept(std::move(message));
-  finish_transfer(index_of(target), *lane);
-}
-
-void Router::finish_transfer(std::size_t block, Lane& lane) {
-  if (lane.mailbox.complete() && std::exchange(lane.awaited, false)) complete_(block);
+  for (auto& [to, delivery] : deliveries)
+    send(setup_.placement.nodes[to.second], std::move(delivery));
 }
 
 void Router::hear(const NodeName& from, GhostPacket packet) {
   if (auto* delivery = std::get_if<Delivery>(&packet.body)) {
-    for (halo::Message& message : delivery->messages) deliver(std::move(message));
+    for (halo::Message& message : delivery->messages) tasks_.deliver(std::move(message));
   } else {
     answer(from, std::get<Query>(packet.body));
   }
@@ -86,10 +78,10 @@ void Router::answer(const NodeName& from, const Query& query) {
   for (const halo::Name& name : query.names) {
     Lane* lane = find_lane(were_sent ? name.target : name.source, name);
     if (lane == nullptr) continue;
-    if (were_sent && lane->mailbox.lacks(name)) {
+    if (were_sent && tasks_.lacks(name)) {
       ++lane->repeats;
       reply.names.push_back(name);
-    } else if (const halo::Message* message = were_sent ? nullptr : lane->mailbox.find_sent(name)) {
+    } else if (const halo::Message* message = were_sent ? nullptr : lane->find_sent(name)) {
       reply.names.push_back(name);
       again.messages.push_back(*message);
     }
@@ -103,9 +95,9 @@ void Router::chase() {
   std::map<NodeName, Query> queries;
   std::map<NodeName, Duration> overdue;
   for (const auto& [block, lanes] : blocks_) {
-    for (const Lane& lane : lanes) {
-      if (host_.now() - lane.since < patience) continue;
-      for (const halo::Name& name : lane.mailbox.missing()) {
+    for (std::size_t lane = 0; lane < lanes.size(); ++lane) {
+      if (host_.now() - lanes[lane].since < patience) continue;
+      for (const halo::Name& name : tasks_.missing(block, lane)) {
         const NodeName& node = setup_.placement.of(index_of(name.source));
         if (node == host_.name()) continue;
         queries[node].names.push_back(name);
@@ -124,13 +116,11 @@ void Router::add_to(Report& report) const {
     if (host_.now() - heard > setup_.silence) report.silences.push_back({host_.name(), node});
   }
   for (const auto& [block, lanes] : blocks_) {
-    for (const Lane& lane : lanes) {
-      const sweep::Transfer* transfer = lane.mailbox.transfer();
-      if (transfer == nullptr || lane.repeats < most_repeats) continue;
-      report.fault = {
-          Fault::Kind::unsound,
-          fmt::format("at step {}, a contribution to block {} never arrived",
-                      transfer->occasion.step, sweep::id_of(setup_.job.problem, block))};
+    for (std::size_t lane = 0; lane < lanes.size(); ++lane) {
+      if (lanes[lane].repeats < most_repeats || tasks_.missing(block, lane).empty()) continue;
+      report.fault = {Fault::Kind::unsound,
+                      fmt::format("at step {}, a contribution to block {} never arrived",
+                                  lanes[lane].step, sweep::id_of(setup_.job.problem, block))};
     }
   }
 }

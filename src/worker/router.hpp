@@ -1,17 +1,16 @@
-// Carries messages between blocks, on this node and off it, and makes up for an unreliable network.
+// Carries messages between this node's blocks and other nodes', over an unreliable network.
 //
 // A block that has waited asks its peers which of its messages they have sent, and asks for those
 // again that did not come before the answer. So nothing is sent twice merely because a link is
-// slow.
+// slow. A block is never more than one message ahead of a neighbour in a lane, so the last two that
+// it sent on a link are enough to make up for the network.
 #pragma once
 
-#include <functional>
 #include <map>
-#include <memory>
 #include <variant>
 
 #include "protocol/orders.hpp"
-#include "worker/mailbox.hpp"
+#include "worker/block_tasks.hpp"
 
 namespace adhex::worker {
 
@@ -39,11 +38,11 @@ GhostPacket decode_ghosts(const Bytes& bytes);
 
 class Router {
  public:
-  /// complete(block) is called to answer a block's Await. `setup` must outlive it.
-  Router(Host& host, JobId job, Epoch epoch, const Setup& setup,
-         std::function<void(std::size_t block)> complete);
+  /// `setup` and `tasks` must outlive it.
+  Router(Host& host, JobId job, Epoch epoch, const Setup& setup, BlockTasks& tasks);
 
-  void await(std::size_t block, sweep::Await& await);
+  /// Those of a block's messages that leave the node.
+  void send(std::size_t block, std::vector<halo::Message> messages);
   void hear(const NodeName& from, GhostPacket packet);
 
   /// Asks after overdue messages. Call it periodically.
@@ -54,18 +53,19 @@ class Router {
 
  private:
   struct Lane {
-    Mailbox mailbox;
-    bool awaited = false;  ///< Whether the block can't go on without its transfer.
+    std::map<Index, std::vector<halo::Message>> sent;  ///< By direction.
     Duration since{};
+    int step = 0;  ///< Of the last transfer.
     int repeats = 0;
+
+    void keep(const halo::Message& message);
+    /// Null unless it was sent lately.
+    const halo::Message* find_sent(const halo::Name& name) const;
   };
 
   std::size_t index_of(BlockId block) const { return sweep::index_of(setup_.job.problem, block); }
-  /// Null if the block is on another node.
+  /// Null unless the block is here, and has sent to another node.
   Lane* find_lane(BlockId block, const halo::Name& name);
-  void start(std::size_t block, sweep::Transfer& transfer);
-  void deliver(halo::Message message);
-  void finish_transfer(std::size_t block, Lane& lane);
   void send(const NodeName& to, std::variant<Delivery, Query> body);
   void answer(const NodeName& from, const Query& query);
 
@@ -73,7 +73,7 @@ class Router {
   JobId job_;
   Epoch epoch_;
   const Setup& setup_;
-  std::function<void(std::size_t)> complete_;
+  BlockTasks& tasks_;
   std::map<std::size_t, std::array<Lane, halo::lanes>> blocks_;
   /// For each peer that blocks are waiting for, since when.
   std::map<NodeName, Duration> overdue_;

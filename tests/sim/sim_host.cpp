@@ -99,6 +99,13 @@ void SimHost::hang(Task task) {
   });
 }
 
+void SimHost::conclude(const Task& task, Duration spent) {
+  if (!task.then) return task.done ? task.done(spent) : void();
+  Sequel sequel = task.then(spent);
+  std::ranges::move(sequel.tasks, std::back_inserter(waiting_));
+  if (sequel.done) after(world_.random.up_to(Duration(20)), std::move(sequel.done));
+}
+
 // A real task works all through its time. Here it works at the start or at the end, by chance, so
 // that the event thread can't rely on either.
 void SimHost::start_tasks() {
@@ -117,7 +124,7 @@ void SimHost::start_tasks() {
     after(spent, [this, task = std::move(task), spent, early] {
       if (!early) perform(task);
       --running_;
-      if (task.done) task.done(spent);
+      conclude(task, spent);
       start_tasks();
     });
   }

@@ -68,6 +68,7 @@ class SimHost final : public Host {
   void start_tasks();
   Task take_task();
   void hang(Task task);
+  void conclude(const Task& task, Duration spent);
 
   World& world_;
   NodeName name_;

@@ -40,7 +40,9 @@ struct Blocks {
     std::map<std::pair<BlockId, Index>, Message> wire;
     for (BlockId id = 0; id < cells.size(); ++id) {
       const Array array{values[id].data(), deep};
-      for (Message& message : exchanges[id].send(occasion, {{array}}, ledger)) {
+      std::vector<Message> out;
+      exchanges[id].send(occasion, {{array}}, ledger, out);
+      for (Message& message : out) {
         const std::pair key(message.name.target, message.name.direction);
         if (tamper) tamper(message);
         ASSERT_TRUE(wire.emplace(key, message).second);
@@ -48,7 +50,9 @@ struct Blocks {
     }
     for (BlockId id = 0; id < cells.size(); ++id) {
       std::vector<Message> in;
-      for (const Name& name : exchanges[id].expected(occasion)) {
+      std::vector<Name> expected;
+      exchanges[id].expect(occasion, expected);
+      for (const Name& name : expected) {
         in.push_back(wire.extract({id, name.direction}).mapped());
       }
       const Array array{values[id].data(), deep};
@@ -147,7 +151,8 @@ TEST(Exchange, RefusesAnotherStepsOrDirectionsValuesUnderTheRightName) {
     blocks.set([](BlockId, Index) { return 0.0; });
     Ledger unused;
     const Array array{blocks.values[13].data()};
-    const auto stale = blocks.exchanges[13].send({.step = other_step ? 4 : 8}, {{array}}, unused);
+    std::vector<Message> stale;
+    blocks.exchanges[13].send({.step = other_step ? 4 : 8}, {{array}}, unused, stale);
     const auto swap = [&](Message& message) {
       if (message.name.source != 13 || message.name.direction != stale[0].name.direction) return;
       message.values = stale[other_step ? 0 : 25].values;

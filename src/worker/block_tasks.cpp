@@ -1,0 +1,208 @@
+#include "worker/block_tasks.hpp"
+
+#include <algorithm>
+
+#include "protocol/footprint.hpp"
+
+namespace adhex::worker {
+
+Fault fault_of(const std::exception& error, const NodeName& node) {
+  if (dynamic_cast<const Failure*>(&error) != nullptr) return {Fault::Kind::refused, error.what()};
+  if (dynamic_cast<const std::bad_alloc*>(&error) != nullptr)
+    return {Fault::Kind::unsound, node + " ran out of memory"};
+  return {Fault::Kind::unsound, error.what()};
+}
+
+BlockTasks::BlockTasks(Host& host, JobId job, const Setup& setup, Listeners listeners)
+    : host_(host), node_(host.name()), job_(job), listeners_(std::move(listeners)) {
+  const model::Problem& problem = setup.job.problem;
+  const double tasks = 3.0 * problem.rounds() * static_cast<double>(problem.beats.size());
+  for (std::size_t index = 0; index < setup.placement.node_of_block.size(); ++index) {
+    if (setup.placement.of(index) != node_) continue;
+    const model::BlockInfo& info = problem.blocks[sweep::original_of(problem, index)];
+    Member& member = members_[index];
+    member.index = index;
+    member.cost = estimated_seconds(setup.job, info) / tasks;
+    member.round_cell_steps = info.cells * problem.round_steps;
+    member.tallies.slowest_tick = 0;
+    by_id_.resize(sweep::id_of(problem, index) + 1);
+    by_id_.back() = &member;
+  }
+}
+
+bool BlockTasks::Member::wake() {
+  if (!waiting || !mailboxes[awaited.value()].complete()) return false;
+  waiting = false;
+  return true;
+}
+
+/// A block that mostly sleeps spends its time on ghosts and bookkeeping, and tells nothing of the
+/// machine.
+void BlockTasks::Member::account(Duration took) {
+  const sweep::Spent spent = std::exchange(block->context().spent, {});
+  const double named = spent.computing + spent.recomputing + spent.packing + spent.saving;
+  tallies.effort.add({.computing = spent.computing,
+                      .recomputing = spent.recomputing,
+                      .packing = spent.packing,
+                      .saving = spent.saving,
+                      .other = std::max(seconds(took) - named, 0.0),
+                      .cell_steps = spent.cell_steps,
+                      .dense_cell_steps = spent.dense_cell_steps});
+  tallies.busy += took;
+  tallies.slowest_tick = tallies.fastest_tick = block->context().tick;
+  if (4 * spent.cell_steps < round_cell_steps) return;
+  tallies.timed_cell_steps += static_cast<double>(spent.cell_steps);
+  tallies.timed_seconds += std::max(seconds(took) - spent.packing - spent.saving, 0.0);
+}
+
+Task BlockTasks::task_of(Member& member) {
+  return {
+      .work = [this, &member] { work(member); },
+      .group = job_,
+      .rank = member.tasks++,
+      .cost = member.cost,
+      .overdue = [self = shared_from_this(), &member] { self->listeners_.overdue(member.index); },
+      .then = [self = shared_from_this(),
+               &member](Duration took) { return self->end_task(member, took); }};
+}
+
+void BlockTasks::work(Member& member) const {
+  try {
+    {
+      const std::lock_guard lock(member.mutex);
+      member.block->context().save_plan = member.save_plan;
+      if (const auto lane = std::exchange(member.awaited, {})) member.mailboxes[*lane].collect();
+    }
+    member.stop = {member.block->resume()};
+  } catch (const std::exception& error) {
+    member.stop = {.fault = fault_of(error, node_)};
+  }
+}
+
+/// Returns the messages for other nodes.
+std::vector<halo::Message> BlockTasks::hand_over(const sweep::Await& await,
+                                                 std::vector<Task>& woken) {
+  std::vector<halo::Message> remote;
+  for (sweep::Transfer* transfer : await.fresh) {
+    const std::size_t lane = halo::lane_of(transfer->occasion.pass);
+    for (halo::Message& message : transfer->out) {
+      Member* target = find(message.name.target);
+      if (target == nullptr) {
+        remote.push_back(std::move(message));
+        continue;
+      }
+      std::unique_lock lock(target->mutex);
+      target->mailboxes[lane].accept(std::move(message));
+      if (!target->wake()) continue;
+      lock.unlock();
+      woken.push_back(task_of(*target));
+    }
+    transfer->out.clear();
+  }
+  return remote;
+}
+
+Sequel BlockTasks::end_task(Member& member, Duration took) {
+  Sequel sequel;
+  const auto* await = std::get_if<sweep::Await*>(member.stop.request);
+  std::vector<halo::Message> remote;
+  if (await != nullptr) remote = hand_over(**await, sequel.tasks);
+
+  std::unique_lock lock(member.mutex);
+  member.account(took);
+  if (await == nullptr || member.closed) {
+    member.stop.after_close = member.closed;
+    sequel.done = [self = shared_from_this(), &member] {
+      self->listeners_.stopped(member.index, Stop(member.stop));
+    };
+    return sequel;
+  }
+  for (sweep::Transfer* transfer : (*await)->fresh) {
+    member.mailboxes[halo::lane_of(transfer->occasion.pass)].open(*transfer);
+  }
+  member.awaited = (*await)->lane;
+  member.waiting = true;
+  const bool goes_on = member.wake();
+  lock.unlock();
+
+  if (goes_on) sequel.tasks.push_back(task_of(member));
+  if (remote.empty()) return sequel;
+  sequel.done = [self = shared_from_this(), &member, remote = std::move(remote)]() mutable {
+    self->listeners_.send(member.index, std::move(remote));
+  };
+  return sequel;
+}
+
+void BlockTasks::start(std::size_t index, sweep::Block& block) {
+  Member& member = members_.at(index);
+  member.block = &block;
+  resume(index);
+}
+
+void BlockTasks::resume(std::size_t index) { host_.compute(task_of(members_.at(index))); }
+
+void BlockTasks::set_tick(int tick) {
+  for (auto& [index, member] : members_) {
+    const std::lock_guard lock(member.mutex);
+    member.tallies.slowest_tick = member.tallies.fastest_tick = tick;
+  }
+}
+
+std::vector<std::size_t> BlockTasks::close() {
+  std::vector<std::size_t> waiting;
+  for (auto& [index, member] : members_) {
+    const std::lock_guard lock(member.mutex);
+    member.closed = true;
+    if (std::exchange(member.waiting, false)) waiting.push_back(index);
+  }
+  return waiting;
+}
+
+void BlockTasks::deliver(halo::Message message) {
+  Member* target = find(message.name.target);
+  if (target == nullptr) return;
+  std::unique_lock lock(target->mutex);
+  Mailbox& mailbox = target->mailboxes[halo::lane_of(message.name.occasion.pass)];
+  if (!mailbox.lacks(message.name)) return;
+  mailbox.accept(std::move(message));
+  if (!target->wake()) return;
+  lock.unlock();
+  host_.compute(task_of(*target));
+}
+
+bool BlockTasks::lacks(const halo::Name& name) const {
+  const Member* target = find(name.target);
+  if (target == nullptr) return false;
+  const std::lock_guard lock(target->mutex);
+  return target->mailboxes[halo::lane_of(name.occasion.pass)].lacks(name);
+}
+
+std::vector<halo::Name> BlockTasks::missing(std::size_t index, std::size_t lane) const {
+  const Member& member = members_.at(index);
+  const std::lock_guard lock(member.mutex);
+  return member.mailboxes[lane].missing();
+}
+
+void BlockTasks::set_save_plan(const sweep::SavePlan& plan) {
+  for (auto& [index, member] : members_) {
+    const std::lock_guard lock(member.mutex);
+    member.save_plan = plan;
+  }
+}
+
+Tallies BlockTasks::tallies() const {
+  Tallies all;
+  for (const auto& [index, member] : members_) {
+    const std::lock_guard lock(member.mutex);
+    const Tallies& own = member.tallies;
+    all.effort.add(own.effort);
+    all.busy += own.busy;
+    all.timed_cell_steps += own.timed_cell_steps;
+    all.timed_seconds += own.timed_seconds;
+    all.slowest_tick = std::min(all.slowest_tick, own.slowest_tick);
+    all.fastest_tick = std::max(all.fastest_tick, own.fastest_tick);
+  }
+  return all;
+}
+
+}  // namespace adhex::worker
