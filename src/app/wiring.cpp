@@ -6,6 +6,7 @@
 
 #include <thread>
 
+#include "base/pages.hpp"
 #include "control/memory_records.hpp"
 #include "etcd/keeper.hpp"
 #include "node/node.hpp"
@@ -44,7 +45,8 @@ control::NodeSettings node_settings(const os::ClusterConfig& cluster, const Node
                                  .expected_nodes = static_cast<std::uint32_t>(cluster.nodes.size()),
                                  .memory = memory.for_jobs,
                                  .most_piece_bytes = memory.for_pieces,
-                                 .silence = cluster.silence};
+                                 .silence = cluster.silence,
+                                 .has_memory = has_memory};
   for (const NodeName& keeper : cluster.keepers) {
     settings.seeds.emplace(keeper, cluster.find(keeper)->address);
   }

@@ -56,6 +56,17 @@ void release_spare_memory() {
   malloc_trim(0);
 }
 
+bool has_memory() {
+  const auto can_map = [] {
+    constexpr std::size_t bytes = 16 << 20;
+    void* memory = mmap(nullptr, bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+    return memory != MAP_FAILED && munmap(memory, bytes) == 0;
+  };
+  if (can_map()) return true;
+  release_spare_memory();
+  return can_map();
+}
+
 Pages::Pages(std::size_t count, bool zeroed) : size_(count) {
   if (count == 0) return;
   data_ = Spares::all().take(count);

@@ -37,4 +37,7 @@ class Pages {
 /// Gives all freed memory back to the system: that of Pages, and the heap's.
 void release_spare_memory();
 
+/// Whether the system still gives this process some, if need be in place of what is spare.
+bool has_memory();
+
 }  // namespace adhex

@@ -4,6 +4,11 @@
 
 namespace adhex::control {
 
+Bytes padding() {
+  static const Bytes zeros = Bytes::copy(std::string(16 << 10, '\0'));
+  return zeros;
+}
+
 void send(Host& host, const NodeName& to, const Message& message) {
   host.send(to, Channel::cluster, encode(message));
 }

@@ -20,6 +20,16 @@ struct Seek {
   ADHEX_FIELDS(address)
 };
 
+/// Makes a message longer than a jumbo frame, so that it is lost wherever long packets are.
+Bytes padding();
+
+/// How far a node is on the way from a cluster of one machine to one of several.
+enum class Copies : std::uint8_t {
+  two,
+  one,         ///< It still takes one copy of a piece for enough.
+  second_due,  ///< It holds pieces from that time which lack their second copy.
+};
+
 /// What a node is, and can do.
 struct Offer {
   std::string address;
@@ -30,7 +40,9 @@ struct Offer {
   std::map<std::string, std::string> equations;  ///< Their versions, by name.
   bool drained = false;                          ///< It has handed everything on.
   bool keeper = false;
-  ADHEX_FIELDS(address, machine, incarnation, capacity, numerics, equations, drained, keeper)
+  Copies copies = Copies::two;
+  ADHEX_FIELDS(address, machine, incarnation, capacity, numerics, equations, drained, keeper,
+               copies)
 };
 
 /// A moment on a leader's clock. A message that repeats it was sent later.
@@ -40,19 +52,21 @@ struct Stamp {
   ADHEX_FIELDS(term, time)
 };
 
-/// Without a fresh stamp, the answer is a Challenge. So a node that can't hear, or a process that
-/// has died since, is not admitted.
+/// Without a fresh stamp, the answer is a Challenge. So a node that can't hear or loses long
+/// packets, or a process that has died since, is not admitted.
 struct Join {
   Offer offer;
   Stamp stamp;
   /// Of the last news that it had. A node is not admitted while it may hold another life's jobs.
   std::uint64_t life = 0;
-  ADHEX_FIELDS(offer, stamp, life)
+  Bytes padding;
+  ADHEX_FIELDS(offer, stamp, life, padding)
 };
 
 struct Challenge {
   Stamp stamp;
-  ADHEX_FIELDS(stamp)
+  Bytes padding;
+  ADHEX_FIELDS(stamp, padding)
 };
 
 /// To a node's parent in the tree. The answer is a StateUpdate.
@@ -73,7 +87,8 @@ struct Probe {
   Stamp stamp;
   std::vector<NodeName> route;
   std::uint32_t hop = 0;
-  ADHEX_FIELDS(stamp, route, hop)
+  Bytes padding;
+  ADHEX_FIELDS(stamp, route, hop, padding)
 };
 
 /// To the job's driver. Only this incarnation of its node may take it, and only once.
@@ -145,14 +160,16 @@ struct Review {
 struct Echo {
   std::uint64_t mark = 0;            ///< A hash of that message's first bytes.
   double disk_seconds_per_byte = 0;  ///< Of the node that answers; 0 if it has written nothing.
-  ADHEX_FIELDS(mark, disk_seconds_per_byte)
+  bool saving = false;               ///< Pieces share its link just now, so the time says little.
+  ADHEX_FIELDS(mark, disk_seconds_per_byte, saving)
 };
 
-/// To the leader.
+/// To the leader, twice a second while anything is amiss, and once more when nothing is.
 struct HealthReport {
   std::vector<NodeName> slow_links;  ///< Ghosts take far longer to these than to other peers.
   bool slow_disk = false;            ///< The sender's own.
-  ADHEX_FIELDS(slow_links, slow_disk)
+  std::optional<Defect> defect;
+  ADHEX_FIELDS(slow_links, slow_disk, defect)
 };
 
 using Message =

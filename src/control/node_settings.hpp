@@ -3,6 +3,7 @@
 
 #include <chrono>
 #include <cstdint>
+#include <functional>
 #include <map>
 #include <optional>
 #include <string>
@@ -29,6 +30,8 @@ struct NodeSettings {
   double speed = 1;                               ///< See Capacity::speed.
   /// How long a node may be silent before it is suspected. It grows after false suspicions.
   Duration silence = std::chrono::milliseconds(1500);
+  /// Whether the system gives this process more memory.
+  std::function<bool()> has_memory = [] { return true; };
 };
 
 }  // namespace adhex::control

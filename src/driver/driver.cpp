@@ -175,7 +175,9 @@ double Driver::seconds_to_wait_for_holders() const {
 
 void Driver::handle(const Fault& fault) {
   if (fault.kind == Fault::Kind::refused) refuse("{}", fault.message);
-  if (fault.kind == Fault::Kind::unsound) throw halo::Unsound(fault.message);
+  if (fault.kind == Fault::Kind::unsound)
+    return end_epoch(
+        {.cause = fault.message, .unsound = true, .out_of_memory = fault.out_of_memory});
   if (!missing_since_) missing_since_ = host_.now();
   const bool lost = fault.kind == Fault::Kind::lost;
   const double patience = lost ? seconds(assignment_.silence) : seconds_to_wait_for_holders();

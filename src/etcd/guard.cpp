@@ -14,6 +14,7 @@ constexpr Duration short_silence = 1s;
 constexpr Duration gossip_period = 2s;
 constexpr Duration remember_period = 30s;
 constexpr Duration canvass_time = 3s;
+constexpr Duration reread_period = 10s;
 constexpr Duration longest_backoff = 30s;
 /// For a quorum that fails to form although every keeper answers.
 constexpr Duration stall_limit = 15s;
@@ -21,6 +22,12 @@ constexpr Duration stall_limit = 15s;
 constexpr Duration catch_up_limit = 120s;
 /// For the other keepers to hear of a damaged member before it is given up.
 constexpr Duration damage_notice = 2s;
+/// For a member that has served, and has stopped while others go on.
+constexpr Duration lag_limit = 4s;
+/// A node whose member has lagged is the last choice for a seat for this long.
+constexpr Duration lag_remembered = 45s;
+/// Two seats need both keepers, so a third is kept this many times as long if nobody can take it.
+constexpr int patiences_without_candidate = 60;
 
 const Report* first_damaged(const Roster& roster, const Reports& reports) {
   for (const Seat& seat : roster.seats) {
@@ -74,7 +81,10 @@ Guard::Guard(Host& host, Replica& replica, GuardSettings settings)
   tick({});
 }
 
-RecordsHealth Guard::health() const { return {nodes_of(holding_.known.seats), warning_}; }
+RecordsHealth Guard::health() const {
+  return {nodes_of(holding_.known.seats), warning_,
+          lagged_at_ && host_.now() - *lagged_at_ < lag_remembered};
+}
 
 void Guard::set_view(const View& view) {
   view_ = view;
@@ -250,8 +260,9 @@ void Guard::consider_founding(const Reports& reports, Duration period) {
   const Verdict& verdict = life_.verdict;
   if (verdict.kind == Verdict::Kind::canvass) life_.canvassed += period;
   if (verdict.kind == Verdict::Kind::served) life_.canvassed = {};
-  life_.unserved = verdict.kind == Verdict::Kind::lost ? life_.unserved + period : Duration{};
-  if (holding_.damaged && life_.unserved > longest_backoff) {
+  // The verdict wavers whenever another keeper reads its disk again, which must not put this off.
+  life_.unserved = verdict.kind == Verdict::Kind::served ? Duration{} : life_.unserved + period;
+  if (holding_.damaged && verdict.kind == Verdict::Kind::lost && life_.unserved > reread_period) {
     return begin_life({});  // To read the disk again: it may only have been full.
   }
   if (verdict.kind != Verdict::Kind::found || verdict.source != host_.name()) return;
@@ -279,7 +290,20 @@ void Guard::enter(const Launch& launch) {
   replica_.start(report().seat, launch);
 }
 
+/// A disk that hangs may hold up the very call that would show it.
+void Guard::look_for_lag(const Reports& reports, Duration period) {
+  life_.unanswered = life_.busy ? life_.unanswered + period : Duration{};
+  if (life_.state == State::serving && life_.unanswered > lag_limit) life_.state = State::waiting;
+  const auto serves = [&](const auto& other) {
+    return other.first != host_.name() && other.second.state == State::serving;
+  };
+  const bool lags = life_.state != State::serving && std::ranges::any_of(reports, serves);
+  life_.lag = lags ? life_.lag + period : Duration{};
+  if (life_.lag > (life_.has_served ? lag_limit : catch_up_limit / 2)) lagged_at_ = host_.now();
+}
+
 void Guard::watch(const Reports& reports, Duration period) {
+  look_for_lag(reports, period);
   const bool excused = life_.state == State::serving || anyone_is(State::seeding, reports);
   life_.unserved = excused ? Duration{} : life_.unserved + period;
   if (!life_.damage.empty()) life_.damaged_for += period;
@@ -333,6 +357,7 @@ void Guard::inspected(const Standing& standing) {
   }
   life_.state = State::serving;
   life_.has_served = true;
+  lagged_at_.reset();
   failure_.clear();
   backoff_ = {};
   life_.damage = standing.damage;
@@ -378,7 +403,8 @@ void Guard::tend(const Standing& standing) {
                       standing.members,
                       survey_.reports(),
                       survey_.silent_for(short_silence),
-                      survey_.silent_for(settings_.patience)};
+                      survey_.silent_for(settings_.patience),
+                      survey_.silent_for(patiences_without_candidate * settings_.patience)};
   if (const auto change = next_change(now, view_, settings_.origin)) {
     replica_.change(*change, standing,
                     in_this_life([this, change](const std::optional<Roster>& roster) {

@@ -55,9 +55,11 @@ class Guard {
     Launch launch;
     Seed seed = Seed::own_copy;
     bool has_served = false;
-    bool busy = false;     ///< A call to the replica is under way.
-    Duration unserved{};   ///< Counted in ticks, so that a pause of this node adds nothing.
-    Duration canvassed{};  ///< Likewise.
+    bool busy = false;      ///< A call to the replica is under way.
+    Duration unserved{};    ///< Counted in ticks, so that a pause of this node adds nothing.
+    Duration canvassed{};   ///< Likewise.
+    Duration unanswered{};  ///< Of the call to the replica.
+    Duration lag{};         ///< For which others have served, and it has not.
     Verdict verdict;
     std::string damage;
     Duration damaged_for{};
@@ -80,6 +82,7 @@ class Guard {
   void consider_founding(const Reports& reports, Duration period);
   void enter(const Launch& launch);
 
+  void look_for_lag(const Reports& reports, Duration period);
   void watch(const Reports& reports, Duration period);
   std::optional<std::string> reason_to_end(const Reports& reports) const;
   void inspected(const Standing& standing);
@@ -110,6 +113,7 @@ class Guard {
   std::string failure_;  ///< Of the disk or of etcd, until this node serves.
   std::string warning_;
   Duration backoff_{};
+  std::optional<Duration> lagged_at_;
   Duration remembered_at_{};
   Duration gossiped_at_{};
   Lifetime lifetime_;

@@ -41,6 +41,7 @@ RealReplica::RealReplica(os::RealHost& host, Server server, Folder folder, Tls t
 RealReplica::~RealReplica() { stopping_ = true; }
 
 void RealReplica::open(std::function<void(std::optional<Holding>, std::string)> done) {
+  ++openings_;
   const auto work = [this, table = table_] {
     if (!std::exchange(damage_, {}).empty() && is_alone_) rescue_lone_member(*table);
     return read_disk();
@@ -194,12 +195,14 @@ Copy RealReplica::read_seed(Seed seed) const {
 }
 
 void RealReplica::seed(Seed seed, std::function<void(bool)> done) {
-  const auto work = [this, seed, table = table_, roster = launch_.roster] {
+  const auto work = [this, seed, table = table_, roster = launch_.roster,
+                     opening = openings_.load()] {
     Copy first = read_seed(seed);
     const auto can_go_on = [&] {
-      return stopping_ || process_->exit_code() || has_leader(gateway_);
+      return stopping_ || openings_ != opening || process_->exit_code() || has_leader(gateway_);
     };
     os::wait_until(can_go_on, election_limit);
+    if (openings_ != opening) fail("its member has been given up");
     if (seed != Seed::own_copy) {
       first.records.emplace_back(setback_prefix + std::to_string(roster.position.generation),
                                  Bytes());

@@ -48,6 +48,7 @@ class RealReplica final : public Replica {
   const Tls tls_;
   Gateway& gateway_;
   std::atomic<bool> stopping_ = false;
+  std::atomic<int> openings_ = 0;  ///< Each gives up the member, so nothing need wait for that.
 
   // Of the event thread.
   std::shared_ptr<Table> table_;

@@ -122,7 +122,7 @@ os::Command Server::member(const Seat& self, const Launch& launch, const Tls& tl
              // etcd's own check refuses any change for 5 s after one. next_change() checks instead.
              "--strict-reconfig-check=false",
              // A member that was starved or cut off can't depose a leader that the others hear.
-             "--pre-vote", "--heartbeat-interval=100", "--election-timeout=1000"});
+             "--pre-vote", "--heartbeat-interval=50", "--election-timeout=500"});
   return member;
 }
 

@@ -18,6 +18,9 @@ constexpr Duration bulk_timeout = 30s;
 constexpr std::size_t batch_bytes = std::size_t{4} << 20;
 constexpr std::size_t largest_batch = 1000;
 constexpr int revision_bits = 36;
+/// In place of a revision: whatever this member has. After an election, etcd 3.4 can hold up all
+/// linearizable reads for 6 s, while it takes writes. So the calls that others wait for make none.
+constexpr std::int64_t as_held = -1;
 
 std::string generation_key(std::int64_t generation) {
   return fmt::format("generation/{}", generation);
@@ -41,13 +44,14 @@ bool succeeded(const Json& reply) { return reply.value("succeeded", false); }
 }  // namespace
 
 std::vector<Record> Table::load(const std::string& prefix) {
-  Range range = read(records_prefix + prefix, 0, call_timeout);
+  catch_up();
+  Range range = read(records_prefix + prefix, as_held, call_timeout);
   confirm(range.header, call_timeout);
   return records_in(std::move(range));
 }
 
 std::vector<Record> Table::peek(const std::string& prefix) {
-  return records_in(read(records_prefix + prefix, 0, call_timeout));
+  return records_in(read(records_prefix + prefix, as_held, call_timeout));
 }
 
 std::vector<Record> Table::records_in(Range range) const {
@@ -74,9 +78,15 @@ Committed Table::commit(const Transaction& transaction, Duration timeout) {
   return {Committed::Status::done, widen(number_at(reply.at("header"), "revision"))};
 }
 
+/// The confirmation brings the member up to date, so a roster that is still the same was current.
 std::optional<VersionedRoster> Table::roster() {
-  const Range range = read(roster_key, 0, call_timeout);
-  if (!range.records.empty()) confirm(range.header, call_timeout);
+  Range range = read(roster_key, as_held, call_timeout);
+  while (!range.records.empty()) {
+    confirm(range.header, call_timeout);
+    Range again = read(roster_key, as_held, call_timeout);
+    if (again.records.at(0).revision == range.records.front().revision) break;
+    range = std::move(again);
+  }
   return roster_in(range);
 }
 
@@ -145,18 +155,18 @@ Json Table::walk(const std::string& prefix, std::int64_t revision, Duration time
   Joiner joiner(each);
   for (Pager pager(prefix); !pager.done();) {
     Json request = pager.request();
-    request["revision"] = std::to_string(revision);
+    request["revision"] = std::to_string(std::max<std::int64_t>(revision, 0));
     request["serializable"] = revision != 0;
     Json page;
     try {
-      page = revision == 0 ? gateway_.call_in_term("kv/range", request, timeout)
+      page = revision <= 0 ? gateway_.call_in_term("kv/range", request, timeout)
                            : gateway_.call("kv/range", request, bulk_timeout);
     } catch (const Failure& failure) {
       if (pager.shrink(failure)) continue;
       throw;
     }
     if (header.is_null()) header = page.at("header");
-    if (revision == 0) revision = number_at(header, "revision");
+    if (revision <= 0) revision = number_at(header, "revision");
     std::size_t bytes = 1;
     for (const Json& pair : page["kvs"]) bytes += joiner.add(pair);
     page.value("more", false) ? pager.go_past(bytes_at(page["kvs"].back(), "key"), bytes)
@@ -181,6 +191,12 @@ Json Table::transact(Json conditions, Json operations, Duration timeout) {
   conditions.push_back(compare(generation_key(generation_), "GREATER", 0));
   return gateway_.call_in_term(
       "kv/txn", {{"compare", std::move(conditions)}, {"success", std::move(operations)}}, timeout);
+}
+
+/// A member answers a write once it has applied all before it. This one's condition never holds.
+void Table::catch_up() {
+  transact(Json::array({compare(confirmation_key, "EQUAL", -1)}), put(confirmation_key, ""),
+           call_timeout);
 }
 
 /// A new leader may take a write before it learns what its predecessor committed. Hence the terms.

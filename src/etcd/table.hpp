@@ -70,6 +70,7 @@ class Table {
   std::optional<VersionedRoster> roster_in(const Range& range) const;
   Json transact(Json conditions, Json operations, Duration timeout);
   void confirm(Json header, Duration timeout);
+  void catch_up();
   std::int64_t widen(std::int64_t revision) const;
   std::int64_t narrow(std::int64_t revision) const;
 

@@ -56,8 +56,25 @@ bool is_my_turn(const Situation& now, const View& view) {
   return true;
 }
 
-/// Finishes what a change left half done, and takes out members that are gone.
-std::optional<Change> repair(const Situation& now) {
+bool is_sound(const View& view, const NodeName& node) {
+  const Member* member = find_member(view, node);
+  return member == nullptr || (!member->defect && member->state != Member::State::down);
+}
+
+bool should_lose(const Seat& seat, const Situation& now, const View& view) {
+  const Roster& roster = now.launch.roster;
+  if (has_ended(seat, now.launch.founder, now.reports) || now.long_lost.contains(seat.node))
+    return true;
+  const bool lost = now.lost.contains(seat.node);
+  const bool lags = state_of(seat, now.reports) == State::waiting && !is_sound(view, seat.node);
+  if (!lost && !lags) return false;
+  if (lost && (roster.seats.size() > 3 || is_leaving(view, seat.node))) return true;
+  const std::vector<NodeName> others = candidates(roster, view);
+  return !others.empty() && is_sound(view, others.front());
+}
+
+/// Finishes what a change left half done, and takes out members that are gone or do not serve.
+std::optional<Change> repair(const Situation& now, const View& view) {
   const Roster& roster = now.launch.roster;
   for (const Life life : now.members) {
     if (!roster.has(life)) return Change{Kind::remove, {.life = life}};
@@ -69,9 +86,7 @@ std::optional<Change> repair(const Situation& now) {
   }
   if (roster.seats.size() < 3) return std::nullopt;  // Both of two answered just now.
   for (const Seat& seat : roster.seats) {
-    if (has_ended(seat, now.launch.founder, now.reports) || now.lost.contains(seat.node)) {
-      return Change{Kind::remove, seat};
-    }
+    if (should_lose(seat, now, view)) return Change{Kind::remove, seat};
   }
   return std::nullopt;
 }
@@ -131,6 +146,8 @@ std::vector<NodeName> candidates(const Roster& roster, const View& view) {
       nodes.push_back(member.name);
     }
   }
+  const auto sound = [&](const NodeName& node) { return is_sound(view, node); };
+  if (std::ranges::any_of(nodes, sound)) std::erase_if(nodes, std::not_fn(sound));
   return nodes;
 }
 
@@ -140,7 +157,7 @@ bool has_vacancy(const Roster& roster, const View& view, const Origin& origin) {
 
 std::optional<Change> next_change(const Situation& now, const View& view, const Origin& origin) {
   if (!is_my_turn(now, view)) return std::nullopt;
-  if (auto change = repair(now)) return change;
+  if (auto change = repair(now, view)) return change;
 
   const Roster& roster = now.launch.roster;
   const bool all_serve = std::ranges::all_of(roster.seats, [&](const Seat& seat) {

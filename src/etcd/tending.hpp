@@ -38,9 +38,11 @@ struct Situation {
   Reports reports;
   std::set<NodeName> silent;  ///< For a second or more.
   std::set<NodeName> lost;    ///< Silent for longer than the cluster's patience.
+  std::set<NodeName> long_lost;
 };
 
-/// The nodes that could take a seat, on machines that have none.
+/// The nodes that could take a seat, on machines that have none. Those with a defect count only
+/// if there is no other.
 std::vector<NodeName> candidates(const Roster& roster, const View& view);
 
 /// Whether another keeper should be added, if there is a candidate.

@@ -175,7 +175,7 @@ jobs::Reply CallHandler::take(const Open& open, std::vector<Hash> missing, bool 
               record->summary.id);
   }
   return jobs::Submitted{record->summary.id, record->summary.queue,
-                         !context_.members.single_machine()};
+                         !context_.members.lacks_second_copies()};
 }
 
 CallHandler::Served CallHandler::serve(Open& open, const jobs::Status& call) {

@@ -13,6 +13,8 @@ namespace {
 // A job is refused once its checks have failed this often.
 constexpr int most_unsound_in_a_row = 3;
 constexpr int most_unsound = 20;
+/// Running out of memory on more nodes than this is the job's own fault.
+constexpr std::size_t most_nodes_avoided = 16;
 
 }  // namespace
 
@@ -28,6 +30,8 @@ Epochs::Epochs(Host& host, Recorder& recorder, Publisher& publisher, MemberTable
 }
 
 void Epochs::begin(LiveJob& live, Placement placement, std::vector<Share> shares) {
+  ADHEX_CHECK(!live.run.active && shares.size() == placement.nodes.size());
+  for (const NodeName& node : placement.nodes) ADHEX_CHECK(members_.answers(node));
   job_table_.begin_epoch(live, std::move(placement), std::move(shares));
   spdlog::info("job {} begins epoch {} on {} nodes, driven by {}", live.id, live.run.epoch,
                live.run.placement.nodes.size(), live.run.placement.nodes.front());
@@ -89,13 +93,10 @@ void Epochs::lose(const NodeName& node, const std::string& cause, Duration ago) 
   for (auto& [id, live] : job_table_.live()) {
     const std::vector<NodeName>& nodes = live.run.placement.nodes;
     if (!live.run.active || std::ranges::find(nodes, node) == nodes.end()) continue;
-    // After a power cut, each node that came back would otherwise cost an epoch of its own.
-    if (host_.now() - live.placed_at < detector_.silence()) {
-      for (const NodeName& other : nodes) detector_.suspect(other, {});
+    // Nodes often fail together. The next epoch begins once each of the others has answered.
+    for (const NodeName& other : nodes) {
+      if (other != node) detector_.suspect(other, {});
     }
-    // A death is found sooner than a silence. Two heartbeats more find those that came with it.
-    const bool died = ago > Duration{} && ago < detector_.silence();
-    if (died) live.not_before = host_.now() + detector_.silence() / 3;
     live.lost_node = node;
     interrupt(live, cause, ago);
   }
@@ -167,8 +168,18 @@ void Epochs::take(LiveJob& live, const NodeName& from, const Progress& progress)
   });
 }
 
+/// Returns whether the node is to blame, and not the job.
+bool Epochs::avoid(LiveJob& live, const NodeName& node) {
+  const MemberEntry* member = members_.find(node);
+  if (member != nullptr && member->has(Defect::Kind::memory)) return true;
+  live.avoiding = true;
+  return live.out_of_memory_on.size() < most_nodes_avoided &&
+         live.out_of_memory_on.insert(node).second;
+}
+
 void Epochs::take(LiveJob& live, const Trouble& trouble) {
-  if (trouble.unsound) {
+  const bool excused = trouble.out_of_memory && avoid(live, *trouble.out_of_memory);
+  if (trouble.unsound && !excused) {
     ++live.run.unsound;
     if (++live.run.unsound_in_a_row >= most_unsound_in_a_row || live.run.unsound >= most_unsound) {
       const std::string reason =
@@ -181,6 +192,7 @@ void Epochs::take(LiveJob& live, const Trouble& trouble) {
   // A trouble that no new epoch cures must not keep the cluster busy with new epochs.
   const int excess = std::clamp(++live.troubles_in_a_row - 2, 0, 10);
   live.not_before = host_.now() + excess * 300ms;
+  if (trouble.out_of_memory && !excused) live.not_before += 1s;  // For the node's self-check.
   interrupt(live, trouble.cause, trouble.silences.empty() ? Duration{} : detector_.silence());
 }
 

@@ -33,6 +33,7 @@ class Epochs {
   void hear(LiveJob& live, const Standing& standing);
   void take(LiveJob& live, const NodeName& from, const Progress& progress);
   void take(LiveJob& live, const Trouble& trouble);
+  bool avoid(LiveJob& live, const NodeName& node);
   void measure(const LiveJob& live);
 
   Host& host_;

@@ -77,7 +77,10 @@ class Leader::Parts {
                    [&](const Report& report) {
                      if (members_.find(from) != nullptr) epochs_.receive(from, report);
                    },
-                   [&](const HealthReport& report) { stragglers_.receive(from, report); },
+                   [&](const HealthReport& report) {
+                     detector_.receive(from, report);
+                     stragglers_.receive(from, report);
+                   },
                    [&](const Call& call) { calls_.receive(from, call); },
                    [&](const Review& review) { answer(review); },
                    [](const auto& /*other*/) {},
@@ -112,13 +115,19 @@ class Leader::Parts {
   }
 
   void admit(const NodeName& from, const Join& join) {
+    const NodeName name = without_twin_mark(from);
+    if (members_.is_twin(name, join.offer)) {
+      members_.note_twin(name, join.offer);
+      return detector_.suspect(name, {});  // It may have moved.
+    }
     host_.learn_address(from, join.offer.address);
     if (join.life != 0 && join.life != state_.life().id) {
       send(host_, from, state_.since(0, 0));
     } else if (detector_.is_fresh(join.stamp)) {
-      members_.admit(from, join.offer);
+      members_.admit(name, join.offer);
     } else {
-      send(host_, from, Challenge{detector_.stamp()});
+      members_.note_challenge(name);
+      send(host_, from, Challenge{detector_.stamp(), padding()});
     }
   }
 

@@ -60,6 +60,7 @@ Scheduler::Scheduler(Host& host, const NodeSettings& settings, const MemberTable
 }
 
 bool Scheduler::gathering() const {
+  if (members_.is_growing()) return true;
   return members_.nodes().size() < settings_.expected_nodes &&
          host_.now() - began_ < gathering_time;
 }
@@ -89,6 +90,8 @@ void Scheduler::resume(LiveJob& live, Pass& pass) {
     return;
   }
   if (holds_nodes(live)) pass.occupancy.subtract(live);
+  if (live.avoiding)
+    live.avoiding = placer_.plan(live, Occupancy(members_, host_.name()), Scope::up).has_value();
   if (!place(live, placer_.next(live, pass.occupancy, pass.fair), pass)) hold(live, pass);
 }
 

@@ -9,9 +9,26 @@ namespace adhex::control {
 namespace {
 
 constexpr std::size_t released_jobs_shown = 20;
-const char* const unsaved = "the cluster has one machine, so nothing counts as saved";
+void warn_of_one_copy(const MemberTable& members, std::vector<std::string>& warnings) {
+  if (!members.lacks_second_copies()) return;
+  warnings.emplace_back(
+      members.single_machine()
+          ? "the cluster has one machine, so nothing counts as saved"
+          : "nothing counts as saved until the first machine's pieces have second copies");
+}
+
+/// A node asks to join every 2 s.
+constexpr Duration joins_last = 8s;
 
 std::string note_on(const MemberEntry& node, Duration now) {
+  if (node.twin && now - node.twin->second < joins_last) {
+    return fmt::format(
+        "a second process, at {}, has this name and is not admitted: stop one of the two",
+        node.twin->first);
+  }
+  if (!node.answers() && node.challenges > 2 && now - node.challenged < joins_last) {
+    return "it asks to join, but can't hear, or loses long packets: check the firewall and the MTU";
+  }
   if (node.record.offer.numerics != numerics_version) {
     return fmt::format("it has numerics version {}, and the leader has {}",
                        node.record.offer.numerics, numerics_version);
@@ -19,6 +36,7 @@ std::string note_on(const MemberEntry& node, Duration now) {
   if (node.state() == Member::State::draining && node.record.offer.drained) {
     return "drained: it can be stopped and forgotten";
   }
+  if (node.answers() && node.defect) return "defective: it " + node.defect->cause;
   const std::string slowness = node.health.slowness(now);
   return slowness.empty() ? "" : "slow: it " + slowness;
 }
@@ -54,7 +72,7 @@ JobStatus StatusBuilder::job(const JobRecord& record,
   JobStatus status{summary(record), job_table_.released(record.summary),
                    job_table_.release_waits_for(record.summary), record.steps, record.beats};
   status.leader = host_.name();
-  if (members_.single_machine()) status.warnings.emplace_back(unsaved);
+  warn_of_one_copy(members_, status.warnings);
   if (const auto live = job_table_.live().find(id); live != job_table_.live().end()) {
     describe(live->second, status);
   } else {
@@ -79,7 +97,7 @@ void StatusBuilder::describe(const LiveJob& live, JobStatus& status) const {
   if (holds_nodes(live)) status.nodes = run.placement.nodes;
   if (run.seconds) status.seconds = *run.seconds + seconds(host_.now() - live.aged);
   if (live.progress) {
-    if (!members_.single_machine()) status.standing.saved = live.progress->position;
+    if (!members_.lacks_second_copies()) status.standing.saved = live.progress->position;
     status.history = live.progress->history;
     status.recoveries = live.progress->recoveries;
   }
@@ -143,7 +161,7 @@ QueueStatus StatusBuilder::queue(const std::string& name, const JobTable::Queue&
 
 std::vector<std::string> StatusBuilder::warnings() const {
   std::vector<std::string> warnings;
-  if (members_.single_machine()) warnings.emplace_back(unsaved);
+  warn_of_one_copy(members_, warnings);
   if (const auto few = too_few_machines()) warnings.push_back(*few);
   if (const std::string risk = records_.health().warning; !risk.empty()) warnings.push_back(risk);
   for (const auto& [a, b] : detector_.cuts()) {

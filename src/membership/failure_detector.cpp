@@ -12,6 +12,10 @@ constexpr int least_probes = 5;
 constexpr int most_limits = 8;
 constexpr int ticks_per_silence = 15;
 constexpr Duration time_apart = 20s;
+/// Several reports may be lost in a row.
+constexpr Duration defects_last = 3s;
+/// In a larger cluster, cuts are found only by the jobs that they stop.
+constexpr std::size_t most_nodes_surveyed = 64;
 constexpr Duration memory_of_false_alarms = 3min;
 
 }  // namespace
@@ -31,13 +35,21 @@ FailureDetector::FailureDetector(Host& host, std::uint64_t term, Duration silenc
 
 void FailureDetector::suspect(const NodeName& node, Duration silent) {
   if (!members_.answers(node) || node == host_.name() || suspicions_.contains(node)) return;
-  suspicions_[node] = {host_.now() - std::min(silent, silence_), host_.now(), 1};
-  send(host_, node, Probe{stamp(), {node, host_.name()}});
+  probe(node, suspicions_[node] = {host_.now() - std::min(silent, silence_), host_.now()});
+}
+
+void FailureDetector::probe(const NodeName& node, Suspicion& suspicion) {
+  ++suspicion.probes;
+  send(host_, node,
+       Probe{stamp(), {node, host_.name()}, 0, suspicion.stopped_a_job ? padding() : Bytes()});
 }
 
 void FailureDetector::suspect(const Trouble::Silence& silence) {
   suspect(silence.suspect, silence_);
   suspect(silence.witness, {});
+  for (const NodeName& node : {silence.suspect, silence.witness}) {
+    if (suspicions_.contains(node)) suspicions_.at(node).stopped_a_job = true;
+  }
   if (silence.suspect == silence.witness) return;
   const Link link = std::minmax(silence.witness, silence.suspect);
   LinkState& state = links_[link];
@@ -51,7 +63,8 @@ void FailureDetector::receive(const Probe& probe) {
   if (probe.stamp.term != term_) return;
   const NodeName& node = probe.route.front();
   const auto suspicion = suspicions_.find(node);
-  if (suspicion != suspicions_.end() && probe.stamp.time >= suspicion->second.opened) {
+  if (suspicion != suspicions_.end() && probe.stamp.time >= suspicion->second.opened &&
+      (!suspicion->second.stopped_a_job || !probe.padding.empty())) {
     suspicions_.erase(suspicion);
     settled_();
   }
@@ -62,14 +75,30 @@ void FailureDetector::receive(const Probe& probe) {
   }
 }
 
+void FailureDetector::receive(const NodeName& from, const HealthReport& report) {
+  if (!members_.answers(from)) return;
+  members_.set_defect(from, report.defect);
+  if (report.defect) defective_.insert(from);
+}
+
+void FailureDetector::expire_defects() {
+  std::erase_if(defective_, [this](const NodeName& node) {
+    if (host_.now() - members_.find(node)->defect_heard < defects_last) return false;
+    members_.set_defect(node, std::nullopt);
+    return true;
+  });
+}
+
 void FailureDetector::tick() {
   if (host_.now() - std::exchange(last_tick_, host_.now()) > least_silence_ / 3) {
-    for (auto& [node, suspicion] : suspicions_) suspicion = {suspicion.silent_since, host_.now()};
+    for (auto& [node, suspicion] : suspicions_)
+      suspicion = {suspicion.silent_since, host_.now(), 0, suspicion.stopped_a_job};
   }
   probe_nodes();
   for (auto state = links_.begin(); state != links_.end();) {
     state = probe_link(state->first, state->second) ? std::next(state) : links_.erase(state);
   }
+  expire_defects();
   adjust_silence();
 }
 
@@ -86,8 +115,7 @@ void FailureDetector::probe_nodes() {
     if (!members_.answers(node) || dead || (suspicion.probes >= least_probes && overdue)) {
       lost[node] = now - suspicion.silent_since;
     } else {
-      ++suspicion.probes;
-      send(host_, node, Probe{stamp(), {node, host_.name()}});
+      probe(node, suspicion);
     }
   }
   for (const auto& [node, silent] : lost) {
@@ -109,17 +137,30 @@ bool FailureDetector::probe_link(const Link& link, LinkState& state) {
   if (!state.test) state = {.test = Suspicion{host_.now(), host_.now()}, .cut = true, .strikes = 1};
   // Until both answer the leader, a lost probe says nothing about the link.
   if (!suspicions_.contains(a) && !suspicions_.contains(b) && ++state.test->probes > least_probes) {
-    if (!state.cut) spdlog::warn("{} and {} can't reach each other, and are kept apart", a, b);
+    if (!state.cut) {
+      spdlog::warn("{} and {} can't reach each other, and are kept apart", a, b);
+      test_links_of(a);
+      test_links_of(b);
+    }
     end_test(state, false);
   } else {
-    send(host_, a, Probe{stamp(), {a, b, a, host_.name()}});
+    send(host_, a, Probe{stamp(), {a, b, a, host_.name()}, 0, padding()});
   }
   return true;
 }
 
+/// A cut seldom comes alone, and each that a job has to find costs it an epoch.
+void FailureDetector::test_links_of(const NodeName& node) {
+  if (members_.nodes().size() > most_nodes_surveyed) return;
+  for (const auto& [other, member] : members_.nodes()) {
+    if (other == node || !member.answers()) continue;
+    links_.try_emplace(std::minmax(node, other), LinkState{Suspicion{host_.now(), host_.now()}});
+  }
+}
+
 /// A link that keeps stopping jobs is avoided even though it carries probes.
 void FailureDetector::end_test(LinkState& state, bool passed) {
-  if (passed && !state.cut) false_alarm();
+  if (passed && !state.cut && state.strikes > 0) false_alarm();
   state.cut = !passed || state.strikes >= 3;
   state.test.reset();
   state.until = host_.now() + time_apart;

@@ -1,9 +1,11 @@
-// Decides who is at fault when someone is silent. A stalled node silences its neighbours too, so
-// the leader takes nobody's word: it probes the nodes that are named, and the links between them.
+// Decides which nodes are down, which have a defect, and which links are cut. A stalled node
+// silences its neighbours too, so the leader takes nobody's word: it probes the nodes that are
+// named, and the links between them.
 #pragma once
 
 #include <deque>
 #include <map>
+#include <set>
 #include <utility>
 
 #include "membership/member_table.hpp"
@@ -24,6 +26,7 @@ class FailureDetector {
   /// A job has stopped because one of these did not hear the other.
   void suspect(const Trouble::Silence& silence);
   void receive(const Probe& probe);
+  void receive(const NodeName& from, const HealthReport& report);
   /// A node that was marked down `ago` turned out to be running.
   void reconsider(Duration ago);
 
@@ -43,6 +46,7 @@ class FailureDetector {
     Duration silent_since;
     Duration opened;
     int probes = 0;
+    bool stopped_a_job = false;  ///< Then only a long probe clears it.
   };
   struct LinkState {
     std::optional<Suspicion> test;
@@ -52,7 +56,10 @@ class FailureDetector {
   };
   void tick();
   void probe_nodes();
+  void probe(const NodeName& node, Suspicion& suspicion);
+  void expire_defects();
   bool probe_link(const Link& link, LinkState& state);
+  void test_links_of(const NodeName& node);
   void end_test(LinkState& state, bool passed);
   void false_alarm();
   void adjust_silence();
@@ -67,6 +74,7 @@ class FailureDetector {
   std::map<NodeName, Suspicion> suspicions_;
   std::map<Link, LinkState> links_;
   std::deque<Duration> false_alarms_;
+  std::set<NodeName> defective_;
   Duration last_tick_;
   Lifetime lifetime_;
 };

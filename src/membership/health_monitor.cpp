@@ -32,8 +32,9 @@ double median(std::vector<double> values) {
 
 }  // namespace
 
-HealthMonitor::HealthMonitor(Host& host, const Joiner& joiner)
-    : host_(host), joiner_(joiner), disk_(host) {
+HealthMonitor::HealthMonitor(Host& host, const NodeSettings& settings, const Records& records,
+                             const Joiner& joiner)
+    : host_(host), joiner_(joiner), disk_(host), self_check_(settings, records, joiner, disk_) {
   lifetime_.repeat(host, period, [this] { tick(); });
 }
 
@@ -59,7 +60,7 @@ void HealthMonitor::listen(Channel channel, Listener listener) {
       listener(from, bytes);
     });
   }
-  // A node that this life has not admitted may still run an earlier life's job of the same id.
+  // A process that this life has not admitted may still run an earlier life's job of the same id.
   if (listener && (channel == Channel::ghosts || channel == Channel::work)) {
     listener = lifetime_.bind([this, listener](const NodeName& from, const Bytes& bytes) {
       if (joiner_.is_member(from)) listener(from, bytes);
@@ -72,14 +73,14 @@ void HealthMonitor::answer(const NodeName& from, Channel channel, const Bytes& m
   Duration& due = peer(from).next_echo[channel];
   if (from == name() || now() < due) return;
   due = now() + period;
-  control::send(host_, from, Echo{mark_of(message), disk_.seconds_per_byte()});
+  control::send(host_, from, Echo{mark_of(message), disk_.seconds_per_byte(), disk_.is_writing()});
 }
 
 void HealthMonitor::receive(const NodeName& from, const Echo& echo) {
   Peer& other = peer(from);
   other.disk_seconds_per_byte = echo.disk_seconds_per_byte;
   const auto sent = std::ranges::find(other.sent, echo.mark, &Sent::mark);
-  if (sent == other.sent.end()) return;
+  if (sent == other.sent.end() || echo.saving) return;
   if (now() - std::exchange(other.timed, now()) > trips_last) other.trips.clear();
   const Duration took = now() - sent->time;
   other.trips.push_front(
@@ -90,9 +91,10 @@ void HealthMonitor::receive(const NodeName& from, const Echo& echo) {
 void HealthMonitor::tick() {
   disk_.tick(period);
   std::erase_if(peers_, [this](const auto& peer) { return now() - peer.second.used > peers_last; });
-  const HealthReport report{slow_links(), has_slow_disk()};
-  if (report.slow_links.empty() && !report.slow_disk) return;
-  control::send(host_, joiner_.leader().name, report);
+  const HealthReport report{slow_links(), has_slow_disk(), self_check_.run()};
+  const bool amiss = !report.slow_links.empty() || report.slow_disk || report.defect;
+  if (std::exchange(was_amiss_, amiss) || amiss)
+    control::send(host_, joiner_.leader().name, report);
 }
 
 std::vector<NodeName> HealthMonitor::slow_links() const {
@@ -113,6 +115,7 @@ std::vector<NodeName> HealthMonitor::slow_links() const {
 }
 
 bool HealthMonitor::has_slow_disk() const {
+  if (disk_.reads_are_late()) return true;
   if (disk_.backlog() < harmless_backlog) return false;
   std::vector<double> others;
   for (const auto& [name, peer] : peers_) {

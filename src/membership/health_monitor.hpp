@@ -3,20 +3,21 @@
 //
 // Twice a second a node answers one message of each peer with an Echo. That tells the peer how long
 // its ghosts took, and how quick this node's disk is. Nothing is slow but by comparison: a link
-// with the node's other links, and its disk with its peers' disks. Only then does the leader hear.
+// with the node's other links, and its disk with its peers' disks. The leader hears of that, and of
+// what the self-check finds.
 #pragma once
 
 #include <deque>
 #include <map>
 
-#include "membership/joiner.hpp"
-#include "membership/metered_disk.hpp"
+#include "membership/self_check.hpp"
 
 namespace adhex::control {
 
 class HealthMonitor final : public Host {
  public:
-  HealthMonitor(Host& host, const Joiner& joiner);
+  HealthMonitor(Host& host, const NodeSettings& settings, const Records& records,
+                const Joiner& joiner);
 
   void receive(const NodeName& from, const Echo& echo);
 
@@ -70,6 +71,8 @@ class HealthMonitor final : public Host {
   Host& host_;
   const Joiner& joiner_;
   MeteredDisk disk_;
+  SelfCheck self_check_;
+  bool was_amiss_ = false;
   std::map<NodeName, Peer> peers_;
   Lifetime lifetime_;
 };

@@ -9,6 +9,7 @@ HeartbeatTree::HeartbeatTree(Host& host, Duration period,
                              std::function<void(const StateUpdate&)> on_news)
     : host_(host), on_news_(std::move(on_news)) {
   lifetime_.repeat(host, period, [this] { tick(); });
+  lifetime_.repeat(host, period / 3, [this] { report_deaths(); });
 }
 
 void HeartbeatTree::receive(const NodeName& from, const StateUpdate& update) {
@@ -57,6 +58,14 @@ bool HeartbeatTree::orphaned() const {
          host_.now() - std::max(parent_heard_, leader_heard_) > state_.silence();
 }
 
+void HeartbeatTree::report_deaths() {
+  Suspects suspects;
+  for (const auto& [name, child] : children_) {
+    if (host_.absence(name) == Absence::dead) suspects.silent[name] = host_.now() - child.heard;
+  }
+  if (!suspects.silent.empty()) send(host_, state_.leader().name, suspects);
+}
+
 void HeartbeatTree::tick() {
   if (!parent_.empty()) {
     const Heartbeat heartbeat{state_.leader().term, state_.version()};
@@ -66,8 +75,7 @@ void HeartbeatTree::tick() {
   Suspects suspects;
   for (const auto& [name, child] : children_) {
     const Duration silent = host_.now() - child.heard;
-    const bool dead = host_.absence(name) == Absence::dead;
-    if (silent > state_.silence() / 2 || dead) suspects.silent[name] = silent;
+    if (silent > state_.silence() / 2) suspects.silent[name] = silent;
   }
   // Its parent may still hear a node that can't hear, so only the node itself can tell.
   if (orphaned()) suspects.silent[host_.name()] = {};

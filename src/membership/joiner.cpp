@@ -39,7 +39,7 @@ void Joiner::receive(const NodeName& from, const Seek& seek) {
 void Joiner::receive(const NodeName& from, const Challenge& challenge) {
   leader_heard_ = offered_at_ = host_.now();
   offered_ = offer();
-  send(host_, from, Join{offered_, challenge.stamp, tree_.state().life().id});
+  send(host_, from, Join{offered_, challenge.stamp, tree_.state().life().id, padding()});
 }
 
 bool Joiner::admitted() const {
@@ -66,7 +66,7 @@ bool Joiner::offer_changed() const {
   const auto [less, more] = std::minmax(now.capacity.free_disk, offered_.capacity.free_disk);
   const bool worth_repeating = now.drained || less < more - more / 4;
   return now.drained != offered_.drained || now.keeper != offered_.keeper ||
-         (worth_repeating && host_.now() - offered_at_ > 10s);
+         now.copies != offered_.copies || (worth_repeating && host_.now() - offered_at_ > 10s);
 }
 
 void Joiner::tick() {

@@ -19,6 +19,7 @@ class Joiner {
   /// The leader of the highest term that this node has heard of.
   const LeaderId& leader() const { return leader_; }
   std::uint64_t incarnation() const { return incarnation_; }
+  Offer offer() const;
 
   bool is_member(const NodeName& node) const { return tree_.state().find(node) != nullptr; }
 
@@ -31,7 +32,6 @@ class Joiner {
  private:
   void tick();
   bool admitted() const;
-  Offer offer() const;
   bool offer_changed() const;
   void join_again();
   void seek();

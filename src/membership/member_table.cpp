@@ -33,13 +33,20 @@ MemberTable::MemberTable(Host& host, Recorder& recorder, Publisher& publisher,
     : host_(host),
       recorder_(recorder),
       publisher_(publisher),
+      made_with_one_machine_(made_with_one_machine),
       single_machine_(made_with_one_machine),
       events_(std::move(events)) {}
 
 Member MemberTable::member(const NodeName& name, const MemberEntry& node) {
   const Offer& offer = node.record.offer;
-  return {name,           offer.address, offer.machine, node.state(), offer.incarnation,
-          node.slow_disk, node.slow_link};
+  return {name,
+          offer.address,
+          offer.machine,
+          node.state(),
+          offer.incarnation,
+          node.slow_disk,
+          node.slow_link,
+          node.defect ? std::optional(node.defect->kind) : std::nullopt};
 }
 
 void MemberTable::load(const Record& record) {
@@ -56,13 +63,62 @@ void MemberTable::store(const NodeName& name, const MemberEntry& node) {
   events_.changed();
 }
 
+/// This node knows that it is no twin: the records may have an address that it had before.
+bool MemberTable::is_twin(const NodeName& name, const Offer& offer) const {
+  return name != host_.name() && answers(name) &&
+         nodes_.at(name).record.offer.address != offer.address;
+}
+
+void MemberTable::note_twin(const NodeName& name, const Offer& offer) {
+  auto& twin = nodes_.at(name).twin;
+  if (!twin)
+    spdlog::warn("a second process, at {}, has the name {}, and is not admitted", offer.address,
+                 name);
+  twin = {offer.address, host_.now()};
+}
+
+void MemberTable::note_challenge(const NodeName& name) {
+  const auto node = nodes_.find(name);
+  if (node == nodes_.end()) return;
+  ++node->second.challenges;
+  node->second.challenged = host_.now();
+}
+
+void MemberTable::set_defect(const NodeName& name, const std::optional<Defect>& defect) {
+  MemberEntry& node = nodes_.at(name);
+  const bool same = defect ? node.has(defect->kind) : !node.defect;
+  node.defect = defect;
+  node.defect_heard = host_.now();
+  if (same) return;
+  defect ? spdlog::warn("{} {}", name, defect->cause)
+         : spdlog::info("{} reports no defect any more", name);
+  publisher_.tell(TreeNode{member(name, node), node.record.slot});
+  events_.changed();
+}
+
+bool MemberTable::is_growing() const {
+  return made_with_one_machine_ && !single_machine_ &&
+         std::ranges::any_of(nodes_, [](const auto& node) {
+           return node.second.answers() && node.second.record.offer.copies == Copies::one;
+         });
+}
+
+bool MemberTable::lacks_second_copies() const {
+  const auto lacks = [](const auto& node) {
+    return !node.second.record.left && node.second.record.offer.copies != Copies::two;
+  };
+  return single_machine_ || (made_with_one_machine_ && std::ranges::any_of(nodes_, lacks));
+}
+
 void MemberTable::admit(const NodeName& name, const Offer& offer) {
+  ADHEX_CHECK(name == without_twin_mark(name) && !is_twin(name, offer));
   const bool is_new = !nodes_.contains(name);
   if (is_new && nodes_.size() - count(Member::State::left) >= limits::nodes) {
     fail("{} can't join: the cluster has {} nodes, which is the limit", name, limits::nodes);
   }
   MemberEntry& node = nodes_[name];
   NodeRecord& record = node.record;
+  node.challenges = 0;
   const bool same_process = !is_new && record.offer.incarnation == offer.incarnation;
   if (same_process && (record.left || !record.down)) {
     record.offer = offer;
@@ -74,6 +130,7 @@ void MemberTable::admit(const NodeName& name, const Offer& offer) {
   if (!is_new && node.answers()) events_.lost(name, name + " was restarted", {});
   spdlog::info("{} joined, at {}", name, offer.address);
   record = {offer, record.slot, false, record.draining && !record.left, false};
+  node.twin.reset();
   const bool grew = count_machine(node);
   store(name, node);
   if (grew) events_.grew();

@@ -17,9 +17,17 @@ struct MemberEntry {
   // As last published.
   bool slow_disk = false;
   bool slow_link = false;
+  std::optional<Defect> defect;
+
+  Duration defect_heard{};
+  /// The address of another process that has asked to join under this name, and when it last did.
+  std::optional<std::pair<std::string, Duration>> twin;
+  int challenges = 0;  ///< That it has not answered.
+  Duration challenged{};
 
   Member::State state() const;
   bool answers() const { return !record.down && !record.left; }
+  bool has(Defect::Kind kind) const { return defect && defect->kind == kind; }
 };
 
 class MemberTable {
@@ -39,6 +47,11 @@ class MemberTable {
 
   void load(const Record& record);
   void admit(const NodeName& name, const Offer& offer);
+  /// Whether `offer` comes from a second process, beside a member of that name that answers.
+  bool is_twin(const NodeName& name, const Offer& offer) const;
+  void note_twin(const NodeName& name, const Offer& offer);
+  void note_challenge(const NodeName& name);
+  void set_defect(const NodeName& name, const std::optional<Defect>& defect);
   void mark_down(const NodeName& name, Duration silent, Absence absence);
   /// Throws a bad-input Failure if the change does not apply.
   void change(const jobs::ChangeNode& change);
@@ -59,6 +72,10 @@ class MemberTable {
   std::size_t machines_up(std::size_t most) const;
   /// It was made with one machine, and no other has ever joined, so nothing can count as saved.
   bool single_machine() const { return single_machine_; }
+  /// Whether a node that answers has yet to learn that one copy is no longer enough.
+  bool is_growing() const;
+  /// Whether pieces from the time of one machine may still have one copy.
+  bool lacks_second_copies() const;
   static Member member(const NodeName& name, const MemberEntry& node);
 
  private:
@@ -69,6 +86,7 @@ class MemberTable {
   Host& host_;
   Recorder& recorder_;
   Publisher& publisher_;
+  bool made_with_one_machine_;
   bool single_machine_;
   Events events_;
   std::map<NodeName, MemberEntry> nodes_;

@@ -10,33 +10,74 @@ namespace {
 constexpr double bytes_per_write = 1 << 20;
 /// The rate is that of about so many seconds of writing.
 constexpr double memory_seconds = 4;
+// The seconds for which nothing may end, beyond those that the bytes take on the slowest disks.
+constexpr double seconds_until_late = 1.5;
+constexpr double seconds_until_hung = 10;
+constexpr double least_bytes_per_second = 25e6;
+
+bool exceeds(Duration stalled, double limit, double bytes) {
+  return seconds(stalled) > limit + bytes / least_bytes_per_second;
+}
 
 }  // namespace
 
 void MeteredDisk::write(const std::string& name, std::vector<Bytes> parts,
                         std::function<void(std::optional<std::string>)> done) {
+  if (writes_hang()) return host_.after({}, [done] { done("writes hang"); });
   double bytes = bytes_per_write;
   for (const Bytes& part : parts) bytes += static_cast<double>(part.size());
   account();
   unwritten_ += bytes;
+  largest_file_ = std::max(largest_file_, bytes);
   host_.disk().write(name, std::move(parts),
                      lifetime_.bind([this, bytes, done = std::move(done)](auto error) {
                        account();
                        unwritten_ -= bytes;
                        written_ += bytes;
                        if (unwritten_ == 0) backlog_ = {};
+                       writes_stalled_ = {};
+                       error_ = error;
                        done(std::move(error));
                      }));
+}
+
+void MeteredDisk::read(const std::string& name, std::function<void(Contents)> done) {
+  if (reads_hang()) return host_.after({}, [done] { done({}); });
+  account();
+  readers_[++reads_begun_] = std::move(done);
+  host_.disk().read(name, lifetime_.bind([this, number = reads_begun_](Contents contents) {
+    account();
+    ++reads_ended_;
+    reads_stalled_ = {};
+    if (contents.bytes) largest_file_ = std::max<double>(largest_file_, contents.bytes->size());
+    if (const auto reader = readers_.extract(number)) reader.mapped()(std::move(contents));
+  }));
+}
+
+bool MeteredDisk::writes_hang() const {
+  return exceeds(writes_stalled_, seconds_until_hung, std::min(unwritten_, 8 * largest_file_));
+}
+
+bool MeteredDisk::reads_hang() const {
+  return exceeds(reads_stalled_, seconds_until_hung, 8 * largest_file_);
+}
+
+bool MeteredDisk::reads_are_late() const {
+  return exceeds(reads_stalled_, seconds_until_late, largest_file_);
 }
 
 void MeteredDisk::tick(Duration period) {
   period_ = period;
   account();
+  if (!reads_hang()) return;
+  for (const auto& [number, reader] : std::exchange(readers_, {})) reader({});
 }
 
 void MeteredDisk::account() {
   const Duration passed = std::min(host_.now() - std::exchange(accounted_, host_.now()), period_);
+  if (reads_ended_ < reads_begun_) reads_stalled_ += passed;
   if (unwritten_ == 0) return;
+  writes_stalled_ += passed;
   const double kept = memory_seconds / (memory_seconds + seconds(passed));
   backlog_ += passed;
   busy_seconds_ = (busy_seconds_ + seconds(passed)) * kept;

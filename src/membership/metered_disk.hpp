@@ -1,5 +1,7 @@
-// A Disk that times the writes which pass through it.
+// A Disk that times what passes through it, and notices when the disk hangs or fails.
 #pragma once
+
+#include <map>
 
 #include "protocol/host.hpp"
 
@@ -9,11 +11,11 @@ class MeteredDisk final : public Disk {
  public:
   explicit MeteredDisk(Host& host) : host_(host) {}
 
+  /// While writes hang, it fails at once.
   void write(const std::string& name, std::vector<Bytes> parts,
              std::function<void(std::optional<std::string>)> done) override;
-  void read(const std::string& name, std::function<void(Contents)> done) override {
-    host_.disk().read(name, std::move(done));
-  }
+  /// It fails once reads hang.
+  void read(const std::string& name, std::function<void(Contents)> done) override;
   void remove(const std::string& name) override { host_.disk().remove(name); }
   void list(const std::string& folder, std::function<void(Listing)> done) override {
     host_.disk().list(folder, std::move(done));
@@ -27,17 +29,32 @@ class MeteredDisk final : public Disk {
   double seconds_per_byte() const;
   /// For how long it has had something to write without a break.
   Duration backlog() const { return backlog_; }
+  bool is_writing() const { return unwritten_ > 0; }
+  bool reads_are_late() const;
+  bool hangs() const { return writes_hang() || reads_hang(); }
+  /// That of the last write, if it failed.
+  const std::optional<std::string>& error() const { return error_; }
 
  private:
   void account();
+  bool writes_hang() const;
+  bool reads_hang() const;
 
   Host& host_;
   double unwritten_ = 0;  ///< Bytes, each write's sync counted as some more.
   double written_ = 0;
   double busy_seconds_ = 0;
+  double largest_file_ = 0;
   Duration accounted_{};
   Duration period_ = Duration::max();
   Duration backlog_{};
+  std::optional<std::string> error_;
+  // For how long some have been under way, and none has ended.
+  Duration writes_stalled_{};
+  Duration reads_stalled_{};
+  std::uint64_t reads_begun_ = 0;
+  std::uint64_t reads_ended_ = 0;
+  std::map<std::uint64_t, std::function<void(Contents)>> readers_;  ///< Not yet answered.
   Lifetime lifetime_;
 };
 

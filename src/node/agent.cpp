@@ -22,7 +22,7 @@ Agent::Agent(Host& host, Records& records, NodeSettings settings, LocalServices&
       tree_(host, settings_.silence / heartbeats_per_silence,
             std::bind_front(&Agent::take_news, this)),
       joiner_(host, settings_, records, tree_, services, [this] { follow_new_leader(); }),
-      monitor_(host, joiner_),
+      monitor_(host, settings_, records, joiner_),
       driver_link_(host, settings_.silence / heartbeats_per_silence, joiner_, services),
       forwarder_(host, joiner_, records),
       election_(host, records, settings_.address, settings_.silence,
@@ -89,8 +89,11 @@ void Agent::review() {
 }
 
 void Agent::take_news(const StateUpdate& news) {
-  for (const TreeNode& tree_node : news.nodes)
-    host_.learn_address(tree_node.member.name, tree_node.member.address);
+  for (const TreeNode& node : news.nodes) {
+    const Member& member = node.member;
+    host_.bind_name(member.name, node.answers() ? std::optional(member.address) : std::nullopt);
+    host_.learn_address(member.name, member.address);
+  }
   // The cluster was made afresh while this node was paused or cut off, so job ids will recur.
   const bool new_life = view_->life.id != 0 && view_->life.id != news.life.id;
   if (new_life) driver_link_.forget_jobs();

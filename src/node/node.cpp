@@ -14,6 +14,7 @@ class Node::Parts final : public LocalServices {
  public:
   Parts(Host& host, Records& records, const NodeSettings& settings)
       : host_(host),
+        made_with_one_machine_(settings.single_machine),
         agent_(host, records, settings, *this),
         store_(agent_.monitored_host(), {std::bind_front(&Agent::may_read, &agent_),
                                          std::bind_front(&Agent::fetch_job, &agent_),
@@ -29,6 +30,9 @@ class Node::Parts final : public LocalServices {
       offer.equations[equation->info().name] = equation->info().version;
     }
     offer.capacity.free_disk = store_.room();
+    if (store_.lacks_second_copies()) offer.copies = Copies::second_due;
+    const View& view = agent_.view();
+    if (view.term == 0 ? made_with_one_machine_ : view.single_machine) offer.copies = Copies::one;
     offer.drained = store_.drained() && worker_->jobs().empty();
   }
 
@@ -65,6 +69,7 @@ class Node::Parts final : public LocalServices {
 
  private:
   Host& host_;
+  bool made_with_one_machine_;
   Agent agent_;
   store::NodeStore store_;
   std::unique_ptr<worker::Worker> worker_;

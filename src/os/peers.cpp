@@ -15,6 +15,9 @@ constexpr std::chrono::milliseconds refusal_holds(500);
 /// Past this, a name server that doesn't answer would have us keep messages without end.
 constexpr std::size_t most_waiting = 4096;
 
+/// No Channel has this number.
+constexpr std::uint8_t address_stream = 255;
+
 std::optional<Address> resolved(const std::string& address) {
   try {
     const Address parsed = Address::parse(address);
@@ -31,15 +34,43 @@ Duration monotonic_now() {
   return std::chrono::duration_cast<Duration>(std::chrono::steady_clock::now().time_since_epoch());
 }
 
-Peers::Peers(asio::io_context& io, const TlsContext& tls, Duration patience)
-    : io_(io), tls_(tls), name_(tls.holder().name), patience_(patience), resolvers_(2) {}
+Peers::Peers(asio::io_context& io, const TlsContext& tls, std::string address, Duration patience)
+    : io_(io),
+      tls_(tls),
+      name_(tls.holder().name),
+      address_(std::move(address)),
+      patience_(patience),
+      resolvers_(2) {}
 
 void Peers::listen(Channel channel, Host::Listener listener) {
   listeners_[channel] = std::move(listener);
 }
 
 void Peers::learn_address(const NodeName& node, const std::string& address) {
-  peers_[node].address = address;
+  Peer& peer = peers_[node];
+  if (!peer.bound) peer.address = address;
+}
+
+void Peers::bind_name(const NodeName& node, const std::optional<std::string>& address) {
+  Peer& peer = peers_[node];
+  const bool is_back = !std::exchange(peer.bound, address.has_value()) && address;
+  peer.address = address.value_or(peer.address);
+  peer.stand_in.reset();
+  // A link that outlived an outage may be dead at its far end, or wait seconds to send again.
+  const auto link = peer.link.lock();
+  if (is_back && link && peer.heard && monotonic_now() - *peer.heard > patience_ / 3)
+    link->close(Unreachable("it is from before the node was down"));
+  const auto end = peer.end.lock();
+  if (!end || name_of(*end) == node) return;
+  end->known_as.clear();
+  peer.link.reset();
+}
+
+NodeName Peers::name_of(const End& end) const {
+  const Peer& peer = peers_.at(end.node);
+  const bool is_twin =
+      peer.bound && end.address && !end.address->empty() && end.address != peer.address;
+  return is_twin ? twin_name(end.node, *end.address) : end.node;
 }
 
 std::optional<Duration> Peers::last_heard(const NodeName& node) const {
@@ -65,6 +96,8 @@ void Peers::send(const NodeName& to, Channel channel, Bytes message) {
     return spdlog::error("dropped a message of {} bytes to {}: too large", message.size(), to);
   }
   Peer& peer = peers_[to];
+  if (channel == Channel::records && peer.stand_in)
+    return send(*peer.stand_in, channel, std::move(message));
   Message framed{{Kind::Type::message, static_cast<std::uint8_t>(channel)}, std::move(message)};
   if (const auto link = peer.link.lock()) {
     if (!link->send(std::move(framed))) spdlog::debug("dropped a message to {}: queue full", to);
@@ -90,14 +123,15 @@ void Peers::connect(const NodeName& node, const std::optional<Address>& resolved
   peer.dialling = peer.worked = false;
   peer.next_dial = monotonic_now() + between_dials;
   const auto admit = [node](Link& /*link*/, const Holder& found) {
-    if (found.name != node) fail("{} answered at the address of {}", found.name, node);
+    if (found.name != without_twin_mark(node))
+      fail("{} answered at the address of {}", found.name, node);
   };
   try {
     if (resolved && peer.link.expired()) {
       const auto link =
           std::make_shared<Link>(io_, tls_, start_connecting(*resolved), Side::dialler, admit);
       link->start();
-      adopt(node, *link);
+      adopt(without_twin_mark(node), *link);
       peer.link = link;
     }
   } catch (const Failure& failure) {
@@ -111,23 +145,46 @@ void Peers::connect(const NodeName& node, const std::optional<Address>& resolved
 }
 
 void Peers::adopt(const NodeName& node, Link& link) {
-  Peer& peer = peers_[node];
-  // Not before it has carried something: the other end may yet find that it dialled the wrong node.
-  const auto heard = [&peer, &link, is_new = true](std::uint64_t /*bytes*/) mutable {
-    peer.heard = monotonic_now();
-    peer.refused.reset();
-    peer.worked = true;
-    if (std::exchange(is_new, false)) peer.link = link.weak_from_this();
-  };
+  peers_.try_emplace(node);
+  const auto end = std::make_shared<End>(End{node});
   tune_connection(link.socket(), patience_);
   link.hand_to({
       .deliver =
-          [this, node](const Message& message) {
-            deliver(node, Channel{message.kind.stream}, message.bytes);
+          [this, end, &link](const Message& message) {
+            const bool is_address = message.kind.stream == address_stream;
+            if (is_address) end->address = std::string(message.bytes.view());
+            hear(end, link);
+            if (!is_address) receive(*end, Channel{message.kind.stream}, message.bytes);
           },
-      .heard = heard,
-      .closed = [this, node, &link](const Failure& why) { lost(node, link, why); },
+      .heard = [this, end, &link](std::uint64_t /*bytes*/) { hear(end, link); },
+      .closed = [this, end, &link](const Failure& why) { lost(name_of(*end), link, why); },
   });
+  link.send({{Kind::Type::message, address_stream}, Bytes::copy(address_)});
+}
+
+/// A link is sent on only once it has carried something: the other end may yet find that it dialled
+/// the wrong node.
+void Peers::hear(const std::shared_ptr<End>& end, Link& link) {
+  if (!end->address) return;
+  const NodeName name = name_of(*end);
+  Peer& peer = peers_[name];
+  peer.heard = monotonic_now();
+  peer.refused.reset();
+  peer.worked = true;
+  peer.stand_in.reset();
+  if (std::exchange(end->known_as, name) == name) return;
+  peer.link = link.weak_from_this();
+  peer.end = end;
+}
+
+/// Keepers must find one that has moved, though no leader can give it its name until they have.
+void Peers::receive(const End& end, Channel channel, const Bytes& message) {
+  const NodeName from = name_of(end);
+  if (from == end.node || channel != Channel::records) return deliver(from, channel, message);
+  Peer& holder = peers_[end.node];
+  if (holder.heard && monotonic_now() - *holder.heard < patience_) return;
+  holder.stand_in = from;
+  deliver(end.node, channel, message);
 }
 
 void Peers::deliver(const NodeName& from, Channel channel, const Bytes& message) {

@@ -1,5 +1,7 @@
 // This node's links to other nodes. A link is dialled when there is first something to send, and
 // either end sends on it. What was queued for a link is lost when it breaks.
+//
+// Each end first says where it listens, which tells apart two processes of one name.
 #pragma once
 
 #include <asio/io_context.hpp>
@@ -18,11 +20,12 @@ Duration monotonic_now();
 class Peers {
  public:
   /// A link breaks once its bytes have gone unacknowledged for `patience`.
-  Peers(asio::io_context& io, const TlsContext& tls, Duration patience);
+  Peers(asio::io_context& io, const TlsContext& tls, std::string address, Duration patience);
 
   void send(const NodeName& to, Channel channel, Bytes message);
   void listen(Channel channel, Host::Listener listener);
   void learn_address(const NodeName& node, const std::string& address);
+  void bind_name(const NodeName& node, const std::optional<std::string>& address);
   std::optional<Duration> last_heard(const NodeName& node) const;
   Absence absence(const NodeName& node) const;
 
@@ -31,9 +34,18 @@ class Peers {
   void adopt(const NodeName& node, Link& link);
 
  private:
+  /// The far end of a link.
+  struct End {
+    NodeName node;
+    std::optional<std::string> address;  ///< Once it has told it, which may be empty.
+    NodeName known_as;                   ///< When it last sent something.
+  };
   struct Peer {
     std::string address;
+    bool bound = false;  ///< To that address.
     std::weak_ptr<Link> link;
+    std::weak_ptr<End> end;
+    std::optional<NodeName> stand_in;  ///< The twin that has Channel::records while this is silent.
     std::optional<Duration> heard;
     std::optional<Duration> refused;  ///< When a dial last was, unless it has been heard since.
     bool worked = false;              ///< Whether it has been heard since the last dial.
@@ -45,12 +57,16 @@ class Peers {
 
   void dial(const NodeName& node);
   void connect(const NodeName& node, const std::optional<Address>& resolved);
+  NodeName name_of(const End& end) const;
+  void hear(const std::shared_ptr<End>& end, Link& link);
+  void receive(const End& end, Channel channel, const Bytes& message);
   void deliver(const NodeName& from, Channel channel, const Bytes& message);
   void lost(const NodeName& node, const Link& link, const Failure& why);
 
   asio::io_context& io_;
   const TlsContext& tls_;
   NodeName name_;
+  std::string address_;
   Duration patience_;
   std::map<NodeName, Peer> peers_;
   std::map<Channel, Host::Listener> listeners_;

@@ -10,7 +10,8 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr std::size_t disk_threads = 6;
+constexpr std::size_t writing_threads = 6;
+constexpr std::size_t reading_threads = 4;
 
 bool is_unfinished(const fs::path& file) { return file.native().ends_with(unfinished_suffix); }
 
@@ -37,7 +38,11 @@ bool for_each_file(const fs::path& folder, Visit visit) {
 }  // namespace
 
 RealDisk::RealDisk(asio::io_context& io, const fs::path& folder)
-    : io_(io), folder_(fs::absolute(folder)), lock_(lock_folder(folder)), threads_(disk_threads) {
+    : io_(io),
+      folder_(fs::absolute(folder)),
+      lock_(lock_folder(folder)),
+      writers_(writing_threads),
+      readers_(reading_threads) {
   for_each_file(folder_, [](const fs::path& file, std::uint64_t /*size*/) {
     std::error_code ignored;
     if (is_unfinished(file)) fs::remove(file, ignored);
@@ -60,7 +65,8 @@ bool RealDisk::is_mounted() const {
 }
 
 template <class Result, class Work>
-void RealDisk::enqueue(const std::string& name, Work work, std::function<void(Result)> done) {
+void RealDisk::enqueue(asio::thread_pool& threads, const std::string& name, Work work,
+                       std::function<void(Result)> done) {
   auto result = std::make_shared<Result>();
   const auto attempt = [result, work = std::move(work)] {
     try {
@@ -70,14 +76,14 @@ void RealDisk::enqueue(const std::string& name, Work work, std::function<void(Re
     }
   };
   std::deque<Operation>& queue = queues_[name];
-  queue.push_back({attempt, [result, done = std::move(done)] {
+  queue.push_back({&threads, attempt, [result, done = std::move(done)] {
                      if (done) done(std::move(*result));
                    }});
   if (queue.size() == 1) run_first(name);
 }
 
 void RealDisk::run_first(const std::string& name) {
-  asio::post(threads_, [this, name, &operation = queues_[name].front()] {
+  asio::post(*queues_[name].front().threads, [this, name, &operation = queues_[name].front()] {
     operation.work();
     asio::post(io_, [this, name] {
       std::deque<Operation>& queue = queues_[name];
@@ -100,7 +106,7 @@ void RealDisk::write(const std::string& name, std::vector<Bytes> parts,
       return failure.what();
     }
   };
-  enqueue(name, work, std::move(done));
+  enqueue(writers_, name, work, std::move(done));
 }
 
 void RealDisk::read(const std::string& name, std::function<void(Contents)> done) {
@@ -109,7 +115,7 @@ void RealDisk::read(const std::string& name, std::function<void(Contents)> done)
     if (fs::is_regular_file(path_of(name), error)) return {read_file(path_of(name))};
     return {.missing = is_absence(error) && is_mounted()};
   };
-  enqueue(name, work, std::move(done));
+  enqueue(readers_, name, work, std::move(done));
 }
 
 void RealDisk::remove(const std::string& name) {
@@ -117,7 +123,7 @@ void RealDisk::remove(const std::string& name) {
     std::error_code absent;
     return fs::remove(path_of(name), absent);
   };
-  enqueue<bool>(name, work, {});
+  enqueue<bool>(writers_, name, work, {});
 }
 
 void RealDisk::list(const std::string& folder, std::function<void(Listing)> done) {
@@ -130,7 +136,7 @@ void RealDisk::list(const std::string& folder, std::function<void(Listing)> done
         });
     return whole && is_mounted() ? Listing(std::move(entries)) : Listing();
   };
-  enqueue(folder, work, std::move(done));
+  enqueue(readers_, folder, work, std::move(done));
 }
 
 std::uint64_t RealDisk::free_bytes() const {
@@ -140,8 +146,10 @@ std::uint64_t RealDisk::free_bytes() const {
 }
 
 void RealDisk::stop() {
-  threads_.stop();
-  threads_.join();
+  writers_.stop();
+  readers_.stop();
+  writers_.join();
+  readers_.join();
   queues_.clear();
 }
 

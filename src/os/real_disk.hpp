@@ -1,5 +1,6 @@
 // A node's data folder. The files are read and written on background threads, several at once, so
-// that their syncs can share the file system's commits.
+// that their syncs can share the file system's commits. Reads have threads of their own, so that
+// they go on while writes hang.
 #pragma once
 
 #include <asio/io_context.hpp>
@@ -31,6 +32,7 @@ class RealDisk final : public Disk {
 
  private:
   struct Operation {
+    asio::thread_pool* threads;
     Callback work;  ///< On a background thread.
     Callback done;
   };
@@ -40,14 +42,16 @@ class RealDisk final : public Disk {
   /// While the whole folder is away, the absence of a file proves nothing.
   bool is_mounted() const;
   template <class Result, class Work>
-  void enqueue(const std::string& name, Work work, std::function<void(Result)> done);
+  void enqueue(asio::thread_pool& threads, const std::string& name, Work work,
+               std::function<void(Result)> done);
   void run_first(const std::string& name);
 
   asio::io_context& io_;
   std::filesystem::path folder_;
   Descriptor lock_;
   std::map<std::string, std::deque<Operation>> queues_;  ///< The first of each is running.
-  asio::thread_pool threads_;
+  asio::thread_pool writers_;
+  asio::thread_pool readers_;
 };
 
 }  // namespace adhex::os

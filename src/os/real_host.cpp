@@ -44,7 +44,7 @@ struct RealHost::Parts {
       : settings(std::move(given)),
         tls(cluster.authority.certificate, issue(cluster.authority, {Role::node, settings.name})),
         disk(io, settings.data),
-        peers(io, tls, patience_with_nodes(cluster)),
+        peers(io, tls, settings.address, patience_with_nodes(cluster)),
         services(io, cluster.revoked_users, settings.limits),
         pool(std::max(settings.threads, 1), [this](Task task, Duration spent) {
           asio::post(io, [task = std::move(task), spent] {
@@ -167,6 +167,10 @@ void RealHost::listen(Channel channel, Listener listener) {
 
 void RealHost::learn_address(const NodeName& node, const std::string& address) {
   parts_->peers.learn_address(node, address);
+}
+
+void RealHost::bind_name(const NodeName& node, const std::optional<std::string>& address) {
+  parts_->peers.bind_name(node, address);
 }
 
 Absence RealHost::absence(const NodeName& node) const { return parts_->peers.absence(node); }

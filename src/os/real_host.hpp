@@ -49,6 +49,7 @@ class RealHost final : public Host {
   void send(const NodeName& to, Channel channel, Bytes message) override;
   void listen(Channel channel, Listener listener) override;
   void learn_address(const NodeName& node, const std::string& address) override;
+  void bind_name(const NodeName& node, const std::optional<std::string>& address) override;
   std::optional<Duration> last_heard(const NodeName& node) const override;
   Absence absence(const NodeName& node) const override;
   void serve(Service service, Handler handler) override;

@@ -3,6 +3,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 
 #include "control/saves.hpp"
@@ -27,6 +28,8 @@ struct LiveJob {
   Duration placed_at{};
   Duration not_before{};  ///< For its next epoch.
   int troubles_in_a_row = 0;
+  std::set<NodeName> out_of_memory_on;
+  bool avoiding = false;                 ///< Those nodes, unless it has turned out to need them.
   NodeName lost_node;                    ///< The last that it lost.
   std::optional<std::string> yield;      ///< Why it has been asked to give way, if it has.
   std::optional<std::string> waits_for;  ///< What for, if it has to wait for nodes.

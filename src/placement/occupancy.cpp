@@ -38,7 +38,7 @@ bool holds_nodes(const LiveJob& live) { return live.run.epoch > 0 && !live.waits
 
 double Occupancy::Use::slack() const {
   const int threads = capacity().threads;
-  const bool has_room = up() && busy < most_crowding * threads && used < nearly_full * threads;
+  const bool has_room = sound() && busy < most_crowding * threads && used < nearly_full * threads;
   return has_room ? threads - used : 0;
 }
 
@@ -113,7 +113,7 @@ std::vector<Candidate> Occupancy::candidates(const Job& job, Scope scope) const 
       if (use.slack() > 0)
         candidates.push_back(
             {name, use.slack(), use.speed, within_limit(job, spare), use.measured});
-    } else if (use.up() && (scope != Scope::idle || use.busy < threads)) {
+    } else if (use.up() && (scope != Scope::idle || (use.sound() && use.busy < threads))) {
       candidates.push_back(
           {name, std::max<double>(threads - use.busy, 1.0 * threads / (use.jobs.size() + 1)),
            use.speed, within_limit(job, minus(memory, use.reserved)), use.measured});
@@ -123,8 +123,8 @@ std::vector<Candidate> Occupancy::candidates(const Job& job, Scope scope) const 
   // and losing the leader together with a driver costs more than either.
   std::ranges::stable_sort(candidates, {}, [this](const Candidate& candidate) {
     const MemberEntry& node = *of(candidate.name).node;
-    return std::tuple(node.slow_disk || node.slow_link, candidate.name == leader_,
-                      node.record.offer.keeper, -node.health.usual());
+    return std::tuple(node.has(Defect::Kind::disk), node.slow_disk || node.slow_link,
+                      candidate.name == leader_, node.record.offer.keeper, -node.health.usual());
   });
   return candidates;
 }
@@ -150,7 +150,7 @@ std::set<NodeName> Occupancy::least_harmed(std::size_t blocks, double threads) c
     for (const auto& [id, job_use] : use.jobs) {
       harm += paces[id].busy * std::max(paces[id].pace - pace, 0.0);
     }
-    if (use.up())
+    if (use.sound())
       order.emplace_back(harm, use.busy, use.jobs.empty() ? 0 : use.jobs.begin()->first, name);
   }
   std::ranges::sort(order);
@@ -190,7 +190,7 @@ double Occupancy::threads() const {
 double Occupancy::idle_threads() const {
   double idle = 0;
   for (const auto& [name, use] : uses_) {
-    if (use.up()) idle += std::max(use.capacity().threads - use.busy, 0);
+    if (use.sound()) idle += std::max(use.capacity().threads - use.busy, 0);
   }
   return idle;
 }
@@ -204,7 +204,7 @@ double Occupancy::slack_threads() const {
 std::set<NodeName> Occupancy::idle_nodes() const {
   std::set<NodeName> nodes;
   for (const auto& [name, use] : uses_) {
-    if (use.up() && use.busy < use.capacity().threads) nodes.insert(nodes.end(), name);
+    if (use.sound() && use.busy < use.capacity().threads) nodes.insert(nodes.end(), name);
   }
   return nodes;
 }

@@ -71,7 +71,11 @@ class Occupancy {
     }
     /// The threads' worth of time that one more job could take from nobody.
     double slack() const;
-    bool up() const { return node->state() == Member::State::up; }
+    bool up() const {
+      return node->state() == Member::State::up && !node->has(Defect::Kind::memory);
+    }
+    /// Any other that is up keeps its blocks, but gets more only if they fit nowhere else.
+    bool sound() const { return up() && !node->has(Defect::Kind::disk); }
   };
   const Use& of(const NodeName& node) const { return uses_.at(node); }
 

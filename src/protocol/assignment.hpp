@@ -59,7 +59,8 @@ struct Trouble {
   /// A ledger or a recomputed state did not agree, or memory ran out. A new epoch may repair that;
   /// if it keeps happening, the job is refused.
   bool unsound = false;
-  ADHEX_FIELDS(cause, silences, unsound)
+  std::optional<NodeName> out_of_memory;  ///< Where that happened.
+  ADHEX_FIELDS(cause, silences, unsound, out_of_memory)
 };
 
 }  // namespace adhex

@@ -24,6 +24,15 @@ using Callback = std::function<void()>;
 
 inline double seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
 
+/// No node's name has this mark.
+inline constexpr char twin_mark = '@';
+inline NodeName twin_name(const NodeName& node, const std::string& address) {
+  return node + twin_mark + address;
+}
+inline NodeName without_twin_mark(const NodeName& name) {
+  return name.substr(0, name.find(twin_mark));
+}
+
 /// Separate streams of messages between nodes. Only nodes can use them.
 enum class Channel : std::uint8_t { ghosts, work, driver, store, cluster, records };
 
@@ -118,6 +127,9 @@ class Host {
   virtual void listen(Channel channel, Listener listener) = 0;
   /// Tells where a node listens, as "host:port".
   virtual void learn_address(const NodeName& node, const std::string& address) = 0;
+  /// Gives the name to the process at `address`, or with nothing to any process. The messages of
+  /// another with that name then come from twin_name(), and answers reach it there.
+  virtual void bind_name(const NodeName& /*node*/, const std::optional<std::string>& /*address*/) {}
   /// When any bytes last came from `node`, even part of a long message.
   virtual std::optional<Duration> last_heard(const NodeName& node) const = 0;
   /// It is current only while something is being sent to the node, or if a link has just closed.

@@ -58,7 +58,8 @@ struct Fault {
   Kind kind = Kind::unsound;
   std::string message;
   std::string item;  ///< Empty for an input.
-  ADHEX_FIELDS(kind, message, item)
+  std::optional<NodeName> out_of_memory;
+  ADHEX_FIELDS(kind, message, item, out_of_memory)
 };
 
 /// How hard one node has worked lately.

@@ -45,8 +45,9 @@ inline constexpr const char* setback_prefix = "state/setback/";
 
 struct RecordsHealth {
   std::vector<NodeName> keepers;
-  std::string warning;  ///< For `adhex status`: what is at risk, or why nothing is served.
-  ADHEX_FIELDS(keepers, warning)
+  std::string warning;   ///< For `adhex status`: what is at risk, or why nothing is served.
+  bool lagging = false;  ///< This node's member has lately failed to serve while others did.
+  ADHEX_FIELDS(keepers, warning, lagging)
 };
 
 /// Used on the event thread. Every call is answered, within a few seconds.

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -9,6 +10,18 @@
 #include "protocol/host.hpp"
 
 namespace adhex {
+
+/// What keeps a node that answers from doing its work.
+struct Defect {
+  enum class Kind : std::uint8_t {
+    records,  ///< Its etcd does not serve. It gives up its seat.
+    disk,     ///< It stores nothing, and gets blocks only if no other node has room for them.
+    memory,   ///< It gets no blocks.
+  };
+  Kind kind = Kind::disk;
+  std::string cause;  ///< In words that can follow the node's name.
+  ADHEX_FIELDS(kind, cause)
+};
 
 struct Member {
   enum class State : std::uint8_t {
@@ -24,7 +37,13 @@ struct Member {
   std::uint64_t incarnation = 0;  ///< New with each start of its process.
   bool slow_disk = false;
   bool slow_link = false;
-  ADHEX_FIELDS(name, address, machine, state, incarnation, slow_disk, slow_link)
+  std::optional<Defect::Kind> defect;
+  ADHEX_FIELDS(name, address, machine, state, incarnation, slow_disk, slow_link, defect)
+
+  /// Whether `node` does better to ask another member for pieces.
+  bool is_slow_for(const NodeName& node) const {
+    return slow_disk || defect == Defect::Kind::disk || (slow_link && name != node);
+  }
 };
 
 /// Tells a cluster from one that was made afresh, even with the same cluster.toml. It is drawn when

@@ -5,7 +5,7 @@
 namespace adhex::store {
 namespace {
 
-struct RollCall {
+struct Lookup {
   /// The pieces that still lack copies, with the machines that have one.
   std::map<PieceId, std::set<std::string>> lacking;
   std::size_t needed = 1;
@@ -21,7 +21,7 @@ struct RollCall {
 
 /// Asks each lacking piece's holders from place `first` to before `end`. `done` runs once all have
 /// answered or no piece is lacking.
-void ask_holders(Peers& peers, const Ring& ring, const std::shared_ptr<RollCall>& call,
+void ask_holders(Peers& peers, const Ring& ring, const std::shared_ptr<Lookup>& call,
                  std::size_t first, std::size_t end, Callback done) {
   std::map<const Member*, std::vector<PieceId>> questions;
   for (const auto& [id, machines] : call->lacking) {
@@ -42,7 +42,7 @@ void ask_holders(Peers& peers, const Ring& ring, const std::shared_ptr<RollCall>
 }
 
 /// It stops at the first that is not found, since a silent member would delay each of the rest.
-void search_in_turn(Finder& finder, const std::shared_ptr<RollCall>& call,
+void search_in_turn(Finder& finder, const std::shared_ptr<Lookup>& call,
                     const std::function<void(bool)>& done) {
   if (call->lacking.empty()) return done(false);
   const PieceId id = call->lacking.extract(call->lacking.begin()).key();
@@ -58,7 +58,7 @@ void find_missing_inputs(Peers& peers, const Ring& ring, const std::string& owne
                          const std::vector<Hash>& contents,
                          std::function<void(std::vector<Hash>)> done) {
   const auto call =
-      std::make_shared<RollCall>(RollCall{.needed = copies_needed(ring.view()), .for_job = true});
+      std::make_shared<Lookup>(Lookup{.needed = copies_needed(ring.view()), .for_job = true});
   for (const Hash& content : contents) call->lacking[input_piece(owner, content)];
   const auto conclude = [=, done = std::move(done)] {
     std::set<Hash> missing;
@@ -76,7 +76,7 @@ void find_missing_inputs(Peers& peers, const Ring& ring, const std::string& owne
 
 void find_lost_pieces(Peers& peers, const Ring& ring, Finder& finder,
                       const std::vector<PieceId>& pieces, std::function<void(bool)> done) {
-  const auto call = std::make_shared<RollCall>();
+  const auto call = std::make_shared<Lookup>();
   for (const PieceId& id : pieces) call->lacking[id];
   ask_holders(peers, ring, call, 0, likely_holders,
               [&finder, call, done = std::move(done)] { search_in_turn(finder, call, done); });

@@ -5,7 +5,8 @@
 namespace adhex::store {
 namespace {
 
-constexpr int canvasses_before_lost = 2;
+constexpr int broadcasts_before_lost = 2;
+constexpr Duration slowness_period = std::chrono::milliseconds(250);
 
 }  // namespace
 
@@ -13,26 +14,39 @@ void Finder::find(const PieceId& id, Found done) {
   if (searches_.contains(id)) return searches_[id]->waiting.push_back(std::move(done));
   const auto search = std::make_shared<Search>(Search{id, {std::move(done)}});
   searches_[id] = search;
-  local_.read(id, [this, search](const std::optional<Copy>& copy) {
-    if (copy) return finish(search, Fetched::Status::found, *copy);
-    std::vector<const Member*> holders = ring_.holders(search->id, likely_holders);
-    std::ranges::stable_partition(
-        holders, [](const Member* member) { return !member->slow_disk && !member->slow_link; });
-    for (const Member* member : holders) {
-      if (member->name != host_.name() && !peers_.is_silent(member->name)) {
-        search->sources.push_back(member->name);
-      }
-    }
-    advance(search);
-  });
+  if (local_.find(id) != nullptr) search->sources.push_back(host_.name());
+  for (const Member* member : ring_.holders(id, likely_holders)) {
+    if (member->name != host_.name() && !peers_.is_silent(member->name))
+      search->sources.push_back(member->name);
+  }
+  std::stable_partition(search->sources.begin(), search->sources.end(),
+                        [this](const NodeName& node) { return !is_slow(node); });
+  look_for_slowness(search);
+  advance(search);
+}
+
+bool Finder::is_slow(const NodeName& node) const {
+  const Member* member = ring_.find(node);
+  return member != nullptr && member->is_slow_for(host_.name());
+}
+
+void Finder::look_for_slowness(const std::weak_ptr<Search>& search) {
+  host_.after(slowness_period, lifetime_.bind([this, search] {
+    const Shared open = search.lock();
+    if (!open || open->waiting.empty()) return;
+    look_for_slowness(open);
+    if (!open->pulling.empty() && !open->sources.empty() &&
+        std::ranges::all_of(open->pulling, std::bind_front(&Finder::is_slow, this)))
+      pull_next(open);
+  }));
 }
 
 void Finder::advance(const Shared& search) {
-  if (search->waiting.empty() || search->pulling) return;
+  if (search->waiting.empty() || !search->pulling.empty()) return;
   if (!search->sources.empty()) return pull_next(search);
   if (search->unanswered > 0) return;
   if (search->in_doubt) return finish(search, Fetched::Status::unreachable);
-  if (search->broadcasts == canvasses_before_lost) return finish(search, Fetched::Status::lost);
+  if (search->broadcasts == broadcasts_before_lost) return finish(search, Fetched::Status::lost);
   if (search->broadcasts == 0) return broadcast(search, ring_.view());
   fetch_view_(lifetime_.bind([this, search](const std::optional<View>& view) {
     view ? broadcast(search, *view) : finish(search, Fetched::Status::unreachable);
@@ -42,13 +56,16 @@ void Finder::advance(const Shared& search) {
 void Finder::pull_next(const Shared& search) {
   const NodeName source = std::move(search->sources.front());
   search->sources.pop_front();
-  search->pulling = true;
-  downloads_.pull(source, search->id, [this, search](const std::optional<Copy>& copy) {
+  search->pulling.insert(source);
+  const auto pulled = [this, search, source](const std::optional<Copy>& copy) {
+    search->pulling.erase(search->pulling.find(source));
+    if (search->waiting.empty()) return;
     if (copy) return finish(search, Fetched::Status::found, *copy);
-    search->pulling = false;
-    if (search->broadcasts == canvasses_before_lost) search->in_doubt = true;
+    if (search->broadcasts == broadcasts_before_lost) search->in_doubt = true;
     advance(search);
-  });
+  };
+  source == host_.name() ? local_.read(search->id, pulled)
+                         : downloads_.pull(source, search->id, pulled);
 }
 
 void Finder::broadcast(const Shared& search, const View& view) {

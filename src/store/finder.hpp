@@ -1,5 +1,6 @@
 // Finds copies. It tries the local disk, then the nodes where the piece belongs, and at last asks
-// every member, since a copy may be anywhere after faults.
+// every member, since a copy may be anywhere after faults. A slow source comes last, and is not
+// waited for while there is another.
 //
 // A piece is lost only if a second broadcast fails too, of the members that the leader names at
 // that moment. This node's own view may lack the holders, and a moving copy can escape one
@@ -7,6 +8,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "protocol/ring.hpp"
 #include "store/downloads.hpp"
@@ -37,7 +39,7 @@ class Finder {
     PieceId id;
     std::vector<Found> waiting;  ///< Empty once it has ended.
     std::deque<NodeName> sources;
-    bool pulling = false;
+    std::multiset<NodeName> pulling;
     int broadcasts = 0;
     std::size_t unanswered = 0;
     bool in_doubt = false;  ///< Whether a member may have a copy that could not be had.
@@ -45,6 +47,8 @@ class Finder {
   using Shared = std::shared_ptr<Search>;
   void advance(const Shared& search);
   void pull_next(const Shared& search);
+  bool is_slow(const NodeName& node) const;
+  void look_for_slowness(const std::weak_ptr<Search>& search);
   void broadcast(const Shared& search, const View& view);
   void finish(const Shared& search, Fetched::Status status, const Copy& copy = {});
 

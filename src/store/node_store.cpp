@@ -77,8 +77,10 @@ void NodeStore::Parts::replicate(const PieceId& id, const Copy& copy, const Stor
   const auto pinned = copy.size() > chunk_size ? chunk_server.pin(id, copy) : nullptr;
   const Offer offer{
       .id = id, .worth = copy.worth, .size = copy.size(), .enclosed = copy, .sum = copy.sum};
-  const std::size_t copies = planted("one-copy-counts") ? 1 : copies_needed(ring.view());
-  replicator.replicate(offer, copies, [=, this, loan = pinned](const auto& error) {
+  const std::size_t needed = copies_needed(ring.view());
+  const std::size_t copies = planted("one-copy-counts") ? 1 : needed;
+  replicator.replicate(offer, copies, [=, this, kept = pinned](const auto& error) {
+    if (!error && needed < copies_needed(ring.view())) return replicate(id, copy, done);
     if (!error && copy.worth == Worth::precious) repair.top_up(id);
     done(error);
   });
@@ -135,7 +137,8 @@ void NodeStore::limit_to(std::uint64_t bytes) { parts_->local.limit_to(bytes); }
 
 void NodeStore::set_view(std::shared_ptr<const View> view) {
   parts_->local.enter(view->life);
-  if (copies_needed(*view) > copies_needed(parts_->ring.view())) parts_->repair.survey_now();
+  if (copies_needed(*view) > copies_needed(parts_->ring.view()))
+    parts_->repair.make_second_copies();
   parts_->ring = Ring(std::move(view));
   parts_->repair.survey_soon();
 }
@@ -154,6 +157,8 @@ bool NodeStore::drained() const {
   return parts_->repair.draining() && parts_->local.listed() &&
          std::ranges::all_of(parts_->local.entries(), gone) && parts_->holder.idle();
 }
+
+bool NodeStore::lacks_second_copies() const { return parts_->repair.lacks_second_copies(); }
 
 std::uint64_t NodeStore::room() const { return parts_->local.room(Worth::recomputable); }
 

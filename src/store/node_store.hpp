@@ -65,6 +65,8 @@ class NodeStore final : public Pieces {
 
   /// Whether this node is draining and has handed all its pieces on, so that it may leave.
   bool drained() const;
+  /// Whether it holds pieces from the time of one machine that may still have one copy.
+  bool lacks_second_copies() const;
   /// The bytes of checkpoints that it would still take.
   std::uint64_t room() const;
   /// How many copies have been found damaged, unreadable or missing since the node started.

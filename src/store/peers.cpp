@@ -111,6 +111,7 @@ void Peers::keep_ticking(const NodeName& name) {
 }
 
 bool Peers::has_failed(const NodeName& name, const Peer& peer) const {
+  if (name != host_.name() && host_.absence(name) == Absence::dead) return true;
   const auto heard = host_.last_heard(name);
   const bool chatters = heard && host_.now() - *heard < ticks_of_silence * tick_period;
   return peer.ticks_unanswered > (chatters ? ticks_of_chatter : ticks_of_silence) ||

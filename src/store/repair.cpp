@@ -13,7 +13,7 @@ constexpr Duration retry_after = seconds(10);
 constexpr Duration top_up_after = seconds(2);
 constexpr std::size_t most_ids_asked = 2048;
 constexpr std::uint64_t most_bytes_under_way = 16 << 20;
-constexpr std::uint64_t least_chore_bytes = most_bytes_under_way / 16;
+constexpr std::uint64_t least_task_bytes = most_bytes_under_way / 16;
 constexpr std::uint64_t paced_bytes_per_second = 16 << 20;
 
 std::size_t copies_wanted(Worth worth) { return worth == Worth::precious ? 3 : 2; }
@@ -28,6 +28,7 @@ struct Repair::Survey {
   };
   std::map<PieceId, Tally> pieces;
   std::size_t unanswered = 0;
+  std::size_t needed = 0;  ///< Copies, when it began.
 };
 
 Repair::Repair(Host& host, LocalCopies& local, Peers& peers, Replicator& replicator,
@@ -47,6 +48,11 @@ bool Repair::is_taken_for_down() const {
 
 void Repair::survey_soon() { survey_within(draining() ? Duration() : settling_time); }
 
+void Repair::make_second_copies() {
+  lacks_second_copies_ = true;
+  survey_within({});
+}
+
 void Repair::survey_within(Duration delay) {
   const Duration due = host_.now() + delay;
   if (survey_due_ && *survey_due_ <= due) return;
@@ -54,7 +60,7 @@ void Repair::survey_within(Duration delay) {
   host_.after(delay, lifetime_.bind([this, due] {
     if (survey_due_ != due) return;
     survey_due_.reset();
-    survey_within(draining() ? settling_time : survey_period);
+    survey_within(lacks_second_copies_ ? seconds(1) : draining() ? settling_time : survey_period);
     survey();
   }));
 }
@@ -62,6 +68,7 @@ void Repair::survey_within(Duration delay) {
 void Repair::survey() {
   if (is_taken_for_down()) return;
   const auto survey = std::make_shared<Survey>();
+  survey->needed = copies_needed(ring_.view());
   std::map<NodeName, std::vector<PieceId>> questions;
   for (const auto& [id, entry] : local_.entries()) {
     if (entry.gone()) continue;  // Any other holder will offer it.
@@ -75,6 +82,7 @@ void Repair::survey() {
     }
   }
   for (auto& [node, ids] : questions) ask(survey, node, std::move(ids));
+  if (questions.empty()) conclude(*survey);
 }
 
 void Repair::ask(const std::shared_ptr<Survey>& survey, const NodeName& node,
@@ -90,6 +98,9 @@ void Repair::ask(const std::shared_ptr<Survey>& survey, const NodeName& node,
 
 void Repair::conclude(const Survey& survey) {
   const std::size_t needed = copies_needed(ring_.view());
+  const auto has_two = [](const auto& piece) { return piece.second.held >= 2; };
+  if (survey.needed > 1 && std::ranges::all_of(survey.pieces, has_two))
+    lacks_second_copies_ = false;
   for (const auto& [id, tally] : survey.pieces) {
     if (tally.belongs_here && tally.held == tally.wanted) continue;
     enqueue({.id = id, .urgent = tally.held < needed || draining()});
@@ -120,7 +131,7 @@ void Repair::start_tasks() {
       queued_.erase(task.id);
       continue;
     }
-    const std::uint64_t bytes = std::max(entry->size, least_chore_bytes);
+    const std::uint64_t bytes = std::max(entry->size, least_task_bytes);
     // Several small pieces are under way at once, so each rests for longer than its bytes take.
     const std::uint64_t paced = std::max(entry->size, entry->size * most_bytes_under_way / bytes);
     const Duration rest(task.urgent ? 0 : paced * 1'000'000 / paced_bytes_per_second);

@@ -20,7 +20,9 @@ class Repair {
 
   /// The delay lets a node that only restarts come back before its pieces are copied.
   void survey_soon();
-  void survey_now() { survey_within({}); }
+  /// The cluster has just got a second machine.
+  void make_second_copies();
+  bool lacks_second_copies() const { return lacks_second_copies_; }
   /// Makes the third copy of a precious piece that was just put, unless it is soon garbage.
   void top_up(const PieceId& id);
 
@@ -47,6 +49,7 @@ class Repair {
   Replicator& replicator_;
   const Ring& ring_;
   std::optional<Duration> survey_due_;
+  bool lacks_second_copies_ = false;
   std::deque<RepairTask> tasks_;
   std::set<PieceId> queued_;  ///< Waiting or under way.
   std::uint64_t bytes_under_way_ = 0;

@@ -9,7 +9,7 @@ namespace adhex::worker {
 Fault fault_of(const std::exception& error, const NodeName& node) {
   if (dynamic_cast<const Failure*>(&error) != nullptr) return {Fault::Kind::refused, error.what()};
   if (dynamic_cast<const std::bad_alloc*>(&error) != nullptr)
-    return {Fault::Kind::unsound, node + " ran out of memory"};
+    return {Fault::Kind::unsound, node + " ran out of memory", {}, node};
   return {Fault::Kind::unsound, error.what()};
 }
 

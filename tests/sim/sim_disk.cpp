@@ -36,7 +36,9 @@ void SimDisk::write(const std::string& name, std::vector<Bytes> parts,
   const Bytes whole = joined(parts);
   enqueue(latency + random_.up_to(9 * latency) + time_for(whole.size()), [=, this] {
     std::optional<std::string> error;
-    if (whole.size() > free_bytes()) {
+    if (!writable) {
+      error = "Input/output error";
+    } else if (whole.size() > free_bytes()) {
       error = "No space left on device";
     } else {
       files[name] = whole;

@@ -38,6 +38,7 @@ class SimDisk final : public Disk {
   Duration latency = usual_latency;  ///< A write takes up to ten times as long.
   double bytes_per_second = 800e6;
   bool readable = true;  ///< If not, reads and listings fail, and no file is harmed.
+  bool writable = true;
 
  private:
   struct Removed {

@@ -47,6 +47,30 @@ TEST_F(GuardStory, EveryNodeLearnsOfTheFirstKeepers) {
   EXPECT_FALSE(node(5).guard->is_keeper());
 }
 
+TEST_F(GuardStory, AKeeperThatAnswersButDoesNotServeGivesUpItsSeat) {
+  begin(4);
+  sim::World& world = cluster->world;
+  world.network.mute = {"n1"};
+  world.network.tap = [&](const sim::Message& message) {  // Only its etcd is cut off.
+    world.deliver(message);
+    return false;
+  };
+  pass(8s);
+  EXPECT_THAT(cluster->keepers(), UnorderedElementsAre("n0", "n2", "n3"));
+  EXPECT_TRUE(node(1).guard->health().lagging);
+  kill({0});
+  EXPECT_TRUE(cluster->takes_a_write(1s));
+}
+
+TEST_F(GuardStory, ThreeKeepersServeWhileACutMovesFromOneToAnother) {
+  begin(3);
+  sim::Network& network = cluster->world.network;
+  network.mute = network.deaf = {"n2"};
+  pass(30s);
+  network.mute = network.deaf = {"n1"};
+  EXPECT_TRUE(cluster->takes_a_write(3s));
+}
+
 TEST_F(GuardStory, ALoneKeeperSaysWhatItRisksAndRestartsAlone) {
   begin(2, 1);
   EXPECT_THAT(warning(1), HasSubstr("only n0 keeps the records"));

@@ -88,6 +88,8 @@ class ModelCluster {
     for (const ModelNode& node : nodes) {
       const NodeName& name = node.host.name();
       view.members.push_back({name, "here", name, node.guard ? node.state : Member::State::down});
+      if (node.guard && node.guard->health().lagging)
+        view.members.back().defect = Defect::Kind::records;
     }
     for (ModelNode& node : nodes) {
       if (node.guard && world.network.passes(leader, node.host.name())) node.guard->set_view(view);

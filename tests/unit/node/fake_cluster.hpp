@@ -128,6 +128,7 @@ class FakeCluster {
                           .single_machine = layout_.nodes == 1,
                           .expected_nodes = static_cast<std::uint32_t>(layout_.nodes),
                           .memory = layout_.memory};
+    settings.has_memory = [this, name] { return !stage.without_memory.contains(name); };
     for (const NodeName& keeper : records.keepers) settings.seeds[keeper] = keeper + ":1";
     nodes_[name] = std::make_unique<Running>(*this, world.host(name), settings);
   }

@@ -37,6 +37,8 @@ FakeServices::~FakeServices() {
 }
 
 void FakeServices::describe(Offer& offer) const {
+  offer.capacity.free_disk = free_disk;
+  offer.copies = copies;
   for (const model::Equation* equation : model::equations()) {
     offer.equations[equation->info().name] = equation->info().version;
   }
@@ -124,7 +126,11 @@ void FakeServices::tick(JobId job, Epoch epoch) {
   run.moved_at = host_.now();
   if (host_.now() < run.ready_at) return;
   advance(run);
-  if (stage_.unsound.contains(job)) {
+  const std::vector<NodeName>& nodes = run.assignment.placement.nodes;
+  const auto short_one = std::ranges::find_first_of(nodes, stage_.short_of_memory);
+  if (short_one != nodes.end()) {
+    conclude(run, Trouble{.cause = "no memory", .unsound = true, .out_of_memory = *short_one});
+  } else if (stage_.unsound.contains(job)) {
     conclude(run, Trouble{.cause = "the ledger is off", .unsound = true});
   } else if (!run.recording && (run.standing.fraction_done >= 1 || run.stop)) {
     conclude(run, std::nullopt);

@@ -25,6 +25,8 @@ struct Stage {
   std::map<NodeName, Wants> wants;
   std::set<Hash> missing_inputs;
   std::set<JobId> unsound;
+  std::set<NodeName> short_of_memory;  ///< Jobs fail there.
+  std::set<NodeName> without_memory;   ///< The node's self-check fails.
   Duration save_every = 1s;
   Duration restart_takes{};  ///< For which a job stands still in each later epoch.
   double duty = 1;  ///< The part of the time in which a job on several nodes waits for no ghosts.
@@ -54,6 +56,8 @@ class FakeServices final : public LocalServices {
   void collect(const store::Holdings& garbage) override { collected = garbage; }
 
   driver::Leadership* leadership = nullptr;
+  std::uint64_t free_disk = std::uint64_t{1} << 40;
+  Copies copies = Copies::two;
   std::map<JobId, JobNotice> notices;
   store::Holdings held;
   store::Holdings collected;

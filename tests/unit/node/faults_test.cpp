@@ -59,10 +59,21 @@ TEST_F(Faults, ANodeThatCannotHearIsBlamedAndNotItsNeighbours) {
 
 TEST_F(Faults, TwoLostAtOnceCostOneEpoch) {
   kill(nodes[3]);
-  world.run_for(300ms);
-  kill(nodes[2]);
+  world.host(nodes[2]).pause();  // Which takes far longer to find.
   EXPECT_EQ(start_of(id, 2).assignment.epoch, 2U);
   EXPECT_EQ(wait(id).summary.loss, 2);
+}
+
+TEST_F(Faults, ADeathDuringARecoveryCostsNoMoreThanTheFirst) {
+  for (const int death : {0, 1}) {
+    kill(nodes[3 - death]);
+    world.run_for(300ms);
+    ASSERT_EQ(stage.starts[id].size(), death + 2U);
+    const Assignment& assignment = stage.starts[id].back().assignment;
+    EXPECT_THAT(assignment.placement.nodes, Not(Contains(nodes[3 - death])));
+    EXPECT_EQ(assignment.progress.value().save, 2U);
+  }
+  EXPECT_EQ(wait(id).summary.loss, 3);
 }
 
 TEST_F(Faults, ARestartedDriverGetsANewEpochWithoutASilence) {

@@ -51,16 +51,17 @@ class TestNode {
     Bytes bytes;
   };
 
-  /// It passes on what comes on the cluster and store channels, and echoes Service::pieces.
+  /// It passes on what comes on three channels, and echoes Service::pieces.
   TestNode(const ClusterConfig& cluster, const NodeName& name, std::uint16_t port = 0,
            UserLimits limits = {})
       : listener_(listen_on({"127.0.0.1", port})),
         address_{"127.0.0.1", port_of(listener_)},
         host_(cluster, {.name = name,
+                        .address = address_.text(),
                         .data = folder_.path(),
                         .listener = std::move(listener_),
                         .limits = limits}) {
-    for (const Channel channel : {Channel::cluster, Channel::store}) {
+    for (const Channel channel : {Channel::cluster, Channel::store, Channel::records}) {
       host_.listen(channel, [this](const NodeName& from, const Bytes& bytes) {
         inbox_.put({from, bytes});
       });

@@ -1,0 +1,41 @@
+#include "membership/self_check.hpp"
+
+#include "store/copy.hpp"
+
+namespace adhex::control {
+namespace {
+
+/// A save may fill a small disk until the one before it is freed.
+constexpr int times_until_full = 4;
+
+}  // namespace
+
+std::optional<Defect> SelfCheck::run() {
+  if (!settings_.computes) return std::nullopt;
+  const std::optional<std::string> disk = check_disk();
+  if (!settings_.has_memory()) return Defect{Defect::Kind::memory, "gets no more memory"};
+  if (disk) return Defect{Defect::Kind::disk, *disk};
+  if (!records_.health().lagging) return std::nullopt;
+  return Defect{Defect::Kind::records, "has an etcd that can't follow the other keepers"};
+}
+
+std::optional<std::string> SelfCheck::check_disk() {
+  times_full_ =
+      joiner_.offer().capacity.free_disk == 0 ? std::min(times_full_ + 1, times_until_full) : 0;
+  if (disk_.hangs()) return "has a disk that hangs";
+  if (disk_.error()) {
+    if (!disk_.is_writing()) test_write();
+    return "has a disk that fails: " + *disk_.error();
+  }
+  if (times_full_ == times_until_full) return "has a full disk";
+  return std::nullopt;
+}
+
+/// The file is named as the input of hash 0, which never exists.
+void SelfCheck::test_write() {
+  const std::string name = store::FileName().text();
+  disk_.write(name, {padding()},
+              lifetime_.bind([this, name](const auto& /*error*/) { disk_.remove(name); }));
+}
+
+}  // namespace adhex::control

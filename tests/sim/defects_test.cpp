@@ -1,0 +1,132 @@
+// A machine that answers but can't do its work, on a whole simulated cluster.
+#include <gmock/gmock.h>
+#include <spdlog/spdlog.h>
+
+#include "sim/sim_client.hpp"
+
+namespace adhex::sim {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::Contains;
+using testing::HasSubstr;
+using testing::IsEmpty;
+using testing::Not;
+
+/// One job runs again and again on six machines, of which the last is the faulty one.
+class Defective : public testing::Test {
+ protected:
+  explicit Defective(int machines = 6)
+      : cluster{world, {.machines = machines, .slowness = 20 / estimated_seconds(workload.job)}} {
+    spdlog::set_level(spdlog::level::off);
+    calm = run_job();
+  }
+  void TearDown() override { EXPECT_EQ(audit.violation(), ""); }
+
+  /// Returns its seconds, from the submission until it has been fetched.
+  double run_job() {
+    const Duration start = world.now();
+    Errand& errand = errands.emplace_back(
+        client, workload,
+        jobs::Submit{.token = std::to_string(errands.size()), .job = workload.job});
+    errand.start();
+    const auto finished = [&] {
+      for (const auto& placement : audit.placements()) last_nodes = placement;
+      return errand.finished();
+    };
+    EXPECT_TRUE(world.run_until(finished, 5min));
+    EXPECT_TRUE(errand.fingerprint() == errands.front().fingerprint());
+    return seconds(world.now() - start);
+  }
+
+  ClusterStatus status() {
+    const Answer answer = world.call_and_wait(cluster.leader()->name(), Service::jobs, {"ann"},
+                                              jobs::encode_request(jobs::GetCluster{}));
+    return jobs::read_reply<jobs::GetCluster>(answer.reply.value()).value();
+  }
+  std::string note() { return status().nodes.back().note; }
+  SimDisk& disk() { return world.host("n5").disk(); }
+
+  void expect_left_out() {
+    EXPECT_LT(run_job(), 1.5 * calm);
+    EXPECT_THAT(last_nodes, Not(Contains("n5")));
+  }
+  void expect_back_after(Duration time) {
+    world.run_for(time);
+    EXPECT_THAT(note(), Not(HasSubstr("defective")));
+    run_job();
+    EXPECT_THAT(last_nodes, Contains("n5"));
+  }
+
+  const Workload workload = wide_workload(1, 3);
+  World world{1};
+  SimCluster cluster;
+  Audit audit{cluster};
+  SimClient client{cluster, audit, {"ann"}};
+  std::deque<Errand> errands;
+  double calm = 0;
+  std::vector<NodeName> last_nodes;
+};
+
+TEST_F(Defective, ADiskThatHangsHoldsNoJobForLong) {
+  disk().latency = 2min;
+  EXPECT_LT(run_job(), calm + 8);
+  world.run_for(15s);
+  EXPECT_EQ(note(), "defective: it has a disk that hangs");
+  expect_left_out();
+  disk().latency = SimDisk::usual_latency;
+  expect_back_after(25min);
+}
+
+TEST_F(Defective, ADiskThatFailsIsTestedUntilItWorks) {
+  disk().writable = false;
+  EXPECT_LT(run_job(), calm + 1);
+  world.run_for(30s);
+  EXPECT_EQ(note(), "defective: it has a disk that fails: Input/output error");
+  expect_left_out();
+  disk().writable = true;
+  expect_back_after(2s);
+}
+
+TEST_F(Defective, AFullDiskIsLeftOutUntilItHasRoom) {
+  disk().capacity = 0;
+  world.run_for(3s);
+  EXPECT_EQ(note(), "defective: it has a full disk");
+  expect_left_out();
+  disk().capacity = SimDisk::usual_capacity;
+  expect_back_after(1s);
+}
+
+TEST_F(Defective, ANodeThatLosesLongPacketsStaysDownUntilTheyPass) {
+  world.network.tap = [](const Message& message) {
+    return (message.from == "n5") == (message.to == "n5") || message.bytes.size() <= 600;
+  };
+  EXPECT_LT(run_job(), calm + 15);
+  world.run_for(10s);
+  EXPECT_THAT(note(), HasSubstr("loses long packets"));
+  EXPECT_THAT(status().warnings, IsEmpty());
+  expect_left_out();
+  world.network.tap = {};
+  expect_back_after(3s);
+}
+
+class OneMachine : public Defective {
+ protected:
+  OneMachine() : Defective(1) {}
+};
+
+TEST_F(OneMachine, IsWarnedOfUntilASecondHasCopiesOfItsResults) {
+  SimNode& second = cluster.add_machine();
+  second.host.disk().latency = 20ms;
+  cluster.start(second);
+  for (int look = 0; !status().warnings.empty(); ++look) {
+    ASSERT_LT(look, 3000);
+    world.run_for(10ms);
+  }
+  for (const auto& [name, bytes] : world.host("n0").disk().files) {
+    EXPECT_TRUE(second.host.disk().files.contains(name)) << name;
+  }
+}
+
+}  // namespace
+}  // namespace adhex::sim

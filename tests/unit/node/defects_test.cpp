@@ -1,0 +1,129 @@
+// Nodes that answer the leader, but should not be given work.
+#include <gmock/gmock.h>
+
+#include "unit/node/fake_cluster.hpp"
+
+namespace adhex::control {
+namespace {
+
+using ::testing::Contains;
+using ::testing::ElementsAre;
+using ::testing::HasSubstr;
+using ::testing::Not;
+
+class Defects : public ::testing::Test, public FakeCluster {
+ protected:
+  Defects() : FakeCluster({.nodes = 6}) {}
+
+  std::string note_on(int node) { return ask(admin, jobs::GetCluster{}).nodes.at(node).note; }
+  JobId submit_wide() { return submit(alice, job_taking(60, {6, 1, 1})); }
+  std::vector<NodeName> last_nodes(JobId id) {
+    return stage.starts[id].back().assignment.placement.nodes;
+  }
+};
+
+TEST_F(Defects, ANodeWithoutMemoryIsNamedAndLeftOutUntilItHasSome) {
+  stage.without_memory = {"n4"};
+  world.run_for(1s);
+  EXPECT_EQ(note_on(4), "defective: it gets no more memory");
+  const JobId id = submit_wide();
+  EXPECT_THAT(start_of(id).assignment.placement.nodes, Not(Contains("n4")));
+  wait(id);
+  stage.without_memory.clear();
+  world.run_for(1s);
+  EXPECT_EQ(note_on(4), "");
+  EXPECT_THAT(start_of(submit_wide()).assignment.placement.nodes, Contains("n4"));
+}
+
+TEST_F(Defects, AJobWaitsWhileNoNodeHasMemory) {
+  stage.short_of_memory = stage.without_memory = {"n0", "n1", "n2", "n3", "n4", "n5"};
+  const JobId id = submit_wide();
+  world.run_for(30s);
+  stage.short_of_memory = stage.without_memory = {};
+  EXPECT_EQ(wait(id).summary.state, JobState::done);
+}
+
+TEST_F(Defects, AJobAvoidsEachNodeOnWhichItRanOutOfMemory) {
+  stage.short_of_memory = {"n0", "n1", "n3", "n4", "n5"};
+  const JobId id = submit_wide();
+  EXPECT_EQ(wait(id).summary.state, JobState::done);
+  EXPECT_THAT(last_nodes(id), ElementsAre("n2"));
+}
+
+TEST_F(Defects, AJobThatRunsOutOfMemoryEverywhereIsRefused) {
+  stage.short_of_memory = {"n0", "n1", "n2", "n3", "n4", "n5"};
+  const JobSummary job = wait(submit_wide(), 1min).summary;
+  EXPECT_EQ(job.state, JobState::refused);
+  EXPECT_THAT(job.reason, HasSubstr("no memory"));
+}
+
+TEST_F(Defects, NodesWithFullDisksGetBlocksOnlyIfThereIsNoOther) {
+  services("n4").free_disk = 0;
+  world.run_for(3s);
+  EXPECT_EQ(note_on(4), "defective: it has a full disk");
+  const JobId id = submit_wide();
+  EXPECT_THAT(start_of(id).assignment.placement.nodes, Not(Contains("n4")));
+  wait(id);
+  for (int node = 0; node < 6; ++node) services(name(node)).free_disk = 0;
+  world.run_for(3s);
+  EXPECT_EQ(wait(submit_wide()).summary.state, JobState::done);
+}
+
+TEST_F(Defects, ADefectLapsesThoughTheReportOfItsEndIsLost) {
+  stage.without_memory = {"n4"};
+  world.run_for(1s);
+  world.network.tap = [](const sim::Message& message) {
+    return !std::holds_alternative<HealthReport>(decode_message(message.bytes));
+  };
+  stage.without_memory.clear();
+  world.run_for(4s);
+  EXPECT_EQ(note_on(4), "");
+}
+
+TEST_F(Defects, ASecondProcessOfANameIsNamedAndNotAdmitted) {
+  const NodeName to = leader();
+  send(world.add(twin_name("n4", "elsewhere:1")), to, Join{{.address = "elsewhere:1"}});
+  world.run_for(1s);
+  EXPECT_THAT(note_on(4), HasSubstr("a second process, at elsewhere:1"));
+  EXPECT_EQ(view(to).members.at(4).address, "n4:1");
+  EXPECT_EQ(view(to).members.at(4).state, Member::State::up);
+  world.run_for(10s);
+  EXPECT_EQ(note_on(4), "");
+}
+
+TEST(TwoHalves, ThatOnlyTheLeaderJoinsCostAJobOneEpoch) {
+  FakeCluster cluster({.nodes = 16});
+  const NodeName leader = cluster.leader();
+  for (int even = 0; even < 16; even += 2) {
+    for (int odd = 1; odd < 16; odd += 2) {
+      const NodeName a = FakeCluster::name(even);
+      const NodeName b = FakeCluster::name(odd);
+      if (a != leader && b != leader) cluster.world.network.cuts.insert({{a, b}, {b, a}});
+    }
+  }
+  const JobId id = cluster.submit(alice, job_taking(60, {4, 4, 1}));
+  const Duration start = cluster.world.now();
+  EXPECT_LT(cluster.start_of(id, 2).time - start, 5s);
+  EXPECT_EQ(cluster.wait(id).epoch, 2U);
+}
+
+TEST(Growth, NothingStartsOrCountsAsSavedUntilTheFirstMachineHasCaughtUp) {
+  FakeCluster cluster({.nodes = 1, .keepers = 1});
+  cluster.services("n0").copies = Copies::one;
+  cluster.world.run_for(1s);
+  cluster.add("n1");
+  cluster.world.run_for(1s);
+  const JobId id = cluster.submit(alice, job_taking(60, {2, 1, 1}));
+  cluster.world.run_for(2s);
+  EXPECT_EQ(cluster.status(id).summary.state, JobState::queued);
+  cluster.services("n0").copies = Copies::second_due;
+  cluster.world.run_for(3s);
+  EXPECT_EQ(cluster.status(id).summary.state, JobState::running);
+  EXPECT_FALSE(cluster.status(id).standing.saved);
+  cluster.services("n0").copies = Copies::two;
+  cluster.world.run_for(1s);
+  EXPECT_TRUE(cluster.status(id).standing.saved);
+}
+
+}  // namespace
+}  // namespace adhex::control

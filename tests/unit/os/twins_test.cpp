@@ -1,0 +1,54 @@
+// Two processes with one name.
+#include <gtest/gtest.h>
+
+#include "test_cluster.hpp"
+
+namespace adhex::os {
+namespace {
+
+class Twins : public testing::Test {
+ protected:
+  Twins() {
+    first.learn("a", a);
+    second.learn("a", a);
+    give_name_to(first);
+  }
+  void give_name_to(const TestNode& node) {
+    a.on_host([&](Host& host) { host.bind_name("b", node.address()); });
+  }
+  NodeName name_heard(TestNode& sender) {
+    sender.send("a", "hello");
+    return a.inbox().take().from;
+  }
+  void expect_to_reach(const NodeName& name, TestNode& node) {
+    a.send(name, name);
+    EXPECT_EQ(node.inbox().take().bytes.view(), name);
+  }
+
+  const ClusterConfig cluster = test_cluster();
+  TestNode a{cluster, "a"};
+  TestNode first{cluster, "b"};
+  TestNode second{cluster, "b"};
+};
+
+TEST_F(Twins, OnlyTheOneAtTheBoundAddressHasTheName) {
+  EXPECT_EQ(name_heard(first), "b");
+  EXPECT_EQ(name_heard(second), twin_name("b", second.address()));
+  expect_to_reach("b", first);
+  expect_to_reach(twin_name("b", second.address()), second);
+
+  give_name_to(second);
+  expect_to_reach("b", second);
+  EXPECT_EQ(name_heard(first), twin_name("b", first.address()));
+  EXPECT_EQ(name_heard(second), "b");
+}
+
+TEST_F(Twins, KeepersHearOneThatHasMovedWhileTheOtherIsSilent) {
+  second.on_host([](Host& host) { host.send("a", Channel::records, Bytes::copy("question")); });
+  EXPECT_EQ(a.inbox().take().from, "b");
+  a.on_host([](Host& host) { host.send("b", Channel::records, Bytes::copy("answer")); });
+  EXPECT_EQ(second.inbox().take().bytes.view(), "answer");
+}
+
+}  // namespace
+}  // namespace adhex::os
