@@ -8,6 +8,7 @@
 #include "formats/parallel.hpp"
 #include "formats/prepare.hpp"
 #include "model/band/premises.hpp"
+#include "model/tissue.hpp"
 
 namespace adhex::formats {
 namespace {
@@ -103,13 +104,15 @@ std::vector<Bytes> find_blocks(model::Problem& problem, const std::optional<Fiel
 
 std::vector<model::BlockInfo> solid_blocks(const model::Problem& problem) {
   const Partition partition = problem.partition();
-  std::map<std::array<Index, 3>, model::BlockInfo> known;
+  const int z = model::kernel_axes(problem.grid)[2];
+  std::map<std::tuple<Index, Index, Index, int>, model::BlockInfo> known;
   std::vector<model::BlockInfo> blocks;
   for (BlockId id = 0; id < partition.blocks().size(); ++id) {
     const Box owned = partition.box(id);
     const Box around = Cells::mask_box(problem.grid, owned, ghost_depth(problem));
-    const auto [entry, is_new] =
-        known.try_emplace({owned.shape(), owned.lo - around.lo, around.shape()});
+    // How many lines a row takes depends on where it starts in a tile.
+    const auto [entry, is_new] = known.try_emplace(
+        {owned.shape(), owned.lo - around.lo, around.shape(), owned.lo[z] % band::tile_side});
     if (is_new) entry->second = block_info(problem, id, block_cells(problem, id, {}));
     blocks.emplace_back(entry->second).id = id;
   }

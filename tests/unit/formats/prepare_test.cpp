@@ -338,6 +338,14 @@ TEST(Prepare, SolidBlocksAreThoseOfAFullMask) {
   for (std::size_t i = 0; i < solid.size(); ++i) EXPECT_EQ(solid[i].fields(), masked[i].fields());
 }
 
+TEST(Prepare, SolidBlocksOfOneShapeMayStoreDifferentLines) {
+  const model::Problem problem =
+      cut(job_text(R"({"grid": {"shape": [12, 10, 33], "blocks": [1, 1, 8]}})")).job.problem;
+  for (const model::BlockInfo& block : problem.blocks) {
+    EXPECT_EQ(block.stored, equation_of(problem).stored_cells(block_cells(problem, block.id, {})));
+  }
+}
+
 TEST(Prepare, AWideStencilGetsLargeColumns) {
   EXPECT_EQ(default_blocks({256, 256, 256}, 1), (Index{4, 4, 4}));
   EXPECT_EQ(default_blocks({256, 256, 256}, 4), (Index{4, 2, 1}));
