@@ -131,6 +131,9 @@ class Preparation {
       if (regions) regions->cut(block);
       if (stencil_) stencil_->cut(block);
     });
+    if (const auto hint = hint_on_conductivity(parameters_->spread("sigma_l"))) {
+      hints_.push_back(*hint);
+    }
     if (!mask_) return;
     parallel_for(masks_.size(), threads_,
                  [&](std::size_t place) { emit(model::mask_name, place, masks_[place]); });

@@ -165,6 +165,12 @@ Notes hints_on_units(const Grid& grid, const TimeSpec& time) {
   return hints;
 }
 
+std::optional<std::string> hint_on_conductivity(const Spread& sigma_l) {
+  if (sigma_l.most < 1) return std::nullopt;
+  return fmt::format("sigma_l is in S/m, but values up to {:.3g} look like {}", sigma_l.most,
+                     sigma_l.most < 30 ? "mS/cm (divide by 10)" : "mS/m (divide by 1000)");
+}
+
 std::optional<Doubt> doubt_scales(const model::Problem& problem, const TypicalTissue& tissue) {
   if (auto doubt = doubt_membrane(tissue)) return doubt;
   if (auto doubt = doubt_speed(tissue)) return doubt;

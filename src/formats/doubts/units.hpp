@@ -8,6 +8,7 @@ namespace adhex::formats {
 
 /// For a cardiac job that is refused for another cause: what looks like another unit.
 Notes hints_on_units(const Grid& grid, const TimeSpec& time);
+std::optional<std::string> hint_on_conductivity(const Spread& sigma_l);
 
 /// Doubts the size of the grid, the speed of a front, and the length of the run.
 std::optional<Doubt> doubt_scales(const model::Problem& problem, const TypicalTissue& tissue);
