@@ -25,7 +25,7 @@ class Driver {
  private:
   struct Work {
     Work(const Assignment& assignment, Duration now);
-    Plan plan;
+    CheckpointPlan plan;
     SaveTracker saves;
     Program program;
     Recoveries recoveries;

@@ -14,7 +14,7 @@ Job job_as_run(Job job) {
   return job;
 }
 
-Program::Program(const Assignment& assignment, const Plan& plan, SaveTracker& saves)
+Program::Program(const Assignment& assignment, const CheckpointPlan& plan, SaveTracker& saves)
     : assignment_(assignment),
       problem_(assignment.job.problem),
       plan_(plan),

@@ -27,7 +27,7 @@ Job job_as_run(Job job);
 class Program {
  public:
   /// All three must outlive it.
-  Program(const Assignment& assignment, const Plan& plan, SaveTracker& saves);
+  Program(const Assignment& assignment, const CheckpointPlan& plan, SaveTracker& saves);
   Program(const Program&) = delete;
   Program& operator=(const Program&) = delete;
 
@@ -107,7 +107,11 @@ class Program {
   Routine keep_dense_run(bool observed);
   /// Compares the last evaluation with that.
   Routine verify_band(bool observed);
-  std::map<std::string, sweep::Names> compared_outputs(bool observed) const;
+  struct Compared {
+    sweep::Names names;
+    bool is_gradient = true;
+  };
+  std::map<std::string, Compared> compared_outputs(bool observed) const;
   Routine verify_tangent(bool observed, double& slope);
   Routine verify_transpose();
   Routine verify_taylor(double loss, double slope);
@@ -115,7 +119,7 @@ class Program {
 
   const Assignment& assignment_;
   const model::Problem& problem_;
-  const Plan& plan_;
+  const CheckpointPlan& plan_;
   SaveTracker& saves_;
   JobState state_;
   std::unique_ptr<fit::Optimiser> optimiser_;

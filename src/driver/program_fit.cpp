@@ -70,7 +70,8 @@ Routine Program::fit() {
   std::vector<BeatOutcome> beats;
   for (const BeatState& beat : beats_) beats.push_back(beat.outcome);
   const double on_bound = outcome_.history.empty() ? 0 : outcome_.history.back().on_bound;
-  outcome_.verdict = verdict({optimiser_->verdict(), beats, assignment_.job.fit.noise, on_bound});
+  outcome_.verdict = verdict(
+      {optimiser_->verdict(), optimiser_->converged(), beats, assignment_.job.fit.noise, on_bound});
   outcome_.loss = outcome_.history.empty() ? misfit() : outcome_.history.back().loss;
   sweep::Names outputs = readout_names(problem_.beats.size());
   std::ranges::copy(differentiated(), std::back_inserter(outputs));

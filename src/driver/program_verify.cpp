@@ -91,12 +91,12 @@ Routine Program::verify_exchange(bool integers) {
 }
 
 /// By the name of their check. A fibre's components count as one array.
-std::map<std::string, sweep::Names> Program::compared_outputs(bool observed) const {
-  std::map<std::string, sweep::Names> outputs{
-      {"activation times", readout_names(problem_.beats.size())}};
+std::map<std::string, Program::Compared> Program::compared_outputs(bool observed) const {
+  std::map<std::string, Compared> outputs{
+      {"activation times", {readout_names(problem_.beats.size()), false}}};
   for (const std::string& name : observed ? differentiated() : sweep::Names()) {
     const std::string key = name.starts_with("fibre_") ? "fibres" : name;
-    outputs["gradient by " + key].push_back(model::gradient_name(name));
+    outputs["gradient by " + key].names.push_back(model::gradient_name(name));
   }
   return outputs;
 }
@@ -106,8 +106,9 @@ Routine Program::keep_dense_run(bool observed) {
     state_.evaluation.dense.insert(beat);
   co_await evaluate(Ops(), observed);
   Ops ops;
-  for (const auto& [check, names] : compared_outputs(observed)) {
-    for (const std::string& name : names) ops.emplace_back(sweep::Copy{name, dense_name(name)});
+  for (const auto& [check, compared] : compared_outputs(observed)) {
+    for (const std::string& name : compared.names)
+      ops.emplace_back(sweep::Copy{name, dense_name(name)});
   }
   sweep::Totals totals;
   co_await stage(std::move(ops), totals);
@@ -116,16 +117,16 @@ Routine Program::keep_dense_run(bool observed) {
 Routine Program::verify_band(bool observed) {
   const double tolerance = near_a_fit(problem_, misfit());
   const auto outputs = compared_outputs(observed);
-  for (const auto& [check, names] : outputs) {
+  for (const auto& [check, compared] : outputs) {
     Ops ops;
-    for (const std::string& name : names) {
+    for (const std::string& name : compared.names) {
       ops.emplace_back(sweep::Compare{name, dense_name(name)});
       ops.emplace_back(fit::Drop{{dense_name(name)}});
     }
     sweep::Totals totals;
     co_await stage(std::move(ops), totals);
     outcome_.checks.push_back(closeness("band = dense run: " + check, totals,
-                                        check.starts_with("gradient") ? tolerance : promised));
+                                        compared.is_gradient ? tolerance : promised));
   }
 }
 

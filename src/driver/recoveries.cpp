@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "driver/plan.hpp"
+#include "driver/checkpoint_plan.hpp"
 
 namespace adhex::driver {
 namespace {

@@ -33,7 +33,7 @@ Progress before_evaluation(Progress progress) {
   return progress;
 }
 
-SaveTracker::SaveTracker(const Assignment& assignment, const Plan& plan)
+SaveTracker::SaveTracker(const Assignment& assignment, const CheckpointPlan& plan)
     : assignment_(assignment),
       plan_(plan),
       rounds_(assignment.job.problem.rounds()),

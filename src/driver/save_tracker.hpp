@@ -7,7 +7,7 @@
 #include <map>
 #include <optional>
 
-#include "driver/plan.hpp"
+#include "driver/checkpoint_plan.hpp"
 #include "sweep/ops.hpp"
 
 namespace adhex::driver {
@@ -18,7 +18,7 @@ Progress before_evaluation(Progress progress);
 class SaveTracker {
  public:
   /// Both must outlive it.
-  SaveTracker(const Assignment& assignment, const Plan& plan);
+  SaveTracker(const Assignment& assignment, const CheckpointPlan& plan);
 
   /// Orders the saving of those of `registers` that are new. From then on they replace all that
   /// was kept. With `point`, that is recorded as a place to go on from.
@@ -76,7 +76,7 @@ class SaveTracker {
   Items items_at(int tick);
 
   const Assignment& assignment_;
-  const Plan& plan_;
+  const CheckpointPlan& plan_;
   int rounds_;
   bool resumed_;
   std::optional<Progress> last_;

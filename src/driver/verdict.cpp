@@ -162,9 +162,8 @@ std::string remarks(const Evidence& evidence) {
 
 std::string verdict(const Evidence& evidence) {
   const std::string found = unlike_noise(evidence);
-  const bool at_minimum = evidence.reason.starts_with("Converged");
   const std::string reason =
-      at_minimum && !found.empty()
+      evidence.at_minimum && !found.empty()
           ? "Stopped: the loss has stopped falling, but the residuals do not look like noise."
           : evidence.reason;
   return reason + found + remarks(evidence);

@@ -11,7 +11,8 @@
 namespace adhex::driver {
 
 struct Evidence {
-  std::string reason;  ///< Why the search ended. At a minimum it begins with "Converged".
+  std::string reason;  ///< Why the search ended.
+  bool at_minimum = false;
   std::span<const BeatOutcome> beats;
   std::optional<double> noise;  ///< In ms, if the user has given it.
   double on_bound = 0;          ///< The share of the fitted cells.

@@ -123,6 +123,7 @@ class Lbfgs final : public Optimiser {
   }
   const std::vector<Iteration>& history() const override { return state_.search.history(); }
   std::string verdict() const override { return state_.search.reason(); }
+  bool converged() const override { return state_.search.converged(); }
 
  private:
   using Ops = std::vector<FieldOp>;

@@ -81,6 +81,8 @@ class Optimiser {
   virtual const std::vector<Iteration>& history() const = 0;
   /// Why it finished, in a sentence for the user.
   virtual std::string verdict() const = 0;
+  /// Whether it finished at a minimum.
+  virtual bool converged() const = 0;
 };
 
 /// A new optimiser, or with `state` a restored one. `settings` are those of a valid job.

@@ -23,7 +23,6 @@ constexpr int most_rejected_shifts = 3;
 constexpr std::size_t settling_iterations = 5;
 constexpr double settled_gain = 1e-6;
 constexpr double settled_gain_in_noise = 1e-3;
-const char* const converged = "Converged: the loss has stopped falling.";
 
 /// The fields are lifted while more than this share of the observations is unreached.
 constexpr double lift_above = 0.05;
@@ -106,7 +105,7 @@ Search::Next Search::accept(const Trial& trial, Iteration iteration, const Setti
   }
   history_.push_back(iteration);
   clear_move();
-  if (settings.automatic && has_settled(settings)) return finish(converged);
+  if (settings.automatic && has_settled(settings)) return converge();
   if (iteration.number >= iterations_) {
     return finish(fmt::format("Reached the limit of {} iterations.", iterations_));
   }
@@ -115,7 +114,7 @@ Search::Next Search::accept(const Trial& trial, Iteration iteration, const Setti
     before_lift_ = trial;
     return Next::evaluate;
   }
-  return has_settled(settings) ? finish(converged) : go_on(trial, settings);
+  return has_settled(settings) ? converge() : go_on(trial, settings);
 }
 
 /// From the accepted `trial`, once lifts are over.
@@ -152,7 +151,7 @@ Search::Next Search::shorten(const Trial& trial, double loss, const Settings& se
   if (whole_) return descend();
   // The loss has slight kinks, which end a search that has nothing left to gain.
   const double slight = slight_gain(history_.back().loss) / settling_iterations;
-  if (settings.automatic && !gains_.empty() && gains_.back() < slight) return finish(converged);
+  if (settings.automatic && !gains_.empty() && gains_.back() < slight) return converge();
   if (curvature_.evaluations().size() == 1) return finish("Stopped: no step lowers the loss.");
   curvature_.forget();
   clear_move();
@@ -221,6 +220,11 @@ double Search::crossed_above() const { return whole_ ? 1.03 : 1.1; }
 
 void Search::stop() {
   if (reason_.empty()) finish("Stopped on request.");
+}
+
+Search::Next Search::converge() {
+  converged_ = true;
+  return finish("Converged: the loss has stopped falling.");
 }
 
 Search::Next Search::finish(std::string reason) {

@@ -39,6 +39,7 @@ class Search {
   const Curvature& curvature() const { return curvature_; }
   const std::vector<Iteration>& history() const { return history_; }
   const std::string& reason() const { return reason_; }
+  bool converged() const { return converged_; }
 
   /// The ops that write the levels of the move in hand, from the last accepted iteration.
   void add_move(const Settings& settings, const Memory& memory, std::vector<FieldOp>& ops) const;
@@ -56,6 +57,7 @@ class Search {
   bool lift_further(const Trial& trial);
   Next turn();
   Next descend();
+  Next converge();
   Next finish(std::string reason);
   void clear_move();
 
@@ -75,10 +77,12 @@ class Search {
   bool turning_ = false;
   int turns_ = 0;
   Values gains_;  ///< Of the last steps of descent, each on the objective that it began with.
+  bool converged_ = false;
 
  public:
   ADHEX_FIELDS(iterations_, evaluations_, rejected_, curvature_, direction_, length_, history_,
-               reason_, liftable_, whole_, before_lift_, shift_, step_, turning_, turns_, gains_)
+               reason_, liftable_, whole_, before_lift_, shift_, step_, turning_, turns_, gains_,
+               converged_)
 };
 
 }  // namespace adhex::fit

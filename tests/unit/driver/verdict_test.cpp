@@ -19,7 +19,7 @@ const fit::Findings noise{.points = 400, .rms = 0.5, .spread = 20, .correlation 
 /// Of a fit whose first beat is sound.
 std::string with_second(const BeatOutcome& beat, std::optional<double> given = std::nullopt) {
   const std::array beats{BeatOutcome{.rms = 0.5, .findings = noise}, beat};
-  return verdict({converged, beats, given});
+  return verdict({converged, true, beats, given});
 }
 
 BeatOutcome changed(const auto& change) {
@@ -84,7 +84,8 @@ TEST(Verdict, TracesHaveConvergedIfTheirResidualIsWhite) {
 }
 
 TEST(Verdict, NamesBoundsAndOverfitting) {
-  EXPECT_THAT(verdict({converged, {}, {}, 0.25}), HasSubstr("25% of the fitted cells lie on a"));
+  EXPECT_THAT(verdict({converged, true, {}, {}, 0.25}),
+              HasSubstr("25% of the fitted cells lie on a"));
   EXPECT_EQ(with_second({.rms = 1, .held_out_rms = 1.2}), converged);
   EXPECT_THAT(with_second({.rms = 1, .held_out_rms = 2}), HasSubstr("Raise fit.smoothness"));
 }

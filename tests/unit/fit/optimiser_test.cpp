@@ -90,6 +90,7 @@ TEST(Optimiser, FindsTheMinimumWithinTheBoundsAndNeverLeavesThem) {
   EXPECT_THAT(rig.gather("a"), Pointwise(DoubleNear(0.03), expected));
   EXPECT_THAT(rig.gather("b"), Pointwise(DoubleNear(0.03), expected));
   EXPECT_THAT(done->verdict(), HasSubstr("Converged"));
+  EXPECT_TRUE(done->converged());
   EXPECT_LT(done->history().back().evaluations, 80);
 }
 

@@ -11,10 +11,10 @@
 
 namespace adhex::driver {
 
-class Plan {
+class CheckpointPlan {
  public:
   /// Throws a refusal, with the numbers, if some node's blocks can't fit its memory.
-  explicit Plan(const Assignment& assignment);
+  explicit CheckpointPlan(const Assignment& assignment);
 
   /// Where the beat that the epoch starts in goes on from.
   const schedule::Resumption& resumption() const { return resumption_; }

@@ -1,4 +1,4 @@
-#include "driver/plan.hpp"
+#include "driver/checkpoint_plan.hpp"
 
 #include <algorithm>
 
@@ -14,7 +14,7 @@ constexpr double price_of_slack = 1.25;
 
 }  // namespace
 
-Plan::Plan(const Assignment& assignment)
+CheckpointPlan::CheckpointPlan(const Assignment& assignment)
     : problem_(assignment.job.problem),
       teams_(assignment.placement.teams(problem_.blocks.size())),
       saves_(!assignment.single_machine && assignment.job.kind != JobKind::verify &&
@@ -52,7 +52,7 @@ Plan::Plan(const Assignment& assignment)
   rest_ = plan(room.limits, resumption_).value();
 }
 
-std::uint64_t Plan::cell_steps(bool resumed, bool reverse) const {
+std::uint64_t CheckpointPlan::cell_steps(bool resumed, bool reverse) const {
   const int rounds = problem_.rounds();
   const int tick = resumed ? resumption_.tick : 0;
   const std::uint64_t total = reverse ? work(resumed).rounds + std::min(rounds, 2 * rounds - tick)
@@ -61,12 +61,12 @@ std::uint64_t Plan::cell_steps(bool resumed, bool reverse) const {
   return static_cast<std::uint64_t>(static_cast<double>(total) * steps_per_round) * cells_;
 }
 
-int Plan::tick_of(const Position& position) const {
+int CheckpointPlan::tick_of(const Position& position) const {
   const int round = position.step / problem_.round_steps;
   return position.phase == Phase::reverse ? 2 * problem_.rounds() - round : round;
 }
 
-Position Plan::at_tick(Position beat, int tick) const {
+Position CheckpointPlan::at_tick(Position beat, int tick) const {
   const int rounds = problem_.rounds();
   beat.phase = tick <= rounds ? Phase::forward : Phase::reverse;
   const int round = tick <= rounds ? tick : 2 * rounds - tick;
