@@ -78,10 +78,13 @@ def test_receivers_columns_are_found_by_name(tmp_path: Path) -> None:
     ("traces", "note"),
     [
         (RECORDED[:, :4], "it lasts 2 ms and the run 4 ms"),
+        (",\n" + table(RECORDED.T), "count as time that passed"),
+        ("A,B\n-,-\n" + table(RECORDED.T), "count as time that passed"),
     ],
 )
 def test_a_doubtful_recording_gets_a_note(traces: Any, note: str, tmp_path: Path) -> None:
-    assert note in adhex_json("check", write_job(tmp_path, traces, EVERY_HALF_MS))["notes"][0]
+    notes = adhex_json("check", write_job(tmp_path, traces, EVERY_HALF_MS))["notes"]
+    assert any(note in given for given in notes)
 
 
 @pytest.mark.parametrize(

@@ -85,14 +85,14 @@ TEST_F(Slowness, OfThreadsIsNamedAndRelieved) {
   world.host(patient).slowness *= 4;
   world.run_for(6s);
   EXPECT_THAT(notes(), ElementsAre(Pair(patient, HasSubstr("of its speed"))));
-  EXPECT_LT(finish_and_compare(), 1.25) << "the target is 1.15; without a move it is over 2";
+  EXPECT_LT(finish_and_compare(), 1.25) << "without a move it takes over twice as long";
 }
 
 TEST_F(Slowness, OfALinkIsBlamedOnItsMachineAloneAndRelieved) {
   delay_link(300ms);
   world.run_for(6s);
   EXPECT_THAT(notes(), ElementsAre(Pair(patient, "slow: it has a slow link")));
-  EXPECT_LT(finish_and_compare(), 1.25) << "the target is 1.15; without a move it is over 2";
+  EXPECT_LT(finish_and_compare(), 1.25) << "without a move it takes over twice as long";
   EXPECT_THAT(errand.outcome().recoveries.at(0).cause, patient + " has a slow link");
 }
 
