@@ -44,6 +44,7 @@ Fields Readout::values(std::span<const Sample> samples) const {
   Values traces(size_ - time_count_);
   for (const Sample& sample : samples) {
     const std::size_t place = place_of(sample);
+    ADHEX_CHECK(is_crossing(sample) ? place < time_count_ : place - time_count_ < traces.size());
     (is_crossing(sample) ? times[place] : traces[place - time_count_]) = value_of(sample);
   }
   Fields values;

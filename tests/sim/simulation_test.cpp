@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 #include <spdlog/spdlog.h>
+#include <sys/wait.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <array>
@@ -64,10 +66,23 @@ const std::array bugs{
 
 class Planted : public Simulation, public testing::WithParamInterface<Bug> {};
 
+/// In a process of its own: a bug that lets damaged bytes in may also end the program, and that
+/// does not count.
+bool causes_its_violation(const Bug& bug, std::uint64_t seed) {
+  constexpr int caught = 42;
+  const pid_t child = ::fork();
+  if (child == 0) {
+    const std::string violation = simulate({.seed = seed, .bug = bug.name}).violation;
+    ::_exit(testing::Value(violation, testing::ContainsRegex(bug.violation)) ? caught : 0);
+  }
+  int status = 0;
+  EXPECT_EQ(::waitpid(child, &status, 0), child);
+  return WIFEXITED(status) && WEXITSTATUS(status) == caught;
+}
+
 TEST_P(Planted, BugIsCaughtByTheViolationThatItCauses) {
-  const auto is_its_own = testing::Matches(testing::ContainsRegex(GetParam().violation));
   for (std::uint64_t seed = 0; seed < 300; ++seed) {
-    if (!is_its_own(simulate({.seed = seed, .bug = GetParam().name}).violation)) continue;
+    if (!causes_its_violation(GetParam(), seed)) continue;
     EXPECT_EQ(simulate({seed}).violation, "") << "seed " << seed << " fails without the bug too";
     return;
   }
