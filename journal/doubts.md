@@ -36,7 +36,19 @@ points in sight of their site. Then no doubt refused any of the same 1,000. The 
 
 The real masks lose 163 of 1,158,062 cells (ventricles, 0.5 mm), 118 of 144,671 (1 mm) and 767 of 68,048 (the atrium), with no wall or bridge.
 
+## A second search
+Ninety more inputs on one sheet (headings, units, marks, masks, stimuli, layouts) found four that passed with a wrong answer, and one false refusal.
+
+| input | before | now |
+|---|---|---|
+| a second wave from the same site, on its own clock | compared with the first wave | doubted: without receivers the later stimulus changes no time, so its user meant something else |
+| a map scaled to run from 0 to 1 | fitted to the bound, 0.6 S/m for 0.2; it was 24 times too quick, and the limit was 25 | `units` |
+| times in tenths of a ms | 0.05 S/m for 0.2, with 15% unreached, under the limit of 25% | `unreached-tissue`, before the run |
+| a stimulus's radius in micrometres | all cells at 0.88 ms | `units` |
+| eight steps of 0.05 ms, to try a large job | refused as seconds | runs |
+
 ## Not caught
-- Times of a second wave on that wave's own clock, with an offset of 0: they look like the first.
+- Times of a second wave from the first one's site, on its own clock, in a beat that also has receivers: they look like the first.
+- A map that is mirrored about one axis, if its front does not then run toward the stimuli. The fit's verdict shows the residual.
 - Conductivities in mS/cm, or a large grid in cm with no recordings: the speeds that they make are possible.
 - A clock error smaller than twice the front's travel to the nearest recorded point.

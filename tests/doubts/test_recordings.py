@@ -51,6 +51,8 @@ def isotropic(sigma: float) -> Keys:
             "micrometres",
         ),
         ({"time": {"duration": 0.06}}, "seconds"),
+        ({"time": {"dt": 5e-5, "steps": 1200}}, "seconds"),
+        ({"beat": [{"stimulus": [pace(radius=1500)]}]}, "micrometres"),
     ],
 )
 def test_a_job_in_other_units(tables: Keys, unit: str) -> None:
@@ -145,7 +147,8 @@ def test_a_detour_is_no_late_clock() -> None:
 def test_times_of_a_second_wave(truth: Array) -> None:
     twice = {"stimulus": [pace(), pace(start=330)]}
     time = {"duration": 400}
-    check(scored(truth, twice, time=time))
+    check(scored(truth, twice | {"receivers": [[5, 5, 0]]}, time=time))
+    refusal(scored(truth, twice, time=time), "repeated-activation")
     refusal(scored(truth + 330, twice, time=time), "repeated-activation")
     refusal(scored(truth, twice | FIT_CLOCK, time=time), "repeated-activation")
     check(scored(truth, {"stimulus": [pace(), pace((11, 9, 0), start=20)]} | FIT_CLOCK))
@@ -158,6 +161,18 @@ def test_a_second_wave_on_its_own_clock(truth: Array) -> None:
     for form in (np.asarray, electrodes):
         check(scored(form(truth), twice, time=time))
         refusal(scored(form(second), twice, time=time), "repeated-activation")
+
+
+def test_a_few_steps_are_a_trial_run_but_give_no_gradient(truth: Array) -> None:
+    few = {"dt": 0.05, "steps": 8}
+    assert np.isnan(activation(sheet(time=few))).all()
+    refusal(scored(truth, time=few), "no-capture", "--reference")
+
+
+def test_times_on_another_scale_in_a_fit(truth: Array) -> None:
+    check(fitted(scored(1.5 * truth)))
+    assert "lasts only" in refusal(fitted(scored(10 * truth)), "unreached-tissue")
+    refusal(fitted(scored(truth / truth.max())), "units")
 
 
 def test_conductivities_in_millisiemens_per_cm(truth: Array) -> None:

@@ -24,9 +24,10 @@ class Examination {
   }
 
   void run() {
-    if (tissue_.conducts()) raise(doubt_scales(job_.problem, tissue_));
+    if (tissue_.conducts()) raise(doubt_scales(job_.problem, file_.time, tissue_));
     examine_gates();
     for (const Pacing& beat : beats_) {
+      raise(doubt_radius(beat));
       raise(doubt_time_marks(beat));
       raise(doubt_recorded_units(beat));
       raise(doubt_voltage(beat));
@@ -106,6 +107,7 @@ class Examination {
     raise(doubt_repeated_activation(beat));
     raise(doubt_direction(beat));
     raise(doubt_clock(beat));
+    raise(doubt_short_run(beat));
   }
 
   /// A fit is judged where its recordings will take it, or else at the best that its bounds allow.

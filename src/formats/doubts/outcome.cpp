@@ -12,6 +12,16 @@ namespace {
 constexpr double most_unreached = 0.02;
 constexpr double most_unreached_in_fit = 0.25;
 
+/// A few forward steps that end while a stimulus is still on.
+bool is_trial_run(const Job& job, const model::Beat& beat) {
+  const model::Problem& problem = job.problem;
+  const auto is_on = [&](const model::Stimulus& stimulus) {
+    return stimulus.first_step < problem.steps && stimulus.end_step >= problem.steps;
+  };
+  return job.kind == JobKind::forward && problem.dt * problem.steps <= 1 &&
+         std::ranges::any_of(beat.stimuli, is_on);
+}
+
 std::optional<Doubt> doubt_capture(const Job& job, const BeatOutcome& outcome, std::size_t number) {
   std::uint64_t cells = 0;
   for (const model::BlockInfo& block : job.problem.blocks) cells += block.cells;
@@ -20,7 +30,8 @@ std::optional<Doubt> doubt_capture(const Job& job, const BeatOutcome& outcome, s
   // Traces mean something below the threshold too, unless the recorded ones are quite others.
   const bool only_traces = beat.traced() && beat.of_times() == model::Observation::none &&
                            outcome.trace_rms.value_or(0) < 0.9;
-  if (only_traces || outcome.late > 0 || activated > outcome.unactivated ||
+  if (only_traces || is_trial_run(job, beat) || outcome.late > 0 ||
+      activated > outcome.unactivated ||
       2 * activated > 3 * job.provenance.appraisal.paced_cells[number]) {
     return std::nullopt;
   }

@@ -60,6 +60,7 @@ std::optional<Doubt> doubt_time_marks(const Pacing& pacing);
 std::optional<Doubt> doubt_repeated_activation(const Pacing& pacing);
 std::optional<Doubt> doubt_direction(const Pacing& pacing);
 std::optional<Doubt> doubt_clock(const Pacing& pacing);
+std::optional<Doubt> doubt_short_run(const Pacing& pacing);
 std::optional<Doubt> doubt_weak_stimulus(const Pacing& pacing);
 std::optional<Doubt> doubt_cut_off_tissue(const Pacing& pacing);
 std::optional<Doubt> doubt_moves(const Moves& moves, const Grid& grid, const std::string& name);

@@ -39,14 +39,17 @@ double agreement(const std::vector<Site>& sites, const std::vector<Arrival>& som
   return pairs > 0 ? agreeing / pairs : 0.5;
 }
 
-/// Whether the recorded wave spreads from `later`, whatever its clock, and not from earlier sites.
-bool spreads_from(const Site& later, const Pacing& pacing) {
+/// Whether the recorded wave may be that of `later`, on a clock of its own. One that could as well
+/// spread from earlier sites may be, unless receivers are what `later` is there for.
+bool may_spread_from(const Site& later, const Pacing& pacing) {
+  constexpr double margin = 0.15;
   std::vector<Site> earlier = pacing.sites;
   std::erase_if(earlier, [&](const Site& site) { return site.start >= later.start; });
-  if (pacing.arrivals.size() < 8) return false;
   const Grid& grid = pacing.problem.grid;
-  return agreement({later}, pacing.arrivals, grid) >
-         std::max(0.7, agreement(earlier, pacing.arrivals, grid) + 0.15);
+  const double own = agreement({later}, pacing.arrivals, grid);
+  const double others = agreement(earlier, pacing.arrivals, grid);
+  if (!pacing.beat.traced()) return own > others - margin;
+  return pacing.arrivals.size() >= 8 && own > std::max(0.7, others + margin);
 }
 
 /// The recorded times that say most of the clock: those nearest to the sites, with no detour.
@@ -101,7 +104,7 @@ std::optional<Doubt> doubt_repeated_activation(const Pacing& pacing) {
     if (first == sites.end()) continue;
     const auto is_late = [&](const Arrival& at) { return pacing.simulated(at) >= later.start; };
     const bool early = !pacing.beat.fit_offset && share_of(pacing.arrivals, is_late) < 0.01;
-    if (early && !spreads_from(later, pacing)) continue;
+    if (early && !may_spread_from(later, pacing)) continue;
     return Doubt{
         "repeated-activation",
         fmt::format("{} comes {:.4g} ms after {}, so cells activate more than once, but the times "
@@ -144,6 +147,18 @@ std::optional<Doubt> doubt_clock(const Pacing& pacing) {
                fmt::format(R"(Set {}.offset to "fit", or to the recording's time at the run's )"
                            "start; and check the stimuli's places",
                            pacing.spec.key)};
+}
+
+std::optional<Doubt> doubt_short_run(const Pacing& pacing) {
+  if (pacing.arrivals.size() < 8 || !pacing.beat.fit_offset) return std::nullopt;
+  const double span = robust_span(values_of(pacing.arrivals, &Arrival::time));
+  const double duration = pacing.problem.dt * pacing.problem.steps;
+  if (span <= 2 * duration) return std::nullopt;
+  return Doubt{"unreached-tissue",
+               fmt::format("{}: four fifths of the times span {:.3g} ms, but the run lasts only "
+                           "{:.3g}, so no offset brings them into it",
+                           pacing.cutter.observed_name(), span, duration),
+               "Lengthen the run, and check that the times are in ms"};
 }
 
 }  // namespace adhex::formats

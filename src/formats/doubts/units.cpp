@@ -12,6 +12,10 @@ constexpr double slowest_front = 0.04;
 constexpr double quickest_front = 5;
 /// Recordings this many times off the tissue's speed are in other units, whatever the tissue.
 constexpr double wild_ratio = 25;
+/// This many times will do if they also make twice the speed of the quickest front.
+constexpr double odd_ratio = 8;
+/// ms. A few steps of this length or more are a trial run, and not seconds.
+constexpr double shortest_usual_step = 1e-3;
 
 /// mm^2/ms. Working muscle has 0.05 to 0.3, and ten times 0.13 S/m makes 0.95.
 constexpr double most_diffusivity = 0.85;
@@ -171,12 +175,14 @@ std::optional<std::string> hint_on_conductivity(const Spread& sigma_l) {
                      sigma_l.most < 30 ? "mS/cm (divide by 10)" : "mS/m (divide by 1000)");
 }
 
-std::optional<Doubt> doubt_scales(const model::Problem& problem, const TypicalTissue& tissue) {
+std::optional<Doubt> doubt_scales(const model::Problem& problem, const TimeSpec& time,
+                                  const TypicalTissue& tissue) {
   if (auto doubt = doubt_membrane(tissue)) return doubt;
   if (auto doubt = doubt_speed(tissue)) return doubt;
   if (auto doubt = doubt_size(problem.grid, tissue)) return doubt;
   const double duration = problem.dt * problem.steps;
-  if (duration > std::min(tissue.upstroke(), 1.0)) return std::nullopt;
+  const bool counted = time.steps && problem.dt >= shortest_usual_step;
+  if (counted || duration > std::min(tissue.upstroke(), 1.0)) return std::nullopt;
   return Doubt{"units",
                fmt::format("the run lasts {:.3g} ms, less than a cell's upstroke, so its times "
                            "look like seconds",
@@ -227,12 +233,31 @@ std::optional<Doubt> doubt_lengths(const Pacing& pacing) {
       "Give all lengths in mm"};
 }
 
+std::optional<Doubt> doubt_radius(const Pacing& pacing) {
+  constexpr double widest_heart = 200;
+  const double diagonal = diagonal_of(pacing.problem.grid);
+  // Traces are a reason to pace all cells at once.
+  if (pacing.beat.traced() || diagonal == 0) return std::nullopt;
+  for (const Site& site : pacing.sites) {
+    const model::Stimulus& stimulus = site.stimulus;
+    if (stimulus.shape != model::Stimulus::Shape::sphere) continue;
+    if (stimulus.radius < std::max(widest_heart, 2 * diagonal)) continue;
+    return Doubt{"units",
+                 fmt::format("{}.radius = {:g} looks like micrometres: it paces all of a grid that "
+                             "is {:.3g} mm across, so no front travels",
+                             site.key, stimulus.radius, diagonal),
+                 "Give all lengths in mm"};
+  }
+  return std::nullopt;
+}
+
 std::optional<Doubt> doubt_recorded_units(const Pacing& pacing) {
   if (pacing.arrivals.size() < 3) return std::nullopt;
   if (auto doubt = doubt_slow_recording(pacing)) return doubt;
   const TypicalTissue& tissue = pacing.tissue;
   const double speed = pacing.apparent_speed(pacing.arrivals).value_or(1) * tissue.slowest();
-  if (speed < wild_ratio * tissue.quickest() * tissue.leeway()[1]) return std::nullopt;
+  const double ratio = speed / (tissue.quickest() * tissue.leeway()[1]);
+  if (ratio < (speed > 2 * quickest_front ? odd_ratio : wild_ratio)) return std::nullopt;
   const Spread times = pacing.cutter.times();
   return Doubt{"units",
                fmt::format("{}: the times look like seconds: they span {:.3g}, which makes a speed "

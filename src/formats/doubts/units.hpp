@@ -11,7 +11,8 @@ Notes hints_on_units(const Grid& grid, const TimeSpec& time);
 std::optional<std::string> hint_on_conductivity(const Spread& sigma_l);
 
 /// Doubts the size of the grid, the speed of a front, and the length of the run.
-std::optional<Doubt> doubt_scales(const model::Problem& problem, const TypicalTissue& tissue);
+std::optional<Doubt> doubt_scales(const model::Problem& problem, const TimeSpec& time,
+                                  const TypicalTissue& tissue);
 
 /// Doubts recorded times and their positions against the tissue's speed.
 std::optional<Doubt> doubt_recorded_units(const Pacing& pacing);
@@ -22,5 +23,6 @@ std::optional<Doubt> doubt_voltage(const Pacing& pacing);
 /// Conductivities in mS/cm, and lengths in cm where no recording shows it. The tissue conducts.
 std::optional<Doubt> doubt_conductivity(const Pacing& pacing);
 std::optional<Doubt> doubt_lengths(const Pacing& pacing);
+std::optional<Doubt> doubt_radius(const Pacing& pacing);
 
 }  // namespace adhex::formats
