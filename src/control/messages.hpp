@@ -9,6 +9,7 @@
 
 #include "control/cluster_state.hpp"
 #include "protocol/assignment.hpp"
+#include "protocol/awake.hpp"
 #include "protocol/job_status.hpp"
 #include "store/holdings.hpp"
 
@@ -123,7 +124,8 @@ struct Report {
   Epoch epoch = 0;
   Standing standing;
   std::variant<NoCall, Progress, Outcome, GiveUp, Trouble> call;
-  ADHEX_FIELDS(job, epoch, standing, call)
+  Awake awake;  ///< Only with a call, and once the driver knows it.
+  ADHEX_FIELDS(job, epoch, standing, call, awake)
 };
 
 struct Recorded {

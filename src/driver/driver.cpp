@@ -127,6 +127,7 @@ void Driver::record(Progress progress, const Callback& then) {
   state.segments = work_->plan.shape(work_->saves.resumed()).segments;
   state.depth = work_->plan.shape(work_->saves.resumed()).depth;
   progress.state = encode_state(state);
+  leadership_.note(assignment_.id, epoch(), work_->program.awake());
   leadership_.record(assignment_.id, progress, lifetime_.bind([this, progress, then] {
     recording_ = false;
     work_->saves.recorded(progress);
@@ -206,6 +207,7 @@ void Driver::finish() {
   for (const Share& share : assignment_.shares) outcome.threads += share.threads;
   ended_ = true;
   dismiss();
+  leadership_.note(assignment_.id, epoch(), work_->program.awake());
   leadership_.finish(assignment_.id, epoch(), outcome);
 }
 

@@ -9,6 +9,7 @@
 #include <string>
 
 #include "protocol/assignment.hpp"
+#include "protocol/awake.hpp"
 
 namespace adhex::driver {
 
@@ -21,6 +22,8 @@ class Leadership {
   /// `recorded` runs once the records hold the save, which they take only in its own epoch.
   virtual void record(JobId job, const Progress& progress, Callback recorded) = 0;
   virtual void finish(JobId job, Epoch epoch, const Outcome& outcome) = 0;
+  /// To go with the next record() or finish().
+  virtual void note(JobId job, Epoch epoch, const Awake& awake) = 0;
   /// Refuses the job for good.
   virtual void give_up(JobId job, Epoch epoch, const std::string& reason) = 0;
   /// Asks for a new epoch.

@@ -7,6 +7,7 @@
 #include "driver/batch.hpp"
 #include "driver/job_state.hpp"
 #include "driver/save_tracker.hpp"
+#include "protocol/awake.hpp"
 #include "protocol/orders.hpp"
 
 namespace adhex::driver {
@@ -45,6 +46,9 @@ class Program {
   std::uint64_t evaluation_cell_steps() const { return whole_evaluation_; }
   /// Of the whole job, once this epoch has computed `cell_steps`.
   double fraction_done(std::uint64_t cell_steps) const;
+
+  /// As each beat last ran. Empty until all have in this epoch.
+  Awake awake() const;
 
   /// Without its times and recoveries.
   Outcome& outcome() { return outcome_; }
@@ -124,6 +128,7 @@ class Program {
   JobState state_;
   std::unique_ptr<fit::Optimiser> optimiser_;
   std::vector<BeatState> beats_;
+  std::map<int, sweep::BandTotals> bands_;  ///< By beat.
   Position position_;
   int beats_at_once_ = 1;
   std::uint32_t stages_ = 0;

@@ -60,6 +60,7 @@ Routine Program::run_batch(bool reverse) {
     co_return;
   }
   const std::vector<sweep::BandTotals> bands = measured.bands;
+  for (int team = 0; team < now.beats; ++team) bands_[now.first + team] = bands[team];
   std::vector<Screened> screened(now.beats);
   if (optimiser_ || std::ranges::any_of(problem_.beats, fit::sets_aside)) {
     co_await screen(now, std::max(tick, problem_.rounds()), measured, screened);
@@ -87,6 +88,17 @@ Routine Program::run_batch(bool reverse) {
   }
 }
 
+Awake Program::awake() const {
+  if (phases_of(problem_) == 0 || bands_.size() < problem_.beats.size()) return {};
+  Awake awake{phases_of(problem_)};
+  for (const model::BlockInfo& block : problem_.blocks) {
+    for (const auto& [beat, band] : bands_) {
+      std::ranges::copy(band.shares.at(block.id), std::back_inserter(awake.shares));
+    }
+  }
+  return awake;
+}
+
 /// Notes the beats in which a premise of the band's rule has failed.
 bool Program::needs_dense_rerun(const Batch& batch, const sweep::Totals& measured) {
   const std::uint32_t before = state_.dense_reruns;
@@ -101,6 +113,7 @@ bool Program::needs_dense_rerun(const Batch& batch, const sweep::Totals& measure
 /// Also opens the batch's saves.
 Program::TeamOps Program::forward_ops(const Batch& batch, bool reverse) {
   sweep::Forward forward = saves_.begin_beat(point(), carried(reverse), reverse);
+  forward.phases = phases_of(problem_);
   TeamOps ops;
   for (int team = 0; team < plan_.teams(); ++team) {
     forward.saved_by = batch.follows(team);

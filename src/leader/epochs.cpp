@@ -38,6 +38,7 @@ void Epochs::begin(LiveJob& live, Placement placement, std::vector<Share> shares
   live.driver_heard = live.placed_at = host_.now();
   live.assigning.restart(host_.now());
   live.yield.reset();
+  live.destination.reset();
   live.waits_for.reset();
   assign(live.id, live.run.epoch);
 }
@@ -132,6 +133,7 @@ void Epochs::receive(const NodeName& from, const Report& report) {
   }
   LiveJob& live = found->second;
   hear(live, report.standing);
+  job_table_.learn(live, report.awake);
   std::visit(
       Overloaded{
           [&](const NoCall&) { send_order(live); },

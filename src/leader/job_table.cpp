@@ -103,7 +103,7 @@ void JobTable::check_room(const std::string& user, std::size_t bytes) const {
 const JobRecord& JobTable::add(const std::string& user, const std::string& token,
                                const std::string& queue, const Job& job) {
   const JobId id = last_id_ + 1;
-  SpecRecord specified{job, demand_of(job)};
+  SpecRecord specified{job, demand_of(job, awake_history_.expect(user, job))};
   Record spec = to_record(keys::of(keys::spec, id), specified);
   check_room(user, spec.value.size());
   last_id_ = id;
@@ -170,6 +170,12 @@ bool JobTable::save(LiveJob& live, const Progress& progress) {
   recorder_.change(std::move(change));
   publisher_.tell(notice(live.id));
   return true;
+}
+
+void JobTable::learn(LiveJob& live, const Awake& awake) {
+  if (awake.shares.empty() || awake == live.demand.awake) return;
+  live.demand = demand_of(live.job, awake);
+  awake_history_.remember(live.user, live.job, awake);
 }
 
 void JobTable::ask_to_stop(JobId id) {

@@ -11,6 +11,7 @@
 
 #include "control/publisher.hpp"
 #include "leader/forgotten.hpp"
+#include "placement/awake_history.hpp"
 #include "placement/live_job.hpp"
 
 namespace adhex::control {
@@ -41,6 +42,8 @@ class JobTable {
   void end_epoch(LiveJob& live, Interruption interruption);
   /// Returns false if the save is too large to record, in which case the job has been refused.
   bool save(LiveJob& live, const Progress& progress);
+  /// Takes what a run has found in place of the guess. It is not recorded.
+  void learn(LiveJob& live, const Awake& awake);
   void ask_to_stop(JobId id);
   // These two destroy the LiveJob.
   void finish(JobId id, const Outcome& outcome);
@@ -97,6 +100,7 @@ class JobTable {
   std::deque<std::tuple<Duration, Token, JobId>> spent_tokens_;
   std::map<Token, JobId> last_removed_;
   Forgotten forgotten_;
+  AwakeHistory awake_history_;
   std::uint64_t bytes_ = 0;
   std::size_t gone_ = 0;
 };

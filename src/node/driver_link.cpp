@@ -26,6 +26,10 @@ void DriverLink::finish(JobId job, Epoch epoch, const Outcome& outcome) {
   call(job, epoch, outcome);
 }
 
+void DriverLink::note(JobId job, Epoch epoch, const Awake& awake) {
+  if (Driven* driven = find(job, epoch)) driven->report.awake = awake;
+}
+
 void DriverLink::give_up(JobId job, Epoch epoch, const std::string& reason) {
   call(job, epoch, GiveUp{reason});
 }

@@ -60,17 +60,17 @@ double evaluations(const Job& job) {
   return job.kind == JobKind::verify ? 4 : 1;
 }
 
-Demand demand_of(const Job& job) {
+Demand demand_of(const Job& job, Awake awake) {
   const model::Problem& problem = job.problem;
   Demand demand{.block_shape = problem.partition().box(0).shape(),
-                .awake = guess_awake(job),
+                .awake = std::move(awake),
                 .segments = preferred_segments(job),
                 .save_every = save_every_rounds(job)};
   Weight total;
   for (const model::BlockInfo& block : problem.blocks) {
     const Footprint bytes = footprint(job, block);
-    const double awake = demand.awake.mean(demand.blocks.size(), problem.blocks.size());
-    demand.core_seconds += estimated_seconds(job, block) * awake * evaluations(job);
+    const double share = demand.awake.mean(demand.blocks.size(), problem.blocks.size());
+    demand.core_seconds += estimated_seconds(job, block) * share * evaluations(job);
     total +=
         demand.blocks.emplace_back(Weight{estimated_seconds(job, block), bytes.least(), bytes.ample,
                                           block.cells, bytes.per_slot, bytes.per_taped_round});

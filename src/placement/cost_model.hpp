@@ -8,7 +8,8 @@ namespace adhex::control {
 
 /// About how many the whole job takes.
 double evaluations(const Job& job);
-Demand demand_of(const Job& job);
+Demand demand_of(const Job& job, Awake awake);
+inline Demand demand_of(const Job& job) { return demand_of(job, guess_awake(job)); }
 
 /// That of `teams` copies of the blocks, which share the beats.
 Demand with_teams(const Demand& demand, int teams);

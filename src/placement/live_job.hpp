@@ -32,6 +32,7 @@ struct LiveJob {
   bool avoiding = false;                 ///< Those nodes, unless it has turned out to need them.
   NodeName lost_node;                    ///< The last that it lost.
   std::optional<std::string> yield;      ///< Why it has been asked to give way, if it has.
+  std::optional<Placement> destination;  ///< Where it is to go then, if that is settled.
   std::optional<std::string> waits_for;  ///< What for, if it has to wait for nodes.
   bool wants_memory = false;             ///< Whether it waits for that.
 

@@ -16,6 +16,8 @@ constexpr double margin = 3;
 constexpr double seconds_to_stay_free = 8;
 /// A node has been slow for about this long before its rate shows it.
 constexpr double seconds_to_notice = 3.5;
+/// Paces drift and fits end early, so a gain is counted for no more evaluations than this.
+constexpr double trusted_evaluations = 3;
 constexpr int most_wariness = 64;
 /// Each of these without a move halves the wariness.
 constexpr Duration forgetting = 10min;
@@ -26,13 +28,21 @@ void MovePolicy::follow(Duration now, Epoch epoch, const Standing& standing) {
   now_.time = now;
   advance(standing);
   // Only now, since a new epoch has at first the standing of the last.
-  if (std::exchange(epoch_, epoch) != epoch) evidence_.reset();
+  const Epoch before = std::exchange(epoch_, epoch);
+  if (before == epoch) return;
+  evidence_.reset();
+  began_ = before == 0 ? std::optional(now_) : std::nullopt;
 }
 
 void MovePolicy::advance(const Standing& standing) {
   const bool next_evaluation = standing.position.evaluation > position_.evaluation;
   if (standing.fraction_done <= furthest_ && !next_evaluation) return;
   if (!next_evaluation) now_.progress += standing.fraction_done - furthest_;
+  if (next_evaluation) {
+    fresh_ = began_.has_value();
+    evaluation_ = now_.time - began_.value_or(now_).time;
+    began_ = now_;
+  }
   furthest_ = standing.fraction_done;
   position_ = standing.position;
   measure_move(now_.time - std::exchange(advanced_, now_.time));
@@ -55,10 +65,9 @@ double MovePolicy::cost(double rate, double loading) const {
 }
 
 /// The last move is judged up to the moment at which the case for another began.
-int MovePolicy::wariness() const {
+int MovePolicy::wariness(const Moment& to) const {
   if (!last_move_) return 1;
   const Moment& from = last_move_->at;
-  const Moment& to = evidence_->since;
   const bool paid = to.progress - from.progress > last_move_->rate * seconds(to.time - from.time);
   const auto halvings = std::min<Duration::rep>((now_.time - from.time) / forgetting, 30);
   return std::clamp((paid ? wariness_ / 2 : wariness_ * 2) >> halvings, 1, most_wariness);
@@ -77,15 +86,30 @@ bool MovePolicy::advises(const MoveEstimate& estimate) {
   const double lasted = seconds(now_.time - evidence_->since.time);
   const double rate = progress / lasted;
   const double price = cost(rate / (1 - estimate.gain), estimate.loading);
-  const int wary = wariness();
+  const int wary = wariness(evidence_->since);
   const bool sure = estimate.speculative ? evidence_->seconds_lost >= wary * price
                                          : lasted >= wary * std::max(price, seconds_to_stay_free);
   if (!sure || estimate.gain * (1 - furthest_) / rate < margin * price) return false;
-  wariness_ = wary;
+  note_move(wary, rate);
+  return true;
+}
+
+bool MovePolicy::advises_between_evaluations(const MoveEstimate& estimate) {
+  if (estimate.gain < least_gain || (last_move_ && last_move_->under_way)) return false;
+  const double each = seconds(evaluation_);
+  const double left = std::min(evaluations_ * (1 - furthest_), trusted_evaluations);
+  const double rate = 1 / (each * evaluations_);
+  const int wary = wariness(now_);
+  if (estimate.gain * each * left < wary * cost(rate, estimate.loading)) return false;
+  note_move(wary, rate);
+  return true;
+}
+
+void MovePolicy::note_move(int wariness, double rate) {
+  wariness_ = wariness;
   last_move_ = {now_, rate, position_.phase, epoch_};
   costs_.erase(position_.phase);
   evidence_.reset();
-  return true;
 }
 
 }  // namespace adhex::control

@@ -8,6 +8,7 @@
 
 #include <map>
 #include <optional>
+#include <utility>
 
 #include "protocol/host.hpp"
 #include "protocol/outcome.hpp"
@@ -32,6 +33,11 @@ class MovePolicy {
   /// Takes the latest promise. If it says to move, it takes the move as made.
   bool advises(const MoveEstimate& estimate);
 
+  /// True once for each evaluation that follows a whole one in the same epoch.
+  bool has_begun_an_evaluation() { return std::exchange(fresh_, false); }
+  /// For a gain that rests on that whole evaluation, and so needs no more evidence.
+  bool advises_between_evaluations(const MoveEstimate& estimate);
+
  private:
   struct Moment {
     Duration time{};
@@ -53,7 +59,8 @@ class MovePolicy {
   void advance(const Standing& standing);
   void measure_move(Duration standstill);
   double cost(double rate, double loading) const;
-  int wariness() const;
+  int wariness(const Moment& to) const;
+  void note_move(int wariness, double rate);
 
   double evaluations_;
   /// Progress counts parts of the job, and never falls: work that is done again adds nothing.
@@ -62,6 +69,9 @@ class MovePolicy {
   double furthest_ = 0;  ///< The greatest fraction_done in this evaluation.
   Position position_;
   Epoch epoch_ = 0;
+  std::optional<Moment> began_;  ///< The present evaluation, if it did in this epoch.
+  Duration evaluation_{};        ///< How long the last one took.
+  bool fresh_ = false;
   std::optional<Evidence> evidence_;
   std::optional<Move> last_move_;
   std::map<Phase, double> costs_;  ///< In seconds, of the last move in each phase.

@@ -110,7 +110,12 @@ std::optional<Plan> Placer::next(const LiveJob& live, const Occupancy& others, d
   const auto is_up = [&](const NodeName& node) { return others.of(node).up(); };
   const std::vector<NodeName>& nodes = live.run.placement.nodes;
   std::optional<Plan> plan;
-  if (live.yield && std::ranges::all_of(nodes, is_up)) plan = better(live, others, fair);
+  if (live.destination && !most_cut(*live.destination, detector_.cuts())) {
+    plan =
+        plan_as(live.demand, others.candidates(live.job, Occupancy::Scope::up), *live.destination);
+  } else if (live.yield && std::ranges::all_of(nodes, is_up)) {
+    plan = better(live, others, fair);
+  }
   if (!plan && std::ranges::any_of(nodes, is_up)) plan = mend(live, others);
   return plan ? plan : best(live, others, fair);
 }

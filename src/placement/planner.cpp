@@ -313,11 +313,20 @@ std::vector<Weight> weights_of(const Demand& demand, const Placement& placement)
   return weights;
 }
 
-double seconds_of(const Demand& demand, const std::vector<Candidate>& candidates,
-                  const Placement& placement) {
+std::optional<Plan> plan_as(const Demand& demand, const std::vector<Candidate>& candidates,
+                            const Placement& placement) {
   const Demand all = as_placed(demand, placement);
   const Deal deal = deal_as(all, candidates, homes(candidates, placement));
-  return deal.seconds() == never ? never : deal.plan().seconds;
+  if (deal.seconds() == never) return std::nullopt;
+  Plan plan = deal.plan();
+  keep_driver(plan, placement);
+  return plan;
+}
+
+double seconds_of(const Demand& demand, const std::vector<Candidate>& candidates,
+                  const Placement& placement) {
+  const std::optional<Plan> plan = plan_as(demand, candidates, placement);
+  return plan ? plan->seconds : never;
 }
 
 }  // namespace adhex::control

@@ -38,7 +38,10 @@ std::optional<Plan> mend_plan(const Demand& demand, std::vector<Candidate> candi
 
 std::vector<Weight> weights_of(const Demand& demand, const Placement& placement);
 
-/// The time for one evaluation; infinite if a node is no candidate.
+/// Nothing if one of its nodes is no candidate, or lacks the memory.
+std::optional<Plan> plan_as(const Demand& demand, const std::vector<Candidate>& candidates,
+                            const Placement& placement);
+/// The time for one evaluation; infinite if there is no such plan.
 double seconds_of(const Demand& demand, const std::vector<Candidate>& candidates,
                   const Placement& placement);
 

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "placement/fair_share.hpp"
+#include "placement/search.hpp"
 
 namespace adhex::control {
 namespace {
@@ -105,6 +106,19 @@ double Rebalancer::gain_by_memory(const LiveJob& live, const Plan& plan,
   return std::ranges::any_of(live_jobs_, wants) ? std::min(factor, 1.0) : factor;
 }
 
+bool Rebalancer::rearrange(LiveJob& live, const std::vector<Candidate>& nodes) {
+  MovePolicy& policy = policies_.at(live.id);
+  if (live.job.kind != JobKind::fit || !policy.has_begun_an_evaluation()) return false;
+  const std::optional<Plan> present = plan_as(live.demand, nodes, live.run.placement);
+  if (!present) return false;
+  Plan plan = rearranged(live.demand, *present);
+  const double gain = 1 - plan.seconds / present->seconds;
+  if (!policy.advises_between_evaluations({gain, true, loading_seconds(plan)})) return false;
+  live.destination = std::move(plan.placement);
+  moves_.after_save(live, "it runs faster with its blocks placed by the last evaluation");
+  return true;
+}
+
 void Rebalancer::look_at(LiveJob& live, const Occupancy& occupancy) {
   for (const NodeName& node : live.run.placement.nodes) {
     if (members_.find(node)->record.draining &&
@@ -113,13 +127,14 @@ void Rebalancer::look_at(LiveJob& live, const Occupancy& occupancy) {
       return;
     }
   }
+  const std::vector<Candidate> nodes = occupancy.candidates(live.job, Occupancy::Scope::up);
+  if (rearrange(live, nodes)) return;
   const std::optional<Plan> plan =
       placer_.better(live, occupancy, fair_share(live_jobs_, occupancy));
   if (!plan) {
     policies_.at(live.id).advises({});
     return;
   }
-  const std::vector<Candidate> nodes = occupancy.candidates(live.job, Occupancy::Scope::up);
   const double quicker = seconds_of(live.demand, nodes, live.run.placement) / plan->seconds;
   const double roomier = gain_by_memory(live, *plan, occupancy);
   double gain = 1 - 1 / (quicker * roomier);

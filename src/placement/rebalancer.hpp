@@ -1,6 +1,7 @@
 // Moves running jobs: off a node that drains or is slow, and onto nodes or memory that have become
 // free. A move is a new epoch, begun right after a save. This finds the better placements, and each
-// job's MovePolicy says whether to go there.
+// job's MovePolicy says whether to go there. As an evaluation begins, a fit's blocks may also
+// change places, for the phases and the paces that the last one showed.
 #pragma once
 
 #include <functional>
@@ -28,6 +29,7 @@ class Rebalancer {
   int look_around();
   double gain_by_memory(const LiveJob& live, const Plan& plan, const Occupancy& occupancy) const;
   void look_at(LiveJob& live, const Occupancy& occupancy);
+  bool rearrange(LiveJob& live, const std::vector<Candidate>& nodes);
 
   Host& host_;
   const MemberTable& members_;

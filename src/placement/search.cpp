@@ -22,8 +22,10 @@ double seconds_per_try(const Demand& demand) {
 
 class Search {
  public:
-  Search(const Demand& demand, const Plan& plan, std::vector<std::uint32_t> movable)
+  Search(const Demand& demand, const Plan& plan, std::vector<std::uint32_t> movable, bool loaded)
       : demand_(demand),
+        home_(plan.placement.node_of_block),
+        vacancies_(plan.nodes.size(), loaded ? 3 : 4 * static_cast<int>(home_.size())),
         nodes_(plan.nodes),
         loads_(demand, nodes_, plan.placement.node_of_block),
         movable_(std::move(movable)),
@@ -32,6 +34,8 @@ class Search {
         powers_(nodes_.size() + 2, std::vector<double>(loads_.phases())),
         sums_(loads_.phases()) {
     for (const std::uint32_t block : movable_) is_movable_[block] = true;
+    for (const std::uint32_t node : home_) ++vacancies_[node];
+    for (int& count : vacancies_) count /= 4;
     set_limits();
     for (std::uint32_t node = 0; node < nodes_.size(); ++node) {
       find_powers(node, powers_[node]);
@@ -100,12 +104,18 @@ class Search {
     const Weight& out = demand_.blocks[block];
     const Weight back = swaps ? demand_.blocks[other] : Weight();
     if (from == to || !holds(to, out, back) || !holds(from, back, out)) return;
+    const auto strange = [&](std::uint32_t node) {
+      return int(home_[block] != node) - int(swaps && home_[other] != node);
+    };
+    if (vacancies_[to] < strange(to) || vacancies_[from] < -strange(from)) return;
     const auto put = [&](std::uint32_t first, std::uint32_t second) {
       loads_.move(block, first);
       if (swaps) loads_.move(other, second);
     };
     put(to, from);
     if (!accepts(from, to)) return put(from, to);
+    vacancies_[to] -= strange(to);
+    vacancies_[from] += strange(from);
     weights_[to] = after(to, out, back);
     weights_[from] = after(from, back, out);
   }
@@ -130,6 +140,8 @@ class Search {
   }
 
   const Demand& demand_;
+  const std::vector<std::uint32_t> home_;
+  std::vector<int> vacancies_;  ///< How many more of other nodes' blocks each node may take.
   const std::vector<Candidate>& nodes_;
   Loads loads_;
   std::vector<std::uint32_t> movable_;
@@ -152,25 +164,33 @@ std::vector<std::uint32_t> moved_blocks(const Placement& placement, const Placem
   return blocks;
 }
 
-}  // namespace
-
 /// The first deal has balanced a dense job for nodes of one pace.
-Plan refined(const Demand& one_team, Plan plan, const Placement& previous) {
+Plan searched(const Demand& one_team, Plan plan, const Placement& staying, bool loaded) {
   const auto [slowest, quickest] = std::ranges::minmax(plan.nodes, {}, &Candidate::pace);
   const bool even = one_team.awake.shares.empty() && quickest.pace < 1.15 * slowest.pace;
   if (plan.nodes.size() == 1 || even) return plan;
   const Demand demand = as_placed(one_team, plan.placement);
-  std::vector<std::uint32_t> movable = moved_blocks(plan.placement, previous);
+  std::vector<std::uint32_t> movable = moved_blocks(plan.placement, staying);
   const auto count = static_cast<double>(movable.size());
   const double affordable = std::min(plan.seconds / 100, most_seconds) / seconds_per_try(demand);
   if (movable.empty() || affordable < 2 * count) return plan;
-  Search search(demand, plan, std::move(movable));
+  Search search(demand, plan, std::move(movable), loaded);
   const Loads& loads = search.run(static_cast<int>(std::min(affordable, tries_per_block * count)));
   if (loads.seconds() * least_gain > plan.seconds) return plan;
   plan.seconds = loads.seconds();
   plan.placement.node_of_block = loads.node_of();
   plan.weights = weights_of(one_team, plan.placement);
   return plan;
+}
+
+}  // namespace
+
+Plan refined(const Demand& one_team, Plan plan, const Placement& previous) {
+  return searched(one_team, std::move(plan), previous, false);
+}
+
+Plan rearranged(const Demand& one_team, Plan plan) {
+  return searched(one_team, std::move(plan), {}, true);
 }
 
 }  // namespace adhex::control

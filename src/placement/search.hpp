@@ -11,4 +11,8 @@ namespace adhex::control {
 /// of the time of an evaluation, and a third of a second.
 Plan refined(const Demand& one_team, Plan plan, const Placement& previous);
 
+/// The same for the plan that a job is running on. Any block may move, but a node takes at most a
+/// quarter as many as it has, or one: it has to load each.
+Plan rearranged(const Demand& one_team, Plan plan);
+
 }  // namespace adhex::control

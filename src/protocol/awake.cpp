@@ -65,6 +65,12 @@ double Awake::mean(std::size_t block, std::size_t blocks) const {
   return std::accumulate(row.begin(), row.end(), 0.0) / 255 / static_cast<double>(count);
 }
 
+int phases_of(const model::Problem& problem) {
+  if (!problem.sleeps) return 0;
+  const std::size_t in_all = std::min(most_phases, most_shares / problem.blocks.size());
+  return static_cast<int>(std::min(phases_per_beat, in_all / problem.beats.size()));
+}
+
 /// Only the nodes see where a stimulus's region lies.
 Awake guess_awake(const Job& job) {
   const model::Problem& problem = job.problem;
@@ -77,8 +83,7 @@ Awake guess_awake(const Job& job) {
     if (std::ranges::count(beat.stimuli, region, &model::Stimulus::shape) > 0) return {};
     rays += static_cast<double>(beat.stimuli.size() * problem.blocks.size());
   }
-  const std::size_t in_all = std::min(most_phases, most_shares / problem.blocks.size());
-  const auto phases = static_cast<int>(std::min(phases_per_beat, in_all / problem.beats.size()));
+  const int phases = phases_of(problem);
   const int side = std::min(static_cast<int>(std::cbrt(most_rays / rays)), 4);
   if (phases == 0 || side == 0) return {};
   Awake awake{phases};

@@ -166,7 +166,7 @@ Routine Block::run(const Prepare& op) {
 Routine Block::run(const Forward& op) {
   co_await passes_->forward(op);
   totals_.bands.resize(context_.team.number + 1);
-  totals_.bands.back() = passes_->band_totals();
+  totals_.bands.back() = passes_->band_totals(info_.id);
   readout_.emplace(*problem_, op.beat, *cells_);
   for (auto& entry : readout_->values(passes_->samples())) {
     registers_[entry.first] = std::move(entry.second);

@@ -63,7 +63,8 @@ struct Forward {
   Names carried;       ///< Earlier beats' registers that no save has yet.
   int saved_by = 0;    ///< The team whose saves it goes on from.
   bool dense = false;  ///< Whether every tile stays awake, though the problem sleeps.
-  ADHEX_FIELDS(beat, from, shape, reversed, first_save, carried, saved_by, dense)
+  int phases = 0;      ///< For BandTotals::shares.
+  ADHEX_FIELDS(beat, from, shape, reversed, first_save, carried, saved_by, dense, phases)
 };
 
 /// Sums: model::LossSum's for the times and for the traces, then the cells that never crossed, and
@@ -184,7 +185,16 @@ struct BandTotals {
   std::uint64_t awake = 0;  ///< Cell-steps.
   std::uint64_t all = 0;
   std::uint32_t failures = 0;  ///< Blocks in which a premise of the band's rule has failed.
-  ADHEX_FIELDS(awake, all, failures)
+  /// In 255ths, how much of each block was awake in each of so many equal parts of the time.
+  std::map<BlockId, std::vector<std::uint8_t>> shares;
+  ADHEX_FIELDS(awake, all, failures, shares)
+
+  void add(const BandTotals& other) {
+    awake += other.awake;
+    all += other.all;
+    failures += other.failures;
+    shares.insert(other.shares.begin(), other.shares.end());
+  }
 };
 
 /// What a list of ops hands back. It is added up over the blocks, in any order.
@@ -204,10 +214,7 @@ struct Totals {
     for (std::size_t i = 0; i < other.screenings.size(); ++i)
       screenings[i].add(other.screenings[i]);
     bands.resize(std::max(bands.size(), other.bands.size()));
-    for (std::size_t i = 0; i < other.bands.size(); ++i) {
-      bands[i] = {bands[i].awake + other.bands[i].awake, bands[i].all + other.bands[i].all,
-                  bands[i].failures + other.bands[i].failures};
-    }
+    for (std::size_t i = 0; i < other.bands.size(); ++i) bands[i].add(other.bands[i]);
     maxima.resize(std::max(maxima.size(), other.maxima.size()));
     for (std::size_t i = 0; i < other.maxima.size(); ++i)
       maxima[i] = std::max(maxima[i], other.maxima[i]);

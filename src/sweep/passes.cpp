@@ -43,13 +43,18 @@ void Passes::count(Pass pass, int round) {
   }
 }
 
-BandTotals Passes::band_totals() const {
+BandTotals Passes::band_totals(BlockId block) const {
   const bool planted_here = planted("premise-fails") && planted_place() == op_.beat && !op_.dense;
   BandTotals totals{.failures = band_.holds() && !planted_here ? 0U : 1U};
   for (int step = 0; step < problem_.steps; step += band::period_steps) {
     const int steps = std::min(band::period_steps, problem_.steps - step);
     totals.awake += band_.awake_cells(step) * steps;
     totals.all += cells_.owned_count() * steps;
+  }
+  for (std::int64_t phase = 0; phase < op_.phases; ++phase) {
+    const auto middle = static_cast<int>((2 * phase + 1) * problem_.steps / (2L * op_.phases));
+    totals.shares[block].push_back(255 * band_.awake_cells(middle) /
+                                   std::max<std::uint64_t>(cells_.owned_count(), 1));
   }
   return totals;
 }

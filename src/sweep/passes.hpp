@@ -27,7 +27,7 @@ class Passes {
   Routine reverse(std::vector<model::Sample> seeds, Fields& gradient);
 
   /// Of the last forward().
-  BandTotals band_totals() const;
+  BandTotals band_totals(BlockId block) const;
   int beat() const { return op_.beat; }
   const std::vector<model::Sample>& samples() const { return beat_.samples; }
 

@@ -49,6 +49,18 @@ bool ends_calmly(Rig& rig) {
          rig.outcome->receipt == calm().receipt;
 }
 
+TEST(Band, TellsTheLeaderWhenEachBlockWasAwake) {
+  Rig rig(cut(bar({5, 1, 1})), 2);
+  rig.run();
+  ASSERT_EQ(rig.awake.shares.size(), 5U * 16);
+  double mean = 0;
+  for (std::size_t block = 0; block < 5; ++block) mean += rig.awake.mean(block, 5) / 5;
+  EXPECT_NEAR(mean, calm().computed_share(), 0.03);
+  EXPECT_GT(rig.awake.shares.front(), 128);
+  EXPECT_EQ(rig.awake.shares[32], 0);
+  EXPECT_GT(rig.awake.shares[47], 128);
+}
+
 TEST(Band, GivesTheDenseResultForLessWorkInAnyBlocks) {
   Scene whole = bar({1, 1, 1}, 1);
   whole.sleeps = false;

@@ -43,10 +43,12 @@ class Rig : driver::Leadership, store::Pieces {
   std::optional<Outcome> outcome;
   std::optional<std::string> refusal;
   std::vector<Trouble> troubles;
+  Awake awake;
 
  private:
   void record(JobId /*job*/, const Progress& saved, Callback recorded) override;
   void finish(JobId /*job*/, Epoch /*epoch*/, const Outcome& result) override { outcome = result; }
+  void note(JobId /*job*/, Epoch /*epoch*/, const Awake& found) override { awake = found; }
   void give_up(JobId /*job*/, Epoch /*epoch*/, const std::string& why) override { refusal = why; }
   void report(JobId /*job*/, Epoch /*epoch*/, const Trouble& trouble) override;
   void put(const PieceId& id, Bytes bytes, store::Worth /*worth*/,

@@ -157,7 +157,8 @@ void FakeServices::advance(Run& run) {
       std::min(seconds(period) / slowest * work / run.demand.core_seconds, 1 - done);
   done += more;
   stage_.core_seconds += more * run.demand.core_seconds;
-  run.standing.position = {.phase = Phase::forward,
+  run.standing.position = {.evaluation = static_cast<int>(done * evaluations(run.assignment.job)),
+                           .phase = Phase::forward,
                            .step = static_cast<int>(done / fraction_per_step)};
 }
 
@@ -195,6 +196,7 @@ void FakeServices::conclude(Run& run, const std::optional<Trouble>& trouble) {
   if (trouble) {
     leadership->report(job, epoch, *trouble);
   } else {
+    leadership->note(job, epoch, stage_.awake);
     leadership->finish(job, epoch,
                        {.loss = 1.0 * epoch, .manifest = {{{job, epoch, run.saves + 1, "out"}}}});
   }

@@ -27,6 +27,7 @@ struct Stage {
   std::set<JobId> unsound;
   std::set<NodeName> short_of_memory;  ///< Jobs fail there.
   std::set<NodeName> without_memory;   ///< The node's self-check fails.
+  Awake awake;                         ///< What every job finds.
   Duration save_every = 1s;
   Duration restart_takes{};  ///< For which a job stands still in each later epoch.
   double duty = 1;  ///< The part of the time in which a job on several nodes waits for no ghosts.

@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "model/larchmont.hpp"
 #include "unit/node/fake_cluster.hpp"
 
 namespace adhex::control {
@@ -64,6 +65,46 @@ TEST_F(Moving, ANodeIsDrainedBeforeItCanBeForgotten) {
   restart("n2");
   world.run_for(1s);
   EXPECT_EQ(view("n1").members[2].state, Member::State::up);
+}
+
+TEST(AFit, GivesAMildlySlowNodeLessOnceItsFirstEvaluationIsOver) {
+  FakeCluster cluster({.nodes = 4, .keepers = 1});
+  cluster.world.host("n2").slowness = 1.8;
+  const JobId id = cluster.submit(alice, as_fit(job_taking(10, {4, 4, 2}), 10));
+  const Stage::Start first = cluster.start_of(id);
+  const Stage::Start second = cluster.start_of(id, 2, 5min);
+  EXPECT_EQ(second.assignment.progress->position.evaluation, 1);
+  std::map<NodeName, int> arrivals;
+  int on_slow = 0;
+  for (int block = 0; block < 32; ++block) {
+    const NodeName& node = second.assignment.placement.of(block);
+    arrivals[node] += node != first.assignment.placement.of(block);
+    on_slow += node == "n2";
+  }
+  EXPECT_LE(on_slow, 6);
+  for (const auto& [node, count] : arrivals) EXPECT_LE(count, 2) << node;
+  cluster.world.run_for(10min);
+  EXPECT_EQ(cluster.stage.starts[id].size(), 2U);
+}
+
+TEST(ALoopsNextJob, IsPlacedByWhenTheLastOnesBlocksWereAwake) {
+  FakeCluster cluster({.nodes = 2, .keepers = 1});
+  Job job = job_taking(10, {4, 1, 1});
+  job.problem.parameters = model::larchmont_problem({8, 8, 8}, 8, 1).parameters;
+  for (model::Parameter& parameter : job.problem.parameters) {
+    parameter.uniform = parameter.uniform.value_or(0.1);
+  }
+  job.problem.sleeps = true;
+  cluster.stage.awake = {2, {255, 0, 255, 0, 0, 255, 0, 255}};
+  const auto first_two_lie_apart = [&](const User& user) {
+    const JobId id = cluster.submit(user, job);
+    const Placement placement = cluster.start_of(id).assignment.placement;
+    cluster.wait(id);
+    return placement.of(0) != placement.of(1);
+  };
+  EXPECT_FALSE(first_two_lie_apart(alice));
+  EXPECT_TRUE(first_two_lie_apart(alice));
+  EXPECT_FALSE(first_two_lie_apart(bob));
 }
 
 /// A gradient of a minute on 32 of 33 machines, with moves that take a second and a half.
