@@ -35,7 +35,7 @@ Job Submission::job_cut_as(const jobs::Layout& layout) const {
   formats::JobFile file = *file_;
   file.grid.blocks = file.grid.blocks.value_or(layout.block_counts);
   file.time.round_steps = file.time.round_steps.value_or(layout.round_steps);
-  file.dense = file.dense || !layout.sleeps;
+  file.time.dense = file.time.dense || !layout.sleeps;
   return formats::prepare(file, {}).job;
 }
 

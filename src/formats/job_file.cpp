@@ -44,13 +44,15 @@ GridSpec read_grid(const Entry& entry) {
 }
 
 TimeSpec read_time(const Entry& entry) {
-  const Section table = entry.section({"dt", "steps", "duration", "round_steps", "trace_interval"});
+  const Section table =
+      entry.section({"dt", "steps", "duration", "round_steps", "trace_interval", "dense"});
   TimeSpec time;
   if (table["dt"]) time.dt = table["dt"].positive();
   if (table["steps"]) time.steps = table["steps"].whole(1, limits::steps);
   if (table["duration"]) time.duration = table["duration"].positive();
   if (table["round_steps"]) time.round_steps = table["round_steps"].whole(1, limits::round_steps);
   if (table["trace_interval"]) time.trace_interval = table["trace_interval"].positive();
+  if (table["dense"]) time.dense = table["dense"].boolean();
   if ((time.dt && time.steps) == time.duration.has_value()) {
     bad_input("[time] needs dt and steps, or else a duration with at most one of them");
   }
@@ -73,10 +75,9 @@ Resources read_resources(const Entry& entry) {
 
 JobFile parse_job(std::string_view text, Syntax syntax, Arrays arrays) {
   const Json document = parse_document(text, syntax);
-  const Section root =
-      Entry(&document, "")
-          .section({"kind", "name", "accept", "grid", "time", "model", "tissue", "differentiate",
-                    "dense", "beat", "fit", "resources", "inputs"});
+  const Section root = Entry(&document, "")
+                           .section({"kind", "name", "accept", "grid", "time", "model", "tissue",
+                                     "differentiate", "beat", "fit", "resources", "inputs"});
   JobFile job{.arrays = std::move(arrays), .keys = document.dump()};
   if (!root["kind"]) root["kind"].reject(R"("forward", "gradient" or "fit")");
   job.kind = static_cast<JobKind>(root["kind"].choice({"forward", "gradient", "fit"}));
@@ -85,7 +86,6 @@ JobFile parse_job(std::string_view text, Syntax syntax, Arrays arrays) {
     root["name"].reject(fmt::format("at most {} bytes long", limits::name_length));
   }
   job.accepted = read_accepted(root["accept"]);
-  if (root["dense"]) job.dense = root["dense"].boolean();
   job.grid = read_grid(root["grid"]);
   read_inputs(root["inputs"], job);
   job.time = read_time(root["time"]);

@@ -83,6 +83,7 @@ struct TimeSpec {
   std::optional<double> duration;
   std::optional<int> round_steps;
   std::optional<double> trace_interval;  ///< Between a recorded trace's values. By default, dt.
+  bool dense = false;                    ///< Whether every cell is computed at every step.
 };
 
 struct FitSpec {
@@ -108,7 +109,6 @@ struct JobFile {
   JobKind kind = JobKind::gradient;
   std::string label;
   Accepted accepted;
-  bool dense = false;  ///< Whether every cell is computed at every step.
   GridSpec grid;
   TimeSpec time;
   std::string model;

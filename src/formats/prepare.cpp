@@ -79,7 +79,7 @@ class Preparation {
   void open_fields() {
     if (file_.grid.mask) mask_.emplace(*file_.grid.mask, shelf_, job_.problem.grid);
     parameters_.emplace(file_, shelf_, job_);
-    if (!file_.dense && !has_receivers()) sleep_if_sound(job_.problem, own_blocks());
+    if (!file_.time.dense && !has_receivers()) sleep_if_sound(job_.problem, own_blocks());
     for (int beat = 0; beat < std::ssize(file_.beats); ++beat) {
       beats_.emplace_back(file_, beat, shelf_, job_.problem, mask_, threads_);
     }
