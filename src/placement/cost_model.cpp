@@ -14,6 +14,8 @@ constexpr double seconds_per_exchange = 5e-4;
 /// At each end: packing, coding and the network's processing.
 constexpr double seconds_per_message = 3e-5;
 constexpr double seconds_per_ghost_value = 1.5e-8;
+/// A block that is its team's only one waits for other nodes just this often.
+constexpr double stages_in_a_beat = 4;
 
 /// Blocks at a wall have fewer ghosts, and some are a cell longer. Chasing such differences would
 /// give ragged groups, whose surface costs more than the balance gains.
@@ -25,8 +27,9 @@ bool nearly_equal(const std::vector<model::BlockInfo>& blocks) {
 void price_exchanges(const Job& job, Demand& demand) {
   const model::Problem& problem = job.problem;
   const model::EquationInfo& equation = equation_of(problem).info();
-  const double exchanges = (job.kind == JobKind::forward ? 1.0 : 3.0) * problem.rounds() *
-                           static_cast<double>(problem.beats.size());
+  const double passes = job.kind == JobKind::forward ? 1 : 3;
+  const double in_a_beat = problem.blocks.size() > 1 ? passes * problem.rounds() : stages_in_a_beat;
+  const double exchanges = in_a_beat * static_cast<double>(problem.beats.size());
   demand.exchange_seconds = seconds_per_exchange * exchanges;
   demand.message_seconds = seconds_per_message * exchanges;
   demand.ghost_seconds =
