@@ -5,6 +5,7 @@ import re
 from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
+from typing import Any
 
 import msgpack
 import numpy as np
@@ -45,6 +46,14 @@ def copies(cluster: LastingCluster) -> Iterator[Copy]:
             yield Copy(folder / name, kind, job, int(epoch), int(save), item, int(block))
 
 
+def leading_values(coded: bytes) -> Any:
+    """A coded field's first eight values that are not all zero. Those before make the guess 0."""
+    width, *_ = body = coded.lstrip(b"\0") or b"\0"
+    packed = int.from_bytes(body[1 : 1 + width], "little")
+    misses = np.array([packed >> i * width & (1 << width) - 1 for i in range(8)], np.uint64)
+    return (misses >> 1 ^ -(misses & 1)).view(float)
+
+
 def assert_reverse_is_alive(cluster: LastingCluster) -> None:
     """The latest saves hold an adjoint and a partial gradient that are not zero."""
     adjoint = gradient = 0.0
@@ -55,7 +64,7 @@ def assert_reverse_is_alive(cluster: LastingCluster) -> None:
             _, _, values, fields, _ = msgpack.unpackb(copy.data(), strict_map_key=False)
         except FileNotFoundError:  # A later save has made it garbage.
             continue
-        adjoint += abs(np.frombuffer(values)).sum()
-        gradient += abs(np.frombuffer(b"".join(fields.values()))).sum()
+        adjoint += abs(leading_values(values)).sum()
+        gradient += sum(abs(leading_values(field)).sum() for field in fields.values())
     assert adjoint > 1e-6
     assert gradient > 1e-6

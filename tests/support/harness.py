@@ -75,6 +75,7 @@ def write_job(
     blocks: tuple[int, int, int] = (3, 2, 2),
     steps: int = 300,
     round_steps: int | None = None,
+    dense: bool = False,
     mask: Any = None,
     iterations: int = 3,
     seed: int = 0,
@@ -110,6 +111,7 @@ blocks = {list(blocks)}
 dt = 0.025
 steps = {steps}
 {f"round_steps = {round_steps}" if round_steps else ""}
+{"dense = true" if dense else ""}
 
 [model]
 name = "mitchell-schaeffer"
