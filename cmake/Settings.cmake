@@ -17,6 +17,10 @@ if(ADHEX_SANITIZE)
   add_compile_options(-fsanitize=${ADHEX_SANITIZE} -fno-sanitize-recover=all -g1 -Og)
   # At -Og, GCC 12 sees through msgpack's own `delete` but not its `new`, and warns wrongly.
   add_compile_options(-Wno-mismatched-new-delete)
+  # Asio's fences, which the thread sanitizer does not model, would each draw a warning.
+  if(ADHEX_SANITIZE STREQUAL thread)
+    add_compile_options(-Wno-tsan)
+  endif()
   add_link_options(-fsanitize=${ADHEX_SANITIZE})
 endif()
 

@@ -1,5 +1,5 @@
 # shellcheck shell=bash disable=SC2154  # `jobs` is set in setup.sh.
-# The parts of ./run test. Each is a function check_PART that stops at its first failure.
+# The parts of ./run test. Each is a function check_PART, which runs under `set -e`.
 
 # Each Python test starts several processes.
 python_jobs=$(((jobs + 3) / 4))
@@ -22,7 +22,7 @@ compiled_files() {
   done
 }
 
-# Unlike the other parts it goes on after a finding, to show them all.
+# It goes on after a finding, to show them all.
 check_lint() {
   local failed=0 folder
   python tools/check_layers.py || failed=1
@@ -44,9 +44,11 @@ run_ctest() {
 }
 
 check_release() {
+  local failed=0
   compile build
-  run_ctest build
-  pytest -n "$python_jobs" --dist worksteal --durations 10 tests
+  run_ctest build || failed=1
+  pytest -n "$python_jobs" --dist worksteal --durations 10 tests || failed=1
+  return $failed
 }
 
 # A gradient on three node processes, by the program of FOLDER.
@@ -86,7 +88,8 @@ run_part() {
     touch "$log.passed"
     say "$1 passed in $((SECONDS - start)) s"
   else
-    grep -Ev '^\[( RUN|       OK|[0-9]+/[0-9]+\])' "$log.log" | tail -n 200
+    grep -Ev '^\[( RUN|       OK|[0-9]+/[0-9]+\])|^ *Start +[0-9]+:| Passed +[0-9.]+ sec$' "$log.log" |
+      tail -n 200
     say "$1 FAILED after $((SECONDS - start)) s"
   fi
 }
