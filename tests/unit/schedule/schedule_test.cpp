@@ -223,6 +223,31 @@ TEST(ChooseShape, FitsEveryBudgetAndNeverAddsWorkAfterASave) {
   }
 }
 
+/// A segment beyond the preferred number is charged two rounds, for its checkpoint.
+TEST(ChooseShape, RecomputesTwiceOnlyIfNothingThatFitsIsMuchQuicker) {
+  int tight = 0;
+  std::mt19937_64 random(1);
+  for (int trial = 0; trial < 300; ++trial) {
+    const int rounds = 1 + static_cast<int>(random() % 200);
+    const Budget budget{20 + random() % 100, 1 + random() % 9, 1 + random() % 9};
+    const Limits limits = limits_of(rounds, 8, {budget});
+    const auto cost = [&](const Shape& shape) {
+      const int more = shape.segments.count(0, rounds) - limits.preferred.count(0, rounds);
+      return static_cast<double>(work_of(shape).rounds) + 2 * std::max(more, 0);
+    };
+    const Shape chosen = choose_shape(limits).value_or(shape_of(1000, 1, 1));
+    if (work_of(chosen).rounds <= 2U * rounds) continue;
+    ++tight;
+    for (int tape = 1; tape * budget.per_taped_round + budget.per_slot <= budget.bytes; ++tape) {
+      const auto slots =
+          static_cast<int>((budget.bytes - tape * budget.per_taped_round) / budget.per_slot);
+      EXPECT_LE(cost(chosen), 1.05 * cost({Segments::cut(rounds, 0, tape), slots, slots}))
+          << trial << " with a tape of " << tape;
+    }
+  }
+  EXPECT_GT(tight, 50);
+}
+
 TEST(ChooseShape, ServesAMillionRoundsOnAThousandNodes) {
   const std::vector<Budget> budgets(1000, {1500 * mib, mib, mib});
   const Shape shape = choose_shape(limits_of(1'000'000, 1000, budgets)).value_or(Shape{});
