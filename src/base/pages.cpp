@@ -2,6 +2,7 @@
 
 #include <malloc.h>
 #include <sys/mman.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <map>
@@ -25,17 +26,29 @@ class Spares {
     arrays_.emplace(count, data);
   }
 
-  /// One of exactly this size. If there is none, as much is released to make room for a new one.
+  void set_reserve(std::span<double> reserve) {
+    const std::lock_guard lock(mutex_);
+    if (!reserve_.empty()) munmap(reserve_.data(), reserve_.size_bytes());
+    reserve_ = reserve;
+  }
+
+  /// One of exactly this size, or a part of the reserve. If there is none, as much is released to
+  /// make room for a new one.
   double* take(std::size_t count) {
     {
       const std::lock_guard lock(mutex_);
       if (const auto array = arrays_.extract(count)) return array.mapped();
+      const std::size_t per_page = static_cast<std::size_t>(getpagesize()) / sizeof(double);
+      const std::size_t whole_pages = (count + per_page - 1) / per_page * per_page;
+      if (whole_pages <= reserve_.size())
+        return std::exchange(reserve_, reserve_.subspan(whole_pages)).data();
     }
     release(count);
     return nullptr;
   }
 
   void release(std::size_t count) {
+    set_reserve({});
     const std::lock_guard lock(mutex_);
     for (std::size_t released = 0; released < count && !arrays_.empty();) {
       const auto array = arrays_.extract(arrays_.begin());
@@ -47,6 +60,7 @@ class Spares {
  private:
   std::mutex mutex_;
   std::multimap<std::size_t, double*> arrays_;
+  std::span<double> reserve_;
 };
 
 }  // namespace
@@ -79,6 +93,11 @@ Pages::Pages(std::size_t count, bool zeroed) : size_(count) {
   if (memory == MAP_FAILED) throw std::bad_alloc();
   madvise(memory, bytes, MADV_HUGEPAGE);
   data_ = static_cast<double*>(memory);
+}
+
+void Pages::give_to_reserve(Pages touched) {
+  Spares::all().set_reserve(touched.span());
+  touched.data_ = nullptr;
 }
 
 Pages::Pages(Pages&& other) noexcept

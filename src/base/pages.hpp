@@ -17,6 +17,8 @@ class Pages {
   explicit Pages(std::size_t count) : Pages(count, true) {}
   /// With any contents. What is never written costs no memory.
   static Pages for_overwrite(std::size_t count) { return {count, false}; }
+  /// Later arrays of any size are cut from `touched`, which replaces the last reserve.
+  static void give_to_reserve(Pages touched);
   Pages(Pages&& other) noexcept;
   Pages& operator=(Pages&& other) noexcept;
   ~Pages();

@@ -29,6 +29,7 @@ Driver::Driver(Host& host, Leadership& leadership, Assignment assignment)
       assignment_(std::move(assignment)),
       root_(host, {assignment_.placement.nodes.front()}, assignment_.silence),
       pacer_(host.now()),
+      log_(assignment_, host.now()),
       late_(host.now()),
       order_{.job = assignment_.id, .epoch = assignment_.epoch},
       started_(host.now()),
@@ -98,6 +99,7 @@ void Driver::advance() {
     if (work_->saves.kept() && !recording_) run_program();
   } else if (report_.done && report_.stage == order_.stage_number) {
     (*dispatch)->totals = report_.totals;
+    log_.stage_ended(host_.now(), (*dispatch)->stage);
     if (!loaded_) {
       pacer_.saved(*(loaded_ = host_.now()));
       work_->recoveries.count(report_.earlier_work);
@@ -128,11 +130,13 @@ void Driver::record(Progress progress, const Callback& then) {
   state.depth = work_->plan.shape(work_->saves.resumed()).depth;
   progress.state = encode_state(state);
   leadership_.note(assignment_.id, epoch(), work_->program.awake());
-  leadership_.record(assignment_.id, progress, lifetime_.bind([this, progress, then] {
+  const Duration asked = host_.now();
+  leadership_.record(assignment_.id, progress, lifetime_.bind([this, progress, then, asked] {
     recording_ = false;
     work_->saves.recorded(progress);
     order_.recorded = progress.save;
     last_record_ = host_.now();
+    log_.saved(last_record_, report_.save_seconds, seconds(last_record_ - asked));
     if (progress.position.phase == Phase::loading) pacer_.saved(host_.now());
     guarded(then);
   }));
@@ -253,6 +257,7 @@ Position Driver::position() const {
 }
 
 void Driver::time_recoveries() {
+  if (loaded_) log_.follow(host_.now(), position());
   work_->recoveries.time(host_.now(), report_.effort,
                          loaded_ ? std::optional(position()) : std::nullopt);
 }

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "driver/drivers.hpp"
+#include "driver/epoch_log.hpp"
 #include "driver/program.hpp"
 #include "driver/recoveries.hpp"
 #include "driver/save_pacer.hpp"
@@ -55,6 +56,7 @@ class Driver {
   std::optional<Work> work_;
   Branches root_;
   SavePacer pacer_;
+  EpochLog log_;
   LateTicks late_;
   Order order_;
   Report report_;

@@ -7,13 +7,6 @@
 
 namespace adhex::driver {
 
-Job job_as_run(Job job) {
-  for (model::Parameter& parameter : job.problem.parameters) {
-    if (job.kind == JobKind::verify && parameter.differentiate) parameter.uniform.reset();
-  }
-  return job;
-}
-
 Program::Program(const Assignment& assignment, const CheckpointPlan& plan, SaveTracker& saves)
     : assignment_(assignment),
       problem_(assignment.job.problem),
@@ -80,21 +73,8 @@ Routine Program::await_kept() {
 }
 
 Routine Program::load() {
-  const Job& job = assignment_.job;
-  sweep::Load load{.larchmont_seed = job.larchmont_seed, .as_guess = job.kind == JobKind::fit};
+  sweep::Load load = load_op(assignment_.job);
   load.evaluation = std::max(state_.evaluations - 1, 0);
-  for (const auto& input : job.inputs) {
-    if (input.first == model::mask_name) {
-      load.masked = true;
-    } else {
-      load.inputs.push_back(input.first);
-    }
-  }
-  for (const model::Parameter& parameter : problem_.parameters) {
-    if (job.kind == JobKind::verify && parameter.differentiate && parameter.uniform) {
-      load.constants[parameter.name] = *parameter.uniform;
-    }
-  }
   TeamOps ops(plan_.teams(), Ops{std::move(load)});
   sweep::Totals totals;
   co_await stage(std::move(ops), totals);

@@ -21,10 +21,6 @@ struct Dispatch {
 struct AwaitKept {};
 using Need = std::variant<Dispatch*, AwaitKept>;
 
-/// The job as its nodes run it. `verify` moves each differentiated parameter cell by cell, so
-/// there a uniform one becomes a field.
-Job job_as_run(Job job);
-
 class Program {
  public:
   /// All three must outlive it.

@@ -5,15 +5,21 @@
 namespace adhex::driver {
 namespace {
 
-// In seconds.
-constexpr double least_interval = 2;
+/// In seconds, each of which grows with the time that a save takes.
+struct Pace {
+  double interval;
+  double interval_per_save_second;
+  /// Where saves are slow, one between folds would hold the job up until the next fold is late too.
+  double wait_for_fold;
+  double wait_per_save_second;
+};
+constexpr Pace calm_pace{2.5, 2, 5, 8};
+constexpr Pace wary_pace{1, 1, 2, 3};
+
 constexpr double most_interval = 8;
-/// Waiting for a fold may stretch an interval this far.
-constexpr double longest_interval = 9.5;
-/// Where saves are slow, one between folds would hold the job up until the next fold is late too.
-constexpr double wait_per_save_second = 8;
+/// A save comes early if the next place for it would stretch the interval by more than this.
+constexpr double most_stretch = 1.5;
 constexpr double longest_wait = 20;
-constexpr double interval_per_save_second = 15;
 /// Reports are up to a few periods old, and the order has yet to travel.
 constexpr double lead = 1;
 constexpr double given_up_after = 15;
@@ -21,15 +27,19 @@ constexpr double given_up_after = 15;
 }  // namespace
 
 void SavePacer::measure(Duration now, std::uint32_t save) {
+  // The time for which blocks load says nothing of their speed.
+  if (seen_ && !moving_ && save <= seen_->second) return;
+  if (seen_ && !std::exchange(moving_, true)) seen_.reset();
   if (seen_ && (save == seen_->second || seconds(now - seen_->first) < lead / 2)) return;
   if (seen_ && save > seen_->second) {
     ticks_per_second_ = (save - seen_->second) / seconds(now - seen_->first);
+    peak_rate_ = std::max(ticks_per_second_, peak_rate_ / 2);
   }
   seen_ = {now, save};
 }
 
 int SavePacer::soonest_tick(int fastest) const {
-  return next_tick(fastest + 2 + static_cast<int>(ticks_per_second_ * lead), false);
+  return next_tick(fastest + 2 + static_cast<int>(peak_rate_ * lead), false);
 }
 
 /// The first from `tick` on that can be saved, or the beat's last. A forward save is `cheap` where
@@ -45,18 +55,22 @@ int SavePacer::next_tick(int tick, bool cheap) const {
   return std::min(tick, last);
 }
 
-std::optional<int> SavePacer::choose_tick(int fastest, double waited, double interval,
-                                          bool wary) const {
+int SavePacer::spacing_at(int tick) const {
+  return tick < beat_.segments.rounds ? beat_.segments.length : schedule::fold_rounds;
+}
+
+std::optional<int> SavePacer::choose_tick(int fastest, double waited, double interval) const {
   const int tick = soonest_tick(fastest);
   if (hurried_) return tick;
   const auto due = [&](int at) {
     return waited + (at - fastest) / std::max(ticks_per_second_, 1e-3);
   };
-  const int spacing = tick < beat_.segments.rounds ? beat_.segments.length : schedule::fold_rounds;
-  const bool cheap = !wary && spacing <= wait_for_fold_ * ticks_per_second_ &&
-                     next_tick(tick, true) <= tick + 2 * spacing;
+  const int spacing = spacing_at(tick);
+  const bool cheap =
+      spacing <= wait_for_fold_ * peak_rate_ && next_tick(tick, true) <= tick + 2 * spacing;
   const int end = next_tick(tick, cheap);
-  const bool early = due(end) < interval && due(next_tick(end + 1, cheap)) < longest_interval;
+  const bool early =
+      due(end) < interval && due(next_tick(end + 1, cheap)) < interval + most_stretch;
   return early ? std::nullopt : std::optional(end);
 }
 
@@ -73,26 +87,30 @@ std::uint32_t SavePacer::plan(Duration now, const Beat& beat, const Report& repo
   }
   const double cost = report.save_seconds > 0 ? report.save_seconds : expected_seconds_;
   const bool wary = now < wary_until_;
+  const Pace& pace = wary ? wary_pace : calm_pace;
   const double interval =
-      std::clamp(cost * (wary ? 2 : interval_per_save_second), least_interval, most_interval);
+      std::clamp(cost * pace.interval_per_save_second, pace.interval, most_interval);
   wait_for_fold_ =
-      std::clamp(report.save_seconds * wait_per_save_second, longest_interval, longest_wait);
+      std::clamp(report.save_seconds * pace.wait_per_save_second, pace.wait_for_fold, longest_wait);
   const double waited = seconds(now - last_save_);
-  // A fold that was chosen at the forward pass's rate comes far later than was thought.
-  if (next_ != 0 && !reached_ && waited >= wait_for_fold_) {
-    const int tick = soonest_tick(report.fastest_tick);
-    if (tick > beat.segments.rounds + 1 && first_save + soonest_tick(tick) < next_)
-      next_ = first_save + tick;
+  // A tick that was chosen at the forward pass's rate comes far later than was thought.
+  if (next_ != 0 && !reached_ && ticks_per_second_ > 0) {
+    const auto tick = choose_tick(report.fastest_tick, waited, interval);
+    if (tick && first_save + soonest_tick(*tick) < next_) next_ = first_save + *tick;
   }
   // Blocks would wait for the last save to be written, and one slow disk would hold up the job.
   if (report.writing) return next_;
-  // One that was missed never completes.
+  // One that was missed never completes. A slower team may not even pass it for long.
   const double overdue = std::clamp(4 * report.save_seconds, most_interval, given_up_after);
-  const bool finished = next_ <= recorded || std::ranges::binary_search(report.saves, next_);
+  const bool finished = next_ <= recorded || std::ranges::binary_search(report.saves, next_) ||
+                        first_save + report.slowest_tick > next_;
   if (next_ != 0 && !finished && (!reached_ || waited < overdue)) return next_;
-  // A tick that is chosen before the blocks' speed is known is likely to be missed.
-  if (ticks_per_second_ == 0 && seconds(now - seen_->first) < lead) return next_;
-  const auto tick = choose_tick(report.fastest_tick, waited, interval, wary);
+  std::optional<int> tick;
+  if (wary && !moving_) {
+    tick = next_tick(report.fastest_tick + spacing_at(report.fastest_tick) / 2 + 1, true);
+  } else if (ticks_per_second_ > 0) {  // Until then, any tick is likely to be missed.
+    tick = choose_tick(report.fastest_tick, waited, interval);
+  }
   if (!tick || *tick >= 2 * beat.segments.rounds) return next_;
   reached_ = false;
   return next_ = first_save + *tick;

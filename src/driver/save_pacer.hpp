@@ -36,7 +36,8 @@ class SavePacer {
   void measure(Duration now, std::uint32_t save);
   int soonest_tick(int fastest) const;
   int next_tick(int tick, bool cheap) const;
-  std::optional<int> choose_tick(int fastest, double waited, double interval, bool wary) const;
+  int spacing_at(int tick) const;
+  std::optional<int> choose_tick(int fastest, double waited, double interval) const;
 
   Beat beat_;
   Duration last_save_;
@@ -46,9 +47,11 @@ class SavePacer {
   std::uint32_t next_ = 0;
   bool reached_ = false;
   bool hurried_ = false;
+  bool moving_ = false;  ///< Whether the blocks have left the tick at which they began.
   /// The fastest block's place, as a save number, when it was last seen to move.
   std::optional<std::pair<Duration, std::uint32_t>> seen_;
   double ticks_per_second_ = 0;
+  double peak_rate_ = 0;  ///< Of late. After a stall, blocks are quicker than they were measured.
 };
 
 }  // namespace adhex::driver

@@ -85,7 +85,7 @@ void Epochs::tick() {
   for (auto& [id, live] : job_table_.live()) {
     const Duration silent = host_.now() - live.driver_heard;
     if (!live.run.active || silent < detector_.silence() / 3) continue;
-    detector_.suspect(live.run.placement.nodes.front(), silent);
+    detector_.suspect_driver(live.run.placement.nodes.front(), silent);
     if (live.assigning.due(host_.now())) assign(id, live.run.epoch);
   }
 }

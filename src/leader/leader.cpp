@@ -6,6 +6,7 @@
 
 #include "leader/call_handler.hpp"
 #include "leader/scheduler.hpp"
+#include "leader/standbys.hpp"
 #include "placement/rebalancer.hpp"
 #include "placement/stragglers.hpp"
 
@@ -32,7 +33,8 @@ class Leader::Parts {
                   },
                   [this] { start_saving(); }}),
         detector_(host_, self.term, context.settings.silence, members_, publisher_,
-                  [this] { scheduler_.reconsider(); }),
+                  {[this] { scheduler_.reconsider(); },
+                   std::bind_front(&Standbys::expect_loss, &standbys_)}),
         job_table_(host_, recorder, publisher_, [this] { changed(); }),
         epochs_(host_, recorder, publisher_, members_, detector_, job_table_),
         placer_(detector_, context.settings.computes ? Spread::useful : Spread::all),
@@ -41,6 +43,7 @@ class Leader::Parts {
                     {std::bind_front(&Epochs::yield, &epochs_),
                      std::bind_front(&Epochs::move_now, &epochs_)},
                     placer_),
+        standbys_(host_, members_, job_table_.live(), placer_),
         stragglers_(host_, members_, job_table_.live()),
         named_inputs_(host_, context.records, recorder, job_table_),
         lost_results_(host_, context.records, context.services, job_table_),
@@ -160,6 +163,7 @@ class Leader::Parts {
   Placer placer_;
   Scheduler scheduler_;
   Rebalancer rebalancer_;
+  Standbys standbys_;
   Stragglers stragglers_;
   NamedInputs named_inputs_;
   LostResults lost_results_;

@@ -21,14 +21,14 @@ constexpr Duration memory_of_false_alarms = 3min;
 }  // namespace
 
 FailureDetector::FailureDetector(Host& host, std::uint64_t term, Duration silence,
-                                 MemberTable& members, Publisher& publisher, Callback settled)
+                                 MemberTable& members, Publisher& publisher, Events events)
     : host_(host),
       term_(term),
       least_silence_(silence),
       silence_(silence),
       members_(members),
       publisher_(publisher),
-      settled_(std::move(settled)),
+      events_(std::move(events)),
       last_tick_(host.now()) {
   lifetime_.repeat(host, silence / ticks_per_silence, [this] { tick(); });
 }
@@ -36,6 +36,11 @@ FailureDetector::FailureDetector(Host& host, std::uint64_t term, Duration silenc
 void FailureDetector::suspect(const NodeName& node, Duration silent) {
   if (!members_.answers(node) || node == host_.name() || suspicions_.contains(node)) return;
   probe(node, suspicions_[node] = {host_.now() - std::min(silent, silence_), host_.now()});
+}
+
+void FailureDetector::suspect_driver(const NodeName& node, Duration silent) {
+  suspect(node, silent);
+  if (silent > silence_ && suspicions_.contains(node)) suspicions_.at(node).stopped_a_job = true;
 }
 
 void FailureDetector::probe(const NodeName& node, Suspicion& suspicion) {
@@ -66,7 +71,7 @@ void FailureDetector::receive(const Probe& probe) {
   if (suspicion != suspicions_.end() && probe.stamp.time >= suspicion->second.opened &&
       (!suspicion->second.stopped_a_job || !probe.padding.empty())) {
     suspicions_.erase(suspicion);
-    settled_();
+    events_.settled();
   }
   const auto state = probe.route.size() > 2 ? links_.find({node, probe.route[1]}) : links_.end();
   if (state != links_.end() && state->second.test &&
@@ -112,6 +117,9 @@ void FailureDetector::probe_nodes() {
     const bool overdue = now - std::max(heard, suspicion.silent_since) > silence_ ||
                          now - suspicion.opened > 2 * silence_;
     const bool dead = host_.absence(node) == Absence::dead;
+    const bool likely_lost = now - suspicion.opened > silence_ / 30 &&
+                             now - std::max(heard, suspicion.silent_since) > silence_ / 3;
+    if ((dead || likely_lost) && !std::exchange(suspicion.announced, true)) events_.doubted(node);
     if (!members_.answers(node) || dead || (suspicion.probes >= least_probes && overdue)) {
       lost[node] = now - suspicion.silent_since;
     } else {
@@ -121,7 +129,7 @@ void FailureDetector::probe_nodes() {
   for (const auto& [node, silent] : lost) {
     suspicions_.erase(node);
     members_.mark_down(node, silent, host_.absence(node));
-    settled_();
+    events_.settled();
   }
 }
 
@@ -129,7 +137,7 @@ void FailureDetector::probe_nodes() {
 bool FailureDetector::probe_link(const Link& link, LinkState& state) {
   const auto& [a, b] = link;
   if (!members_.answers(a) || !members_.answers(b)) {
-    settled_();
+    events_.settled();
     return false;
   }
   if (!state.test && host_.now() < state.until) return true;
@@ -164,7 +172,7 @@ void FailureDetector::end_test(LinkState& state, bool passed) {
   state.cut = !passed || state.strikes >= 3;
   state.test.reset();
   state.until = host_.now() + time_apart;
-  settled_();
+  events_.settled();
 }
 
 void FailureDetector::reconsider(Duration ago) {

@@ -17,12 +17,17 @@ using Link = std::pair<NodeName, NodeName>;
 
 class FailureDetector {
  public:
-  /// `settled` runs whenever a suspicion has ended, or a link's verdict has changed.
+  struct Events {
+    Callback settled;  ///< A suspicion has ended, or a link's verdict has changed.
+    std::function<void(const NodeName&)> doubted;  ///< The node will probably be marked down.
+  };
   FailureDetector(Host& host, std::uint64_t term, Duration silence, MemberTable& members,
-                  Publisher& publisher, Callback settled);
+                  Publisher& publisher, Events events);
 
   /// Someone has not heard from `node` for this long.
   void suspect(const NodeName& node, Duration silent);
+  /// The same, of a job's driver.
+  void suspect_driver(const NodeName& node, Duration silent);
   /// A job has stopped because one of these did not hear the other.
   void suspect(const Trouble::Silence& silence);
   void receive(const Probe& probe);
@@ -47,6 +52,7 @@ class FailureDetector {
     Duration opened;
     int probes = 0;
     bool stopped_a_job = false;  ///< Then only a long probe clears it.
+    bool announced = false;
   };
   struct LinkState {
     std::optional<Suspicion> test;
@@ -70,7 +76,7 @@ class FailureDetector {
   Duration silence_;
   MemberTable& members_;
   Publisher& publisher_;
-  Callback settled_;
+  Events events_;
   std::map<NodeName, Suspicion> suspicions_;
   std::map<Link, LinkState> links_;
   std::deque<Duration> false_alarms_;

@@ -9,7 +9,7 @@ HeartbeatTree::HeartbeatTree(Host& host, Duration period,
                              std::function<void(const StateUpdate&)> on_news)
     : host_(host), on_news_(std::move(on_news)) {
   lifetime_.repeat(host, period, [this] { tick(); });
-  lifetime_.repeat(host, period / 3, [this] { report_deaths(); });
+  lifetime_.repeat(host, period / 3, [this] { report_early(); });
 }
 
 void HeartbeatTree::receive(const NodeName& from, const StateUpdate& update) {
@@ -58,10 +58,13 @@ bool HeartbeatTree::orphaned() const {
          host_.now() - std::max(parent_heard_, leader_heard_) > state_.silence();
 }
 
-void HeartbeatTree::report_deaths() {
+void HeartbeatTree::report_early() {
   Suspects suspects;
   for (const auto& [name, child] : children_) {
-    if (host_.absence(name) == Absence::dead) suspects.silent[name] = host_.now() - child.heard;
+    const Duration silent = host_.now() - child.heard;
+    // Two heartbeats are missing. After half of the limit, tick() repeats the report.
+    const bool newly_late = silent > state_.silence() * 2 / 5 && silent <= state_.silence() / 2;
+    if (newly_late || host_.absence(name) == Absence::dead) suspects.silent[name] = silent;
   }
   if (!suspects.silent.empty()) send(host_, state_.leader().name, suspects);
 }

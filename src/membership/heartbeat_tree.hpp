@@ -30,7 +30,7 @@ class HeartbeatTree {
     Heartbeat has;  ///< What it said that it has, or what it was sent since.
   };
   void tick();
-  void report_deaths();
+  void report_early();
   void adopt_neighbours();
   void send_update(const NodeName& name, Child& child);
 

@@ -22,6 +22,8 @@ class Joiner {
   Offer offer() const;
 
   bool is_member(const NodeName& node) const { return tree_.state().find(node) != nullptr; }
+  /// It has asked again and again to be admitted.
+  bool is_shut_out() const { return joins_ > 2 && !admitted(); }
 
   void hear_of(const LeaderId& leader);
   /// This node leads no more. As the root of its tree it would never miss a parent, so it seeks.

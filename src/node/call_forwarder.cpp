@@ -9,6 +9,8 @@ namespace {
 
 /// Long enough for a change of leader to pass unnoticed.
 constexpr Duration grace = 5s;
+/// The caller will do better at another node.
+constexpr Duration grace_if_shut_out = 500ms;
 
 }  // namespace
 
@@ -29,9 +31,10 @@ void CallForwarder::ask(const User& user, const Bytes& request, Host::Reply repl
   }
   ++open_of_user_[user.name];
   const std::uint64_t id = host_.random();
-  open_.emplace(id, Open{{id, user.name, user.is_operator, request},
-                         std::move(reply),
-                         host_.now() + patience + grace});
+  open_.emplace(id,
+                Open{{id, user.name, user.is_operator, request},
+                     std::move(reply),
+                     host_.now() + patience + (joiner_.is_shut_out() ? grace_if_shut_out : grace)});
   pursue(id);
 }
 

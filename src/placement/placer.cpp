@@ -106,6 +106,13 @@ std::optional<Plan> Placer::mend(const LiveJob& live, const Occupancy& others) c
               : plan_on(live, others.candidates(live.job, Occupancy::Scope::up), Aim::least_change);
 }
 
+std::optional<Plan> Placer::without(const NodeName& lost, const LiveJob& live,
+                                    const Occupancy& others) const {
+  std::vector<Candidate> nodes = own_and(others.idle_nodes(), live, others);
+  std::erase_if(nodes, [&](const Candidate& node) { return node.name == lost; });
+  return nodes.empty() ? std::nullopt : plan_on(live, std::move(nodes), Aim::least_change);
+}
+
 std::optional<Plan> Placer::next(const LiveJob& live, const Occupancy& others, double fair) const {
   const auto is_up = [&](const NodeName& node) { return others.of(node).up(); };
   const std::vector<NodeName>& nodes = live.run.placement.nodes;

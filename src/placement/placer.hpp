@@ -25,6 +25,9 @@ class Placer {
   /// For a job whose epoch has ended. After a fault its surviving nodes keep their blocks, if the
   /// lost ones fit anywhere. A job that was asked to give way goes to the better() place.
   std::optional<Plan> next(const LiveJob& live, const Occupancy& others, double fair) const;
+  /// What next() would most likely give, if `lost` went down.
+  std::optional<Plan> without(const NodeName& lost, const LiveJob& live,
+                              const Occupancy& others) const;
   /// Where a running job would do best. `fair` is a user's fair share of threads.
   std::optional<Plan> better(const LiveJob& live, const Occupancy& others, double fair) const;
   /// Why the job could not run even if it had the cluster to itself, if it could not.

@@ -32,6 +32,30 @@ void Report::merge(const Report& other) {
   }
 }
 
+Job job_as_run(Job job) {
+  for (model::Parameter& parameter : job.problem.parameters) {
+    if (job.kind == JobKind::verify && parameter.differentiate) parameter.uniform.reset();
+  }
+  return job;
+}
+
+sweep::Load load_op(const Job& job) {
+  sweep::Load load{.larchmont_seed = job.larchmont_seed, .as_guess = job.kind == JobKind::fit};
+  for (const auto& input : job.inputs) {
+    if (input.first == model::mask_name) {
+      load.masked = true;
+    } else {
+      load.inputs.push_back(input.first);
+    }
+  }
+  for (const model::Parameter& parameter : job.problem.parameters) {
+    if (job.kind == JobKind::verify && parameter.differentiate && parameter.uniform) {
+      load.constants[parameter.name] = *parameter.uniform;
+    }
+  }
+  return load;
+}
+
 Bytes encode_work(const WorkMessage& message) { return encode(message); }
 
 WorkMessage decode_work(const Bytes& bytes) { return decode<WorkMessage>(bytes); }

@@ -102,8 +102,31 @@ struct Report {
   void merge(const Report& other);
 };
 
+/// From the leader, about once a second, to an idle node that would take over a lost node's blocks.
+struct KeepWarm {
+  JobId job = 0;
+  std::uint64_t page_bytes = 0;  ///< See base/pages.hpp.
+  std::uint64_t heap_bytes = 0;
+  ADHEX_FIELDS(job, page_bytes, heap_bytes)
+};
+
+/// From the leader, to a node that will probably get more blocks in `epoch`.
+struct Preload {
+  JobId job = 0;
+  Epoch epoch = 0;
+  Setup setup;  ///< Its placement gives the node only those blocks.
+  sweep::Load load;
+  ADHEX_FIELDS(job, epoch, setup, load)
+};
+
+/// The job as its nodes run it. `verify` moves each differentiated parameter cell by cell, so
+/// there a uniform one becomes a field.
+Job job_as_run(Job job);
+/// The first op of every epoch, for a job as it was submitted.
+sweep::Load load_op(const Job& job);
+
 /// The first node reports to the driver on Channel::driver; all else is on Channel::work.
-using WorkMessage = std::variant<Order, Report>;
+using WorkMessage = std::variant<Order, Report, KeepWarm, Preload>;
 Bytes encode_work(const WorkMessage& message);
 WorkMessage decode_work(const Bytes& bytes);
 

@@ -35,8 +35,12 @@ void Finder::look_for_slowness(const std::weak_ptr<Search>& search) {
     const Shared open = search.lock();
     if (!open || open->waiting.empty()) return;
     look_for_slowness(open);
+    const auto is_late = [this](const NodeName& node) {
+      const Duration heard = host_.last_heard(node).value_or(Duration());
+      return is_slow(node) || (node != host_.name() && host_.now() - heard >= slowness_period);
+    };
     if (!open->pulling.empty() && !open->sources.empty() &&
-        std::ranges::all_of(open->pulling, std::bind_front(&Finder::is_slow, this)))
+        std::ranges::all_of(open->pulling, is_late))
       pull_next(open);
   }));
 }

@@ -1,6 +1,6 @@
 // Finds copies. It tries the local disk, then the nodes where the piece belongs, and at last asks
-// every member, since a copy may be anywhere after faults. A slow source comes last, and is not
-// waited for while there is another.
+// every member, since a copy may be anywhere after faults. A slow source comes last. Neither it
+// nor a silent one is waited for while there is another.
 //
 // A piece is lost only if a second broadcast fails too, of the members that the leader names at
 // that moment. This node's own view may lack the holders, and a moving copy can escape one

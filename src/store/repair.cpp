@@ -15,6 +15,8 @@ constexpr std::size_t most_ids_asked = 2048;
 constexpr std::uint64_t most_bytes_under_way = 16 << 20;
 constexpr std::uint64_t least_task_bytes = most_bytes_under_way / 16;
 constexpr std::uint64_t paced_bytes_per_second = 16 << 20;
+/// For a checkpoint's second copy. Its job is recovering, and needs the disks for its next saves.
+constexpr std::uint64_t checkpoint_bytes_per_second = 32 << 20;
 
 std::size_t copies_wanted(Worth worth) { return worth == Worth::precious ? 3 : 2; }
 
@@ -134,7 +136,9 @@ void Repair::start_tasks() {
     const std::uint64_t bytes = std::max(entry->size, least_task_bytes);
     // Several small pieces are under way at once, so each rests for longer than its bytes take.
     const std::uint64_t paced = std::max(entry->size, entry->size * most_bytes_under_way / bytes);
-    const Duration rest(task.urgent ? 0 : paced * 1'000'000 / paced_bytes_per_second);
+    const bool hurries = task.urgent && (entry->worth == Worth::precious || draining());
+    const std::uint64_t rate = task.urgent ? checkpoint_bytes_per_second : paced_bytes_per_second;
+    const Duration rest(hurries ? 0 : paced * 1'000'000 / rate);
     const auto make_way = lifetime_.bind([this, bytes, id = task.id] {
       queued_.erase(id);
       bytes_under_way_ -= bytes;

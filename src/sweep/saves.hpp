@@ -40,6 +40,17 @@ inline std::vector<int> chunk_ends(int rounds, int tick) {
   return ends;
 }
 
+/// Those of a save's items that a block reads before it can compute: no checkpoint but the last.
+inline std::vector<std::string> read_first(std::vector<std::string> items) {
+  std::optional<int> last;
+  for (const std::string& item : items) last = std::max(last, round_of_state(item));
+  std::erase_if(items, [](const std::string& item) {
+    return item != samples_item && item != adjoint_item && !is_chunk(item);
+  });
+  if (last) items.push_back(state_item(*last));
+  return items;
+}
+
 /// The driver orders only saves that are schedule::is_lossless().
 struct SavePlan {
   int every = 0;           ///< If not 0, each multiple of this many rounds.

@@ -6,12 +6,12 @@
 
 namespace adhex::worker {
 
-EpochWorker::EpochWorker(Host& host, store::Pieces& pieces, NodeName parent, const Order& order,
-                         const Blocks& earlier, std::vector<EpochWork> earlier_work)
+EpochWorker::EpochWorker(Host& host, ReadAhead& pieces, NodeName parent, const Order& order,
+                         Setup setup, const Blocks& earlier, std::vector<EpochWork> earlier_work)
     : host_(host),
       parent_(std::move(parent)),
       order_{.job = order.job, .epoch = order.epoch, .setup = order.setup},
-      setup_(decode<Setup>(order.setup)),
+      setup_(std::move(setup)),
       place_(std::ranges::find(setup_.placement.nodes, host.name()) -
              setup_.placement.nodes.begin()),
       branches_(host, children_of(setup_.placement, place_), setup_.silence),
@@ -20,12 +20,6 @@ EpochWorker::EpochWorker(Host& host, store::Pieces& pieces, NodeName parent, con
       last_order_(host.now()),
       late_(host.now()) {
   lifetime_.repeat(host, order_period, [this] { tick(); });
-}
-
-Hash EpochWorker::sizes() const {
-  const model::Problem& problem = setup_.job.problem;
-  return checksum(
-      encode(std::tuple(setup_.job.kind, problem.model, problem.steps, problem.blocks)).view());
 }
 
 void EpochWorker::obey(const Order& order) {

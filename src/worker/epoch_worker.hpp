@@ -9,15 +9,13 @@ namespace adhex::worker {
 
 class EpochWorker {
  public:
-  /// `order` is the first, and has the setup.
-  EpochWorker(Host& host, store::Pieces& pieces, NodeName parent, const Order& order,
+  /// `order` is the first, and `setup` is decoded from it.
+  EpochWorker(Host& host, ReadAhead& pieces, NodeName parent, const Order& order, Setup setup,
               const Blocks& earlier, std::vector<EpochWork> earlier_work);
 
   Epoch epoch() const { return order_.epoch; }
   void obey(const Order& order);
   void hear(const NodeName& child, Report report);
-  /// Equal for two jobs that allocate alike.
-  Hash sizes() const;
   LocalBlocks& local() { return local_; }
 
   /// Whether the driver has been silent for so long that the epoch must be over.

@@ -24,8 +24,8 @@ void release(KeptBlock& slot, bool broken) {
 
 }  // namespace
 
-LocalBlocks::LocalBlocks(Host& host, store::Pieces& pieces, JobId job, Epoch epoch,
-                         const Setup& setup, const Blocks& earlier, Callback changed)
+LocalBlocks::LocalBlocks(Host& host, ReadAhead& pieces, JobId job, Epoch epoch, const Setup& setup,
+                         const Blocks& earlier, Callback changed)
     : host_(host),
       job_(job),
       epoch_(epoch),

@@ -25,7 +25,7 @@ class LocalBlocks {
  public:
   /// Takes over those of `earlier` that stay here. `changed` is called when there is news for the
   /// driver. `setup` must outlive it.
-  LocalBlocks(Host& host, store::Pieces& pieces, JobId job, Epoch epoch, const Setup& setup,
+  LocalBlocks(Host& host, ReadAhead& pieces, JobId job, Epoch epoch, const Setup& setup,
               const Blocks& earlier, Callback changed);
   ~LocalBlocks();
 

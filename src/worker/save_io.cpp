@@ -12,7 +12,7 @@ using Status = store::Fetched::Status;
 
 }  // namespace
 
-SaveIo::SaveIo(Host& host, store::Pieces& pieces, JobId job, Epoch epoch, const Setup& setup,
+SaveIo::SaveIo(Host& host, ReadAhead& pieces, JobId job, Epoch epoch, const Setup& setup,
                std::size_t blocks, Callback changed)
     : host_(host),
       pieces_(pieces),
@@ -41,30 +41,12 @@ void SaveIo::fetch(std::size_t block, sweep::Fetch& request, Callback done) {
     const PieceId id = asked.inputs
                            ? input_piece(setup_.job.owner, setup_.job.inputs.at(name)[original])
                            : saved_piece(block, asked.team, name);
-    read(block, id, name, [&request, i, left, done](Bytes bytes) {
+    get(id, name, [&request, i, left, done](Bytes bytes) {
       request.pieces[i] = std::move(bytes);
       if (--*left == 0) done();
     });
   }
-  for (const std::string& name : asked.later) {
-    read(block, saved_piece(block, asked.team, name), name, {});
-  }
-}
-
-void SaveIo::read(std::size_t block, const PieceId& id, const std::string& name,
-                  std::function<void(Bytes)> wanted) {
-  const auto [place, is_new] = reads_.try_emplace({block, name});
-  const auto hand_over = [this, place = place] {
-    if (!place->second.bytes || !place->second.wanted) return;
-    const Read read = std::move(reads_.extract(place).mapped());
-    read.wanted(read.bytes.value_or(Bytes()));
-  };
-  if (wanted) place->second.wanted = std::move(wanted);
-  if (!is_new) return hand_over();
-  get(id, name, [place = place, hand_over](Bytes bytes) {
-    place->second.bytes = std::move(bytes);
-    hand_over();
-  });
+  for (const std::string& name : asked.later) pieces_.request(saved_piece(block, asked.team, name));
 }
 
 void SaveIo::get(const PieceId& id, const std::string& name, std::function<void(Bytes)> found) {

@@ -7,15 +7,15 @@
 #include <set>
 
 #include "protocol/orders.hpp"
-#include "store/store.hpp"
 #include "sweep/requests.hpp"
+#include "worker/read_ahead.hpp"
 
 namespace adhex::worker {
 
 class SaveIo {
  public:
   /// `changed` is called when there is news for the driver. `setup` must outlive it.
-  SaveIo(Host& host, store::Pieces& pieces, JobId job, Epoch epoch, const Setup& setup,
+  SaveIo(Host& host, ReadAhead& pieces, JobId job, Epoch epoch, const Setup& setup,
          std::size_t blocks, Callback changed);
 
   /// `request` must stay in place until `done`, which is never called if a piece is lost.
@@ -42,15 +42,8 @@ class SaveIo {
     std::size_t written = 0;
     Callback flushed;
   };
-  /// A piece that has been asked for, by a block or ahead of it.
-  struct Read {
-    std::optional<Bytes> bytes;
-    std::function<void(Bytes)> wanted;
-  };
 
   PieceId saved_piece(std::size_t block, int team, const std::string& name) const;
-  void read(std::size_t block, const PieceId& id, const std::string& name,
-            std::function<void(Bytes)> wanted);
   void get(const PieceId& id, const std::string& name, std::function<void(Bytes)> found);
   void put(std::size_t block, const sweep::Save::Piece& piece, store::Worth worth,
            std::function<void(bool written)> done);
@@ -59,7 +52,7 @@ class SaveIo {
   void settle(std::uint32_t save);
 
   Host& host_;
-  store::Pieces& pieces_;
+  ReadAhead& pieces_;
   JobId job_;
   Epoch epoch_;
   const Setup& setup_;
@@ -67,7 +60,6 @@ class SaveIo {
   Callback changed_;
   std::map<std::uint32_t, Saving> saving_;
   std::map<std::size_t, Writer> writers_;
-  std::map<std::pair<std::size_t, std::string>, Read> reads_;  ///< By block and name.
   std::set<std::uint32_t> complete_;
   std::map<PieceId, Fault> missing_;
   std::string note_;

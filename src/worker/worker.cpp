@@ -1,9 +1,13 @@
 #include "worker/worker.hpp"
 
+#include <spdlog/spdlog.h>
+
 #include <map>
 
+#include "base/codec.hpp"
 #include "base/pages.hpp"
 #include "worker/epoch_worker.hpp"
+#include "worker/standby.hpp"
 
 namespace adhex::worker {
 namespace {
@@ -11,8 +15,12 @@ namespace {
 constexpr Duration tidy_period = std::chrono::seconds(1);
 /// How long an ended epoch's blocks are kept for the next, which then need not load them.
 constexpr Duration blocks_kept = std::chrono::seconds(15);
+/// The leader's verdict comes sooner than this.
+constexpr Duration preloads_kept = std::chrono::seconds(5);
 /// How long an idle node keeps freed memory for a next job.
 constexpr Duration memory_kept = std::chrono::seconds(60);
+/// A node that has had no order for this long is not just between two jobs.
+constexpr Duration idle_after = std::chrono::seconds(2);
 /// Longer than any message can be on its way.
 constexpr Duration fence_kept = std::chrono::hours(1);
 constexpr std::size_t most_epochs_kept = 16;
@@ -21,7 +29,7 @@ constexpr std::size_t most_epochs_kept = 16;
 
 class Worker::Jobs {
  public:
-  Jobs(Host& host, store::Pieces& pieces) : host_(host), pieces_(pieces) {
+  Jobs(Host& host, store::Pieces& pieces) : host_(host), pieces_(host, pieces) {
     host.listen(Channel::work, lifetime_.bind([this](const NodeName& from, const Bytes& bytes) {
       std::visit([&](auto message) { hear(from, std::move(message)); }, decode_work(bytes));
     }));
@@ -54,6 +62,8 @@ class Worker::Jobs {
 
   void release(JobId job) {
     if (const auto ended = ended_.find(job); ended != ended_.end()) ended->second.blocks.clear();
+    preloads_.erase(job);
+    pieces_.drop(job);
   }
 
  private:
@@ -62,6 +72,11 @@ class Worker::Jobs {
     Duration when{};
     Blocks blocks;
     std::vector<EpochWork> work;
+  };
+
+  struct Expected {
+    Duration when{};
+    std::unique_ptr<Preloaded> blocks;
   };
 
   EpochWorker* find(JobId job, Epoch epoch) {
@@ -80,17 +95,64 @@ class Worker::Jobs {
     fence(order.job, order.epoch);
     Ended& ended = ended_[order.job];
     if (order.epoch < ended.below) return;
-    if (!epochs_.contains(order.job) && !order.setup.empty()) {
-      epochs_[order.job] = std::make_unique<EpochWorker>(
-          host_, pieces_, from, order, std::exchange(ended.blocks, {}), ended.work);
-      // Another job would not fit the holes that the last one left, and must not pay for them.
-      const Hash sizes = epochs_[order.job]->sizes();
-      if (std::exchange(last_sizes_, sizes) != sizes) release_memory();
-    }
+    if (!epochs_.contains(order.job) && !order.setup.empty()) begin(from, order, ended);
     if (EpochWorker* epoch_worker = find(order.job, order.epoch)) epoch_worker->obey(order);
     if (!order.dismiss) return;
     fence(order.job, order.epoch + 1);
-    if (order.job_over) ended.blocks.clear();
+    if (order.job_over) release(order.job);
+  }
+
+  void begin(const NodeName& parent, const Order& order, Ended& ended) {
+    auto setup = decode<Setup>(order.setup);
+    Blocks blocks = std::exchange(ended.blocks, {});
+    const std::size_t kept = blocks.size();
+    if (const auto expected = preloads_.extract(order.job))
+      blocks.merge(expected.mapped().blocks->blocks(setup));
+    if (order.epoch > 1) {
+      spdlog::info("job {} begins epoch {} here, with {} blocks kept and {} preloaded", order.job,
+                   order.epoch, kept, blocks.size() - kept);
+    }
+    make_way_for(order.job, setup);
+    pieces_.request_first(order.job, setup);
+    epochs_[order.job] = std::make_unique<EpochWorker>(host_, pieces_, parent, order,
+                                                       std::move(setup), blocks, ended.work);
+  }
+
+  /// Another job would not fit the holes that the last one left, and must not pay for them.
+  void make_way_for(JobId job, const Setup& setup) {
+    const model::Problem& problem = setup.job.problem;
+    const Hash sizes = checksum(
+        encode(std::tuple(setup.job.kind, problem.model, problem.steps, problem.blocks)).view());
+    const bool fits = warm_ ? warm_job_ == job : last_sizes_ == sizes;
+    last_sizes_ = sizes;
+    warm_.reset();
+    if (!fits) release_memory();
+  }
+
+  void hear(const NodeName& /*leader*/, const KeepWarm& wanted) {
+    const bool holds_blocks =
+        std::ranges::any_of(ended_, [](const auto& ended) { return !ended.second.blocks.empty(); });
+    if (!epochs_.empty() || !preloads_.empty() || holds_blocks) return;
+    if (!warm_ && last_busy_ && host_.now() - *last_busy_ < idle_after) return;
+    last_busy_ = host_.now();
+    warm_job_ = wanted.job;
+    const std::uint64_t held = warm_ ? warm_->wanted().page_bytes : 0;
+    if (held < wanted.page_bytes - wanted.page_bytes / 16 || held > 2 * wanted.page_bytes)
+      warm_.emplace(host_, wanted);
+  }
+
+  void hear(const NodeName& /*leader*/, Preload preload) {
+    const JobId job = preload.job;
+    const auto current = epochs_.find(job);
+    if (current != epochs_.end() && current->second->epoch() >= preload.epoch) return;
+    if (ended_.contains(job) && ended_.at(job).below > preload.epoch) return;
+    last_busy_ = host_.now();
+    make_way_for(job, preload.setup);
+    pieces_.request_first(job, preload.setup);
+    Expected& expected = preloads_[job];
+    expected.when = host_.now();
+    if (!expected.blocks || !expected.blocks->covers(preload))
+      expected.blocks = std::make_unique<Preloaded>(host_, pieces_, std::move(preload));
   }
 
   void release_memory() {
@@ -100,22 +162,33 @@ class Worker::Jobs {
   void tidy() {
     if (last_busy_ && host_.now() - *last_busy_ > memory_kept) {
       last_busy_.reset();
+      warm_.reset();
       release_memory();
     }
     for (const JobId job : running()) {
       if (epochs_[job]->abandoned()) fence(job, epochs_[job]->epoch() + 1);
     }
     for (auto& [job, ended] : ended_) {
-      if (host_.now() - ended.when > blocks_kept) ended.blocks.clear();
+      if (host_.now() - ended.when <= blocks_kept) continue;
+      ended.blocks.clear();
+      if (!epochs_.contains(job) && !preloads_.contains(job)) pieces_.drop(job);
     }
+    std::erase_if(preloads_, [this](const auto& entry) {
+      const bool in_vain = host_.now() - entry.second.when > preloads_kept;
+      if (in_vain) pieces_.drop(entry.first);
+      return in_vain;
+    });
     std::erase_if(ended_,
                   [&](const auto& entry) { return host_.now() - entry.second.when > fence_kept; });
   }
 
   Host& host_;
-  store::Pieces& pieces_;
+  ReadAhead pieces_;
   std::map<JobId, std::unique_ptr<EpochWorker>> epochs_;
   std::map<JobId, Ended> ended_;
+  std::map<JobId, Expected> preloads_;
+  std::optional<WarmMemory> warm_;
+  JobId warm_job_ = 0;
   Hash last_sizes_;
   std::optional<Duration> last_busy_;
   Lifetime lifetime_;

@@ -1,0 +1,219 @@
+// What a lost machine costs in simulated seconds, and what the others do to get ready for it.
+#include <gmock/gmock.h>
+
+#include "protocol/orders.hpp"
+#include "sim/sim_client.hpp"
+#include "sim/sim_log.hpp"
+#include "worker/router.hpp"
+
+namespace adhex::sim {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::ElementsAre;
+
+/// A gradient of eight blocks and 1,000 rounds, which takes about a minute on eight of nine
+/// machines. Its reverse pass begins after about 20 s.
+class Trial {
+ public:
+  Trial() {
+    errand.start();
+    world.run_for(3s);
+    nodes = audit.placements().at(0);
+  }
+
+  SimNode& node(const NodeName& name) {
+    return *std::ranges::find(cluster.nodes(), name, &SimNode::name);
+  }
+  NodeName bystander() {
+    return nodes.back() != cluster.leader()->name() ? nodes.back() : nodes[nodes.size() - 2];
+  }
+  NodeName spare() {
+    return std::ranges::find_if(
+               cluster.nodes(),
+               [this](const SimNode& node) { return std::ranges::count(nodes, node.name()) == 0; })
+        ->name();
+  }
+
+  /// Against an undisturbed run, which has the same bits.
+  double extra_seconds() {
+    const auto [seconds, fingerprint] = finish();
+    static const auto undisturbed = Trial().finish();
+    EXPECT_TRUE(fingerprint == undisturbed.second);
+    fmt::print("{:.1f} s against {:.1f} s\n", seconds, undisturbed.first);
+    return seconds - undisturbed.first;
+  }
+
+  /// Harms another node that has blocks in each period, until the job ends. Returns how many.
+  int repeat(Duration period, Duration outage, const std::function<void(SimNode&)>& harm,
+             const std::function<void(SimNode&)>& heal) {
+    int turn = 0;
+    for (; turn < 100; ++turn) {
+      world.run_for(period - outage);
+      if (audit.placements().empty()) break;
+      const std::vector<NodeName> now = audit.placements().at(0);
+      SimNode& victim = node(now[(3 * turn + 1) % now.size()]);
+      harm(victim);
+      world.run_for(outage);
+      heal(victim);
+    }
+    return turn;
+  }
+  int kill_every(Duration period) {
+    return repeat(period, 5s, std::bind_front(&SimCluster::kill, &cluster),
+                  std::bind_front(&SimCluster::start, &cluster));
+  }
+
+  static Workload long_workload() {
+    Workload workload = wide_workload(1, 2);
+    workload.job.problem.steps = 2000;
+    return workload;
+  }
+
+  const Workload workload = long_workload();
+  World world{1};
+  SimLog log{world, spdlog::should_log(spdlog::level::debug)};
+  SimCluster cluster{world, {.machines = 9, .slowness = 400 / estimated_seconds(workload.job)}};
+  Audit audit{cluster};
+  SimClient client{cluster, audit, {"ann"}};
+  Errand errand{client, workload, {.token = "one", .job = workload.job}};
+  std::vector<NodeName> nodes;
+
+ private:
+  std::pair<double, Fingerprint> finish() {
+    EXPECT_TRUE(world.run_until([&] { return errand.finished(); }, 30min));
+    EXPECT_EQ(audit.violation(), "");
+    EXPECT_EQ(audit.fallbacks(), 0U);
+    return {errand.outcome().seconds, errand.fingerprint()};
+  }
+};
+
+enum class Harm : std::uint8_t { kill, pause, power_cut };
+enum class Victim : std::uint8_t { bystander, driver, leader };
+
+class OneLoss : public testing::TestWithParam<std::tuple<Harm, Victim>>, public Trial {};
+
+TEST_P(OneLoss, CostsAtMostEightSeconds) {
+  const auto [harm, victim] = GetParam();
+  if (SimNode& idle = *cluster.leader(); idle.name() == spare()) {  // One with blocks takes over.
+    cluster.kill(idle);
+    world.run_for(2s);
+    cluster.start(idle);
+  }
+  world.run_for(3s + 13s * static_cast<int>(harm) + 4500ms * static_cast<int>(victim));
+  SimNode& lost = node(victim == Victim::bystander ? bystander()
+                       : victim == Victim::driver  ? nodes.front()
+                                                   : cluster.leader()->name());
+  ASSERT_THAT(nodes, testing::Contains(lost.name()));
+  harm == Harm::kill    ? cluster.kill(lost)
+  : harm == Harm::pause ? lost.host.pause()
+                        : cluster.cut_power(lost);
+  EXPECT_LT(extra_seconds(), 8);
+}
+
+INSTANTIATE_TEST_SUITE_P(RecoveryTime, OneLoss,
+                         testing::Combine(testing::Values(Harm::kill, Harm::pause, Harm::power_cut),
+                                          testing::Values(Victim::bystander, Victim::driver,
+                                                          Victim::leader)));
+
+class RecoveryTime : public testing::Test, public Trial {};
+
+TEST_F(RecoveryTime, SavesAreAboutThreeSecondsApartInBothPasses) {
+  Duration longest{};
+  const Duration start = world.now();
+  while (!audit.placements().empty()) {
+    world.run_for(100ms);
+    longest = std::max(longest, world.now() - std::max(start, audit.last_advance()));
+  }
+  EXPECT_LT(seconds(longest), 5);
+  EXPECT_NEAR(seconds(world.now()) / static_cast<double>(audit.saves()), 3, 0.6);
+}
+
+TEST(TwoLosses, TheSecondDuringTheRecoveryCostsNoMoreThanTheFirst) {
+  const auto cost = [](bool twice) {
+    Trial trial;
+    trial.world.run_for(30s);
+    SimNode& first = trial.node(trial.bystander());
+    trial.cluster.kill(first);
+    trial.world.run_for(700ms);
+    trial.cluster.start(first);
+    if (twice) trial.cluster.kill(trial.node(trial.nodes.at(1)));
+    return trial.extra_seconds();
+  };
+  EXPECT_LT(cost(true), 2 * cost(false));
+}
+
+TEST_F(RecoveryTime, ADeathEveryTenSecondsCostsLessThanHalfOfThem) {
+  const int deaths = kill_every(10s);
+  EXPECT_LT(extra_seconds() / deaths, 4.3);
+}
+
+TEST_F(RecoveryTime, WithADeathEverySixSecondsTheJobStillEnds) {
+  EXPECT_LT(kill_every(6s), 40);
+  extra_seconds();
+}
+
+TEST_F(RecoveryTime, APauseOfTenSecondsInEveryTwentyCostsLessThanSeven) {
+  const int pauses = repeat(
+      20s, 10s, [](SimNode& node) { node.host.pause(); },
+      [](SimNode& node) { node.host.resume(); });
+  EXPECT_LT(extra_seconds() / pauses, 7);
+}
+
+bool is_of_a_pass(const Message& ghosts) {
+  const auto body = worker::decode_ghosts(ghosts.bytes).body;
+  const auto* delivery = std::get_if<worker::Delivery>(&body);
+  return delivery != nullptr && !delivery->messages.empty() &&
+         delivery->messages[0].name.occasion.step > 0;
+}
+
+class Standby : public RecoveryTime {
+ protected:
+  Standby() {
+    world.network.tap = [this](const Message& message) {
+      if (message.channel != Channel::work) return true;
+      const WorkMessage work = decode_work(message.bytes);
+      if (std::holds_alternative<KeepWarm>(work)) warmed.insert(message.to);
+      if (std::holds_alternative<Preload>(work)) preloaded.try_emplace(message.to, world.now());
+      const auto* order = std::get_if<Order>(&work);
+      if (order != nullptr && order->epoch == 2 && !second_epoch) second_epoch = world.now();
+      return true;
+    };
+  }
+
+  std::set<NodeName> warmed;
+  std::map<NodeName, Duration> preloaded;
+  std::optional<Duration> second_epoch;
+};
+
+TEST_F(Standby, TheSpareIsWarmedAndHasTheSaveBeforeTheVerdict) {
+  world.run_for(30s);
+  EXPECT_THAT(warmed, ElementsAre(spare()));
+  node(bystander()).host.pause();
+  ASSERT_TRUE(world.run_until([&] { return second_epoch.has_value(); }, 5s));
+  EXPECT_GT(second_epoch.value() - preloaded.at(spare()), 500ms);
+  // It can go on though no piece reaches it any more.
+  bool recomputes = false;
+  world.network.tap = [&, name = spare()](const Message& message) {
+    if (message.from == name && message.channel == Channel::ghosts)
+      recomputes = recomputes || is_of_a_pass(message);
+    return message.to != name || message.channel != Channel::store;
+  };
+  EXPECT_TRUE(world.run_until([&] { return recomputes; }, 2s));
+  world.network.tap = {};
+  EXPECT_LT(extra_seconds(), 8);
+  EXPECT_THAT(errand.outcome().recoveries, testing::SizeIs(1));
+}
+
+TEST_F(Standby, APreloadInVainCostsNothing) {
+  world.run_for(30s);
+  SimHost& stalled = node(bystander()).host;
+  stalled.pause();
+  ASSERT_TRUE(world.run_until([&] { return !preloaded.empty(); }, 2s));
+  stalled.resume();
+  EXPECT_LT(extra_seconds(), 1.5);
+  EXPECT_FALSE(second_epoch);
+}
+
+}  // namespace
+}  // namespace adhex::sim
