@@ -5,10 +5,12 @@
 
 The client runs one job for each word of the plan. `machine` runs the node NAME, and makes a job's
 fault if that falls to it. So give all the same plan, and a cluster whose next job is --first-job.
+The word `command` runs --harm in reverse and --heal 20 s later, to cut a link or hang a disk.
 Set ADHEX_CLUSTER, and ADHEX if the program is not on PATH.
 """
 
 import argparse
+import itertools
 import json
 import signal
 import subprocess
@@ -20,15 +22,15 @@ from typing import Any
 
 from scale import ADHEX, adhex
 
-PERIOD = 20
-OUTAGE = 10
 STALL = 4.5
+HARMED_FOR = 20
 
 
 class Machine:
     """One node's process, and the faults that it can be given."""
 
-    def __init__(self, name: str, data: str, threads: int) -> None:
+    def __init__(self, name: str, data: str, threads: int, harm: str, heal: str) -> None:
+        self.harm, self.heal = harm, heal
         self.name = name
         self.command = [*ADHEX, "node", "--name", name, "--data", data, "--threads", str(threads)]
         self.threads = threads
@@ -46,6 +48,12 @@ class Machine:
         self.node.send_signal(signal.SIGSTOP)
         yield
         self.node.send_signal(signal.SIGCONT)
+
+    @contextmanager
+    def harmed(self) -> Iterator[None]:
+        subprocess.run(self.harm, shell=True, check=True)
+        yield
+        subprocess.run(self.heal, shell=True, check=True)
 
     @contextmanager
     def slowed(self, count: int = 3) -> Iterator[None]:
@@ -72,6 +80,14 @@ def bystander(status: Any, turn: int = 0) -> Any:
     """A node with blocks that neither drives nor leads, and another at each turn."""
     others = [node for node in status["nodes"][1:] if node != status["leader"]]
     return others[(int(status["id"]) + 7 * turn) % len(others)]
+
+
+def leader(status: Any) -> Any:
+    return status["leader"]
+
+
+def driver(status: Any) -> Any:
+    return status["nodes"][0]
 
 
 def has_reached(status: Any, phase: str, share: float) -> bool:
@@ -102,7 +118,7 @@ def once(
         if victim(start) != machine.name:
             return
         while (status := running(start["id"])) and not has_reached(status, phase, share):
-            time.sleep(1)
+            time.sleep(0.3)
         if status:
             log(status)
             with harm(machine):
@@ -116,19 +132,19 @@ def crowd(machine: Machine, start: Any) -> None:
         wait_for_end(start)
 
 
-def periodic(harm: Harm) -> Fault:
+def periodic(harm: Harm, period: float, outage: float) -> Fault:
     """Harms another node in each period, from a time that differs from job to job."""
 
     def fault(machine: Machine, start: Any) -> None:
-        first = time.monotonic() - start["seconds"] + 5 + 7 * int(start["id"]) % 15
-        for turn in range(len(start["nodes"])):
-            time.sleep(max(0, first + turn * PERIOD - time.monotonic()))
+        first = time.monotonic() - start["seconds"] + 5 + 7 * int(start["id"]) % period
+        for turn in itertools.count():
+            time.sleep(max(0, first + turn * period - time.monotonic()))
             if not (status := running(start["id"])):
                 return
             if bystander(start, turn) == machine.name:
                 log(status)
                 with harm(machine):
-                    time.sleep(OUTAGE)
+                    time.sleep(outage)
 
     return fault
 
@@ -138,14 +154,20 @@ FAULTS: dict[str, Fault | None] = {
     "unsaved": None,
     "kill-forward": once(Machine.killed, "forward", 0.6),
     "kill-reverse": once(Machine.killed, "reverse", 0.5),
-    "kill-leader": once(Machine.killed, "reverse", 0.5, lambda status: status["leader"]),
-    "kill-driver": once(Machine.killed, "forward", 0.6, lambda status: status["nodes"][0]),
+    "kill-late": once(Machine.killed, "reverse", 0.75),
+    "kill-leader": once(Machine.killed, "reverse", 0.5, leader),
+    "kill-driver": once(Machine.killed, "forward", 0.6, driver),
     "pause": once(Machine.paused, "reverse", 0.3),
+    "pause-forward": once(Machine.paused, "forward", 0.6),
+    "pause-leader": once(Machine.paused, "reverse", 0.3, leader),
+    "pause-driver": once(Machine.paused, "reverse", 0.3, driver),
+    "command": once(Machine.harmed, "reverse", 0.3, wait=lambda _: time.sleep(HARMED_FOR)),
     "stall": once(Machine.paused, "reverse", 0.5, wait=lambda _: time.sleep(STALL)),
     "busy": crowd,
     "slow": once(Machine.slowed, "forward", 0),
-    "pauses": periodic(Machine.paused),
-    "losses": periodic(Machine.killed),
+    "pauses": periodic(Machine.paused, 20, 10),
+    "losses": periodic(Machine.killed, 10, 5),
+    "quick-losses": periodic(Machine.killed, 6, 5),
 }
 
 
@@ -157,11 +179,11 @@ def wait_for_start(job: int) -> Any:
             return status
         before = running(job - 1)
         done = before["fraction_done"] if before else 0
-        time.sleep(3 if done > 0.8 else 8)
+        time.sleep(1 if before is None or done > 0.7 else 4)
 
 
 def run_machine(options: argparse.Namespace) -> None:
-    machine = Machine(options.name, options.data, options.threads)
+    machine = Machine(options.name, options.data, options.threads, options.harm, options.heal)
     for job, word in enumerate(options.plan, options.first_job):
         if fault := FAULTS[word]:
             fault(machine, wait_for_start(job))
@@ -193,13 +215,15 @@ def main() -> None:
     machine.add_argument("name")
     machine.add_argument("--data", required=True)
     machine.add_argument("--first-job", type=int, default=1)
-    machine.add_argument("--threads", type=int, default=1)
+    machine.add_argument("--threads", type=int, default=4)
+    machine.add_argument("--harm", default="false", help="a shell command")
+    machine.add_argument("--heal", default="false", help="one that undoes it")
     machine.set_defaults(run=run_machine)
     client = commands.add_parser("client")
     client.add_argument("--machines", type=int, required=True)
-    client.add_argument("--shape", type=int, nargs=3, default=[512, 256, 256])
-    client.add_argument("--blocks", type=int, nargs=3, default=[4, 2, 4])
-    client.add_argument("--steps", type=int, default=400)
+    client.add_argument("--shape", type=int, nargs=3, default=[1024, 512, 256])
+    client.add_argument("--blocks", type=int, nargs=3, default=[8, 4, 4])
+    client.add_argument("--steps", type=int, default=4000)
     client.set_defaults(run=run_client)
     for command in (machine, client):
         command.add_argument("--plan", nargs="+", choices=FAULTS, required=True)
