@@ -77,10 +77,10 @@ struct Heartbeat {
   ADHEX_FIELDS(term, version)
 };
 
-/// How long the sender has not heard from each of these.
 struct Suspects {
-  std::map<NodeName, Duration> silent;
-  ADHEX_FIELDS(silent)
+  std::map<NodeName, Duration> silent;    ///< How long the sender has not heard from each.
+  std::vector<Trouble::Silence> in_jobs;  ///< These hold up a job, whose epoch goes on.
+  ADHEX_FIELDS(silent, in_jobs)
 };
 
 /// Passed along `route`, which ends at the leader. Its return proves every link on the way.

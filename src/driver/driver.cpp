@@ -10,6 +10,8 @@ namespace {
 
 /// A move waits this long for a save, or twice as long as the work that it would throw away took.
 constexpr Duration yield_patience = std::chrono::seconds(10);
+/// A silence that lasts for so many more limits ends the epoch, though the leader finds no fault.
+constexpr int limits_until_verdict = 2;
 /// Long enough for a restart or a short cut in the network.
 constexpr Duration least_wait_for_holders = std::chrono::seconds(30);
 
@@ -74,6 +76,7 @@ void Driver::tick() {
   root_.send(order_);
   time_recoveries();
   watch();
+  if (!ended_ && silent_since_) leadership_.suspect(assignment_.id, epoch(), report_.silences);
   if (!ended_ && !recording_ && yielding_ && host_.now() > yield_by_) end_epoch({*yielding_});
 }
 
@@ -163,9 +166,10 @@ void Driver::watch() {
   if (!report_.fault) missing_since_.reset();
   if (report_.silences.empty()) silent_since_.reset();
   if (ended_ || report_.silences.empty()) return;
-  // One period more brings in the other witnesses, by which the leader tells who is at fault.
   if (!silent_since_) silent_since_ = host_.now();
-  if (host_.now() - *silent_since_ < order_period) return;
+  // Waiting out a stall costs less than going back to the save, so the leader's verdict comes
+  // first.
+  if (host_.now() - *silent_since_ < limits_until_verdict * assignment_.silence) return;
   const Trouble::Silence& first = report_.silences.front();
   end_epoch(
       {fmt::format("{} heard nothing from {}", first.witness, first.suspect), report_.silences});

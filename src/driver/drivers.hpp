@@ -26,6 +26,9 @@ class Leadership {
   virtual void note(JobId job, Epoch epoch, const Awake& awake) = 0;
   /// Refuses the job for good.
   virtual void give_up(JobId job, Epoch epoch, const std::string& reason) = 0;
+  /// Has the leader look into these. It ends the epoch only if it finds a node or a link at fault.
+  /// This call is not retried.
+  virtual void suspect(JobId job, Epoch epoch, const std::vector<Trouble::Silence>& silences) = 0;
   /// Asks for a new epoch.
   virtual void report(JobId job, Epoch epoch, const Trouble& trouble) = 0;
 };

@@ -103,6 +103,17 @@ void Epochs::lose(const NodeName& node, const std::string& cause, Duration ago) 
   }
 }
 
+void Epochs::lose_link(const Link& link) {
+  for (auto& [id, live] : job_table_.live()) {
+    const auto has = [&nodes = live.run.placement.nodes](const NodeName& node) {
+      return std::ranges::count(nodes, node) > 0;
+    };
+    if (!live.run.active || !has(link.first) || !has(link.second)) continue;
+    interrupt(live, fmt::format("{} and {} can't reach each other", link.first, link.second),
+              detector_.silence());
+  }
+}
+
 void Epochs::welcome_back(const NodeName& node, Duration marked_down_ago) {
   detector_.reconsider(marked_down_ago);
   const bool starves = std::ranges::any_of(job_table_.live(), [&](const auto& entry) {

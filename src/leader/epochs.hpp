@@ -21,6 +21,8 @@ class Epochs {
   void send_order(const LiveJob& live);
   /// Ends every epoch that has blocks on the node.
   void lose(const NodeName& node, const std::string& cause, Duration ago);
+  /// Ends every epoch that has blocks on both of its nodes.
+  void lose_link(const Link& link);
   /// A node that was marked down was only paused. If a job has saved nothing between two faults,
   /// such pauses are waited out for a while.
   void welcome_back(const NodeName& node, Duration marked_down_ago);

@@ -34,7 +34,8 @@ class Leader::Parts {
                   [this] { start_saving(); }}),
         detector_(host_, self.term, context.settings.silence, members_, publisher_,
                   {[this] { scheduler_.reconsider(); },
-                   std::bind_front(&Standbys::expect_loss, &standbys_)}),
+                   std::bind_front(&Standbys::expect_loss, &standbys_),
+                   std::bind_front(&Epochs::lose_link, &epochs_)}),
         job_table_(host_, recorder, publisher_, [this] { changed(); }),
         epochs_(host_, recorder, publisher_, members_, detector_, job_table_),
         placer_(detector_, context.settings.computes ? Spread::useful : Spread::all),
@@ -63,7 +64,7 @@ class Leader::Parts {
       if (record.key.starts_with(setback_prefix)) job_table_.skip_forgotten(record);
     }
     job_table_.upgrade_jobs();
-    publisher_.set_silence(detector_.silence());
+    detector_.inherit(state_.silence());
     detector_.suspect(previous, detector_.silence());
     lost_results_.look_at_all_soon();
     changed();
@@ -75,6 +76,8 @@ class Leader::Parts {
                    [&](const Suspects& suspects) {
                      for (const auto& [node, silent] : suspects.silent)
                        detector_.suspect(node, silent);
+                     for (const Trouble::Silence& silence : suspects.in_jobs)
+                       detector_.examine(silence);
                    },
                    [&](const Probe& probe) { detector_.receive(probe); },
                    [&](const Report& report) {

@@ -167,7 +167,7 @@ std::vector<std::string> StatusBuilder::warnings() const {
   for (const auto& [a, b] : detector_.cuts()) {
     warnings.push_back(fmt::format("{} and {} can't reach each other, and share no job", a, b));
   }
-  if (detector_.silence() > settings_.silence) {
+  if (detector_.silence() > detector_.least_silence()) {
     warnings.push_back(fmt::format("after false suspicions, a node may be silent for {:.1f} s",
                                    seconds(detector_.silence())));
   }

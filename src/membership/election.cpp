@@ -58,9 +58,10 @@ void Election::consider(const std::vector<Record>& found) {
 /// go on, but nothing starts while there is no leader.
 Duration Election::end_of_lease(const NodeName& holder) const {
   if (is_dead(holder)) return host_.now();
-  const Duration full = seen_since_ + lease_;
+  const Duration lease = std::max(lease_, events_.silence());
+  const Duration full = seen_since_ + lease;
   const std::optional<Duration> heard = host_.last_heard(holder);
-  return heard ? std::min(full, std::max(seen_since_, *heard) + lease_ / 2) : full;
+  return heard ? std::min(full, std::max(seen_since_, *heard) + lease / 2) : full;
 }
 
 /// A firewall can refuse connections too. So a node that has claimed again since this one replaced

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <bit>
 
 namespace adhex::control {
 namespace {
@@ -17,6 +18,10 @@ constexpr Duration defects_last = 3s;
 /// In a larger cluster, cuts are found only by the jobs that they stop.
 constexpr std::size_t most_nodes_surveyed = 64;
 constexpr Duration memory_of_false_alarms = 3min;
+constexpr Duration memory_of_slow_answers = 30s;
+/// Each doubling of the nodes beyond this adds half of the limit, since some node stalls more
+/// often.
+constexpr std::size_t nodes_of_least_limit = 64;
 
 }  // namespace
 
@@ -24,7 +29,7 @@ FailureDetector::FailureDetector(Host& host, std::uint64_t term, Duration silenc
                                  MemberTable& members, Publisher& publisher, Events events)
     : host_(host),
       term_(term),
-      least_silence_(silence),
+      configured_silence_(silence),
       silence_(silence),
       members_(members),
       publisher_(publisher),
@@ -49,19 +54,44 @@ void FailureDetector::probe(const NodeName& node, Suspicion& suspicion) {
        Probe{stamp(), {node, host_.name()}, 0, suspicion.stopped_a_job ? padding() : Bytes()});
 }
 
-void FailureDetector::suspect(const Trouble::Silence& silence) {
-  suspect(silence.suspect, silence_);
+/// Had the suspect's heartbeats stopped, it would be under suspicion already. So it gets some time.
+void FailureDetector::examine(const Trouble::Silence& silence) {
+  const Link link = std::minmax(silence.witness, silence.suspect);
+  if (!members_.answers(link.first) || !members_.answers(link.second)) return;
+  const auto known = links_.find(link);
+  const bool just_passed = known != links_.end() && !known->second.test && !known->second.cut &&
+                           known->second.until - time_apart + silence_ / 2 > host_.now();
+  if (just_passed || (known != links_.end() && known->second.holds_up_a_job)) return;
+  suspect(silence.suspect, silence_ / 2);
   suspect(silence.witness, {});
   for (const NodeName& node : {silence.suspect, silence.witness}) {
     if (suspicions_.contains(node)) suspicions_.at(node).stopped_a_job = true;
   }
   if (silence.suspect == silence.witness) return;
-  const Link link = std::minmax(silence.witness, silence.suspect);
   LinkState& state = links_[link];
+  state.holds_up_a_job = true;
   if (state.test) return;
-  ++state.strikes;
   state.test = Suspicion{host_.now(), host_.now()};
   probe_link(link, state);
+}
+
+void FailureDetector::suspect(const Trouble::Silence& silence) {
+  const Link link = std::minmax(silence.witness, silence.suspect);
+  if (const auto known = links_.find(link); known != links_.end() && !known->second.test)
+    known->second.until = {};
+  examine(silence);
+  const auto state = links_.find(link);
+  if (state != links_.end() && state->second.test &&
+      !std::exchange(state->second.test->stopped_a_job, true))
+    ++state->second.strikes;
+}
+
+void FailureDetector::clear(const NodeName& node) {
+  const Duration took = host_.now() - suspicions_.extract(node).mapped().opened;
+  const auto [slowest, when] = slowest_answer_;
+  if (took > slowest || host_.now() - when > memory_of_slow_answers)
+    slowest_answer_ = {took, host_.now()};
+  events_.settled();
 }
 
 void FailureDetector::receive(const Probe& probe) {
@@ -70,13 +100,12 @@ void FailureDetector::receive(const Probe& probe) {
   const auto suspicion = suspicions_.find(node);
   if (suspicion != suspicions_.end() && probe.stamp.time >= suspicion->second.opened &&
       (!suspicion->second.stopped_a_job || !probe.padding.empty())) {
-    suspicions_.erase(suspicion);
-    events_.settled();
+    clear(node);
   }
   const auto state = probe.route.size() > 2 ? links_.find({node, probe.route[1]}) : links_.end();
   if (state != links_.end() && state->second.test &&
       probe.stamp.time >= state->second.test->opened) {
-    end_test(state->second, true);
+    end_test(state->first, state->second, true);
   }
 }
 
@@ -95,7 +124,7 @@ void FailureDetector::expire_defects() {
 }
 
 void FailureDetector::tick() {
-  if (host_.now() - std::exchange(last_tick_, host_.now()) > least_silence_ / 3) {
+  if (host_.now() - std::exchange(last_tick_, host_.now()) > configured_silence_ / 3) {
     for (auto& [node, suspicion] : suspicions_)
       suspicion = {suspicion.silent_since, host_.now(), 0, suspicion.stopped_a_job};
   }
@@ -108,19 +137,29 @@ void FailureDetector::tick() {
 }
 
 /// A node whose bytes keep coming gets longer, since its answer may be behind a large message. If
-/// none comes even then, it can't hear.
+/// none comes even then, it can't hear. Where others answer slowly too, it gets twice as long as
+/// they.
+bool FailureDetector::is_overdue(const NodeName& node, const Suspicion& suspicion) const {
+  const Duration now = host_.now();
+  const auto [slowest, when] = slowest_answer_;
+  const Duration others = now - when > memory_of_slow_answers ? Duration() : slowest;
+  const Duration heard = host_.last_heard(node).value_or(suspicion.silent_since);
+  const Duration asked = now - suspicion.opened;
+  return suspicion.probes >= least_probes &&
+         asked >= std::min(2 * others, most_limits * least_silence()) &&
+         (now - std::max(heard, suspicion.silent_since) > silence_ || asked > 2 * silence_);
+}
+
 void FailureDetector::probe_nodes() {
   const Duration now = host_.now();
   std::map<NodeName, Duration> lost;
   for (auto& [node, suspicion] : suspicions_) {
     const Duration heard = host_.last_heard(node).value_or(suspicion.silent_since);
-    const bool overdue = now - std::max(heard, suspicion.silent_since) > silence_ ||
-                         now - suspicion.opened > 2 * silence_;
     const bool dead = host_.absence(node) == Absence::dead;
     const bool likely_lost = now - suspicion.opened > silence_ / 30 &&
                              now - std::max(heard, suspicion.silent_since) > silence_ / 3;
     if ((dead || likely_lost) && !std::exchange(suspicion.announced, true)) events_.doubted(node);
-    if (!members_.answers(node) || dead || (suspicion.probes >= least_probes && overdue)) {
+    if (!members_.answers(node) || dead || is_overdue(node, suspicion)) {
       lost[node] = now - suspicion.silent_since;
     } else {
       probe(node, suspicion);
@@ -150,7 +189,7 @@ bool FailureDetector::probe_link(const Link& link, LinkState& state) {
       test_links_of(a);
       test_links_of(b);
     }
-    end_test(state, false);
+    end_test(link, state, false);
   } else {
     send(host_, a, Probe{stamp(), {a, b, a, host_.name()}, 0, padding()});
   }
@@ -167,12 +206,25 @@ void FailureDetector::test_links_of(const NodeName& node) {
 }
 
 /// A link that keeps stopping jobs is avoided even though it carries probes.
-void FailureDetector::end_test(LinkState& state, bool passed) {
-  if (passed && !state.cut && state.strikes > 0) false_alarm();
+void FailureDetector::end_test(const Link& link, LinkState& state, bool passed) {
+  const bool held_up_a_job = std::exchange(state.holds_up_a_job, false);
+  if (passed && !state.cut && held_up_a_job) false_alarm();
   state.cut = !passed || state.strikes >= 3;
   state.test.reset();
   state.until = host_.now() + time_apart;
+  if (state.cut && held_up_a_job) events_.cut(link);
   events_.settled();
+}
+
+Duration FailureDetector::least_silence() const {
+  const auto doublings = std::bit_width(members_.nodes().size() / (2 * nodes_of_least_limit));
+  return configured_silence_ * (2 + static_cast<int>(doublings)) / 2;
+}
+
+void FailureDetector::inherit(Duration silence) {
+  if (silence > least_silence()) false_alarms_.assign(silence / least_silence(), host_.now());
+  adjust_silence();
+  publisher_.set_silence(silence_);
 }
 
 void FailureDetector::reconsider(Duration ago) {
@@ -180,7 +232,7 @@ void FailureDetector::reconsider(Duration ago) {
 }
 
 void FailureDetector::outlast(Duration pause) {
-  const auto wanted = std::min<std::int64_t>(pause / least_silence_ + 2, most_limits);
+  const auto wanted = std::min<std::int64_t>(pause / least_silence() + 2, most_limits);
   while (std::ssize(false_alarms_) < wanted) false_alarms_.push_back(host_.now());
   adjust_silence();
 }
@@ -197,7 +249,7 @@ void FailureDetector::adjust_silence() {
     false_alarms_.pop_front();
   }
   const Duration silence =
-      least_silence_ * std::clamp(static_cast<int>(false_alarms_.size()), 1, most_limits);
+      least_silence() * std::clamp(static_cast<int>(false_alarms_.size()), 1, most_limits);
   if (std::exchange(silence_, silence) != silence) publisher_.set_silence(silence);
 }
 

@@ -20,6 +20,7 @@ class FailureDetector {
   struct Events {
     Callback settled;  ///< A suspicion has ended, or a link's verdict has changed.
     std::function<void(const NodeName&)> doubted;  ///< The node will probably be marked down.
+    std::function<void(const Link&)> cut;  ///< It has held up a job, and has failed its test.
   };
   FailureDetector(Host& host, std::uint64_t term, Duration silence, MemberTable& members,
                   Publisher& publisher, Events events);
@@ -28,13 +29,17 @@ class FailureDetector {
   void suspect(const NodeName& node, Duration silent);
   /// The same, of a job's driver.
   void suspect_driver(const NodeName& node, Duration silent);
-  /// A job has stopped because one of these did not hear the other.
+  /// A job is held up because one of these does not hear the other. It may be said again and again.
+  void examine(const Trouble::Silence& silence);
+  /// The same, and the job has ended its epoch for that.
   void suspect(const Trouble::Silence& silence);
   void receive(const Probe& probe);
   void receive(const NodeName& from, const HealthReport& report);
   /// A node that was marked down `ago` turned out to be running.
   void reconsider(Duration ago);
 
+  /// Goes on with the limit that the last leader published, and publishes it.
+  void inherit(Duration silence);
   /// Raises the limit, as false alarms do, so that another pause of this length is waited out.
   void outlast(Duration pause);
 
@@ -43,6 +48,8 @@ class FailureDetector {
   std::vector<Link> cuts() const;
   /// The limit in force, which grows while false suspicions repeat.
   Duration silence() const { return silence_; }
+  /// The limit without false suspicions. It grows with the cluster.
+  Duration least_silence() const;
   Stamp stamp() const { return {term_, host_.now()}; }
   bool is_fresh(const Stamp& stamp) const;
 
@@ -57,22 +64,25 @@ class FailureDetector {
   struct LinkState {
     std::optional<Suspicion> test;
     bool cut = false;
-    int strikes = 0;   ///< Jobs that it stopped lately.
-    Duration until{};  ///< When a cut is tested again, or else when it is forgotten.
+    int strikes = 0;              ///< Jobs that it stopped lately.
+    bool holds_up_a_job = false;  ///< Until the test has ended.
+    Duration until{};             ///< When a cut is tested again, or else when it is forgotten.
   };
   void tick();
   void probe_nodes();
   void probe(const NodeName& node, Suspicion& suspicion);
+  void clear(const NodeName& node);
+  bool is_overdue(const NodeName& node, const Suspicion& suspicion) const;
   void expire_defects();
   bool probe_link(const Link& link, LinkState& state);
   void test_links_of(const NodeName& node);
-  void end_test(LinkState& state, bool passed);
+  void end_test(const Link& link, LinkState& state, bool passed);
   void false_alarm();
   void adjust_silence();
 
   Host& host_;
   std::uint64_t term_;
-  Duration least_silence_;
+  Duration configured_silence_;
   Duration silence_;
   MemberTable& members_;
   Publisher& publisher_;
@@ -80,6 +90,8 @@ class FailureDetector {
   std::map<NodeName, Suspicion> suspicions_;
   std::map<Link, LinkState> links_;
   std::deque<Duration> false_alarms_;
+  /// The longest that a node has lately taken to answer, and when it did.
+  std::pair<Duration, Duration> slowest_answer_;
   std::set<NodeName> defective_;
   Duration last_tick_;
   Lifetime lifetime_;

@@ -27,7 +27,8 @@ Agent::Agent(Host& host, Records& records, NodeSettings settings, LocalServices&
       forwarder_(host, joiner_, records),
       election_(host, records, settings_.address, settings_.silence,
                 {std::bind_front(&Agent::lead, this), std::bind_front(&Joiner::hear_of, &joiner_),
-                 std::bind_front(&CallForwarder::set_obstacle, &forwarder_)}) {
+                 std::bind_front(&CallForwarder::set_obstacle, &forwarder_),
+                 [this] { return tree_.state().silence(); }}) {
   host.listen(Channel::cluster, lifetime_.bind([this](const NodeName& from, const Bytes& bytes) {
     receive(from, decode_message(bytes));
   }));

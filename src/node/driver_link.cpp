@@ -26,6 +26,11 @@ void DriverLink::finish(JobId job, Epoch epoch, const Outcome& outcome) {
   call(job, epoch, outcome);
 }
 
+void DriverLink::suspect(JobId job, Epoch epoch, const std::vector<Trouble::Silence>& silences) {
+  if (find(job, epoch) != nullptr)
+    send(host_, joiner_.leader().name, Suspects{.in_jobs = silences});
+}
+
 void DriverLink::note(JobId job, Epoch epoch, const Awake& awake) {
   if (Driven* driven = find(job, epoch)) driven->report.awake = awake;
 }

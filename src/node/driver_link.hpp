@@ -16,6 +16,7 @@ class DriverLink final : public driver::Leadership {
 
   void record(JobId job, const Progress& progress, Callback recorded) override;
   void finish(JobId job, Epoch epoch, const Outcome& outcome) override;
+  void suspect(JobId job, Epoch epoch, const std::vector<Trouble::Silence>& silences) override;
   void note(JobId job, Epoch epoch, const Awake& awake) override;
   void give_up(JobId job, Epoch epoch, const std::string& reason) override;
   void report(JobId job, Epoch epoch, const Trouble& trouble) override;

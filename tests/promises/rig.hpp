@@ -49,6 +49,8 @@ class Rig : driver::Leadership, store::Pieces {
   void record(JobId /*job*/, const Progress& saved, Callback recorded) override;
   void finish(JobId /*job*/, Epoch /*epoch*/, const Outcome& result) override { outcome = result; }
   void note(JobId /*job*/, Epoch /*epoch*/, const Awake& found) override { awake = found; }
+  void suspect(JobId /*job*/, Epoch /*epoch*/,
+               const std::vector<Trouble::Silence>& /*silences*/) override {}
   void give_up(JobId /*job*/, Epoch /*epoch*/, const std::string& why) override { refusal = why; }
   void report(JobId /*job*/, Epoch /*epoch*/, const Trouble& trouble) override;
   void put(const PieceId& id, Bytes bytes, store::Worth /*worth*/,

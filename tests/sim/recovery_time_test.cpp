@@ -160,6 +160,31 @@ TEST_F(RecoveryTime, APauseOfTenSecondsInEveryTwentyCostsLessThanSeven) {
   EXPECT_LT(extra_seconds() / pauses, 7);
 }
 
+class FalseAlarm : public RecoveryTime {
+ protected:
+  /// Its heartbeats and probes still pass.
+  void hold_up(const NodeName& node) {
+    world.network.tap = [node](const Message& message) {
+      return message.from != node || message.to == node || message.channel == Channel::cluster;
+    };
+  }
+};
+
+TEST_F(FalseAlarm, CostsOnlyTheStall) {
+  hold_up(bystander());
+  world.run_for(3s);
+  world.network.tap = {};
+  EXPECT_LT(extra_seconds(), 3.5);
+  EXPECT_THAT(errand.outcome().recoveries, testing::IsEmpty());
+}
+
+TEST_F(FalseAlarm, ThatNeverEndsStillEndsTheEpochAndKeepsTheNodesApart) {
+  hold_up(bystander());
+  world.run_for(3min);
+  extra_seconds();
+  EXPECT_THAT(errand.outcome().recoveries.at(0).cause, testing::HasSubstr("heard nothing"));
+}
+
 bool is_of_a_pass(const Message& ghosts) {
   const auto body = worker::decode_ghosts(ghosts.bytes).body;
   const auto* delivery = std::get_if<worker::Delivery>(&body);

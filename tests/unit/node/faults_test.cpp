@@ -195,6 +195,36 @@ TEST_F(Faults, RepeatedFalseSuspicionsRaiseTheLimit) {
     world.run_for(4s);
   }
   EXPECT_THAT(ask(admin, jobs::GetCluster{}).warnings, Contains(HasSubstr("silent for 3.0 s")));
+  kill(leader());
+  world.run_for(2s);
+  EXPECT_THAT(ask(admin, jobs::GetCluster{}).warnings, Contains(HasSubstr("silent for 3.0 s")));
+}
+
+TEST_F(Faults, WhereOthersAnswerSlowlyANodeGetsLonger) {
+  const auto stall = [this](const NodeName& node, Duration time) {
+    world.host(node).pause();
+    world.run_for(time);
+    const Member::State state = state_of(node);
+    world.host(node).resume();
+    world.run_for(1s);
+    return state;
+  };
+  EXPECT_EQ(stall(nodes[1], 1300ms), Member::State::up);
+  EXPECT_EQ(stall(nodes[2], 1750ms), Member::State::up);
+  world.run_for(1min);
+  EXPECT_EQ(stall(nodes[3], 1750ms), Member::State::down);
+}
+
+TEST(LargeCluster, HasALongerLimitAndNoWarningOfIt) {
+  FakeCluster cluster({.nodes = 260});
+  cluster.world.run_for(5s);
+  const std::uint64_t version = cluster.view("n4").version;
+  cluster.world.host("n200").pause();
+  cluster.world.run_for(2500ms);
+  EXPECT_EQ(cluster.view("n4").version, version);
+  cluster.world.run_for(1s);
+  EXPECT_GT(cluster.view("n4").version, version);
+  EXPECT_THAT(cluster.ask(admin, jobs::GetCluster{}).warnings, Not(Contains(HasSubstr("false"))));
 }
 
 TEST_F(Faults, ALossyNetworkEvictsNobody) {
