@@ -29,6 +29,7 @@ CheckpointPlan::CheckpointPlan(const Assignment& assignment)
     std::ranges::sort(resumption_.checkpoints);
   }
   Room room = room_of(assignment, saves_, resumption_.checkpoints.size());
+  budgets_ = room.limits.budgets;
   largest_state_ = room.largest_state;
   whole_ = rest_ = {{room.limits.preferred}};
   if (assignment.job.kind == JobKind::forward) return;

@@ -7,7 +7,7 @@
 
 #include "protocol/assignment.hpp"
 #include "protocol/footprint.hpp"
-#include "schedule/cursor.hpp"
+#include "schedule/choose_shape.hpp"
 
 namespace adhex::driver {
 
@@ -22,6 +22,7 @@ class CheckpointPlan {
   const schedule::Shape& shape(bool resumed) const { return (resumed ? rest_ : whole_).shape; }
   const schedule::Work& work(bool resumed) const { return (resumed ? rest_ : whole_).work; }
 
+  const std::vector<schedule::Budget>& budgets() const { return budgets_; }
   std::uint64_t cells() const { return cells_; }
   int teams() const { return teams_; }
 
@@ -50,6 +51,7 @@ class CheckpointPlan {
   std::uint64_t largest_state_ = 0;
   bool saves_;
   schedule::Resumption resumption_;
+  std::vector<schedule::Budget> budgets_;
   Schedule whole_;
   Schedule rest_;
 };

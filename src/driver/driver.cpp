@@ -64,7 +64,8 @@ void Driver::begin() {
   if (work_->plan.saves()) order_.save_plan.every = save_every_rounds(job);
   const auto& progress = assignment_.progress;
   order_.setup = encode(Setup{job_as_run(job), assignment_.placement,
-                              progress ? progress->manifest : Manifest(), assignment_.silence});
+                              progress ? progress->manifest : Manifest(), assignment_.silence,
+                              work_->plan.budgets()});
   run_program();
 }
 

@@ -73,19 +73,21 @@ Exchange::Exchange(const Partition& partition, BlockId block, const Cells& cells
   }
 }
 
-void Exchange::send(const Occasion& occasion, const Payload& payload, Ledger& ledger,
-                    std::vector<Message>& messages,
+void Exchange::send(const Occasion& occasion, std::span<const std::size_t> links,
+                    const Payload& payload, Ledger& ledger, std::vector<Message>& messages,
                     const std::function<Bytes(const Box&)>& signals) const {
   std::size_t total = 0;
-  for (const Routes& link : links_) total += link.outgoing(occasion.pass).size(payload);
+  for (const std::size_t number : links)
+    total += links_[number].outgoing(occasion.pass).size(payload);
   ledger.expected_sent += total;
   auto [buffer, next] = Bytes::allocate<double>(total);
   std::size_t used = 0;
 
   messages.clear();
-  for (const Routes& link : links_) {
+  for (const std::size_t number : links) {
+    const Routes& link = links_[number];
     const Side& side = link.outgoing(occasion.pass);
-    Message message{{occasion, block_, link.neighbour, -link.direction}};
+    Message message{name_to(number, occasion)};
     for (std::size_t s = 0; s < payload.arrays.size(); ++s) {
       const Route& route = side.of(payload.arrays[s]);
       double* field = payload.arrays[s].values;
@@ -103,29 +105,20 @@ void Exchange::send(const Occasion& occasion, const Payload& payload, Ledger& le
   }
 }
 
-void Exchange::expect(const Occasion& occasion, std::vector<Name>& names) const {
-  names.clear();
-  for (const Routes& link : links_) names.push_back(name_from(link, occasion));
-}
-
-void Exchange::receive(const Occasion& occasion, std::span<const Message> messages,
+void Exchange::receive(const Occasion& occasion, std::size_t link, const Message& message,
                        const Payload& payload, Ledger& ledger) const {
-  ADHEX_CHECK(messages.size() == links_.size());
-  for (std::size_t l = 0; l < links_.size(); ++l) {
-    const Message& message = messages[l];
-    const Name name = name_from(links_[l], occasion);
-    const Side& side = links_[l].incoming(occasion.pass);
-    const std::size_t count = side.size(payload);
-    ledger.expected_applied += count;
-    if (message.name != name) unsound(name, "has another name");
-    if (message.mask_hash != side.mask_hash(name, payload, message.signals)) {
-      unsound(name, "has other tiles awake");
-    }
-    if (message.values.size() != count * sizeof(double)) unsound(name, "has the wrong size");
-    const Tally applied = apply(links_[l], occasion, message.values, payload);
-    if (applied != message.tally) unsound(name, "was not applied as it was sent");
-    ledger.applied.add(applied);
+  const Name name = name_from(link, occasion);
+  const Side& side = links_[link].incoming(occasion.pass);
+  const std::size_t count = side.size(payload);
+  ledger.expected_applied += count;
+  if (message.name != name) unsound(name, "has another name");
+  if (message.mask_hash != side.mask_hash(name, payload, message.signals)) {
+    unsound(name, "has other tiles awake");
   }
+  if (message.values.size() != count * sizeof(double)) unsound(name, "has the wrong size");
+  const Tally applied = apply(links_[link], occasion, message.values, payload);
+  if (applied != message.tally) unsound(name, "was not applied as it was sent");
+  ledger.applied.add(applied);
 }
 
 Tally Exchange::apply(const Routes& link, const Occasion& occasion, const Bytes& bytes,

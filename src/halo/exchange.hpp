@@ -3,8 +3,7 @@
 //   fill         send: read the edge                 receive: write the ghosts
 //   scatter-add  send: take the ghosts, zero them    receive: add to the edge, in plan order
 //
-// With a mask both walk only a link's awake tiles. A link still carries a message when it has none,
-// so silence never passes for sleep.
+// With a mask both walk only a link's awake tiles.
 #pragma once
 
 #include <span>
@@ -53,21 +52,32 @@ class Exchange {
            const Layout& layout, const std::function<bool(BlockId)>& has_cells,
            BlockId first_id = 0, bool tiled = false);
 
-  /// Makes one message for each link, in plan order. signals(), if it is given, tells of a box of
-  /// tiles.
-  void send(const Occasion& occasion, const Payload& payload, Ledger& ledger,
-            std::vector<Message>& messages,
-            const std::function<Bytes(const Box&)>& signals = {}) const;
-
-  /// The names of the messages that receive() needs, in plan order.
-  void expect(const Occasion& occasion, std::vector<Name>& names) const;
+  /// Links are numbered in plan order.
+  std::size_t links() const { return links_.size(); }
+  BlockId neighbour(std::size_t link) const { return links_[link].neighbour; }
+  /// Whether no cell on either side of it is selected. Its two ends agree if their masks do.
+  bool is_asleep(std::size_t link, const Selection& tiles) const {
+    return links_[link].ghost.deep.empty(tiles) && links_[link].edge.deep.empty(tiles);
+  }
   /// Those that a link's signals tell of.
   const Box& ghost_tiles(std::size_t link) const { return links_[link].ghost.tiles; }
 
-  /// Throws Unsound unless each message is the expected one, its sender had the same tiles awake,
-  /// and what was applied from it is what its sender tallied.
-  void receive(const Occasion& occasion, std::span<const Message> messages, const Payload& payload,
-               Ledger& ledger) const;
+  Name name_to(std::size_t link, const Occasion& occasion) const {
+    return {occasion, block_, links_[link].neighbour, -links_[link].direction};
+  }
+  Name name_from(std::size_t link, const Occasion& occasion) const {
+    return {occasion, links_[link].neighbour, block_, links_[link].direction};
+  }
+
+  /// Makes one message for each of `links`. signals(), if it is given, tells of a box of tiles.
+  void send(const Occasion& occasion, std::span<const std::size_t> links, const Payload& payload,
+            Ledger& ledger, std::vector<Message>& messages,
+            const std::function<Bytes(const Box&)>& signals = {}) const;
+
+  /// Call it in plan order. Throws Unsound unless the message is the expected one, its sender had
+  /// the same tiles awake, and what was applied from it is what its sender tallied.
+  void receive(const Occasion& occasion, std::size_t link, const Message& message,
+               const Payload& payload, Ledger& ledger) const;
 
   /// What send() puts on a link, and what receive() takes from it.
   std::vector<Part> outgoing(std::size_t link, Pass pass, const Payload& payload) const {
@@ -97,9 +107,6 @@ class Exchange {
     const Side& incoming(Pass pass) const { return transposed(pass) ? edge : ghost; }
   };
 
-  Name name_from(const Routes& link, const Occasion& occasion) const {
-    return {occasion, link.neighbour, block_, link.direction};
-  }
   static Tally apply(const Routes& link, const Occasion& occasion, const Bytes& bytes,
                      const Payload& payload);
 

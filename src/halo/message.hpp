@@ -16,7 +16,8 @@ enum class Pass : std::uint8_t {
   reverse,
   field,
   field_gradient,
-  between_teams
+  between_teams,
+  cached_rounds
 };
 
 /// Whether a pass runs the plan backwards, as a scatter-add.

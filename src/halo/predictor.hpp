@@ -15,10 +15,9 @@ namespace adhex::halo {
 /// One end of one stream. The two ends must see the same values in the same order.
 class Predictor {
  public:
-  /// Starts again with no past.
-  void forget() { seen_ = 0; }
+  std::size_t bytes() const { return past_.size() * sizeof(Past); }
 
-  /// Codes `count` doubles, as many as last time unless the past was forgotten, and returns the end
+  /// Codes `count` doubles, as many as last time, and returns the end
   /// of their groups: see bit_packing.hpp.
   char* encode(const char* values, std::size_t count, char* out);
   /// Writes whole groups of values. Returns null unless their code ends by `end`.

@@ -77,6 +77,10 @@ std::size_t Route::size(const Selection& selection) const {
   return size;
 }
 
+bool Route::empty(const Selection& selection) const {
+  return std::ranges::none_of(parts_, [&](const Runs& part) { return selection.has(part.tile); });
+}
+
 void Route::list(const Selection& selection, std::size_t first, std::vector<Part>& parts) const {
   for (std::size_t i = 0; i < parts_.size(); ++i) {
     if (selection.has(parts_[i].tile)) parts.push_back({first + i, parts_[i].count});

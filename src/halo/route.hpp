@@ -54,6 +54,7 @@ class Route {
   Route(const Cells& cells, const Box& box, const Layout& layout, bool tiled = false);
 
   std::size_t size(const Selection& selection = {}) const;
+  bool empty(const Selection& selection) const;
   std::size_t part_count() const { return parts_.size(); }
   /// Appends the selected parts, numbered from `first`.
   void list(const Selection& selection, std::size_t first, std::vector<Part>& parts) const;

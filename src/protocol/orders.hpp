@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "protocol/assignment.hpp"
+#include "schedule/choose_shape.hpp"
 #include "sweep/ops.hpp"
 #include "sweep/saves.hpp"
 
@@ -23,7 +24,8 @@ struct Setup {
   Placement placement;
   Manifest saved;  ///< What it can fetch.
   Duration silence{};
-  ADHEX_FIELDS(job, placement, saved, silence)
+  std::vector<schedule::Budget> budgets;  ///< For each of the placement's nodes.
+  ADHEX_FIELDS(job, placement, saved, silence, budgets)
 };
 
 /// The ops that every block runs before the driver hears from all of them.

@@ -14,6 +14,7 @@ struct Budget {
   std::uint64_t bytes;
   std::uint64_t per_slot;
   std::uint64_t per_taped_round;
+  ADHEX_FIELDS(bytes, per_slot, per_taped_round)
 };
 
 struct Limits {

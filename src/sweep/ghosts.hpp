@@ -1,11 +1,14 @@
 // A block's exchanges: it names them, sends, waits and applies, and keeps the ledger.
+//
+// A link carries a message each way in an exchange, or none either way, and both ends work out
+// which. So neither is ever more than a message ahead of the other.
 #pragma once
 
 #include <string_view>
 
 #include "halo/exchange.hpp"
-#include "halo/streams.hpp"
 #include "sweep/band.hpp"
+#include "sweep/ghost_cache.hpp"
 #include "sweep/requests.hpp"
 
 namespace adhex::sweep {
@@ -29,6 +32,13 @@ class Ghosts {
   void begin(halo::Pass pass, int round);
   Routine finish(halo::Pass pass);
 
+  /// Whoever runs the passes says what it is for, and how much room it has.
+  GhostCache& cache() { return cache_; }
+  /// The next first sweep's exchange begins a stretch of the cache.
+  void cache_from_next() { opens_stretch_ = true; }
+  /// Before a beat's first recomputation. From then on the cache must drop nothing.
+  Routine tell_cached_rounds();
+
   /// The same two for a padded vector.
   Routine fill(std::string_view name, Values& padded);
   Routine scatter_add(std::string_view name, Values& padded);
@@ -37,17 +47,37 @@ class Ghosts {
   halo::Ledger& ledger() { return ledger_; }
 
  private:
+  /// What a link does in an exchange.
+  struct Duty {
+    bool talks = false;
+    bool sends_values = false;
+    bool replays = false;  ///< Its ghosts come from the cache.
+  };
+  /// The rounds that each end of a link has in its cache.
+  struct Cached {
+    std::vector<Rounds> here;
+    std::vector<Rounds> there;
+  };
   struct Lane {
     std::uint64_t places = 0;
     const halo::Exchange* exchange = nullptr;  ///< Null unless a transfer is under way.
     halo::Payload payload;
     Transfer transfer;
-    halo::Streams streams;
+    std::vector<Duty> duties;  ///< By link, like the streams.
+    std::vector<halo::Stream> out;
+    std::vector<halo::Stream> in;
   };
 
   void begin(const halo::Exchange& exchange, halo::Occasion occasion, halo::Payload payload);
   bool carries_signals(const halo::Occasion& occasion) const;
-  void receive(Lane& lane, const halo::Exchange& exchange);
+  Lane& open_lane(halo::Occasion occasion);
+  Duty duty_of(std::size_t link, const Lane& lane) const;
+  void send(Lane& lane);
+  void open_stretch(const Lane& lane);
+  void take(Lane& lane, std::size_t link, halo::Message& message);
+  void replay(const Lane& lane, std::size_t link);
+  void receive(Lane& lane);
+  std::uint64_t hash_of_sleep(std::size_t link) const;
   Routine transfer_field(halo::Pass pass, std::string_view name, Values& padded);
   halo::Ledger& ledger_for(halo::Pass pass);
 
@@ -60,6 +90,10 @@ class Ghosts {
   halo::Exchange of_vectors_;
   std::array<Lane, halo::lanes> lanes_;
   std::vector<Transfer*> fresh_;
+  std::vector<std::size_t> sending_;
+  GhostCache cache_;
+  bool opens_stretch_ = false;
+  std::vector<Cached> cached_;  ///< By link.
   int evaluation_ = 0;
   int beat_ = 0;
   halo::Ledger ledger_;

@@ -76,13 +76,31 @@ void Passes::start_beat(Forward op) {
   snapshots_.hashes().clear();
   cursor_.reset();
   action_.reset();
+  ghosts_.cache().resume({ghosts_.evaluation(), op_.beat, op_.dense}, op_.from.tick);
   if (!op_.reversed) return;
+  stores_in_reverse_ = schedule::work_of(op_.shape, op_.from).advances_again;
+  fit_cache();
   cursor_.emplace(op_.shape, op_.from);
   const int length = op_.shape.segments.length;
   if (std::exchange(tape_rounds_, length) != length) stepper_.reserve_tape(length);
   taped_.clear();
   free_tape_.resize(length);
   std::iota(free_tape_.begin(), free_tape_.end(), 0);
+}
+
+/// The cache has the memory that the tape and the checkpoints leave. These are planned as if they
+/// were dense and not coded, and are counted so if more will be stored once the cache is in use.
+void Passes::fit_cache() {
+  const schedule::Budget& node = context_.budget;
+  const std::uint64_t tape = op_.shape.segments.length * node.per_taped_round;
+  const std::uint64_t slot = snapshots_.dense_bytes();
+  const double slots = static_cast<double>(node.bytes - std::min(node.bytes, tape)) /
+                       static_cast<double>(node.per_slot + 1);
+  const auto room = static_cast<std::uint64_t>(slots * static_cast<double>(slot));
+  std::uint64_t taken = slot;
+  for (const Bytes& checkpoint : beat_.checkpoints) taken += checkpoint.size();
+  if (stores_in_reverse_) taken = op_.shape.slots * slot;
+  ghosts_.cache().set_room(room - std::min(room, taken));
 }
 
 Routine Passes::load(int round) {
@@ -105,6 +123,7 @@ Routine Passes::next_rounds() {
       if (!slot.empty() && saver_.is_writing()) co_await saver_.flush();
       slot = {};
       context_.timed(&Spent::recomputing, [&] { slot = snapshots_.read_state(action.first); });
+      if (context_.tick < problem_.rounds()) fit_cache();
     } else if (action.kind == Kind::restore) {
       context_.timed(&Spent::recomputing, [&] {
         snapshots_.write_state(action.first, beat_.checkpoints.at(action.slot));
@@ -136,6 +155,11 @@ Routine Passes::first_sweep() {
       Saver::Checkpoints checkpoints(1, {round, round});
       if (cursor_) checkpoints = cursor_->saved_at(round);
       co_await saver_.save_forward(std::move(checkpoints));
+    }
+    if (action_->kind == Kind::record) {
+      ghosts_.cache().close();
+    } else if (op_.reversed && (round == op_.from.tick || op_.shape.segments.begins_at(round))) {
+      ghosts_.cache_from_next();
     }
     co_await fill_ghosts(Pass::forward, round);
     advance(&beat_.samples);
@@ -234,12 +258,14 @@ Routine Passes::reverse(std::vector<Sample> seeds, Fields& gradient) {
   beat_.gradient = std::move(gradient);
   stepper_.start_adjoint();
   if (op_.from.tick > problem_.rounds()) co_await saver_.restore_adjoint();
+  co_await ghosts_.tell_cached_rounds();
   co_await begin_recomputing();
   while (action_) {
     Routine next = action_->kind == Kind::reverse ? reverse_segment(seeds) : recompute();
     co_await next;
   }
   co_await ghosts_.finish(Pass::reverse);
+  ghosts_.cache().clear();
   gradient = std::move(beat_.gradient);
 }
 

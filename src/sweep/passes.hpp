@@ -33,6 +33,7 @@ class Passes {
 
  private:
   void start_beat(Forward op);
+  void fit_cache();
   model::Round steps_of(int round) const;
   void count(halo::Pass pass, int round);
   /// Follows the cursor as far as its next action that computes or reverses.
@@ -61,6 +62,7 @@ class Passes {
   Forward op_;
   std::optional<schedule::Cursor> cursor_;
   std::optional<schedule::Action> action_;  ///< What is left of it.
+  bool stores_in_reverse_ = false;
   int tape_rounds_ = 0;
   std::map<int, std::size_t> taped_;  ///< The place on the tape of each recorded round.
   std::vector<std::size_t> free_tape_;

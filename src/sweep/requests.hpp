@@ -8,6 +8,7 @@
 
 #include "base/routine.hpp"
 #include "halo/message.hpp"
+#include "schedule/choose_shape.hpp"
 #include "sweep/saves.hpp"
 #include "sweep/team.hpp"
 
@@ -74,6 +75,7 @@ struct Context {
   std::uint32_t epoch = 0;
   Team team;
   SavePlan save_plan;
+  schedule::Budget budget{};  ///< Of all the job's blocks on this node.
   /// Whether a neighbour is on another node. Both must say the same throughout an epoch.
   std::function<bool(BlockId)> is_remote = [](BlockId) { return false; };
   int tick = 0;

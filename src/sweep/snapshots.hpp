@@ -31,6 +31,9 @@ class Snapshots {
   Bytes read_adjoint(int round);
   void write_adjoint(int round, const Bytes& from);
 
+  /// Of a state with every tile awake, before it is coded.
+  std::uint64_t dense_bytes() const { return route_.size() * fields_ * sizeof(double); }
+
   Hashes& hashes() { return hashes_; }
 
  private:

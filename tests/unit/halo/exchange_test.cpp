@@ -4,6 +4,7 @@
 
 #include <cmath>
 #include <deque>
+#include <numeric>
 
 #include "base/exact_sum.hpp"
 #include "base/planted.hpp"
@@ -11,6 +12,12 @@
 
 namespace adhex::halo {
 namespace {
+
+std::vector<std::size_t> all_links(const Exchange& exchange) {
+  std::vector<std::size_t> links(exchange.links());
+  std::iota(links.begin(), links.end(), 0);
+  return links;
+}
 
 /// All blocks of a partition, with one padded vector each.
 struct Blocks {
@@ -41,7 +48,7 @@ struct Blocks {
     for (BlockId id = 0; id < cells.size(); ++id) {
       const Array array{values[id].data(), deep};
       std::vector<Message> out;
-      exchanges[id].send(occasion, {{array}}, ledger, out);
+      exchanges[id].send(occasion, all_links(exchanges[id]), {{array}}, ledger, out);
       for (Message& message : out) {
         const std::pair key(message.name.target, message.name.direction);
         if (tamper) tamper(message);
@@ -49,14 +56,12 @@ struct Blocks {
       }
     }
     for (BlockId id = 0; id < cells.size(); ++id) {
-      std::vector<Message> in;
-      std::vector<Name> expected;
-      exchanges[id].expect(occasion, expected);
-      for (const Name& name : expected) {
-        in.push_back(wire.extract({id, name.direction}).mapped());
-      }
       const Array array{values[id].data(), deep};
-      exchanges[id].receive(occasion, in, {{array}}, ledger);
+      for (const std::size_t link : all_links(exchanges[id])) {
+        const Index direction = exchanges[id].name_from(link, occasion).direction;
+        exchanges[id].receive(occasion, link, wire.extract({id, direction}).mapped(), {{array}},
+                              ledger);
+      }
     }
     EXPECT_TRUE(wire.empty());
   }
@@ -152,7 +157,8 @@ TEST(Exchange, RefusesAnotherStepsOrDirectionsValuesUnderTheRightName) {
     Ledger unused;
     const Array array{blocks.values[13].data()};
     std::vector<Message> stale;
-    blocks.exchanges[13].send({.step = other_step ? 4 : 8}, {{array}}, unused, stale);
+    blocks.exchanges[13].send({.step = other_step ? 4 : 8}, all_links(blocks.exchanges[13]),
+                              {{array}}, unused, stale);
     const auto swap = [&](Message& message) {
       if (message.name.source != 13 || message.name.direction != stale[0].name.direction) return;
       message.values = stale[other_step ? 0 : 25].values;

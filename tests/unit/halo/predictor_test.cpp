@@ -1,4 +1,4 @@
-#include "halo/streams.hpp"
+#include "halo/stream.hpp"
 
 #include <gtest/gtest.h>
 
@@ -14,20 +14,20 @@ namespace {
 struct Coder {
   Bytes encode(const Bytes& values) {
     Message message{.values = values};
-    streams.encode(message, std::array{Part{0, values.size() / sizeof(double)}});
+    stream.encode(message, std::array{Part{0, values.size() / sizeof(double)}});
     return message.values;
   }
   Bytes decode(const Bytes& coded, std::size_t count) {
     Message message{.values = coded};
-    streams.decode(message, std::array{Part{0, count}});
+    stream.decode(message, std::array{Part{0, count}});
     return message.values;
   }
-  Streams streams;
+  Stream stream;
 };
 
 TEST(Predictor, APartKeepsItsPastWhileOthersComeAndGo) {
-  Streams sender;
-  Streams receiver;
+  Stream sender;
+  Stream receiver;
   for (std::size_t round = 0; round < 40; ++round) {
     std::vector<Part> parts;
     Values values;
