@@ -12,6 +12,30 @@ namespace {
 /// A beat computes up to this many times the fewest rounds, so that a loss need not add any.
 constexpr double price_of_slack = 1.25;
 
+/// With fewer, those in the slots may all be of the rounds in which a block is awake.
+constexpr double least_slots_for_a_segment = 0.7;
+
+using Schedule = CheckpointPlan::Schedule;
+
+std::optional<Schedule> plan(const schedule::Limits& limits,
+                             const schedule::Resumption& from = {}) {
+  const auto shape = schedule::choose_shape(limits, from);
+  return shape ? std::optional(Schedule{*shape, schedule::work_of(*shape, from)}) : std::nullopt;
+}
+
+bool samples_the_beat(const schedule::Shape& shape) {
+  return shape.slots >= least_slots_for_a_segment * shape.segments.count(1, shape.segments.rounds);
+}
+
+Schedule plan_with_slack(const Room& room, bool by_the_band) {
+  const Schedule tight = plan(room.limits).value();
+  const auto safe = plan(room.after_a_loss);
+  const bool takes_it = safe && (!by_the_band || samples_the_beat(safe->shape)) &&
+                        static_cast<double>(safe->work.rounds) <=
+                            price_of_slack * static_cast<double>(tight.work.rounds);
+  return takes_it ? *safe : tight;
+}
+
 }  // namespace
 
 CheckpointPlan::CheckpointPlan(const Assignment& assignment)
@@ -28,24 +52,24 @@ CheckpointPlan::CheckpointPlan(const Assignment& assignment)
     }
     std::ranges::sort(resumption_.checkpoints);
   }
-  Room room = room_of(assignment, saves_, resumption_.checkpoints.size());
+  Room room = room_of(assignment, saves_);
   budgets_ = room.limits.budgets;
   largest_state_ = room.largest_state;
   whole_ = rest_ = {{room.limits.preferred}};
   if (assignment.job.kind == JobKind::forward) return;
-  const auto plan = [](const schedule::Limits& limits, const schedule::Resumption& from) {
-    const auto shape = schedule::choose_shape(limits, from);
-    return shape ? std::optional(Schedule{*shape, schedule::work_of(*shape, from)}) : std::nullopt;
-  };
-  whole_ = plan(room.limits, {}).value();
-  if (const auto safe = plan(room.after_a_loss, {});
-      safe && static_cast<double>(safe->work.rounds) <=
-                  price_of_slack * static_cast<double>(whole_.work.rounds)) {
-    whole_ = *safe;
+  whole_ = plan_with_slack(room, false);
+  const JobState saved = decode_state(assignment.progress ? assignment.progress->state : Bytes());
+  const double size = checkpoint_share(assignment.job);
+  if (whole_.work.advances_again && size < 1 && !saved.has_large_checkpoints) {
+    Room banded = room_of(assignment, saves_, size);
+    const Schedule hopeful = plan_with_slack(banded, true);
+    if (samples_the_beat(hopeful.shape) && hopeful.work.rounds < whole_.work.rounds) {
+      whole_ = hopeful;
+      room = std::move(banded);
+    }
   }
   rest_ = whole_;
   if (resumption_.tick == 0) return;
-  const JobState saved = decode_state(assignment.progress.value().state);
   room.limits.preferred = saved.segments.value_or(room.limits.preferred);
   // The saved checkpoints lie where that depth wanted them. With less they would use it all up, and
   // leave the rest of the beat one slot.

@@ -1,5 +1,8 @@
 // How an epoch's nodes will get through a beat within their memory and disks. Nothing here changes
 // a bit of the result.
+//
+// Where dense checkpoints would not all fit, it counts on tiles sleeping. A block that then runs
+// out of room ends the epoch, and the job plans for dense ones from there on.
 #pragma once
 
 #include <optional>
@@ -13,6 +16,11 @@ namespace adhex::driver {
 
 class CheckpointPlan {
  public:
+  struct Schedule {
+    schedule::Shape shape;
+    schedule::Work work;
+  };
+
   /// Throws a refusal, with the numbers, if some node's blocks can't fit its memory.
   explicit CheckpointPlan(const Assignment& assignment);
 
@@ -40,11 +48,6 @@ class CheckpointPlan {
   Position at_tick(Position beat, int tick) const;
 
  private:
-  struct Schedule {
-    schedule::Shape shape;
-    schedule::Work work;
-  };
-
   const model::Problem& problem_;
   int teams_;
   std::uint64_t cells_ = 0;  ///< Of all teams.

@@ -188,6 +188,7 @@ void Driver::handle(const Fault& fault) {
   if (fault.kind == Fault::Kind::unsound)
     return end_epoch(
         {.cause = fault.message, .unsound = true, .out_of_memory = fault.out_of_memory});
+  if (fault.kind == Fault::Kind::outgrown) return plan_for_large_checkpoints(fault.message);
   if (!missing_since_) missing_since_ = host_.now();
   const bool lost = fault.kind == Fault::Kind::lost;
   const double patience = lost ? seconds(assignment_.silence) : seconds_to_wait_for_holders();
@@ -195,6 +196,15 @@ void Driver::handle(const Fault& fault) {
   if (fault.item.empty() && lost) refuse("{}; submit the job again", fault.message);
   if (fault.item.empty() || (!lost && work_->saves.is_precious(fault.item))) return;
   record(work_->saves.fallback(fault.item), [this, cause = fault.message] { end_epoch({cause}); });
+}
+
+void Driver::plan_for_large_checkpoints(const std::string& cause) {
+  if (recording_) return;
+  Progress progress = work_->saves.last_again();
+  JobState state = decode_state(progress.state);
+  state.has_large_checkpoints = true;
+  progress.state = encode_state(state);
+  record(std::move(progress), [this, cause] { end_epoch({cause}); });
 }
 
 void Driver::end_epoch(const Trouble& trouble) {

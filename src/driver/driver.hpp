@@ -45,6 +45,7 @@ class Driver {
   void handle(const Fault& fault);
   void pace_saves();
   void record(Progress progress, const Callback& then);
+  void plan_for_large_checkpoints(const std::string& cause);
   void end_epoch(const Trouble& trouble);
   Position position() const;
   void time_recoveries();

@@ -47,8 +47,9 @@ struct JobState {
   std::optional<schedule::Segments> segments;  ///< Of the beat that was saved.
   int depth = 0;  ///< How many checkpoints its saves were planned to hold.
   std::uint32_t dense_reruns = 0;
+  bool has_large_checkpoints = false;  ///< They have outgrown a plan that counted on the band.
   ADHEX_FIELDS(evaluations, receipt, optimiser, evaluation, earlier_effort, set_aside, segments,
-               depth, dense_reruns)
+               depth, dense_reruns, has_large_checkpoints)
 };
 
 Bytes encode_state(const JobState& state);

@@ -13,8 +13,8 @@ struct Room {
   std::uint64_t largest_state = 0;  ///< The bytes of one checkpoint, on the node that has most.
 };
 
-/// `saved` checkpoints are on the disks already. Throws a refusal, with the numbers, if some node's
-/// blocks can't fit its memory.
-Room room_of(const Assignment& assignment, bool saves, std::size_t saved);
+/// If a checkpoint takes `size` of a dense one's bytes. Throws a refusal, with the numbers, if some
+/// node's blocks can't fit its memory.
+Room room_of(const Assignment& assignment, bool saves, double size = 1);
 
 }  // namespace adhex::driver

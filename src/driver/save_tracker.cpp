@@ -14,8 +14,7 @@ enum class Role : std::uint8_t { checkpoint, sweep, carried, kept };
 
 Role role_of(const std::string& name) {
   if (sweep::round_of_state(name)) return Role::checkpoint;
-  if (name == sweep::samples_item || name == sweep::adjoint_item || sweep::is_chunk(name))
-    return Role::sweep;
+  if (sweep::is_of_sweep(name)) return Role::sweep;
   const bool carried =
       name.starts_with("activation_") || name.starts_with("traces_") || name.starts_with("grad_");
   return carried ? Role::carried : Role::kept;
@@ -209,6 +208,12 @@ void SaveTracker::recorded(const Progress& progress) {
 }
 
 bool SaveTracker::is_precious(const std::string& item) const { return role_of(item) == Role::kept; }
+
+Progress SaveTracker::last_again() {
+  Progress progress = last_.value_or(Progress());
+  progress.save = next_++;
+  return progress;
+}
 
 Progress SaveTracker::fallback(const std::string& item) {
   Progress progress = *last_;

@@ -48,6 +48,8 @@ class SaveTracker {
   std::optional<Progress> next_record();
   /// The last record, less all that depends on the missing `item`.
   Progress fallback(const std::string& item);
+  /// The last record, or the job's start, under a new number. The epoch must end with it.
+  Progress last_again();
   /// Whether the item can't be recomputed from a fit's last iteration.
   bool is_precious(const std::string& item) const;
   void recorded(const Progress& progress);

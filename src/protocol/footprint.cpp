@@ -40,9 +40,18 @@ Footprint& Footprint::operator+=(const Footprint& block) {
   per_slot += block.per_slot;
   per_taped_round += block.per_taped_round;
   disk += block.disk;
+  disk_of_inputs += block.disk_of_inputs;
+  disk_of_steps += block.disk_of_steps;
   save = std::max(save, block.save);
   ample += block.ample;
   return *this;
+}
+
+/// A tile is awake for about 48 ms, and is coded to half its size. In a longer run it may never
+/// freeze, since its plateau ends.
+double checkpoint_share(const Job& job) {
+  const double ms = job.problem.steps * job.problem.dt;
+  return job.problem.sleeps && ms >= 80 && ms <= 160 ? 0.4 : 1;
 }
 
 int save_every_rounds(const Job& job) {
@@ -81,16 +90,19 @@ Footprint footprint(const Job& job, const model::BlockInfo& block) {
   Footprint print{.fixed = kernel.forward + geometry + messages + registers + samples};
   // A save is held until it is written, and so is a neighbour's that arrives here.
   std::uint64_t save = std::max({state + samples, longest * outputs, padded * inputs / 2});
-  print.disk = longest * (inputs + outputs) + owned * kept + 2 * save;
+  print.disk_of_inputs = longest * inputs;
+  print.disk_of_steps = 2 * state;
   if (job.kind != JobKind::forward) {
     const std::uint64_t reverse_save = state + padded * wanted + kernel.accumulators;
     print.fixed += kernel.reverse + padded * wanted + samples;
     print.per_slot = state;
     print.per_taped_round = kernel.taped_round;
-    print.disk += 2 * reverse_save;
+    print.disk_of_steps = 2 * reverse_save;
     save = std::max(save, reverse_save);
   }
   if (job.kind == JobKind::verify) print.fixed += kernel.tangent + longest * (2 * wanted + 2);
+  print.disk =
+      print.disk_of_inputs + longest * outputs + owned * kept + 2 * samples + print.disk_of_steps;
   print.save = save;
   print.fixed += 2 * save + (std::uint64_t{64} << 10);
   print.ample = ample_memory(job, print);

@@ -13,8 +13,10 @@ struct Footprint {
   std::uint64_t fixed = 0;
   std::uint64_t per_slot = 0;  ///< For each checkpoint in memory.
   std::uint64_t per_taped_round = 0;
-  std::uint64_t disk = 0;  ///< For one copy of its saves and results, at the least.
-  std::uint64_t save = 0;  ///< Its largest save.
+  std::uint64_t disk = 0;            ///< For one copy of its saves and results, at the least.
+  std::uint64_t save = 0;            ///< Its largest save.
+  std::uint64_t disk_of_inputs = 0;  ///< The part of `disk` that is there before it starts.
+  std::uint64_t disk_of_steps = 0;   ///< The part that shrinks with the tiles that are awake.
   /// With this much it has the preferred segments, and recomputes each at most once.
   std::uint64_t ample = 0;
 
@@ -25,6 +27,10 @@ struct Footprint {
 };
 
 Footprint footprint(const Job& job, const model::BlockInfo& block);
+
+/// What a block's coded checkpoints are expected to take at most, on average over a beat, as a
+/// share of `per_slot`. It is 1 unless each tile sleeps through much of the run.
+double checkpoint_share(const Job& job);
 
 /// The rounds between the saves that the job asks for, or 0.
 int save_every_rounds(const Job& job);

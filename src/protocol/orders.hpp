@@ -24,7 +24,7 @@ struct Setup {
   Placement placement;
   Manifest saved;  ///< What it can fetch.
   Duration silence{};
-  std::vector<schedule::Budget> budgets;  ///< For each of the placement's nodes.
+  std::vector<schedule::Budget> budgets;  ///< For each node. Empty if it only loads.
   ADHEX_FIELDS(job, placement, saved, silence, budgets)
 };
 
@@ -54,6 +54,7 @@ struct Fault {
   enum class Kind : std::uint8_t {
     unreachable,  ///< No copy of `item` answers. The worker keeps trying.
     lost,         ///< No copy of `item` is left.
+    outgrown,     ///< The checkpoints take more memory than was planned.
     unsound,
     refused,
   };

@@ -35,6 +35,8 @@ class GhostCache {
   /// Drops the latest stretches until the rest fit.
   void set_room(std::uint64_t bytes);
 
+  std::uint64_t bytes() const { return bytes_; }
+
   /// Begins a stretch, with no links yet.
   void open(int round);
   /// Adds a link to the stretch that has just been opened, with its decoder as it is now.

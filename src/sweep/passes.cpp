@@ -79,7 +79,8 @@ void Passes::start_beat(Forward op) {
   ghosts_.cache().resume({ghosts_.evaluation(), op_.beat, op_.dense}, op_.from.tick);
   if (!op_.reversed) return;
   stores_in_reverse_ = schedule::work_of(op_.shape, op_.from).advances_again;
-  fit_cache();
+  in_reverse_ = false;
+  share_memory();
   cursor_.emplace(op_.shape, op_.from);
   const int length = op_.shape.segments.length;
   if (std::exchange(tape_rounds_, length) != length) stepper_.reserve_tape(length);
@@ -88,42 +89,51 @@ void Passes::start_beat(Forward op) {
   std::iota(free_tape_.begin(), free_tape_.end(), 0);
 }
 
-/// The cache has the memory that the tape and the checkpoints leave. These are planned as if they
-/// were dense and not coded, and are counted so if more will be stored once the cache is in use.
-void Passes::fit_cache() {
+/// The cache has what the tape and the checkpoints leave. It can't give any back in reverse, so it
+/// leaves room for those that are stored there.
+void Passes::share_memory() {
   const schedule::Budget& node = context_.budget;
-  const std::uint64_t tape = op_.shape.segments.length * node.per_taped_round;
-  const std::uint64_t slot = snapshots_.dense_bytes();
-  const double slots = static_cast<double>(node.bytes - std::min(node.bytes, tape)) /
-                       static_cast<double>(node.per_slot + 1);
-  const auto room = static_cast<std::uint64_t>(slots * static_cast<double>(slot));
-  std::uint64_t taken = slot;
-  for (const Bytes& checkpoint : beat_.checkpoints) taken += checkpoint.size();
-  if (stores_in_reverse_) taken = op_.shape.slots * slot;
-  ghosts_.cache().set_room(room - std::min(room, taken));
+  const schedule::Shape& shape = op_.shape;
+  const std::uint64_t bytes =
+      node.bytes - std::min(node.bytes, shape.segments.length * node.per_taped_round);
+  const std::uint64_t dense = snapshots_.dense_bytes();
+  const auto room = static_cast<std::uint64_t>(__uint128_t{bytes} * dense / node.per_slot);
+  std::uint64_t stored = 0;
+  for (const Bytes& checkpoint : beat_.checkpoints) stored += checkpoint.size();
+  if (!in_reverse_) {
+    const int segments = shape.segments.count(0, shape.segments.rounds);
+    const int later = op_.from.tick > 0 ? shape.slots : std::max(segments - shape.slots, 1);
+    const std::uint64_t taken =
+        std::min(stored + (stores_in_reverse_ ? later : 1) * dense, shape.slots * dense);
+    ghosts_.cache().set_room(room - std::min(room, taken));
+  }
+  if (shape.slots * node.per_slot > bytes && stored + ghosts_.cache().bytes() > room)
+    throw Outgrown();
 }
 
-Routine Passes::load(int round) {
+Routine Passes::load(int round, Bytes& coded) {
   stepper_.start(op_.beat, beat_.samples);
   if (round == 0) co_return;
   const auto& saved = op_.from.checkpoints;
   const auto place = std::ranges::lower_bound(saved, round);
   const bool goes_back = round != op_.from.tick && place != saved.begin();
-  co_await saver_.restore_state(round, goes_back ? *std::prev(place) : 0);
+  co_await saver_.restore_state(round, goes_back ? *std::prev(place) : 0, coded);
 }
 
 Routine Passes::next_rounds() {
+  Bytes loaded;  // The state as it is, if it has just been read.
   while (cursor_ && (action_ = cursor_->next())) {
     const schedule::Action action = *action_;
     if (action.kind == Kind::load) {
-      co_await load(action.first);
+      co_await load(action.first, loaded);
     } else if (action.kind == Kind::store) {
       // The one that it replaces may be on its way to the disks, and there is no memory for both.
       Bytes& slot = beat_.checkpoints.at(action.slot);
       if (!slot.empty() && saver_.is_writing()) co_await saver_.flush();
       slot = {};
-      context_.timed(&Spent::recomputing, [&] { slot = snapshots_.read_state(action.first); });
-      if (context_.tick < problem_.rounds()) fit_cache();
+      context_.timed(&Spent::recomputing,
+                     [&] { slot = loaded.empty() ? snapshots_.read_state(action.first) : loaded; });
+      share_memory();
     } else if (action.kind == Kind::restore) {
       context_.timed(&Spent::recomputing, [&] {
         snapshots_.write_state(action.first, beat_.checkpoints.at(action.slot));
@@ -146,7 +156,8 @@ Routine Passes::fill_ghosts(Pass pass, int round) {
 Routine Passes::first_sweep() {
   const int rounds = problem_.rounds();
   if (!cursor_) {
-    co_await load(op_.from.tick);
+    Bytes loaded;
+    co_await load(op_.from.tick, loaded);
     action_ = {Kind::advance, op_.from.tick, rounds};
   }
   for (int round = op_.from.tick; round < rounds; context_.tick = ++round) {
@@ -258,6 +269,7 @@ Routine Passes::reverse(std::vector<Sample> seeds, Fields& gradient) {
   beat_.gradient = std::move(gradient);
   stepper_.start_adjoint();
   if (op_.from.tick > problem_.rounds()) co_await saver_.restore_adjoint();
+  in_reverse_ = true;
   co_await ghosts_.tell_cached_rounds();
   co_await begin_recomputing();
   while (action_) {

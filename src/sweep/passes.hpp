@@ -33,12 +33,12 @@ class Passes {
 
  private:
   void start_beat(Forward op);
-  void fit_cache();
+  void share_memory();
   model::Round steps_of(int round) const;
   void count(halo::Pass pass, int round);
   /// Follows the cursor as far as its next action that computes or reverses.
   Routine next_rounds();
-  Routine load(int round);
+  Routine load(int round, Bytes& coded);
   Routine first_sweep();
   /// A first sweep's exchange, round which the band decides what is awake.
   Routine fill_ghosts(halo::Pass pass, int round);
@@ -63,6 +63,7 @@ class Passes {
   std::optional<schedule::Cursor> cursor_;
   std::optional<schedule::Action> action_;  ///< What is left of it.
   bool stores_in_reverse_ = false;
+  bool in_reverse_ = false;
   int tape_rounds_ = 0;
   std::map<int, std::size_t> taped_;  ///< The place on the tape of each recorded round.
   std::vector<std::size_t> free_tape_;

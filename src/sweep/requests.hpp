@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <stdexcept>
 #include <string>
 #include <variant>
 #include <vector>
@@ -57,6 +58,11 @@ struct Save {
 };
 
 using Request = std::variant<Await*, Fetch*, Flush*, Save*>;
+
+/// Thrown if the block's checkpoints do not fit a schedule that counted on their being small.
+struct Outgrown : std::runtime_error {
+  Outgrown() : std::runtime_error("more tiles are awake than the checkpoints had memory for") {}
+};
 
 /// Seconds that a block has spent, and the cell-steps that it has computed.
 struct Spent {

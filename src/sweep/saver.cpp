@@ -169,10 +169,9 @@ Routine Saver::restore_samples() {
   band_.restore(piece.band, beat_.samples.size());
 }
 
-Routine Saver::restore_state(int round, int next) {
+Routine Saver::restore_state(int round, int next, Bytes& piece) {
   Names later;
   if (next > 0) later.push_back(state_item(next));
-  Bytes piece;
   co_await fetch(state_item(round), piece, std::move(later));
   snapshots_.write_state(round, piece);
 }

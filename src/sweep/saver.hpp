@@ -38,7 +38,7 @@ class Saver {
 
   Routine restore_samples();
   /// `next` is the checkpoint that will be restored after it, or 0.
-  Routine restore_state(int round, int next);
+  Routine restore_state(int round, int next, Bytes& piece);
   Routine restore_adjoint();
 
  private:

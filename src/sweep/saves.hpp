@@ -32,6 +32,10 @@ inline std::optional<int> round_of_state(const std::string& item) {
 
 inline std::string chunk_item(int end) { return "chunk." + std::to_string(end); }
 inline bool is_chunk(const std::string& item) { return item.starts_with("chunk."); }
+/// Whether it is any of these, and not a register.
+inline bool is_of_sweep(const std::string& item) {
+  return round_of_state(item) || is_chunk(item) || item == samples_item || item == adjoint_item;
+}
 /// The rounds at which a chunk of samples has ended by `tick`. They depend on the job alone.
 inline std::vector<int> chunk_ends(int rounds, int tick) {
   const int length = std::max(rounds / 8, 32);

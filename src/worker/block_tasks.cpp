@@ -8,6 +8,8 @@ namespace adhex::worker {
 
 Fault fault_of(const std::exception& error, const NodeName& node) {
   if (dynamic_cast<const Failure*>(&error) != nullptr) return {Fault::Kind::refused, error.what()};
+  if (dynamic_cast<const sweep::Outgrown*>(&error) != nullptr)
+    return {Fault::Kind::outgrown, error.what()};
   if (dynamic_cast<const std::bad_alloc*>(&error) != nullptr)
     return {Fault::Kind::unsound, node + " ran out of memory", {}, node};
   return {Fault::Kind::unsound, error.what()};

@@ -130,7 +130,7 @@ void WorkAudit::begin_part(Tally& tally, const Assignment& epoch, const sweep::F
   const Part& last = tally.parts.back();
   Part part{beat.from.tick, beat.shape, last.most_rounds};
   if (beat.from.tick > beat.shape.segments.rounds) part.most_rounds += last.shape.segments.length;
-  const schedule::Limits limits = driver::room_of(epoch, true, beat.from.checkpoints.size()).limits;
+  const schedule::Limits limits = driver::room_of(epoch, true).limits;
   if (beat.reversed && !has_memory(limits, last.shape)) {
     ++counts_.short_of_room;
     part.most_rounds =

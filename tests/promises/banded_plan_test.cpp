@@ -1,0 +1,51 @@
+// A schedule may count on sleeping tiles to keep its checkpoints small. If they are not, that costs
+// one recovery, and no block takes more memory than it was given.
+#include <gtest/gtest.h>
+
+#include <cmath>
+
+#include "base/planted.hpp"
+#include "promises/rig.hpp"
+
+namespace adhex::testing {
+namespace {
+
+/// The front has left the bar well before the run ends.
+const Scene bar{.grid = {{96, 16, 16}, {0.25, 0.27, 0.23}},
+                .blocks = {2, 1, 1},
+                .round_steps = 4,
+                .steps = 2560,
+                .sleeps = true};
+
+/// With little more memory than the tape and the expected checkpoints need at the least.
+Outcome run_tightly() {
+  Rig rig(cut(bar), 2);
+  const Footprint block = rig.largest_footprint();
+  const auto product = static_cast<double>(block.per_taped_round * block.per_slot) *
+                       rig.job.problem.rounds() * checkpoint_share(rig.job);
+  EXPECT_LT(checkpoint_share(rig.job), 0.5);
+  rig.memory = block.fixed + static_cast<std::uint64_t>(2.1 * std::sqrt(product));
+  rig.run();
+  EXPECT_TRUE(rig.outcome) << rig.refusal.value_or("");
+  return rig.outcome.value_or(Outcome());
+}
+
+TEST(BandedPlan, RecomputesOnceWhereDenseCheckpointsWouldNotFit) {
+  const Outcome ample = outcome_of(bar, 2);
+  const Outcome tight = run_tightly();
+  EXPECT_EQ(tight.digest, ample.digest);
+  EXPECT_TRUE(tight.recoveries.empty());
+  EXPECT_LT(tight.effort.dense_cell_steps, ample.effort.dense_cell_steps * 102 / 100);
+}
+
+TEST(BandedPlan, IsGivenUpOnceIfTheCheckpointsAreLarge) {
+  const PlantBug plant("premise-fails", 0);
+  const Outcome ample = outcome_of(bar, 2);
+  const Outcome tight = run_tightly();
+  EXPECT_EQ(tight.digest, ample.digest);
+  EXPECT_EQ(tight.receipt, ample.receipt);
+  EXPECT_EQ(tight.recoveries.size(), 1U);
+}
+
+}  // namespace
+}  // namespace adhex::testing
