@@ -76,6 +76,16 @@ def test_a_job_within_the_limits_that_cannot_fit(
     assert "can't fit" in refusal(command, job, *options)
 
 
+def test_memory_is_checked_though_the_first_block_has_no_tissue(tmp_path: Path) -> None:
+    mask = np.ones((32, 8, 8), bool)
+    mask[:20] = False
+    np.save(tmp_path / "mask.npy", mask)
+    keys = grid([32, 8, 8], mask="mask.npy", blocks=[4, 1, 1])
+    assert "can't fit" in refusal(
+        "check", write_tiny(tmp_path, **keys, resources={"memory_per_node": 1})
+    )
+
+
 def test_a_huge_mask_is_read_only_until_the_job_cannot_fit(tmp_path: Path) -> None:
     mask = np.lib.format.open_memmap(tmp_path / "mask.npy", "w+", bool, (4096, 4096, 1024))
     mask[:64, :128, :128] = True

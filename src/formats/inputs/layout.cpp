@@ -93,7 +93,7 @@ std::vector<Bytes> find_blocks(model::Problem& problem, const std::optional<Fiel
       problem.blocks.push_back(info);
       masks.push_back(std::move(bits));
     }
-    grown();
+    if (!masks.empty()) grown();
   }
   if (masks.empty()) {
     bad_input("{} leaves nothing to simulate in {}: no 2 x 2 x 2 cells are all tissue",
