@@ -25,6 +25,16 @@ void add_checked_rows(Table& rows, const Outcome& outcome) {
   rows.push_back({"digest", outcome.digest.sum.hex()});
   rows.push_back({"receipt", describe(outcome.receipt)});
   rows.push_back({"seconds", fmt::format("{:.3f}", outcome.seconds)});
+  if (outcome.computed_share() < 1) {
+    rows.push_back(
+        {"computed", fmt::format("{:.0f}% of the cell-steps", 100 * outcome.computed_share())});
+  }
+  if (outcome.dense_reruns > 0) {
+    rows.push_back(
+        {"dense reruns", fmt::format("{}: a front did not behave as sleeping tiles need; "
+                                     "time.dense = true saves the first attempt",
+                                     outcome.dense_reruns)});
+  }
   if (!outcome.recoveries.empty()) {
     rows.push_back({"recoveries", std::to_string(outcome.recoveries.size())});
   }
