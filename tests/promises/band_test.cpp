@@ -108,6 +108,19 @@ TEST(Band, TheseTestsSeeATileThatWakesWithAStaleState) {
   EXPECT_FALSE(ends_calmly(rig));
 }
 
+TEST(Band, OnlyVerifysDenseRunSeesTilesThatFreezeEarly) {
+  Scene scene = bar({2, 1, 1});
+  scene.kind = JobKind::verify;
+  scene.steps = 500;
+  const PlantBug plant("tile-freezes-early");
+  const Outcome outcome = outcome_of(scene, 2);
+  ASSERT_EQ(outcome.checks.size(), 8U);
+  for (const Check& check : outcome.checks) {
+    if (check.name.starts_with("Taylor")) continue;
+    EXPECT_NE(check.passed, check.name.starts_with("band")) << check.name << ": " << check.error;
+  }
+}
+
 /// Each harms the first message on the network that suits it, once tiles have begun to freeze.
 TEST(Band, AMessageWithAnotherMaskIsNeverApplied) {
   using Harm = std::function<bool(halo::Message&)>;

@@ -6,6 +6,7 @@
 
 #include <algorithm>
 
+#include "base/planted.hpp"
 #include "model/band/lone_cell.hpp"
 
 namespace adhex::model {
@@ -37,7 +38,7 @@ Distances relaxed(const TileRecord* tile, const Strides& strides, const Thicknes
   Distances least;
   for (int d = 0; d < directions; ++d) {
     const int nearer = std::min(tile[strides[d]].depth, tile[-strides[d]].depth);
-    least = {std::min(least.gap, nearer), std::min(least.depth, nearer + thickness[d])};
+    least = {std::min(least.gap, nearer), std::min(least.depth, nearer + thickness.parts[d])};
   }
   return least;
 }
@@ -89,12 +90,13 @@ double Freezing::time_between(int first, int last) const {
 }
 
 bool Freezing::may_freeze(const TileRecord& tile, int gap, int period) const {
+  if (planted("tile-freezes-early")) return true;
   return gap >= band_.lengths * parts_per_length && damping(tile) > 0 &&
          tile.warned == band::never && time_between(tile.busy_until, period) >= band_.wait;
 }
 
-bool Freezing::is_outrun(const TileRecord& tile, int gap, int frozen, int period) const {
-  const double needed = band_.lengths - depth_lag + damping(tile) * time_between(frozen, period);
+bool Freezing::is_outrun(int gap, double lengths_per_ms, int frozen, int period) const {
+  const double needed = band_.lengths - depth_lag + lengths_per_ms * time_between(frozen, period);
   return gap == deepest || gap >= needed * parts_per_length;
 }
 
@@ -114,7 +116,7 @@ bool Freezing::decide(int period, TileTable& tiles) {
     const auto [gap, depth] = relaxed(&tile, strides, *thickness);
     depths.emplace_back(&tile, depth);
     if (!life.awake(period)) {
-      outrun = outrun && is_outrun(tile, gap, life.freezes, period);
+      outrun = outrun && is_outrun(gap, damping(tile) * thickness->discount, life.freezes, period);
     } else if (may_freeze(tile, gap, period)) {
       life.freezes = period + 1;
     }

@@ -25,7 +25,7 @@ class Freezing {
   double damping(const TileRecord& tile) const;
   double time_between(int first, int last) const;
   bool may_freeze(const TileRecord& tile, int gap, int period) const;
-  bool is_outrun(const TileRecord& tile, int gap, int frozen, int period) const;
+  bool is_outrun(int gap, double lengths_per_ms, int frozen, int period) const;
 
   const Problem& problem_;
   const Cells& cells_;

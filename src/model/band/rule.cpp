@@ -74,7 +74,7 @@ struct BandRule::State {
         untouched(cells),
         tiles(untouched) {}
 
-  Calm calm(int period) { return {resting.at(period)[0], floor}; }
+  Calm calm(int period) { return {resting.at(period)[0], floor, period < last_stimulus}; }
 
   const Problem& problem;
   const Cells& cells;
@@ -83,6 +83,7 @@ struct BandRule::State {
   Freezing freezing;
   TileTable untouched;
   TileTable tiles;
+  int last_stimulus = 0;
   bool holds = true;
 };
 
@@ -98,8 +99,7 @@ void BandRule::start(int beat) {
   s.tiles = s.untouched;
   s.holds = true;
   s.freezing.start(s.problem.beats[beat], s.tiles);
-  for (const Stimulus& stimulus : s.problem.beats[beat].stimuli)
-    plan_for(stimulus, s.cells, s.tiles);
+  s.last_stimulus = plan_stimuli(s.problem.beats[beat], s.cells, s.tiles);
   wake_those_due(0, s.tiles);
 }
 

@@ -14,6 +14,8 @@ using Times = std::array<double, directions>;
 
 /// A grid can't follow a steeper fall than this, in screening lengths to a cell.
 constexpr double steepest = 2;
+/// Nor a greater ratio of two conductivities: a grid and its elements' means blur the fibres.
+constexpr double greatest_ratio = 10;
 
 /// The step to the next cell in each direction, in mm. Nothing diffuses along a thin axis.
 struct Steps {
@@ -36,7 +38,9 @@ struct Steps {
 /// D is a multiple of the identity plus a dyad, so Sherman and Morrison's formula inverts it.
 void lower_to_cell(Times& least, const Steps& steps,
                    const std::array<double, tissue_parameters>& tissue) {
-  const auto [sigma_l, sigma_t, x, y, z, chi, cm] = tissue;
+  const auto [given_l, given_t, x, y, z, chi, cm] = tissue;
+  const double sigma_l = std::max(given_l, given_t / greatest_ratio);
+  const double sigma_t = std::max(given_t, given_l / greatest_ratio);
   const double kept = x * x * steps.thick[0] + y * y * steps.thick[1] + z * z * steps.thick[2];
   const double excess = sigma_l - sigma_t;
   const double dyad = excess / (sigma_t * (x * x + y * y + z * z) + excess * kept);
@@ -50,6 +54,28 @@ void lower_to_cell(Times& least, const Steps& steps,
 double longest_time(const Steps& steps, const std::array<double, tissue_parameters>& tissue) {
   const auto [sigma_l, sigma_t, x, y, z, chi, cm] = tissue;
   return steps.widest * steps.widest * chi * cm / std::min(sigma_l, sigma_t);
+}
+
+double time_of(const Times& times, Index step) {
+  const std::size_t d = neighbourhood.index(step);
+  return times[std::min(d, neighbourhood.size() - 1 - d)];
+}
+
+/// A path of steps from tile to tile zigzags, and so is longer than a straight one: between two
+/// directions, by up to 1 / cos of half their angle, which strong anisotropy makes nearly 180
+/// degrees. Returns the least cos^2 between `step` and those next to it.
+double straightness(const Times& times, Index step) {
+  double least = 1;
+  neighbourhood.for_each([&](Index other) {
+    const Index turn = other - step;
+    const auto dot = [](Index a, Index b) { return a[0] * b[0] + a[1] * b[1] + a[2] * b[2]; };
+    const int shared = std::min(dot(step, step), dot(other, other));
+    if (shared == 0 || dot(step, other) != shared || other == step) return;
+    const double a = time_of(times, step);
+    const double b = time_of(times, other);
+    if (a * b > 0) least = std::min(least, (a + b - time_of(times, turn)) / (2 * std::sqrt(a * b)));
+  });
+  return std::max((1 + least) / 2, 0.0);
 }
 
 }  // namespace
@@ -83,14 +109,17 @@ Screening::Screening(const Problem& problem, const Cells& cells, const Fields& p
 }
 
 Thickness Screening::thickness(Index tile, double rate) const {
-  Thickness parts{};
-  std::ranges::transform(times_[tiles_.index(tile)], parts.begin(), [&](double time) {
-    const double squared = time * rate;
+  Thickness least;
+  const Times& times = times_[tiles_.index(tile)];
+  for (int d = 0; d < directions; ++d) {
+    const double kept = straightness(times, neighbourhood.cell(d));
+    least.discount = std::min(least.discount, std::sqrt(kept));
+    const double squared = times[d] * kept * rate;
     const double lengths = std::sqrt(squared / (1 + squared / (steepest * steepest)));
-    return static_cast<std::uint16_t>(lengths > 0 ? lengths * band::tile_side * parts_per_length
-                                                  : 0);
-  });
-  return parts;
+    least.parts[d] =
+        static_cast<std::uint16_t>(lengths > 0 ? lengths * band::tile_side * parts_per_length : 0);
+  }
+  return least;
 }
 
 double Screening::coarsest(Index tile, double rate) const {

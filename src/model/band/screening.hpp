@@ -16,7 +16,13 @@ inline constexpr int directions = 13;
 
 /// Screening lengths are counted in whole parts, so that their sums are exact.
 inline constexpr int parts_per_length = 64;
-using Thickness = std::array<std::uint16_t, directions>;
+
+struct Thickness {
+  /// In each direction. No path of them is longer than the straight one.
+  std::array<std::uint16_t, directions> parts{};
+  /// The least share of a straight path's length that is left for that.
+  double discount = 1;
+};
 
 class Screening {
  public:

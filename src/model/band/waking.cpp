@@ -7,7 +7,11 @@ namespace {
 
 /// Cells round a stimulus that wake with it. Its voltage spreads by a cell a step at first, which
 /// is faster than tiles can wake each other.
-constexpr int stimulus_margin = 40;
+constexpr int usual_margin = 48;
+/// The floor's factor and the margin while another stimulus is still to come. That one may fire
+/// cells that are near the floor, whose error then has no time to decay.
+constexpr double lowered_floor = 1e-6;
+constexpr int wider_margin = 64;
 /// The most that a cell beside a tile may be from rest when that tile wakes, in floors.
 constexpr double rim_floors = 100;
 
@@ -21,22 +25,39 @@ int squared_gap(const Box& a, const Box& b) {
   return sum;
 }
 
-}  // namespace
+bool is_ever_on(const Stimulus& stimulus) { return stimulus.first_step < stimulus.end_step; }
 
-void plan_for(const Stimulus& stimulus, const Cells& cells, TileTable& tiles) {
+int first_period(const Stimulus& stimulus) {
+  return band::period_of(std::max(stimulus.first_step, 0));
+}
+
+void plan_for(const Stimulus& stimulus, int margin, const Cells& cells, TileTable& tiles) {
   const Grid& grid = cells.grid();
-  const Box covered =
-      stimulus.bounds(grid, grid.pad(cells.owned(), stimulus_margin + band::tile_side));
-  if (covered.empty() || stimulus.first_step >= stimulus.end_step) return;
-  const Box near = band::tiles_of(grid.pad(covered, stimulus_margin));
+  const Box covered = stimulus.bounds(grid, grid.pad(cells.owned(), margin + band::tile_side));
+  if (covered.empty()) return;
+  const Box near = band::tiles_of(grid.pad(covered, margin));
   near.intersect(tiles.around).for_each([&](Index at) {
     const int gap = squared_gap(band::cells_of(at), covered);
-    if (gap > stimulus_margin * stimulus_margin) return;
+    if (gap > margin * margin) return;
     TileRecord& tile = tiles[at];
-    tile.due = std::min(tile.due, band::period_of(std::max(stimulus.first_step, 0)));
+    tile.due = std::min(tile.due, first_period(stimulus));
     if (gap > band::tile_side * band::tile_side) return;
     tile.busy_until = std::max(tile.busy_until, band::period_of(stimulus.end_step));
   });
+}
+
+}  // namespace
+
+int plan_stimuli(const Beat& beat, const Cells& cells, TileTable& tiles) {
+  int last = 0;
+  for (const Stimulus& stimulus : beat.stimuli) {
+    if (is_ever_on(stimulus)) last = std::max(last, first_period(stimulus));
+  }
+  for (const Stimulus& stimulus : beat.stimuli) {
+    const int margin = first_period(stimulus) < last ? wider_margin : usual_margin;
+    if (is_ever_on(stimulus)) plan_for(stimulus, margin, cells, tiles);
+  }
+  return last;
 }
 
 void stir(Index tile, int period, TileTable& tiles) {
@@ -48,10 +69,11 @@ void stir(Index tile, int period, TileTable& tiles) {
 
 void find_stirred(int period, const Calm& calm, const Departure& departure, const Cells& cells,
                   TileTable& tiles) {
+  const double floor = calm.floor * (calm.stimulus_to_come ? lowered_floor : 1);
   tiles.owned.for_each([&](Index at) {
     if (tiles[at].stirred != band::never || tiles.mask[at].wakes >= period) return;
     const Box own = band::cells_of(at).intersect(cells.owned());
-    if (departure(own, calm.voltage) > calm.floor) stir(at, period, tiles);
+    if (departure(own, calm.voltage) > floor) stir(at, period, tiles);
   });
 }
 

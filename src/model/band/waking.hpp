@@ -11,10 +11,12 @@ namespace adhex::model {
 struct Calm {
   double voltage;
   double floor;
+  bool stimulus_to_come;
 };
 
-/// Makes the tiles round it due when it begins, and keeps the nearest busy until it ends.
-void plan_for(const Stimulus& stimulus, const Cells& cells, TileTable& tiles);
+/// Makes the tiles round each stimulus due when it begins, and keeps the nearest busy until it
+/// ends. Returns the period in which the last one begins.
+int plan_stimuli(const Beat& beat, const Cells& cells, TileTable& tiles);
 
 /// Notes that a tile has left rest, and makes its neighbours due.
 void stir(Index tile, int period, TileTable& tiles);

@@ -318,7 +318,7 @@ struct TenTusscher {
       if (factor > 1.5 || (shapes_rest && factor < 0.45)) return std::nullopt;
     }
     if (threshold < -40 || threshold > 0) return std::nullopt;
-    CellBand band{.floor = 1e-12, .wait = 4, .lengths = 24};
+    CellBand band{.floor = 1e-12, .wait = 4, .lengths = 20};
     const bool brisk = values[ten_tusscher::g_na] >= 14 && values[ten_tusscher::k_o] <= 6;
     if (brisk) band.least_speed = 1.2;
     return band;
