@@ -45,7 +45,17 @@ std::uint64_t Band::awake_cells(int step) const {
   return count;
 }
 
+void Band::poison(int step) {
+  double* voltage = stepper_.values(model::Vector::state, 0);
+  cells_.for_each(cells_.padded(), [&](Index cell, std::size_t /*i*/) {
+    if (cells_.owned().contains(cell) && (*mask_)[band::tile_of(cell)].awake(period_of(step)))
+      return;
+    voltage[stepper_.offset(cell)] = NAN;
+  });
+}
+
 void Band::wake(int step) {
+  if (mask_ != nullptr && planted("poison-ghosts")) poison(step);
   if (!changes_at(step)) return;
   const std::span<const double> rest = rule_.value().rest(period_of(step));
   for (const Tile& tile : tiles_) {

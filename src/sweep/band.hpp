@@ -50,6 +50,8 @@ class Band {
     std::uint64_t cells;
   };
 
+  /// For tests: NaN in every ghost and every sleeper, none of which a round may use as it is.
+  void poison(int step);
   void note(std::span<const model::Sample> samples);
   double departure(const Box& cells, double rest) const;
 
