@@ -107,8 +107,10 @@ TEST(BandRule, ARestingCellThatDriftsIsTheSameInAnyOrder) {
   const Problem problem = strip("ten-tusscher");
   const LoneCell cell(problem);
   std::vector<Values> states{cell.initial_state()};
-  for (int period = 0; period < 300; ++period)
-    cell.run_period(states.emplace_back(Values(states.back())));
+  for (int period = 0; period < 300; ++period) {
+    states.push_back(states.back());
+    cell.run_period(states.back());
+  }
   EXPECT_NE(states[299], states[300]);
   RestingCell resting(problem);
   for (const int period : {70, 69, 0, 300, 128, 127, 257, 257, 64}) {
