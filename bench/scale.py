@@ -36,7 +36,7 @@ def larchmont(_: argparse.Namespace) -> None:
     for _run in range(4):
         bench()
     bench("--kind", "verify")
-    bench("--kind", "fit", "--iterations", 3)
+    bench("--kind", "fit", "--exact", "--iterations", 3)
 
 
 def weak(options: argparse.Namespace) -> None:

@@ -4,6 +4,7 @@
 #include "app/result_output.hpp"
 #include "app/session.hpp"
 #include "app/terminal.hpp"
+#include "fit/coarse_grid.hpp"
 #include "model/larchmont.hpp"
 #include "protocol/limits.hpp"
 
@@ -19,7 +20,9 @@ struct BenchOptions : SessionOptions {
   std::optional<int> save_every;
   std::string memory_per_node;
   std::string kind = "gradient";
-  int iterations = 3;
+  int iterations = fit::Settings().iterations;
+  int fields = 2;
+  bool exact = false;
   OutputOptions output;
   bool dense = false;
   bool detach = false;
@@ -59,6 +62,33 @@ Resources resources_of(const BenchOptions& options) {
   return resources;
 }
 
+/// With the defaults of a job file that has a recorded time for every cell.
+void make_fit(Job& job, const BenchOptions& options) {
+  constexpr std::array<double, 2> factors{0.3, 1 + model::planted_contrast};
+  job.fit = {.iterations = options.iterations,
+             .staged = true,
+             .automatic = true,
+             .timed_beats = 1,
+             .planted = true};
+  for (const auto& [name, guess] : model::planted_guess)
+    job.fit.unknowns.push_back({name, {name}, {factors[0] * guess, factors[1] * guess}});
+  if (options.fields == 1) job.fit.unknowns = {{fit::scale_name, {"sigma_l", "sigma_t"}, factors}};
+  model::Problem& problem = job.problem;
+  const std::size_t cells = problem.grid.box().size();
+  problem.beats[0].fit_offset = true;
+  problem.beats[0].recording = {.points = cells, .screened = true};
+  if (options.exact) return;
+  const auto value = [&](std::string_view name) {
+    return std::ranges::find(problem.parameters, name, &model::Parameter::name)->uniform.value();
+  };
+  const double diffusivity = model::planted_guess[1].second / (value("chi") * value("cm"));
+  const int stride = fit::resolving_stride(problem, diffusivity, static_cast<double>(cells));
+  if (stride == 1 || !fit::cut_for_stride(problem, stride)) return;
+  problem.blocks = formats::solid_blocks(problem);
+  const fit::Coarsening coarsening = fit::coarsening_of(problem, stride);
+  if (fit::pays(problem, coarsening)) job.fit.coarse = coarsening;
+}
+
 Job larchmont_job(const BenchOptions& options) {
   if (Box{{}, options.shape}.size() > limits::cells) {
     bad_input("--shape has more than the limit of {} cells", limits::cells);
@@ -72,11 +102,7 @@ Job larchmont_job(const BenchOptions& options) {
   if (job.kind == JobKind::forward) {
     for (model::Parameter& parameter : job.problem.parameters) parameter.differentiate = false;
   }
-  if (job.kind == JobKind::fit) {
-    job.fit.iterations = options.iterations;
-    job.fit.unknowns = {{"sigma_l", {"sigma_l"}, {0.02, 0.35}},
-                        {"sigma_t", {"sigma_t"}, {0.005, 0.35}}};
-  }
+  if (job.kind == JobKind::fit) make_fit(job, options);
   return job;
 }
 
@@ -113,6 +139,12 @@ void add_problem_options(CLI::App& command, BenchOptions& options) {
   command.add_option("--kind", options.kind, "The kind of job")
       ->check(CLI::IsMember(kinds()))
       ->capture_default_str();
+  command
+      .add_option("--fields", options.fields,
+                  "Of a fit: 1 for \"scale\", 2 for both conductivities")
+      ->check(from_one_to(2))
+      ->capture_default_str();
+  command.add_flag("--exact", options.exact, "Fit with exact gradients alone");
   command.add_option("--iterations", options.iterations, "Of a fit")
       ->check(from_one_to(limits::iterations))
       ->capture_default_str();

@@ -75,6 +75,15 @@ Table figure_table(const BenchReport& report) {
       {"receipt", describe(outcome.receipt)},
       {"moved", fmt::format("{} of ghosts, {} of saves", format_bytes(outcome.effort.ghost_bytes),
                             format_bytes(outcome.effort.saved_bytes))}};
+  if (!outcome.history.empty()) {
+    const fit::Iteration& last = outcome.history.back();
+    rows.push_back({"fit", fmt::format("{} iterations; {} evaluations, and {} on the coarse grid; "
+                                       "a residual of {:.4f} ms. {}",
+                                       last.number, last.evaluations, last.coarse_evaluations,
+                                       last.evaluated.rms, outcome.verdict)});
+  }
+  for (const auto& [name, error] : outcome.field_errors)
+    rows.push_back({name, fmt::format("{:.3f} of the first guess's error is left", error)});
   if (const auto& spent = report.download_seconds) {
     rows.push_back({"download", fmt::format("{:.3f} s", *spent)});
   }
@@ -93,6 +102,7 @@ Json report_json(const BenchReport& report) {
                {"ns_per_cell_step", figures.nanoseconds},
                {"activated_share", figures.activated},
                {"late_share", figures.late}});
+  if (report.result.job.fit.planted) json["field_errors"] = report.result.outcome.field_errors;
   if (report.download_seconds) json["download_seconds"] = *report.download_seconds;
   return json;
 }

@@ -16,6 +16,7 @@ bool in_a_pass(const Position& at) {
 
 std::string place(const Position& at) {
   if (in_a_pass(at)) return fmt::format("{} step {}", client::name_of(at.phase), at.step);
+  if (at.phase == Phase::coarse) return "the coarse grid";
   return at.phase == Phase::loading ? "the start" : "the end";
 }
 
@@ -107,11 +108,12 @@ std::string iteration_heading() {
 
 std::string iteration_row(const fit::Iteration& iteration) {
   const fit::Evaluated& found = iteration.evaluated;
-  return fmt::format("{:>5} {:>6} {:>13.6e} {:>13.6e} {:>10.4g} {:>10} {:>10.3e} {:>10.3e}",
+  return fmt::format("{:>5} {:>6} {:>13.6e} {:>13.6e} {:>10.4g} {:>10} {:>10} {:>10.3e}",
                      iteration.number, iteration.evaluations, iteration.loss, found.misfit,
                      found.rms,
                      found.held_out_rms ? fmt::format("{:.4g}", *found.held_out_rms) : "-",
-                     iteration.gradient_norm, iteration.step);
+                     iteration.has_gradient ? fmt::format("{:.3e}", iteration.gradient_norm) : "-",
+                     iteration.step);
 }
 
 JobStatus watch(client::Client& client, JobId id, const client::Submission* source) {

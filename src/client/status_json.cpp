@@ -17,6 +17,7 @@ Json or_null(const std::optional<T>& value) {
 
 /// Loading counts as the start of the forward pass, and finishing as the end of the last one.
 std::string_view pass_of(const Position& position, JobKind kind) {
+  if (position.phase == Phase::coarse) return name_of(Phase::coarse);
   const bool reverse = position.phase >= Phase::reverse && kind != JobKind::forward;
   return name_of(reverse ? Phase::reverse : Phase::forward);
 }

@@ -53,6 +53,8 @@ void add_points(std::span<const BeatState> beats, fit::Evaluated& result) {
     spread.add_square(found->spread);
     inverses += 1 / found->points;
     ++timed;
+    const double by_chance = 2 / std::sqrt(found->points);
+    result.correlation = std::max(result.correlation, found->correlation.value_or(0) - by_chance);
   }
   result.spread = spread.root().value_or(0);
   if (timed > 0) result.count = timed * timed / inverses;

@@ -88,6 +88,19 @@ class Program {
   Routine iterate(bool restored);
   Routine tell_sums(Ops ops);
   Routine commit(Ops& ops);
+  bool is_saved(const fit::Request& request) const;
+
+  // In program_coarse.cpp.
+  /// Unless the blocks have their twins.
+  void add_coarsen(Ops& ops);
+  void add_ops(const fit::Request& request, Ops& ops);
+  void add_coarse_forward(const fit::Request& request, int beat, Ops& ops) const;
+  Routine evaluate_coarse(const fit::Request& request, Ops& ops);
+
+  // In program_planted.cpp.
+  sweep::Plant plant(sweep::Plant::What what) const;
+  Routine record_planted();
+  Routine score_planted();
 
   // In program_screen.cpp.
   struct Screened {
@@ -123,6 +136,7 @@ class Program {
   SaveTracker& saves_;
   JobState state_;
   std::unique_ptr<fit::Optimiser> optimiser_;
+  std::optional<model::Problem> coarse_;  ///< While the blocks have twins.
   std::vector<BeatState> beats_;
   std::map<int, sweep::BandTotals> bands_;  ///< By beat.
   Position position_;

@@ -62,7 +62,8 @@ Routine Program::run_batch(bool reverse) {
   const std::vector<sweep::BandTotals> bands = measured.bands;
   for (int team = 0; team < now.beats; ++team) bands_[now.first + team] = bands[team];
   std::vector<Screened> screened(now.beats);
-  if (optimiser_ || std::ranges::any_of(problem_.beats, fit::sets_aside)) {
+  const bool is_fit = assignment_.job.kind == JobKind::fit;
+  if (is_fit ? optimiser_ != nullptr : std::ranges::any_of(problem_.beats, fit::sets_aside)) {
     co_await screen(now, std::max(tick, problem_.rounds()), measured, screened);
   }
 

@@ -4,6 +4,7 @@
 #include "driver/pooling.hpp"
 #include "driver/program.hpp"
 #include "driver/verdict.hpp"
+#include "fit/registers.hpp"
 
 namespace adhex::driver {
 
@@ -19,13 +20,27 @@ Routine Program::commit(Ops& ops) {
   state_.optimiser = optimiser_->state();
   sweep::Names kept = optimiser_->kept();
   std::erase_if(kept, [&](const auto& name) { return assignment_.job.inputs.contains(name); });
+  if (assignment_.job.fit.planted) kept.emplace_back(sweep::Plant::recorded_name);
   ops.emplace_back(saves_.keep(kept, point()));
+}
+
+/// A coarse evaluation is too short to wait for the save before it.
+bool Program::is_saved(const fit::Request& request) const {
+  if (request.then == Then::evaluate_coarse) return !request.anchors && saves_.kept();
+  return request.then != Then::tell_sums && request.then != Then::done;
 }
 
 Routine Program::recall_kept() {
   sweep::Recall recall;
   for (const ItemId& item : saves_.manifest().items) recall.registers.push_back(item.name);
-  Ops ops{std::move(recall)};
+  const auto is_coarse = [](const std::string& name) {
+    return name.starts_with(fit::coarse_prefix);
+  };
+  Ops ops;
+  if (std::ranges::any_of(recall.registers, is_coarse)) add_coarsen(ops);
+  ops.emplace_back(std::move(recall));
+  if (assignment_.job.fit.planted)
+    ops.emplace_back(sweep::Copy{sweep::Plant::recorded_name, model::observed_name(0)});
   sweep::Totals totals;
   co_await stage(std::move(ops), totals, saves_.first_tick());
 }
@@ -42,30 +57,35 @@ Routine Program::tell_sums(Ops ops) {
 
 /// Answers the optimiser's requests, up to the forward pass with its final fields.
 Routine Program::iterate(bool restored) {
+  Ops ops;
   for (int done = iterations_done();; restored = false) {
     if (std::exchange(done, iterations_done()) < iterations_done()) accept_screening();
     // A saved evaluation is finished first: its checkpoints are of no use to any other.
     const bool can_stop = !restored && iterations_done() > 0;
-    if (stopping_ && can_stop && optimiser_->ask().then == Then::evaluate) optimiser_->stop();
+    if (stopping_ && can_stop && optimiser_->ask().evaluates()) optimiser_->stop();
     const fit::Request request = optimiser_->ask();
-    Ops ops;
-    if (request.then != Then::tell_sums && !restored) co_await commit(ops);
-    ops.insert(ops.end(), request.ops.begin(), request.ops.end());
+    if (request.then == Then::done) co_return;
+    if (!restored && is_saved(request)) co_await commit(ops);
+    add_ops(request, ops);
     if (request.then == Then::tell_sums) {
-      co_await tell_sums(std::move(ops));
-      continue;
+      co_await tell_sums(std::exchange(ops, {}));
+    } else if (request.then == Then::evaluate_coarse) {
+      co_await evaluate_coarse(request, ops);
+    } else {
+      co_await evaluate(std::exchange(ops, {}), request.then == Then::evaluate);
+      if (request.then == Then::finish) co_return;
+      optimiser_->tell(pooled(beats_));
     }
-    co_await evaluate(std::move(ops), request.then == Then::evaluate);
-    if (request.then == Then::finish) co_return;
-    optimiser_->tell(pooled(beats_));
   }
 }
 
 Routine Program::fit() {
-  optimiser_ = fit::make_optimiser(assignment_.job.fit, state_.optimiser);
   const bool restored = !state_.optimiser.empty();
+  if (assignment_.job.fit.planted && !restored) co_await record_planted();
+  optimiser_ = fit::make_optimiser(assignment_.job.fit, state_.optimiser);
   if (restored) co_await recall_kept();
   co_await iterate(restored);
+  if (assignment_.job.fit.planted) co_await score_planted();
   outcome_.history = optimiser_->history();
   std::vector<BeatOutcome> beats;
   for (const BeatState& beat : beats_) beats.push_back(beat.outcome);

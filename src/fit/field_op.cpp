@@ -1,5 +1,8 @@
 #include "fit/field_op.hpp"
 
+#include <algorithm>
+#include <functional>
+
 #include "base/numerics.hpp"
 #include "fit/fibre.hpp"
 #include "fit/memory.hpp"
@@ -218,6 +221,24 @@ class Block {
     return {};
   }
 
+  Sums operator()(const Displace& op) {
+    const Range range(op.unknown);
+    Values levels = first_levels(op.unknown, op.unknown.name);
+    const Values& changes = read(op.by);
+    for (std::size_t i = 0; i < count_; ++i)
+      levels[i] = range.nearest_level(levels[i] + changes[i]);
+    registers_[level_name(op.unknown.name)] = std::move(levels);
+    registers_.erase(op.by);
+    return {};
+  }
+
+  Sums operator()(const Appraise& op) {
+    const auto on_bound = std::ranges::count_if(
+        read(level_name(op.unknown.name)), std::bind_front(&Range::on_bound, Range(op.unknown)));
+    return {regularise(op.term, cells_, take_padded(op)).value,
+            ExactSum(static_cast<double>(on_bound))};
+  }
+
  private:
   /// A component's levels at the start of the fit.
   Values first_levels(const Unknown& unknown, const std::string& component) const {
@@ -293,6 +314,7 @@ class Block {
 std::vector<std::string> reads_ghosts_of(const FieldOp& op) {
   if (std::holds_alternative<Sweep>(op)) return {solution_name};
   if (const auto* stiffen = std::get_if<Stiffen>(&op)) return level_names(stiffen->unknown);
+  if (const auto* appraise = std::get_if<Appraise>(&op)) return level_names(appraise->unknown);
   const auto* differentiate = std::get_if<Differentiate>(&op);
   if (differentiate == nullptr || differentiate->term.cell_weight <= 0) return {};
   const Unknown& unknown = differentiate->unknown;

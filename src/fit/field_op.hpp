@@ -216,10 +216,24 @@ struct TurnTargets {
   ADHEX_FIELDS(of)
 };
 
-using FieldOp =
-    std::variant<Drop, Copy, Start, SumRegions, FillRegions, Expand, Differentiate, Record,
-                 Products, Move, SumPlaces, Deviate, Chain, Pose, Stiffen, SetBlur, Sweep,
-                 StepProducts, SumTorque, Rotate, CountCrossed, TurnLevels, TurnTargets>;
+/// Writes the levels of the first guess plus the register `by`, within the bounds, and drops that.
+struct Displace {
+  Unknown unknown;
+  std::string by;
+  ADHEX_FIELDS(unknown, by)
+};
+
+/// Sums the regulariser of an unknown that is no fibre, and its cells on a bound.
+struct Appraise {
+  Unknown unknown;
+  Term term;
+  ADHEX_FIELDS(unknown, term)
+};
+
+using FieldOp = std::variant<Drop, Copy, Start, SumRegions, FillRegions, Expand, Differentiate,
+                             Record, Products, Move, SumPlaces, Deviate, Chain, Pose, Stiffen,
+                             SetBlur, Sweep, StepProducts, SumTorque, Rotate, CountCrossed,
+                             TurnLevels, TurnTargets, Displace, Appraise>;
 
 /// The registers whose ghosts the op reads.
 std::vector<std::string> reads_ghosts_of(const FieldOp& op);

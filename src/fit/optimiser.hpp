@@ -28,8 +28,10 @@ struct Evaluated {
   std::optional<double> misfit_as_before;
   double count = 0;   ///< How many recorded points of equal weight the fitted ones are worth.
   double spread = 0;  ///< The deviation of their times, in ms.
+  /// The greatest of any beat between its residuals and their neighbours', beyond chance.
+  double correlation = 0;
   ADHEX_FIELDS(misfit, rms, held_out_rms, unreached, trace_rms, held_out_trace_rms,
-               misfit_as_before, count, spread)
+               misfit_as_before, count, spread, correlation)
 };
 
 /// One line of a fit's history. Iteration 0 is the first guess.
@@ -42,7 +44,10 @@ struct Iteration {
   double step = 0;
   double weight = 0;    ///< The regulariser's, on the first unknown that is no fibre, if any.
   double on_bound = 0;  ///< The share of cells, for the unknown that has most.
-  ADHEX_FIELDS(number, evaluations, loss, evaluated, gradient_norm, step, weight, on_bound)
+  int coarse_evaluations = 0;  ///< So far. They are not among `evaluations`.
+  bool has_gradient = true;    ///< If not, only a forward run judged it.
+  ADHEX_FIELDS(number, evaluations, loss, evaluated, gradient_norm, step, weight, on_bound,
+               coarse_evaluations, has_gradient)
 };
 
 struct Request {
@@ -53,14 +58,31 @@ struct Request {
     evaluate,
     /// The ops have written each target's register, and that is the result.
     finish,
+    run,   ///< As `evaluate`, but with no gradient.
+    done,  ///< The last run is the result.
+    /// As `evaluate`, on the coarse grid. Tell only its misfit, and as the count the share of the
+    /// recordings' weight that it has.
+    evaluate_coarse,
   };
   std::vector<FieldOp> ops;
   Then then = Then::tell_sums;
+  /// Before the ops: these on the coarse grid, and then the interpolation of its registers of these
+  /// names to the job's.
+  std::vector<FieldOp> coarse_ops;
+  std::vector<std::string> prolonged;
+  /// For `evaluate_coarse`: whose recordings it uses, and whether it first makes them from the last
+  /// run. Nothing can be restored to a request that does.
+  int pass = 0;
+  bool anchors = false;
+
+  bool evaluates() const {
+    return then == Then::evaluate || then == Then::run || then == Then::evaluate_coarse;
+  }
 };
 
 /// Deterministic: equal answers give equal requests.
 ///
-/// Whenever ask() says `evaluate` or `finish`, state() and the registers in kept() are all that is
+/// Whenever ask() evaluates or says `finish`, state() and the registers in kept() are all that is
 /// needed to go on, beside the job's inputs: a restored optimiser asks the same request again. A
 /// kept register is never written again, so each has a name of its own, such as "point.sigma_l.17".
 class Optimiser {

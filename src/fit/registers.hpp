@@ -32,6 +32,16 @@ inline std::string step_name(const std::string& component, int evaluation) {
   return "step." + component + "." + std::to_string(evaluation);
 }
 
+/// The levels that a descent begins at, if not those of the first guess.
+inline std::string start_name(const std::string& component) { return "start." + component; }
+
+/// Among kept registers, it stands before those of the coarse grid.
+inline const std::string coarse_prefix = "coarse.";
+/// The kept copy of a coarse grid's recording or weights, as they were anchored after a pass.
+inline std::string anchored_name(const std::string& input, int pass) {
+  return input + "." + std::to_string(pass);
+}
+
 inline const Values& read_register(const Fields& registers, const std::string& name) {
   const auto found = registers.find(name);
   if (found == registers.end()) bad_input("the fit lacks the field \"{}\"", name);

@@ -24,11 +24,12 @@ struct Comparison {
   std::vector<Neighbours> neighbours;  ///< Of those that are kept, or empty if they are too few.
   std::vector<std::pair<Residual, double>> odd;  ///< Each with its oddness.
 
-  Comparison(Residuals points, bool rejects) : kept(std::move(points)) {
+  Comparison(Residuals points, bool rejects, const std::optional<Point>& spacing)
+      : kept(std::move(points)) {
     for (int round = 0; kept.size() >= fewest_screened; ++round) {
       std::vector<Point> positions;
       for (const Residual& point : kept) positions.push_back(point.position);
-      neighbours = nearest_neighbours(positions);
+      neighbours = nearest_neighbours(positions, spacing);
       if (!rejects || round == most_rounds || !reject(oddness(kept, neighbours, round == 0)))
         return;
     }
@@ -37,6 +38,7 @@ struct Comparison {
 
   /// Whether any point went.
   bool reject(const std::vector<double>& oddness) {
+    if (std::ranges::none_of(oddness, [](double one) { return one > 1; })) return false;
     Residuals left;
     for (std::size_t i = 0; i < kept.size(); ++i) {
       if (oddness[i] > 1) {
@@ -46,7 +48,7 @@ struct Comparison {
       }
     }
     kept = std::move(left);
-    return kept.size() < oddness.size();
+    return true;
   }
 
   /// The mean residual of a kept point's neighbours.
@@ -73,21 +75,21 @@ std::size_t most_set_aside(const model::Problem& problem) { return 32768 / probl
 
 // A point that no front reached has no residual to compare. Held-out points are screened too, or
 // their score would be that of the wrong annotations, but they have no say in what is fitted.
-void Screening::screen(Residuals points, bool rejects) {
+void Screening::screen(Residuals points, bool rejects, const std::optional<Point>& spacing) {
   std::erase_if(points, [](const Residual& point) { return point.weight == 0; });
-  model::join_pixels(points);
+  if (!spacing) model::join_pixels(points);
   for (const Residual& point : points) {
     if (!point.reached && !point.held_out) measure(point, std::nullopt);
   }
   std::erase_if(points, [](const Residual& point) { return !point.reached; });
   if (rejects && std::ranges::any_of(points, &Residual::held_out)) {
-    const Comparison all(points, true);
+    const Comparison all(points, true, spacing);
     for (const auto& [point, oddness] : all.odd) {
       if (point.held_out) suspect(point, oddness);
     }
   }
   std::erase_if(points, [](const Residual& point) { return point.held_out; });
-  const Comparison fitted(std::move(points), rejects);
+  const Comparison fitted(std::move(points), rejects, spacing);
   for (const auto& [point, oddness] : fitted.odd) suspect(point, oddness);
   for (std::size_t i = 0; i < fitted.kept.size(); ++i) measure(fitted.kept[i], fitted.around(i));
   if (!fitted.neighbours.empty()) measure_sizes(fitted.kept);

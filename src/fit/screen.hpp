@@ -57,7 +57,9 @@ class Screening {
   explicit Screening(std::size_t most_set_aside) : most_(most_set_aside) {}
 
   /// Screens these points against each other. Unless it `rejects`, it only measures them.
-  void screen(std::vector<model::Residual> points, bool rejects);
+  /// `spacing` is as for nearest_neighbours().
+  void screen(std::vector<model::Residual> points, bool rejects,
+              const std::optional<Point>& spacing = {});
   /// Keeps them for screen_gathered().
   void gather(std::span<const model::Residual> points);
   void screen_gathered(bool rejects) { screen(std::exchange(gathered_, {}), rejects); }

@@ -42,13 +42,11 @@ double slight_gain(double loss) {
   return settled_gain_in_noise * std::max(loss, least_noise * least_noise / 2);
 }
 
-/// With the recordings and the weights of the last accepted iteration.
-double loss_as_before(const Trial& trial) {
-  return trial.evaluated.misfit_as_before.value_or(trial.evaluated.misfit) +
-         trial.penalty_as_before;
-}
-
 }  // namespace
+
+std::string reached_limit(int iterations) {
+  return fmt::format("Reached the limit of {} iterations.", iterations);
+}
 
 Search::Search(const Settings& settings)
     : iterations_(settings.iterations),
@@ -69,11 +67,12 @@ Search::Next Search::judge(const Trial& trial, const Settings& settings) {
   if (history_.empty() && !finite) {
     refuse("the first guess gives a loss or a gradient that is not finite");
   }
-  if (history_.empty() || (finite && is_better(trial, loss_as_before(trial)))) {
+  if (history_.empty() || (finite && is_better(trial, trial.loss_as_before()))) {
     return accept(trial, iteration, settings);
   }
+  if (renewing_) return finish("Stopped: the loss is not finite.");
   if (turning_) return descend();
-  if (!lifting()) return shorten(trial, loss_as_before(trial), settings);
+  if (!lifting()) return shorten(trial, trial.loss_as_before(), settings);
   if (lift_further(trial)) return Next::evaluate;
   return before_lift_ ? go_on(Trial(*before_lift_), settings) : descend();
 }
@@ -82,6 +81,7 @@ Search::Next Search::judge(const Trial& trial, const Settings& settings) {
 bool Search::is_better(const Trial& trial, double loss) const {
   const double before = history_.back().evaluated.unreached;
   const double now = trial.evaluated.unreached;
+  if (renewing_) return true;
   if (turning_) return now <= before + lift_above;
   if (lifting() && (whole_ || length_ < 0)) {
     if (now >= before) return false;
@@ -92,23 +92,21 @@ bool Search::is_better(const Trial& trial, double loss) const {
 
 Search::Next Search::accept(const Trial& trial, Iteration iteration, const Settings& settings) {
   const bool may_lift = liftable_ && (history_.empty() || (lifting() && length_ > 0));
-  const double gain = history_.empty() ? 0 : history_.back().loss - loss_as_before(trial);
+  const double gain = history_.empty() ? 0 : history_.back().loss - trial.loss_as_before();
   const Evaluated& found = trial.evaluated;
   const double screened = std::abs(found.misfit - found.misfit_as_before.value_or(found.misfit));
   curvature_.add(evaluations_ - 1, trial.record, screened > std::abs(gain));
   if (lifting() || turning_) {
     curvature_.forget();
     gains_.clear();
-  } else if (!history_.empty() && !whole_) {
+  } else if (!history_.empty() && !whole_ && !renewing_) {
     gains_.push_back(gain);
     if (gains_.size() > settling_iterations) gains_.erase(gains_.begin());
   }
   history_.push_back(iteration);
   clear_move();
   if (settings.automatic && has_settled(settings)) return converge();
-  if (iteration.number >= iterations_) {
-    return finish(fmt::format("Reached the limit of {} iterations.", iterations_));
-  }
+  if (iteration.number >= iterations_) return finish(reached_limit(iterations_));
   if (may_lift && found.unreached > lift_above) {
     direction_.lift = std::numbers::ln2;
     before_lift_ = trial;
@@ -190,7 +188,7 @@ void Search::clear_move() {
   before_lift_.reset();
   shift_.reset();
   step_.reset();
-  turning_ = false;
+  turning_ = renewing_ = false;
   length_ = 1;
   rejected_ = 0;
 }
@@ -218,13 +216,22 @@ void Search::add_move(const Settings& settings, const Memory& memory,
 // Single cells of nearly isotropic tissue cross by chance, and whole fields do not.
 double Search::crossed_above() const { return whole_ ? 1.03 : 1.1; }
 
+void Search::renew(int iterations) {
+  iterations_ = static_cast<int>(history_.size()) + iterations;
+  renewing_ = true;
+  converged_ = false;
+  reason_.clear();
+  gains_.clear();
+  whole_.reset();
+}
+
 void Search::stop() {
-  if (reason_.empty()) finish("Stopped on request.");
+  if (reason_.empty()) finish(stopped_on_request);
 }
 
 Search::Next Search::converge() {
   converged_ = true;
-  return finish("Converged: the loss has stopped falling.");
+  return finish(stopped_falling);
 }
 
 Search::Next Search::finish(std::string reason) {

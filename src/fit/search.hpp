@@ -18,6 +18,10 @@
 
 namespace adhex::fit {
 
+inline const char* const stopped_falling = "Converged: the loss has stopped falling.";
+inline const char* const stopped_on_request = "Stopped on request.";
+std::string reached_limit(int iterations);
+
 class Search {
  public:
   enum class Next : std::uint8_t {
@@ -33,6 +37,8 @@ class Search {
   /// If `preconditioned`, the direction's by_y stands for step registers.
   void aim(Direction direction, bool preconditioned);
   void stop();
+  /// See Descent::renew(). The move in hand is then none, and is accepted whatever its loss.
+  void renew(int iterations);
 
   /// How many have been judged, which is also the number of the one in hand.
   int evaluations() const { return evaluations_; }
@@ -78,11 +84,12 @@ class Search {
   int turns_ = 0;
   Values gains_;  ///< Of the last steps of descent, each on the objective that it began with.
   bool converged_ = false;
+  bool renewing_ = false;
 
  public:
   ADHEX_FIELDS(iterations_, evaluations_, rejected_, curvature_, direction_, length_, history_,
                reason_, liftable_, whole_, before_lift_, shift_, step_, turning_, turns_, gains_,
-               converged_)
+               converged_, renewing_)
 };
 
 }  // namespace adhex::fit

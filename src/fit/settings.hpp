@@ -7,7 +7,7 @@
 #include <string>
 #include <vector>
 
-#include "base/fields.hpp"
+#include "grid/box.hpp"
 
 namespace adhex::fit {
 
@@ -40,6 +40,14 @@ inline constexpr std::array<double, 2> fibre_bounds{-1, 1};
 
 enum class Regulariser : std::uint8_t { smoothness, total_variation };
 
+/// See coarse_grid.hpp.
+struct Coarsening {
+  Index stride{1, 1, 1};
+  double dt = 0;
+  int round_steps = 1;
+  ADHEX_FIELDS(stride, dt, round_steps)
+};
+
 struct Settings {
   std::vector<Unknown> unknowns;
   int iterations = 50;
@@ -55,13 +63,19 @@ struct Settings {
   /// Whether the weights come from the data, and every unknown but a fibre takes sharp total
   /// variation. See objective.hpp.
   bool automatic = false;
-  int timed_beats = 0;          ///< Those with recorded times. Set if `staged`.
-  double blur = 0;              ///< The deviation of the Gaussian that smooths changes, in mm.
-  std::optional<double> noise;  ///< Of the recorded times, in ms, if the user knows it.
+  int timed_beats = 0;               ///< Those with recorded times. Set if `staged`.
+  double blur = 0;                   ///< The deviation of the Gaussian that smooths changes, in mm.
+  std::optional<double> noise;       ///< Of the recorded times, in ms, if the user knows it.
+  std::optional<Coarsening> coarse;  ///< If set, most steps are taken there. See two_grids.hpp.
+  /// Whether the nodes first record the Larchmont run's planted fields, and score the result.
+  bool planted = false;
   ADHEX_FIELDS(unknowns, iterations, regulariser, weight, regions, fibre_weight, staged, automatic,
-               timed_beats, blur, noise)
+               timed_beats, blur, noise, coarse, planted)
   /// As for a Beat.
-  std::uint32_t unwritten_fields() const { return staged || noise ? 0 : (fibre_weight ? 5 : 6); }
+  std::uint32_t unwritten_fields() const {
+    if (coarse || planted) return 0;
+    return staged || noise ? 2 : (fibre_weight ? 7 : 8);
+  }
 };
 
 /// A fit's inputs hold each target's first guess under this name, always as a field.

@@ -19,6 +19,11 @@ struct Trial {
   Whole whole;
   ADHEX_FIELDS(evaluated, penalty, penalty_as_before, weight, on_bound, crossed, record, whole)
 
+  /// With the recordings and the weights of the last accepted iteration.
+  double loss_as_before() const {
+    return evaluated.misfit_as_before.value_or(evaluated.misfit) + penalty_as_before;
+  }
+
   /// Takes the sum of a Differentiate off the front. `before` is the last accepted iteration's.
   void take_penalty(const Unknown& unknown, const Objective& objective, const Evaluated& before,
                     std::span<const double>& sums);

@@ -97,6 +97,8 @@ struct FitSpec {
   bool quadratic = false;  ///< Whether the file names the regulariser "smoothness".
   /// Whether it continues a fit from before weights came from the data, on that fit's objective.
   bool first_defaults = false;
+  /// The coarse grid's stride: 1 for none. Without one, the widest that pays.
+  std::optional<int> stride;
   std::optional<FieldSpec> regions;
   double held_out = 0;
   model::Recording recording{.screened = true};  ///< What all beats' have in common.

@@ -203,4 +203,28 @@ Fields larchmont_inputs(const Problem& problem, const Cells& cells, std::uint64_
   return inputs;
 }
 
+Fields planted_fields(const Cells& cells, std::uint64_t seed, bool one_factor) {
+  Fields fields;
+  for (const auto& field : planted_guess) {
+    const Pattern pattern(cells.owned(), mix(seed + 3 + (one_factor ? 0 : fields.size())));
+    Values& values = fields[field.first];
+    cells.for_each(cells.owned(), [&](Index cell, std::size_t /*i*/) {
+      values.push_back(field.second * (1 + planted_contrast * (2 * pattern(cell) - 1)));
+    });
+  }
+  return fields;
+}
+
+// The sum of twelve uniform numbers is nearly normal, and needs no logarithm or sine.
+Values with_noise(Values times, const Cells& cells, std::uint64_t seed) {
+  constexpr double noise = 0.2;  // ms
+  constexpr int terms = 12;
+  cells.for_each(cells.owned(), [&](Index cell, std::size_t i) {
+    const std::uint64_t first = terms * cells.grid().global_index(cell);
+    for (int term = 0; term < terms; ++term)
+      times[i] += noise / 2 * seeded_uniform(mix(seed + 5), first + term);
+  });
+  return times;
+}
+
 }  // namespace adhex::model

@@ -25,4 +25,16 @@ Problem larchmont_problem(Index shape, int steps, std::uint64_t seed);
 /// conductivities are at most 0.35 S/m, and also serve as a fit's first guesses.
 Fields larchmont_inputs(const Problem& problem, const Cells& cells, std::uint64_t seed);
 
+/// A fit to planted fields starts from these conductivities, in S/m. The planted ones are within
+/// planted_contrast of them.
+inline constexpr std::array<std::pair<const char*, double>, 2> planted_guess{
+    {{"sigma_l", 0.28}, {"sigma_t", 0.07}}};
+inline constexpr double planted_contrast = 0.25;
+
+/// Owned vectors of the planted conductivities. Each has a smooth pattern of its own, or with
+/// `one_factor` both have the same.
+Fields planted_fields(const Cells& cells, std::uint64_t seed, bool one_factor);
+/// Adds a recording's noise, of 0.2 ms, to an owned vector of times.
+Values with_noise(Values times, const Cells& cells, std::uint64_t seed);
+
 }  // namespace adhex::model

@@ -179,16 +179,23 @@ struct Problem {
   /// Whether an earlier release settled it. BlockInfo::stored is then by that release's layout, and
   /// serves only to plan memory.
   bool upgraded = false;
+  /// If not 0, blocks are cut at multiples of it: see fit/coarse_grid.hpp.
+  int granule = 0;
   ADHEX_FIELDS(grid, block_counts, round_steps, dt, steps, model, model_version, parameters, beats,
-               blocks, repeats, sleeps, upgraded)
-  std::uint32_t unwritten_fields() const { return upgraded ? 0 : sleeps ? 1 : repeats ? 2 : 3; }
+               blocks, repeats, sleeps, upgraded, granule)
+  std::uint32_t unwritten_fields() const {
+    if (granule != 0) return 0;
+    return upgraded ? 1 : sleeps ? 2 : repeats ? 3 : 4;
+  }
 
   /// For the codec. A problem with many receivers or long wavelets is written with each distinct
   /// list only once. Nothing for any other.
   std::optional<Problem> folded() const;
   void unfold();
 
-  Partition partition() const { return {grid, block_counts, sleeps ? band::tile_side : 1}; }
+  Partition partition() const {
+    return {grid, block_counts, granule != 0 ? granule : sleeps ? band::tile_side : 1};
+  }
   int rounds() const { return (steps + round_steps - 1) / round_steps; }
 };
 

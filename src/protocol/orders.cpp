@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/codec.hpp"
+#include "model/larchmont.hpp"
 
 namespace adhex {
 
@@ -52,6 +53,9 @@ sweep::Load load_op(const Job& job) {
     if (job.kind == JobKind::verify && parameter.differentiate && parameter.uniform) {
       load.constants[parameter.name] = *parameter.uniform;
     }
+  }
+  for (const auto& [name, value] : model::planted_guess) {
+    if (job.fit.planted) load.constants[fit::guess_name(name)] = value;
   }
   return load;
 }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -12,7 +13,8 @@
 
 namespace adhex {
 
-enum class Phase : std::uint8_t { loading, forward, reverse, finishing };
+/// `coarse` is all that a fit does on its coarse grid, before the evaluation.
+enum class Phase : std::uint8_t { loading, forward, reverse, finishing, coarse };
 
 /// A place in a job.
 struct Position {
@@ -142,9 +144,11 @@ struct Outcome {
   std::uint32_t nodes = 0;
   std::uint32_t threads = 0;
   std::uint32_t dense_reruns = 0;  ///< Of beats, in all evaluations: see BeatOutcome.
+  /// In a fit to planted fields, each one's error as a share of the first guess's.
+  std::map<std::string, double> field_errors;
   ADHEX_FIELDS(loss, misfit, beats, digest, manifest, outputs, saved, seconds, load_seconds,
                receipt, effort, recoveries, history, verdict, checks, computed_cells, nodes,
-               threads, dense_reruns)
+               threads, dense_reruns, field_errors)
 
   /// The mean of the beats'.
   double computed_share() const;

@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "base/codec.hpp"
+#include "fit/coarse_grid.hpp"
 #include "model/band/premises.hpp"
 #include "model/equation.hpp"
 #include "model/larchmont.hpp"
@@ -41,6 +42,13 @@ void validate_grid(const model::Problem& problem) {
   within("the number of steps", problem.steps, 1, limits::steps);
   within("the number of steps in a round", problem.round_steps, 1, limits::round_steps);
   positive("dt", problem.dt);
+  within("the blocks' granule", problem.granule, 0, fit::widest_stride * band::tile_side);
+  if (problem.sleeps && problem.granule % band::tile_side != 0)
+    bad_input("the blocks are not cut between tiles");
+  for (int axis = 0; axis < 3; ++axis) {
+    if (problem.granule > 1 && problem.grid.periodic[axis] && !problem.grid.thin(axis))
+      bad_input("the blocks of a periodic grid have no granule");
+  }
 }
 
 void validate_blocks(const model::Problem& problem, const model::EquationInfo& equation) {
@@ -196,6 +204,10 @@ void validate_fit(const Job& job) {
   if (!std::ranges::is_permutation(targets, differentiated)) {
     bad_input("a fit's unknowns must move each differentiated parameter once");
   }
+  if (!job.fit.coarse) return;
+  if (!may_coarsen(job.problem, job.fit) || !suits_coarse_grid(job.problem, job.fit))
+    bad_input("this fit can have no coarse grid");
+  validate(job.problem, *job.fit.coarse);
 }
 
 }  // namespace
@@ -210,6 +222,8 @@ void validate(const Job& job) {
   if (job.larchmont_seed && job.problem.model != model::larchmont_model) {
     bad_input("the Larchmont run's inputs do not suit the model {}", job.problem.model);
   }
+  if (job.fit.planted && !(job.larchmont_seed && job.kind == JobKind::fit))
+    bad_input("only a fit of the Larchmont run has planted fields");
   within("the length of the job's name", job.label.size(), std::size_t{0}, limits::name_length);
   within("save_every", job.resources.save_every.value_or(0), 0, limits::steps);
   validate_grid(job.problem);

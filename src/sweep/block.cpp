@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
-#include "fit/optimiser.hpp"
+#include "fit/registers.hpp"
 #include "model/larchmont.hpp"
 
 namespace adhex::sweep {
@@ -25,6 +25,8 @@ Block::Block(std::shared_ptr<const model::Problem> problem, std::size_t index)
     : problem_(std::move(problem)),
       info_(problem_->blocks[original_of(*problem_, index)]),
       equation_(exact_equation(*problem_)),
+      own_context_(std::make_unique<Context>()),
+      context_(*own_context_),
       team_chain_(*problem_, info_.id, context_) {
   context_.team.number = team_of(*problem_, index);
 }
@@ -38,6 +40,7 @@ void Block::reset() {
   context_.port.start({});
   context_.spent = {};
   team_chain_.reset();
+  twin_.reset();
   time_loss_.reset();
   trace_loss_.reset();
   std::erase_if(registers_, [&](const auto& entry) { return !inputs_.contains(entry.first); });
@@ -45,10 +48,19 @@ void Block::reset() {
 }
 
 Routine Block::run_all(std::shared_ptr<const std::vector<Op>> ops) {
+  on_twin_ = false;
   for (const Op& op : *ops) {
-    Routine routine = std::visit([this](const auto& known) { return run(known); }, op);
+    Block& block = on_twin_ && !std::holds_alternative<OnGrid>(op) ? *twin_ : *this;
+    Routine routine = std::visit([&block](const auto& known) { return block.run(known); }, op);
     co_await routine;
+    if (&block != this) add_sums(std::exchange(block.totals_, {}).sums);
   }
+}
+
+std::pair<Block&, std::string> Block::holder_of(const std::string& kept) {
+  if (!kept.starts_with(fit::coarse_prefix)) return {*this, kept};
+  ADHEX_CHECK(twin_ != nullptr);
+  return {*twin_, kept.substr(fit::coarse_prefix.size())};
 }
 
 const Values& Block::get(const std::string& name) const {
@@ -71,14 +83,18 @@ Routine Block::pad(std::string name, const Values& owned, Fields& padded) {
   co_await ghosts_->fill(name, values);
 }
 
-void Block::build(const Bytes& mask) {
-  const model::EquationInfo& equation = equation_.info();
-  cells_.emplace(problem_->grid, problem_->partition().box(info_.id),
-                 equation.radius * problem_->round_steps, mask);
+void Block::check_cells() const {
   if (cells_->owned_count() != info_.cells || cells_->padded_count() != info_.padded ||
       (!problem_->upgraded && equation_.stored_cells(*cells_) != info_.stored)) {
     bad_input("block {} does not have the cells that the job says", info_.id);
   }
+}
+
+void Block::build(const Bytes& mask) {
+  const model::EquationInfo& equation = equation_.info();
+  cells_.emplace(problem_->grid, problem_->partition().box(info_.id),
+                 equation.radius * problem_->round_steps, mask);
+  if (own_context_) check_cells();
   stepper_ = equation_.stepper(*problem_, *cells_);
   band_.emplace(*problem_, *cells_, *stepper_);
   ghosts_.emplace(*problem_, info_.id, *cells_, equation, *stepper_, *band_, context_);
@@ -126,15 +142,18 @@ Routine Block::run(const Recall& op) {
   Fetch fetch{.names = op.registers};
   co_await context_.port.ask(&fetch);
   for (std::size_t i = 0; i < op.registers.size(); ++i) {
-    registers_[op.registers[i]] = fetch.pieces[i].to_vector<double>();
+    const auto [holder, name] = holder_of(op.registers[i]);
+    holder.registers_[name] = fetch.pieces[i].to_vector<double>();
   }
 }
 
 Routine Block::run(const Keep& op) {
   Save save{op.save, true};
   context_.timed(&Spent::saving, [&] {
-    for (const auto& name : op.registers)
-      save.pieces.push_back({op.save, name, Bytes::adopt(get(name))});
+    for (const auto& kept : op.registers) {
+      const auto [holder, name] = holder_of(kept);
+      save.pieces.push_back({op.save, kept, Bytes::adopt(holder.get(name))});
+    }
   });
   co_await context_.port.ask(&save);
 }
@@ -224,7 +243,10 @@ Routine Block::run(const Reverse& op) {
   }
 }
 
+// A twin is made anew in each epoch, so its exchanges are checked but not counted.
 Routine Block::run(const Settle& op) {
+  const Settle uncounted{false};
+  if (twin_) co_await twin_->run(uncounted);
   const halo::Ledger ledger = std::exchange(ghosts_->ledger(), {});
   if (!ledger.balanced()) {
     throw halo::Unsound(fmt::format("the ledger of block {} does not balance", info_.id));

@@ -6,6 +6,7 @@
 #include <optional>
 #include <set>
 
+#include "fit/transfer.hpp"
 #include "model/loss.hpp"
 #include "model/readout.hpp"
 #include "sweep/passes.hpp"
@@ -19,7 +20,9 @@ class Block {
   Block(std::shared_ptr<const model::Problem> problem, std::size_t index);
   Block(const Block&) = delete;
   Block& operator=(const Block&) = delete;
-  ~Block() { context_.port.start({}); }
+  ~Block() {
+    if (own_context_) context_.port.start({});
+  }
 
   void start(std::shared_ptr<const std::vector<Op>> ops);
 
@@ -59,8 +62,25 @@ class Block {
   Routine run(const Copy& op);
   Routine run(const Compare& op);
   Routine run(const TestExchange& op);
+  // In block_planted.cpp.
+  Routine run(const Plant& op);
+  // In block_coarse.cpp.
+  /// The coarse twin of `fine`.
+  Block(model::Problem coarse, Block& fine, const Bytes& mask);
+  Routine run(const Coarsen& op);
+  Routine run(const OnGrid& op);
+  Routine run(const Prolong& op);
+  Routine run(const Anchor& op);
+  Routine restrict(std::string name, const Values& owned, Values& coarse);
+  Routine find_coarse_mask(model::Problem coarse, Bytes& mask);
+  Routine coarsen_inputs();
+  Routine coarsen_fibres();
+  Routine pull_on_cells(const Anchor& op, double offset, Values& pull);
 
   void build(const Bytes& mask);
+  void check_cells() const;
+  /// The block or its twin, and its own name for a kept register.
+  std::pair<Block&, std::string> holder_of(const std::string& kept);
   void check_size(const std::string& input, const Values& values) const;
   const Values& get(const std::string& name) const;
   void put(const std::string& name, Values values, bool adds);
@@ -74,7 +94,8 @@ class Block {
   std::shared_ptr<const model::Problem> problem_;
   model::BlockInfo info_;
   const model::Equation& equation_;
-  Context context_;
+  std::unique_ptr<Context> own_context_;  ///< A twin has none.
+  Context& context_;
   TeamChain team_chain_;
   Totals totals_;
   Fields registers_;
@@ -90,6 +111,10 @@ class Block {
   std::optional<model::TimeLoss> time_loss_;
   std::optional<model::TraceLoss> trace_loss_;
   Fields padded_times_;
+
+  std::unique_ptr<Block> twin_;
+  std::optional<fit::Transfer> transfer_;
+  bool on_twin_ = false;
 };
 
 }  // namespace adhex::sweep

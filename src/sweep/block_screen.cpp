@@ -18,6 +18,13 @@ Partition tiles_of(const Box& owned) {
 /// At the block's cell that is nearest to each point.
 void note_conductivity(const model::Problem& problem, const Cells& cells, const Fields& registers,
                        std::vector<model::Residual>& points) {
+  double uniform = 1;
+  std::vector<const Values*> fields;
+  for (const model::Parameter& parameter : problem.parameters) {
+    if (parameter.name != "sigma_l" && parameter.name != "sigma_t") continue;
+    uniform *= std::sqrt(parameter.uniform.value_or(1));
+    if (!parameter.uniform) fields.push_back(&registers.at(parameter.name));
+  }
   const Grid& grid = cells.grid();
   for (model::Residual& point : points) {
     Index cell;
@@ -27,13 +34,9 @@ void note_conductivity(const model::Problem& problem, const Cells& cells, const 
                               cells.owned().hi[axis] - 1);
     }
     if (!cells.simulated(cell)) continue;
-    point.conductivity = 1;
-    for (const model::Parameter& parameter : problem.parameters) {
-      if (parameter.name != "sigma_l" && parameter.name != "sigma_t") continue;
-      point.conductivity *=
-          std::sqrt(parameter.uniform ? *parameter.uniform
-                                      : registers.at(parameter.name)[cells.owned_index(cell)]);
-    }
+    const std::size_t i = cells.owned_index(cell);
+    point.conductivity = uniform;
+    for (const Values* field : fields) point.conductivity *= std::sqrt((*field)[i]);
   }
 }
 
@@ -48,13 +51,17 @@ Routine Block::run(const Screen& op) {
   const model::Beat& beat = problem_->beats[passes_->beat()];
   totals_.screenings.resize(context_.team.number);
   fit::Screening& screening = totals_.screenings.emplace_back(fit::most_set_aside(*problem_));
+  std::optional<Point> spacing;
+  if (!time_loss_->reads_ghosts() && !(beat.recording && beat.recording->pixelated))
+    spacing = problem_->grid.spacing;
   const Partition tiles = tiles_of(cells_->owned());
   tiles.blocks().for_each([&](Index place) {
     const Box tile = tiles.box_at(place).shifted(cells_->owned().lo);
     auto points = time_loss_->residuals(loss_times(), op.offset, tile);
     note_conductivity(*problem_, *cells_, registers_, points);
-    fit::gathers(*problem_, beat) ? screening.gather(points)
-                                  : screening.screen(std::move(points), fit::sets_aside(beat));
+    fit::gathers(*problem_, beat)
+        ? screening.gather(points)
+        : screening.screen(std::move(points), fit::sets_aside(beat), spacing);
   });
   trace_loss_->for_each_step(loss_traces(), op.gain, [&](double before, double now) {
     screening.add_trace_step(before, now);

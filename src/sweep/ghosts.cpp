@@ -54,6 +54,7 @@ Ghosts::Ghosts(const model::Problem& problem, BlockId block, const Cells& cells,
 void Ghosts::reset() {
   fresh_.clear();
   lanes_ = {};
+  context_.places = {};
   opens_stretch_ = false;
   evaluation_ = beat_ = 0;
   ledger_ = {};
@@ -98,7 +99,7 @@ Routine Ghosts::transfer_field(Pass pass, std::string_view name, Values& padded)
 Ghosts::Lane& Ghosts::open_lane(halo::Occasion occasion) {
   Lane& lane = lanes_[halo::lane_of(occasion.pass)];
   ADHEX_CHECK(lane.exchange == nullptr);
-  occasion.place = lane.places++;
+  occasion.place = context_.places[halo::lane_of(occasion.pass)]++;
   occasion.evaluation = evaluation_;
   occasion.beat = beat_;
   if (!follows(lane.transfer.occasion, occasion, problem_.round_steps)) {

@@ -59,7 +59,6 @@ class Ghosts {
     std::vector<Rounds> there;
   };
   struct Lane {
-    std::uint64_t places = 0;
     const halo::Exchange* exchange = nullptr;  ///< Null unless a transfer is under way.
     halo::Payload payload;
     Transfer transfer;

@@ -60,11 +60,12 @@ struct Forward {
   bool reversed = false;  ///< Whether a Reverse follows. If not, only the shape's segments count.
   /// The save at tick t (see saves.hpp) is number first_save + t.
   std::uint32_t first_save = 0;
-  Names carried;       ///< Earlier beats' registers that no save has yet.
-  int saved_by = 0;    ///< The team whose saves it goes on from.
-  bool dense = false;  ///< Whether every tile stays awake, though the problem sleeps.
-  int phases = 0;      ///< For BandTotals::shares.
-  ADHEX_FIELDS(beat, from, shape, reversed, first_save, carried, saved_by, dense, phases)
+  Names carried;        ///< Earlier beats' registers that no save has yet.
+  int saved_by = 0;     ///< The team whose saves it goes on from.
+  bool dense = false;   ///< Whether every tile stays awake, though the problem sleeps.
+  int phases = 0;       ///< For BandTotals::shares.
+  bool coarse = false;  ///< Whether it is a twin's, which saves nothing and is in no plan.
+  ADHEX_FIELDS(beat, from, shape, reversed, first_save, carried, saved_by, dense, phases, coarse)
 };
 
 /// Sums: model::LossSum's for the times and for the traces, then the cells that never crossed, and
@@ -173,9 +174,54 @@ struct Seal {
   ADHEX_FIELDS(registers)
 };
 
+/// Gives the block a coarse twin with its share of the inputs, or takes the twin away. A Keep and
+/// a Recall reach the twin's registers under fit::coarse_prefix.
+struct Coarsen {
+  std::optional<fit::Coarsening> to;
+  ADHEX_FIELDS(to)
+};
+
+/// Says whether the ops that follow in its list are the twin's.
+struct OnGrid {
+  bool coarse = false;
+  ADHEX_FIELDS(coarse)
+};
+
+/// Interpolates a register of the twin's into one of the same name.
+struct Prolong {
+  std::string name;
+  ADHEX_FIELDS(name)
+};
+
+/// Writes the twin's recording and weights for a beat. The times of its last Forward then have the
+/// residuals of the block's own, as a weighted mean round each coarse cell and times
+/// fit::coarse_response.
+struct Anchor {
+  int beat = 0;
+  double offset = 0;
+  double total_weight = 1;
+  std::vector<std::uint64_t> set_aside;
+  ADHEX_FIELDS(beat, offset, total_weight, set_aside)
+};
+
+/// For a fit to the Larchmont run's planted fields: see model/larchmont.hpp.
+struct Plant {
+  enum class What : std::uint8_t {
+    fields,     ///< Writes them.
+    recording,  ///< Writes recorded_name: the last Forward's times, with noise.
+    /// Sums, for each field and over the recorded cells: its squared error, and the guess's.
+    score,
+  };
+  static constexpr const char* recorded_name = "recorded";
+  What what = What::fields;
+  std::uint64_t seed = 0;
+  bool one_factor = false;
+  ADHEX_FIELDS(what, seed, one_factor)
+};
+
 using Op = std::variant<Load, Recall, Keep, Prepare, Forward, Measure, Pull, Reverse, Direct,
                         Tangent, Dot, TestExchange, HandOut, HandIn, Settle, Seal, fit::FieldOp,
-                        SetAside, Screen, Copy, Compare>;
+                        SetAside, Screen, Copy, Compare, Coarsen, OnGrid, Prolong, Anchor, Plant>;
 using Ops = std::vector<Op>;
 
 inline std::string direction_name(const std::string& parameter) { return "direction_" + parameter; }

@@ -36,6 +36,7 @@ void Passes::count(Pass pass, int round) {
                                     : round < 2 * problem_.rounds() - op_.from.tick);
   const model::Round steps = steps_of(round);
   context_.spent.cell_steps += band_.awake_cells(steps.first_step) * steps.steps;
+  if (op_.coarse) return;
   context_.spent.dense_cell_steps += cells_.owned_count() * steps.steps;
   if (const auto& observe = round_observer()) {
     observe({context_.job, context_.epoch, op_, ghosts_.evaluation(), context_.team.number, cells_,
@@ -92,6 +93,7 @@ void Passes::start_beat(Forward op) {
 /// The cache has what the tape and the checkpoints leave. It can't give any back in reverse, so it
 /// leaves room for those that are stored there.
 void Passes::share_memory() {
+  if (op_.coarse) return;  // A twin caches nothing, and its checkpoints are small.
   const schedule::Budget& node = context_.budget;
   const schedule::Shape& shape = op_.shape;
   const std::uint64_t bytes =

@@ -85,6 +85,8 @@ struct Context {
   /// Whether a neighbour is on another node. Both must say the same throughout an epoch.
   std::function<bool(BlockId)> is_remote = [](BlockId) { return false; };
   int tick = 0;
+  /// For each lane, how many exchanges the block and its coarse twin have begun in this epoch.
+  std::array<std::uint64_t, halo::lanes> places{};
   Spent spent;
   std::function<double()> clock = [] { return 0.0; };  ///< Seconds; for `spent` only.
 

@@ -56,7 +56,7 @@ void Saver::begin_beat(const Forward& op) {
 }
 
 bool Saver::is_due(int round) const {
-  return context_.save_plan.wants(round, op_.first_save + context_.tick);
+  return !op_.coarse && context_.save_plan.wants(round, op_.first_save + context_.tick);
 }
 
 Routine Saver::flush() {

@@ -21,6 +21,7 @@ struct Scene {
   std::vector<model::Stimulus> stimuli;
   Resources resources;
   bool sleeps = false;
+  int granule = 0;
 };
 
 struct CutJob {

@@ -26,6 +26,7 @@ class Rig : driver::Leadership, store::Pieces {
   /// That of the block that needs most.
   Footprint largest_footprint() const;
   Standing standing() const;
+  void stop_fit() { drivers_->stop_fit(drivers_->running().at(0).job); }
   /// An output on the whole grid, with 0 where no cell is simulated.
   Values output(const std::string& name) const;
   /// Loses every copy of the recorded item of this name, for one of the team's blocks.

@@ -84,13 +84,20 @@ void read_points(const Section& table, FitSpec& fit) {
   }
 }
 
+std::optional<int> read_stride(const Entry& coarse) {
+  if (coarse.is_boolean()) return coarse.boolean() ? std::nullopt : std::optional(1);
+  if (!coarse.is_number() || (coarse.number() != 2 && coarse.number() != 4 && coarse.number() != 8))
+    coarse.reject("true, false, 2, 4 or 8");
+  return static_cast<int>(coarse.number());
+}
+
 }  // namespace
 
 void read_fit(const Section& root, JobFile& job) {
   const Section table =
       root["fit"].section({"parameters", "bounds", "iterations", "smoothness", "fibre_smoothness",
                            "regulariser", "noise", "regions", "held_out", "held_out_seed",
-                           "held_out_patch", "screen", "continue_from"});
+                           "held_out_patch", "screen", "continue_from", "coarse"});
   // One file may serve as a fit and, with only its kind changed, as a forward job.
   if (job.kind != JobKind::fit) return;
   const Names moved = read_unknowns(table, job);
@@ -108,6 +115,7 @@ void read_fit(const Section& root, JobFile& job) {
   if (table["regions"]) job.fit.regions = table["regions"].array_name();
   if (table["continue_from"]) continue_from(table["continue_from"], job);
   read_points(table, job.fit);
+  if (table["coarse"]) job.fit.stride = read_stride(table["coarse"]);
 }
 
 }  // namespace adhex::formats

@@ -27,6 +27,8 @@ class Entry {
   explicit operator bool() const { return value_ != nullptr; }
   const std::string& key() const { return key_; }
   bool is_text() const { return value_ != nullptr && value_->is_string(); }
+  bool is_boolean() const { return value_ != nullptr && value_->is_boolean(); }
+  bool is_number() const { return value_ != nullptr && value_->is_number(); }
   bool is_list() const { return value_ != nullptr && value_->is_array(); }
 
   double number() const;

@@ -63,18 +63,20 @@ Json json_of(const BeatOutcome& beat) {
 }
 
 Json json_of(const fit::Iteration& iteration) {
-  return with_traces({{"iteration", iteration.number},
-                      {"evaluations", iteration.evaluations},
-                      {"loss", iteration.loss},
-                      {"misfit", iteration.evaluated.misfit},
-                      {"rms", iteration.evaluated.rms},
-                      {"held_out_rms", json_of(iteration.evaluated.held_out_rms)},
-                      {"unreached", iteration.evaluated.unreached},
-                      {"gradient_norm", iteration.gradient_norm},
-                      {"step", iteration.step},
-                      {"weight", iteration.weight},
-                      {"on_bound", iteration.on_bound}},
-                     iteration.evaluated);
+  return with_traces(
+      {{"iteration", iteration.number},
+       {"evaluations", iteration.evaluations},
+       {"coarse_evaluations", iteration.coarse_evaluations},
+       {"loss", iteration.loss},
+       {"misfit", iteration.evaluated.misfit},
+       {"rms", iteration.evaluated.rms},
+       {"held_out_rms", json_of(iteration.evaluated.held_out_rms)},
+       {"unreached", iteration.evaluated.unreached},
+       {"gradient_norm", iteration.has_gradient ? Json(iteration.gradient_norm) : Json()},
+       {"step", iteration.step},
+       {"weight", iteration.weight},
+       {"on_bound", iteration.on_bound}},
+      iteration.evaluated);
 }
 
 Json json_of(const Check& check) {
@@ -149,7 +151,8 @@ std::string_view name_of(JobKind kind) {
 }
 
 std::string_view name_of(Phase phase) {
-  return std::array{"loading", "forward", "reverse", "finishing"}.at(static_cast<int>(phase));
+  return std::array{"loading", "forward", "reverse", "finishing", "coarse"}.at(
+      static_cast<int>(phase));
 }
 
 std::string result_json(const Result& result) {

@@ -66,6 +66,19 @@ TEST(Neighbours, AreTheNearestAndOfEqualsTheEarliest) {
   }
 }
 
+TEST(Neighbours, OnALatticeAreThoseOfAnyPoints) {
+  for (std::uint64_t seed = 0; seed < 24; ++seed) {
+    const Point spacing{0.25, seed % 2 == 0 ? 0.25 : 0.5, seed % 3 == 0 ? 1.0 : 0.25};
+    const Box box{{3, 0, 5}, {14, seed % 4 == 0 ? 1 : 9, 17}};
+    std::vector<Point> points;
+    box.for_each([&](Index cell) {
+      if (seeded_uniform(seed, box.index(cell)) > 1 - 0.06 * static_cast<double>(seed)) return;
+      points.push_back({cell[0] * spacing[0], cell[1] * spacing[1], cell[2] * spacing[2]});
+    });
+    ASSERT_EQ(nearest_neighbours(points, spacing), nearest_neighbours(points)) << seed;
+  }
+}
+
 TEST(Screening, KeepsNoiseAndMeasuresIt) {
   for (std::uint64_t seed = 0; seed < 20; ++seed) {
     const Findings found = screened(noisy_sheet(seed));

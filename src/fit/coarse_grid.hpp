@@ -1,0 +1,44 @@
+// The coarser grid on which a fit takes most of its steps.
+//
+// A coarse cell lies at the centre of `stride` fine cells along each axis. The job's blocks are cut
+// between coarse cells, so each has a coarse twin with the same id and the same neighbours.
+#pragma once
+
+#include <optional>
+
+#include "fit/settings.hpp"
+#include "model/problem.hpp"
+
+namespace adhex::fit {
+
+inline constexpr int widest_stride = 8;
+/// A change of the fields is taken to move the coarse grid's times by this much more than the
+/// exact ones, since a front's speed depends more on the conductivity where it is barely resolved.
+inline constexpr double coarse_response = 1.25;
+
+/// Whether the model, its parameters and the unknowns allow a coarse grid.
+bool may_coarsen(const model::Problem& problem, const Settings& settings);
+/// Whether the objective and the recordings do.
+bool suits_coarse_grid(const model::Problem& problem, const Settings& settings);
+
+/// The widest stride at which a front still travels well, or 1. `diffusivity` is a typical cell's
+/// least, in mm^2/ms, and `cells` the number that are simulated.
+int resolving_stride(const model::Problem& problem, double diffusivity, double cells);
+
+/// Has the blocks cut between the cells of a coarse grid, and between its tiles if that leaves them
+/// about even. Returns false, and changes nothing, if they are too thin.
+bool cut_for_stride(model::Problem& problem, int stride);
+
+/// For a problem that has been cut for `stride`, and has its time step.
+Coarsening coarsening_of(const model::Problem& problem, int stride);
+/// Whether a gradient on that grid costs little enough beside one of `problem`.
+bool pays(const model::Problem& problem, const Coarsening& coarsening);
+
+/// Throws a bad-input Failure unless coarsened() can follow it.
+void validate(const model::Problem& problem, const Coarsening& coarsening);
+
+/// Each beat's recording is a weighted map there. Of its blocks only the ids count, and whether all
+/// their cells are tissue.
+model::Problem coarsened(const model::Problem& problem, const Coarsening& coarsening);
+
+}  // namespace adhex::fit

@@ -1,0 +1,43 @@
+#include "fit/passes.hpp"
+
+namespace adhex::fit {
+namespace {
+
+using enum Ruling::Next;
+
+// The figures behind these limits are in journal/coarse-fits.md. Gains are shares of the loss.
+
+constexpr int most_passes = 8;
+/// What the coarse grid expected in vain of one pass is about what the next would gain.
+constexpr double slight_gain = 0.005;
+/// Above this correlation of neighbouring residuals, the data hold more than has been fitted.
+constexpr double least_pattern = 0.015;
+/// A pass that gains more is on its way, whatever pattern it leaves.
+constexpr double large_gain = 0.1;
+
+Ruling::Next after_accepting(const PassOutcome& outcome, const Iteration& before, double gain) {
+  const Iteration& now = outcome.iteration;
+  const double missed = (now.evaluated.misfit - outcome.expected_misfit) / now.loss;
+  const double pattern = now.evaluated.correlation;
+  const bool exhausted = gain < slight_gain || (outcome.settled && missed < slight_gain);
+  if (pattern <= least_pattern && exhausted) return converged;
+  const bool persists =
+      pattern > least_pattern && pattern > before.evaluated.correlation / 2 && gain < large_gain;
+  return exhausted || persists || now.number >= most_passes ? exact_gradients : pass;
+}
+
+}  // namespace
+
+Ruling rule_on(const PassOutcome& outcome, const std::vector<Iteration>& history) {
+  const Iteration& now = outcome.iteration;
+  if (history.empty())
+    return {true, covers_enough(1 - now.evaluated.unreached) ? pass : exact_gradients};
+  const Iteration& before = history.back();
+  const double gain = (before.loss - outcome.loss_as_before) / now.loss;
+  if (gain > 0) return {true, after_accepting(outcome, before, gain)};
+  const bool nothing_left =
+      gain > -slight_gain && outcome.settled && before.evaluated.correlation <= least_pattern;
+  return {false, nothing_left ? converged : exact_gradients};
+}
+
+}  // namespace adhex::fit

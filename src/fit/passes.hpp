@@ -1,0 +1,34 @@
+// The course of a fit's passes on the coarse grid: whether to accept one, and what follows it. It
+// sees only scalars. See two_grids.hpp.
+#pragma once
+
+#include <vector>
+
+#include "fit/optimiser.hpp"
+
+namespace adhex::fit {
+
+/// An exact run, and what the coarse grid expected of it.
+struct PassOutcome {
+  Iteration iteration;
+  double loss_as_before = 0;  ///< With the recordings and weights of the last accepted pass.
+  double expected_misfit = 0;
+  bool settled = false;  ///< Whether the coarse descent ended by itself, before its limit.
+};
+
+struct Ruling {
+  enum class Next : std::uint8_t { pass, exact_gradients, converged };
+  bool accepted = false;
+  Next next = Next::pass;
+};
+
+/// `history` has the accepted passes, from the first guess on.
+Ruling rule_on(const PassOutcome& outcome, const std::vector<Iteration>& history);
+
+/// The most iterations of the coarse descent in a pass.
+inline constexpr int coarse_iterations = 15;
+
+/// Whether an anchored coarse grid is of any use, if its fronts reach this share of the recordings.
+inline bool covers_enough(double share) { return share > 0.5; }
+
+}  // namespace adhex::fit

@@ -1,0 +1,361 @@
+#include "fit/two_grids.hpp"
+
+#include <algorithm>
+#include <cmath>
+
+#include "base/codec.hpp"
+#include "fit/lbfgs.hpp"
+#include "fit/objective.hpp"
+#include "fit/passes.hpp"
+#include "fit/registers.hpp"
+#include "fit/search.hpp"
+#include "fit/smoother.hpp"
+#include "fit/sweeps.hpp"
+#include "fit/trial.hpp"
+#include "model/problem.hpp"
+
+namespace adhex::fit {
+namespace {
+
+using Names = std::vector<std::string>;
+using Ops = std::vector<FieldOp>;
+using Then = Request::Then;
+
+/// A pass is descend, run, judge.
+enum class Stage : std::uint8_t {
+  survey,
+  run,
+  judge,
+  descend,
+  hand_over,
+  exact,
+  finish,  ///< At the last accepted pass.
+  done,    ///< The same, if that was the last run.
+};
+
+struct State {
+  Stage stage = Stage::survey;
+  double cells = 0;
+  Extent extent;
+  std::vector<Iteration> passes;  ///< The accepted ones. The one in hand is their number.
+  int runs = 0;
+  int coarse_evaluations = 0;
+  Evaluated evaluated;  ///< Of the last run.
+  /// What the coarse grid's misfit lacks of the exact one. Nothing until it has been anchored.
+  std::optional<double> unseen;
+  Bytes coarse;
+  Bytes exact;
+  std::string reason;
+  bool converged = false;
+  ADHEX_FIELDS(stage, cells, extent, passes, runs, coarse_evaluations, evaluated, unseen, coarse,
+               exact, reason, converged)
+};
+
+/// On the coarse grid, how far a pass left the levels from those of the first guess.
+std::string change_name(const Unknown& unknown, int pass) {
+  return fmt::format("change.{}.{}", unknown.name, pass);
+}
+/// On the job's grid, a target's values after a pass.
+std::string passed_name(const std::string& target, int pass) {
+  return fmt::format("passed.{}.{}", target, pass);
+}
+
+Settings limited_to(Settings settings, int iterations) {
+  settings.iterations = iterations;
+  return settings;
+}
+
+void append(Ops& ops, Ops more) { std::ranges::move(more, std::back_inserter(ops)); }
+
+class TwoGrids final : public Optimiser {
+ public:
+  TwoGrids(Settings settings, State state)
+      : settings_(std::move(settings)),
+        state_(std::move(state)),
+        coarse_(make_descent(limited_to(settings_, coarse_iterations), state_.coarse)),
+        history_(state_.passes) {
+    if (state_.stage == Stage::exact) begin_exact();
+  }
+
+  Request ask() const override {
+    switch (state_.stage) {
+      case Stage::survey:
+        return {{SumPlaces{}}};
+      case Stage::run:
+        return run_request();
+      case Stage::judge:
+        return {appraisals()};
+      case Stage::descend:
+        return descent_request();
+      case Stage::hand_over:
+        return hand_over_request();
+      case Stage::exact:
+        return exact_request();
+      case Stage::finish:
+        return {copy_targets(), Then::finish};
+      case Stage::done:
+        break;
+    }
+    return {.then = Then::done};
+  }
+
+  void tell(const std::vector<double>& sums) override {
+    std::span<const double> rest = sums;
+    switch (state_.stage) {
+      case Stage::survey:
+        state_.cells = sums[SumPlaces::count];
+        state_.extent = Extent::take(rest);
+        state_.stage = Stage::run;
+        return;
+      case Stage::judge:
+        return judge(sums);
+      case Stage::descend:
+        return descend(sums);
+      case Stage::hand_over:
+        state_.stage = Stage::exact;
+        return begin_exact();
+      default:
+        exact_->tell(sums);
+        follow_exact();
+    }
+  }
+
+  void tell(const Evaluated& evaluated) override {
+    if (exact_) return exact_->tell(evaluated);
+    if (state_.stage == Stage::descend) return tell_coarse(evaluated);
+    state_.evaluated = evaluated;
+    ++state_.runs;
+    state_.stage = Stage::judge;
+  }
+
+  Bytes state() const override {
+    State state = state_;
+    state.coarse = exact_ ? Bytes() : coarse_->state();
+    if (exact_) state.exact = exact_->state();
+    return encode(state);
+  }
+
+  Names kept() const override {
+    Names names = exact_ ? exact_->kept() : Names();
+    if (state_.passes.empty() || has_exact_iteration()) return names;
+    std::ranges::copy(passed_names(last_pass()), std::back_inserter(names));
+    if (state_.stage != Stage::run && state_.stage != Stage::descend) return names;
+    Names coarse = coarse_->kept();
+    std::ranges::copy(pass_names(last_pass()), std::back_inserter(coarse));
+    for (const std::string& name : coarse) names.push_back(coarse_prefix + name);
+    return names;
+  }
+
+  std::string accepted(const std::string& target) const override {
+    if (has_exact_iteration()) return exact_->accepted(target);
+    return state_.passes.empty() ? guess_name(target) : passed_name(target, last_pass());
+  }
+
+  void stop() override {
+    if (has_exact_iteration()) return exact_->stop();
+    exact_.reset();
+    end(Stage::finish, stopped_on_request);
+  }
+  const std::vector<Iteration>& history() const override { return history_; }
+  std::string verdict() const override {
+    if (!exact_) return state_.reason;
+    const bool at_limit = !exact_->converged() && history_.back().number >= settings_.iterations;
+    return at_limit ? reached_limit(settings_.iterations) : exact_->verdict();
+  }
+  bool converged() const override { return exact_ ? exact_->converged() : state_.converged; }
+
+ private:
+  int last_pass() const { return static_cast<int>(state_.passes.size()) - 1; }
+  bool has_exact_iteration() const { return exact_ && !exact_->history().empty(); }
+  Objective objective() const { return {settings_, state_.cells, state_.extent}; }
+
+  Names passed_names(int pass) const {
+    Names names;
+    for (const Unknown& unknown : settings_.unknowns) {
+      for (const std::string& target : unknown.targets) names.push_back(passed_name(target, pass));
+    }
+    return names;
+  }
+
+  /// The coarse registers that an accepted pass leaves, once the next has been anchored.
+  Names pass_names(int pass) const {
+    Names names;
+    for (const Unknown& unknown : settings_.unknowns) {
+      if (pass > 0) names.push_back(change_name(unknown, pass));
+    }
+    for (int beat = 0; beat < settings_.timed_beats; ++beat) {
+      for (const std::string& name : {model::observed_name(beat), model::weights_name(beat)})
+        names.push_back(anchored_name(name, pass));
+    }
+    return names;
+  }
+
+  /// Has the job's grid take the levels of a pass.
+  void add_levels(const Unknown& unknown, int pass, Request& request) const {
+    request.prolonged.push_back(change_name(unknown, pass));
+    request.ops.emplace_back(Displace{unknown, change_name(unknown, pass)});
+  }
+
+  Request run_request() const {
+    Request request{.then = Then::run};
+    const int pass = last_pass() + 1;
+    for (const Unknown& unknown : settings_.unknowns) {
+      if (pass == 0) {
+        request.ops.emplace_back(Start{unknown});
+        continue;
+      }
+      append(request.coarse_ops, {coarse_->recall(unknown), Deviate{unknown},
+                                  Copy{solution_name, change_name(unknown, pass)}});
+      add_levels(unknown, pass, request);
+      objective().add_expand(unknown, request.ops);
+    }
+    if (pass < 2) return request;
+    request.coarse_ops.emplace_back(Drop{pass_names(pass - 2)});
+    request.ops.emplace_back(Drop{passed_names(pass - 2)});
+    return request;
+  }
+
+  Ops appraisals() const {
+    Ops ops;
+    for (const Unknown& unknown : settings_.unknowns) {
+      ops.emplace_back(Appraise{unknown, objective().term(unknown, state_.evaluated)});
+      for (const std::string& target : unknown.targets)
+        ops.emplace_back(Copy{target, passed_name(target, last_pass() + 1)});
+    }
+    return ops;
+  }
+
+  Request descent_request() const {
+    Request coarse = coarse_->ask();
+    if (coarse.then == Then::tell_sums) return {.coarse_ops = std::move(coarse.ops)};
+    return {.then = Then::evaluate_coarse,
+            .coarse_ops = std::move(coarse.ops),
+            .pass = last_pass(),
+            .anchors = !state_.unseen};
+  }
+
+  Request hand_over_request() const {
+    Request request{{Drop{passed_names(last_pass() - 1)}, Drop{passed_names(last_pass() + 1)}}};
+    for (const Unknown& unknown : settings_.unknowns) {
+      if (last_pass() == 0) break;
+      add_levels(unknown, last_pass(), request);
+      request.ops.emplace_back(Copy{level_name(unknown.name), start_name(unknown.name)});
+    }
+    return request;
+  }
+
+  Request exact_request() const {
+    Request request = exact_->ask();
+    if (has_exact_iteration()) request.ops.emplace_back(Drop{passed_names(last_pass())});
+    return request;
+  }
+
+  Ops copy_targets() const {
+    Ops ops;
+    for (const Unknown& unknown : settings_.unknowns) {
+      for (const std::string& target : unknown.targets)
+        ops.emplace_back(Copy{accepted(target), target});
+    }
+    return ops;
+  }
+
+  PassOutcome outcome_of(std::span<const double> sums) const {
+    const Evaluated& found = state_.evaluated;
+    Trial trial{found};
+    for (const Unknown& unknown : settings_.unknowns) {
+      trial.take_penalty(unknown, objective(), history_.empty() ? found : history_.back().evaluated,
+                         sums);
+      trial.on_bound = std::max(trial.on_bound, sums.front() / state_.cells);
+      sums = sums.subspan(1);
+    }
+    return {.iteration = {.number = last_pass() + 1,
+                          .evaluations = state_.runs,
+                          .loss = found.misfit + trial.penalty,
+                          .evaluated = found,
+                          .step = history_.empty() ? 0.0 : 1.0,
+                          .weight = objective().weight(settings_.unknowns.front(), found),
+                          .on_bound = trial.on_bound,
+                          .coarse_evaluations = state_.coarse_evaluations,
+                          .has_gradient = false},
+            .loss_as_before = trial.loss_as_before(),
+            .expected_misfit = history_.empty() ? 0 : coarse_->history().back().evaluated.misfit,
+            .settled = coarse_->converged()};
+  }
+
+  void judge(std::span<const double> sums) {
+    const PassOutcome outcome = outcome_of(sums);
+    const Ruling ruling = rule_on(outcome, state_.passes);
+    if (ruling.accepted) state_.passes.push_back(outcome.iteration);
+    history_ = state_.passes;
+    const Stage ending = ruling.accepted ? Stage::done : Stage::finish;
+    state_.converged = ruling.next == Ruling::Next::converged;
+    if (state_.converged) return end(ending, stopped_falling);
+    if (last_pass() >= settings_.iterations)
+      return end(ending, reached_limit(settings_.iterations));
+    state_.stage = ruling.next == Ruling::Next::pass ? Stage::descend : Stage::hand_over;
+    state_.unseen.reset();
+    if (state_.stage == Stage::descend && last_pass() > 0) coarse_->renew(coarse_iterations);
+  }
+
+  void end(Stage stage, std::string reason) {
+    state_.stage = stage;
+    state_.reason = std::move(reason);
+  }
+
+  /// The coarse descent sees the misfit that the job's grid is expected to have.
+  void tell_coarse(const Evaluated& coarse) {
+    ++state_.coarse_evaluations;
+    const Evaluated& exact = state_.evaluated;
+    if (!state_.unseen && !covers_enough(coarse.count)) {
+      state_.stage = Stage::hand_over;
+      return;
+    }
+    if (!state_.unseen) state_.unseen = std::max(exact.misfit - coarse.misfit, 0.0);
+    const double misfit = coarse.misfit + *state_.unseen;
+    coarse_->tell(Evaluated{.misfit = misfit,
+                            .rms = std::sqrt(2 * misfit / settings_.timed_beats),
+                            .count = exact.count,
+                            .spread = exact.spread});
+  }
+
+  void descend(const std::vector<double>& sums) {
+    const auto finite = [](double sum) { return std::isfinite(sum); };
+    if (coarse_->history().empty() && !std::ranges::all_of(sums, finite)) {
+      state_.stage = Stage::hand_over;
+      return;
+    }
+    coarse_->tell(sums);
+    if (coarse_->ask().then == Then::finish) state_.stage = Stage::run;
+  }
+
+  void begin_exact() {
+    exact_ = make_descent(limited_to(settings_, settings_.iterations - last_pass()), state_.exact,
+                          last_pass() == 0 ? Beginning::guess : Beginning::levels);
+    follow_exact();
+  }
+
+  /// The exact descent begins at the last pass, which the history has already.
+  void follow_exact() {
+    const std::vector<Iteration>& rows = exact_->history();
+    for (std::size_t row = history_.size() - last_pass(); row < rows.size(); ++row) {
+      Iteration& added = history_.emplace_back(rows[row]);
+      added.number += last_pass();
+      added.evaluations += state_.runs;
+      added.coarse_evaluations = state_.coarse_evaluations;
+    }
+  }
+
+  Settings settings_;
+  State state_;
+  std::unique_ptr<Descent> coarse_;
+  std::unique_ptr<Descent> exact_;  ///< From the hand-over on.
+  std::vector<Iteration> history_;
+};
+
+}  // namespace
+
+std::unique_ptr<Optimiser> make_two_grids(const Settings& settings, const Bytes& state) {
+  return std::make_unique<TwoGrids>(settings, state.empty() ? State() : decode<State>(state));
+}
+
+}  // namespace adhex::fit

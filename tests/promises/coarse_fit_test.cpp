@@ -1,0 +1,117 @@
+// A fit on a coarse grid keeps every promise of one that has none.
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "base/codec.hpp"
+#include "fit/coarse_grid.hpp"
+#include "promises/rig.hpp"
+
+namespace adhex::testing {
+namespace {
+
+/// A thick half, and a wall of two cells that runs across the blocks. One block is empty.
+bool has_tissue(Index cell) { return cell[0] < 12 || (cell[1] >= 5 && cell[1] < 7); }
+
+void record(CutJob& fit, int beat, const std::function<double(const Point&)>& time_at) {
+  const model::Problem& problem = fit.job.problem;
+  for (std::size_t i = 0; i < problem.blocks.size(); ++i) {
+    const Cells cells(problem.grid, problem.partition().box(problem.blocks[i].id),
+                      problem.round_steps, fit.pieces.at(fit.job.inputs.at(model::mask_name)[i]));
+    Values times;
+    cells.for_each(cells.owned(), [&](Index cell, std::size_t /*i*/) {
+      times.push_back(time_at(problem.grid.position(cell)));
+    });
+    const Bytes piece = Bytes::adopt(std::move(times));
+    fit.pieces[fit.job.inputs.at(model::observed_name(beat))[i] = content_hash(piece)] = piece;
+  }
+}
+
+/// No tissue gives these times, so exact gradients follow the passes.
+CutJob coarse_fit(int iterations) {
+  const auto time_at = [](const Point& at) {
+    const Point beyond{std::max(at[0] - 1.3, 0.0), std::max(at[1] - 1.4, 0.0), 0};
+    return 2.6 * std::hypot(beyond[0], 1.4 * beyond[1]);
+  };
+  Scene scene{.grid = {{23, 16, 7}, {0.25, 0.27, 0.23}},
+              .blocks = {2, 2, 1},
+              .steps = 400,
+              .kind = JobKind::fit,
+              .tissue = has_tissue,
+              .beats = 2,
+              .fit_offset = true,
+              .resources = {.save_every = 200},
+              .granule = 2};
+  for (int number = 0; number < 20; ++number) {
+    const Index element{number, 5, number % 5};
+    scene.electrodes.push_back(
+        {element, number, {0.3, 0.5, 0.6}, time_at(scene.grid.position(element)), 1});
+  }
+  CutJob fit = cut(scene);
+  record(fit, 0, time_at);
+  fit::Settings& settings = fit.job.fit;
+  settings.iterations = iterations;
+  settings.staged = settings.automatic = true;
+  settings.timed_beats = 2;
+  settings.coarse = fit::coarsening_of(fit.job.problem, 2);
+  validate(fit.job);
+  return fit;
+}
+
+Outcome undisturbed(int iterations) {
+  Rig rig(coarse_fit(iterations), 1);
+  rig.run();
+  EXPECT_TRUE(rig.outcome) << rig.refusal.value_or("");
+  return rig.outcome.value_or(Outcome());
+}
+
+constexpr int all_iterations = 8;
+
+TEST(CoarseFit, NeitherNodesNorTeamsNorGoingOnFromEverySaveChangeABit) {
+  const Outcome expected = undisturbed(all_iterations);
+  ASSERT_EQ(expected.history.size(), all_iterations + 1U);
+  ASSERT_FALSE(expected.history[2].has_gradient);
+  ASSERT_TRUE(expected.history.back().has_gradient);
+  EXPECT_LT(expected.history[2].evaluated.rms, 0.8 * expected.history[0].evaluated.rms);
+
+  sim::Random random(1);
+  Rig rig(coarse_fit(all_iterations), 3);
+  int from_the_coarse_grid = 0;
+  for (Epoch epoch = 1; !rig.outcome && !rig.refusal; ++epoch) {
+    rig.teams = random.between(1, 2);
+    if (epoch % 3 == 0) rig.restart(random.between(0, 2));
+    rig.assign();
+    rig.run([&] { return rig.progress && rig.progress->epoch == epoch; });
+    from_the_coarse_grid += rig.progress->manifest.find("coarse.observed_1.1") != nullptr ? 1 : 0;
+  }
+  ASSERT_TRUE(rig.outcome) << rig.refusal.value_or("");
+  EXPECT_GT(from_the_coarse_grid, 5);
+  EXPECT_TRUE(rig.troubles.empty());
+  EXPECT_EQ(rig.outcome->digest, expected.digest);
+  EXPECT_EQ(encode(rig.outcome->receipt).view(), encode(expected.receipt).view());
+  EXPECT_EQ(encode(rig.outcome->history).view(), encode(expected.history).view());
+}
+
+TEST(CoarseFit, StoppedAtAnyIterationEqualsOneLimitedToIt) {
+  const std::vector<fit::Iteration> history = undisturbed(all_iterations).history;
+  const auto passes = std::ranges::count(history, false, &fit::Iteration::has_gradient);
+  for (const std::size_t rows : {std::ptrdiff_t{1}, passes - 1, passes}) {
+    Rig rig(coarse_fit(all_iterations), 2);
+    rig.run([&] { return rig.progress && rig.progress->history.size() >= rows; });
+    rig.stop_fit();
+    rig.run();
+    ASSERT_TRUE(rig.outcome) << rig.refusal.value_or("");
+    EXPECT_THAT(rig.outcome->verdict, ::testing::StartsWith("Stopped on request"));
+    const Outcome limited = undisturbed(rig.outcome->history.back().number);
+    EXPECT_EQ(rig.outcome->digest, limited.digest) << rows;
+    EXPECT_EQ(rig.outcome->misfit, limited.history.back().evaluated.misfit);
+  }
+}
+
+TEST(CoarseFit, AStrideThatCutsABlockIsRefused) {
+  Job job = coarse_fit(1).job;
+  job.fit.coarse = fit::coarsening_of(job.problem, 4);
+  EXPECT_THROW(validate(job), Failure);
+}
+
+}  // namespace
+}  // namespace adhex::testing
