@@ -12,9 +12,11 @@ namespace {
 constexpr std::uint64_t word = sizeof(double);
 
 /// The length at which tape and checkpoints take least memory. Each checkpoint is also written to
-/// two disks, so segments go from fold to fold where that leaves enough of them.
+/// two disks, so segments go from fold to fold where that leaves enough of them, and rounds are
+/// short.
 int segment_length(const model::Problem& problem) {
   constexpr int fewest_segments = 8;
+  constexpr int most_steps = 128;
   const model::Equation& equation = equation_of(problem);
   const model::BlockInfo& block = problem.blocks.front();
   const auto state = static_cast<double>(block.stored * word * equation.info().states.size());
@@ -22,7 +24,8 @@ int segment_length(const model::Problem& problem) {
   const int rounds = problem.rounds();
   const auto balanced = static_cast<int>(std::sqrt(rounds * state / std::max(taped, state / 64)));
   const auto share = static_cast<int>(std::bit_ceil(0U + rounds / fewest_segments));
-  return std::max(balanced, std::min(schedule::fold_rounds, share));
+  const int longest = std::min(schedule::fold_rounds, most_steps / problem.round_steps);
+  return std::max(balanced, std::min(longest, share));
 }
 
 /// Frequent saves make segments short, but don't earn a job more memory.

@@ -40,6 +40,17 @@ std::vector<MaskedBlock> masked_blocks(const model::Problem& problem, const Fiel
   return blocks;
 }
 
+/// The cells of all blocks with ghosts this deep, over those of the grid.
+double padded_share(const model::Problem& problem, int depth) {
+  double share = 1;
+  for (int axis = 0; axis < 3; ++axis) {
+    if (problem.grid.thin(axis)) continue;
+    const int cuts = problem.block_counts[axis] - (problem.grid.periodic[axis] ? 0 : 1);
+    share *= 1 + 2.0 * depth * cuts / problem.grid.shape[axis];
+  }
+  return share;
+}
+
 /// How many parts of about `side` cells an axis has.
 int parts(int cells, int side) { return std::max((cells + side / 2) / side, 1); }
 
@@ -129,10 +140,10 @@ Index default_blocks(const Index& shape) {
   constexpr std::array<Choice, 11> solids{{{{512, 512, 128}, 8192},
                                            {{256, 256, 128}, 2048},
                                            {{128, 128, 128}, 1024},
-                                           {{128, 128, 64}, 512},
-                                           {{128, 64, 64}, 512},
-                                           {{64, 64, 64}, 64},
-                                           {{64, 32, 128}, 32},
+                                           {{128, 128, 64}, 256},
+                                           {{128, 128, 128}, 64},
+                                           {{96, 96, 128}, 16},
+                                           {{64, 64, 128}, 8},
                                            {{64, 64, 64}, 4},
                                            {{64, 32, 64}, 4},
                                            {{32, 32, 64}, 4},
@@ -168,6 +179,10 @@ int default_round_steps(const model::Problem& problem) {
   const model::EquationInfo& info = equation_of(problem).info();
   const Grid& grid = problem.grid;
   int steps = info.round_steps;
+  // Memory sets the pace of a cheap step, and a round of twice the steps halves that traffic.
+  const bool cheap =
+      equation_of(problem).scalar_cell() != nullptr && 2 * steps == band::period_steps;
+  if (cheap && padded_share(problem, 2 * steps) <= 1.45) steps *= 2;
   for (int axis = 0; axis < 3; ++axis) {
     if (grid.thin(axis) || (problem.block_counts[axis] == 1 && !grid.periodic[axis])) continue;
     // The ghosts of both sides together are no deeper than half the block.

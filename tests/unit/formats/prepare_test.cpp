@@ -347,7 +347,7 @@ TEST(Prepare, SolidBlocksOfOneShapeMayStoreDifferentLines) {
 }
 
 TEST(Prepare, AWideStencilGetsLargeColumns) {
-  EXPECT_EQ(default_blocks({256, 256, 256}, 1), (Index{4, 4, 4}));
+  EXPECT_EQ(default_blocks({256, 256, 256}, 1), (Index{3, 3, 2}));
   EXPECT_EQ(default_blocks({256, 256, 256}, 4), (Index{4, 2, 1}));
   EXPECT_EQ(default_blocks({160, 160, 160}, 4), (Index{2, 1, 1}));
   EXPECT_EQ(default_blocks({40, 40, 4000}, 4), (Index{1, 1, 4}));
@@ -360,7 +360,7 @@ TEST(Prepare, AWideStencilGetsLargeColumns) {
 TEST(Prepare, DefaultBlocksGrowWithTheGrid) {
   EXPECT_EQ(default_blocks({20, 20, 20}), (Index{1, 1, 1}));
   EXPECT_EQ(default_blocks({128, 128, 64}), (Index{2, 2, 1}));
-  EXPECT_EQ(default_blocks({256, 256, 128}), (Index{4, 8, 1}));
+  EXPECT_EQ(default_blocks({256, 256, 128}), (Index{4, 4, 1}));
   EXPECT_EQ(default_blocks({1024, 1024, 512}), (Index{8, 8, 8}));
   EXPECT_EQ(default_blocks({512, 1, 256}), (Index{4, 1, 2}));
   for (const Index shape :
