@@ -23,6 +23,9 @@ class Pages {
   Pages& operator=(Pages&& other) noexcept;
   ~Pages();
 
+  /// Says that these doubles will be written later, so that an idle thread may touch them first.
+  void expect(std::size_t first, std::size_t count);
+
   double* data() { return data_; }
   const double* data() const { return data_; }
   std::size_t size() const { return size_; }
@@ -34,7 +37,13 @@ class Pages {
 
   double* data_ = nullptr;
   std::size_t size_ = 0;
+  bool expected_ = false;
 };
+
+/// Whether touch_expected_memory() has anything to do. One thread does that at a time.
+bool memory_is_expected();
+/// Has the system provide a huge page of what is expected. It changes no contents.
+void touch_expected_memory();
 
 /// Gives all freed memory back to the system: that of Pages, and the heap's.
 void release_spare_memory();

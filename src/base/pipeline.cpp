@@ -8,6 +8,7 @@ namespace {
 
 /// A mark is usually a few microseconds away, and waking a virtual core takes longer than that.
 constexpr std::chrono::microseconds longest_spin(500);
+constexpr int ended = std::numeric_limits<int>::max();
 
 thread_local Pipeline::Helpers* own_helpers = nullptr;
 thread_local Pipeline::Clock::duration own_borrowed{};
@@ -40,16 +41,17 @@ void Pipeline::finish() {
   }
 }
 
-void Pipeline::follow(int stage, int mark) {
-  if (stage == 0) return;
+int Pipeline::follow(int stage, int mark) {
+  if (stage == 0) return ended;
   Stage& ahead = stages_[stage - 1];
   const auto clear = [&] { return ahead.passed >= mark; };
-  if (clear()) return;
+  if (clear()) return ahead.passed;
   const auto start = Clock::now();
   while (!clear() && Clock::now() - start < longest_spin) std::this_thread::yield();
   std::unique_lock lock(mutex_);
   ahead.moved.wait(lock, clear);
   stages_[stage].waited += Clock::now() - start;
+  return ahead.passed;
 }
 
 void Pipeline::pass(int stage, int mark) {
@@ -77,7 +79,7 @@ void Pipeline::run_stage(int stage) {
   } catch (...) {
     stages_[stage].failure = std::current_exception();
   }
-  pass(stage, std::numeric_limits<int>::max());
+  pass(stage, ended);
   // The lock is held to the end, since the pipeline may be gone as soon as its last stage has
   // ended.
   const std::lock_guard lock(mutex_);

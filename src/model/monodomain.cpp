@@ -60,7 +60,7 @@ StepperMemory Monodomain::memory(const Problem& problem, const BlockInfo& block)
 StepLimit Monodomain::step_limit(const Problem& problem, const Cells& cells,
                                  const Fields& padded) const {
   const Rows rows(cells);
-  Pages coefficients(tensor_lines * rows.size());
+  Pages coefficients(tensor_members * rows.size());
   const Lists stored = link_lines(rows, Rates(rows, problem.dt));
   Elements(rows, stored).assemble(tissue_values(problem, cells, padded), coefficients.data());
   return {.diffusion = 4 * largest_eigenvalue(coefficients.span()),

@@ -7,6 +7,7 @@
 #include <algorithm>
 
 #include "base/numerics.hpp"
+#include "base/pages.hpp"
 
 namespace adhex::os {
 namespace {
@@ -115,8 +116,10 @@ void ComputePool::work(Thread& self) {
   self.id = std::this_thread::get_id();
   while (!self.replaced) {
     Group* group = nullptr;
-    changed_.wait(lock,
-                  [&] { return stopping_ || (group = neediest()) != nullptr || !offers_.empty(); });
+    changed_.wait(lock, [&] {
+      return stopping_ || (group = neediest()) != nullptr || !offers_.empty() ||
+             memory_is_expected();
+    });
     if (stopping_) return;
     group != nullptr ? run_task(self, *group, lock) : help(self, lock);
     self.patience.reset();
@@ -156,6 +159,11 @@ std::vector<Task> ComputePool::conclude(Task task, Duration spent) {
 }
 
 void ComputePool::help(Thread& self, std::unique_lock<std::mutex>& lock) {
+  if (offers_.empty()) {
+    lock.unlock();
+    touch_expected_memory();
+    return lock.lock();
+  }
   const Offer offer = offers_.front();
   const std::optional<int> stage = offer.owner->replaced ? std::nullopt : offer.pipeline->take();
   if (!stage) return offers_.pop_front();

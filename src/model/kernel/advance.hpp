@@ -110,6 +110,7 @@ class AdvancedCells {
 template <class Model, class N, class Parameters>
 [[gnu::flatten]] Crossing* advance_slice(const Arrays& arrays, const Slice& slice,
                                          Crossing* crossings) {
+  fetch_at_once<false>(arrays, slice.tape, slice.next_edge);
   // The lines below the live ones only leave their carries.
   const Range low{slice.visited.begin, slice.live.begin};
   record_voltage(arrays, slice, low);
@@ -121,7 +122,7 @@ template <class Model, class N, class Parameters>
                           ADHEX_INLINE_LAMBDA { cells.advance(i, products); };
   if constexpr (line_parts == 1 && is_small<Model> &&
                 std::same_as<Parameters, UniformParameters<Model>>) {
-    with_form<N>(arrays.form, [&](auto form) ADHEX_INLINE_LAMBDA {
+    with_form(arrays.form, [&](auto form) ADHEX_INLINE_LAMBDA {
       multiply<N, form, false>(arrays, slice, slice.live, progress, finish);
     });
   } else {

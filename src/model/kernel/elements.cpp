@@ -10,42 +10,48 @@ namespace adhex::model {
 namespace {
 
 constexpr int first_fibre = 2;
-constexpr int tensor_size = tensor_lines * line_width;
-
-/// The record of the line at `offset`, in an array of Tensors.
-double* record_of(double* tensors, std::ptrdiff_t offset) {
-  return tensors + offset * tensor_lines;
-}
 
 /// The two may be the same.
-void add_tensor(double* to, const double* from) {
-  unroll<tensor_size / lane_count>([&](int n) {
+constexpr auto add_line = [](double* to, const double* from) {
+  unroll<line_width / lane_count>([&](int n) {
     store(to + n * lane_count, load(to + n * lane_count) + load(from + n * lane_count));
   });
-}
+};
 
-void add_successors(double* to, const double* next) {
-  for (int m = 0; m < tensor_size; m += line_width) {
-    for (int lane = 0; lane + 1 < line_width; ++lane) to[m + lane] += to[m + lane + 1];
-    to[m + line_width - 1] += next[m];
-  }
-}
+constexpr auto add_successors = [](double* to, const double* next) {
+  Lanes own = load(to);
+  unroll<line_width / lane_count>([&](int n) {
+    const int after = (n + 1) * lane_count;
+    const Lanes following = load(after < line_width ? to + after : next);
+    store(to + n * lane_count, own + successors(own, following));
+    own = following;
+  });
+};
 
 /// The transpose of add_successors().
-void add_to_successors(double* from, double* next) {
-  for (int m = 0; m < tensor_size; m += line_width) {
-    next[m] += from[m + line_width - 1];
-    for (int lane = line_width - 1; lane > 0; --lane) from[m + lane] += from[m + lane - 1];
-  }
+constexpr auto add_to_successors = [](double* from, double* next) {
+  next[0] += from[line_width - 1];
+  Lanes previous = -Lanes{};
+  unroll<line_width / lane_count>([&](int n) {
+    const Lanes own = load(from + n * lane_count);
+    store(from + n * lane_count, own + predecessors(previous, own));
+    previous = own;
+  });
+};
+
+/// Calls add() for each line of one record and its like in another.
+void add_records(Form form, const auto& add, double* record, double* other) {
+  for (int at = 0; at < record_lines(form) * line_width; at += line_width)
+    add(record + at, other + at);
 }
 
 /// Calls visit(place in a padded vector, the cell's first line) for a plane's cells in `tiles`.
-void for_each_cell(const Rows& rows, const TileSet& tiles, int x, double* tensors,
+void for_each_cell(const Rows& rows, const TileSet& tiles, int x, Form form, double* tensors,
                    const auto& visit) {
   rows.for_each_segment({{x, 0, 0}, {x + 1, rows.rows(), rows.width()}},
                         [&](const Segment& segment) {
                           if (!tiles.contains(rows.local(segment.first))) return;
-                          double* record = tensors + tensor_offset(segment.offset);
+                          double* record = tensors + tensor_offset(form, segment.offset);
                           for (int i = 0; i < segment.count; ++i)
                             visit(segment.index + i, record + i);
                         });
@@ -67,10 +73,10 @@ std::array<T, tissue_parameters> reordered(const std::array<T, tissue_parameters
 
 /// Differentiates by the first `count` of diffusivity()'s arguments.
 template <int count>
-[[gnu::flatten]] void pull_back_cells(const Rows& rows, const TileSet& tiles, int x,
+[[gnu::flatten]] void pull_back_cells(const Rows& rows, const TileSet& tiles, int x, Form form,
                                       double* sensitivities, const TissueValues& tissue,
                                       const TissueGradients& gradients) {
-  for_each_cell(rows, tiles, x, sensitivities, [&](std::size_t index, const double* record) {
+  for_each_cell(rows, tiles, x, form, sensitivities, [&](std::size_t index, const double* record) {
     const auto tensor = diffusivity_of([&](auto i) {
       if constexpr (i < count) {
         return input<i>(tissue[i][index]);
@@ -81,8 +87,9 @@ template <int count>
     unroll<count>([&](auto i) {
       if (gradients[i] == nullptr) return;
       double sum = 0;
-      unroll<tensor_lines>([&](auto m) {
-        sum += record[m * line_width] * derivative<i, double>(std::get<m>(tensor));
+      unroll<tensor_members>([&](auto m) {
+        if (has_member(form, m))
+          sum += record[line_of(form, m) * line_width] * derivative<i, double>(std::get<m>(tensor));
       });
       gradients[i][index] += sum;
     });
@@ -113,13 +120,15 @@ Elements::Elements(const Rows& rows, const Lists& stored)
 /// A plane at a time, so that it is summed while it is in the cache.
 void Elements::assemble_from(const auto& cell_tensor, double* tensors) const {
   const auto write = [&](std::size_t index, double* record) {
-    const std::array<double, tensor_lines> tensor = cell_tensor(index);
-    unroll<tensor_lines>([&](int m) { record[m * line_width] = tensor[m]; });
+    const std::array<double, tensor_members> tensor = cell_tensor(index);
+    unroll<tensor_members>([&](int m) {
+      if (has_member(form_, m)) record[line_of(form_, m) * line_width] = tensor[m];
+    });
   };
   const TileSet all(rows_, true);
-  for_each_cell(rows_, all, 0, tensors, write);
+  for_each_cell(rows_, all, 0, form_, tensors, write);
   for (int x = 0; x < rows_.planes(); ++x) {
-    for_each_cell(rows_, all, x + 1, tensors, write);
+    for_each_cell(rows_, all, x + 1, form_, tensors, write);
     sum_corners(x, tensors);
   }
 }
@@ -157,10 +166,10 @@ void Elements::fold(const Selection& selection, const TissueValues& tissue, doub
   for (int x = end; x >= begin; --x) {
     if (x > begin) spread_to_corners(selection.list(x - 1).all(), plane(x - 1));
     if (x == end) continue;
-    pull_back(rows_, selection.tiles(), x, sensitivities, reordered(tissue, order_),
+    pull_back(rows_, selection.tiles(), x, form_, sensitivities, reordered(tissue, order_),
               reordered(gradients, order_));
     for (const Line& line : selection.list(x).all()) {
-      std::fill_n(record_of(plane(x), line.at.here), tensor_size, 0);
+      std::fill_n(record_of(plane(x), line.at.here), record_lines(form_) * line_width, 0);
     }
   }
 }
@@ -170,11 +179,11 @@ void Elements::sum_corners(int x, double* coefficients) const {
   double* plane = record_of(coefficients, rows_.start(x));
   const auto add_along = [&](const auto& add, const auto& next) {
     for (const Line& line : stored_[x]->all()) {
-      add(record_of(plane, line.at.here), record_of(plane, next(line.at)));
+      add_records(form_, add, record_of(plane, line.at.here), record_of(plane, next(line.at)));
     }
   };
-  add_along(add_tensor, [](const Corners& at) { return at.next_x; });
-  add_along(add_tensor, [](const Corners& at) { return at.next_y; });
+  add_along(add_line, [](const Corners& at) { return at.next_x; });
+  add_along(add_line, [](const Corners& at) { return at.next_y; });
   add_along(add_successors, [](const Corners& at) { return at.here + line_width; });
   for (const Line& line : stored_[x]->all()) scale(line, plane, 1);
 }
@@ -182,10 +191,10 @@ void Elements::sum_corners(int x, double* coefficients) const {
 // The transpose of sum_corners(). What goes to a line that is no neighbour is zero.
 void Elements::spread_to_corners(std::span<const Line> lines, double* plane) const {
   const double factor = 1 / thin_factor(rows_.cells().grid());
-  const auto add_to_next = [](const double* from, double* next) { add_tensor(next, from); };
+  const auto add_to_next = [](const double* from, double* next) { add_line(next, from); };
   const auto add_along = [&](const auto& add, const auto& next) {
     for (auto line = lines.rbegin(); line != lines.rend(); ++line) {
-      add(record_of(plane, line->at.here), record_of(plane, next(line->at)));
+      add_records(form_, add, record_of(plane, line->at.here), record_of(plane, next(line->at)));
     }
   };
   for (const Line& line : lines) scale(line, plane, factor);
@@ -196,20 +205,23 @@ void Elements::spread_to_corners(std::span<const Line> lines, double* plane) con
 
 void Elements::scale(const Line& line, double* plane, double factor) const {
   double* record = record_of(plane, line.at.here);
-  for (int m = 0; m < tensor_lines; ++m) {
+  for (int m = 0; m < tensor_members; ++m) {
+    if (!has_member(form_, m)) continue;
+    double* member = record + line_of(form_, m) * line_width;
     const double scale = scales_[m] * factor;
-    for (int lane = 0; lane < line_width; ++lane) record[m * line_width + lane] *= scale;
-  }
-  for (unsigned rest = ~line.elements & 0xff; rest != 0; rest &= rest - 1) {
-    for (int m = 0; m < tensor_lines; ++m) record[m * line_width + std::countr_zero(rest)] = 0;
+    unroll<line_width / lane_count>(
+        [&](int n) { store(member + n * lane_count, load(member + n * lane_count) * scale); });
+    for (unsigned rest = ~line.elements & 0xff; rest != 0; rest &= rest - 1) {
+      member[std::countr_zero(rest)] = 0;
+    }
   }
 }
 
 double largest_eigenvalue(std::span<const double> coefficients) {
   constexpr double slack = 1e-12;
   double bound = std::numeric_limits<double>::min();
-  for (std::size_t offset = 0; offset < coefficients.size() / tensor_lines; ++offset) {
-    const double* record = &coefficients[tensor_offset(offset)];
+  for (std::size_t offset = 0; offset < coefficients.size() / tensor_members; ++offset) {
+    const double* record = &coefficients[tensor_offset(Form::solid, offset)];
     // A coefficient is half of D[a][b] / (h_a h_b).
     const auto line = [&](int m) { return 2 * record[m * line_width]; };
     const Tensor<double> tensor{line(0), line(1), line(2), line(3), line(4), line(5)};

@@ -28,6 +28,9 @@ class Elements {
   /// Both must outlive it.
   Elements(const Rows& rows, const Lists& stored);
 
+  /// Of all arrays of Tensors from now on. At first it is solid.
+  void set_form(Form form) { form_ = form; }
+
   /// Each writes an array of Tensors.
   void assemble(const TissueValues& tissue, double* coefficients) const;
   void assemble_changes(const TissueValues& tissue, const TissueValues& direction,
@@ -39,6 +42,10 @@ class Elements {
             const TissueGradients& gradients) const;
 
  private:
+  /// The record of the line at `offset`, in an array of Tensors.
+  double* record_of(double* tensors, std::ptrdiff_t offset) const {
+    return tensors + offset * record_lines(form_);
+  }
   void assemble_from(const auto& cell_tensor, double* tensors) const;
   void sum_corners(int x, double* coefficients) const;
   void spread_to_corners(std::span<const Line> lines, double* plane) const;
@@ -46,11 +53,13 @@ class Elements {
 
   const Rows& rows_;
   const Lists& stored_;
-  std::array<double, tensor_lines> scales_;
+  Form form_ = Form::solid;
+  std::array<double, tensor_members> scales_;
   std::array<int, tissue_parameters> order_;  ///< The parameter for each of diffusivity()'s.
 };
 
-/// The largest eigenvalue of any element's D[a][b] / (h_a h_b), from above and within rounding.
+/// The largest eigenvalue of any solid element's D[a][b] / (h_a h_b), from above and within
+/// rounding.
 double largest_eigenvalue(std::span<const double> coefficients);
 
 }  // namespace adhex::model

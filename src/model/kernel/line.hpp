@@ -10,11 +10,9 @@ namespace adhex::model {
 inline constexpr int line_width = 8;
 inline constexpr std::ptrdiff_t line_bytes = line_width * sizeof(double);
 
-/// An array of Tensors has these lines, one after the other, for each line of a field.
-inline constexpr int tensor_lines = 6;
+inline constexpr int tensor_members = 6;
 
-/// Which members of a block's Tensors matter. The others are neither read nor written, which
-/// changes no bit.
+/// Which members of a block's Tensors matter. The others are not stored, which changes no bit.
 enum class Form : std::uint8_t {
   solid,
   planar,  ///< No fibre has a part along z, and that part is not differentiated.
@@ -25,6 +23,16 @@ enum class Form : std::uint8_t {
 constexpr bool has_member(Form form, int member) {
   if (form == Form::sheet) return member == 1 || member == 2 || member == 5;
   return form == Form::solid || member < 4;
+}
+
+/// Which line of a record holds a member.
+constexpr int line_of(Form form, int member) {
+  return form != Form::sheet ? member : member == 5 ? 2 : member - 1;
+}
+
+/// An array of Tensors has a record of these lines for each line of a field.
+constexpr int record_lines(Form form) {
+  return form == Form::solid ? tensor_members : form == Form::planar ? 4 : 3;
 }
 
 /// Where a line and its upper neighbours are, from the start of its plane. A neighbour that is not

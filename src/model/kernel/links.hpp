@@ -21,8 +21,8 @@ struct List {
   /// Adds the end of the rows, and the entries that may be read past the last.
   void close();
 
-  /// What two such lists take for each cell of their lines.
-  static constexpr std::size_t cell_bytes = 2 * (sizeof(Line) + sizeof(Corners)) / line_width;
+  /// What a stepper's three lists take for each cell of their lines.
+  static constexpr std::size_t cell_bytes = 3 * (sizeof(Line) + sizeof(Corners)) / line_width;
 };
 
 /// For each plane.

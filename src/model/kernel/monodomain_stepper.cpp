@@ -9,7 +9,7 @@ namespace adhex::model {
 namespace {
 
 std::size_t accumulator_fields(const Problem& problem) {
-  return tensor_lines + Parameters::differentiated_in_cell(problem);
+  return tensor_members + Parameters::differentiated_in_cell(problem);
 }
 
 /// The voltage before each step, and then the gates.
@@ -46,7 +46,7 @@ MonodomainStepper::MonodomainStepper(const EquationInfo& info, const KernelChoic
       rates_(rows_, problem.dt),
       parameters_(problem, rows_),
       stimuli_(problem, rows_),
-      forward_(vector_size() + tensor_lines * rows_.size()),
+      forward_(vector_size() + tensor_members * rows_.size()),
       arrays_{.stride = static_cast<std::ptrdiff_t>(rows_.size()),
               .states = states(),
               .dt = problem.dt,
@@ -63,7 +63,7 @@ StepperMemory MonodomainStepper::memory(const EquationInfo& info, bool rewinds,
     return (doubles * sizeof(double) + page - 1) / page * page;
   };
   const std::uint64_t vector = info.states.size() * block.stored;
-  const std::uint64_t with_coefficients = bytes(vector + tensor_lines * block.stored);
+  const std::uint64_t with_coefficients = bytes(vector + tensor_members * block.stored);
   const std::uint64_t tables = page + (List::cell_bytes + 2) * block.stored;  // And rates and bits.
   return {.forward = with_coefficients + bytes(Parameters::values_size(problem, block)) + tables,
           .reverse = bytes(vector + accumulator_fields(problem) * block.stored),
@@ -84,6 +84,7 @@ void MonodomainStepper::set_parameters(const Fields& padded) {
   parameters_.set(padded);
   stimuli_.set_regions(padded);
   arrays_.form = form_of(problem_, rows_, parameters_.tissue());
+  elements_.set_form(arrays_.form);
   elements_.assemble(parameters_.tissue(), forward_.data() + vector_size());
 }
 
@@ -97,8 +98,9 @@ void MonodomainStepper::start(int beat, std::span<const Sample> sampled) {
 }
 
 void MonodomainStepper::reserve_tape(std::size_t rounds) {
-  const std::size_t size = rounds * taped_fields(info_, kernels_.rewinds, problem_) * rows_.size();
-  if (size != tape_.size()) tape_ = Pages::for_overwrite(size);
+  if (rounds * slot_size() == tape_.size()) return;
+  tape_ = Pages::for_overwrite(rounds * slot_size());
+  expected_tape_ = 0;
 }
 
 void MonodomainStepper::advance(Round round, std::optional<std::size_t> tape_slot,
@@ -108,7 +110,7 @@ void MonodomainStepper::advance(Round round, std::optional<std::size_t> tape_slo
 }
 
 void MonodomainStepper::start_tangent(const Fields& padded_direction) {
-  zero(tangent_, forward_.size());
+  zero(tangent_, vector_size() + tensors_size());
   double* changes = tangent_.data() + vector_size();
   elements_.assemble_changes(parameters_.tissue(), parameters_.set_direction(padded_direction),
                              changes);
@@ -124,7 +126,8 @@ void MonodomainStepper::advance_tangent(Round round, std::vector<Sample>& sample
 void MonodomainStepper::run_forward(Pass pass, Round round, std::size_t tape_slot,
                                     std::vector<Sample>* samples, std::vector<Sample>* tangents) {
   const AdvanceKernel kernel = pass == Pass::tangent ? kernels_.advance_tangent : kernels_.advance;
-  wake(round);
+  select(awake_, round);
+  if (pass == Pass::forward) expect_tape();
   const Wavefront wavefront(rows_, awake_, pass, round.steps, arrays_.form, states());
   std::vector<StripCrossings> strips;
   for (int i = 0; i < wavefront.strips(); ++i) strips.emplace_back(rows_, awake_.longest_list());
@@ -132,7 +135,7 @@ void MonodomainStepper::run_forward(Pass pass, Round round, std::size_t tape_slo
   wavefront.for_each([&](Slice& slice) {
     const int step = round.first_step + slice.step;
     stimuli_.force(slice, step);
-    if (pass == Pass::taped) slice.tape = tape(tape_slot, slice);
+    if (pass == Pass::taped) slice.tape = tape(awake_, tape_slot, slice);
     const Crossing* end = kernel(arrays_, slice, strips[slice.strip].room());
     if (samples == nullptr) return;
     probes_.note(slice);
@@ -144,21 +147,22 @@ void MonodomainStepper::run_forward(Pass pass, Round round, std::size_t tape_slo
 }
 
 void MonodomainStepper::start_adjoint() {
-  zero(reverse_, vector_size() + accumulator_fields(problem_) * rows_.size());
+  zero(reverse_, vector_size() + tensors_size() +
+                     Parameters::differentiated_in_cell(problem_) * rows_.size());
   accumulated_ = TileSet(rows_, false);
   arrays_.adjoint = reverse_.data();
   arrays_.sensitivities = reverse_.data() + vector_size();
-  parameters_.set_sensitivities(arrays_.sensitivities + tensor_lines * rows_.size());
+  parameters_.set_sensitivities(arrays_.sensitivities + tensors_size());
 }
 
 void MonodomainStepper::reverse(Round round, std::size_t tape_slot, std::span<const Sample> seeds) {
-  wake(round);
-  accumulated_.add(awake_.tiles());
+  select(awake_in_reverse_, round);
+  accumulated_.add(awake_in_reverse_.tiles());
   const Seeds filed(rows_, rates_, arrays_.adjoint, round, probes_.take_seeds(seeds));
   for (int x = 0; x < rows_.planes(); ++x) filed.add(round.steps, x, {0, rows_.rows()});
-  Wavefront(rows_, awake_, Pass::reverse, round.steps, arrays_.form, states())
+  Wavefront(rows_, awake_in_reverse_, Pass::reverse, round.steps, arrays_.form, states())
       .for_each([&](Slice& slice) {
-        slice.tape = tape(tape_slot, slice);
+        slice.tape = tape(awake_in_reverse_, tape_slot, slice);
         kernels_.reverse(arrays_, slice);
         filed.add(slice.step, slice.x, slice.rows);
         probes_.seed(slice, arrays_.adjoint);
@@ -175,8 +179,8 @@ void MonodomainStepper::fold(Fields& padded_gradient) {
   };
   TissueGradients of_tissue;
   for (int i = 0; i < tissue_parameters; ++i) of_tissue[i] = gradient(i);
-  awake_.select(std::exchange(accumulated_, TileSet(rows_, false)));
-  elements_.fold(awake_, parameters_.tissue(), arrays_.sensitivities, of_tissue);
+  awake_in_reverse_.select(std::exchange(accumulated_, TileSet(rows_, false)));
+  elements_.fold(awake_in_reverse_, parameters_.tissue(), arrays_.sensitivities, of_tissue);
 
   for (std::size_t i = 0; i < parameters_.cell().size(); ++i) {
     double* to = gradient(first_cell_parameter + i);
@@ -188,7 +192,7 @@ void MonodomainStepper::fold(Fields& padded_gradient) {
       }
     });
   }
-  std::ranges::fill(sums().subspan(tensor_lines * rows_.size()), 0);
+  std::ranges::fill(sums().subspan(tensors_size()), 0);
 }
 
 /// Calls visit(accumulator) for each simulated cell in `tiles`.
@@ -196,9 +200,10 @@ void MonodomainStepper::for_each_accumulator(const TileSet& tiles, const auto& v
   rows_.for_each_segment([&](const Segment& segment) {
     if (!tiles.contains(rows_.local(segment.first))) return;
     for (std::size_t offset = segment.offset; offset < segment.offset + segment.count; ++offset) {
-      double* record = arrays_.sensitivities + tensor_offset(offset);
-      for (int m = 0; m < tensor_lines; ++m) visit(record[m * line_width]);
-      for (std::size_t at = tensor_lines * rows_.size(); at < sums().size(); at += rows_.size()) {
+      double* record = arrays_.sensitivities + tensor_offset(arrays_.form, offset);
+      for (int line = 0; line < record_lines(arrays_.form); ++line)
+        visit(record[line * line_width]);
+      for (std::size_t at = tensors_size(); at < sums().size(); at += rows_.size()) {
         visit(arrays_.sensitivities[at + offset]);
       }
     }
@@ -206,7 +211,7 @@ void MonodomainStepper::for_each_accumulator(const TileSet& tiles, const auto& v
 }
 
 std::size_t MonodomainStepper::all_accumulators() const {
-  return accumulator_fields(problem_) * rows_.cells().padded_count();
+  return sums().size() / rows_.size() * rows_.cells().padded_count();
 }
 
 // Either those of all cells or, if that is shorter, a flag for each tile and those of the flagged.
@@ -240,23 +245,38 @@ std::span<double> MonodomainStepper::sums() const {
   return {arrays_.sensitivities, reverse_.size() - vector_size()};
 }
 
-void MonodomainStepper::wake(Round round) {
+void MonodomainStepper::select(Selection& awake, Round round) const {
   ADHEX_CHECK(round.steps <= problem_.round_steps);
   const int period = band::period_of(round.first_step);
   ADHEX_CHECK(mask_ == nullptr || period == band::period_of(round.first_step + round.steps - 1));
-  awake_.select(mask_ == nullptr ? TileSet(rows_, true) : TileSet(rows_, *mask_, period));
+  awake.select(mask_ == nullptr ? TileSet(rows_, true) : TileSet(rows_, *mask_, period));
+}
+
+std::size_t MonodomainStepper::slot_size() const {
+  return taped_fields(info_, kernels_.rewinds, problem_) * rows_.size();
+}
+
+// What is awake now will be recorded later, and a band that grows may soon be recorded larger.
+void MonodomainStepper::expect_tape() {
+  const std::size_t fields = slot_size() / rows_.size();
+  const std::size_t size = std::min(fields * awake_.packed_size() * 9 / 8, slot_size());
+  if (size <= expected_tape_) return;
+  const std::size_t more = std::min(size + size / 8, slot_size()) - expected_tape_;
+  for (std::size_t slot = 0; slot < tape_.size(); slot += slot_size())
+    tape_.expect(slot + expected_tape_, more);
+  expected_tape_ += more;
 }
 
 // A slot has room for all lines, but only as much of it is touched as the awake ones need.
-Tape MonodomainStepper::tape(std::size_t slot, const Slice& slice) {
-  const std::size_t size = taped_fields(info_, kernels_.rewinds, problem_) * rows_.size();
+Tape MonodomainStepper::tape(const Selection& awake, std::size_t slot, const Slice& slice) {
+  const std::size_t size = slot_size();
   ADHEX_CHECK((slot + 1) * size <= tape_.size());
-  double* first = tape_.data() + slot * size + awake_.packed_start(slice.x);
-  const std::ptrdiff_t stride = Rows::staggered(awake_.packed_size());
+  double* first = tape_.data() + slot * size + awake.packed_start(slice.x);
+  const std::ptrdiff_t stride = Rows::staggered(awake.packed_size());
   const int gates = problem_.round_steps + (kernels_.rewinds ? 0 : slice.step * (states() - 1));
   const auto row_start = [&](int ahead) {
     const int x = std::min(slice.x + ahead, rows_.planes() - 1);
-    return awake_.packed_start(x) + awake_.list(x).rows[slice.rows.begin] * line_width;
+    return awake.packed_start(x) + awake.list(x).rows[slice.rows.begin] * line_width;
   };
   return {first + slice.step * stride,         first + gates * stride,
           kernels_.rewinds ? states() - 1 : 0, stride,

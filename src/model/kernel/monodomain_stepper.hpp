@@ -50,10 +50,13 @@ class MonodomainStepper final : public Stepper {
  private:
   int states() const { return static_cast<int>(info_.states.size()); }
   std::size_t vector_size() const { return states() * rows_.size(); }
+  std::size_t tensors_size() const { return record_lines(arrays_.form) * rows_.size(); }
   std::span<double> sums() const;
   std::size_t all_accumulators() const;
-  void wake(Round round);
-  Tape tape(std::size_t slot, const Slice& slice);
+  void select(Selection& awake, Round round) const;
+  std::size_t slot_size() const;
+  void expect_tape();
+  Tape tape(const Selection& awake, std::size_t slot, const Slice& slice);
   void run_forward(Pass pass, Round round, std::size_t tape_slot, std::vector<Sample>* samples,
                    std::vector<Sample>* tangents);
   void for_each_accumulator(const TileSet& tiles, const auto& visit) const;
@@ -65,7 +68,9 @@ class MonodomainStepper final : public Stepper {
   Rates rates_;
   Lists stored_ = link_lines(rows_, rates_);
   const band::Mask* mask_ = nullptr;
+  /// A recomputation takes turns with the reverse pass, so each keeps its own lists.
   Selection awake_{rows_, stored_};
+  Selection awake_in_reverse_{rows_, stored_};
   TileSet accumulated_{rows_, false};  ///< Where the accumulators may not be zero.
   Elements elements_{rows_, stored_};
   Parameters parameters_;
@@ -77,6 +82,7 @@ class MonodomainStepper final : public Stepper {
   Pages tangent_;  ///< Their changes.
   Pages reverse_;  ///< The adjoint, then the elements' sensitivities, then the cell parameters'.
   Pages tape_;
+  std::size_t expected_tape_ = 0;  ///< Of each slot: see Pages::expect().
   Arrays arrays_;
 };
 

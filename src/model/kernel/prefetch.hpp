@@ -35,25 +35,25 @@ class Prefetcher {
   }
 
   /// All that a step needs of that line. The coupled field is read one plane further on.
-  template <Form form, bool reverse>
-  ADHEX_INLINE void fetch(const Arrays& arrays, const Tape& tape) const {
+  template <bool reverse>
+  ADHEX_INLINE void fetch(const Arrays& arrays, const Tape& tape, Form form) const {
     const double* fields = reverse ? arrays.adjoint : arrays.state;
     prefetch_later(fields, lookahead_->start + at().next_x);
     for (int i = 1; i < arrays.states; ++i) prefetch_later(fields, offset() + i * arrays.stride);
-    tensors<form>(arrays.coefficients);
+    tensors(form, arrays.coefficients);
     if (!reverse) return;
-    tensors<form>(arrays.sensitivities);
+    tensors(form, arrays.sensitivities);
     for (int i = 0; i < tape.rewound_gates; ++i) {
       prefetch_later(tape.gates, lookahead_->taped + (next_ - 1) * line_width + i * tape.stride);
     }
   }
 
  private:
-  template <Form form>
-  ADHEX_INLINE void tensors(const double* array) const {
+  ADHEX_INLINE void tensors(Form form, const double* array) const {
+    const int lines = record_lines(form);
 #pragma GCC unroll 6
-    for (int m = 0; m < tensor_lines; ++m) {
-      if (has_member(form, m)) prefetch_later(array, offset() * tensor_lines + m * line_width);
+    for (int line = 0; line < lines; ++line) {
+      prefetch_later(array, offset() * lines + line * line_width);
     }
   }
 
@@ -64,6 +64,11 @@ class Prefetcher {
   std::ptrdiff_t next_;
   int wait_ = 1;
 };
+
+template <bool reverse>
+ADHEX_INLINE void fetch_at_once(const Arrays& arrays, const Tape& tape, const Lookahead& lines) {
+  for (Prefetcher next(lines); next.due();) next.fetch<reverse>(arrays, tape, arrays.form);
+}
 
 }  // namespace ADHEX_VECTORS_NAME
 }  // namespace adhex::model

@@ -22,17 +22,17 @@ struct Progress {
 
 template <Form form>
 ADHEX_INLINE void fetch_tensor(const double* record) {
+  constexpr int lines = record_lines(form);
 #pragma GCC unroll 6
-  for (int m = 0; m < tensor_lines; ++m) {
-    if (has_member(form, m)) prefetch(record, m * line_bytes);
-  }
+  for (int line = 0; line < lines; ++line) prefetch(record, line * line_bytes);
 }
 
-/// member(m) gives each that the form has.
+/// member(place in the record) gives each that the form has.
 template <Form form, class N>
 ADHEX_INLINE Tensor<OrZero<N>> tensor_of(const auto& member) {
   const auto get = [&](int m) ADHEX_INLINE_LAMBDA {
-    return has_member(form, m) ? OrZero<N>{member(m), false} : OrZero<N>{};
+    return has_member(form, m) ? OrZero<N>{member(line_of(form, m) * line_width), false}
+                               : OrZero<N>{};
   };
   return {get(0), get(1), get(2), get(3), get(4), get(5)};
 }
@@ -46,16 +46,16 @@ class Sensitivities {
         taped_(slice.taped),
         last_(slice.live.end - 1),
         tape_(slice.tape),
-        sums_(arrays.sensitivities + slice.start * tensor_lines) {}
+        sums_(arrays.sensitivities + slice.start * record_lines(form)) {}
 
   ADHEX_INLINE void add(std::ptrdiff_t i, int part, std::ptrdiff_t record,
                         const Modes<OrZero<Lanes>>& adjoint) {
     const auto [xx, yy, zz, xy, xz, yz] = subtract_sensitivity(
-        tensor_of<form, Lanes>([&](int m) { return load(sums_ + record + m * line_width); }),
-        adjoint, voltage_.next(taped_[i], taped_[std::min(i + 1, last_)], part));
+        tensor_of<form, Lanes>([&](int place) { return load(sums_ + record + place); }), adjoint,
+        voltage_.next(taped_[i], taped_[std::min(i + 1, last_)], part));
     const Lanes sums[]{xx.value, yy.value, zz.value, xy.value, xz.value, yz.value};
-    unroll<tensor_lines>([&](int m) ADHEX_INLINE_LAMBDA {
-      if (has_member(form, m)) store(sums_ + record + m * line_width, sums[m]);
+    unroll<tensor_members>([&](int m) ADHEX_INLINE_LAMBDA {
+      if (has_member(form, m)) store(sums_ + record + line_of(form, m) * line_width, sums[m]);
     });
   }
 
@@ -93,7 +93,7 @@ ADHEX_INLINE void multiply(const Arrays& arrays, const Slice& slice, Range range
   const Line* const lines = slice.lines;
   const Source<N> field{reverse ? arrays.adjoint : arrays.state, arrays.tangent};
   const Source<N> tensors = Source<N>{arrays.coefficients, arrays.coefficient_changes}.shifted(
-      slice.start * tensor_lines);
+      slice.start * record_lines(form));
   ModeReader<N, form> reader(field.shifted(slice.start), lines[range.begin].at);
   Assembler<N, form> assembler(slice, progress.z_carry);
   std::conditional_t<reverse, Sensitivities<form>, NoSensitivities> sums(arrays, slice,
@@ -103,11 +103,11 @@ ADHEX_INLINE void multiply(const Arrays& arrays, const Slice& slice, Range range
     const Line& later = lines[i + lines_ahead];
     reader.fetch(later.at);
     assembler.fetch(later);
-    fetch_tensor<form>(tensors.values + std::ptrdiff_t{later.at.here} * tensor_lines);
-    sums.fetch(i, std::ptrdiff_t{later.at.here} * tensor_lines);
-    if (prefetcher.due()) prefetcher.fetch<form, reverse>(arrays, slice.tape);
+    fetch_tensor<form>(tensors.values + std::ptrdiff_t{later.at.here} * record_lines(form));
+    sums.fetch(i, std::ptrdiff_t{later.at.here} * record_lines(form));
+    if (prefetcher.due()) prefetcher.fetch<reverse>(arrays, slice.tape, form);
 
-    const std::ptrdiff_t record = std::ptrdiff_t{lines[i].at.here} * tensor_lines;
+    const std::ptrdiff_t record = std::ptrdiff_t{lines[i].at.here} * record_lines(form);
     N products[line_parts];
     unroll<line_parts>([&](int part) ADHEX_INLINE_LAMBDA {
       const std::ptrdiff_t at = record + part * lane_count;
@@ -115,9 +115,8 @@ ADHEX_INLINE void multiply(const Arrays& arrays, const Slice& slice, Range range
       auto modes = reader.next(lines[i].at, lines[i + 1].at, part);
       if (masks_modes) modes = only(conducts, modes);
       sums.add(i, part, at, modes);
-      const auto tensor = tensor_of<form, N>([&](int m) ADHEX_INLINE_LAMBDA {
-        return masks_modes ? held(tensors[at + m * line_width])
-                           : only(conducts, tensors[at + m * line_width]);
+      const auto tensor = tensor_of<form, N>([&](int place) ADHEX_INLINE_LAMBDA {
+        return masks_modes ? held(tensors[at + place]) : only(conducts, tensors[at + place]);
       });
       products[part] = assembler.next(lines[i], part, fluxes(tensor, modes));
     });
@@ -126,13 +125,10 @@ ADHEX_INLINE void multiply(const Arrays& arrays, const Slice& slice, Range range
   progress = {prefetcher, assembler.z_carry()};
 }
 
-/// Calls visit(the form as a constant). A tangent takes no care of planar fibres.
-template <class N>
+/// Calls visit(the form as a constant).
 ADHEX_INLINE void with_form(Form form, const auto& visit) {
   if (form == Form::sheet) return visit(std::integral_constant<Form, Form::sheet>{});
-  if constexpr (!is_dual<N>) {
-    if (form == Form::planar) return visit(std::integral_constant<Form, Form::planar>{});
-  }
+  if (form == Form::planar) return visit(std::integral_constant<Form, Form::planar>{});
   visit(std::integral_constant<Form, Form::solid>{});
 }
 
@@ -140,7 +136,7 @@ ADHEX_INLINE void with_form(Form form, const auto& visit) {
 template <class N, bool reverse>
 [[gnu::flatten, gnu::noinline]] void store_products(const Arrays& arrays, const Slice& slice,
                                                     Range range, Progress<N>& progress, N* to) {
-  with_form<N>(arrays.form, [&](auto form) ADHEX_INLINE_LAMBDA {
+  with_form(arrays.form, [&](auto form) ADHEX_INLINE_LAMBDA {
     multiply<N, form, reverse>(arrays, slice, range, progress,
                                [&](std::ptrdiff_t, const N* products) ADHEX_INLINE_LAMBDA {
                                  unroll<line_parts>([&](int part) { *to++ = products[part]; });

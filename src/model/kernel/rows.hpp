@@ -25,8 +25,8 @@ struct Segment {
 };
 
 /// Where the first member for the cell at `offset` is in an array of Tensors.
-constexpr std::size_t tensor_offset(std::size_t offset) {
-  return (offset - offset % line_width) * tensor_lines + offset % line_width;
+constexpr std::size_t tensor_offset(Form form, std::size_t offset) {
+  return (offset - offset % line_width) * record_lines(form) + offset % line_width;
 }
 
 class Rows {

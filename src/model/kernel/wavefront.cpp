@@ -10,31 +10,29 @@
 namespace adhex::model {
 namespace {
 
-constexpr int least_strip_rows = 12;
-/// A smaller strip is done before a helper has woken up.
-constexpr std::ptrdiff_t least_strip_cells = 16384;
+/// Strips of less work, in steps of one state of one cell, are done before a helper has woken up.
+constexpr std::ptrdiff_t least_strip_work = 1 << 17;
 constexpr int most_runners = 8;
 
 /// What a wavefront may span. A Xeon's third-level cache is slow, so it stays well within the
 /// second. A Zen's is quick, and there taller strips win because they read fewer rows twice.
-std::size_t cache_bytes() { return __builtin_cpu_is("amd") ? 5 << 20 : 1 << 20; }
+std::size_t cache_bytes() { return __builtin_cpu_is("amd") ? 2 << 20 : 1 << 20; }
 
 /// The most lines of a slice for which the planes that a wavefront spans fit into the cache.
 int fitting_lines(Pass pass, int steps, Form form, int states, int planes) {
   const bool reverse = pass == Pass::reverse;
-  int fields = states;
-  for (int m = 0; m < tensor_lines; ++m) fields += has_member(form, m) ? 1 : 0;
-  const int kept = (reverse ? 2 : 1) * fields;
+  const int kept = (reverse ? 2 : 1) * (states + record_lines(form));
   const int for_each_step = 1 + (reverse ? 3 : 0);
   const std::size_t lines = std::min(steps + 1, planes + 1) * kept + steps * for_each_step;
   return std::max(static_cast<int>(cache_bytes() / (lines * line_bytes)), 1);
 }
 
 /// The fewest strips that fit, or more if that gives each helper as many.
-int strip_count(const Selection& awake, int most_lines) {
-  const int most = std::max(awake.rows().size() / least_strip_rows, 1);
+int strip_count(const Selection& awake, int most_lines, int steps, int states) {
+  const int most = std::max(awake.rows().size() / std::clamp(3 * steps, 4, 12), 1);
   const int fitting = std::min((awake.longest_list() + most_lines - 1) / most_lines, most);
-  const int worthwhile = std::min<int>(most, awake.packed_size() / least_strip_cells);
+  const int worthwhile = static_cast<int>(
+      std::min<std::ptrdiff_t>(most, awake.packed_size() * steps * states / least_strip_work));
   if (worthwhile <= fitting || awake.planes().size() == 1) return fitting;
   const int runners = std::min(Pipeline::runners(), most_runners);
   return std::min((fitting + runners - 1) / runners * runners, worthwhile);
@@ -52,7 +50,7 @@ Wavefront::Wavefront(const Rows& rows, const Selection& awake, Pass pass, int st
       cuts_{awake.rows().begin} {
   if (awake.packed_size() == 0) return;
   add_stages(pass, steps);
-  cut(strip_count(awake, fitting_lines(pass, steps, form, states, rows.planes())));
+  cut(strip_count(awake, fitting_lines(pass, steps, form, states, rows.planes()), steps, states));
   if (strips() > 1) handed_ = scratch(Scratch::wavefront, y_carries_size() * steps * rows.planes());
 }
 
@@ -95,9 +93,9 @@ Wavefront::Strip Wavefront::begin_strip(int number) const {
 void Wavefront::for_each(const std::function<void(Slice&)>& visit) const {
   if (strips() == 0) return;
   Pipeline::run(strips(), [&](Pipeline& pipeline, int number) {
-    const Strip strip = begin_strip(number);
+    Strip strip = begin_strip(number);
     for (int front = awake_.planes().begin; front < awake_.planes().end + stages() - 1; ++front) {
-      pipeline.follow(number, front);
+      strip.trails = pipeline.follow(number, front) <= front + stages();
       for (int n = 0; n < stages(); ++n) visit_slice(strip, front, n, visit);
       pipeline.pass(number, front);
     }
@@ -152,10 +150,24 @@ void Wavefront::visit_slice(const Strip& strip, int front, int n,
   }
   Slice slice = this->slice(strip, n, x, rows);
   slice.lookahead = lookahead(strip, slice, n);
+  if (strip.trails && x > 0 && n + 1 < stages()) {
+    const int y = strip.rows.begin - (n + 1);
+    slice.next_edge = lines_of(slice, x - 1, {y, y + 1});
+  }
   visit(slice);
   if (joined_at(rows.end)) std::copy_n(strip.y_carries, size, handed());
 }
 
+Lookahead Wavefront::lines_of(const Slice& slice, int x, Range rows) const {
+  const List& list = awake_.list(x);
+  const auto line = [&](int y) { return list.rows[std::clamp(y, 0, rows_.rows())]; };
+  return {.lines = list.lines.data(),
+          .share = {line(rows.begin), line(rows.end)},
+          .start = rows_.start(x),
+          .taped = awake_.packed_start(x) - awake_.packed_start(slice.x)};
+}
+
+// To fetch rows that another thread has still to write would stall that thread, and gain nothing.
 Lookahead Wavefront::lookahead(const Strip& strip, const Slice& slice, int n) const {
   int x = slice.x + n + 1;
   Range rows = strip.rows;
@@ -164,17 +176,14 @@ Lookahead Wavefront::lookahead(const Strip& strip, const Slice& slice, int n) co
     x = awake_.planes().begin;
     rows = {rows.end, cuts_[strip.number + 2]};
   }
-  const List& list = awake_.list(x);
-  const auto line = [&](int y) { return list.rows[std::clamp(y, 0, rows_.rows())]; };
-  const std::int64_t first = line(rows.begin - (stages() - 1));
-  const std::int64_t count = line(rows.end + 1) - first;
-  const Range share{static_cast<int>(first + count * n / stages()),
-                    static_cast<int>(first + count * (n + 1) / stages())};
-  return {.lines = list.lines.data(),
-          .share = share,
-          .pace = std::max(slice.live.size() / std::max(share.size(), 1), 1),
-          .start = rows_.start(x),
-          .taped = awake_.packed_start(x) - awake_.packed_start(slice.x)};
+  const int skew = strip.trails ? 0 : stages() - 1;
+  Lookahead ahead = lines_of(slice, x, {rows.begin - skew, rows.end + 1});
+  const std::int64_t first = ahead.share.begin;
+  const std::int64_t count = ahead.share.size();
+  ahead.share = {static_cast<int>(first + count * n / stages()),
+                 static_cast<int>(first + count * (n + 1) / stages())};
+  ahead.pace = std::max(slice.live.size() / std::max(ahead.share.size(), 1), 1);
+  return ahead;
 }
 
 }  // namespace adhex::model

@@ -1,6 +1,8 @@
 #include "base/pages.hpp"
 
 #include <gmock/gmock.h>
+#include <sys/mman.h>
+#include <unistd.h>
 
 #include <algorithm>
 
@@ -26,6 +28,29 @@ TEST(Pages, AreCutFromTheReserveUntilItIsUsedUp) {
   first = {};
   release_spare_memory();
   EXPECT_THAT(second.span(), testing::Each(7));
+}
+
+int resident_pages(std::span<double> part) {
+  std::vector<unsigned char> flags(part.size_bytes() / getpagesize());
+  EXPECT_EQ(mincore(part.data(), part.size_bytes(), flags.data()), 0);
+  return static_cast<int>(std::ranges::count_if(flags, [](int flag) { return flag % 2 == 1; }));
+}
+
+TEST(Pages, AreTouchedWhereExpectedAndKeepTheirContents) {
+  constexpr std::size_t part = 1 << 20;
+  release_spare_memory();
+  Pages pages(3 * part);
+  pages.data()[5] = 7;
+  pages.expect(1, part - 1);
+  while (memory_is_expected()) touch_expected_memory();
+  EXPECT_EQ(resident_pages(pages.span().first(part)), part * sizeof(double) / getpagesize());
+  EXPECT_EQ(resident_pages(pages.span().last(part)), 0);
+  EXPECT_EQ(pages.data()[5], 7);
+
+  pages.expect(part, part);
+  EXPECT_TRUE(memory_is_expected());
+  pages = {};
+  EXPECT_FALSE(memory_is_expected());
 }
 
 }  // namespace
