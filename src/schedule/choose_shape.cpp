@@ -63,8 +63,9 @@ std::optional<Shape> choose_shape(const Limits& limits, const Resumption& from) 
   std::optional<Shape> fresh = search(limits, {});
   if (fresh) fresh->depth = fresh->slots;
   if (!fresh || from.tick == 0 || repeated_rounds(*fresh, from) == 0) return fresh;
-  const Shape other = search(limits, from).value_or(*fresh);
-  return work_of(other, from).rounds < work_of(*fresh, from).rounds ? other : fresh;
+  const Shape deeper{fresh->segments, fresh->slots, limits.most_checkpoints};
+  return std::ranges::min({*fresh, search(limits, from).value_or(*fresh), deeper}, {},
+                          [&](const Shape& shape) { return work_of(shape, from).rounds; });
 }
 
 }  // namespace adhex::schedule
