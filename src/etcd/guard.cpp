@@ -14,6 +14,7 @@ constexpr Duration short_silence = 1s;
 constexpr Duration gossip_period = 2s;
 constexpr Duration remember_period = 30s;
 constexpr Duration canvass_time = 3s;
+constexpr Duration refill_time = 2s;
 constexpr Duration reread_period = 10s;
 constexpr Duration longest_backoff = 30s;
 /// For a quorum that fails to form although every keeper answers.
@@ -138,8 +139,14 @@ void Guard::tick(Duration period) {
 Duration Guard::next_period() const {
   const bool calm = life_.state == State::idle
                         ? !is_concerned() || life_.verdict.kind == Verdict::Kind::served
-                        : life_.state == State::serving;
+                        : life_.state == State::serving && !is_refilling();
   return calm ? calm_period : eager_period;
+}
+
+/// Until a lost seat is filled, one more fault may stop the cluster.
+bool Guard::is_refilling() const {
+  return host_.now() - life_.seats_changed < refill_time &&
+         has_vacancy(life_.launch.roster, view_, settings_.origin);
 }
 
 /// Whether this node may be needed to found a generation.
@@ -306,6 +313,9 @@ void Guard::watch(const Reports& reports, Duration period) {
   look_for_lag(reports, period);
   const bool excused = life_.state == State::serving || anyone_is(State::seeding, reports);
   life_.unserved = excused ? Duration{} : life_.unserved + period;
+  const bool all_answer = std::ranges::all_of(
+      life_.launch.roster.seats, [&](const Seat& seat) { return reports.contains(seat.node); });
+  life_.stalled = excused || !all_answer ? Duration{} : life_.stalled + period;
   if (!life_.damage.empty()) life_.damaged_for += period;
   if (const auto reason = reason_to_end(reports)) return end_life(*reason);
 
@@ -336,9 +346,7 @@ std::optional<std::string> Guard::reason_to_end(const Reports& reports) const {
     return life_.damage;
   }
 
-  const bool all_answer =
-      std::ranges::all_of(seats, [&](const Seat& seat) { return reports.contains(seat.node); });
-  if (others_serve ? life_.unserved > catch_up_limit : all_answer && life_.unserved > stall_limit) {
+  if (others_serve ? life_.unserved > catch_up_limit : life_.stalled > stall_limit) {
     return "it has had no quorum for too long";
   }
   return std::nullopt;
@@ -386,6 +394,7 @@ void Guard::seed_if_all_entered() {
 void Guard::adopt(Roster roster) {
   roster.cluster_life = cluster_life();
   if (roster.seats != life_.launch.roster.seats) {
+    life_.seats_changed = host_.now();
     spdlog::info("records: the keepers are {}", fmt::join(nodes_of(roster.seats), ", "));
   }
   for (const Seat& seat : roster.seats) {

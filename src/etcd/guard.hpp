@@ -55,11 +55,13 @@ class Guard {
     Launch launch;
     Seed seed = Seed::own_copy;
     bool has_served = false;
-    bool busy = false;      ///< A call to the replica is under way.
-    Duration unserved{};    ///< Counted in ticks, so that a pause of this node adds nothing.
-    Duration canvassed{};   ///< Likewise.
-    Duration unanswered{};  ///< Of the call to the replica.
-    Duration lag{};         ///< For which others have served, and it has not.
+    bool busy = false;         ///< A call to the replica is under way.
+    Duration unserved{};       ///< Counted in ticks, so that a pause of this node adds nothing.
+    Duration stalled{};        ///< The part of that for which all keepers have answered.
+    Duration canvassed{};      ///< Likewise.
+    Duration unanswered{};     ///< Of the call to the replica.
+    Duration lag{};            ///< For which others have served, and it has not.
+    Duration seats_changed{};  ///< When.
     Verdict verdict;
     std::string damage;
     Duration damaged_for{};
@@ -73,6 +75,7 @@ class Guard {
   void hear_of(const Roster& known);
   std::set<NodeName> whom_to_ask(const Reports& reports);
   bool is_concerned() const;
+  bool is_refilling() const;
 
   void begin_life(Duration delay);
   void end_life(const std::string& reason, Duration delay = {});
