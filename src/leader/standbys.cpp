@@ -12,8 +12,6 @@ namespace {
 /// A stall of many nodes must not have the leader plan for each.
 constexpr Duration between_preloads = 1s;
 
-bool is_worth_it(const LiveJob& live) { return live.run.active && !is_small(live); }
-
 bool has(const Placement& placement, const NodeName& node) {
   return std::ranges::count(placement.nodes, node) > 0;
 }
@@ -55,7 +53,7 @@ std::size_t Standbys::warm_spares() {
   NodeName fullest;
   std::uint64_t most = 0;
   for (const auto& [id, live] : live_jobs_) {
-    if (!is_worth_it(live)) continue;
+    if (!live.run.active || is_small(live)) continue;
     const std::vector<Weight> weights = weights_of(live.demand, live.run.placement);
     for (std::size_t node = 0; node < weights.size(); ++node) {
       if (weights[node].ample <= most) continue;
@@ -80,7 +78,7 @@ std::size_t Standbys::warm_spares() {
 void Standbys::expect_loss(const NodeName& node) {
   std::optional<Occupancy> occupancy;
   for (const auto& [id, live] : live_jobs_) {
-    if (!is_worth_it(live) || !has(live.run.placement, node)) continue;
+    if (!live.run.active || !has(live.run.placement, node)) continue;
     if (!preloaded_at_.try_emplace(id, host_.now()).second) continue;
     if (!occupancy) occupancy.emplace(members_, live_jobs_, host_.name());
     if (auto plan = plan_without(node, live, *occupancy))

@@ -23,6 +23,7 @@ Agent::Agent(Host& host, Records& records, NodeSettings settings, LocalServices&
             std::bind_front(&Agent::take_news, this)),
       joiner_(host, settings_, records, tree_, services, [this] { follow_new_leader(); }),
       monitor_(host, settings_, records, joiner_),
+      packet_check_(host, tree_, [this] { admit_to_losing_packets(); }),
       driver_link_(host, settings_.silence / heartbeats_per_silence, joiner_, services),
       forwarder_(host, joiner_, records),
       election_(host, records, settings_.address, settings_.silence,
@@ -60,8 +61,19 @@ void Agent::receive(const NodeName& from, const Message& message) {
 void Agent::pass_on(const NodeName& from, Probe probe) {
   if (++probe.hop < probe.route.size()) {
     send(host_, probe.route[probe.hop], probe);
-  } else if (leader_ && !probe.route.empty()) {
+  } else if (!probe.route.empty() && PacketCheck::is_its_own(probe)) {
+    packet_check_.receive(probe);
+  } else if (!probe.route.empty() && leader_) {
     leader_->receive(from, probe);
+  }
+}
+
+/// The leader's long probes then fail, and so do this node's requests to join again.
+void Agent::admit_to_losing_packets() {
+  if (!leader_) {
+    send(host_, joiner_.leader().name, Suspects{.in_jobs = {{host_.name(), host_.name()}}});
+  } else if (records_.health().keepers.size() > 1) {
+    step_down(leader_->term(), host_.name() + " loses long packets");
   }
 }
 

@@ -8,6 +8,7 @@
 #include "membership/election.hpp"
 #include "membership/health_monitor.hpp"
 #include "membership/joiner.hpp"
+#include "membership/packet_check.hpp"
 #include "node/call_forwarder.hpp"
 #include "node/driver_link.hpp"
 
@@ -38,6 +39,7 @@ class Agent {
   void lead(const LeaderId& self, const NodeName& previous);
   void step_down(std::uint64_t term, const std::optional<std::string>& obstacle);
   void review();
+  void admit_to_losing_packets();
 
   Host& host_;
   Records& records_;
@@ -47,6 +49,7 @@ class Agent {
   HeartbeatTree tree_;
   Joiner joiner_;
   HealthMonitor monitor_;
+  PacketCheck packet_check_;
   DriverLink driver_link_;
   CallForwarder forwarder_;
   Election election_;

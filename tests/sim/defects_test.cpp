@@ -110,6 +110,19 @@ TEST_F(Defective, ANodeThatLosesLongPacketsStaysDownUntilTheyPass) {
   expect_back_after(3s);
 }
 
+TEST_F(Defective, AnIdleNodeOrLeaderThatLosesLongPacketsFindsOutByItself) {
+  for (const NodeName& name : {NodeName("n5"), cluster.leader()->name()}) {
+    SCOPED_TRACE(name);
+    world.network.narrow = {name};
+    world.run_for(13s);
+    ASSERT_NE(cluster.leader()->name(), name);
+    for (const NodeStatus& node : status().nodes)
+      EXPECT_EQ(node.member.state == Member::State::down, node.member.name == name);
+    world.network.narrow = {};
+    world.run_for(3s);
+  }
+}
+
 class OneMachine : public Defective {
  protected:
   OneMachine() : Defective(1) {}

@@ -9,24 +9,29 @@ namespace adhex::sim {
 using namespace std::chrono_literals;
 
 const std::vector<Faults::Kind>& Faults::all_kinds() {
-  static const std::vector<Kind> kinds{{"kill", &Faults::kill, Harm::local},
-                                       {"power cut", &Faults::cut_power, Harm::local},
-                                       {"pause", &Faults::pause, Harm::local},
-                                       {"slow cores", &Faults::slow_down, Harm::local},
-                                       {"isolation", &Faults::isolate, Harm::local},
-                                       {"one-way cut", &Faults::cut_link, Harm::local},
-                                       {"full disk", &Faults::fill_disk, Harm::local},
-                                       {"slow disk", &Faults::slow_disk, Harm::local},
-                                       {"blackout", &Faults::black_out, Harm::wide},
-                                       {"split", &Faults::split, Harm::wide},
-                                       {"bad network", &Faults::spoil_network, Harm::wide},
-                                       {"bad records", &Faults::spoil_records, Harm::wide},
-                                       {"empty disk", &Faults::empty_disk, Harm::data},
-                                       {"old disk", &Faults::roll_disk_back, Harm::data},
-                                       {"damaged files", &Faults::damage_disk, Harm::data},
-                                       {"lost checkpoint", &Faults::lose_checkpoint, Harm::data},
-                                       {"replaced machine", &Faults::replace_machine, Harm::data},
-                                       {"drain", &Faults::drain, Harm::data}};
+  static const std::vector<Kind> kinds{
+      {"kill", &Faults::kill, Harm::local},
+      {"power cut", &Faults::cut_power, Harm::local},
+      {"pause", &Faults::pause, Harm::local},
+      {"slow cores", &Faults::slow_down, Harm::local},
+      {"isolation", &Faults::isolate, Harm::local},
+      {"one-way cut", &Faults::cut_link, Harm::local},
+      {"full disk", &Faults::fill_disk, Harm::local},
+      {"slow disk", &Faults::slow_disk, Harm::local},
+      {"hung disk", &Faults::hang_disk, Harm::local},
+      {"failing disk", &Faults::fail_disk, Harm::local},
+      {"no memory", &Faults::take_memory, Harm::local},
+      {"lost long packets", &Faults::lose_long_packets, Harm::local},
+      {"blackout", &Faults::black_out, Harm::wide},
+      {"split", &Faults::split, Harm::wide},
+      {"bad network", &Faults::spoil_network, Harm::wide},
+      {"bad records", &Faults::spoil_records, Harm::wide},
+      {"empty disk", &Faults::empty_disk, Harm::data},
+      {"old disk", &Faults::roll_disk_back, Harm::data},
+      {"damaged files", &Faults::damage_disk, Harm::data},
+      {"lost checkpoint", &Faults::lose_checkpoint, Harm::data},
+      {"replaced machine", &Faults::replace_machine, Harm::data},
+      {"drain", &Faults::drain, Harm::data}};
   return kinds;
 }
 
@@ -207,6 +212,28 @@ Callback Faults::slow_disk(SimNode& node) {
   SimDisk& disk = node.host.disk();
   disk.latency = world_.random.up_to(300ms);
   return [&disk] { disk.latency = SimDisk::usual_latency; };
+}
+
+Callback Faults::hang_disk(SimNode& node) {
+  node.host.disk().set_hung(true);
+  return [&node] { node.host.disk().set_hung(false); };
+}
+
+Callback Faults::fail_disk(SimNode& node) {
+  SimDisk& disk = node.host.disk();
+  disk.writable = false;
+  disk.readable = world_.random.chance(0.5);
+  return [&disk] { disk.writable = disk.readable = true; };
+}
+
+Callback Faults::take_memory(SimNode& node) {
+  node.has_memory = false;
+  return [&node] { node.has_memory = true; };
+}
+
+Callback Faults::lose_long_packets(SimNode& node) {
+  world_.network.narrow.insert(node.name());
+  return [this, &node] { world_.network.narrow.erase(node.name()); };
 }
 
 Callback Faults::damage_disk(SimNode& node) {

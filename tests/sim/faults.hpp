@@ -51,6 +51,10 @@ class Faults {
   Callback roll_disk_back(SimNode& node);
   Callback fill_disk(SimNode& node);
   Callback slow_disk(SimNode& node);
+  Callback hang_disk(SimNode& node);
+  Callback fail_disk(SimNode& node);
+  Callback take_memory(SimNode& node);
+  Callback lose_long_packets(SimNode& node);
   Callback damage_disk(SimNode& node);
   Callback lose_checkpoint(SimNode& node);
   Callback replace_machine(SimNode& node);

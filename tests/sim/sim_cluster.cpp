@@ -57,7 +57,8 @@ control::NodeSettings SimCluster::settings_of(const SimNode& node) const {
                                  .single_machine = single_machine(),
                                  .expected_nodes = first_nodes_,
                                  .memory = shape_.memory,
-                                 .speed = 1 / shape_.slowness};
+                                 .speed = 1 / shape_.slowness,
+                                 .has_memory = [&node] { return node.has_memory; }};
   for (const NodeName& keeper : quorum_.keepers) settings.seeds[keeper] = keeper + ":1";
   return settings;
 }

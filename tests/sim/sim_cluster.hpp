@@ -21,8 +21,9 @@ struct ClusterShape {
 struct SimNode {
   SimHost& host;
   std::string machine;
-  bool retiring = false;  ///< It is being drained, to be thrown away.
-  bool gone = false;      ///< For good, with its disk.
+  bool retiring = false;   ///< It is being drained, to be thrown away.
+  bool gone = false;       ///< For good, with its disk.
+  bool has_memory = true;  ///< What its self-check finds.
   std::unique_ptr<SimRecords> records;
   std::unique_ptr<control::Node> node;  ///< Null while it is not running.
 

@@ -25,10 +25,18 @@ void SimDisk::enqueue(Duration takes, Callback operation) {
   pending_.push_back(std::move(operation));
   clock_.at(busy_until_, [this, crashes = crashes_] {
     if (crashes != crashes_) return;
+    ++due_;
+    set_hung(hung_);
+  });
+}
+
+void SimDisk::set_hung(bool hung) {
+  for (hung_ = hung; !hung_ && due_ > 0;) {
+    --due_;
     const Callback next = std::move(pending_.front());
     pending_.pop_front();
     next();
-  });
+  }
 }
 
 void SimDisk::write(const std::string& name, std::vector<Bytes> parts,
@@ -86,6 +94,7 @@ void SimDisk::lose_process() {
   pending_.resize(random_.below(pending_.size() + 1));
   for (const Callback& operation : std::exchange(pending_, {})) operation();
   busy_until_ = {};
+  due_ = 0;
   ++crashes_;
 }
 

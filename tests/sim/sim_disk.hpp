@@ -27,6 +27,8 @@ class SimDisk final : public Disk {
   void lose_process();
   /// Nothing unfinished happens, and files that were removed in the last seconds come back.
   void lose_power();
+  /// While it is hung, no operation ends.
+  void set_hung(bool hung);
   /// Flips a bit of the file, or cuts it short.
   void damage(const std::string& name);
 
@@ -52,6 +54,8 @@ class SimDisk final : public Disk {
   Clock& clock_;
   Random& random_;
   Process& process_;
+  bool hung_ = false;
+  std::size_t due_ = 0;  ///< Of the pending operations.
   std::deque<Callback> pending_;
   std::deque<Removed> removed_;
   Duration busy_until_{};

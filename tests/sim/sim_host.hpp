@@ -99,7 +99,8 @@ struct Network {
   std::set<std::pair<NodeName, NodeName>> cuts;  ///< Nothing goes from the first to the second.
   std::set<NodeName> mute;                       ///< Nothing goes from these.
   std::set<NodeName> deaf;                       ///< Nothing goes to these.
-  bool cuts_refuse = false;  ///< As a firewall's can, so that the far node seems to be dead.
+  std::set<NodeName> narrow;  ///< No message that is longer than a frame goes to or from these.
+  bool cuts_refuse = false;   ///< As a firewall's can, so that the far node seems to be dead.
   /// Sees every message as it is sent, a host's to itself too, and may alter it. It drops one by
   /// returning false, and holds one by keeping a copy for World::deliver().
   std::function<bool(Message&)> tap;

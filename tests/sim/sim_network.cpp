@@ -39,6 +39,9 @@ void World::transmit(SimHost& from, Message message) {
   SimHost& to = host(message.to);
   if (&to == &from) return arrive(to, now(), std::move(message));
   if (!network.passes(message.from, message.to) || random.chance(network.loss)) return;
+  const bool is_long = message.bytes.size() > 1500;
+  if (is_long && (network.narrow.contains(message.from) || network.narrow.contains(message.to)))
+    return;
 
   const auto size = static_cast<double>(message.bytes.size());
   from.link_busy_until_ =

@@ -1,0 +1,52 @@
+#include "membership/packet_check.hpp"
+
+#include "control/timing.hpp"
+
+namespace adhex::control {
+namespace {
+
+constexpr Duration period = 500ms;
+constexpr Duration calm_period = 3s;
+/// So many in a row are not lost by chance.
+constexpr int most_unanswered = 6;
+
+}  // namespace
+
+PacketCheck::PacketCheck(Host& host, const HeartbeatTree& tree, Callback loses_long_packets)
+    : host_(host),
+      tree_(tree),
+      loses_long_packets_(std::move(loses_long_packets)),
+      last_sent_(host.now()) {
+  lifetime_.repeat(host, period, [this] { tick(); });
+}
+
+void PacketCheck::receive(const Probe& probe) {
+  if (probe.padding.empty()) {
+    if (unanswered_ > 0) short_only_.insert(probe.route.front());
+    return;
+  }
+  unanswered_ = 0;
+  short_only_.clear();
+}
+
+/// With one peer alone, either might be at fault.
+void PacketCheck::tick() {
+  if (unanswered_ > most_unanswered && short_only_.size() > 1) loses_long_packets_();
+  if (unanswered_ == 0 && host_.now() - last_sent_ < calm_period) return;
+  const NodeName peer = choose_peer();
+  if (peer.empty() || peer == host_.name()) return;
+  last_sent_ = host_.now();
+  unanswered_ = std::min(unanswered_, most_unanswered) + 1;
+  for (const Bytes& bytes : {Bytes(), padding()})
+    send(host_, peer, Probe{{}, {peer, host_.name()}, 0, bytes});
+}
+
+/// Members that are marked down count too, since a leader that is at fault marks all others down.
+NodeName PacketCheck::choose_peer() {
+  const std::vector<TreeNode>& nodes = tree_.state().nodes();
+  if (nodes.size() < 3) return {};
+  if (unanswered_ == 0 && tree_.uplink() != host_.name()) return tree_.uplink();
+  return nodes[host_.random() % nodes.size()].member.name;
+}
+
+}  // namespace adhex::control

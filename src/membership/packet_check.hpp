@@ -1,0 +1,36 @@
+// Finds out whether this node loses long packets while short ones pass, as behind a switch port
+// without jumbo frames. Heartbeats are short, so nothing else need show it.
+//
+// Now and then it has a neighbour return a short probe and a long one. While no long one comes
+// back, it tries other members in quick succession.
+#pragma once
+
+#include <set>
+
+#include "membership/heartbeat_tree.hpp"
+
+namespace adhex::control {
+
+class PacketCheck {
+ public:
+  /// `loses_long_packets` is called twice a second while that holds.
+  PacketCheck(Host& host, const HeartbeatTree& tree, Callback loses_long_packets);
+
+  /// A probe of no leader's term is one of these.
+  static bool is_its_own(const Probe& probe) { return probe.stamp.term == 0; }
+  void receive(const Probe& probe);
+
+ private:
+  void tick();
+  NodeName choose_peer();
+
+  Host& host_;
+  const HeartbeatTree& tree_;
+  Callback loses_long_packets_;
+  Duration last_sent_;
+  int unanswered_ = 0;             ///< Long probes, since one last came back.
+  std::set<NodeName> short_only_;  ///< Those that have returned a short one since.
+  Lifetime lifetime_;
+};
+
+}  // namespace adhex::control
