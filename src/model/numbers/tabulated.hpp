@@ -131,6 +131,18 @@ class Table {
     const Lanes offset = x - fma(number, pieces.width, pieces.width / 2);
     using Places = int __attribute__((vector_size(lane_count * sizeof(int))));
     const Places places = __builtin_convertvector(number - first, Places);
+    // Cells at rest or on the plateau mostly share a piece, and then need no transposes.
+    const Lanes apart = number - number[0];
+    if (all_below(apart * apart, 1)) {
+      const Piece& piece = pieces_[places[0]];
+      unroll<count>([&](auto i) {
+        Polynomial<Lanes> own;
+        unroll<polynomial_terms>(
+            [&](int k) { own[k] = widen<Lanes>(piece[i / lane_count][k][i % lane_count]); });
+        results[i] = horner(own, variable<N>(offset));
+      });
+      return;
+    }
     unroll<groups>([&](auto g) {
       std::array<N, lane_count> square;
       unroll<lane_count>([&](int lane) {
