@@ -38,6 +38,8 @@ def write_scar(data: Path, work: Path) -> list[float]:
 
 
 def write_job(options: argparse.Namespace, name: str, site: list[float], blocks: list[int]) -> Path:
+    """No `blocks` and no `options.memory` leave them to adhex."""
+    limited = options.memory and name != "verified"
     recording = name == "recording"
     tissue = ('"sigma_l.nii"', '"sigma_t.nii"') if recording else (0.35, 0.12)
     path: Path = options.work / f"{name}.toml"
@@ -45,7 +47,7 @@ def write_job(options: argparse.Namespace, name: str, site: list[float], blocks:
 [grid]
 spacing = {SPACING}
 mask = "{options.data.resolve()}/mask_0.5mm.nii.gz"
-blocks = {blocks}
+{f"blocks = {blocks}" if blocks else ""}
 [time]
 dt = 0.025
 steps = {options.steps}
@@ -63,7 +65,7 @@ radius = 3.0
 start = 0.0
 duration = 2.0
 amplitude = 0.5
-{"" if name == "verified" else f'[resources]{chr(10)}memory_per_node = "{options.memory}"'}
+{f'[resources]{chr(10)}memory_per_node = "{options.memory}"' if limited else ""}
 """)
     return path
 
