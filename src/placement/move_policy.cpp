@@ -56,10 +56,11 @@ void MovePolicy::measure_move(Duration standstill) {
   last_move_->under_way = epoch_ == last_move_->epoch;
 }
 
-/// No less than a guess: blocks must load, and in reverse rebuild their forward states.
+/// No less than a guess: blocks must load, and in reverse record one tape again.
 double MovePolicy::cost(double rate, double loading) const {
   const double evaluation_seconds = 1 / (rate * evaluations_);
-  const double rebuilding = evaluation_seconds * (position_.phase == Phase::reverse ? 0.06 : 0.005);
+  const double rebuilding =
+      evaluation_seconds * (position_.phase == Phase::reverse ? 0.015 : 0.005);
   const double guess = std::max(loading, 1 + rebuilding);
   return costs_.contains(position_.phase) ? std::max(guess, costs_.at(position_.phase)) : guess;
 }

@@ -160,6 +160,32 @@ TEST_F(RecoveryTime, APauseOfTenSecondsInEveryTwentyCostsLessThanSeven) {
   EXPECT_LT(extra_seconds() / pauses, 7);
 }
 
+/// A simulated job counts as small, and is not moved, until it has run for 30 s.
+class Straggler : public testing::TestWithParam<int>, public Trial {
+ protected:
+  Straggler() { world.run_for(GetParam() * 1s); }
+  void expect_at_most_fifteen_percent() {
+    const double extra = extra_seconds();
+    EXPECT_LT(extra, 0.15 * (errand.outcome().seconds - extra));
+  }
+};
+
+TEST_P(Straggler, AtAQuarterOfItsSpeedCostsAtMostFifteenPercent) {
+  world.host(bystander()).slowness *= 4;
+  expect_at_most_fifteen_percent();
+}
+
+TEST_P(Straggler, BehindASlowLinkCostsNoMore) {
+  world.network.tap = [this, slow = bystander()](const Message& message) {
+    if ((message.from == slow) == (message.to == slow)) return true;
+    world.after(300ms, [this, message] { world.deliver(message); });
+    return false;
+  };
+  expect_at_most_fifteen_percent();
+}
+
+INSTANTIATE_TEST_SUITE_P(RecoveryTime, Straggler, testing::Values(27, 33, 39));
+
 class FalseAlarm : public RecoveryTime {
  protected:
   /// Its heartbeats and probes still pass.
