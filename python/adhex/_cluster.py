@@ -6,7 +6,7 @@ import re
 import tempfile
 from dataclasses import replace
 from pathlib import Path
-from typing import Any, Self
+from typing import Any, NamedTuple, Self
 
 from . import _core
 from ._errors import BadInputError, Error
@@ -17,6 +17,17 @@ from ._result import Result
 _PROGRAM = Path(__file__).parent / "bin" / "adhex"
 _SECONDS_TO_DISCARD = 30.0
 _log = logging.getLogger("adhex")
+
+
+class Tie(NamedTuple):
+    """How a job is tied to this program: see jobs::Tie."""
+
+    attended: bool = True
+    pauses: bool = False
+    resumes: int = 0
+
+
+ATTENDED = Tie()
 
 
 class Cluster:
@@ -39,6 +50,10 @@ class Cluster:
         self._temporary = file is None
         self._notes: set[str] = set()
 
+    def __reduce__(self) -> tuple[Any, ...]:
+        """A copy is another client of the same cluster, and does not keep a temporary one alive."""
+        return Cluster, (self._connection.file(),)
+
     def __enter__(self) -> Self:
         return self
 
@@ -51,10 +66,12 @@ class Cluster:
 
     def submit(self, job: JobLike, *, queue: str = "", key: str = "") -> Future:
         """Returns once the job and its inputs are on the cluster. One `key` makes one job."""
-        return self._submit(prepare(as_job(job), self._connection)[0], queue, key)
+        return self._submit(
+            prepare(as_job(job), self._connection)[0], queue, key=key, tie=Tie(attended=False)
+        )
 
     def run(self, job: JobLike, *, queue: str | None = None) -> Result:
-        """The job's result. The cluster keeps nothing of it, and Ctrl-C cancels it.
+        """The job's result. The cluster keeps nothing of it, and it ends with this program.
 
         If a result is doubted or can't be delivered, or a fit is interrupted, the error says where
         it is kept.
@@ -62,19 +79,31 @@ class Cluster:
         """
         return self._run(as_job(job), queue, keep_result=True)
 
-    def _run(self, job: Job, queue: str | None, *, keep_result: bool) -> Result:
+    def _run(self, job: Job, queue: str | None = None, *, keep_result: bool) -> Result:
         submission, inputs = prepare(job, self._connection)
-        future = self._submit(submission, _core.private_queue() if queue is None else queue, "")
+        queue = _core.private_queue() if queue is None else queue
+        future = self._submit(submission, queue)
+        result = self._collect(future, submission, queue, keep_result=keep_result)
+        return replace(result, inputs=inputs)
+
+    def _collect(
+        self, future: Future, submission: _core.Submission, queue: str, *, keep_result: bool
+    ) -> Result:
         try:
-            self._connection.wait(future.id, None, submission)
-            result = future.result()
+            while self._connection.wait(future.id, None, submission, False):
+                _log.warning(
+                    "job %d was cancelled while this program was away, and runs again", future.id
+                )
+                self._abandon(future, keep_result=False)
+                future = self._submit(submission, queue)
+            result = future._fetch(preview=False)
         except BaseException as error:
             if self._abandon(future, keep_result=keep_result):
                 self._keep(future, error)
             raise
         self._abandon(future, keep_result=False)
         self._log_once(result.info["notes"])
-        return replace(result, inputs=inputs)
+        return result
 
     def future(self, job_id: int | str) -> Future:
         """A job that was submitted earlier, by any program."""
@@ -88,9 +117,16 @@ class Cluster:
         """Nodes, queues and jobs, as `adhex status --json` gives them."""
         return dict(json.loads(self._connection.status(None)))
 
-    def _submit(self, submission: _core.Submission, queue: str, key: str) -> Future:
+    def _submit(
+        self,
+        submission: _core.Submission,
+        queue: str,
+        *,
+        key: str = "",
+        tie: Tie = ATTENDED,
+    ) -> Future:
         self._log_once(json.loads(submission.describe())["notes"])
-        accepted = json.loads(self._connection.submit(submission, queue, key))
+        accepted = json.loads(self._connection.submit(submission, queue, key, tie))
         return self.future(accepted["sequence"])
 
     def _log_once(self, notes: list[str]) -> None:

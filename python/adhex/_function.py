@@ -1,7 +1,8 @@
 """A job that is settled once, and then evaluated with other values of its parameters."""
 
 from collections.abc import Mapping, Sequence
-from typing import Any
+from contextlib import AbstractContextManager, nullcontext
+from typing import Any, TypeVar
 
 import numpy as np
 from numpy.typing import ArrayLike
@@ -11,8 +12,11 @@ from ._arrays import Described, taken
 from ._cluster import Cluster
 from ._errors import BadInputError
 from ._job import Job, JobLike, as_job
+from ._own_cluster import OWN_CLUSTER
 from ._result import Array, Result
 
+T = TypeVar("T")
+Fields = Array  # One for each parameter, along the first axis.
 CONDUCTIVITIES = ("sigma_l", "sigma_t")
 FIBRE = ("fibre_x", "fibre_y", "fibre_z")
 # An optimiser's trial steps raise these, as a fit's do. They judge the first evaluation only.
@@ -20,7 +24,7 @@ _DOUBTS_OF_FIELDS = ("coarse-grid", "coarse-step", "units")
 
 
 class Function:
-    """Evaluates a job in a queue of its own, and leaves no result on the cluster."""
+    """Each evaluation has a queue of its own, and leaves no result on the cluster."""
 
     def __init__(self, job: JobLike, parameters: Sequence[str], cluster: Cluster | None) -> None:
         self.parameters = _with_components(parameters)
@@ -32,8 +36,21 @@ class Function:
         self.grid_shape: tuple[int, ...] = tuple(self._size["shape"])
         self._accepted = list(_as_names(self._job.keys.get("accept") or ()))
         self._evaluated = False
-        self._cluster = Cluster() if cluster is None else cluster
-        self._queue = _core.private_queue()
+        self._cluster = cluster
+        self._memo = _core.Memo()
+
+    def __getstate__(self) -> dict[str, Any]:
+        return self.__dict__ | {"_memo": None}
+
+    def __setstate__(self, state: dict[str, Any]) -> None:
+        """Unpickled arrays can be written to, so each evaluation would copy them."""
+        self.__dict__.update(state, _job=state["_job"].replace(), _memo=_core.Memo())
+
+    def owned_by(self, owner: T) -> T:
+        """Has a temporary cluster that the function starts end with `owner`."""
+        if self._cluster is None:
+            OWN_CLUSTER.keep_for(owner)
+        return owner
 
     def field(self, name: str, value: Any) -> Array:
         """A parameter's whole field, from a number or from an array in the grid's order."""
@@ -72,7 +89,10 @@ class Function:
                 "guess; give those fields in the job, and remove continue_from"
             )
 
-    def _evaluate(self, fields: Sequence[ArrayLike], **changes: Any) -> Result:
+    def _running(self) -> AbstractContextManager[Cluster]:
+        return OWN_CLUSTER.running() if self._cluster is None else nullcontext(self._cluster)
+
+    def _job_with(self, fields: Fields, **changes: Any) -> Job:
         job = self._job.replace(**changes)
         for name, field in self._by_key(fields).items():
             table = "model" if name in job.keys.get("model", {}) else "tissue"
@@ -80,22 +100,34 @@ class Function:
         if self._evaluated:
             job = job.replace(accept={*self._accepted, *_DOUBTS_OF_FIELDS})
         job.use = "misfit" if job.keys["kind"] == "fit" else "job"
-        result = self._cluster._run(job, self._queue, keep_result=False)
+        job.memo = self._memo
+        return job
+
+    def _gradient_job(self, fields: Fields, **changes: Any) -> Job:
+        changes = {"kind": "gradient", "differentiate": self.parameters} | changes
+        return self._job_with(fields, **changes)
+
+    def _run(self, job: Job) -> Result:
+        with self._running() as cluster:
+            result = cluster._run(job, keep_result=False)
         self._evaluated = True
         return result
 
-    def _differentiate(self, fields: Sequence[ArrayLike], **changes: Any) -> tuple[float, Array]:
-        changes = {"kind": "gradient", "differentiate": self.parameters} | changes
-        result = self._evaluate(fields, **changes)
-        gradients = {name: result.gradient(name) for name in self.parameters}
-        if (fibres := self._by_key(fields).get("fibres")) is not None:
-            # The gradient is by the unit fibre. A length of 0 or NaN is outside the tissue.
-            length = np.linalg.norm(fibres, axis=-1)
-            for name in FIBRE:
-                gradients[name] /= np.where(length > 0, length, 1)
-        return result.loss, np.stack(list(gradients.values()))
+    def _evaluate(self, fields: Fields, **changes: Any) -> Result:
+        return self._run(self._job_with(fields, **changes))
 
-    def _by_key(self, fields: Sequence[ArrayLike]) -> dict[str, Array]:
+    def _gradient(self, result: Result) -> Array:
+        return np.stack([result.gradient(name) for name in self.parameters])
+
+    def _by_given_fibres(self, fields: Fields, gradient: Array) -> Array:
+        """The engine's is by the unit fibre. A length of 0 or NaN is outside the tissue."""
+        if FIBRE[0] in self.parameters:
+            length = np.linalg.norm(self._by_key(fields)["fibres"], axis=-1)
+            for name in FIBRE:
+                gradient[self.parameters.index(name)] /= np.where(length > 0, length, 1)
+        return gradient
+
+    def _by_key(self, fields: Fields) -> dict[str, Array]:
         """Whole fields, under the job's keys."""
         whole = (np.broadcast_to(field, self.grid_shape) for field in fields)
         by_key = dict(zip(self.parameters, whole, strict=True))

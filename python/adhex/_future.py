@@ -19,6 +19,9 @@ class Future:
     def __repr__(self) -> str:
         return f"<adhex.Future of job {self.id}>"
 
+    def __reduce__(self) -> tuple[Any, ...]:
+        return _reconnected, (self._connection.file(), self.id)
+
     def status(self) -> dict[str, Any]:
         """As `adhex status ID --json` gives it."""
         return dict(json.loads(self._connection.status(self.id)))
@@ -29,7 +32,7 @@ class Future:
 
     def wait(self, timeout: float | None = None) -> None:
         """Waits for the release. After a TimeoutError or Ctrl-C, the job goes on."""
-        self._connection.wait(self.id, timeout, None)
+        self._connection.wait(self.id, timeout, None, False)
 
     def result(self, timeout: float | None = None, *, even_if_doubted: bool = False) -> Result:
         """Waits, then downloads the result. Raises RefusedError if the job gives none."""
@@ -67,3 +70,7 @@ class Future:
     def _fetch(self, *, preview: bool, even_if_doubted: bool = False) -> Result:
         info, arrays = self._connection.fetch(self.id, preview, even_if_doubted)
         return Result(json.loads(info), arrays)
+
+
+def _reconnected(file: StrPath, sequence: int) -> Future:
+    return Future(_core.Connection(Path(file)), sequence)

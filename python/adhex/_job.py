@@ -34,6 +34,8 @@ class Job:
 
     # Functions set it: to a fit's "misfit" as a gradient job, or to a check within its "bounds".
     use: Literal["job", "misfit", "bounds"] = "job"
+    # And this, so that their evaluations read a file once.
+    memo: _core.Memo | None = None
 
     def __init__(self, keys: Mapping[str, Any], folder: StrPath = ".") -> None:
         self.keys: dict[str, Any] = map_values(keys, _own_value)
@@ -105,7 +107,7 @@ def prepare(
         return f"<{key}>"
 
     keys = json.dumps(map_values(job.keys, set_aside))
-    return _core.Submission(keys, job.folder, arrays, job.use, connection), inputs
+    return _core.Submission(keys, job.folder, arrays, job.use, job.memo, connection), inputs
 
 
 def map_values(value: Any, change: Callable[[Any, str], Any], key: str = "") -> Any:

@@ -37,12 +37,13 @@ class Objective(Function):
         """The loss at `x`, and its gradient in the shape of `x`."""
         values = self._vector(x)
         fields = self._rows(values)
-        loss, gradient = self._differentiate(list(fields), **self._loss)
+        result = self._run(self._gradient_job(fields, **self._loss))
+        gradient = self._by_given_fibres(fields, self._gradient(result))
         if fields.size != gradient.size:
             gradient = gradient.sum(axis=(1, 2, 3))
         elif self._has_components_last(values.shape):
             gradient = np.moveaxis(gradient, 0, -1)
-        return loss, gradient.reshape(values.shape)
+        return result.loss, gradient.reshape(values.shape)
 
     def pack(self, **fields: ArrayLike) -> Array:
         """The `x` with these whole fields. A number stands for a uniform field."""
@@ -109,4 +110,5 @@ def value_and_grad(
     job: JobLike, parameters: Sequence[str] = CONDUCTIVITIES, cluster: Cluster | None = None
 ) -> Objective:
     """The job's loss as a function of `parameters`. Without a cluster it starts a temporary one."""
-    return Objective(job, parameters, cluster)
+    objective = Objective(job, parameters, cluster)
+    return objective.owned_by(objective)

@@ -1,21 +1,30 @@
 """What a job's beats yield as a function of its parameter fields, for automatic differentiation."""
 
 import logging
+import threading
+import weakref
 from abc import ABC, abstractmethod
-from collections.abc import Sequence
-from itertools import accumulate, compress, pairwise
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass, field
+from functools import partial, reduce
+from itertools import accumulate, compress, count, islice, pairwise
 from typing import Any
 
 import numpy as np
-from numpy.typing import ArrayLike
+from numpy.typing import NDArray
 
 from . import _core
 from ._cluster import Cluster
-from ._errors import BadInputError
+from ._errors import BadInputError, Error
 from ._function import Function, on_grid
 from ._job import JobLike
-from ._result import Array
+from ._pause import PausedJob
+from ._result import Array, Result
+from ._side_by_side import MOST_AT_ONCE, side_by_side
 
+Beat = dict[str, Any]
+Tickets = NDArray[np.int32]
+_FIELD_AXES = 4
 _LOSS_KEYS = (
     *("observed", "electrodes", "weights", "offset", "cotangent"),
     *("observed_traces", "trace_cotangent", "trace_weight", "gain"),
@@ -25,26 +34,188 @@ _CURE_FOR_UNREACHED = (
 )
 
 
+@dataclass
+class _Pass:
+    """What one forward pass has left for its backward pass."""
+
+    jobs: dict[int, PausedJob] = field(default_factory=dict)  # By beat.
+    no_value: NDArray[np.bool_] | None = None
+
+    def discard(self) -> None:
+        for job in self.jobs.values():
+            job.discard()
+
+
+class _Passes:
+    """The latest forward passes, by tickets, which are arrays as JAX and PyTorch need."""
+
+    def __init__(self, most: int) -> None:
+        self._most = most
+        self._kept: dict[int, _Pass] = {}
+        self._tickets = count(1)
+        self._lock = threading.Lock()
+        weakref.finalize(self, _Passes._discard, self._kept)
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return _Passes, (self._most,)
+
+    def add(self, latest: Sequence[_Pass]) -> list[int]:
+        with self._lock:
+            added = {next(self._tickets) % 2**31: one for one in latest}
+            excess = max(len(self._kept) + len(added) - self._most, 0)
+            oldest = {ticket: self._kept.pop(ticket) for ticket in list(self._kept)[:excess]}
+            self._kept.update(added)
+        self._discard(oldest)
+        return list(added)
+
+    def take(self, ticket: int) -> _Pass:
+        with self._lock:
+            return self._kept.pop(ticket, _Pass())
+
+    @staticmethod
+    def _discard(passes: dict[int, _Pass]) -> None:
+        for one in passes.values():
+            one.discard()
+
+
 class Simulation(Function, ABC):
-    """An array that the job's beats yield, and its vector-Jacobian product."""
+    """An array that the job's beats yield, and its vector-Jacobian product.
+
+    `fields` has the shape (..., parameters, nx, ny, nz). Its leading axes run side by side.
+    """
+
+    def __init__(self, job: JobLike, parameters: Sequence[str], cluster: Cluster | None) -> None:
+        super().__init__(job, parameters, cluster)
+        self._beats = self._simulated_beats()
+        self._passes = _Passes(max(MOST_AT_ONCE // len(self._beats), 1))
 
     @property
     @abstractmethod
     def shape(self) -> tuple[int, ...]:
-        """Of forward()'s array."""
+        """Of the array, for one field of each parameter."""
 
     @abstractmethod
-    def forward(self, fields: Sequence[ArrayLike]) -> Array:
-        """The array, for one field of each parameter."""
+    def _simulated_beats(self) -> list[Beat]: ...
 
     @abstractmethod
-    def backward(self, fields: Sequence[ArrayLike], cotangent: ArrayLike) -> Array:
-        """For each parameter, the gradient of the sum of `cotangent` times forward(fields)."""
+    def _read(self, results: Sequence[Result]) -> Array:
+        """The array from these results' beats, with NaN where it has no value."""
 
-    def _beats_without(self, *keys: str) -> list[dict[str, Any]]:
+    @abstractmethod
+    def _seeded(self, beat: int, cotangent: Array) -> Beat:
+        """That beat, with its part of the array's cotangent."""
+
+    def _filled(self, values: Array) -> Array:
+        return values
+
+    def by_beat(self, values: Any) -> Any:
+        """An array as the user gets it."""
+        return values
+
+    def forward(self, fields: Array) -> Array:
+        """The arrays, if no backward pass will follow."""
+        arrays = side_by_side([partial(self._simulate, one) for one in _members(fields)])
+        return _with_leading_axes(fields, [self._filled(array) for array in arrays])
+
+    def begin(self, fields: Array) -> tuple[Array, Tickets]:
+        """The arrays, and for each the ticket with which its backward pass goes on from here."""
+        members = _members(fields)
+        passes = [_Pass() for _ in members]
+        tickets = self._passes.add(passes)
+        try:
+            arrays = self._begin(members, passes)
+        except BaseException:
+            for ticket in tickets:
+                self._passes.take(ticket).discard()
+            raise
+        for one, array in zip(passes, arrays, strict=True):
+            one.no_value = np.isnan(array)
+        values = _with_leading_axes(fields, [self._filled(array) for array in arrays])
+        return values, np.array(tickets, np.int32).reshape(fields.shape[:-_FIELD_AXES])
+
+    def backward(self, fields: Array, tickets: Tickets, cotangents: Array) -> Array:
+        """For each parameter, the gradient of the sum of `cotangents` times the arrays."""
+        members = _members(fields)
+        passes = [self._passes.take(int(ticket)) for ticket in tickets.ravel()]
+        try:
+            seeds = cotangents.reshape(-1, *self.shape)
+            groups = list(map(self._backward_calls, members, passes, seeds))
+            results = iter(side_by_side([call for group in groups for call in group]))
+        finally:
+            for one in passes:
+                one.discard()
+        # In the beats' order, as one job adds them.
+        sums = [reduce(np.add, map(self._gradient, islice(results, len(g)))) for g in groups]
+        return _with_leading_axes(fields, list(map(self._by_given_fibres, members, sums)))
+
+    def _simulate(self, fields: Array) -> Array:
+        return self._read([self._evaluate(fields, beat=self._beats)])
+
+    def _begin(self, members: Array, passes: list[_Pass]) -> list[Array]:
+        """Each beat is a job, so that all of them can pause at once."""
+        beats = len(self._beats)
+        if len(members) * beats > MOST_AT_ONCE:
+            return side_by_side([partial(self._simulate, one) for one in members])
+        calls = [
+            partial(self._for_beat, beat, self._begin_beat, fields, one)
+            for fields, one in zip(members, passes, strict=True)
+            for beat in range(beats)
+        ]
+        results = side_by_side(calls)
+        return [self._read(results[at : at + beats]) for at in range(0, len(results), beats)]
+
+    def _for_beat(self, beat: int, work: Callable[..., Result], *arguments: Any) -> Result:
+        try:
+            return work(beat, *arguments)
+        except Error as error:
+            if len(self._beats) > 1:
+                error.add_note(f"adhex ran the job's beat[{beat}] by itself, as its only one")
+            raise
+
+    def _begin_beat(self, beat: int, fields: Array, one: _Pass) -> Result:
+        seeded = self._seeded(beat, np.broadcast_to(0.0, self.shape))
+        with self._running() as cluster:
+            job = one.jobs[beat] = PausedJob(cluster, self._gradient_job(fields, beat=[seeded]))
+            result = job.forward()
+        if result is None:
+            job.discard()
+            return self._evaluate(fields, beat=[self._beats[beat]])
+        self._evaluated = True
+        return result
+
+    def _resume_beat(self, beat: int, fields: Array, job: PausedJob, cotangent: Array) -> Result:
+        seeded = self._gradient_job(fields, beat=[self._seeded(beat, cotangent)])
+        with self._running() as cluster:
+            return job.resume(cluster, seeded)
+
+    def _backward_calls(
+        self, fields: Array, one: _Pass, cotangent: Array
+    ) -> list[Callable[[], Result]]:
+        if not np.isfinite(cotangent).all():
+            # A loss that skips cells with no time still sends NaN back to them.
+            no_value = np.isnan(self._simulate(fields)) if one.no_value is None else one.no_value
+            cotangent = np.where(no_value, 0, cotangent)
+        if one.jobs:
+            return [
+                partial(self._for_beat, beat, self._resume_beat, fields, job, cotangent)
+                for beat, job in sorted(one.jobs.items())
+            ]
+        beats = [self._seeded(beat, cotangent) for beat in range(len(self._beats))]
+        return [partial(self._run, self._gradient_job(fields, beat=beats))]
+
+    def _beats_without(self, *keys: str) -> list[Beat]:
         given = self._job.keys["beat"]
         beats = given if isinstance(given, list) else [given]
         return [{k: v for k, v in beat.items() if k not in keys} for beat in beats]
+
+
+def _members(fields: Array) -> Array:
+    return fields.reshape(-1, *fields.shape[-_FIELD_AXES:])
+
+
+def _with_leading_axes(fields: Array, arrays: list[Array]) -> Array:
+    stacked = arrays[0] if len(arrays) == 1 else np.stack(arrays)
+    return stacked.reshape(*fields.shape[:-_FIELD_AXES], *arrays[0].shape)
 
 
 class ActivationMaps(Simulation):
@@ -59,6 +230,7 @@ class ActivationMaps(Simulation):
     ) -> None:
         super().__init__(job, parameters, cluster)
         self._unreached = unreached
+        self._duration: float = self._size["dt"] * self._size["steps"]
         self._warned = False
         if not self._size["activation_times"]:
             raise BadInputError(f"{self._size['model']} yields no activation times; use traces()")
@@ -67,42 +239,32 @@ class ActivationMaps(Simulation):
     def shape(self) -> tuple[int, ...]:
         return (self._size["beats"], *self.grid_shape)
 
-    def forward(self, fields: Sequence[ArrayLike]) -> Array:
+    def _simulated_beats(self) -> list[Beat]:
+        return self._beats_without(*_LOSS_KEYS, "receivers")
+
+    def _read(self, results: Sequence[Result]) -> Array:
         """Tissue without a time is a doubt, unless the caller has said what it gets."""
-        maps, count = self._simulate(fields)
-        duration = self._size["dt"] * self._size["steps"]
-        if count and self._unreached is None:
-            self._doubt_unreached(count, duration)
-        fill = duration if self._unreached is None else self._unreached
-        return np.where(np.isnan(maps), fill, maps)
+        unactivated = sum(result.info["unactivated"] for result in results)
+        if unactivated and self._unreached is None:
+            self._doubt_unreached(unactivated)
+        return np.stack([r.activation(i) for r in results for i in range(len(r.info["beats"]))])
 
-    def backward(self, fields: Sequence[ArrayLike], cotangent: ArrayLike) -> Array:
-        seeds = np.asarray(cotangent)
-        if self._unreached is not None and not np.isfinite(seeds).all():
-            # A loss that skips such cells still sends NaN back to them. They have no derivative.
-            seeds = np.where(np.isnan(self._simulate(fields)[0]), 0, seeds)
-        seeded = zip(self._bare_beats(), seeds, strict=True)
-        beats = [beat | {"cotangent": on_grid(seed)} for beat, seed in seeded]
-        return self._differentiate(fields, beat=beats)[1]
+    def _seeded(self, beat: int, cotangent: Array) -> Beat:
+        return self._beats[beat] | {"cotangent": on_grid(cotangent[beat])}
 
-    def _doubt_unreached(self, count: int, duration: float) -> None:
+    def _filled(self, values: Array) -> Array:
+        fill = self._duration if self._unreached is None else self._unreached
+        return np.where(np.isnan(values), fill, values)
+
+    def _doubt_unreached(self, cells: int) -> None:
         finding = (
-            f"no front reached {count} cells of the tissue, which would get the run's duration of "
-            f"{duration:g} ms as their time, and no derivative"
+            f"no front reached {cells} cells of the tissue, which would get the run's duration of "
+            f"{self._duration:g} ms as their time, and no derivative"
         )
         note = _core.raise_doubt(self._accepted, "unreached-tissue", finding, _CURE_FOR_UNREACHED)
         if not self._warned:
             self._warned = True
             logging.getLogger("adhex").warning("%s", note)
-
-    def _simulate(self, fields: Sequence[ArrayLike]) -> tuple[Array, int]:
-        """The maps with NaN for no time, and the number of such cells in the tissue."""
-        result = self._evaluate(fields, beat=self._bare_beats())
-        maps = np.stack([result.activation(beat) for beat in range(self.shape[0])])
-        return maps, result.info["unactivated"]
-
-    def _bare_beats(self) -> list[dict[str, Any]]:
-        return self._beats_without(*_LOSS_KEYS, "receivers")
 
 
 class Traces(Simulation):
@@ -111,22 +273,24 @@ class Traces(Simulation):
     def __init__(self, job: JobLike, parameters: Sequence[str], cluster: Cluster | None) -> None:
         super().__init__(job, parameters, cluster)
         counts = self._size["receivers"]
-        if not any(counts):
-            raise BadInputError("the job has no traces, since no beat has receivers")
         self.rows = [slice(*ends) for ends in pairwise(accumulate(counts, initial=0))]
-        self._traced_beats = list(compress(self._beats_without(*_LOSS_KEYS), counts))
         self._traced_rows = list(compress(self.rows, counts))
 
     @property
     def shape(self) -> tuple[int, ...]:
         return (self.rows[-1].stop, self._size["steps"])
 
-    def forward(self, fields: Sequence[ArrayLike]) -> Array:
-        result = self._evaluate(fields, beat=self._traced_beats)
-        return np.concatenate([result.traces(beat) for beat in range(len(self._traced_beats))])
+    def by_beat(self, values: Any) -> Any:
+        return [values[rows] for rows in self.rows]
 
-    def backward(self, fields: Sequence[ArrayLike], cotangent: ArrayLike) -> Array:
+    def _simulated_beats(self) -> list[Beat]:
+        if not any(self._size["receivers"]):
+            raise BadInputError("the job has no traces, since no beat has receivers")
+        return list(compress(self._beats_without(*_LOSS_KEYS), self._size["receivers"]))
+
+    def _read(self, results: Sequence[Result]) -> Array:
+        return np.concatenate([r.traces(i) for r in results for i in range(len(r.info["beats"]))])
+
+    def _seeded(self, beat: int, cotangent: Array) -> Beat:
         key = "trace_cotangent" if self._size["activation_times"] else "cotangent"
-        traced = zip(self._traced_beats, self._traced_rows, strict=True)
-        beats = [beat | {key: np.asarray(cotangent)[rows]} for beat, rows in traced]
-        return self._differentiate(fields, beat=beats)[1]
+        return self._beats[beat] | {key: cotangent[self._traced_rows[beat]]}

@@ -4,6 +4,7 @@ It needs `adhex[jax]`.
 """
 
 from collections.abc import Callable, Sequence
+from typing import Any
 
 import jax
 import jax.numpy as jnp
@@ -28,7 +29,8 @@ def activation_maps(
     Fields are broadcast to the grid. It works under `jax.grad`, `jax.jit` and `jax.vmap`.
     A cell without a time gets `unreached`. Without it, tissue that no front reaches is a doubt.
     """
-    return _differentiable(ActivationMaps(job, parameters, cluster, unreached))
+    simulation = ActivationMaps(job, parameters, cluster, unreached)
+    return simulation.owned_by(_Function(simulation))
 
 
 def traces(
@@ -36,49 +38,60 @@ def traces(
 ) -> Callable[..., list[jax.Array]]:
     """As `activation_maps`, but to a list with each beat's traces, of shape (receivers, steps)."""
     simulation = Traces(job, parameters, cluster)
-    simulate = _differentiable(simulation)
+    return simulation.owned_by(_Function(simulation))
 
-    def function(*fields: ArrayLike) -> list[jax.Array]:
-        stacked = simulate(*fields)
-        return [stacked[rows] for rows in simulation.rows]
 
-    return function
+class _Function:
+    """It can be pickled, and JAX's caches hold only its simulation."""
+
+    def __init__(self, simulation: Simulation) -> None:
+        self._simulation = simulation
+        self._simulate = _differentiable(simulation)
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return _Function, (self._simulation,)
+
+    def __call__(self, *fields: ArrayLike) -> Any:
+        simulation = self._simulation
+        simulation.require_count(fields)
+        stacked = jnp.stack(list(map(self._whole, simulation.parameters, fields))) * 1.0
+        return simulation.by_beat(self._simulate(stacked))
+
+    def _whole(self, name: str, field: ArrayLike) -> jax.Array:
+        plain = isinstance(field, jax.Array | int | float)
+        values = field if plain else self._simulation.field(name, field)
+        return jnp.broadcast_to(values, self._simulation.grid_shape)
 
 
 def _differentiable(simulation: Simulation) -> Callable[..., jax.Array]:
+    ticket = jax.ShapeDtypeStruct((), np.int32)
+
+    def like(fields: jax.Array) -> jax.ShapeDtypeStruct:
+        return jax.ShapeDtypeStruct(simulation.shape, fields.dtype)
+
     @jax.custom_vjp  # type: ignore[untyped-decorator]
-    def simulate(fields: jax.Array) -> jax.Array:
-        return _on_host(simulation.forward, simulation.shape, fields)
+    def simulate(fields: jax.Array) -> Any:
+        return _on_host(simulation.forward, like(fields), fields)
 
-    def forward(fields: jax.Array) -> tuple[jax.Array, jax.Array]:
-        return simulate(fields), fields
+    def forward(fields: jax.Array) -> tuple[jax.Array, tuple[jax.Array, jax.Array]]:
+        values, tickets = _on_host(simulation.begin, (like(fields), ticket), fields)
+        return values, (fields, tickets)
 
-    def backward(fields: jax.Array, cotangent: jax.Array) -> tuple[jax.Array]:
-        return (_on_host(simulation.backward, fields.shape, fields, cotangent),)
+    def backward(kept: tuple[jax.Array, jax.Array], cotangent: jax.Array) -> tuple[jax.Array]:
+        gradient = jax.ShapeDtypeStruct(kept[0].shape, kept[0].dtype)
+        return (_on_host(simulation.backward, gradient, *kept, cotangent),)
 
     simulate.defvjp(forward, backward)
-
-    def whole(name: str, field: ArrayLike) -> jax.Array:
-        plain = isinstance(field, jax.Array | int | float)
-        return jnp.broadcast_to(
-            field if plain else simulation.field(name, field), simulation.grid_shape
-        )
-
-    def function(*fields: ArrayLike) -> jax.Array:
-        simulation.require_count(fields)
-        return simulate(jnp.stack(list(map(whole, simulation.parameters, fields))) * 1.0)
-
-    return function
+    return simulate  # type: ignore[no-any-return]
 
 
-def _on_host(
-    function: Callable[..., ArrayLike], shape: tuple[int, ...], *arguments: jax.Array
-) -> jax.Array:
-    dtype = arguments[0].dtype
-    result: jax.Array = jax.pure_callback(
-        lambda *values: np.asarray(function(*map(np.asarray, values)), dtype),
-        jax.ShapeDtypeStruct(shape, dtype),
-        *arguments,
-        vmap_method="sequential",
-    )
-    return result
+def _on_host(work: Callable[..., Any], shapes: Any, *arguments: jax.Array) -> Any:
+    """With values at hand it is a plain call, whose errors and Ctrl-C are Python's own."""
+
+    def call(*given: jax.Array) -> Any:
+        found = work(*map(np.asarray, given))
+        return jax.tree.map(lambda array, like: np.asarray(array, like.dtype), found, shapes)
+
+    if any(isinstance(argument, jax.core.Tracer) for argument in arguments):
+        return jax.pure_callback(call, shapes, *arguments, vmap_method="broadcast_all")
+    return jax.tree.map(jnp.asarray, call(*arguments))

@@ -16,31 +16,73 @@ from ._job import JobLike
 from ._simulations import ActivationMaps, Simulation, Traces
 
 
+def _for_any_release(function: Any) -> Any:
+    """PyTorch 1 knows no setup_context(), and gives forward() the context instead."""
+    if not hasattr(torch.autograd.Function, "setup_context"):
+        compute = function.forward
+
+        def forward(ctx: Any, *inputs: Any) -> Any:
+            output = compute(*inputs)
+            function.setup_context(ctx, inputs, output)
+            return output
+
+        function.forward = staticmethod(forward)
+    return function
+
+
+def _batch_first(size: int, axis: int | None, tensor: torch.Tensor) -> torch.Tensor:
+    return tensor.expand(size, *tensor.shape) if axis is None else tensor.movedim(axis, 0)
+
+
+@_for_any_release
 class _Simulate(torch.autograd.Function):  # type: ignore[misc]
     @staticmethod
-    def forward(ctx: Any, simulation: Simulation, fields: torch.Tensor) -> torch.Tensor:
-        ctx.simulation = simulation
-        ctx.save_for_backward(fields)
-        return fields.new_tensor(simulation.forward(_to_numpy(fields)))
+    def forward(simulation: Simulation, fields: torch.Tensor, wanted: bool) -> Any:
+        """With the tickets for a backward pass, if one may be `wanted`."""
+        if not wanted:
+            unused = torch.zeros(fields.shape[:-4], dtype=torch.int32)
+            return fields.new_tensor(simulation.forward(_to_numpy(fields))), unused
+        values, tickets = simulation.begin(_to_numpy(fields))
+        return fields.new_tensor(values), torch.tensor(tickets)
 
     @staticmethod
-    def backward(ctx: Any, cotangent: torch.Tensor) -> tuple[None, torch.Tensor]:
-        (fields,) = ctx.saved_tensors
-        return None, _Differentiate.apply(ctx.simulation, fields, cotangent)
+    def setup_context(ctx: Any, inputs: Any, output: Any) -> None:
+        ctx.simulation = inputs[0]
+        ctx.mark_non_differentiable(output[1])
+        ctx.save_for_backward(inputs[1], output[1])
+
+    @staticmethod
+    def backward(ctx: Any, cotangent: torch.Tensor, _: Any) -> tuple[None, torch.Tensor, None]:
+        return None, _Differentiate.apply(ctx.simulation, *ctx.saved_tensors, cotangent), None
+
+    @staticmethod
+    def vmap(info: Any, axes: Any, simulation: Simulation, fields: Any, wanted: bool) -> Any:
+        batch = _batch_first(info.batch_size, axes[1], fields)
+        return _Simulate.apply(simulation, batch, wanted or batch.requires_grad), (0, 0)
 
 
+@_for_any_release
 class _Differentiate(torch.autograd.Function):  # type: ignore[misc]
     """The backward pass as a node of the graph, so that every way to differentiate it meets it."""
 
     @staticmethod
-    def forward(
-        _ctx: Any, simulation: Simulation, fields: torch.Tensor, cotangent: torch.Tensor
-    ) -> torch.Tensor:
-        return fields.new_tensor(simulation.backward(_to_numpy(fields), _to_numpy(cotangent)))
+    def forward(simulation: Simulation, fields: Any, tickets: Any, cotangent: Any) -> Any:
+        arrays = _to_numpy(fields), tickets.numpy(), _to_numpy(cotangent)
+        return fields.new_tensor(simulation.backward(*arrays))
+
+    @staticmethod
+    def setup_context(ctx: Any, inputs: Any, output: Any) -> None:
+        pass
 
     @staticmethod
     def backward(_ctx: Any, _cotangent: torch.Tensor) -> NoReturn:
         raise NotImplementedError("adhex has no second derivatives, and no forward mode (JVP)")
+
+    @staticmethod
+    def vmap(info: Any, axes: Any, simulation: Simulation, *tensors: torch.Tensor) -> Any:
+        pairs = zip(axes[1:], tensors, strict=True)
+        batch = [_batch_first(info.batch_size, axis, tensor) for axis, tensor in pairs]
+        return _Differentiate.apply(simulation, *batch), 0
 
 
 def activation_maps(
@@ -55,7 +97,8 @@ def activation_maps(
     Tensors and numbers are broadcast to the grid. A cell without a time gets `unreached`. Without
     it, tissue that no front reaches is a doubt.
     """
-    return _differentiable(ActivationMaps(job, parameters, cluster, unreached))
+    simulation = ActivationMaps(job, parameters, cluster, unreached)
+    return simulation.owned_by(_Function(simulation))
 
 
 def traces(
@@ -63,37 +106,30 @@ def traces(
 ) -> Callable[..., list[torch.Tensor]]:
     """As `activation_maps`, but to a list with each beat's traces, of shape (receivers, steps)."""
     simulation = Traces(job, parameters, cluster)
-    simulate = _differentiable(simulation)
-
-    def function(*fields: torch.Tensor) -> list[torch.Tensor]:
-        stacked = simulate(*fields)
-        return [stacked[rows] for rows in simulation.rows]
-
-    return function
+    return simulation.owned_by(_Function(simulation))
 
 
-def _differentiable(simulation: Simulation) -> Callable[..., torch.Tensor]:
-    def whole(name: str, field: Any) -> torch.Tensor:
-        if not isinstance(field, torch.Tensor):
-            return torch.tensor(simulation.field(name, field))
-        if field.is_complex():
-            raise BadInputError(f"{name}: expected real numbers, not {field.dtype}")
-        return field.expand(simulation.grid_shape)
+class _Function:
+    def __init__(self, simulation: Simulation) -> None:
+        self._simulation = simulation
 
-    def function(*fields: torch.Tensor) -> torch.Tensor:
+    def __call__(self, *fields: torch.Tensor) -> Any:
+        simulation = self._simulation
         simulation.require_count(fields)
         tensors = [field for field in fields if isinstance(field, torch.Tensor)]
         reals = [tensor.dtype for tensor in tensors if tensor.is_floating_point()]
         dtype = reduce(torch.promote_types, reals) if reals else torch.float64
         device = tensors[0].device if tensors else None
-        parts = [
-            whole(name, field).to(device, dtype)
-            for name, field in zip(simulation.parameters, fields, strict=True)
-        ]
-        output: torch.Tensor = _Simulate.apply(simulation, torch.stack(parts))
-        return output
+        parts = map(self._whole, simulation.parameters, fields)
+        stacked = torch.stack([part.to(device, dtype) for part in parts])
+        return simulation.by_beat(_Simulate.apply(simulation, stacked, stacked.requires_grad)[0])
 
-    return function
+    def _whole(self, name: str, field: Any) -> torch.Tensor:
+        if not isinstance(field, torch.Tensor):
+            return torch.tensor(self._simulation.field(name, field))
+        if field.is_complex():
+            raise BadInputError(f"{name}: expected real numbers, not {field.dtype}")
+        return field.expand(self._simulation.grid_shape)
 
 
 def _to_numpy(tensor: torch.Tensor) -> Any:

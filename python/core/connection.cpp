@@ -17,9 +17,10 @@ void log_delay(const std::string& reason) {
 }  // namespace
 
 Connection::Connection(const std::filesystem::path& cluster_file)
-    : config_(os::read_config(cluster_file)) {}
+    : config_(os::read_config(cluster_file)), file_(absolute(cluster_file)) {}
 
-Connection::Connection(const client::LocalNodes& nodes) : local_(app::start_local_cluster(nodes)) {
+Connection::Connection(const client::LocalNodes& nodes)
+    : local_(app::start_local_cluster(nodes)), file_(absolute(local_->config_file())) {
   call([&](client::Client& client) { client.await_nodes(nodes.count); });
 }
 

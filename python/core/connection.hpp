@@ -23,6 +23,9 @@ class Connection {
   Connection& operator=(const Connection&) = delete;
   ~Connection() { close(); }
 
+  /// By which another process reaches the cluster.
+  const std::filesystem::path& file() const { return file_; }
+
   /// Calls in other threads fail.
   void close();
 
@@ -43,6 +46,7 @@ class Connection {
 
   std::shared_ptr<client::LocalCluster> local_;
   os::ClusterConfig config_;
+  std::filesystem::path file_;
   pid_t process_ = ::getpid();
   std::atomic<bool> closed_ = false;
   std::vector<std::shared_ptr<Line>> lines_;  ///< One that only this list holds is idle.

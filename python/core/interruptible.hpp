@@ -7,9 +7,32 @@
 #include <atomic>
 #include <chrono>
 #include <future>
+#include <memory>
 #include <optional>
 
 namespace adhex::python {
+
+/// Ctrl-C for a thread other than the main one: its present or next call is interrupted, once.
+class Interrupt {
+ public:
+  /// On that thread.
+  void watch() const { watched() = flag_; }
+  void set() const { *flag_ = true; }
+
+  static bool raise_if_set() {
+    if (!watched() || !watched()->exchange(false)) return false;
+    PyErr_SetNone(PyExc_KeyboardInterrupt);
+    return true;
+  }
+
+ private:
+  using Flag = std::shared_ptr<std::atomic<bool>>;
+  static Flag& watched() {
+    thread_local Flag flag;
+    return flag;
+  }
+  Flag flag_ = std::make_shared<std::atomic<bool>>(false);
+};
 
 /// Returns work(), which must end soon after `interrupt` is set. It is set on a signal or after
 /// `timeout` seconds, and the signal's exception or a TimeoutError is raised once `work` has ended.
@@ -27,7 +50,7 @@ auto interruptibly(std::atomic<bool>& interrupt, std::optional<double> timeout, 
     if (interrupt) continue;
     const bool late = timeout && Clock::now() - start >= std::chrono::duration<double>(*timeout);
     if (late) PyErr_SetString(PyExc_TimeoutError, "the result has not been released yet");
-    interrupt = late || PyErr_CheckSignals() != 0;
+    interrupt = late || PyErr_CheckSignals() != 0 || Interrupt::raise_if_set();
   }
   if (interrupt) throw pybind11::error_already_set();
   return result.get();

@@ -9,6 +9,7 @@
 #include "core/inputs.hpp"
 #include "formats/doubts/doubts.hpp"
 #include "formats/job/derived.hpp"
+#include "formats/memo.hpp"
 #include "os/log.hpp"
 #include "os/plugins.hpp"
 
@@ -33,8 +34,8 @@ formats::JobFile derived(formats::JobFile file, const std::string& use) {
 /// For the cluster of `connection`, or if that is null, for any.
 Submission prepare(const std::string& json, const std::filesystem::path& folder,
                    const std::map<std::string, Input>& arrays, const std::string& use,
-                   Connection* connection) {
-  formats::Arrays found{.folder = folder};
+                   std::shared_ptr<formats::Memo> memo, Connection* connection) {
+  formats::Arrays found{.folder = folder, .memo = std::move(memo)};
   for (const auto& [name, input] : arrays) {
     found.memory[name] = input.array;
     if (input.grid) found.grids[name] = *input.grid;
@@ -85,8 +86,10 @@ void write(Connection& connection, JobId id, const std::filesystem::path& folder
 }
 
 std::string submit(Connection& connection, const Submission& submission, const std::string& queue,
-                   const std::string& key) {
-  return as_json(connection.call([&](Client& c) { return c.submit(submission, queue, key); }));
+                   const std::string& key, const std::tuple<bool, bool, JobId>& tie) {
+  const jobs::Tie tied{std::get<0>(tie), std::get<1>(tie), std::get<2>(tie)};
+  return as_json(
+      connection.call([&](Client& c) { return c.submit(submission, queue, key, tied); }));
 }
 
 std::string status(Connection& connection, std::optional<JobId> id) {
@@ -102,9 +105,15 @@ std::vector<std::string> results(Connection& connection, const std::optional<std
   return lines;
 }
 
-void wait(Connection& connection, JobId id, std::optional<double> timeout,
-          const Submission* source) {
-  connection.call([&](Client& client) { client.wait(id, {}, source); }, timeout);
+/// Returns whether the job was cancelled because nobody had waited for it.
+bool wait(Connection& connection, JobId id, std::optional<double> timeout, const Submission* source,
+          bool or_paused) {
+  const auto wait = [&](Client& client) { return client.wait(id, {}, source, or_paused); };
+  return connection.call(wait, timeout).abandoned;
+}
+
+void attend(Connection& connection, JobId id) {
+  connection.call([&](Client& client) { client.attend(id); });
 }
 
 template <jobs::ChangeJob::Action action>
@@ -162,6 +171,8 @@ void bind_connection(py::module_& module) {
       .def("status", status)
       .def("results", results)
       .def("wait", wait)
+      .def("attend", attend)
+      .def("file", &Connection::file)
       .def("fetch", fetch)
       .def("write", write)
       .def("cancel", change<Action::cancel>)
@@ -177,9 +188,14 @@ void bind(py::module_& module) {
   os::load_plugins();
   module.attr("version") = ADHEX_VERSION;
   module.def("private_queue", client::private_queue);
+  py::class_<formats::Memo, std::shared_ptr<formats::Memo>>(module, "Memo").def(py::init());
   py::class_<Submission>(module, "Submission")
       .def(py::init(&prepare))
       .def("describe", [](const Submission& self) { return as_json(self.prepared()); });
+  py::class_<Interrupt>(module, "Interrupt")
+      .def(py::init())
+      .def("watch", &Interrupt::watch)
+      .def("set", &Interrupt::set);
   module.def("check_result_folder", formats::check_result_folder);
   module.def("raise_doubt", doubt);
   bind_inputs(module);

@@ -72,9 +72,9 @@ std::vector<Capacity> Client::capacities() {
 }
 
 Accepted Client::submit(const Submission& submission, const std::string& queue,
-                        const std::string& key) {
+                        const std::string& key, const jobs::Tie& tie) {
   check_fits(submission.job(), {});
-  jobs::Submit request{key.empty() ? random_key() : key, queue, submission.job()};
+  jobs::Submit request{key.empty() ? random_key() : key, queue, submission.job(), {}, tie};
   if (!key.empty()) request.after = 0;
   link_.refresh_view();  // It also finds a node that answers, sooner than the long call would.
   Accepted accepted{link_.call(request)};
@@ -102,14 +102,16 @@ Accepted Client::rerun(JobId id, const std::string& queue) {
   return submit(Submission(upgraded(stored), fetch), queue);
 }
 
-JobStatus Client::wait(JobId id, const Watcher& watcher, const Submission* source) {
+JobStatus Client::wait(JobId id, const Watcher& watcher, const Submission* source, bool or_paused) {
   for (;;) {
-    JobStatus status = link_.call(jobs::Status{id, glance});
+    JobStatus status = link_.call(jobs::Status{id, glance, false, or_paused});
     if (watcher) watcher(status);
-    if (status.released) return status;
+    if (status.released || (or_paused && status.paused)) return status;
     forget_ended_nodes(source);
   }
 }
+
+void Client::attend(JobId id) { link_.call(jobs::Status{id, 1ms}); }
 
 /// A temporary cluster's node never comes back, so nothing should wait for the pieces that it had.
 /// No input counts as lost until its holders are forgotten, so it is sent again before that.

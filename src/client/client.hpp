@@ -48,7 +48,7 @@ class Client {
   /// Returns once the job and its inputs are on two machines. One `key` never makes two jobs, so a
   /// submission whose answer was lost can be made again. Without one, each call is a new job.
   Accepted submit(const Submission& submission, const std::string& queue = {},
-                  const std::string& key = {});
+                  const std::string& key = {}, const jobs::Tie& tie = {});
 
   /// Submits a released job again, as it was settled and with the inputs that the cluster keeps.
   Accepted rerun(JobId id, const std::string& queue = {});
@@ -56,7 +56,11 @@ class Client {
   using Watcher = std::function<void(const JobStatus&)>;
   /// Returns as soon as the job is released. `watcher` hears of it a few times a second.
   /// Inputs that a temporary cluster loses with its nodes are sent again from `source`.
-  JobStatus wait(JobId id, const Watcher& watcher = {}, const Submission* source = nullptr);
+  JobStatus wait(JobId id, const Watcher& watcher = {}, const Submission* source = nullptr,
+                 bool or_paused = false);
+
+  /// Counts as waiting for the job, for a caller that is busy with its arrays.
+  void attend(JobId id);
 
   /// Lends `use` a released job's result, whose pieces are fetched as they are asked for. A preview
   /// that a later iteration overtakes is lent again. Throws a refused Failure if there is none.

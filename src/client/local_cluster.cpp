@@ -92,6 +92,10 @@ LocalCluster::~LocalCluster() {
 
 const os::ClusterConfig& LocalCluster::config() const { return parts_->config; }
 
+std::filesystem::path LocalCluster::config_file() const {
+  return ClusterFolder{parts_->folder.path()}.config();
+}
+
 std::vector<pid_t> LocalCluster::pids() const {
   std::vector<pid_t> pids;
   for (const os::Process& node : parts_->nodes) pids.push_back(node.pid());

@@ -26,6 +26,8 @@ class LocalCluster {
 
   /// Its first node is the leader, and its only keeper.
   const os::ClusterConfig& config() const;
+  /// Where other processes can read that.
+  std::filesystem::path config_file() const;
   /// Of the computing nodes, in the order in which config() lists them.
   std::vector<pid_t> pids() const;
   /// The computing nodes whose processes have ended. Any thread may call this and check_alive().

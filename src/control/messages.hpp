@@ -117,13 +117,18 @@ struct GiveUp {
   ADHEX_FIELDS(reason)
 };
 
+struct Paused {
+  Outcome shown;
+  ADHEX_FIELDS(shown)
+};
+
 /// A driver's heartbeat, with the call that it wants answered, if any. A Progress is answered by
-/// Recorded, and the others by the JobNotice that ends the epoch.
+/// Recorded, Paused by Resume, and the others by the JobNotice that ends the epoch.
 struct Report {
   JobId job = 0;
   Epoch epoch = 0;
   Standing standing;
-  std::variant<NoCall, Progress, Outcome, GiveUp, Trouble> call;
+  std::variant<NoCall, Progress, Outcome, GiveUp, Trouble, Paused> call;
   Awake awake;  ///< Only with a call, and once the driver knows it.
   ADHEX_FIELDS(job, epoch, standing, call, awake)
 };
@@ -133,6 +138,13 @@ struct Recorded {
   Epoch epoch = 0;
   std::uint32_t save = 0;
   ADHEX_FIELDS(job, epoch, save)
+};
+
+struct Resume {
+  JobId job = 0;
+  Epoch epoch = 0;
+  Inputs cotangents;
+  ADHEX_FIELDS(job, epoch, cotangents)
 };
 
 /// A client's request, passed on to the leader.
@@ -174,9 +186,9 @@ struct HealthReport {
   ADHEX_FIELDS(slow_links, slow_disk, defect)
 };
 
-using Message =
-    std::variant<Seek, LeaderId, Join, Challenge, Heartbeat, StateUpdate, Suspects, Probe, Assign,
-                 Order, Report, Recorded, JobNotice, Call, Answer, Review, Echo, HealthReport>;
+using Message = std::variant<Seek, LeaderId, Join, Challenge, Heartbeat, StateUpdate, Suspects,
+                             Probe, Assign, Order, Report, Recorded, JobNotice, Call, Answer,
+                             Review, Echo, HealthReport, Resume>;
 
 void send(Host& host, const NodeName& to, const Message& message);
 Message decode_message(const Bytes& bytes);

@@ -63,8 +63,11 @@ struct JobRecord {
   Position position;
   double seconds = 0;
   Hash checksum;  ///< Of the job, to tell a retry from another job with the same token.
+  bool attended = false;
+  bool abandoned = false;
+  Pause pause = Pause::none;
   ADHEX_FIELDS(summary, token, steps, beats, bytes, stop, outputs, epoch, position, seconds,
-               checksum)
+               checksum, attended, abandoned, pause)
 };
 
 /// With the demand in it, a leader can place a job whose model it lacks itself.

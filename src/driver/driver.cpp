@@ -93,13 +93,16 @@ void Driver::hear(const NodeName& from, Report report) {
 }
 
 void Driver::advance() {
+  if (paused_) return;
   if (!recording_) {
     if (auto progress = work_->saves.next_record()) {
       record(std::move(*progress), [this] { yielding_ ? end_epoch({*yielding_}) : advance(); });
     }
   }
   auto* const* dispatch = std::get_if<Dispatch*>(need_);
-  if (dispatch == nullptr) {
+  if (auto* const* cotangents = std::get_if<AwaitCotangents*>(need_)) {
+    if (work_->saves.shown() && !recording_) pause(**cotangents);
+  } else if (dispatch == nullptr) {
     if (work_->saves.kept() && !recording_) run_program();
   } else if (report_.done && report_.stage == order_.stage_number) {
     (*dispatch)->totals = report_.totals;
@@ -110,6 +113,16 @@ void Driver::advance() {
     }
     run_program();
   }
+}
+
+void Driver::pause(AwaitCotangents& need) {
+  paused_ = true;
+  leadership_.show(assignment_.id, epoch(), need.shown,
+                   lifetime_.bind([this, &need](Inputs cotangents) {
+                     paused_ = false;
+                     need.cotangents = std::move(cotangents);
+                     guarded([this] { run_program(); });
+                   }));
 }
 
 void Driver::run_program() {
@@ -266,6 +279,8 @@ Position Driver::position() const {
   const Position& beat = work_->program.position();
   if (beat.phase != Phase::forward || need_ == nullptr) return beat;
   auto* const* dispatch = std::get_if<Dispatch*>(need_);
+  if (std::holds_alternative<AwaitCotangents*>(*need_))
+    return work_->plan.at_tick(beat, assignment_.job.problem.rounds());
   const int first_tick = dispatch == nullptr ? 0 : (*dispatch)->stage.first_tick;
   const bool current = report_.stage == order_.stage_number;
   return work_->plan.at_tick(beat, current ? report_.slowest_tick : first_tick);

@@ -37,6 +37,7 @@ class Driver {
   void begin();
   void tick();
   void advance();
+  void pause(AwaitCotangents& need);
   void run_program();
   void finish();
   void dismiss();
@@ -64,6 +65,7 @@ class Driver {
   const Need* need_ = nullptr;
 
   bool recording_ = false;
+  bool paused_ = false;
   bool ended_ = false;
   std::optional<std::string> yielding_;
   Duration yield_by_{};

@@ -24,6 +24,10 @@ class Leadership {
   virtual void finish(JobId job, Epoch epoch, const Outcome& outcome) = 0;
   /// To go with the next record() or finish().
   virtual void note(JobId job, Epoch epoch, const Awake& awake) = 0;
+  /// Pauses, but not beside a record(). `resumed` runs once the records hold the job with its true
+  /// cotangents.
+  virtual void show(JobId job, Epoch epoch, const Outcome& shown,
+                    std::function<void(Inputs)> resumed) = 0;
   /// Refuses the job for good.
   virtual void give_up(JobId job, Epoch epoch, const std::string& reason) = 0;
   /// Has the leader look into these. It ends the epoch only if it finds a node or a link at fault.

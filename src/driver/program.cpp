@@ -76,6 +76,9 @@ Routine Program::load() {
   sweep::Load load = load_op(assignment_.job);
   load.evaluation = std::max(state_.evaluations - 1, 0);
   TeamOps ops(plan_.teams(), Ops{std::move(load)});
+  // A block that is kept from an epoch before the pause has the first cotangents.
+  if (assignment_.pause == Pause::over)
+    ops.front().emplace_back(sweep::Replace{cotangents_of(assignment_.job)});
   sweep::Totals totals;
   co_await stage(std::move(ops), totals);
   outcome_.computed_cells = static_cast<std::uint64_t>(totals.sums[0].value());
@@ -153,18 +156,23 @@ double Program::fraction_done(std::uint64_t cell_steps) const {
   return (iterations_done() + 1 - left) / evaluations;
 }
 
+Digest Program::digest_of(const sweep::Totals& sealed, double loss) {
+  if (sealed.sums[0].value() > 0 || !std::isfinite(loss)) {
+    refuse("the computation overflowed: the loss is {}, and {} values of the result are not finite",
+           loss, sealed.sums[0].value());
+  }
+  Digest digest = sealed.digest;
+  digest.add(Digest::key("loss"), 0, loss);
+  return digest;
+}
+
 Routine Program::finish(sweep::Names outputs) {
   co_await await_kept();
   position_.phase = Phase::finishing;
   Ops ops{saves_.keep(outputs, std::nullopt), sweep::Seal{outputs}};
   sweep::Totals totals;
   co_await stage(std::move(ops), totals);
-  if (totals.sums[0].value() > 0 || !std::isfinite(outcome_.loss)) {
-    refuse("the computation overflowed: the loss is {}, and {} values of the result are not finite",
-           outcome_.loss, totals.sums[0].value());
-  }
-  outcome_.digest = totals.digest;
-  outcome_.digest.add(Digest::key("loss"), 0, outcome_.loss);
+  outcome_.digest = digest_of(totals, outcome_.loss);
   co_await await_kept();
   outcome_.manifest = saves_.manifest();
   for (const std::string& name : outputs) outcome_.outputs.push_back({name, name});

@@ -19,7 +19,12 @@ struct Dispatch {
 };
 /// Answer once SaveTracker::kept().
 struct AwaitKept {};
-using Need = std::variant<Dispatch*, AwaitKept>;
+/// Once SaveTracker::shown(), hand out `shown`, and answer with the true cotangents.
+struct AwaitCotangents {
+  Outcome shown;
+  Inputs cotangents;
+};
+using Need = std::variant<Dispatch*, AwaitKept, AwaitCotangents*>;
 
 class Program {
  public:
@@ -60,6 +65,7 @@ class Program {
   TeamOps for_first_team(Ops ops) const;
   Routine load();
   Routine finish(sweep::Names outputs);
+  static Digest digest_of(const sweep::Totals& sealed, double loss);
   Routine await_kept();
   void plan_evaluation(bool reverse);
   sweep::Names carried(bool reverse) const;
@@ -80,6 +86,9 @@ class Program {
   TeamOps forward_ops(const Batch& batch, bool reverse);
   Ops closing_ops(const Batch& batch, int team, const sweep::Totals& measured, bool reverse) const;
   Ops hand_in(const Batch& batch, bool reverse) const;
+
+  // In program_pause.cpp.
+  Routine pause(sweep::Totals& measured);
 
   // In program_fit.cpp.
   Routine fit();

@@ -61,6 +61,7 @@ Routine Program::run_batch(bool reverse) {
   }
   const std::vector<sweep::BandTotals> bands = measured.bands;
   for (int team = 0; team < now.beats; ++team) bands_[now.first + team] = bands[team];
+  if (assignment_.pause == Pause::wanted) co_await pause(measured);
   std::vector<Screened> screened(now.beats);
   const bool is_fit = assignment_.job.kind == JobKind::fit;
   if (is_fit ? optimiser_ != nullptr : std::ranges::any_of(problem_.beats, fit::sets_aside)) {

@@ -78,6 +78,7 @@ Manifest SaveTracker::manifest_of(const Items& items) const {
 
 sweep::Keep SaveTracker::keep(const sweep::Names& registers, std::optional<Progress> point) {
   sweep::Keep op{next_++};
+  kept_.merge(shown_);
   Items kept;
   for (const std::string& name : registers) {
     const bool known = kept_.contains(name);
@@ -87,6 +88,12 @@ sweep::Keep SaveTracker::keep(const sweep::Names& registers, std::optional<Progr
   kept_ = std::move(kept);
   commit_ = std::move(point);
   if (commit_) commit_->save = op.save;
+  return op;
+}
+
+sweep::Keep SaveTracker::show(const sweep::Names& registers) {
+  const sweep::Keep op{next_++, registers};
+  for (const std::string& name : registers) shown_[name] = item(op.save, name);
   return op;
 }
 
@@ -186,7 +193,10 @@ void SaveTracker::check_follows_last(const Progress& next) const {
 
 std::optional<Progress> SaveTracker::next_record() {
   if (!is_complete(kept_)) return std::nullopt;
-  const std::uint32_t latest = complete_.empty() ? 0 : complete_.back();
+  const auto of_ticks = shown_.empty()
+                            ? complete_.end()
+                            : std::ranges::lower_bound(complete_, shown_.begin()->second.save);
+  const std::uint32_t latest = of_ticks == complete_.begin() ? 0 : *std::prev(of_ticks);
   if (beat_ && latest > std::max(beat_->first_save, last_number())) {
     const int tick = static_cast<int>(latest - beat_->first_save);
     Progress progress = beat_->point;

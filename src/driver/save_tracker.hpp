@@ -28,6 +28,12 @@ class SaveTracker {
   /// Of the kept registers.
   Manifest manifest() const { return manifest_of(kept_); }
 
+  /// Orders the saving of registers within a beat, for a client to read. No record names them, and
+  /// none frees them before the beat has ended. A later keep() does not write them again.
+  sweep::Keep show(const sweep::Names& registers);
+  bool shown() const { return is_complete(shown_); }
+  Manifest shown_manifest() const { return manifest_of(shown_); }
+
   /// Whether the beat that is open, or is next, goes on from a saved step.
   bool resumed() const { return resumed_; }
   int first_tick() const { return resumed_ ? plan_.resumption().tick : 0; }
@@ -87,6 +93,7 @@ class SaveTracker {
   std::uint32_t repeated_from_ = 0;  ///< The first number after the last repeat_beat().
 
   Items kept_;
+  Items shown_;
   std::optional<Progress> commit_;
   std::optional<Beat> beat_;
   Items carried_;

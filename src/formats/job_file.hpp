@@ -14,6 +14,8 @@
 
 namespace adhex::formats {
 
+class Memo;
+
 /// Where a job's arrays are found. A name is looked up in `memory` first, then in `folder`.
 struct Arrays {
   std::filesystem::path folder;
@@ -22,6 +24,12 @@ struct Arrays {
   std::map<std::string, Grid> grids;
   /// What a settled job's arrays must still hash to.
   std::map<std::string, std::string> hashes;
+  std::shared_ptr<Memo> memo;  ///< Null unless the job is one of several evaluations.
+
+  /// For what is read from this array. Arrays in memory differ from one evaluation to the next.
+  Memo* memo_for(const std::string& name) const {
+    return memory.contains(name) ? nullptr : memo.get();
+  }
 };
 
 /// A number, or the name of an array.

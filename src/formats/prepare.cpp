@@ -17,6 +17,7 @@
 #include "formats/inputs/regions.hpp"
 #include "formats/inputs/time_step.hpp"
 #include "formats/limits.hpp"
+#include "formats/memo.hpp"
 #include "formats/parallel.hpp"
 #include "protocol/footprint.hpp"
 #include "protocol/piece.hpp"
@@ -39,9 +40,7 @@ class Preparation {
     try {
       lay_out(as_one_block);
       open_fields();
-      masks_ = find_blocks(job_.problem, mask_, threads_, [&] {
-        if (vet) vet(job_);
-      });
+      recall_blocks(vet);
       cut();
       return finish();
     } catch (const Failure& failure) {
@@ -86,6 +85,18 @@ class Preparation {
       beats_.emplace_back(file_, beat, shelf_, job_.problem, mask_, threads_);
     }
     if (!is_heart_tissue()) stencil_.emplace(file_, shelf_, job_.problem);
+  }
+
+  void recall_blocks(const Vet& vet) {
+    model::Problem& problem = job_.problem;
+    const std::string key = fmt::format("blocks {} {} {}", fmt::join(problem.block_counts, ","),
+                                        problem.round_steps, problem.sleeps);
+    std::tie(masks_, problem.blocks) = Memo::recall(file_.arrays.memo.get(), key, [&] {
+      std::vector<Bytes> masks = find_blocks(problem, mask_, threads_, [&] {
+        if (vet) vet(job_);
+      });
+      return std::pair(std::move(masks), problem.blocks);
+    });
   }
 
   void emit(const std::string& name, std::uint32_t block, Bytes bytes) {
@@ -192,6 +203,7 @@ class Preparation {
 }  // namespace
 
 Prepared prepare(const JobFile& file, const PieceSink& sink, int threads, const Vet& vet) {
+  if (file.arrays.memo) file.arrays.memo->refresh();
   Prepared prepared = Preparation(file, sink, threads).run(false, vet);
   validate(prepared.job);
   return prepared;

@@ -30,7 +30,7 @@ jobs::Layout layout_of(const Job& job) {
 }  // namespace
 
 CallHandler::CallHandler(Parts parts)
-    : context_(parts), wake_(parts.host, [this] {
+    : context_(parts), attendance_(parts.host, parts.job_table), wake_(parts.host, [this] {
         for (auto next = open_.begin(); next != open_.end();) attempt(Ticket(next++->first));
       }) {}
 
@@ -88,6 +88,11 @@ const JobRecord& CallHandler::readable(const User& user, JobId id) const {
     bad_input("job {} is in a queue that is not {}'s", id, user.name);
   }
   return record->second;
+}
+
+const LiveJob* CallHandler::paused(JobId id) const {
+  const auto live = context_.job_table.live().find(id);
+  return live != context_.job_table.live().end() && live->second.paused ? &live->second : nullptr;
 }
 
 /// It first waits for the recorder, which may not have written the result yet.
@@ -154,6 +159,21 @@ CallHandler::Served CallHandler::repeat(Open& open, const JobRecord& made) {
   return load_result(open, id, [=](const ResultRecord& result) { return compare(result.job); });
 }
 
+/// The job whose place the call takes, now or in an earlier try. Null if it must be a new job.
+const JobRecord* CallHandler::resume(const User& user, const jobs::Submit& call) {
+  JobTable& job_table = context_.job_table;
+  const auto found = job_table.kept().find(call.tie.resumes);
+  if (found == job_table.kept().end() || found->second.summary.user != user.name) return nullptr;
+  const JobRecord& record = found->second;
+  if (record.pause == Pause::over)
+    return record.checksum == checksum_of(call.job) ? &record : nullptr;
+  const auto live = job_table.live().find(record.summary.id);
+  if (live == job_table.live().end() || !job_table.resume(live->second, call.job)) return nullptr;
+  attendance_.hear(record.summary.id);
+  context_.epochs.resume(live->second);
+  return &record;
+}
+
 /// A retry may have made the job while this call's inputs were looked for.
 jobs::Reply CallHandler::take(const Open& open, std::vector<Hash> missing, bool same_job) {
   const auto& call = std::get<jobs::Submit>(open.request);
@@ -167,7 +187,9 @@ jobs::Reply CallHandler::take(const Open& open, std::vector<Hash> missing, bool 
       return jobs::Submitted{.removed = removed};
     }
     if (!missing.empty()) return jobs::Submitted{.missing = std::move(missing)};
-    record = &context_.job_table.add(open.user.name, call.token, queue, call.job);
+    record = resume(open.user, call);
+    if (record == nullptr)
+      record = &context_.job_table.add(open.user.name, call.token, queue, call.job, call.tie);
     context_.named_inputs.add(call.job);
   } else if (!(same_job || record->checksum == checksum_of(call.job)) ||
              record->summary.queue != queue) {
@@ -180,7 +202,10 @@ jobs::Reply CallHandler::take(const Open& open, std::vector<Hash> missing, bool 
 
 CallHandler::Served CallHandler::serve(Open& open, const jobs::Status& call) {
   const JobRecord& record = readable(open.user, call.id);
-  if (open.patient && !context_.job_table.released(record.summary)) return std::nullopt;
+  if (call.patience > Duration{}) attendance_.hear(call.id);
+  const bool awaited =
+      context_.job_table.released(record.summary) || (call.or_paused && paused(call.id) != nullptr);
+  if (open.patient && !awaited) return std::nullopt;
   if (call.look && record.summary.state == JobState::done && !std::exchange(open.looked, true)) {
     open.busy = true;
     context_.lost_results.look_at(call.id, lifetime_.bind([this, ticket = open.ticket] {
@@ -206,6 +231,9 @@ CallHandler::Served CallHandler::serve(Open& open, const jobs::GetCluster& /*cal
 CallHandler::Served CallHandler::serve(Open& open, const jobs::GetResult& call) {
   const JobRecord& record = readable(open.user, call.id);
   const JobSummary summary = record.summary;
+  if (const LiveJob* live = call.preview ? paused(call.id) : nullptr) {
+    return jobs::Result{summary, live->job, *live->paused};
+  }
   const bool released = context_.job_table.released(summary);
   if (!released && !(call.preview && summary.kind == JobKind::fit)) {
     fail("job {} is not released yet", call.id);

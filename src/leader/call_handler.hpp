@@ -5,6 +5,7 @@
 #include <map>
 
 #include "control/local_services.hpp"
+#include "leader/attendance.hpp"
 #include "leader/epochs.hpp"
 #include "leader/named_inputs.hpp"
 #include "leader/status_builder.hpp"
@@ -52,8 +53,10 @@ class CallHandler {
   void attempt(const Ticket& ticket, const std::function<Served(Open&)>& step);
   void attempt(const Ticket& ticket);
   const JobRecord& readable(const User& user, JobId id) const;
+  const LiveJob* paused(JobId id) const;
   Served load_result(Open& open, JobId id, std::function<jobs::Reply(ResultRecord)> make_reply);
   Served repeat(Open& open, const JobRecord& made);
+  const JobRecord* resume(const User& user, const jobs::Submit& call);
   jobs::Reply take(const Open& open, std::vector<Hash> missing, bool same_job = false);
 
   Served serve(Open& open, const jobs::GetView& call);
@@ -66,6 +69,7 @@ class CallHandler {
   Served serve(Open& open, const jobs::ChangeNode& call);
 
   Parts context_;
+  Attendance attendance_;
   std::map<Ticket, Open> open_;
   Trigger wake_;
   Lifetime lifetime_;

@@ -58,7 +58,8 @@ void Epochs::assign(JobId id, Epoch epoch) {
     send(host_, driver,
          Assign{members_.find(driver)->record.offer.incarnation,
                 {id, epoch, live.job, run.placement, run.shares, live.progress, run.interruptions,
-                 run.seconds.value_or(0), members_.single_machine(), detector_.silence()}});
+                 run.seconds.value_or(0), members_.single_machine(), detector_.silence(),
+                 job_table_.kept().at(id).pause}});
     send_order(live);
   });
 }
@@ -79,6 +80,18 @@ void Epochs::send_order(const LiveJob& live) {
   if (!live.run.active || (!order.stop && !order.yield)) return;
   recorder_.then(
       [this, order, driver = live.run.placement.nodes.front()] { send(host_, driver, order); });
+}
+
+void Epochs::resume(const LiveJob& live) {
+  recorder_.then([this, driver = live.run.placement.nodes.front(),
+                  resume = Resume{live.id, live.run.epoch, cotangents_of(live.job)}] {
+    send(host_, driver, resume);
+  });
+}
+
+void Epochs::take(LiveJob& live, const Paused& paused) {
+  if (job_table_.kept().at(live.id).pause == Pause::over) return resume(live);
+  job_table_.pause(live, paused.shown);
 }
 
 void Epochs::tick() {
@@ -152,6 +165,7 @@ void Epochs::receive(const NodeName& from, const Report& report) {
           [&](const Outcome& outcome) { job_table_.finish(report.job, outcome); },
           [&](const GiveUp& end) { job_table_.drop(report.job, JobState::refused, end.reason); },
           [&](const Trouble& trouble) { take(live, trouble); },
+          [&](const Paused& paused) { take(live, paused); },
       },
       report.call);
 }

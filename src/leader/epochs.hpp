@@ -19,6 +19,8 @@ class Epochs {
   void move_now(LiveJob& live, const std::string& cause);
   /// Tells the driver what the leader wishes of it, if anything.
   void send_order(const LiveJob& live);
+  /// Gives a paused driver the cotangents that its job has now.
+  void resume(const LiveJob& live);
   /// Ends every epoch that has blocks on the node.
   void lose(const NodeName& node, const std::string& cause, Duration ago);
   /// Ends every epoch that has blocks on both of its nodes.
@@ -35,6 +37,7 @@ class Epochs {
   void hear(LiveJob& live, const Standing& standing);
   void take(LiveJob& live, const NodeName& from, const Progress& progress);
   void take(LiveJob& live, const Trouble& trouble);
+  void take(LiveJob& live, const Paused& paused);
   bool avoid(LiveJob& live, const NodeName& node);
   void measure(const LiveJob& live);
 

@@ -101,7 +101,8 @@ void JobTable::check_room(const std::string& user, std::size_t bytes) const {
 }
 
 const JobRecord& JobTable::add(const std::string& user, const std::string& token,
-                               const std::string& queue, const Job& job) {
+                               const std::string& queue, const Job& job, const jobs::Tie& tie) {
+  if (tie.pauses && !can_pause(job)) bad_input("only a gradient of one beat's cotangent can pause");
   const JobId id = last_id_ + 1;
   SpecRecord specified{job, demand_of(job, awake_history_.expect(user, job))};
   Record spec = to_record(keys::of(keys::spec, id), specified);
@@ -114,12 +115,35 @@ const JobRecord& JobTable::add(const std::string& user, const std::string& token
                                          spec.value.size()};
   kept_[id].checksum = checksum_of(job);
   kept_[id].summary.date = job.provenance.date;
+  kept_[id].attended = tie.attended || tie.pauses;
+  kept_[id].pause = tie.pauses ? Pause::wanted : Pause::none;
   index(record);
   specify(live_.at(id), std::move(specified));
   recorder_.change(
       {{to_record(keys::count, id), to_record(keys::of(keys::job, id), record), std::move(spec)}});
   changed_();
   return record;
+}
+
+void JobTable::pause(LiveJob& live, const Outcome& shown) {
+  if (!std::exchange(live.paused, shown)) changed_();
+}
+
+bool JobTable::resume(LiveJob& live, const Job& job) {
+  if (!live.paused || !can_pause(job) || job.owner != live.job.owner) return false;
+  Job expected = live.job;
+  for (auto& [name, contents] : cotangents_of(job)) {
+    if (expected.inputs.contains(name)) expected.inputs[name] = std::move(contents);
+  }
+  if (checksum_of(expected) != checksum_of(job)) return false;
+  live.paused.reset();
+  live.job = job;
+  JobRecord& record = kept_.at(live.id);
+  record.pause = Pause::over;
+  record.checksum = checksum_of(job);
+  recorder_.change({{to_record(keys::of(keys::job, live.id), record),
+                     to_record(keys::of(keys::spec, live.id), SpecRecord{job, live.demand})}});
+  return true;
 }
 
 Record JobTable::run_record(LiveJob& live) {
@@ -143,6 +167,7 @@ void JobTable::end_epoch(LiveJob& live, Interruption interruption) {
   constexpr std::size_t most_interruptions = 100;
   live.age(host_.now());
   live.run.active = false;
+  live.paused.reset();
   auto& interruptions = live.run.interruptions;
   if (interruptions.size() == most_interruptions) interruptions.pop_back();
   interruptions.push_back(std::move(interruption));
@@ -197,6 +222,25 @@ void JobTable::drop(JobId id, JobState state, const std::string& reason) {
   ++gone_;
   kept_.at(id).summary.reason = reason;
   end(kept_.at(id), state, std::nullopt);
+}
+
+/// A fit's iterations may have taken days, and another fit can go on from the last.
+void JobTable::drop_with_preview(const LiveJob& live, JobState state, const std::string& reason) {
+  const JobId id = live.id;
+  const std::optional<Outcome> preview = live.preview();
+  if (!preview) return drop(id, state, reason);
+  JobRecord& record = kept_.at(id);
+  record.summary.reason = fmt::format(
+      "{}. To go on from iteration {}, give continue_from the folder of `adhex result {} "
+      "--preview`",
+      reason, preview->history.back().number, id);
+  record.outputs = preview->manifest.items;
+  end(record, state, to_record(keys::of(keys::result, id), ResultRecord{live.job, *preview}));
+}
+
+void JobTable::abandon(JobId id) {
+  kept_.at(id).abandoned = true;
+  drop_with_preview(live_.at(id), JobState::cancelled, "its caller has gone");
 }
 
 void JobTable::end(JobRecord& record, JobState state, std::optional<Record> result) {

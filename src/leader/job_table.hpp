@@ -13,6 +13,7 @@
 #include "leader/forgotten.hpp"
 #include "placement/awake_history.hpp"
 #include "placement/live_job.hpp"
+#include "protocol/job_calls.hpp"
 
 namespace adhex::control {
 
@@ -37,7 +38,10 @@ class JobTable {
   JobId removed_with(const Token& token) const;
   /// Throws a Failure if a limit leaves no room for it.
   const JobRecord& add(const std::string& user, const std::string& token, const std::string& queue,
-                       const Job& job);
+                       const Job& job, const jobs::Tie& tie);
+  void pause(LiveJob& live, const Outcome& shown);
+  /// Puts `job` in the place of a paused one. Returns false if they differ in more than cotangents.
+  bool resume(LiveJob& live, const Job& job);
   void begin_epoch(LiveJob& live, Placement placement, std::vector<Share> shares);
   void end_epoch(LiveJob& live, Interruption interruption);
   /// Returns false if the save is too large to record, in which case the job has been refused.
@@ -45,9 +49,11 @@ class JobTable {
   /// Takes what a run has found in place of the guess. It is not recorded.
   void learn(LiveJob& live, const Awake& awake);
   void ask_to_stop(JobId id);
-  // These two destroy the LiveJob.
+  // These three destroy the LiveJob.
   void finish(JobId id, const Outcome& outcome);
   void drop(JobId id, JobState state, const std::string& reason);
+  /// Cancels a job whose caller has gone. A fit keeps its last iteration.
+  void abandon(JobId id);
   void remove(JobId id);
   void remove_forgotten(JobId id);
 
@@ -81,11 +87,11 @@ class JobTable {
   void forget_old_tokens(Change& change);
   Record run_record(LiveJob& live);
   void end(JobRecord& record, JobState state, std::optional<Record> result);
+  void drop_with_preview(const LiveJob& live, JobState state, const std::string& reason);
 
   // In job_table_upgrade.cpp.
   void drop_evaluation(LiveJob& live);
   void upgrade(LiveJob& live);
-  void refuse_with_preview(const LiveJob& live, const std::string& reason);
 
   Host& host_;
   Recorder& recorder_;

@@ -27,7 +27,7 @@ void JobTable::upgrade_jobs() {
     try {
       upgrade(live);
     } catch (const Failure& failure) {
-      refuse_with_preview(live, failure.what());
+      drop_with_preview(live, JobState::refused, failure.what());
     }
   }
 }
@@ -52,21 +52,6 @@ void JobTable::upgrade(LiveJob& live) {
   if (live.run.active) end_epoch(live, {.cause = cause, .standing = live.standing});
   recorder_.change({{to_record(keys::of(keys::spec, live.id), spec)}});
   specify(live, std::move(spec));
-}
-
-/// A fit's iterations may have taken days, and another fit can go on from the last.
-void JobTable::refuse_with_preview(const LiveJob& live, const std::string& reason) {
-  const JobId id = live.id;
-  const std::optional<Outcome> preview = live.preview();
-  if (!preview) return drop(id, JobState::refused, reason);
-  JobRecord& record = kept_.at(id);
-  record.summary.reason = fmt::format(
-      "{}. To go on from iteration {}, give continue_from the folder of `adhex result {} "
-      "--preview`",
-      reason, preview->history.back().number, id);
-  record.outputs = preview->manifest.items;
-  end(record, JobState::refused,
-      to_record(keys::of(keys::result, id), ResultRecord{live.job, *preview}));
 }
 
 }  // namespace adhex::control

@@ -72,6 +72,7 @@ JobStatus StatusBuilder::job(const JobRecord& record,
   JobStatus status{summary(record), job_table_.released(record.summary),
                    job_table_.release_waits_for(record.summary), record.steps, record.beats};
   status.leader = host_.name();
+  status.abandoned = record.abandoned;
   warn_of_one_copy(members_, status.warnings);
   if (const auto live = job_table_.live().find(id); live != job_table_.live().end()) {
     describe(live->second, status);
@@ -93,7 +94,8 @@ void StatusBuilder::describe(const LiveJob& live, JobStatus& status) const {
   status.epoch = run.epoch;
   status.standing = live.standing;
   status.standing.saved.reset();
-  status.waits_for = live.waits_for.value_or("");
+  status.paused = live.paused.has_value();
+  status.waits_for = live.waits_for.value_or(status.paused ? "its cotangent" : "");
   if (holds_nodes(live)) status.nodes = run.placement.nodes;
   if (run.seconds) status.seconds = *run.seconds + seconds(host_.now() - live.aged);
   if (live.progress) {

@@ -47,6 +47,7 @@ void Agent::receive(const NodeName& from, const Message& message) {
                  [&](const Review& review) { pass_on(from, review); },
                  [&](const Assign& assign) { driver_link_.receive(assign); },
                  [&](const Order& order) { driver_link_.receive(order); },
+                 [&](const Resume& resume) { driver_link_.receive(resume); },
                  [&](const Recorded& recorded) { driver_link_.receive(recorded); },
                  [&](const Echo& echo) { monitor_.receive(from, echo); },
                  [&](const JobNotice& notice) { obey(notice); },

@@ -35,6 +35,12 @@ void DriverLink::note(JobId job, Epoch epoch, const Awake& awake) {
   if (Driven* driven = find(job, epoch)) driven->report.awake = awake;
 }
 
+void DriverLink::show(JobId job, Epoch epoch, const Outcome& shown,
+                      std::function<void(Inputs)> resumed) {
+  call(job, epoch, Paused{shown});
+  if (Driven* driven = find(job, epoch)) driven->resumed = std::move(resumed);
+}
+
 void DriverLink::give_up(JobId job, Epoch epoch, const std::string& reason) {
   call(job, epoch, GiveUp{reason});
 }
@@ -87,6 +93,13 @@ void DriverLink::receive(const Recorded& recorded) {
   if (progress == nullptr || progress->save != recorded.save) return;
   driven->report.call = NoCall{};
   std::exchange(driven->recorded, {})();
+}
+
+void DriverLink::receive(const Resume& resume) {
+  Driven* driven = find(resume.job, resume.epoch);
+  if (driven == nullptr || !std::holds_alternative<Paused>(driven->report.call)) return;
+  driven->report.call = NoCall{};
+  std::exchange(driven->resumed, {})(resume.cotangents);
 }
 
 void DriverLink::receive(const JobNotice& notice) {

@@ -18,12 +18,15 @@ class DriverLink final : public driver::Leadership {
   void finish(JobId job, Epoch epoch, const Outcome& outcome) override;
   void suspect(JobId job, Epoch epoch, const std::vector<Trouble::Silence>& silences) override;
   void note(JobId job, Epoch epoch, const Awake& awake) override;
+  void show(JobId job, Epoch epoch, const Outcome& shown,
+            std::function<void(Inputs)> resumed) override;
   void give_up(JobId job, Epoch epoch, const std::string& reason) override;
   void report(JobId job, Epoch epoch, const Trouble& trouble) override;
 
   void receive(const Assign& assign);
   void receive(const Order& order);
   void receive(const Recorded& recorded);
+  void receive(const Resume& resume);
   void receive(const JobNotice& notice);
   /// Tells a new leader everything at once.
   void repeat_all();
@@ -35,6 +38,7 @@ class DriverLink final : public driver::Leadership {
     Callback recorded;
     Backoff sending{300ms, 2s};  ///< Of the call, which may be large.
     Order obeyed;
+    std::function<void(Inputs)> resumed;
   };
   Driven* find(JobId job, Epoch epoch);
   void call(JobId job, Epoch epoch, decltype(Report::call) call, Callback recorded = {});

@@ -34,6 +34,7 @@ struct LiveJob {
   std::optional<std::string> yield;      ///< Why it has been asked to give way, if it has.
   std::optional<Placement> destination;  ///< Where it is to go then, if that is settled.
   std::optional<std::string> waits_for;  ///< What for, if it has to wait for nodes.
+  std::optional<Outcome> paused;         ///< What it shows, while it waits for its cotangents.
   bool wants_memory = false;             ///< Whether it waits for that.
 
   /// Brings the times in `run` up to `now`.

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "protocol/outcome.hpp"
+#include "protocol/pause.hpp"
 
 namespace adhex {
 
@@ -42,8 +43,9 @@ struct Assignment {
   double seconds_so_far = 0;  ///< Since the job first had its inputs on its nodes.
   bool single_machine = false;
   Duration silence{};  ///< How long a node may be silent before it is suspected.
+  Pause pause = Pause::none;
   ADHEX_FIELDS(id, epoch, job, placement, shares, progress, interruptions, seconds_so_far,
-               single_machine, silence)
+               single_machine, silence, pause)
 };
 
 /// Why a driver can't go on in its epoch.

@@ -58,6 +58,16 @@ struct Submitted {
   ADHEX_FIELDS(id, queue, saved, missing, removed, earlier)
 };
 
+/// How a job is tied to the program that submits it.
+struct Tie {
+  bool attended = false;  ///< It is cancelled once nobody has waited for it for a while.
+  bool pauses = false;    ///< See protocol/pause.hpp. Such a job is attended too.
+  /// If that job is paused, and differs only in its cotangents, this one takes its place and its
+  /// id.
+  JobId resumes = 0;
+  ADHEX_FIELDS(attended, pauses, resumes)
+};
+
 /// Answered once the job is recorded and its inputs are on two machines.
 struct Submit {
   using Reply = Submitted;
@@ -68,16 +78,18 @@ struct Submit {
   /// such job that the client knows of. So a late copy of a submission can't bring a removed job
   /// back.
   std::optional<JobId> after;
-  ADHEX_FIELDS(token, queue, job, after)
+  Tie tie;
+  ADHEX_FIELDS(token, queue, job, after, tie)
 };
 
-/// Answered as soon as the job is released, or else after `patience`.
+/// Answered as soon as the job is released, or else after `patience`. With any, it attends the job.
 struct Status {
   using Reply = JobStatus;
   JobId id = 0;
   Duration patience{};
-  bool look = false;  ///< If it is done, first look whether the nodes still have its arrays.
-  ADHEX_FIELDS(id, patience, look)
+  bool look = false;       ///< If it is done, first look whether the nodes still have its arrays.
+  bool or_paused = false;  ///< Answered as soon as it is paused, too.
+  ADHEX_FIELDS(id, patience, look, or_paused)
 };
 
 struct GetCluster {
@@ -96,6 +108,7 @@ struct Result {
 };
 
 /// Rejected unless the job is released and done: as `refused` if it was refused or cancelled.
+/// As the preview of a paused job, it gives a whole result of the forward pass.
 struct GetResult {
   using Reply = Result;
   JobId id = 0;

@@ -50,8 +50,11 @@ struct JobStatus {
   std::vector<fit::Iteration> history;
   std::vector<Recovery> recoveries;  ///< One that is under way has 0 `seconds`.
   std::vector<std::string> warnings;
+  bool paused = false;
+  bool abandoned = false;  ///< It was cancelled because nobody waited for it.
   ADHEX_FIELDS(summary, released, release_waits_for, steps, beats, epoch, standing, nodes, leader,
-               place_in_line, expected_start, waits_for, seconds, history, recoveries, warnings)
+               place_in_line, expected_start, waits_for, seconds, history, recoveries, warnings,
+               paused, abandoned)
 };
 
 /// What a node has, as it said when it joined.

@@ -138,6 +138,27 @@ Routine Block::run(const Load& op) {
   if (context_.team.number == 0) add_count(stepper_->computed_cells());
 }
 
+void Block::make_losses(int beat) {
+  time_loss_.emplace(*problem_, beat, *cells_, registers_);
+  trace_loss_.emplace(*problem_, beat, *cells_, registers_);
+}
+
+Routine Block::run(const Replace& op) {
+  const auto& blocks = problem_->blocks;
+  const auto place =
+      std::ranges::lower_bound(blocks, info_.id, {}, &model::BlockInfo::id) - blocks.begin();
+  Fetch fetch{.inputs = true};
+  for (const auto& [name, contents] : op.inputs) {
+    fetch.names.push_back(name);
+    fetch.contents.push_back(contents.at(place));
+  }
+  co_await context_.port.ask(&fetch);
+  for (std::size_t i = 0; i < fetch.names.size(); ++i) {
+    check_size(fetch.names[i], registers_[fetch.names[i]] = fetch.pieces[i].to_vector<double>());
+  }
+  if (time_loss_) make_losses(passes_->beat());
+}
+
 Routine Block::run(const Recall& op) {
   Fetch fetch{.names = op.registers};
   co_await context_.port.ask(&fetch);
@@ -190,8 +211,7 @@ Routine Block::run(const Forward& op) {
   for (auto& entry : readout_->values(passes_->samples())) {
     registers_[entry.first] = std::move(entry.second);
   }
-  time_loss_.emplace(*problem_, op.beat, *cells_, registers_);
-  trace_loss_.emplace(*problem_, op.beat, *cells_, registers_);
+  make_losses(op.beat);
   padded_times_.clear();
   const std::string name = model::activation_name(op.beat);
   if (time_loss_->reads_ghosts()) co_await pad(name, get(name), padded_times_);

@@ -39,6 +39,7 @@ class Block {
  private:
   Routine run_all(std::shared_ptr<const std::vector<Op>> ops);
   Routine run(const Load& op);
+  Routine run(const Replace& op);
   Routine run(const Recall& op);
   Routine run(const Keep& op);
   Routine run(const Prepare& op);
@@ -81,6 +82,7 @@ class Block {
   void check_cells() const;
   /// The block or its twin, and its own name for a kept register.
   std::pair<Block&, std::string> holder_of(const std::string& kept);
+  void make_losses(int beat);
   void check_size(const std::string& input, const Values& values) const;
   const Values& get(const std::string& name) const;
   void put(const std::string& name, Values values, bool adds);

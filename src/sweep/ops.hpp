@@ -31,6 +31,12 @@ struct Load {
   ADHEX_FIELDS(masked, inputs, larchmont_seed, as_guess, constants, evaluation)
 };
 
+/// Reads other pieces in place of these inputs, which only the losses may use.
+struct Replace {
+  std::map<std::string, std::vector<Hash>> inputs;  ///< As in Job.
+  ADHEX_FIELDS(inputs)
+};
+
 /// Reads saved registers.
 struct Recall {
   Names registers;
@@ -219,9 +225,10 @@ struct Plant {
   ADHEX_FIELDS(what, seed, one_factor)
 };
 
-using Op = std::variant<Load, Recall, Keep, Prepare, Forward, Measure, Pull, Reverse, Direct,
-                        Tangent, Dot, TestExchange, HandOut, HandIn, Settle, Seal, fit::FieldOp,
-                        SetAside, Screen, Copy, Compare, Coarsen, OnGrid, Prolong, Anchor, Plant>;
+using Op =
+    std::variant<Load, Recall, Keep, Prepare, Forward, Measure, Pull, Reverse, Direct, Tangent, Dot,
+                 TestExchange, HandOut, HandIn, Settle, Seal, fit::FieldOp, SetAside, Screen, Copy,
+                 Compare, Coarsen, OnGrid, Prolong, Anchor, Plant, Replace>;
 using Ops = std::vector<Op>;
 
 inline std::string direction_name(const std::string& parameter) { return "direction_" + parameter; }

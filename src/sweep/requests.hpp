@@ -7,6 +7,7 @@
 #include <variant>
 #include <vector>
 
+#include "base/hash.hpp"
 #include "base/routine.hpp"
 #include "halo/message.hpp"
 #include "schedule/choose_shape.hpp"
@@ -38,6 +39,7 @@ struct Fetch {
   std::vector<Bytes> pieces;
   int team = 0;                    ///< Whose copy of this block saved them.
   std::vector<std::string> later;  ///< Saved items that it will ask for soon.
+  std::vector<Hash> contents;      ///< Of the inputs, if they are not the job's first ones.
 };
 
 /// Answer once the block's last save, unless it was precious, has been written or given up.

@@ -38,9 +38,11 @@ void SaveIo::fetch(std::size_t block, sweep::Fetch& request, Callback done) {
   const auto left = std::make_shared<std::size_t>(asked.names.size());
   for (std::size_t i = 0; i < asked.names.size(); ++i) {
     const std::string& name = asked.names[i];
-    const PieceId id = asked.inputs
-                           ? input_piece(setup_.job.owner, setup_.job.inputs.at(name)[original])
-                           : saved_piece(block, asked.team, name);
+    const auto content = [&] {
+      return asked.contents.empty() ? setup_.job.inputs.at(name)[original] : asked.contents[i];
+    };
+    const PieceId id = asked.inputs ? input_piece(setup_.job.owner, content())
+                                    : saved_piece(block, asked.team, name);
     get(id, name, [&request, i, left, done](Bytes bytes) {
       request.pieces[i] = std::move(bytes);
       if (--*left == 0) done();

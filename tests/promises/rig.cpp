@@ -42,6 +42,7 @@ void Rig::assign(std::vector<std::uint32_t> node_of_block) {
                         .progress = progress,
                         .interruptions = interruptions_,
                         .silence = 2s};
+  assignment.pause = pause;
   for (std::uint32_t node = 0; node < nodes_.size(); ++node) {
     if (std::ranges::count(node_of_block, node) > 0)
       assignment.placement.nodes.push_back(nodes_[node]);

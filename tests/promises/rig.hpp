@@ -39,12 +39,15 @@ class Rig : driver::Leadership, store::Pieces {
   std::uint64_t disk = std::uint64_t{1} << 36;
   int teams = 1;  ///< For the next assign().
   std::size_t most_troubles = 3;
+  Pause pause = Pause::none;  ///< For the next assign().
 
   std::optional<Progress> progress;
   std::optional<Outcome> outcome;
   std::optional<std::string> refusal;
   std::vector<Trouble> troubles;
   Awake awake;
+  std::optional<Outcome> shown;  ///< At the last pause, which `resume` ends.
+  std::function<void(Inputs)> resume;
 
  private:
   void record(JobId /*job*/, const Progress& saved, Callback recorded) override;
@@ -52,6 +55,11 @@ class Rig : driver::Leadership, store::Pieces {
   void note(JobId /*job*/, Epoch /*epoch*/, const Awake& found) override { awake = found; }
   void suspect(JobId /*job*/, Epoch /*epoch*/,
                const std::vector<Trouble::Silence>& /*silences*/) override {}
+  void show(JobId /*job*/, Epoch /*epoch*/, const Outcome& maps,
+            std::function<void(Inputs)> resumed) override {
+    shown = maps;
+    resume = std::move(resumed);
+  }
   void give_up(JobId /*job*/, Epoch /*epoch*/, const std::string& why) override { refusal = why; }
   void report(JobId /*job*/, Epoch /*epoch*/, const Trouble& trouble) override;
   void put(const PieceId& id, Bytes bytes, store::Worth /*worth*/,

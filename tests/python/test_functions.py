@@ -145,8 +145,10 @@ def test_a_doubted_result_is_kept(
 def test_unreached_tissue_is_a_doubt(local: adhex.Cluster, doubting: None) -> None:
     maps = adhex.jax.activation_maps(sheet(), ["sigma_t"], local)
     assert maps(0.2).max() < 60
+    with pytest.raises(adhex.BadInputError, match='add "unreached-tissue"'):
+        maps(0.01)
     with pytest.raises(jax.errors.JaxRuntimeError, match='add "unreached-tissue"'):
-        maps(0.01).block_until_ready()
+        jax.jit(maps)(0.01).block_until_ready()
 
 
 def test_unreached_cells_are_told_of_or_left_out(

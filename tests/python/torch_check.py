@@ -1,5 +1,7 @@
 """PyTorch's own gradient check. test_derivatives.py runs it."""
 
+import pickle
+from collections.abc import Callable
 from unittest import TestCase
 
 import adhex
@@ -39,3 +41,18 @@ with adhex.Cluster(nodes=2, threads=1) as cluster:
     right = torch.tensor(cluster.run(tiny_job()).activation())
     for chi in (140, 140.0, torch.tensor(140)):
         assert torch.equal(by_chi(chi)[0], right)
+
+    def jobs_for(work: Callable[[], object]) -> int:
+        before = cluster.run(tiny_job()).info["sequence"]
+        work()
+        return int(cluster.run(tiny_job()).info["sequence"] - before - 1)
+
+    assert jobs_for(lambda: times(sigma).backward()) == len(tiny_job()["beat"])
+    assert jobs_for(lambda: times(sigma.detach())) == 1
+    assert torch.equal(pickle.loads(pickle.dumps(by_chi))(140)[0], right)
+
+    if hasattr(torch, "func"):
+        batch = torch.tensor([0.2, 0.25], dtype=torch.float64, requires_grad=True)
+        assert jobs_for(lambda: torch.vmap(times)(batch).sum().backward()) == 2 * len(batch)
+        torch.testing.assert_close(batch.grad[1], slope)
+        torch.testing.assert_close(torch.vmap(torch.func.grad(times))(batch.detach()), batch.grad)

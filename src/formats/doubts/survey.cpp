@@ -1,6 +1,7 @@
 #include "formats/doubts/survey.hpp"
 
 #include "formats/inputs/stimuli.hpp"
+#include "formats/memo.hpp"
 
 namespace adhex::formats {
 namespace {
@@ -52,7 +53,10 @@ void merge(BeatSurvey& total, const BeatSurvey& part) {
 Survey::Survey(const JobFile& file, const model::Problem& problem,
                const std::list<BeatCutter>& beats, const std::optional<Field>& mask, int threads)
     : file_(file), problem_(problem) {
-  if (mask) anatomy_ = find_anatomy(problem, *mask, threads);
+  if (mask) {
+    anatomy_ = Memo::recall(file.arrays.memo.get(), "anatomy",
+                            [&] { return find_anatomy(problem, *mask, threads); });
+  }
   for (const BeatCutter& cutter : beats) {
     mapped_.push_back(file.beats[beats_.size()].observed && cutter.electrodes().electrodes.empty());
     BeatSurvey& beat = beats_.emplace_back();

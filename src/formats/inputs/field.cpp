@@ -1,11 +1,14 @@
 #include "formats/inputs/field.hpp"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
 #include <cmath>
 
 #include "formats/blame.hpp"
 #include "formats/inputs/headings.hpp"
 #include "formats/mapping.hpp"
+#include "formats/memo.hpp"
 
 namespace adhex::formats {
 namespace {
@@ -56,6 +59,8 @@ Field::Field(const FieldSpec& spec, ArrayShelf& shelf, const Grid& grid, int com
     number_ = *spec.number();
     return;
   }
+  memo_ = shelf.memo_for(spec);
+  memo_key_ = memo_key(spec);
   blaming(name_, [&] { array->affine ? take_image(array, *array->affine) : take_array(array); });
 }
 
@@ -122,6 +127,12 @@ Values Field::read(const Box& box) const {
 }
 
 Values Field::read(const Cells& cells, const Box& box) const {
+  const std::string key =
+      fmt::format("cells {} {} {}", fmt::join(box.lo, ","), fmt::join(box.hi, ","), memo_key_);
+  return Memo::recall(memo_, key, [&] { return read_cells(cells, box); });
+}
+
+Values Field::read_cells(const Cells& cells, const Box& box) const {
   Values values = volume_ ? read(box) : Values(box.size() * components_);
   if (!volume_) trim_mappings();
   double* next = values.data();

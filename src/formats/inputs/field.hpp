@@ -38,6 +38,7 @@ class Field {
  private:
   void take_array(const ArrayPtr& array);
   void take_image(const ArrayPtr& array, const Affine& affine);
+  Values read_cells(const Cells& cells, const Box& box) const;
   void sample(const CellRun& run, double* out) const;
 
   std::string name_;
@@ -47,6 +48,8 @@ class Field {
   std::optional<Volume> volume_;
   std::optional<Image> image_;
   bool coincides_ = false;
+  Memo* memo_ = nullptr;
+  std::string memo_key_;
 };
 
 }  // namespace adhex::formats

@@ -5,6 +5,7 @@
 #include "formats/blame.hpp"
 #include "formats/inputs/fibre_axes.hpp"
 #include "formats/inputs/mask_values.hpp"
+#include "formats/memo.hpp"
 #include "formats/text.hpp"
 
 namespace adhex::formats {
@@ -13,9 +14,14 @@ ArrayPtr ArrayShelf::open(const FieldSpec& spec) {
   const std::string& name = *spec.array();
   if (open_.contains(name)) return open_.at(name);
   const Arrays& arrays = file_.arrays;
-  Array array = arrays.memory.contains(name)
-                    ? *arrays.memory.at(name)
-                    : blaming(describe(spec), [&] { return *open_array(arrays.folder / name); });
+  const auto open_file = [&] {
+    if (arrays.memo) arrays.memo->watch(array_file_of(arrays.folder / name));
+    return open_array(arrays.folder / name);
+  };
+  Array array =
+      arrays.memory.contains(name) ? *arrays.memory.at(name) : blaming(describe(spec), [&] {
+        return *Memo::recall(arrays.memo.get(), "file " + name, open_file);
+      });
   if (!array.note.empty()) reporter_for(spec).note(array.note);
   if (arrays.grids.contains(name)) {
     array.affine = affine_of(arrays.grids.at(name));
@@ -46,12 +52,14 @@ ArrayPtr ArrayShelf::get(const FieldSpec& spec, const Grid& grid) {
   ArrayPtr& placed = placed_[{*spec.array(), use}];
   if (placed) return placed;
   const Reporter reporter = reporter_for(spec);
-  blaming(describe(spec), [&] {
+  const auto place = [&] {
     if (use.kind == Use::mask) weigh_mask_values(array, reporter);
     array = oriented(array, use.components(), grid, images_, reporter);
-    if (use.kind == Use::fibres) array = along_world_axes(array, reporter);
-  });
-  return placed = array;
+    return use.kind == Use::fibres ? along_world_axes(array, reporter) : array;
+  };
+  return placed = blaming(describe(spec), [&] {
+           return Memo::recall(memo_for(spec), "placed " + memo_key(spec), place);
+         });
 }
 
 std::vector<std::string> ArrayShelf::names() const {
@@ -59,6 +67,8 @@ std::vector<std::string> ArrayShelf::names() const {
   for (const auto& entry : open_) names.push_back(entry.first);
   return names;
 }
+
+std::string memo_key(const FieldSpec& spec) { return spec.key + ' ' + *spec.array(); }
 
 std::string describe(const FieldSpec& spec) {
   if (spec.array() == nullptr) return spec.key;

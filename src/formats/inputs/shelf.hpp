@@ -23,6 +23,11 @@ class ArrayShelf {
   /// voxels gets that image's place, and fibres are turned to the world's axes.
   ArrayPtr get(const FieldSpec& spec, const Grid& grid);
 
+  /// Null unless `spec` names a file, and the job has a memo.
+  Memo* memo_for(const FieldSpec& spec) const {
+    return spec.array() == nullptr ? nullptr : file_.arrays.memo_for(*spec.array());
+  }
+
   Reporter reporter_for(const FieldSpec& spec);
   const std::vector<std::string>& notes() const { return notes_; }
   /// Of the arrays that have been asked for.
@@ -39,6 +44,9 @@ class ArrayShelf {
   std::vector<NamedImage> images_;
   std::vector<std::string> notes_;
 };
+
+/// Tells an array, as one key reads it, from all others.
+std::string memo_key(const FieldSpec& spec);
 
 /// "tissue.sigma_l (sigma.npy)"
 std::string describe(const FieldSpec& spec);

@@ -10,6 +10,7 @@
 #include "formats/arrays/dtype.hpp"
 #include "formats/job/section.hpp"
 #include "formats/limits.hpp"
+#include "formats/memo.hpp"
 #include "formats/parallel.hpp"
 
 namespace adhex::formats {
@@ -46,8 +47,9 @@ Hash checksum_of_file(const fs::path& path) {
 }
 
 Hash hash_of(const Arrays& arrays, const std::string& name) {
-  return arrays.memory.contains(name) ? checksum(memory_of(arrays.memory.at(name)->view))
-                                      : checksum_of_file(array_file_of(arrays.folder / name));
+  if (arrays.memory.contains(name)) return checksum(memory_of(arrays.memory.at(name)->view));
+  return Memo::recall(arrays.memo.get(), "hash " + name,
+                      [&] { return checksum_of_file(array_file_of(arrays.folder / name)); });
 }
 
 std::map<std::string, std::string> checked_hashes(const Arrays& arrays, const Names& names) {

@@ -53,6 +53,40 @@ TEST_F(Calls, ATinyJobWaitsForNoTimer) {
   EXPECT_LT(world.now() - began, 100ms) << "of which the pretended job takes 50";
 }
 
+TEST_F(Calls, AnAttendedJobEndsOnceNobodyWaitsForIt) {
+  const Job job = job_taking(10'000, {1, 1, 1});
+  const auto attended = [&](const std::string& name) {
+    return ask(alice, jobs::Submit{name, "/" + name, job, {}, {.attended = true}}).id;
+  };
+  const JobId awaited = attended("awaited");
+  const JobId left = attended("left");
+  const JobId detached = submit(alice, job);
+  for (int look = 0; look < 5; ++look) {
+    EXPECT_EQ(status(left).summary.state, JobState::running) << "a look attends no job";
+    ask(alice, jobs::Status{awaited, 4500ms});
+  }
+  EXPECT_EQ(status(left).summary.state, JobState::cancelled);
+  EXPECT_TRUE(status(left).abandoned);
+  EXPECT_EQ(status(awaited).summary.state, JobState::running);
+
+  wait(awaited, 400s);
+  kill(leader());
+  world.run_for(60s);
+  EXPECT_EQ(status(awaited).summary.state, JobState::running) << "it has more to lose";
+  world.run_for(90s);
+  EXPECT_TRUE(status(awaited).abandoned);
+  EXPECT_EQ(status(detached).summary.state, JobState::running);
+}
+
+TEST_F(Calls, OnlyAGradientOfACotangentPauses) {
+  Job forward = tiny_job;
+  forward.kind = JobKind::forward;
+  EXPECT_THAT(rejection(alice, jobs::Submit{"t", "", forward, {}, {.pauses = true}}),
+              HasSubstr("can pause"));
+  const JobId running = submit(alice, long_job);
+  EXPECT_NE(ask(alice, jobs::Submit{"t", "", long_job, {}, {.resumes = running}}).id, running);
+}
+
 TEST_F(Calls, AQueueReleasesInOrderAndHoldsUpNoOther) {
   overtake();
   EXPECT_EQ(status(2).summary.state, JobState::done);

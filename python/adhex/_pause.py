@@ -1,0 +1,81 @@
+"""A gradient job that waits between its two passes, while the user's loss makes its cotangent.
+
+The pause only saves time. If the cluster ends it, ordinary jobs give the same bits.
+"""
+
+import threading
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
+
+from . import _core
+from ._cluster import Cluster, Tie
+from ._errors import BadInputError, Error
+from ._job import Job, prepare
+from ._result import Result
+
+_SECONDS_BETWEEN_CALLS = 0.25
+_SECONDS_TO_DISCARD = 5.0
+
+
+class PausedJob:
+    """Of one beat. Its first cotangent may be any."""
+
+    def __init__(self, cluster: Cluster, job: Job) -> None:
+        self._cluster = cluster
+        self._submission = prepare(job, cluster._connection)[0]
+        self._future = cluster._submit(
+            self._submission, _core.private_queue(), tie=Tie(pauses=True)
+        )
+        self._done_with = False
+
+    def forward(self) -> Result | None:
+        """The maps and traces, or None if the pause ended before they had been fetched."""
+        try:
+            self._cluster._connection.wait(self._future.id, None, self._submission, True)
+            with self._attended():
+                return self._future.preview()
+        except BadInputError:
+            raise
+        except Error:
+            return None
+        finally:
+            del self._submission
+
+    def resume(self, cluster: Cluster, job: Job) -> Result:
+        """The result of the same job with another cotangent, wherever that has to begin."""
+        if cluster is not self._cluster:
+            return cluster._run(job, keep_result=False)
+        queue = _core.private_queue()
+        with self._attended():
+            submission = prepare(job, cluster._connection)[0]
+            future = cluster._submit(submission, queue, tie=Tie(resumes=self._future.id))
+        self._done_with = future.id == self._future.id
+        self.discard()
+        return cluster._collect(future, submission, queue, keep_result=False)
+
+    def discard(self) -> None:
+        """If this fails, the cluster cancels the job by itself."""
+        if not self._done_with:
+            self._done_with = True
+            with suppress(Error, TimeoutError):
+                self._cluster._connection.abandon(self._future.id, False, _SECONDS_TO_DISCARD)
+
+    @contextmanager
+    def _attended(self) -> Iterator[None]:
+        over = threading.Event()
+        interrupt = _core.Interrupt()
+
+        def attend() -> None:
+            interrupt.watch()
+            with suppress(Error, KeyboardInterrupt):
+                while not over.wait(_SECONDS_BETWEEN_CALLS):
+                    self._cluster._connection.attend(self._future.id)
+
+        thread = threading.Thread(target=attend)
+        thread.start()
+        try:
+            yield
+        finally:
+            over.set()
+            interrupt.set()
+            thread.join()
