@@ -28,6 +28,12 @@ struct Ledger {
   Tally applied;
   ADHEX_FIELDS(expected_sent, expected_applied, sent, applied)
 
+  void add(const Ledger& other) {
+    expected_sent += other.expected_sent;
+    expected_applied += other.expected_applied;
+    sent.add(other.sent);
+    applied.add(other.applied);
+  }
   bool balanced() const { return sent.count == expected_sent && applied.count == expected_applied; }
 };
 
@@ -59,6 +65,8 @@ class Exchange {
   bool is_asleep(std::size_t link, const Selection& tiles) const {
     return links_[link].ghost.deep.empty(tiles) && links_[link].edge.deep.empty(tiles);
   }
+  /// Its ghosts, awake or not.
+  std::size_t cells(std::size_t link) const { return links_[link].ghost.deep.size(); }
   /// Those that a link's signals tell of.
   const Box& ghost_tiles(std::size_t link) const { return links_[link].ghost.tiles; }
 
@@ -74,8 +82,9 @@ class Exchange {
             Ledger& ledger, std::vector<Message>& messages,
             const std::function<Bytes(const Box&)>& signals = {}) const;
 
-  /// Call it in plan order. Throws Unsound unless the message is the expected one, its sender had
-  /// the same tiles awake, and what was applied from it is what its sender tallied.
+  /// A scatter-add must call it in plan order. Throws Unsound unless the message is the expected
+  /// one, its sender had the same tiles awake, and what was applied from it is what its sender
+  /// tallied.
   void receive(const Occasion& occasion, std::size_t link, const Message& message,
                const Payload& payload, Ledger& ledger) const;
 

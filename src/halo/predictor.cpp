@@ -1,152 +1,144 @@
 #include "halo/predictor.hpp"
 
 #include <algorithm>
-#include <array>
-#include <bit>
-#include <cstring>
-#include <span>
 #include <utility>
 
 namespace adhex::halo {
 namespace {
 
-constexpr int order = 5;
+constexpr int higher_terms = 4;
+constexpr int order = 2 + higher_terms;
+/// In place of a width: the one value follows.
+constexpr unsigned char uniform_mark = 0xff;
+constexpr std::size_t groups_ahead = 8;
 
 using Past = Predictor::Past;
+using Terms = Predictor::Terms;
+using Doubles = Predictor::Doubles;
+using Floats = Predictor::Floats;
 
-[[gnu::always_inline]] inline std::uint64_t bits(double value) {
-  return std::bit_cast<std::uint64_t>(value);
+constexpr std::uint64_t bits(double value) { return std::bit_cast<std::uint64_t>(value); }
+
+/// Into the second-level cache.
+void fetch(const Past* past) {
+  const auto* first = static_cast<const char*>(static_cast<const void*>(past));
+#pragma GCC unroll 8
+  for (std::size_t line = 0; line < sizeof(Past); line += 64)
+    __builtin_prefetch(first + line, 1, 2);
 }
 
-[[gnu::always_inline]] inline void fetch_ahead(const Past& past) {
-  const auto* ahead = static_cast<const char*>(static_cast<const void*>(&past + 8));
-  for (std::size_t line = 0; line < sizeof past; line += 64) __builtin_prefetch(ahead + line, 1, 2);
-}
-
-/// One value's past, a step on.
+/// A vector's past, a step on. It chooses by masks, since comparisons of such wide vectors are
+/// slow on a processor that has narrower ones.
 struct Guess {
-  double fourth;
-  double third;
-  double second;
-  double ratio;
-  double value;
+  Doubles higher[higher_terms];
+  Doubles ratio;
+  Doubles value;
 
-  [[gnu::always_inline]] Guess(const Past& past, std::size_t i)
-      : fourth(1 + double{past.fourth[i]}),
-        third(fourth * (1 + double{past.third[i]})),
-        second(third * past.second[i]),
-        ratio(second * past.ratio[i]),
-        value(ratio * past.value[i]) {}
+  explicit Guess(const Terms& past) {
+    Doubles product = Doubles{} + 1;
+#pragma GCC unroll 4
+    for (int i = higher_terms - 1; i >= 0; --i)
+      higher[i] = product *= 1 + __builtin_convertvector(past.higher[i], Doubles);
+    ratio = product * past.ratio;
+    value = ratio * past.value;
+  }
 
   /// Corrects each term that `seen` earlier values determine. A wild miss starts the value anew.
-  [[gnu::always_inline]] void learn(double truth, double seen, Past& past, std::size_t i) const {
-    const double miss = truth / value;
-    const double depth = miss > 0x1p-40 && miss < 0x1p40 ? seen : 0;
-    past.value[i] = truth;
-    past.ratio[i] = depth < 1 ? 1 : ratio * miss;
-    past.second[i] = depth < 2 ? 1 : second * miss;
-    past.third[i] = static_cast<float>(depth < 3 ? 0 : third * miss - 1);
-    past.fourth[i] = static_cast<float>(depth < 4 ? 0 : fourth * miss - 1);
-  }
-};
-
-// The arithmetic and the bits are done in turn for a batch of groups, since a vector that is loaded
-// just after its lanes were stored one by one stalls the processor.
-constexpr std::size_t batch = 32;
-
-struct Encoding {
-  const char* values;
-  std::size_t count;
-  char* out;
-
-  [[gnu::always_inline]] void run(std::span<Past> pasts, double seen) {
-    std::array<double, batch * group> truth;
-    std::array<Words, batch> misses;
-    const std::size_t taken = std::min(count, pasts.size() * group);
-    std::fill_n(&truth[(pasts.size() - 1) * group], group, 0);
-    std::memcpy(truth.data(), values, taken * sizeof(double));
-    values += taken * sizeof(double);
-    count -= taken;
-    for (std::size_t g = 0; g < pasts.size(); ++g) {
-      fetch_ahead(pasts[g]);
-#pragma omp simd
-      for (std::size_t i = 0; i < group; ++i) {
-        const Guess guess(pasts[g], i);
-        misses[g][i] = zigzag(bits(truth[g * group + i]) - bits(guess.value));
-        guess.learn(truth[g * group + i], seen, pasts[g], i);
-      }
-    }
-    for (std::size_t g = 0; g < pasts.size(); ++g) out = pack(misses[g], out);
-  }
-};
-
-struct Decoding {
-  const char* in;
-  const char* end;
-  double* values;
-
-  [[gnu::always_inline]] void run(std::span<Past> pasts, double seen) {
-    std::array<Words, batch> misses;
-    for (std::size_t g = 0; g < pasts.size() && in != nullptr; ++g) in = unpack(in, end, misses[g]);
-    for (std::size_t g = 0; g < pasts.size() && in != nullptr; ++g, values += group) {
-      fetch_ahead(pasts[g]);
-#pragma omp simd
-      for (std::size_t i = 0; i < group; ++i) {
-        const Guess guess(pasts[g], i);
-        values[i] = std::bit_cast<double>(bits(guess.value) + unzigzag(misses[g][i]));
-        guess.learn(values[i], seen, pasts[g], i);
-      }
+  void learn(const Doubles& truth, int seen, Terms& past) const {
+    const Doubles miss = truth / value;
+    const Words above_least = Words(miss) - bits(0x1p-20);
+    const Words tame = -(((above_least - (bits(0x1p20) - bits(0x1p-20))) & ~above_least) >> 63);
+    const auto if_seen = [seen](int count) { return seen >= count ? ~0ULL : 0; };
+    past.value = truth;
+    past.ratio = Doubles(((Words(ratio * miss) ^ bits(1)) & tame & if_seen(1)) ^ bits(1));
+#pragma GCC unroll 4
+    for (int i = 0; i < higher_terms; ++i) {
+      const Words term = Words(higher[i] * miss - 1) & tame & if_seen(2 + i);
+      past.higher[i] = __builtin_convertvector(Doubles(term), Floats);
     }
   }
 };
-
-template <class Coding>
-[[gnu::always_inline]] inline Coding run(Coding coding, std::span<Past> pasts, double seen) {
-  for (std::size_t first = 0; first < pasts.size(); first += batch) {
-    coding.run(pasts.subspan(first, std::min(batch, pasts.size() - first)), seen);
-  }
-  return coding;
-}
-
-template <class Coding>
-[[gnu::target("avx512f,avx512dq,avx512vl,bmi2")]] Coding run_avx512(Coding coding,
-                                                                    std::span<Past> pasts,
-                                                                    double seen) {
-  return run(coding, pasts, seen);
-}
-
-template <class Coding>
-[[gnu::target("avx2,bmi2")]] Coding run_avx2(Coding coding, std::span<Past> pasts, double seen) {
-  return run(coding, pasts, seen);
-}
-
-template <class Coding>
-Coding run_widest(Coding coding, std::span<Past> pasts, double seen) {
-  if (__builtin_cpu_supports("avx512vl")) return run_avx512(coding, pasts, seen);
-  if (__builtin_cpu_supports("avx2") && __builtin_cpu_supports("bmi2"))
-    return run_avx2(coding, pasts, seen);
-  return run(coding, pasts, seen);
-}
 
 }  // namespace
 
+/// Returns how many earlier values count.
 int Predictor::begin(std::size_t count) {
-  const std::size_t groups = (count + group - 1) / group;
-  if (seen_ == 0 || past_.size() != groups) {
-    past_.assign(groups, {});
-    seen_ = 0;
+  if (past_.size() != groups_of(count)) {
+    Terms start{.value = Doubles(Words{} + bits(uniform_.value_or(0))), .ratio = Doubles{} + 1};
+    past_.assign(groups_of(count), {start, start});
+    seen_ = uniform_ ? 1 : 0;
   }
   return std::exchange(seen_, std::min(seen_ + 1, order - 1));
 }
 
-char* Predictor::encode(const char* values, std::size_t count, char* out) {
-  const int seen = begin(count);
-  return run_widest(Encoding{values, count, out}, past_, seen).out;
+void Predictor::rest_at(double value) {
+  past_ = std::vector<Past>();
+  uniform_ = value;
 }
 
-const char* Predictor::decode(const char* in, const char* end, std::size_t count, double* values) {
-  const int seen = begin(count);
-  return run_widest(Decoding{in, end, values}, past_, seen).in;
+const Past* Predictor::ahead_of(std::size_t group, const Predictor& next) const {
+  const std::size_t ahead = group + std::min(groups_ahead, past_.size());
+  if (ahead < past_.size()) return &past_[ahead];
+  return ahead - past_.size() < next.past_.size() ? &next.past_[ahead - past_.size()]
+                                                  : &past_[group];
+}
+
+void Predictor::encode(std::span<const double> values, const Predictor& next, Packer& out) {
+  if (values.empty()) return;
+  if (std::ranges::all_of(values, [&](double value) { return bits(value) == bits(values[0]); })) {
+    out.note(&uniform_mark, 1);
+    out.note(values.data(), sizeof(double));
+    return rest_at(values[0]);
+  }
+  const int seen = begin(values.size());
+  std::array<double, group_size> last{};
+  std::ranges::copy(values.subspan((past_.size() - 1) * group_size), last.begin());
+  with_widest_vectors([&] {
+    Packer packer = out;
+    for (std::size_t g = 0; g < past_.size(); ++g) {
+      fetch(ahead_of(g, next));
+      const double* next_values = g + 1 < past_.size() ? &values[g * group_size] : last.data();
+      Group misses;
+#pragma GCC unroll 2
+      for (std::size_t half = 0; half < 2; ++half) {
+        Doubles truth;
+        std::memcpy(&truth, next_values + half * lane_count, sizeof truth);
+        const Guess guess(past_[g][half]);
+        misses[half] = Words(truth) - Words(guess.value);
+        guess.learn(truth, seen, past_[g][half]);
+      }
+      packer.put(misses);
+    }
+    out = packer;
+  });
+}
+
+void Predictor::decode(Unpacker& in, const Predictor& next, std::span<double> values) {
+  if (values.empty()) return;
+  if (unsigned char mark = in.peek(); mark == uniform_mark) {
+    in.read_note(&mark, 1);
+    in.read_note(values.data(), sizeof(double));
+    std::ranges::fill(values, double{values[0]});
+    return rest_at(values[0]);
+  }
+  const int seen = begin(values.size());
+  in.expect(past_.size());
+  with_widest_vectors([&] {
+    Unpacker unpacker = in;
+    for (std::size_t g = 0; g < past_.size(); ++g) {
+      fetch(ahead_of(g, next));
+      Group misses;
+      unpacker.get(misses);
+#pragma GCC unroll 2
+      for (std::size_t half = 0; half < 2; ++half) {
+        const Guess guess(past_[g][half]);
+        const auto truth = Doubles(Words(guess.value) + misses[half]);
+        std::memcpy(values.data() + g * group_size + half * lane_count, &truth, sizeof truth);
+        guess.learn(truth, seen, past_[g][half]);
+      }
+    }
+    in = unpacker;
+  });
 }
 
 }  // namespace adhex::halo

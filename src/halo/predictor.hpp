@@ -6,6 +6,7 @@
 // arithmetic; if they ever disagreed, the message's tally would show it.
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "halo/bit_packing.hpp"
@@ -15,28 +16,34 @@ namespace adhex::halo {
 /// One end of one stream. The two ends must see the same values in the same order.
 class Predictor {
  public:
+  /// The most that encode() notes.
+  static constexpr std::size_t most_notes = 1 + sizeof(double);
+
+  /// As many values as last time. The past of `next` is fetched meanwhile.
+  void encode(std::span<const double> values, const Predictor& next, Packer& out);
+  /// Also overwrites the rest of the last group, beyond `values`.
+  void decode(Unpacker& in, const Predictor& next, std::span<double> values);
+
   std::size_t bytes() const { return past_.size() * sizeof(Past); }
 
-  /// Codes `count` doubles, as many as last time, and returns the end
-  /// of their groups: see bit_packing.hpp.
-  char* encode(const char* values, std::size_t count, char* out);
-  /// Writes whole groups of values. Returns null unless their code ends by `end`.
-  const char* decode(const char* in, const char* end, std::size_t count, double* values);
-
-  /// The past of `group` values: the last, its ratio to the one before, the ratio of the last two
-  /// ratios, and so on.
-  struct alignas(64) Past {
-    double value[group];
-    double ratio[group];
-    double second[group];
-    float third[group];  ///< Less 1, like `fourth`.
-    float fourth[group];
+  using Doubles = double __attribute__((vector_size(sizeof(Words))));
+  using Floats = float __attribute__((vector_size(sizeof(Words) / 2)));
+  /// The past of a vector of values: the last, its ratio to the one before, the ratio of the last
+  /// two ratios, and so on.
+  struct alignas(64) Terms {
+    Doubles value;
+    Doubles ratio;
+    Floats higher[4];  ///< Less 1.
   };
+  using Past = std::array<Terms, 2>;  ///< Of a group.
 
  private:
   int begin(std::size_t count);
+  void rest_at(double value);
+  const Past* ahead_of(std::size_t group, const Predictor& next) const;
 
   std::vector<Past> past_;
+  std::optional<double> uniform_;  ///< The last values, if they were all one. It then has no past.
   int seen_ = 0;
 };
 

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "halo/exchange.hpp"
-
 namespace adhex::halo {
 
 /// Gives each part a predictor, and drops those of all others.
@@ -25,31 +23,36 @@ std::size_t Stream::bytes() const {
   return bytes;
 }
 
+const Predictor& Stream::after(std::size_t part) const {
+  while (part + 1 < parts_.size() && parts_[++part].predictor.bytes() == 0) {
+  }
+  return parts_[part].predictor;
+}
+
 void Stream::encode(Message& message, std::span<const Part> parts) {
-  const std::size_t groups = message.values.size() / sizeof(Words) + parts.size();
-  const auto [bytes, first] = Bytes::allocate<char>(groups * most_group_bytes + padding);
-  const char* values = message.values.data();
-  char* end = first;
   follow(parts);
-  for (std::size_t i = 0; i < parts.size(); values += parts[i++].count * sizeof(double))
-    end = parts_[i].predictor.encode(values, parts[i].count, end);
-  std::fill_n(end, padding, 0);
-  message.values = bytes.slice(0, end - first + padding);
+  Packer out(message.values.size() / sizeof(Group) + parts.size(),
+             parts.size() * Predictor::most_notes);
+  const auto* values = std::bit_cast<const double*>(message.values.data());
+  for (std::size_t i = 0; i < parts.size(); values += parts[i++].count) {
+    Predictor& predictor = parts_[i].predictor;
+    predictor.encode({values, parts[i].count}, predictor.bytes() == 0 ? predictor : after(i), out);
+  }
+  message.values = out.finish();
   message.coded = true;
 }
 
 void Stream::decode(Message& message, std::span<const Part> parts) {
+  follow(parts);
   std::size_t count = 0;
   for (const Part& part : parts) count += part.count;
-  const auto [bytes, first] = Bytes::allocate<double>(count + group);
-  const Bytes& coded = message.values;
-  const char* in = coded.size() < padding ? nullptr : coded.data();
-  const char* end = coded.data() + std::max(coded.size(), padding) - padding;
-  double* values = first;
-  follow(parts);
-  for (std::size_t i = 0; i < parts.size() && in != nullptr; values += parts[i++].count)
-    in = parts_[i].predictor.decode(in, end, parts[i].count, values);
-  if (in == nullptr || in != end) throw Unsound("a contribution could not be decoded");
+  auto [bytes, values] = Bytes::allocate<double>(count + group_size);
+  Unpacker in(message.values);
+  for (std::size_t i = 0; i < parts.size(); values += parts[i++].count) {
+    Predictor& predictor = parts_[i].predictor;
+    predictor.decode(in, predictor.bytes() == 0 ? predictor : after(i), {values, parts[i].count});
+  }
+  in.finish();
   message.values = bytes.slice(0, count * sizeof(double));
   message.coded = false;
 }

@@ -15,7 +15,7 @@ class Stream {
   /// Call it before a message whose values don't follow from the last one's.
   void restart() { parts_.clear(); }
 
-  /// `parts` are those of the message's values, in order.
+  /// `parts` are those of the message's values, in order, which must be aligned.
   void encode(Message& message, std::span<const Part> parts);
   /// Throws Unsound unless the message holds just these parts.
   void decode(Message& message, std::span<const Part> parts);
@@ -30,6 +30,8 @@ class Stream {
   };
 
   void follow(std::span<const Part> parts);
+  /// The next that has a past.
+  const Predictor& after(std::size_t part) const;
 
   std::vector<Followed> parts_;  ///< The last message's.
 };

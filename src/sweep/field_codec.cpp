@@ -3,85 +3,147 @@
 #include <algorithm>
 #include <cstring>
 
+#include "base/codec.hpp"
+#include "base/pipeline.hpp"
 #include "halo/bit_packing.hpp"
 #include "halo/exchange.hpp"
 
 namespace adhex::sweep {
 namespace {
 
-using halo::group;
+using halo::Group;
+using halo::group_size;
+using halo::lane_count;
 using halo::Words;
 
-/// The group that begins `back` values before `at`. Before the first value and after the last, 0.
-Words words_at(std::span<const double> values, std::size_t at, std::size_t back = 0) {
-  Words words{};
-  if (back > at) return words;
-  if (values.size() - (at - back) >= group) {
-    std::memcpy(words.data(), &values[at - back], sizeof words);
-  } else {
-    std::memcpy(words.data(), &values[at - back], (values.size() - at + back) * sizeof(double));
-  }
-  return words;
+constexpr std::size_t tile_cells = Strides().plane * band::tile_side;
+/// A field is coded in slabs of about this many values, which threads can share.
+constexpr std::size_t slab_values = 1 << 17;
+
+std::size_t slab_size(Strides strides) {
+  return strides.plane * std::max<std::size_t>(slab_values / strides.plane, 8);
 }
 
-/// The second difference along the rows is taken to be that of the plane before. At a tile's faces
-/// the strides lead elsewhere, so there the guess uses less.
-Words guess(std::span<const double> values, std::size_t at, Strides strides) {
-  const std::size_t row = strides.tiled ? at / group % group : 2;
-  const bool has_plane = !strides.tiled || at / strides.plane % group > 0;
-  const auto along_rows = [&](std::size_t back) {
-    Words words = row > 0 ? words_at(values, at, back + strides.row) : Words{};
-    if (row < 2) return words;
-    const Words before = words_at(values, at, back + 2 * strides.row);
-    for (std::size_t i = 0; i < group; ++i) words[i] = 2 * words[i] - before[i];
-    return words;
-  };
-  if (row == 0 && !has_plane) return words_at(values, at, strides.row);
-  Words words = along_rows(0);
-  if (!has_plane) return words;
-  const Words truth = words_at(values, at, strides.plane);
-  const Words guessed = along_rows(strides.plane);
-  for (std::size_t i = 0; i < group; ++i) words[i] += truth[i] - guessed[i];
-  return words;
+/// A slab's values. Before the first and after the last are zeros.
+struct Slab {
+  std::span<const double> values;
+  Strides strides;
+
+  /// Adds `weight` times the words that begin `back` values before `at`.
+  void add(Words& sum, std::uint64_t weight, std::size_t at, std::size_t back) const {
+    if (back > at || at - back >= values.size()) return;
+    Words words{};
+    if (values.size() - (at - back) >= lane_count) {
+      std::memcpy(&words, &values[at - back], sizeof words);
+    } else {
+      std::array<double, lane_count> rest{};
+      std::ranges::copy(values.subspan(at - back), rest.begin());
+      std::memcpy(&words, rest.data(), sizeof words);
+    }
+    sum += weight * words;
+  }
+
+  /// Adds the guess, times `sign`. The second difference along the rows is taken to be that of the
+  /// plane before. At a tile's faces the strides lead elsewhere, so there the guess uses less.
+  void add_guess(Words& sum, std::uint64_t sign, std::size_t at) const {
+    if (at >= values.size()) return;
+    const std::size_t row = strides.tiled ? at / lane_count % band::tile_side : 2;
+    const bool has_plane = !strides.tiled || at % tile_cells >= Strides().plane;
+    const auto add_along_rows = [&](std::uint64_t weight, std::size_t back) {
+      if (row == 1) add(sum, weight, at, back + strides.row);
+      if (row < 2) return;
+      add(sum, 2 * weight, at, back + strides.row);
+      add(sum, -weight, at, back + 2 * strides.row);
+    };
+    if (row == 0 && !has_plane) return add(sum, sign, at, strides.row);
+    add_along_rows(sign, 0);
+    if (!has_plane) return;
+    add(sum, sign, at, strides.plane);
+    add_along_rows(-sign, strides.plane);
+  }
+};
+
+Bytes encode_slab(const Slab& slab) {
+  halo::Packer out(halo::groups_of(slab.values.size()), 0);
+  halo::with_widest_vectors([&out, slab] {
+    halo::Packer packer = out;
+    for (std::size_t at = 0; at < slab.values.size(); at += group_size) {
+      Group misses{};
+#pragma GCC unroll 2
+      for (std::size_t half = 0; half < 2; ++half) {
+        slab.add(misses[half], 1, at + half * lane_count, 0);
+        slab.add_guess(misses[half], ~0ULL, at + half * lane_count);
+      }
+      packer.put(misses);
+    }
+    out = packer;
+  });
+  return out.finish();
+}
+
+void decode_slab(const Bytes& code, std::span<double> values, Strides strides) {
+  halo::Unpacker in(code);
+  in.expect(halo::groups_of(values.size()));
+  halo::with_widest_vectors([&in, values, strides] {
+    halo::Unpacker unpacker = in;
+    for (std::size_t first = 0; first < values.size(); first += group_size) {
+      Group words;
+      unpacker.get(words);
+#pragma GCC unroll 2
+      for (std::size_t half = 0; half < 2; ++half) {
+        const std::size_t at = first + half * lane_count;
+        Slab{values, strides}.add_guess(words[half], 1, at);
+        if (at + lane_count <= values.size()) {
+          std::memcpy(&values[at], &words[half], sizeof(Words));
+        } else if (at < values.size()) {
+          const auto rest = std::bit_cast<std::array<double, lane_count>>(words[half]);
+          std::copy_n(rest.begin(), values.size() - at, &values[at]);
+        }
+      }
+    }
+    in = unpacker;
+  });
+  in.finish();
+}
+
+template <class Values>
+Values slab_of(Values values, int number, Strides strides) {
+  const Values rest = values.subspan(number * slab_size(strides));
+  return rest.first(std::min(rest.size(), slab_size(strides)));
+}
+
+int count_slabs(std::size_t values, Strides strides) {
+  return static_cast<int>((values + slab_size(strides) - 1) / slab_size(strides));
 }
 
 }  // namespace
 
 Strides Strides::of(const Box& box) {
   const std::size_t width = box.extent(2);
-  const std::size_t row = width >= group ? width : std::max(width * box.extent(1), group);
-  return {row, width >= group ? row * box.extent(1) : row, false};
+  const std::size_t row = width >= lane_count ? width : std::max(width * box.extent(1), lane_count);
+  return {row, width >= lane_count ? row * box.extent(1) : row, false};
 }
 
 Bytes encode_field(std::span<const double> values, Strides strides) {
-  const std::size_t groups = (values.size() + group - 1) / group;
-  const auto [room, first] = Bytes::allocate<char>(groups * halo::most_group_bytes + halo::padding);
-  char* end = first;
-  for (std::size_t at = 0; at < values.size(); at += group) {
-    Words misses = words_at(values, at);
-    const Words guessed = guess(values, at, strides);
-    for (std::size_t i = 0; i < group; ++i) misses[i] = halo::zigzag(misses[i] - guessed[i]);
-    end = halo::pack(misses, end);
-  }
-  end = std::fill_n(end, halo::padding, 0);
-  return Bytes::copy({first, end});
+  std::vector<Bytes> slabs(count_slabs(values.size(), strides));
+  Pipeline::run(static_cast<int>(slabs.size()), [&](Pipeline& /*pipeline*/, int number) {
+    slabs[number] = encode_slab({slab_of(values, number, strides), strides});
+  });
+  return encode(slabs);
 }
 
 void decode_field(const Bytes& coded, std::span<double> values, Strides strides) {
-  const char* in = coded.size() < halo::padding ? nullptr : coded.data();
-  const char* end = coded.data() + std::max(coded.size(), halo::padding) - halo::padding;
-  for (std::size_t at = 0; at < values.size() && in != nullptr; at += group) {
-    Words words{};
-    in = halo::unpack(in, end, words);
-    const Words guessed = guess(values, at, strides);
-    for (std::size_t i = 0; i < group; ++i) words[i] = halo::unzigzag(words[i]) + guessed[i];
-    if (values.size() - at >= group) {
-      std::memcpy(&values[at], words.data(), sizeof words);
-    } else {
-      std::memcpy(&values[at], words.data(), (values.size() - at) * sizeof(double));
-    }
+  std::vector<Bytes> slabs;
+  try {
+    slabs = decode<std::vector<Bytes>>(coded);
+  } catch (const Failure& failure) {
+    throw halo::Unsound(failure.what());
   }
-  if (in == nullptr || in != end) throw halo::Unsound("a checkpoint could not be decoded");
+  if (std::ssize(slabs) != count_slabs(values.size(), strides))
+    throw halo::Unsound("a checkpoint could not be decoded");
+  Pipeline::run(static_cast<int>(slabs.size()), [&](Pipeline& /*pipeline*/, int number) {
+    decode_slab(slabs[number], slab_of(values, number, strides), strides);
+  });
 }
 
 }  // namespace adhex::sweep

@@ -8,7 +8,7 @@ namespace adhex::sweep {
 void GhostCache::resume(const Sweep& sweep, int round) {
   if (std::exchange(sweep_, sweep) != sweep) round = 0;
   close();
-  readers_.clear();
+  std::ranges::fill(readers_, Reader());
   while (!stretches_.empty() && stretches_.rbegin()->first >= round) drop_last();
   if (stretches_.empty()) return;
   int& end = stretches_.rbegin()->second.end;
@@ -22,7 +22,7 @@ void GhostCache::set_room(std::uint64_t bytes) {
 
 void GhostCache::drop_last() {
   close();
-  readers_.clear();
+  std::ranges::fill(readers_, Reader());
   bytes_ -= stretches_.extract(std::prev(stretches_.end())).mapped().bytes;
 }
 
@@ -44,6 +44,7 @@ void GhostCache::open(int round) {
 }
 
 void GhostCache::follow(std::size_t link, const halo::Stream& past) {
+  readers_.resize(std::max(readers_.size(), link + 1));
   if (take_room(2 * sizeof(Log) + past.bytes())) open_->links[link] = {past};
 }
 

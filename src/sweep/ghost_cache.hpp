@@ -49,7 +49,8 @@ class GhostCache {
 
   /// In order.
   std::vector<Rounds> held(std::size_t link) const;
-  /// The decoded message of a round that is held, or nothing if it had no values.
+  /// The decoded message of a round that is held, or nothing if it had no values. Threads may
+  /// replay different links at once.
   std::optional<halo::Message> replay(std::size_t link, int round);
 
  private:
@@ -80,7 +81,7 @@ class GhostCache {
   Sweep sweep_;
   std::map<int, Stretch> stretches_;  ///< By first round.
   Stretch* open_ = nullptr;           ///< The last, while it grows.
-  std::map<std::size_t, Reader> readers_;
+  std::vector<Reader> readers_;       ///< By link.
   std::uint64_t bytes_ = 0;
   std::uint64_t room_ = 0;
 };

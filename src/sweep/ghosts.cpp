@@ -1,8 +1,10 @@
 #include "sweep/ghosts.hpp"
 
 #include <algorithm>
+#include <mutex>
 
 #include "base/hash.hpp"
+#include "base/pipeline.hpp"
 
 namespace adhex::sweep {
 namespace {
@@ -13,6 +15,9 @@ using model::Vector;
 /// Links that sleep carry an empty message this often, in rounds. A block that ran far ahead of the
 /// others would pass the place of a save before it was ordered.
 constexpr int pacing_rounds = 4;
+
+/// A link with so many cells is worth another thread.
+constexpr std::size_t large_link = 8192;
 
 auto has_cells(const model::Problem& problem) {
   return [&problem](BlockId block) {
@@ -134,54 +139,101 @@ Ghosts::Duty Ghosts::duty_of(std::size_t link, const Lane& lane) const {
   return {.talks = !(here && there), .sends_values = !there, .replays = here};
 }
 
-void Ghosts::send(Lane& lane) {
-  const halo::Exchange& exchange = *lane.exchange;
+/// Each large link is a stage, the largest first, and all others are one more.
+template <class Work>
+void Ghosts::share_out(const Lane& lane, const Work& work) {
+  halo::Ledger& ledger = ledger_for(lane.transfer.occasion.pass);
+  const auto cells = [&](std::size_t link) { return lane.exchange->cells(link); };
+  const auto large = static_cast<int>(std::ranges::count_if(links_, [&](std::size_t link) {
+    return cells(link) >= large_link && !lane.exchange->is_asleep(link, lane.payload.tiles);
+  }));
+  if (large == 0) return work(links_, ledger);
+  std::ranges::sort(links_, std::greater(), [&](std::size_t link) {
+    return std::pair(!lane.exchange->is_asleep(link, lane.payload.tiles) ? cells(link) : 0, link);
+  });
+  std::vector<halo::Ledger> ledgers(large + 1);
+  Pipeline::run(large + 1, [&](Pipeline& /*pipeline*/, int stage) {
+    work(std::span(links_).subspan(stage, stage < large ? 1 : std::dynamic_extent), ledgers[stage]);
+  });
+  for (const halo::Ledger& part : ledgers) ledger.add(part);
+}
+
+void Ghosts::pack(Lane& lane, std::span<const std::size_t> links, halo::Ledger& ledger,
+                  std::vector<halo::Message>& messages) {
   const halo::Occasion& occasion = lane.transfer.occasion;
-  lane.duties.clear();
-  sending_.clear();
-  for (std::size_t link = 0; link < exchange.links(); ++link) {
-    const Duty duty = lane.duties.emplace_back(duty_of(link, lane));
-    if (duty.talks) lane.transfer.expected.push_back(exchange.name_from(link, occasion));
-    if (duty.sends_values) sending_.push_back(link);
-  }
   std::function<Bytes(const Box&)> signals;
   if (carries_signals(occasion)) signals = std::bind_front(&Band::signals, &band_, occasion.step);
-  std::vector<halo::Message>& out = lane.transfer.out;
-  exchange.send(occasion, sending_, lane.payload, ledger_for(occasion.pass), out, signals);
-  if (is_field(occasion.pass)) return;
-  for (std::size_t link = 0, next = 0; link < exchange.links(); ++link) {
-    const Duty duty = lane.duties[link];
-    if (duty.talks && !duty.sends_values) out.push_back({exchange.name_to(link, occasion)});
-    halo::Message* message = duty.sends_values ? &out[next++] : nullptr;
-    if (message == nullptr || message->values.empty()) {
-      lane.out[link].restart();
-    } else if (context_.is_remote(message->name.target)) {
-      lane.out[link].encode(*message, exchange.outgoing(link, occasion.pass, lane.payload));
+  lane.exchange->send(occasion, links, lane.payload, ledger, messages, signals);
+  for (std::size_t i = 0; i < links.size() && !is_field(occasion.pass); ++i) {
+    halo::Stream& stream = lane.out[links[i]];
+    if (messages[i].values.empty()) {
+      stream.restart();
+    } else if (context_.is_remote(messages[i].name.target)) {
+      stream.encode(messages[i], lane.exchange->outgoing(links[i], occasion.pass, lane.payload));
     }
   }
 }
 
-void Ghosts::open_stretch(const Lane& lane) {
-  cache_.open(lane.transfer.occasion.step / problem_.round_steps);
-  for (std::size_t link = 0; link < of_stepper_.links(); ++link) {
-    if (context_.is_remote(of_stepper_.neighbour(link))) cache_.follow(link, lane.in[link]);
+void Ghosts::send(Lane& lane) {
+  const halo::Exchange& exchange = *lane.exchange;
+  Transfer& transfer = lane.transfer;
+  lane.duties.clear();
+  links_.clear();
+  for (std::size_t link = 0; link < exchange.links(); ++link) {
+    Duty& duty = lane.duties.emplace_back(duty_of(link, lane));
+    duty.place = transfer.expected.size();
+    if (duty.talks) transfer.expected.push_back(exchange.name_from(link, transfer.occasion));
+    duty.sends_values ? links_.push_back(link) : lane.out.at(link).restart();
+  }
+  std::mutex mutex;
+  share_out(lane, [&](std::span<const std::size_t> links, halo::Ledger& ledger) {
+    if (links.size() == links_.size()) {
+      if (!links.empty()) pack(lane, links, ledger, transfer.out);
+      return;
+    }
+    std::vector<halo::Message> messages;
+    pack(lane, links, ledger, messages);
+    const std::lock_guard lock(mutex);
+    std::ranges::move(messages, std::back_inserter(transfer.out));
+  });
+  for (std::size_t link = 0; link < exchange.links(); ++link) {
+    if (lane.duties[link].talks && !lane.duties[link].sends_values)
+      transfer.out.push_back({exchange.name_to(link, transfer.occasion)});
   }
 }
 
-void Ghosts::take(Lane& lane, std::size_t link, halo::Message& message) {
-  const halo::Occasion& occasion = lane.transfer.occasion;
-  if (message.coded && !is_field(occasion.pass)) {
-    const auto parts = lane.exchange->incoming(link, occasion.pass, lane.payload);
-    if (occasion.pass == Pass::forward) cache_.keep(link, message, parts);
-    lane.in[link].decode(message, parts);
-  } else if (!is_field(occasion.pass)) {
-    lane.in[link].restart();
+void Ghosts::keep_in_cache(const Lane& lane) {
+  if (std::exchange(opens_stretch_, false)) {
+    cache_.open(lane.transfer.occasion.step / problem_.round_steps);
+    for (std::size_t link = 0; link < of_stepper_.links(); ++link) {
+      if (context_.is_remote(of_stepper_.neighbour(link))) cache_.follow(link, lane.in[link]);
+    }
   }
-  lane.exchange->receive(occasion, link, message, lane.payload, ledger_for(occasion.pass));
+  for (const std::size_t link : links_) {
+    const halo::Message& message = lane.transfer.in[lane.duties[link].place];
+    if (message.coded)
+      cache_.keep(link, message, of_stepper_.incoming(link, Pass::forward, lane.payload));
+  }
+  cache_.end_round();
+}
+
+void Ghosts::decode(Lane& lane, std::size_t link) {
+  const Pass pass = lane.transfer.occasion.pass;
+  if (is_field(pass)) return;
+  halo::Message& message = lane.transfer.in[lane.duties[link].place];
+  if (!message.coded) return lane.in[link].restart();
+  lane.in[link].decode(message, of_stepper_.incoming(link, pass, lane.payload));
+}
+
+/// The message's memory is free for the next link's, while the processor's cache has it.
+void Ghosts::apply(Lane& lane, std::size_t link, halo::Ledger& ledger) {
+  halo::Message& message = lane.transfer.in[lane.duties[link].place];
+  lane.exchange->receive(lane.transfer.occasion, link, message, lane.payload, ledger);
+  message.values = {};
 }
 
 /// The message is checked as it was when it first came.
-void Ghosts::replay(const Lane& lane, std::size_t link) {
+void Ghosts::replay(const Lane& lane, std::size_t link, halo::Ledger& ledger) {
   halo::Occasion occasion = lane.transfer.occasion;
   const auto message = cache_.replay(link, occasion.step / problem_.round_steps);
   if (!message) {
@@ -190,28 +242,34 @@ void Ghosts::replay(const Lane& lane, std::size_t link) {
   }
   occasion.pass = Pass::forward;
   occasion.place = message->name.occasion.place;
-  of_stepper_.receive(occasion, link, *message, lane.payload, uncounted_);
+  of_stepper_.receive(occasion, link, *message, lane.payload, ledger);
 }
 
-/// The signals come first, since they say which of the ghosts are awake.
+/// The signals come first, since they say which of the ghosts are awake. Links fill different
+/// ghosts, but add to the same cells, which they must do in plan order.
 void Ghosts::receive(Lane& lane) {
   const halo::Occasion& occasion = lane.transfer.occasion;
-  std::vector<halo::Message>& messages = lane.transfer.in;
-  for (std::size_t link = 0; link < messages.size() && carries_signals(occasion); ++link)
-    band_.take(occasion.step, lane.exchange->ghost_tiles(link), messages[link].signals);
-  if (occasion.pass == Pass::forward && std::exchange(opens_stretch_, false)) open_stretch(lane);
-  for (std::size_t link = 0, next = 0; link < lane.duties.size(); ++link) {
+  links_.clear();
+  for (std::size_t link = 0; link < lane.duties.size(); ++link) {
     const Duty duty = lane.duties[link];
-    if (duty.replays) replay(lane, link);
-    if (duty.talks && !duty.replays) {
-      take(lane, link, messages[next]);
-    } else {
-      lane.in.at(link).restart();
-    }
-    next += duty.talks ? 1 : 0;
+    if (carries_signals(occasion))
+      band_.take(occasion.step, of_stepper_.ghost_tiles(link), lane.transfer.in[link].signals);
+    if (duty.talks || duty.replays) links_.push_back(link);
+    if (!duty.talks || duty.replays) lane.in.at(link).restart();
   }
-  if (occasion.pass == Pass::forward) cache_.end_round();
-  messages.clear();
+  if (occasion.pass == Pass::forward) keep_in_cache(lane);
+  const bool adds = halo::transposed(occasion.pass);
+  share_out(lane, [&](std::span<const std::size_t> links, halo::Ledger& ledger) {
+    for (const std::size_t link : links) {
+      const bool replays = lane.duties[link].replays;
+      replays ? replay(lane, link, ledger) : decode(lane, link);
+      if (!replays && !adds) apply(lane, link, ledger);
+    }
+  });
+  for (std::size_t link = 0; link < lane.duties.size() && adds; ++link) {
+    if (lane.duties[link].talks) apply(lane, link, ledger_);
+  }
+  lane.transfer.in.clear();
 }
 
 Routine Ghosts::finish(Pass pass) {

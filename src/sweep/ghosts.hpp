@@ -51,7 +51,8 @@ class Ghosts {
   struct Duty {
     bool talks = false;
     bool sends_values = false;
-    bool replays = false;  ///< Its ghosts come from the cache.
+    bool replays = false;   ///< Its ghosts come from the cache.
+    std::size_t place = 0;  ///< Of its message among those that come in, if it talks.
   };
   /// The rounds that each end of a link has in its cache.
   struct Cached {
@@ -71,10 +72,16 @@ class Ghosts {
   bool carries_signals(const halo::Occasion& occasion) const;
   Lane& open_lane(halo::Occasion occasion);
   Duty duty_of(std::size_t link, const Lane& lane) const;
+  /// Calls work(some of `links_`, a ledger) for all of them, on idle threads too.
+  template <class Work>
+  void share_out(const Lane& lane, const Work& work);
+  void pack(Lane& lane, std::span<const std::size_t> links, halo::Ledger& ledger,
+            std::vector<halo::Message>& messages);
   void send(Lane& lane);
-  void open_stretch(const Lane& lane);
-  void take(Lane& lane, std::size_t link, halo::Message& message);
-  void replay(const Lane& lane, std::size_t link);
+  void keep_in_cache(const Lane& lane);
+  void decode(Lane& lane, std::size_t link);
+  void apply(Lane& lane, std::size_t link, halo::Ledger& ledger);
+  void replay(const Lane& lane, std::size_t link, halo::Ledger& ledger);
   void receive(Lane& lane);
   std::uint64_t hash_of_sleep(std::size_t link) const;
   Routine transfer_field(halo::Pass pass, std::string_view name, Values& padded);
@@ -89,7 +96,7 @@ class Ghosts {
   halo::Exchange of_vectors_;
   std::array<Lane, halo::lanes> lanes_;
   std::vector<Transfer*> fresh_;
-  std::vector<std::size_t> sending_;
+  std::vector<std::size_t> links_;  ///< Those that have work in the exchange at hand.
   GhostCache cache_;
   bool opens_stretch_ = false;
   std::vector<Cached> cached_;  ///< By link.

@@ -71,6 +71,23 @@ TEST(GhostCache, RecomputationSendsNothingAndSleepingLinksLittle) {
   EXPECT_LT(messages[true][Pass::reverse], messages[false][Pass::reverse] * 8 / 10);
 }
 
+TEST(GhostCache, LinksThatAreStagesOfTheirOwnGiveTheSameBits) {
+  Scene scene{.grid = {{64, 64, 72}, {0.25, 0.27, 0.23}}, .blocks = {2, 2, 1}, .round_steps = 4};
+  scene.steps = 48;
+  Rig split(cut(scene), 4);
+  split.run();
+  EXPECT_EQ(split.outcome.value().digest, outcome_of(scene).digest);
+  scene.blocks = {1, 1, 1};
+  Rig whole(cut(scene), 1);
+  whole.run();
+  const Values right = whole.output("grad_sigma_l");
+  const double size = std::abs(std::ranges::max(right, {}, [](double x) { return std::abs(x); }));
+  ASSERT_GT(size, 0);
+  EXPECT_TRUE(std::ranges::equal(split.output("grad_sigma_l"), right, [&](double a, double b) {
+    return std::abs(a - b) <= 1e-12 * size;
+  }));
+}
+
 TEST(GhostCache, WhatFindsNoRoomIsSentAgain) {
   std::uint64_t before = std::numeric_limits<std::uint64_t>::max();
   for (const std::uint64_t more : {0, 300'000, 600'000}) {

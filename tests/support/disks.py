@@ -47,11 +47,19 @@ def copies(cluster: LastingCluster) -> Iterator[Copy]:
 
 
 def leading_values(coded: bytes) -> Any:
-    """A coded field's first eight values that are not all zero. Those before make the guess 0."""
-    width, *_ = body = coded.lstrip(b"\0") or b"\0"
-    packed = int.from_bytes(body[1 : 1 + width], "little")
-    misses = np.array([packed >> i * width & (1 << width) - 1 for i in range(8)], np.uint64)
-    return (misses >> 1 ^ -(misses & 1)).view(float)
+    """Each slab's first eight values that are not all zero. Those before make the guess 0."""
+    found = [np.zeros(8)]
+    for slab in msgpack.unpackb(coded):
+        count = int.from_bytes(slab[-4:], "little")
+        width, *_ = slab[-4 - count : -4].lstrip(b"\0") or b"\0"
+        words = np.frombuffer(slab, np.uint64, 16 if width >= 32 else 8).reshape(-1, 8).T.tolist()
+        lanes = [sum(word << 64 * i for i, word in enumerate(lane)) for lane in words]
+        for half in (0, 1):
+            misses = np.array([n >> half * width & (1 << width) - 1 for n in lanes], np.uint64)
+            if misses.any():
+                found.append((misses >> 1 ^ -(misses & 1)).view(float))
+                break
+    return np.concatenate(found)
 
 
 def assert_reverse_is_alive(cluster: LastingCluster) -> None:

@@ -74,9 +74,26 @@ TEST(Predictor, AGrowingFootTakesFewBits) {
 }
 
 TEST(Predictor, RefusesEveryCutOffMessage) {
-  const Bytes coded = Coder().encode(Bytes::adopt(Values(20, 1.5)));
-  for (std::size_t size = 0; size < coded.size(); ++size) {
-    EXPECT_THROW(Coder().decode(Bytes::copy(coded.view().substr(0, size)), 20), Unsound);
+  for (const double first : {1.5, 2.5}) {
+    Values values(20, 1.5);
+    values[0] = first;
+    const Bytes coded = Coder().encode(Bytes::adopt(values));
+    for (std::size_t size = 0; size < coded.size(); ++size) {
+      EXPECT_THROW(Coder().decode(Bytes::copy(coded.view().substr(0, size)), 20), Unsound);
+    }
+  }
+}
+
+TEST(Predictor, APartAtRestTakesNoMemoryAndGoesOnFromThere) {
+  Coder sender;
+  Coder receiver;
+  Values values(192, 1);
+  for (int round = 0; round < 9; ++round) {
+    values[5] = round % 3 == 2 ? 0.5 : 1;
+    const Bytes coded = sender.encode(Bytes::adopt(values));
+    EXPECT_LT(coded.size(), 256U);
+    EXPECT_EQ(sender.stream.bytes() < 256, round % 3 != 2);
+    ASSERT_EQ(receiver.decode(coded, values.size()), Bytes::adopt(values));
   }
 }
 

@@ -16,7 +16,8 @@ TEST(FieldCodec, KeepsEveryBitOfAnyValuesWithAnyStrides) {
   std::mt19937_64 random(1);
   for (int trial = 0; trial < 300; ++trial) {
     const auto up_to = [&](int most) { return 1 + static_cast<int>(random() % most); };
-    const Box box{{}, {up_to(9), up_to(12), up_to(20)}};
+    const int scale = trial % 100 >= 96 ? 20 : 1;  // For several slabs.
+    const Box box{{}, {scale * up_to(9), scale * up_to(12), up_to(20)}};
     const Strides strides = trial % 2 == 0 ? Strides() : Strides::of(box);
     Values values(trial == 0 ? 0 : box.size());
     std::uint64_t bits = random();
