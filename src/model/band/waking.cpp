@@ -37,11 +37,9 @@ void plan_for(const Stimulus& stimulus, int margin, const Cells& cells, TileTabl
   if (covered.empty()) return;
   const Box near = band::tiles_of(grid.pad(covered, margin));
   near.intersect(tiles.around).for_each([&](Index at) {
-    const int gap = squared_gap(band::cells_of(at), covered);
-    if (gap > margin * margin) return;
+    if (squared_gap(band::cells_of(at), covered) > margin * margin) return;
     TileRecord& tile = tiles[at];
     tile.due = std::min(tile.due, first_period(stimulus));
-    if (gap > band::tile_side * band::tile_side) return;
     tile.busy_until = std::max(tile.busy_until, band::period_of(stimulus.end_step));
   });
 }

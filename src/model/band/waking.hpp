@@ -14,8 +14,8 @@ struct Calm {
   bool stimulus_to_come;
 };
 
-/// Makes the tiles round each stimulus due when it begins, and keeps the nearest busy until it
-/// ends. Returns the period in which the last one begins.
+/// Makes the tiles round each stimulus due when it begins, and keeps them busy until it ends.
+/// Returns the period in which the last one begins.
 int plan_stimuli(const Beat& beat, const Cells& cells, TileTable& tiles);
 
 /// Notes that a tile has left rest, and makes its neighbours due.
