@@ -22,22 +22,22 @@ Phase phase_of(const band::Life& life, int period) {
 /// What a Signal holds.
 struct News {
   Phase phase;
-  bool stirred;
+  Octants stirred;
   bool warned;
   int depth;
 
   Signal packed() const {
-    return static_cast<Signal>(phase) | (stirred ? 4U : 0U) | (warned ? 8U : 0U) |
-           static_cast<Signal>(depth) << 4;
+    return static_cast<Signal>(phase) | (warned ? 4U : 0U) | stirred << 3 |
+           static_cast<Signal>(depth) << 11;
   }
   static News of(Signal signal) {
-    return {static_cast<Phase>(signal & 3), (signal & 4) != 0, (signal & 8) != 0,
-            static_cast<int>(signal >> 4)};
+    return {static_cast<Phase>(signal & 3), signal >> 3 & all_octants, (signal & 4) != 0,
+            static_cast<int>(signal >> 11)};
   }
 };
 
 bool can_follow(const News& news, const TileRecord& tile, Phase before, int period) {
-  if (news.depth > deepest || (tile.stirred < period && !news.stirred)) return false;
+  if (news.depth > deepest || (tile.stirred & ~news.stirred) != 0) return false;
   if (news.phase == Phase::empty) return before == Phase::asleep;
   if (news.phase == Phase::asleep) return before == Phase::asleep && period < tile.due;
   return news.phase == Phase::awake ? before != Phase::frozen : before != Phase::asleep;
@@ -49,7 +49,7 @@ bool take_news(const News& news, Index at, int period, TileTable& tiles) {
   if (!can_follow(news, tiles[at], before, period)) return false;
   if (before == Phase::asleep && news.phase == Phase::awake) life.wakes = period;
   if (before == Phase::awake && news.phase == Phase::frozen) life.freezes = period;
-  if (news.stirred && tiles[at].stirred == band::never) stir(at, period, tiles);
+  stir(at, news.stirred, period, tiles);
   if (news.warned) tiles[at].warned = std::min(tiles[at].warned, period);
   tiles[at].depth = news.depth;
   return true;
@@ -74,7 +74,7 @@ struct BandRule::State {
         untouched(cells),
         tiles(untouched) {}
 
-  Calm calm(int period) { return {resting.at(period)[0], floor, period < last_stimulus}; }
+  Calm calm(int period) { return {resting.at(period)[0], floor, period - last_stimulus}; }
 
   const Problem& problem;
   const Cells& cells;
@@ -126,7 +126,7 @@ std::vector<Signal> BandRule::signals(int period, const Box& tiles) const {
   tiles.for_each([&](Index at) {
     const TileRecord& tile = state_->tiles[at];
     const Phase phase = tile.cells == 0 ? Phase::empty : phase_of(mask()[at], period);
-    all.push_back(News{phase, tile.stirred <= period, tile.warned <= period, tile.depth}.packed());
+    all.push_back(News{phase, tile.stirred, tile.warned <= period, tile.depth}.packed());
   });
   return all;
 }

@@ -1,6 +1,7 @@
 // What the rule knows of a block's tiles, and of the layer round them.
 #pragma once
 
+#include <cstdint>
 #include <vector>
 
 #include "band/mask.hpp"
@@ -12,12 +13,17 @@ namespace adhex::model {
 inline constexpr Box neighbourhood{{-1, -1, -1}, {2, 2, 2}};
 
 /// The depth of a tile that has no tissue, or no path to a cell that has not crossed.
-inline constexpr int deepest = 1 << 27;
+inline constexpr int deepest = 1 << 20;
+
+/// A tile's eight octants, and a set of them, with a bit for each in C order.
+inline constexpr Box octants{{}, {2, 2, 2}};
+using Octants = std::uint32_t;
+inline constexpr Octants all_octants = 0xff;
 
 /// All times are periods. Only an owned tile has the last four.
 struct TileRecord {
-  int due = band::never;      ///< When it must wake, if it has tissue.
-  int stirred = band::never;  ///< When it was first seen over the floor.
+  int due = band::never;  ///< When it must wake, if it has tissue.
+  Octants stirred = 0;    ///< Those that have been seen over the floor.
   /// A lower bound on the parts of a screening length from its far side to an uncrossed cell.
   int depth = deepest;
   /// When it learnt of tissue, near or far, in which a front may be slow. Only some models ask.

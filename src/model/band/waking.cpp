@@ -12,6 +12,8 @@ constexpr int usual_margin = 48;
 /// cells that are near the floor, whose error then has no time to decay.
 constexpr double lowered_floor = 1e-6;
 constexpr int wider_margin = 64;
+/// For so long after a stimulus, its voltage spreads too fast for an octant's lead of four cells.
+constexpr int fast_periods = 32;
 /// The most that a cell beside a tile may be from rest when that tile wakes, in floors.
 constexpr double rim_floors = 100;
 
@@ -23,6 +25,15 @@ int squared_gap(const Box& a, const Box& b) {
     sum += gap * gap;
   }
   return sum;
+}
+
+Octants bit_of(Index octant) { return 1U << octants.index(octant); }
+
+Box cells_of(Index tile, Index octant) {
+  constexpr int side = band::tile_side / 2;
+  const Index lo =
+      band::cells_of(tile).lo + Index{octant[0] * side, octant[1] * side, octant[2] * side};
+  return {lo, lo + Index{side, side, side}};
 }
 
 bool is_ever_on(const Stimulus& stimulus) { return stimulus.first_step < stimulus.end_step; }
@@ -58,20 +69,38 @@ int plan_stimuli(const Beat& beat, const Cells& cells, TileTable& tiles) {
   return last;
 }
 
-void stir(Index tile, int period, TileTable& tiles) {
-  tiles[tile].stirred = period;
-  neighbourhood.shifted(tile).intersect(tiles.around).for_each([&](Index other) {
-    tiles[other].due = std::min(tiles[other].due, period + 1);
+void stir(Index tile, Octants stirred, int period, TileTable& tiles) {
+  const Octants fresh = stirred & ~tiles[tile].stirred;
+  if (fresh == 0) return;
+  tiles[tile].stirred |= fresh;
+  octants.for_each([&](Index octant) {
+    if ((fresh & bit_of(octant)) == 0) return;
+    const Box touched = octants.shifted(tile + octant - Index{1, 1, 1});
+    touched.intersect(tiles.around).for_each([&](Index other) {
+      tiles[other].due = std::min(tiles[other].due, period + 1);
+    });
   });
 }
 
 void find_stirred(int period, const Calm& calm, const Departure& departure, const Cells& cells,
                   TileTable& tiles) {
-  const double floor = calm.floor * (calm.stimulus_to_come ? lowered_floor : 1);
+  const double floor = calm.floor * (calm.since_stimulus < 0 ? lowered_floor : 1);
+  const auto has_left_rest = [&](const Box& box) {
+    return departure(box.intersect(cells.owned()), calm.voltage) > floor;
+  };
   tiles.owned.for_each([&](Index at) {
-    if (tiles[at].stirred != band::never || tiles.mask[at].wakes >= period) return;
-    const Box own = band::cells_of(at).intersect(cells.owned());
-    if (departure(own, calm.voltage) > floor) stir(at, period, tiles);
+    const TileRecord& tile = tiles[at];
+    if (tile.stirred == all_octants || tiles.mask[at].wakes >= period) return;
+    if (tile.stirred == 0 && !has_left_rest(band::cells_of(at))) return;
+    // A crossing ends the search in octants that have no tissue.
+    const bool whole = calm.since_stimulus < fast_periods || tile.first_crossing != band::never;
+    Octants stirred = whole ? all_octants : tile.stirred;
+    octants.for_each([&](Index octant) {
+      if ((stirred & bit_of(octant)) == 0 && has_left_rest(cells_of(at, octant))) {
+        stirred |= bit_of(octant);
+      }
+    });
+    stir(at, stirred, period, tiles);
   });
 }
 
@@ -88,7 +117,7 @@ bool woke_in_time(int period, const Calm& calm, const Departure& departure, cons
     if (tiles.mask[waking].wakes != period) return;
     const Box rim = band::cells_of(waking).grown({1, 1, 1}).intersect(cells.owned());
     band::tiles_of(rim).for_each([&](Index at) {
-      if (tiles[at].stirred > period || !tiles.mask[at].awake(period)) return;
+      if (tiles[at].stirred == 0 || !tiles.mask[at].awake(period)) return;
       most = std::max(most, departure(rim.intersect(band::cells_of(at)), calm.voltage));
     });
   });

@@ -1,4 +1,4 @@
-// A tile wakes a period after any of its 26 neighbours has left rest, or when a stimulus near it
+// A tile wakes a period after an octant that touches it has left rest, or when a stimulus near it
 // begins.
 #pragma once
 
@@ -11,16 +11,16 @@ namespace adhex::model {
 struct Calm {
   double voltage;
   double floor;
-  bool stimulus_to_come;
+  int since_stimulus;  ///< Periods since the beat's last one began; negative before that.
 };
 
 /// Makes the tiles round each stimulus due when it begins, and keeps them busy until it ends.
 /// Returns the period in which the last one begins.
 int plan_stimuli(const Beat& beat, const Cells& cells, TileTable& tiles);
 
-/// Notes that a tile has left rest, and makes its neighbours due.
-void stir(Index tile, int period, TileTable& tiles);
-/// Does so for each owned tile that has.
+/// Notes that these octants of a tile have left rest, and makes the tiles that they touch due.
+void stir(Index tile, Octants stirred, int period, TileTable& tiles);
+/// Does so for the owned tiles.
 void find_stirred(int period, const Calm& calm, const Departure& departure, const Cells& cells,
                   TileTable& tiles);
 

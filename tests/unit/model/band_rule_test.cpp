@@ -71,6 +71,15 @@ TEST(BandRule, ATileWakesAPeriodAfterItsNeighbourPassesTheFloor) {
   EXPECT_TRUE(ruled.rule.holds());
 }
 
+TEST(BandRule, LongAfterAStimulusOnlyTheNearerHalfOfATileWakesItsNeighbour) {
+  Ruled ruled(strip());
+  for (int i = 0; i < 40; ++i) ruled.pass(0, 0);
+  for (int i = 0; i < 3; ++i) ruled.pass(52, 2e-14);
+  EXPECT_EQ(ruled.life(7).wakes, band::never);
+  ruled.pass(53, 2e-14);
+  EXPECT_EQ(ruled.life(7).wakes, 44);
+}
+
 TEST(BandRule, FailsIfAVoltageReachesATileBeforeItWakesAndASaveKeepsThat) {
   Ruled ruled(strip());
   for (int i = 0; i < 3; ++i) ruled.pass(56, 1e-11);
