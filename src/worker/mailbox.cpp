@@ -20,14 +20,13 @@ void Mailbox::open(sweep::Transfer& transfer) {
 }
 
 bool Mailbox::lacks(const halo::Name& name) const {
-  return name.occasion.place >= place_ &&
-         std::ranges::none_of(received_, [&](const halo::Message& message) {
-           return message.name.direction == name.direction && is_for(name.occasion.place)(message);
-         });
+  return name.occasion.place >= place_ && !std::ranges::binary_search(keys_, key_of(name));
 }
 
 void Mailbox::accept(halo::Message&& message) {
   arrived_ += is_for(place_)(message) ? 1 : 0;
+  const Key key = key_of(message.name);
+  keys_.insert(std::ranges::upper_bound(keys_, key), key);
   received_.push_back(std::move(message));
 }
 
@@ -41,6 +40,7 @@ void Mailbox::collect() {
         std::ranges::lower_bound(expected, message.name.direction, {}, &halo::Name::direction);
     if (name != expected.end()) transfer_->in[name - expected.begin()] = std::move(message);
   }
+  std::erase_if(keys_, [this](const Key& key) { return key.first == place_; });
   std::erase_if(received_, is_for(place_++));
   transfer_ = nullptr;
 }

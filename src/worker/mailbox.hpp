@@ -24,7 +24,12 @@ class Mailbox {
   std::vector<halo::Name> missing() const;
 
  private:
+  using Key = std::pair<std::uint64_t, Index>;
+  static Key key_of(const halo::Name& name) { return {name.occasion.place, name.direction}; }
+
   std::vector<halo::Message> received_;  ///< For the open transfer, and for later ones.
+  /// Theirs, sorted: deep ghosts on short periodic axes make thousands of links.
+  std::vector<Key> keys_;
   sweep::Transfer* transfer_ = nullptr;
   std::uint64_t place_ = 0;  ///< The open transfer's, or else the first that is still wanted.
   std::size_t wanted_ = 0;
