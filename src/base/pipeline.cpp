@@ -48,17 +48,21 @@ int Pipeline::follow(int stage, int mark) {
   if (clear()) return ahead.passed;
   const auto start = Clock::now();
   while (!clear() && Clock::now() - start < longest_spin) std::this_thread::yield();
-  std::unique_lock lock(mutex_);
-  ahead.moved.wait(lock, clear);
+  if (!clear()) {
+    std::unique_lock lock(mutex_);
+    ahead.awaited = true;
+    ahead.moved.wait(lock, clear);
+    ahead.awaited = false;
+  }
   stages_[stage].waited += Clock::now() - start;
   return ahead.passed;
 }
 
 void Pipeline::pass(int stage, int mark) {
-  {
-    const std::lock_guard lock(mutex_);
-    stages_[stage].passed = mark;
-  }
+  // Stages that met at the lock for each mark would put each other to sleep.
+  stages_[stage].passed = mark;
+  if (!stages_[stage].awaited) return;
+  const std::lock_guard lock(mutex_);
   stages_[stage].moved.notify_one();
 }
 

@@ -14,6 +14,8 @@
 #include <optional>
 #include <vector>
 
+#include "base/recycling.hpp"
+
 namespace adhex {
 
 class Pipeline {
@@ -58,6 +60,7 @@ class Pipeline {
  private:
   struct alignas(64) Stage {
     std::atomic<int> passed = -1;
+    std::atomic<bool> awaited = false;  ///< Whether the next stage may be asleep on `moved`.
     std::condition_variable moved;
     Clock::duration waited{};
     std::exception_ptr failure;
@@ -68,7 +71,7 @@ class Pipeline {
 
   const Work& work_;
   mutable std::mutex mutex_;
-  std::vector<Stage> stages_;
+  std::vector<Stage, Recycling<Stage>> stages_;
   std::size_t taken_ = 0;
   std::size_t ended_ = 0;
   std::condition_variable all_ended_;

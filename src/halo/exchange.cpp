@@ -4,6 +4,7 @@
 
 #include "base/hash.hpp"
 #include "base/planted.hpp"
+#include "base/recycling.hpp"
 
 namespace adhex::halo {
 namespace {
@@ -80,7 +81,9 @@ void Exchange::send(const Occasion& occasion, std::span<const std::size_t> links
   for (const std::size_t number : links)
     total += links_[number].outgoing(occasion.pass).size(payload);
   ledger.expected_sent += total;
-  auto [buffer, next] = Bytes::allocate<double>(total);
+  const auto room = std::allocate_shared_for_overwrite<double[]>(Recycling<double>(), total);
+  const Bytes buffer(room, room.get(), total * sizeof(double));
+  double* next = room.get();
   std::size_t used = 0;
 
   messages.clear();
@@ -90,6 +93,7 @@ void Exchange::send(const Occasion& occasion, std::span<const std::size_t> links
     Message message{name_to(number, occasion)};
     for (std::size_t s = 0; s < payload.arrays.size(); ++s) {
       const Route& route = side.of(payload.arrays[s]);
+      if (route.part_count() == 0) continue;
       double* field = payload.arrays[s].values;
       const std::uint64_t key = salt(occasion, -link.direction, s);
       message.tally.add(transposed(occasion.pass) ? route.take(field, next, key, payload.tiles)
@@ -129,6 +133,7 @@ Tally Exchange::apply(const Routes& link, const Occasion& occasion, const Bytes&
   Tally applied;
   for (std::size_t s = 0; s < payload.arrays.size(); ++s) {
     const Route& route = link.incoming(occasion.pass).of(payload.arrays[s]);
+    if (route.part_count() == 0) continue;
     double* field = payload.arrays[s].values;
     const std::uint64_t key = salt(occasion, link.direction, s);
     applied.add(transposed(occasion.pass)

@@ -17,6 +17,9 @@ constexpr int extra_niceness = 5;
 /// A group's past use counts half as much after each of these.
 constexpr std::chrono::milliseconds half_life(500);
 
+/// A thread runs one group's short tasks for this long before it chooses a group again.
+constexpr std::chrono::milliseconds turn(2);
+
 void yield_to_event_thread() {
   const pid_t thread = ::gettid();
   ::setpriority(PRIO_PROCESS, thread, ::getpriority(PRIO_PROCESS, thread) + extra_niceness);
@@ -26,38 +29,47 @@ void yield_to_event_thread() {
 
 ComputePool::ComputePool(int threads, Finished finished)
     : finished_(std::move(finished)), size_(threads) {
-  for (int i = 0; i < threads; ++i) add_thread();
+  for (int i = 0; i < threads; ++i) add_thread(i);
 }
 
-void ComputePool::add_thread() {
+void ComputePool::add_thread(int number) {
   Thread& added = threads_.emplace_back();
+  added.number = number;
   added.thread = std::thread([this, &added] { work(added); });
+}
+
+std::optional<ComputePool::Watch> ComputePool::Thread::exchange_watch(std::optional<Watch> next) {
+  const std::lock_guard lock(mutex);
+  return std::exchange(watch, std::move(next));
+}
+
+std::optional<Duration> ComputePool::Thread::patience() const {
+  const std::lock_guard lock(mutex);
+  return watch ? std::optional(watch->patience) : std::nullopt;
 }
 
 std::vector<Callback> ComputePool::age(Duration elapsed) {
   const std::lock_guard lock(mutex_);
   std::vector<Callback> overdue;
   for (Thread& thread : threads_) {
-    if (!thread.patience) continue;
-    *thread.patience -= elapsed;
-    if (*thread.patience > Duration()) continue;
-    thread.patience.reset();
+    const std::lock_guard own(thread.mutex);
+    if (!thread.watch || (thread.watch->patience -= elapsed) > Duration()) continue;
+    Callback& callback = overdue.emplace_back();
+    if (const Watch& watch = *thread.watch; watch.overdue) {
+      callback = [call = watch.overdue, owner = watch.owner ? *watch.owner : nullptr] { call(); };
+    }
+    thread.watch.reset();
     thread.replaced = true;
-    overdue.push_back(std::move(thread.overdue));
+    add_thread(thread.number);
   }
-  for (std::size_t i = 0; i < overdue.size(); ++i) add_thread();
   return overdue;
-}
-
-void ComputePool::enqueue(Task&& task) {
-  groups_[task.group].waiting.emplace(task.rank, std::move(task));
-  ++unfinished_;
 }
 
 void ComputePool::add(Task task) {
   {
     const std::lock_guard lock(mutex_);
-    enqueue(std::move(task));
+    ++unfinished_;
+    groups_.try_emplace(task.group, size_).first->second.waiting.push(std::move(task));
   }
   changed_.notify_one();
 }
@@ -81,13 +93,14 @@ ComputePool::Group* ComputePool::neediest() {
   return best;
 }
 
-void ComputePool::charge(std::uint64_t group, Duration spent) {
-  groups_[group].used += spent;
+void ComputePool::charge(Group& group, Duration spent) {
+  group.used += spent;
   if (Clock::now() < next_halving_) return;
   next_halving_ = Clock::now() + half_life;
   for (auto& [id, other] : groups_) other.used /= 2;
   std::erase_if(groups_, [](const auto& entry) {
-    return entry.second.waiting.empty() && entry.second.used < std::chrono::milliseconds(1);
+    const Group& old = entry.second;
+    return old.served_by == 0 && old.waiting.empty() && old.used < std::chrono::milliseconds(1);
   });
 }
 
@@ -116,35 +129,56 @@ void ComputePool::work(Thread& self) {
   self.id = std::this_thread::get_id();
   while (!self.replaced) {
     Group* group = nullptr;
+    ++idle_;  // Before the queues are read: see wake().
     changed_.wait(lock, [&] {
       return stopping_ || (group = neediest()) != nullptr || !offers_.empty() ||
              memory_is_expected();
     });
+    --idle_;
     if (stopping_) return;
-    group != nullptr ? run_task(self, *group, lock) : help(self, lock);
-    self.patience.reset();
-    self.overdue = {};
+    group != nullptr ? serve(self, *group, lock) : help(self, lock);
   }
 }
 
-void ComputePool::run_task(Thread& self, Group& group, std::unique_lock<std::mutex>& lock) {
-  auto entry = group.waiting.extract(group.waiting.begin());
-  self.patience = entry.mapped().patience();
-  self.overdue = std::move(entry.mapped().overdue);
+void ComputePool::serve(Thread& self, Group& group, std::unique_lock<std::mutex>& lock) {
+  // The first task is taken under the lock, so that no other thread chooses the group for it.
+  std::optional<Task> task = group.waiting.pop(self.number);
+  ++group.served_by;
   lock.unlock();
-  Task task = std::exchange(entry.mapped(), {});
-  entry = {};
-  const std::uint64_t id = task.group;
+  Duration spent{};
+  while (task) {
+    const bool is_short = task->thread.has_value();
+    spent += run_task(self, std::move(*task), group.waiting);
+    const bool goes_on = is_short && spent < turn && !self.replaced;
+    task = goes_on ? group.waiting.pop(self.number) : std::nullopt;
+  }
+  lock.lock();
+  --group.served_by;
+  charge(group, spent);
+}
+
+Duration ComputePool::run_task(Thread& self, Task task, TaskQueues& waiting) {
+  self.exchange_watch(Watch{task.patience(), std::move(task.overdue), &task.owner});
   const auto start = Clock::now() + Pipeline::borrowed();
   task.work();
   const auto spent = std::chrono::ceil<Duration>(Clock::now() + Pipeline::borrowed() - start);
   --unfinished_;  // Before its successor can be added.
+  self.exchange_watch(std::nullopt);
   std::vector<Task> next = conclude(std::move(task), spent);
-  lock.lock();
-  charge(id, spent);
-  for (Task& follower : next) enqueue(std::move(follower));
-  // This thread takes one itself.
-  for (std::size_t i = self.replaced ? 0 : 1; i < next.size(); ++i) changed_.notify_one();
+  if (next.empty()) return spent;
+  unfinished_ += static_cast<int>(next.size());
+  for (Task& follower : next) waiting.push(std::move(follower));
+  wake(next.size() - (self.replaced ? 0 : 1));  // This thread takes one itself.
+  return spent;
+}
+
+/// A thread that is not yet counted as idle will see the new tasks by itself. One that is counted
+/// holds the lock until it sleeps.
+void ComputePool::wake(std::size_t threads) {
+  threads = std::min<std::size_t>(threads, idle_);
+  if (threads == 0) return;
+  { const std::lock_guard lock(mutex_); }
+  for (std::size_t i = 0; i < threads; ++i) changed_.notify_one();
 }
 
 std::vector<Task> ComputePool::conclude(Task task, Duration spent) {
@@ -168,10 +202,10 @@ void ComputePool::help(Thread& self, std::unique_lock<std::mutex>& lock) {
   const std::optional<int> stage = offer.owner->replaced ? std::nullopt : offer.pipeline->take();
   if (!stage) return offers_.pop_front();
   // A stage that follows an endless one is endless too. The owner's task reports it.
-  self.patience = offer.owner->patience;
-  self.overdue = [] {};
+  if (const auto patience = offer.owner->patience()) self.exchange_watch(Watch{*patience, [] {}});
   lock.unlock();
   offer.pipeline->run_stage(*stage);
+  self.exchange_watch(std::nullopt);
   lock.lock();
 }
 

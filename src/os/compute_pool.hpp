@@ -13,7 +13,7 @@
 #include <vector>
 
 #include "base/pipeline.hpp"
-#include "protocol/host.hpp"
+#include "os/task_queues.hpp"
 
 namespace adhex::os {
 
@@ -37,16 +37,29 @@ class ComputePool : private Pipeline::Helpers {
   using Clock = std::chrono::steady_clock;
 
   struct Group {
-    std::multimap<std::int64_t, Task> waiting;  ///< By rank, then in order of arrival.
+    explicit Group(int threads) : waiting(threads) {}
+    TaskQueues waiting;
     Duration used{};
+    int served_by = 0;  ///< So many threads use `waiting` without the pool's lock.
   };
 
-  struct Thread {
+  /// What is watched for while a task runs.
+  struct Watch {
+    Duration patience;  ///< What is left of it.
+    Callback overdue;
+    const std::shared_ptr<const void>* owner = nullptr;  ///< The task's.
+  };
+
+  struct alignas(64) Thread {
+    int number = 0;  ///< Its replacement has the same.
     std::thread thread;
     std::thread::id id;
-    std::optional<Duration> patience;  ///< What is left of it, while a task runs.
-    Callback overdue;
-    bool replaced = false;
+    std::atomic<bool> replaced = false;
+    mutable std::mutex mutex;  ///< For `watch`. It is taken after the pool's.
+    std::optional<Watch> watch;
+
+    std::optional<Watch> exchange_watch(std::optional<Watch> next);
+    std::optional<Duration> patience() const;
   };
 
   struct Offer {
@@ -58,15 +71,16 @@ class ComputePool : private Pipeline::Helpers {
   void offer(Pipeline& pipeline) override;
   void withdraw(Pipeline& pipeline) override;
 
-  void add_thread();
-  void enqueue(Task&& task);
+  void add_thread(int number);
   /// Returns the tasks that follow from it.
   std::vector<Task> conclude(Task task, Duration spent);
   void work(Thread& self);
-  void run_task(Thread& self, Group& group, std::unique_lock<std::mutex>& lock);
+  void serve(Thread& self, Group& group, std::unique_lock<std::mutex>& lock);
+  Duration run_task(Thread& self, Task task, TaskQueues& waiting);
+  void wake(std::size_t threads);
   void help(Thread& self, std::unique_lock<std::mutex>& lock);
   Group* neediest();
-  void charge(std::uint64_t group, Duration spent);
+  void charge(Group& group, Duration spent);
 
   Finished finished_;
   std::mutex mutex_;
@@ -74,10 +88,11 @@ class ComputePool : private Pipeline::Helpers {
   std::map<std::uint64_t, Group> groups_;
   std::list<Offer> offers_;  ///< The oldest first.
   int size_;
-  std::atomic<int> unfinished_ = 0;  ///< Tasks, waiting or running.
   Clock::time_point next_halving_;
   bool stopping_ = false;
   std::list<Thread> threads_;
+  alignas(64) std::atomic<int> unfinished_ = 0;  ///< Tasks, waiting or running.
+  alignas(64) std::atomic<int> idle_ = 0;        ///< Threads that look for work, or sleep.
 };
 
 }  // namespace adhex::os

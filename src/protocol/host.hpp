@@ -52,8 +52,8 @@ struct Task;
 
 /// What follows from a task.
 struct Sequel {
-  std::vector<Task> tasks;
-  Callback done;  ///< For the event thread, if there is anything to tell it.
+  std::vector<Task> tasks;  ///< Of the same group.
+  Callback done;            ///< For the event thread, if there is anything to tell it.
 };
 
 /// One unit of computing. The pool runs the waiting task of the `group` that has had the least
@@ -70,6 +70,11 @@ struct Task {
   /// If it is given, it is called in place of `done`, on the thread and under the rules of `work`.
   /// So one task can lead to the next without the event thread.
   std::function<Sequel(Duration spent)> then;
+  /// It is kept for as long as any of the callbacks can be called.
+  std::shared_ptr<const void> owner;
+  /// For a short task whose data may still be in a core's cache: the number of the thread that
+  /// should run it, ahead of other threads' lower ranks. An idle thread may take it all the same.
+  std::optional<int> thread;
 
   /// So long that no slow or crowded machine comes near it.
   Duration patience() const {

@@ -5,6 +5,21 @@
 #include "protocol/footprint.hpp"
 
 namespace adhex::worker {
+namespace {
+
+/// A block whose tasks are shorter is small enough that many stay in the caches of one core.
+constexpr double short_task_seconds = 100e-6;
+
+/// Morton's order.
+std::uint64_t z_order(Index place) {
+  std::uint64_t order = 0;
+  for (int bit = 20; bit >= 0; --bit) {
+    for (const int part : place) order = 2 * order + (part >> bit & 1);
+  }
+  return order;
+}
+
+}  // namespace
 
 Fault fault_of(const std::exception& error, const NodeName& node) {
   if (dynamic_cast<const Failure*>(&error) != nullptr) return {Fault::Kind::refused, error.what()};
@@ -30,6 +45,23 @@ BlockTasks::BlockTasks(Host& host, JobId job, const Setup& setup, Listeners list
     by_id_.resize(sweep::id_of(problem, index) + 1);
     by_id_.back() = &member;
   }
+  choose_threads(problem);
+}
+
+/// Blocks that are close go to one thread, so that most of their messages stay on its core.
+void BlockTasks::choose_threads(const model::Problem& problem) {
+  const auto threads = static_cast<std::size_t>(host_.threads());
+  if (members_.size() < 2 * threads) return;
+  const Box places = problem.partition().blocks();
+  std::map<std::pair<int, std::uint64_t>, Member*> small;
+  for (auto& [index, member] : members_) {
+    if (member.cost > short_task_seconds) continue;
+    const BlockId id = problem.blocks[sweep::original_of(problem, index)].id;
+    small[{sweep::team_of(problem, index), z_order(places.cell(id))}] = &member;
+  }
+  std::size_t count = 0;
+  for (auto& [order, member] : small)
+    member->thread = static_cast<int>(count++ * threads / small.size());
 }
 
 bool BlockTasks::Member::wake() {
@@ -58,14 +90,14 @@ void BlockTasks::Member::account(Duration took) {
 }
 
 Task BlockTasks::task_of(Member& member) {
-  return {
-      .work = [this, &member] { work(member); },
-      .group = job_,
-      .rank = member.tasks++,
-      .cost = member.cost,
-      .overdue = [self = shared_from_this(), &member] { self->listeners_.overdue(member.index); },
-      .then = [self = shared_from_this(),
-               &member](Duration took) { return self->end_task(member, took); }};
+  return {.work = [this, &member] { work(member); },
+          .group = job_,
+          .rank = member.tasks++,
+          .cost = member.cost,
+          .overdue = [this, &member] { listeners_.overdue(member.index); },
+          .then = [this, &member](Duration took) { return end_task(member, took); },
+          .owner = shared_from_this(),
+          .thread = member.thread};
 }
 
 void BlockTasks::work(Member& member) const {
@@ -87,6 +119,13 @@ std::vector<halo::Message> BlockTasks::hand_over(const sweep::Await& await,
   std::vector<halo::Message> remote;
   for (sweep::Transfer* transfer : await.fresh) {
     const std::size_t lane = halo::lane_of(transfer->occasion.pass);
+    // Other cores have these, and each lock would wait for its own by itself.
+    for (const halo::Message& message : transfer->out) {
+      const Member* target = find(message.name.target);
+      if (target == nullptr) continue;
+      __builtin_prefetch(&target->mutex, 1);
+      __builtin_prefetch(&target->mailboxes[lane], 1);
+    }
     for (halo::Message& message : transfer->out) {
       Member* target = find(message.name.target);
       if (target == nullptr) {

@@ -84,6 +84,7 @@ class BlockTasks : public std::enable_shared_from_this<BlockTasks> {
     // These never change.
     std::size_t index = 0;
     double cost = 0;
+    std::optional<int> thread;  ///< For its tasks, if they are short.
     std::uint64_t round_cell_steps = 0;
 
     /// Ends its wait if it can, and says whether it did.
@@ -93,6 +94,7 @@ class BlockTasks : public std::enable_shared_from_this<BlockTasks> {
 
   /// Null if the block is on another node.
   Member* find(BlockId id) const { return id < by_id_.size() ? by_id_[id] : nullptr; }
+  void choose_threads(const model::Problem& problem);
   Task task_of(Member& member);
   void work(Member& member) const;
   Sequel end_task(Member& member, Duration took);

@@ -36,6 +36,7 @@ void Mailbox::collect() {
   transfer_->in.resize(expected.size());
   for (halo::Message& message : received_) {
     if (!is_for(place_)(message)) continue;
+    __builtin_prefetch(message.values.data());  // Another core has packed them.
     const auto name =
         std::ranges::lower_bound(expected, message.name.direction, {}, &halo::Name::direction);
     if (name != expected.end()) transfer_->in[name - expected.begin()] = std::move(message);

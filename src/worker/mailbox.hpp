@@ -7,7 +7,7 @@
 
 namespace adhex::worker {
 
-class Mailbox {
+class alignas(64) Mailbox {
  public:
   /// The transfer must stay in place until it is collected.
   void open(sweep::Transfer& transfer);

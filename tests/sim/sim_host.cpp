@@ -92,7 +92,7 @@ Task SimHost::take_task() {
 void SimHost::hang(Task task) {
   --tasks_to_hang;
   ++running_;
-  after(task.patience(), [this, overdue = std::move(task.overdue)] {
+  after(task.patience(), [this, overdue = std::move(task.overdue), owner = task.owner] {
     --running_;
     overdue();
     start_tasks();

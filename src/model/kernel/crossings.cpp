@@ -3,10 +3,14 @@
 #include <algorithm>
 #include <cstdlib>
 
+#include "base/recycling.hpp"
+
 namespace adhex::model {
 
 StripCrossings::StripCrossings(const Rows& rows, std::size_t most_lines)
-    : rows_(rows), room_(std::make_unique_for_overwrite<Crossing[]>(most_lines * line_width)) {}
+    : rows_(rows),
+      room_(std::allocate_shared_for_overwrite<Crossing[]>(Recycling<Crossing>(),
+                                                           most_lines * line_width)) {}
 
 void StripCrossings::keep(int x, int step, const Crossing* end) {
   const Box& owned = rows_.cells().owned();

@@ -28,7 +28,7 @@ class StripCrossings {
 
  private:
   const Rows& rows_;
-  std::unique_ptr<Crossing[]> room_;
+  std::shared_ptr<Crossing[]> room_;
   std::vector<Found> found_;
 };
 

@@ -63,6 +63,79 @@ TEST_F(OneThread, IsReplacedOnceWhenItsTaskOutlastsThePatience) {
   gate.put(true);
 }
 
+TEST_F(OneThread, KeepsAnOverdueTasksOwnerForItsCallback) {
+  auto owner = std::make_shared<int>();
+  const std::weak_ptr<int> watched = owner;
+  pool.add({.work =
+                [this] {
+                  ran.put(0);
+                  gate.take();
+                },
+            .overdue = [] {},
+            .owner = std::move(owner)});
+  ran.take();
+  std::vector<Callback> overdue = pool.age(Task().patience());
+  gate.put(true);
+  pool.stop();
+  EXPECT_FALSE(watched.expired());
+  overdue.clear();
+  EXPECT_TRUE(watched.expired());
+}
+
+TEST_F(OneThread, TurnsFromEndlessShortTasksToAnotherGroup) {
+  std::function<Task()> endless = [&] {
+    return Task{.work = [] {},
+                .group = 1,
+                .then = [&](Duration) { return Sequel{{endless()}}; },
+                .thread = 0};
+  };
+  hold(1);
+  pool.add(endless());
+  gate.put(true);
+  for (int label = 1; label < 4; ++label) {
+    add(label, 2, 0);
+    EXPECT_EQ(ran.take(), label);
+  }
+  pool.stop();
+}
+
+TEST(TaskQueues, GiveAThreadItsOwnTasksBeforeItTakesFromTheLongestQueue) {
+  TaskQueues queues(3);
+  for (const auto& [thread, rank] : {std::pair{0, 9}, {1, 1}, {2, 3}, {2, 2}}) {
+    queues.push({.rank = rank, .thread = thread});
+  }
+  queues.push({.rank = 10});
+  for (const int rank : {10, 9, 2}) EXPECT_EQ(queues.pop(0).value().rank, rank);
+  EXPECT_EQ(queues.pop(2).value().rank, 3);
+  EXPECT_FALSE(queues.empty());
+  EXPECT_EQ(queues.pop(2).value().rank, 1);
+  EXPECT_TRUE(queues.empty());
+}
+
+// Each task starts two more, so threads keep falling asleep and waking. A lost one would hang it.
+TEST(Sequels, AllRunWhicheverThreadTheyAreFor) {
+  constexpr int trees = 200;
+  constexpr int nodes = 63;
+  std::atomic<int> left = 0;
+  Inbox<bool> ended;
+  std::function<Task(int)> task = [&](int node) {
+    const auto then = [&, node](Duration) {
+      if (--left == 0) ended.put(true);
+      return 2 * node + 1 < nodes ? Sequel{{task(2 * node + 1), task(2 * node + 2)}} : Sequel();
+    };
+    return Task{.work = [] {},
+                .then = then,
+                .thread = node % 7 == 0 ? std::nullopt : std::optional(node % 4)};
+  };
+  ComputePool pool(4, [](const Task&, Duration) {});
+  for (int tree = 0; tree < trees; ++tree) {
+    left = nodes;
+    pool.add(task(0));
+    ended.take();
+  }
+  EXPECT_EQ(left, 0);
+}
+
 /// Runs `work` as the only task of a pool, and returns the time that the pool says it took.
 Duration run_alone(int threads, const Callback& work) {
   Inbox<Duration> finished;
