@@ -3,6 +3,7 @@
 #include <mutex>
 
 #include "formats/job/record.hpp"
+#include "model/equation.hpp"
 #include "protocol/footprint.hpp"
 
 namespace adhex::client {
@@ -35,7 +36,8 @@ Job Submission::job_cut_as(const jobs::Layout& layout) const {
   formats::JobFile file = *file_;
   file.grid.blocks = file.grid.blocks.value_or(layout.block_counts);
   file.time.round_steps = file.time.round_steps.value_or(layout.round_steps);
-  file.time.dense = file.time.dense || !layout.sleeps;
+  const bool has_band = model::equation_of(job().problem).scalar_cell() != nullptr;
+  file.time.dense = file.time.dense || (has_band && !layout.sleeps);
   return formats::prepare(file, {}).job;
 }
 

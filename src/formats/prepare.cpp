@@ -84,6 +84,7 @@ class Preparation {
     for (int beat = 0; beat < std::ssize(file_.beats); ++beat) {
       beats_.emplace_back(file_, beat, shelf_, job_.problem, mask_, threads_);
     }
+    job_.problem.dense = file_.time.dense && !is_heart_tissue();
     if (!is_heart_tissue()) stencil_.emplace(file_, shelf_, job_.problem);
   }
 

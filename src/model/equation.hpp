@@ -65,6 +65,11 @@ class Stepper {
   /// accumulators may leave out tiles that have not been awake since the last fold:
   virtual void set_mask(const band::Mask* mask) { ADHEX_CHECK(mask == nullptr); }
 
+  /// With no mask, a stepper may still leave out cells that can change no bit of a beat's results.
+  /// If it does, it tells how many simulated, owned cells a step of the chosen beat computes.
+  virtual void choose_beat(int /*beat*/) {}
+  virtual std::optional<std::uint64_t> awake_cells(int /*step*/) const { return std::nullopt; }
+
   /// Sets the initial state and the beat's stimuli. `sampled` are the samples that earlier steps
   /// gave, when a saved run goes on.
   virtual void start(int beat, std::span<const Sample> sampled) = 0;

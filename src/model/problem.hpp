@@ -181,11 +181,14 @@ struct Problem {
   bool upgraded = false;
   /// If not 0, blocks are cut at multiples of it: see fit/coarse_grid.hpp.
   int granule = 0;
+  /// Whether a stencil model computes even the cells outside its cones: see stencil/cones.hpp.
+  bool dense = false;
   ADHEX_FIELDS(grid, block_counts, round_steps, dt, steps, model, model_version, parameters, beats,
-               blocks, repeats, sleeps, upgraded, granule)
+               blocks, repeats, sleeps, upgraded, granule, dense)
   std::uint32_t unwritten_fields() const {
-    if (granule != 0) return 0;
-    return upgraded ? 1 : sleeps ? 2 : repeats ? 3 : 4;
+    if (dense) return 0;
+    if (granule != 0) return 1;
+    return upgraded ? 2 : sleeps ? 3 : repeats ? 4 : 5;
   }
 
   /// For the codec. A problem with many receivers or long wavelets is written with each distinct

@@ -24,6 +24,9 @@
 //
 // step() follows the rules in cell_model.hpp. Its derivatives and the stencil's transpose are
 // derived, so the weights need no symmetry.
+//
+// A linear model that starts from 0, and whose step has no constant term, may add
+// `static constexpr bool homogeneous = true`. Cells that can reach no result are then left out.
 #pragma once
 
 #include <cstdlib>

@@ -34,10 +34,11 @@ void Band::start(int beat, bool dense) {
     mask_ = &rule_->mask();
   }
   stepper_.set_mask(mask_);
+  stepper_.choose_beat(beat);
 }
 
 std::uint64_t Band::awake_cells(int step) const {
-  if (mask_ == nullptr) return cells_.owned_count();
+  if (mask_ == nullptr) return stepper_.awake_cells(step).value_or(cells_.owned_count());
   std::uint64_t count = 0;
   for (const Tile& tile : tiles_) {
     count += mask_->lives[tile.in_mask].awake(period_of(step)) ? tile.cells : 0;

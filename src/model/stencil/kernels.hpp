@@ -2,6 +2,8 @@
 // for. No lane's arithmetic depends on another's, so neither does it on the width.
 #pragma once
 
+#include <algorithm>
+
 #include "model/kernel/prefetch.hpp"
 #include "model/stencil/stretch.hpp"
 #include "model/stencil_model.hpp"
@@ -72,8 +74,18 @@ ADHEX_INLINE double* tape_at(const Tape& tape, std::ptrdiff_t along) {
   return tape.values + along * tape.lines;
 }
 
+ADHEX_INLINE const Life& life_at(const Moment& moment, std::size_t i) {
+  return moment.lives[i / group];
+}
+
+ADHEX_INLINE bool is_awake(const Moment& moment, std::ptrdiff_t i) {
+  if (moment.lives == nullptr) return true;
+  return life_at(moment, i).first <= moment.step && moment.step < life_at(moment, i).end;
+}
+
 ADHEX_INLINE bool works_at(const Reverse::Part& part, std::ptrdiff_t along) {
-  return part.cells.begin <= part.start + along && part.start + along < part.cells.end;
+  const std::ptrdiff_t i = part.start + along;
+  return part.cells.begin <= i && i < part.cells.end && is_awake(part.moment, i);
 }
 
 ADHEX_INLINE void gather_group(const Reverse& reverse, std::ptrdiff_t along) {
@@ -187,11 +199,25 @@ struct Compiled {
     });
   }
 
+  ADHEX_INLINE static void clear_if_ended(const Stretch& stretch, std::ptrdiff_t i) {
+    const int since = stretch.moment.step - life_at(stretch.moment, i).end;
+    if (since < 0 || since >= stretch.clearing_steps) return;
+    const Places places(stretch.lines, stretch.source, i);
+    for_each_vector([&](int place) {
+      unroll<states>([&](auto s) { store(places.outputs[s] + place, Lanes{}); });
+    });
+  }
+
   [[gnu::flatten]] static void advance(const Stretch& given) {
     const Stretch stretch = given;
     for (auto i = stretch.cells.begin; i < stretch.cells.end; i += group) {
-      stretch.tape.values != nullptr ? advance_group<true>(stretch, i)
-                                     : advance_group<false>(stretch, i);
+      if (!is_awake(stretch.moment, i)) {
+        clear_if_ended(stretch, i);
+      } else if (stretch.tape.values != nullptr) {
+        advance_group<true>(stretch, i);
+      } else {
+        advance_group<false>(stretch, i);
+      }
     }
   }
 
@@ -269,7 +295,14 @@ struct Compiled {
     }
   }
 
-  static constexpr Kernels kernels{advance, advance_tangent, reverse, tape_lines};
+  static constexpr bool homogeneous = requires { requires Model::homogeneous; };
+  static_assert(!homogeneous ||
+                    (Model::summary.linear &&
+                     std::ranges::all_of(Model::states,
+                                         [](const CellState& s) { return s.initial == 0; })),
+                "a homogeneous model must be linear, and start from 0");
+
+  static constexpr Kernels kernels{advance, advance_tangent, reverse, tape_lines, homogeneous};
 };
 
 // NOLINTEND(*-avoid-c-arrays)

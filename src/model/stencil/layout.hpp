@@ -3,6 +3,7 @@
 // cells, and what is no simulated cell is told by a bit alone.
 #pragma once
 
+#include <utility>
 #include <vector>
 
 #include "grid/cells.hpp"
@@ -64,6 +65,21 @@ class Layout {
   /// Calls visit(offset, i) for the i-th value of a padded vector.
   void for_each(const Cells& cells, const auto& visit) const {
     cells.for_each(cells.padded(), [&](Index cell, std::size_t i) { visit(offset(cell), i); });
+  }
+
+  /// Calls visit(offset, box) for each part of a padded row that lies in one group.
+  void for_each_piece(const auto& visit) const {
+    const int along = axes_[2];
+    Box starts = boxes_.back();
+    const int end = std::exchange(starts.hi[along], starts.lo[along] + 1);
+    starts.for_each([&](Index start) {
+      for (Box piece{start, start + Index{1, 1, 1}}; piece.lo[along] < end;) {
+        const std::ptrdiff_t first = offset(piece.lo);
+        piece.hi[along] = std::min<int>(piece.lo[along] + group - first % group, end);
+        visit(first, piece);
+        piece.lo[along] = piece.hi[along];
+      }
+    });
   }
 
  private:

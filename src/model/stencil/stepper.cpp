@@ -1,5 +1,9 @@
 #include "model/stencil/stepper.hpp"
 
+#include <climits>
+
+#include "base/pipeline.hpp"
+
 namespace adhex::model::stencil {
 namespace {
 
@@ -18,6 +22,16 @@ std::vector<std::ptrdiff_t> tape_starts(const Layout& layout, int steps, std::pt
     starts.push_back(starts.back() + layout.extent(left).size() * lines);
   }
   return starts;
+}
+
+/// A wavefront's first tile would meet each fresh page first, and the other threads would wait.
+void touch_on_all_threads(std::span<double> values) {
+  constexpr std::ptrdiff_t part = 1 << 19;
+  if (Pipeline::runners() == 1) return;
+  const std::ptrdiff_t size = std::ssize(values);
+  Pipeline::run(static_cast<int>(round_up(size, part) / part), [&](Pipeline& /*all*/, int number) {
+    for (auto i = number * part; i < std::min((number + 1) * part, size); i += page) values[i] = 0;
+  });
 }
 
 }  // namespace
@@ -57,7 +71,8 @@ StepperMemory StencilStepper::memory(const EquationInfo& info, const Kernels& ke
           .back();
   // Beside the states: the next value of the first, and each step's sources and bits.
   return {.forward = array * (states + fields + 1 + problem.round_steps) +
-                     array * (problem.round_steps + 1) / 64 +
+                     array * (problem.round_steps + 1) / 64 + layout.size() / group * sizeof(Life) +
+                     problem.steps * sizeof(std::int64_t) +
                      Receivers::bytes(problem, block, info.radius),
           .reverse = array * (states + wanted) + Windows::bytes(layout, problem.round_steps),
           .tangent = array * (states + wanted + 1),
@@ -108,8 +123,20 @@ void StencilStepper::set_parameters(const Fields& padded) {
   sources_.locate(padded);
 }
 
+void StencilStepper::choose_beat(int beat) {
+  if (problem_.dense || !kernels_.homogeneous || !Cones::suit(taps_)) return;
+  if (!cones_ || cones_->beat() != beat)
+    cones_.emplace(problem_, beat, layout_, info_.radius, live_[0]);
+}
+
+std::optional<std::uint64_t> StencilStepper::awake_cells(int step) const {
+  return cones_ ? std::optional(cones_->awake_cells(step)) : std::nullopt;
+}
+
 void StencilStepper::start(int beat, std::span<const Sample> /*sampled*/) {
   beat_ = beat;
+  next_step_ = -1;
+  choose_beat(beat);
   receivers_ = Receivers(problem_.beats[beat], cells_, info_.radius, [&](Index cell) {
     return Receivers::Place{layout_.offset(cell), layout_.offset(cell)};
   });
@@ -133,7 +160,8 @@ void StencilStepper::start_tangent(const Fields& padded_direction) {
 
 void StencilStepper::reserve_tape(std::size_t rounds) {
   tape_ = {};
-  tape_ = Pages(rounds * tape_starts_.back());
+  tape_ = Pages::for_overwrite(rounds * tape_starts_.back());
+  touch_on_all_threads(tape_.span());
 }
 
 Interval StencilStepper::cells_in(int left, std::ptrdiff_t plane, Interval line) const {
@@ -153,6 +181,17 @@ Tape StencilStepper::tape_at(std::optional<std::size_t> slot, int left, Interval
           tape_lines_, wanted_};
 }
 
+void StencilStepper::clear_after_jump(Round round) {
+  const bool jumps = std::exchange(next_step_, round.first_step + round.steps) != round.first_step;
+  if (jumps && cones_) std::fill_n(of(Vector::state).next, layout_.size(), 0);
+}
+
+/// A round and a step reach both arrays, ghosts too. If rounds are odd, ghosts are filled into each
+/// array in turn, and what is left of them would differ after a jump.
+int StencilStepper::clearing_steps() const {
+  return problem_.round_steps % 2 == 0 ? problem_.round_steps + 1 : INT_MAX;
+}
+
 void StencilStepper::take_round(Round round, std::optional<std::size_t> tape_slot,
                                 std::span<const Vector> vectors) {
   const auto note = [&](int stage, Receivers::Ranks offsets) {
@@ -160,6 +199,8 @@ void StencilStepper::take_round(Round round, std::optional<std::size_t> tape_slo
       receivers_.note(stage, of(v).before(stage, 0).first, offsets, of(v).noted);
     }
   };
+  const bool with_tangent = vectors.back() == Vector::tangent;
+  clear_after_jump(round);
   sources_.set_round(beat_, round);
   note(round.steps - 1, {0, 0});  // Makes room for all stages, before threads share it.
   note(0, {});
@@ -168,14 +209,17 @@ void StencilStepper::take_round(Round round, std::optional<std::size_t> tape_slo
     const Interval cells = cells_in(left, visit.plane, visit.line);
     if (cells.size() == 0) return;
     const double* sums = sources_.sums(visit.stage, visit.plane);
-    const Stretch stretch{.cells = cells,
-                          .live = live_[left].data(),
-                          .dt = problem_.dt,
-                          .taps = {distances_.data(), weights_.data(), weights_.size()},
-                          .source = sums != nullptr ? Line{sums, -1} : Line{zeros_.data(), 0},
-                          .lines = of(Vector::state).before(visit.stage, visit.plane),
-                          .tape = tape_at(tape_slot, left, cells)};
-    if (vectors.back() == Vector::tangent) {
+    const Stretch stretch{
+        .cells = cells,
+        .moment = with_tangent ? Moment{} : moment(round.first_step + visit.stage),
+        .clearing_steps = clearing_steps(),
+        .live = live_[left].data(),
+        .dt = problem_.dt,
+        .taps = {distances_.data(), weights_.data(), weights_.size()},
+        .source = sums != nullptr ? Line{sums, -1} : Line{zeros_.data(), 0},
+        .lines = of(Vector::state).before(visit.stage, visit.plane),
+        .tape = tape_at(tape_slot, left, cells)};
+    if (with_tangent) {
       kernels_.advance_tangent(stretch, of(Vector::tangent).before(visit.stage, visit.plane));
     }
     kernels_.advance(stretch);

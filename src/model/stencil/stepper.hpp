@@ -5,6 +5,7 @@
 #include <array>
 
 #include "model/receivers.hpp"
+#include "model/stencil/cones.hpp"
 #include "model/stencil/probes.hpp"
 #include "model/stencil/wavefront.hpp"
 #include "model/stencil/windows.hpp"
@@ -23,6 +24,8 @@ class StencilStepper final : public Stepper {
   std::size_t offset(Index cell) const override { return layout_.offset(cell); }
   double* values(Vector vector, int field) override { return of(vector).fields[field]; }
   void set_parameters(const Fields& padded) override;
+  void choose_beat(int beat) override;
+  std::optional<std::uint64_t> awake_cells(int step) const override;
   void start(int beat, std::span<const Sample> sampled) override;
   void reserve_tape(std::size_t rounds) override;
   void advance(Round round, std::optional<std::size_t> tape_slot,
@@ -62,12 +65,16 @@ class StencilStepper final : public Stepper {
   /// The offsets in a line of a plane that are in extent(left).
   Interval cells_in(int left, std::ptrdiff_t plane, Interval line) const;
   Tape tape_at(std::optional<std::size_t> slot, int left, Interval cells);
+  Moment moment(int step) const { return {cones_ ? cones_->lives() : nullptr, step}; }
+  /// Groups that are left out must find 0 in both arrays of the first state.
+  void clear_after_jump(Round round);
+  int clearing_steps() const;
   /// Takes the state, and the tangent if it is among `vectors`, through a round.
   void take_round(Round round, std::optional<std::size_t> tape_slot,
                   std::span<const Vector> vectors);
 
   // In stepper_reverse.cpp.
-  Reverse reverse_at(std::size_t slot, const Windows& windows, const Visit& visit);
+  Reverse reverse_at(int step, std::size_t slot, const Windows& windows, const Visit& visit);
 
   const EquationInfo& info_;
   const Kernels& kernels_;
@@ -84,6 +91,8 @@ class StencilStepper final : public Stepper {
   Pages zeros_{group};
 
   int beat_ = 0;
+  std::optional<Cones> cones_;  ///< Without them, all is computed.
+  int next_step_ = -1;          ///< Where the last round ended.
   Sources sources_;
   Receivers receivers_;
   std::array<Arrays, 3> arrays_;

@@ -15,15 +15,16 @@ void StencilStepper::start_adjoint() {
   if (seams_.size() == 0) seams_ = Pages(Windows::seams(layout_, problem_.round_steps));
 }
 
-Reverse StencilStepper::reverse_at(std::size_t slot, const Windows& windows, const Visit& visit) {
-  const auto part = [&](int left, std::ptrdiff_t plane, Interval line) {
+Reverse StencilStepper::reverse_at(int step, std::size_t slot, const Windows& windows,
+                                   const Visit& visit) {
+  const auto part = [&](int left, std::ptrdiff_t plane, Interval line, int awake_in) {
     return Reverse::Part{layout_.offset(plane, line.begin), cells_in(left, plane, line),
-                         live_[left].data()};
+                         live_[left].data(), moment(awake_in)};
   };
-  const Reverse::Part pointwise = part(visit.stage, visit.plane, visit.line);
+  const Reverse::Part pointwise = part(visit.stage, visit.plane, visit.line, step);
   return {.pointwise = pointwise,
           .gather = part(visit.stage + 1, visit.plane - layout_.plane_reach(),
-                         visit.line.shifted(-layout_.reach())),
+                         visit.line.shifted(-layout_.reach()), step - 1),
           .window = windows.at(visit),
           .count = visit.line.size(),
           .taps = {windows.distances(visit), weights_.data(), weights_.size()},
@@ -38,12 +39,13 @@ void StencilStepper::reverse(Round round, std::size_t tape_slot, std::span<const
   const Wavefront wavefront(layout_, round.steps);
   const Windows windows(layout_, wavefront, taps_, seams_.data());
   wavefront.sweep([&](const Visit& visit) {
-    const Reverse reverse = reverse_at(tape_slot, windows, visit);
+    const int stage = round.steps - 1 - visit.stage;
+    const Reverse reverse = reverse_at(round.first_step + stage, tape_slot, windows, visit);
     windows.take_seam(visit);
     kernels_.reverse(reverse);
     windows.leave_seam(visit);
     const auto [begin, end] = reverse.gather.cells;
-    receivers_.add(round.steps - 1 - visit.stage, seeds, {begin, end}, reverse.adjoints[0]);
+    receivers_.add(stage, seeds, {begin, end}, reverse.adjoints[0]);
   });
 }
 

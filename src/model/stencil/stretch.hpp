@@ -56,8 +56,21 @@ struct Tape {
   std::uint64_t wanted;  ///< A bit for each parameter that is differentiated.
 };
 
+/// A group is computed in the steps with first <= step < end: see cones.hpp.
+struct Life {
+  int first;
+  int end;
+};
+
+struct Moment {
+  const Life* lives;  ///< For each group, or null if all are computed.
+  int step;
+};
+
 struct Stretch {
   Interval cells;
+  Moment moment;
+  int clearing_steps;        ///< For so long after its life, a group's states are set to 0.
   const std::uint8_t* live;  ///< A bit for each cell, lowest first. The others are at rest.
   double dt;
   Taps taps;
@@ -73,6 +86,7 @@ struct Reverse {
     std::ptrdiff_t start;  ///< The offset at which it is while the window is at its start.
     Interval cells;        ///< Those that it works on.
     const std::uint8_t* live;
+    Moment moment;
   };
   Part pointwise;
   Part gather;
@@ -92,6 +106,8 @@ struct Kernels {
   void (*advance_tangent)(const Stretch& stretch, const Lines& tangent);
   void (*reverse)(const Reverse& reverse);
   std::ptrdiff_t (*tape_lines)(std::uint64_t wanted);
+  /// Whether the model says that its step is linear with no constant term, and starts from 0.
+  bool homogeneous;
 };
 
 }  // namespace adhex::model::stencil

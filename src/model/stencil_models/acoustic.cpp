@@ -8,6 +8,7 @@ namespace adhex::model {
 struct Acoustic {
   static constexpr StencilSummary summary{
       "acoustic", "3", "Acoustic waves", 4, /*linear=*/true, /*wave_speed=*/"speed"};
+  static constexpr bool homogeneous = true;
   static constexpr std::array states{CellState{"pressure", 0}, CellState{"momentum", 0}};
   static constexpr std::array parameters{
       CellParameter{"speed", "mm/ms", 1500, positive, "speed of sound"},
