@@ -31,7 +31,7 @@ std::string Routes::for_jobs() const {
   }
   for (const os::ListedNode& node : listed_) addresses.push_back(node.address);
   for (std::size_t place = 0; ring_ && place < ring_->size(); ++place) {
-    const Member& member = ring_->at(place);
+    const Member& member = ring_->view().members[place];
     if (member.state != Member::State::left) addresses.push_back(member.address);
   }
   return least_suspect(addresses);

@@ -169,7 +169,7 @@ SaveTracker::Items SaveTracker::items_at(int tick) {
     items[sweep::samples_item] = *all_samples_;
     items[sweep::adjoint_item] = item(save, sweep::adjoint_item);
   }
-  for (const int end : sweep::chunk_ends(rounds_, tick)) {
+  for (const int end : sweep::chunk_ends(assignment_.job.problem, tick)) {
     const std::string name = sweep::chunk_item(end);
     items[name] = end > first_tick() ? item(beat_->first_save + end, name) : inherited_.at(name);
   }

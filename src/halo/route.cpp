@@ -42,6 +42,9 @@ Route::Route(const Cells& cells, const Box& box, const Layout& layout, bool tile
     band::tiles_of(box).for_each([&](Index tile) {
       append(cells, box.intersect(band::cells_of(tile)), layout, tiles.index(tile));
     });
+    // A codec then finds each of them where it expects a tile.
+    std::ranges::stable_partition(
+        parts_, [](const Runs& part) { return part.count == band::cells_of({}).size(); });
   } else {
     append(cells, box, layout, 0);
   }

@@ -32,11 +32,13 @@ struct Selection {
   const band::Mask* mask = nullptr;  ///< Null for all.
   int woken_by = 0;
   int period = 0;  ///< In which they are not yet frozen.
+  int woken_from = 0;
 
   static Selection awake(const band::Mask* mask, int period) { return {mask, period, period}; }
   bool has(std::size_t tile) const {
-    return mask == nullptr ||
-           (mask->lives[tile].wakes <= woken_by && period < mask->lives[tile].freezes);
+    if (mask == nullptr) return true;
+    const band::Life& life = mask->lives[tile];
+    return woken_from <= life.wakes && life.wakes <= woken_by && period < life.freezes;
   }
 };
 
@@ -46,8 +48,9 @@ struct Part {
   std::size_t count = 0;
 };
 
-/// The simulated cells of a box, in C order. If it is `tiled`, that is tile by tile, and in C order
-/// within each. Only then may a Selection have a mask, which must be the block's.
+/// The simulated cells of a box, in C order. If it is `tiled`, that is tile by tile, the whole ones
+/// first, and in C order within each. Only then may a Selection have a mask, which must be the
+/// block's.
 class Route {
  public:
   Route() = default;

@@ -18,6 +18,9 @@ constexpr std::size_t overhead = 128;
 /// again.
 constexpr Kind kept_in_order{Kind::Type::message, static_cast<std::uint8_t>(Channel::ghosts)};
 
+/// Blocks wait for ghosts, and seldom for the pieces that share the connection.
+constexpr std::size_t ghosts_turn = 8 * fragment_size;
+
 FrameHeader header_of(Kind kind, std::size_t size) {
   FrameHeader header = {static_cast<char>(kind.type), static_cast<char>(kind.stream)};
   const auto narrow = static_cast<std::uint32_t>(size);
@@ -54,7 +57,7 @@ FrameWriter::Frame FrameWriter::pop() {
   if (lane.messages.empty()) {
     lanes_.pop_front();
     sent_this_turn_ = 0;
-  } else if (sent_this_turn_ >= fragment_size) {
+  } else if (sent_this_turn_ >= (lane.kind == kept_in_order ? ghosts_turn : fragment_size)) {
     lanes_.splice(lanes_.end(), lanes_, lanes_.begin());
     sent_this_turn_ = 0;
   }

@@ -2,8 +2,12 @@
 
 #include <algorithm>
 
+#include "sweep/saves.hpp"
+
 namespace adhex {
 namespace {
+
+constexpr std::size_t most_sharers = 4;
 
 std::uint64_t key_of(const NodeName& name) { return checksum(name).low; }
 
@@ -20,19 +24,27 @@ const Member* Ring::find(const NodeName& name) const {
   return member != view_->members.end() && member->name == name ? &*member : nullptr;
 }
 
-std::size_t Ring::start(const PieceId& id) const {
+Ring::Order::Order(const Ring& ring, const PieceId& id) : ring_(ring) {
+  const auto& places = ring.places_;
   const auto score = [&](const Place& place) { return mix(place.key ^ id.content.low); };
   const auto first = id.is_input()
-                         ? std::ranges::max_element(places_, {}, score)
-                         : std::ranges::lower_bound(places_, key_of(id.home), {}, &Place::key);
-  return static_cast<std::size_t>(first - places_.begin());
+                         ? std::ranges::max_element(places, {}, score)
+                         : std::ranges::lower_bound(places, key_of(id.home), {}, &Place::key);
+  start_ = static_cast<std::size_t>(first - places.begin());
+  if (sweep::is_of_sweep(id.item.name)) turn_ = mix(mix(id.item.save) + id.block) >> 32;
+}
+
+const Member& Ring::Order::operator[](std::size_t step) const {
+  const std::size_t sharers = std::min(most_sharers, ring_.size() - 1);
+  if (step > 0 && step <= sharers) step = 1 + (step - 1 + turn_) % sharers;
+  return *ring_.places_[(start_ + step) % ring_.size()].member;
 }
 
 std::vector<const Member*> Ring::holders(const PieceId& id, std::size_t count) const {
   std::vector<const Member*> chosen;
-  const std::size_t first = start(id);
+  const Order order(*this, id);
   for (std::size_t step = 0; step < size() && chosen.size() < count; ++step) {
-    const Member& member = at(first + step);
+    const Member& member = order[step];
     const bool new_machine =
         std::ranges::find(chosen, member.machine, &Member::machine) == chosen.end();
     if (member.state == Member::State::up && new_machine) chosen.push_back(&member);

@@ -2,7 +2,9 @@
 //
 // The members stand in a ring, in the order of their names' hashes. An item's piece starts at its
 // home, an input at the member that wins a rendezvous hash of its content, and each goes on round
-// the ring. So every node takes the copies of about one other, and talks to few peers.
+// the ring. So every node takes about as many copies as it makes, and talks to few peers. The
+// pieces of a saved step take turns among their home's next few members, so that several links and
+// disks share the burst of a save, and of a recovery.
 #pragma once
 
 #include <cstddef>
@@ -24,9 +26,18 @@ class Ring {
   /// Null if there is none of this name.
   const Member* find(const NodeName& name) const;
 
-  /// The piece prefers at(start), then at(start + 1), and so on, whatever their states.
-  std::size_t start(const PieceId& id) const;
-  const Member& at(std::size_t place) const { return *places_[place % size()].member; }
+  /// The members as a piece prefers them, whatever their states.
+  class Order {
+   public:
+    Order(const Ring& ring, const PieceId& id);
+    /// `step` is less than the ring's size.
+    const Member& operator[](std::size_t step) const;
+
+   private:
+    const Ring& ring_;
+    std::size_t start_;
+    std::size_t turn_ = 0;
+  };
 
   /// The first `count` members in the piece's order that are up and on distinct machines, or as
   /// many as there are. They point into the view.

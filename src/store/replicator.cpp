@@ -62,9 +62,9 @@ const Member* Replicator::next_candidate(const Attempt& attempt) const {
   if (attempt.refusals.size() >= most_refusals) return nullptr;
   const Member* silent = nullptr;
   const Member* slow = nullptr;
-  const std::size_t first = ring_.start(attempt.offer.id);
+  const Ring::Order order(ring_, attempt.offer.id);
   for (std::size_t step = 0; step < ring_.size(); ++step) {
-    const Member& member = ring_.at(first + step);
+    const Member& member = order[step];
     if (member.state != Member::State::up || attempt.tried.contains(member.name)) continue;
     if (attempt.machines.contains(member.machine) && !planted("same-machine-counts-twice"))
       continue;

@@ -281,6 +281,10 @@ Routine Passes::reverse(std::vector<Sample> seeds, Fields& gradient) {
   co_await ghosts_.finish(Pass::reverse);
   ghosts_.cache().clear();
   gradient = std::move(beat_.gradient);
+  // A fold may drop the sign of a zero in a tile that has already been saved for good.
+  for (auto& [name, values] : gradient) {
+    for (double& value : values) value += 0.0;
+  }
 }
 
 }  // namespace adhex::sweep

@@ -20,9 +20,10 @@ struct AdjointPiece {
   std::uint32_t numerics = numerics_version;
   halo::Ledger ledger;
   Bytes adjoint;
-  std::map<std::string, Bytes> gradient;
-  Bytes accumulators;  ///< Empty just after a fold.
-  ADHEX_FIELDS(numerics, ledger, adjoint, gradient, accumulators)
+  GradientParts::Coded gradient;    ///< Of the tiles that are in no chunk.
+  Bytes accumulators;               ///< Empty just after a fold.
+  std::uint64_t gradient_hash = 0;  ///< Of all tiles.
+  ADHEX_FIELDS(numerics, ledger, adjoint, gradient, accumulators, gradient_hash)
 };
 
 template <class Piece>
@@ -40,7 +41,7 @@ Saver::Saver(const model::Problem& problem, const Cells& cells, model::Stepper& 
              Snapshots& snapshots, halo::Ledger& ledger, BeatData& beat, Context& context,
              const Fields& registers)
     : problem_(problem),
-      padded_(Strides::of(cells.padded())),
+      gradient_parts_(problem, cells, band),
       stepper_(stepper),
       band_(band),
       snapshots_(snapshots),
@@ -82,10 +83,8 @@ Save Saver::start_save(const Checkpoints& checkpoints) {
     add(save, 0, name, [&] { return Bytes::adopt(registers_.at(name)); });
   }
   int first = 0;
-  for (const int end : chunk_ends(problem_.rounds(), context_.tick)) {
-    if (end > op_.from.tick) {
-      add(save, end, chunk_item(end), [&] { return Bytes::copy(samples_of(first, end).view()); });
-    }
+  for (const int end : chunk_ends(problem_, context_.tick)) {
+    if (end > op_.from.tick) add(save, end, chunk_item(end), [&] { return chunk(first, end); });
     first = end;
   }
   for (const schedule::Checkpoint& checkpoint : checkpoints) {
@@ -108,8 +107,15 @@ Bytes Saver::samples_of(int first, int end) const {
   return {nullptr, samples.data(), samples.size_bytes()};
 }
 
+/// In a dense beat no tile is ever finished.
+Bytes Saver::chunk(int first, int end) {
+  if (end < problem_.rounds()) return Bytes::copy(samples_of(first, end).view());
+  const halo::Selection tiles = gradient_parts_.finished_at(2 * problem_.rounds() - end);
+  return encode(op_.dense ? GradientParts::Coded() : gradient_parts_.read(beat_.gradient, tiles));
+}
+
 Bytes Saver::samples_piece(const halo::Ledger& ledger) {
-  const std::vector<int> ends = chunk_ends(problem_.rounds(), context_.tick);
+  const std::vector<int> ends = chunk_ends(problem_, std::min(context_.tick, problem_.rounds()));
   return encode(
       SamplesPiece{.ledger = ledger,
                    .hashes = snapshots_.hashes(),
@@ -119,8 +125,8 @@ Bytes Saver::samples_piece(const halo::Ledger& ledger) {
 
 Bytes Saver::adjoint_piece(int round) {
   AdjointPiece piece{.ledger = ledger_, .adjoint = snapshots_.read_adjoint(round)};
-  for (const auto& [name, values] : beat_.gradient)
-    piece.gradient[name] = encode_field(values, padded_);
+  piece.gradient = gradient_parts_.read(beat_.gradient, gradient_parts_.unfinished_at(round));
+  piece.gradient_hash = GradientParts::hash(beat_.gradient);
   if (round % schedule::fold_rounds != 0 && !planted("save-forgets-accumulators")) {
     piece.accumulators = Bytes::adopt(stepper_.accumulators());
   }
@@ -152,7 +158,7 @@ Routine Saver::fetch(std::string item, Bytes& piece, Names later) {
 
 Routine Saver::restore_samples() {
   Fetch request{.team = op_.saved_by};
-  for (const int end : chunk_ends(problem_.rounds(), op_.from.tick))
+  for (const int end : chunk_ends(problem_, std::min(op_.from.tick, problem_.rounds())))
     request.names.push_back(chunk_item(end));
   request.names.emplace_back(samples_item);
   if (op_.from.tick > problem_.rounds()) request.later.emplace_back(adjoint_item);
@@ -177,19 +183,29 @@ Routine Saver::restore_state(int round, int next, Bytes& piece) {
 }
 
 Routine Saver::restore_adjoint() {
-  Bytes bytes;
-  co_await fetch(adjoint_item, bytes);
-  const auto piece = decode_piece<AdjointPiece>(bytes);
+  const int rounds = problem_.rounds();
+  std::vector<int> ends = chunk_ends(problem_, op_.from.tick);
+  std::erase_if(ends, [&](int end) { return end < rounds; });
+  Fetch request{.team = op_.saved_by};
+  std::ranges::transform(ends, std::back_inserter(request.names), chunk_item);
+  request.names.emplace_back(adjoint_item);
+  co_await context_.port.ask(&request);
+  const auto piece = decode_piece<AdjointPiece>(request.pieces.back());
   if (!planted("restore-forgets-ledger")) ledger_ = piece.ledger;
-  snapshots_.write_adjoint(2 * problem_.rounds() - op_.from.tick, piece.adjoint);
+  const int round = 2 * rounds - op_.from.tick;
+  snapshots_.write_adjoint(round, piece.adjoint);
+  for (std::size_t i = 0; i < ends.size(); ++i) {
+    gradient_parts_.write(decode<GradientParts::Coded>(request.pieces[i]),
+                          gradient_parts_.finished_at(2 * rounds - ends[i]), beat_.gradient);
+  }
+  gradient_parts_.write(piece.gradient, gradient_parts_.unfinished_at(round), beat_.gradient);
+  if (GradientParts::hash(beat_.gradient) != piece.gradient_hash)
+    throw halo::Unsound("the partial gradient is not what was saved");
   const auto plant = [](Values& values) {
     if (planted("resume-adds-again"))
       std::ranges::transform(values, values, values.begin(), std::plus());
   };
-  for (auto& [name, values] : beat_.gradient) {
-    decode_field(piece.gradient.at(name), values, padded_);
-    plant(values);
-  }
+  for (auto& [name, values] : beat_.gradient) plant(values);
   if (piece.accumulators.empty()) co_return;
   Values accumulators = piece.accumulators.to_vector<double>();
   plant(accumulators);

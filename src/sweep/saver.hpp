@@ -5,6 +5,7 @@
 #include <set>
 
 #include "halo/exchange.hpp"
+#include "sweep/gradient_parts.hpp"
 #include "sweep/ops.hpp"
 #include "sweep/requests.hpp"
 #include "sweep/snapshots.hpp"
@@ -49,12 +50,13 @@ class Saver {
   Save start_save(const Checkpoints& checkpoints);
   /// Those of the rounds [first, end). It does not keep them alive.
   Bytes samples_of(int first, int end) const;
+  Bytes chunk(int first, int end);
   Bytes samples_piece(const halo::Ledger& ledger);
   Bytes adjoint_piece(int round);
   Routine fetch(std::string item, Bytes& piece, Names later = {});
 
   const model::Problem& problem_;
-  Strides padded_;
+  GradientParts gradient_parts_;
   model::Stepper& stepper_;
   Band& band_;
   Snapshots& snapshots_;

@@ -5,8 +5,10 @@
 //   tick 2R - r   samples_item, as at tick R; state_item() of each checkpoint below r;
 //                 adjoint_item: the adjoint, the partial gradient and the ledger, as one
 //
-// Both also hold the registers carried over from earlier beats, and a chunk_item() of samples for
-// each of chunk_ends(). samples_item has the samples since, with the mask and the ledger.
+// Both also hold the registers carried over from earlier beats, and a chunk_item() for each of
+// chunk_ends(). Those of the forward pass are samples, and samples_item has the ones since, with
+// the mask and the ledger. Those of the reverse pass are the gradient of tiles that it has finished
+// with, and adjoint_item has that of the others.
 //
 // An item has the number of the first save that can hold it: that of tick 0 if it is carried, and
 // else that of its own tick. It is written once, with the first save that does hold it.
@@ -19,6 +21,8 @@
 #include <vector>
 
 #include "base/fields.hpp"
+#include "model/problem.hpp"
+#include "schedule/segments.hpp"
 
 namespace adhex::sweep {
 
@@ -36,11 +40,20 @@ inline bool is_chunk(const std::string& item) { return item.starts_with("chunk."
 inline bool is_of_sweep(const std::string& item) {
   return round_of_state(item) || is_chunk(item) || item == samples_item || item == adjoint_item;
 }
-/// The rounds at which a chunk of samples has ended by `tick`. They depend on the job alone.
-inline std::vector<int> chunk_ends(int rounds, int tick) {
+/// The rounds of a chunk of the gradient, which ends at a fold.
+inline int gradient_chunk_rounds(int rounds) {
+  return schedule::fold_rounds * std::max(rounds / (15 * schedule::fold_rounds), 1);
+}
+/// The ticks at which a chunk has ended by `tick`, in order. They depend on the job alone.
+inline std::vector<int> chunk_ends(const model::Problem& problem, int tick) {
+  const int rounds = problem.rounds();
   const int length = std::max(rounds / 8, 32);
   std::vector<int> ends;
   for (int end = length; end < rounds && end <= tick; end += length) ends.push_back(end);
+  const int back = gradient_chunk_rounds(rounds);
+  for (int round = (rounds - 1) / back * back; problem.sleeps && round > 0; round -= back) {
+    if (2 * rounds - round <= tick) ends.push_back(2 * rounds - round);
+  }
   return ends;
 }
 

@@ -121,6 +121,20 @@ TEST(Band, OnlyVerifysDenseRunSeesTilesThatFreezeEarly) {
   }
 }
 
+TEST(Band, ASaveThatLacksTilesOfTheGradientIsNeverUsed) {
+  Rig rig(cut(bar()), 2);
+  rig.most_troubles = 1;
+  const PlantBug plant("save-forgets-tiles");
+  rig.run([&] {
+    return rig.progress && rig.progress->position.phase == Phase::reverse &&
+           rig.progress->position.step < 900;
+  });
+  rig.assign();
+  rig.run();
+  EXPECT_FALSE(rig.outcome);
+  EXPECT_EQ(rig.refusal, "the partial gradient is not what was saved");
+}
+
 /// Each harms the first message on the network that suits it, once tiles have begun to freeze.
 TEST(Band, AMessageWithAnotherMaskIsNeverApplied) {
   using Harm = std::function<bool(halo::Message&)>;

@@ -69,7 +69,7 @@ def assert_reverse_is_alive(cluster: LastingCluster) -> None:
         if copy.item != "adjoint":
             continue
         try:
-            _, _, values, fields, _ = msgpack.unpackb(copy.data(), strict_map_key=False)
+            _, _, values, fields, *_ = msgpack.unpackb(copy.data(), strict_map_key=False)
         except FileNotFoundError:  # A later save has made it garbage.
             continue
         adjoint += abs(leading_values(values)).sum()

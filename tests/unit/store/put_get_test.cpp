@@ -200,6 +200,21 @@ TEST(Ring, GivesEachOfAThousandNodesOneOthersCopies) {
     seconds.insert(holders[1]->name);
   }
   EXPECT_EQ(seconds.size(), view->members.size());
+
+  std::map<NodeName, int> taken;
+  for (const Member& member : view->members) {
+    Names sharers;
+    for (std::uint32_t piece = 0; piece < 240; ++piece) {
+      PieceId id = item_piece(member.name, 16 * (piece / 4), piece % 4);
+      id.item.name = "state.16";
+      const auto holders = ring.holders(id, 2);
+      EXPECT_EQ(holders[0], &member);
+      sharers.insert(holders[1]->name);
+      ++taken[holders[1]->name];
+    }
+    EXPECT_EQ(sharers.size(), 4U);
+  }
+  for (const auto& [name, count] : taken) EXPECT_EQ(count, 240) << name;
 }
 
 TEST(Put, KeepsWithinALimitBelowTheDisksSize) {

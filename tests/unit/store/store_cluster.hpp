@@ -102,7 +102,7 @@ struct StoreCluster {
   /// The node at this place in the piece's order.
   NodeName preferred(const PieceId& id, std::size_t place) const {
     const Ring ring(std::make_shared<View>(view));
-    return ring.at(ring.start(id) + place).name;
+    return Ring::Order(ring, id)[place].name;
   }
   Names first(const PieceId& id, std::initializer_list<std::size_t> places) const {
     Names names;
