@@ -65,7 +65,8 @@ class Leader::Parts {
     }
     job_table_.upgrade_jobs();
     detector_.inherit(state_.silence());
-    detector_.suspect(previous, detector_.silence());
+    const std::optional<Duration> heard = host_.last_heard(previous);
+    detector_.suspect(previous, heard ? host_.now() - *heard : detector_.silence());
     lost_results_.look_at_all_soon();
     changed();
   }
