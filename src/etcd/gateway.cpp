@@ -141,6 +141,11 @@ bool has_leader(Gateway& gateway) {
   }
 }
 
+bool is_leader(Gateway& gateway) {
+  const Json status = gateway.call("maintenance/status", Json::object(), 1s);
+  return status.contains("leader") && status.at("leader") == status.at("header").at("member_id");
+}
+
 std::string to_base64(std::string_view bytes) {
   std::string text((bytes.size() + 2) / 3 * 4, '\0');
   EVP_EncodeBlock(reinterpret_cast<unsigned char*>(text.data()),

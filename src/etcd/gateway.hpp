@@ -63,6 +63,8 @@ class Gateway {
 
 /// Whether the member answers, and knows of a raft leader.
 bool has_leader(Gateway& gateway);
+/// Whether the member takes itself for that leader.
+bool is_leader(Gateway& gateway);
 
 /// The gateway writes bytes in base 64 and 64-bit numbers as text, and omits fields that are zero.
 std::string to_base64(std::string_view bytes);

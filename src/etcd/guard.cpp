@@ -25,6 +25,8 @@ constexpr Duration catch_up_limit = 120s;
 constexpr Duration damage_notice = 2s;
 /// For a member that has served, and has stopped while others go on.
 constexpr Duration lag_limit = 4s;
+/// Longer than a call, so two in a row have failed.
+constexpr Duration vain_lead_limit = 4s;
 /// A node whose member has lagged is the last choice for a seat for this long.
 constexpr Duration lag_remembered = 45s;
 /// Two seats need both keepers, so a third is kept this many times as long if nobody can take it.
@@ -311,6 +313,7 @@ void Guard::look_for_lag(const Reports& reports, Duration period) {
 
 void Guard::watch(const Reports& reports, Duration period) {
   look_for_lag(reports, period);
+  life_.led_in_vain = life_.leads_in_vain ? life_.led_in_vain + period : Duration{};
   const bool excused = life_.state == State::serving || anyone_is(State::seeding, reports);
   life_.unserved = excused ? Duration{} : life_.unserved + period;
   const bool all_answer = std::ranges::all_of(
@@ -339,6 +342,10 @@ std::optional<std::string> Guard::reason_to_end(const Reports& reports) const {
   const bool others_serve = anyone_is(State::serving, reports);
   if (launch.founding && ended > 0 && !others_serve) return "one of the founders has ended";
 
+  // Its heartbeats keep the others from an election, while its entries do not reach them.
+  if (life_.has_served && life_.led_in_vain > vain_lead_limit && seats.size() > 2 && ended == 0)
+    return "it is etcd's leader, and gets nothing confirmed";
+
   // One at a time, and only while the others can make up for it.
   const Report* damaged = first_damaged(launch.roster, reports);
   if (damaged != nullptr && damaged->seat.life == life_.id && life_.damaged_for > damage_notice &&
@@ -359,6 +366,7 @@ void Guard::inspected(const Standing& standing) {
     return end_life(failure_, std::exchange(backoff_, longer));
   }
   holding_.entered = life_.launch.roster;
+  life_.leads_in_vain = standing.leads_in_vain;
   if (!standing.roster) {
     life_.state = State::waiting;
     return seed_if_all_entered();

@@ -55,12 +55,14 @@ class Guard {
     Launch launch;
     Seed seed = Seed::own_copy;
     bool has_served = false;
-    bool busy = false;         ///< A call to the replica is under way.
-    Duration unserved{};       ///< Counted in ticks, so that a pause of this node adds nothing.
-    Duration stalled{};        ///< The part of that for which all keepers have answered.
-    Duration canvassed{};      ///< Likewise.
-    Duration unanswered{};     ///< Of the call to the replica.
-    Duration lag{};            ///< For which others have served, and it has not.
+    bool busy = false;      ///< A call to the replica is under way.
+    Duration unserved{};    ///< Counted in ticks, so that a pause of this node adds nothing.
+    Duration stalled{};     ///< The part of that for which all keepers have answered.
+    Duration canvassed{};   ///< Likewise.
+    Duration unanswered{};  ///< Of the call to the replica.
+    Duration lag{};         ///< For which others have served, and it has not.
+    bool leads_in_vain = false;
+    Duration led_in_vain{};
     Duration seats_changed{};  ///< When.
     Verdict verdict;
     std::string damage;

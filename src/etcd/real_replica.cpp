@@ -139,7 +139,12 @@ Standing RealReplica::look(const std::shared_ptr<Table>& table) {
   if (const auto code = process_->exit_code()) return {.failure = server_.obituary(*code)};
   if (table->is_damaged()) return {.failure = "etcd's database is damaged"};
   relieve_quota(gateway_);
-  const auto found = table->roster();
+  std::optional<VersionedRoster> found;
+  try {
+    found = table->roster();
+  } catch (const Failure&) {
+    return {.leads_in_vain = is_leader(gateway_)};
+  }
   if (!found) return {};
   Standing standing{.roster = found->roster, .roster_version = found->version};
   for (const auto& [life, id] : member_ids()) standing.members.push_back(life);

@@ -16,8 +16,9 @@ struct Standing {
   /// What a quorum has just confirmed. Nothing without one, or before the generation is seeded.
   std::optional<Roster> roster;
   std::int64_t roster_version = 0;
-  std::vector<Life> members;  ///< By etcd's own list, read after the roster.
-  std::string damage;         ///< What the member has on disk, and could not read again.
+  std::vector<Life> members;   ///< By etcd's own list, read after the roster.
+  std::string damage;          ///< What the member has on disk, and could not read again.
+  bool leads_in_vain = false;  ///< It is etcd's leader, and yet got nothing confirmed.
 };
 
 /// What a new generation begins with. Only `own_copy` is known to have every change.

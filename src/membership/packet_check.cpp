@@ -1,5 +1,7 @@
 #include "membership/packet_check.hpp"
 
+#include <algorithm>
+
 #include "control/timing.hpp"
 
 namespace adhex::control {
@@ -21,21 +23,23 @@ PacketCheck::PacketCheck(Host& host, const HeartbeatTree& tree, Callback loses_l
 }
 
 void PacketCheck::receive(const Probe& probe) {
-  if (probe.padding.empty()) {
-    if (unanswered_ > 0) short_only_.insert(probe.route.front());
-    return;
-  }
+  if (probe.padding.empty()) return;
   unanswered_ = 0;
-  short_only_.clear();
+  tried_.clear();
 }
 
 /// With one peer alone, either might be at fault.
 void PacketCheck::tick() {
-  if (unanswered_ > most_unanswered && short_only_.size() > 1) loses_long_packets_();
+  const auto heard = [this](const auto& peer) {
+    return host_.last_heard(peer.first) > peer.second;
+  };
+  if (unanswered_ > most_unanswered && std::ranges::count_if(tried_, heard) > 1)
+    loses_long_packets_();
   if (unanswered_ == 0 && host_.now() - last_sent_ < calm_period) return;
   const NodeName peer = choose_peer();
   if (peer.empty() || peer == host_.name()) return;
   last_sent_ = host_.now();
+  tried_.try_emplace(peer, host_.now());
   unanswered_ = std::min(unanswered_, most_unanswered) + 1;
   for (const Bytes& bytes : {Bytes(), padding()})
     send(host_, peer, Probe{{}, {peer, host_.name()}, 0, bytes});

@@ -2,10 +2,11 @@
 // without jumbo frames. Heartbeats are short, so nothing else need show it.
 //
 // Now and then it has a neighbour return a short probe and a long one. While no long one comes
-// back, it tries other members in quick succession.
+// back, it tries other members in quick succession. On a real connection a lost packet holds up all
+// that follows it, so any bytes from such a member show that short packets pass.
 #pragma once
 
-#include <set>
+#include <map>
 
 #include "membership/heartbeat_tree.hpp"
 
@@ -28,8 +29,8 @@ class PacketCheck {
   const HeartbeatTree& tree_;
   Callback loses_long_packets_;
   Duration last_sent_;
-  int unanswered_ = 0;             ///< Long probes, since one last came back.
-  std::set<NodeName> short_only_;  ///< Those that have returned a short one since.
+  int unanswered_ = 0;                  ///< Long probes, since one last came back.
+  std::map<NodeName, Duration> tried_;  ///< Since then, and when each first was.
   Lifetime lifetime_;
 };
 

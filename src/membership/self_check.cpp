@@ -8,10 +8,14 @@ namespace {
 /// A save may fill a small disk until the one before it is freed.
 constexpr int times_until_full = 4;
 
+/// It is named as the input of hash 0, which never exists.
+std::string test_file() { return store::FileName().text(); }
+
 }  // namespace
 
 std::optional<Defect> SelfCheck::run() {
   if (!settings_.computes) return std::nullopt;
+  if (!std::exchange(has_run_, true)) disk_.remove(test_file());  // A crash may have left it.
   const std::optional<std::string> disk = check_disk();
   if (!settings_.has_memory()) return Defect{Defect::Kind::memory, "gets no more memory"};
   if (disk) return Defect{Defect::Kind::disk, *disk};
@@ -31,9 +35,8 @@ std::optional<std::string> SelfCheck::check_disk() {
   return std::nullopt;
 }
 
-/// The file is named as the input of hash 0, which never exists.
 void SelfCheck::test_write() {
-  const std::string name = store::FileName().text();
+  const std::string name = test_file();
   disk_.write(name, {padding()},
               lifetime_.bind([this, name](const auto& /*error*/) { disk_.remove(name); }));
 }

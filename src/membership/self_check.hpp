@@ -24,6 +24,7 @@ class SelfCheck {
   const Records& records_;
   const Joiner& joiner_;
   MeteredDisk& disk_;
+  bool has_run_ = false;
   int times_full_ = 0;
   Lifetime lifetime_;
 };

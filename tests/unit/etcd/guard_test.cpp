@@ -47,6 +47,16 @@ TEST_F(GuardStory, EveryNodeLearnsOfTheFirstKeepers) {
   EXPECT_FALSE(node(5).guard->is_keeper());
 }
 
+TEST_F(GuardStory, ALeaderOfEtcdThatGetsNothingConfirmedMakesWay) {
+  begin(3);
+  const std::int64_t generation = node(0).disk.entered.position.generation;
+  node(1).replica->lead_in_vain();
+  const Duration start = cluster->world.now();
+  ASSERT_TRUE(cluster->takes_a_write());
+  EXPECT_LT(cluster->world.now() - start, 8s);
+  EXPECT_EQ(node(0).disk.entered.position.generation, generation);
+}
+
 TEST_F(GuardStory, AKeeperThatAnswersButDoesNotServeGivesUpItsSeat) {
   begin(4);
   sim::World& world = cluster->world;

@@ -64,7 +64,7 @@ std::vector<ModelReplica*> ModelReplica::quorum() const {
 
 bool ModelReplica::commit(const std::function<void(ModelGeneration&)>& edit) {
   std::vector<ModelReplica*> holders = quorum();
-  if (holders.empty()) return false;
+  if (holders.empty() || generation_->running.contains(generation_->stuck_leader)) return false;
   const bool confirmed = !world_.random.chance(0.03);
   const std::size_t count =
       confirmed ? generation_->members.size() / 2 + 1 : world_.random.below(holders.size());
@@ -86,7 +86,8 @@ void ModelReplica::inspect(std::function<void(Standing)> done) {
   later([this, done = std::move(done)] {
     if (generation_ == nullptr) return done({.failure = "crashed"});
     const Contents contents = generation_->contents;
-    if (contents.roster.seats.empty() || !commit([](ModelGeneration&) {})) return done({});
+    if (contents.roster.seats.empty() || !commit([](ModelGeneration&) {}))
+      return done({.leads_in_vain = generation_->stuck_leader == life_});
     const std::set<Life>& members = generation_->members;
     done({"", contents.roster, contents.roster_version, {members.begin(), members.end()}});
   });

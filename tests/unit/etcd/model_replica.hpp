@@ -34,6 +34,7 @@ struct ModelGeneration {
   Contents contents;
   std::set<Life> members;
   std::map<Life, ModelReplica*> running;
+  Life stuck_leader = 0;  ///< While it runs, nothing is committed.
 };
 
 /// By founder.
@@ -57,6 +58,8 @@ class ModelReplica final : public Replica {
   /// Appends `value`. Gives all that is then held, if that is confirmed.
   std::optional<Contents> write(int value);
   std::size_t voters() const { return generation_->members.size(); }
+  /// It becomes a leader whose heartbeats pass, and whose entries do not.
+  void lead_in_vain() { generation_->stuck_leader = life_; }
   /// The member's process ends.
   void crash();
 
