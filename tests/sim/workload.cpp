@@ -110,6 +110,14 @@ Workload small_workload(std::uint64_t seed) {
       .electrodes = random.chance(0.25)};
   // Few blocks leave threads for beats side by side.
   if (design.beats > 1 && random.chance(0.6)) design.blocks = {random.between(1, 2), 1, 1};
+  // Long enough for tiles to sleep and links to be silent, and for a chunk of the gradient.
+  if (seed % 4 == 3 && design.beats == 1) {
+    design.shape = {112, 8, 1};
+    design.blocks = {random.between(3, 7), 1, 1};
+    design.periodic = {};
+    design.round_steps = 4;
+    design.steps = random.between(140, 200);
+  }
   return build(design, random);
 }
 
