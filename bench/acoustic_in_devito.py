@@ -12,9 +12,10 @@ SECOND_DIFFERENCE = [-205 / 72, 8 / 5, -1 / 5, 8 / 315, -1 / 560]
 
 
 class Problem:
-    """A point source in the middle, 256 receivers near it, and walls that absorb."""
+    """A point source in the middle, 256 receivers near it or `spread` all over the grid, and walls
+    that absorb."""
 
-    def __init__(self, shape: tuple[int, ...], steps: int, rough: bool) -> None:
+    def __init__(self, shape: tuple[int, ...], steps: int, rough: bool, spread: bool) -> None:
         self.shape, self.steps = shape, steps
         self.axes = [axis for axis in range(3) if shape[axis] > 1]
         random = np.random.default_rng(0)
@@ -26,6 +27,8 @@ class Problem:
         self.damping = 4000 * (depth / 16) ** 2 + (random.uniform(0, 1, shape) if rough else 0)
         self.source = np.array(shape) // 2 * SPACING
         around = random.uniform((-6, -6, 5), (6, 6, 5), (256, 3))
+        if spread:
+            around = random.uniform(-0.9, 0.9, (256, 3)) * self.source
         around = np.round(around / SPACING) * SPACING  # The two interpolate differently.
         self.receivers = self.source + around * (np.array(shape) > 1)
         phase = np.pi * (300 * DT * np.arange(steps) - 1.5)

@@ -39,13 +39,13 @@ def write_job(problem: Problem, folder: Path, blocks: list[int] | None, k: int |
     return folder / "job.json"
 
 
-def run_adhex(job: Path, threads: int) -> tuple[float, Any]:
+def run_adhex(job: Path, threads: int) -> tuple[Any, Any]:
     with tempfile.TemporaryDirectory() as out:
         command = [PROGRAM, "run", str(job), "--nodes", "1", "--threads", str(threads), "--json"]
         done = subprocess.run([*command, "--out", out], capture_output=True, text=True, check=False)
         if done.returncode != 0:
             sys.exit(done.stdout + done.stderr)
-        return json.loads(done.stdout)["seconds"], np.load(Path(out, "grad_speed.npy"))
+        return json.loads(done.stdout), np.load(Path(out, "grad_speed.npy"))
 
 
 def peak_of_children() -> float:
@@ -61,6 +61,7 @@ def parse() -> argparse.Namespace:
     parser.add_argument("--steps", type=int, default=300)
     parser.add_argument("--threads", type=int, default=1)
     parser.add_argument("--rough", action="store_true", help="no two planes have one damping")
+    parser.add_argument("--spread", action="store_true", help="receivers all over the grid")
     parser.add_argument("--blocks", type=int, nargs=3, help="by default adhex chooses")
     parser.add_argument("--round-steps", type=int, help="likewise")
     parser.add_argument("--repeats", type=int, default=5)
@@ -72,18 +73,20 @@ def main() -> None:
     os.environ |= {"DEVITO_LANGUAGE": "openmp", "DEVITO_LOGGING": "ERROR"}
     os.environ |= {"OMP_NUM_THREADS": str(options.threads)}
     shape = tuple(np.broadcast_to(options.shape, 3).tolist())
-    problem = Problem(shape, options.steps, options.rough)
+    problem = Problem(shape, options.steps, options.rough, options.spread)
     rows = []
     with tempfile.TemporaryDirectory() as folder:
         job = write_job(problem, Path(folder), options.blocks, options.round_steps)
-        run_adhex(job, options.threads)
-        print(f"adhex takes {peak_of_children():.1f} GB")
+        share = run_adhex(job, options.threads)[0]["computed_share"]
+        print(
+            f"adhex takes {peak_of_children():.1f} GB, and computes {share:.0%} of the cell-steps"
+        )
         peers = [Devito(problem, options.threads, whole) for whole in (False, True)]
         print("seconds of adhex, of Devito with checkpoints, and of Devito with the wavefield")
         for _ in range(options.repeats):
             ours, found = run_adhex(job, options.threads)
             theirs, gradients = zip(*(peer.gradient() for peer in peers), strict=True)
-            rows.append((ours, *theirs))
+            rows.append((ours["seconds"], *theirs))
             error = max(np.abs(found - other).max() for other in gradients) / np.abs(found).max()
             print(np.round(rows[-1], 2), f"gradients differ by {error:.1e}", flush=True)
             if not error < 1e-10:

@@ -53,7 +53,9 @@ std::vector<Callback> ComputePool::age(Duration elapsed) {
   std::vector<Callback> overdue;
   for (Thread& thread : threads_) {
     const std::lock_guard own(thread.mutex);
-    if (!thread.watch || (thread.watch->patience -= elapsed) > Duration()) continue;
+    if (!thread.watch) continue;
+    thread.watch->patience -= elapsed;
+    if (thread.watch->patience > Duration()) continue;
     Callback& callback = overdue.emplace_back();
     if (const Watch& watch = *thread.watch; watch.overdue) {
       callback = [call = watch.overdue, owner = watch.owner ? *watch.owner : nullptr] { call(); };
