@@ -1,9 +1,11 @@
 #include "model/kernel/elements.hpp"
 
 #include <algorithm>
+#include <functional>
 #include <limits>
 
 #include "model/cell_model.hpp"
+#include "model/kernel/planes.hpp"
 #include "model/kernel/rates.hpp"
 
 namespace adhex::model {
@@ -17,6 +19,8 @@ constexpr auto add_line = [](double* to, const double* from) {
     store(to + n * lane_count, load(to + n * lane_count) + load(from + n * lane_count));
   });
 };
+
+constexpr auto add_to_next = [](const double* from, double* next) { add_line(next, from); };
 
 constexpr auto add_successors = [](double* to, const double* next) {
   Lanes own = load(to);
@@ -154,24 +158,35 @@ void Elements::assemble_changes(const TissueValues& tissue, const TissueValues& 
   assemble_from(cell_tensor, changes);
 }
 
+void Elements::spread(std::span<const Line> lines, double* plane, const auto& add,
+                      const auto& next) const {
+  for (auto line = lines.rbegin(); line != lines.rend(); ++line) {
+    add_records(form_, add, record_of(plane, line->at.here),
+                record_of(plane, std::invoke(next, line->at)));
+  }
+}
+
 void Elements::fold(const Selection& selection, const TissueValues& tissue, double* sensitivities,
                     const TissueGradients& gradients) const {
   const bool only_sigmas = std::all_of(gradients.begin() + first_fibre, gradients.end(),
                                        [](const double* gradient) { return gradient == nullptr; });
   const auto pull_back =
       only_sigmas ? pull_back_cells<first_fibre> : pull_back_cells<tissue_parameters>;
-  // A plane is complete once the one below it has been spread, and is still in the cache then.
   const auto plane = [&](int x) { return record_of(sensitivities, rows_.start(x)); };
-  const auto [begin, end] = selection.planes();
-  for (int x = end; x >= begin; --x) {
-    if (x > begin) spread_to_corners(selection.list(x - 1).all(), plane(x - 1));
-    if (x == end) continue;
+  const Range planes = selection.planes();
+  const std::ptrdiff_t lines = selection.packed_size() / line_width;
+  // The transpose of sum_corners(). What goes to a line that is no neighbour is zero.
+  share_planes(planes, lines, [&](int x) { spread_in_plane(selection.list(x).all(), plane(x)); });
+  for (int x = planes.end - 1; x >= planes.begin; --x) {
+    spread(selection.list(x).all(), plane(x), add_to_next, &Corners::next_x);
+  }
+  share_planes(planes, lines, [&](int x) {
     pull_back(rows_, selection.tiles(), x, form_, sensitivities, reordered(tissue, order_),
               reordered(gradients, order_));
     for (const Line& line : selection.list(x).all()) {
       std::fill_n(record_of(plane(x), line.at.here), record_lines(form_) * line_width, 0);
     }
-  }
+  });
 }
 
 // In place: a sum reads only what follows it in memory.
@@ -188,19 +203,11 @@ void Elements::sum_corners(int x, double* coefficients) const {
   for (const Line& line : stored_[x]->all()) scale(line, plane, 1);
 }
 
-// The transpose of sum_corners(). What goes to a line that is no neighbour is zero.
-void Elements::spread_to_corners(std::span<const Line> lines, double* plane) const {
+void Elements::spread_in_plane(std::span<const Line> lines, double* plane) const {
   const double factor = 1 / thin_factor(rows_.cells().grid());
-  const auto add_to_next = [](const double* from, double* next) { add_line(next, from); };
-  const auto add_along = [&](const auto& add, const auto& next) {
-    for (auto line = lines.rbegin(); line != lines.rend(); ++line) {
-      add_records(form_, add, record_of(plane, line->at.here), record_of(plane, next(line->at)));
-    }
-  };
   for (const Line& line : lines) scale(line, plane, factor);
-  add_along(add_to_successors, [](const Corners& at) { return at.here + line_width; });
-  add_along(add_to_next, [](const Corners& at) { return at.next_y; });
-  add_along(add_to_next, [](const Corners& at) { return at.next_x; });
+  spread(lines, plane, add_to_successors, [](const Corners& at) { return at.here + line_width; });
+  spread(lines, plane, add_to_next, &Corners::next_y);
 }
 
 void Elements::scale(const Line& line, double* plane, double factor) const {

@@ -48,7 +48,8 @@ class Elements {
   }
   void assemble_from(const auto& cell_tensor, double* tensors) const;
   void sum_corners(int x, double* coefficients) const;
-  void spread_to_corners(std::span<const Line> lines, double* plane) const;
+  void spread(std::span<const Line> lines, double* plane, const auto& add, const auto& next) const;
+  void spread_in_plane(std::span<const Line> lines, double* plane) const;
   void scale(const Line& line, double* plane, double factor) const;
 
   const Rows& rows_;

@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "model/kernel/planes.hpp"
+
 namespace adhex::model {
 namespace {
 
@@ -44,8 +46,17 @@ void Selection::select(TileSet tiles) {
   const auto changed = [&](int x) {
     return x < rows_.planes() && !std::ranges::equal(before.layer(x), tiles_.layer(x));
   };
+  std::vector<int> fresh;
+  std::ptrdiff_t lines = 0;
   for (int x = 0; x < rows_.planes(); ++x) {
-    if (changed(x) || changed(x + 1)) lists_[x] = repeats(x) ? lists_[x - 1] : make_list(x);
+    if (repeats(x) || !(changed(x) || changed(x + 1))) continue;
+    fresh.push_back(x);
+    lines += lists_[x]->size();
+  }
+  share_planes({0, static_cast<int>(fresh.size())}, lines,
+               [&](int i) { lists_[fresh[i]] = make_list(fresh[i]); });
+  for (int x = 0; x < rows_.planes(); ++x) {
+    if (repeats(x)) lists_[x] = lists_[x - 1];
   }
   count_lines();
 }
