@@ -8,7 +8,6 @@ namespace {
 
 /// A mark is usually a few microseconds away, and waking a virtual core takes longer than that.
 constexpr std::chrono::microseconds longest_spin(500);
-constexpr int ended = std::numeric_limits<int>::max();
 
 thread_local Pipeline::Helpers* own_helpers = nullptr;
 thread_local Pipeline::Clock::duration own_borrowed{};
@@ -41,11 +40,11 @@ void Pipeline::finish() {
   }
 }
 
-int Pipeline::follow(int stage, int mark) {
-  if (stage == 0) return ended;
+void Pipeline::follow(int stage, int mark) {
+  if (stage == 0) return;
   Stage& ahead = stages_[stage - 1];
   const auto clear = [&] { return ahead.passed >= mark; };
-  if (clear()) return ahead.passed;
+  if (clear()) return;
   const auto start = Clock::now();
   while (!clear() && Clock::now() - start < longest_spin) std::this_thread::yield();
   if (!clear()) {
@@ -55,7 +54,6 @@ int Pipeline::follow(int stage, int mark) {
     ahead.awaited = false;
   }
   stages_[stage].waited += Clock::now() - start;
-  return ahead.passed;
 }
 
 void Pipeline::pass(int stage, int mark) {
@@ -83,7 +81,7 @@ void Pipeline::run_stage(int stage) {
   } catch (...) {
     stages_[stage].failure = std::current_exception();
   }
-  pass(stage, ended);
+  pass(stage, std::numeric_limits<int>::max());
   // The lock is held to the end, since the pipeline may be gone as soon as its last stage has
   // ended.
   const std::lock_guard lock(mutex_);

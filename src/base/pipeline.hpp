@@ -46,9 +46,8 @@ class Pipeline {
   /// threw.
   static void run(int stages, const Work& work);
 
-  /// Waits until the stage before `stage` has passed `mark`, or has ended. Returns the last
-  /// mark that it passed, which is the largest int once it has ended.
-  int follow(int stage, int mark);
+  /// Waits until the stage before `stage` has passed `mark`, or has ended.
+  void follow(int stage, int mark);
   /// A stage's marks are at least 0, and rise.
   void pass(int stage, int mark);
 

@@ -110,7 +110,6 @@ class AdvancedCells {
 template <class Model, class N, class Parameters>
 [[gnu::flatten]] Crossing* advance_slice(const Arrays& arrays, const Slice& slice,
                                          Crossing* crossings) {
-  fetch_at_once<false>(arrays, slice.tape, slice.next_edge);
   // The lines below the live ones only leave their carries.
   const Range low{slice.visited.begin, slice.live.begin};
   record_voltage(arrays, slice, low);

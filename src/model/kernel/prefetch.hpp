@@ -65,10 +65,5 @@ class Prefetcher {
   int wait_ = 1;
 };
 
-template <bool reverse>
-ADHEX_INLINE void fetch_at_once(const Arrays& arrays, const Tape& tape, const Lookahead& lines) {
-  for (Prefetcher next(lines); next.due();) next.fetch<reverse>(arrays, tape, arrays.form);
-}
-
 }  // namespace ADHEX_VECTORS_NAME
 }  // namespace adhex::model

@@ -122,7 +122,6 @@ ADHEX_INLINE void reverse_high_rim(const Arrays& arrays, const Slice& slice) {
 
 template <class Model, class Parameters>
 [[gnu::flatten]] void reverse_slice(const Arrays& arrays, const Slice& slice) {
-  fetch_at_once<true>(arrays, slice.tape, slice.next_edge);
   Progress<Lanes> progress{Prefetcher(slice.lookahead)};
   for_each_product<Lanes, true>(arrays, slice, {slice.visited.begin, slice.live.begin}, progress,
                                 [&](std::ptrdiff_t i, const Lanes* products) ADHEX_INLINE_LAMBDA {

@@ -46,7 +46,7 @@ struct Range {
   bool contains(int i) const { return static_cast<unsigned>(i - begin) < 0U + (end - begin); }
 };
 
-/// Some lines that the wavefront will reach soon, to be fetched meanwhile.
+/// A share of the plane that the wavefront will reach next, to be fetched from memory meanwhile.
 struct Lookahead {
   const Line* lines = nullptr;
   Range share;
@@ -89,7 +89,6 @@ struct Slice {
   void* x_carries;
   void* y_carries;  ///< For one full row.
   Lookahead lookahead;
-  Lookahead next_edge;  ///< The next slice's lowest row, if another thread has just worked on it.
 
   const double* forcing = nullptr;  ///< Null if all is zero.
   Tape tape;

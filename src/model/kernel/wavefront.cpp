@@ -93,9 +93,9 @@ Wavefront::Strip Wavefront::begin_strip(int number) const {
 void Wavefront::for_each(const std::function<void(Slice&)>& visit) const {
   if (strips() == 0) return;
   Pipeline::run(strips(), [&](Pipeline& pipeline, int number) {
-    Strip strip = begin_strip(number);
+    const Strip strip = begin_strip(number);
     for (int front = awake_.planes().begin; front < awake_.planes().end + stages() - 1; ++front) {
-      strip.trails = pipeline.follow(number, front) <= front + stages();
+      pipeline.follow(number, front);
       for (int n = 0; n < stages(); ++n) visit_slice(strip, front, n, visit);
       pipeline.pass(number, front);
     }
@@ -150,24 +150,10 @@ void Wavefront::visit_slice(const Strip& strip, int front, int n,
   }
   Slice slice = this->slice(strip, n, x, rows);
   slice.lookahead = lookahead(strip, slice, n);
-  if (strip.trails && x > 0 && n + 1 < stages()) {
-    const int y = strip.rows.begin - (n + 1);
-    slice.next_edge = lines_of(slice, x - 1, {y, y + 1});
-  }
   visit(slice);
   if (joined_at(rows.end)) std::copy_n(strip.y_carries, size, handed());
 }
 
-Lookahead Wavefront::lines_of(const Slice& slice, int x, Range rows) const {
-  const List& list = awake_.list(x);
-  const auto line = [&](int y) { return list.rows[std::clamp(y, 0, rows_.rows())]; };
-  return {.lines = list.lines.data(),
-          .share = {line(rows.begin), line(rows.end)},
-          .start = rows_.start(x),
-          .taped = awake_.packed_start(x) - awake_.packed_start(slice.x)};
-}
-
-// To fetch rows that another thread has still to write would stall that thread, and gain nothing.
 Lookahead Wavefront::lookahead(const Strip& strip, const Slice& slice, int n) const {
   int x = slice.x + n + 1;
   Range rows = strip.rows;
@@ -176,14 +162,17 @@ Lookahead Wavefront::lookahead(const Strip& strip, const Slice& slice, int n) co
     x = awake_.planes().begin;
     rows = {rows.end, cuts_[strip.number + 2]};
   }
-  const int skew = strip.trails ? 0 : stages() - 1;
-  Lookahead ahead = lines_of(slice, x, {rows.begin - skew, rows.end + 1});
-  const std::int64_t first = ahead.share.begin;
-  const std::int64_t count = ahead.share.size();
-  ahead.share = {static_cast<int>(first + count * n / stages()),
-                 static_cast<int>(first + count * (n + 1) / stages())};
-  ahead.pace = std::max(slice.live.size() / std::max(ahead.share.size(), 1), 1);
-  return ahead;
+  const List& list = awake_.list(x);
+  const auto line = [&](int y) { return list.rows[std::clamp(y, 0, rows_.rows())]; };
+  const std::int64_t first = line(rows.begin - (stages() - 1));
+  const std::int64_t count = line(rows.end + 1) - first;
+  const Range share{static_cast<int>(first + count * n / stages()),
+                    static_cast<int>(first + count * (n + 1) / stages())};
+  return {.lines = list.lines.data(),
+          .share = share,
+          .pace = std::max(slice.live.size() / std::max(share.size(), 1), 1),
+          .start = rows_.start(x),
+          .taped = awake_.packed_start(x) - awake_.packed_start(slice.x)};
 }
 
 }  // namespace adhex::model

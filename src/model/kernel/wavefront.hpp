@@ -44,7 +44,6 @@ class Wavefront {
     std::size_t places;
     double* x_carries;  ///< Stage after stage.
     double* y_carries;
-    bool trails = false;  ///< Whether the strip before it is only just ahead, on another thread.
   };
 
   int stages() const { return static_cast<int>(stages_.size()); }
@@ -58,7 +57,6 @@ class Wavefront {
   Slice slice(const Strip& strip, int n, int x, Range rows) const;
   void visit_slice(const Strip& strip, int front, int n,
                    const std::function<void(Slice&)>& visit) const;
-  Lookahead lines_of(const Slice& slice, int x, Range rows) const;
   Lookahead lookahead(const Strip& strip, const Slice& slice, int n) const;
 
   const Rows& rows_;
