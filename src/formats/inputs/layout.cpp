@@ -141,8 +141,8 @@ Index default_blocks(const Index& shape) {
                                            {{256, 256, 128}, 2048},
                                            {{128, 128, 128}, 1024},
                                            {{128, 128, 64}, 256},
-                                           {{128, 128, 128}, 64},
-                                           {{96, 96, 128}, 16},
+                                           {{128, 128, 128}, 96},
+                                           {{96, 96, 128}, 48},
                                            {{64, 64, 128}, 8},
                                            {{64, 64, 64}, 4},
                                            {{64, 32, 64}, 4},
@@ -182,7 +182,7 @@ int default_round_steps(const model::Problem& problem) {
   // Memory sets the pace of a cheap step, and a round of twice the steps halves that traffic.
   const bool cheap =
       equation_of(problem).scalar_cell() != nullptr && 2 * steps == band::period_steps;
-  if (cheap && padded_share(problem, 2 * steps) <= 1.45) steps *= 2;
+  if (cheap && padded_share(problem, 2 * steps) <= 1.3) steps *= 2;
   for (int axis = 0; axis < 3; ++axis) {
     if (grid.thin(axis) || (problem.block_counts[axis] == 1 && !grid.periodic[axis])) continue;
     // The ghosts of both sides together are no deeper than half the block.

@@ -6,6 +6,7 @@
 #include "base/hash.hpp"
 #include "formats/inputs/layout.hpp"
 #include "unit/formats/jobs.hpp"
+#include "model/larchmont.hpp"
 
 namespace adhex::formats::testing {
 namespace {
@@ -347,7 +348,7 @@ TEST(Prepare, SolidBlocksOfOneShapeMayStoreDifferentLines) {
 }
 
 TEST(Prepare, AWideStencilGetsLargeColumns) {
-  EXPECT_EQ(default_blocks({256, 256, 256}, 1), (Index{3, 3, 2}));
+  EXPECT_EQ(default_blocks({256, 256, 256}, 1), (Index{4, 4, 2}));
   EXPECT_EQ(default_blocks({256, 256, 256}, 4), (Index{4, 2, 1}));
   EXPECT_EQ(default_blocks({160, 160, 160}, 4), (Index{2, 1, 1}));
   EXPECT_EQ(default_blocks({40, 40, 4000}, 4), (Index{1, 1, 4}));
@@ -355,6 +356,15 @@ TEST(Prepare, AWideStencilGetsLargeColumns) {
   for (const Index shape : {Index{4096, 4096, 4096}, {65536, 65536, 16}, {65536, 65536, 1}}) {
     EXPECT_NO_THROW(check_partition({{shape}, default_blocks(shape, 4)}));
   }
+}
+
+TEST(Prepare, RoundsAreLongWhereGhostsAreFew) {
+  model::Problem problem = model::larchmont_problem(model::larchmont_shape, 4000, 1);
+  EXPECT_EQ(default_round_steps(problem), 4);
+  problem.block_counts = {4, 4, 2};
+  EXPECT_EQ(default_round_steps(problem), 8);
+  problem.model = "ten-tusscher";
+  EXPECT_EQ(default_round_steps(problem), 1);
 }
 
 TEST(Prepare, DefaultBlocksGrowWithTheGrid) {
