@@ -19,17 +19,19 @@ Crossing* append_crossings(Crossing* end, unsigned lanes, std::uint32_t place, c
   return end;
 }
 
-/// A whole line at once, so that it can bypass the cache.
-ADHEX_INLINE void record(double* taped, const double* line) {
-  unroll<line_parts>(
-      [&](int part) { bypass_cache(taped + part * lane_count, load(line + part * lane_count)); });
+/// A whole line at once, so that it can bypass the cache. A lane that sleeps may hold NaN.
+ADHEX_INLINE void record(double* taped, const double* line, unsigned lanes = 0xff) {
+  unroll<line_parts>([&](int part) {
+    const int first = part * lane_count;
+    bypass_cache(taped + first, only(part_of(lanes, part), load(line + first)));
+  });
 }
 
 ADHEX_INLINE void record_voltage(const Arrays& arrays, const Slice& slice, Range lines) {
   if (slice.tape.voltage == nullptr) return;
   for (std::ptrdiff_t i = lines.begin; i < lines.end; ++i) {
-    record(slice.tape.voltage + i * line_width,
-           arrays.state + slice.start + slice.lines[i].at.here);
+    record(slice.tape.voltage + i * line_width, arrays.state + slice.start + slice.lines[i].at.here,
+           slice.lines[i].cells);
   }
 }
 
@@ -46,7 +48,7 @@ class AdvancedCells {
     const std::ptrdiff_t at = slice_.start + line.at.here;
     const bool taped = slice_.tape.voltage != nullptr;
     fetch(i);
-    if (taped) record(slice_.tape.voltage + i * line_width, arrays_.state + at);
+    if (taped) record(slice_.tape.voltage + i * line_width, arrays_.state + at, line.cells);
     if (taped && !Parameters::rewinds) record_gates(i, at);
     const unsigned live = line.cells & slice_.live_lanes[line.z / line_width];
     for_each_part<Model>([&](int part) ADHEX_INLINE_LAMBDA {

@@ -54,7 +54,7 @@ void for_each_cell(const Rows& rows, const TileSet& tiles, int x, Form form, dou
                    const auto& visit) {
   rows.for_each_segment({{x, 0, 0}, {x + 1, rows.rows(), rows.width()}},
                         [&](const Segment& segment) {
-                          if (!tiles.contains(rows.local(segment.first))) return;
+                          if (!tiles.reaches(rows.local(segment.first))) return;
                           double* record = tensors + tensor_offset(form, segment.offset);
                           for (int i = 0; i < segment.count; ++i)
                             visit(segment.index + i, record + i);

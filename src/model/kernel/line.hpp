@@ -53,7 +53,7 @@ struct Line {
   std::uint32_t place;    ///< In the plane's full rectangle: y * Rows::width() + z.
   std::uint32_t z;        ///< Of its first lane.
   std::uint32_t rates;    ///< See Rates::distinct().
-  std::uint8_t cells;     ///< A bit for each lane that is simulated.
+  std::uint8_t cells;     ///< A bit for each lane that is simulated and awake.
   std::uint8_t elements;  ///< A bit for each lane that is the lowest corner of one that conducts.
 
   bool operator==(const Line&) const = default;

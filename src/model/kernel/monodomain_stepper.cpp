@@ -198,7 +198,7 @@ void MonodomainStepper::fold(Fields& padded_gradient) {
 /// Calls visit(accumulator) for each simulated cell in `tiles`.
 void MonodomainStepper::for_each_accumulator(const TileSet& tiles, const auto& visit) const {
   rows_.for_each_segment([&](const Segment& segment) {
-    if (!tiles.contains(rows_.local(segment.first))) return;
+    if (!tiles.reaches(rows_.local(segment.first))) return;
     for (std::size_t offset = segment.offset; offset < segment.offset + segment.count; ++offset) {
       double* record = arrays_.sensitivities + tensor_offset(arrays_.form, offset);
       for (int line = 0; line < record_lines(arrays_.form); ++line)

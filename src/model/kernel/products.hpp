@@ -88,8 +88,6 @@ struct NoSensitivities {
 template <class N, Form form, bool reverse>
 ADHEX_INLINE void multiply(const Arrays& arrays, const Slice& slice, Range range,
                            Progress<N>& progress, const auto& finish) {
-  // AVX-512 masks a result at no cost, and AVX2 a load.
-  constexpr bool masks_modes = reverse || line_parts == 1;
   const Line* const lines = slice.lines;
   const Source<N> field{reverse ? arrays.adjoint : arrays.state, arrays.tangent};
   const Source<N> tensors = Source<N>{arrays.coefficients, arrays.coefficient_changes}.shifted(
@@ -112,12 +110,10 @@ ADHEX_INLINE void multiply(const Arrays& arrays, const Slice& slice, Range range
     unroll<line_parts>([&](int part) ADHEX_INLINE_LAMBDA {
       const std::ptrdiff_t at = record + part * lane_count;
       const LaneMask conducts = part_of(lines[i].elements, part);
-      auto modes = reader.next(lines[i].at, lines[i + 1].at, part);
-      if (masks_modes) modes = only(conducts, modes);
+      auto modes = only(conducts, reader.next(lines[i].at, lines[i + 1].at, part));
       sums.add(i, part, at, modes);
-      const auto tensor = tensor_of<form, N>([&](int place) ADHEX_INLINE_LAMBDA {
-        return masks_modes ? held(tensors[at + place]) : only(conducts, tensors[at + place]);
-      });
+      const auto tensor = tensor_of<form, N>(
+          [&](int place) ADHEX_INLINE_LAMBDA { return held(tensors[at + place]); });
       products[part] = assembler.next(lines[i], part, fluxes(tensor, modes));
     });
     finish(i, products);

@@ -8,12 +8,21 @@ namespace {
 
 static_assert(line_width == band::tile_side);
 
+/// A line in two tiles costs a line more wherever a row's awake cells begin and end. A short row
+/// of tissue is mostly awake as a whole, and there it saves a line of ghosts.
 Index lowest_corner(const Cells& cells, int z_axis) {
-  Index corner = cells.padded().lo;
+  constexpr int short_row = 12 * line_width;
+  const Box& padded = cells.padded();
+  Index corner = padded.lo;
   const bool may_sleep = !cells.grid().periodic[z_axis] &&
                          cells.owned().lo[z_axis] % band::tile_side == 0 &&
                          band::period_steps % cells.depth() == 0;
-  if (may_sleep) corner[z_axis] -= corner[z_axis] % line_width;
+  if (!may_sleep) return corner;
+  const int shift = corner[z_axis] % line_width;
+  const int length = padded.extent(z_axis);
+  const bool saves = (length - 1) / line_width < (shift + length - 1) / line_width;
+  if (saves && length <= short_row && cells.padded_count() == padded.size()) return corner;
+  corner[z_axis] -= shift;
   return corner;
 }
 

@@ -3,7 +3,7 @@
 // A row is one x and one y, and is cut into lines. Only the lines that hold a simulated cell are
 // stored, in C order, so empty space costs neither memory nor time. "Local" coordinates are along
 // the kernel's axes. They start at the padded box's lowest corner, or along z at the tile that
-// holds it if the block may have a mask: then no line lies in two tiles.
+// holds it, whichever leaves fewer lines to compute under a mask.
 #pragma once
 
 #include <algorithm>

@@ -7,20 +7,17 @@
 namespace adhex::model {
 namespace {
 
-constexpr std::uint32_t left_out = UINT32_MAX;
-constexpr unsigned last_lane = 1U << (line_width - 1);
-
-/// Appends a stored line. `taped` has the place of each stored line of its plane and the next.
-void append(Line line, const std::uint32_t* taped, List& list) {
-  const std::uint32_t here = taped[line.at.here / line_width];
+/// Appends a stored line. `places` has each stored line of its plane and the next.
+void append(Line line, const Selection::Place* places, List& list) {
+  const Selection::Place& here = places[line.at.here / line_width];
   const auto link = [&](std::uint32_t& at) {
-    const std::uint32_t* other = taped + at / line_width;
-    if (other[1] == left_out) line.elements &= ~last_lane;
-    if (*other != left_out) return *other;
-    line.elements = 0;
+    const Selection::Place* other = places + at / line_width;
+    line.elements &= other->lanes & (other->lanes | other[1].lanes << line_width) >> 1;
+    if (other->lanes != 0) return other->taped;
     at = line.at.here;
-    return here;
+    return here.taped;
   };
+  line.cells &= here.lanes;
   list.taped.push_back(
       {link(line.at.here), link(line.at.next_x), link(line.at.next_y), link(line.at.next_xy)});
   list.lines.push_back(line);
@@ -67,15 +64,15 @@ bool Selection::repeats(int x) const {
          stored_[x] == stored_[x + 1] && tiles_.layer_of(x - 1) == tiles_.layer_of(x + 1);
 }
 
-void Selection::number_lines(int x, std::uint32_t& count, std::vector<std::uint32_t>& taped) const {
-  std::size_t i = taped.size();
-  taped.resize(i + stored_[x]->size());
+void Selection::number_lines(int x, std::uint32_t& count, std::vector<Place>& places) const {
+  std::size_t i = places.size();
+  places.resize(i + stored_[x]->size());
   for (int y = 0; y < rows_.rows(); ++y) {
     const std::uint8_t* chosen = tiles_.row(x, y);
     for (const unsigned z : rows_.row(x, y)) {
-      const std::uint32_t in = chosen[z / line_width];
-      taped[i++] = in != 0 ? count * line_width : left_out;
-      count += in;
+      const unsigned lanes = tiles_.lanes(chosen, z);
+      places[i++] = {count * line_width, lanes};
+      count += lanes != 0 ? 1 : 0;
     }
   }
 }
@@ -89,18 +86,18 @@ std::shared_ptr<const List> Selection::make_list(int x) const {
   const auto list = std::make_shared<List>();
   list->rows.resize(rows_.rows());
   if (has(x, 1)) {
-    std::vector<std::uint32_t> taped;
+    std::vector<Place> places;
     std::uint32_t count = 0;
-    number_lines(x, count, taped);
+    number_lines(x, count, places);
     list->lines.reserve(count + lines_ahead);
     list->taped.reserve(count + lines_ahead);
-    if (next != x) number_lines(next, count, taped);
-    taped.push_back(left_out);
+    if (next != x) number_lines(next, count, places);
+    places.emplace_back();
     const List& all = *stored_[x];
     for (int y = 0; y < rows_.rows(); ++y) {
       list->rows[y] = static_cast<int>(list->lines.size());
       for (int i = all.rows[y]; i < all.rows[y + 1]; ++i) {
-        if (taped[i] != left_out) append(all.lines[i], taped.data(), *list);
+        if (places[i].lanes != 0) append(all.lines[i], places.data(), *list);
       }
     }
   }

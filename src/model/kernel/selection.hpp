@@ -1,5 +1,5 @@
 // The lists of the lines in a set of tiles. An element conducts only if all its corners are in the
-// set, and no entry leads to a line outside it.
+// set. A line is listed if any of its lanes is, and no entry leads to one that is not.
 #pragma once
 
 #include "model/kernel/links.hpp"
@@ -10,6 +10,12 @@ namespace adhex::model {
 
 class Selection {
  public:
+  /// Of a stored line.
+  struct Place {
+    std::uint32_t taped;
+    unsigned lanes;  ///< A bit for each that is in the set.
+  };
+
   /// With all lines. Both must outlive it.
   Selection(const Rows& rows, const Lists& stored);
 
@@ -32,7 +38,7 @@ class Selection {
  private:
   bool repeats(int x) const;
   std::shared_ptr<const List> make_list(int x) const;
-  void number_lines(int x, std::uint32_t& count, std::vector<std::uint32_t>& taped) const;
+  void number_lines(int x, std::uint32_t& count, std::vector<Place>& places) const;
   void count_lines();
 
   const Rows& rows_;

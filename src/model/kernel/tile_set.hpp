@@ -20,11 +20,17 @@ class TileSet {
   std::span<const std::uint8_t> layer(int x) const {
     return {row(x, -shift_[1]), static_cast<std::size_t>(tiles_.extent(1)) * tiles_.extent(2)};
   }
-  /// For each line of a full row, whether it is in the set.
+  /// For each tile of a full row, whether it is in the set.
   const std::uint8_t* row(int x, int y) const {
     return &flags_[tiles_.index({layer_of(x), (y + shift_[1]) / band::tile_side, 0})];
   }
-  bool contains(Index local) const { return row(local[0], local[1])[local[2] / line_width] != 0; }
+  /// A bit for each lane that is in the set, of the row's line that holds z.
+  unsigned lanes(const std::uint8_t* row, unsigned z) const {
+    const std::uint8_t* tile = row + z / line_width;
+    return tile[0] * low_lanes_ | tile[shift_[2] != 0 ? 1 : 0] * (0xff ^ low_lanes_);
+  }
+  /// Whether any lane of the cell's line is.
+  bool reaches(Index local) const { return lanes(row(local[0], local[1]), local[2]) != 0; }
 
   /// One for each tile, 0 or 1.
   std::span<std::uint8_t> flags() { return flags_; }
@@ -33,7 +39,8 @@ class TileSet {
   void add(const TileSet& other);
 
  private:
-  Index shift_;  ///< From a tile's lowest corner to the local origin.
+  Index shift_;         ///< From a tile's lowest corner to the local origin.
+  unsigned low_lanes_;  ///< Those of a line that lie in its first tile.
   Box tiles_;
   std::vector<std::uint8_t> flags_;
 };

@@ -5,8 +5,8 @@
 
 #include "base/hash.hpp"
 #include "formats/inputs/layout.hpp"
-#include "unit/formats/jobs.hpp"
 #include "model/larchmont.hpp"
+#include "unit/formats/jobs.hpp"
 
 namespace adhex::formats::testing {
 namespace {

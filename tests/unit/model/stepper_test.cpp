@@ -319,6 +319,29 @@ TEST(Strips, GiveTheSameBitsOnThreadsOfTheirOwn) {
   }
 }
 
+TEST(Lines, MayLieInTwoTilesOfWhichOneSleeps) {
+  const Grid grid{{17, 10, 48}, {0.2, 0.25, 0.3}};
+  for (std::uint64_t seed = 0; seed < 6; ++seed) {
+    SCOPED_TRACE(seed);
+    TissueCase given(seed, "mitchell-schaeffer", {grid, {2, 1, 3}});
+    given.tissue = [](Index /*any*/) { return true; };
+    given.problem.round_steps = 1 << seed % 3;
+    given.scatter_lives();
+    const Cells middle(grid, given.problem.partition().box(1), given.problem.round_steps, {});
+    ASSERT_EQ(Rows(middle).per_row(), 3);
+    const CapVectors cap(seed < 3 ? "avx2" : "avx512");
+    Bits bits;
+    Bits plain;
+    append(bits, SteppedBlocks(given).forward(false));
+    append(plain, plain_crossings(given));
+    EXPECT_EQ(bits, plain);
+    EXPECT_GT(expect_transposes(given), 0);
+    SteppedBlocks blocks(given);
+    const Bits first = gradient_bits(blocks);
+    EXPECT_EQ(gradient_bits(blocks, true), first);
+  }
+}
+
 TEST(Accumulators, LeaveOutTilesThatHaveNotBeenAwake) {
   TissueCase given(0, "mitchell-schaeffer", {{{32, 32, 32}}, {1, 1, 1}});
   given.problem.round_steps = 8;
