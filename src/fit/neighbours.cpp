@@ -81,7 +81,8 @@ class Lattice {
     Neighbours found{};
     std::size_t count = 0;
     for (const auto& step : steps_) {
-      if ((found[count] = here[step.second]) != none && ++count == neighbour_count) return found;
+      found[count] = here[step.second];
+      if (found[count] != none && ++count == neighbour_count) return found;
     }
     return std::nullopt;
   }

@@ -5,6 +5,7 @@
 #include <map>
 
 #include "control/local_services.hpp"
+#include "control/node_settings.hpp"
 #include "leader/attendance.hpp"
 #include "leader/epochs.hpp"
 #include "leader/named_inputs.hpp"

@@ -48,8 +48,7 @@ class Leader::Parts {
         stragglers_(host_, members_, job_table_.live()),
         named_inputs_(host_, context.records, recorder, job_table_),
         lost_results_(host_, context.records, context.services, job_table_),
-        status_builder_(host_, context.settings, context.records, members_, detector_, job_table_,
-                        lost_results_),
+        status_builder_(host_, context.records, members_, detector_, job_table_, lost_results_),
         calls_({host_, context.settings, context.records, recorder, publisher_, context.services,
                 context.tree.state(), members_, job_table_, epochs_, named_inputs_, status_builder_,
                 lost_results_}) {}

@@ -43,11 +43,10 @@ std::string note_on(const MemberEntry& node, Duration now) {
 
 }  // namespace
 
-StatusBuilder::StatusBuilder(Host& host, const NodeSettings& settings, const Records& records,
-                             const MemberTable& members, const FailureDetector& detector,
-                             const JobTable& job_table, const LostResults& lost_results)
+StatusBuilder::StatusBuilder(Host& host, const Records& records, const MemberTable& members,
+                             const FailureDetector& detector, const JobTable& job_table,
+                             const LostResults& lost_results)
     : host_(host),
-      settings_(settings),
       records_(records),
       members_(members),
       detector_(detector),

@@ -1,7 +1,6 @@
 // What the leader knows, put into the replies of Service::jobs.
 #pragma once
 
-#include "control/node_settings.hpp"
 #include "leader/lost_results.hpp"
 #include "membership/failure_detector.hpp"
 #include "placement/fair_share.hpp"
@@ -10,9 +9,9 @@ namespace adhex::control {
 
 class StatusBuilder {
  public:
-  StatusBuilder(Host& host, const NodeSettings& settings, const Records& records,
-                const MemberTable& members, const FailureDetector& detector,
-                const JobTable& job_table, const LostResults& lost_results);
+  StatusBuilder(Host& host, const Records& records, const MemberTable& members,
+                const FailureDetector& detector, const JobTable& job_table,
+                const LostResults& lost_results);
 
   /// The job's line, without its loss until it is released.
   JobSummary summary(const JobRecord& record) const;
@@ -32,7 +31,6 @@ class StatusBuilder {
   std::vector<std::string> warnings() const;
 
   Host& host_;
-  const NodeSettings& settings_;
   const Records& records_;
   const MemberTable& members_;
   const FailureDetector& detector_;
