@@ -1,6 +1,7 @@
 #include "client/estimate.hpp"
 
 #include <algorithm>
+#include <cmath>
 #include <limits>
 
 #include "base/error.hpp"
@@ -11,12 +12,22 @@
 namespace adhex::client {
 namespace {
 
+/// To load a cell, to make its coefficients and its loss, and to hand over its results.
+double seconds_per_cell(const Job& job) {
+  const double passes = job.kind == JobKind::forward ? 1 : 3;
+  return 1.5e-7 * passes * static_cast<double>(job.problem.beats.size());
+}
+
+/// Nodes code ghosts and wait for each other, the more the more there are.
+double cost_of_spreading(std::size_t nodes) { return 1 + std::log2(nodes) / 4; }
+
 double ample_core_seconds(const Job& job) {
   const std::vector<model::BlockInfo>& blocks = job.problem.blocks;
   const Awake awake = guess_awake(job);
   double seconds = 0;
   for (std::size_t block = 0; block < blocks.size(); ++block) {
-    seconds += estimated_seconds(job, blocks[block]) * awake.mean(block, blocks.size());
+    seconds += estimated_seconds(job, blocks[block]) * awake.mean(block, blocks.size()) +
+               seconds_per_cell(job) * static_cast<double>(blocks[block].cells);
   }
   return seconds;
 }
@@ -50,7 +61,8 @@ Estimate estimate(const Job& job) {
   }
   total.core_seconds = ample_core_seconds(job);
   if (const auto& limit = job.resources.memory_per_node) {
-    total.core_seconds *= slowdown_on(job, 1, {.threads = 1, .memory = *limit});
+    total.core_seconds *= slowdown_on(
+        job, 1, {.threads = static_cast<int>(job.problem.blocks.size()), .memory = *limit});
   }
   return total;
 }
@@ -88,7 +100,9 @@ double estimated_wall_seconds(const Job& job, const std::vector<Capacity>& nodes
   if (nodes.empty()) return seconds;
   std::vector<Capacity> by_memory = nodes;
   std::ranges::sort(by_memory, {}, &Capacity::memory);
-  return seconds * slowdown_on(job, nodes.size(), by_memory[nodes.size() / 2]);
+  const Capacity& median = by_memory[nodes.size() / 2];
+  const auto used = std::min(nodes.size(), teams * job.problem.blocks.size());
+  return seconds * cost_of_spreading(used) * slowdown_on(job, nodes.size(), median);
 }
 
 }  // namespace adhex::client

@@ -18,7 +18,8 @@ struct Estimate {
   double core_seconds = 0;  ///< For one evaluation.
 };
 
-/// Its seconds are for one node, if memory_per_node lets it run on one, and otherwise for enough.
+/// Its seconds are for one node with a thread for each block, if memory_per_node lets it run on
+/// one, and otherwise for enough.
 Estimate estimate(const Job& job);
 
 /// Throws a bad-input Failure if the job can't fit on these nodes. Without any, it asks only

@@ -5,19 +5,60 @@
 #include <numeric>
 #include <span>
 
+#include "band/tiles.hpp"
+#include "model/band/lone_cell.hpp"
+#include "model/band/premises.hpp"
 #include "model/larchmont.hpp"
 
 namespace adhex {
 namespace {
 
-/// ms for which a tile is awake before the front comes, and after.
-constexpr double lead = 30;
-constexpr double lag = 18;
-
 constexpr std::size_t phases_per_beat = 16;
 constexpr std::size_t most_phases = 64;
 constexpr std::size_t most_shares = 1 << 17;
 constexpr double most_rays = 4e6;
+
+/// For how many ms a tile is awake before the front comes, and after. The constants are those of
+/// the default model on tiles of 1 mm, and are scaled as the band's rule scales them.
+class Margins {
+ public:
+  Margins(const Job& job, const Point& speed)
+      : problem_(job.problem), band_(model::band_of(problem_)) {
+    constexpr double usual_foot = 1.1;
+    const double foot = job.provenance.appraisal.front_foot;
+    const double wider = foot > 0 ? foot / usual_foot : 1;
+    const double tile = band::tile_side * std::ranges::max(problem_.grid.spacing);
+    const double across_tile = std::max(tile - 1, 0.0) / std::ranges::min(speed);
+    lead_ = 30 * wider + across_tile;
+    lag_ = 18 * std::sqrt(wider);
+    slack_ = across_tile;
+    if (band_ && band_->peak) plateau_ = model::plateau_damping(problem_, *band_->peak);
+  }
+
+  double lead() const { return lead_; }
+
+  /// A plateau damps less as it ages. If it ends within the run, the tile never freezes.
+  double lag(double arrival) const {
+    if (!band_) return lag_;
+    if (band_->least_speed) return std::max(lag_, band_->wait) + slack_;
+    const double period = band::period_steps * problem_.dt;
+    const double age = std::max(problem_.steps * problem_.dt - arrival, 0.0) / period;
+    if (age >= static_cast<double>(plateau_.size())) return INFINITY;
+    const double damping = plateau_[static_cast<std::size_t>(age)];
+    if (damping <= 0) return INFINITY;
+    constexpr double usual_age = 50;
+    const auto usual = std::min(static_cast<std::size_t>(usual_age / period), plateau_.size() - 1);
+    return lag_ * std::sqrt(std::max(plateau_[usual] / damping, 1.0)) + slack_;
+  }
+
+ private:
+  const model::Problem& problem_;
+  std::optional<model::CellBand> band_;
+  Values plateau_;
+  double lead_;
+  double lag_;
+  double slack_;
+};
 
 /// A front from a point is slow while it is still curved. The delay is that of the built-in tissue.
 double arrival(const model::Stimulus& stimulus, double dt, const Point& speed, const Point& at) {
@@ -36,7 +77,8 @@ double arrival(const model::Stimulus& stimulus, double dt, const Point& speed, c
 
 /// The share of `box` that is awake in each phase, from `side` cubed samples.
 std::vector<double> shares_of(const model::Problem& problem, const model::Beat& beat,
-                              const Point& speed, const Box& box, int side, int phases) {
+                              const Point& speed, const Margins& margins, const Box& box, int side,
+                              int phases) {
   const double length = problem.steps * problem.dt / phases;
   std::vector<double> shares(phases);
   Box{{}, {side, side, side}}.for_each([&](Index cell) {
@@ -47,9 +89,11 @@ std::vector<double> shares_of(const model::Problem& problem, const model::Beat& 
     for (const model::Stimulus& stimulus : beat.stimuli) {
       time = std::min(time, arrival(stimulus, problem.dt, speed, problem.grid.position(cell)));
     }
+    const double wakes = time - margins.lead();
+    const double freezes = time + margins.lag(time);
     for (int phase = 0; phase < phases; ++phase) {
       const double overlap =
-          std::min(time + lag, (phase + 1) * length) - std::max(time - lead, phase * length);
+          std::min(freezes, (phase + 1) * length) - std::max(wakes, phase * length);
       if (overlap > 0) shares[phase] += std::min(overlap / length, 1.0) / (side * side * side);
     }
   });
@@ -86,11 +130,12 @@ Awake guess_awake(const Job& job) {
   const int phases = phases_of(problem);
   const int side = std::min(static_cast<int>(std::cbrt(most_rays / rays)), 4);
   if (phases == 0 || side == 0) return {};
+  const Margins margins(job, speed);
   Awake awake{phases};
   for (const model::BlockInfo& block : problem.blocks) {
     const Box box = problem.partition().box(block.id);
     for (const model::Beat& beat : problem.beats) {
-      for (const double share : shares_of(problem, beat, speed, box, side, phases)) {
+      for (const double share : shares_of(problem, beat, speed, margins, box, side, phases)) {
         awake.shares.push_back(static_cast<std::uint8_t>(std::lround(255 * share)));
       }
     }

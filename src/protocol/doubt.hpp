@@ -48,7 +48,8 @@ struct Appraisal {
   std::vector<std::uint64_t> paced_cells;  ///< For each beat.
   /// mm/ms along each axis, in typical tissue; 0 if that is not known.
   std::array<double, 3> front_speed{};
-  ADHEX_FIELDS(speed_error, paced_cells, front_speed)
+  double front_foot = 0;  ///< ms in which the voltage ahead of a front grows e times: D / c^2.
+  ADHEX_FIELDS(speed_error, paced_cells, front_speed, front_foot)
 };
 
 }  // namespace adhex

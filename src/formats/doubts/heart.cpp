@@ -151,6 +151,7 @@ Appraisal appraise_heart(const JobFile& file, const Job& job, const std::list<Be
   if (tissue.conducts()) {
     appraisal.speed_error = tissue.speed_error();
     appraisal.front_speed = tissue.axis_speeds();
+    appraisal.front_foot = tissue.upstroke();
   }
   for (const BeatCutter& beat : beats) {
     const std::size_t stimuli = file.beats[appraisal.paced_cells.size()].stimuli.size();

@@ -10,13 +10,16 @@
 namespace adhex::control {
 namespace {
 
+constexpr double spacing = 0.125;
+
 /// A front that starts in the first cell, and takes `ms` to cross a block along each axis.
 Job with_front(Job job, double ms) {
   job.problem.sleeps = true;
-  job.problem.grid.spacing = {1, 1, 1};
-  job.problem.beats[0].stimuli = {{.radius = 1}};
+  job.problem.grid.spacing = {spacing, spacing, spacing};
+  job.problem.beats[0].stimuli = {{.radius = spacing}};
   for (int axis = 0; axis < 3; ++axis) {
-    job.provenance.appraisal.front_speed[axis] = job.problem.partition().box(0).extent(axis) / ms;
+    job.provenance.appraisal.front_speed[axis] =
+        spacing * job.problem.partition().box(0).extent(axis) / ms;
   }
   return job;
 }
@@ -27,7 +30,7 @@ Plan first_plan(const Demand& demand, const std::vector<Candidate>& nodes) {
 
 TEST(Awake, FollowsTheFrontAndIsUnknownForARegion) {
   Job job = with_front(job_of({8, 1, 1}, {256, 8, 8}, 8000), 1);
-  job.provenance.appraisal.front_speed = {256 / 40.0, 100, 100};
+  job.provenance.appraisal.front_speed = {spacing * 256 / 40, 100, 100};
   const Awake awake = guess_awake(job);
   ASSERT_EQ(awake.phases, 16);  // Of 10 ms. The front crosses block 2 from 88 to 128 ms.
   const auto share = [&](int block, int phase) { return awake.shares.at(16 * block + phase); };
