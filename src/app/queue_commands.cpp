@@ -6,6 +6,7 @@
 #include "app/waiting.hpp"
 #include "formats/job/record.hpp"
 #include "formats/result/stored_inputs.hpp"
+#include "os/tuning.hpp"
 
 namespace adhex::app {
 namespace {
@@ -42,6 +43,7 @@ struct ResultsOptions : ClientOptions {
 };
 
 void submit(const SubmitOptions& options) {
+  os::keep_freed_memory();
   formats::JobFile file = formats::read_job_file(options.job);
   client::Client client = connect(options);
   const client::Submission submission = client.prepare(std::move(file));
@@ -55,6 +57,7 @@ void rerun(const RerunOptions& options) {
 }
 
 void result(const ResultOptions& options) {
+  os::keep_freed_memory();
   options.output.check();
   client::Client client = connect(options);
   if (!options.preview) watch(client, options.id);

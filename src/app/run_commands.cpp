@@ -9,6 +9,7 @@
 #include "client/estimate.hpp"
 #include "formats/doubts/outcome.hpp"
 #include "os/caller.hpp"
+#include "os/tuning.hpp"
 
 namespace adhex::app {
 namespace {
@@ -77,6 +78,7 @@ Table size_rows(const formats::Prepared& prepared) {
 }
 
 void check(const JobOptions& options) {
+  os::keep_freed_memory();
   formats::JobFile file = formats::read_job_file(options.job);
   const std::vector<Capacity> nodes = options.capacities();
   // With no machines named, the job may be meant for larger ones than this.

@@ -52,7 +52,7 @@ void Submission::supply(std::set<Hash> wanted, const Take& take) const {
   }
   if (!file_) fail("the cluster asks for inputs, but the job has none");
   std::mutex mutex;
-  formats::prepare(*file_, [&](const formats::InputPiece& piece) {
+  formats::cut_again(*file_, job(), [&](const formats::InputPiece& piece) {
     std::unique_lock lock(mutex);
     if (wanted.erase(piece.content) == 0) return;
     lock.unlock();

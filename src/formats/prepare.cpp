@@ -49,6 +49,19 @@ class Preparation {
     }
   }
 
+  /// Only the pieces, without the stability limit and the doubts, which are most of the work.
+  void cut_again(const model::Problem& settled) {
+    examines_ = false;
+    lay_out(false);
+    open_fields();
+    recall_blocks({});
+    cut();
+    job_.problem.dt = settled.dt;
+    job_.problem.steps = settled.steps;
+    Notes known;
+    cut_traces(known);
+  }
+
  private:
   bool is_heart_tissue() const { return file_.parameters.contains("sigma_l"); }
 
@@ -85,7 +98,7 @@ class Preparation {
       beats_.emplace_back(file_, beat, shelf_, job_.problem, mask_, threads_);
     }
     job_.problem.dense = file_.time.dense && !is_heart_tissue();
-    if (!is_heart_tissue()) stencil_.emplace(file_, shelf_, job_.problem);
+    if (!is_heart_tissue() && examines_) stencil_.emplace(file_, shelf_, job_.problem);
   }
 
   void recall_blocks(const Vet& vet) {
@@ -123,6 +136,7 @@ class Preparation {
 
   void cut_and_survey(const Block& block) {
     const Fields padded = parameters_->cut(block);
+    if (examines_) parameters_->find_stable_steps(block.cells, padded);
     std::map<std::string, Bytes> pieces;
     const auto keep = [&](const std::string& name, Bytes piece) {
       block.emit(name, pieces[name] = std::move(piece));
@@ -139,7 +153,8 @@ class Preparation {
       job_.fit.regions =
           regions.emplace(Field(*file_.fit.regions, shelf_, job_.problem.grid), blocks).count();
     }
-    if (is_heart_tissue()) heart_.emplace(file_, job_.problem, beats_, mask_, threads_);
+    if (is_heart_tissue() && examines_)
+      heart_.emplace(file_, job_.problem, beats_, mask_, threads_);
     for_each_block([&](const Block& block) {
       cut_and_survey(block);
       if (regions) regions->cut(block);
@@ -188,6 +203,7 @@ class Preparation {
   const JobFile& file_;
   const PieceSink& sink_;
   int threads_;
+  bool examines_ = true;
   ArrayShelf shelf_;
   Job job_;
   std::mutex mutex_;  ///< Guards job_.inputs.
@@ -208,6 +224,10 @@ Prepared prepare(const JobFile& file, const PieceSink& sink, int threads, const 
   Prepared prepared = Preparation(file, sink, threads).run(false, vet);
   validate(prepared.job);
   return prepared;
+}
+
+void cut_again(const JobFile& file, const Job& prepared, const PieceSink& sink) {
+  Preparation(file, sink, 0).cut_again(prepared.problem);
 }
 
 PreparedWhole prepare_whole(const JobFile& file) {

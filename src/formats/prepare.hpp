@@ -41,6 +41,9 @@ struct Prepared {
 /// null. With 0 `threads`, it uses the machine's cores. Equal inputs give equal pieces.
 Prepared prepare(const JobFile& file, const PieceSink& sink, int threads = 0, const Vet& vet = {});
 
+/// The pieces of a job that prepare() made of `file`, for less work.
+void cut_again(const JobFile& file, const Job& prepared, const PieceSink& sink);
+
 struct PreparedWhole : Prepared {
   std::map<std::string, Bytes> pieces;
 };

@@ -1,6 +1,7 @@
 #include "grid/cells.hpp"
 
 #include <algorithm>
+#include <functional>
 
 namespace adhex {
 namespace {
@@ -39,17 +40,25 @@ Cells::Cells(const Grid& grid, const Box& owned, int depth, const Bytes& mask)
                                            static_cast<std::size_t>(step[2])};
   // Both tests separate by axis. What runs over the frame's edge reaches no padded cell.
   Flags active = tissue_in(frame, mask_box(grid, owned, depth), mask);
+  Flags before;
   for (const std::size_t stride : strides) {
-    for (std::size_t i = 0; i + stride < active.size(); ++i) active[i] &= active[i + stride];
+    before = active;
+    std::transform(before.begin() + stride, before.end(), before.begin(), active.begin(),
+                   std::bit_and());
   }
   Flags corners = active;
   for (const std::size_t stride : strides) {
-    for (std::size_t i = corners.size(); i-- > stride;) corners[i] += corners[i - stride];
+    before = corners;
+    std::transform(before.begin() + stride, before.end(), before.begin(), corners.begin() + stride,
+                   std::plus());
   }
-  flags_.reserve(padded_.size());
-  padded_.for_each([&](Index cell) {
-    const std::size_t i = frame.index(cell);
-    flags_.push_back(corners[i] | (active[i] * active_bit));
+  flags_.resize(padded_.size());
+  Box{padded_.lo, {padded_.hi[0], padded_.hi[1], padded_.lo[2] + 1}}.for_each([&](Index first) {
+    const auto row = corners.begin() + frame.index(first);
+    std::transform(
+        row, row + padded_.extent(2), active.begin() + frame.index(first),
+        flags_.begin() + padded_.index(first),
+        [](std::uint8_t count, std::uint8_t is_active) { return count | is_active * active_bit; });
   });
   owned_rows_ = find_rows(owned_);
   padded_rows_ = find_rows(padded_);

@@ -8,11 +8,15 @@
 
 namespace adhex::os {
 
-void tune_process_for_node() {
+void keep_freed_memory() {
   // One heap that only release_spare_memory() shrinks: see base/pages.hpp.
   ::mallopt(M_ARENA_MAX, 1);
   ::mallopt(M_MMAP_MAX, 0);
   ::mallopt(M_TRIM_THRESHOLD, -1);
+}
+
+void tune_process_for_node() {
+  keep_freed_memory();
 
   rlimit descriptors{};
   if (::getrlimit(RLIMIT_NOFILE, &descriptors) == 0) {

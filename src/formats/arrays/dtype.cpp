@@ -35,6 +35,10 @@ struct Half {
 template <class Stored, bool swap>
 void read_as(const char* data, std::int64_t stride, std::int64_t count, double* out,
              std::int64_t out_stride) {
+  if (std::is_same_v<Stored, double> && !swap && stride == sizeof(double) && out_stride == 1) {
+    std::memcpy(out, data, count * sizeof(double));
+    return;
+  }
   for (std::int64_t i = 0; i < count; ++i) {
     std::array<char, sizeof(Stored)> bytes;
     std::memcpy(bytes.data(), data + i * stride, bytes.size());

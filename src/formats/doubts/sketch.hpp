@@ -36,6 +36,7 @@ class Sketch {
   std::vector<Item> items() const {
     Sketch copy = *this;
     copy.trim();
+    std::ranges::sort(copy.kept_, {}, &Entry::first);
     std::vector<Item> items;
     for (Entry& entry : copy.kept_) items.push_back(std::move(entry.second));
     return items;
@@ -45,8 +46,8 @@ class Sketch {
   using Entry = std::pair<std::uint64_t, Item>;
 
   void trim() {
-    std::ranges::sort(kept_, {}, &Entry::first);
     if (kept_.size() <= size) return;
+    std::ranges::nth_element(kept_, kept_.begin() + size - 1, {}, &Entry::first);
     kept_.resize(size);
     cutoff_ = kept_.back().first;
   }

@@ -171,7 +171,6 @@ Fields ParameterCutter::cut(const Block& block) {
     block.emit(fit::continued_name,
                Bytes::adopt(block.cells.unpad(read_scalar(*continued_, block.cells))));
   }
-  find_stable_steps(block.cells, padded);
   return padded;
 }
 

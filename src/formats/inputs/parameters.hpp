@@ -20,6 +20,8 @@ class ParameterCutter {
 
   /// Returns the parameters that are fields, padded. A fit's are its first guess.
   Fields cut(const Block& block);
+  /// For each block, with what cut() gave.
+  void find_stable_steps(const Cells& cells, const Fields& guess);
 
   // These know the blocks that have been cut.
   double stable_step() const { return least_stable_step(0, 0); }
@@ -50,7 +52,6 @@ class ParameterCutter {
   void borrow_at_walls(Source& source, const Cells& cells, Values& values) const;
   Values read_scalar(Source& source, const Cells& cells) const;
   void cut_fibres(Source& source, const Block& block, Fields& padded) const;
-  void find_stable_steps(const Cells& cells, const Fields& guess);
   Fields at_corner(unsigned corner, Fields guess) const;
   double least_stable_step(unsigned bits, unsigned values) const;
 

@@ -55,6 +55,32 @@ TEST_F(SubmissionTest, SuppliesEachWantedPieceOnceHoweverManyWereKept) {
   }
 }
 
+TEST_F(SubmissionTest, CutsAFitWithAMaskAndTracesAgain) {
+  const std::vector<double> voltage{0, 0.2, 0.9, 1, 0.9};
+  const auto field = formats::make_array({.data = sigma.data(), .shape = {16, 4, 4}});
+  const auto traces = formats::make_array({.data = voltage.data(), .shape = {1, 5}});
+  const char* text = R"(
+kind = "fit"
+accept = "all"
+grid = { spacing = 0.25, blocks = [2, 1, 1], mask = "field" }
+time = { duration = 4, trace_interval = 1 }
+tissue = { sigma_l = "field", sigma_t = 0.1 }
+fit = { parameters = ["scale"], bounds = { scale = [0.5, 2] } }
+[[beat]]
+observed = "field"
+receivers = [[3, 0.5, 0.5]]
+observed_traces = "traces"
+stimulus = [{ center = [0, 0, 0], radius = 0.5, duration = 2, amplitude = 0.5 }]
+)";
+  const formats::Arrays arrays{.memory = {{"field", field}, {"traces", traces}}};
+  const Submission submission(formats::parse_job(text, formats::Syntax::toml, arrays), {}, 0);
+  std::set<Hash> all;
+  for (const auto& [name, pieces] : submission.job().inputs)
+    all.insert(pieces.begin(), pieces.end());
+  EXPECT_GE(submission.job().inputs.size(), 5);
+  EXPECT_EQ(supplied(submission, all).size(), all.size());
+}
+
 TEST_F(SubmissionTest, NeverSuppliesAnArrayThatChangedAfterItWasChecked) {
   const Submission kept(file(), {});
   const Submission cut_again(file(), {}, 0);
