@@ -1,4 +1,4 @@
-# Ghost depth, predicted ghosts, and no logs
+# Ghost depth, predicted ghosts, and the cache
 
 ## The problem
 On the small virtual machines of the cluster runs, a byte traded costs about 7 ns of CPU, in tunnels on the cores that also compute.
@@ -24,8 +24,7 @@ mostly the kernel's, and once the exchanges overlapped the computing ([overlap.m
 
 **Logs** win by 5 to 7%, and we removed them all the same. A memory budget has to hold for the worst case, which is the raw size:
 9.2 GB for a node of the largest run, beside about 10 GB of state and checkpoints, in 12.5 GB. Even the coded size of an inner node,
-about 3.5 GB, does not fit. A log of only the rounds that surely fit would have gained 1 to 2%. They came back for the sake of
-[local recovery](local-recovery.md), for jobs that have the room, with a budget that is enforced instead of assumed.
+about 3.5 GB, does not fit. A log of only the rounds that surely fit would have gained 1 to 2%. Sleeping tiles changed that: see "The cache" below.
 
 ## Which predictor
 Bits for each value on one link of a 384 x 192 x 8 stand-in, over 4,000 steps at k = 4, with one width for eight values. These were
@@ -53,3 +52,59 @@ is below the table's.
 - GCC 12 crashed on the first version, written with vector types and `target_clones`. Plain loops under `omp simd` compile well.
 - The first working version took about 15 ns a value for both ends, on an overloaded machine. It unpacked eight values one by one and
   then loaded them as a vector. It now does the bits and the arithmetic in turn for 256 values.
+
+## The cache
+With sleeping tiles and blocks placed by phase, nearly every link crosses the network. On 16 machines, 512 x 512 x 256 cells sent 91 GB
+of ghosts, and a thread packed for 18.5 s beside 51 s of arithmetic. A third of the messages were for recomputation.
+
+A block now keeps what it received (a193746). On 160 x 128 x 64 cells in 2 x 2 x 1 blocks on four local nodes, 3,200 steps at k = 4:
+
+| | MiB of ghosts | bytes for a value of the receipt |
+|---|---|---|
+| exchanged again (04c6b12) | 956 | 4.45 |
+| the cache, and sleeping links silent (899d940) | 718 | 3.34 |
+| and the codec below (8ddf1a0) | 658 | 3.06 |
+
+The gain is a quarter and not a third, since adjoints cost nearly twice what states do. At k = 8 the same run sends a third more (850 MiB
+against 641, at a4872f5), in half the messages: the guess has twice as far to go.
+
+**Whose memory.** The old objection was that a budget must hold for the worst case. The checkpoints' budget does, and coded checkpoints of
+awake tiles use about a quarter of it. The cache takes the rest, and gives way to each new checkpoint. So it asks for no memory of its own.
+
+**Who decides.** All or none for a segment, decided by the driver, would let one crowded block or one moved block cost every link its
+cache, and so a fault would slow the whole rest of the reverse pass. One exchange before the reverse pass tells each neighbour which rounds
+are held instead. After the loss of a node only its blocks are sent their ghosts again, which a test checks.
+
+**Where a replay starts.** Restarting the coder at each segment would cost about 3.5 bits a value in segments of 32 rounds, by the table
+of orders, and twice that in 16. The receiver copies its decoder's past instead. That is 32 bytes a value for each segment, in memory only.
+We did not build the restart.
+
+**Silence has two prices that we had not expected.**
+- If a link carried values one way and nothing back, the sender could get any number of messages ahead, and would have to keep them all in
+  case one was lost. So a link is silent only if both ways are.
+- A block whose links all slept would finish the reverse pass at once, and pass the place of every save before it was ordered. So sleeping
+  links carry an empty message in every fourth round. The forward pass needs one every 8 steps anyway, for the state of the tiles.
+
+## A sixth term, and vectors
+Bits for a value on one face of that run, offline. The first two columns are forward, the others reverse.
+
+| guess | `v` | `h` | of `v` | of `h` |
+|---|---|---|---|---|
+| five ratios, as before | 29.7 | 4.6 | 31.2 | 35.3 |
+| five differences | 35.9 | 4.4 | 36.7 | 43.5 |
+| each value stops at its smallest term | 29.7 | 4.2 | 31.0 | 35.2 |
+| the best order and kind for each tile | 29.6 | 2.9 | 30.8 | 34.8 |
+| the same for each 8 values | 29.9 | 3.8 | 31.0 | 35.0 |
+| **six ratios, the last four as floats; one width for 16; uniform tiles skipped** | 26.7 | 4.3 | 29.5 | 33.7 |
+| seven, the last two in 16 bits | 25.2 | 4.7 | 29.8 | 33.2 |
+| eight, in 40 bytes | 24.8 | 5.1 | 30.4 | 33.6 |
+
+We expected a choice of order to pay near the crossings, where each seed is an impulse. It gains 1%. The third term never needed a double,
+so a sixth fits the same 32 bytes. In 62% of `h`'s tiles nothing changed in a round, and those at rest now keep no past. Guessing `h` by the
+cell model's step could gain at most 4.3 bits on three values in seven, 4% of both passes, and would tie the codec to the model. We did not
+build it. Without rounding, which would spend the error's margin, the bytes are near their floor.
+
+Eight lanes now pack bits side by side. With the past in memory, on a machine with three times as many threads as cores, coding takes 1.8
+to 3.0 ns a value and decoding 2.0 to 3.0. Under `omp simd` GCC 12 left the new loop scalar, at 4 to 7 ns, so it is written with vector types,
+and chooses by masks. Packing fell from 6.7 to 3.8 thread-seconds in the run above, one run each on that loaded machine, in which the kernel's
+time also fell by a quarter.

@@ -33,6 +33,8 @@ neighbours in the ring that fail together lose all of one node's checkpoints, wh
 would lose a few pieces of it. One lost piece spoils a save as surely as many, so the ring has fewer
 fatal pairs: one for each node.
 
+Saved steps have since given up some of that, to take turns among four successors: see [save-bytes.md](save-bytes.md).
+
 ## Dropping a surplus copy
 Without records, a node decides alone that its copy is surplus, by a view that may be old. Two nodes
 whose views differ can each see the other's copy and drop their own. So a node marks its copy as
