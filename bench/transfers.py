@@ -24,13 +24,13 @@ FIELDS = {"sigma_l": (0.2, 0.3), "sigma_t": (0.05, 0.1), "observed": (1.0, 2.0)}
 
 
 def write_field(file: Path, shape: list[int], low: float, high: float) -> None:
-    """Each plane is another stretch of one random sequence, so no two pieces are equal."""
+    """Each plane starts at a random place in one random sequence, so no two pieces are equal."""
     plane = shape[1] * shape[2]
-    values = array.array("d", (random.uniform(low, high) for _ in range(plane + shape[0])))
+    values = array.array("d", (random.uniform(low, high) for _ in range(2 * plane)))
     header = f"{{'descr': '<f8', 'fortran_order': False, 'shape': {tuple(shape)}}}".ljust(117)
     with file.open("wb") as out:
         out.write(b"\x93NUMPY\x01\x00\x76\x00" + header.encode() + b"\n")
-        for first in range(shape[0]):
+        for first in random.choices(range(plane), k=shape[0]):
             out.write(memoryview(values)[first : first + plane])
         out.flush()
         os.fsync(out.fileno())
