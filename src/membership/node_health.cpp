@@ -36,7 +36,7 @@ void NodeHealth::measure(Duration now, double pace, double available) {
     threads_.confirm(now);
   } else {
     threads_.lift();
-    usual_ += weight_usually * (pace - usual_);
+    usual_ += std::max(weight_usually, 1.0 / ++measures_) * (pace - usual_);
   }
 }
 
@@ -64,6 +64,6 @@ std::string NodeHealth::slowness(Duration now) const {
   return fmt::to_string(fmt::join(parts, " and "));
 }
 
-double NodeHealth::usual() const { return std::round(10 * usual_) / 10; }
+double NodeHealth::usual() const { return std::round(20 * usual_) / 20; }
 
 }  // namespace adhex::control

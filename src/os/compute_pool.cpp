@@ -106,7 +106,12 @@ void ComputePool::charge(Group& group, Duration spent) {
   });
 }
 
-int ComputePool::available() { return std::max(size_ / unfinished_ - 1, 0); }
+/// Blocks get their ghosts at about the same time, but few of them may be awake. So the threads of
+/// the other tasks count, unless many more tasks wait for them.
+int ComputePool::available() {
+  const int share = std::max(size_ / unfinished_, unfinished_ <= 2 * size_ ? 4 : 1);
+  return std::min(share, size_) - 1;
+}
 
 void ComputePool::offer(Pipeline& pipeline) {
   std::unique_lock lock(mutex_);
