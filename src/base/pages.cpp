@@ -128,6 +128,21 @@ bool memory_is_expected() { return Expected::all().waiting(); }
 
 void touch_expected_memory() { Expected::all().touch_some(); }
 
+void prepare_heap() {
+  constexpr std::ptrdiff_t stride = 32 << 20;
+  static std::mutex mutex;
+  const std::lock_guard lock(mutex);
+  static auto* const bottom = static_cast<char*>(sbrk(0));
+  static char* top = bottom;
+  char* const old = std::exchange(top, static_cast<char*>(sbrk(0)));
+  const bool large = top - bottom > 16 * stride;
+  if (top != old) mallopt(M_TOP_PAD, large ? stride : 128 << 10);
+  if (!large || top <= old) return;
+  char* const first = old - reinterpret_cast<std::uintptr_t>(old) % getpagesize();
+  madvise(first, top - first, MADV_HUGEPAGE);
+  Expected::all().add({reinterpret_cast<double*>(top - stride), stride / sizeof(double)});
+}
+
 void release_spare_memory() {
   Spares::all().release(SIZE_MAX);
   malloc_trim(0);

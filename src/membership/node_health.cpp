@@ -17,6 +17,8 @@ constexpr double recovered = 0.6;
 /// The weights of a new measure, of which a job gives three a second.
 constexpr double weight_lately = 0.5;
 constexpr double weight_usually = 0.01;
+/// A pace of 1 counts as so many measures.
+constexpr double first_guess_measures = 5;
 
 }  // namespace
 
@@ -34,9 +36,11 @@ void NodeHealth::measure(Duration now, double pace, double available) {
   lately_ += weight_lately * (pace / available - lately_);
   if (lately_ < (threads_.holds(now) ? recovered : slow)) {
     threads_.confirm(now);
+    usual_ = 1;
+    measures_ = 0;
   } else {
     threads_.lift();
-    usual_ += std::max(weight_usually, 1.0 / ++measures_) * (pace - usual_);
+    usual_ += std::max(weight_usually, 1 / (first_guess_measures + ++measures_)) * (pace - usual_);
   }
 }
 

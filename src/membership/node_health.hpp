@@ -37,14 +37,14 @@ class NodeHealth {
   bool has_slow_link(Duration now) const { return link_.holds(now) && !threads_.holds(now); }
   /// What is slow, in words that can follow the node's name; empty if nothing is.
   std::string slowness(Duration now) const;
-  /// Its pace over the last half minute of measures in any jobs, to a twentieth, apart from the spells
-  /// in which it was found slow.
+  /// Its pace over the last half minute of measures in any jobs, to a twentieth. A spell in which
+  /// it is found slow voids the earlier ones.
   double usual() const;
 
  private:
   double lately_ = 1;
   double usual_ = 1;
-  double measures_ = 5;  ///< The first guess counts as so many.
+  double measures_ = 0;
   double link_pace_ = 1;
   Finding threads_;
   Finding link_;

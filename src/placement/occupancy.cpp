@@ -1,6 +1,7 @@
 #include "placement/occupancy.hpp"
 
 #include <algorithm>
+#include <cmath>
 
 namespace adhex::control {
 namespace {
@@ -47,7 +48,9 @@ Occupancy::Occupancy(const MemberTable& members, NodeName leader) : leader_(std:
     const double pace = members.pace(node);
     const bool straggles = pace < (node.slow_link ? 1 : straggling_pace);
     const double speed = node.record.offer.capacity.speed * (straggles ? pace : 1);
-    const double measured = straggles ? 1 : pace < 1 ? pace : node.health.usual();
+    // A quick machine that turns ordinary would hold up the job with the extra blocks.
+    const double usual = std::min(node.health.usual(), std::sqrt(node.health.usual()));
+    const double measured = straggles ? 1 : pace < 1 ? pace : usual;
     uses_.emplace_hint(uses_.end(), name, Use{&node, speed, straggles, measured});
   }
   level_speeds();
