@@ -20,7 +20,10 @@ struct Reading {
   double observed;
   double weight;
   bool held_out;
-  double error = 0;  ///< Simulated minus observed, before the offset.
+  double simulated = 0;
+
+  /// Rounded in the engine's order: near a fit, a time's last bit is over 1e-12 of it.
+  double residual(double offset) const { return simulated + offset - observed; }
 };
 
 std::vector<Reading> map_readings(const Problem& problem, int number, const Cells& cells,
@@ -81,15 +84,15 @@ double total(const std::vector<Reading>& readings, bool held_out, const auto& te
 Part least_squares(const Beat& beat, std::vector<Reading> readings, const Values& times,
                    double end) {
   for (Reading& reading : readings) {
-    for (const auto& [cell, share] : reading.shares) reading.error += share * times[cell];
-    reading.error -= reading.observed;
+    for (const auto& [cell, share] : reading.shares) reading.simulated += share * times[cell];
   }
   const auto one = [](const Reading& /*reading*/) { return 1.0; };
   const double weight = total(readings, false, one);
   if (!(weight > 0)) bad_input("a beat has no observation with any weight");
-  const double mean = total(readings, false, [](const Reading& r) { return r.error; }) / weight;
+  const double mean =
+      total(readings, false, [](const Reading& r) { return r.residual(0); }) / weight;
   const double offset = beat.fit_offset ? -mean : beat.offset;
-  const auto squared = [&](const Reading& r) { return (r.error + offset) * (r.error + offset); };
+  const auto squared = [&](const Reading& r) { return r.residual(offset) * r.residual(offset); };
   const double variance = total(readings, false, squared) / weight;
 
   Part misfit{{variance / 2, offset, std::sqrt(variance)}, Values(times.size())};
@@ -105,7 +108,7 @@ Part least_squares(const Beat& beat, std::vector<Reading> readings, const Values
   }
   // A fitted offset is at its minimum, so its own change adds nothing to the derivative.
   for (const Reading& reading : readings) {
-    const double slope = reading.held_out ? 0 : reading.weight * (reading.error + offset) / weight;
+    const double slope = reading.held_out ? 0 : reading.weight * reading.residual(offset) / weight;
     for (const auto& [cell, share] : reading.shares) misfit.slopes[cell] += share * slope;
   }
   return misfit;
