@@ -30,10 +30,9 @@ void add_checked_rows(Table& rows, const Outcome& outcome) {
         {"computed", fmt::format("{:.0f}% of the cell-steps", 100 * outcome.computed_share())});
   }
   if (outcome.dense_reruns > 0) {
-    rows.push_back(
-        {"dense reruns", fmt::format("{}: a front did not behave as sleeping tiles need; "
-                                     "time.dense = true saves the first attempt",
-                                     outcome.dense_reruns)});
+    rows.push_back({"dense reruns", fmt::format("{}: sleeping tiles could have moved the result; "
+                                                "time.dense = true saves the first attempt",
+                                                outcome.dense_reruns)});
   }
   if (!outcome.recoveries.empty()) {
     rows.push_back({"recoveries", std::to_string(outcome.recoveries.size())});

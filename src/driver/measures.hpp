@@ -1,6 +1,7 @@
 // What the sums of a Measure say of a beat's offset and gain.
 #pragma once
 
+#include <cmath>
 #include <span>
 
 #include "sweep/ops.hpp"
@@ -20,6 +21,13 @@ inline double final_offset(const model::Beat& beat, std::span<const ExactSum> su
   const double weight = sums[model::sum_weight].value();
   if (!beat.fit_offset || weight <= 0) return given_offset(beat);
   return -sums[model::sum_residual].value() / weight;
+}
+
+/// The RMS residual of the times with the final_offset(), from the same sums. NaN without any.
+inline double final_residual(const model::Beat& beat, std::span<const ExactSum> sums) {
+  const double shift = final_offset(beat, sums) - given_offset(beat);
+  return std::sqrt(sums[model::sum_square].value() / sums[model::sum_weight].value() -
+                   shift * shift);
 }
 
 inline double final_gain(const model::Beat& beat, std::span<const ExactSum> sums) {

@@ -82,7 +82,7 @@ class Program {
   Routine evaluate(Ops ops, bool reverse, double shift = 0);
   Routine prepare(Ops first_ops, bool reverse, double shift);
   Routine run_batch(bool reverse);
-  bool needs_dense_rerun(const Batch& batch, const sweep::Totals& measured);
+  bool needs_dense_rerun(const Batch& batch, const sweep::Totals& measured, bool reverse);
   TeamOps forward_ops(const Batch& batch, bool reverse);
   Ops closing_ops(const Batch& batch, int team, const sweep::Totals& measured, bool reverse) const;
   Ops hand_in(const Batch& batch, bool reverse) const;

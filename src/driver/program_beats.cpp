@@ -3,6 +3,7 @@
 
 #include "driver/measures.hpp"
 #include "driver/program.hpp"
+#include "model/band/premises.hpp"
 #include "model/loss.hpp"
 #include "model/readout.hpp"
 
@@ -52,7 +53,7 @@ Routine Program::run_batch(bool reverse) {
   beats_at_once_ = state_.evaluation.batch_beats = now.beats;
   sweep::Totals measured;
   co_await stage(forward_ops(now, reverse), measured, tick);
-  if (needs_dense_rerun(now, measured)) {
+  if (needs_dense_rerun(now, measured, reverse)) {
     TeamOps discard(plan_.teams(), Ops{sweep::Settle{false}});
     co_await stage(std::move(discard), measured, problem_.rounds());
     planned_ += plan_.cell_steps(false, false);
@@ -101,13 +102,17 @@ Awake Program::awake() const {
   return awake;
 }
 
-/// Notes the beats in which a premise of the band's rule has failed.
-bool Program::needs_dense_rerun(const Batch& batch, const sweep::Totals& measured) {
+/// Notes the beats in which a premise of the band's rule has failed. A fit returns no gradient, so
+/// the last bits of its own do not count.
+bool Program::needs_dense_rerun(const Batch& batch, const sweep::Totals& measured, bool reverse) {
+  const bool returns_gradient = reverse && assignment_.job.kind != JobKind::fit;
   const std::uint32_t before = state_.dense_reruns;
   for (int team = 0; team < batch.beats; ++team) {
-    if (measured.bands.at(team).failures == 0) continue;
-    state_.evaluation.dense.insert(batch.first + team);
-    ++state_.dense_reruns;
+    const model::Beat& beat = problem_.beats[batch.first + team];
+    const double residual = final_residual(beat, sums_of(measured, team));
+    const bool fails = measured.bands.at(team).failures > 0 ||
+                       (returns_gradient && model::is_too_near_a_fit(problem_, beat, residual));
+    if (fails && state_.evaluation.dense.insert(batch.first + team).second) ++state_.dense_reruns;
   }
   return state_.dense_reruns > before;
 }

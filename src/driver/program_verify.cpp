@@ -5,6 +5,7 @@
 #include <cmath>
 
 #include "driver/program.hpp"
+#include "model/band/premises.hpp"
 
 namespace adhex::driver {
 namespace {
@@ -53,13 +54,12 @@ Check closeness(std::string name, const sweep::Totals& totals, double tolerance)
 
 /// Near a perfect fit, a time's last bit is more than 1e-12 of the loss and of its gradient.
 double near_a_fit(const model::Problem& problem, double loss) {
-  constexpr double least_residual = 0.1;  // ms
   if (std::ranges::count(problem.beats, model::Observation::cotangent, &model::Beat::observation) >
       0) {
     return promised;
   }
   const double residual = std::sqrt(2 * loss / static_cast<double>(problem.beats.size()));
-  return std::clamp(promised * least_residual / residual, promised, 1.0);
+  return std::clamp(promised * model::least_residual / residual, promised, 1.0);
 }
 
 }  // namespace

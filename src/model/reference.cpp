@@ -4,6 +4,7 @@
 #include <limits>
 
 #include "base/numerics.hpp"
+#include "model/band/premises.hpp"
 #include "model/reference/misfit.hpp"
 #include "model/reference/recorder.hpp"
 #include "model/reference/sleep.hpp"
@@ -152,10 +153,15 @@ ReferenceResult run_reference(const Problem& problem, const ReferenceInputs& inp
   for (int beat = 0; beat < std::ssize(problem.beats); ++beat) {
     reference::Recorder recorder(problem, problem.beats[beat], cells, equation.info());
     BeatRun run(problem, simulation, cells.owned_count(), recorder);
-    const bool held = run.forward(beat, pass, sleep ? &*sleep : nullptr);
+    const auto misfit = [&] {
+      return reference::beat_misfit(problem, beat, cells, inputs,
+                                    run.times(problem.dt * problem.steps), recorder.traces());
+    };
+    const bool held = run.forward(beat, pass, sleep ? &*sleep : nullptr) &&
+                      !(pass == ReferencePass::gradient &&
+                        is_too_near_a_fit(problem, problem.beats[beat], misfit().summary.rms));
     if (!held) run.forward(beat, pass, nullptr);
-    auto [summary, by_time, by_trace] = reference::beat_misfit(
-        problem, beat, cells, inputs, run.times(problem.dt * problem.steps), recorder.traces());
+    auto [summary, by_time, by_trace] = misfit();
     run.count_cells(summary);
     summary.ran_densely = !held;
     if (pass == ReferencePass::gradient) run.reverse(by_time, by_trace);

@@ -107,6 +107,8 @@ class Heart:
             {"observed": self._saved("electrodes", table), "offset": self._pick(0, "fit")},
             *3 * [{"observed": self._saved("map", recorded), "weights": self._saved("w", weights)}],
         )
+        if "weights" in score:
+            score = score | {"offset": self._pick(0, 0, "fit")}
         return self.job | {"kind": "gradient", "beat": [self.job["beat"][0] | score]}
 
     def _pick(self, *choices: T) -> T:

@@ -79,7 +79,10 @@ def test_a_random_heart_matches_the_reference_and_a_dense_run(
 
     whole = {"grid": job["grid"] | {"blocks": [1, 1, 1]}, "time": job["time"] | {"round_steps": 4}}
     other = Run(tmp_path, heart.job | whole)
-    assert (other.share, error(other.times, run.times)) == (run.share, 0)
+    if other.info["dense_reruns"] == run.info["dense_reruns"]:
+        assert (other.share, error(other.times, run.times)) == (run.share, 0)
+    else:  # Only a gradient is run again for a small residual.
+        assert run.info["beats"][0]["rms"] < heart.steps * heart.dt / 1200
 
     # The reference takes long over ten Tusscher's derivatives.
     reference = Run(tmp_path, heart.job if model == "ten-tusscher" else job, "--reference")
@@ -179,6 +182,25 @@ def test_a_beat_runs_again_if_its_front_stalls_near_frozen_tiles(tmp_path: Path)
         assert (run.info["dense_reruns"], run.share) == (1, 1)
         assert error(run.times, full.times) == 0
     assert "dense reruns" in adhex("run", tmp_path / "job.json", "--out", tmp_path / "told").stdout
+
+
+@pytest.mark.parametrize(
+    ("duration", "noise", "offset", "reruns"),
+    [(110, 0.01, 0, 0), (300, 0.01, 0, 1), (300, 0.2, "fit", 1), (300, 0.3, 0, 0), (300, 0, 0, 0)],
+)
+def test_a_long_run_s_gradient_is_dense_near_a_perfect_fit(
+    duration: float, noise: float, offset: object, reruns: int, tmp_path: Path
+) -> None:
+    job = strip(grid={"shape": [320, 4, 1]}, model={"name": "aliev-panfilov"})
+    job["time"] = {"dt": 0.04, "duration": duration}
+    times = Run(tmp_path, job | {"kind": "forward"}).times
+    signs = np.random.default_rng(0).choice([-1, 1], times.shape)
+    np.save(tmp_path / "times.npy", times + noise * signs + 50 * (offset == "fit"))
+    job["beat"] = [{"stimulus": paced()[0]["stimulus"], "observed": "times.npy", "offset": offset}]
+    run, reference = Run(tmp_path, job), Run(tmp_path, job, "--reference")
+    assert run.info["dense_reruns"] == reference.info["dense_reruns"] == reruns
+    assert (run.share == 1) == reruns
+    assert error(run.arrays["grad_sigma_l"], reference.arrays["grad_sigma_l"]) <= 1e-12
 
 
 def test_fibres_may_lie_between_the_directions_of_a_tile_s_neighbours(tmp_path: Path) -> None:

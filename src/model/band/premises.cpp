@@ -35,4 +35,12 @@ bool may_sleep(const Problem& problem) {
   return band_of(problem) && std::ranges::none_of(problem.beats, &Beat::traced);
 }
 
+bool is_too_near_a_fit(const Problem& problem, const Beat& beat, double residual) {
+  // Gradients were off by up to 7e-16 of the run's length over the residual.
+  constexpr double longest_run = 1200;  // In residuals.
+  if (!problem.sleeps || beat.observation == Observation::cotangent || !(residual > 0))
+    return false;
+  return problem.steps * problem.dt > longest_run * std::max(residual, least_residual);
+}
+
 }  // namespace adhex::model

@@ -1,4 +1,4 @@
-// Which problems may sleep, as far as that can be told before they run.
+// Which problems may sleep, as far as that can be told from outside their tiles.
 #pragma once
 
 #include <optional>
@@ -15,5 +15,12 @@ std::optional<CellBand> band_of(const Problem& problem);
 /// Whether the band has been shown to give a dense run's results for this grid, model and
 /// parameters. No beat may have receivers, and the blocks must suit the tiles too.
 bool may_sleep(const Problem& problem);
+
+/// A run that sleeps rounds differently from a dense one, by a share of its length. Whether that
+/// could move the gradient of a beat with this RMS residual, in ms, by more than its bound.
+bool is_too_near_a_fit(const Problem& problem, const Beat& beat, double residual);
+
+/// ms. Below this residual, the bound against a dense run widens in proportion.
+inline constexpr double least_residual = 0.1;
 
 }  // namespace adhex::model
