@@ -37,7 +37,7 @@ void NodeHealth::measure(Duration now, double pace, double available) {
   if (lately_ < (threads_.holds(now) ? recovered : slow)) {
     threads_.confirm(now);
     usual_ = 1;
-    measures_ = 0;
+    measures_ = 1 / weight_usually;  // The first ones after the spell will be low.
   } else {
     threads_.lift();
     usual_ += std::max(weight_usually, 1 / (first_guess_measures + ++measures_)) * (pace - usual_);
