@@ -29,6 +29,24 @@ on their way out.
 An input that no job names is collected after five minutes, and a large upload can take longer. Without a lease its first pieces would
 be gone when its last arrived, for ever. So the upload asks after all of the job's inputs every 75 s. No test runs that long.
 
+## The second pass, and page faults
+The second pass ran all of the first again: the stability limit, which assembles every element's tensor, and the doubts' survey. It now only
+cuts. In `check`, half of the time was the system's, since each block's arrays went back to it and were faulted in again: 3.1 s of 6.3 for
+34 million cells, and 0.95 s once the allocator kept them. For 0.6 GB (`bench/transfers.py --shape 384 256 256`, two alternating runs):
+
+| processor seconds | before | after |
+|---|---|---|
+| `check` | 4.0, 4.4 | 2.6, 2.7 |
+| `submit` | 8.1, 8.2 | 4.6, 4.6 |
+| `result` | 2.8, 2.8 | 2.3, 2.3 |
+
+The machine's load was about 100, so wall times said nothing: `submit` took 6.6 and 6.7 s before, and 5.2 and 7.0 after. The peak memory of
+`check` rose from 0.6 to 1 GB; the default blocks also changed between the two builds. Nothing is sent until the first pass has ended, which is
+about 60 processor seconds at 537 million cells, by scaling. Sending during it was not built.
+
+The first benchmark shifted one random plane by a value for each x. Blocks then repeated along a diagonal, were sent once, and made `submit`
+look as cheap as `check`.
+
 ## Waiting for the result
 The client asks for the status with a patience of 250 ms, and the leader answers at once when the job is released. So the interval
 paces only the progress line. For a gradient on 32 x 32 x 32 cells and 500 steps, `submit` and `result` together took 0.38, 0.38 and

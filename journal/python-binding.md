@@ -20,9 +20,6 @@ A map is NaN where no front came. In a user's loss, one NaN makes the value NaN,
 NaN. The differentiable maps give such a cell the run's duration with a zero derivative, as the engine's own loss does. So that loss can
 be written in JAX, and a test holds its gradient to the engine's on a run that leaves cells unactivated.
 
-The backward pass is a whole gradient job, which repeats the forward pass. Keeping the forward job's checkpoints on the cluster until
-a cotangent comes would save that, but nothing tells us when JAX or PyTorch has decided not to send one.
-
 ## Disk under an optimiser
 We expected that removing each result would keep the disk flat from the first evaluation. It doesn't: each evaluation's fields are
 inputs, and the store keeps an input for five minutes after its job has gone. At two evaluations a second of a 36-cell job on two
