@@ -5,6 +5,7 @@
 
 #include "formats/arrays/unit.hpp"
 #include "formats/blame.hpp"
+#include "formats/inputs/volume.hpp"
 #include "formats/job/section.hpp"
 #include "formats/mapping.hpp"
 #include "model/equation.hpp"
@@ -75,6 +76,25 @@ py::object read_keys(const std::filesystem::path& path) {
   }));
 }
 
+/// Rows of x, y, z and time, which is NaN where there is none.
+std::vector<std::array<double, 4>> read_points(const std::filesystem::path& path) {
+  return formats::blaming(path, [&] {
+    const formats::ArrayPtr table = formats::open_array(path);
+    const formats::Shape& shape = table->view.shape;
+    if (shape.size() != 2 || shape[0] == 0 || shape[1] < 3 || shape[1] > 5) {
+      bad_input("it has the shape {}, and not rows of x, y, z and time", formats::to_string(shape));
+    }
+    const formats::Volume volume = formats::Volume::of(table, 1).value();
+    std::vector<std::array<double, 4>> points(shape[0], {0, 0, 0, NAN});
+    for (int row = 0; row < shape[0]; ++row) {
+      for (int i = 0; i < std::min<int>(shape[1], 4); ++i)
+        volume.read({row, i, 0}, &points[row][i]);
+      if (formats::is_missing_time(points[row][3])) points[row][3] = NAN;
+    }
+    return points;
+  });
+}
+
 std::map<std::string, std::string> parameter_units(const std::optional<std::string>& model) {
   std::map<std::string, std::string> units;
   if (const auto* equation = model::find_equation(model.value_or("mitchell-schaeffer"))) {
@@ -91,6 +111,7 @@ void bind_inputs(py::module_& module) {
       .def(py::init(&described))
       .def(py::init(&placed))
       .def(py::init(&table));
+  module.def("read_points", read_points);
   module.def("read_keys", read_keys);
   module.def("parameter_units", parameter_units);
   module.def("in_unit", formats::in_unit);

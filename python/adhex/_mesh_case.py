@@ -1,0 +1,206 @@
+"""A case: a folder with a mesh, its arrays on a grid, and a job for them."""
+
+import json
+import shutil
+from argparse import Namespace
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+from tempfile import TemporaryDirectory
+from typing import Any
+
+import numpy as np
+
+from . import _core, _mesh_job
+from ._errors import BadInputError
+from ._mesh_files import MM_PER_UNIT, Mesh, add_arrays, read_mesh, read_vertices, write_mesh
+from ._mesh_grid import Grid, Mask, Sampler, on_grid, simulated, tissue_of
+from ._mesh_job import STIMULUS, STIMULUS_RADIUS_MM, Beat
+from ._result import Array
+
+_SIZES_MM = (2.0, 500.0)
+_FARTHEST_SITE_MM = 5.0
+_DEPTH_OF_VERTICES_MM = 1.5
+_OUTPUTS = (".vtu", ".vtp", ".vtk", ".dat")
+
+
+def to_grid(options: Namespace) -> None:
+    """Makes the case, whole or not at all."""
+    mesh = read_mesh(options.mesh, options.unit)
+    size = float(np.ptp(mesh.nodes, axis=0).max())
+    if options.unit is None and not _SIZES_MM[0] <= size <= _SIZES_MM[1]:
+        raise BadInputError(f"{options.mesh} would be {size:.3g} mm across; give its --unit")
+    beats = _beats(options, mesh)
+    fibres = options.fibres or mesh.fibres_name()
+    guess = _mesh_job.guess_tissue(beats, has_fibres=fibres is not None)
+    spacing = options.spacing or _mesh_job.resolving_spacing(guess, options.thickness)
+    grid = Grid.around(mesh.nodes, spacing, (options.thickness or 0) / 2)
+    arrays = _arrays(mesh, grid, options, fibres)
+    cells = simulated(arrays["mask"])
+    if not cells.any():
+        raise BadInputError(f"no tissue is two cells thick at {spacing:g} mm; lower --spacing")
+
+    job: dict[str, Any] = {
+        "kind": "fit" if options.electrodes else "forward",
+        "grid": {"mask": "mask.npy", "spacing": spacing, "origin": grid.origin.tolist()},
+        "time": {"duration": _mesh_job.duration(beats, guess, mesh.nodes)},
+        "tissue": guess | ({"fibres": "fibres.npy"} if fibres else {}),
+        "beat": [_beat_keys(i, beat, grid, cells, arrays) for i, beat in enumerate(beats)],
+    }
+    if options.electrodes:
+        job["fit"] = {"parameters": ["scale"], "bounds": {"scale": [0.1, 3.0]}, "held_out": 0.2}
+        job["fit"] |= {"regions": "regions.npy"} if options.regions else {}
+    with _new_folder(options.out) as folder:
+        for number, table in enumerate(options.electrodes):
+            job["beat"][number]["electrodes"] = name = f"electrodes_{number}_{table.name}"
+            shutil.copyfile(table, folder / name)
+        for name, values in arrays.items():
+            np.save(folder / f"{name}.npy", values)
+        write_mesh(mesh, folder / "mesh.vtu")
+        (folder / "job.toml").write_text(_mesh_job.as_toml(job), encoding="utf-8")
+        unit = next(name for name, mm in MM_PER_UNIT.items() if mm == mesh.mm_per_unit)
+        (folder / "mesh.json").write_text(
+            json.dumps({"unit": unit} | job["grid"]), encoding="utf-8"
+        )
+    print(f"{cells.sum()} cells of {spacing:g} mm, {cells.sum() * spacing**3 / 1e3:.3g} ml")
+    print(f"fibres: {fibres or 'none, so the tissue is isotropic'}")
+    if unused := sorted(set(mesh.array_names()) - {fibres, options.regions}):
+        print(f"arrays not used: {', '.join(unused)}")
+    print(f"Next: adhex run {options.out / 'job.toml'} --out RESULT")
+
+
+def _beats(options: Namespace, mesh: Mesh) -> list[Beat]:
+    recordings = [_mesh_job.read_electrodes(table) for table in options.electrodes]
+    paced = [
+        read_vertices(site, mesh) if isinstance(site, Path) else np.array([site])
+        for site in options.sites
+    ]
+    if not recordings:
+        if not paced:
+            raise BadInputError("give --electrodes to fit, or a --site or a --stimulus to simulate")
+        return [Beat(places) for places in paced]
+    if paced and len(paced) != len(recordings):
+        raise BadInputError(f"{len(recordings)} tables need as many sites, not {len(paced)}")
+    for table, recorded in zip(options.electrodes, recordings, strict=True) if not paced else ():
+        paced.append(np.array([_mesh_job.earliest_place(recorded)]))
+        print(
+            f"{table}: paced at its earliest electrode, {paced[-1][0].round(2).tolist()} mm. The "
+            "field is wrong near a wrong site, so give --site if you know it"
+        )
+    return list(map(Beat, paced, recordings))
+
+
+def _arrays(mesh: Mesh, grid: Grid, options: Namespace, fibres: str | None) -> dict[str, Any]:
+    """A fibre of length 0 marks the bath, as in openCARP."""
+    arrays = {"mask": tissue_of(mesh, grid, options.thickness)}
+    for key, name, components in ("fibres", fibres, 3), ("regions", options.regions, 1):
+        if name:
+            arrays[key] = on_grid(mesh, name, components, grid, arrays["mask"])
+    if fibres and (bath := arrays["mask"] & ~arrays["fibres"].any(axis=-1)).any():
+        arrays["mask"] &= ~bath
+        print(f"{bath.sum()} cells have a fibre of length 0, and are left out as bath")
+    return arrays
+
+
+def _beat_keys(
+    number: int, beat: Beat, grid: Grid, cells: Mask, arrays: dict[str, Any]
+) -> dict[str, Any]:
+    """Adds the beat's region to `arrays`, if it is paced at several nodes."""
+    places = grid.positions(cells)
+    distances = beat.distances(places)
+    if distances.min() > _FARTHEST_SITE_MM:
+        raise BadInputError(
+            f"beat {number} starts {distances.min():.3g} mm from the tissue; sites and electrodes "
+            "are in mm, in the mesh's frame"
+        )
+    if len(beat.paced) == 1:
+        radius = max(STIMULUS_RADIUS_MM, 3 * grid.spacing)
+        center = beat.paced[0] if distances.min() <= grid.spacing else places[distances.argmin()]
+        return {"stimulus": [{"center": center.round(6).tolist(), "radius": radius} | STIMULUS]}
+    region = arrays[f"stimulus_{number}"] = np.zeros(grid.shape, bool)
+    region[cells] = distances <= max(_DEPTH_OF_VERTICES_MM, 2 * grid.spacing)
+    return {"stimulus": [{"region": f"stimulus_{number}.npy"} | STIMULUS]}
+
+
+@contextmanager
+def _new_folder(folder: Path) -> Iterator[Path]:
+    _core.check_result_folder(folder)
+    target = folder.resolve()
+    target.parent.mkdir(parents=True, exist_ok=True)
+    with TemporaryDirectory(prefix=".adhex-partial-", dir=target.parent) as holder:
+        (draft := Path(holder, "case")).mkdir()
+        yield draft
+        draft.rename(target)
+
+
+def to_mesh(options: Namespace) -> None:
+    """Writes a result's maps and fields on the case's own nodes."""
+    out: Path = options.out
+    if out.suffix.lower() not in _OUTPUTS:
+        raise BadInputError(f"{out}: the name must end in one of {' '.join(_OUTPUTS)}")
+    case = _read_json(options.case / "mesh.json")
+    mesh = read_mesh(options.case / "mesh.vtu", case["unit"])
+    cells = simulated(np.load(options.case / "mask.npy"))
+    grid = Grid(np.array(case["origin"]), case["spacing"], cells.shape)
+    fields = _fields(options.result, grid)
+    at_nodes = Sampler(grid, cells, mesh.nodes)
+    if out.suffix.lower() == ".dat":
+        files = _for_carp(out, fields, at_nodes, "")
+        if mesh.dimension:
+            files |= _for_carp(out, fields, Sampler(grid, cells, mesh.centres), ".elem")
+        _require_new(*files)
+        for file, values in files.items():
+            np.savetxt(file, values, "%.9g", header="1" * (file.suffix == ".lon"), comments="")
+    else:
+        _require_new(out)
+        add_arrays(mesh.data.GetPointData(), {k: _read(at_nodes, v) for k, v in fields.items()})
+        write_mesh(mesh, out)
+    print(f"{', '.join(fields)} on {len(mesh.nodes)} nodes")
+    if at_nodes.far.any():
+        print(f"{at_nodes.far.sum()} nodes are far from any simulated cell, and have no values")
+
+
+def _read_json(file: Path) -> Any:
+    if not file.is_file():
+        raise BadInputError(f"there is no file {file}")
+    return json.loads(file.read_text(encoding="utf-8"))
+
+
+def _require_new(*files: Path) -> None:
+    for file in files:
+        if file.exists():
+            raise BadInputError(f"{file} already exists, and is never overwritten")
+
+
+def _fields(result: Path, grid: Grid) -> dict[str, Array]:
+    """Not the gradients, which are by a cell's value and mean nothing at a node."""
+    job = _read_json(result / "result.json")["job"]
+    own = [*grid.shape, *[grid.spacing] * 3, *grid.origin]
+    if not np.allclose([*job["shape"], *job["spacing"], *job["origin"]], own, rtol=0):
+        raise BadInputError(f"{result} is not on the grid of this case")
+    files = [
+        file
+        for file in sorted(result.glob("*.npy"))
+        if not file.name.startswith(("grad_", "traces_", "held_out_"))
+    ]
+    if not files:
+        raise BadInputError(f"{result} has no maps or fields as .npy; fetch it with --format npy")
+    return {file.stem: np.load(file) for file in files}
+
+
+def _read(sampler: Sampler, field: Array) -> Array:
+    """Fibres have no sign, so they are not mixed."""
+    return sampler.interpolated(field) if field.shape[3:] == () else sampler.nearest(field)
+
+
+def _for_carp(out: Path, fields: dict[str, Array], at: Sampler, kind: str) -> dict[Path, Array]:
+    """Its maps have -1 for no time, and its fibres 0 in the bath."""
+    files = {}
+    for name, field in fields.items():
+        values = _read(at, field)
+        if values.ndim == 1:
+            values = np.nan_to_num(values, nan=-1) if name.startswith("activation_") else values
+            files[out.with_name(f"{out.stem}.{name}{kind}.dat")] = values
+        elif kind:
+            files[out.with_suffix(".lon")] = np.nan_to_num(values)
+    return files

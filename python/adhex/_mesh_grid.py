@@ -1,0 +1,177 @@
+"""Between a mesh and a regular grid: which cells are tissue, and values in both directions."""
+
+from dataclasses import dataclass
+from itertools import product
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+from scipy import ndimage, spatial
+from vtkmodules.util.numpy_support import numpy_to_vtk, vtk_to_numpy
+from vtkmodules.vtkCommonDataModel import vtkImageData
+from vtkmodules.vtkFiltersCore import (
+    vtkCleanPolyData,
+    vtkFeatureEdges,
+    vtkImplicitPolyDataDistance,
+    vtkProbeFilter,
+    vtkTriangleFilter,
+)
+from vtkmodules.vtkFiltersGeometry import vtkGeometryFilter
+from vtkmodules.vtkImagingStencil import vtkImageStencilToImage, vtkPolyDataToImageStencil
+
+from ._errors import BadInputError
+from ._mesh_files import Mesh, add_arrays, output_of
+from ._result import Array
+
+Mask = NDArray[np.bool_]
+SURFACE, VOLUME = 2, 3
+_MOST_CELLS = 2**28
+_LEAST_REACH_MM = 2.0
+
+
+@dataclass(frozen=True)
+class Grid:
+    origin: Array
+    spacing: float
+    shape: tuple[int, ...]
+
+    @classmethod
+    def around(cls, nodes: Array, spacing: float, margin: float) -> "Grid":
+        """A cell stands for the cube around it, so the outermost lie half a cell within a wall."""
+        low, size = nodes.min(axis=0) - margin, np.ptp(nodes, axis=0) + 2 * margin
+        shape = np.maximum(np.round(size / spacing), 2)
+        if shape.prod() > _MOST_CELLS:
+            raise BadInputError(
+                f"a spacing of {spacing:g} mm makes {shape.prod():.3g} cells, and the limit is "
+                f"{_MOST_CELLS:.3g}; check --unit and --spacing"
+            )
+        origin = np.round(low + (size - (shape - 1) * spacing) / 2, 6)
+        return cls(origin, spacing, tuple(map(int, shape)))
+
+    def positions(self, cells: Mask) -> Array:
+        return np.asarray(np.argwhere(cells) * self.spacing + self.origin, float)
+
+
+def tissue_of(mesh: Mesh, grid: Grid, thickness: float | None) -> Mask:
+    """What a volume fills or a closed surface holds; or a wall around a surface or points."""
+    if mesh.dimension == VOLUME:
+        if thickness is not None:
+            raise BadInputError("--thickness is for a surface or points, and this is a volume")
+        return _elements_at(mesh, grid) >= 0
+    if thickness is not None:
+        return _wall(mesh, grid, thickness)
+    if mesh.dimension != SURFACE:
+        raise BadInputError("points enclose no tissue; give the wall's --thickness in mm")
+    return _enclosed(mesh, grid)
+
+
+def on_grid(mesh: Mesh, name: str, components: int, grid: Grid, tissue: Mask) -> NDArray[Any]:
+    """Each cell takes the value of its element, or of the nearest element or node. None is mixed,
+    since a label has no mean and a fibre no sign."""
+    values, of_elements = mesh.array(name, components)
+    if of_elements and mesh.dimension == VOLUME:
+        sources = _elements_at(mesh, grid)[tissue]
+    else:
+        places = mesh.centres if of_elements else mesh.nodes
+        sources = spatial.KDTree(places).query(grid.positions(tissue))[1]
+    field = np.zeros((*grid.shape, *values.shape[1:]), values.dtype)
+    field[tissue] = values[sources]
+    return field
+
+
+def simulated(tissue: Mask) -> Mask:
+    """The cells that are a corner of 2 x 2 x 2 cells of tissue."""
+    return np.asarray(ndimage.binary_opening(tissue, np.ones((2, 2, 2))))
+
+
+class Sampler:
+    """Reads a grid's fields at some places, from the simulated cells alone."""
+
+    def __init__(self, grid: Grid, cells: Mask, places: Array) -> None:
+        distances, nearest = spatial.KDTree(grid.positions(cells)).query(places)
+        self.far: Mask = distances > max(_LEAST_REACH_MM, 2 * grid.spacing)
+        self._nearest = np.flatnonzero(cells)[nearest]
+        at = np.clip((places - grid.origin) / grid.spacing, 0, np.subtract(grid.shape, 1))
+        corners = np.floor(at).astype(int) + np.array(list(product((0, 1), repeat=3)))[:, None]
+        self._corners = np.ravel_multi_index(tuple(corners.T), grid.shape, mode="clip").T
+        self._weights = (1 - abs(at - corners)).prod(axis=-1) * cells.ravel()[self._corners]
+
+    def nearest(self, field: Array) -> Array:
+        values = field.reshape(-1, *field.shape[3:])[self._nearest]
+        values[self.far] = np.nan
+        return np.asarray(values)
+
+    def interpolated(self, field: Array) -> Array:
+        """Next to a cell with no value, or with no simulated corner, it is the nearest cell's."""
+        corners = np.where(self._weights > 0, field.ravel()[self._corners], 0)
+        with np.errstate(invalid="ignore"):
+            values = (self._weights * corners).sum(axis=0) / self._weights.sum(axis=0)
+        return np.where(np.isnan(values), self.nearest(field), values)
+
+
+def _image(mesh: Mesh, grid: Grid) -> Any:
+    image = vtkImageData()
+    image.SetDimensions(*grid.shape)
+    image.SetOrigin(*(grid.origin / mesh.mm_per_unit))
+    image.SetSpacing(*[grid.spacing / mesh.mm_per_unit] * 3)
+    return image
+
+
+def _values(array: Any, grid: Grid) -> NDArray[Any]:
+    return np.ascontiguousarray(vtk_to_numpy(array).reshape(grid.shape, order="F"))
+
+
+def _elements_at(mesh: Mesh, grid: Grid) -> NDArray[Any]:
+    """The number of the element that holds each cell, or -1."""
+    numbered = mesh.data.NewInstance()
+    numbered.CopyStructure(mesh.data)
+    add_arrays(numbered.GetCellData(), {"number": np.arange(mesh.data.GetNumberOfCells()) + 1})
+    probe = vtkProbeFilter()
+    probe.SetSourceData(numbered)
+    found = output_of(probe, _image(mesh, grid)).GetPointData().GetArray("number")
+    return np.asarray(_values(found, grid) - 1)
+
+
+def _triangles(mesh: Mesh) -> Any:
+    surface = output_of(vtkGeometryFilter(), mesh.data)
+    return output_of(vtkTriangleFilter(), output_of(vtkCleanPolyData(), surface))
+
+
+def _enclosed(mesh: Mesh, grid: Grid) -> Mask:
+    surface, edges = _triangles(mesh), vtkFeatureEdges()
+    edges.ExtractAllEdgeTypesOff()
+    edges.BoundaryEdgesOn()
+    if open_edges := output_of(edges, surface).GetNumberOfCells():
+        raise BadInputError(
+            f"the surface is open along {open_edges} edges, so it encloses no tissue; close it, or "
+            "give the --thickness in mm of a wall around it"
+        )
+    stencil, painter = vtkPolyDataToImageStencil(), vtkImageStencilToImage()
+    stencil.SetInformationInput(_image(mesh, grid))
+    painter.SetInsideValue(1)
+    painter.SetOutsideValue(0)
+    inside = output_of(painter, output_of(stencil, surface))
+    return np.asarray(_values(inside.GetPointData().GetScalars(), grid) > 0)
+
+
+def _wall(mesh: Mesh, grid: Grid, thickness: float) -> Mask:
+    places = grid.positions(np.ones(grid.shape, bool))
+    surface = _triangles(mesh) if mesh.dimension == SURFACE else None
+    widest = 0 if surface is None else _longest_edge(surface) * mesh.mm_per_unit
+    tree = spatial.KDTree(mesh.nodes)
+    near = np.isfinite(tree.query(places, distance_upper_bound=thickness / 2 + widest)[0])
+    if surface is not None:
+        function, distances = (
+            vtkImplicitPolyDataDistance(),
+            numpy_to_vtk(np.zeros(near.sum()), True),
+        )
+        function.SetInput(surface)
+        function.FunctionValue(numpy_to_vtk(places[near] / mesh.mm_per_unit, True), distances)
+        near[near] = abs(vtk_to_numpy(distances)) * mesh.mm_per_unit <= thickness / 2
+    return np.asarray(near.reshape(grid.shape))
+
+
+def _longest_edge(triangles: Any) -> float:
+    numbers = vtk_to_numpy(triangles.GetPolys().GetConnectivityArray()).reshape(-1, 3)
+    corners = vtk_to_numpy(triangles.GetPoints().GetData())[numbers]
+    return float(np.linalg.norm(corners - np.roll(corners, 1, axis=1), axis=-1).max())
