@@ -21,6 +21,12 @@ struct Seek {
   ADHEX_FIELDS(address)
 };
 
+/// To the leader: a process at `address` has its name too, and so can't ask it to be admitted.
+struct Namesake {
+  std::string address;
+  ADHEX_FIELDS(address)
+};
+
 /// Makes a message longer than a jumbo frame, so that it is lost wherever long packets are.
 Bytes padding();
 
@@ -188,7 +194,7 @@ struct HealthReport {
 
 using Message = std::variant<Seek, LeaderId, Join, Challenge, Heartbeat, StateUpdate, Suspects,
                              Probe, Assign, Order, Report, Recorded, JobNotice, Call, Answer,
-                             Review, Echo, HealthReport, Resume>;
+                             Review, Echo, HealthReport, Resume, Namesake>;
 
 void send(Host& host, const NodeName& to, const Message& message);
 Message decode_message(const Bytes& bytes);

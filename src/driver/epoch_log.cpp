@@ -61,7 +61,9 @@ void EpochLog::stage_ended(Duration now, const Stage& stage) {
 void EpochLog::follow(Duration now, const Position& position) {
   if (!recovering_ || !comes_before(saved_position(assignment_), position)) return;
   if (!std::exchange(moving_, true)) mark(now, "moving");
-  const Position& was = assignment_.interruptions.back().standing.position;
+  // A new leader may have heard nothing of the last epoch.
+  const Position was = std::max(assignment_.interruptions.back().standing.position,
+                                saved_position(assignment_), comes_before);
   if (!comes_before(was, position)) return;
   mark(now, "back");
   recovering_ = false;

@@ -79,6 +79,10 @@ class Leader::Parts {
                      for (const Trouble::Silence& silence : suspects.in_jobs)
                        detector_.examine(silence);
                    },
+                   [&](const Namesake& other) {
+                     if (members_.answers(host_.name()))
+                       members_.note_twin(host_.name(), other.address);
+                   },
                    [&](const Probe& probe) { detector_.receive(probe); },
                    [&](const Report& report) {
                      if (members_.find(from) != nullptr) epochs_.receive(from, report);
@@ -123,7 +127,7 @@ class Leader::Parts {
   void admit(const NodeName& from, const Join& join) {
     const NodeName name = without_twin_mark(from);
     if (members_.is_twin(name, join.offer)) {
-      members_.note_twin(name, join.offer);
+      members_.note_twin(name, join.offer.address);
       return detector_.suspect(name, {});  // It may have moved.
     }
     host_.learn_address(from, join.offer.address);

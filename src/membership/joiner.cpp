@@ -34,6 +34,8 @@ void Joiner::receive(const NodeName& from, const Seek& seek) {
   if (leader_.term == 0) return;
   host_.learn_address(from, seek.address);
   send(host_, from, leader_);
+  if (from == twin_name(leader_.name, seek.address) && seek.address != leader_.address)
+    send(host_, leader_.name, Namesake{seek.address});
 }
 
 void Joiner::receive(const NodeName& from, const Challenge& challenge) {

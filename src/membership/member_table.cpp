@@ -69,12 +69,11 @@ bool MemberTable::is_twin(const NodeName& name, const Offer& offer) const {
          nodes_.at(name).record.offer.address != offer.address;
 }
 
-void MemberTable::note_twin(const NodeName& name, const Offer& offer) {
+void MemberTable::note_twin(const NodeName& name, const std::string& address) {
   auto& twin = nodes_.at(name).twin;
   if (!twin)
-    spdlog::warn("a second process, at {}, has the name {}, and is not admitted", offer.address,
-                 name);
-  twin = {offer.address, host_.now()};
+    spdlog::warn("a second process, at {}, has the name {}, and is not admitted", address, name);
+  twin = {address, host_.now()};
 }
 
 void MemberTable::note_challenge(const NodeName& name) {

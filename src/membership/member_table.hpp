@@ -49,7 +49,7 @@ class MemberTable {
   void admit(const NodeName& name, const Offer& offer);
   /// Whether `offer` comes from a second process, beside a member of that name that answers.
   bool is_twin(const NodeName& name, const Offer& offer) const;
-  void note_twin(const NodeName& name, const Offer& offer);
+  void note_twin(const NodeName& name, const std::string& address);
   void note_challenge(const NodeName& name);
   void set_defect(const NodeName& name, const std::optional<Defect>& defect);
   void mark_down(const NodeName& name, Duration silent, Absence absence);

@@ -1,6 +1,8 @@
 // Nodes that answer the leader, but should not be given work.
 #include <gmock/gmock.h>
 
+#include <ranges>
+
 #include "unit/node/fake_cluster.hpp"
 
 namespace adhex::control {
@@ -89,6 +91,33 @@ TEST_F(Defects, ASecondProcessOfANameIsNamedAndNotAdmitted) {
   EXPECT_EQ(view(to).members.at(4).state, Member::State::up);
   world.run_for(10s);
   EXPECT_EQ(note_on(4), "");
+}
+
+TEST_F(Defects, SoIsOneWithTheLeadersName) {
+  const NodeName name = leader();
+  send(world.add(twin_name(name, "elsewhere:1")), "n4", Seek{"elsewhere:1"});
+  world.run_for(1s);
+  EXPECT_THAT(note_on(std::stoi(name.substr(1))), HasSubstr("a second process, at elsewhere:1"));
+}
+
+TEST(Idleness, CostsTheBusiestNodeNoMoreInALargeCluster) {
+  const auto messages_a_second = [](int nodes) {
+    FakeCluster cluster({.nodes = nodes});
+    cluster.world.run_for(15s);
+    std::map<NodeName, int> handled;
+    cluster.world.network.tap = [&](const sim::Message& message) {
+      ++handled[message.from];
+      ++handled[message.to];
+      return true;
+    };
+    cluster.world.run_for(6s);
+    cluster.world.network.tap = {};
+    return std::ranges::max(handled | std::views::values) / 6;
+  };
+  const int few = messages_a_second(64);
+  const int many = messages_a_second(1000);
+  fmt::print("{} and {} messages a second\n", few, many);
+  EXPECT_LT(many, 1.1 * few);
 }
 
 TEST(TwoHalves, ThatOnlyTheLeaderJoinsCostAJobOneEpoch) {
