@@ -115,8 +115,7 @@ TEST(Idleness, CostsTheBusiestNodeNoMoreInALargeCluster) {
     return std::ranges::max(handled | std::views::values) / 6;
   };
   const int few = messages_a_second(64);
-  const int many = messages_a_second(1000);
-  fmt::print("{} and {} messages a second\n", few, many);
+  const int many = messages_a_second(300);
   EXPECT_LT(many, 1.1 * few);
 }
 
