@@ -185,8 +185,11 @@ bool cut_for_stride(model::Problem& problem, int stride) {
 Coarsening coarsening_of(const model::Problem& problem, int stride) {
   const Index strides = strides_of(problem, stride);
   int least = stride;
+  double spacing = 0;
   for (int axis = 0; axis < 3; ++axis) {
-    if (!problem.grid.thin(axis)) least = std::min(least, strides[axis]);
+    if (problem.grid.thin(axis)) continue;
+    least = std::min(least, strides[axis]);
+    spacing = std::max(spacing, strides[axis] * problem.grid.spacing[axis]);
   }
   const double reaction = reaction_rate(problem);
   const double diffusion = (2 / problem.dt - reaction) / (least * least);
@@ -194,7 +197,7 @@ Coarsening coarsening_of(const model::Problem& problem, int stride) {
                              2 * equation_of(problem).info().longest_step);
   const unsigned thickness = widths_of(problem.partition()).least / stride;
   const int round_steps = static_cast<int>(std::bit_floor(std::max(thickness / 4, 1U)));
-  return {strides, std::max(dt, problem.dt), std::min(round_steps, problem.round_steps)};
+  return {strides, std::max(dt, problem.dt), std::min(round_steps, problem.round_steps), spacing};
 }
 
 bool pays(const model::Problem& problem, const Coarsening& coarsening) {

@@ -225,6 +225,7 @@ struct Displace {
 
 /// Sums the regulariser of an unknown that is no fibre, and its cells on a bound.
 struct Appraise {
+  enum Sum : std::uint8_t { penalty, on_bound, sums };
   Unknown unknown;
   Term term;
   ADHEX_FIELDS(unknown, term)
@@ -239,7 +240,7 @@ using FieldOp = std::variant<Drop, Copy, Start, SumRegions, FillRegions, Expand,
 std::vector<std::string> reads_ghosts_of(const FieldOp& op);
 
 /// Does the op on one block, and returns that block's share of its sums. `padded` has the registers
-/// that reads_ghosts_of() names, with their ghosts filled.
+/// that reads_ghosts_of() names, with their first layer of ghosts filled.
 std::vector<ExactSum> apply(const FieldOp& op, const Cells& cells, Fields& registers,
                             Fields padded);
 

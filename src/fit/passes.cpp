@@ -12,6 +12,8 @@ constexpr int most_passes = 8;
 constexpr double slight_gain = 0.005;
 /// Above this correlation of neighbouring residuals, the data hold more than has been fitted.
 constexpr double least_pattern = 0.015;
+/// A field with such jumps has edges that the job's grid can place better.
+constexpr double least_sharp_jump = 0.25;
 /// A pass that gains more is on its way, whatever pattern it leaves.
 constexpr double large_gain = 0.1;
 
@@ -19,11 +21,11 @@ Ruling::Next after_accepting(const PassOutcome& outcome, const Iteration& before
   const Iteration& now = outcome.iteration;
   const double missed = (now.evaluated.misfit - outcome.expected_misfit) / now.loss;
   const double pattern = now.evaluated.correlation;
+  const bool sharp = outcome.jump > least_sharp_jump;
   const bool exhausted = gain < slight_gain || (outcome.settled && missed < slight_gain);
-  if (pattern <= least_pattern && exhausted) return converged;
-  const bool persists =
-      pattern > least_pattern && pattern > before.evaluated.correlation / 2 && gain < large_gain;
-  return exhausted || persists || now.number >= most_passes ? exact_gradients : pass;
+  if (exhausted) return sharp || pattern > least_pattern ? exact_gradients : converged;
+  const bool stuck = pattern > least_pattern ? pattern > before.evaluated.correlation / 2 : sharp;
+  return (stuck && gain < large_gain) || now.number >= most_passes ? exact_gradients : pass;
 }
 
 }  // namespace
@@ -35,8 +37,9 @@ Ruling rule_on(const PassOutcome& outcome, const std::vector<Iteration>& history
   const Iteration& before = history.back();
   const double gain = (before.loss - outcome.loss_as_before) / now.loss;
   if (gain > 0) return {true, after_accepting(outcome, before, gain)};
-  const bool nothing_left =
-      gain > -slight_gain && outcome.settled && before.evaluated.correlation <= least_pattern;
+  const bool nothing_left = gain > -slight_gain && outcome.settled &&
+                            outcome.jump <= least_sharp_jump &&
+                            before.evaluated.correlation <= least_pattern;
   return {false, nothing_left ? converged : exact_gradients};
 }
 

@@ -14,6 +14,9 @@ struct PassOutcome {
   double loss_as_before = 0;  ///< With the recordings and weights of the last accepted pass.
   double expected_misfit = 0;
   bool settled = false;  ///< Whether the coarse descent ended by itself, before its limit.
+  /// By how much the levels' change steps from one coarse cell to the next, in the mean over its
+  /// total variation. It is 0 where the recordings are too sparse to show a sharper edge.
+  double jump = 0;
 };
 
 struct Ruling {

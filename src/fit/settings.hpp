@@ -45,7 +45,8 @@ struct Coarsening {
   Index stride{1, 1, 1};
   double dt = 0;
   int round_steps = 1;
-  ADHEX_FIELDS(stride, dt, round_steps)
+  double spacing = 0;  ///< Its widest, in mm.
+  ADHEX_FIELDS(stride, dt, round_steps, spacing)
 };
 
 struct Settings {

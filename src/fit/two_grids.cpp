@@ -84,7 +84,7 @@ class TwoGrids final : public Optimiser {
       case Stage::run:
         return run_request();
       case Stage::judge:
-        return {appraisals()};
+        return {.ops = appraisals(), .coarse_ops = edge_sums()};
       case Stage::descend:
         return descent_request();
       case Stage::hand_over:
@@ -225,6 +225,33 @@ class TwoGrids final : public Optimiser {
     return ops;
   }
 
+  bool may_show_edges() const {
+    return !state_.passes.empty() && settings_.blur < settings_.coarse.value().spacing;
+  }
+
+  /// Of the size of the change's gradient, and of half its square.
+  Ops edge_sums() const {
+    Ops ops;
+    for (const Unknown& unknown : settings_.unknowns) {
+      if (!may_show_edges()) break;
+      append(ops, {Copy{change_name(unknown, last_pass() + 1), level_name(unknown.name)},
+                   Appraise{unknown, {Regulariser::total_variation, 1, sharp_gradient}},
+                   Appraise{unknown, {Regulariser::smoothness, 1}}});
+    }
+    return ops;
+  }
+
+  double take_jump(std::span<const double>& sums) const {
+    double jump = 0;
+    for (std::size_t u = 0; may_show_edges() && u < settings_.unknowns.size(); ++u) {
+      const double variation = sums[Appraise::penalty];
+      const double squares = 2 * sums[Appraise::sums + Appraise::penalty];
+      if (variation > 0) jump = std::max(jump, squares / variation);
+      sums = sums.subspan(2 * std::size_t{Appraise::sums});
+    }
+    return jump * settings_.coarse.value().spacing;
+  }
+
   Request descent_request() const {
     Request coarse = coarse_->ask();
     if (coarse.then == Then::tell_sums) return {.coarse_ops = std::move(coarse.ops)};
@@ -261,6 +288,7 @@ class TwoGrids final : public Optimiser {
 
   PassOutcome outcome_of(std::span<const double> sums) const {
     const Evaluated& found = state_.evaluated;
+    const double jump = take_jump(sums);
     Trial trial{found};
     for (const Unknown& unknown : settings_.unknowns) {
       trial.take_penalty(unknown, objective(), history_.empty() ? found : history_.back().evaluated,
@@ -279,7 +307,8 @@ class TwoGrids final : public Optimiser {
                           .has_gradient = false},
             .loss_as_before = trial.loss_as_before(),
             .expected_misfit = history_.empty() ? 0 : coarse_->history().back().evaluated.misfit,
-            .settled = coarse_->converged()};
+            .settled = coarse_->converged(),
+            .jump = jump};
   }
 
   void judge(std::span<const double> sums) {

@@ -293,7 +293,10 @@ Routine Block::run(const fit::FieldOp& op) {
   // The receipt names the exchange after the evaluation's last beat, whichever team ran that.
   ghosts_->set_beat(static_cast<int>(problem_->beats.size()) - 1);
   const Names names = fit::reads_ghosts_of(op);
-  for (const std::string& name : names) co_await pad(name, get(name), padded);
+  for (const std::string& name : names) {
+    Values& values = padded[name] = cells_->pad(get(name));
+    co_await ghosts_->fill_nearest(name, values);
+  }
   add_sums(fit::apply(op, *cells_, registers_, std::move(padded)));
 }
 

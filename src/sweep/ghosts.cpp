@@ -52,7 +52,7 @@ Ghosts::Ghosts(const model::Problem& problem, BlockId block, const Cells& cells,
           [&](Index cell) { return stepper.offset(cell); }, has_cells(problem),
           first_id(problem, context.team.number), problem.sleeps),
       of_vectors_(
-          problem.partition(), block, cells, 0,
+          problem.partition(), block, cells, 1,
           [&](Index cell) { return cells.padded_index(cell); }, has_cells(problem),
           first_id(problem, context.team.number)) {}
 
@@ -91,13 +91,17 @@ Routine Ghosts::fill(std::string_view name, Values& padded) {
   return transfer_field(Pass::field, name, padded);
 }
 
+Routine Ghosts::fill_nearest(std::string_view name, Values& padded) {
+  return transfer_field(Pass::field, name, padded, false);
+}
+
 Routine Ghosts::scatter_add(std::string_view name, Values& padded) {
   return transfer_field(Pass::field_gradient, name, padded);
 }
 
-Routine Ghosts::transfer_field(Pass pass, std::string_view name, Values& padded) {
+Routine Ghosts::transfer_field(Pass pass, std::string_view name, Values& padded, bool deep) {
   const auto field = static_cast<std::uint32_t>(checksum(name).low);
-  begin(of_vectors_, {.pass = pass, .field = field}, {{{padded.data()}}});
+  begin(of_vectors_, {.pass = pass, .field = field}, {{{padded.data(), deep}}});
   return finish(pass);
 }
 

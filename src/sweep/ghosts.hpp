@@ -42,6 +42,8 @@ class Ghosts {
   /// The same two for a padded vector.
   Routine fill(std::string_view name, Values& padded);
   Routine scatter_add(std::string_view name, Values& padded);
+  /// Fills only the first layer of ghosts.
+  Routine fill_nearest(std::string_view name, Values& padded);
 
   /// Recomputation is checked like all else, but left out of it: a name counts once.
   halo::Ledger& ledger() { return ledger_; }
@@ -84,7 +86,7 @@ class Ghosts {
   void replay(const Lane& lane, std::size_t link, halo::Ledger& ledger);
   void receive(Lane& lane);
   std::uint64_t hash_of_sleep(std::size_t link) const;
-  Routine transfer_field(halo::Pass pass, std::string_view name, Values& padded);
+  Routine transfer_field(halo::Pass pass, std::string_view name, Values& padded, bool deep = true);
   halo::Ledger& ledger_for(halo::Pass pass);
 
   const model::Problem& problem_;

@@ -18,6 +18,8 @@ using model::Residual;
 
 const fit::Findings* findings_of(const Result& result, int beat) {
   if (beat >= std::ssize(result.outcome.beats)) return nullptr;
+  // A benchmark's recording is made on the nodes, and stays there.
+  if (!result.job.inputs.contains(model::observed_name(beat))) return nullptr;
   const Observation kind = result.job.problem.beats[beat].of_times();
   const std::optional<fit::Findings>& found = result.outcome.beats[beat].findings;
   return found && (kind == Observation::map || kind == Observation::electrodes) ? &*found : nullptr;
