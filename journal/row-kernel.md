@@ -1,0 +1,83 @@
+# Rows: a kernel that steps only the band
+
+## The problem
+Over half of a gradient's cell-steps can't reach the result, and a mask of 8^3 tiles can leave them out. The [pencil kernel](kernel-layout.md)
+could not skip tiles cheaply: a short stretch of memory costs about 150 ns to start, prefetched or not, and a pencil's awake runs are short.
+
+## The layout
+A prototype tried the layouts under a mask, with no blocks or ledger: 256 x 128 x 128 cells, 16 steps at mid-run, four threads of a busy
+Zen 5. A figure is twice the taped pass plus the reverse one, over that of the first row. It is the median of 15 to 25 pairs, good to 0.05.
+
+| choice | time |
+|---|---|
+| **rows, and one flat loop over a list of a plane's awake lines; k = 8** | **1** |
+| pencils, with awake runs along y | 1.44 |
+| bricks of 8^3 | 1.56 |
+| k = 1, 2, 4, 16 | 2.76, 1.75, 1.14, 1.01 |
+| a mask of 16 x 8 x 8, 8 x 8 x 32, 16^3, 32^3 | 1.02, 1.02, 1.06, 1.19 |
+| 2 or 4 planes at a time, to stay in the second-level cache | 1.05, 1.10 |
+| gates stepped ahead of the front too | 1.09 |
+| the tape written by plain stores | 1.19 |
+| no prefetch of the next plane, none within the list, neither | 1.11, 1.08, 1.36 |
+| tensors of 4 numbers, for fibres in a plane | 0.81 |
+
+So the mask stays on tiles, but nothing is stored or stepped by tile (484b700). One thread took 4.7 ns with all data in the second-level
+cache, and 8.1 from memory. Fewer bytes pay, and fewer operations hardly do.
+
+The product differs from the prototype in two ways. It steps gates ahead of the front too, since it takes any cell model. And threads share
+a block as a pipeline of strips that work in place, where the prototype had trapezoids and two buffers. On one block of 128 x 128 x 64
+without ghosts (Zen 3, one run each), the prototype took 23.6 s on one thread and 7.6 s on four. The product, before the tuning below, took
+32.0 and 10.3 s, with a safer rule that computes 7% more.
+
+## Tuning
+Figures are from `bench_kernel --planar --steps 16`: ns for a cell-step of a gradient, on a block of 128 x 128 x 64 with ghosts all round.
+
+**The steps of a round.** We expected k = 8 to gain the prototype's 14%. With ghosts it gains nothing, since it computes more of them.
+
+| | k = 4 | k = 8 |
+|---|---|---|
+| one thread of a busy Zen 4 | 11.9 | 12.9 |
+| one thread of a Zen 3 (32 steps) | 24.0 | 25.4 |
+| the same without ghosts | 20.2 | 17.5 |
+| 32 threads of a Zen 3, a block each | 51.7 | 48.9 |
+
+Rounds of 8 also deepen the messages and make the tape coarser. So k is 8 only where ghosts of that depth add at most 30% of the cells.
+
+**The cache.** A wavefront spanned 5 MiB on AMD, which had won on four threads. A full machine has less for each.
+
+| span | 0.5 MiB | 1 MiB | **2 MiB** | 5 MiB |
+|---|---|---|---|---|
+| 32 threads, k = 4 | 53.4 | 50.7 | 51.7 | 68.9 |
+| 32 threads, k = 8 | 55.4 | 51.7 | 48.9 | 60.9 |
+
+**Ghosts along z.** With lines that start on tiles, four ghosts on each side make a row of 64 cells take 10 lines. Starting at the
+ghosts makes it 9, but then a line lies in two tiles, the mask must be by lane, and a run of awake tiles inside a row costs a line more.
+On the busy Zen 4 that took 12.4 to 10.7 ns with all tiles awake, and 12.3 to 11.7 under `--band 96` (367c7bc). We use it for solid
+blocks of up to 12 lines a row, whose rows are mostly awake as a whole. The extra masking cost AVX2 nothing that we could measure.
+
+**Short tensors.** Planar fibres at first left two lines of each record unread. Storing only four, with the smaller span, took 13.0
+to 12.5 ns on one thread, and a fold from 26 to 19 ns a cell. The same commit took full tensors from 15.4 to 14.9.
+
+**First touches.** On a virtual machine, 11% of a gradient's processor time went to the system's providing pages, mostly the tape's. They
+were needed just as the heaviest block recorded, while other threads had been idle all through the forward pass. Now those threads touch
+as much of the tape as the band has reached. This moves the work and does not lessen it; we did not time it apart.
+
+**Ten Tusscher.** A third of its time was the [table's](voltage-tables.md) look-up. Lanes that share a piece need no transposes, and
+that took a gradient of mostly resting cells from 156 to 134 ns, with the same bits (b74d62a).
+
+## What failed
+- **Sparing the rows of the thread ahead** (74c4b33, removed in a18b0a5). Four threads on one block took anything from 7.6 to 12 ns
+  from run to run. We guessed that a strip's prefetches stole lines which the thread ahead had still to write, and fetched those rows
+  later. In three pairs that gave 10.5, 9.3 and 11.1 ns, against 10.2, 10.2 and 11.3 without. We do not know the spread's cause.
+- **Few, large blocks** (ab44e51, revised in 5f3d22b). They halve the packing, and threads can share them. But 384 x 384 x 128 cells
+  in 16 blocks kept only 14 of 32 threads busy under a moving front. A pipeline goes at the pace of its slowest thread: on a full machine
+  eight blocks with four threads each took 69 ns, where 32 blocks took 52. Dense, for 256 steps on 4 nodes of 8 threads:
+
+| blocks | k | seconds | threads' seconds: computing | packing | waiting |
+|---|---|---|---|---|---|
+| 4 x 4 x 1 | 8 | 11.6 | 224 | 13 | 129 |
+| 4 x 4 x 1 | 4 | 13.2 | 227 | 13 | 173 |
+| 3 x 3 x 2 | 8 | 14.4 | 206 | 18 | 229 |
+| 6 x 6 x 2 | 4 | 10.6 | 255 | 41 | 36 |
+
+The default for that grid is now 6 x 6 x 1, between the two.
