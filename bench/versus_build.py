@@ -55,12 +55,12 @@ def uneven(options: argparse.Namespace, shape: tuple[int, int, int], steps: int)
 
 
 def sleepless(options: argparse.Namespace, *, dense: bool) -> list[str]:
-    """A faint stimulus, everywhere and all the time, keeps every tile awake."""
+    """A faint stimulus everywhere, at the start and at the end, keeps every tile awake."""
     job = uneven(options, (128, 128, 64), 1000)
     faint = {"lo": [0, 0, 0], "hi": [16, 16, 8], "start": 0, "duration": 0.025, "amplitude": 1e-3}
     job["beat"][0]["stimulus"] += [faint, faint | {"start": 24.9}]
     job["time"]["dense"] = dense
-    return written(options, job)
+    return written(options, job | {"accept": ["no-capture", "clock"]})
 
 
 def niederer(options: argparse.Namespace) -> list[str]:

@@ -69,6 +69,7 @@ that took a gradient of mostly resting cells from 156 to 134 ns, with the same b
 - **Sparing the rows of the thread ahead** (74c4b33, removed in a18b0a5). Four threads on one block took anything from 7.6 to 12 ns
   from run to run. We guessed that a strip's prefetches stole lines which the thread ahead had still to write, and fetched those rows
   later. In three pairs that gave 10.5, 9.3 and 11.1 ns, against 10.2, 10.2 and 11.3 without. We do not know the spread's cause.
+- **AVX2's lane masks from a table.** It saved about 18 of a forward line's 446 instructions, and no time: 14.4 ns either way.
 - **Few, large blocks** (ab44e51, revised in 5f3d22b). They halve the packing, and threads can share them. But 384 x 384 x 128 cells
   in 16 blocks kept only 14 of 32 threads busy under a moving front. A pipeline goes at the pace of its slowest thread: on a full machine
   eight blocks with four threads each took 69 ns, where 32 blocks took 52. Dense, for 256 steps on 4 nodes of 8 threads:
