@@ -45,7 +45,7 @@ def write_tight_job(folder: Path, nodes: int, save_every: int, **job: Any) -> tu
         (250, {"steps": 400}),
         (250, {"steps": 4000}),
         (250, {"kind": "fit", "iterations": 6}),
-        (20, {"blocks": (2, 1, 1), "dense": True}),
+        (20, {"blocks": (2, 1, 1), "dense": True, "round_steps": 4}),
     ],
     ids=["400 steps", "4000 steps", "a fit", "large blocks saved often"],
 )
