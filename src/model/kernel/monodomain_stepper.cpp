@@ -8,8 +8,19 @@
 namespace adhex::model {
 namespace {
 
+constexpr int fibre_z = 4;
+
+/// What the problem tells without its arrays. A block of a solid one may still be planar.
+Form widest_form(const Problem& problem) {
+  if (problem.grid.thin(kernel_axes(problem.grid)[0])) return Form::sheet;
+  const Parameter& across = problem.parameters[fibre_z];
+  return across.uniform == 0.0 && !across.differentiate ? Form::planar : Form::solid;
+}
+
+std::size_t tensor_fields(const Problem& problem) { return record_lines(widest_form(problem)); }
+
 std::size_t accumulator_fields(const Problem& problem) {
-  return tensor_members + Parameters::differentiated_in_cell(problem);
+  return tensor_fields(problem) + Parameters::differentiated_in_cell(problem);
 }
 
 /// The voltage before each step, and then the gates.
@@ -27,12 +38,11 @@ void zero(Pages& pages, std::size_t count) {
 }
 
 Form form_of(const Problem& problem, const Rows& rows, const TissueValues& tissue) {
-  if (rows.thin(0)) return Form::sheet;
-  constexpr int fibre_z = 4;
-  const std::span across(tissue[fibre_z].values,
-                         tissue[fibre_z].field ? rows.cells().padded_count() : 1);
-  const bool planar = std::ranges::all_of(across, [](double part) { return part == 0; });
-  return planar && !problem.parameters[fibre_z].differentiate ? Form::planar : Form::solid;
+  const Form widest = widest_form(problem);
+  if (widest != Form::solid || !tissue[fibre_z].field || problem.parameters[fibre_z].differentiate)
+    return widest;
+  const std::span across(tissue[fibre_z].values, rows.cells().padded_count());
+  return std::ranges::all_of(across, [](double part) { return part == 0; }) ? Form::planar : widest;
 }
 
 }  // namespace
@@ -46,7 +56,7 @@ MonodomainStepper::MonodomainStepper(const EquationInfo& info, const KernelChoic
       rates_(rows_, problem.dt),
       parameters_(problem, rows_),
       stimuli_(problem, rows_),
-      forward_(vector_size() + tensor_members * rows_.size()),
+      forward_(vector_size() + tensor_fields(problem) * rows_.size()),
       arrays_{.stride = static_cast<std::ptrdiff_t>(rows_.size()),
               .states = states(),
               .dt = problem.dt,
@@ -63,7 +73,7 @@ StepperMemory MonodomainStepper::memory(const EquationInfo& info, bool rewinds,
     return (doubles * sizeof(double) + page - 1) / page * page;
   };
   const std::uint64_t vector = info.states.size() * block.stored;
-  const std::uint64_t with_coefficients = bytes(vector + tensor_members * block.stored);
+  const std::uint64_t with_coefficients = bytes(vector + tensor_fields(problem) * block.stored);
   const std::uint64_t tables = page + (List::cell_bytes + 2) * block.stored;  // And rates and bits.
   return {.forward = with_coefficients + bytes(Parameters::values_size(problem, block)) + tables,
           .reverse = bytes(vector + accumulator_fields(problem) * block.stored),
