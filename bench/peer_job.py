@@ -1,4 +1,4 @@
-"""Writes the peers' problem as an adhex job."""
+"""Writes the peers' problem as an adhex job, which like them computes every cell."""
 
 import sys
 from pathlib import Path
@@ -24,6 +24,7 @@ spacing = {peers.SPACING}
 [time]
 dt = {peers.DT}
 steps = {steps}
+dense = true
 [model]
 name = "mitchell-schaeffer"
 [tissue]
