@@ -42,7 +42,7 @@ def write_tight_job(folder: Path, nodes: int, save_every: int, **job: Any) -> tu
 @pytest.mark.parametrize(
     ("save_every", "job"),
     [
-        (250, {"steps": 400}),
+        (250, {"steps": 400, "dense": True}),
         (250, {"steps": 4000}),
         (250, {"kind": "fit", "iterations": 6}),
         (20, {"blocks": (2, 1, 1), "dense": True, "round_steps": 4}),
