@@ -20,7 +20,8 @@ Nothing tells us when no cotangent will come, so a pause is a lease. It is short
 
 One job can't hold more beats than it has teams, and reversing its last turn first would change the order of the sum. So each beat is a job, and
 Python adds them in order, to the same bits. That prepares the fields once for each beat: with four, the client took 0.30 processor seconds for 0.11.
-Above 16 jobs nothing pauses.
+Above 16 jobs nothing pauses. Where only one of four small beats fitted in memory, each waited for the last one's lease, and a gradient took
+4.8 s beside `value_and_grad`'s 1.2. So after a lost pause a function makes 8, then 40, then up to 200 gradients in the old way.
 
 Two things were not foreseen. The maps are saved in the middle of a beat, but a beat reserves the numbers of all its saves at its start, and
 the tracker took the highest complete number for the latest step. And blocks outlive an epoch with their inputs, so one that was loaded before

@@ -15,6 +15,21 @@ from ._result import Result
 
 _SECONDS_BETWEEN_CALLS = 0.25
 _SECONDS_TO_DISCARD = 5.0
+_MOST_SKIPPED = 200
+
+
+class Backoff:
+    """Jobs that don't fit side by side wait for each other's pauses, so they pause less often."""
+
+    def __init__(self) -> None:
+        self._interval = self._left = 0
+
+    def is_due(self) -> bool:
+        self._left -= 1
+        return self._left < 0
+
+    def note(self, *, resumed: bool) -> None:
+        self._interval = self._left = 0 if resumed else min(4 * self._interval + 8, _MOST_SKIPPED)
 
 
 class PausedJob:
@@ -27,6 +42,7 @@ class PausedJob:
             self._submission, _core.private_queue(), tie=Tie(pauses=True)
         )
         self._done_with = False
+        self.resumed = False
 
     def forward(self) -> Result | None:
         """The maps and traces, or None if the pause ended before they had been fetched."""
@@ -49,7 +65,7 @@ class PausedJob:
         with self._attended():
             submission = prepare(job, cluster._connection)[0]
             future = cluster._submit(submission, queue, tie=Tie(resumes=self._future.id))
-        self._done_with = future.id == self._future.id
+        self._done_with = self.resumed = future.id == self._future.id
         self.discard()
         return cluster._collect(future, submission, queue, keep_result=False)
 

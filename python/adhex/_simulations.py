@@ -18,7 +18,7 @@ from ._cluster import Cluster
 from ._errors import BadInputError, Error
 from ._function import Function, on_grid
 from ._job import JobLike
-from ._pause import PausedJob
+from ._pause import Backoff, PausedJob
 from ._result import Array, Result
 from ._side_by_side import MOST_AT_ONCE, side_by_side
 
@@ -88,6 +88,7 @@ class Simulation(Function, ABC):
         super().__init__(job, parameters, cluster)
         self._beats = self._simulated_beats()
         self._passes = _Passes(max(MOST_AT_ONCE // len(self._beats), 1))
+        self._backoff = Backoff()
 
     @property
     @abstractmethod
@@ -144,6 +145,8 @@ class Simulation(Function, ABC):
         finally:
             for one in passes:
                 one.discard()
+        if jobs := [job for one in passes for job in one.jobs.values()]:
+            self._backoff.note(resumed=all(job.resumed for job in jobs))
         # In the beats' order, as one job adds them.
         sums = [reduce(np.add, map(self._gradient, islice(results, len(g)))) for g in groups]
         return _with_leading_axes(fields, list(map(self._by_given_fibres, members, sums)))
@@ -154,7 +157,8 @@ class Simulation(Function, ABC):
     def _begin(self, members: Array, passes: list[_Pass]) -> list[Array]:
         """Each beat is a job, so that all of them can pause at once."""
         beats = len(self._beats)
-        if len(members) * beats > MOST_AT_ONCE:
+        jobs = len(members) * beats
+        if jobs > MOST_AT_ONCE or (jobs > 1 and not self._backoff.is_due()):
             return side_by_side([partial(self._simulate, one) for one in members])
         calls = [
             partial(self._for_beat, beat, self._begin_beat, fields, one)

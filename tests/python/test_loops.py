@@ -60,6 +60,9 @@ def test_a_backward_pass_needs_no_pause(local: adhex.Cluster) -> None:
     for _ in range(2):
         np.testing.assert_array_equal(backward(COTANGENT)[0], engines_gradient(local))
     assert {first["id"], second["id"]}.isdisjoint(job["id"] for job in local.status()["jobs"])
+    _, backward = jax.vjp(maps, SIGMA_L)
+    assert unfinished(local) == [], "beats whose pause has failed don't try again at once"
+    np.testing.assert_array_equal(backward(COTANGENT)[0], engines_gradient(local))
 
 
 def test_a_pause_outlasts_a_node_and_its_leader(cluster: LastingCluster) -> None:
