@@ -42,7 +42,8 @@ def slab(shape: tuple[int, ...], steps: int, beats: int, folder: Path | None) ->
 
 
 def save_image(file: Path, values: Any, spacing: float) -> Path:
-    nibabel.save(nibabel.Nifti1Image(values, np.diag([spacing] * 3 + [1])), file)
+    affine = np.diag([spacing] * 3 + [1])
+    nibabel.save(nibabel.Nifti1Image(values, affine), file)  # type: ignore[no-untyped-call]
     return file
 
 

@@ -48,7 +48,7 @@ struct Guess {
     const Doubles miss = truth / value;
     const Words above_least = Words(miss) - bits(0x1p-20);
     const Words tame = -(((above_least - (bits(0x1p20) - bits(0x1p-20))) & ~above_least) >> 63);
-    const auto if_seen = [seen](int count) { return seen >= count ? ~0ULL : 0; };
+    const auto if_seen = [seen](int count) { return seen >= count ? ~std::uint64_t{0} : 0; };
     past.value = truth;
     past.ratio = Doubles(((Words(ratio * miss) ^ bits(1)) & tame & if_seen(1)) ^ bits(1));
 #pragma GCC unroll 4
