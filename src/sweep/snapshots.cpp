@@ -38,31 +38,31 @@ void Snapshots::check(int round) {
   if (hashes_.contains(round)) hold_to(round, hash(round));
 }
 
-std::uint64_t Snapshots::read(Vector vector, const halo::Selection& tiles, Values& into) {
+Snapshots::Copy Snapshots::read(Vector vector, const halo::Selection& tiles) {
   const std::size_t size = route_.size(tiles);
-  into.resize(size * fields_);
+  const auto [room, values] = Bytes::allocate<double>(size * fields_);
   std::uint64_t hash = 0;
   for (int f = 0; f < fields_; ++f) {
-    hash += route_.read(stepper_.values(vector, f), into.data() + f * size, mix(f), tiles).hash;
+    hash += route_.read(stepper_.values(vector, f), values + f * size, mix(f), tiles).hash;
   }
-  return hash;
+  return {room, {values, size * fields_}, hash};
 }
 
 std::uint64_t Snapshots::write(Vector vector, const halo::Selection& tiles, const Bytes& from) {
   const std::size_t size = route_.size(tiles);
-  Values values(size * fields_);
-  decode_field(from, values, strides_);
+  const auto [room, values] = Bytes::allocate<double>(size * fields_);
+  decode_field(from, {values, size * fields_}, strides_);
   std::uint64_t hash = 0;
   for (int f = 0; f < fields_; ++f) {
-    hash += route_.write(stepper_.values(vector, f), values.data() + f * size, mix(f), tiles).hash;
+    hash += route_.write(stepper_.values(vector, f), values + f * size, mix(f), tiles).hash;
   }
   return hash;
 }
 
 Bytes Snapshots::read_state(int round) {
-  Values state;
-  hold_to(round, read(Vector::state, state_at(round), state));
-  return encode_field(state, strides_);
+  const Copy state = read(Vector::state, state_at(round));
+  hold_to(round, state.hash);
+  return encode_field(state.values, strides_);
 }
 
 void Snapshots::write_state(int round, const Bytes& from) {
@@ -70,15 +70,13 @@ void Snapshots::write_state(int round, const Bytes& from) {
 }
 
 bool Snapshots::state_is_finite() {
-  Values state;
-  read(Vector::state, band_.awake_at(problem_.steps - 1), state);
-  return std::ranges::all_of(state, [](double x) { return std::isfinite(x); });
+  const Copy state = read(Vector::state, band_.awake_at(problem_.steps - 1));
+  return std::ranges::all_of(state.values, [](double x) { return std::isfinite(x); });
 }
 
 Bytes Snapshots::read_adjoint(int round) {
-  Values adjoint;
-  read(Vector::adjoint, adjoint_at(round), adjoint);
-  return encode_field(adjoint, strides_);
+  const Copy adjoint = read(Vector::adjoint, adjoint_at(round));
+  return encode_field(adjoint.values, strides_);
 }
 
 void Snapshots::write_adjoint(int round, const Bytes& from) {

@@ -37,6 +37,12 @@ class Snapshots {
   Hashes& hashes() { return hashes_; }
 
  private:
+  struct Copy {
+    Bytes room;
+    std::span<const double> values;
+    std::uint64_t hash;
+  };
+
   halo::Selection state_at(int round) const {
     return band_.carried_to(round * problem_.round_steps);
   }
@@ -44,7 +50,7 @@ class Snapshots {
     return band_.awake_at(round * problem_.round_steps - 1);
   }
   std::uint64_t hash(int round);
-  std::uint64_t read(model::Vector vector, const halo::Selection& tiles, Values& into);
+  Copy read(model::Vector vector, const halo::Selection& tiles);
   std::uint64_t write(model::Vector vector, const halo::Selection& tiles, const Bytes& from);
   void hold_to(int round, std::uint64_t hash) const;
 

@@ -1,0 +1,71 @@
+// How a block's exchanges fill its cache, agree on it with the neighbours, and draw on it.
+#include "base/hash.hpp"
+#include "sweep/ghosts.hpp"
+
+namespace adhex::sweep {
+
+using halo::Pass;
+
+void Ghosts::keep_in_cache(const Lane& lane) {
+  if (std::exchange(opens_stretch_, false)) {
+    cache_.open(lane.transfer.occasion.step / problem_.round_steps);
+    for (std::size_t link = 0; link < of_stepper_.links(); ++link) {
+      if (context_.is_remote(of_stepper_.neighbour(link))) cache_.follow(link, lane.in[link]);
+    }
+  }
+  for (const std::size_t link : links_) {
+    const halo::Message& message = lane.transfer.in[lane.duties[link].place];
+    if (message.coded)
+      cache_.keep(link, message, of_stepper_.incoming(link, Pass::forward, lane.payload));
+  }
+  cache_.end_round();
+}
+
+/// The message is checked as it was when it first came.
+void Ghosts::replay(const Lane& lane, std::size_t link, halo::Ledger& ledger) {
+  halo::Occasion occasion = lane.transfer.occasion;
+  const auto message = cache_.replay(link, occasion.step / problem_.round_steps);
+  if (!message) {
+    if (of_stepper_.incoming(link, Pass::forward, lane.payload).empty()) return;
+    throw halo::Unsound(fmt::format("at step {}, cached ghosts are missing", occasion.step));
+  }
+  occasion.pass = Pass::forward;
+  occasion.place = message->name.occasion.place;
+  of_stepper_.receive(occasion, link, *message, lane.payload, ledger);
+}
+
+std::uint64_t Ghosts::hash_of_sleep(std::size_t link) const {
+  std::uint64_t hash = 0;
+  for (int step = 0; step < problem_.steps && band_.changes_at(step); step += band::period_steps)
+    hash += of_stepper_.is_asleep(link, band_.awake_at(step)) ? mix(step + 1) : 0;
+  return hash;
+}
+
+/// The two ends also compare when the link sleeps, since one would wait for ever if they differed.
+Routine Ghosts::tell_cached_rounds() {
+  cache_.close();
+  cached_.assign(of_stepper_.links(), {});
+  Transfer& transfer = open_lane({.pass = Pass::cached_rounds}).transfer;
+  for (std::size_t link = 0; link < cached_.size(); ++link) {
+    cached_[link].here = cache_.held(link);
+    transfer.out.push_back({.name = of_stepper_.name_to(link, transfer.occasion),
+                            .signals = Bytes::adopt(cached_[link].here)});
+    halo::Message& message = transfer.out.back();
+    message.mask_hash = hash_of_sleep(link) + checksum(message.signals.view()).low;
+    transfer.expected.push_back(of_stepper_.name_from(link, transfer.occasion));
+  }
+  co_await finish(Pass::cached_rounds);
+  for (std::size_t link = 0; link < cached_.size(); ++link) {
+    const halo::Message& message = transfer.in[link];
+    if (message.name != transfer.expected[link] ||
+        message.mask_hash != hash_of_sleep(link) + checksum(message.signals.view()).low) {
+      throw halo::Unsound(fmt::format("blocks {} and {} disagree on when their link sleeps",
+                                      transfer.expected[link].source,
+                                      transfer.expected[link].target));
+    }
+    cached_[link].there = message.signals.to_vector<Rounds>();
+  }
+  transfer.in.clear();
+}
+
+}  // namespace adhex::sweep
