@@ -71,6 +71,7 @@ class Program {
   sweep::Names carried(bool reverse) const;
   sweep::Names readout_names(std::size_t beats) const;
   sweep::Names differentiated() const;
+  bool keeps_maps_early(const Batch& batch, int first_tick) const;
   bool wants_maps(bool reverse) const { return assignment_.job.kind != JobKind::fit || !reverse; }
   /// The one that is under way, or is next.
   Batch batch() const;

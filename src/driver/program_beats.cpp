@@ -73,6 +73,8 @@ Routine Program::run_batch(bool reverse) {
   for (int team = 0; team < plan_.teams(); ++team) {
     append(ops.emplace_back(closing_ops(now, team, measured, reverse)), hand_in(now, reverse));
   }
+  if (keeps_maps_early(now, tick))
+    ops[0].emplace(ops[0].begin(), saves_.show(readout_names(problem_.beats.size())));
   sweep::Totals totals;
   co_await stage(std::move(ops), totals, std::max(tick, problem_.rounds()));
   saves_.end_beat(now.end() == std::ssize(problem_.beats));
@@ -89,6 +91,14 @@ Routine Program::run_batch(bool reverse) {
     state.misfit_as_before = screened[team].misfit_as_before;
     state.outcome.gain = final_gain(beat, sums_of(measured, team));
   }
+}
+
+/// They are then written during the last reverse pass, and not after it. A recovery in that pass
+/// has better uses for the disks.
+bool Program::keeps_maps_early(const Batch& batch, int first_tick) const {
+  return assignment_.job.kind == JobKind::gradient && assignment_.pause != Pause::wanted &&
+         plan_.teams() == 1 && batch.end() == std::ssize(problem_.beats) &&
+         first_tick <= problem_.rounds();
 }
 
 Awake Program::awake() const {

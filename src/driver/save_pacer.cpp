@@ -23,6 +23,8 @@ constexpr double longest_wait = 20;
 /// Reports are up to a few periods old, and the order has yet to travel.
 constexpr double lead = 1;
 constexpr double given_up_after = 15;
+/// A beat's last rounds have few awake tiles, and are quicker than those before.
+constexpr double last_margin = 1.5;
 
 }  // namespace
 
@@ -112,6 +114,11 @@ std::uint32_t SavePacer::plan(Duration now, const Beat& beat, const Report& repo
     tick = choose_tick(report.fastest_tick, waited, interval);
   }
   if (!tick || *tick >= 2 * beat.segments.rounds) return next_;
+  // One that is still being written when the beat ends is never recorded, and holds up the result.
+  const int left = 2 * beat.segments.rounds - *tick;
+  if (!hurried_ && left < beat.segments.rounds &&
+      left < last_margin * report.save_seconds * peak_rate_)
+    return next_;
   reached_ = false;
   return next_ = first_save + *tick;
 }

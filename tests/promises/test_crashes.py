@@ -102,7 +102,7 @@ def test_the_driver_and_the_client_are_killed_in_the_release(
     """The kills come as the result is written. The simulator tries each instant of that."""
     job_id, roles = begin(five, tmp_path)
     client = start("result", job_id, "--out", tmp_path / "first", "--cluster", five.file)
-    wait_until(lambda: any(copy.kind == "precious" for copy in disks.copies(five)))
+    wait_until(lambda: any(copy.item.startswith("grad_") for copy in disks.copies(five)))
     five.signal(roles["driver"])
     client.kill()
     client.communicate()

@@ -54,8 +54,10 @@ class Scene {
 
   bool holds_a_result() {
     return std::ranges::any_of(cluster.nodes(), [](const SimNode& node) {
-      const auto first = node.host.disk().files.lower_bound("pieces-1/precious");
-      return first != node.host.disk().files.end() && first->first.starts_with("pieces-1/precious");
+      return std::ranges::any_of(node.host.disk().files, [](const auto& file) {
+        return file.first.starts_with("pieces-1/precious") &&
+               file.first.find("-grad_") != std::string::npos;
+      });
     });
   }
 

@@ -50,7 +50,9 @@ class Strip:
         """Returns as the first block writes its save of `step`. `status` would tell too late."""
         steps_done = step if phase == "forward" else 2 * STEPS - step
         save = 1 + steps_done // self.round_steps
-        wait_until(lambda: any(copy.save >= save for copy in disks.copies(cluster)))
+        wait_until(
+            lambda: any(c.kind == "checkpoint" and c.save >= save for c in disks.copies(cluster))
+        )
 
     def halt(self, cluster: LastingCluster, nodes: Iterable[str], phase: str, step: int) -> None:
         """Pauses `nodes` there. Their neighbours stop within a few rounds, so the test can look."""

@@ -61,6 +61,19 @@ TEST(SavePacer, WhereSavesAreSlowItWaitsLongerForAFold) {
   EXPECT_LE(saves_between_folds(3), 1);
 }
 
+TEST(SavePacer, OrdersNoSaveThatWouldEndAfterTheBeat) {
+  SavePacer pacer({});
+  Report report{.save_seconds = 2};
+  std::uint32_t recorded = 0;
+  for (; report.fastest_tick < 2000; report.fastest_tick += 3) {  // 30 ticks a second.
+    const std::uint32_t next =
+        pacer.plan(report.fastest_tick * 100ms / 3, {{1000, 32, 16}, 0}, report, recorded);
+    if (std::cmp_greater_equal(report.fastest_tick, next)) recorded = next;
+  }
+  EXPECT_LT(recorded, 2000U - 60);
+  EXPECT_GT(recorded, 2000U - 300);
+}
+
 TEST(SavePacer, SavesOnlyAtTheEndsOfSegmentsThatAreQuick) {
   const schedule::Segments segments{1000, 32, 16};
   SavePacer pacer({});
