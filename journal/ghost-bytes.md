@@ -108,3 +108,7 @@ Eight lanes now pack bits side by side. With the past in memory, on a machine wi
 to 3.0 ns a value and decoding 2.0 to 3.0. Under `omp simd` GCC 12 left the new loop scalar, at 4 to 7 ns, so it is written with vector types,
 and chooses by masks. Packing fell from 6.7 to 3.8 thread-seconds in the run above, one run each on that loaded machine, in which the kernel's
 time also fell by a quarter.
+
+GCC keeps vectors wider than the processor's on the stack, so with AVX2 alone ghosts take 3.3 to 5.6 ns, and a saved field 7 to 8 in place
+of 1.1. Four lanes gave 2.4 to 3.4 and 1.2 to 1.7 there, but 2.3 to 3.1 with AVX-512, where eight gave 1.7 to 2.4 in the same minutes. We kept
+eight, for the machines that the large runs use. AVX-512, AVX2 and plain code gave the same bytes.

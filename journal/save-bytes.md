@@ -50,13 +50,24 @@ touch a finished tile, so a save has a hash of the whole gradient, and a restore
 to a finished -0, so the hash and the result drop the sign of a zero.
 
 Coding a field takes about 1.1 ns a value each way, in slabs that idle threads share. Saving took 0.7% of the threads' time in that run.
-The accumulators of a save between two folds, and the crossings, are still not coded.
+Coding the crossings, by differences, took it from 387 to 375 MiB. The accumulators of a save between two folds are still not coded.
+
+**A better guess does not exist here.** On 9 million values of that run's kind, checkpoints, adjoints and gradients together, differences of
+order 1 and 2 in x and y give 38.0 bits a value. Orders (2, 2, 0) give 37.9, (3, 3, 0) 38.4, (2, 2, 2) 38.3 and (4, 4, 4) 40.2. The checkpoints of a
+block of 128 x 128 x 64 that the front crosses came to 312 MiB, 0.31 of their dense size, and are most of what is saved. Segments of 32
+rounds would halve that, but their tape would not fit once a node had taken over a fifth block.
 
 ## One holder took a node's whole save
 A rehearsal on 128 machines took 62 and 66 s when each sent its saves to one other, on a connection that might carry ghosts, and 45 and 49 s
 with four holders. A saved step's pieces now take turns among their node's four successors in the ring, and ghosts have turns of 512 KiB on
 a connection to a piece's 64. Each node still takes as much as it makes. The price is four fatal pairs for a node in place of one. That costs
 only time, so a fit's vectors and results keep the single successor. We have not timed this on real machines.
+
+## The job's end waited for the disks
+On 16 machines a gradient ended 6 s after its last round. A save took 2.2 s to write there, and the result, 100 MB a node, queued behind the
+last one. A save that ends after its beat is never recorded, so none is ordered now within 1.5 times that of the end. The maps, a third of the
+result, are written as the last reverse pass begins. The gradient's chunks can't serve as the result, since the ghosts' parts have yet to be
+added to them. We have not timed this on real machines.
 
 ## Names by content
 A save names its pieces by job, epoch, save and a random nonce. Their hashes would add 8 bytes for each block and item to every record,

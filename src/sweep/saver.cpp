@@ -3,6 +3,7 @@
 #include "base/codec.hpp"
 #include "base/numerics.hpp"
 #include "base/planted.hpp"
+#include "sweep/sample_codec.hpp"
 
 namespace adhex::sweep {
 namespace {
@@ -103,13 +104,12 @@ Bytes Saver::samples_of(int first, int end) const {
     return std::ranges::lower_bound(beat_.samples, round * problem_.round_steps, {},
                                     &model::Sample::step);
   };
-  const std::span samples(from(first), from(end));
-  return {nullptr, samples.data(), samples.size_bytes()};
+  return encode_samples({from(first), from(end)});
 }
 
 /// In a dense beat no tile is ever finished.
 Bytes Saver::chunk(int first, int end) {
-  if (end < problem_.rounds()) return Bytes::copy(samples_of(first, end).view());
+  if (end < problem_.rounds()) return samples_of(first, end);
   const halo::Selection tiles = gradient_parts_.finished_at(2 * problem_.rounds() - end);
   return encode(op_.dense ? GradientParts::Coded() : gradient_parts_.read(beat_.gradient, tiles));
 }
@@ -167,9 +167,7 @@ Routine Saver::restore_samples() {
   co_await context_.port.ask(&request);
   auto piece = decode_piece<SamplesPiece>(request.pieces.back());
   request.pieces.back() = piece.samples;
-  for (const Bytes& chunk : request.pieces) {
-    std::ranges::copy(chunk.to_vector<model::Sample>(), std::back_inserter(beat_.samples));
-  }
+  for (const Bytes& chunk : request.pieces) decode_samples(chunk, beat_.samples);
   ledger_ = piece.ledger;
   snapshots_.hashes() = std::move(piece.hashes);
   band_.restore(piece.band, beat_.samples.size());

@@ -48,7 +48,7 @@ class Saver {
   /// Adds an item of this tick to `save`, unless it has been written.
   void add(Save& save, int tick, const std::string& name, const std::function<Bytes()>& bytes);
   Save start_save(const Checkpoints& checkpoints);
-  /// Those of the rounds [first, end). It does not keep them alive.
+  /// Those of the rounds [first, end), coded.
   Bytes samples_of(int first, int end) const;
   Bytes chunk(int first, int end);
   Bytes samples_piece(const halo::Ledger& ledger);
