@@ -1,13 +1,14 @@
 #include "base/pipeline.hpp"
 
+#include <algorithm>
 #include <limits>
-#include <thread>
+
+#include "base/polling.hpp"
 
 namespace adhex {
 namespace {
 
-/// A mark is usually a few microseconds away, and waking a virtual core takes longer than that.
-constexpr std::chrono::microseconds longest_spin(500);
+constexpr int last_mark = std::numeric_limits<int>::max();
 
 thread_local Pipeline::Helpers* own_helpers = nullptr;
 thread_local Pipeline::Clock::duration own_borrowed{};
@@ -33,8 +34,18 @@ void Pipeline::run(int stages, const Work& work) {
 }
 
 void Pipeline::finish() {
-  std::unique_lock lock(mutex_);
-  all_ended_.wait(lock, [&] { return ended_ == stages_.size(); });
+  std::unique_lock lock(mutex_, std::defer_lock);
+  const auto all_ended = [&] { return ended_ == stages_.size(); };
+  const auto ended_now = [&] {
+    const auto is_past = [](const Stage& stage) { return stage.passed == last_mark; };
+    if (!std::ranges::all_of(stages_, is_past) || !lock.try_lock()) return false;
+    if (!all_ended()) lock.unlock();
+    return lock.owns_lock();
+  };
+  if (!ended_now() && !poll_until(ended_now)) {
+    lock.lock();
+    all_ended_.wait(lock, all_ended);
+  }
   for (const Stage& stage : stages_) {
     if (stage.failure) std::rethrow_exception(stage.failure);
   }
@@ -46,8 +57,7 @@ void Pipeline::follow(int stage, int mark) {
   const auto clear = [&] { return ahead.passed >= mark; };
   if (clear()) return;
   const auto start = Clock::now();
-  while (!clear() && Clock::now() - start < longest_spin) std::this_thread::yield();
-  if (!clear()) {
+  if (!poll_until(clear)) {
     std::unique_lock lock(mutex_);
     ahead.awaited = true;
     ahead.moved.wait(lock, clear);
@@ -81,7 +91,7 @@ void Pipeline::run_stage(int stage) {
   } catch (...) {
     stages_[stage].failure = std::current_exception();
   }
-  pass(stage, std::numeric_limits<int>::max());
+  pass(stage, last_mark);
   // The lock is held to the end, since the pipeline may be gone as soon as its last stage has
   // ended.
   const std::lock_guard lock(mutex_);

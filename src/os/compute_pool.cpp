@@ -8,6 +8,7 @@
 
 #include "base/numerics.hpp"
 #include "base/pages.hpp"
+#include "base/polling.hpp"
 
 namespace adhex::os {
 namespace {
@@ -73,6 +74,7 @@ void ComputePool::add(Task task) {
     ++unfinished_;
     groups_.try_emplace(task.group, size_).first->second.waiting.push(std::move(task));
   }
+  ++news_;
   changed_.notify_one();
 }
 
@@ -114,16 +116,22 @@ int ComputePool::available() {
 }
 
 void ComputePool::offer(Pipeline& pipeline) {
-  std::unique_lock lock(mutex_);
+  std::unique_lock lock(mutex_, std::defer_lock);
+  lock_by_polling(lock);
   const auto owner = std::ranges::find(threads_, std::this_thread::get_id(), &Thread::id);
+  owner->shared = true;
   offers_.push_back({&pipeline, &*owner});
-  const int wanted = std::min(pipeline.untaken(), size_ - unfinished_);
+  int untaken = 0;
+  for (const Offer& offer : offers_) untaken += offer.pipeline->untaken();
+  const int wanted = std::min({pipeline.untaken(), untaken - polling_, size_ - unfinished_});
   lock.unlock();
+  ++news_;
   for (int i = 0; i < wanted; ++i) changed_.notify_one();
 }
 
 void ComputePool::withdraw(Pipeline& pipeline) {
-  const std::lock_guard lock(mutex_);
+  std::unique_lock lock(mutex_, std::defer_lock);
+  lock_by_polling(lock);
   offers_.remove_if([&](const Offer& offer) { return offer.pipeline == &pipeline; });
 }
 
@@ -134,17 +142,31 @@ void ComputePool::work(Thread& self) {
   Pipeline::set_helpers(this);
   std::unique_lock lock(mutex_);
   self.id = std::this_thread::get_id();
+  Clock::time_point polls_until;
   while (!self.replaced) {
     Group* group = nullptr;
+    if (std::exchange(self.shared, false)) polls_until = end_of_polling();
     ++idle_;  // Before the queues are read: see wake().
-    changed_.wait(lock, [&] {
+    const auto has_work = [&] {
       return stopping_ || (group = neediest()) != nullptr || !offers_.empty() ||
              memory_is_expected();
-    });
+    };
+    while (Clock::now() < polls_until && !has_work()) poll_for_news(polls_until, lock);
+    changed_.wait(lock, has_work);
     --idle_;
     if (stopping_) return;
     group != nullptr ? serve(self, *group, lock) : help(self, lock);
   }
+}
+
+/// Whoever adds work takes the lock before it changes the news.
+void ComputePool::poll_for_news(Clock::time_point end, std::unique_lock<std::mutex>& lock) {
+  const unsigned seen = news_;
+  ++polling_;
+  lock.unlock();
+  poll_until([&] { return news_ != seen; }, end);
+  lock_by_polling(lock);
+  --polling_;
 }
 
 void ComputePool::serve(Thread& self, Group& group, std::unique_lock<std::mutex>& lock) {
@@ -159,7 +181,7 @@ void ComputePool::serve(Thread& self, Group& group, std::unique_lock<std::mutex>
     const bool goes_on = is_short && spent < turn && !self.replaced;
     task = goes_on ? group.waiting.pop(self.number) : std::nullopt;
   }
-  lock.lock();
+  lock_by_polling(lock);
   --group.served_by;
   charge(group, spent);
 }
@@ -185,6 +207,7 @@ void ComputePool::wake(std::size_t threads) {
   threads = std::min<std::size_t>(threads, idle_);
   if (threads == 0) return;
   { const std::lock_guard lock(mutex_); }
+  ++news_;
   for (std::size_t i = 0; i < threads; ++i) changed_.notify_one();
 }
 
@@ -213,7 +236,8 @@ void ComputePool::help(Thread& self, std::unique_lock<std::mutex>& lock) {
   lock.unlock();
   offer.pipeline->run_stage(*stage);
   self.exchange_watch(std::nullopt);
-  lock.lock();
+  lock_by_polling(lock);
+  self.shared = true;
 }
 
 }  // namespace adhex::os

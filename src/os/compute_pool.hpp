@@ -54,6 +54,7 @@ class ComputePool : private Pipeline::Helpers {
     int number = 0;  ///< Its replacement has the same.
     std::thread thread;
     std::thread::id id;
+    bool shared = false;  ///< Whether its last work was part of a pipeline that had helpers.
     std::atomic<bool> replaced = false;
     mutable std::mutex mutex;  ///< For `watch`. It is taken after the pool's.
     std::optional<Watch> watch;
@@ -78,6 +79,7 @@ class ComputePool : private Pipeline::Helpers {
   void serve(Thread& self, Group& group, std::unique_lock<std::mutex>& lock);
   Duration run_task(Thread& self, Task task, TaskQueues& waiting);
   void wake(std::size_t threads);
+  void poll_for_news(Clock::time_point end, std::unique_lock<std::mutex>& lock);
   void help(Thread& self, std::unique_lock<std::mutex>& lock);
   Group* neediest();
   void charge(Group& group, Duration spent);
@@ -90,9 +92,11 @@ class ComputePool : private Pipeline::Helpers {
   int size_;
   Clock::time_point next_halving_;
   bool stopping_ = false;
+  int polling_ = 0;  ///< Idle threads that need no waking.
   std::list<Thread> threads_;
   alignas(64) std::atomic<int> unfinished_ = 0;  ///< Tasks, waiting or running.
   alignas(64) std::atomic<int> idle_ = 0;        ///< Threads that look for work, or sleep.
+  alignas(64) std::atomic<unsigned> news_ = 0;   ///< It changes when there is new work for them.
 };
 
 }  // namespace adhex::os

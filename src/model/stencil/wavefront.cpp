@@ -8,7 +8,7 @@ namespace adhex::model::stencil {
 namespace {
 
 /// A signal between two threads can take as long as several thousand cells.
-constexpr std::ptrdiff_t cells_between_marks = 16384;
+constexpr std::ptrdiff_t cells_between_marks = 4096;
 constexpr std::ptrdiff_t shortest_tile = 1024;
 /// A tile's planes that taps read, and four of other arrays, should have about this many cells.
 /// They then stay in the second-level cache.
@@ -32,7 +32,7 @@ std::ptrdiff_t length_of_tiles(const Layout& layout, int stages, std::ptrdiff_t 
 
 /// A Xeon's third-level cache is slow, so a stage takes many planes before the next drives them out
 /// of the second. AMD's is fast but small, so there the stages keep close together.
-std::ptrdiff_t stride_of_processor() { return __builtin_cpu_is("amd") ? 2 : 32; }
+std::ptrdiff_t stride_of_processor() { return __builtin_cpu_is("amd") ? 12 : 32; }
 
 }  // namespace
 
