@@ -69,8 +69,24 @@ Exchange::Exchange(const Partition& partition, BlockId block, const Cells& cells
       routes.ghost.shallow = Route(cells, inner->ghost, layout, tiled);
       routes.edge.shallow = Route(cells, inner->edge, layout, tiled);
     }
+    ghosts_ += routes.ghost.deep.size();
     if (tiled || routes.ghost.deep.size() + routes.edge.deep.size() > 0)
       links_.push_back(std::move(routes));
+  }
+}
+
+void Exchange::fetch_if_small(Pass pass, const Payload& payload) const {
+  constexpr std::size_t most_ghosts = 2048;
+  if (ghosts_ > most_ghosts) return;
+  for (const Routes& link : links_) {
+    for (const Side* side : {&link.ghost, &link.edge}) {
+      side->deep.fetch_tables();
+      side->shallow.fetch_tables();
+    }
+  }
+  for (const Routes& link : links_) {
+    for (const Array& array : payload.arrays)
+      link.incoming(pass).of(array).fetch_cells(array.values);
   }
 }
 

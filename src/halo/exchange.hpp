@@ -96,6 +96,10 @@ class Exchange {
     return links_[link].incoming(pass).parts(payload);
   }
 
+  /// Call it before receive(). A small block's turn comes when the cache has lost its links, and
+  /// each would wait for its own few lines.
+  void fetch_if_small(Pass pass, const Payload& payload) const;
+
  private:
   /// The routes through one box, for deep and for shallow arrays.
   struct Side {
@@ -121,6 +125,7 @@ class Exchange {
 
   BlockId block_;
   std::vector<Routes> links_;
+  std::size_t ghosts_ = 0;
 };
 
 }  // namespace adhex::halo

@@ -73,6 +73,17 @@ void Route::append(const Cells& cells, const Box& box, const Layout& layout, std
   });
 }
 
+void Route::fetch_tables() const {
+  if (parts_.empty()) return;
+  __builtin_prefetch(parts_.data());
+  for (std::size_t r = 0; r < runs_.size(); r += 64 / sizeof(Run)) __builtin_prefetch(&runs_[r]);
+  __builtin_prefetch(&runs_.back());
+}
+
+void Route::fetch_cells(const double* field) const {
+  for (const Run& run : runs_) __builtin_prefetch(field + run.offset, 1);
+}
+
 std::size_t Route::size(const Selection& selection) const {
   if (selection.mask == nullptr) return size_;
   std::size_t size = 0;

@@ -64,6 +64,10 @@ class Route {
   /// Of the selected tiles' places in the grid.
   std::uint64_t tiles_hash(const Selection& selection, std::uint64_t salt) const;
 
+  /// For a short route that is about to be walked: its own tables, and then the field's cells.
+  void fetch_tables() const;
+  void fetch_cells(const double* field) const;
+
   Tally hash(const double* field, std::uint64_t salt, const Selection& selection = {}) const;
   /// values = field
   Tally read(const double* field, double* values, std::uint64_t salt,

@@ -225,6 +225,7 @@ void Ghosts::apply(Lane& lane, std::size_t link, halo::Ledger& ledger) {
 /// ghosts, but add to the same cells, which they must do in plan order.
 void Ghosts::receive(Lane& lane) {
   const halo::Occasion& occasion = lane.transfer.occasion;
+  lane.exchange->fetch_if_small(occasion.pass, lane.payload);
   links_.clear();
   for (std::size_t link = 0; link < lane.duties.size(); ++link) {
     const Duty duty = lane.duties[link];
