@@ -83,11 +83,23 @@ void Finder::broadcast(const Shared& search, const View& view) {
                   --search->unanswered;
                   // A later view may have members that were not asked.
                   if (!reply || reply->unsure || reply->view > version) search->in_doubt = true;
+                  if (!reply) ask_leader_to_obtain(search, name);
                   if (reply && !reply->held.empty()) search->sources.push_back(name);
                   advance(search);
                 });
   }
   if (search->unanswered == 0) advance(search);
+}
+
+/// The leader reaches every member that is up. A later search then finds its copy.
+void Finder::ask_leader_to_obtain(const Shared& search, const NodeName& silent) {
+  const NodeName& leader = ring_.view().leader;
+  const Member* member = ring_.find(silent);
+  if (member == nullptr || member->state == Member::State::down || search->waiting.empty()) return;
+  if (leader == host_.name() || leader == silent || ring_.find(leader) == nullptr) return;
+  if (std::exchange(search->asked_leader, true)) return;
+  peers_.call(leader, Ask{{search->id}, false, ring_.view().life, true},
+              [](const auto& /*reply*/) {});
 }
 
 void Finder::finish(const Shared& search, Fetched::Status status, const Copy& copy) {

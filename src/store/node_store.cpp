@@ -23,6 +23,7 @@ struct NodeStore::Parts {
   void serve(const NodeName& from, const Request& request, const Peers::Respond& respond);
   void replicate(const PieceId& id, const Copy& copy, const Stored& done);
   void replace_damaged(const PieceId& id);
+  void obtain(const PieceId& id);
 
   /// Runs `callback` outside the present call, and once the store knows what it holds.
   void later(Callback callback) {
@@ -61,16 +62,21 @@ void NodeStore::Parts::serve(const NodeName& from, const Request& request,
   };
   const auto taken = [respond](const auto& error) { respond(Offer::Reply{error}); };
   if (std::holds_alternative<Offer>(request) && repair.draining()) return taken("it is draining");
-  std::visit(Overloaded{[&](const Ask& ask) {
-                          learn(ask.life);
-                          holder.answer(ask, answered);
-                        },
-                        [&](const Offer& offer) {
-                          learn(offer.life);
-                          holder.take(from, offer, taken);
-                        },
-                        [&](const Read& read) { chunk_server.serve(read, respond); }},
-             request);
+  std::visit(
+      Overloaded{[&](const Ask& ask) {
+                   learn(ask.life);
+                   holder.answer(ask, answered);
+                   for (const PieceId& id : ask.ids) {
+                     if (ask.obtain && ask.life.id == local.life().id && local.find(id) == nullptr)
+                       obtain(id);
+                   }
+                 },
+                 [&](const Offer& offer) {
+                   learn(offer.life);
+                   holder.take(from, offer, taken);
+                 },
+                 [&](const Read& read) { chunk_server.serve(read, respond); }},
+      request);
 }
 
 void NodeStore::Parts::replicate(const PieceId& id, const Copy& copy, const Stored& done) {
@@ -88,6 +94,10 @@ void NodeStore::Parts::replicate(const PieceId& id, const Copy& copy, const Stor
 
 void NodeStore::Parts::replace_damaged(const PieceId& id) {
   ++damaged;
+  obtain(id);
+}
+
+void NodeStore::Parts::obtain(const PieceId& id) {
   finder.find(id, [this, id](Fetched::Status status, const Copy& copy) {
     if (status != Fetched::Status::found) return;
     holder.take(host.name(), {.id = id, .enclosed = copy, .life = local.life()},

@@ -17,7 +17,8 @@ struct Ask {
   std::vector<PieceId> ids;
   bool for_job = false;  ///< A job will rely on the answer: check them, and note them as wanted.
   ClusterLife life;
-  ADHEX_FIELDS(ids, for_job, life)
+  bool obtain = false;  ///< I can't reach their holders, so try to get copies for me.
+  ADHEX_FIELDS(ids, for_job, life, obtain)
   struct Reply {
     std::vector<PieceId> held;
     std::pair<std::uint64_t, std::uint64_t> view;  ///< The term and version of my view.

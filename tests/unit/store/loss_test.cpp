@@ -41,6 +41,21 @@ TEST_F(APiece, ReadsThatFailEverywhereLoseNothing) {
   EXPECT_TRUE(cluster.get("n1", id).bytes == bytes);
 }
 
+TEST(TwoHalves, ThatTheLeaderJoinsCanReadEachOthersPieces) {
+  StoreCluster cluster("abcde");
+  const PieceId id = item_piece("n0");
+  const Bytes bytes = some_bytes(1000);
+  ASSERT_EQ(cluster.put(id, bytes), "");
+  const NodeName reader = cluster.preferred(id, 3);
+  cluster.view.leader = cluster.preferred(id, 4);
+  cluster.announce("n0", Member::State::up);
+  for (const NodeName& holder : cluster.holders(id))
+    cluster.world.network.cuts.insert({{reader, holder}, {holder, reader}});
+  EXPECT_EQ(cluster.get(reader, id).status, Status::unreachable);
+  cluster.world.run_for(500ms);
+  EXPECT_TRUE(cluster.get(reader, id).bytes == bytes);
+}
+
 TEST_F(APiece, AListingThatFailsAtTheStartLosesNothing) {
   set_readable(false);
   for (const Member& member : cluster.view.members) {
