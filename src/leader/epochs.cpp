@@ -130,7 +130,11 @@ void Epochs::lose_link(const Link& link) {
 void Epochs::welcome_back(const NodeName& node, Duration marked_down_ago) {
   detector_.reconsider(marked_down_ago);
   const bool starves = std::ranges::any_of(job_table_.live(), [&](const auto& entry) {
-    return entry.second.lost_node == node && entry.second.run.interruptions.size() > 1;
+    // Nodes that were lost together are one fault.
+    const auto& faults = entry.second.run.interruptions;
+    return entry.second.lost_node == node && faults.size() > 1 &&
+           faults.front().seconds_ago - faults.back().seconds_ago >
+               1.5 * seconds(detector_.least_silence());
   });
   if (starves) detector_.outlast(marked_down_ago + detector_.silence());
 }

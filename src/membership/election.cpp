@@ -58,7 +58,7 @@ void Election::consider(const std::vector<Record>& found) {
 /// go on, but nothing starts while there is no leader.
 Duration Election::end_of_lease(const NodeName& holder) const {
   if (is_dead(holder)) return host_.now();
-  const Duration lease = std::max(lease_, events_.silence());
+  const Duration lease = std::clamp(events_.silence(), lease_, 3 * lease_);
   const Duration full = seen_since_ + lease;
   const std::optional<Duration> heard = host_.last_heard(holder);
   return heard ? std::min(full, std::max(seen_since_, *heard) + lease / 2) : full;

@@ -19,7 +19,8 @@ class Election {
     std::function<void(const LeaderId& self, const NodeName& previous)> won;
     std::function<void(const LeaderId&)> saw;
     std::function<void(const std::string& reason)> unreadable;
-    /// The silence limit that the leader has published. A lease lasts at least as long.
+    /// The silence limit that the leader has published. The lease follows it, up to three times its
+    /// own length.
     std::function<Duration()> silence;
   };
   Election(Host& host, Records& records, std::string address, Duration lease, Events events);

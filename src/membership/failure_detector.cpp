@@ -222,7 +222,8 @@ Duration FailureDetector::least_silence() const {
 }
 
 void FailureDetector::inherit(Duration silence) {
-  if (silence > least_silence()) false_alarms_.assign(silence / least_silence(), host_.now());
+  if (silence > least_silence())
+    false_alarms_.assign(silence / least_silence(), host_.now() - memory_of_false_alarms * 2 / 3);
   adjust_silence();
   publisher_.set_silence(silence_);
 }
@@ -232,6 +233,7 @@ void FailureDetector::reconsider(Duration ago) {
 }
 
 void FailureDetector::outlast(Duration pause) {
+  if (pause > most_limits * least_silence()) return;  // No limit would outlast it.
   const auto wanted = std::min<std::int64_t>(pause / least_silence() + 2, most_limits);
   while (std::ssize(false_alarms_) < wanted) false_alarms_.push_back(host_.now());
   adjust_silence();

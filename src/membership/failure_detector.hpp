@@ -38,7 +38,7 @@ class FailureDetector {
   /// A node that was marked down `ago` turned out to be running.
   void reconsider(Duration ago);
 
-  /// Goes on with the limit that the last leader published, and publishes it.
+  /// Goes on for a minute with the limit that the last leader published, and publishes it.
   void inherit(Duration silence);
   /// Raises the limit, as false alarms do, so that another pause of this length is waited out.
   void outlast(Duration pause);

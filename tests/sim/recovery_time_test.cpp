@@ -143,6 +143,24 @@ TEST(TwoLosses, TheSecondDuringTheRecoveryCostsNoMoreThanTheFirst) {
   EXPECT_LT(cost(true), 2 * cost(false));
 }
 
+TEST_F(RecoveryTime, NodesThatWereCutOffTogetherDoNotRaiseTheSilenceLimit) {
+  world.run_for(30s);
+  const NodeName leader = cluster.leader()->name();
+  std::erase(nodes, leader);
+  world.network.mute = {nodes.at(1)};
+  world.run_for(1s);
+  world.network.mute = {nodes.at(1), nodes.at(2)};
+  world.network.tap = [](const Message& message) { return message.channel != Channel::store; };
+  world.run_for(8s);
+  world.network.mute = {};
+  world.run_for(2s);
+  world.network.tap = {};
+  const Answer answer =
+      world.call_and_wait(leader, Service::jobs, {"ann"}, jobs::encode_request(jobs::GetCluster{}));
+  EXPECT_THAT(jobs::read_reply<jobs::GetCluster>(answer.reply.value()).value().warnings,
+              testing::IsEmpty());
+}
+
 TEST_F(RecoveryTime, ADeathEveryTenSecondsCostsLessThanHalfOfThem) {
   const int deaths = kill_every(10s);
   EXPECT_LT(extra_seconds() / deaths, 4.3);
