@@ -1,0 +1,34 @@
+# Meshes in, and results back on them
+
+## The problem
+Labs have surfaces, tetrahedra and catheter points. To use adhex, each had to write its own code for the mask, the fibres and the way back,
+as `examples/atrium.py` does.
+
+## The library
+meshio is for formats alone: it has no way to find which element holds a point, or what a surface encloses. VTK has both, and the
+tests already use it. So VTK is an optional extra, and openCARP's three text files are parsed by us. Tables of points go through the
+engine's own reader, so that headings and units mean the same as in a job. Only VTK was tried.
+
+## Choices
+- The step writes an ordinary job, and runs nothing. So doubts, clusters and settled jobs apply unchanged.
+- Nothing is blended on the way in, since a fibre has no sign and a label no mean. On the way back only simulated cells are blended: every node
+  of a surface lies outside them.
+- The grid's outermost cells lie half a cell inside the mesh's box. Cells on a flat wall would be in or out by rounding.
+- The spacing must be chosen before the tissue is known, so it follows from a guess: the repeated median of the times' slope against the straight
+  distance from the site. On the ventricles below that gave 0.38 S/m for 0.5, so the grid errs on the fine side. On the real atrial points it gave
+  0.67 S/m, 1 mm and the site that the example has.
+
+## On the real ventricles
+The truth was made from the same surface at 0.6 mm: 0.5 S/m, and 0.15 in a ball of 15 mm. 2,000 of its 24,991 nodes were recorded, with 0.5 ms of
+noise and a clock that was 80 ms off. The three commands were given the surface and that table, and no option.
+
+| | |
+|---|---|
+| the site that it took | 2.9 mm from the true one |
+| the grid | 317,041 cells of 0.77 mm |
+| the residual | 11.6 ms at first; 0.79 ms after 50 iterations, and 1.02 held out |
+| the median on the surface | 0.17 S/m in the scar, and 0.53 elsewhere; a Dice score of 0.92 |
+| time | 2 s to the grid, 22 processor minutes for the fit, 1.4 s back |
+
+That truth is isotropic and from the fit's own model, and there was one run. The files for openCARP were made from what we know of its formats;
+no openCARP and no ParaView was at hand to read them.
