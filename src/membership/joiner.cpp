@@ -25,6 +25,8 @@ void Joiner::hear_of(const LeaderId& leader) {
   resigned_ = false;
   leader_heard_ = host_.now();
   host_.learn_address(leader.name, leader.address);
+  // Or a second process of that name could take its place here, until there is another leader.
+  host_.bind_name(leader.name, leader.address);
   joining_.restart(host_.now());
   if (settings_.computes && !admitted()) send(host_, leader_.name, Join{offer()});
   on_new_leader_();
