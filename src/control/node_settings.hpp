@@ -22,8 +22,8 @@ struct NodeSettings {
   bool computes = true;
   /// The cluster was made with one machine, so nothing can count as saved until another joins.
   bool single_machine = false;
-  /// How many nodes the cluster starts with. A new leader gives them a moment to join, so that the
-  /// first job is not given to the quickest few.
+  /// How many nodes the cluster starts with. The first leader gives them a moment to join, so that
+  /// the first job is not given to the quickest few.
   std::uint32_t expected_nodes = 1;
   std::uint64_t memory = std::uint64_t{4} << 30;  ///< For jobs.
   std::optional<std::uint64_t> most_piece_bytes;  ///< If not all of the disk.

@@ -16,7 +16,8 @@ struct Pace {
 constexpr Pace calm_pace{2.5, 2, 5, 8};
 constexpr Pace wary_pace{1, 1, 2, 3};
 
-constexpr double most_interval = 8;
+constexpr double most_interval = 6;
+constexpr double overdue_after = 8;
 /// A save comes early if the next place for it would stretch the interval by more than this.
 constexpr double most_stretch = 1.5;
 constexpr double longest_wait = 20;
@@ -90,8 +91,12 @@ std::uint32_t SavePacer::plan(Duration now, const Beat& beat, const Report& repo
   const double cost = report.save_seconds > 0 ? report.save_seconds : expected_seconds_;
   const bool wary = now < wary_until_;
   const Pace& pace = wary ? wary_pace : calm_pace;
+  // Checkpoints are written however seldom it saves, so there a longer interval only makes each
+  // save take longer.
+  const bool forward = report.fastest_tick < beat.segments.rounds;
   const double interval =
-      std::clamp(cost * pace.interval_per_save_second, pace.interval, most_interval);
+      forward ? pace.interval
+              : std::clamp(cost * pace.interval_per_save_second, pace.interval, most_interval);
   wait_for_fold_ =
       std::clamp(report.save_seconds * pace.wait_per_save_second, pace.wait_for_fold, longest_wait);
   const double waited = seconds(now - last_save_);
@@ -103,7 +108,7 @@ std::uint32_t SavePacer::plan(Duration now, const Beat& beat, const Report& repo
   // Blocks would wait for the last save to be written, and one slow disk would hold up the job.
   if (report.writing) return next_;
   // One that was missed never completes. A slower team may not even pass it for long.
-  const double overdue = std::clamp(4 * report.save_seconds, most_interval, given_up_after);
+  const double overdue = std::clamp(4 * report.save_seconds, overdue_after, given_up_after);
   const bool finished = next_ <= recorded || std::ranges::binary_search(report.saves, next_) ||
                         first_save + report.slowest_tick > next_;
   if (next_ != 0 && !finished && (!reached_ || waited < overdue)) return next_;

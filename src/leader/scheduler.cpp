@@ -20,7 +20,7 @@ constexpr double free_core_seconds = 60;
 constexpr double tolerated_idleness = 0.1;
 /// The same for the time that running jobs leave unused.
 constexpr double tolerated_slack = 0.05;
-/// How long a new leader waits for the nodes that the cluster starts with.
+/// How long the first leader waits for the nodes that the cluster starts with.
 constexpr Duration gathering_time = 5s;
 /// A cluster that lives for one job does not get its nodes back, unless they were only paused.
 constexpr Duration passing_absence = 60s;
@@ -61,7 +61,7 @@ Scheduler::Scheduler(Host& host, const NodeSettings& settings, const MemberTable
 
 bool Scheduler::gathering() const {
   if (members_.is_growing()) return true;
-  return members_.nodes().size() < settings_.expected_nodes &&
+  return !members_.were_recorded() && members_.nodes().size() < settings_.expected_nodes &&
          host_.now() - began_ < gathering_time;
 }
 

@@ -53,6 +53,7 @@ void MemberTable::load(const Record& record) {
   const NodeName name = record.key.substr(std::string_view(keys::node).size());
   const MemberEntry& node = nodes_[name] = {from_record<NodeRecord>(record)};
   host_.learn_address(name, node.record.offer.address);
+  were_recorded_ = true;
   count_machine(node);
   publisher_.tell(TreeNode{member(name, node), node.record.slot});
 }

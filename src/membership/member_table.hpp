@@ -74,6 +74,8 @@ class MemberTable {
   bool single_machine() const { return single_machine_; }
   /// Whether a node that answers has yet to learn that one copy is no longer enough.
   bool is_growing() const;
+  /// Whether an earlier leader had admitted any.
+  bool were_recorded() const { return were_recorded_; }
   /// Whether pieces from the time of one machine may still have one copy.
   bool lacks_second_copies() const;
   static Member member(const NodeName& name, const MemberEntry& node);
@@ -88,6 +90,7 @@ class MemberTable {
   Publisher& publisher_;
   bool made_with_one_machine_;
   bool single_machine_;
+  bool were_recorded_ = false;
   Events events_;
   std::map<NodeName, MemberEntry> nodes_;
 };
