@@ -14,7 +14,8 @@ Program::Program(const Assignment& assignment, const CheckpointPlan& plan, SaveT
       saves_(saves),
       state_(decode_state(assignment.progress ? assignment.progress->state : Bytes())),
       position_{state_.evaluations, static_cast<int>(state_.evaluation.beats.size())} {
-  plan_evaluation(assignment.job.kind != JobKind::forward);
+  const JobKind kind = assignment.job.kind;
+  plan_ahead(kind == JobKind::fit ? starts_with_gradient() : kind != JobKind::forward);
   port_.start(run());
 }
 
@@ -129,6 +130,12 @@ double Program::misfit() const {
   double sum = 0;
   for (const BeatState& beat : beats_) sum += beat.outcome.misfit;
   return sum;
+}
+
+void Program::plan_ahead(bool reverse) {
+  if (planned_before_) return;
+  planned_before_ = planned_;
+  plan_evaluation(reverse);
 }
 
 void Program::plan_evaluation(bool reverse) {

@@ -67,6 +67,8 @@ class Program {
   Routine finish(sweep::Names outputs);
   static Digest digest_of(const sweep::Totals& sealed, double loss);
   Routine await_kept();
+  /// Counts the next evaluation before it has begun.
+  void plan_ahead(bool reverse);
   void plan_evaluation(bool reverse);
   sweep::Names carried(bool reverse) const;
   sweep::Names readout_names(std::size_t beats) const;
@@ -94,6 +96,8 @@ class Program {
   // In program_fit.cpp.
   Routine fit();
   int iterations_done() const;
+  /// Whether the epoch's first evaluation is one.
+  bool starts_with_gradient() const;
   Routine recall_kept();
   Routine iterate(bool restored);
   Routine tell_sums(Ops ops);
@@ -153,6 +157,7 @@ class Program {
   int beats_at_once_ = 1;
   std::uint32_t stages_ = 0;
   std::uint64_t planned_ = 0;
+  std::optional<std::uint64_t> planned_before_;  ///< Without what has been planned ahead.
   std::uint64_t whole_evaluation_ = 0;
   bool stopping_ = false;
   Outcome outcome_;

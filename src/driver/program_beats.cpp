@@ -20,7 +20,7 @@ void append(sweep::Ops& ops, const sweep::Ops& more) {
 }  // namespace
 
 Routine Program::evaluate(Ops ops, bool reverse, double shift) {
-  if (beats_.empty()) planned_ = 0;
+  planned_ = std::exchange(planned_before_, std::nullopt).value_or(planned_);
   plan_evaluation(reverse);
   position_ = {state_.evaluations, batch().first, Phase::forward};
   co_await prepare(std::move(ops), reverse, shift);

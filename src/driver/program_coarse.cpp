@@ -74,6 +74,7 @@ void Program::add_coarse_forward(const fit::Request& request, int beat, Ops& ops
 /// Leaves in `ops` the last reverse pass, which can share a stage with what follows.
 Routine Program::evaluate_coarse(const fit::Request& request, Ops& ops) {
   position_ = {state_.evaluations, 0, Phase::coarse};
+  plan_ahead(false);
   fit::Evaluated found;
   ops.insert(ops.end(), {sweep::OnGrid{true}, sweep::Prepare{state_.evaluations}});
   const std::vector<model::Beat>& beats = coarse_.value().beats;

@@ -14,6 +14,13 @@ int Program::iterations_done() const {
   return optimiser_ ? static_cast<int>(optimiser_->history().size()) : 0;
 }
 
+bool Program::starts_with_gradient() const {
+  const fit::Settings& settings = assignment_.job.fit;
+  if (state_.optimiser.empty()) return !settings.coarse && !settings.planted;
+  return !settings.coarse ||
+         fit::make_optimiser(settings, state_.optimiser)->ask().then == Then::evaluate;
+}
+
 /// Saves the optimiser in the background, once its last save has been recorded.
 Routine Program::commit(Ops& ops) {
   co_await await_kept();
