@@ -62,7 +62,7 @@ std::optional<Shape> search(const Limits& limits, const Resumption& from) {
 std::optional<Shape> choose_shape(const Limits& limits, const Resumption& from) {
   std::optional<Shape> fresh = search(limits, {});
   if (fresh) fresh->depth = fresh->slots;
-  if (!fresh || from.tick == 0 || repeated_rounds(*fresh, from) == 0) return fresh;
+  if (!fresh || from.tick == 0 || !work_of(*fresh, from).advances_again) return fresh;
   const Shape deeper{fresh->segments, fresh->slots, limits.most_checkpoints};
   return std::ranges::min({*fresh, search(limits, from).value_or(*fresh), deeper}, {},
                           [&](const Shape& shape) { return work_of(shape, from).rounds; });
