@@ -27,7 +27,8 @@ void Finder::find(const PieceId& id, Found done) {
 
 bool Finder::is_slow(const NodeName& node) const {
   const Member* member = ring_.find(node);
-  return member != nullptr && member->is_slow_for(host_.name());
+  return member != nullptr &&
+         (member->state == Member::State::down || member->is_slow_for(host_.name()));
 }
 
 void Finder::look_for_slowness(const std::weak_ptr<Search>& search) {

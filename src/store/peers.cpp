@@ -11,6 +11,8 @@ constexpr int ticks_of_silence = 10;
 constexpr int ticks_of_chatter = 50;
 /// For a peer that answers polls but finishes nothing, as with a hung disk.
 constexpr int ticks_of_stall = 150;
+/// For one call that never gets through while others do, as where long packets are lost.
+constexpr int most_repeats = 100;
 constexpr Duration silence_remembered = std::chrono::seconds(5);
 
 struct Poll {
@@ -100,6 +102,10 @@ void Peers::repeat_calls(const NodeName& to, std::uint64_t tick,
   for (const std::uint64_t number : calls) {
     const auto call = peer.calls.find(number);
     if (call == peer.calls.end() || call->second.sent_at_tick >= tick) continue;
+    if (++call->second.repeats > most_repeats) {
+      peer.calls.extract(call).mapped().done(std::nullopt);
+      continue;
+    }
     call->second.sent_at_tick = peer.tick;
     send(to, {number, call->second.request});
   }

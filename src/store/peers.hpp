@@ -37,6 +37,7 @@ class Peers {
     Request request;
     std::function<void(std::optional<Reply>)> done;
     std::uint64_t sent_at_tick = 0;
+    int repeats = 0;
   };
   struct Peer {
     std::map<std::uint64_t, Call> calls;

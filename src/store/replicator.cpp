@@ -79,7 +79,8 @@ const Member* Replicator::next_candidate(const Attempt& attempt) const {
 bool Replicator::is_slow(const NodeName& name) const {
   if (timer_.was_late(name, host_.now())) return true;
   const Member* member = ring_.find(name);
-  return member != nullptr && member->is_slow_for(host_.name());
+  return member != nullptr &&
+         (member->state == Member::State::down || member->is_slow_for(host_.name()));
 }
 
 /// Once the member is known to be slow, another is asked as well, and the first to confirm counts.

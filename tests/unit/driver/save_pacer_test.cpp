@@ -87,6 +87,17 @@ TEST(SavePacer, SavesOnlyAtTheEndsOfSegmentsThatAreQuick) {
   for (const int tick : ordered) EXPECT_TRUE(segments.begins_at(std::min(tick, 2000 - tick)));
 }
 
+TEST(SavePacer, InTheForwardPassSlowSavesDoNotStretchTheInterval) {
+  SavePacer pacer({});
+  Report report{.save_seconds = 3};
+  std::set<std::uint32_t> ordered{0};
+  for (; report.fastest_tick < 3000; report.fastest_tick += 10) {  // For 30 s.
+    const std::uint32_t recorded = *std::prev(ordered.upper_bound(report.fastest_tick));
+    ordered.insert(pacer.plan(report.fastest_tick * 10ms, {{4000, 32, 32}, 0}, report, recorded));
+  }
+  EXPECT_GT(ordered.size(), 9U);
+}
+
 TEST(SavePacer, OrdersNoSaveWhileASlowDiskWritesTheLast) {
   SavePacer pacer({});
   Report report;
