@@ -143,6 +143,7 @@ void Driver::record(Progress progress, const Callback& then) {
   progress.recoveries = work_->recoveries.all();
   JobState state = decode_state(progress.state);
   state.earlier_effort = earlier_effort();
+  state.standing = standing();
   state.segments = work_->plan.shape(work_->saves.resumed()).segments;
   state.depth = work_->plan.shape(work_->saves.resumed()).depth;
   progress.state = encode_state(state);

@@ -48,8 +48,9 @@ struct JobState {
   int depth = 0;  ///< How many checkpoints its saves were planned to hold.
   std::uint32_t dense_reruns = 0;
   bool has_large_checkpoints = false;  ///< They have outgrown a plan that counted on the band.
+  Standing standing;  ///< Of the epoch that saved this. A leader that is lost takes its own along.
   ADHEX_FIELDS(evaluations, receipt, optimiser, evaluation, earlier_effort, set_aside, segments,
-               depth, dense_reruns, has_large_checkpoints)
+               depth, dense_reruns, has_large_checkpoints, standing)
 };
 
 Bytes encode_state(const JobState& state);

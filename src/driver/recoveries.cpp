@@ -3,14 +3,22 @@
 #include <algorithm>
 
 #include "driver/checkpoint_plan.hpp"
+#include "driver/job_state.hpp"
 
 namespace adhex::driver {
 namespace {
 
-std::int64_t cell_steps_of(const Interruption& ended, const std::vector<EpochWork>& of_survivors,
-                           std::uint64_t cells) {
-  const auto heard = static_cast<std::int64_t>(ended.standing.effort.dense_cell_steps);
-  const auto work = std::ranges::find(of_survivors, ended.epoch, &EpochWork::epoch);
+/// A new leader has heard nothing of the epoch that it ends, but the epoch's last save may tell.
+Standing last_word_of(const Interruption& ended, const std::optional<Progress>& saved) {
+  if (ended.standing.cell_steps_left || !saved || saved->epoch != ended.epoch)
+    return ended.standing;
+  return decode_state(saved->state).standing;
+}
+
+std::int64_t cell_steps_of(Epoch ended, const Effort& last_heard,
+                           const std::vector<EpochWork>& of_survivors, std::uint64_t cells) {
+  const auto heard = static_cast<std::int64_t>(last_heard.dense_cell_steps);
+  const auto work = std::ranges::find(of_survivors, ended, &EpochWork::epoch);
   if (work == of_survivors.end() || work->cells == 0) return heard;
   const auto scaled = __int128_t{work->cell_steps} * std::max(cells, work->cells) / work->cells;
   return std::max(heard, static_cast<std::int64_t>(scaled));
@@ -50,11 +58,12 @@ void Recoveries::count(const std::vector<EpochWork>& of_survivors) {
   auto recovery = all_.rbegin();
   const auto& interruptions = assignment_.interruptions;
   for (auto ended = interruptions.rbegin(); ended != interruptions.rend(); ++ended, ++recovery) {
-    const Standing& was = ended->standing;
-    const std::int64_t done = cell_steps_of(*ended, of_survivors, amounts_.cells);
+    const Standing was = last_word_of(*ended, assignment_.progress);
+    const std::int64_t done = cell_steps_of(ended->epoch, was.effort, of_survivors, amounts_.cells);
     std::int64_t had = next_had;
     if (was.cell_steps_left) {
-      const std::int64_t later = std::max(was.position.evaluation - recovery->saved.evaluation, 0);
+      // A fit saves the start of an evaluation while it still stands in the one before.
+      const std::int64_t later = was.position.evaluation - recovery->saved.evaluation;
       had = static_cast<std::int64_t>(*was.cell_steps_left + was.effort.dense_cell_steps) -
             later * static_cast<std::int64_t>(amounts_.evaluation);
     }

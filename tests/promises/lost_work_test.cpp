@@ -166,6 +166,17 @@ TEST(LostWork, IsWithinTheBoundUnderRepeatedFaults) {
   }
 }
 
+TEST(LostWork, IsReportedTrulyWhenTheLeaderIsLostToo) {
+  const Calm calm = run_calmly(scene_of(22), Room::ample);
+  Trial run(scene_of(22));
+  run.has_new_leader = true;
+  for (const Phase phase : {Phase::forward, Phase::reverse}) {
+    run.run_to(phase, 201);
+    run.lose_node_3();
+  }
+  EXPECT_LE(excess(run, calm), rounding);
+}
+
 TEST(LostWork, TheseTestsSeeASaveWithoutItsCheckpoints) {
   const Calm calm = run_calmly(scene_of(22), Room::ample);
   const PlantBug plant("save-drops-checkpoints");

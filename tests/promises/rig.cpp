@@ -34,8 +34,10 @@ void Rig::restart(std::size_t node) {
 }
 
 void Rig::assign(std::vector<std::uint32_t> node_of_block) {
-  if (epoch_ > 0)
-    interruptions_.push_back({.cause = "the test", .standing = standing(), .epoch = epoch_});
+  if (epoch_ > 0) {
+    const Standing heard = has_new_leader ? Standing() : standing();
+    interruptions_.push_back({.cause = "the test", .standing = heard, .epoch = epoch_});
+  }
   Assignment assignment{.id = 1,
                         .epoch = ++epoch_,
                         .job = job,

@@ -37,7 +37,8 @@ class Rig : driver::Leadership, store::Pieces {
   std::uint64_t memory = std::uint64_t{1} << 32;
   std::uint64_t most_memory = 0;
   std::uint64_t disk = std::uint64_t{1} << 36;
-  int teams = 1;  ///< For the next assign().
+  int teams = 1;                ///< For the next assign().
+  bool has_new_leader = false;  ///< If so, assign() has heard nothing of the epoch that it ends.
   std::size_t most_troubles = 3;
   Pause pause = Pause::none;  ///< For the next assign().
 
