@@ -47,8 +47,28 @@ Ninety more inputs on one sheet (headings, units, marks, masks, stimuli, layouts
 | a stimulus's radius in micrometres | all cells at 0.88 ms | `units` |
 | eight steps of 0.05 ms, to try a large job | refused as seconds | runs |
 
+## Mirror images, and `sigma_t` above `sigma_l`
+A map mirrored about one axis is half out of order, as pure noise is, so the rule on fronts that run toward the stimuli missed most. The new
+rule compares the recording with its seven mirror images. It asks two things of one: that its earliest points are 5 mm nearer to the
+stimuli, and that it is much better ordered. The first spares a misplaced site, and the second a few wrong annotations.
+
+I drew 70 sheets of 9 to 27 mm after writing the rule, with uneven tissue, a scar, anisotropy of up to 6, 0.5 ms of noise, and a map or 15 or
+60 electrodes. Each was checked as a fit from an isotropic guess.
+
+| recordings | cases | doubted by the old rule | now |
+|---|---|---|---|
+| sound, with the site 0, 2, 3 or 4 mm off | 280 | 0 | 0 |
+| mirrored, which moves the site by over 7 mm | 85 | 17 | 77 |
+| mirrored, by less | 55 | 0 | 4 |
+
+Six of the eight misses had 15 electrodes. The real optical map passes, and both of its mirror images are doubted.
+
+No muscle is quicker across its fibres, so `sigma_t` above `sigma_l` is a swap or a unit. The limit is 1.2 times, since Niederer's `sigma_t` in
+mS/cm is only 1.3 times his `sigma_l` in S/m. But a fit of both, or a user's own optimiser, may end there honestly. Their fields have another
+ratio in each cell, and that tells them from a user's numbers.
+
 ## Not caught
 - Times of a second wave from the first one's site, on its own clock, in a beat that also has receivers: they look like the first.
-- A map that is mirrored about one axis, if its front does not then run toward the stimuli. The fit's verdict shows the residual.
+- A mirrored map whose site lies within about 3 mm of the mirror: it looks like a misplaced site. The fit's verdict shows the residual.
 - Conductivities in mS/cm, or a large grid in cm with no recordings: the speeds that they make are possible.
 - A clock error smaller than twice the front's travel to the nearest recorded point.

@@ -192,6 +192,50 @@ def test_a_front_that_runs_toward_its_stimulus(truth: Array) -> None:
             assert "toward" in refusal(scored(form(wrong), FIT_CLOCK), "orientation")
 
 
+@pytest.mark.parametrize("tissue", [isotropic(0.2), {"sigma_l": 0.4, "sigma_t": 0.08}])
+def test_a_recording_mirrored_about_one_axis(tissue: Keys) -> None:
+    truth = activation(sheet(tissue=tissue))
+    truth += np.random.default_rng(0).normal(0, 0.5, SHAPE)
+    for axis, letter in enumerate("xy"):
+        for form in (np.asarray, lambda times: electrodes(np.asarray(times), first=2)):
+            job = scored(form(np.flip(truth, axis)), FIT_CLOCK, tissue=tissue)
+            message = refusal(job, "orientation")
+            assert f"with {letter} reversed" in message or "toward" in message
+
+
+@pytest.mark.parametrize(("true", "given"), [((1, 1), (4, 2)), ((8, 1), (4, 1)), ((6, 7), (6, 3))])
+def test_a_site_that_is_a_few_mm_off_is_no_mirror_image(
+    true: tuple[int, int], given: tuple[int, int]
+) -> None:
+    truth = activation(sheet(beat=[{"stimulus": [pace((*true, 0))]}]))
+    check(fitted(scored(truth, FIT_CLOCK | {"stimulus": [pace((*given, 0))]})))
+
+
+def test_conductivities_that_are_swapped_or_in_two_units() -> None:
+    scar = np.where(np.indices(SHAPE)[0] > 30, 0.5, 1)
+    for along, across in ((0.2, 0.8), (0.1, 0.3), (0.1334, 0.176)):
+        numbers = {"sigma_l": along, "sigma_t": across}
+        for tissue in (numbers, {name: save(scar * sigma) for name, sigma in numbers.items()}):
+            assert "swapped" in refusal(sheet(tissue=tissue), "units")
+
+
+def test_a_fit_may_start_or_end_with_the_fast_direction_across_the_fibres(truth: Array) -> None:
+    guess = {"sigma_l": 0.1, "sigma_t": 0.2}
+    refusal(fitted(scored(truth, tissue=guess)), "units")
+    fit = {"parameters": ["sigma_l"], "bounds": {"sigma_l": [0.05, 0.5]}}
+    check(scored(truth, tissue=guess, kind="fit", fit=fit))
+    found = {"sigma_l": 0.1, "sigma_t": save(np.random.default_rng(0).uniform(0.2, 0.4, SHAPE))}
+    check(sheet(tissue=found))
+    refusal(sheet(tissue=found | {"fibres": [1, 1, 0]}), "units")
+
+
+def test_a_threshold_that_no_front_crosses() -> None:
+    for threshold in (-40, 0, 20):
+        assert "rests at 0" in refusal(sheet(model={"threshold": threshold}), "units")
+    for threshold in (0.05, 0.85):
+        assert np.isfinite(activation(sheet(model={"threshold": threshold}))).all()
+
+
 def test_one_time_for_all_cells_is_a_target_or_an_empty_file() -> None:
     check(scored(np.full(SHAPE, 20.0)))
     refusal(scored(np.zeros(SHAPE)), "time-marks")

@@ -46,8 +46,8 @@ def fitted(job: Keys) -> Keys:
     return job | {"kind": "fit", "fit": {"parameters": ["scale"], "bounds": {"scale": [0.1, 2.5]}}}
 
 
-def electrodes(times: Array, every: int = 6) -> Array:
-    i, j = np.mgrid[8 : times.shape[0] : every, 8 : times.shape[1] : every].reshape(2, -1)
+def electrodes(times: Array, every: int = 6, first: int = 8) -> Array:
+    i, j = np.mgrid[first : times.shape[0] : every, first : times.shape[1] : every].reshape(2, -1)
     return np.column_stack([SPACING * i, SPACING * j, 0 * i, times[i, j, 0]])
 
 

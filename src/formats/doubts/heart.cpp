@@ -24,7 +24,11 @@ class Examination {
   }
 
   void run() {
-    if (tissue_.conducts()) raise(doubt_scales(job_.problem, file_.time, tissue_));
+    if (tissue_.conducts()) {
+      raise(doubt_scales(job_.problem, file_.time, tissue_));
+      raise(doubt_threshold(tissue_));
+    }
+    raise(doubt_anisotropy(job_, survey_.tissue()));
     examine_gates();
     for (const Pacing& beat : beats_) {
       raise(doubt_radius(beat));
@@ -105,7 +109,8 @@ class Examination {
     raise(doubt_weak_stimulus(beat));
     if (survey_.is_divided()) raise(doubt_cut_off_tissue(beat));
     raise(doubt_repeated_activation(beat));
-    raise(doubt_direction(beat));
+    const std::optional<Doubt> backward = doubt_direction(beat);
+    raise(backward ? backward : doubt_mirror_image(beat));
     raise(doubt_clock(beat));
     raise(doubt_short_run(beat));
   }

@@ -61,6 +61,18 @@ bool Membrane::is_excited(double amplitude, int steps, double dt, double thresho
   return false;
 }
 
+double Membrane::peak() const {
+  constexpr double longest_rise = 100;  // ms
+  const double dt = std::min(info_.longest_step, 1 / stiffness_);
+  Values state = excited();
+  double highest = state.front();
+  for (int step = 0; step * dt < longest_rise && step < most_steps; ++step) {
+    cell_.step(state.data(), parameters_.data(), dt);
+    highest = std::max(highest, state.front());
+  }
+  return highest;
+}
+
 double Membrane::action_potential(double dt, double longest) const {
   dt = std::max(dt, std::min(info_.longest_step, 1 / stiffness_));
   Values state = excited();

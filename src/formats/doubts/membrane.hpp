@@ -23,6 +23,9 @@ class Membrane {
   /// tissue, whose other cells only drain it.
   bool is_excited(double amplitude, int steps, double dt, double threshold) const;
 
+  /// The highest voltage of a lone cell's action potential.
+  double peak() const;
+
   /// ms: how long a cell stays excited, or `longest` if that is less.
   double action_potential(double dt, double longest) const;
 

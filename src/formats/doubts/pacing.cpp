@@ -64,6 +64,30 @@ double Site::distance(const Point& position, const Grid& grid) const {
       values_of(cells, [&](const Point& cell) { return distance_between(position, cell, grid); }));
 }
 
+Values distances_from(const std::vector<Site>& sites, const std::vector<Arrival>& some,
+                      const Grid& grid) {
+  return values_of(some, [&](const Arrival& at) {
+    return std::ranges::min(
+        values_of(sites, [&](const Site& site) { return site.distance(at.position, grid); }));
+  });
+}
+
+double agreement(const std::vector<Site>& sites, const std::vector<Arrival>& some,
+                 const Grid& grid) {
+  const Values distances = distances_from(sites, some, grid);
+  const std::size_t stride = 1 + distances.size() / 256;
+  double pairs = 0;
+  double agreeing = 0;
+  for (std::size_t i = 0; i < distances.size(); i += stride) {
+    for (std::size_t j = 0; j < i; j += stride) {
+      const double order = (some[i].time - some[j].time) * (distances[i] - distances[j]);
+      if (order != 0) ++pairs;
+      if (order > 0) ++agreeing;
+    }
+  }
+  return pairs > 0 ? agreeing / pairs : 0.5;
+}
+
 Pacing::Pacing(const model::Problem& problem, int number, const BeatSpec& spec,
                const BeatCutter& cutter, const Survey& survey, const TypicalTissue& tissue)
     : problem(problem),

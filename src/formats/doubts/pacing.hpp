@@ -56,9 +56,18 @@ struct Pacing {
 /// mm between two points, the short way round a periodic axis.
 double distance_between(const Point& a, const Point& b, const Grid& grid);
 
+/// mm from each of `some` to the nearest of `sites`.
+Values distances_from(const std::vector<Site>& sites, const std::vector<Arrival>& some,
+                      const Grid& grid);
+
+/// Of pairs of recorded times, the share in which the point nearer to `sites` is the earlier.
+double agreement(const std::vector<Site>& sites, const std::vector<Arrival>& some,
+                 const Grid& grid);
+
 std::optional<Doubt> doubt_time_marks(const Pacing& pacing);
 std::optional<Doubt> doubt_repeated_activation(const Pacing& pacing);
 std::optional<Doubt> doubt_direction(const Pacing& pacing);
+std::optional<Doubt> doubt_mirror_image(const Pacing& pacing);
 std::optional<Doubt> doubt_clock(const Pacing& pacing);
 std::optional<Doubt> doubt_short_run(const Pacing& pacing);
 std::optional<Doubt> doubt_weak_stimulus(const Pacing& pacing);

@@ -19,26 +19,6 @@ bool activates_again(const Site& earlier, const Site& later, double action_poten
   return later.start - earlier.start > travel + action_potential;
 }
 
-/// Of pairs of recorded times, the share in which the point nearer to `sites` is the earlier.
-double agreement(const std::vector<Site>& sites, const std::vector<Arrival>& some,
-                 const Grid& grid) {
-  const Values distances = values_of(some, [&](const Arrival& at) {
-    return std::ranges::min(
-        values_of(sites, [&](const Site& site) { return site.distance(at.position, grid); }));
-  });
-  const std::size_t stride = 1 + distances.size() / 256;
-  double pairs = 0;
-  double agreeing = 0;
-  for (std::size_t i = 0; i < distances.size(); i += stride) {
-    for (std::size_t j = 0; j < i; j += stride) {
-      const double order = (some[i].time - some[j].time) * (distances[i] - distances[j]);
-      if (order != 0) ++pairs;
-      if (order > 0) ++agreeing;
-    }
-  }
-  return pairs > 0 ? agreeing / pairs : 0.5;
-}
-
 /// Whether the recorded wave may be that of `later`, on a clock of its own. One that could as well
 /// spread from earlier sites may be, unless receivers are what `later` is there for.
 bool may_spread_from(const Site& later, const Pacing& pacing) {
@@ -114,21 +94,6 @@ std::optional<Doubt> doubt_repeated_activation(const Pacing& pacing) {
         "Give the recorded wave a [[beat]] with only its own stimuli, or fit traces"};
   }
   return std::nullopt;
-}
-
-std::optional<Doubt> doubt_direction(const Pacing& pacing) {
-  const std::vector<Arrival> direct = pacing.in_sight(pacing.arrivals, 512);
-  const auto later = [&](const Site& site) { return site.start != pacing.sites.front().start; };
-  if (!pacing.apparent_speed(direct) || std::ranges::any_of(pacing.sites, later)) return {};
-  const double share = agreement(pacing.sites, direct, pacing.problem.grid);
-  // Times of pure noise give a half, the more nearly the more there are.
-  if (share > 0.5 - std::max(0.2, 1.3 / std::sqrt(direct.size()))) return std::nullopt;
-  return Doubt{
-      "orientation",
-      fmt::format("{}: the recorded front runs toward the stimuli: in {:.0f}% of pairs of "
-                  "points, the one farther from them is the earlier",
-                  pacing.cutter.observed_name(), 100 * (1 - share)),
-      "Check the stimuli's places, the times' sign, and whether the recording is mirrored"};
 }
 
 std::optional<Doubt> doubt_clock(const Pacing& pacing) {

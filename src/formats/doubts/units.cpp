@@ -153,6 +153,16 @@ bool suits_voltage(const Spread& traces, const model::Beat& beat, double rest, d
   return !millivolts && (suits(gain, -1.5) || suits(-gain, -1.5));
 }
 
+/// The most by which a fit may lower sigma_t against sigma_l.
+double room_to_uncross(const Job& job, const Values& cell) {
+  double room = 1;
+  for (const fit::Unknown& unknown : job.fit.unknowns) {
+    if (unknown.name == "sigma_l") room *= unknown.bounds[1] / cell[at_sigma_l];
+    if (unknown.name == "sigma_t") room *= cell[at_sigma_t] / unknown.bounds[0];
+  }
+  return room;
+}
+
 }  // namespace
 
 Notes hints_on_units(const Grid& grid, const TimeSpec& time) {
@@ -188,6 +198,38 @@ std::optional<Doubt> doubt_scales(const model::Problem& problem, const TimeSpec&
                            "look like seconds",
                            duration),
                "Give all times in ms"};
+}
+
+std::optional<Doubt> doubt_threshold(const TypicalTissue& tissue) {
+  const double threshold = tissue.parameters()[model::threshold_parameter];
+  const double rest = tissue.membrane().rest();
+  const double peak = tissue.membrane().peak();
+  // A front's peak may lie a little above a lone cell's.
+  if (threshold > rest && threshold < peak + (peak - rest) / 10) return std::nullopt;
+  return Doubt{"units",
+               fmt::format("no front would cross threshold = {:g}: this model's voltage rests at "
+                           "{:g}, and rises to about {:.2g}",
+                           threshold, rest, peak),
+               "Give a threshold between the two, or leave it out"};
+}
+
+std::optional<Doubt> doubt_anisotropy(const Job& job, const std::vector<Values>& sample) {
+  const auto ratio_of = [](const Values& cell) { return cell[at_sigma_t] / cell[at_sigma_l]; };
+  const Values typical = quantile(sample, 0.5, ratio_of);
+  const double ratio = ratio_of(typical);
+  // Fields that were fitted have a ratio for each cell, which noise may take above 1. So may the
+  // data, if the job left the fibres along x.
+  const bool chosen = share_of(sample, [&](const Values& cell) {
+                        return std::abs(ratio_of(cell) / ratio - 1) < 1e-6;
+                      }) > 0.5;
+  if (!chosen && job.problem.parameters[at_fibre].uniform == 1) return std::nullopt;
+  if (ratio < (chosen ? 1.2 : 2) * room_to_uncross(job, typical)) return std::nullopt;
+  return Doubt{"units",
+               fmt::format("sigma_t is typically {:.3g} and sigma_l {:.3g}, so a front would be "
+                           "{:.2g} times as fast across the fibres as along them: the two look "
+                           "swapped, or sigma_t looks like mS/cm",
+                           typical[at_sigma_t], typical[at_sigma_l], std::sqrt(ratio)),
+               "Give both in S/m, with sigma_l the larger and `fibres` along the fast direction"};
 }
 
 std::optional<Doubt> doubt_conductivity(const Pacing& pacing) {

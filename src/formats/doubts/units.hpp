@@ -21,6 +21,9 @@ std::optional<Doubt> doubt_recorded_units(const Pacing& pacing);
 std::optional<Doubt> doubt_voltage(const Pacing& pacing);
 
 /// Conductivities in mS/cm, and lengths in cm where no recording shows it. The tissue conducts.
+std::optional<Doubt> doubt_threshold(const TypicalTissue& tissue);
+/// `sample` has some cells' values of all parameters.
+std::optional<Doubt> doubt_anisotropy(const Job& job, const std::vector<Values>& sample);
 std::optional<Doubt> doubt_conductivity(const Pacing& pacing);
 std::optional<Doubt> doubt_lengths(const Pacing& pacing);
 std::optional<Doubt> doubt_radius(const Pacing& pacing);
