@@ -82,3 +82,17 @@ that took a gradient of mostly resting cells from 156 to 134 ns, with the same b
 | 6 x 6 x 2 | 4 | 10.6 | 255 | 41 | 36 |
 
 The default for that grid is now 6 x 6 x 1, between the two.
+
+## What it reached
+[The figures](../docs/benchmarks.md) are against dd6227b. We had aimed at 2.5 times its speed for solids, 3 times for the Niederer
+slab, and 3.5 times Devito when dense, and reached 2.0, 2.5 and 2.2 on a busy machine.
+
+The gain is nearly all the band's. A computed cell-step costs what it did in pencils: the slab took 2.0 times less with 0.48 of the
+cell-steps. We had hoped for the prototype's further 1.4 times, but that came from k = 8 and resting gates, on a block without ghosts.
+In the Niederer slab 0.56 of the cell-steps remain, since the run is only a few times as long as the band is wide.
+
+By the blocks' footprints, the least memory that runs 384 x 384 x 128 cells with one recomputation fell from 44.5 to 30.7 GiB. That is
+0.69, for an aim of two thirds. Checkpoints are counted by the band, but the tape and the fields must still be counted dense.
+
+We have no paired times for that grid or the real ventricles on 32 threads, nor against Devito on 16 cores. One block on four threads was
+timed only before the tuning: 3.1 times one thread at k = 4, and 2.3 times at k = 8, in one run each.

@@ -1,7 +1,7 @@
 # Three times Devito on one machine: not reached
 
 Figures are ns of one core for a cell-step of a gradient. "Zen 3" is an idle guest with AVX2 only, a fresh one for each set of
-runs. "Xeon" is a guest with AVX-512 under a load of 50 to 90. The final figures are in [benchmarks.md](../docs/benchmarks.md).
+runs. "Xeon" is a guest with AVX-512 under a load of 50 to 90. The final figures are in `docs/benchmarks.md` at dd6227b.
 
 ## The problem
 On the Xeon a million cells took about 23 on one core, Devito 32 and the bare kernel 8.4. We expected the gap to be overheads. With
