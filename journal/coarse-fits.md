@@ -69,12 +69,15 @@ A stated objective gets no coarse grid. The study's passes ended 2 to 12% above 
   bytes, in each of up to 200 sweeps.
 - Screening a map spent about two thirds of its time in a k-d tree. Cells of a grid now look round themselves, and use the tree only where too few
   are near. With a few smaller savings, all work outside the kernel in four runs of the slab fell from 6.4 s to 3.0.
+- What is left, in a profile of 7 exact iterations of two fields on one block of 128 x 128 x 64: 0.85 microseconds for each cell and
+  evaluation, a third of it in the sweeps. The full run's gradient has some 50 for each cell. The sweeps' messages were not timed on a network.
 - A save of a coarse step is left out while the last is still being written, so that no step waits for the fine fields' save.
 
 ## Misses
-- `examples/ventricles.py` allows only a stride of 2, and its scar then calls for exact gradients. A coarse gradient there took about a
-  quarter of an exact one's CPU time, where the cell-steps had led me to expect an eighth. A profile showed no single cause: the twins
-  are about 28 x 34 x 51 cells, mostly empty, and a sixth of the time goes to ghosts. A quarter of an exact fit's work is out of this design's reach there.
+- `examples/ventricles.py` allows only a stride of 2, and its scar then calls for exact gradients. With one beat, a coarse gradient there has 0.13
+  of an exact one's cell-steps, but takes 0.28 of its threads' time. The twins are about 28 x 34 x 51 cells and mostly empty, and a quarter
+  of their time goes to ghosts. So the choice of a stride, which counts cell-steps, is too hopeful about seconds at a stride of 2.
+  The example now stops after two passes. Its three beats were not run to the end, with or without the coarse grid.
 - On the real atrial map the third pass raised the loss, and exact gradients ran to the limit of 50 iterations. The held-out residual was
   3.88 ms against 4.05, for 8% more cell-steps (one draw of the patches). The optical map is too small for a coarse grid.
 - Restricting fitted fibres and cell parameters was not built. Both would need a stable step at their bounds on the coarse grid.
