@@ -34,6 +34,7 @@ struct Replicator::Attempt {
   std::multiset<std::string> machines;  ///< That have confirmed, or have an offer unanswered.
   std::set<NodeName> awaited;           ///< Those with an unanswered offer that are counted on.
   std::map<NodeName, TransferTimer::Transfer> transfers;
+  std::set<NodeName> last_resorts;  ///< Known to be slow, so only a defect has another asked.
   std::size_t confirmed = 0;
   std::vector<std::string> refusals;
 };
@@ -91,7 +92,10 @@ void Replicator::time_transfer(const std::weak_ptr<Attempt>& watched, const Node
     // If a second member is late as well, it is this node's link, or everyone's.
     if (attempt->transfers.contains(name) && attempt->transfers.size() == 1)
       timer_.look_at(attempt->transfers.at(name), name, host_.now());
-    if (!is_slow(name)) return time_transfer(attempt, name);
+    const Member* member = ring_.find(name);
+    const bool defective = member != nullptr && member->defect == Defect::Kind::disk;
+    if (!(attempt->last_resorts.contains(name) ? defective : is_slow(name)))
+      return time_transfer(attempt, name);
     attempt->awaited.erase(name);
     advance(attempt);
   }));
@@ -101,7 +105,8 @@ void Replicator::make_offer(const std::shared_ptr<Attempt>& attempt, const Membe
   attempt->tried.insert(member.name);
   attempt->machines.insert(member.machine);
   attempt->awaited.insert(member.name);
-  if (!is_slow(member.name)) time_transfer(attempt, member.name);
+  if (is_slow(member.name)) attempt->last_resorts.insert(member.name);
+  time_transfer(attempt, member.name);
   Offer offer = attempt->offer;
   offer.life = ring_.view().life;
   if (member.name != host_.name() && offer.size > chunk_size && offer.enclosed) {
