@@ -36,6 +36,10 @@ or there was none. Now a kill is found and assigned in 0.3 s, loading takes 0.3 
   [rejected that](fault-costs.md), since each dip in the rate would buy a large save between folds. So that choice rests on the recent
   peak of the rate.
 - **A missed save was waited for, for 8 s.** It is now known to be missed once the slowest block has passed it.
+- **On 28 real machines, forward saves drifted to 8 s apart,** and a pause cost 12.7 s. A longer interval held more checkpoints, so the save took
+  longer, which lengthened the interval. In the forward pass it is now fixed. There a recovery was `moving` after 1.7 to 4.8 s, so lost work
+  was most of the cost: a save took 1.5 to 4 s to write.
+- **A new leader held all jobs for 5 s** there, for a listed node that had never joined. Only the first waits now.
 - **The simulator showed no gain at all:** seven deaths 10 s apart cost 12.4 s before and 13.4 s after. Its saves take no time, so they
   were already 2 s apart, and its blocks load at once. It checks the paths, and can't price them.
 

@@ -25,12 +25,13 @@ After that, ten such faults on three nodes delayed a new job to 6 to 21 s, where
 
 ## Other findings
 - A restarted keeper loses its seat before another gets it. For a second three keepers were two, a cut fell between them, and the cluster stood
-  for as long as it lasted. The seat is now offered every 50 ms, which shortens that window and does not close it.
+  for as long as it lasted. The seat is now offered every 50 ms, which shortens that window and does not close it: a split half a second after such a loss still left two of four seats on each side.
 - Sixteen nodes in two halves, with a leader that reached both, found their cuts in 3 s, and a job still waited for 28 s: every copy of an input
   was in the other half. The leader now fetches such a piece. Placing the job near its pieces would fail once they are in both halves.
 - Three nodes came back from a cut of 30 s. Their loss had counted as repeated faults, so the silence limit rose to 16 s, to outlast pauses that it could
   never outlast, and the next two faults went unanswered for 30 s.
-- The simulator's failing disks found that a test write's file outlived a power cut, in 2 of 3,000 seeds.
+- The simulator's failing disks found that a test write's file outlived a power cut, in 2 of 3,000 seeds. Three of the next 3,000 found that the store
+  judged progress by the peer and not by the call: a read or a write could wait for ever on a sick node that answered other calls.
 - A machine at a quarter of its speed cost 21 to 26% of a simulated minute. The move's price was guessed at 6% of an evaluation, from when
   checkpoints were rebuilt. At one tape it costs 10 to 13%, and a slow link 9 to 10%. Most of that is the 5 to 8 s until the rate shows it.
   Large blocks are priced higher, so that they do not move for a stall, and will cost more.
