@@ -1,4 +1,4 @@
-# The acoustic gradient against Devito: level in the same memory
+# The acoustic gradient against Devito
 
 "Xeon" is a guest with AVX-512 under a load of 15 to 100, where kernels were compared by the least of many alternating runs. "EPYC"
 is an idle guest with 512 KiB of L2 a core, which we had for one sitting. Kernels are in ns for a cell-step, and jobs in seconds.
@@ -50,8 +50,8 @@ block nothing of that was left, since the caches set the pace. None of these var
 ## Time tiling gains little at radius 4
 Four steps keep some 17 planes of five arrays in flight, which no L2 holds. On the Xeon, with tiles of 8,000 cells, steps that took
 turns at every plane gave 14.7, at every 8 planes 10.3, and at every 32 planes 9.8. One step a round gave 8.6. Only under a load
-of 77 did four steps win, by 11.2 to 13.5. AMD's steps take turns at every 2 planes, which is a guess from the
-cardiac kernel's tiles and was not compared.
+of 77 did four steps win, by 11.2 to 13.5. AMD's steps first took turns at every 2 planes, a guess from the
+cardiac kernel's tiles, and now do at every 12.
 
 By counting words we expected four steps a round in large blocks to halve the time on the EPYC's 16 threads. It did not:
 
@@ -84,6 +84,68 @@ blocks and 9.7 s in 16, in one run each.
 - A parameter's plane that repeats the last is read from there. With a damping that has no such planes, the 256^3 job took 1.26 times
   Devito's time with checkpoints, and otherwise 1.1 times.
 - A sheet of 1000 x 600 on one core of the Xeon took 3.4 s in 40 blocks and 2.2 s in 8, so sheets get larger blocks too.
+
+## Leaving cells out
+| option | what it leaves out | what it risks |
+|---|---|---|
+| exact cones (c513508) | cells that no source can have reached, or that can reach no receiver, at 4 cells a step | nothing: all that it drops is multiplied by an exact 0 |
+| cones at the speed of sound, with a margin | about three quarters of the 160^3 job, on paper | a receiver ahead of the first arrival, or behind heavy damping, records only what was dropped |
+| the heart's band | the same, by watching amplitudes | that too, and a wave never freezes |
+
+Traces must keep 1e-12 of their own size, however small that is. The last two would need a check at run time, a dense rerun, and a reference that leaves out
+the same cells. We built only the first. A wave travels 0.36 cells a step in our jobs, so it gives away much: 80^3 over 1,000 steps saves a few per cent.
+
+A recomputed state must have the first sweep's hash, also where it no longer matters. So cells that have left the receivers' cone are set to 0 in both arrays.
+`tests/models/test_cones.py` compares digests with a dense run, and arrays with the reference, with receivers at the cone's edge. 60 seeds passed. With either cone
+one step narrower, all 6 of the default seeds failed.
+
+At first the cones gained nothing on 16 threads (160^3: 3.4 to 3.6 s, and 3.4 to 4.6 at dd6227b), since the threads were waiting anyway.
+
+## Threads that slept
+The rarer signals above did not help the EPYC: 80^3 still took 5.3 to 6.9 s, with 11 thread-seconds of work. About 6 ms were lost in each round, of whatever size,
+which is the scale of the system's scheduler and not of a cache. We guess that a guest wakes a sleeper on its waker's core; we did not trace it.
+Threads that share a block now poll for 3 ms first (e79214c). Seconds on 16 threads:
+
+| | 80^3, 1,000 steps | 160^3, 300 steps | a heart of 65 x 63 x 33 |
+|---|---|---|---|
+| sleeping after 0.5 ms, and between rounds at once | 5.9, 5.9, 5.7 | 3.8, 4.2, 3.7 | 2.4, 2.5, 2.2 |
+| polling | 2.9, 3.0, 3.2 | 3.4, 3.5, 3.0 | 1.7, 1.8, 1.6 |
+| and turns of 12 planes; for 80^3 a signal after 4,000 cells | 2.2, 2.6, 2.7 | 3.2, 3.2, 3.2 | |
+| in 2 x 1 x 1 blocks, or for 160^3 in 4 x 1 x 1 | 2.5, 2.6, 2.6 | 3.5, 4.1, 3.8 | |
+| 4 x 4 x 1 blocks and one step a round, without polling, on another guest | 2.5, 2.6, 2.9 | | |
+
+So the default blocks stay. On a machine under a load of 130, polling left the wall time about the same and took a quarter to a half more processor time.
+
+On one core, turns of 2, 12 or 32 planes and tiles of half the size all gave 6.0 to 6.6 s for 70 x 120 x 110. A profile has most of the kernel's time at the first load of each tap's
+cache line. Stepping two planes at once would halve those along x, and was not tried.
+
+## The cardiac engine's lists
+We expected a list of lines to cost a wide stencil too much, with 18 neighbours for each. A prototype of the forward step (6b4867e), on a loaded Zen 4 and with one list for all planes,
+says otherwise. It gives the least of 30 steps, in two runs:
+
+| ns for a cell | 32^3 | 80^3 | 160^3 |
+|---|---|---|---|
+| taps as distances, as today | 1.92, 1.90 | 2.77, 2.31 | 4.25, 4.22 |
+| lists, with 25 fixed taps | 1.41, 1.37 | 2.72, 2.30 | 4.25, 4.24 |
+
+So stencil models would not lose by lists, nor gain on a real block. They still have their own layout and wavefront, because the cardiac ones are written for elements between 8 cells, and
+we did not get to generalising them. They share the pipeline, the pages, the receivers, the vector builds, and all above the stepper.
+
+## Where that leaves us
+The aim was 1.5 times the speed of Devito with checkpoints, on each of nine shapes. At 49f420d two meet it (1.57 and 4.5), and both by leaving out three quarters of the cells or more. One has 1.48, four
+have 1.0 to 1.3, and two are slower than Devito. So is a tenth job, with receivers all over the grid, in its one run. The manual has today's runs. These were the earlier ones, on another guest:
+
+| `--shape`, `--steps` | threads | adhex | Devito, checkpoints | Devito, every step |
+|---|---|---|---|---|
+| 160^3, 300 | 1 | 18.3, 18.2, 17.5 (2.4 GB) | 18.6, 19.0, 19.6 (2.6 GB) | 13.9, 13.0, 13.2 (13.6 GB) |
+| 160^3, 300 | 16 | 3.8, 3.7, 3.8 | 4.1, 4.0, 4.2 | 3.0, 2.9, 3.1 |
+| 256^3, 100 | 16 | 8.4, 5.2, 4.8, 4.5, 4.7 (7.7 GB) | 4.3, 4.4, 4.2, 4.3, 4.4 (6.1 GB) | 3.3, 3.2, 3.1, 3.3, 3.3 (17.9 GB) |
+| 256^3, 100, `--rough` | 16 | 6.2, 6.4, 6.7 | 5.0, 5.1, 5.2 | 3.7, 3.9, 3.7 |
+| 310 x 130 x 90, 400 | 16 | 4.5, 4.6, 4.5 (2.3 GB) | 5.4, 5.2, 5.1 (2.7 GB) | 3.9, 3.7, 3.7 (16.6 GB) |
+| 70 x 120 x 110, 500, `--rough` | 1 | 6.1, 6.2, 6.0 (0.6 GB) | 8.1, 7.9, 8.1 (0.9 GB) | 5.4, 5.4, 5.5 (6.0 GB) |
+| 80^3, 1000 | 16 | 6.9, 7.2, 7.0 (0.5 GB) | 1.7, 1.8, 1.8 (0.7 GB) | 1.0, 1.0, 1.0 (7.2 GB) |
+| 2000 x 1500, 400 | 16 | 1.8, 1.7, 1.7 (2.1 GB) | 3.8, 3.7, 3.6 (1.6 GB) | 2.7, 2.6, 2.5 (10.0 GB) |
+| 1000 x 600, 400 | 1 | 2.5, 2.7, 2.6 (0.4 GB) | 3.0, 1.6, 1.7 (0.3 GB) | 2.1, 1.1, 1.1 (2.1 GB) |
 
 ## What is left
 Taping a whole run would save the third pass, as it does for Devito. But a first touch cost up to 2.2 s a GB on the Xeon, against
