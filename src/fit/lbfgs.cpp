@@ -258,6 +258,7 @@ class Lbfgs final : public Descent {
     if (anisotropy_) trial.crossed = sums.front() / state_.cells;
     trial.weight = objective().weight(weighed(settings_), trial.evaluated);
     trial.whole.curvature = objective().whole_curvature(trial.evaluated);
+    if (settings_.timed_beats == 0) trial.scale_shifts_by_loss(state_.cells);
     return trial;
   }
 

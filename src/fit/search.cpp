@@ -51,7 +51,7 @@ std::string reached_limit(int iterations) {
 Search::Search(const Settings& settings)
     : iterations_(settings.iterations),
       liftable_(std::ranges::any_of(settings.unknowns, &Unknown::lift)) {
-  if (settings.staged && settings.timed_beats > 0) whole_.emplace();
+  if (settings.staged) whole_.emplace();
 }
 
 Search::Next Search::judge(const Trial& trial, const Settings& settings) {

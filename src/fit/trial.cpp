@@ -28,4 +28,12 @@ void Trial::take_record(const Unknown& unknown, double cells, std::span<const do
   if (unknown.is_fibre()) std::ranges::copy(take(3, sums), whole.torque.begin());
 }
 
+// A shift of 1% may be most of a trace's period. The curvature is that of descent's first step.
+void Trial::scale_shifts_by_loss(double cells) {
+  constexpr double slight_share = 0.1;
+  const double loss = std::abs(evaluated.misfit + penalty);
+  whole.curvature = cells * record[Record::free_gg] / loss;
+  whole.slight_gain = slight_share * loss;
+}
+
 }  // namespace adhex::fit

@@ -29,6 +29,8 @@ struct Trial {
                     std::span<const double>& sums);
   /// Takes the sums of a Record off the front, and for fibres those of a SumTorque.
   void take_record(const Unknown& unknown, double cells, std::span<const double>& sums);
+  /// For a fit with no recorded times, whose spread would give the shifts their scale.
+  void scale_shifts_by_loss(double cells);
 };
 
 }  // namespace adhex::fit

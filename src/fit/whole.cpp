@@ -92,7 +92,8 @@ std::optional<Shift> WholeSearch::aim(const std::vector<Unknown>& unknowns, cons
   }
   limit(unknowns, at, step_);
   const auto slight = [](double part) { return std::abs(part) < slight_shift; };
-  if (std::ranges::all_of(step_, slight) || !(dot(step_, slopes) < 0)) return std::nullopt;
+  if (!at.slight_gain && std::ranges::all_of(step_, slight)) return std::nullopt;
+  if (!(-dot(step_, slopes) > at.slight_gain.value_or(0))) return std::nullopt;
   const auto axes = step_.begin() + std::ssize(unknowns);
   return Shift{{step_.begin(), axes}, {axes[0], axes[1], axes[2]}};
 }

@@ -15,7 +15,9 @@ struct Whole {
   Values slopes;         ///< The loss's derivative by a shift of all of each unknown's levels.
   Point torque{};        ///< Its derivative by a rotation vector of all fibres.
   double curvature = 0;  ///< A guess at the second derivative by any of them.
-  ADHEX_FIELDS(levels, slopes, torque, curvature)
+  /// If set, a shift is slight by the gain that it promises, and not by its size.
+  std::optional<double> slight_gain;
+  ADHEX_FIELDS(levels, slopes, torque, curvature, slight_gain)
 };
 
 struct Shift {

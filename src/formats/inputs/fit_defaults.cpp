@@ -71,8 +71,7 @@ void settle_fit(const JobFile& file, const std::list<BeatCutter>& beats, Job& jo
   if (file.fit.quadratic && !settings.weight) return settle_fixed_weights(beats, job, notes);
   settings.timed_beats = static_cast<int>(
       std::ranges::count_if(beats, [](const BeatCutter& beat) { return beat.times().count > 0; }));
-  settings.staged =
-      settings.timed_beats > 0 || settings.regulariser == fit::Regulariser::total_variation;
+  settings.staged = true;
   settings.automatic = settings.timed_beats > 0 && !settings.weight && settings.regions == 0;
   if (settings.automatic) settings.blur = blur(beats, job.problem.grid);
 }
