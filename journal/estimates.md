@@ -25,6 +25,28 @@ A node's processor seconds over the estimate, on one thread of a machine with a 
 | Aliev-Panfilov, 60 ms | 4.4 | 0.9 |
 | ten Tusscher, forward; a gradient | 1.2; 1.6 | 1.3; 1.7 |
 
-The changes were made for these jobs, so this is no independent test. The ventricles are now estimated at 11 s for those 32, which were
-measured under load. Rays go straight through a cavity, and a thin wall's rows cost more. What several nodes lose to each other is taken as
-a quarter for each doubling, from that one job's accounts, and has not been fitted on separate machines.
+The changes were made for these jobs, so this is no independent test.
+
+## The ventricles
+They still seemed three times too low. So I ran them at the same time as a solid slab, on one thread each, at a load of about 75.
+Processor seconds over the estimate:
+
+| job | forward | gradient |
+|---|---|---|
+| a slab of 192 x 96 x 64 | 1.5 | 1.7 |
+| the ventricles at 0.5 mm | 2.3 | 2.0, run a minute later |
+| the same, 0.2 ms from their recordings | | 3.4 |
+
+Most of the factor is the load, which the slab has too, so the cost of a cell stays. The rest comes from rays that go straight through a cavity,
+and from a thin wall's rows. The last job ran again densely, which `check` can't foresee.
+
+## Several nodes
+What nodes lose to each other was first taken as a quarter for each doubling. Larchmont stand-ins on four-core machines, with a block for each
+thread, showed more. Those machines were about half as fast as a typical core, so the estimates here are doubled.
+
+| machines | cells | took | a quarter for each doubling | a half, up to 3 times in all |
+|---|---|---|---|---|
+| 16 | 512 x 512 x 256 | 130 s | 79 s | 119 s |
+| 28 | 896 x 512 x 256 | 127 s | 100 s | 136 s |
+
+The rule was fitted to these two runs. Fewer machines, and more, were not measured.

@@ -33,6 +33,9 @@ from any save computes exactly what the first had left.
 The leader's last word of an epoch is up to a heartbeat old, so the figure was too low, and 0 after a quick crash. The survivors now
 report how far they came, and the lost node's part is scaled from theirs. Against a count of every round, the error was under two rounds a fault.
 
+That test never lost the leader. A new one has heard nothing of the epoch, so all its work counted: 1,344 steps were reported where 144 were redone.
+Each save now carries its driver's standing.
+
 ## Against local replay
 Nine virtual machines of 4 cores, 512 x 256 x 256 cells in 32 blocks, 800 dense steps, in turns. One digest throughout.
 

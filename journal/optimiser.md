@@ -65,6 +65,21 @@ the chunk loops and cheaper neighbour look-ups gained nothing that we could meas
 machine (505 against 440 ns), so both were dropped. In the fit of the ventricles the optimiser, the
 parameters and the loss together took 1.0% of the threads' time.
 
+## Shifts for traces
+A fit to traces began with descent. For a uniform 1540 m/s and a guess of 1500 it had a median of 1531.7 after 25 iterations, since the cells
+that few waves cross hardly move. I feared that shifts would spoil a background that the user knows, and they do a little. These are RMS errors
+in m/s on a sheet of 32 x 32 cells with 16 receivers, from 1500 m/s, after at most 25 iterations:
+
+| truth | descent alone | shifts until one promises under 2% of the loss | **under 10%** |
+|---|---|---|---|
+| 1540 | 18.7 | 0.00 | 0.00, in 6 evaluations |
+| 1650 | 58.5 | 0.00 | 0.00, in 8 |
+| 1530 with a bump of 60 | 7.1 | 1.1 | 1.1 |
+| 1500 with that bump | 0.82 | 1.15 | 1.14 |
+| 1500 with a disc of 1540 | 4.2 | 4.6 | 4.5 |
+
+The limit for times, a shift of 3%, would not do: the first case needs 2.6% in all. The ultrasound example takes no shift, and keeps its digest.
+
 ## Known weakness
 Without a regulariser, and with many cells activating just as the run ends, the loss is full of kinks.
 One such fit, with 97% of its cells unreached, took 222 evaluations for 96 iterations and then found

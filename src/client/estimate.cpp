@@ -18,8 +18,8 @@ double seconds_per_cell(const Job& job) {
   return 1.5e-7 * passes * static_cast<double>(job.problem.beats.size());
 }
 
-/// Nodes code ghosts and wait for each other, the more the more there are.
-double cost_of_spreading(std::size_t nodes) { return 1 + std::log2(nodes) / 4; }
+/// Nodes code ghosts and wait for each other. 16 machines and 28 both lost about two thirds.
+double cost_of_spreading(std::size_t nodes) { return std::min(1 + std::log2(nodes) / 2, 3.0); }
 
 double ample_core_seconds(const Job& job) {
   const std::vector<model::BlockInfo>& blocks = job.problem.blocks;
