@@ -101,7 +101,8 @@ Position CheckpointPlan::at_tick(Position beat, int tick) const {
 
 bool comes_before(const Position& left, const Position& right) {
   const auto key = [](const Position& at) {
-    return std::tuple(at.evaluation, at.beat, at.phase,
+    const bool coarse = at.phase == Phase::coarse;
+    return std::tuple(at.evaluation, at.beat, coarse ? Phase::loading : at.phase, coarse,
                       at.phase == Phase::reverse ? -at.step : at.step);
   };
   return key(left) < key(right);

@@ -71,7 +71,7 @@ void Recoveries::count(const std::vector<EpochWork>& of_survivors) {
     redone_densely_.push_back(recovery->redone_cell_steps);
     next_had = had;
     Effort effort = was.effort;
-    effort.cell_steps = awake_of(done, was.effort);
+    effort.cell_steps += awake_of(done - was.effort.dense_cell_steps, was.effort);
     effort.dense_cell_steps = done;
     effort_.add(effort);
   }
@@ -82,6 +82,8 @@ void Recoveries::time(Duration now, const Effort& effort, const std::optional<Po
     Recovery& recovery = all_[entry.first];
     recovery.seconds = seconds(now - entry.second);
     recovery.redone_cell_steps = awake_of(redone_densely_[all_.size() - 1 - entry.first], effort);
+    // All of a pass on the coarse grid has one position, and about each of its steps is saved.
+    if (position && recovery.position.phase == Phase::coarse && effort.cell_steps > 0) return true;
     return position && comes_before(recovery.position, *position);
   });
 }

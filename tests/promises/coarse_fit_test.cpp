@@ -91,6 +91,31 @@ TEST(CoarseFit, NeitherNodesNorTeamsNorGoingOnFromEverySaveChangeABit) {
   EXPECT_EQ(encode(rig.outcome->history).view(), encode(expected.history).view());
 }
 
+TEST(CoarseFit, ReportsTheWorkThatItRedoes) {
+  const Outcome calm = undisturbed(3);
+  const Job job = coarse_fit(3).job;
+  const double segment = static_cast<double>(calm.computed_cells) * job.problem.round_steps *
+                         preferred_segments(job).length;
+  Rig rig(coarse_fit(3), 2);
+  for (int saves = 1; !rig.outcome && !rig.refusal; saves += 3) {
+    for (int save = 0; save < saves; ++save) {
+      const auto last = [&] { return rig.progress ? rig.progress->save : 0; };
+      rig.run([&, before = last()] { return last() != before; });
+    }
+    if (rig.outcome) break;
+    rig.restart(1);
+    rig.assign();
+  }
+  const Outcome& outcome = rig.outcome.value();
+  double reported = 0;
+  for (const Recovery& recovery : outcome.recoveries)
+    reported += static_cast<double>(recovery.redone_cell_steps);
+  const auto faults = static_cast<double>(outcome.recoveries.size());
+  EXPECT_GT(faults, 3);
+  EXPECT_NEAR(reported, static_cast<double>(outcome.effort.cell_steps) - calm.effort.cell_steps,
+              faults * segment);
+}
+
 TEST(CoarseFit, StoppedAtAnyIterationEqualsOneLimitedToIt) {
   const std::vector<fit::Iteration> history = undisturbed(all_iterations).history;
   const auto passes = std::ranges::count(history, false, &fit::Iteration::has_gradient);
