@@ -18,6 +18,7 @@ class Size:
     weight: int  # how often it is drawn
     variants: int  # few, since each needs an undisturbed run; repeats also share their inputs
     kinds: tuple[str, ...]
+    sleeps: bool = False  # so long that tiles wake and freeze, and the front never ends
 
 
 # Each kind of recipe, and the `kind` of its job file.
@@ -28,22 +29,33 @@ KINDS = {
     "beats": "gradient",  # three beats
     "fit": "fit",
     "fibres": "fit",  # from two beats, the second with traces
+    "coarse": "fit",  # on a coarse grid
+    "stall": "gradient",  # its front stalls near frozen tiles, so it is run again densely
 }
+PLAIN = ("forward", "gradient", "traces", "beats", "fit", "fibres")
 
 SIZES = {
-    "tiny": Size((13, 10, 7), (3, 2, 2), 200, 50, 6, tuple(KINDS)),
-    "small": Size((32, 24, 16), (3, 3, 2), 500, 28, 2, tuple(KINDS)),
-    "medium": Size((64, 48, 32), (4, 3, 2), 1000, 14, 1, tuple(KINDS)),
+    "tiny": Size((13, 10, 7), (3, 2, 2), 200, 50, 6, PLAIN),
+    "small": Size((32, 24, 16), (3, 3, 2), 500, 28, 2, PLAIN),
+    "medium": Size((64, 48, 32), (4, 3, 2), 1000, 14, 1, PLAIN),
     # Leaves threads idle, on which its beats can run side by side.
     "narrow": Size((64, 48, 32), (2, 1, 1), 1000, 10, 1, ("beats", "fibres")),
     # Spreads over many nodes.
     "large": Size((128, 128, 64), (4, 4, 1), 1600, 8, 1, ("forward", "gradient", "beats")),
+    "sheet": Size((48, 32, 1), (3, 2, 1), 1200, 10, 2, ("coarse",)),
+    "rod": Size((120, 1, 1), (3, 1, 1), 8000, 6, 1, ("stall",)),
+    "strip": Size((256, 32, 1), (8, 2, 1), 4000, 20, 1, ("forward", "gradient"), sleeps=True),
+    "bar": Size(
+        (256, 32, 16), (8, 2, 1), 4000, 20, 1, ("gradient", "beats", "coarse"), sleeps=True
+    ),
+    # Lasts for several of the saves that the driver orders.
+    "wall": Size((256, 128, 48), (8, 4, 1), 4000, 14, 1, ("gradient", "coarse"), sleeps=True),
 }
 
 # Edits that make a job file bad input.
 FLAWS = {
     "unknown key": ("sigma_t =", "sigma_T ="),
-    "unstable": ("dt = 0.025", "dt = 5.0"),
+    "unstable": ("dt = 0.0", "dt = 5.0"),
     "negative": ("sigma_t = 0.1", "sigma_t = -0.1"),
     "missing file": ("sigma_l.npy", "absent.npy"),
     "no memory": ("[resources]", "[resources]\nmemory_per_node = 1000"),
@@ -51,6 +63,14 @@ FLAWS = {
 
 # Valid input whose numbers overflow, so that the job is taken and then refused.
 OVERFLOW = "tiny-overflow-0"
+
+# What the Python programs differentiate, and the start of their jobs' labels.
+CALLERS = {"tiny": "tiny-beats-0", "strip": "strip-gradient-0", "bar": "bar-gradient-0"}
+CALLER = "caller"
+
+
+def size_of(recipe: str) -> Size:
+    return SIZES[recipe.split("-")[0]]
 
 
 def draw_recipe(chance: random.Random, sizes: list[str]) -> str:
@@ -78,15 +98,20 @@ def inputs_of(recipe: str, size: Size) -> dict[str, bytes]:
     chance = random.Random(recipe)
     cells = list(itertools.product(*map(range, size.shape)))
     times = [math.sqrt(0.25 * x * x + 0.7 * y * y + 0.7 * z * z) for x, y, z in cells]
+    if size.sleeps:
+        times = [time if time < 80 else math.nan for time in times]
     voltage = [min(step / rise, 0.9) for rise in (60, 150) for step in range(size.steps)]
+    sigma = [0.25 + 0.05 * chance.random() for _ in cells]
+    if "stall" in recipe:
+        sigma = [s if x >= 80 else s / 28 for s, (x, _, _) in zip(sigma, cells, strict=True)]
     return {
-        "sigma_l.npy": npy(size.shape, [0.25 + 0.05 * chance.random() for _ in cells]),
+        "sigma_l.npy": npy(size.shape, sigma),
         "lat.npy": npy(size.shape, times),
         "voltage.npy": npy((2, size.steps), voltage),
     }
 
 
-def beat(recipe: str, x: float, y: float, traced: bool = False) -> str:
+def beat(recipe: str, x: float, y: float, traced: bool = False, amplitude: float = 0.5) -> str:
     """One that is paced at (x, y, 0)."""
     traces = 'receivers = [[1.1, 0.6, 0.3], [2.1, 1.2, 0.8]]\nobserved_traces = "voltage.npy"'
     return f"""[[beat]]
@@ -96,7 +121,7 @@ observed = "lat.npy"
 center = [{x}, {y}, 0.0]
 radius = 1.5
 duration = 2.0
-amplitude = {1e300 if recipe == OVERFLOW else 0.5}
+amplitude = {1e300 if recipe == OVERFLOW else amplitude}
 """
 
 
@@ -106,36 +131,48 @@ def beats_of(recipe: str, kind: str, size: Size) -> str:
         return beat(recipe, 0, 0) + beat(recipe, x, 0) + beat(recipe, x / 2, y / 2)
     if kind == "fibres":
         return beat(recipe, 0, y) + beat(recipe, 0, 0, traced=True)
+    if kind == "stall":
+        return beat(recipe, -1, 0, amplitude=36)
     return beat(recipe, 0, 0, traced=kind == "traces")
 
 
-def write_job(folder: Path, recipe: str, label: str = "", save_every: int | None = None) -> Path:
+def write_job(
+    folder: Path, recipe: str, label: str = "", save_every: int | None = None, dense: bool = False
+) -> Path:
     """Writes the job into a new folder. Neither `label` nor `save_every` may change its result."""
-    size_name, kind, variant = recipe.split("-")
-    size = SIZES[size_name]
+    _, kind, variant = recipe.split("-")
+    size = size_of(recipe)
     folder.mkdir(parents=True)
     for name, data in inputs_of(recipe, size).items():
         (folder / name).write_bytes(data)
     path = folder / "job.toml"
+    stalls = kind == "stall"
+    periodic = int(variant) % 3 == 1 and kind != "coarse"
     path.write_text(f"""kind = "{"gradient" if recipe == OVERFLOW else KINDS[kind]}"
 name = "{label}"
+accept = ["all"]
+{'differentiate = ["sigma_l"]' if stalls else ""}
 [grid]
 shape = {list(size.shape)}
-spacing = 0.25
+spacing = {0.05 if stalls else 0.25}
 blocks = {list(size.blocks)}
-periodic = [false, {"true" if int(variant) % 3 == 1 else "false"}, false]
+periodic = [false, {str(periodic).lower()}, false]
 [time]
-dt = 0.025
+dt = {0.005 if stalls else 0.025}
 steps = {size.steps}
+dense = {str(dense).lower()}
+[model]
+name = "{"ten-tusscher" if stalls else "mitchell-schaeffer"}"
 [tissue]
 sigma_l = "sigma_l.npy"
 sigma_t = 0.1
-fibres = [0.9, 0.3, 0.1]
+fibres = {[1, 0, 0] if stalls else [0.9, 0.3, 0.1]}
 {beats_of(recipe, kind, size)}
 [fit]
 parameters = ["{"fibres" if kind == "fibres" else "sigma_l"}", "sigma_t"]
 bounds = {{ {"" if kind == "fibres" else "sigma_l = [0.02, 0.6], "}sigma_t = [0.005, 0.25] }}
 iterations = 3
+{"coarse = 2" if kind == "coarse" else ""}
 [resources]
 {"" if save_every is None else f"save_every = {save_every}"}
 """)

@@ -10,11 +10,19 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
-from catalogue import SIZES
+import promises  # noqa: F401
+from catalogue import CALLER, size_of
 from history import History
-from promises import PROMISES, violations
 from recorder import Call, read_record
-from undisturbed import run_undisturbed
+from recovery_promises import has_coarse_grid
+from registry import PROMISES
+from undisturbed import differentiate_undisturbed, run_undisturbed
+
+
+def violations(history: History) -> dict[str, list[str]]:
+    """Those of each broken promise."""
+    found = {name: sorted(set(check(history))) for name, check in PROMISES.items()}
+    return {name: sentences for name, sentences in found.items() if sentences}
 
 
 def expectations(
@@ -22,10 +30,20 @@ def expectations(
 ) -> Any:
     """`known`, and the undisturbed runs of the record's other recipes."""
     recipes = sorted({call["recipe"] for call in calls if "recipe" in call} - known.keys())
-    recipes.sort(key=lambda recipe: -math.prod(SIZES[recipe.split("-")[0]].shape))
+    recipes.sort(key=lambda recipe: -math.prod(size_of(recipe).shape))
+    for call in calls:
+        if (
+            call["verb"] == "differentiate"
+            and (key := f"{CALLER} {call['python_recipe']}") not in known
+        ):
+            known = known | {key: differentiate_undisturbed(call["python_recipe"])}
     with ThreadPoolExecutor(jobs) as pool:
         runs = pool.map(lambda recipe: run_undisturbed(program, recipe), recipes)
         return known | dict(zip(recipes, runs, strict=True))
+
+
+def farthest(history: History, key: str) -> float:
+    return max(expected.get(key) or 0.0 for expected in history.expected.values())
 
 
 def extent(history: History) -> dict[str, Any]:
@@ -45,7 +63,19 @@ def extent(history: History) -> dict[str, Any]:
         "longest job's seconds": max((s["seconds"] for s in summaries), default=0),
         "trespasses": sum("trespass" in call for call in history.calls),
         "bad jobs": sum("bad" in call for call in history.calls),
-        "distance from the reference": max(e["distance"] or 0 for e in history.expected.values()),
+        "distance from the reference": farthest(history, "distance"),
+        "distance from the dense run": farthest(history, "distance_from_dense"),
+        "results with frozen tiles, dense reruns, coarse passes; and after a recovery": [
+            (len(some), sum(bool(s["recoveries"]) for s in some))
+            for some in (
+                [s for s in summaries if size_of(history.recipes[s["name"]]).sleeps],
+                [s for s in summaries if s["dense_reruns"]],
+                [s for s in summaries if has_coarse_grid(s)],
+            )
+        ],
+        "gradients that went on from a pause": sum(
+            line["resumed"] for call in history.honest("differentiate") for line in call["lines"]
+        ),
     }
 
 

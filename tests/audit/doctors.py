@@ -1,5 +1,6 @@
 """Ways to falsify a sound record, each with the promise that must notice."""
 
+import copy
 import math
 from collections.abc import Callable
 from typing import Any
@@ -71,6 +72,45 @@ def far_from_the_reference(history: History) -> None:
     next(iter(history.expected.values()))["distance"] = 2e-12
 
 
+@breaks("right_bits")
+def other_tiles_sleep(history: History) -> None:
+    download(history)["folder"]["summary"]["computed_share"] -= 1e-6
+
+
+@breaks("matches_dense_run")
+def far_from_the_dense_run(history: History) -> None:
+    next(iter(history.expected.values()))["distance_from_dense"] = 2e-12
+
+
+def add_caller(history: History, code: int, *hashes: str) -> None:
+    history.expected["caller recipe"] = {"hashes": ["map", "gradient"]}
+    notes = {"label": "caller-9", "python_recipe": "recipe", "stderr": ""}
+    lines = [{"hashes": list(hashes)}] if hashes else []
+    add(history, "differentiate", code=code, lines=lines, **notes)
+
+
+@breaks("a_pause_changes_no_bit")
+def first_cotangent_is_used(history: History) -> None:
+    add_caller(history, 0, "map", "zeros")
+
+
+@breaks("a_pause_changes_no_bit")
+def fault_ends_a_caller(history: History) -> None:
+    add_caller(history, 1)
+
+
+@breaks("jobs_end_with_their_callers")
+def abandoned_job_runs_on(history: History) -> None:
+    status = next(call for call in history.honest("status") if call.get("final"))
+    status["lines"][0]["jobs"].append({"id": "9999", "label": "caller-9", "state": "running"})
+
+
+@breaks("jobs_end_with_their_callers")
+def caller_leaves_its_result(history: History) -> None:
+    add_caller(history, 0, "map", "gradient")
+    final_lines(history).append({"id": "9999", "label": "caller-9", "state": "done"})
+
+
 @breaks("whole_or_nothing")
 def killed_download_lacks_an_array(history: History) -> None:
     call = download(history)
@@ -118,6 +158,51 @@ def recovery_starts_afresh(history: History) -> None:
     add_progress(history, 0, "reverse", 100)
     afresh = {"phase": "reverse", "step": 90, "saved_step": 0}
     add_progress(history, 1, "reverse", 0, state="done", recoveries=[afresh])
+
+
+@breaks("saved_steps_hold")
+def dense_rerun_begins_twice(history: History) -> None:
+    history.expectation(history.final[0]["id"])["folder"] = {"summary": {"dense_reruns": 1}}
+    history.calls[:] = [c for c in history.calls if c["verb"] == "submit"]
+    for later, step in enumerate([500, 100, 600, 200]):
+        add_progress(history, later, "forward", step)
+
+
+def add_result(history: History, *faults: dict[str, Any]) -> None:
+    """Of a gradient of 4,000 steps, with faults at reverse step 900 and saves at 1,000."""
+    summary = copy.deepcopy(download(history)["folder"]["summary"])
+    place = {"evaluation": 0, "beat": 0, "phase": "reverse", "step": 1000}
+    usual = place | {f"saved_{key}": value for key, value in place.items()}
+    usual |= {"step": 900, "cause": "n1 was restarted", "redone_cell_steps": 300}
+    summary.update(keys={"resources": {"save_every": 100}}, beats=[{}], history=[], dense_reruns=0)
+    summary["job"].update(steps=4000, simulated_cells=1)
+    summary["recoveries"] = [usual | fault for fault in faults]
+    add(history, "result", arguments=[summary["id"]], folder={"summary": summary})
+
+
+@breaks("saved_steps_hold")
+def second_recovery_goes_further_back(history: History) -> None:
+    add_result(history, {"saved_evaluation": 1}, {})
+
+
+@breaks("redone_work_is_bounded")
+def checkpoints_are_computed_again(history: History) -> None:
+    add_result(history, {"redone_cell_steps": 300 + 1000})
+
+
+@breaks("redone_work_is_reported")
+def work_is_redone_in_silence(history: History) -> None:
+    job = download(history)["arguments"][0]
+    for call in history.honest("result"):
+        if call["folder"] and call["arguments"][0] == job:
+            summary = call["folder"]["summary"]
+            summary["effort"]["cell_steps"] *= 10
+            summary.update(keys={}, recoveries=[], history=[])
+
+
+@breaks("no_check_fails")
+def unknown_check_fails(history: History) -> None:
+    add_status(history, recoveries=[{"cause": "at step 8, cached ghosts are missing"}])
 
 
 @breaks("no_check_fails")

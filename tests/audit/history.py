@@ -4,6 +4,7 @@ from collections import defaultdict
 from dataclasses import dataclass
 from typing import Any
 
+from catalogue import CALLER
 from recorder import Call
 
 ENDED = ("done", "refused", "cancelled")
@@ -20,6 +21,17 @@ class Sighting:
     released: bool | None  # None where the answer does not tell
 
 
+def is_submitted(line: dict[str, Any]) -> bool:
+    """Whether a listing's line is of a job that stays, unlike those of the Python programs."""
+    return "id" in line and not line.get("label", "").startswith(CALLER)
+
+
+def unended(status: Call) -> list[dict[str, Any]]:
+    """The jobs in a status of the cluster that have not ended."""
+    jobs = [job for line in status["lines"] for job in line.get("jobs", [])]
+    return [job for job in jobs if job["state"] not in ENDED]
+
+
 def sightings_in(call: Call) -> list[tuple[str, Sighting]]:
     verb, times = call["verb"], (call["began"], call["ended"])
     if verb == "result" and call["code"] in (0, 3):
@@ -28,7 +40,7 @@ def sightings_in(call: Call) -> list[tuple[str, Sighting]]:
     return [
         (line["id"], Sighting(*times, line, True if verb in LISTINGS else line.get("released")))
         for line in call["lines"]
-        if "id" in line and "state" in line
+        if is_submitted(line) and "state" in line
     ]
 
 
@@ -43,7 +55,7 @@ class History:
             line
             for call in self.honest("results")
             for line in call["lines"]
-            if call.get("final") and "id" in line
+            if call.get("final") and is_submitted(line)
         ]
         # Each job's `id`, `sequence`, `queue` and `label`, as they were first confirmed.
         self.jobs = {line["id"]: line for line in self.final}

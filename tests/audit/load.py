@@ -1,10 +1,11 @@
 """Several users work on a cluster at once, and every call is recorded for check.py.
 
-Uses only the standard library, so that it runs on a bare machine. Faults must stop within
-`--seconds`. The load then waits for every job, and downloads every result once more.
+Without `--callers` it uses only the standard library, so it runs on a bare machine. Faults must
+stop within `--seconds`. The load then waits for every job, and downloads every result once more.
 """
 
 import argparse
+import itertools
 import json
 import random
 import shlex
@@ -13,13 +14,16 @@ import tempfile
 import time
 from collections.abc import Iterable
 from concurrent.futures import Future, ThreadPoolExecutor
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 
-from catalogue import FLAWS, SIZES, draw_recipe, write_job
-from recorder import OPERATOR, Call, Client, Recorder, describe_result
+from catalogue import CALLER, CALLERS, FLAWS, SIZES, draw_recipe, size_of, write_job
+from history import is_submitted, unended
+from recorder import OPERATOR, PYTHON, Call, Client, Recorder, describe_result
 
 OPEN_JOBS_PER_USER = 6
+# docs/python.md: a job is cancelled once nobody has waited for it for so long.
+GRACE_SECONDS = 20
 
 
 @dataclass(frozen=True)
@@ -30,6 +34,7 @@ class Load:
     sizes: list[str]
     scratch: Path
     ends: float
+    callers: int
 
     def call(self, client: Client, verb: str, *arguments: object, **notes: object) -> Call:
         return self.recorder.add(client.call(verb, *arguments) | notes)
@@ -60,6 +65,8 @@ class Errand:
     def run(self) -> None:
         save_every = self.chance.choice([None, 100, 100, 250])
         write_job(self.file.parent, self.recipe, self.label, save_every)
+        if size_of(self.recipe).sleeps and self.happens(0.3):
+            self.limit_memory()
         if self.happens(0.05):
             self.submit_edited(*self.chance.choice(list(FLAWS.values())))
         elif job := self.submit():
@@ -70,6 +77,13 @@ class Errand:
             if self.key and self.happens(0.1):
                 self.submit_edited("sigma_t = 0.1", "sigma_t = 0.11")
         shutil.rmtree(self.file.parent)
+
+    def limit_memory(self) -> None:
+        """To little, which changes the checkpoints' schedule and the cache of ghosts."""
+        for needs in self.client.call("check", self.file)["lines"]:
+            if least := needs.get("least_memory"):
+                limit = least + self.chance.uniform(0.05, 0.5) * (needs["ample_memory"] - least)
+                self.file.write_text(f"{self.file.read_text()}memory_per_node = {int(limit)}\n")
 
     def submit_once(self, kill_after: float | None = None) -> Call:
         arguments = [self.file, "--queue", self.queue, *self.key]
@@ -87,7 +101,8 @@ class Errand:
         return call["lines"][0]["id"] if call["code"] == 0 else None
 
     def submit_edited(self, old: str, new: str) -> None:
-        self.file.write_text(self.file.read_text().replace(old, new))
+        sound = self.file.read_text().partition("memory_per_node")[0]
+        self.file.write_text(sound.replace(old, new))
         self.load.call(self.client, "submit", self.file, "--queue", self.queue, *self.key, bad=True)
 
     def meddle(self, job: str) -> None:
@@ -137,6 +152,28 @@ def work(load: Load, client: Client, seed: int) -> None:
         errand.result()
 
 
+def call_from_python(load: Load, seed: int, number: int) -> None:
+    """Gradients that pause for a cotangent, and callers that are killed."""
+    chance = random.Random(f"{seed}-{CALLER}-{number}")
+    python = replace(load.operator, program=PYTHON)
+    recipes = [CALLERS[size] for size in load.sizes if size in CALLERS]
+    for turn in itertools.count():
+        if (left := load.ends - time.monotonic()) < 0:
+            return
+        label, recipe = f"{CALLER}-{number}-{turn}", chance.choice(recipes)
+        # Early enough for the grace to end with the load.
+        killed = left > GRACE_SECONDS and (turn == 0 or chance.random() < 0.15)
+        kill_after = chance.uniform(1, 3) if killed else None
+        if killed and (turn == 0 or chance.random() < 0.3):
+            recipe, arguments = "tiny-forward-0", ["attend"]
+        else:
+            arguments = ["differentiate", f"--pause={chance.choice([0, 0, 0.5, 3])}"]
+        job = write_job(load.scratch / label, recipe, label)
+        call = python.call(*arguments, job, kill_after=kill_after)
+        load.recorder.add(call | {"label": label, "python_recipe": recipe})
+        shutil.rmtree(job.parent)
+
+
 def follow(load: Load, lines: Iterable[str]) -> None:
     """Records the merged list as it is streamed."""
     for line in lines:
@@ -147,9 +184,13 @@ def follow(load: Load, lines: Iterable[str]) -> None:
 
 def take_stock(load: Load) -> None:
     """With the faults over, lists every job and fetches every result."""
+    while time.monotonic() < load.users[0].deadline:
+        if not unended(load.operator.call("status")):
+            break
+        time.sleep(0.5)
     load.call(load.operator, "status", final=True)
     listing = load.call(load.operator, "results", final=True)
-    jobs = [line["id"] for line in listing["lines"] if "id" in line]
+    jobs = [line["id"] for line in listing["lines"] if is_submitted(line)]
     with ThreadPoolExecutor(4) as pool:
         list(pool.map(lambda job: load.download(load.operator, job, final=True), jobs))
 
@@ -159,10 +200,13 @@ def run(load: Load, seed: int) -> None:
         if (greeting := load.call(client, "status"))["code"] != 0:
             raise SystemExit(f"{client.cluster} does not reach its cluster: {greeting['stderr']}")
     follower = load.operator.start("results", "--follow")
-    with ThreadPoolExecutor(len(load.users) + 1) as pool:
+    with ThreadPoolExecutor(len(load.users) + load.callers + 1) as pool:
         following = pool.submit(follow, load, follower.stdout or [])
         try:
-            list(pool.map(lambda user: work(load, user, seed), load.users))
+            tasks = [pool.submit(work, load, user, seed) for user in load.users]
+            tasks += [pool.submit(call_from_python, load, seed, n) for n in range(load.callers)]
+            for task in tasks:
+                task.result()
             take_stock(load)
         finally:
             follower.kill()
@@ -180,6 +224,7 @@ def main(command_line: list[str] | None = None) -> None:
     parser.add_argument("--seconds", type=float, required=True, help="how long to start new jobs")
     parser.add_argument("--patience", type=float, default=300, help="how long to wait after that")
     parser.add_argument("--sizes", nargs="+", choices=SIZES, default=list(SIZES))
+    parser.add_argument("--callers", type=int, default=0, help="programs that import adhex")
     parser.add_argument("--seed", type=int, required=True)
     parser.add_argument("--record", type=Path, required=True)
     options = parser.parse_args(command_line)
@@ -189,7 +234,8 @@ def main(command_line: list[str] | None = None) -> None:
     users = [Client(options.program, file.stem, file, deadline) for file in options.users]
     with tempfile.TemporaryDirectory() as scratch:
         recorder = Recorder(options.record)
-        run(Load(recorder, operator, users, options.sizes, Path(scratch), ends), options.seed)
+        load = Load(recorder, operator, users, options.sizes, Path(scratch), ends, options.callers)
+        run(load, options.seed)
 
 
 if __name__ == "__main__":

@@ -1,38 +1,22 @@
-"""The promises, as users read them. Each yields one sentence for each violation in a history."""
+"""The promises about results, queues and callers, as users read them."""
 
-import re
 from collections import Counter
-from collections.abc import Callable, Iterator
-from itertools import permutations
+from collections.abc import Iterator
 from typing import Any
 
-from history import ENDED, History
+from catalogue import CALLER
+from history import ENDED, History, is_submitted, unended
 from recorder import OPERATOR
+from registry import promise
 
 TOLERANCE = 1e-12
 BAD_INPUT = 2
-# Words of each message with which a job's own checks end an epoch.
-FAILED_CHECK = re.compile("ledger|contribution|first was|wrong size|never ended|outgrew")
-
-Promise = Callable[[History], Iterator[str]]
-PROMISES: dict[str, Promise] = {}
-
-
-def promise(check: Promise) -> Promise:
-    PROMISES[check.__name__] = check
-    return check
-
-
-def violations(history: History) -> dict[str, list[str]]:
-    """Those of each broken promise."""
-    found = {name: sorted(set(check(history))) for name, check in PROMISES.items()}
-    return {name: sentences for name, sentences in found.items() if sentences}
 
 
 def bits(folder: dict[str, Any] | None) -> object:
     if not folder or not folder["summary"]:
         return None
-    keys = ("loss", "digest", "history", "beats", "receipt")
+    keys = ("loss", "digest", "history", "beats", "receipt", "computed_share", "dense_reruns")
     return folder["arrays"], [folder["summary"][key] for key in keys]
 
 
@@ -49,8 +33,37 @@ def right_bits(history: History) -> Iterator[str]:
 @promise
 def matches_reference(history: History) -> Iterator[str]:
     for recipe, expected in history.expected.items():
-        if (expected["distance"] or 0) > TOLERANCE:
+        if (expected.get("distance") or 0) > TOLERANCE:
             yield f"{recipe} is {expected['distance']:.1e} from the reference"
+
+
+@promise
+def matches_dense_run(history: History) -> Iterator[str]:
+    for recipe, expected in history.expected.items():
+        if (expected.get("distance_from_dense") or 0) > TOLERANCE:
+            yield f"{recipe} is {expected['distance_from_dense']:.1e} from its dense run"
+
+
+@promise
+def a_pause_changes_no_bit(history: History) -> Iterator[str]:
+    """Nor does a fault make a Python program fail."""
+    for call in history.honest("differentiate"):
+        wanted = history.expected[f"{CALLER} {call['python_recipe']}"]["hashes"]
+        if call["code"] >= 0 and [line["hashes"] for line in call["lines"]] != [wanted]:
+            yield f"{call['label']} differs from a whole gradient job. {call['stderr']}"
+
+
+@promise
+def jobs_end_with_their_callers(history: History) -> Iterator[str]:
+    """And a caller that ends by itself leaves nothing."""
+    for call in history.honest("status"):
+        for job in unended(call) if call.get("final") else []:
+            yield f"job {job['id']} ({job['label']}) still runs"
+    ended = {call["label"] for call in history.honest("differentiate") if call["code"] == 0}
+    for call in history.honest("results"):
+        for line in call["lines"] if call.get("final") else []:
+            if line.get("label") in ended:
+                yield f"{line['label']} left job {line['id']} behind"
 
 
 @promise
@@ -65,58 +78,6 @@ def whole_or_nothing(history: History) -> Iterator[str]:
             yield f"job {job}: the folder is partial"
         if summary and summary["receipt"]["applied"] != summary["receipt"]["expected"]:
             yield f"job {job}: the receipt does not balance"
-
-
-def saved_position(said: dict[str, Any]) -> tuple[int, int]:
-    """Grows as an evaluation goes on."""
-    step = said["saved_step"] or 0
-    return (1, -step) if said["saved_phase"] == "reverse" else (0, step)
-
-
-@promise
-def saved_steps_hold(history: History) -> Iterator[str]:
-    """No job goes back behind a step that was shown as saved, while one disk is lost at a time."""
-    for job, sightings in history.sightings.items():
-        polls = [s for s in sightings if "saved_step" in s.said]
-        for early, late in permutations(polls, 2):
-            if early.ended < late.began and went_back(early.said, late.said):
-                yield f"job {job} went back behind {saved_position(early.said)}"
-
-
-def went_back(early: dict[str, Any], late: dict[str, Any]) -> bool:
-    if early["saved_step"] is None:
-        return False
-    since = late["recoveries"][len(early["recoveries"]) :]
-    behind = late["state"] == "running" and saved_position(late) < saved_position(early)
-    if early["kind"] == "fit" or early["beats"] > 1:
-        return behind and bool(since) and saved_in_same_beat(early, late)
-    if late["state"] == "running":
-        return behind
-    return any(resumed_behind(recovery, early) for recovery in since)
-
-
-def saved_in_same_beat(early: dict[str, Any], late: dict[str, Any]) -> bool:
-    """A saved step is of an earlier beat or evaluation if it lies ahead of the job's own step."""
-    reached = saved_position({"saved_phase": early["phase"], "saved_step": early["step"]})
-    same = all(early[key] == late[key] for key in ("evaluation", "beat"))
-    return same and saved_position(early) <= reached
-
-
-def resumed_behind(recovery: dict[str, Any], said: dict[str, Any]) -> bool:
-    """A status gives a recovery's saved step without its phase, so the later reading is taken."""
-    could_be_reverse = recovery["saved_step"] >= max(recovery["step"], 1)
-    phase = "reverse" if could_be_reverse and recovery["phase"] != "forward" else "forward"
-    return saved_position(recovery | {"saved_phase": phase}) < saved_position(said)
-
-
-@promise
-def no_check_fails(history: History) -> Iterator[str]:
-    """A rollback repairs what a job's own checks find, so the bits alone would hide such a bug."""
-    told = [(job, s.said) for job, sightings in history.sightings.items() for s in sightings]
-    for job, said in [*told, *history.summaries().items()]:
-        for recovery in said.get("recoveries", []):
-            if FAILED_CHECK.search(recovery["cause"]):
-                yield f"job {job} failed a check: {recovery['cause']}"
 
 
 @promise
@@ -198,7 +159,7 @@ def listings_have_no_gaps(history: History) -> Iterator[str]:
             for job in in_sequence
             if may_read(call["user"], job["queue"]) and asked in ([], [job["queue"]])
         ]
-        listed = [line["id"] for line in call["lines"] if "id" in line]
+        listed = [line["id"] for line in call["lines"] if is_submitted(line)]
         if listed != due[: len(listed)]:
             yield f"{call['user']}'s listing {call['arguments']} is out of order or has a gap"
 

@@ -7,6 +7,7 @@ A negative code means that the load killed it. All times come from one monotonic
 import hashlib
 import json
 import subprocess
+import sys
 import threading
 import time
 from dataclasses import dataclass
@@ -16,6 +17,7 @@ from typing import Any
 Call = dict[str, Any]
 
 OPERATOR = "(operator)"
+PYTHON = [sys.executable, str(Path(__file__).with_name("caller.py"))]
 
 
 class Recorder:

@@ -1,28 +1,42 @@
 """A local cluster keeps every promise under faults, and the checker notices when one is broken."""
 
 import copy
+import importlib.util
 import os
 import re
 import time
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import load
 import pytest
-from check import expectations, extent
+from check import expectations, extent, violations
 from doctors import DOCTORS
 from harness import PROGRAM, lasting_cluster
 from history import History
 from local_faults import torment
-from promises import PROMISES, violations
 from recorder import read_record
+from registry import PROMISES
 
 SEED = int(os.environ.get("ADHEX_AUDIT_SEED", "1"))
 SECONDS = float(os.environ.get("ADHEX_AUDIT_SECONDS", "25"))
+SIZES = os.environ.get("ADHEX_AUDIT_SIZES", "tiny small sheet rod strip").split()
 CRASH = re.compile("broken invariant|terminate called")
 
 
 @pytest.fixture(scope="module")
-def history(tmp_path_factory: pytest.TempPathFactory) -> History:
+def callers() -> Iterator[int]:
+    """A build with a sanitizer has no Python package."""
+    package = importlib.util.find_spec("adhex")
+    with pytest.MonkeyPatch.context() as patch:
+        if package and package.origin:
+            patch.setenv("PYTHONPATH", str(Path(package.origin).parents[1]))
+        yield 1 if package else 0
+
+
+@pytest.fixture(scope="module")
+def history(tmp_path_factory: pytest.TempPathFactory, callers: int) -> History:
     folder = tmp_path_factory.mktemp("audit")
     record = folder / "record.jsonl"
     users = [folder / f"{name}.toml" for name in ("ana", "ben", "cy")]
@@ -32,7 +46,7 @@ def history(tmp_path_factory: pytest.TempPathFactory) -> History:
         faults = pool.submit(torment, cluster, SEED, time.monotonic() + SECONDS)
         options = ["--program", PROGRAM, "--cluster", cluster.file, "--users", *users]
         options += ["--seconds", SECONDS, "--seed", SEED, "--record", record]
-        load.main([*map(str, options), "--sizes", "tiny", "small"])
+        load.main([*map(str, options), "--callers", str(callers), "--sizes", *SIZES])
         (folder / "faults.txt").write_text("\n".join(faults.result()))
     # A fault's restart would hide a node that had stopped by itself.
     assert not [log for log in folder.glob("cluster/nodes/*/log") if CRASH.search(log.read_text())]

@@ -7,8 +7,8 @@ import tempfile
 from pathlib import Path
 from typing import Any
 
-from catalogue import KINDS, read_array, write_job
-from recorder import describe_result
+from catalogue import KINDS, OVERFLOW, read_array, size_of, write_job
+from recorder import PYTHON, describe_result
 
 REFUSED = 3
 
@@ -29,21 +29,36 @@ def distance(result: Path, reference: Path) -> float:
 
 def has_reference(recipe: str) -> bool:
     """A fit has none, and the reference takes minutes on the larger grids."""
-    kind = recipe.split("-")[1]
-    return KINDS.get(kind) != "fit" and not recipe.startswith(("large", "narrow", "medium-beats"))
+    too_large = ("large", "narrow", "medium-beats", "bar-beats", "wall")
+    return KINDS.get(recipe.split("-")[1]) != "fit" and not recipe.startswith(too_large)
 
 
 def run_undisturbed(program: list[str], recipe: str) -> dict[str, Any]:
-    """`folder` is None for a job that is refused, and `distance` for one without a reference."""
+    """`folder` is None for a job that is refused, and a distance for one that is not compared."""
     with tempfile.TemporaryDirectory() as scratch:
-        result, reference = Path(scratch) / "result", Path(scratch) / "reference"
-        run = [*program, "run", str(write_job(Path(scratch) / "job", recipe)), "--out"]
-        threads = f"--threads={4 if recipe.startswith('large') else 1}"
-        ran = subprocess.run([*run, str(result), threads], capture_output=True, text=True)
-        if ran.returncode not in (0, REFUSED):
-            raise RuntimeError(f"{recipe} can't be run: {ran.stderr}")
-        expected = {"folder": describe_result(result), "distance": None}
-        if ran.returncode == 0 and has_reference(recipe):
-            subprocess.run([*run, str(reference), "--reference"], capture_output=True, check=True)
-            return expected | {"distance": distance(result, reference)}
+        threads = f"--threads={4 if recipe.startswith(('large', 'wall')) else 1}"
+
+        def run(name: str, option: str, dense: bool = False) -> Path:
+            job = write_job(Path(scratch) / name, recipe, dense=dense)
+            command = [*program, "run", str(job), "--out", str(job.parent / "out"), option]
+            ran = subprocess.run(command, capture_output=True, text=True)
+            if ran.returncode != (REFUSED if recipe == OVERFLOW else 0):
+                raise RuntimeError(f"{recipe} gave {ran.returncode}: {ran.stderr}")
+            return job.parent / "out"
+
+        result = run("result", threads)
+        folder = describe_result(result)
+        expected = {"folder": folder, "distance": None, "distance_from_dense": None}
+        if folder and has_reference(recipe):
+            expected["distance"] = distance(result, run("reference", "--reference"))
+        if folder and size_of(recipe).sleeps and folder["summary"]["kind"] != "fit":
+            expected["distance_from_dense"] = distance(result, run("dense", threads, dense=True))
         return expected
+
+
+def differentiate_undisturbed(recipe: str) -> dict[str, Any]:
+    """What caller.py must print, from whole jobs on one node."""
+    with tempfile.TemporaryDirectory() as scratch:
+        job = write_job(Path(scratch) / "job", recipe)
+        printed = subprocess.check_output([*PYTHON, "differentiate", job])
+        return {"hashes": json.loads(printed)["hashes"]}
