@@ -54,7 +54,15 @@ void Holder::take(const NodeName& from, const Offer& offer, Stored done) {
   if (!offer.check && entry != nullptr && entry->sound()) return finish(std::nullopt);
   local_.read(offer.id, [=, this](const std::optional<Copy>& held) {
     if (held && held->sum == offer.sum.value_or(held->sum)) return finish(std::nullopt);
-    obtain(from, offer, finish);
+    const LocalCopies::Entry* listed = local_.find(offer.id);
+    if (listed == nullptr || listed->sound()) return obtain(from, offer, finish);
+    // A disk that writes but can't read would take the piece again and again, in another's place.
+    obtain(from, offer, [=, this](const std::optional<std::string>& error) {
+      if (error) return finish(error);
+      local_.read(offer.id, [finish](const std::optional<Copy>& copy) {
+        finish(copy ? std::nullopt : std::optional<std::string>("its disk can't read it back"));
+      });
+    });
   });
 }
 

@@ -56,6 +56,19 @@ TEST(TwoHalves, ThatTheLeaderJoinsCanReadEachOthersPieces) {
   EXPECT_TRUE(cluster.get(reader, id).bytes == bytes);
 }
 
+TEST(ADiskThatCannotRead, DoesNotCountAsACopyWhenThePieceIsPutAgain) {
+  StoreCluster cluster("abcd");
+  const PieceId id = item_piece("n0");
+  const Bytes bytes = some_bytes(1000);
+  const NodeName faulty = cluster.preferred(id, 1);
+  cluster.disk(faulty).readable = false;
+  ASSERT_EQ(cluster.put(id, bytes), "");
+  cluster.get(faulty, id);
+  cluster.world.run_for(100ms);
+  ASSERT_EQ(cluster.put(id, bytes), "");
+  EXPECT_TRUE(cluster.holders(id).contains(cluster.preferred(id, 2)));
+}
+
 TEST_F(APiece, AListingThatFailsAtTheStartLosesNothing) {
   set_readable(false);
   for (const Member& member : cluster.view.members) {
