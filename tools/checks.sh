@@ -73,6 +73,11 @@ check_thread() {
   run_small_job build-thread
   # That job's blocks are too small for threads to share.
   ADHEX_PROGRAM=build-thread/bin/adhex pytest -n "$python_jobs" -k several_tiles tests/models
+  # These are large enough that threads also share folds, lists, links and saves.
+  local bench=(build-thread/bin/adhex bench larchmont --round-steps 4 --nodes 2 --threads 4)
+  "${bench[@]}" --shape 128 64 64 --blocks 2 1 1 --steps 16 --dense
+  "${bench[@]}" --shape 192 128 64 --blocks 2 2 1 --steps 72 --save-every 24
+  "${bench[@]}" --shape 128 64 64 --blocks 2 1 1 --steps 100 --kind fit --iterations 1
 }
 
 # A plain `&` would make the command ignore Ctrl-C.

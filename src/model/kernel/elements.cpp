@@ -32,9 +32,10 @@ constexpr auto add_successors = [](double* to, const double* next) {
   });
 };
 
-/// The transpose of add_successors().
+/// The transpose of add_successors(). What follows a plane's last line is another thread's, and
+/// must not be written even with the same value: that line has nothing to give.
 constexpr auto add_to_successors = [](double* from, double* next) {
-  next[0] += from[line_width - 1];
+  if (from[line_width - 1] != 0) next[0] += from[line_width - 1];
   Lanes previous = -Lanes{};
   unroll<line_width / lane_count>([&](int n) {
     const Lanes own = load(from + n * lane_count);
