@@ -17,8 +17,8 @@ int Program::iterations_done() const {
 bool Program::starts_with_gradient() const {
   const fit::Settings& settings = assignment_.job.fit;
   if (state_.optimiser.empty()) return !settings.coarse && !settings.planted;
-  return !settings.coarse ||
-         fit::make_optimiser(settings, state_.optimiser)->ask().then == Then::evaluate;
+  const Then then = fit::make_optimiser(settings, state_.optimiser)->ask().then;
+  return settings.coarse ? then == Then::evaluate : then != Then::finish;
 }
 
 /// Saves the optimiser in the background, once its last save has been recorded.

@@ -177,6 +177,20 @@ TEST(LostWork, IsReportedTrulyWhenTheLeaderIsLostToo) {
   EXPECT_LE(excess(run, calm), rounding);
 }
 
+TEST(LostWork, AFitsLastRunIsNotReportedAsAGradient) {
+  const Scene scene = scene_of({}, JobKind::fit);
+  const Calm calm = run_calmly(scene, Room::ample);
+  Trial run(scene);
+  run.run([&] {
+    const Position at = run.standing().position;
+    return at.evaluation == calm.outcome.history.back().evaluations && at.step > 100;
+  });
+  run.lose_node_3();
+  ASSERT_TRUE(run.ends_like(calm.outcome));
+  const auto reported = static_cast<double>(run.outcome->recoveries.at(0).redone_cell_steps);
+  EXPECT_NEAR(run.rounds_of(reported) / 2, run.computed() - calm.computed, 2);
+}
+
 TEST(LostWork, TheseTestsSeeASaveWithoutItsCheckpoints) {
   const Calm calm = run_calmly(scene_of(22), Room::ample);
   const PlantBug plant("save-drops-checkpoints");
