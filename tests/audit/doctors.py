@@ -40,13 +40,12 @@ def add_status(history: History, later: int = 0, **said: Any) -> None:
     add(history, "status", later, lines=[history.final[0] | said])
 
 
-def progress(phase: str, step: int) -> dict[str, Any]:
-    running = {"kind": "gradient", "state": "running", "beats": 1, "recoveries": []}
-    return running | {"saved_phase": phase, "saved_step": step}
+def saved(phase: str, step: int) -> dict[str, Any]:
+    return {"saved_evaluation": 0, "saved_beat": 0, "saved_phase": phase, "saved_step": step}
 
 
 def add_progress(history: History, later: int, phase: str, step: int, **said: object) -> None:
-    add_status(history, later, **progress(phase, step) | said)
+    add_status(history, later, **{"state": "running", "recoveries": []} | saved(phase, step) | said)
 
 
 @breaks("right_bits")
@@ -134,30 +133,22 @@ def saved_step_goes_back(history: History) -> None:
     add_progress(history, 1, "reverse", 200)
 
 
-def repeat_beat(history: History, **job: object) -> None:
-    at = {"evaluation": 0, "beat": 0, "phase": "reverse", "step": 90} | job
-    history.calls[:] = [c for c in history.calls if c["verb"] == "submit"]
-    add_progress(history, 0, "reverse", 99)
-    add_progress(history, 1, "forward", 0, recoveries=[{}])
-    for call in history.calls[-2:]:
-        call["lines"][0].update(at)
-
-
 @breaks("saved_steps_hold")
 def fit_repeats_its_evaluation(history: History) -> None:
-    repeat_beat(history, kind="fit", evaluation=2)
+    add_progress(history, 0, "forward", 0, saved_evaluation=99)
+    add_progress(history, 1, "reverse", 10, saved_evaluation=98)
 
 
 @breaks("saved_steps_hold")
 def second_beat_starts_again(history: History) -> None:
-    repeat_beat(history, beats=3, beat=1)
+    add_progress(history, 0, "reverse", 99, saved_beat=9)
+    add_progress(history, 1, "forward", 0, saved_beat=9)
 
 
 @breaks("saved_steps_hold")
 def recovery_starts_afresh(history: History) -> None:
     add_progress(history, 0, "reverse", 100)
-    afresh = {"phase": "reverse", "step": 90, "saved_step": 0}
-    add_progress(history, 1, "reverse", 0, state="done", recoveries=[afresh])
+    add_progress(history, 1, "reverse", 0, state="done", recoveries=[saved("loading", 0)])
 
 
 @breaks("saved_steps_hold")

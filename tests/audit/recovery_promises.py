@@ -18,10 +18,12 @@ CUT_OFF = re.compile("cut off|can't reach|heard nothing")
 LONGEST_SEGMENT = 128  # steps
 
 
-def saved_position(said: dict[str, Any]) -> tuple[int, int]:
-    """Grows as an evaluation goes on."""
-    step = said["saved_step"] or 0
-    return (1, -step) if said["saved_phase"] == "reverse" else (0, step)
+def saved_position(said: dict[str, Any]) -> tuple[int, ...]:
+    """Grows as a job goes on."""
+    if (step := said["saved_step"]) is None:
+        return ()
+    in_beat = (1, -step) if said["saved_phase"] == "reverse" else (0, step)
+    return said["saved_evaluation"], said["saved_beat"], *in_beat
 
 
 @promise
@@ -33,54 +35,27 @@ def saved_steps_hold(history: History) -> Iterator[str]:
                 if early.ended < late.began and went_back(early.said, late.said):
                     yield f"job {job} went back behind {saved_position(early.said)}"
     for job, summary in history.summaries().items():
-        places = [
-            (fault["saved_evaluation"], fault["saved_beat"], saved_position(fault))
-            for fault in summary["recoveries"]
-        ]
+        places = [saved_position(fault) for fault in summary["recoveries"]]
         if sum(late < early for early, late in pairwise(places)) > summary["dense_reruns"]:
             yield f"job {job} went on from {places}"
 
 
 def polls_by_pass(history: History, job: str) -> list[list[Sighting]]:
     """A job with a dense rerun begins its forward pass again, once."""
-    polls = sorted(
-        (s for s in history.sightings[job] if "saved_step" in s.said), key=lambda s: s.began
-    )
+    polls = [s for s in history.sightings[job] if "saved_step" in s.said]
+    polls.sort(key=lambda s: s.began)
     folder = (history.expectation(job) or {}).get("folder")
     if folder and folder["summary"]["dense_reruns"]:
         for number, (early, late) in enumerate(pairwise(s.said for s in polls), 1):
-            ended = late | {"state": "done"}
-            if early["saved_phase"] == "forward" and (
-                went_back(early, late) or went_back(early, ended)
-            ):
+            if early["saved_phase"] == "forward" and went_back(early, late):
                 return [polls[:number], polls[number:]]
     return [polls]
 
 
 def went_back(early: dict[str, Any], late: dict[str, Any]) -> bool:
-    if early["saved_step"] is None:
-        return False
     since = late["recoveries"][len(early["recoveries"]) :]
-    behind = late["state"] == "running" and saved_position(late) < saved_position(early)
-    if early["kind"] == "fit" or early["beats"] > 1:
-        return behind and bool(since) and saved_in_same_beat(early, late)
-    if late["state"] == "running":
-        return behind
-    return any(resumed_behind(recovery, early) for recovery in since)
-
-
-def saved_in_same_beat(early: dict[str, Any], late: dict[str, Any]) -> bool:
-    """A saved step is of an earlier beat or evaluation if it lies ahead of the job's own step."""
-    reached = saved_position({"saved_phase": early["phase"], "saved_step": early["step"]})
-    same = all(early[key] == late[key] for key in ("evaluation", "beat"))
-    return same and saved_position(early) <= reached
-
-
-def resumed_behind(recovery: dict[str, Any], said: dict[str, Any]) -> bool:
-    """A status gives a recovery's saved step without its phase, so the later reading is taken."""
-    could_be_reverse = recovery["saved_step"] >= max(recovery["step"], 1)
-    phase = "reverse" if could_be_reverse and recovery["phase"] != "forward" else "forward"
-    return saved_position(recovery | {"saved_phase": phase}) < saved_position(said)
+    places = [*since, late] if late["state"] == "running" else since
+    return any(saved_position(place) < saved_position(early) for place in places)
 
 
 @promise
