@@ -50,6 +50,8 @@ SIZES = {
     ),
     # Lasts for several of the saves that the driver orders.
     "wall": Size((256, 128, 48), (8, 4, 1), 4000, 14, 1, ("gradient", "coarse"), sleeps=True),
+    # Blocks of a million cells, which a node's threads share.
+    "slab": Size((256, 128, 64), (2, 1, 1), 3200, 14, 1, ("gradient",), sleeps=True),
 }
 
 # Edits that make a job file bad input.

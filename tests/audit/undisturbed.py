@@ -29,7 +29,7 @@ def distance(result: Path, reference: Path) -> float:
 
 def has_reference(recipe: str) -> bool:
     """A fit has none, and the reference takes minutes on the larger grids."""
-    too_large = ("large", "narrow", "medium-beats", "bar-beats", "wall")
+    too_large = ("large", "narrow", "medium-beats", "bar-beats", "wall", "slab")
     return KINDS.get(recipe.split("-")[1]) != "fit" and not recipe.startswith(too_large)
 
 
