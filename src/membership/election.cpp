@@ -57,7 +57,7 @@ void Election::consider(const std::vector<Record>& found) {
 /// A leader that is silent as well gets half the time. Taking over in vain costs little, since jobs
 /// go on, but nothing starts while there is no leader.
 Duration Election::end_of_lease(const NodeName& holder) const {
-  if (is_dead(holder)) return host_.now();
+  if (is_dead(holder)) return seen_since_;  // The present could be later than the caller's.
   const Duration lease = std::clamp(events_.silence(), lease_, 3 * lease_);
   const Duration full = seen_since_ + lease;
   const std::optional<Duration> heard = host_.last_heard(holder);
