@@ -72,3 +72,29 @@ survivors had got 240 steps beyond the save when a pause came, and the nearest f
 about 20 s, no save can be made during one, and each pause began it again with one block more. Keeping blocks that are halfway through
 a replay would shorten this, but the newest one would still not finish. So the leader now waits such pauses out (f740164), once a job
 has saved nothing between two. A simulated job that did not finish in 600 s now takes 196. Repeated deaths can still do this.
+
+## Local replay, on 33 one-core machines
+These are the last figures of the builds that replayed only the lost blocks (ab2c3a6 to f740164). The job was dense, had 1,000 steps, and
+took 44.5 to 66.5 s undisturbed. Rolling all blocks back was never timed against them on one cluster; its figures are in the manual.
+
+| fault | extra time | until it was back, s |
+|---|---|---|
+| a node killed in reverse | 11 s, -1 s | 9.1, 9.3 |
+| the driver's node killed in forward | 10 s, 1 s | 7.4, 5.2 |
+| the leader's node killed in reverse | -3 s, -2 s, 13 s | twice it had no block; 10.7 |
+| a node paused for good in reverse | 19 s, 13 s, 52 s | 10.9, 10.0, 19.2 |
+| a node cut off in reverse | 2 s | 9.7 |
+| three busy loops beside one node | 16%, 50%, 15% | the move took 1.4 to 1.6 |
+| one disk at 2 MiB/s | -3% | no move |
+| one link at 30 Mbit/s | 6% | the move took 2.6 |
+| a different node paused for 10 s in every 20 | 71%, 28%, 32%; a fourth run saved no step for nine minutes | 5 to 13 each |
+| a different node killed in every 20 s, and back after 10 | 72%, 40%, 191% | 5 to 33 each |
+| 1% loss and 5 ms of jitter everywhere; a busy loop on every machine | no node was marked down | |
+
+The last row is one shorter job each, on 31 machines. The cut, the disk, the link and the loss were made outside the benchmark.
+On one-core machines the keepers are often the slow ones, so give keepers a second core.
+
+## Rolling back misses its targets on slow machines
+The targets were 5 s for a fault and 8 at worst, and 8% for saves. On 28 machines at half their speed we measured 3.1 to 16 s, and about 19%.
+Lost work is the largest part: a save took 2 s to write, the next is ordered twice that later, and a fold comes only every 3 to 4 s in reverse.
+The two worst cases had causes of their own, mended since and not timed again: forward saves that stretched to 8 s, and a new leader's wait of 5 s.
