@@ -81,18 +81,43 @@ that took a gradient of mostly resting cells from 156 to 134 ns, with the same b
 | 3 x 3 x 2 | 8 | 14.4 | 206 | 18 | 229 |
 | 6 x 6 x 2 | 4 | 10.6 | 255 | 41 | 36 |
 
-The default for that grid is now 6 x 6 x 1, between the two.
+The default for that grid is now 6 x 6 x 1, between the two. We then timed whole gradients of 4,000 steps with the band, on an idle Zen 3
+(ce939ef, k = 4, one run a row). Smaller blocks lose in packing and computing what they save in waiting, so the default stays.
+
+| blocks | seconds | threads' seconds: computing and recomputing | packing | waiting |
+|---|---|---|---|---|
+| **6 x 6 x 1** | 86.7 | 1,718 | 258 | 736 |
+| the same again | 81.8 | 1,722 | 259 | 580 |
+| 6 x 6 x 2 | 87.3 | 1,893 | 449 | 367 |
+| 8 x 8 x 1 | 90.9 | 2,019 | 381 | 437 |
+| 8 x 8 x 2 | 91.9 | 1,959 | 552 | 338 |
 
 ## What it reached
-[The figures](../docs/benchmarks.md) are against dd6227b. We had aimed at 2.5 times its speed for solids, 3 times for the Niederer
-slab, and 3.5 times Devito when dense, and reached 2.0, 2.5 and 2.2 on a busy machine.
+[The benchmarks](../docs/benchmarks.md) have every run, and the method. These are on an idle Zen 3 but for the last two.
 
-The gain is nearly all the band's. A computed cell-step costs what it did in pencils: the slab took 2.0 times less with 0.48 of the
+| what | aim | reached | met |
+|---|---|---|---|
+| 384 x 384 x 128 cells on 4 nodes of 8 threads, over dd6227b | 2.5 | 2.8 | yes |
+| the real ventricles, likewise | 2.5 | 2.6 | narrowly: one pair of three gave 2.3 |
+| one block on four threads, over one | 3 | 2.9 | no |
+| dense, over Devito on one core | 3.5 | 1.9 | no |
+| dense, over Devito on 16 cores | 3.5 | 2.4 | no |
+| the Niederer slab, over dd6227b (busy Zen 4, one pair) | 3 | 2.5 | no |
+| a slab with fibres in no plane, likewise | 2.5 | 2.0 | no |
+
+**Dense on one core may have got slower.** Rows take 24.8 ns on Zen 3, beside Devito's 46.3. Pencils took 18.2 to 21.1 on such machines
+at other times, when Devito took 47.4 to 57.5. We have not run the two kernels in turns there. On the busy Zen 4, with AVX-512, rows took
+19.0 beside 42.0. On 16 cores we timed only Devito's element form, which had been the faster there; on one core, only its stencil form.
+
+**The ventricles wait.** They compute a fifth of the cell-steps, but their threads wait for 57 to 59% of the time, where dd6227b's wait for
+13 to 14%. Their default blocks went from 7 x 6 x 6 to 5 x 4 x 3, and a narrow front lies in few of them. Smaller blocks for masked
+grids are the next thing to try; we have not timed them.
+
+**A small job** on two threads ran at 0.8 times dd6227b's speed on the busy Zen 4. With threads that poll, on the idle machine, it is level.
+
+On four threads the gain is nearly all the band's. A computed cell-step costs what it did in pencils: the slab took 2.0 times less with 0.48 of the
 cell-steps. We had hoped for the prototype's further 1.4 times, but that came from k = 8 and resting gates, on a block without ghosts.
 In the Niederer slab 0.56 of the cell-steps remain, since the run is only a few times as long as the band is wide.
 
 By the blocks' footprints, the least memory that runs 384 x 384 x 128 cells with one recomputation fell from 44.5 to 30.7 GiB. That is
 0.69, for an aim of two thirds. Checkpoints are counted by the band, but the tape and the fields must still be counted dense.
-
-We have no paired times for that grid or the real ventricles on 32 threads, nor against Devito on 16 cores. One block on four threads was
-timed only before the tuning: 3.1 times one thread at k = 4, and 2.3 times at k = 8, in one run each.
