@@ -176,3 +176,50 @@ The run shows that the fixes broke no promise under this plan. It does not show 
 
 What was unexplained remains. 30 moves were off a node that ran at 28 to 54% of its speed, and 22 of them named one of the first five
 keepers. The longest job, a `medium` fit of fibres, took 228 s and 11 recoveries. The last job ended about 100 s after the last fault.
+
+## After the band, the coarse grid and one recovery
+
+The catalogue had fallen behind the engine. Its longest job ran for 40 ms, so no tile ever froze. None had a dense rerun, a coarse
+grid, little memory or a Python caller. The command in the manual could not even run, since the toy jobs now raise doubts that only the
+test suite accepted. `no_check_fails` listed the messages of failed checks, and knew none of the newer ones about cached ghosts, masks
+and codes. It now lists the causes that a fault or a move gives, and takes any other for a failed check.
+
+This time `src/` was read too, for those causes and to mend what was found.
+
+| local run, of one-thread nodes on a busy host | seed 101 | 102 | 103 | 104 | 105 |
+|---|---|---|---|---|---|
+| nodes, seconds of load, faults | 6, 80, 15 | 6, 100, 20 | 7, 150, 30 | 7, 150, 25 | 7, 150, 25 |
+| jobs done, all with the undisturbed bits | 42 | 72 | 101 | 69 | 66 |
+| recoveries and moves | 27 | 35 | 45 | 60 | 58 |
+| gradients that went on from a pause | 5 | 39 | 43 | 23 | 23 |
+| findings | 1 to 3, 5 | | 4, 6 | | |
+
+No finding was a wrong bit or a lost save. Four were wrong figures in a recovery:
+
+1. **A new leader reported the whole epoch as redone:** 350 steps for about 50. It had heard nothing of the epoch that it ended.
+2. **A fault on the coarse grid reported 29,720 steps for 47,** since the next evaluation was planned as a gradient. Both were found and
+   mended elsewhere in the same hour.
+3. **That recovery was timed at 85 s,** until the next evaluation, though the fit moved again after 0.5 s. The test for it also showed that an
+   epoch with only coarse work was missing from `effort`. Fixed in 8677b5b.
+4. **A fault in a fit's last forward run reported a gradient:** 1,150 steps for 400. Fixed in 3340966.
+
+Two were the check's own:
+
+5. It took a dense rerun for a lost save. It now allows one such return, in a job whose undisturbed run has it.
+6. It took the save of an earlier beat for one of the present beat, which `status` did not tell apart. Since 2a70ea0 it does, and the
+   check compares all jobs exactly, where it had guessed for fits and beats.
+
+### Judging redone work from outside
+
+| option | outcome |
+|---|---|
+| at most the rest of the evaluation | always sound, but a reverse pass that recomputed every checkpoint would pass |
+| the work between the save and the recovery's step | false alarms: that step is the leader's last word. One recovery redid 444 steps where this allows 328 |
+| that, plus some seconds at the job's pace | not built: on a busy host a pace that never raises a false alarm covers a whole small job |
+| that, plus two intervals of `save_every` | chosen. A block waits for its last save, so it can't be further ahead |
+| the reported work against `effort`, less the undisturbed run's | also chosen. It flags 2 and 4; 1 was within its tolerance, and was seen by reading the record |
+
+Neither counts the work itself: both trust the program's counters. `promises/lost_work_test.cpp` observes each computed round.
+
+The audit did not find the race that 344c5c5 mends. It needs threads that share a block of a million cells, and the local nodes have one
+thread. `slab` was added for it afterwards.
