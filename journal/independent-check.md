@@ -223,3 +223,9 @@ Neither counts the work itself: both trust the program's counters. `promises/los
 
 The audit did not find the race that 344c5c5 mends. It needs threads that share a block of a million cells, and the local nodes have one
 thread. `slab` was added for it afterwards.
+
+A last run, at fb7cb66, had five local nodes of three threads and 8 results of `slab`. It broke no promise: [audit.md](../docs/audit.md#on-one-machine)
+has its figures. Each of its jobs ended on one node, so it says little of ghosts between nodes.
+
+A run on 33 real machines was prepared, with power cuts, partitions and full disks, but no machines could be had. So the audit has not
+seen the band, the cache of ghosts or the present recovery under those faults. `wall` has only been run undisturbed.
