@@ -30,9 +30,9 @@ class Connection {
   void close();
 
   template <class Work>
-  auto call(Work work, std::optional<double> timeout = {}) {
+  auto call(Work work, std::optional<double> timeout = {}, double grace = 0) {
     const std::shared_ptr<Line> line = borrow();
-    return interruptibly(line->interrupt, timeout, [&] { return work(*line->client); });
+    return interruptibly(line->interrupt, timeout, grace, [&] { return work(*line->client); });
   }
 
  private:

@@ -36,8 +36,10 @@ class Interrupt {
 
 /// Returns work(), which must end soon after `interrupt` is set. It is set on a signal or after
 /// `timeout` seconds, and the signal's exception or a TimeoutError is raised once `work` has ended.
+/// `work` first gets `grace` seconds to end by itself.
 template <class Work>
-auto interruptibly(std::atomic<bool>& interrupt, std::optional<double> timeout, Work work) {
+auto interruptibly(std::atomic<bool>& interrupt, std::optional<double> timeout, double grace,
+                   Work work) {
   using Clock = std::chrono::steady_clock;
   const Clock::time_point start = Clock::now();
   interrupt = false;
@@ -46,13 +48,17 @@ auto interruptibly(std::atomic<bool>& interrupt, std::optional<double> timeout, 
     const pybind11::gil_scoped_release release;
     return result.wait_for(std::chrono::milliseconds(20)) == std::future_status::ready;
   };
+  const auto seconds = [&] { return std::chrono::duration<double>(Clock::now() - start).count(); };
+  std::optional<double> raised_at;
   while (!is_ready()) {
-    if (interrupt) continue;
-    const bool late = timeout && Clock::now() - start >= std::chrono::duration<double>(*timeout);
-    if (late) PyErr_SetString(PyExc_TimeoutError, "the result has not been released yet");
-    interrupt = late || PyErr_CheckSignals() != 0 || Interrupt::raise_if_set();
+    if (!raised_at) {
+      const bool late = timeout && seconds() >= *timeout;
+      if (late) PyErr_SetString(PyExc_TimeoutError, "the result has not been released yet");
+      if (late || PyErr_CheckSignals() != 0 || Interrupt::raise_if_set()) raised_at = seconds();
+    }
+    interrupt = raised_at && seconds() >= *raised_at + grace;
   }
-  if (interrupt) throw pybind11::error_already_set();
+  if (raised_at) throw pybind11::error_already_set();
   return result.get();
 }
 

@@ -3,6 +3,7 @@
 #include <pybind11/pybind11.h>
 #include <pybind11/stl.h>
 #include <pybind11/stl/filesystem.h>
+#include <spdlog/spdlog.h>
 
 #include "client/status_json.hpp"
 #include "core/connection.hpp"
@@ -45,7 +46,7 @@ Submission prepare(const std::string& json, const std::filesystem::path& folder,
   };
   if (connection != nullptr) return connection->call([&](Client& c) { return c.prepare(parse()); });
   std::atomic<bool> interrupt = false;
-  return interruptibly(interrupt, {}, [&] {
+  return interruptibly(interrupt, {}, 0, [&] {
     return Submission(parse(), {.interrupted = [&] { return interrupt.load(); }});
   });
 }
@@ -85,11 +86,30 @@ void write(Connection& connection, JobId id, const std::filesystem::path& folder
   connection.call([&](Client& client) { client.write_result(id, folder, download); });
 }
 
+/// If this fails, the cluster cancels the job by itself.
+void try_to_discard(Connection& connection, JobId id, double timeout) {
+  try {
+    connection.call([&](Client& client) { client.discard(id); }, timeout);
+  } catch (const std::exception& error) {
+    spdlog::debug("job {} is left on the cluster: {}", id, error.what());
+  }
+}
+
+/// After Ctrl-C nobody would learn the id of an attended job, so that is discarded here.
 std::string submit(Connection& connection, const Submission& submission, const std::string& queue,
                    const std::string& key, const std::tuple<bool, bool, JobId>& tie) {
   const jobs::Tie tied{std::get<0>(tie), std::get<1>(tie), std::get<2>(tie)};
-  return as_json(
-      connection.call([&](Client& c) { return c.submit(submission, queue, key, tied); }));
+  constexpr double seconds_for_an_answer = 3;
+  std::optional<client::Accepted> accepted;
+  try {
+    connection.call([&](Client& c) { accepted = c.submit(submission, queue, key, tied); }, {},
+                    tied.attended ? seconds_for_an_answer : 0);
+    if (PyErr_CheckSignals() != 0) throw py::error_already_set();
+  } catch (const py::error_already_set&) {
+    if (accepted && tied.attended) try_to_discard(connection, accepted->id, seconds_for_an_answer);
+    throw;
+  }
+  return as_json(accepted.value());
 }
 
 std::string status(Connection& connection, std::optional<JobId> id) {
