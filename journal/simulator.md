@@ -93,3 +93,12 @@ at 0.5% of an evaluation, in place of 6%, gave 19% and 20%, and was not kept.
 ## Seen, and left
 On 1,000 healthy nodes with tasks of seconds, whose times vary by half, the leader moved one job six
 times, mostly for a node that only seemed slow. The result was right.
+
+## About 83,000 seeds after the band
+Seeds from 200,000 on, with the code of 08f4c3d. Four failed, and none is mended yet.
+
+| seed | what happened |
+|---|---|
+| 211675 | An input ends on no machine. A node dropped its surplus copy while two others were sound, but its disk hung, so the file stayed a while. The simulator took that file for a sound copy, and damaged the other two. So the fault is the harness's |
+| 210185, 220027 | A job goes on from a save after damaged or emptied disks, and never steps again. Not traced |
+| 261852 | A job waits for an input that no answering node has. Not traced |
