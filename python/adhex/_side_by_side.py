@@ -7,6 +7,8 @@ from typing import TypeVar
 from . import _core
 
 MOST_AT_ONCE = 16
+# A wait without a limit misses a signal that comes just as it begins.
+_SECONDS_BETWEEN_LOOKS = 0.1
 T = TypeVar("T")
 
 
@@ -19,8 +21,11 @@ def side_by_side(calls: Sequence[Callable[[], T]]) -> list[T]:
     pool = ThreadPoolExecutor(MOST_AT_ONCE, initializer=lambda: next(unused).watch())
     try:
         futures = [pool.submit(call) for call in calls]
-        for future in wait(futures, return_when=FIRST_EXCEPTION).done:
-            future.result()
+        pending = set(futures)
+        while pending:
+            done, pending = wait(pending, _SECONDS_BETWEEN_LOOKS, FIRST_EXCEPTION)
+            for future in done:
+                future.result()
         return [future.result() for future in futures]
     finally:
         pool.shutdown(wait=False, cancel_futures=True)
