@@ -8,7 +8,7 @@ characters in the five, and not the pair at all. No release had the fault.
 ## The cause
 Idle threads had begun to share a fold, each taking some planes. A line adds its last element's sum to the next line in memory. For a
 plane's last line that sum is zero, and the next line is the next plane's first. The thread read that value and wrote it back, and so
-could undo another thread's write in between. It happened about once in 50,000 folds of a block.
+could undo another thread's write in between. It showed in at least two of seven runs on 28 machines, and in two of three on 120.
 
 The ledger can't see this: it checks that what was sent was applied. Recomputation checks the forward state, and nothing repeats the reverse pass.
 
