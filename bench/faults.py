@@ -1,73 +1,66 @@
-"""What a fault costs a gradient: the table of docs/fault-costs.md. It needs only Python itself.
+"""What faults cost a gradient: the table of docs/fault-costs.md. It needs only Python itself.
 
-    python3 bench/faults.py machine NAME --data DIR --plan none kill-forward    on each machine
-    python3 bench/faults.py client --machines 33 --plan none kill-forward       on one more
+    python3 bench/faults.py machine NAME --pid CMD --start CMD --plan WORD...    on each machine
+    python3 bench/faults.py client --machines 33 --plan WORD...                  on one more
 
-The client runs one job for each word of the plan. `machine` runs the node NAME, and makes a job's
-fault if that falls to it. So give all the same plan, and a cluster whose next job is --first-job.
-The word `command` runs --harm in reverse and --heal 20 s later, to cut a link or hang a disk.
+The client runs one job for each word of the plan. `machine` makes those of a job's faults that fall
+to the node NAME, which is already running. Give all the same plan, and start the machines first.
+A word is `none`, `unsaved`, or faults joined by `+`:
+
+    kill@f0.6           a node is killed 60% into the forward pass, and started again 12 s later
+    pause:leader@r0.3   the leader's node, or the `driver`'s, is paused 30% into the reverse pass
+    slow@f0=300         busy loops leave a node a quarter of its machine for 300 s, or the whole job
+    kill/10=5           another node is dead for 5 s in every 10
+    cut@r0.5            a fault that is given as `--harm cut COMMAND UNDO`
+
 Set ADHEX_CLUSTER, and ADHEX if the program is not on PATH.
 """
 
 import argparse
 import itertools
 import json
+import os
+import re
 import signal
 import subprocess
 import sys
 import time
 from collections.abc import Callable, Iterator
-from contextlib import AbstractContextManager, contextmanager
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import AbstractContextManager, contextmanager, suppress
+from dataclasses import dataclass
+from functools import partial
 from typing import Any
 
-from scale import ADHEX, adhex
+from scale import adhex
 
-STALL = 4.5
-HARMED_FOR = 20
-
-
-class Machine:
-    """One node's process, and the faults that it can be given."""
-
-    def __init__(self, name: str, data: str, threads: int, harm: str, heal: str) -> None:
-        self.harm, self.heal = harm, heal
-        self.name = name
-        self.command = [*ADHEX, "node", "--name", name, "--data", data, "--threads", str(threads)]
-        self.threads = threads
-        self.node = subprocess.Popen(self.command)
-
-    @contextmanager
-    def killed(self) -> Iterator[None]:
-        self.node.kill()
-        self.node.wait()
-        yield
-        self.node = subprocess.Popen(self.command)
-
-    @contextmanager
-    def paused(self) -> Iterator[None]:
-        self.node.send_signal(signal.SIGSTOP)
-        yield
-        self.node.send_signal(signal.SIGCONT)
-
-    @contextmanager
-    def harmed(self) -> Iterator[None]:
-        subprocess.run(self.harm, shell=True, check=True)
-        yield
-        subprocess.run(self.heal, shell=True, check=True)
-
-    @contextmanager
-    def slowed(self, count: int = 3) -> Iterator[None]:
-        """Three busy loops for each core leave the node a quarter of the machine."""
-        spin = [sys.executable, "-c", "while True: pass"]
-        loops = [subprocess.Popen(spin) for _ in range(count * self.threads)]
-        yield
-        for loop in loops:
-            loop.kill()
-            loop.wait()
+CALM = ("none", "unsaved")
+FAULT = re.compile(r"(\w+)(?::(leader|driver))?(?:@([fr])([\d.]+)|/([\d.]+))(?:=([\d.]+))?")
+# The victim is chosen this share of a pass before its fault, which may change the choice.
+NOTICE = 0.06
 
 
-Harm = Callable[[Machine], AbstractContextManager[None]]
-Fault = Callable[[Machine, Any], None]
+@dataclass
+class Fault:
+    kind: str
+    role: str | None
+    passes: float
+    """How far the job has come, from 0 to 2."""
+    period: float | None
+    lasts: float
+
+
+def faults_of(word: str) -> Iterator[Fault]:
+    for text in [] if word in CALM else word.split("+"):
+        if not (match := FAULT.fullmatch(text)):
+            sys.exit(f"'{text}' is no fault: see --help")
+        kind, role, phase, share, period, lasts = match.groups()
+        passes = (phase == "r") + float(share or 0)
+        yield Fault(kind, role, passes, float(period) if period else None, float(lasts or 12))
+
+
+def shell(command: str) -> str:
+    return subprocess.run(command, shell=True, check=True, stdout=subprocess.PIPE, text=True).stdout
 
 
 def running(job: object) -> Any:
@@ -76,118 +69,118 @@ def running(job: object) -> Any:
     return status if status.get("state") in ("queued", "running") else None
 
 
-def bystander(status: Any, turn: int = 0) -> Any:
-    """A node with blocks that neither drives nor leads, and another at each turn."""
-    others = [node for node in status["nodes"][1:] if node != status["leader"]]
-    return others[(int(status["id"]) + 7 * turn) % len(others)]
+def passes_done(status: Any) -> float:
+    share = float(status.get("step", 0) / status["steps"])
+    return 2 - share if status.get("phase") == "reverse" else share
 
 
-def leader(status: Any) -> Any:
-    return status["leader"]
+def wait_until(job: object, passes: float) -> Any:
+    """It asks seldom, since each look takes a keeper's time."""
+    while (status := running(job)) and (done := passes_done(status)) < passes:
+        pass_seconds = status["seconds"] / done if done > 0.05 else 10
+        time.sleep(max(0.2, 0.7 * (passes - done) * min(pass_seconds, 30)))
+    return status
 
 
-def driver(status: Any) -> Any:
-    return status["nodes"][0]
+def victim(status: Any, role: str | None, turn: int) -> Any:
+    """With no role, a node with blocks that neither drives nor leads, and another at each turn."""
+    if role:
+        return status["leader"] if role == "leader" else status["nodes"][0]
+    others = sorted(node for node in status["nodes"][1:] if node != status["leader"])
+    return others[(3 * int(status["id"]) + 7 * turn) % len(others)]
 
 
-def has_reached(status: Any, phase: str, share: float) -> bool:
-    done = status["step"] if phase == "forward" else status["steps"] - status["step"]
-    return bool(status["phase"] == phase and done >= share * status["steps"])
+class Machine:
+    """One node, and the faults that it can be given."""
 
+    def __init__(self, options: argparse.Namespace) -> None:
+        self.options = options
+        self.harms: dict[str, Callable[[], AbstractContextManager[None]]] = {
+            "kill": self.killed,
+            "pause": self.paused,
+            "slow": self.slowed,
+            **{kind: partial(self.harmed, do, undo) for kind, do, undo in options.harm},
+        }
 
-def log(status: Any) -> None:
-    keys = ("id", "seconds", "phase", "step", "saved_phase", "saved_step")
-    print(json.dumps({"fault_at": {key: status[key] for key in keys}}), flush=True)
+    def send(self, number: int) -> None:
+        for pid in shell(self.options.pid).split():
+            with suppress(ProcessLookupError):
+                os.kill(int(pid), number)
 
+    @contextmanager
+    def killed(self) -> Iterator[None]:
+        self.send(signal.SIGKILL)
+        yield
+        shell(self.options.start)
 
-def wait_for_end(start: Any) -> None:
-    while running(start["id"]):
-        time.sleep(2)
+    @contextmanager
+    def paused(self) -> Iterator[None]:
+        self.send(signal.SIGSTOP)
+        yield
+        self.send(signal.SIGCONT)
 
+    @contextmanager
+    def harmed(self, command: str, undo: str) -> Iterator[None]:
+        shell(command)
+        yield
+        shell(undo)
 
-def once(
-    harm: Harm,
-    phase: str,
-    share: float,
-    victim: Callable[[Any], Any] = bystander,
-    wait: Callable[[Any], None] = wait_for_end,
-) -> Fault:
-    """Harms one node from that share of a pass until `wait` returns."""
+    @contextmanager
+    def slowed(self) -> Iterator[None]:
+        """Three busy loops for each core, as nice as the node's compute threads."""
+        spin = ["nice", "-5", sys.executable, "-c", "while True: pass"]
+        loops = [subprocess.Popen(spin) for _ in range(3 * len(os.sched_getaffinity(0)))]
+        yield
+        for loop in loops:
+            loop.kill()
+            loop.wait()
 
-    def fault(machine: Machine, start: Any) -> None:
-        if victim(start) != machine.name:
+    def harm(self, fault: Fault, job: object) -> None:
+        end = time.monotonic() + fault.lasts
+        print(json.dumps({"job": job, "time": time.time(), **vars(fault)}), flush=True)
+        with self.harms[fault.kind]():
+            while end - time.monotonic() > 15 and running(job):
+                time.sleep(3)
+            time.sleep(left if 0 < (left := end - time.monotonic()) <= 15 else 0)
+
+    def once(self, fault: Fault, start: Any, turn: int) -> None:
+        status = wait_until(start["id"], fault.passes - NOTICE)
+        if not status or victim(status, fault.role, turn) != self.options.name:
             return
-        while (status := running(start["id"])) and not has_reached(status, phase, share):
-            time.sleep(0.3)
-        if status:
-            log(status)
-            with harm(machine):
-                wait(start)
+        if wait_until(start["id"], fault.passes):
+            self.harm(fault, start["id"])
 
-    return fault
-
-
-def crowd(machine: Machine, start: Any) -> None:
-    with machine.slowed(1):
-        wait_for_end(start)
-
-
-def periodic(harm: Harm, period: float, outage: float) -> Fault:
-    """Harms another node in each period, from a time that differs from job to job."""
-
-    def fault(machine: Machine, start: Any) -> None:
-        first = time.monotonic() - start["seconds"] + 5 + 7 * int(start["id"]) % period
+    def periodically(self, fault: Fault, period: float, start: Any) -> None:
+        began = time.monotonic() - start["seconds"]
         for turn in itertools.count():
-            time.sleep(max(0, first + turn * period - time.monotonic()))
-            if not (status := running(start["id"])):
+            due = began + (turn + 0.5) * period
+            mine = victim(start, None, turn) == self.options.name
+            time.sleep(max(0, due - time.monotonic()))
+            if not running(start["id"]):
                 return
-            if bystander(start, turn) == machine.name:
-                log(status)
-                with harm(machine):
-                    time.sleep(outage)
-
-    return fault
-
-
-FAULTS: dict[str, Fault | None] = {
-    "none": None,
-    "unsaved": None,
-    "kill-forward": once(Machine.killed, "forward", 0.6),
-    "kill-reverse": once(Machine.killed, "reverse", 0.5),
-    "kill-late": once(Machine.killed, "reverse", 0.75),
-    "kill-leader": once(Machine.killed, "reverse", 0.5, leader),
-    "kill-driver": once(Machine.killed, "forward", 0.6, driver),
-    "pause": once(Machine.paused, "reverse", 0.3),
-    "pause-forward": once(Machine.paused, "forward", 0.6),
-    "pause-leader": once(Machine.paused, "reverse", 0.3, leader),
-    "pause-driver": once(Machine.paused, "reverse", 0.3, driver),
-    "command": once(Machine.harmed, "reverse", 0.3, wait=lambda _: time.sleep(HARMED_FOR)),
-    "stall": once(Machine.paused, "reverse", 0.5, wait=lambda _: time.sleep(STALL)),
-    "busy": crowd,
-    "slow": once(Machine.slowed, "forward", 0),
-    "pauses": periodic(Machine.paused, 20, 10),
-    "losses": periodic(Machine.killed, 10, 5),
-    "quick-losses": periodic(Machine.killed, 6, 5),
-}
+            if mine:
+                self.harm(fault, start["id"])
 
 
 def wait_for_start(job: int) -> Any:
-    """It asks seldom, since each look takes a keeper's time."""
-    while True:
-        status = adhex("status", job) or {}
-        if status.get("nodes"):
-            return status
+    while not (status := adhex("status", job) or {}).get("nodes") or not status.get("step"):
+        if status.get("state") in ("done", "refused", "cancelled"):
+            return None
         before = running(job - 1)
-        done = before["fraction_done"] if before else 0
-        time.sleep(1 if before is None or done > 0.7 else 4)
+        time.sleep(1 if before is None or passes_done(before) > 1.8 else 4)
+    return status
 
 
 def run_machine(options: argparse.Namespace) -> None:
-    machine = Machine(options.name, options.data, options.threads, options.harm, options.heal)
+    machine = Machine(options)
     for job, word in enumerate(options.plan, options.first_job):
-        if fault := FAULTS[word]:
-            fault(machine, wait_for_start(job))
-    machine.node.wait()
+        if word in CALM or not (start := wait_for_start(job)):
+            continue
+        for turn, fault in enumerate(faults_of(word)):
+            if fault.period:
+                machine.periodically(fault, fault.period, start)
+            else:
+                machine.once(fault, start, turn)
 
 
 def wait_until_up(machines: int) -> None:
@@ -195,29 +188,47 @@ def wait_until_up(machines: int) -> None:
         time.sleep(0.5)
 
 
+def standstills(job: int, is_over: Callable[[], bool]) -> list[dict[str, float]]:
+    """The times for which a client saw the job get no further, by its own clock."""
+    found = []
+    furthest, since = 0.0, time.time()
+    while not is_over():
+        if (status := running(job)) and (done := passes_done(status)) > furthest:
+            if furthest > 0 and time.time() - since > 1.8:
+                found.append({"time": since, "passes": furthest, "seconds": time.time() - since})
+            furthest, since = done, time.time()
+        time.sleep(0.1)
+    return found
+
+
 def run_client(options: argparse.Namespace) -> None:
     job = ["--shape", *options.shape, "--blocks", *options.blocks, "--steps", options.steps]
-    digests = set()
-    for word in options.plan:
+    answers = set()
+    for number, word in enumerate(options.plan, options.first_job):
         wait_until_up(options.machines)
-        start = time.monotonic()
-        result = adhex("bench", "larchmont", *job, *["--save-every", 0] * (word == "unsaved"))
-        print(json.dumps({"fault": word, "wall": time.monotonic() - start, **result}), flush=True)
-        digests.add(result["digest"])
-    if len(digests) > 1:
-        sys.exit(f"the digests differ: {digests}")
+        start = time.time()
+        with ThreadPoolExecutor() as pool:
+            unsaved = ["--save-every", 0] * (word == "unsaved")
+            run = pool.submit(adhex, "bench", "larchmont", *job, *unsaved)
+            seen = {"standstills": standstills(number, run.done), "wall": time.time() - start}
+        result = run.result()
+        print(json.dumps({"fault": word, "began": start, **seen, **result}), flush=True)
+        answers.add(json.dumps([result["digest"], result["receipt"]]))
+        adhex("remove", result["id"])
+    if len(answers) > 1:
+        sys.exit(f"the digests or receipts differ: {answers}")
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__)
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
+    )
     commands = parser.add_subparsers(required=True)
     machine = commands.add_parser("machine")
     machine.add_argument("name")
-    machine.add_argument("--data", required=True)
-    machine.add_argument("--first-job", type=int, default=1)
-    machine.add_argument("--threads", type=int, default=4)
-    machine.add_argument("--harm", default="false", help="a shell command")
-    machine.add_argument("--heal", default="false", help="one that undoes it")
+    machine.add_argument("--pid", required=True, help="a command that prints the node's process ids")
+    machine.add_argument("--start", required=True, help="one that starts it in the background")
+    machine.add_argument("--harm", nargs=3, action="append", default=[])
     machine.set_defaults(run=run_machine)
     client = commands.add_parser("client")
     client.add_argument("--machines", type=int, required=True)
@@ -226,7 +237,8 @@ def main() -> None:
     client.add_argument("--steps", type=int, default=4000)
     client.set_defaults(run=run_client)
     for command in (machine, client):
-        command.add_argument("--plan", nargs="+", choices=FAULTS, required=True)
+        command.add_argument("--plan", nargs="+", required=True)
+        command.add_argument("--first-job", type=int, default=1, help="the cluster's next id")
     options = parser.parse_args()
     options.run(options)
 
