@@ -226,7 +226,9 @@ def main() -> None:
     commands = parser.add_subparsers(required=True)
     machine = commands.add_parser("machine")
     machine.add_argument("name")
-    machine.add_argument("--pid", required=True, help="a command that prints the node's process ids")
+    machine.add_argument(
+        "--pid", required=True, help="a command that prints the node's process ids"
+    )
     machine.add_argument("--start", required=True, help="one that starts it in the background")
     machine.add_argument("--harm", nargs=3, action="append", default=[])
     machine.set_defaults(run=run_machine)

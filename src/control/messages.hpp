@@ -135,8 +135,9 @@ struct Report {
   Epoch epoch = 0;
   Standing standing;
   std::variant<NoCall, Progress, Outcome, GiveUp, Trouble, Paused> call;
-  Awake awake;  ///< Only with a call, and once the driver knows it.
-  ADHEX_FIELDS(job, epoch, standing, call, awake)
+  Awake awake;                    ///< Only with a call, and once the driver knows it.
+  std::optional<double> seconds;  ///< The job's, which a new leader knows only up to the last save.
+  ADHEX_FIELDS(job, epoch, standing, call, awake, seconds)
 };
 
 struct Recorded {

@@ -63,6 +63,7 @@ void Driver::begin() {
   if (work_->recoveries.all().size() > 1) pacer_.expect_faults(host_.now());
   if (work_->plan.saves()) order_.save_plan.every = save_every_rounds(job);
   const auto& progress = assignment_.progress;
+  if (progress) saved_effort_ = decode_state(progress->state).earlier_effort;
   order_.setup = encode(Setup{job_as_run(job), assignment_.placement,
                               progress ? progress->manifest : Manifest(), assignment_.silence,
                               work_->plan.budgets()});
@@ -229,9 +230,7 @@ void Driver::end_epoch(const Trouble& trouble) {
 void Driver::finish() {
   time_recoveries();
   Outcome outcome = std::move(work_->program.outcome());
-  const bool first = assignment_.seconds_so_far == 0;
-  outcome.seconds =
-      assignment_.seconds_so_far + seconds(host_.now() - (first ? *loaded_ : started_));
+  outcome.seconds = job_seconds().value();
   outcome.load_seconds = seconds(*loaded_ - started_);
   outcome.effort = earlier_effort();
   outcome.effort.add(report_.effort);
@@ -269,9 +268,14 @@ void Driver::yield(const std::string& cause) {
   pacer_.hurry();
 }
 
+std::optional<double> Driver::job_seconds() const {
+  if (assignment_.seconds_so_far > 0)
+    return assignment_.seconds_so_far + seconds(host_.now() - started_);
+  return loaded_ ? std::optional(seconds(host_.now() - *loaded_)) : std::nullopt;
+}
+
 Effort Driver::earlier_effort() const {
-  const auto& saved = assignment_.progress;
-  Effort effort = decode_state(saved ? saved->state : Bytes()).earlier_effort;
+  Effort effort = saved_effort_;
   effort.add(work_->recoveries.ended_effort());
   return effort;
 }

@@ -22,6 +22,7 @@ class Driver {
   /// Has the workers stop. They keep their blocks for a while, in case a new epoch follows.
   void leave();
   Standing standing() const;
+  std::optional<double> job_seconds() const;
 
  private:
   struct Work {
@@ -62,6 +63,7 @@ class Driver {
   LateTicks late_;
   Order order_;
   Report report_;
+  Effort saved_effort_;  ///< Of the epochs up to the save from which this one began.
   const Need* need_ = nullptr;
 
   bool recording_ = false;

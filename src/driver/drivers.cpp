@@ -57,7 +57,7 @@ void Drivers::yield(JobId job, const std::string& cause) {
 std::vector<Drivers::Running> Drivers::running() const {
   std::vector<Running> running;
   for (const auto& [job, driver] : jobs_->drivers) {
-    running.push_back({job, driver->epoch(), driver->standing()});
+    running.push_back({job, driver->epoch(), driver->standing(), driver->job_seconds()});
   }
   return running;
 }

@@ -57,6 +57,7 @@ class Drivers {
     JobId job;
     Epoch epoch;
     Standing standing;
+    std::optional<double> seconds;  ///< Of the job, in all its epochs, once it has been loaded.
   };
   std::vector<Running> running() const;
 

@@ -49,7 +49,7 @@ class Program {
   double fraction_done(std::uint64_t cell_steps) const;
 
   /// As each beat last ran. Empty until all have in this epoch.
-  Awake awake() const;
+  const Awake& awake() const { return awake_; }
 
   /// Without its times and recoveries.
   Outcome& outcome() { return outcome_; }
@@ -134,6 +134,7 @@ class Program {
   Routine keep_dense_run(bool observed);
   /// Compares the last evaluation with that.
   Routine verify_band(bool observed);
+  Awake awake_in_bands() const;
   struct Compared {
     sweep::Names names;
     bool is_gradient = true;
@@ -153,6 +154,7 @@ class Program {
   std::optional<model::Problem> coarse_;  ///< While the blocks have twins.
   std::vector<BeatState> beats_;
   std::map<int, sweep::BandTotals> bands_;  ///< By beat.
+  Awake awake_;
   Position position_;
   int beats_at_once_ = 1;
   std::uint32_t stages_ = 0;

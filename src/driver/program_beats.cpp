@@ -62,6 +62,7 @@ Routine Program::run_batch(bool reverse) {
   }
   const std::vector<sweep::BandTotals> bands = measured.bands;
   for (int team = 0; team < now.beats; ++team) bands_[now.first + team] = bands[team];
+  awake_ = awake_in_bands();
   if (assignment_.pause == Pause::wanted) co_await pause(measured);
   std::vector<Screened> screened(now.beats);
   const bool is_fit = assignment_.job.kind == JobKind::fit;
@@ -101,7 +102,7 @@ bool Program::keeps_maps_early(const Batch& batch, int first_tick) const {
          first_tick <= problem_.rounds();
 }
 
-Awake Program::awake() const {
+Awake Program::awake_in_bands() const {
   if (phases_of(problem_) == 0 || bands_.size() < problem_.beats.size()) return {};
   Awake awake{phases_of(problem_)};
   for (const model::BlockInfo& block : problem_.blocks) {

@@ -161,6 +161,7 @@ void Epochs::receive(const NodeName& from, const Report& report) {
   }
   LiveJob& live = found->second;
   hear(live, report.standing);
+  if (report.seconds) live.run.seconds = report.seconds;
   job_table_.learn(live, report.awake);
   std::visit(
       Overloaded{

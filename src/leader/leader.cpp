@@ -65,7 +65,10 @@ class Leader::Parts {
     job_table_.upgrade_jobs();
     detector_.inherit(state_.silence());
     const std::optional<Duration> heard = host_.last_heard(previous);
-    detector_.suspect(previous, heard ? host_.now() - *heard : detector_.silence());
+    const Duration silent = heard ? host_.now() - *heard : detector_.silence();
+    detector_.suspect(previous, silent);
+    // Jobs' times went on while nobody led. Drivers that are left will give them exactly.
+    for (auto& [id, live] : job_table_.live()) live.aged -= std::min(silent, detector_.silence());
     lost_results_.look_at_all_soon();
     changed();
   }

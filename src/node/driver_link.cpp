@@ -122,8 +122,11 @@ void DriverLink::forget_jobs() {
 }
 
 void DriverLink::read_standings() {
-  for (auto& [job, epoch, standing] : services_.running()) {
-    if (Driven* driven = find(job, epoch)) driven->report.standing = std::move(standing);
+  for (auto& [job, epoch, standing, seconds] : services_.running()) {
+    Driven* driven = find(job, epoch);
+    if (driven == nullptr) continue;
+    driven->report.standing = std::move(standing);
+    driven->report.seconds = seconds;
   }
 }
 
@@ -142,7 +145,8 @@ void DriverLink::beat() {
   send_calls();
   for (const auto& [job, driven] : driven_) {
     const Report& report = driven.report;
-    send(host_, joiner_.leader().name, Report{job, report.epoch, report.standing});
+    send(host_, joiner_.leader().name,
+         Report{job, report.epoch, report.standing, {}, {}, report.seconds});
   }
 }
 

@@ -143,6 +143,23 @@ TEST(TwoLosses, TheSecondDuringTheRecoveryCostsNoMoreThanTheFirst) {
   EXPECT_LT(cost(true), 2 * cost(false));
 }
 
+TEST_F(RecoveryTime, TheResultsSecondsCountTheTimeOfLeadersThatDied) {
+  world.run_for(10s);
+  for (int death = 0; death < 5; ++death) {
+    SimNode& leader = *cluster.leader();
+    cluster.cut_power(leader);
+    world.run_for(4s);
+    cluster.start(leader);
+    world.run_for(4s);
+  }
+  ASSERT_TRUE(
+      world.run_until([&] { return audit.placements().empty() && errand.finished(); }, 9min));
+  const double with_deaths = seconds(world.now()) - errand.outcome().seconds;
+  Trial calm;
+  calm.extra_seconds();
+  EXPECT_NEAR(with_deaths, seconds(calm.world.now()) - calm.errand.outcome().seconds, 2);
+}
+
 TEST_F(RecoveryTime, NodesThatWereCutOffTogetherDoNotRaiseTheSilenceLimit) {
   world.run_for(30s);
   const NodeName leader = cluster.leader()->name();
