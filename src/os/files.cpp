@@ -75,7 +75,9 @@ void fail_with_errno(std::string_view action, std::string_view subject) {
 
 void write_file(const fs::path& file, std::span<const Bytes> parts) {
   const fs::path folder = fs::absolute(file).parent_path();
-  const fs::path unfinished = file.native() + std::string(unfinished_suffix);
+  // Hidden, so that whoever counts a folder's files by the start of their names does not count it.
+  const fs::path unfinished =
+      folder / fmt::format(".{}{}", file.filename().native(), unfinished_suffix);
   make_folders(folder);
   ::unlink(unfinished.c_str());
   try {
