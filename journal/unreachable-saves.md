@@ -13,4 +13,4 @@ Only the last was built.
 |---|---|
 | Wait until a holder returns or is forgotten. | Two dead machines would stop a job that could simply compute again, until an operator acts. |
 | Wait for a fixed time. | No one time suits both a job of seconds and one of hours. |
-| Wait as long as the evaluation has taken, and at least 30 s. | If the holders never return, a long job pays at most twice. The floor costs a short job up to 30 s, and keeps its saved step through a restart. |
+| Wait as long as the evaluation has computed, and at least 30 s. | If the holders never return, a long job pays at most twice. The floor costs a short job up to 30 s, and keeps its saved step through a restart. |

@@ -192,9 +192,17 @@ void Driver::watch() {
 }
 
 /// Machines that hold a saved step usually come back. Waiting for as long as it would take to do
-/// the evaluation's work again at most doubles the cost if they don't.
+/// the evaluation's work again at most doubles the cost if they don't. Time in a queue, or without
+/// nodes, is no work.
 double Driver::seconds_to_wait_for_holders() const {
-  const double evaluation = assignment_.seconds_so_far / (position().evaluation + 1);
+  Effort spent = earlier_effort();
+  spent.add(report_.effort);
+  const double work =
+      spent.computing + spent.recomputing + spent.packing + spent.saving + spent.other;
+  std::size_t threads = 0;
+  for (const Share& share : assignment_.shares) threads += share.threads;
+  threads = std::min(threads, assignment_.placement.node_of_block.size());
+  const double evaluation = work / static_cast<double>(threads) / (position().evaluation + 1);
   return std::max(evaluation, seconds(least_wait_for_holders));
 }
 
