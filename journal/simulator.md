@@ -95,10 +95,12 @@ On 1,000 healthy nodes with tasks of seconds, whose times vary by half, the lead
 times, mostly for a node that only seemed slow. The result was right.
 
 ## About 83,000 seeds after the band
-Seeds from 200,000 on, with the code of 08f4c3d. Four failed, and none is mended yet.
+Seeds from 200,000 on, with the code of 08f4c3d. Four failed. Three looked like stuck jobs, and I first took those for one bug in
+recovery. A trace of each file's writes, removals and damage showed two other causes.
 
-| seed | what happened |
-|---|---|
-| 211675 | An input ends on no machine. A node dropped its surplus copy while two others were sound, but its disk hung, so the file stayed a while. The simulator took that file for a sound copy, and damaged the other two. So the fault is the harness's |
-| 210185, 220027 | A job goes on from a save after damaged or emptied disks, and never steps again. Not traced |
-| 261852 | A job waits for an input that no answering node has. Not traced |
+| seeds | cause | fix |
+|---|---|---|
+| 210185 | The product's. Both copies of a checkpoint were damaged, and three machines were gone but not forgotten, so the job waited for them "as long as an evaluation has taken". That time included 608 s in which the job had no nodes | it counts only the threads' busy time |
+| 211675, 220027, 261852 | The simulator's. A node had asked its disk to remove a surplus copy, after three others were confirmed, and the disk hung. The faults took that file for a last copy, and destroyed the others. The jobs then rightly waited for their input | a file that is being removed is not counted on. No check has changed |
+
+Each has a scene in `timed_faults_test.cpp`. So has the planted `missing-epoch-check`, which one seed in 100 caught.

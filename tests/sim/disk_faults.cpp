@@ -10,9 +10,9 @@ bool DiskFaults::is_expendable(const SimNode& node, const std::string& file) {
   const store::FileName name = store::FileName::parse(file).value();
   return name.worth == store::Worth::recomputable ||
          std::ranges::any_of(cluster_.nodes(), [&](const SimNode& other) {
-           const SimDisk::Files& files = other.host.disk().files;
-           return other.machine != node.machine && !other.retiring && files.contains(file) &&
-                  store::from_file(name.id, files.at(file));
+           const SimDisk& disk = other.host.disk();
+           return other.machine != node.machine && !other.retiring && disk.keeps(file) &&
+                  store::from_file(name.id, disk.files.at(file));
          });
 }
 

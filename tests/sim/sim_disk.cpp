@@ -64,8 +64,14 @@ void SimDisk::read(const std::string& name, std::function<void(Contents)> done) 
   });
 }
 
+bool SimDisk::keeps(const std::string& name) const {
+  return files.contains(name) && !removing_.contains(name);
+}
+
 void SimDisk::remove(const std::string& name) {
+  if (process_.alive()) removing_.insert(name);
   enqueue(latency, [=, this] {
+    removing_.erase(removing_.find(name));
     std::erase_if(removed_, [&](const Removed& removed) {
       return removed.time + removal_synced_after < clock_.now();
     });
@@ -93,6 +99,7 @@ std::uint64_t SimDisk::free_bytes() const {
 void SimDisk::lose_process() {
   pending_.resize(random_.below(pending_.size() + 1));
   for (const Callback& operation : std::exchange(pending_, {})) operation();
+  removing_.clear();
   busy_until_ = {};
   due_ = 0;
   ++crashes_;

@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <deque>
 #include <map>
+#include <set>
 #include <string>
 
 #include "sim/sim_process.hpp"
@@ -29,6 +30,8 @@ class SimDisk final : public Disk {
   void lose_power();
   /// While it is hung, no operation ends.
   void set_hung(bool hung);
+  /// Whether the file is there, and no removal of it is under way.
+  bool keeps(const std::string& name) const;
   /// Flips a bit of the file, or cuts it short.
   void damage(const std::string& name);
 
@@ -57,6 +60,7 @@ class SimDisk final : public Disk {
   bool hung_ = false;
   std::size_t due_ = 0;  ///< Of the pending operations.
   std::deque<Callback> pending_;
+  std::multiset<std::string> removing_;
   std::deque<Removed> removed_;
   Duration busy_until_{};
   std::uint64_t crashes_ = 0;

@@ -49,12 +49,12 @@ struct Bug {
 const char* const too_few_copies = "was recorded with .* synced on [01] machines";
 const char* const other_bits = "differs from its undisturbed run";
 
+/// Few seeds catch "missing-epoch-check", so it has a scene in timed_faults_test.cpp.
 const std::array bugs{
     Bug{"ack-before-sync", too_few_copies},
     Bug{"one-copy-counts", "was recorded with .* synced on 1 machines"},
     Bug{"same-machine-counts-twice", "was recorded with .* synced on 1 machines"},
     Bug{"skip-checksum", "differs from its undisturbed run|is sound on only"},
-    Bug{"missing-epoch-check", "recorded a save of epoch .*, which had ended"},
     Bug{"release-out-of-order", "was released before job"},
     Bug{"submit-retry-duplicates", "one submission made jobs"},
     Bug{"save-reported-early", too_few_copies},

@@ -2,7 +2,10 @@
 #include <gmock/gmock.h>
 #include <spdlog/spdlog.h>
 
+#include "base/planted.hpp"
+#include "sim/disk_faults.hpp"
 #include "sim/sim_client.hpp"
+#include "store/copy.hpp"
 #include "worker/router.hpp"
 
 namespace adhex::sim {
@@ -145,6 +148,69 @@ TEST(TimedFaults, WhenBothHoldersStayAwayTheJobFallsBack) {
   for (const char* name : {"n3", "n4"}) scene.cluster.cut_power(scene.node(name));
   EXPECT_TRUE(scene.finish() == Scene(0).finish());
   EXPECT_GT(scene.audit.fallbacks(), 0U);
+}
+
+/// Three machines lack the memory for the job, so it is in no epoch until two more have come.
+TEST(TimedFaults, TimeWithoutWorkDoesNotLengthenTheWaitForHolders) {
+  Random random(1);
+  Scene scene(1, tight_memory(Scene::workload().job, machines, random));
+  scene.run_to(Pass::reverse, 8);
+  for (const char* name : {"n3", "n4"}) scene.cluster.cut_power(scene.node(name));
+  scene.world.run_for(20min);
+  ASSERT_EQ(scene.audit.fallbacks(), 0U);
+  for (int added = 0; added < 2; ++added) scene.cluster.start(scene.cluster.add_machine());
+  EXPECT_TRUE(scene.world.run_until([&] { return scene.audit.fallbacks() > 0; }, 2min));
+  EXPECT_TRUE(scene.finish() == Scene(0).finish());
+}
+
+/// Holds a driver's save back until the job has a new epoch. Returns the audit's violation.
+std::string after_a_save_of_an_ended_epoch() {
+  Scene scene(1);
+  scene.run_to(Pass::reverse, 8);
+  std::optional<Message> held;
+  bool has_new_epoch = false;
+  scene.world.network.tap = [&](const Message& message) {
+    if (message.channel != Channel::cluster) return true;
+    const control::Message decoded = control::decode_message(message.bytes);
+    const auto* report = std::get_if<control::Report>(&decoded);
+    if (report == nullptr) return true;
+    has_new_epoch = has_new_epoch || report->epoch > 1;
+    if (report->epoch > 1 || !std::holds_alternative<Progress>(report->call)) return true;
+    held = message;
+    return false;
+  };
+  EXPECT_TRUE(scene.world.run_until([&] { return held.has_value(); }, 1min));
+  scene.cluster.kill(scene.node(held.value().from == "n4" ? "n3" : "n4"));
+  EXPECT_TRUE(scene.world.run_until([&] { return has_new_epoch; }, 1min));
+  scene.world.network.tap = {};
+  scene.world.deliver(held.value());
+  scene.world.run_for(100ms);
+  if (scene.audit.violation().empty()) scene.expect_undisturbed_result();
+  return scene.audit.violation();
+}
+
+TEST(TimedFaults, ASaveThatArrivesAfterItsEpochIsNotRecorded) {
+  EXPECT_EQ(after_a_save_of_an_ended_epoch(), "");
+  const PlantBug bug("missing-epoch-check");
+  EXPECT_EQ(after_a_save_of_an_ended_epoch(), "job 1 recorded a save of epoch 1, which had ended");
+}
+
+TEST(DiskFaults, ACopyWhoseRemovalAHungDiskDelaysIsNotTakenForTheLastOne) {
+  Scene scene(1);
+  scene.finish();
+  scene.world.run_for(2min);
+  SimNode& hung = scene.node("n4");
+  const std::string file = hung.host.disk().files.begin()->first;
+  const PieceId id = store::FileName::parse(file).value().id;
+  hung.host.disk().set_hung(true);
+  hung.host.disk().remove(file);
+  DiskFaults faults(scene.cluster, scene.audit);
+  for (const char* name : {"n0", "n1", "n2", "n3"}) faults.damage(scene.node(name), 1);
+  const auto is_holder = [&](const SimNode& node) {
+    const SimDisk::Files& files = node.host.disk().files;
+    return &node != &hung && files.contains(file) && store::from_file(id, files.at(file));
+  };
+  EXPECT_EQ(std::ranges::count_if(scene.cluster.nodes(), is_holder), 1);
 }
 
 /// From the result's first file until its client has it, the same run is struck ever later.
