@@ -2,6 +2,7 @@
 
     python3 bench/faults.py machine NAME --pid CMD --start CMD --plan WORD...    on each machine
     python3 bench/faults.py client --machines 33 --plan WORD...                  on one more
+    python3 bench/faults.py here --machines 8 --threads 3 --job FILE --plan WORD...    or all here
 
 The client runs one job for each word of the plan. `machine` makes those of a job's faults that fall
 to the node NAME, which is already running. Give all the same plan, and start the machines first.
@@ -19,20 +20,24 @@ Set ADHEX_CLUSTER, and ADHEX if the program is not on PATH.
 import argparse
 import itertools
 import json
+import multiprocessing
 import os
 import re
+import shlex
 import signal
 import subprocess
 import sys
+import tempfile
 import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import AbstractContextManager, contextmanager, suppress
+from contextlib import AbstractContextManager, ExitStack, contextmanager, suppress
 from dataclasses import dataclass
 from functools import partial
+from pathlib import Path
 from typing import Any
 
-from scale import adhex
+from scale import ADHEX, adhex
 
 CALM = ("none", "unsaved")
 FAULT = re.compile(r"(\w+)(?::(leader|driver))?(?:@([fr])([\d.]+)|/([\d.]+))(?:=([\d.]+))?")
@@ -137,7 +142,7 @@ class Machine:
 
     def harm(self, fault: Fault, job: object) -> None:
         end = time.monotonic() + fault.lasts
-        print(json.dumps({"job": job, "time": time.time(), **vars(fault)}), flush=True)
+        print(json.dumps({"job": job, "time": time.time(), **vars(fault)}), file=sys.stderr)
         with self.harms[fault.kind]():
             while end - time.monotonic() > 15 and running(job):
                 time.sleep(3)
@@ -201,15 +206,21 @@ def standstills(job: int, is_over: Callable[[], bool]) -> list[dict[str, float]]
     return found
 
 
-def run_client(options: argparse.Namespace) -> None:
+def run_job(options: argparse.Namespace, word: str) -> Any:
+    if options.job:
+        with tempfile.TemporaryDirectory() as folder:
+            return adhex("result", adhex("submit", options.job)["id"], "--out", f"{folder}/result")
     job = ["--shape", *options.shape, "--blocks", *options.blocks, "--steps", options.steps]
+    return adhex("bench", "larchmont", *job, *["--save-every", 0] * (word == "unsaved"))
+
+
+def run_client(options: argparse.Namespace) -> None:
     answers = set()
     for number, word in enumerate(options.plan, options.first_job):
         wait_until_up(options.machines)
         start = time.time()
         with ThreadPoolExecutor() as pool:
-            unsaved = ["--save-every", 0] * (word == "unsaved")
-            run = pool.submit(adhex, "bench", "larchmont", *job, *unsaved)
+            run = pool.submit(run_job, options, word)
             seen = {"standstills": standstills(number, run.done), "wall": time.time() - start}
         result = run.result()
         print(json.dumps({"fault": word, "began": start, **seen, **result}), flush=True)
@@ -217,6 +228,29 @@ def run_client(options: argparse.Namespace) -> None:
         adhex("remove", result["id"])
     if len(answers) > 1:
         sys.exit(f"the digests or receipts differ: {answers}")
+
+
+def run_here(options: argparse.Namespace) -> None:
+    """Each node's process stands for a machine."""
+    ports = [options.port + 3 * number for number in range(options.machines)]
+    hosts = ",".join(f"localhost:{port}" for port in ports)
+    with tempfile.TemporaryDirectory(dir=".") as folder, ExitStack() as nodes:
+        adhex("cluster", "init", "--dir", folder, "--hosts", hosts)
+        cluster = Path(folder, "cluster.toml")
+        cluster.write_text(cluster.read_text().replace("rehearsal = false", "rehearsal = true"))
+        os.environ["ADHEX_CLUSTER"] = str(cluster)
+        for name in (f"localhost-{port}" for port in ports):
+            data = shlex.quote(f"{folder}/{name}")
+            node = f"{shlex.join(ADHEX)} node --name {name} --data {data} --memory {options.memory}"
+            start = f"{node} --threads {options.threads} >>{name}.log 2>&1 & echo $! >{data}.pid"
+            pid = f"cat {data}.pid /proc/$(cat {data}.pid)/task/*/children || true"
+            own = argparse.Namespace(**vars(options), name=name, pid=pid, start=start, harm=[])
+            shell(start)
+            nodes.callback(Machine(own).send, signal.SIGKILL)
+            harms = multiprocessing.Process(target=run_machine, args=[own])
+            harms.start()
+            nodes.callback(harms.kill)
+        run_client(options)
 
 
 def main() -> None:
@@ -233,12 +267,19 @@ def main() -> None:
     machine.add_argument("--harm", nargs=3, action="append", default=[])
     machine.set_defaults(run=run_machine)
     client = commands.add_parser("client")
-    client.add_argument("--machines", type=int, required=True)
-    client.add_argument("--shape", type=int, nargs=3, default=[1024, 512, 256])
-    client.add_argument("--blocks", type=int, nargs=3, default=[8, 4, 4])
-    client.add_argument("--steps", type=int, default=4000)
     client.set_defaults(run=run_client)
-    for command in (machine, client):
+    here = commands.add_parser("here")
+    here.add_argument("--threads", type=int, default=1)
+    here.add_argument("--memory", default="4GiB", help="for each node")
+    here.add_argument("--port", type=int, default=7500, help="the first of three for each node")
+    here.set_defaults(run=run_here)
+    for command in (client, here):
+        command.add_argument("--machines", type=int, required=True)
+        command.add_argument("--shape", type=int, nargs=3, default=[1024, 512, 256])
+        command.add_argument("--blocks", type=int, nargs=3, default=[8, 4, 4])
+        command.add_argument("--steps", type=int, default=4000)
+        command.add_argument("--job", help="a job file, in place of the Larchmont job")
+    for command in (machine, client, here):
         command.add_argument("--plan", nargs="+", required=True)
         command.add_argument("--first-job", type=int, default=1, help="the cluster's next id")
     options = parser.parse_args()
