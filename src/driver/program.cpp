@@ -62,6 +62,7 @@ Routine Program::stage(TeamOps ops, sweep::Totals& totals, int first_tick) {
   dispatch.stage = {++stages_, std::move(ops), first_tick};
   co_await port_.ask(&dispatch);
   totals = std::move(dispatch.totals);
+  totals.sums.insert(totals.sums.begin(), totals.coarse_sums.begin(), totals.coarse_sums.end());
   if (!totals.receipt.balanced()) {
     throw halo::Unsound(fmt::format("the ledgers disagree: {} expected, {} sent and {} applied",
                                     totals.receipt.expected, totals.receipt.sent,

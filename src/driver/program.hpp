@@ -5,6 +5,7 @@
 
 #include "base/routine.hpp"
 #include "driver/batch.hpp"
+#include "driver/coarse_plan.hpp"
 #include "driver/job_state.hpp"
 #include "driver/save_tracker.hpp"
 #include "protocol/awake.hpp"
@@ -59,6 +60,7 @@ class Program {
   using TeamOps = std::vector<Ops>;
 
   Routine run();
+  /// The sums of the coarse grid's ops come before the others.
   Routine stage(TeamOps ops, sweep::Totals& totals, int first_tick = 0);
   /// For the first team alone.
   Routine stage(Ops ops, sweep::Totals& totals, int first_tick = 0);
@@ -105,8 +107,8 @@ class Program {
   bool is_saved(const fit::Request& request) const;
 
   // In program_coarse.cpp.
-  /// Unless the blocks have their twins.
-  void add_coarsen(Ops& ops);
+  /// Unless the coarse blocks have been made.
+  Routine coarsen();
   void add_ops(const fit::Request& request, Ops& ops);
   void add_coarse_forward(const fit::Request& request, int beat, Ops& ops) const;
   Routine evaluate_coarse(const fit::Request& request, Ops& ops);
@@ -151,7 +153,7 @@ class Program {
   SaveTracker& saves_;
   JobState state_;
   std::unique_ptr<fit::Optimiser> optimiser_;
-  std::optional<model::Problem> coarse_;  ///< While the blocks have twins.
+  std::optional<CoarsePlan> coarse_;  ///< While there are coarse blocks.
   std::vector<BeatState> beats_;
   std::map<int, sweep::BandTotals> bands_;  ///< By beat.
   Awake awake_;

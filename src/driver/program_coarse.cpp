@@ -1,45 +1,27 @@
 // A fit's evaluations on its coarse grid. See fit/two_grids.hpp.
 //
-// They are too short to save within, and run on the first team alone. The twins' tapes take memory
+// They are too short to save within, and run on the first team alone. Their tapes take memory
 // that the job's own grid needs only for exact gradients.
-#include <algorithm>
-
 #include "driver/measures.hpp"
 #include "driver/program.hpp"
 #include "fit/coarse_grid.hpp"
 #include "fit/registers.hpp"
 
 namespace adhex::driver {
-namespace {
 
-/// Its tape takes no more than half the memory of the `fine` one.
-schedule::Shape coarse_shape(const model::Problem& problem, const model::Problem& coarse,
-                             const schedule::Shape& fine) {
-  const auto taped = [](const model::Problem& of, BlockId block) {
-    return of.round_steps * of.grid.pad(of.partition().box(block), of.round_steps + 1).size();
-  };
-  std::size_t times = coarse.rounds();
-  for (const model::BlockInfo& block : problem.blocks)
-    times = std::min(times, taped(problem, block.id) / taped(coarse, block.id) / 2);
-  const auto length = static_cast<int>(std::min<std::size_t>(
-      fine.segments.length * std::max<std::size_t>(times, 1), coarse.rounds()));
-  const auto segments = schedule::Segments::cut(coarse.rounds(), 0, length);
-  const int slots = std::min(fine.slots, segments.count(0, coarse.rounds()));
-  return {segments, slots, slots};
-}
-
-}  // namespace
-
-void Program::add_coarsen(Ops& ops) {
-  if (coarse_) return;
+Routine Program::coarsen() {
+  if (coarse_) co_return;
   const fit::Coarsening& coarsening = assignment_.job.fit.coarse.value();
-  coarse_ = fit::coarsened(problem_, coarsening);
-  ops.emplace_back(sweep::Coarsen{coarsening});
+  Ops ops{sweep::SurveyCoarse{coarsening}};
+  sweep::Totals totals;
+  co_await stage(std::move(ops), totals, saves_.first_tick());
+  const CoarsePlan& plan = coarse_.emplace(assignment_, totals.sums, plan_.shape(false));
+  ops = {sweep::Coarsen{coarsening, plan.problem.blocks, plan.hosts}};
+  co_await stage(std::move(ops), totals, saves_.first_tick());
 }
 
 void Program::add_ops(const fit::Request& request, Ops& ops) {
   if (!request.coarse_ops.empty()) {
-    add_coarsen(ops);
     ops.emplace_back(sweep::OnGrid{true});
     ops.insert(ops.end(), request.coarse_ops.begin(), request.coarse_ops.end());
     ops.emplace_back(sweep::OnGrid{false});
@@ -52,11 +34,8 @@ void Program::add_ops(const fit::Request& request, Ops& ops) {
 
 /// Ends on the coarse grid, with the beat's recording in place.
 void Program::add_coarse_forward(const fit::Request& request, int beat, Ops& ops) const {
-  const model::Problem& coarse = coarse_.value();
-  ops.emplace_back(sweep::Forward{.beat = beat,
-                                  .shape = coarse_shape(problem_, coarse, plan_.shape(false)),
-                                  .reversed = true,
-                                  .coarse = true});
+  ops.emplace_back(sweep::Forward{
+      .beat = beat, .shape = coarse_.value().shape, .reversed = true, .coarse = true});
   if (request.anchors) {
     const BeatState& exact = beats_[beat];
     ops.insert(ops.end(),
@@ -77,7 +56,7 @@ Routine Program::evaluate_coarse(const fit::Request& request, Ops& ops) {
   plan_ahead(false);
   fit::Evaluated found;
   ops.insert(ops.end(), {sweep::OnGrid{true}, sweep::Prepare{state_.evaluations}});
-  const std::vector<model::Beat>& beats = coarse_.value().beats;
+  const std::vector<model::Beat>& beats = coarse_.value().problem.beats;
   for (int beat = 0; beat < std::ssize(beats); ++beat) {
     add_coarse_forward(request, beat, ops);
     ops.insert(ops.end(), {sweep::Measure{}, sweep::OnGrid{false}});

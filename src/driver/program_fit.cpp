@@ -43,9 +43,8 @@ Routine Program::recall_kept() {
   const auto is_coarse = [](const std::string& name) {
     return name.starts_with(fit::coarse_prefix);
   };
-  Ops ops;
-  if (std::ranges::any_of(recall.registers, is_coarse)) add_coarsen(ops);
-  ops.emplace_back(std::move(recall));
+  if (std::ranges::any_of(recall.registers, is_coarse)) co_await coarsen();
+  Ops ops{std::move(recall)};
   if (assignment_.job.fit.planted)
     ops.emplace_back(sweep::Copy{sweep::Plant::recorded_name, model::observed_name(0)});
   sweep::Totals totals;
@@ -72,6 +71,7 @@ Routine Program::iterate(bool restored) {
     if (stopping_ && can_stop && optimiser_->ask().evaluates()) optimiser_->stop();
     const fit::Request request = optimiser_->ask();
     if (request.then == Then::done) co_return;
+    if (!request.coarse_ops.empty()) co_await coarsen();
     if (!restored && is_saved(request)) co_await commit(ops);
     add_ops(request, ops);
     if (request.then == Then::tell_sums) {

@@ -24,8 +24,10 @@ constexpr double most_cost = 0.16;
 /// Fronts are slower on the coarse grid, so it runs for longer.
 constexpr double longer = 1.2;
 constexpr double stable_share = 0.88;
-/// A block may be this much wider than the mean, for the sake of sleeping tiles.
-constexpr double most_uneven = 1.34;
+/// Narrower blocks would compute more ghosts than cells.
+constexpr int least_width = 24;
+/// So many blocks keep one machine's threads busy.
+constexpr double blocks_of_a_machine = 16;
 
 int parts(int cells, int stride) { return (cells + stride - 1) / stride; }
 
@@ -36,7 +38,7 @@ double reaction_rate(const model::Problem& problem) {
   return equation_of(problem).scalar_cell()->stiffness(values.data());
 }
 
-/// An axis that the blocks do not cut keeps some layers, and is no coarser than the finest.
+/// An axis keeps some layers, and is no coarser than the finest.
 Index strides_of(const model::Problem& problem, int stride) {
   const Grid& grid = problem.grid;
   double finest = INFINITY;
@@ -46,40 +48,64 @@ Index strides_of(const model::Problem& problem, int stride) {
   Index strides{stride, stride, stride};
   for (int axis = 0; axis < 3; ++axis) {
     int& along = strides[axis];
-    while (along > 1 && problem.block_counts[axis] == 1 &&
-           (parts(grid.shape[axis], along) < fewest_layers ||
-            along * grid.spacing[axis] > 1.5 * stride * finest)) {
+    while (along > 1 && (parts(grid.shape[axis], along) < fewest_layers ||
+                         along * grid.spacing[axis] > 1.5 * stride * finest)) {
       along /= 2;
     }
   }
   return strides;
 }
 
-struct Widths {
-  int least = std::numeric_limits<int>::max();  ///< In cells, along the axes that are cut.
-  double unevenness = 1;
-};
-
-Widths widths_of(const Partition& partition) {
-  Widths widths;
+/// Of the largest block's round, in cells. One that is cut along every axis has three times as many
+/// neighbours to send to.
+double cost_of(const Partition& partition) {
+  constexpr int depth = 4;
+  double cells = 1;
+  double padded = 1;
   for (int axis = 0; axis < 3; ++axis) {
     const int count = partition.counts[axis];
-    for (Index place{}; count > 1 && place[axis] < count; ++place[axis]) {
-      const int width = partition.box_at(place).extent(axis);
-      widths.least = std::min(widths.least, width);
-      widths.unevenness =
-          std::max(widths.unevenness, 1.0 * width * count / partition.grid.shape[axis]);
+    const int side = partition.grid.shape[axis];
+    const int width =
+        std::min(parts(parts(side, partition.granule), count) * partition.granule, side);
+    cells *= width;
+    padded *= width + std::min(count - 1, 2) * depth;
+  }
+  return (cells + 2 * (padded - cells)) * (std::ranges::min(partition.counts) > 1 ? 1.25 : 1);
+}
+
+/// The cheapest of at most `most` blocks. Lines lie along z, so of equals it cuts z least.
+Index cheapest_counts(Partition partition, int most) {
+  const Index shape = partition.grid.shape;
+  const auto fits = [&](int axis, int count, int others) {
+    return count == 1 || (count * others <= most && shape[axis] >= count * least_width);
+  };
+  Partition best = partition;
+  auto& [x, y, z] = partition.counts;
+  for (z = 1; fits(2, z, 1); ++z) {
+    for (y = 1; fits(1, y, z); ++y) {
+      for (x = 1; fits(0, x, y * z); ++x) {
+        if (cost_of(partition) < cost_of(best)) best = partition;
+      }
     }
   }
-  return widths;
+  return best.counts;
 }
 
-bool is_cut_on(const model::Problem& problem, int granule) {
-  return problem.block_counts == Index{1, 1, 1} || problem.partition().granule % granule == 0;
+/// Each needs a block of the job's as its host.
+int most_blocks(const model::Problem& problem, const Index& stride) {
+  const auto blocks = static_cast<double>(problem.blocks.size());
+  const double few = blocks / std::sqrt(static_cast<double>(Box{{}, stride}.size()));
+  return static_cast<int>(std::min(std::max(few, blocks_of_a_machine), blocks));
 }
 
-bool coarse_tiles_sleep(const model::Problem& problem, const Index& stride) {
-  return problem.sleeps && is_cut_on(problem, band::tile_side * std::ranges::max(stride));
+/// In cells, along the axes that are cut.
+int least_width_of(const Partition& partition) {
+  int least = std::numeric_limits<int>::max();
+  for (int axis = 0; axis < 3; ++axis) {
+    const int count = partition.counts[axis];
+    if (count > 1) least = std::min(least, partition.grid.shape[axis] / count);
+  }
+  return least;
 }
 
 /// It keeps its charge, and covers a cell at least.
@@ -115,15 +141,6 @@ Grid coarsened(Grid grid, const Index& stride) {
     grid.spacing[axis] *= stride[axis];
   }
   return grid;
-}
-
-std::vector<model::BlockInfo> coarse_blocks(const model::Problem& fine, const Partition& coarse) {
-  std::uint64_t cells = 0;
-  for (const model::BlockInfo& block : fine.blocks) cells += block.cells;
-  std::vector<model::BlockInfo> blocks;
-  for (const model::BlockInfo& block : fine.blocks)
-    blocks.push_back({block.id, cells == fine.grid.box().size() ? coarse.box(block.id).size() : 0});
-  return blocks;
 }
 
 }  // namespace
@@ -165,22 +182,6 @@ int resolving_stride(const model::Problem& problem, double diffusivity, double c
   return 1;
 }
 
-bool cut_for_stride(model::Problem& problem, int stride) {
-  const auto widths = [&](int granule) {
-    return widths_of({problem.grid, problem.block_counts, granule});
-  };
-  const int on_tiles = stride * band::tile_side;
-  if (problem.sleeps && widths(on_tiles).least >= on_tiles &&
-      widths(on_tiles).unevenness <= most_uneven) {
-    problem.granule = on_tiles;
-    return true;
-  }
-  const int granule = problem.sleeps ? band::tile_side : stride;
-  if (widths(granule).least < 2 * stride) return false;
-  problem.granule = granule;
-  return true;
-}
-
 // The job's own step is stable at the fit's bounds, which limits the rate of diffusion there.
 Coarsening coarsening_of(const model::Problem& problem, int stride) {
   const Index strides = strides_of(problem, stride);
@@ -195,46 +196,50 @@ Coarsening coarsening_of(const model::Problem& problem, int stride) {
   const double diffusion = (2 / problem.dt - reaction) / (least * least);
   const double dt = std::min(stable_share * 2 / (diffusion + reaction),
                              2 * equation_of(problem).info().longest_step);
-  const unsigned thickness = widths_of(problem.partition()).least / stride;
-  const int round_steps = static_cast<int>(std::bit_floor(std::max(thickness / 4, 1U)));
-  return {strides, std::max(dt, problem.dt), std::min(round_steps, problem.round_steps), spacing};
+  Partition partition{coarsened(problem.grid, strides), {1, 1, 1}, problem.partition().granule};
+  partition.counts = cheapest_counts(partition, most_blocks(problem, strides));
+  const unsigned round_steps = std::min(least_width_of(partition) / 6, problem.round_steps);
+  return {strides, std::max(dt, problem.dt), static_cast<int>(std::bit_floor(round_steps)), spacing,
+          partition.counts};
 }
 
 bool pays(const model::Problem& problem, const Coarsening& coarsening) {
-  constexpr double for_sleepers = 3;
-  const bool more_awake = problem.sleeps && !coarse_tiles_sleep(problem, coarsening.stride);
   const auto cells = static_cast<double>(Box{{}, coarsening.stride}.size());
-  return (more_awake ? for_sleepers : 1) * longer * problem.dt / coarsening.dt / cells <= most_cost;
+  return longer * problem.dt / coarsening.dt / cells <= most_cost;
 }
 
 void validate(const model::Problem& problem, const Coarsening& coarsening) {
   const int stride = std::ranges::max(coarsening.stride);
   const int steps = coarsening.round_steps;
-  const bool sound =
-      stride > 0 && stride <= widest_stride && std::has_single_bit(0U + stride) &&
-      coarsening.stride == strides_of(problem, stride) && is_cut_on(problem, stride) &&
-      widths_of(problem.partition()).least >= 2 * stride && coarsening.dt >= problem.dt &&
-      std::isfinite(coarsening.dt) && steps >= 1 && steps <= problem.round_steps &&
-      (!problem.sleeps || band::period_steps % steps == 0);
+  const Index& counts = coarsening.block_counts;
+  const auto has_sound_blocks = [&] {
+    return std::ranges::min(counts) >= 1 &&
+           std::cmp_less_equal(std::ranges::max(counts), problem.blocks.size()) &&
+           Box{{}, counts}.size() <= problem.blocks.size() &&
+           least_width_of({coarsened(problem.grid, coarsening.stride), counts}) >=
+               (problem.sleeps ? 2 * band::tile_side : 1);
+  };
+  const bool sound = stride > 0 && stride <= widest_stride && std::has_single_bit(0U + stride) &&
+                     coarsening.stride == strides_of(problem, stride) && has_sound_blocks() &&
+                     coarsening.dt >= problem.dt && std::isfinite(coarsening.dt) && steps >= 1 &&
+                     steps <= problem.round_steps &&
+                     (!problem.sleeps || band::period_steps % steps == 0);
   if (!sound) bad_input("the fit's coarse grid does not suit the job's blocks and steps");
 }
 
 model::Problem coarsened(const model::Problem& problem, const Coarsening& coarsening) {
   const double step_ratio = problem.dt / coarsening.dt;
-  model::Problem coarse{
-      .grid = coarsened(problem.grid, coarsening.stride),
-      .block_counts = problem.block_counts,
-      .round_steps = coarsening.round_steps,
-      .dt = coarsening.dt,
-      .steps = static_cast<int>(std::ceil(longer * problem.steps * step_ratio)),
-      .model = problem.model,
-      .model_version = problem.model_version,
-      .parameters = problem.parameters,
-      .sleeps = coarse_tiles_sleep(problem, coarsening.stride),
-      .granule = std::max(problem.partition().granule / std::ranges::max(coarsening.stride), 1)};
+  model::Problem coarse{.grid = coarsened(problem.grid, coarsening.stride),
+                        .block_counts = coarsening.block_counts,
+                        .round_steps = coarsening.round_steps,
+                        .dt = coarsening.dt,
+                        .steps = static_cast<int>(std::ceil(longer * problem.steps * step_ratio)),
+                        .model = problem.model,
+                        .model_version = problem.model_version,
+                        .parameters = problem.parameters,
+                        .sleeps = problem.sleeps};
   for (const model::Beat& beat : problem.beats)
     coarse.beats.push_back(coarsened(beat, coarse.grid, step_ratio));
-  coarse.blocks = coarse_blocks(problem, coarse.partition());
   return coarse;
 }
 

@@ -1,7 +1,8 @@
 // The coarser grid on which a fit takes most of its steps.
 //
-// A coarse cell lies at the centre of `stride` fine cells along each axis. The job's blocks are cut
-// between coarse cells, so each has a coarse twin with the same id and the same neighbours.
+// A coarse cell lies at the centre of `stride` fine cells along each axis. It has blocks of
+// its own, which follow from the job alone. A large job has far fewer of them, since a coarse round
+// is so short that the messages between machines set its pace.
 #pragma once
 
 #include <optional>
@@ -25,11 +26,7 @@ bool suits_coarse_grid(const model::Problem& problem, const Settings& settings);
 /// least, in mm^2/ms, and `cells` the number that are simulated.
 int resolving_stride(const model::Problem& problem, double diffusivity, double cells);
 
-/// Has the blocks cut between the cells of a coarse grid, and between its tiles if that leaves them
-/// about even. Returns false, and changes nothing, if they are too thin.
-bool cut_for_stride(model::Problem& problem, int stride);
-
-/// For a problem that has been cut for `stride`, and has its time step.
+/// For a problem that has its blocks and its time step.
 Coarsening coarsening_of(const model::Problem& problem, int stride);
 /// Whether a gradient on that grid costs little enough beside one of `problem`.
 bool pays(const model::Problem& problem, const Coarsening& coarsening);
@@ -37,8 +34,7 @@ bool pays(const model::Problem& problem, const Coarsening& coarsening);
 /// Throws a bad-input Failure unless coarsened() can follow it.
 void validate(const model::Problem& problem, const Coarsening& coarsening);
 
-/// Each beat's recording is a weighted map there. Of its blocks only the ids count, and whether all
-/// their cells are tissue.
+/// Each beat's recording is a weighted map there. Its `blocks` are left empty.
 model::Problem coarsened(const model::Problem& problem, const Coarsening& coarsening);
 
 }  // namespace adhex::fit

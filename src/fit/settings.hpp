@@ -46,7 +46,8 @@ struct Coarsening {
   double dt = 0;
   int round_steps = 1;
   double spacing = 0;  ///< Its widest, in mm.
-  ADHEX_FIELDS(stride, dt, round_steps, spacing)
+  Index block_counts{1, 1, 1};
+  ADHEX_FIELDS(stride, dt, round_steps, spacing, block_counts)
 };
 
 struct Settings {

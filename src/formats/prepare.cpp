@@ -93,7 +93,6 @@ class Preparation {
     if (file_.grid.mask) mask_.emplace(*file_.grid.mask, shelf_, job_.problem.grid);
     parameters_.emplace(file_, shelf_, job_);
     if (!file_.time.dense && !has_receivers()) sleep_if_sound(job_.problem, own_blocks());
-    if (job_.kind == JobKind::fit) stride_ = cut_for_coarse_grid(file_, shelf_, mask_, job_);
     for (int beat = 0; beat < std::ssize(file_.beats); ++beat) {
       beats_.emplace_back(file_, beat, shelf_, job_.problem, mask_, threads_);
     }
@@ -193,7 +192,7 @@ class Preparation {
       problem.beats.push_back(beat.finish(problem, notes));
     }
     if (file_.kind == JobKind::fit) settle_fit(file_, beats_, job_, notes);
-    if (stride_ > 1) settle_coarse_grid(file_, stride_, job_, notes);
+    if (file_.kind == JobKind::fit) settle_coarse_grid(file_, shelf_, mask_, job_, notes);
     hints_.clear();
     if (heart_) job_.provenance.appraisal = appraise_heart(file_, job_, beats_, *heart_, notes);
     if (stencil_) stencil_->doubt(notes);
@@ -213,8 +212,7 @@ class Preparation {
   std::list<BeatCutter> beats_;
   std::optional<StencilSurvey> stencil_;
   std::optional<Survey> heart_;
-  int stride_ = 1;  ///< Of the coarse grid that a fit's blocks are cut for.
-  Notes hints_;     ///< On units, for a job that is refused for another cause.
+  Notes hints_;  ///< On units, for a job that is refused for another cause.
 };
 
 }  // namespace

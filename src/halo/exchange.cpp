@@ -55,13 +55,13 @@ std::uint64_t Exchange::Side::mask_hash(const Name& name, const Payload& payload
 }
 
 Exchange::Exchange(const Partition& partition, BlockId block, const Cells& cells, int shallow_depth,
-                   const Layout& layout, const std::function<bool(BlockId)>& has_cells,
-                   BlockId first_id, bool tiled)
-    : block_(first_id + block) {
+                   const Layout& layout, const Address& address, bool tiled)
+    : block_(address(block).value()) {
   const std::vector<Link> shallow = plan(partition, block, shallow_depth);
   for (const Link& link : plan(partition, block, cells.depth())) {
-    if (!has_cells(link.neighbour)) continue;
-    Routes routes{first_id + link.neighbour, link.direction};
+    const std::optional<BlockId> neighbour = address(link.neighbour);
+    if (!neighbour) continue;
+    Routes routes{*neighbour, link.direction};
     routes.ghost = {Route(cells, link.ghost, layout, tiled), {}, band::tiles_of(link.ghost)};
     routes.edge = {Route(cells, link.edge, layout, tiled), {}, band::tiles_of(link.edge)};
     const auto inner = std::ranges::find(shallow, link.direction, &Link::direction);

@@ -6,6 +6,7 @@
 // With a mask both walk only a link's awake tiles.
 #pragma once
 
+#include <optional>
 #include <span>
 #include <stdexcept>
 #include <vector>
@@ -52,11 +53,13 @@ struct Payload {
 
 class Exchange {
  public:
+  /// The id by which messages name a block of the partition. An empty block has none.
+  using Address = std::function<std::optional<BlockId>(BlockId)>;
+
   /// Links to empty blocks are left out. So are links with no simulated cell on either side, unless
-  /// it is `tiled`: see Route. Messages add `first_id` to the ids of the blocks that they name.
+  /// it is `tiled`: see Route.
   Exchange(const Partition& partition, BlockId block, const Cells& cells, int shallow_depth,
-           const Layout& layout, const std::function<bool(BlockId)>& has_cells,
-           BlockId first_id = 0, bool tiled = false);
+           const Layout& layout, const Address& address, bool tiled = false);
 
   /// Links are numbered in plan order.
   std::size_t links() const { return links_.size(); }

@@ -17,7 +17,8 @@ enum class Pass : std::uint8_t {
   field,
   field_gradient,
   between_teams,
-  cached_rounds
+  cached_rounds,
+  between_grids
 };
 
 /// Whether a pass runs the plan backwards, as a scatter-add.
@@ -33,16 +34,18 @@ struct Occasion {
   Pass pass = Pass::forward;
   int step = 0;
   std::uint32_t field = 0;  ///< A hash of the field's name; 0 for the equation's own.
-  ADHEX_FIELDS(place, evaluation, beat, pass, step, field)
+  bool coarse = false;      ///< Whether it is among the blocks of a fit's coarse grid.
+  ADHEX_FIELDS(place, evaluation, beat, pass, step, field, coarse)
   bool operator==(const Occasion&) const = default;
-};
 
-/// A block has at most one exchange under way in each lane.
-inline constexpr std::size_t lanes = 3;
-constexpr std::size_t lane_of(Pass pass) {
-  if (pass == Pass::between_teams) return 2;
-  return pass == Pass::reverse ? 1 : 0;
-}
+  /// A block has at most one exchange under way in each lane.
+  constexpr std::size_t lane() const {
+    if (pass == Pass::between_teams) return 2;
+    if (pass == Pass::between_grids) return 3;
+    return (coarse ? 4 : 0) + (pass == Pass::reverse ? 1 : 0);
+  }
+};
+inline constexpr std::size_t lanes = 6;
 
 /// The job and the epoch are on the packet that carries the message.
 struct Name {

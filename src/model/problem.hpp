@@ -179,16 +179,13 @@ struct Problem {
   /// Whether an earlier release settled it. BlockInfo::stored is then by that release's layout, and
   /// serves only to plan memory.
   bool upgraded = false;
-  /// If not 0, blocks are cut at multiples of it: see fit/coarse_grid.hpp.
-  int granule = 0;
   /// Whether a stencil model computes even the cells outside its cones: see stencil/cones.hpp.
   bool dense = false;
   ADHEX_FIELDS(grid, block_counts, round_steps, dt, steps, model, model_version, parameters, beats,
-               blocks, repeats, sleeps, upgraded, granule, dense)
+               blocks, repeats, sleeps, upgraded, dense)
   std::uint32_t unwritten_fields() const {
     if (dense) return 0;
-    if (granule != 0) return 1;
-    return upgraded ? 2 : sleeps ? 3 : repeats ? 4 : 5;
+    return upgraded ? 1 : sleeps ? 2 : repeats ? 3 : 4;
   }
 
   /// For the codec. A problem with many receivers or long wavelets is written with each distinct
@@ -196,9 +193,7 @@ struct Problem {
   std::optional<Problem> folded() const;
   void unfold();
 
-  Partition partition() const {
-    return {grid, block_counts, granule != 0 ? granule : sleeps ? band::tile_side : 1};
-  }
+  Partition partition() const { return {grid, block_counts, sleeps ? band::tile_side : 1}; }
   int rounds() const { return (steps + round_steps - 1) / round_steps; }
 };
 

@@ -42,13 +42,6 @@ void validate_grid(const model::Problem& problem) {
   within("the number of steps", problem.steps, 1, limits::steps);
   within("the number of steps in a round", problem.round_steps, 1, limits::round_steps);
   positive("dt", problem.dt);
-  within("the blocks' granule", problem.granule, 0, fit::widest_stride * band::tile_side);
-  if (problem.sleeps && problem.granule % band::tile_side != 0)
-    bad_input("the blocks are not cut between tiles");
-  for (int axis = 0; axis < 3; ++axis) {
-    if (problem.granule > 1 && problem.grid.periodic[axis] && !problem.grid.thin(axis))
-      bad_input("the blocks of a periodic grid have no granule");
-  }
 }
 
 void validate_blocks(const model::Problem& problem, const model::EquationInfo& equation) {

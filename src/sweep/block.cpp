@@ -40,7 +40,7 @@ void Block::reset() {
   context_.port.start({});
   context_.spent = {};
   team_chain_.reset();
-  twin_.reset();
+  guest_.reset();
   time_loss_.reset();
   trace_loss_.reset();
   std::erase_if(registers_, [&](const auto& entry) { return !inputs_.contains(entry.first); });
@@ -48,19 +48,16 @@ void Block::reset() {
 }
 
 Routine Block::run_all(std::shared_ptr<const std::vector<Op>> ops) {
-  on_twin_ = false;
+  on_coarse_grid_ = false;
   for (const Op& op : *ops) {
-    Block& block = on_twin_ && !std::holds_alternative<OnGrid>(op) ? *twin_ : *this;
-    Routine routine = std::visit([&block](const auto& known) { return block.run(known); }, op);
+    Block* block = on_coarse_grid_ && !std::holds_alternative<OnGrid>(op) ? guest_.get() : this;
+    if (block == nullptr) continue;
+    Routine routine = std::visit([block](const auto& known) { return block->run(known); }, op);
     co_await routine;
-    if (&block != this) add_sums(std::exchange(block.totals_, {}).sums);
+    if (block == this) continue;
+    const Totals coarse = std::exchange(block->totals_, {});
+    totals_.coarse_sums.insert(totals_.coarse_sums.end(), coarse.sums.begin(), coarse.sums.end());
   }
-}
-
-std::pair<Block&, std::string> Block::holder_of(const std::string& kept) {
-  if (!kept.starts_with(fit::coarse_prefix)) return {*this, kept};
-  ADHEX_CHECK(twin_ != nullptr);
-  return {*twin_, kept.substr(fit::coarse_prefix.size())};
 }
 
 const Values& Block::get(const std::string& name) const {
@@ -90,14 +87,14 @@ void Block::check_cells() const {
   }
 }
 
-void Block::build(const Bytes& mask) {
+void Block::build(const Bytes& mask, const Hosts& hosts) {
   const model::EquationInfo& equation = equation_.info();
   cells_.emplace(problem_->grid, problem_->partition().box(info_.id),
                  equation.radius * problem_->round_steps, mask);
   if (own_context_) check_cells();
   stepper_ = equation_.stepper(*problem_, *cells_);
   band_.emplace(*problem_, *cells_, *stepper_);
-  ghosts_.emplace(*problem_, info_.id, *cells_, equation, *stepper_, *band_, context_);
+  ghosts_.emplace(*problem_, info_.id, *cells_, equation, *stepper_, *band_, context_, hosts);
   passes_.emplace(*problem_, *cells_, static_cast<int>(equation.states.size()), *stepper_, *band_,
                   *ghosts_, context_, registers_);
 }
@@ -163,19 +160,18 @@ Routine Block::run(const Recall& op) {
   Fetch fetch{.names = op.registers};
   co_await context_.port.ask(&fetch);
   for (std::size_t i = 0; i < op.registers.size(); ++i) {
-    const auto [holder, name] = holder_of(op.registers[i]);
-    holder.registers_[name] = fetch.pieces[i].to_vector<double>();
+    Values piece = fetch.pieces[i].to_vector<double>();
+    co_await restore(op.registers[i], std::move(piece));
   }
 }
 
 Routine Block::run(const Keep& op) {
   Save save{op.save, true};
-  context_.timed(&Spent::saving, [&] {
-    for (const auto& kept : op.registers) {
-      const auto [holder, name] = holder_of(kept);
-      save.pieces.push_back({op.save, kept, Bytes::adopt(holder.get(name))});
-    }
-  });
+  for (const std::string& kept : op.registers) {
+    Values piece;
+    co_await piece_of(kept, piece);
+    save.pieces.push_back({op.save, kept, Bytes::adopt(std::move(piece))});
+  }
   co_await context_.port.ask(&save);
 }
 
@@ -263,10 +259,10 @@ Routine Block::run(const Reverse& op) {
   }
 }
 
-// A twin is made anew in each epoch, so its exchanges are checked but not counted.
+// A coarse block is made anew in each epoch, so its exchanges are checked but not counted.
 Routine Block::run(const Settle& op) {
   const Settle uncounted{false};
-  if (twin_) co_await twin_->run(uncounted);
+  if (guest_) co_await guest_->run(uncounted);
   const halo::Ledger ledger = std::exchange(ghosts_->ledger(), {});
   if (!ledger.balanced()) {
     throw halo::Unsound(fmt::format("the ledger of block {} does not balance", info_.id));

@@ -9,6 +9,7 @@
 #include "fit/transfer.hpp"
 #include "model/loss.hpp"
 #include "model/readout.hpp"
+#include "sweep/frames.hpp"
 #include "sweep/passes.hpp"
 #include "sweep/team_chain.hpp"
 
@@ -66,22 +67,27 @@ class Block {
   // In block_planted.cpp.
   Routine run(const Plant& op);
   // In block_coarse.cpp.
-  /// The coarse twin of `fine`.
-  Block(model::Problem coarse, Block& fine, const Bytes& mask);
+  /// A block of the coarse grid.
+  Block(model::Problem coarse, BlockId id, const Hosts& hosts, Block& host, const Bytes& mask);
+  Routine run(const SurveyCoarse& op);
   Routine run(const Coarsen& op);
   Routine run(const OnGrid& op);
   Routine run(const Prolong& op);
   Routine run(const Anchor& op);
-  Routine restrict(std::string name, const Values& owned, Values& coarse);
-  Routine find_coarse_mask(model::Problem coarse, Bytes& mask);
+  /// Each writes or reads an owned vector of the guest's. A block that has none has an empty one.
+  Routine gather(const Values& framed, Frames::Merge merge, Values& coarse);
+  Routine restrict(const Values& owned, Values& coarse);
+  Routine scatter(std::string name, Values& framed);
+  void give_guest(const std::string& name, Values values);
+  /// The piece that is saved for a kept register of either grid.
+  Routine piece_of(std::string kept, Values& piece);
+  Routine restore(std::string kept, Values piece);
   Routine coarsen_inputs();
   Routine coarsen_fibres();
   Routine pull_on_cells(const Anchor& op, double offset, Values& pull);
 
-  void build(const Bytes& mask);
+  void build(const Bytes& mask, const Hosts& hosts = {});
   void check_cells() const;
-  /// The block or its twin, and its own name for a kept register.
-  std::pair<Block&, std::string> holder_of(const std::string& kept);
   void make_losses(int beat);
   void check_size(const std::string& input, const Values& values) const;
   const Values& get(const std::string& name) const;
@@ -96,7 +102,7 @@ class Block {
   std::shared_ptr<const model::Problem> problem_;
   model::BlockInfo info_;
   const model::Equation& equation_;
-  std::unique_ptr<Context> own_context_;  ///< A twin has none.
+  std::unique_ptr<Context> own_context_;  ///< A coarse block has none.
   Context& context_;
   TeamChain team_chain_;
   Totals totals_;
@@ -114,9 +120,10 @@ class Block {
   std::optional<model::TraceLoss> trace_loss_;
   Fields padded_times_;
 
-  std::unique_ptr<Block> twin_;
   std::optional<fit::Transfer> transfer_;
-  bool on_twin_ = false;
+  std::optional<Frames> frames_;
+  std::unique_ptr<Block> guest_;  ///< The coarse block that it hosts, if any.
+  bool on_coarse_grid_ = false;
 };
 
 }  // namespace adhex::sweep

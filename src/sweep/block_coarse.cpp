@@ -1,4 +1,4 @@
-// A block's coarse twin, and what passes between the two. See fit/two_grids.hpp.
+// The blocks of a fit's coarse grid, and what passes between the two grids. See fit/two_grids.hpp.
 #include <algorithm>
 #include <cmath>
 
@@ -23,61 +23,89 @@ Values zipped(Values left, const Values& right, const auto& combine) {
 
 }  // namespace
 
-Block::Block(model::Problem coarse, Block& fine, const Bytes& mask)
+Block::Block(model::Problem coarse, BlockId id, const Hosts& hosts, Block& host, const Bytes& mask)
     : problem_(std::make_shared<const model::Problem>(std::move(coarse))),
-      info_{fine.info_.id},
-      equation_(fine.equation_),
-      context_(fine.context_),
+      info_{id},
+      equation_(host.equation_),
+      context_(host.context_),
       team_chain_(*problem_, info_.id, context_) {
-  build(mask);
+  build(mask, hosts);
   info_.cells = cells_->owned_count();
   info_.padded = cells_->padded_count();
 }
 
-/// Writes an owned vector of the twin's.
-Routine Block::restrict(std::string name, const Values& owned, Values& coarse) {
-  Values padded = transfer_->restrict(*twin_->cells_, owned);
-  co_await twin_->ghosts_->scatter_add(name, padded);
-  coarse = twin_->cells_->unpad(padded);
+Routine Block::gather(const Values& framed, Frames::Merge merge, Values& coarse) {
+  Values boxed;
+  co_await frames_->gather(framed, 0, merge, boxed);
+  coarse.clear();
+  if (!guest_) co_return;
+  const Cells& cells = *guest_->cells_;
+  cells.for_each(cells.owned(), [&](Index cell, std::size_t /*i*/) {
+    coarse.push_back(boxed[cells.owned().index(cell)]);
+  });
 }
 
-/// A twin that is all tissue, and whose ghosts reach as far as a mask, finds the real one's.
-Routine Block::find_coarse_mask(model::Problem coarse, Bytes& mask) {
-  coarse.sleeps = false;
-  const int depth = coarse.round_steps++;
-  twin_.reset(new Block(std::move(coarse), *this, {}));
-  const Values ones(info_.cells, 1);
-  Values volumes;
-  co_await restrict(model::mask_name, ones, volumes);
-  Fields padded;
-  co_await twin_->pad(model::mask_name, volumes, padded);
-  const Cells& all = *twin_->cells_;
-  const Values& around = padded.at(model::mask_name);
-  mask = Cells::pack_mask(all.grid(), all.owned(), depth,
-                          [&](Index cell) { return around[all.padded_index(cell)] > 0; });
+Routine Block::restrict(const Values& owned, Values& coarse) {
+  const Values framed = transfer_->restrict(owned);
+  co_await gather(framed, Frames::Merge::add, coarse);
+}
+
+Routine Block::scatter(std::string name, Values& framed) {
+  Values boxed;
+  if (guest_) {
+    const Cells& cells = *guest_->cells_;
+    const Values& owned = guest_->get(name);
+    ADHEX_CHECK(owned.size() == cells.owned_count());
+    boxed.resize(cells.owned().size());
+    cells.for_each(cells.owned(),
+                   [&](Index cell, std::size_t i) { boxed[cells.owned().index(cell)] = owned[i]; });
+  }
+  co_await frames_->scatter(boxed, framed);
+}
+
+void Block::give_guest(const std::string& name, Values values) {
+  if (guest_) guest_->registers_[name] = std::move(values);
+}
+
+Routine Block::piece_of(std::string kept, Values& piece) {
+  if (kept.starts_with(fit::coarse_prefix)) {
+    co_await scatter(kept.substr(fit::coarse_prefix.size()), piece);
+  } else {
+    context_.timed(&Spent::saving, [&] { piece = get(kept); });
+  }
+}
+
+Routine Block::restore(std::string kept, Values piece) {
+  if (!kept.starts_with(fit::coarse_prefix)) {
+    registers_[kept] = std::move(piece);
+    co_return;
+  }
+  Values coarse;
+  co_await gather(piece, Frames::Merge::copy, coarse);
+  give_guest(kept.substr(fit::coarse_prefix.size()), std::move(coarse));
 }
 
 // Fibres of opposite signs would cancel in a plain mean, so theirs comes from that of f f'.
 Routine Block::coarsen_fibres() {
-  std::vector<fit::Tensor> tensors(twin_->info_.cells);
+  std::vector<fit::Tensor> tensors(guest_ ? guest_->info_.cells : 0);
   for (const auto& axes : model::tensor_axes) {
     const Values products =
         zipped(get(fibre_parts[axes[0]]), get(fibre_parts[axes[1]]), std::multiplies());
     Values sums;
-    co_await restrict(fibre_parts[axes[0]], products, sums);
+    co_await restrict(products, sums);
     for (std::size_t i = 0; i < sums.size(); ++i)
       tensors[i][axes[0]][axes[1]] = tensors[i][axes[1]][axes[0]] = sums[i];
   }
   for (const fit::Tensor& tensor : tensors) {
     const Point fibre = fit::mean_fibre(tensor);
-    for (int c = 0; c < 3; ++c) twin_->registers_[fibre_parts[c]].push_back(fibre[c]);
+    for (int c = 0; c < 3; ++c) guest_->registers_[fibre_parts[c]].push_back(fibre[c]);
   }
 }
 
 Routine Block::coarsen_inputs() {
   const Values ones(info_.cells, 1);
   Values volumes;
-  co_await restrict(model::mask_name, ones, volumes);
+  co_await restrict(ones, volumes);
   Names fields;
   if (registers_.contains(fit::continued_name)) fields.emplace_back(fit::continued_name);
   for (const model::Parameter& parameter : problem_->parameters) {
@@ -86,8 +114,8 @@ Routine Block::coarsen_inputs() {
   }
   for (const std::string& name : fields) {
     Values sums;
-    co_await restrict(name, get(name), sums);
-    twin_->registers_[name] = zipped(std::move(sums), volumes, std::divides());
+    co_await restrict(get(name), sums);
+    give_guest(name, zipped(std::move(sums), volumes, std::divides()));
   }
   if (registers_.contains(fibre_parts[0])) co_await coarsen_fibres();
   for (const model::Beat& beat : problem_->beats) {
@@ -96,40 +124,66 @@ Routine Block::coarsen_inputs() {
       const Values covered = zipped(get(stimulus.region), ones,
                                     [](double in, double one) { return in != 0 ? one : 0; });
       Values sums;
-      co_await restrict(stimulus.region, covered, sums);
-      twin_->registers_[stimulus.region] = zipped(sums, volumes, [](double sum, double volume) {
-        return sum > least_stimulated_share * volume ? 1.0 : 0.0;
-      });
+      co_await restrict(covered, sums);
+      give_guest(stimulus.region, zipped(sums, volumes, [](double sum, double volume) {
+                   return sum > least_stimulated_share * volume ? 1.0 : 0.0;
+                 }));
     }
   }
 }
 
+Routine Block::run(const SurveyCoarse& op) {
+  const Partition coarse = fit::coarsened(*problem_, op.of).partition();
+  const fit::Transfer transfer(*cells_, coarse.grid, op.of.stride);
+  const Values volumes = transfer.restrict(Values(info_.cells, 1));
+  for (BlockId id = 0; id < coarse.blocks().size(); ++id) {
+    std::size_t count = 0;
+    transfer.frame().intersect(coarse.box(id)).for_each([&](Index cell) {
+      count += volumes[transfer.frame().index(cell)] > 0 ? 1 : 0;
+    });
+    add_count(count);
+  }
+  co_return;
+}
+
 Routine Block::run(const Coarsen& op) {
-  twin_.reset();
+  guest_.reset();
+  frames_.reset();
   transfer_.reset();
   if (!op.to) co_return;
   model::Problem coarse = fit::coarsened(*problem_, *op.to);
-  transfer_.emplace(*cells_, coarse, info_.id, op.to->stride);
-  Bytes mask;
-  if (coarse.blocks.front().cells == 0) co_await find_coarse_mask(coarse, mask);
-  twin_.reset(new Block(std::move(coarse), *this, mask));
-  co_await coarsen_inputs();
-  for (int beat = 0; beat < std::ssize(problem_->beats); ++beat) {
-    for (const std::string& name : {model::observed_name(beat), model::weights_name(beat)})
-      twin_->registers_[name].resize(twin_->info_.cells);
+  coarse.blocks = op.blocks;
+  const Grid grid = coarse.grid;
+  const int depth = coarse.round_steps;
+  transfer_.emplace(*cells_, grid, op.to->stride);
+  frames_.emplace(*problem_, info_.id, coarse.partition(), op, context_);
+  const Values framed = transfer_->restrict(Values(info_.cells, 1));
+  Values volumes;
+  co_await frames_->gather(framed, depth + 1, Frames::Merge::add, volumes);
+  if (const std::optional<BlockId> id = frames_->guest()) {
+    const Box box = coarse.partition().box(*id);
+    const Box around = Cells::mask_box(grid, box, depth);
+    const Bytes mask = Cells::pack_mask(
+        grid, box, depth, [&](Index cell) { return volumes[around.index(cell)] > 0; });
+    guest_.reset(new Block(std::move(coarse), *id, op.hosts, *this, mask));
+    for (int beat = 0; beat < std::ssize(problem_->beats); ++beat) {
+      for (const std::string& name : {model::observed_name(beat), model::weights_name(beat)})
+        give_guest(name, Values(guest_->info_.cells));
+    }
   }
+  co_await coarsen_inputs();
 }
 
 Routine Block::run(const OnGrid& op) {
-  ADHEX_CHECK(twin_ != nullptr);
-  on_twin_ = op.coarse;
+  ADHEX_CHECK(frames_.has_value());
+  on_coarse_grid_ = op.coarse;
   co_return;
 }
 
 Routine Block::run(const Prolong& op) {
-  Fields padded;
-  co_await twin_->pad(op.name, twin_->get(op.name), padded);
-  registers_[op.name] = transfer_->prolong(*twin_->cells_, padded.at(op.name));
+  Values framed;
+  co_await scatter(op.name, framed);
+  registers_[op.name] = transfer_->prolong(framed);
 }
 
 /// The pull on each owned cell's time, at this offset. A cell that no front reached has none.
@@ -158,11 +212,12 @@ Routine Block::run(const Anchor& op) {
   for (int later = 0; later < 2; ++later) {
     Values fine;
     co_await pull_on_cells(op, op.offset + later, fine);
-    co_await restrict(model::observed_name(op.beat), fine, pulls[later]);
+    co_await restrict(fine, pulls[later]);
   }
-  const Values& times = twin_->get(model::activation_name(op.beat));
-  Values& observed = twin_->registers_.at(model::observed_name(op.beat));
-  Values& weights = twin_->registers_.at(model::weights_name(op.beat));
+  if (!guest_) co_return;
+  const Values& times = guest_->get(model::activation_name(op.beat));
+  Values& observed = guest_->registers_.at(model::observed_name(op.beat));
+  Values& weights = guest_->registers_.at(model::weights_name(op.beat));
   for (std::size_t i = 0; i < times.size(); ++i) {
     const double weight = pulls[1][i] - pulls[0][i];
     observed[i] = weight > 0 ? times[i] - fit::coarse_response * pulls[0][i] / weight : NAN;

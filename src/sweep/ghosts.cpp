@@ -19,9 +19,10 @@ constexpr int pacing_rounds = 4;
 /// A link with so many cells is worth another thread.
 constexpr std::size_t large_link = 8192;
 
-auto has_cells(const model::Problem& problem) {
-  return [&problem](BlockId block) {
-    return std::ranges::binary_search(problem.blocks, block, {}, &model::BlockInfo::id);
+halo::Exchange::Address address_of(const model::Problem& problem, int team, const Hosts& hosts) {
+  return [&problem, team, &hosts](BlockId block) -> std::optional<BlockId> {
+    if (!std::ranges::binary_search(problem.blocks, block, {}, &model::BlockInfo::id)) return {};
+    return hosts.empty() ? first_id(problem, team) + block : hosts.at(block);
   };
 }
 
@@ -41,20 +42,21 @@ bool holds(std::span<const Rounds> held, int round) {
 
 Ghosts::Ghosts(const model::Problem& problem, BlockId block, const Cells& cells,
                const model::EquationInfo& equation, model::Stepper& stepper, Band& band,
-               Context& context)
+               Context& context, const Hosts& hosts)
     : problem_(problem),
       equation_(equation),
       stepper_(stepper),
       band_(band),
       context_(context),
+      coarse_(!hosts.empty()),
       of_stepper_(
           problem.partition(), block, cells, cells.depth() - equation.radius,
-          [&](Index cell) { return stepper.offset(cell); }, has_cells(problem),
-          first_id(problem, context.team.number), problem.sleeps),
+          [&](Index cell) { return stepper.offset(cell); },
+          address_of(problem, context.team.number, hosts), problem.sleeps),
       of_vectors_(
           problem.partition(), block, cells, 1,
-          [&](Index cell) { return cells.padded_index(cell); }, has_cells(problem),
-          first_id(problem, context.team.number)) {}
+          [&](Index cell) { return cells.padded_index(cell); },
+          address_of(problem, context.team.number, hosts)) {}
 
 void Ghosts::reset() {
   fresh_.clear();
@@ -106,9 +108,10 @@ Routine Ghosts::transfer_field(Pass pass, std::string_view name, Values& padded,
 }
 
 Ghosts::Lane& Ghosts::open_lane(halo::Occasion occasion) {
-  Lane& lane = lanes_[halo::lane_of(occasion.pass)];
+  occasion.coarse = coarse_;
+  Lane& lane = lanes_[occasion.lane()];
   ADHEX_CHECK(lane.exchange == nullptr);
-  occasion.place = context_.places[halo::lane_of(occasion.pass)]++;
+  occasion.place = context_.places[occasion.lane()]++;
   occasion.evaluation = evaluation_;
   occasion.beat = beat_;
   if (!follows(lane.transfer.occasion, occasion, problem_.round_steps)) {
@@ -250,7 +253,7 @@ void Ghosts::receive(Lane& lane) {
 }
 
 Routine Ghosts::finish(Pass pass) {
-  Await await{std::exchange(fresh_, {}), halo::lane_of(pass)};
+  Await await{std::exchange(fresh_, {}), halo::Occasion{.pass = pass, .coarse = coarse_}.lane()};
   Lane& lane = lanes_[await.lane];
   if (lane.exchange != nullptr || !await.fresh.empty()) co_await context_.port.ask(&await);
   if (lane.exchange == nullptr) co_return;

@@ -15,9 +15,10 @@ namespace adhex::sweep {
 
 class Ghosts {
  public:
+  /// A block of a fit's coarse grid is given that grid's `hosts`.
   Ghosts(const model::Problem& problem, BlockId block, const Cells& cells,
-         const model::EquationInfo& equation, model::Stepper& stepper, Band& band,
-         Context& context);
+         const model::EquationInfo& equation, model::Stepper& stepper, Band& band, Context& context,
+         const Hosts& hosts = {});
 
   /// Starts a new epoch.
   void reset();
@@ -94,6 +95,7 @@ class Ghosts {
   model::Stepper& stepper_;
   Band& band_;
   Context& context_;
+  bool coarse_;
   halo::Exchange of_stepper_;
   halo::Exchange of_vectors_;
   std::array<Lane, halo::lanes> lanes_;

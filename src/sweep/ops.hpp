@@ -15,6 +15,7 @@
 #include "model/loss.hpp"
 #include "schedule/cursor.hpp"
 #include "sweep/receipt.hpp"
+#include "sweep/team.hpp"
 
 namespace adhex::sweep {
 
@@ -70,7 +71,7 @@ struct Forward {
   int saved_by = 0;     ///< The team whose saves it goes on from.
   bool dense = false;   ///< Whether every tile stays awake, though the problem sleeps.
   int phases = 0;       ///< For BandTotals::shares.
-  bool coarse = false;  ///< Whether it is a twin's, which saves nothing and is in no plan.
+  bool coarse = false;  ///< Whether it is on the coarse grid, and saves nothing.
   ADHEX_FIELDS(beat, from, shape, reversed, first_save, carried, saved_by, dense, phases, coarse)
 };
 
@@ -180,27 +181,35 @@ struct Seal {
   ADHEX_FIELDS(registers)
 };
 
-/// Gives the block a coarse twin with its share of the inputs, or takes the twin away. A Keep and
-/// a Recall reach the twin's registers under fit::coarse_prefix.
-struct Coarsen {
-  std::optional<fit::Coarsening> to;
-  ADHEX_FIELDS(to)
+/// Sums, for each block of a coarse grid: its cells that have a share in this block's.
+struct SurveyCoarse {
+  fit::Coarsening of;
+  ADHEX_FIELDS(of)
 };
 
-/// Says whether the ops that follow in its list are the twin's.
+/// Makes the blocks of a coarse grid in their hosts, with their inputs, or takes them away. A Keep
+/// and a Recall reach their registers under fit::coarse_prefix, and each block saves its frame.
+struct Coarsen {
+  std::optional<fit::Coarsening> to;
+  std::vector<model::BlockInfo> blocks;
+  Hosts hosts;
+  ADHEX_FIELDS(to, blocks, hosts)
+};
+
+/// Says whether the ops that follow in its list are the coarse grid's, which only hosts run.
 struct OnGrid {
   bool coarse = false;
   ADHEX_FIELDS(coarse)
 };
 
-/// Interpolates a register of the twin's into one of the same name.
+/// Interpolates a register of the coarse grid's into one of the same name.
 struct Prolong {
   std::string name;
   ADHEX_FIELDS(name)
 };
 
-/// Writes the twin's recording and weights for a beat. The times of its last Forward then have the
-/// residuals of the block's own, as a weighted mean round each coarse cell and times
+/// Writes the coarse grid's recording and weights for a beat. The times of its last Forward then
+/// have the residuals of the job's own, as a weighted mean round each coarse cell and times
 /// fit::coarse_response.
 struct Anchor {
   int beat = 0;
@@ -228,7 +237,7 @@ struct Plant {
 using Op =
     std::variant<Load, Recall, Keep, Prepare, Forward, Measure, Pull, Reverse, Direct, Tangent, Dot,
                  TestExchange, HandOut, HandIn, Settle, Seal, fit::FieldOp, SetAside, Screen, Copy,
-                 Compare, Coarsen, OnGrid, Prolong, Anchor, Plant, Replace>;
+                 Compare, Coarsen, OnGrid, Prolong, Anchor, Plant, Replace, SurveyCoarse>;
 using Ops = std::vector<Op>;
 
 inline std::string direction_name(const std::string& parameter) { return "direction_" + parameter; }
@@ -258,16 +267,18 @@ struct Totals {
   std::vector<fit::Screening> screenings;  ///< Of each team, after a Screen.
   std::vector<BandTotals> bands;           ///< Of each team, after a Forward.
   std::vector<double> maxima;              ///< None is negative.
-  ADHEX_FIELDS(sums, receipt, digest, screenings, bands, maxima)
+  std::vector<ExactSum> coarse_sums;       ///< Of the coarse grid's ops.
+  ADHEX_FIELDS(sums, receipt, digest, screenings, bands, maxima, coarse_sums)
 
   void add(const Totals& other) {
-    sums.resize(std::max(sums.size(), other.sums.size()));
-    for (std::size_t i = 0; i < other.sums.size(); ++i) sums[i].add(other.sums[i]);
-    screenings.resize(std::max(screenings.size(), other.screenings.size()));
-    for (std::size_t i = 0; i < other.screenings.size(); ++i)
-      screenings[i].add(other.screenings[i]);
-    bands.resize(std::max(bands.size(), other.bands.size()));
-    for (std::size_t i = 0; i < other.bands.size(); ++i) bands[i].add(other.bands[i]);
+    const auto add_each = [](auto& own, const auto& others) {
+      own.resize(std::max(own.size(), others.size()));
+      for (std::size_t i = 0; i < others.size(); ++i) own[i].add(others[i]);
+    };
+    add_each(sums, other.sums);
+    add_each(coarse_sums, other.coarse_sums);
+    add_each(screenings, other.screenings);
+    add_each(bands, other.bands);
     maxima.resize(std::max(maxima.size(), other.maxima.size()));
     for (std::size_t i = 0; i < other.maxima.size(); ++i)
       maxima[i] = std::max(maxima[i], other.maxima[i]);

@@ -93,7 +93,7 @@ void Passes::start_beat(Forward op) {
 /// The cache has what the tape and the checkpoints leave. It can't give any back in reverse, so it
 /// leaves room for those that are stored there.
 void Passes::share_memory() {
-  if (op_.coarse) return;  // A twin caches nothing, and its checkpoints are small.
+  if (op_.coarse) return;  // A coarse block caches nothing, and its checkpoints are small.
   const schedule::Budget& node = context_.budget;
   const schedule::Shape& shape = op_.shape;
   const std::uint64_t bytes =

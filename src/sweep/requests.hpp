@@ -25,6 +25,11 @@ struct Transfer {
   std::vector<halo::Message> in;
 };
 
+/// Of a message that is in no ledger.
+inline halo::Tally tally_of(const Bytes& values) {
+  return {values.size() / sizeof(double), checksum(values.view()).low};
+}
+
 /// Take and start the `fresh` transfers, and answer once the transfer in `lane`, if there is one,
 /// is complete. A transfer stays in place until then.
 struct Await {
@@ -87,7 +92,7 @@ struct Context {
   /// Whether a neighbour is on another node. Both must say the same throughout an epoch.
   std::function<bool(BlockId)> is_remote = [](BlockId) { return false; };
   int tick = 0;
-  /// For each lane, how many exchanges the block and its coarse twin have begun in this epoch.
+  /// For each lane, how many exchanges the block has begun in this epoch.
   std::array<std::uint64_t, halo::lanes> places{};
   Spent spent;
   std::function<double()> clock = [] { return 0.0; };  ///< Seconds; for `spent` only.

@@ -7,6 +7,7 @@
 
 #include <algorithm>
 #include <limits>
+#include <map>
 
 #include "model/problem.hpp"
 
@@ -16,6 +17,10 @@ struct Team {
   int number = 0;
   int count = 1;
 };
+
+/// For each block of a fit's coarse grid, the first team's block that runs it, and whose id names
+/// it in messages.
+using Hosts = std::map<BlockId, BlockId>;
 
 inline int team_of(const model::Problem& problem, std::size_t index) {
   return static_cast<int>(index / problem.blocks.size());

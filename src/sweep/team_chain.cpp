@@ -1,16 +1,8 @@
 #include "sweep/team_chain.hpp"
 
-#include "base/hash.hpp"
 #include "halo/exchange.hpp"
 
 namespace adhex::sweep {
-namespace {
-
-halo::Tally tally_of(const Bytes& values) {
-  return {values.size() / sizeof(double), checksum(values.view()).low};
-}
-
-}  // namespace
 
 /// The messages that go against `way` are empty. They keep each block within a transfer of the
 /// next.
@@ -27,7 +19,7 @@ Routine TeamChain::pass(Way way, Bytes& held) {
     transfer.expected.push_back({transfer.occasion, other, own, {side, 0, 0}});
   }
   held = {};
-  Await await{{&transfer}, halo::lane_of(halo::Pass::between_teams)};
+  Await await{{&transfer}, transfer.occasion.lane()};
   co_await context_.port.ask(&await);
   for (const halo::Message& message : transfer.in) {
     if (tally_of(message.values) != message.tally) {

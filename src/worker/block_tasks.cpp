@@ -71,7 +71,7 @@ bool BlockTasks::Member::wake() {
 }
 
 /// A block that mostly sleeps spends its time on ghosts and bookkeeping, and tells nothing of the
-/// machine.
+/// machine. Nor do a coarse grid's steps, which only some nodes take.
 void BlockTasks::Member::account(Duration took) {
   const sweep::Spent spent = std::exchange(block->context().spent, {});
   const double named = spent.computing + spent.recomputing + spent.packing + spent.saving;
@@ -84,7 +84,7 @@ void BlockTasks::Member::account(Duration took) {
                       .dense_cell_steps = spent.dense_cell_steps});
   tallies.busy += took;
   tallies.slowest_tick = tallies.fastest_tick = block->context().tick;
-  if (4 * spent.cell_steps < round_cell_steps) return;
+  if (4 * spent.cell_steps < round_cell_steps || spent.dense_cell_steps == 0) return;
   tallies.timed_cell_steps += static_cast<double>(spent.cell_steps);
   tallies.timed_seconds += std::max(seconds(took) - spent.packing - spent.saving, 0.0);
 }
@@ -118,7 +118,7 @@ std::vector<halo::Message> BlockTasks::hand_over(const sweep::Await& await,
                                                  std::vector<Task>& woken) {
   std::vector<halo::Message> remote;
   for (sweep::Transfer* transfer : await.fresh) {
-    const std::size_t lane = halo::lane_of(transfer->occasion.pass);
+    const std::size_t lane = transfer->occasion.lane();
     // Other cores have these, and each lock would wait for its own by itself.
     for (const halo::Message& message : transfer->out) {
       const Member* target = find(message.name.target);
@@ -159,7 +159,7 @@ Sequel BlockTasks::end_task(Member& member, Duration took) {
     return sequel;
   }
   for (sweep::Transfer* transfer : (*await)->fresh) {
-    member.mailboxes[halo::lane_of(transfer->occasion.pass)].open(*transfer);
+    member.mailboxes[transfer->occasion.lane()].open(*transfer);
   }
   member.awaited = (*await)->lane;
   member.waiting = true;
@@ -203,7 +203,7 @@ void BlockTasks::deliver(halo::Message message) {
   Member* target = find(message.name.target);
   if (target == nullptr) return;
   std::unique_lock lock(target->mutex);
-  Mailbox& mailbox = target->mailboxes[halo::lane_of(message.name.occasion.pass)];
+  Mailbox& mailbox = target->mailboxes[message.name.occasion.lane()];
   if (!mailbox.lacks(message.name)) return;
   mailbox.accept(std::move(message));
   if (!target->wake()) return;
@@ -215,7 +215,7 @@ bool BlockTasks::lacks(const halo::Name& name) const {
   const Member* target = find(name.target);
   if (target == nullptr) return false;
   const std::lock_guard lock(target->mutex);
-  return target->mailboxes[halo::lane_of(name.occasion.pass)].lacks(name);
+  return target->mailboxes[name.occasion.lane()].lacks(name);
 }
 
 std::vector<halo::Name> BlockTasks::missing(std::size_t index, std::size_t lane) const {

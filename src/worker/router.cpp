@@ -36,7 +36,7 @@ Router::Router(Host& host, JobId job, Epoch epoch, const Setup& setup, BlockTask
 
 Router::Lane* Router::find_lane(BlockId block, const halo::Name& name) {
   const auto found = blocks_.find(index_of(block));
-  return found == blocks_.end() ? nullptr : &found->second[halo::lane_of(name.occasion.pass)];
+  return found == blocks_.end() ? nullptr : &found->second[name.occasion.lane()];
 }
 
 void Router::send(const NodeName& to, std::variant<Delivery, Query> body) {
@@ -50,7 +50,7 @@ void Router::send(std::size_t block, std::vector<halo::Message> messages) {
   std::array<Lane, halo::lanes>& lanes = blocks_[block];
   const Duration now = host_.now();
   for (halo::Message& message : messages) {
-    const std::size_t number = halo::lane_of(message.name.occasion.pass);
+    const std::size_t number = message.name.occasion.lane();
     Lane& lane = lanes[number];
     lane.since = now;
     lane.step = message.name.occasion.step;

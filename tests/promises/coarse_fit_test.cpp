@@ -9,7 +9,8 @@
 namespace adhex::testing {
 namespace {
 
-/// A thick half, and a wall of two cells that runs across the blocks. One block is empty.
+/// A thick half, and a wall of two cells that runs across the blocks. Some blocks of either grid
+/// are empty.
 bool has_tissue(Index cell) { return cell[0] < 12 || (cell[1] >= 5 && cell[1] < 7); }
 
 void record(CutJob& fit, int beat, const std::function<double(const Point&)>& time_at) {
@@ -33,14 +34,13 @@ CutJob coarse_fit(int iterations) {
     return 2.6 * std::hypot(beyond[0], 1.4 * beyond[1]);
   };
   Scene scene{.grid = {{23, 16, 7}, {0.25, 0.27, 0.23}},
-              .blocks = {2, 2, 1},
+              .blocks = {3, 3, 1},
               .steps = 400,
               .kind = JobKind::fit,
               .tissue = has_tissue,
               .beats = 2,
               .fit_offset = true,
-              .resources = {.save_every = 200},
-              .granule = 2};
+              .resources = {.save_every = 200}};
   for (int number = 0; number < 20; ++number) {
     const Index element{number, 5, number % 5};
     scene.electrodes.push_back(
@@ -53,6 +53,8 @@ CutJob coarse_fit(int iterations) {
   settings.staged = settings.automatic = true;
   settings.timed_beats = 2;
   settings.coarse = fit::coarsening_of(fit.job.problem, 2);
+  settings.coarse->block_counts = {3, 2, 1};
+  settings.coarse->round_steps = 1;
   validate(fit.job);
   return fit;
 }
@@ -132,9 +134,9 @@ TEST(CoarseFit, StoppedAtAnyIterationEqualsOneLimitedToIt) {
   }
 }
 
-TEST(CoarseFit, AStrideThatCutsABlockIsRefused) {
+TEST(CoarseFit, MoreCoarseBlocksThanHostsAreRefused) {
   Job job = coarse_fit(1).job;
-  job.fit.coarse = fit::coarsening_of(job.problem, 4);
+  job.fit.coarse.value().block_counts = {4, 3, 1};
   EXPECT_THROW(validate(job), Failure);
 }
 

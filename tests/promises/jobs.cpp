@@ -37,7 +37,6 @@ model::Problem problem_of(const Scene& scene, const model::EquationInfo& equatio
   model::Problem problem{scene.grid,  scene.blocks,  scene.round_steps, 0.05,
                          scene.steps, equation.name, equation.version};
   problem.sleeps = scene.sleeps;
-  problem.granule = scene.granule;
   for (const model::ParameterInfo& parameter : equation.parameters) {
     const bool sigma = parameter.name.starts_with("sigma_");
     const bool field = sigma || parameter.name.starts_with("fibre_");

@@ -21,7 +21,6 @@ struct Scene {
   std::vector<model::Stimulus> stimuli;
   Resources resources;
   bool sleeps = false;
-  int granule = 0;
 };
 
 struct CutJob {

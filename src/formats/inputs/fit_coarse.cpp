@@ -49,35 +49,35 @@ TissueSample sample_tissue(const JobFile& file, ArrayShelf& shelf, const std::op
   bad_input("fit.coarse = {}, but {}. Leave the key out", stride, cause);
 }
 
-}  // namespace
-
-int cut_for_coarse_grid(const JobFile& file, ArrayShelf& shelf, const std::optional<Field>& mask,
-                        Job& job) {
+/// Or 1 for none.
+int stride_of(const JobFile& file, ArrayShelf& shelf, const std::optional<Field>& mask,
+              const Job& job) {
   const std::optional<int> given = file.fit.stride;
   if (given == 1) return 1;
-  if (!may_coarsen(job.problem, job.fit)) {
-    if (!given) return 1;
+  const bool possible = may_coarsen(job.problem, job.fit);
+  const bool suits = suits_coarse_grid(job.problem, job.fit);
+  if (given && !possible) {
     refuse_stride(*given,
                   "a coarse grid serves only fits of conductivities, with uniform cell parameters "
                   "and no periodic axis");
   }
-  if (given) {
-    if (fit::cut_for_stride(job.problem, *given)) return *given;
-    refuse_stride(*given, "the blocks are less than two coarse cells wide");
-  }
-  if (job.fit.weight || file.fit.quadratic || file.fit.regions || file.fit.first_defaults) return 1;
-  const TissueSample sample = sample_tissue(file, shelf, mask, job.problem.grid);
-  const int stride = fit::resolving_stride(job.problem, sample.diffusivity, sample.cells);
-  return stride > 1 && fit::cut_for_stride(job.problem, stride) ? stride : 1;
-}
-
-void settle_coarse_grid(const JobFile& file, int stride, Job& job, Notes& notes) {
-  if (!suits_coarse_grid(job.problem, job.fit)) {
-    if (!file.fit.stride) return;
-    refuse_stride(stride,
+  if (given && !suits) {
+    refuse_stride(*given,
                   "a coarse grid serves only the default objective, with recorded times and no "
                   "receivers in every beat");
   }
+  if (given) return *given;
+  if (!possible || !suits) return 1;
+  const TissueSample sample = sample_tissue(file, shelf, mask, job.problem.grid);
+  return fit::resolving_stride(job.problem, sample.diffusivity, sample.cells);
+}
+
+}  // namespace
+
+void settle_coarse_grid(const JobFile& file, ArrayShelf& shelf, const std::optional<Field>& mask,
+                        Job& job, Notes& notes) {
+  const int stride = stride_of(file, shelf, mask, job);
+  if (stride == 1) return;
   const fit::Coarsening coarsening = fit::coarsening_of(job.problem, stride);
   if (!file.fit.stride && !pays(job.problem, coarsening)) return;
   job.fit.coarse = coarsening;

@@ -6,12 +6,9 @@
 
 namespace adhex::formats {
 
-/// Before the blocks are found: has them cut for the coarse grid that suits a sample of the first
-/// guess. Returns its stride, or 1.
-int cut_for_coarse_grid(const JobFile& file, ArrayShelf& shelf, const std::optional<Field>& mask,
-                        Job& job);
-
-/// Once the step, the beats and the objective are settled: takes that grid, if it pays.
-void settle_coarse_grid(const JobFile& file, int stride, Job& job, Notes& notes);
+/// Once the blocks, the step, the beats and the objective are settled: takes the coarse grid that
+/// suits a sample of the first guess, if it pays.
+void settle_coarse_grid(const JobFile& file, ArrayShelf& shelf, const std::optional<Field>& mask,
+                        Job& job, Notes& notes);
 
 }  // namespace adhex::formats

@@ -1,0 +1,23 @@
+// Where an epoch's nodes run the blocks of a fit's coarse grid, and with how long a tape. Nothing
+// here changes a bit of the result.
+#pragma once
+
+#include "protocol/assignment.hpp"
+#include "schedule/cursor.hpp"
+#include "sweep/ops.hpp"
+
+namespace adhex::driver {
+
+struct CoarsePlan {
+  /// `survey` has the sums of a SurveyCoarse, and `fine` is the shape of an exact gradient.
+  CoarsePlan(const Assignment& assignment, std::span<const ExactSum> survey,
+             const schedule::Shape& fine);
+
+  model::Problem problem;
+  /// For each coarse block, one of the first team's. They lie evenly over the nodes.
+  sweep::Hosts hosts;
+  /// On no node does its tape take more than half the memory of the fine one.
+  schedule::Shape shape;
+};
+
+}  // namespace adhex::driver
