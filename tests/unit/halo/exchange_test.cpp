@@ -31,7 +31,7 @@ struct Blocks {
     for (BlockId id = 0; id < cells.size(); ++id) {
       exchanges.emplace_back(
           partition, id, cells[id], depth - 1, [&](Index c) { return cells[id].padded_index(c); },
-          [](BlockId) { return true; });
+          [](BlockId block) { return block; });
     }
   }
 
