@@ -13,3 +13,8 @@ target_compile_definitions(adhex_formats PRIVATE ZLIB_CONST)
 set_source_files_properties(job/record.cpp PROPERTIES COMPILE_DEFINITIONS
                             ADHEX_VERSION="${PROJECT_VERSION}")
 target_include_directories(adhex_formats SYSTEM PRIVATE ${NIFTI_INCLUDE})
+
+file(READ report/viewer.js viewer_script)
+set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS report/viewer.js)
+configure_file(report/viewer_script.hpp.in formats/viewer_script.hpp @ONLY)
+target_include_directories(adhex_formats PRIVATE ${CMAKE_CURRENT_BINARY_DIR})

@@ -61,8 +61,8 @@ def test_vti(tmp_path: Path, times: Any) -> None:
 def test_the_report_draws_the_tissue_and_loads_nothing(tmp_path: Path) -> None:
     page = (result(tmp_path, "npy") / "report.html").read_text()
     sources = re.findall(r'(?:src|href)="([^"]*)"', page)
-    # Two gradients and three maps, each on three planes.
-    assert len(sources) == 15
+    # Two gradients, three maps of times and one of speeds, each on three planes.
+    assert len(sources) == 18
     pictures = [base64.b64decode(s.removeprefix("data:image/png;base64,")) for s in sources]
     opaque = imread(io.BytesIO(pictures[0]))[:, :, 3] == 1
     np.testing.assert_array_equal(opaque[::-1].T, MASK[:, :, 2])

@@ -1,6 +1,8 @@
 #include "formats/report/html.hpp"
 
 #include <fmt/format.h>
+#include <openssl/evp.h>
+#include <openssl/sha.h>
 
 #include <algorithm>
 #include <array>
@@ -18,14 +20,33 @@ h2{font-size:1.15em;margin-top:1.8em;border-bottom:1px solid #d5dae3}
 table{border-collapse:collapse;font-variant-numeric:tabular-nums;margin:.6em 0}
 th,td{text-align:left;vertical-align:top;padding:.15em 1.6em .15em 0;overflow-wrap:anywhere}
 th{color:#566074;font-weight:500;white-space:nowrap}
-figure{display:inline-block;vertical-align:top;width:320px;margin:.5em 24px .8em 0}
-figure.chart{width:492px;max-width:100%}
-figcaption{font-weight:600}
-img{display:block;image-rendering:pixelated;background:#14171c;margin-top:.5em}
-small,.ends,svg text{color:#566074;fill:#566074;font-size:12px}
-.bar{height:10px;margin-top:.3em}
-.ends{display:flex;justify-content:space-between}
+figure{display:inline-block;vertical-align:top;margin:.5em 24px .8em 0;max-width:100%;break-inside:avoid}
+figure.map{display:block;margin-right:0}
+figure.chart,figure.single{display:inline-block;width:500px;margin-right:24px}
+figcaption{font-weight:600;overflow-wrap:anywhere}
+small,.scale,svg text{color:#566074;fill:#566074;font-size:12px}
+.key:not([hidden]){display:flex;flex-wrap:wrap;align-items:start;gap:0 1.2em;margin:.3em 0;print-color-adjust:exact}
+.key svg{vertical-align:middle;margin-right:.2em}
+.scale{display:flex;flex-wrap:wrap;justify-content:space-between;width:240px}
+.scale div{width:100%;height:10px;margin-top:4px}
+.plane{vertical-align:top}
+image{image-rendering:pixelated}
+.axis{fill:none;stroke:#98a1b2}
+.across,.time{text-anchor:middle}
+.up{text-anchor:end}
+.isochrone{fill:none;stroke:#000;stroke-width:.7;stroke-linecap:round}
+svg .time{fill:#000;font-size:10px;stroke:#fff;stroke-width:2.5;paint-order:stroke}
+.source,.held-out,.set-aside{stroke:#000;stroke-width:1.4}
+.fitted{stroke:#000;stroke-width:.7}
+canvas{display:block;max-width:100%;cursor:grab;touch-action:none}
+select,output{font:inherit;max-width:100%;margin-right:1em}
+output{display:block;min-height:1.45em}
 )";
+
+constexpr std::string_view patterns =
+    R"x(<svg width="0" height="0" aria-hidden="true"><pattern id="hatch" width="5" height="5" )x"
+    R"x(patternUnits="userSpaceOnUse" patternTransform="rotate(45)"><path d="M0 0h1v5H0"/>)x"
+    R"x(<path d="M1 0h1v5H1" fill="#fff"/></pattern></svg>)x";
 
 /// Maps iterations and values to a chart's pixels.
 struct Axes {
@@ -122,16 +143,27 @@ std::string chart(const std::string& title, const std::vector<Curve>& curves) {
                      escaped(title), svg);
 }
 
-std::string page(const std::string& title, const std::string& html) {
+std::string base64(std::span<const std::byte> bytes) {
+  std::vector<unsigned char> text(bytes.size() / 3 * 4 + 5);
+  const int written =
+      EVP_EncodeBlock(text.data(), reinterpret_cast<const unsigned char*>(bytes.data()),
+                      static_cast<int>(bytes.size()));
+  return {text.begin(), text.begin() + written};
+}
+
+std::string page(const std::string& title, const std::string& html, std::string_view script) {
+  std::array<unsigned char, SHA256_DIGEST_LENGTH> hash{};
+  EVP_Digest(script.data(), script.size(), hash.data(), nullptr, EVP_sha256(), nullptr);
   return fmt::format(R"(<!doctype html>
 <html lang="en"><meta charset="utf-8">
 <meta name="viewport" content="width=device-width,initial-scale=1">
-<meta http-equiv="Content-Security-Policy" content="default-src 'none'; img-src data:; style-src 'unsafe-inline'">
+<meta http-equiv="Content-Security-Policy" content="default-src 'none'; img-src data:; style-src 'unsafe-inline'; script-src 'sha256-{3}'">
 <title>{0}</title><style>{1}</style>
 <h1>{0}</h1>
-{2}</html>
+{2}{4}{5}</html>
 )",
-                     escaped(title), style, html);
+                     escaped(title), style, html, base64(std::as_bytes(std::span(hash))), patterns,
+                     script.empty() ? "" : fmt::format("<script>{}</script>", script));
 }
 
 }  // namespace adhex::formats

@@ -1,7 +1,9 @@
 // The page's building blocks. Whatever is passed as text is escaped here, and nowhere else.
 #pragma once
 
+#include <span>
 #include <string>
+#include <string_view>
 #include <vector>
 
 namespace adhex::formats {
@@ -24,7 +26,9 @@ struct Curve {
 /// Up to two curves, on a logarithmic axis.
 std::string chart(const std::string& title, const std::vector<Curve>& curves);
 
-/// The whole document. It loads nothing and runs nothing.
-std::string page(const std::string& title, const std::string& html);
+std::string base64(std::span<const std::byte> bytes);
+
+/// The whole document. It loads nothing, and its policy lets no script run but `script`.
+std::string page(const std::string& title, const std::string& html, std::string_view script);
 
 }  // namespace adhex::formats

@@ -3,20 +3,12 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
-#include <cmath>
-#include <numbers>
 
-#include "formats/inputs/layout.hpp"
-#include "formats/job_file.hpp"
-#include "formats/report/figure.hpp"
 #include "formats/report/html.hpp"
-#include "formats/report/traces.hpp"
-#include "model/equation.hpp"
+#include "formats/report/pictures.hpp"
 
 namespace adhex::formats {
 namespace {
-
-constexpr int most_beats_drawn = 8;
 
 std::string number(double value) { return fmt::format("{:.6g}", value); }
 
@@ -29,15 +21,22 @@ std::string summary(const Result& result) {
   const Outcome& outcome = result.outcome;
   TextRows rows{{"job", result.id}, {"loss", fmt::to_string(outcome.loss)}};
   if (result.job.kind == JobKind::fit) rows.push_back({"misfit", fmt::to_string(outcome.misfit)});
-  if (!outcome.verdict.empty()) rows.push_back({"stopped", outcome.verdict});
   rows.push_back(
       {"model", fmt::format("{}, {} steps of {} ms", problem.model, problem.steps, problem.dt)});
   rows.push_back(
       {"grid", fmt::format("{} cells of {} mm, in {} blocks", fmt::join(problem.grid.shape, " × "),
                            fmt::join(problem.grid.spacing, " × "),
                            fmt::join(problem.block_counts, " × "))});
+  return table({}, rows);
+}
+
+/// What a reader must know before trusting the pictures.
+std::string cautions(const Result& result) {
+  TextRows rows;
+  if (!result.outcome.verdict.empty()) rows.push_back({"stopped", result.outcome.verdict});
   const std::string error = describe(result.job.provenance.appraisal.speed_error);
-  if (!error.empty()) rows.push_back({"a front", error});
+  const char* where = result.job.kind == JobKind::fit ? ", at the first guess" : "";
+  if (!error.empty()) rows.push_back({"a front", error + where});
   for (const std::string& note : result.notes) rows.push_back({"note", note});
   return table({}, rows);
 }
@@ -92,114 +91,6 @@ std::string history_charts(const Result& result) {
          history_chart("Traces' relative RMS residual by iteration", traces);
 }
 
-/// Recorded and simulated times on one scale and on the recording's clock, and their difference.
-std::string comparison(const Slices& slices, const Picture& recorded, Picture simulated,
-                       double offset, const std::string& where) {
-  Picture residual = recorded;
-  for (std::size_t plane = 0; plane < recorded.size(); ++plane) {
-    for (std::size_t i = 0; i < recorded[plane].size(); ++i) {
-      simulated[plane][i] += offset;
-      residual[plane][i] = simulated[plane][i] - recorded[plane][i];
-    }
-  }
-  const Scale times = Scale::spanning({&recorded, &simulated});
-  const std::string shifted = offset == 0 ? "Simulated" : "Simulated + offset";
-  return figure("Recorded" + where + ", ms", slices, recorded, times) +
-         figure(shifted + where + ", ms", slices, simulated, times) +
-         figure("Residual (simulated − recorded), ms", slices, residual,
-                Scale::about_zero(residual));
-}
-
-std::string beat_figures(const Result& result, const Slices& slices, int beat,
-                         const Canvas& times) {
-  const Picture simulated = slices.of_output(times);
-  const bool recorded = result.job.inputs.contains(model::observed_name(beat)) &&
-                        beat < std::ssize(result.outcome.beats);
-  const auto kind =
-      recorded ? result.job.problem.beats[beat].observation : model::Observation::none;
-  const double offset = recorded ? result.outcome.beats[beat].offset : 0;
-  if (kind == model::Observation::map) {
-    return comparison(slices, slices.of_input(model::observed_name(beat)), simulated, offset, "");
-  }
-  std::string html =
-      figure("Activation time, ms", slices, simulated, Scale::spanning({&simulated}));
-  if (kind != model::Observation::electrodes) return html;
-  const std::vector<Reading> readings = slices.readings(beat, times);
-  return html +
-         fmt::format("<p>All {} electrodes, projected onto each plane:</p>", readings.size()) +
-         comparison(slices, slices.of_readings(readings, &Reading::recorded),
-                    slices.of_readings(readings, &Reading::simulated), offset, " at electrodes");
-}
-
-/// Their angle from each plane's horizontal axis, which is the same for f and -f.
-std::string fibre_figure(const Slices& slices, const Canvases& canvases) {
-  std::array<Picture, 3> parts;
-  for (int axis = 0; axis < 3; ++axis)
-    parts[axis] = slices.of_output(canvases.at(fibre_names[axis]));
-  Picture angles = parts[0];
-  for (std::size_t plane = 0; plane < angles.size(); ++plane) {
-    const auto [across, up] = slices.planes()[plane].axes;
-    for (std::size_t i = 0; i < angles[plane].size(); ++i) {
-      angles[plane][i] =
-          std::atan(parts[up][plane][i] / parts[across][plane][i]) * 180 / std::numbers::pi;
-    }
-  }
-  return figure("The fibres' angle in each plane, degrees", slices, angles,
-                Scale::about_zero(angles));
-}
-
-std::string parameter_figures(const Result& result, const Slices& slices,
-                              const Canvases& canvases) {
-  std::string html;
-  for (const model::ParameterInfo& info : equation_of(result.job.problem).info().parameters) {
-    if (std::ranges::count(fibre_names, info.name) > 0) {
-      if (info.name == fibre_names[0] && canvases.contains(info.name))
-        html += fibre_figure(slices, canvases);
-    } else if (const auto field = canvases.find(info.name); field != canvases.end()) {
-      const Picture picture = slices.of_output(field->second);
-      html += figure(info.name + ", " + info.unit, slices, picture, Scale::spanning({&picture}));
-    }
-    if (const auto field = canvases.find(model::gradient_name(info.name));
-        field != canvases.end()) {
-      const Picture picture = slices.of_output(field->second);
-      html += figure("∂ loss / ∂ " + info.name, slices, picture, Scale::about_zero(picture));
-    }
-  }
-  return html;
-}
-
-/// A lost input must not keep a whole result from its user.
-std::string unless_lost(const std::function<std::string()>& figures) {
-  try {
-    return figures();
-  } catch (const PieceLost&) {
-    return "<p>These figures are left out, since the cluster has lost an input that they show.</p>";
-  }
-}
-
-std::string pictures(const Result& result, const Canvases& canvases, int threads) {
-  const Slices slices(result, threads);
-  std::string html =
-      section(result.job.kind == JobKind::fit ? "Fitted fields" : "Gradient",
-              unless_lost([&] { return parameter_figures(result, slices, canvases); }));
-  const auto beats = std::min<std::size_t>(result.job.problem.beats.size(), most_beats_drawn);
-  for (int beat = 0; std::cmp_less(beat, beats); ++beat) {
-    const auto times = canvases.find(model::activation_name(beat));
-    const auto traces = canvases.find(model::traces_name(beat));
-    std::string figures;
-    if (times != canvases.end()) {
-      figures += unless_lost([&] { return beat_figures(result, slices, beat, times->second); });
-    }
-    if (traces != canvases.end()) {
-      figures += unless_lost([&] { return trace_figure(result, beat, traces->second); });
-    }
-    html += section(fmt::format("Beat {}", beat), figures);
-  }
-  if (!is_timed(result)) return html;
-  return html +
-         "<p><small>Grey is tissue with no value: not recorded, or never activated.</small></p>";
-}
-
 std::string receipt_table(const Outcome& outcome) {
   const sweep::Receipt& receipt = outcome.receipt;
   return table({}, {{"contributions", fmt::format("{} expected, {} sent, {} applied",
@@ -250,16 +141,19 @@ std::string effort_table(const Outcome& outcome) {
 
 std::string report_html(const Result& result, const Canvases& canvases, int threads) {
   const Outcome& outcome = result.outcome;
-  std::string html = summary(result) + beats_tables(result) +
-                     section("Iterations", history_charts(result)) +
-                     pictures(result, canvases, threads);
+  const Pictures pictures = pictures_of(result, canvases, threads);
+  std::string html = cautions(result) + pictures.findings + beats_tables(result) +
+                     pictures.sources + section("In three dimensions", pictures.view) +
+                     pictures.planes + section("Iterations", history_charts(result)) +
+                     section("The job", summary(result));
   if (!result.preview) {
     html += section("Receipt", receipt_table(outcome)) +
             section("Recoveries", recoveries_table(outcome.recoveries)) +
             section("Where the time went", effort_table(outcome));
   }
   const std::string& label = result.job.label;
-  return page((result.preview ? "Preview: " : "") + (label.empty() ? "adhex result" : label), html);
+  return page((result.preview ? "Preview: " : "") + (label.empty() ? "adhex result" : label), html,
+              pictures.script);
 }
 
 }  // namespace adhex::formats

@@ -4,7 +4,9 @@
 
 #include "formats/inputs/volume.hpp"
 #include "formats/mapping.hpp"
+#include "formats/report/viewer.hpp"
 #include "formats/result/assemble.hpp"
+#include "formats/text.hpp"
 #include "unit/formats/jobs.hpp"
 
 namespace adhex::formats::testing {
@@ -121,7 +123,8 @@ TEST_F(ResultFolder, TextStaysTextInTheReport) {
   result.outcome.recoveries.push_back({.cause = "<script>lost"});
   result.notes.emplace_back("<script>note");
   write_result_folder(out, result);
-  EXPECT_THAT(std::string(map_file(out / "report.html").view()),
+  const std::string own_script = fmt::format("<script>{}</script>", Viewer::script());
+  EXPECT_THAT(replaced(std::string(map_file(out / "report.html").view()), own_script, ""),
               AllOf(HasSubstr("<h1>&lt;script&gt;&amp;</h1>"), HasSubstr("&lt;script&gt;lost"),
                     HasSubstr("&lt;script&gt;note"), ::testing::Not(HasSubstr("<script"))));
 }

@@ -1,0 +1,18 @@
+// The maps of a beat's activation, with its sources and its recording.
+#pragma once
+
+#include "formats/report/map.hpp"
+
+namespace adhex::formats {
+
+/// A paced region has one mark, near its middle.
+std::vector<Mark> source_marks(const Result& result, const Samples& samples, int beat);
+
+/// Times are on the recording's clock. The first map is the simulated one.
+Maps time_maps(const Result& result, const Samples& samples, int beat, const Canvas& activation,
+               int threads);
+
+/// The front's own speed, from the slope of the times. It is too high where fronts meet.
+Map speed_map(const Samples& samples, const Canvas& activation);
+
+}  // namespace adhex::formats
