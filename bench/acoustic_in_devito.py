@@ -1,5 +1,6 @@
 """An acoustic gradient in Devito: the usual pair of operators, with or without checkpoints."""
 
+import os
 import time
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
@@ -7,6 +8,7 @@ from typing import Any
 import numpy as np
 
 SPACING, DT = 0.5, 1.2e-4
+CORES = os.sched_getaffinity(0)
 # Devito rounds the weights that it derives itself to nine digits.
 SECOND_DIFFERENCE = [-205 / 72, 8 / 5, -1 / 5, 8 / 315, -1 / 560]
 
@@ -55,7 +57,8 @@ class Devito:
         import devito as dv
 
         self.dv, self.problem, self.threads = dv, problem, threads
-        self.pool = ThreadPoolExecutor(threads)
+        # OpenMP pins this thread to one core, and the pool's threads must not inherit that.
+        self.pool = ThreadPoolExecutor(threads, "copy", os.sched_setaffinity, (0, CORES))
         # The least memory with one recomputation. A multiple of 3 keeps the buffers in turn.
         self.length = problem.steps if whole else 3 * round(np.sqrt(2 * problem.steps) / 3)
         self.starts = range(-(-problem.steps % self.length), problem.steps, self.length)

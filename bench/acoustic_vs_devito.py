@@ -1,56 +1,39 @@
 """One acoustic gradient in adhex and in Devito, in alternating runs, checked to be the same.
 
-All work in double. Devito runs twice: with checkpoints, in about the memory that adhex takes, and
-with the whole forward wavefield. Its operators are compiled, its block sizes tuned and its memory
-touched before it is timed, and the time that Python takes to call it is left out. adhex's time is
-the job's, from loading its inputs to storing its result.
+All work in double, on huge pages, and in memory that they have touched before: adhex's node has run
+the job once, and that first time is printed too. Devito runs with checkpoints, in about the memory
+that adhex takes, and with `--whole` also with the whole forward wavefield. Its operators are
+compiled and its block sizes tuned before it is timed, and the time that Python takes to call it is
+left out. adhex's time is the job's, from loading its inputs to storing its result.
 """
 
 import argparse
-import json
 import os
-import resource
-import subprocess
 import sys
-import tempfile
-from pathlib import Path
 from typing import Any
 
+import adhex
 import numpy as np
 from acoustic_in_devito import DT, SPACING, Devito, Problem
 
-PROGRAM = os.environ.get("ADHEX_PROGRAM", str(Path(__file__).parents[1] / "build/bin/adhex"))
+# Devito allocates through malloc, which reads this only when a process starts.
+HUGE_PAGES = {"GLIBC_TUNABLES": "glibc.malloc.hugetlb=1"}
 
 
-def write_job(problem: Problem, folder: Path, blocks: list[int] | None, k: int | None) -> Path:
-    for name in "speed", "damping", "receivers", "wavelet", "observed":
-        np.save(folder / f"{name}.npy", getattr(problem, name))
-    pulse = {"center": list(problem.source), "radius": 0.1, "wavelet": "wavelet.npy"}
-    beat = {"receivers": "receivers.npy", "observed": "observed.npy"}
-    job = {
-        "kind": "gradient",
-        "accept": ["coarse-step"],
-        "grid": {"spacing": SPACING} | ({"blocks": blocks} if blocks else {}),
-        "time": {"dt": DT, "steps": problem.steps} | ({"round_steps": k} if k else {}),
-        "model": {"name": "acoustic", "speed": "speed.npy", "damping": "damping.npy"},
-        "beat": [beat | {"stimulus": [pulse | {"amplitude": 1.0}]}],
-    }
-    (folder / "job.json").write_text(json.dumps(job))
-    return folder / "job.json"
-
-
-def run_adhex(job: Path, threads: int) -> tuple[Any, Any]:
-    with tempfile.TemporaryDirectory() as out:
-        command = [PROGRAM, "run", str(job), "--nodes", "1", "--threads", str(threads), "--json"]
-        done = subprocess.run([*command, "--out", out], capture_output=True, text=True, check=False)
-        if done.returncode != 0:
-            sys.exit(done.stdout + done.stderr)
-        return json.loads(done.stdout), np.load(Path(out, "grad_speed.npy"))
-
-
-def peak_of_children() -> float:
-    """In GB. A child starts with its parent's peak, so this is called before Devito allocates."""
-    return resource.getrusage(resource.RUSAGE_CHILDREN).ru_maxrss * 1024 / 1e9
+def job_of(problem: Problem, options: argparse.Namespace) -> adhex.Job:
+    pulse = {"center": list(problem.source), "radius": 0.1, "wavelet": problem.wavelet}
+    beat = {"receivers": problem.receivers, "observed": problem.observed}
+    time: dict[str, Any] = {"dt": DT, "steps": problem.steps, "dense": options.dense}
+    return adhex.Job(
+        {
+            "kind": "gradient",
+            "accept": ["coarse-step"],
+            "grid": {"spacing": SPACING} | ({"blocks": options.blocks} if options.blocks else {}),
+            "time": time | ({"round_steps": options.round_steps} if options.round_steps else {}),
+            "model": {"name": "acoustic", "speed": problem.speed, "damping": problem.damping},
+            "beat": [beat | {"stimulus": [pulse | {"amplitude": 1.0}]}],
+        }
+    )
 
 
 def parse() -> argparse.Namespace:
@@ -62,36 +45,46 @@ def parse() -> argparse.Namespace:
     parser.add_argument("--threads", type=int, default=1)
     parser.add_argument("--rough", action="store_true", help="no two planes have one damping")
     parser.add_argument("--spread", action="store_true", help="receivers all over the grid")
+    parser.add_argument("--dense", action="store_true", help="adhex too computes every cell")
+    parser.add_argument("--whole", action="store_true", help="Devito also without checkpoints")
     parser.add_argument("--blocks", type=int, nargs=3, help="by default adhex chooses")
     parser.add_argument("--round-steps", type=int, help="likewise")
     parser.add_argument("--repeats", type=int, default=5)
     return parser.parse_args()
 
 
+def compare(problem: Problem, cluster: adhex.Cluster, options: argparse.Namespace) -> None:
+    job = job_of(problem, options)
+    first = cluster.run(job).info
+    print(f"adhex first takes {first['seconds']:.2f} s, computing {first['computed_share']:.0%}")
+    os.environ |= {"DEVITO_LANGUAGE": "openmp", "DEVITO_LOGGING": "ERROR", "OMP_PROC_BIND": "true"}
+    os.environ |= {"OMP_NUM_THREADS": str(options.threads)}
+    ways = (False, True) if options.whole else (False,)
+    peers = [Devito(problem, options.threads, whole) for whole in ways]
+    print("seconds of adhex, then of Devito")
+    rows = []
+    for _ in range(options.repeats):
+        ours = cluster.run(job)
+        found = ours.gradient("speed")
+        theirs, gradients = zip(*(peer.gradient() for peer in peers), strict=True)
+        rows.append((ours.info["seconds"], *theirs))
+        error = max(np.abs(found - other).max() for other in gradients) / np.abs(found).max()
+        print(np.round(rows[-1], 2), f"gradients differ by {error:.1e}", flush=True)
+        if not error < 1e-10:
+            sys.exit("the gradients disagree")
+    print("median", np.round(np.median(rows, axis=0), 2))
+
+
 def main() -> None:
     options = parse()
-    os.environ |= {"DEVITO_LANGUAGE": "openmp", "DEVITO_LOGGING": "ERROR"}
-    os.environ |= {"OMP_NUM_THREADS": str(options.threads)}
+    if not HUGE_PAGES.keys() <= os.environ.keys():
+        os.execve(sys.executable, sys.orig_argv, os.environ | HUGE_PAGES)
+    for name in HUGE_PAGES:
+        del os.environ[name]  # The node runs as it does for anyone.
     shape = tuple(np.broadcast_to(options.shape, 3).tolist())
     problem = Problem(shape, options.steps, options.rough, options.spread)
-    rows = []
-    with tempfile.TemporaryDirectory() as folder:
-        job = write_job(problem, Path(folder), options.blocks, options.round_steps)
-        share = run_adhex(job, options.threads)[0]["computed_share"]
-        print(
-            f"adhex takes {peak_of_children():.1f} GB, and computes {share:.0%} of the cell-steps"
-        )
-        peers = [Devito(problem, options.threads, whole) for whole in (False, True)]
-        print("seconds of adhex, of Devito with checkpoints, and of Devito with the wavefield")
-        for _ in range(options.repeats):
-            ours, found = run_adhex(job, options.threads)
-            theirs, gradients = zip(*(peer.gradient() for peer in peers), strict=True)
-            rows.append((ours["seconds"], *theirs))
-            error = max(np.abs(found - other).max() for other in gradients) / np.abs(found).max()
-            print(np.round(rows[-1], 2), f"gradients differ by {error:.1e}", flush=True)
-            if not error < 1e-10:
-                sys.exit("the gradients disagree")
-    print("median", np.round(np.median(rows, axis=0), 2))
+    with adhex.Cluster(nodes=1, threads=options.threads) as cluster:
+        compare(problem, cluster, options)
 
 
 if __name__ == "__main__":
