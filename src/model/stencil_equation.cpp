@@ -22,9 +22,6 @@ std::vector<Tap> taps_of(const ScalarStencil& model, int radius, const Grid& gri
   std::vector<Tap> taps;
   taps.reserve(weights.size());
   for (const auto& [offset, weight] : weights) taps.push_back({offset, weight});
-  // Those in other planes, then those in other rows: their cells take longest to arrive.
-  std::ranges::stable_sort(
-      taps, {}, [](const Tap& tap) { return std::pair(tap.offset[0] == 0, tap.offset[1] == 0); });
   return taps;
 }
 

@@ -12,6 +12,8 @@ namespace adhex::model::stencil {
 inline namespace ADHEX_VECTORS_NAME {
 
 inline constexpr int group_vectors = group / lane_count;
+/// Lines that are fetched farther ahead drive those that the taps read out of the first-level
+/// cache.
 inline constexpr std::ptrdiff_t bytes_ahead = 512;
 
 // NOLINTBEGIN(*-avoid-c-arrays): std::array would drop the alignment of Lanes.
@@ -55,39 +57,17 @@ class Live {
   const std::uint8_t* bits_;
 };
 
-/// Several vectors are summed together, which hides the latency of one sum.
-template <int first, int count>
-ADHEX_INLINE void add_tap(Group& sums, const Taps& taps, std::size_t tap, const double* cells) {
-  const double* values = cells + taps.distances[tap];
-  const Lanes weight = widen<Lanes>(taps.weights[tap]);
-#pragma GCC unroll 16
-  for (int v = first; v < first + count; ++v) {
-    sums.vectors[v] = fused(weight, load_unaligned(values + v * lane_count), sums.vectors[v]);
-  }
-}
-
-/// Each load is an instruction of its own, whose stride the processor can learn.
-template <int count>
-ADHEX_INLINE Group unrolled_sums_at(const Taps& taps, const double* cells) {
-  constexpr int together = 4;
-  Group sums{};
-  unroll<group_vectors / together>([&](auto part) {
-#pragma GCC unroll 64
-    for (int tap = 0; tap < count; ++tap)
-      add_tap<part * together, together>(sums, taps, tap, cells);
-  });
-  return sums;
-}
-
-/// The usual stencils have their taps on three axes, or on a sheet's two.
-template <int radius>
+/// A group's vectors are summed together, which hides the latency of one sum.
 ADHEX_INLINE Group sums_at(const Taps& taps, const double* cells) {
-  if (taps.count == 6 * radius + 1) return unrolled_sums_at<6 * radius + 1>(taps, cells);
-  if (taps.count == 4 * radius + 1) return unrolled_sums_at<4 * radius + 1>(taps, cells);
   Group sums{};
 #pragma GCC unroll 4
-  for (std::size_t tap = 0; tap < taps.count; ++tap)
-    add_tap<0, group_vectors>(sums, taps, tap, cells);
+  for (std::size_t tap = 0; tap < taps.count; ++tap) {
+    const double* values = cells + taps.distances[tap];
+    const Lanes weight = widen<Lanes>(taps.weights[tap]);
+    unroll<group_vectors>([&](auto v) {
+      sums.vectors[v] = fused(weight, load_unaligned(values + v * lane_count), sums.vectors[v]);
+    });
+  }
   return sums;
 }
 
@@ -110,11 +90,10 @@ ADHEX_INLINE bool works_at(const Reverse::Part& part, std::ptrdiff_t along) {
   return part.cells.begin <= i && i < part.cells.end && is_awake(part.moment, i);
 }
 
-template <int radius>
 ADHEX_INLINE void gather_group(const Reverse& reverse, std::ptrdiff_t along) {
   const std::ptrdiff_t i = reverse.gather.start + along;
   const Live live(reverse.gather.live, i);
-  const Group sums = sums_at<radius>(reverse.taps, reverse.window + along);
+  const Group sums = sums_at(reverse.taps, reverse.window + along);
   double* adjoint = reverse.adjoints[0] + i;
   for_each_vector([&](int place) {
     store(adjoint + place, live(place, load(adjoint + place) + sums.at(place)));
@@ -125,7 +104,6 @@ template <class Model>
 struct Compiled {
   static_assert(Model::summary.radius >= 1, "a stencil model's radius must be at least 1");
 
-  static constexpr int radius = Model::summary.radius;
   static constexpr int states = Model::states.size();
   static constexpr int parameters = Model::parameters.size();
   /// The step's inputs are the states, the stencil, the source, and from here on the parameters.
@@ -209,8 +187,8 @@ struct Compiled {
     const Live live(stretch.live, i);
     double* tape = recorded ? tape_at(stretch.tape, i - stretch.cells.begin) : nullptr;
     places.fetch();
-    fetch_ahead(places.inputs[0] + stretch.taps.farthest);
-    const Group sums = sums_at<radius>(stretch.taps, places.inputs[0]);
+    fetch_ahead(places.inputs[0] + stretch.taps.distances[stretch.taps.count - 1]);
+    const Group sums = sums_at(stretch.taps, places.inputs[0]);
     for_each_vector([&](int place) {
       const auto input_at = [&](int n) { return places.input(n, place, sums); };
       const auto next = step(input_at, stretch.dt);
@@ -251,8 +229,8 @@ struct Compiled {
       const Places values(stretch.lines, stretch.source, i);
       const Places changes(tangent, {zeros, 0}, i);
       const Live live(stretch.live, i);
-      const Group sums = sums_at<radius>(stretch.taps, values.inputs[0]);
-      const Group changed_sums = sums_at<radius>(stretch.taps, changes.inputs[0]);
+      const Group sums = sums_at(stretch.taps, values.inputs[0]);
+      const Group changed_sums = sums_at(stretch.taps, changes.inputs[0]);
       for_each_vector([&](int place) {
         const auto input_at = [&](int n) {
           return Tangent<Lanes>{values.input(n, place, sums),
@@ -315,7 +293,7 @@ struct Compiled {
       } else {
         for_each_vector([&](int place) { store(window + place, Lanes{}); });
       }
-      if (works_at(reverse.gather, along)) gather_group<radius>(reverse, along);
+      if (works_at(reverse.gather, along)) gather_group(reverse, along);
     }
   }
 

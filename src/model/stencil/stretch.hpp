@@ -38,7 +38,6 @@ struct Taps {
   const std::ptrdiff_t* distances;
   const double* weights;
   std::size_t count;
-  std::ptrdiff_t farthest = 0;  ///< The largest distance, whose cells no tap has read yet.
 };
 
 /// The arrays of the state, or of its tangent.
