@@ -34,7 +34,7 @@ Extent Layout::extent_of(const Box& box) const {
 
 std::vector<std::uint8_t> Layout::live(const Cells& cells, int left) const {
   std::vector<std::uint8_t> bits(size() / 8);
-  const std::ptrdiff_t step = offset(corner_ + Index{0, 0, 1}) - offset(corner_);
+  const std::ptrdiff_t step = z_step();
   cells.for_each_run(box(left), [&](const CellRun& run) {
     const std::ptrdiff_t first = offset(run.first);
     for (auto i = first; i < first + run.count * step; i += step) bits[i >> 3] |= 1U << (i & 7);

@@ -64,7 +64,12 @@ class Layout {
 
   /// Calls visit(offset, i) for the i-th value of a padded vector.
   void for_each(const Cells& cells, const auto& visit) const {
-    cells.for_each(cells.padded(), [&](Index cell, std::size_t i) { visit(offset(cell), i); });
+    const std::ptrdiff_t step = z_step();
+    std::size_t i = 0;
+    cells.for_each_run(cells.padded(), [&](const CellRun& run) {
+      const std::ptrdiff_t first = offset(run.first);
+      for (int z = 0; z < run.count; ++z) visit(first + z * step, i++);
+    });
   }
 
   /// Calls visit(offset, box) for each part of a padded row that lies in one group.
@@ -84,6 +89,7 @@ class Layout {
 
  private:
   Extent extent_of(const Box& box) const;
+  std::ptrdiff_t z_step() const { return offset(corner_ + Index{0, 0, 1}) - offset(corner_); }
 
   Index axes_;
   std::vector<Box> boxes_;

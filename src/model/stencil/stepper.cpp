@@ -24,14 +24,24 @@ std::vector<std::ptrdiff_t> tape_starts(const Layout& layout, int steps, std::pt
   return starts;
 }
 
-/// A wavefront's first tile would meet each fresh page first, and the other threads would wait.
-void touch_on_all_threads(std::span<double> values) {
-  constexpr std::ptrdiff_t part = 1 << 19;
-  if (Pipeline::runners() == 1) return;
+/// Calls visit(span) for parts of `values`, which idle threads may take.
+void share_out(std::span<double> values, std::ptrdiff_t part, const auto& visit) {
   const std::ptrdiff_t size = std::ssize(values);
   Pipeline::run(static_cast<int>(round_up(size, part) / part), [&](Pipeline& /*all*/, int number) {
-    for (auto i = number * part; i < std::min((number + 1) * part, size); i += page) values[i] = 0;
+    visit(values.subspan(number * part, std::min(part, size - number * part)));
   });
+}
+
+/// A wavefront's first tile would meet each fresh page first, and the other threads would wait.
+void touch_on_all_threads(std::span<double> values) {
+  if (Pipeline::runners() == 1) return;
+  share_out(values, 1 << 19, [](std::span<double> part) {
+    for (std::size_t i = 0; i < part.size(); i += page) part[i] = 0;
+  });
+}
+
+void fill(std::span<double> values, double value) {
+  share_out(values, 1 << 16, [=](std::span<double> part) { std::ranges::fill(part, value); });
 }
 
 }  // namespace
@@ -92,7 +102,7 @@ double* StencilStepper::add_array(std::vector<Pages>& owner) {
 
 void StencilStepper::clear(Vector vector) {
   Arrays& arrays = of(vector);
-  for (double* field : arrays.fields) std::fill_n(field, layout_.size(), 0);
+  for (double* field : arrays.fields) fill({field, layout_.size()}, 0);
   if (!arrays.fields.empty()) return;
   arrays.fields.resize(info_.states.size());
   for (double*& field : arrays.fields) field = add_array(arrays.pages);
@@ -143,7 +153,7 @@ void StencilStepper::start(int beat, std::span<const Sample> /*sampled*/) {
   clear(Vector::state);
   // The first state keeps its initial value wherever it is not simulated.
   for (double* array : {of(Vector::state).fields[0], of(Vector::state).next}) {
-    if (rest() != 0) std::fill_n(array, layout_.size(), rest());
+    if (rest() != 0) fill({array, layout_.size()}, rest());
   }
   for (int field = 1; field < std::ssize(info_.states); ++field) {
     const double initial = info_.states[field].initial;
@@ -183,7 +193,7 @@ Tape StencilStepper::tape_at(std::optional<std::size_t> slot, int left, Interval
 
 void StencilStepper::clear_after_jump(Round round) {
   const bool jumps = std::exchange(next_step_, round.first_step + round.steps) != round.first_step;
-  if (jumps && cones_) std::fill_n(of(Vector::state).next, layout_.size(), 0);
+  if (jumps && cones_) fill({of(Vector::state).next, layout_.size()}, 0);
 }
 
 /// A round and a step reach both arrays, ghosts too. If rounds are odd, ghosts are filled into each
