@@ -1,6 +1,7 @@
 """A case: a folder with a mesh, its arrays on a grid, and a job for them."""
 
 import json
+import shlex
 import shutil
 from argparse import Namespace
 from collections.abc import Iterator
@@ -14,13 +15,15 @@ import numpy as np
 from . import _core, _mesh_job
 from ._errors import BadInputError
 from ._mesh_files import MM_PER_UNIT, Mesh, add_arrays, read_mesh, read_vertices, write_mesh
-from ._mesh_grid import Grid, Mask, Sampler, on_grid, simulated, tissue_of
+from ._mesh_grid import Grid, Mask, Sampler, on_grid, simulated, tissue_of, unbroken
 from ._mesh_job import STIMULUS, STIMULUS_RADIUS_MM, Beat
 from ._result import Array
 
 _SIZES_MM = (2.0, 500.0)
 _FARTHEST_SITE_MM = 5.0
 _DEPTH_OF_VERTICES_MM = 1.5
+_SHARES_OF_SPACING = (1, 0.7, 0.5)
+_MOST_NODES_LOST = 0.01
 _OUTPUTS = (".vtu", ".vtp", ".vtk", ".dat")
 
 
@@ -33,9 +36,8 @@ def to_grid(options: Namespace) -> None:
     beats = _beats(options, mesh)
     fibres = options.fibres or mesh.fibres_name()
     guess = _mesh_job.guess_tissue(beats, has_fibres=fibres is not None)
-    spacing = options.spacing or _mesh_job.resolving_spacing(guess, options.thickness)
-    grid = Grid.around(mesh.nodes, spacing, (options.thickness or 0) / 2)
-    arrays = _arrays(mesh, grid, options, fibres)
+    grid, tissue = _voxelise(mesh, options, _mesh_job.resolving_spacing(guess, options.thickness))
+    spacing, arrays = grid.spacing, _arrays(mesh, grid, tissue, options, fibres)
     cells = simulated(arrays["mask"])
     if not cells.any():
         raise BadInputError(f"no tissue is two cells thick at {spacing:g} mm; lower --spacing")
@@ -47,6 +49,8 @@ def to_grid(options: Namespace) -> None:
         "tissue": guess | ({"fibres": "fibres.npy"} if fibres else {}),
         "beat": [_beat_keys(i, beat, grid, cells, arrays) for i, beat in enumerate(beats)],
     }
+    if options.accept:
+        job = {"accept": options.accept} | job
     if options.electrodes:
         job["fit"] = {"parameters": ["scale"], "bounds": {"scale": [0.1, 3.0]}, "held_out": 0.2}
         job["fit"] |= {"regions": "regions.npy"} if options.regions else {}
@@ -66,7 +70,26 @@ def to_grid(options: Namespace) -> None:
     print(f"fibres: {fibres or 'none, so the tissue is isotropic'}")
     if unused := sorted(set(mesh.array_names()) - {fibres, options.regions}):
         print(f"arrays not used: {', '.join(unused)}")
-    print(f"Next: adhex run {options.out / 'job.toml'} --out RESULT")
+    print(f"Next: adhex run {shlex.quote(str(options.out / 'job.toml'))} --out RESULT")
+    print(
+        f"Then: python -m adhex.mesh to-mesh {shlex.quote(str(options.out))} RESULT --out NAME.vtu"
+    )
+
+
+def _voxelise(mesh: Mesh, options: Namespace, resolving: float) -> tuple[Grid, Mask]:
+    """A wall under two cells thick is not simulated, so the default spacing shrinks to keep it."""
+    defaults = [float(f"{resolving * share:.2g}") for share in _SHARES_OF_SPACING]
+    for spacing in [options.spacing] if options.spacing else defaults:
+        grid = Grid.around(mesh.nodes, spacing, (options.thickness or 0) / 2)
+        tissue = tissue_of(mesh, grid, options.thickness)
+        cells = unbroken(tissue)
+        lost = Sampler(grid, cells, mesh.nodes).far.mean() if cells.any() else 1
+        if lost <= _MOST_NODES_LOST or {"thin-tissue", "all"} & {*options.accept}:
+            return grid, tissue
+    raise BadInputError(
+        f"at {spacing:g} mm, {lost:.0%} of the mesh's nodes lie on walls under two cells thick, "
+        "or beyond them; lower --spacing. If it is meant, give --accept thin-tissue"
+    )
 
 
 def _beats(options: Namespace, mesh: Mesh) -> list[Beat]:
@@ -90,9 +113,11 @@ def _beats(options: Namespace, mesh: Mesh) -> list[Beat]:
     return list(map(Beat, paced, recordings))
 
 
-def _arrays(mesh: Mesh, grid: Grid, options: Namespace, fibres: str | None) -> dict[str, Any]:
+def _arrays(
+    mesh: Mesh, grid: Grid, tissue: Mask, options: Namespace, fibres: str | None
+) -> dict[str, Any]:
     """A fibre of length 0 marks the bath, as in openCARP."""
-    arrays = {"mask": tissue_of(mesh, grid, options.thickness)}
+    arrays = {"mask": tissue}
     for key, name, components in ("fibres", fibres, 3), ("regions", options.regions, 1):
         if name:
             arrays[key] = on_grid(mesh, name, components, grid, arrays["mask"])

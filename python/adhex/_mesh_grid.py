@@ -84,6 +84,18 @@ def simulated(tissue: Mask) -> Mask:
     return np.asarray(ndimage.binary_opening(tissue, np.ones((2, 2, 2))))
 
 
+def unbroken(tissue: Mask) -> Mask:
+    """The simulated cells, without the islands that a thin wall falls into. A front passes only
+    between elements that share a corner, and not between any two cells that touch."""
+    element, around = np.ones((2, 2, 2)), np.ones((3, 3, 3))
+    wholes = ndimage.label(tissue, around)[0]
+    parts = ndimage.label(ndimage.binary_erosion(tissue, element), around)[0]
+    labels, first, sizes = np.unique(parts[parts > 0], return_index=True, return_counts=True)
+    order = np.argsort(sizes)
+    largest = dict(zip(wholes[parts > 0][first][order], labels[order], strict=True))
+    return np.asarray(ndimage.binary_dilation(np.isin(parts, list(largest.values())), element))
+
+
 class Sampler:
     """Reads a grid's fields at some places, from the simulated cells alone."""
 

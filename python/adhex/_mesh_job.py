@@ -98,7 +98,7 @@ def as_toml(keys: dict[str, Any]) -> str:
 
     parts = []
     for key, value in keys.items():
-        if isinstance(value, list):
+        if isinstance(value, list) and isinstance(value[0], dict):
             parts += [table(f"[[{key}]]", item) for item in value]
         else:
             parts += [

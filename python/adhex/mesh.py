@@ -44,6 +44,7 @@ def _parser() -> argparse.ArgumentParser:
     add("--spacing", type=_length, help="mm; by default one that resolves the front")
     add("--fibres", metavar="ARRAY", help="by default one that is called so")
     add("--regions", metavar="ARRAY", help="labels, with one fitted value each; openCARP's: tags")
+    add("--accept", nargs="+", default=[], metavar="DOUBT", help="for the job's `accept`")
 
     back = commands.add_parser("to-mesh", help="put a result on the mesh's nodes")
     back.set_defaults(action=to_mesh)

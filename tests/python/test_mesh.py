@@ -11,6 +11,7 @@ from adhex._mesh_files import read_mesh, write_mesh
 from adhex._mesh_grid import Grid, Sampler
 from adhex.mesh import main
 from harness import adhex, adhex_json
+from surfaces import write_surface
 from vtkmodules.vtkFiltersSources import vtkSphereSource
 from vtkmodules.vtkIOXML import vtkXMLPolyDataWriter
 
@@ -137,6 +138,27 @@ def test_surfaces_and_points_get_their_volumes(capsys: pytest.CaptureFixture[str
     mesh("to-grid sphere.vtp --site 0 0 10 --thickness 2 --out bowl")
     rim = np.pi / 2 * 2 * np.pi * 10
     assert volume("bowl") == pytest.approx(2 / 3 * np.pi * (11**3 - 9**3) + rim, rel=0.04)
+
+
+def test_a_thin_wall_is_kept_by_default_and_never_lost_unsaid(
+    capsys: pytest.CaptureFixture[str],
+) -> None:
+    x, y, z = np.indices((80, 30, 30)) * 0.2
+    block = np.minimum(2 - abs(z - 3), 5 - x)
+    fin = 0.45 - abs(z - 1.5 - 0.2 * x)
+    write_surface(
+        np.minimum.reduce([np.maximum(block, fin), 7.4 - abs(x - 8), 2 - abs(y - 3)]),
+        0.2,
+        "fin.vtp",
+    )
+    mesh("to-grid fin.vtp --site 2 3 3 --spacing 0.62 --out coarse", 2)
+    assert "under two cells thick" in capsys.readouterr().err
+    mesh("to-grid fin.vtp --site 2 3 3 --spacing 0.62 --accept thin-tissue --out coarse")
+    assert tomllib.loads(Path("coarse/job.toml").read_text())["accept"] == ["thin-tissue"]
+    mesh("to-grid fin.vtp --site 2 3 3 --out case")
+    adhex("run", "case/job.toml", "--out", "result", "--threads", 1)
+    mesh("to-mesh case result --out fin.dat")
+    assert np.loadtxt("fin.activation_0.dat").min() > 0
 
 
 def test_nothing_from_outside_the_tissue_reaches_a_node() -> None:
