@@ -65,10 +65,9 @@ class AdvancedCells {
   static constexpr int states = Model::states.size();
 
   ADHEX_INLINE void fetch(std::ptrdiff_t i) const {
-    const double* soon = arrays_.state + slice_.start + slice_.lines[i + lines_ahead].at.here;
-    if constexpr (is_small<Model>) {
-      for (int field = 1; field < states; ++field) prefetch(soon + field * arrays_.stride, 0);
-    }
+    constexpr int ahead = states_ahead<Model>;
+    const double* soon = arrays_.state + slice_.start + slice_.lines[i + ahead].at.here;
+    for (int field = 1; field < states; ++field) prefetch(soon + field * arrays_.stride, 0);
   }
 
   ADHEX_INLINE void record_gates(std::ptrdiff_t i, std::ptrdiff_t at) const {

@@ -156,6 +156,9 @@ ADHEX_INLINE void for_each_product(const Arrays& arrays, const Slice& slice, Ran
 
 template <class Model>
 inline constexpr bool is_small = Model::states.size() <= 4;
+/// A large model's line takes long, and its states fill the first-level cache sooner.
+template <class Model>
+inline constexpr int states_ahead = is_small<Model> ? lines_ahead : 2;
 
 /// Parts that share their code are slower, so only a large model's do.
 template <class Model>

@@ -44,13 +44,13 @@ class ReversedCells {
   }
 
   ADHEX_INLINE void fetch(std::ptrdiff_t i) const {
-    const double* soon = arrays_.adjoint + slice_.start + slice_.lines[i + lines_ahead].at.here;
+    constexpr int ahead = states_ahead<Model>;
+    const double* soon = arrays_.adjoint + slice_.start + slice_.lines[i + ahead].at.here;
     for (int field = 1; field < states; ++field) {
       const double* taped = gate(field) + i * line_width;
       if (!Parameters::rewinds) prefetch_later(taped, slice_.tape.next_x);
-      if (!is_small<Model>) continue;
       prefetch(soon + field * arrays_.stride, 0);
-      prefetch(taped, lines_ahead * line_bytes);
+      prefetch(taped, ahead * line_bytes);
     }
   }
 
