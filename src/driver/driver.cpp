@@ -64,9 +64,10 @@ void Driver::begin() {
   if (work_->plan.saves()) order_.save_plan.every = save_every_rounds(job);
   const auto& progress = assignment_.progress;
   if (progress) saved_effort_ = decode_state(progress->state).earlier_effort;
+  const int depth = std::max(work_->plan.shape(false).depth, work_->plan.shape(true).depth);
   order_.setup = encode(Setup{job_as_run(job), assignment_.placement,
                               progress ? progress->manifest : Manifest(), assignment_.silence,
-                              work_->plan.budgets()});
+                              work_->plan.budgets(), sum_length(assignment_, depth)});
   run_program();
 }
 
@@ -87,7 +88,7 @@ void Driver::hear(const NodeName& from, Report report) {
   guarded([&] {
     root_.hear(from, std::move(report));
     report_ = root_.only_report();
-    work_->saves.hear(report_.saves);
+    work_->saves.hear(report_);
     watch();
     if (!ended_) advance();
   });

@@ -29,6 +29,8 @@ Progress before_evaluation(Progress progress) {
   progress.position = {state.evaluations};
   std::erase_if(progress.manifest.items,
                 [](const ItemId& id) { return role_of(id.name) != Role::kept; });
+  std::erase_if(progress.manifest.sums,
+                [](const auto& sums) { return role_of(sums.first) != Role::kept; });
   return progress;
 }
 
@@ -64,10 +66,23 @@ bool SaveTracker::is_complete(const Items& items) const {
   });
 }
 
+void SaveTracker::hear(const Report& report) {
+  complete_ = report.saves;
+  sums_.hear(report.written);
+}
+
+ItemSums SaveTracker::sums_of(const ItemId& id) const {
+  const ItemId* recorded = last_ ? last_->manifest.find(id.name) : nullptr;
+  if (recorded == nullptr || *recorded != id) return sums_.of(id);
+  const auto found = last_->manifest.sums.find(id.name);
+  return found == last_->manifest.sums.end() ? ItemSums() : found->second;
+}
+
 Manifest SaveTracker::manifest_of(const Items& items) const {
   Manifest manifest;
   for (const auto& [name, id] : items) {
     manifest.items.push_back(id);
+    manifest.sums[name] = sums_of(id);
     if (manifest.placements.contains(id.epoch)) continue;
     manifest.placements[id.epoch] = id.epoch == assignment_.epoch
                                         ? assignment_.placement
@@ -214,6 +229,7 @@ std::optional<Progress> SaveTracker::next_record() {
 
 void SaveTracker::recorded(const Progress& progress) {
   last_ = progress;
+  sums_.forget_up_to(progress.save);
   if (commit_ && commit_->save <= progress.save) commit_.reset();
 }
 

@@ -8,6 +8,7 @@
 #include <optional>
 
 #include "driver/checkpoint_plan.hpp"
+#include "driver/piece_sums.hpp"
 #include "sweep/ops.hpp"
 
 namespace adhex::driver {
@@ -49,7 +50,7 @@ class SaveTracker {
   /// Whether the epoch is running out of numbers for its saves.
   bool exhausted() const { return next_ > (1U << 31); }
 
-  void hear(std::vector<std::uint32_t> complete) { complete_ = std::move(complete); }
+  void hear(const Report& report);
   /// The latest save that can be recorded, if it is later than the last.
   std::optional<Progress> next_record();
   /// The last record, less all that depends on the missing `item`.
@@ -76,6 +77,7 @@ class SaveTracker {
 
   ItemId item(std::uint32_t save, const std::string& name) const;
   bool is_complete(const Items& items) const;
+  ItemSums sums_of(const ItemId& id) const;
   Manifest manifest_of(const Items& items) const;
   void check_follows_last(const Progress& next) const;
   std::vector<schedule::Checkpoint> checkpoints_at(int tick);
@@ -89,6 +91,7 @@ class SaveTracker {
   bool resumed_;
   std::optional<Progress> last_;
   std::vector<std::uint32_t> complete_;
+  PieceSums sums_;
   std::uint32_t next_ = 1;
   std::uint32_t repeated_from_ = 0;  ///< The first number after the last repeat_beat().
 

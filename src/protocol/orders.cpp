@@ -18,6 +18,12 @@ void Report::merge(const Report& other) {
   slowest_tick = std::min(slowest_tick, other.slowest_tick);
   fastest_tick = std::max(fastest_tick, other.fastest_tick);
   std::erase_if(saves, [&](auto save) { return !std::ranges::binary_search(other.saves, save); });
+  for (const auto& [item, theirs] : other.written) {
+    Written& own = written[item];
+    own.blocks.insert(own.blocks.end(), theirs.blocks.begin(), theirs.blocks.end());
+    own.sums.insert(own.sums.end(), theirs.sums.begin(), theirs.sums.end());
+  }
+  drop_unsaved_items();
   save_seconds = std::max(save_seconds, other.save_seconds);
   writing = writing || other.writing;
   effort.add(other.effort);
@@ -31,6 +37,10 @@ void Report::merge(const Report& other) {
     own->cell_steps += work.cell_steps;
     own->cells += work.cells;
   }
+}
+
+void Report::drop_unsaved_items() {
+  written.erase(written.lower_bound({saves.empty() ? 0 : saves.back() + 1, ""}), written.end());
 }
 
 Job job_as_run(Job job) {

@@ -25,7 +25,8 @@ struct Setup {
   Manifest saved;  ///< What it can fetch.
   Duration silence{};
   std::vector<schedule::Budget> budgets;  ///< For each node. Empty if it only loads.
-  ADHEX_FIELDS(job, placement, saved, silence, budgets)
+  std::uint8_t sum_length = 0;  ///< Of the `sum` in the names of the pieces that it writes.
+  ADHEX_FIELDS(job, placement, saved, silence, budgets, sum_length)
 };
 
 /// The ops that every block runs before the driver hears from all of them.
@@ -81,6 +82,15 @@ struct EpochWork {
   ADHEX_FIELDS(epoch, cell_steps, cells)
 };
 
+/// The pieces of one item that some blocks have written.
+struct Written {
+  std::vector<std::uint32_t> blocks;
+  std::vector<std::string> sums;  ///< For each of those.
+  ADHEX_FIELDS(blocks, sums)
+};
+/// By the item's save and name.
+using WrittenItems = std::map<std::pair<std::uint32_t, std::string>, Written>;
+
 /// Of all blocks on the nodes of a subtree.
 struct Report {
   JobId job = 0;
@@ -99,10 +109,12 @@ struct Report {
   std::string note;
   bool writing = false;  ///< Whether any checkpoint is still on its way to the disks.
   std::vector<EpochWork> earlier_work;  ///< In the first stage: one for each epoch.
+  WrittenItems written;  ///< After the last recorded save, and up to the last of `saves`.
   ADHEX_FIELDS(job, epoch, stage, done, totals, slowest_tick, fastest_tick, saves, save_seconds,
-               effort, paces, silences, fault, note, writing, earlier_work)
+               effort, paces, silences, fault, note, writing, earlier_work, written)
 
   void merge(const Report& other);
+  void drop_unsaved_items();
 };
 
 /// From the leader, about once a second, to an idle node that would take over a lost node's blocks.

@@ -19,6 +19,13 @@ Hash content_hash(const Bytes& bytes) {
   return hash;
 }
 
+std::string short_sum(const Hash& whole, std::size_t length) {
+  std::string sum(std::min(length, longest_short_sum), '\0');
+  for (std::size_t i = 0; i < sum.size(); ++i)
+    sum[i] = static_cast<char>(whole.high >> (56 - 8 * i));
+  return sum;
+}
+
 PieceId input_piece(const std::string& owner, const Hash& content) {
   if (owner.empty()) return {.content = content};
   // Partly inverted, so that it is not the content_hash() of any bytes that a user could send.
@@ -32,6 +39,16 @@ std::map<Hash, Hash> input_keys(const Job& job) {
     for (const Hash& content : contents) keys[input_piece(job.owner, content).content] = content;
   }
   return keys;
+}
+
+std::string ItemSums::of(std::size_t block) const {
+  return std::string(joined.view().substr(std::min(block * length, joined.size()), length));
+}
+
+PieceId Manifest::piece(const ItemId& item, std::uint32_t block) const {
+  const auto found = sums.find(item.name);
+  return placements.at(item.epoch)
+      .piece(item, block, found == sums.end() ? "" : found->second.of(block));
 }
 
 const ItemId* Manifest::find(std::string_view name) const {

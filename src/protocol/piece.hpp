@@ -14,6 +14,10 @@ namespace adhex {
 /// The first 128 bits of the SHA-256, so that no user can pass one array off as another's.
 Hash content_hash(const Bytes& bytes);
 
+inline constexpr std::size_t longest_short_sum = 8;
+/// The first `length` bytes of a checksum(), and at most `longest_short_sum`.
+std::string short_sum(const Hash& whole, std::size_t length);
+
 /// One thing that one save wrote for every block. No id is ever used again, so an item that was
 /// once garbage stays garbage, and even an old leader's word for that is safe to act on.
 struct ItemId {
@@ -33,8 +37,13 @@ struct PieceId {
   /// The node that computed it. Its copies belong on nodes that follow from this name.
   NodeName home;
   std::uint64_t nonce = 0;  ///< Of the Placement under which it was computed.
-  ADHEX_FIELDS(content, item, block, home, nonce)
+  /// The short_sum() of a computed piece's bytes, so no other bytes can go by its name. It is empty
+  /// in records of formats 1 and 2.
+  std::string sum;
+  ADHEX_FIELDS(content, item, block, home, nonce, sum)
   bool is_input() const { return item.job == 0; }
+  /// Whether bytes with this checksum() may be this piece.
+  bool admits(const Hash& whole) const { return sum == short_sum(whole, sum.size()); }
   auto operator<=>(const PieceId&) const = default;
 };
 
@@ -54,23 +63,30 @@ struct Placement {
   std::uint64_t nonce = 0;
   ADHEX_FIELDS(nodes, node_of_block, nonce)
   const NodeName& of(std::size_t block) const { return nodes[node_of_block[block]]; }
-  PieceId piece(const ItemId& item, std::uint32_t block) const {
-    return {.item = item, .block = block, .home = of(block), .nonce = nonce};
+  PieceId piece(const ItemId& item, std::uint32_t block, std::string sum) const {
+    return {.item = item, .block = block, .home = of(block), .nonce = nonce, .sum = std::move(sum)};
   }
   int teams(std::size_t blocks) const { return static_cast<int>(node_of_block.size() / blocks); }
 };
 
-/// Items, with the placements under which they were written.
+/// The `sum` of each piece of one item, by its place in the Placement.
+struct ItemSums {
+  std::uint8_t length = 0;  ///< Of each.
+  Bytes joined;
+  ADHEX_FIELDS(length, joined)
+  std::string of(std::size_t block) const;
+};
+
+/// Items, with the placements under which they were written and their pieces' contents.
 struct Manifest {
   std::vector<ItemId> items;
   std::map<Epoch, Placement> placements;
-  ADHEX_FIELDS(items, placements)
+  std::map<std::string, ItemSums> sums;  ///< By the item's name.
+  ADHEX_FIELDS(items, placements, sums)
 
   /// Null if there is none of this name.
   const ItemId* find(std::string_view name) const;
-  PieceId piece(const ItemId& item, std::uint32_t block) const {
-    return placements.at(item.epoch).piece(item, block);
-  }
+  PieceId piece(const ItemId& item, std::uint32_t block) const;
 };
 
 }  // namespace adhex

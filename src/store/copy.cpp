@@ -52,6 +52,23 @@ std::string suffix(char mark, std::uint64_t number) {
   return number == 0 ? "" : fmt::format("{}{:016x}", mark, number);
 }
 
+std::string sum_suffix(const std::string& sum) {
+  std::string text = sum.empty() ? "" : "=";
+  for (const char byte : sum) text += fmt::format("{:02x}", static_cast<unsigned char>(byte));
+  return text;
+}
+
+/// From the pairs of hex digits that `text` begins with.
+std::string read_sum(std::string_view text) {
+  std::string sum;
+  for (text = text.substr(0, text.find_first_of("+@-")); text.size() >= 2; text.remove_prefix(2)) {
+    unsigned char byte = 0;
+    read_number(text.substr(0, 2), byte, 16);
+    sum += static_cast<char>(byte);
+  }
+  return sum;
+}
+
 std::vector<Bytes> cut_into_chunks(const Bytes& bytes) {
   std::vector<Bytes> chunks;
   for (std::size_t first = 0; first == 0 || first < bytes.size(); first += chunk_size) {
@@ -78,11 +95,14 @@ std::size_t Copy::size() const {
   return total;
 }
 
-Copy Copy::seal(const Bytes& bytes, Worth worth) {
-  return {worth, checksum(bytes.view()), cut_into_chunks(bytes)};
+Copy Copy::of(const Bytes& bytes, const Hash& sum, Worth worth) {
+  return {worth, sum, cut_into_chunks(bytes)};
 }
 
-bool Copy::sound() const { return planted("skip-checksum") || checksum_of(chunks) == sum; }
+bool Copy::is_sound_copy_of(const PieceId& id) const {
+  return (id.admits(sum) || planted("name-is-trusted")) &&
+         (planted("skip-checksum") || checksum_of(chunks) == sum);
+}
 
 Bytes Copy::joined() const {
   const auto apart = [](const Bytes& a, const Bytes& b) { return a.data() + a.size() != b.data(); };
@@ -103,10 +123,10 @@ std::string FileName::text() const {
                        of_life);
   }
   ADHEX_CHECK((id.item.name + id.home).find('/') == std::string::npos);
-  return fmt::format("{}/{}-{}-{}-{}-{}-{}{}{}-{}", pieces_folder,
+  return fmt::format("{}/{}-{}-{}-{}-{}-{}{}{}{}-{}", pieces_folder,
                      worth == Worth::precious ? "precious" : "checkpoint", id.item.job,
-                     id.item.epoch, id.item.save, id.item.name, id.block, suffix('+', id.nonce),
-                     of_life, id.home);
+                     id.item.epoch, id.item.save, id.item.name, id.block, sum_suffix(id.sum),
+                     suffix('+', id.nonce), of_life, id.home);
 }
 
 std::optional<FileName> FileName::parse(std::string_view text) {
@@ -124,7 +144,9 @@ std::optional<FileName> FileName::parse(std::string_view text) {
     read_number(take(rest, '-'), name.id.item.epoch);
     read_number(take(rest, '-'), name.id.item.save);
     name.id.item.name = take(rest, '-');
-    read_number(take(rest, '-'), name.id.block);
+    const std::string_view block = take(rest, '-');
+    read_number(block, name.id.block);
+    name.id.sum = read_sum(after(block, '='));
     name.id.home = rest;
   }
   if (std::ranges::count(text, '/') != 1 || name.text() != text) return std::nullopt;
@@ -149,7 +171,8 @@ std::optional<Copy> from_file(const PieceId& id, const Bytes& file) {
   if (checksum(encoded.view()).low != tail.label_sum) return std::nullopt;
   const auto label = decode<Label>(encoded);
   const Copy copy{label.worth, label.sum, cut_into_chunks(file.slice(0, size))};
-  if (label.version != format_version || label.id != id || !copy.sound()) return std::nullopt;
+  if (label.version != format_version || label.id != id || !copy.is_sound_copy_of(id))
+    return std::nullopt;
   return copy;
 }
 
@@ -162,6 +185,11 @@ void process_bytes(Host& host, std::size_t size, Callback work, Callback done) {
   host.compute({.work = std::move(work),
                 .done = [done = std::move(done)](Duration /*spent*/) { done(); },
                 .cost = static_cast<double>(size) / bytes_processed_per_second});
+}
+
+void take_checksum(Host& host, const Bytes& bytes, std::function<void(const Hash&)> done) {
+  process(
+      host, bytes.size(), [bytes] { return checksum(bytes.view()); }, std::move(done));
 }
 
 }  // namespace adhex::store

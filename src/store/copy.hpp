@@ -25,9 +25,10 @@ struct Copy {
 
   std::size_t size() const;
 
+  static Copy of(const Bytes& bytes, const Hash& sum, Worth worth);
+
   // These may read all the bytes: call them through process().
-  static Copy seal(const Bytes& bytes, Worth worth);
-  bool sound() const;
+  bool is_sound_copy_of(const PieceId& id) const;
   Bytes joined() const;
 };
 
@@ -60,5 +61,8 @@ void process(Host& host, std::size_t size, Work work, Done done) {
       host, size, [result, work = std::move(work)] { *result = work(); },
       [result, done = std::move(done)]() mutable { done(std::move(*result)); });
 }
+
+/// Gives `done` the checksum() of `bytes`, through process().
+void take_checksum(Host& host, const Bytes& bytes, std::function<void(const Hash&)> done);
 
 }  // namespace adhex::store

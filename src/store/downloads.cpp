@@ -53,7 +53,9 @@ void Downloads::keep(Source& source, const Wanted& wanted, const Read::Reply& re
   download.chunks[wanted.chunk] = reply.bytes;
   if (++download.received < download.chunks.size()) return;
   const Copy copy{reply.worth, reply.sum, std::move(download.chunks)};
-  const auto check = [copy] { return copy.sound() ? std::optional(copy) : std::nullopt; };
+  const auto check = [copy, id = download.id] {
+    return copy.is_sound_copy_of(id) ? std::optional(copy) : std::nullopt;
+  };
   process(host_, copy.size(), check, lifetime_.bind(std::exchange(download.done, nullptr)));
 }
 

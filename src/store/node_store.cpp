@@ -110,10 +110,14 @@ NodeStore::NodeStore(Host& host, const LeaderCalls& leader)
 
 NodeStore::~NodeStore() = default;
 
-void NodeStore::put(const PieceId& id, Bytes bytes, Worth worth, Stored done) {
-  const auto seal = [=] { return Copy::seal(bytes, worth); };
-  process(parts_->host, bytes.size(), seal, parts_->lifetime.bind([=, this](const Copy& copy) {
-    parts_->replicate(id, copy, done);
+void NodeStore::put(const PieceId& id, Bytes bytes, const Hash& sum, Worth worth, Stored done) {
+  ADHEX_CHECK(id.admits(sum));
+  parts_->replicate(id, Copy::of(bytes, sum, worth), done);
+}
+
+void NodeStore::put(const PieceId& id, const Bytes& bytes, Worth worth, Stored done) {
+  take_checksum(parts_->host, bytes, parts_->lifetime.bind([=, this](const Hash& sum) {
+    put(id, bytes, sum, worth, done);
   }));
 }
 

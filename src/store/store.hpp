@@ -30,8 +30,8 @@ class Pieces {
 
   /// `done` gets nothing once the piece is synced on two machines (on one, in a cluster that has
   /// never had two). If that can't be done in a few seconds, it gets the reason instead, in words
-  /// for the user; the caller may try again.
-  virtual void put(const PieceId& id, Bytes bytes, Worth worth,
+  /// for the user; the caller may try again. `sum` is the checksum() of `bytes`.
+  virtual void put(const PieceId& id, Bytes bytes, const Hash& sum, Worth worth,
                    std::function<void(std::optional<std::string> error)> done) = 0;
 
   /// Finds a copy that passes its checksum. It never waits long for a silent node.

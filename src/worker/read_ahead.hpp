@@ -13,9 +13,9 @@ class ReadAhead final : public store::Pieces {
  public:
   ReadAhead(Host& host, store::Pieces& pieces) : host_(host), pieces_(pieces) {}
 
-  void put(const PieceId& id, Bytes bytes, store::Worth worth,
+  void put(const PieceId& id, Bytes bytes, const Hash& sum, store::Worth worth,
            std::function<void(std::optional<std::string>)> done) override {
-    pieces_.put(id, std::move(bytes), worth, std::move(done));
+    pieces_.put(id, std::move(bytes), sum, worth, std::move(done));
   }
   void get(const PieceId& id, std::function<void(store::Fetched)> done) override;
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/planted.hpp"
+#include "store/copy.hpp"
 
 namespace adhex::worker {
 namespace {
@@ -85,15 +86,24 @@ void SaveIo::save(std::size_t block, sweep::Save save) {
 
 void SaveIo::put(std::size_t block, const sweep::Save::Piece& piece, store::Worth worth,
                  std::function<void(bool)> done) {
-  const PieceId id = setup_.placement.piece({job_, epoch_, piece.number, piece.name},
-                                            static_cast<std::uint32_t>(block));
-  pieces_.put(id, piece.bytes, worth,
-              lifetime_.bind([this, size = piece.bytes.size(),
-                              done = std::move(done)](const std::optional<std::string>& error) {
-                note_ = error.value_or("");
-                saved_bytes_ += error ? 0 : size;
-                done(!error);
-              }));
+  store::take_checksum(host_, piece.bytes, lifetime_.bind([=, this](const Hash& sum) {
+    const PieceId id = setup_.placement.piece({job_, epoch_, piece.number, piece.name},
+                                              static_cast<std::uint32_t>(block),
+                                              short_sum(sum, setup_.sum_length));
+    const auto stored = [=, this, size = piece.bytes.size()](const auto& error) {
+      note_ = error.value_or("");
+      if (!error) note_written(id, size);
+      done(!error);
+    };
+    pieces_.put(id, piece.bytes, sum, worth, lifetime_.bind(stored));
+  }));
+}
+
+void SaveIo::note_written(const PieceId& id, std::size_t size) {
+  Written& written = written_[{id.item.save, id.item.name}];
+  written.blocks.push_back(id.block);
+  written.sums.push_back(id.sum);
+  saved_bytes_ += size;
 }
 
 void SaveIo::put_precious(std::size_t block, const sweep::Save::Piece& piece) {
@@ -142,12 +152,15 @@ void SaveIo::flush(std::size_t block, sweep::Flush& request, Callback done) {
 
 void SaveIo::forget_up_to(std::uint32_t save) {
   complete_.erase(complete_.begin(), complete_.upper_bound(save));
+  written_.erase(written_.begin(), written_.lower_bound({save + 1, ""}));
   std::erase_if(
       saving_, [&](const auto& entry) { return entry.first <= save && entry.second.pending == 0; });
 }
 
 void SaveIo::add_to(Report& report) const {
   report.saves.assign(complete_.begin(), complete_.end());
+  report.written = written_;
+  report.drop_unsaved_items();
   report.save_seconds = save_seconds_;
   report.effort.saved_bytes += saved_bytes_;
   report.note = note_;

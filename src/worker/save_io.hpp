@@ -47,6 +47,7 @@ class SaveIo {
   void get(const PieceId& id, const std::string& name, std::function<void(Bytes)> found);
   void put(std::size_t block, const sweep::Save::Piece& piece, store::Worth worth,
            std::function<void(bool written)> done);
+  void note_written(const PieceId& id, std::size_t size);
   void put_precious(std::size_t block, const sweep::Save::Piece& piece);
   void write_next(std::size_t block);
   void settle(std::uint32_t save);
@@ -61,6 +62,7 @@ class SaveIo {
   std::map<std::uint32_t, Saving> saving_;
   std::map<std::size_t, Writer> writers_;
   std::set<std::uint32_t> complete_;
+  WrittenItems written_;
   std::map<PieceId, Fault> missing_;
   std::string note_;
   double save_seconds_ = 0;

@@ -122,7 +122,7 @@ void Rig::report(JobId /*job*/, Epoch /*epoch*/, const Trouble& trouble) {
   troubles.push_back(trouble);
 }
 
-void Rig::put(const PieceId& id, Bytes bytes, store::Worth /*worth*/,
+void Rig::put(const PieceId& id, Bytes bytes, const Hash& /*sum*/, store::Worth /*worth*/,
               std::function<void(std::optional<std::string>)> done) {
   world.host(id.home).after(500us, [this, id, bytes = std::move(bytes), done = std::move(done)] {
     pieces_[id] = bytes;

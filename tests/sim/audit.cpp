@@ -141,6 +141,7 @@ void Audit::check_saved(const std::vector<PieceId>& pieces, const std::string& w
     if (excused_.contains(id)) held[id].insert(excused_[id].begin(), excused_[id].end());
     expect(held[id].size() >= (cluster_.single_machine() ? 1U : 2U),
            "{} was recorded with {} synced on {} machines", what, name_of(id), held[id].size());
+    expect(id.is_input() || !id.sum.empty(), "{} names {} by no content", what, name_of(id));
   }
 }
 

@@ -16,7 +16,25 @@ bool DiskFaults::is_expendable(const SimNode& node, const std::string& file) {
          });
 }
 
+bool DiskFaults::substitute(SimNode& node, const std::string& file) {
+  const PieceId id = store::FileName::parse(file).value().id;
+  Bytes& stored = node.host.disk().files.at(file);
+  const auto copy = store::from_file(id, stored);
+  if (id.is_input() || !copy || copy->size() == 0) return false;
+  std::string other(copy->joined().view());
+  other[other.size() / 2] ^= 1;
+  std::string whole;
+  for (const Bytes& part :
+       store::to_file(id, store::Copy::of(Bytes::copy(other), checksum(other), copy->worth))) {
+    whole += part.view();
+  }
+  stored = Bytes::copy(whole);
+  audit_.excuse(file, node.machine);
+  return true;
+}
+
 void DiskFaults::damage_file(SimNode& node, const std::string& file) {
+  if (cluster_.world().random.chance(0.25) && substitute(node, file)) return;
   audit_.excuse(file, node.machine);
   node.host.disk().damage(file);
 }

@@ -12,6 +12,9 @@ class DiskFaults {
 
   /// Damages about this share of the node's files.
   void damage(SimNode& node, double share);
+  /// Changes a bit of a computed piece, and gives it a label with the checksum of the new bytes.
+  /// Does nothing, and returns false, unless the file is a sound copy of such a piece.
+  bool substitute(SimNode& node, const std::string& file);
   /// Gives a stopped node these files in place of its own. False if some had to be spared.
   bool replace(SimNode& node, SimDisk::Files files);
   /// Damages every copy of one of the node's checkpoints.

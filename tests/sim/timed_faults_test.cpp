@@ -195,6 +195,40 @@ TEST(TimedFaults, ASaveThatArrivesAfterItsEpochIsNotRecorded) {
   EXPECT_EQ(after_a_save_of_an_ended_epoch(), "job 1 recorded a save of epoch 1, which had ended");
 }
 
+void substitute_every_piece(Scene& scene, SimNode& node) {
+  DiskFaults faults(scene.cluster, scene.audit);
+  int substituted = 0;
+  for (const auto& [file, bytes] : node.host.disk().files)
+    substituted += faults.substitute(node, file) ? 1 : 0;
+  EXPECT_GT(substituted, 0);
+}
+
+TEST(OtherBytesUnderAPiecesName, AreNotLoadedFromASave) {
+  for (const Pass pass : {Pass::forward, Pass::reverse}) {
+    Scene scene(1);
+    scene.run_to(pass, 8);
+    SimNode& node = scene.node("n4");
+    scene.cluster.kill(node);
+    substitute_every_piece(scene, node);
+    scene.cluster.start(node);
+    scene.expect_undisturbed_result();
+    ASSERT_EQ(scene.errand->outcome().recoveries.size(), 1U);
+    EXPECT_GT(scene.errand->outcome().recoveries[0].saved.step, 0);
+  }
+}
+
+TEST(OtherBytesUnderAPiecesName, AreNotHandedToAClient) {
+  for (const bool trusting : {false, true}) {
+    Scene scene(1);
+    const Fingerprint result = scene.finish();
+    scene.world.run_for(10s);
+    for (const char* name : {"n3", "n4"}) substitute_every_piece(scene, scene.node(name));
+    const PlantBug bug(trusting ? "name-is-trusted" : "");
+    scene.errand->fetch();
+    EXPECT_EQ(scene.finish() == result, !trusting);
+  }
+}
+
 TEST(DiskFaults, ACopyWhoseRemovalAHungDiskDelaysIsNotTakenForTheLastOne) {
   Scene scene(1);
   scene.finish();

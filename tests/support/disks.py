@@ -11,7 +11,7 @@ import msgpack
 import numpy as np
 from harness import LastingCluster
 
-NAME = re.compile(r"(checkpoint|precious)-(\d+)-(\d+)-(\d+)-(.+)-(\d+)(?:\+\w+)?(?:@\w+)?-(n\d+)")
+NAME = re.compile(r"(checkpoint|precious)-(\d+)-(\d+)-(\d+)-(.+)-(\d+)(?:[=+@]\w+)*-(n\d+)")
 
 
 @dataclass(frozen=True)

@@ -165,7 +165,8 @@ TEST(Get, LooksBeyondAViewThatLacksTheHolders) {
 
 TEST(File, EveryFlippedBitAndEveryCutIsNoticed) {
   std::string file;
-  for (const Bytes& part : to_file(piece, Copy::seal(small, Worth::precious))) {
+  for (const Bytes& part :
+       to_file(piece, Copy::of(small, checksum(small.view()), Worth::precious))) {
     file += part.view();
   }
   ASSERT_TRUE(from_file(piece, Bytes::copy(file)));
@@ -179,7 +180,11 @@ TEST(File, EveryFlippedBitAndEveryCutIsNoticed) {
 }
 
 TEST(File, ItsNameGivesItsIdBack) {
-  for (const PieceId& id : {item_piece("rack-2.node-7", 3, 511), PieceId{.content = {1, ~0UL}}}) {
+  PieceId summed = item_piece("n=1");
+  summed.sum = short_sum({0x00ff2b2d403d0100, 0}, 8);
+  summed.nonce = 9;
+  for (const PieceId& id :
+       {item_piece("rack-2.node-7", 3, 511), summed, PieceId{.content = {1, ~0UL}}}) {
     EXPECT_EQ(FileName::parse(FileName{id, Worth::precious}.text()).value().id, id);
   }
   for (const char* stray : {"", "pieces-1/notes.txt", "pieces-1/precious-1-1-1-a-0-x/y"}) {
