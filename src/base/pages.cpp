@@ -5,12 +5,12 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <atomic>
-#include <deque>
 #include <map>
 #include <mutex>
 #include <new>
 #include <utility>
+
+#include "base/first_touch.hpp"
 
 namespace adhex {
 namespace {
@@ -65,83 +65,7 @@ class Spares {
   std::span<double> reserve_;
 };
 
-/// Parts of living arrays that have not been touched, the oldest first.
-class Expected {
- public:
-  static Expected& all() {
-    static Expected& expected = *new Expected;
-    return expected;
-  }
-
-  bool waiting() const { return waiting_ && !touching_; }
-
-  void add(std::span<double> part) {
-    const std::lock_guard lock(mutex_);
-    parts_.push_back(part);
-    waiting_ = true;
-  }
-
-  /// Returns when no thread touches `array` any more.
-  void remove(std::span<double> array) {
-    const std::scoped_lock lock(toucher_, mutex_);
-    std::erase_if(parts_, [&](std::span<double> part) {
-      return array.data() <= part.data() && part.data() < array.data() + array.size();
-    });
-    waiting_ = !parts_.empty();
-  }
-
-  void touch_some() {
-    const std::unique_lock lock(toucher_, std::try_to_lock);
-    if (!lock) return;
-    touching_ = true;
-    const std::span<double> piece = take();
-    const std::size_t before = reinterpret_cast<std::uintptr_t>(piece.data()) % getpagesize();
-    // A system that can't do this provides the pages when they are written.
-    madvise(reinterpret_cast<char*>(piece.data()) - before, before + piece.size_bytes(),
-            MADV_POPULATE_WRITE);
-    touching_ = false;
-  }
-
- private:
-  std::span<double> take() {
-    constexpr std::size_t huge_page = (2 << 20) / sizeof(double);
-    const std::lock_guard lock(mutex_);
-    if (parts_.empty()) return {};
-    const std::span<double> piece =
-        parts_.front().first(std::min(parts_.front().size(), huge_page));
-    parts_.front() = parts_.front().subspan(piece.size());
-    if (parts_.front().empty()) parts_.pop_front();
-    waiting_ = !parts_.empty();
-    return piece;
-  }
-
-  std::mutex mutex_;
-  std::mutex toucher_;
-  std::deque<std::span<double>> parts_;
-  std::atomic<bool> waiting_ = false;
-  std::atomic<bool> touching_ = false;
-};
-
 }  // namespace
-
-bool memory_is_expected() { return Expected::all().waiting(); }
-
-void touch_expected_memory() { Expected::all().touch_some(); }
-
-void prepare_heap() {
-  constexpr std::ptrdiff_t stride = 32 << 20;
-  static std::mutex mutex;
-  const std::lock_guard lock(mutex);
-  static auto* const bottom = static_cast<char*>(sbrk(0));
-  static char* top = bottom;
-  char* const old = std::exchange(top, static_cast<char*>(sbrk(0)));
-  const bool large = top - bottom > 16 * stride;
-  if (top != old) mallopt(M_TOP_PAD, large ? stride : 128 << 10);
-  if (!large || top <= old) return;
-  char* const first = old - reinterpret_cast<std::uintptr_t>(old) % getpagesize();
-  madvise(first, top - first, MADV_HUGEPAGE);
-  Expected::all().add({reinterpret_cast<double*>(top - stride), stride / sizeof(double)});
-}
 
 void release_spare_memory() {
   Spares::all().release(SIZE_MAX);
@@ -192,11 +116,11 @@ Pages& Pages::operator=(Pages&& other) noexcept {
 
 void Pages::expect(std::size_t first, std::size_t count) {
   expected_ = true;
-  Expected::all().add(span().subspan(first, count));
+  expect_writes(span().subspan(first, count));
 }
 
 Pages::~Pages() {
-  if (expected_) Expected::all().remove(span());
+  if (expected_) forget_expected(span());
   if (data_ != nullptr) Spares::all().add(data_, size_);
 }
 

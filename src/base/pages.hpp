@@ -40,15 +40,6 @@ class Pages {
   bool expected_ = false;
 };
 
-/// Whether touch_expected_memory() has anything to do. One thread does that at a time.
-bool memory_is_expected();
-/// Has the system provide a huge page of what is expected. It changes no contents.
-void touch_expected_memory();
-
-/// Call it often. Once the heap is large it grows in long strides, which get huge pages and are
-/// expected: a block that filled fresh pages would hold up all its neighbours.
-void prepare_heap();
-
 /// Gives all freed memory back to the system: that of Pages, and the heap's.
 void release_spare_memory();
 

@@ -6,8 +6,8 @@
 
 #include <algorithm>
 
+#include "base/first_touch.hpp"
 #include "base/numerics.hpp"
-#include "base/pages.hpp"
 #include "base/polling.hpp"
 
 namespace adhex::os {

@@ -9,8 +9,8 @@
 #include <cstdlib>
 #include <random>
 
+#include "base/first_touch.hpp"
 #include "base/numerics.hpp"
-#include "base/pages.hpp"
 #include "os/compute_pool.hpp"
 #include "os/handshakes.hpp"
 #include "os/peers.hpp"

@@ -22,10 +22,12 @@ double seconds_per_try(const Demand& demand) {
 
 class Search {
  public:
-  Search(const Demand& demand, const Plan& plan, std::vector<std::uint32_t> movable, bool loaded)
+  /// A node takes at most `most_new` times its present number of blocks from other nodes.
+  Search(const Demand& demand, const Plan& plan, std::vector<std::uint32_t> movable,
+         double most_new)
       : demand_(demand),
         home_(plan.placement.node_of_block),
-        vacancies_(plan.nodes.size(), loaded ? 3 : 4 * static_cast<int>(home_.size())),
+        vacancies_(plan.nodes.size()),
         nodes_(plan.nodes),
         loads_(demand, nodes_, plan.placement.node_of_block),
         movable_(std::move(movable)),
@@ -35,7 +37,7 @@ class Search {
         sums_(loads_.phases()) {
     for (const std::uint32_t block : movable_) is_movable_[block] = true;
     for (const std::uint32_t node : home_) ++vacancies_[node];
-    for (int& count : vacancies_) count /= 4;
+    for (int& count : vacancies_) count = static_cast<int>(std::ceil(most_new * count));
     set_limits();
     for (std::uint32_t node = 0; node < nodes_.size(); ++node) {
       find_powers(node, powers_[node]);
@@ -165,7 +167,7 @@ std::vector<std::uint32_t> moved_blocks(const Placement& placement, const Placem
 }
 
 /// The first deal has balanced a dense job for nodes of one pace.
-Plan searched(const Demand& one_team, Plan plan, const Placement& staying, bool loaded) {
+Plan searched(const Demand& one_team, Plan plan, const Placement& staying, double most_new) {
   const auto [slowest, quickest] = std::ranges::minmax(plan.nodes, {}, &Candidate::pace);
   const bool even = one_team.awake.shares.empty() && quickest.pace < 1.15 * slowest.pace;
   if (plan.nodes.size() == 1 || even) return plan;
@@ -174,7 +176,7 @@ Plan searched(const Demand& one_team, Plan plan, const Placement& staying, bool 
   const auto count = static_cast<double>(movable.size());
   const double affordable = std::min(plan.seconds / 100, most_seconds) / seconds_per_try(demand);
   if (movable.empty() || affordable < 2 * count) return plan;
-  Search search(demand, plan, std::move(movable), loaded);
+  Search search(demand, plan, std::move(movable), most_new);
   const Loads& loads = search.run(static_cast<int>(std::min(affordable, tries_per_block * count)));
   if (loads.seconds() * least_gain > plan.seconds) return plan;
   plan.seconds = loads.seconds();
@@ -186,11 +188,12 @@ Plan searched(const Demand& one_team, Plan plan, const Placement& staying, bool 
 }  // namespace
 
 Plan refined(const Demand& one_team, Plan plan, const Placement& previous) {
-  return searched(one_team, std::move(plan), previous, false);
+  return searched(one_team, std::move(plan), previous, static_cast<double>(one_team.blocks.size()));
 }
 
 Plan rearranged(const Demand& one_team, Plan plan) {
-  return searched(one_team, std::move(plan), {}, true);
+  constexpr double most_new = 0.25;  // Each block brings its optimiser's vectors.
+  return searched(one_team, std::move(plan), {}, most_new);
 }
 
 }  // namespace adhex::control

@@ -1,5 +1,7 @@
 #include "base/pages.hpp"
 
+#include "base/first_touch.hpp"
+
 #include <gmock/gmock.h>
 #include <sys/mman.h>
 #include <unistd.h>
