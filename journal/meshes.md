@@ -32,3 +32,14 @@ noise and a clock that was 80 ms off. The three commands were given the surface 
 
 That truth is isotropic and from the fit's own model, and there was one run. The files for openCARP were made from what we know of its formats;
 no openCARP and no ParaView was at hand to read them.
+
+## Trying it again, with a coarse grid and worse tables
+600 nodes, none of them on the right ventricle's far wall, were recorded from a truth at 0.8 mm: 0.7 S/m, and 0.25 in a ball of 16 mm. With `--spacing 1.3` the
+three commands took 5 processor minutes, and gave 0.34 in the scar and 0.82 elsewhere, a Dice score of 0.91, and 1.3 ms held out. Both values are high, as
+a grid whose front is 14% slow must make them. There was one run.
+
+- At 2 mm the right ventricle's wall vanished under 26% of the nodes, and the only message blamed an electrode. Such a spacing is now refused, and the
+  default one shrinks until the walls are there.
+- A slanted fin fell into parts that touched but shared no element's corner. No front entered it, and the engine raised no doubt. So the walls' test follows elements.
+- 80 points with 1 mm of error in their places raised `moved-electrodes`, whose cure was to edit the job. `to-grid` now takes `--accept`.
+- Times in seconds, and places in cm or in another frame, were all refused with their cause.

@@ -70,6 +70,8 @@ Samples::Samples(const Result& result, int threads)
     cells_.insert(cells_.end(), cells->begin(), cells->end());
     starts_.push_back(std::ssize(cells_));
   }
+  tissue_.assign(size(), 1);
+  if (!result.job.inputs.contains(model::mask_name)) return;
   tissue_ = from_blocks(Reach::planes,
                         [](std::uint32_t, const Cells&) { return [](Index) { return 1.0; }; });
   std::fill(tissue_.begin() + starts_[planes_.size()], tissue_.end(), 1);
