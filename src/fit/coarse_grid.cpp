@@ -237,7 +237,8 @@ model::Problem coarsened(const model::Problem& problem, const Coarsening& coarse
                         .model = problem.model,
                         .model_version = problem.model_version,
                         .parameters = problem.parameters,
-                        .sleeps = problem.sleeps};
+                        .sleeps = problem.sleeps,
+                        .rough = true};
   for (const model::Beat& beat : problem.beats)
     coarse.beats.push_back(coarsened(beat, coarse.grid, step_ratio));
   return coarse;

@@ -188,6 +188,10 @@ struct Problem {
     return upgraded ? 1 : sleeps ? 2 : repeats ? 3 : 4;
   }
 
+  /// Whether tiles sleep by a far looser rule, which moves the times a little. Only a fit's coarse
+  /// grid does, so it is never written.
+  bool rough = false;
+
   /// For the codec. A problem with many receivers or long wavelets is written with each distinct
   /// list only once. Nothing for any other.
   std::optional<Problem> folded() const;

@@ -63,6 +63,7 @@ Freezing::Freezing(const Problem& problem, const Cells& cells, const CellBand& b
 }
 
 void Freezing::set_parameters(const Fields& padded) {
+  if (problem_.rough) return;
   if (band_.peak || band_.least_speed) screening_.emplace(problem_, cells_, padded);
 }
 
@@ -72,7 +73,7 @@ void Freezing::start(const Beat& beat, TileTable& tiles) {
   const bool freezes =
       (band_.peak || band_.least_speed) && std::ranges::all_of(beat.stimuli, excites);
   thicknesses_.assign(freezes ? tiles.owned.size() : 0, std::nullopt);
-  if (!band_.least_speed) return;
+  if (!band_.least_speed || problem_.rough) return;
   tiles.owned.for_each([&](Index at) {
     if (screening_.value().coarsest(at, damping(tiles[at])) > coarsest_cell) tiles[at].warned = 0;
   });
@@ -100,8 +101,23 @@ bool Freezing::is_outrun(int gap, double lengths_per_ms, int frozen, int period)
   return gap == deepest || gap >= needed * parts_per_length;
 }
 
+/// A cell that has not followed its neighbour within the wait is as good as blocked.
+void Freezing::decide_roughly(int period, TileTable& tiles) const {
+  tiles.owned.for_each([&](Index at) {
+    const TileRecord& tile = tiles[at];
+    if (tile.cells > 0 && tile.uncrossed == 0 && tiles.mask[at].awake(period) &&
+        time_between(tile.busy_until, period) >= band_.wait) {
+      tiles.mask[at].freezes = period + 1;
+    }
+  });
+}
+
 bool Freezing::decide(int period, TileTable& tiles) {
   if (thicknesses_.empty()) return true;
+  if (problem_.rough) {
+    decide_roughly(period, tiles);
+    return true;
+  }
   const Strides strides = strides_in(tiles.around);
   if (band_.least_speed) spread_warnings(period, strides, tiles);
   std::vector<std::pair<TileRecord*, int>> depths;

@@ -24,6 +24,7 @@ class Freezing {
  private:
   double damping(const TileRecord& tile) const;
   double time_between(int first, int last) const;
+  void decide_roughly(int period, TileTable& tiles) const;
   bool may_freeze(const TileRecord& tile, int gap, int period) const;
   bool is_outrun(int gap, double lengths_per_ms, int frozen, int period) const;
 

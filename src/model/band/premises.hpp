@@ -9,7 +9,8 @@
 namespace adhex::model {
 
 /// What the problem's cell model declares, without a least speed if the tissue has gaps.
-/// Nothing if the model's parameters or the threshold vary in space.
+/// A rough problem's floor is higher, and its wait longer. Nothing if the model's parameters or the
+/// threshold vary in space.
 std::optional<CellBand> band_of(const Problem& problem);
 
 /// Whether the band has been shown to give a dense run's results for this grid, model and

@@ -99,7 +99,7 @@ void BandRule::start(int beat) {
   s.tiles = s.untouched;
   s.holds = true;
   s.freezing.start(s.problem.beats[beat], s.tiles);
-  s.last_stimulus = plan_stimuli(s.problem.beats[beat], s.cells, s.tiles);
+  s.last_stimulus = plan_stimuli(s.problem.beats[beat], s.problem.rough, s.cells, s.tiles);
   wake_those_due(0, s.tiles);
 }
 

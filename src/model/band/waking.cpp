@@ -12,6 +12,7 @@ constexpr int usual_margin = 48;
 /// cells that are near the floor, whose error then has no time to decay.
 constexpr double lowered_floor = 1e-6;
 constexpr int wider_margin = 64;
+constexpr int rough_margin = 8;
 /// For so long after a stimulus, its voltage spreads too fast for an octant's lead of four cells.
 constexpr int fast_periods = 32;
 /// The most that a cell beside a tile may be from rest when that tile wakes, in floors.
@@ -57,16 +58,16 @@ void plan_for(const Stimulus& stimulus, int margin, const Cells& cells, TileTabl
 
 }  // namespace
 
-int plan_stimuli(const Beat& beat, const Cells& cells, TileTable& tiles) {
+int plan_stimuli(const Beat& beat, bool rough, const Cells& cells, TileTable& tiles) {
   int last = 0;
   for (const Stimulus& stimulus : beat.stimuli) {
     if (is_ever_on(stimulus)) last = std::max(last, first_period(stimulus));
   }
   for (const Stimulus& stimulus : beat.stimuli) {
     const int margin = first_period(stimulus) < last ? wider_margin : usual_margin;
-    if (is_ever_on(stimulus)) plan_for(stimulus, margin, cells, tiles);
+    if (is_ever_on(stimulus)) plan_for(stimulus, rough ? rough_margin : margin, cells, tiles);
   }
-  return last;
+  return rough ? -fast_periods : last;
 }
 
 void stir(Index tile, Octants stirred, int period, TileTable& tiles) {
