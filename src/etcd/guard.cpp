@@ -85,13 +85,42 @@ Guard::Guard(Host& host, Replica& replica, GuardSettings settings)
 }
 
 RecordsHealth Guard::health() const {
-  return {nodes_of(holding_.known.seats), warning_,
-          lagged_at_ && host_.now() - *lagged_at_ < lag_remembered};
+  RecordsHealth health{nodes_of(holding_.known.seats), warning_,
+                       lagged_at_ && host_.now() - *lagged_at_ < lag_remembered};
+  if (const auto keeper = first_awaited(); keeper && warning_.empty()) {
+    health.warning = fmt::format("{} is listed as a keeper, but does not serve yet", *keeper);
+  }
+  return health;
 }
 
+/// A keeper's member ends with its node, so a view may be the first news of a lost vote.
 void Guard::set_view(const View& view) {
-  view_ = view;
+  const View before = std::exchange(view_, view);
   for (const Member& member : view.members) survey_.address_is_known(member.name);
+  for (const Seat& seat : life_.launch.roster.seats) {
+    const auto was = std::ranges::find(before.members, seat.node, &Member::name);
+    const auto is = std::ranges::find(view.members, seat.node, &Member::name);
+    if (was == before.members.end() || is == view.members.end()) continue;
+    if (was->incarnation == is->incarnation || life_.state != State::serving) continue;
+    await(seat.node);
+    tick_after({}, std::min(host_.now() - ticked_at_, calm_period));
+  }
+}
+
+void Guard::await(const NodeName& keeper) {
+  survey_.forget(keeper);
+  life_.awaited.insert(keeper);
+  life_.seats_changed = host_.now();
+}
+
+std::optional<NodeName> Guard::first_awaited() const {
+  if (life_.state != State::serving) return std::nullopt;
+  for (const Seat& seat : holding_.known.seats) {
+    if (!life_.launch.roster.has(seat.life)) return seat.node;
+    if (life_.awaited.contains(seat.node) && state_of(seat, survey_.reports()) != State::serving)
+      return seat.node;
+  }
+  return std::nullopt;
 }
 
 /// A disk from before the cluster was made afresh would keep this node from hearing its keepers.
@@ -135,7 +164,14 @@ void Guard::tick(Duration period) {
   warning_ = warning(reports);
   const Duration next = next_period();
   survey_.ask(whom_to_ask(reports), next);
-  host_.after(next, lifetime_.bind([this, next] { tick(next); }));
+  ticked_at_ = host_.now();
+  tick_after(next, next);
+}
+
+void Guard::tick_after(Duration delay, Duration period) {
+  host_.after(delay, lifetime_.bind([this, period, number = ++ticks_set_] {
+    if (number == ticks_set_) tick(period);
+  }));
 }
 
 Duration Guard::next_period() const {
@@ -148,7 +184,7 @@ Duration Guard::next_period() const {
 /// Until a lost seat is filled, one more fault may stop the cluster.
 bool Guard::is_refilling() const {
   return host_.now() - life_.seats_changed < refill_time &&
-         has_vacancy(life_.launch.roster, view_, settings_.origin);
+         (!life_.awaited.empty() || has_vacancy(life_.launch.roster, view_, settings_.origin));
 }
 
 /// Whether this node may be needed to found a generation.
@@ -313,6 +349,11 @@ void Guard::look_for_lag(const Reports& reports, Duration period) {
 
 void Guard::watch(const Reports& reports, Duration period) {
   look_for_lag(reports, period);
+  std::erase_if(life_.awaited, [&](const NodeName& node) {
+    return std::ranges::none_of(life_.launch.roster.seats, [&](const Seat& seat) {
+      return seat.node == node && state_of(seat, reports) != State::serving;
+    });
+  });
   life_.led_in_vain = life_.leads_in_vain ? life_.led_in_vain + period : Duration{};
   const bool excused = life_.state == State::serving || anyone_is(State::seeding, reports);
   life_.unserved = excused ? Duration{} : life_.unserved + period;
@@ -407,7 +448,7 @@ void Guard::adopt(Roster roster) {
   }
   for (const Seat& seat : roster.seats) {
     // An older answer may be from the life before a new seat's.
-    if (!life_.launch.roster.has(seat.life)) survey_.forget(seat.node);
+    if (!life_.launch.roster.has(seat.life)) await(seat.node);
   }
   life_.launch.roster = roster;
   life_.launch.founding = false;

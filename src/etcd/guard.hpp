@@ -63,13 +63,18 @@ class Guard {
     Duration lag{};         ///< For which others have served, and it has not.
     bool leads_in_vain = false;
     Duration led_in_vain{};
-    Duration seats_changed{};  ///< When.
+    Duration seats_changed{};  ///< When, or when a keeper's node restarted.
+    /// Keepers that have just restarted or got their seats, until they are heard to serve.
+    std::set<NodeName> awaited;
     Verdict verdict;
     std::string damage;
     Duration damaged_for{};
   };
 
   void tick(Duration period);
+  void tick_after(Duration delay, Duration period);
+  void await(const NodeName& keeper);
+  std::optional<NodeName> first_awaited() const;
   Duration next_period() const;
   Report report() const;
   std::string warning(const Reports& reports) const;
@@ -121,6 +126,8 @@ class Guard {
   std::optional<Duration> lagged_at_;
   Duration remembered_at_{};
   Duration gossiped_at_{};
+  Duration ticked_at_{};
+  std::uint64_t ticks_set_ = 0;  ///< Only the last one runs.
   Lifetime lifetime_;
 };
 

@@ -109,6 +109,25 @@ TEST_F(GuardStory, AnEmptyKeeperRejoinsTheSameGeneration) {
   EXPECT_EQ(cluster->generation(), 1);
 }
 
+/// An operator who restarts the keepers in turn goes by the status.
+TEST_F(GuardStory, TwoOfFiveMayBeCutOffAsSoonAsARestartedKeeperIsSaidToServe) {
+  for (Duration delay{}; delay < 500ms; delay += 70ms) {
+    SCOPED_TRACE(delay.count());
+    begin(7, 5);
+    pass(delay);
+    kill({1});
+    start({1});
+    cluster->announce("n2");
+    const auto is_whole = [&] {
+      return warning(2).empty() && node(2).guard->health().keepers.size() == 5;
+    };
+    ASSERT_TRUE(cluster->world.run_until(is_whole, 10s));
+    cluster->world.network.mute = cluster->world.network.deaf = {"n0", "n3"};
+    EXPECT_TRUE(cluster->takes_a_write(5s));
+    EXPECT_EQ(cluster->wrong_answers, 0);
+  }
+}
+
 TEST_F(GuardStory, LostAndDrainingKeepersAreReplaced) {
   begin(5);
   kill({0});

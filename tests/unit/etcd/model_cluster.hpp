@@ -15,6 +15,7 @@ struct ModelNode {
   sim::SimHost& host;
   Member::State state = Member::State::up;
   ModelDisk disk;
+  std::uint64_t incarnation = 0;
   std::unique_ptr<ModelReplica> replica;
   std::unique_ptr<Guard> guard;
 
@@ -36,6 +37,7 @@ class ModelCluster {
   void start(ModelNode& node) {
     if (node.guard) return;
     node.host.start();
+    ++node.incarnation;
     node.replica = std::make_unique<ModelReplica>(world, node.host, node.disk, etcd_);
     node.guard = std::make_unique<Guard>(node.host, *node.replica, GuardSettings{origin_, "here"});
   }
@@ -55,6 +57,9 @@ class ModelCluster {
   std::vector<NodeName> keepers() const { return nodes_of(acknowledged_.roster.seats); }
   std::int64_t generation() const { return acknowledged_.roster.position.generation; }
   const Roster& roster() const { return acknowledged_.roster; }
+
+  /// As when `leader` has just admitted a node.
+  void announce(const NodeName& leader) { send_view(leader); }
 
  private:
   ModelEtcd etcd_;
@@ -87,7 +92,8 @@ class ModelCluster {
     View view{.leader = leader};
     for (const ModelNode& node : nodes) {
       const NodeName& name = node.host.name();
-      view.members.push_back({name, "here", name, node.guard ? node.state : Member::State::down});
+      view.members.push_back(
+          {name, "here", name, node.guard ? node.state : Member::State::down, node.incarnation});
       if (node.guard && node.guard->health().lagging)
         view.members.back().defect = Defect::Kind::records;
     }
