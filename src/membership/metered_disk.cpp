@@ -49,6 +49,7 @@ void MeteredDisk::read(const std::string& name, std::function<void(Contents)> do
     account();
     ++reads_ended_;
     reads_stalled_ = {};
+    last_read_failed_ = !contents.bytes && !contents.missing;
     if (contents.bytes) largest_file_ = std::max<double>(largest_file_, contents.bytes->size());
     if (const auto reader = readers_.extract(number)) reader.mapped()(std::move(contents));
   }));

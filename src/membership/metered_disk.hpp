@@ -34,6 +34,7 @@ class MeteredDisk final : public Disk {
   bool hangs() const { return writes_hang() || reads_hang(); }
   /// That of the last write, if it failed.
   const std::optional<std::string>& error() const { return error_; }
+  bool last_read_failed() const { return last_read_failed_; }
 
  private:
   void account();
@@ -49,6 +50,7 @@ class MeteredDisk final : public Disk {
   Duration period_ = Duration::max();
   Duration backlog_{};
   std::optional<std::string> error_;
+  bool last_read_failed_ = false;
   // For how long some have been under way, and none has ended.
   Duration writes_stalled_{};
   Duration reads_stalled_{};

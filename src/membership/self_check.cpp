@@ -27,18 +27,26 @@ std::optional<std::string> SelfCheck::check_disk() {
   times_full_ =
       joiner_.offer().capacity.free_disk == 0 ? std::min(times_full_ + 1, times_until_full) : 0;
   if (disk_.hangs()) return "has a disk that hangs";
-  if (disk_.error()) {
-    if (!disk_.is_writing()) test_write();
-    return "has a disk that fails: " + *disk_.error();
-  }
+  if (disk_.error() ? !disk_.is_writing() : cannot_read_ || disk_.last_read_failed()) test_disk();
+  if (disk_.error()) return "has a disk that fails: " + *disk_.error();
+  if (cannot_read_) return "has a disk that fails: it can't read what it has just written";
   if (times_full_ == times_until_full) return "has a full disk";
   return std::nullopt;
 }
 
-void SelfCheck::test_write() {
-  const std::string name = test_file();
-  disk_.write(name, {padding()},
-              lifetime_.bind([this, name](const auto& /*error*/) { disk_.remove(name); }));
+void SelfCheck::test_disk() {
+  if (std::exchange(testing_, true)) return;
+  const Callback end = [this] {
+    disk_.remove(test_file());
+    testing_ = false;
+  };
+  const auto judge = lifetime_.bind([this, end](const Disk::Contents& read) {
+    cannot_read_ = !read.bytes && !read.missing;
+    end();
+  });
+  disk_.write(test_file(), {padding()}, lifetime_.bind([this, end, judge](const auto& error) {
+    error ? end() : disk_.read(test_file(), judge);
+  }));
 }
 
 }  // namespace adhex::control

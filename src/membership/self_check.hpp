@@ -18,13 +18,15 @@ class SelfCheck {
 
  private:
   std::optional<std::string> check_disk();
-  void test_write();
+  void test_disk();
 
   const NodeSettings& settings_;
   const Records& records_;
   const Joiner& joiner_;
   MeteredDisk& disk_;
   bool has_run_ = false;
+  bool testing_ = false;
+  bool cannot_read_ = false;  ///< Not even a test file, so it is not just one bad sector.
   int times_full_ = 0;
   Lifetime lifetime_;
 };

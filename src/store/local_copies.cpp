@@ -98,6 +98,7 @@ void LocalCopies::add(const FileName& name, std::uint64_t size) {
 }
 
 void LocalCopies::remove(const PieceId& id) {
+  if (writing_.contains(id)) return;
   const auto removed = entries_.extract(id);
   if (!removed) return;
   bytes_ -= removed.mapped().size;
@@ -130,11 +131,18 @@ void LocalCopies::write(const PieceId& id, const Copy& copy, Stored done) {
     return done(std::nullopt);
   }
   bytes_writing_ += size;
-  const auto synced = [this, name, size, done](const std::optional<std::string>& error) {
+  writing_.insert(id);
+  const bool in_doubt = held != nullptr && !held->sound();
+  const auto synced = [=, this](const std::optional<std::string>& error) {
     bytes_writing_ -= size;
+    writing_.erase(id);
     if (error) return done("its disk failed: " + *error);
     add(name, size);
-    if (Entry* entry = find(name.id)) entry->sound_at = host_.now();
+    if (Entry* entry = find(id); entry != nullptr && in_doubt) {
+      entry->health = Health::unreadable;
+    } else if (entry != nullptr) {
+      entry->sound_at = host_.now();
+    }
     done(std::nullopt);
   };
   host_.disk().write(name.text(), to_file(id, copy), lifetime_.bind(synced));

@@ -6,6 +6,7 @@
 
 #include <deque>
 #include <map>
+#include <set>
 
 #include "protocol/view.hpp"
 #include "store/copy.hpp"
@@ -58,10 +59,12 @@ class LocalCopies {
   std::uint64_t room(Worth worth) const;
   std::optional<std::string> refusal(std::uint64_t size, Worth worth) const;
 
-  /// Replaces any copy that is listed. The piece must not be being written.
+  /// Replaces any copy that is listed. The piece must not be being written. A copy that was in
+  /// doubt stays so until it is read, or a disk that can't read would have it fetched for ever.
   void write(const PieceId& id, const Copy& copy, Stored done);
   /// Gives a copy only if it is sound, and still listed when `done` runs.
   void read(const PieceId& id, Loaded done);
+  /// Does nothing while the piece is being written, which would list it again without its file.
   void remove(const PieceId& id);
 
  private:
@@ -96,6 +99,7 @@ class LocalCopies {
   std::uint64_t serials_ = 0;
   std::uint64_t bytes_ = 0;
   std::uint64_t most_bytes_ = UINT64_MAX;
+  std::set<PieceId> writing_;
   std::uint64_t bytes_writing_ = 0;
   std::uint64_t bytes_reading_ = 0;
   std::deque<Reading> reads_;

@@ -88,6 +88,15 @@ TEST_F(Defective, ADiskThatFailsIsTestedUntilItWorks) {
   expect_back_after(2s);
 }
 
+TEST_F(Defective, ADiskThatWritesButCannotReadIsTestedUntilItCan) {
+  disk().readable = false;
+  world.run_for(1min);
+  EXPECT_EQ(note(), "defective: it has a disk that fails: it can't read what it has just written");
+  expect_left_out();
+  disk().readable = true;
+  expect_back_after(2s);
+}
+
 TEST_F(Defective, AFullDiskIsLeftOutUntilItHasRoom) {
   disk().capacity = 0;
   world.run_for(3s);

@@ -221,8 +221,9 @@ Callback Faults::hang_disk(SimNode& node) {
 
 Callback Faults::fail_disk(SimNode& node) {
   SimDisk& disk = node.host.disk();
-  disk.writable = false;
-  disk.readable = world_.random.chance(0.5);
+  const std::size_t way = world_.random.below(3);
+  disk.writable = way == 0;
+  disk.readable = way == 1;
   return [&disk] { disk.writable = disk.readable = true; };
 }
 

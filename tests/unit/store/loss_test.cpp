@@ -1,4 +1,5 @@
 // Only proof counts as loss, and no piece is taken for another.
+#include "store/local_copies.hpp"
 #include "store_cluster.hpp"
 
 namespace adhex::store {
@@ -67,6 +68,30 @@ TEST(ADiskThatCannotRead, DoesNotCountAsACopyWhenThePieceIsPutAgain) {
   cluster.world.run_for(100ms);
   ASSERT_EQ(cluster.put(id, bytes), "");
   EXPECT_TRUE(cluster.holders(id).contains(cluster.preferred(id, 2)));
+}
+
+TEST_F(APiece, OnADiskThatCannotReadIsFetchedOnce) {
+  cluster.disk("n1").readable = false;
+  EXPECT_TRUE(cluster.get("n1", id).bytes == bytes);
+  cluster.world.run_for(10s);
+  EXPECT_EQ(cluster.stores["n1"]->damaged(), 1U);
+}
+
+TEST(ACopy, ThatIsRemovedWhileItIsWrittenAgainIsNotListedWithoutItsFile) {
+  sim::World world(1);
+  sim::SimHost& host = world.add("n0");
+  LocalCopies local(host, [](const PieceId& /*id*/) {});
+  const PieceId id = item_piece("n0");
+  const Bytes bytes = some_bytes(1000);
+  const Copy copy = Copy::of(bytes, checksum(bytes.view()), Worth::precious);
+  for (const bool again : {false, true}) {
+    world.run_for(1s);
+    local.write(id, copy, [](const auto& error) { EXPECT_FALSE(error); });
+    if (again) local.remove(id);
+  }
+  world.run_for(1s);
+  EXPECT_NE(local.find(id), nullptr);
+  EXPECT_EQ(host.disk().files.size(), 1U);
 }
 
 TEST_F(APiece, AListingThatFailsAtTheStartLosesNothing) {
