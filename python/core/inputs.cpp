@@ -101,6 +101,7 @@ std::map<std::string, std::string> parameter_units(const std::optional<std::stri
     for (const auto& parameter : equation->info().parameters)
       units[parameter.name] = parameter.unit;
   }
+  for (const auto& [conductivity, velocity] : velocity_names) units[velocity] = "m/s";
   return units;
 }
 

@@ -5,6 +5,7 @@
 #include <filesystem>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <variant>
 #include <vector>
@@ -36,6 +37,9 @@ struct Arrays {
 struct FieldSpec {
   std::string key;  ///< For messages: "tissue.sigma_l".
   std::variant<double, std::string> value;
+  bool is_velocity = false;  ///< Whether it stands for a conductivity, and was given in m/s.
+  /// Once such a one has been tuned. A number is then in S/m, and an array is read through this.
+  std::shared_ptr<const SpeedCurve> tuning;
 
   const double* number() const { return std::get_if<double>(&value); }
   const std::string* array() const { return std::get_if<std::string>(&value); }
@@ -99,7 +103,8 @@ struct FitSpec {
   fit::Settings settings;
   /// Bounds on the targets of "scale", where it has none itself. Its own then follow from these.
   std::map<std::string, std::array<double, 2>> target_bounds;
-  std::optional<FieldSpec> continued;  ///< See fit::continued_name.
+  std::set<std::string> velocity_bounds;  ///< The conductivities whose bounds were given in m/s.
+  std::optional<FieldSpec> continued;     ///< See fit::continued_name.
   /// For the name of each array of an earlier result, the first guess that it replaces, if any.
   std::map<std::string, std::optional<FieldSpec>> replaced;
   bool quadratic = false;  ///< Whether the file names the regulariser "smoothness".

@@ -16,6 +16,7 @@
 #include "formats/inputs/parameters.hpp"
 #include "formats/inputs/regions.hpp"
 #include "formats/inputs/time_step.hpp"
+#include "formats/inputs/velocities.hpp"
 #include "formats/limits.hpp"
 #include "formats/memo.hpp"
 #include "formats/parallel.hpp"
@@ -28,11 +29,12 @@ namespace {
 /// Cheap checks come first: every array is opened and its shape checked before any is read.
 class Preparation {
  public:
-  Preparation(const JobFile& file, const PieceSink& sink, int threads)
-      : file_(file), sink_(sink), threads_(threads), shelf_(file) {
+  /// Velocities are tuned for the step `dt`.
+  Preparation(const JobFile& file, const PieceSink& sink, int threads, double dt)
+      : file_(file), sink_(sink), threads_(threads), shelf_(file_) {
     job_ = {.kind = file.kind, .resources = file.resources, .label = file.label};
     job_.accepted = file.accepted;
-    if (file.kind == JobKind::fit) job_.fit = file.fit.settings;
+    job_.problem.dt = dt;
     if (file.fit.misfit_only) job_.kind = JobKind::gradient;
   }
 
@@ -56,10 +58,25 @@ class Preparation {
     open_fields();
     recall_blocks({});
     cut();
-    job_.problem.dt = settled.dt;
     job_.problem.steps = settled.steps;
     Notes known;
     cut_traces(known);
+  }
+
+  /// The step that the tuned conductivities would get, and whether they allow the one in hand.
+  std::pair<double, bool> try_step() {
+    const double tuned_for = job_.problem.dt;
+    lay_out(false);
+    open_parameters();
+    parameters_->overlook_bounds();
+    recall_blocks({});
+    parameters_->bound_scale([this](const auto& visit) { for_each_block(visit); });
+    for_each_block([&](const Block& block) {
+      parameters_->find_stable_steps(block.cells, parameters_->cut(block));
+    });
+    file_.time.dt.reset();
+    settle_time(file_, parameters_->stable_step(), accurate_step(), job_.problem);
+    return {job_.problem.dt, tuned_for <= parameters_->stable_step()};
   }
 
  private:
@@ -89,9 +106,18 @@ class Preparation {
     if (is_heart_tissue()) hints_ = hints_on_units(problem.grid, file_.time);
   }
 
-  void open_fields() {
+  void open_parameters() {
     if (file_.grid.mask) mask_.emplace(*file_.grid.mask, shelf_, job_.problem.grid);
+    if (has_velocities(file_)) {
+      curves_ = tune_conductivities(file_, shelf_, job_.problem, tuning_notes_);
+      if (!file_.time.steps) file_.time.dt = job_.problem.dt;
+    }
+    if (file_.kind == JobKind::fit) job_.fit = file_.fit.settings;
     parameters_.emplace(file_, shelf_, job_);
+  }
+
+  void open_fields() {
+    open_parameters();
     if (!file_.time.dense && !has_receivers()) sleep_if_sound(job_.problem, own_blocks());
     for (int beat = 0; beat < std::ssize(file_.beats); ++beat) {
       beats_.emplace_back(file_, beat, shelf_, job_.problem, mask_, threads_);
@@ -186,6 +212,7 @@ class Preparation {
     settle_time(file_, parameters_->stable_step(), accurate_step(), problem);
     parameters_->orient_unknowns();
     Notes notes = shelf_.notes();
+    std::ranges::copy(tuning_notes_, std::back_inserter(notes));
     std::ranges::copy(parameters_->notes(), std::back_inserter(notes));
     cut_traces(notes);
     for (const BeatCutter& beat : beats_) {
@@ -196,10 +223,12 @@ class Preparation {
     hints_.clear();
     if (heart_) job_.provenance.appraisal = appraise_heart(file_, job_, beats_, *heart_, notes);
     if (stencil_) stencil_->doubt(notes);
+    if (heart_ && job_.kind == JobKind::fit)
+      job_.provenance.speed_curves = curves_ ? *curves_ : curves_for_result(file_, shelf_, problem);
     return {job_, parameters_->stable_step(), notes, shelf_.names()};
   }
 
-  const JobFile& file_;
+  JobFile file_;  ///< With conductivities for its velocities, once they are tuned.
   const PieceSink& sink_;
   int threads_;
   bool examines_ = true;
@@ -212,26 +241,46 @@ class Preparation {
   std::list<BeatCutter> beats_;
   std::optional<StencilSurvey> stencil_;
   std::optional<Survey> heart_;
+  std::optional<SpeedCurves> curves_;
+  Notes tuning_notes_;
   Notes hints_;  ///< On units, for a job that is refused for another cause.
 };
+
+/// A front's speed depends on the step, and the longest stable step on the conductivities. So where
+/// a job has velocities and no step, each trial is tuned for the step that the last one would get.
+double step_for_velocities(const JobFile& file, int threads) {
+  constexpr int most_trials = 8;
+  const TimeSpec& time = file.time;
+  if (!has_velocities(file)) return 0;
+  if (time.dt) return *time.dt;
+  if (time.steps) return time.duration.value() / *time.steps;
+  double dt = model::find_equation(file.model)->info().longest_step;
+  for (int trial = 0; trial < most_trials; ++trial) {
+    const auto [chosen, stable] = Preparation(file, {}, threads, dt).try_step();
+    if (chosen == dt || (stable && trial > 0)) break;
+    dt = chosen;
+  }
+  return dt;
+}
 
 }  // namespace
 
 Prepared prepare(const JobFile& file, const PieceSink& sink, int threads, const Vet& vet) {
   if (file.arrays.memo) file.arrays.memo->refresh();
-  Prepared prepared = Preparation(file, sink, threads).run(false, vet);
+  const double dt = step_for_velocities(file, threads);
+  Prepared prepared = Preparation(file, sink, threads, dt).run(false, vet);
   validate(prepared.job);
   return prepared;
 }
 
 void cut_again(const JobFile& file, const Job& prepared, const PieceSink& sink) {
-  Preparation(file, sink, 0).cut_again(prepared.problem);
+  Preparation(file, sink, 0, prepared.problem.dt).cut_again(prepared.problem);
 }
 
 PreparedWhole prepare_whole(const JobFile& file) {
   std::map<std::string, Bytes> pieces;
   const PieceSink keep = [&](InputPiece piece) { pieces[piece.name] = std::move(piece.bytes); };
-  Prepared prepared = Preparation(file, keep, 0).run(true);
+  Prepared prepared = Preparation(file, keep, 0, step_for_velocities(file, 0)).run(true);
   return {std::move(prepared), std::move(pieces)};
 }
 

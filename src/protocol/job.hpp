@@ -12,6 +12,7 @@
 #include "fit/optimiser.hpp"
 #include "model/problem.hpp"
 #include "protocol/doubt.hpp"
+#include "protocol/speed_curve.hpp"
 
 namespace adhex {
 
@@ -36,7 +37,8 @@ struct Provenance {
   /// JSON: a job file that makes this job again. See formats/job/record.hpp.
   std::string keys;
   Appraisal appraisal;
-  ADHEX_FIELDS(release, date, keys, appraisal)
+  SpeedCurves speed_curves;  ///< Of a fit whose result gives velocities.
+  ADHEX_FIELDS(release, date, keys, appraisal, speed_curves)
 };
 
 struct Job {

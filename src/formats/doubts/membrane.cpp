@@ -19,10 +19,10 @@ constexpr double fine_cells_per_foot = 4;
 constexpr double kick = 1.3;
 
 /// Sealed at both ends.
-void diffuse(const Values& voltage, double rate, std::vector<Values>& cells) {
-  const std::size_t last = voltage.size() - 1;
-  for (std::size_t i = 0; i <= last; ++i) {
-    const double around = voltage[i == 0 ? 1 : i - 1] + voltage[i == last ? last - 1 : i + 1];
+void diffuse(const Values& voltage, int apart, double rate, std::vector<Values>& cells) {
+  const int last = static_cast<int>(voltage.size()) - 1;
+  for (int i = 0; i <= last; ++i) {
+    const double around = voltage[std::abs(i - apart)] + voltage[last - std::abs(last - i - apart)];
     cells[i].front() += rate * (around - 2 * voltage[i]);
   }
 }
@@ -115,11 +115,13 @@ double Membrane::fine_step(double spacing) const {
 }
 
 /// Holds the first fifth above the threshold for a while, and times the front in the second half.
-double Membrane::cable_speed(double foot, double spacing, double dt) const {
-  const int count = static_cast<int>(std::max(cable_feet * foot / spacing, 20.0));
+double Membrane::cable_speed(double foot, double spacing, double dt,
+                             const Values& couplings) const {
+  const auto reach = static_cast<int>(couplings.size());
+  const int count = static_cast<int>(std::max(cable_feet * foot / spacing, 12.0 + 8 * reach));
   const int start = count / 2;
   const int finish = count * 5 / 6;
-  const double patience = 20 * foot * foot + 8 * foot * spacing;
+  const double patience = 20 * foot * foot + 8 * foot * spacing * reach;
   std::vector<Values> cells(count, rest_);
   Values voltage(count);
   Values crossed;
@@ -128,7 +130,8 @@ double Membrane::cable_speed(double foot, double spacing, double dt) const {
       voltage[i] = cells[i].front();
       cell_.step(cells[i].data(), parameters_.data(), dt);
     }
-    diffuse(voltage, dt / (spacing * spacing), cells);
+    for (int i = 0; i < reach; ++i)
+      diffuse(voltage, i + 1, couplings[i] * dt / (spacing * spacing), cells);
     const double passages = step * dt / (foot * foot);
     const double held = rest() + std::min(passages / 2, 1.0) * kick * (threshold_ - rest());
     for (int i = 0; i < count / 5 && passages < 4; ++i) cells[i][0] = std::max(cells[i][0], held);

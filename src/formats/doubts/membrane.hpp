@@ -42,11 +42,17 @@ class Membrane {
   /// The speed on a grid over the `converged` one, less 1. It is -1 where the front stops.
   double speed_error(double converged, double spacing, double dt) const;
 
+  /// 0 where the front stops. `foot` is 1 over the converged speed. Cells that are i + 1 apart pull
+  /// each other at the rate couplings[i] / spacing^2.
+  double cable_speed(double foot, double spacing, double dt, const Values& couplings = {1}) const;
+
+  /// 1/ms: the cells' part of the limit on the step.
+  double stiffness() const { return stiffness_; }
+
  private:
   Values excited() const;
   std::optional<Instability> instability_at(const Values& state, double dt) const;
   double fine_step(double spacing) const;
-  double cable_speed(double foot, double spacing, double dt) const;
 
   const model::EquationInfo& info_;
   const model::ScalarCell& cell_;

@@ -54,12 +54,16 @@ std::string describe_extent(const Grid& grid) {
 
 Field::Field(const FieldSpec& spec, ArrayShelf& shelf, const Grid& grid, int components)
     : name_(describe(spec)), grid_(grid), components_(components) {
-  const ArrayPtr array = shelf.get(spec, grid);
+  ArrayPtr array = shelf.get(spec, grid);
   if (!array) {
     number_ = *spec.number();
     return;
   }
-  memo_ = shelf.memo_for(spec);
+  if (const auto curve = spec.tuning) {
+    array = std::make_shared<Array>(
+        converted(*array, [curve](double velocity) { return curve->conductivity(velocity); }));
+  }
+  memo_ = spec.is_velocity ? nullptr : shelf.memo_for(spec);
   memo_key_ = memo_key(spec);
   blaming(name_, [&] { array->affine ? take_image(array, *array->affine) : take_array(array); });
 }

@@ -107,14 +107,23 @@ Values ParameterCutter::read(Source& source, const Cells& cells) const {
   return values;
 }
 
+std::string ParameterCutter::describe_value(const std::string& parameter, double value) const {
+  const auto curve = file_.parameters.at(parameter).tuning;
+  return curve ? fmt::format("{:.6g} m/s", curve->speed(value)) : fmt::to_string(value);
+}
+
+const std::string& ParameterCutter::bounds_key(const std::string& parameter) const {
+  return file_.fit.velocity_bounds.contains(parameter) ? velocity_names.at(parameter) : parameter;
+}
+
 Values ParameterCutter::read_scalar(Source& source, const Cells& cells) const {
   Values values = read(source, cells);
   const model::Sign sign = source.info->sign;
-  const bool bounded = source.unknown != nullptr && !source.unknown->is_factor();
+  const bool bounded = checks_bounds_ && source.unknown != nullptr && !source.unknown->is_factor();
   const auto [lower, upper] = bounded ? source.unknown->bounds : std::array<double, 2>{};
   const auto reject = [&](std::size_t i, const std::string& rule) {
     reject_value(source.field, cells, cells.padded(), i,
-                 fmt::format("has {}, {}", values[i], rule));
+                 fmt::format("has {}, {}", describe_value(source.info->name, values[i]), rule));
   };
   Spread spread;
   for (std::size_t i = 0; i < values.size(); ++i) {
@@ -128,8 +137,9 @@ Values ParameterCutter::read_scalar(Source& source, const Cells& cells) const {
     }
     if (bounded && (value < lower - bound_slack * std::abs(lower) ||
                     value > upper + bound_slack * std::abs(upper))) {
-      reject(i, fmt::format("which is outside fit.bounds.{} = [{}, {}]", source.info->name, lower,
-                            upper));
+      const std::string& name = source.info->name;
+      reject(i, fmt::format("which is outside fit.bounds.{} = [{}, {}]", bounds_key(name),
+                            describe_value(name, lower), describe_value(name, upper)));
     }
     spread.add(value);
   }
@@ -236,9 +246,9 @@ void ParameterCutter::bound_scale(const ForEachBlock& for_each_block) {
       for_each_block([&](const Block& block) { read_scalar(survey, block.cells); });
       lower = std::max(lower, own->second[0] / survey.values.total().least);
       upper = std::min(upper, own->second[1] / survey.values.total().most);
-      key = own->first;
+      key = bounds_key(own->first);
     }
-    if (lower > 1 + bound_slack || upper < 1 - bound_slack || lower >= upper) {
+    if (checks_bounds_ && (lower > 1 + bound_slack || upper < 1 - bound_slack || lower >= upper)) {
       bad_input(
           "fit.bounds.{} allows a scale from {:.4g} to {:.4g}, but the first guess is a "
           "scale of 1",

@@ -15,6 +15,9 @@ class ParameterCutter {
   /// Sets the parameters of `job`, which has its grid and its fit's settings, and outlives this.
   ParameterCutter(const JobFile& file, ArrayShelf& shelf, Job& job);
 
+  /// Lets a first guess lie outside its bounds, which are only provisional.
+  void overlook_bounds() { checks_bounds_ = false; }
+
   /// Narrows the bounds of "scale" to keep each of its targets inside its own.
   void bound_scale(const ForEachBlock& for_each_block);
 
@@ -50,6 +53,9 @@ class ParameterCutter {
 
   Values read(Source& source, const Cells& cells) const;
   void borrow_at_walls(Source& source, const Cells& cells, Values& values) const;
+  /// As the user gave that parameter.
+  std::string describe_value(const std::string& parameter, double value) const;
+  const std::string& bounds_key(const std::string& parameter) const;
   Values read_scalar(Source& source, const Cells& cells) const;
   void cut_fibres(Source& source, const Block& block, Fields& padded) const;
   Fields at_corner(unsigned corner, Fields guess) const;
@@ -57,6 +63,7 @@ class ParameterCutter {
 
   const JobFile& file_;
   Job& job_;
+  bool checks_bounds_ = true;
   std::list<Source> sources_;
   std::optional<Source> continued_;
   /// At each corner of a fit's bounds, where bit u puts unknown u at its lower one.

@@ -107,6 +107,8 @@ Use use_of(const FieldSpec& spec, const JobFile& file) {
       return {Use::parameter, info.unit, info.sign == model::positive};
     }
   }
+  const auto is_named = [&](const auto& entry) { return entry.second == name; };
+  if (std::ranges::any_of(velocity_names, is_named)) return {Use::parameter, "m/s", true};
   return {by_key.contains(name) ? by_key.at(name) : Use::factors};
 }
 

@@ -19,6 +19,7 @@ Names fittable(const JobFile& job) {
   if (components > 0) names.emplace_back(fit::fibres_name);
   if (job.parameters.contains(scaled[0]) && job.parameters.contains(scaled[1])) {
     names.emplace_back(fit::scale_name);
+    for (const std::string& name : scaled) names.push_back(velocity_names.at(name));
   }
   return names;
 }
@@ -28,11 +29,31 @@ model::Sign sign_of(const JobFile& job, const std::string& name) {
   return std::ranges::find(parameters, name, &model::ParameterInfo::name)->sign;
 }
 
-std::array<double, 2> read_bounds(const Section& bounds, const JobFile& job,
-                                  const std::string& name) {
-  const std::vector<Entry> ends = bounds[name].list(3);
+/// The conductivity that a velocity's name stands for. Any other name stands for itself.
+std::string parameter_meant(const std::string& name) {
+  const auto found =
+      std::ranges::find(scaled, name, [](auto& of) { return velocity_names.at(of); });
+  return found == scaled.end() ? name : *found;
+}
+
+/// A conductivity's bounds may stand under its velocity's name. If there are none, the entry has
+/// the name `written`.
+Entry bounds_of(const Section& bounds, const std::string& written) {
+  const std::string name = parameter_meant(written);
+  if (!velocity_names.contains(name)) return bounds[name];
+  const Entry velocity = bounds[velocity_names.at(name)];
+  if (velocity && bounds[name])
+    bad_input("{} and {} bound the same field; give one", bounds[name].key(), velocity.key());
+  return velocity ? velocity : bounds[bounds[name] ? name : written];
+}
+
+std::array<double, 2> read_bounds(const Section& bounds, JobFile& job, const std::string& written) {
+  const Entry entry = bounds_of(bounds, written);
+  const std::string name = parameter_meant(written);
+  if (!bounds[name] && entry) job.fit.velocity_bounds.insert(name);
+  const std::vector<Entry> ends = entry.list(3);
   if (ends.size() != 2 || ends[0].number() >= ends[1].number()) {
-    bounds[name].reject("[lower, upper], with lower < upper");
+    entry.reject("[lower, upper], with lower < upper");
   }
   const model::Sign sign = name == fit::scale_name ? model::positive : sign_of(job, name);
   if (!allows(sign, ends[0].number())) ends[0].reject(describe(sign));
@@ -44,9 +65,10 @@ fit::Unknown read_unknown(const std::string& name, const Section& bounds, JobFil
     if (bounds[name]) bad_input("{}: a direction has no bounds", bounds[name].key());
     return {name, fibre_names, fit::fibre_bounds};
   }
-  if (name != fit::scale_name) return {name, {name}, read_bounds(bounds, job, name)};
+  const std::string meant = parameter_meant(name);
+  if (name != fit::scale_name) return {meant, {meant}, read_bounds(bounds, job, name)};
   for (const std::string& target : scaled) {
-    if (bounds[target]) job.fit.target_bounds[target] = read_bounds(bounds, job, target);
+    if (bounds_of(bounds, target)) job.fit.target_bounds[target] = read_bounds(bounds, job, target);
   }
   if (!bounds[name] && !job.fit.target_bounds.empty()) return {name, scaled, {0, INFINITY}};
   return {name, scaled, read_bounds(bounds, job, name)};

@@ -41,6 +41,19 @@ FieldSpec read_parameter(const Entry& entry, const model::ParameterInfo& info) {
   return field;
 }
 
+/// A conductivity may be given as the velocity that it makes.
+FieldSpec read_parameter(const Section& model, const Section& tissue,
+                         const model::ParameterInfo& info) {
+  const Entry own = in_either(model, tissue, info.name);
+  if (!velocity_names.contains(info.name)) return read_parameter(own, info);
+  const Entry velocity = in_either(model, tissue, velocity_names.at(info.name));
+  if (!velocity) return read_parameter(own, info);
+  if (own) bad_input("{} and {} both set the conductivity; give one", own.key(), velocity.key());
+  FieldSpec field = read_parameter(velocity, info);
+  field.is_velocity = true;
+  return field;
+}
+
 void read_fibres(const Entry& entry, JobFile& job) {
   if (entry.is_text()) {
     job.fibres = entry.array_name();
@@ -84,13 +97,14 @@ void read_model(const Section& root, JobFile& job) {
   Names keys{"name", "wall_reach"};
   for (const model::ParameterInfo& info : equation.parameters) {
     if (!contains(fibre_names, info.name)) keys.push_back(info.name);
+    if (velocity_names.contains(info.name)) keys.push_back(velocity_names.at(info.name));
     if (info.name == fibre_names[0]) keys.emplace_back("fibres");
   }
   const Section model = root["model"].section(keys);
   const Section tissue = root["tissue"].section({keys.begin() + 1, keys.end()});
   for (const model::ParameterInfo& info : equation.parameters) {
     if (contains(fibre_names, info.name)) continue;
-    job.parameters[info.name] = read_parameter(in_either(model, tissue, info.name), info);
+    job.parameters[info.name] = read_parameter(model, tissue, info);
   }
   if (contains(keys, "fibres")) read_fibres(in_either(model, tissue, "fibres"), job);
   if (const Entry reach = in_either(model, tissue, "wall_reach")) {

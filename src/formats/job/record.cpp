@@ -73,7 +73,8 @@ std::map<std::string, std::string> checked_hashes(const Arrays& arrays, const Na
 void write_defaults(const JobFile& file, Json& keys) {
   keys["model"]["name"] = file.model;
   for (const auto& [name, spec] : file.parameters) {
-    const bool given = keys.contains("tissue") && keys["tissue"].contains(name);
+    const bool given =
+        spec.is_velocity || (keys.contains("tissue") && keys["tissue"].contains(name));
     if (given || spec.number() == nullptr || std::ranges::count(fibre_names, name) > 0) continue;
     keys["model"][name] = *spec.number();
   }

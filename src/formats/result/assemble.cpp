@@ -14,7 +14,31 @@
 namespace adhex::formats {
 namespace {
 
+/// A fitted conductivity, or an end of its error bar, in m/s. The client works it out.
+struct Velocity {
+  std::string name;
+  std::string conductivity;  ///< The output that it comes from.
+  const SpeedCurve* curve;
+};
+
+std::vector<Velocity> velocities_of(const Result& result) {
+  std::vector<Velocity> found;
+  const SpeedCurves& curves = result.job.provenance.speed_curves;
+  for (const Output& output : result.outcome.outputs) {
+    for (const model::Parameter& parameter : result.job.problem.parameters) {
+      const std::string& name = parameter.name;
+      if (!parameter.differentiate || !velocity_names.contains(name) || !curves.contains(name))
+        continue;
+      if (output.name.starts_with(name))
+        found.push_back({velocity_names.at(name) + output.name.substr(name.size()), output.name,
+                         &curves.at(name)});
+    }
+  }
+  return found;
+}
+
 double value_outside_tissue(const Result& result, const std::string& output) {
+  if (std::ranges::count(velocities_of(result), output, &Velocity::name) > 0) return NAN;
   for (int beat = 0; beat < std::ssize(result.job.problem.beats); ++beat) {
     if (output == model::activation_name(beat)) return NAN;
   }
@@ -42,16 +66,14 @@ void fill(const Canvas& canvas, const Box& box, double value) {
   box.for_each([&](Index cell) { canvas[cell] = value; });
 }
 
-Digest paint(const Canvas& canvas, const model::Problem& problem, const std::string& name,
-             const Cells& cells, const Bytes& piece) {
-  const Values values = values_of(piece, model::piece_size(problem, name, cells), name);
+void paint(const Canvas& canvas, const model::Problem& problem, const std::string& name,
+           const Cells& cells, const Values& values) {
   const Frame frame = frame_of_output(problem, name);
   const double* next = values.data();
   model::for_each_run(problem, name, cells, [&](std::uint64_t first, int count) {
     double* out = &canvas[frame.grid.box().cell(first)];
     for (int i = 0; i < count; ++i) out[i * canvas.strides[frame.axes - 1]] = *next++;
   });
-  return model::digest_of(problem, name, cells, values);
 }
 
 Digest assemble_block(const Result& result, const Canvases& canvases, BlockId id) {
@@ -68,8 +90,17 @@ Digest assemble_block(const Result& result, const Canvases& canvases, BlockId id
   const auto place = static_cast<std::uint32_t>(info - problem.blocks.begin());
   const Cells cells = result_cells(result, place);
   Digest digest;
+  const std::vector<Velocity> velocities = velocities_of(result);
   for (const auto& [name, canvas] : canvases) {
-    digest.add(paint(canvas, problem, name, cells, result.output(name, place)));
+    if (std::ranges::count(velocities, name, &Velocity::name) > 0) continue;
+    Values values =
+        values_of(result.output(name, place), model::piece_size(problem, name, cells), name);
+    paint(canvas, problem, name, cells, values);
+    digest.add(model::digest_of(problem, name, cells, values));
+    const auto velocity = std::ranges::find(velocities, name, &Velocity::conductivity);
+    if (velocity == velocities.end() || !canvases.contains(velocity->name)) continue;
+    for (double& value : values) value = velocity->curve->speed(value);
+    paint(canvases.at(velocity->name), problem, name, cells, values);
   }
   return digest;
 }
@@ -105,6 +136,11 @@ std::vector<ResultArray> arrays_of(const Result& result) {
       shape.push_back(3);
       arrays.push_back({fit::fibres_name, fibre_names, shape});
     }
+  }
+  for (const Velocity& velocity : velocities_of(result)) {
+    arrays.push_back({velocity.name,
+                      {velocity.name},
+                      model::array_shape(result.job.problem, velocity.conductivity)});
   }
   return arrays;
 }

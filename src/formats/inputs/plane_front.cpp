@@ -1,0 +1,146 @@
+#include "formats/inputs/plane_front.hpp"
+
+#include <algorithm>
+#include <cmath>
+#include <numbers>
+
+#include "fit/fibre.hpp"
+#include "formats/doubts/tissue.hpp"
+#include "formats/inputs/spectrum.hpp"
+#include "model/reference/simulation.hpp"
+
+namespace adhex::formats {
+namespace {
+
+using fit::dot;
+using fit::normalised;
+
+/// Of a lattice direction. On equal spacings, one then lies within 13 degrees of any direction.
+constexpr int largest_index = 3;
+
+/// Its length is that of one step of p i + q j + r k, inverted.
+Point normal_of(const Index& direction, const Grid& grid) {
+  return {direction[0] / grid.spacing[0], direction[1] / grid.spacing[1],
+          direction[2] / grid.spacing[2]};
+}
+
+Index nearest_direction(const Point& wanted, const Grid& grid) {
+  Index best{};
+  double best_cosine = 0;
+  for (int reach = 1; reach <= largest_index; ++reach) {
+    Box{{-reach, -reach, -reach}, {reach + 1, reach + 1, reach + 1}}.for_each([&](Index direction) {
+      if (direction == Index{}) return;
+      const double cosine = dot(normalised(normal_of(direction, grid)), wanted);
+      if (cosine > best_cosine + 1e-9) std::tie(best, best_cosine) = std::pair(direction, cosine);
+    });
+  }
+  return best;
+}
+
+/// Of the directions across a unit fibre, one in which the grid has most room.
+Point widest_across(const Point& fibre, const Grid& grid) {
+  Point widest{};
+  double most_room = 0;
+  for (int axis = 0; axis < 3; ++axis) {
+    Point unit{};
+    unit[axis] = 1;
+    const Point across = fit::across(fibre, unit);
+    const double room = dot(across, across) * grid.shape[axis] * grid.spacing[axis];
+    if (room > most_room) std::tie(widest, most_room) = std::pair(across, room);
+  }
+  return normalised(widest);
+}
+
+/// For each distance along the cable from 1 on, the rate at which a cell's voltage pulls another's.
+Values pull_rates(model::Problem problem, const Values& tissue, const Index& direction) {
+  const model::Equation& equation = equation_of(problem);
+  problem.grid = {.shape = {5, 5, 5}, .spacing = problem.grid.spacing};
+  problem.beats.assign(1, {});
+  problem.parameters.clear();
+  for (const model::ParameterInfo& info : equation.info().parameters)
+    problem.parameters.push_back({info.name, tissue[problem.parameters.size()]});
+  const Cells cells(problem.grid, problem.grid.box(), 1, {});
+  const model::ReferenceInputs none;
+  model::reference::Simulation simulation(problem, equation, cells, none);
+  model::reference::State state = simulation.start(problem.beats.front(), nullptr);
+  const auto voltage = [&](const Index& cell) -> double& {
+    return state[simulation.voltage(cells.owned_index(cell))];
+  };
+  const Index centre{2, 2, 2};
+  voltage(centre) += 1;
+  simulation.advance(state, 0);
+  Values rates(std::abs(direction[0]) + std::abs(direction[1]) + std::abs(direction[2]));
+  Box{{-1, -1, -1}, {2, 2, 2}}.for_each([&](Index by) {
+    const int distance = by[0] * direction[0] + by[1] * direction[1] + by[2] * direction[2];
+    if (distance > 0) rates[distance - 1] += (voltage(centre + by) - voltage({})) / problem.dt;
+  });
+  return rates;
+}
+
+}  // namespace
+
+PlaneFront::PlaneFront(const model::Problem& problem, Values tissue, Course course,
+                       double converged)
+    : membrane_(equation_of(problem), tissue),
+      converged_(converged),
+      dt_(problem.dt),
+      capacity_(tissue[at_chi] * tissue[at_cm]) {
+  const bool along = course == Course::along_fibre;
+  const Point fibre = normalised({tissue[at_fibre], tissue[at_fibre + 1], tissue[at_fibre + 2]});
+  const Index direction =
+      nearest_direction(along ? fibre : widest_across(fibre, problem.grid), problem.grid);
+  const Point normal = normal_of(direction, problem.grid);
+  std::ranges::copy(along ? normal : fit::across(normalised(normal), fibre), &tissue[at_fibre]);
+  gap_ = 1 / std::sqrt(dot(normal, normal));
+  couplings_ = pull_rates(problem, tissue, direction);
+  const double diffusivity = diffusivity_of(tissue, along ? at_sigma_l : at_sigma_t);
+  for (double& coupling : couplings_) coupling *= gap_ * gap_ / diffusivity;
+}
+
+bool PlaneFront::is_like(const PlaneFront& other) const {
+  const auto near = [](double a, double b) { return std::abs(a - b) < 1e-4; };
+  return gap_ == other.gap_ && std::ranges::equal(couplings_, other.couplings_, near);
+}
+
+double PlaneFront::speed(double conductivity) const {
+  const double root = std::sqrt(conductivity / capacity_);
+  return root * membrane_.cable_speed(1 / converged_, gap_ / root, dt_, couplings_);
+}
+
+double PlaneFront::top_conductivity() const {
+  constexpr int waves = 64;
+  constexpr double fine_cells_per_foot = 6;
+  double stiffest = 0;
+  for (int wave = 1; wave <= waves; ++wave) {
+    double rate = 0;
+    for (int i = 0; i < std::ssize(couplings_); ++i)
+      rate += 2 * couplings_[i] * (1 - cosine((i + 1) * wave * std::numbers::pi / waves));
+    stiffest = std::max(stiffest, rate / (gap_ * gap_));
+  }
+  const double fine = fine_cells_per_foot * converged_;
+  return capacity_ * std::min(2 / dt_ - membrane_.stiffness(), 4 * fine * fine) / stiffest;
+}
+
+// Fronts that the grid slows by half take long to run, and stop soon after. So the curve is only
+// drawn on from there.
+std::optional<SpeedCurve> PlaneFront::curve() const {
+  constexpr double ratio = 1.2;
+  if (!(top_conductivity() > 0)) return std::nullopt;
+  SpeedCurve curve;
+  auto& [roots, speeds] = curve;
+  double root = std::sqrt(top_conductivity());
+  for (bool resolved = true; resolved; root /= ratio) {
+    const double found = speed(root * root);
+    if (found == 0 || (!speeds.empty() && found >= speeds.front())) break;
+    roots.insert(roots.begin(), root);
+    speeds.insert(speeds.begin(), found);
+    resolved = found > converged_ * root / std::sqrt(capacity_) / 2;
+  }
+  if (roots.size() < 2) return std::nullopt;
+  const double at_rest = roots[0] - speeds[0] * (roots[1] - roots[0]) / (speeds[1] - speeds[0]);
+  roots.insert(roots.begin(), std::max(at_rest, roots[0] / 2));
+  speeds.insert(speeds.begin(), 0);
+  return curve;
+}
+
+}  // namespace adhex::formats
