@@ -103,4 +103,8 @@ recovery. A trace of each file's writes, removals and damage showed two other ca
 | 210185 | The product's. Both copies of a checkpoint were damaged, and three machines were gone but not forgotten, so the job waited for them "as long as an evaluation has taken". That time included 608 s in which the job had no nodes | it counts only the threads' busy time |
 | 211675, 220027, 261852 | The simulator's. A node had asked its disk to remove a surplus copy, after three others were confirmed, and the disk hung. The faults took that file for a last copy, and destroyed the others. The jobs then rightly waited for their input | a file that is being removed is not counted on. No check has changed |
 
-Each has a scene in `timed_faults_test.cpp`. So has the planted `missing-epoch-check`, which one seed in 100 caught.
+Seed 300246 was the simulator's too, with that code as well: one block, on a node that was eight times slower, needed over 10 minutes from one
+multiple of its `save_every` to the next. Such rounds now count as an advance, within one epoch. The job stayed on that node beside six idle ones,
+because a node's rate is compared only with those of the same job.
+
+Each of the first four has a scene in `timed_faults_test.cpp`. So has the planted `missing-epoch-check`, which one seed in 100 caught.

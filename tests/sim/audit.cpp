@@ -124,6 +124,7 @@ void Audit::check_save(JobId id, const Progress& progress) {
   check_saved(pieces_of(progress.manifest, history.job), "a save");
   if (!history.furthest_saved || is_before(*history.furthest_saved, at)) {
     history.furthest_saved = at;
+    history.furthest_epoch = progress.epoch;
     last_advance_ = cluster_.world().now();
   }
   if (const auto last = std::exchange(history.last_save, progress);
@@ -133,6 +134,14 @@ void Audit::check_save(JobId id, const Progress& progress) {
   }
   history.saves.emplace_back(cluster_.world().now(), at);
   ++saves_;
+}
+
+// On slow cores, the rounds between two multiples of `save_every` may take any time. Those of one
+// epoch are bounded by the work audit, so they can't hide a job that never ends.
+void Audit::saw_round(JobId id, Epoch epoch) {
+  const History& history = jobs_[id];
+  if (history.job.resources.save_every && epoch == history.furthest_epoch)
+    last_advance_ = cluster_.world().now();
 }
 
 void Audit::check_saved(const std::vector<PieceId>& pieces, const std::string& what) {

@@ -37,7 +37,7 @@ class Audit {
   /// The nodes that hold a job's blocks at present, each job's driver first.
   std::vector<std::vector<NodeName>> placements() const;
   std::size_t saves() const { return saves_; }
-  /// When a job last ended, or saved a step beyond all that it had saved.
+  /// When a job last ended, or saved a step beyond all that it had saved. See also saw_round().
   Duration last_advance() const { return last_advance_; }
   /// How often a job went back behind a step that was saved, or gave up its checkpoints.
   std::size_t fallbacks() const { return fallbacks_; }
@@ -53,6 +53,7 @@ class Audit {
     control::RunRecord run;
     std::vector<std::pair<Duration, Position>> saves;  ///< When each was recorded.
     std::optional<Position> furthest_saved;
+    Epoch furthest_epoch = 1;  ///< That saved it.
     std::optional<Progress> last_save;
     Manifest result;
     bool removed = false;
@@ -63,6 +64,7 @@ class Audit {
   void check_job(const control::JobRecord& record);
   void check_run(JobId id, const control::RunRecord& run);
   void check_save(JobId id, const Progress& progress);
+  void saw_round(JobId id, Epoch epoch);
   void check_saved(const std::vector<PieceId>& pieces, const std::string& what);
   void check_released(const JobSummary& job);
   Copies copies(bool sound_only);
@@ -79,7 +81,8 @@ class Audit {
   std::size_t fallbacks_ = 0;
   std::size_t team_epochs_ = 0;
   std::size_t regroupings_ = 0;
-  WorkAudit work_{[this](const std::string& violation) { expect(false, "{}", violation); }};
+  WorkAudit work_{[this](const std::string& violation) { expect(false, "{}", violation); },
+                  [this](JobId id, Epoch epoch) { saw_round(id, epoch); }};
 };
 
 /// Each block's piece of each item. Those of a pass have one for each team.

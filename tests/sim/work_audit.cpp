@@ -63,8 +63,10 @@ std::string name_of(const ComputedRound& round) {
 
 }  // namespace
 
-WorkAudit::WorkAudit(std::function<void(const std::string&)> violated)
+WorkAudit::WorkAudit(std::function<void(const std::string&)> violated,
+                     std::function<void(JobId, Epoch)> computed)
     : violated_(std::move(violated)),
+      computed_(std::move(computed)),
       outer_observer_(std::exchange(sweep::round_observer(),
                                     [this](const ComputedRound& round) { count(round); })) {}
 
@@ -87,6 +89,7 @@ void WorkAudit::count(const ComputedRound& round) {
     begin_part(tally, epoch->second, round.beat);
   }
   tally.ticks.push_back(round.tick);
+  computed_(round.job, round.epoch);
   const std::uint64_t bound = tally.parts.back().most_rounds;
   if (tally.ticks.size() > bound) {
     violated_(fmt::format("{}, redid work from before its last save: a block passed {} rounds",

@@ -24,7 +24,8 @@ class WorkAudit {
   };
 
   /// It sees all blocks of the process, until a later one is made.
-  explicit WorkAudit(std::function<void(const std::string&)> violated);
+  WorkAudit(std::function<void(const std::string&)> violated,
+            std::function<void(JobId, Epoch)> computed);
   WorkAudit(const WorkAudit&) = delete;
   WorkAudit& operator=(const WorkAudit&) = delete;
   ~WorkAudit();
@@ -55,6 +56,7 @@ class WorkAudit {
   void begin_part(Tally& tally, const Assignment& epoch, const sweep::Forward& beat);
 
   std::function<void(const std::string&)> violated_;
+  std::function<void(JobId, Epoch)> computed_;  ///< Hears of each round that is counted.
   std::function<void(const sweep::ComputedRound&)> outer_observer_;
   std::map<std::pair<JobId, Epoch>, Assignment> epochs_;
   std::map<JobId, Epoch> fallen_back_;
