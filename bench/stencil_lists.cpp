@@ -65,7 +65,8 @@ struct Block {
 
   void prepare() {
     for (const long stride : {plane, row, 1L}) {
-      for (const int d : {-4, -3, -2, -1, 1, 2, 3, 4}) taps.emplace_back(d * stride, weights[abs(d)]);
+      for (const int d : {-4, -3, -2, -1, 1, 2, 3, 4})
+        taps.emplace_back(d * stride, weights[abs(d)]);
     }
     for (int i = 4 * row; i < (side + 4) * row; i += 8) {
       if (i % row == side) continue;
@@ -76,7 +77,8 @@ struct Block {
       for (auto& list : lists) list.push_back(entry);
     }
     for (int x = 0; x < side; ++x) {
-      for (const Entry& entry : lists[x]) std::fill_n(arrays.speed + (x + 4) * plane + entry.own, 8, 0.2);
+      for (const Entry& entry : lists[x])
+        std::fill_n(arrays.speed + (x + 4) * plane + entry.own, 8, 0.2);
     }
   }
 
@@ -87,7 +89,8 @@ struct Block {
 #pragma GCC unroll 4
       for (const auto& [distance, weight] : taps) {
 #pragma GCC unroll 8
-        for (int v = 0; v < 32 / lanes; ++v) sums[v] += weight * load(a.p + i + distance + v * lanes);
+        for (int v = 0; v < 32 / lanes; ++v)
+          sums[v] += weight * load(a.p + i + distance + v * lanes);
       }
 #pragma GCC unroll 8
       for (int v = 0; v < 32 / lanes; ++v) a.finish(i + v * lanes, sums[v]);
@@ -108,11 +111,15 @@ struct Block {
         Lanes sums[2]{weights[0] * own};
 #pragma GCC unroll 16
         for (int t = 0; t < 16; ++t) {
-          sums[t / 8] += weights[t % 8 < 4 ? 4 - t % 8 : t % 8 - 3] * load(first + entry->taps[t] + part);
+          sums[t / 8] +=
+              weights[t % 8 < 4 ? 4 - t % 8 : t % 8 - 3] * load(first + entry->taps[t] + part);
         }
         [&]<int... d>(std::integer_sequence<int, d...>) {
-          ((sums[d % 2] += weights[d] * (shifted<lanes - d>(low, own, all) + shifted<d>(own, high, all))), ...);
-        }(std::integer_sequence<int, 1, 2, 3, 4>{});
+          ((sums[d % 2] +=
+            weights[d] * (shifted<lanes - d>(low, own, all) + shifted<d>(own, high, all))),
+           ...);
+        }
+        (std::integer_sequence<int, 1, 2, 3, 4>{});
         a.finish(start + entry->own + part, sums[0] + sums[1]);
       }
     }
@@ -124,7 +131,8 @@ struct Block {
       for (int front = 0; front < side + 12; front += 12) {
         Arrays a = arrays;
         for (int lag = 0; lag < 16; lag += 4, std::swap(a.p, a.next)) {
-          const int lo = std::clamp(tile - lag, 0, side), hi = std::clamp(tile + rows - lag, 0, side);
+          const int lo = std::clamp(tile - lag, 0, side),
+                    hi = std::clamp(tile + rows - lag, 0, side);
           for (int x = std::max(front - lag, 0); x < std::min(front + 12 - lag, side); ++x) {
             const long start = (x + 4) * plane;
             const Entry* list = lists[way == own_lists ? x : 0].data();
@@ -155,7 +163,8 @@ int main() {
     for (int repeat = 0; repeat < 21 * ways; ++repeat) {
       const auto start = std::chrono::steady_clock::now();
       block.round(Way(repeat % ways));
-      const std::chrono::duration<double, std::nano> took = std::chrono::steady_clock::now() - start;
+      const std::chrono::duration<double, std::nano> took =
+          std::chrono::steady_clock::now() - start;
       times[repeat % ways].push_back(took.count() / 4 / side / side / side);
     }
     for (auto& each : times) std::ranges::sort(each);
