@@ -22,10 +22,6 @@ std::vector<Tap> taps_of(const ScalarStencil& model, int radius, const Grid& gri
   std::vector<Tap> taps;
   taps.reserve(weights.size());
   for (const auto& [offset, weight] : weights) taps.push_back({offset, weight});
-  std::ranges::stable_sort(taps, {}, [](const Tap& tap) {
-    return std::tuple(tap.offset[0] == 0, tap.offset[1] == 0, tap.offset[2] == 0,
-                      std::abs(tap.offset[0] + tap.offset[1] + tap.offset[2]));
-  });
   return taps;
 }
 

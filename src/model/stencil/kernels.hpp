@@ -57,55 +57,11 @@ class Live {
   const std::uint8_t* bits_;
 };
 
-ADHEX_INLINE void add_pairs(Group& sums, const Taps& taps, const double* cells, std::size_t count) {
-#pragma GCC unroll 8
-  for (std::size_t tap = 0; tap < 2 * count; tap += 2) {
-    const double* one = cells + taps.distances[tap];
-    const double* other = cells + taps.distances[tap + 1];
-    const Lanes weight = widen<Lanes>(taps.weights[tap]);
-    unroll<group_vectors>([&](auto v) {
-      const Lanes both =
-          load_unaligned(one + v * lane_count) + load_unaligned(other + v * lane_count);
-      sums.vectors[v] = fused(weight, both, sums.vectors[v]);
-    });
-  }
-}
-
-/// The last taps of a cross: its pairs within the row, and its centre. A vector that fills a cache
-/// line would span two if it were loaded from beside its place.
-template <int radius>
-ADHEX_INLINE void add_row(Group& sums, const double* weights, const double* row) {
-  Lanes line[group_vectors + 2];
-  unroll<group_vectors + 2>([&](auto v) { line[v] = held(load(row + (v - 1) * lane_count)); });
-  unroll<radius>([&](auto n) {
-    constexpr int by = n + 1;
-    const Lanes weight = widen<Lanes>(weights[2 * n]);
-    unroll<group_vectors>([&](auto v) {
-      const Lanes both =
-          shifted<lane_count - by>(line[v], line[v + 1]) + shifted<by>(line[v + 1], line[v + 2]);
-      sums.vectors[v] = fused(weight, both, sums.vectors[v]);
-    });
-  });
-  const Lanes weight = widen<Lanes>(weights[2 * radius]);
-  unroll<group_vectors>(
-      [&](auto v) { sums.vectors[v] = fused(weight, line[v + 1], sums.vectors[v]); });
-}
-
 /// A group's vectors are summed together, which hides the latency of one sum.
-template <int radius>
 ADHEX_INLINE Group sums_at(const Taps& taps, const double* cells) {
   Group sums{};
-  if constexpr (lane_count == 8 && radius < lane_count) {
-    if (taps.cross) {
-      const std::size_t row = taps.count - (2 * radius + 1);
-      row == 4 * radius ? add_pairs(sums, taps, cells, 2 * radius)
-                        : add_pairs(sums, taps, cells, row / 2);
-      add_row<radius>(sums, taps.weights + row, cells + taps.distances[taps.count - 1]);
-      return sums;
-    }
-  }
-  add_pairs(sums, taps, cells, taps.pairs);
-  for (std::size_t tap = 2 * taps.pairs; tap < taps.count; ++tap) {
+#pragma GCC unroll 4
+  for (std::size_t tap = 0; tap < taps.count; ++tap) {
     const double* values = cells + taps.distances[tap];
     const Lanes weight = widen<Lanes>(taps.weights[tap]);
     unroll<group_vectors>([&](auto v) {
@@ -134,11 +90,10 @@ ADHEX_INLINE bool works_at(const Reverse::Part& part, std::ptrdiff_t along) {
   return part.cells.begin <= i && i < part.cells.end && is_awake(part.moment, i);
 }
 
-template <int radius>
 ADHEX_INLINE void gather_group(const Reverse& reverse, std::ptrdiff_t along) {
   const std::ptrdiff_t i = reverse.gather.start + along;
   const Live live(reverse.gather.live, i);
-  const Group sums = sums_at<radius>(reverse.taps, reverse.window + along);
+  const Group sums = sums_at(reverse.taps, reverse.window + along);
   double* adjoint = reverse.adjoints[0] + i;
   for_each_vector([&](int place) {
     store(adjoint + place, live(place, load(adjoint + place) + sums.at(place)));
@@ -149,7 +104,6 @@ template <class Model>
 struct Compiled {
   static_assert(Model::summary.radius >= 1, "a stencil model's radius must be at least 1");
 
-  static constexpr int radius = Model::summary.radius;
   static constexpr int states = Model::states.size();
   static constexpr int parameters = Model::parameters.size();
   /// The step's inputs are the states, the stencil, the source, and from here on the parameters.
@@ -233,8 +187,8 @@ struct Compiled {
     const Live live(stretch.live, i);
     double* tape = recorded ? tape_at(stretch.tape, i - stretch.cells.begin) : nullptr;
     places.fetch();
-    fetch_ahead(places.inputs[0] + stretch.taps.farthest);
-    const Group sums = sums_at<radius>(stretch.taps, places.inputs[0]);
+    fetch_ahead(places.inputs[0] + stretch.taps.distances[stretch.taps.count - 1]);
+    const Group sums = sums_at(stretch.taps, places.inputs[0]);
     for_each_vector([&](int place) {
       const auto input_at = [&](int n) { return places.input(n, place, sums); };
       const auto next = step(input_at, stretch.dt);
@@ -275,8 +229,8 @@ struct Compiled {
       const Places values(stretch.lines, stretch.source, i);
       const Places changes(tangent, {zeros, 0}, i);
       const Live live(stretch.live, i);
-      const Group sums = sums_at<radius>(stretch.taps, values.inputs[0]);
-      const Group changed_sums = sums_at<radius>(stretch.taps, changes.inputs[0]);
+      const Group sums = sums_at(stretch.taps, values.inputs[0]);
+      const Group changed_sums = sums_at(stretch.taps, changes.inputs[0]);
       for_each_vector([&](int place) {
         const auto input_at = [&](int n) {
           return Tangent<Lanes>{values.input(n, place, sums),
@@ -339,7 +293,7 @@ struct Compiled {
       } else {
         for_each_vector([&](int place) { store(window + place, Lanes{}); });
       }
-      if (works_at(reverse.gather, along)) gather_group<radius>(reverse, along);
+      if (works_at(reverse.gather, along)) gather_group(reverse, along);
     }
   }
 

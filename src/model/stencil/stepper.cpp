@@ -210,8 +210,6 @@ void StencilStepper::take_round(Round round, std::optional<std::size_t> tape_slo
     }
   };
   const bool with_tangent = vectors.back() == Vector::tangent;
-  const Taps taps{distances_.data(), weights_.data(), weights_.size(),
-                  std::ranges::max(distances_)};
   clear_after_jump(round);
   sources_.set_round(beat_, round);
   note(round.steps - 1, {0, 0});  // Makes room for all stages, before threads share it.
@@ -227,7 +225,7 @@ void StencilStepper::take_round(Round round, std::optional<std::size_t> tape_slo
         .clearing_steps = clearing_steps(),
         .live = live_[left].data(),
         .dt = problem_.dt,
-        .taps = taps,
+        .taps = {distances_.data(), weights_.data(), weights_.size()},
         .source = sums != nullptr ? Line{sums, -1} : Line{zeros_.data(), 0},
         .lines = of(Vector::state).before(visit.stage, visit.plane),
         .tape = tape_at(tape_slot, left, cells)};

@@ -38,9 +38,6 @@ struct Taps {
   const std::ptrdiff_t* distances;
   const double* weights;
   std::size_t count;
-  std::ptrdiff_t farthest = 0;
-  std::size_t pairs = count / 2;
-  bool cross = true;
 };
 
 /// The arrays of the state, or of its tangent.
