@@ -7,9 +7,10 @@
 namespace adhex::model::stencil {
 namespace {
 
-/// A signal between two threads can take as long as several thousand cells.
-constexpr std::ptrdiff_t cells_between_marks = 4096;
-constexpr std::ptrdiff_t shortest_tile = 1024;
+/// A signal between two threads can take as long as a thousand cells, and each tile starts this
+/// much later than the last.
+constexpr std::ptrdiff_t cells_between_marks = 2048;
+constexpr std::ptrdiff_t shortest_tile = 512;
 /// A tile's planes that taps read, and four of other arrays, should have about this many cells.
 /// They then stay in the second-level cache.
 constexpr std::ptrdiff_t cached_cells = 65'000;
@@ -23,7 +24,7 @@ std::ptrdiff_t tile_count(const Layout& layout, int stages, int threads) {
     return std::max<std::ptrdiff_t>(swept(layout, stages) / length, 1);
   };
   const std::ptrdiff_t cached = parts(cached_cells / (2 * layout.plane_reach() + 5));
-  return std::min(round_up(cached, threads), parts(std::max(shortest_tile, 2 * layout.reach())));
+  return std::min(round_up(cached, threads), parts(std::max(shortest_tile, layout.reach())));
 }
 
 std::ptrdiff_t length_of_tiles(const Layout& layout, int stages, std::ptrdiff_t tiles) {
@@ -31,8 +32,8 @@ std::ptrdiff_t length_of_tiles(const Layout& layout, int stages, std::ptrdiff_t 
 }
 
 /// A Xeon's third-level cache is slow, so a stage takes many planes before the next drives them out
-/// of the second. AMD's is fast but small, so there the stages keep close together.
-std::ptrdiff_t stride_of_processor() { return __builtin_cpu_is("amd") ? 12 : 32; }
+/// of the second. AMD's is fast, but small when all cores use it, so there the stages keep close.
+std::ptrdiff_t stride_of_processor() { return __builtin_cpu_is("amd") ? 2 : 32; }
 
 }  // namespace
 
