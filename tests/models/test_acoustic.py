@@ -53,7 +53,9 @@ def test_a_wavelet_from_a_file_acts_as_a_frequency_does(tmp_path: Path) -> None:
 
 
 @pytest.mark.parametrize(
-    "shape", [[9, 150, 170], [70, 50, 40], [210, 190, 1]], ids=["slab", "box", "sheet"]
+    "shape",
+    [[9, 150, 170], [70, 50, 40], [210, 190, 1], [9, 30, 170]],
+    ids=["slab", "box", "sheet", "tiles shorter than their seams"],
 )
 def test_any_threads_share_a_block_of_several_tiles(shape: list[int], tmp_path: Path) -> None:
     random = np.random.default_rng(0)
