@@ -26,6 +26,13 @@ After that, ten such faults on three nodes delayed a new job to 6 to 21 s, where
 ## Other findings
 - A restarted keeper loses its seat before another gets it. For a second three keepers were two, a cut fell between them, and the cluster stood
   for as long as it lasted. The seat is now offered every 50 ms, which shortens that window and does not close it: a split half a second after such a loss still left two of four seats on each side.
+  No protocol serves with three of five keepers gone, so the fault was that the status showed five and no warning 0.1 s after the restart, and that the
+  keepers needed two rounds of questions, 0.9 s, to notice. The view now tells them, and the status warns until the new member serves. Nine restarts and
+  ten splits on 16 nodes then passed, six of the splits just after a restart.
+- One disk whose reads failed while its writes worked held up a new job for 34 s. Each unreadable copy was fetched, written, read back, found unreadable
+  and fetched again: about 1,100 lines of log a second. The read-back was an earlier fix for this fault. A copy now stays in doubt until a read succeeds, and such
+  a disk is a defect. The log also showed copies that were listed without a file: a surplus copy had been removed while it was being written again.
+  The simulator had missed both, since its disks never failed reads alone.
 - Sixteen nodes in two halves, with a leader that reached both, found their cuts in 3 s, and a job still waited for 28 s: every copy of an input
   was in the other half. The leader now fetches such a piece. Placing the job near its pieces would fail once they are in both halves.
 - Three nodes came back from a cut of 30 s. Their loss had counted as repeated faults, so the silence limit rose to 16 s, to outlast pauses that it could
