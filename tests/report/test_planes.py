@@ -111,8 +111,9 @@ def test_electrodes_have_their_roles_and_bounds_are_hatched(browser: Chrome) -> 
     bound = np.isclose(factor, 0.8, rtol=0.01) | np.isclose(factor, 2, rtol=0.01)
     assert 0.05 < read_result(out)["history"][-1]["on_bound"] < 0.5
     assert bound.mean() == pytest.approx(read_result(out)["history"][-1]["on_bound"], rel=0.3)
-    np.testing.assert_array_equal(Figure(browser, "sigma_l").hatched(), bound)
-    assert "of a bound" in Figure(browser, "sigma_l").element.text
+    for caption in ("sigma_l", "Conduction velocity, m/s"):
+        np.testing.assert_array_equal(Figure(browser, caption).hatched(), bound)
+        assert "of a bound" in Figure(browser, caption).element.text
 
 
 def test_a_maps_held_out_patches_are_hatched(browser: Chrome) -> None:
