@@ -86,6 +86,10 @@ class Result:
         """Of a beat with receivers: a row for each receiver, and a column for each step."""
         return self[f"traces_{beat}"]
 
+    def sources(self, beat: int = 0) -> list[dict[str, Any]]:
+        """The beat's stimuli that are not pinned: where a fit left them, or with their gradient."""
+        return list(self.info["beats"][beat].get("sources", []))
+
     def gradient(self, parameter: str) -> Array:
         """The derivative of the loss with respect to the parameter's value in each cell."""
         if parameter == "fibres":

@@ -19,7 +19,6 @@ Digest digest_of(const model::ReferenceResult& found, const formats::PreparedWho
   const auto mask = whole.pieces.find(model::mask_name);
   const Cells cells(grid, grid.box(), depth, mask == whole.pieces.end() ? Bytes() : mask->second);
   Digest digest;
-  digest.add(Digest::key("loss"), 0, found.loss);
   for (const auto& [name, values] : found.outputs) {
     digest.add(model::digest_of(problem, name, cells, values));
   }
@@ -31,7 +30,9 @@ Outcome outcome_of(const model::ReferenceResult& found, const formats::PreparedW
                   .misfit = found.loss,
                   .digest = digest_of(found, whole),
                   .nodes = 1,
-                  .threads = 1};
+                  .threads = 1,
+                  .source_gradient = found.source_gradient};
+  outcome.digest.add(outcome.digest_of_numbers());
   for (const model::ReferenceBeat& beat : found.beats) {
     outcome.beats.push_back({beat.misfit, beat.offset, beat.rms, beat.held_out_rms,
                              beat.unactivated, beat.late, beat.trace_rms, beat.held_out_trace_rms,

@@ -4,6 +4,7 @@
 
 #include "halo/exchange.hpp"
 #include "model/readout.hpp"
+#include "model/sources.hpp"
 
 namespace adhex::driver {
 
@@ -29,6 +30,7 @@ Routine Program::run() {
   } else {
     co_await evaluate(Ops(), kind == JobKind::gradient);
     outcome_.loss = misfit();
+    if (kind == JobKind::gradient) co_await sum_source_gradient(outcome_.source_gradient);
     sweep::Names outputs = readout_names(problem_.beats.size());
     for (const std::string& name : differentiated()) {
       if (kind == JobKind::gradient) outputs.push_back(model::gradient_name(name));
@@ -106,11 +108,25 @@ sweep::Names Program::differentiated() const {
   return names;
 }
 
+sweep::Names Program::variables() const {
+  sweep::Names names = differentiated();
+  if (has_sources(problem_)) names.emplace_back(model::sources_name);
+  return names;
+}
+
+Routine Program::sum_source_gradient(Values& gradient) {
+  if (!has_sources(problem_)) co_return;
+  Ops ops{fit::SumEntries{model::gradient_name(model::sources_name)}};
+  sweep::Totals totals;
+  co_await stage(std::move(ops), totals);
+  for (const ExactSum& sum : totals.sums) gradient.push_back(sum.value());
+}
+
 /// What the finished beats of this evaluation have left for later.
 sweep::Names Program::carried(bool reverse) const {
   const std::size_t finished = state_.evaluation.beats.size();
   sweep::Names names = readout_names(wants_maps(reverse) ? finished : 0);
-  for (const std::string& name : differentiated()) {
+  for (const std::string& name : variables()) {
     if (reverse && finished > 0) names.push_back(model::gradient_name(name));
   }
   return names;
@@ -164,13 +180,16 @@ double Program::fraction_done(std::uint64_t cell_steps) const {
   return (iterations_done() + 1 - left) / evaluations;
 }
 
-Digest Program::digest_of(const sweep::Totals& sealed, double loss) {
-  if (sealed.sums[0].value() > 0 || !std::isfinite(loss)) {
+Digest Program::digest_of(const sweep::Totals& sealed, const Outcome& outcome) {
+  const auto is_broken = [](double value) { return !std::isfinite(value); };
+  const double broken = sealed.sums[0].value() + static_cast<double>(std::ranges::count_if(
+                                                     outcome.source_gradient, is_broken));
+  if (broken > 0 || is_broken(outcome.loss)) {
     refuse("the computation overflowed: the loss is {}, and {} values of the result are not finite",
-           loss, sealed.sums[0].value());
+           outcome.loss, broken);
   }
   Digest digest = sealed.digest;
-  digest.add(Digest::key("loss"), 0, loss);
+  digest.add(outcome.digest_of_numbers());
   return digest;
 }
 
@@ -180,7 +199,7 @@ Routine Program::finish(sweep::Names outputs) {
   Ops ops{saves_.keep(outputs, std::nullopt), sweep::Seal{outputs}};
   sweep::Totals totals;
   co_await stage(std::move(ops), totals);
-  outcome_.digest = digest_of(totals, outcome_.loss);
+  outcome_.digest = digest_of(totals, outcome_);
   co_await await_kept();
   outcome_.manifest = saves_.manifest();
   for (const std::string& name : outputs) outcome_.outputs.push_back({name, name});

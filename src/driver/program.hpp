@@ -67,7 +67,8 @@ class Program {
   TeamOps for_first_team(Ops ops) const;
   Routine load();
   Routine finish(sweep::Names outputs);
-  static Digest digest_of(const sweep::Totals& sealed, double loss);
+  static Digest digest_of(const sweep::Totals& sealed, const Outcome& outcome);
+  Routine sum_source_gradient(Values& gradient);
   Routine await_kept();
   /// Counts the next evaluation before it has begun.
   void plan_ahead(bool reverse);
@@ -75,6 +76,8 @@ class Program {
   sweep::Names carried(bool reverse) const;
   sweep::Names readout_names(std::size_t beats) const;
   sweep::Names differentiated() const;
+  /// Those, and the sources if there are any: the registers that have a gradient.
+  sweep::Names variables() const;
   bool keeps_maps_early(const Batch& batch, int first_tick) const;
   bool wants_maps(bool reverse) const { return assignment_.job.kind != JobKind::fit || !reverse; }
   /// The one that is under way, or is next.
@@ -142,6 +145,7 @@ class Program {
     bool is_gradient = true;
   };
   std::map<std::string, Compared> compared_outputs(bool observed) const;
+  Routine direct_sources(bool observed);
   Routine verify_tangent(bool observed, double& slope);
   Routine verify_transpose();
   Routine verify_taylor(double loss, double slope);

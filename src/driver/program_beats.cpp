@@ -35,7 +35,7 @@ Routine Program::prepare(Ops first_ops, bool reverse, double shift) {
   TeamOps ops = for_first_team(std::move(first_ops));
   const bool hands_out = assignment_.job.kind == JobKind::fit && plan_.teams() > 1;
   for (int team = 0; team < plan_.teams(); ++team) {
-    for (const std::string& name : differentiated()) {
+    for (const std::string& name : variables()) {
       if (hands_out) ops[team].emplace_back(sweep::HandOut{name});
     }
     ops[team].emplace_back(sweep::Prepare{state_.evaluations, shift});
@@ -174,7 +174,7 @@ Program::Ops Program::hand_in(const Batch& batch, bool reverse) const {
     if (lists.size() < names.size()) lists.resize(names.size(), {sweep::Names(givers)});
     for (std::size_t i = 0; i < names.size(); ++i) lists[i].names[giver] = names[i];
   }
-  for (const std::string& name : differentiated()) {
+  for (const std::string& name : variables()) {
     if (reverse) lists.push_back({sweep::Names(givers, model::gradient_name(name)), true});
   }
   return {lists.begin(), lists.end()};

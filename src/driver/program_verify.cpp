@@ -6,6 +6,7 @@
 
 #include "driver/program.hpp"
 #include "model/band/premises.hpp"
+#include "model/sources.hpp"
 
 namespace adhex::driver {
 namespace {
@@ -74,6 +75,7 @@ Routine Program::verify() {
   const std::vector<BeatState> beats = beats_;
   outcome_.loss = misfit();
   double slope = 0;
+  co_await direct_sources(observed);
   co_await verify_tangent(observed, slope);
   co_await verify_transpose();
   if (observed) co_await verify_taylor(outcome_.loss, slope);
@@ -94,7 +96,7 @@ Routine Program::verify_exchange(bool integers) {
 std::map<std::string, Program::Compared> Program::compared_outputs(bool observed) const {
   std::map<std::string, Compared> outputs{
       {"activation times", {readout_names(problem_.beats.size()), false}}};
-  for (const std::string& name : observed ? differentiated() : sweep::Names()) {
+  for (const std::string& name : observed ? variables() : sweep::Names()) {
     const std::string key = name.starts_with("fibre_") ? "fibres" : name;
     outputs["gradient by " + key].names.push_back(model::gradient_name(name));
   }
@@ -130,8 +132,25 @@ Routine Program::verify_band(bool observed) {
   }
 }
 
+/// As a Direct does for the fields.
+Routine Program::direct_sources(bool observed) {
+  if (!has_sources(problem_)) co_return;
+  const Values numbers = numbers_of(problem_);
+  Values gradient;
+  if (observed) co_await sum_source_gradient(gradient);
+  Values direction;
+  for (std::size_t i = 0; i < numbers.size(); ++i) {
+    const double size = 0.75 + seeded_uniform(Digest::key(model::sources_name), i) / 4;
+    direction.push_back(observed && gradient[i] < 0 ? -size : size);
+  }
+  Ops ops{fit::Write{model::sources_name, numbers},
+          fit::Write{sweep::direction_name(model::sources_name), direction}};
+  sweep::Totals totals;
+  co_await stage(std::move(ops), totals);
+}
+
 void Program::append_dots_with_direction(Ops& ops) const {
-  for (const std::string& name : differentiated()) {
+  for (const std::string& name : variables()) {
     ops.emplace_back(sweep::Dot{model::gradient_name(name), sweep::direction_name(name)});
   }
 }

@@ -7,6 +7,7 @@
 #include "base/error.hpp"
 #include "model/cell_model.hpp"
 #include "model/equation.hpp"
+#include "model/sources.hpp"
 #include "model/tissue.hpp"
 
 namespace adhex::fit {
@@ -126,11 +127,22 @@ model::Stimulus coarsened(model::Stimulus stimulus, const Grid& grid, double ste
   return stimulus;
 }
 
-model::Beat coarsened(const model::Beat& beat, const Grid& grid, double step_ratio) {
+model::Stimulus coarsened_source(model::Stimulus source, const model::Problem& coarse) {
+  double& edge = source.smooth.value().edge;
+  for (int axis = 0; axis < 3; ++axis) {
+    if (!coarse.grid.thin(axis)) edge = std::max(edge, coarse.grid.spacing[axis]);
+  }
+  lay_source_on_steps(coarse, source);
+  return source;
+}
+
+model::Beat coarsened(const model::Beat& beat, const model::Problem& problem, double step_ratio) {
   model::Beat coarse{
       .observation = model::Observation::map, .weighted = true, .fit_offset = beat.fit_offset};
-  for (const model::Stimulus& stimulus : beat.stimuli)
-    coarse.stimuli.push_back(coarsened(stimulus, grid, step_ratio));
+  for (const model::Stimulus& stimulus : beat.stimuli) {
+    coarse.stimuli.push_back(stimulus.smooth ? coarsened_source(stimulus, problem)
+                                             : coarsened(stimulus, problem.grid, step_ratio));
+  }
   return coarse;
 }
 
@@ -240,7 +252,7 @@ model::Problem coarsened(const model::Problem& problem, const Coarsening& coarse
                         .sleeps = problem.sleeps,
                         .rough = true};
   for (const model::Beat& beat : problem.beats)
-    coarse.beats.push_back(coarsened(beat, coarse.grid, step_ratio));
+    coarse.beats.push_back(coarsened(beat, coarse, step_ratio));
   return coarse;
 }
 

@@ -50,6 +50,16 @@ class Block {
     return {};
   }
 
+  Sums operator()(const Write& op) {
+    registers_[op.name] = op.values;
+    return {};
+  }
+
+  Sums operator()(const SumEntries& op) const {
+    const Values& entries = read_register(registers_, op.name);
+    return Sums(entries.begin(), entries.end());
+  }
+
   Sums operator()(const Start& op) {
     for (const std::string& name : op.unknown.components()) {
       write(level_name(name)) = first_levels(op.unknown, name);

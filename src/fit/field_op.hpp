@@ -231,10 +231,23 @@ struct Appraise {
   ADHEX_FIELDS(unknown, term)
 };
 
+/// Writes a short register that is the same in every block.
+struct Write {
+  std::string name;
+  Values values;
+  ADHEX_FIELDS(name, values)
+};
+
+/// Sums each entry of a short register.
+struct SumEntries {
+  std::string name;
+  ADHEX_FIELDS(name)
+};
+
 using FieldOp = std::variant<Drop, Copy, Start, SumRegions, FillRegions, Expand, Differentiate,
                              Record, Products, Move, SumPlaces, Deviate, Chain, Pose, Stiffen,
                              SetBlur, Sweep, StepProducts, SumTorque, Rotate, CountCrossed,
-                             TurnLevels, TurnTargets, Displace, Appraise>;
+                             TurnLevels, TurnTargets, Displace, Appraise, Write, SumEntries>;
 
 /// The registers whose ghosts the op reads.
 std::vector<std::string> reads_ghosts_of(const FieldOp& op);

@@ -6,7 +6,7 @@
 #include "fit/registers.hpp"
 #include "fit/search.hpp"
 #include "fit/turn.hpp"
-#include "model/problem.hpp"
+#include "model/sources.hpp"
 
 namespace adhex::fit {
 namespace {
@@ -25,7 +25,8 @@ struct State {
   std::vector<std::string> stale;  ///< Registers that the last judgement made needless.
   Extent extent;
   Values products;  ///< The sums of the last aim, until its direction is whole.
-  ADHEX_FIELDS(stage, search, cells, means, evaluated, penalty, stale, extent, products)
+  SourceMemory sources;
+  ADHEX_FIELDS(stage, search, cells, means, evaluated, penalty, stale, extent, products, sources)
 };
 
 std::vector<std::string> components_of(const Settings& settings) {
@@ -56,6 +57,10 @@ class Lbfgs final : public Descent {
     if (state_.stage == Stage::survey) request.ops.emplace_back(SumPlaces{});
     if (state_.stage == Stage::evaluate && !past().empty())
       state_.search.add_move(settings_, memory(), request.ops);
+    if (state_.stage == Stage::judge && !settings_.sources.empty())
+      request.ops.emplace_back(SumEntries{model::gradient_name(model::sources_name)});
+    if (state_.stage == Stage::evaluate || state_.stage == Stage::finish)
+      add_sources(sources_in_hand(), request.ops);
     for (const Unknown& unknown : settings_.unknowns) add_ops(unknown, request.ops);
     if (anisotropy_ && state_.stage == Stage::judge)
       request.ops.emplace_back(CountCrossed{*anisotropy_, state_.search.crossed_above()});
@@ -84,9 +89,7 @@ class Lbfgs final : public Descent {
         return aim(over_unknowns(sums));
       default:
         ADHEX_CHECK(state_.stage == Stage::precondition);
-        const Values products = std::exchange(state_.products, {});
-        state_.search.aim({.by_s = curvature().rewind(products, over_unknowns(sums))}, true);
-        state_.stage = Stage::evaluate;
+        aim_preconditioned(over_unknowns(sums));
     }
   }
 
@@ -148,7 +151,14 @@ class Lbfgs final : public Descent {
 
   Memory memory() const {
     const double values = state_.cells * static_cast<double>(components_.size());
-    return curvature().memory(values, preconditioned() ? first_curvature() : 1);
+    const bool scaled = preconditioned() || !settings_.sources.empty();
+    return curvature().memory(values, scaled ? first_curvature() : 1);
+  }
+
+  /// A search that has finished has no move in hand.
+  Values sources_in_hand() const {
+    if (past().empty()) return first_sources(settings_);
+    return state_.search.move_sources(settings_, memory(), state_.sources);
   }
 
   /// Of one cell. Without times, it is that with which a step would take a linear loss to 0.
@@ -251,6 +261,9 @@ class Lbfgs final : public Descent {
   Trial take_trial(std::span<const double> sums) const {
     const Evaluated& before = history().empty() ? state_.evaluated : history().back().evaluated;
     Trial trial{state_.evaluated, state_.penalty, state_.penalty};
+    trial.whole.sources = sources_in_hand();
+    trial.whole.source_slopes.assign(sums.begin(), sums.begin() + std::ssize(settings_.sources));
+    sums = sums.subspan(settings_.sources.size());
     for (const Unknown& unknown : settings_.unknowns) {
       if (!by_region()) trial.take_penalty(unknown, objective(), before, sums);
       trial.take_record(unknown, state_.cells, sums);
@@ -258,11 +271,13 @@ class Lbfgs final : public Descent {
     if (anisotropy_) trial.crossed = sums.front() / state_.cells;
     trial.weight = objective().weight(weighed(settings_), trial.evaluated);
     trial.whole.curvature = objective().whole_curvature(trial.evaluated);
+    trial.whole.loss = trial.evaluated.misfit + trial.penalty;
     if (settings_.timed_beats == 0) trial.scale_shifts_by_loss(state_.cells);
     return trial;
   }
 
   void aim(Values products) {
+    state_.sources.add_products(settings_.sources, memory(), products);
     if (preconditioned()) {
       state_.products = std::move(products);
       state_.stage = Stage::precondition;
@@ -272,7 +287,25 @@ class Lbfgs final : public Descent {
     state_.stage = Stage::evaluate;
   }
 
-  void judge(const Trial& trial) {
+  /// `outcome` has each y's product with the fields' steps.
+  void aim_preconditioned(Values outcome) {
+    const Values products = std::exchange(state_.products, {});
+    const Values by_y = curvature().unwind(products).by_y;
+    state_.sources.add_step_products(settings_.sources, memory(), by_y, outcome);
+    state_.search.aim({curvature().rewind(products, outcome), by_y}, true);
+    state_.stage = Stage::evaluate;
+  }
+
+  void record_sources(Trial& trial) {
+    if (settings_.sources.empty()) return;
+    const int evaluation = state_.search.evaluations();
+    state_.sources.keep_only(past());
+    state_.sources.record(evaluation, past().empty() ? evaluation : past().back(),
+                          trial.whole.sources, trial.whole.source_slopes, trial.record);
+  }
+
+  void judge(Trial trial) {
+    record_sources(trial);
     state_.stale = kept();
     for (const Unknown& unknown : settings_.unknowns) {
       for (const std::string& name : unknown.components()) {
@@ -297,6 +330,16 @@ class Lbfgs final : public Descent {
 };
 
 }  // namespace
+
+void add_sources(const Values& numbers, std::vector<FieldOp>& ops) {
+  if (!numbers.empty()) ops.emplace_back(Write{model::sources_name, numbers});
+}
+
+Values first_sources(const Settings& settings) {
+  Values numbers(settings.sources.size());
+  std::ranges::transform(settings.sources, numbers.begin(), &SourceRange::first);
+  return numbers;
+}
 
 std::unique_ptr<Descent> make_descent(const Settings& settings, const Bytes& state,
                                       Beginning beginning) {

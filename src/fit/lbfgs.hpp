@@ -20,6 +20,10 @@ enum class Beginning : std::uint8_t {
   levels,  ///< Those in the start_name() registers, which it keeps for as long as it needs them.
 };
 
+/// The op that writes the sources' numbers, if there are any.
+void add_sources(const Values& numbers, std::vector<FieldOp>& ops);
+Values first_sources(const Settings& settings);
+
 /// A new one, or with `state` a restored one.
 std::unique_ptr<Descent> make_descent(const Settings& settings, const Bytes& state,
                                       Beginning beginning = Beginning::guess);

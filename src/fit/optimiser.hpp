@@ -46,8 +46,9 @@ struct Iteration {
   double on_bound = 0;  ///< The share of cells, for the unknown that has most.
   int coarse_evaluations = 0;  ///< So far. They are not among `evaluations`.
   bool has_gradient = true;    ///< If not, only a forward run judged it.
+  Values sources;              ///< Their numbers: see model/sources.hpp.
   ADHEX_FIELDS(number, evaluations, loss, evaluated, gradient_norm, step, weight, on_bound,
-               coarse_evaluations, has_gradient)
+               coarse_evaluations, has_gradient, sources)
 };
 
 struct Request {

@@ -55,15 +55,18 @@ Search::Search(const Settings& settings)
 }
 
 Search::Next Search::judge(const Trial& trial, const Settings& settings) {
-  const Iteration iteration{static_cast<int>(history_.size()),
-                            ++evaluations_,
-                            trial.evaluated.misfit + trial.penalty,
-                            trial.evaluated,
-                            std::sqrt(trial.record[Record::free_gg]),
-                            length_,
-                            trial.weight,
-                            trial.on_bound};
-  const bool finite = std::isfinite(iteration.loss) && std::isfinite(iteration.gradient_norm);
+  Iteration iteration{static_cast<int>(history_.size()),
+                      ++evaluations_,
+                      trial.evaluated.misfit + trial.penalty,
+                      trial.evaluated,
+                      std::sqrt(trial.record[Record::free_gg]),
+                      length_,
+                      trial.weight,
+                      trial.on_bound};
+  iteration.sources = trial.whole.sources;
+  const auto is_finite = [](double value) { return std::isfinite(value); };
+  const bool finite = is_finite(iteration.loss) && is_finite(iteration.gradient_norm) &&
+                      std::ranges::all_of(trial.whole.source_slopes, is_finite);
   if (history_.empty() && !finite) {
     refuse("the first guess gives a loss or a gradient that is not finite");
   }
@@ -122,7 +125,7 @@ Search::Next Search::go_on(const Trial& trial, const Settings& settings) {
     const bool due = history_.back().number % turn_interval == 0;
     return due && turns_ < most_turns && trial.crossed > many_crossed ? turn() : descend();
   }
-  shift_ = whole_->aim(settings.unknowns, trial.whole, history_.back().step);
+  shift_ = whole_->aim(settings, trial.whole, history_.back().step);
   if (shift_) return Next::evaluate;
   return trial.crossed > 0.5 && turns_ < most_whole_turns ? turn() : descend();
 }
@@ -140,8 +143,8 @@ bool Search::has_settled(const Settings& settings) const {
 /// Goes to the minimum of the parabola through the two losses and the first slope, within limits.
 Search::Next Search::shorten(const Trial& trial, double loss, const Settings& settings) {
   const double slope = promised(trial);
-  if (++rejected_ < (whole_ ? most_rejected_shifts : most_rejected) &&
-      trial.record[Record::ss] > 0) {
+  const bool moved = trial.record[Record::ss] > 0 || trial.whole.sources != history_.back().sources;
+  if (++rejected_ < (whole_ ? most_rejected_shifts : most_rejected) && moved) {
     const double share = -slope / (2 * (loss - history_.back().loss - slope));
     length_ *= share > 0.1 ? std::min(share, 0.5) : 0.1;
     return Next::evaluate;
@@ -211,6 +214,12 @@ void Search::add_move(const Settings& settings, const Memory& memory,
   }
   const std::optional<Anisotropy> anisotropy = fitted_anisotropy(settings);
   if (turning_ && anisotropy) ops.emplace_back(TurnLevels{*anisotropy, whole_ && turns_ > 1});
+}
+
+Values Search::move_sources(const Settings& settings, const Memory& memory,
+                            const SourceMemory& sources) const {
+  return sources.moved(settings.sources, memory, direction_, shift_ ? shift_->of_sources : Values(),
+                       length_);
 }
 
 // Single cells of nearly isotropic tissue cross by chance, and whole fields do not.

@@ -3,7 +3,8 @@
 //
 //   lifts    While fronts miss many observations, whole fields are doubled or halved: cells that no
 //            front reaches give no derivative.
-//   shifts   Each whole field is fitted by one number, and all fibres by one rotation.
+//   shifts   Each whole field is fitted by one number and all fibres by one rotation, along with
+//            the sources.
 //   turns    Crossed fibres are turned (see turn.hpp), here and now and then later.
 //   descent  Projected L-BFGS. A step that does not lower the loss enough is shortened.
 #pragma once
@@ -14,6 +15,7 @@
 
 #include "fit/curvature.hpp"
 #include "fit/optimiser.hpp"
+#include "fit/source_memory.hpp"
 #include "fit/trial.hpp"
 
 namespace adhex::fit {
@@ -34,7 +36,7 @@ class Search {
   explicit Search(const Settings& settings);
 
   Next judge(const Trial& trial, const Settings& settings);
-  /// If `preconditioned`, the direction's by_y stands for step registers.
+  /// If `preconditioned`, step registers stand for the fields' part of the direction's by_y.
   void aim(Direction direction, bool preconditioned);
   void stop();
   /// See Descent::renew(). The move in hand is then none, and is accepted whatever its loss.
@@ -49,6 +51,9 @@ class Search {
 
   /// The ops that write the levels of the move in hand, from the last accepted iteration.
   void add_move(const Settings& settings, const Memory& memory, std::vector<FieldOp>& ops) const;
+  /// The sources' numbers after that move.
+  Values move_sources(const Settings& settings, const Memory& memory,
+                      const SourceMemory& sources) const;
   /// Above this ratio of sigma_t to sigma_l, a cell counts as crossed.
   double crossed_above() const;
   std::optional<int> step() const { return step_; }

@@ -50,6 +50,15 @@ struct Coarsening {
   ADHEX_FIELDS(stride, dt, round_steps, spacing, block_counts)
 };
 
+/// One of a source's numbers, as a fit moves it. Equal bounds hold it.
+struct SourceRange {
+  double first = 0;
+  std::array<double, 2> bounds{};
+  double unit = 1;     ///< A change that alone would add about half a ms^2 to the misfit.
+  double longest = 0;  ///< The most that an iteration changes it.
+  ADHEX_FIELDS(first, bounds, unit, longest)
+};
+
 struct Settings {
   std::vector<Unknown> unknowns;
   int iterations = 50;
@@ -71,12 +80,14 @@ struct Settings {
   std::optional<Coarsening> coarse;  ///< If set, most steps are taken there. See two_grids.hpp.
   /// Whether the nodes first record the Larchmont run's planted fields, and score the result.
   bool planted = false;
+  std::vector<SourceRange> sources;  ///< For each number of each source: see model/sources.hpp.
   ADHEX_FIELDS(unknowns, iterations, regulariser, weight, regions, fibre_weight, staged, automatic,
-               timed_beats, blur, noise, coarse, planted)
+               timed_beats, blur, noise, coarse, planted, sources)
   /// As for a Beat.
   std::uint32_t unwritten_fields() const {
-    if (coarse || planted) return 0;
-    return staged || noise ? 2 : (fibre_weight ? 7 : 8);
+    if (!sources.empty()) return 0;
+    if (coarse || planted) return 1;
+    return staged || noise ? 3 : (fibre_weight ? 8 : 9);
   }
 };
 

@@ -196,6 +196,13 @@ class TwoGrids final : public Optimiser {
     request.ops.emplace_back(Displace{unknown, change_name(unknown, pass)});
   }
 
+  Values sources_in_hand() const {
+    return state_.passes.empty() ? first_sources(settings_) : coarse_->history().back().sources;
+  }
+  Values accepted_sources() const {
+    return state_.passes.empty() ? first_sources(settings_) : state_.passes.back().sources;
+  }
+
   Request run_request() const {
     Request request{.then = Then::run};
     const int pass = last_pass() + 1;
@@ -209,6 +216,7 @@ class TwoGrids final : public Optimiser {
       add_levels(unknown, pass, request);
       objective().add_expand(unknown, request.ops);
     }
+    add_sources(sources_in_hand(), request.ops);
     if (pass < 2) return request;
     request.coarse_ops.emplace_back(Drop{pass_names(pass - 2)});
     request.ops.emplace_back(Drop{passed_names(pass - 2)});
@@ -283,6 +291,7 @@ class TwoGrids final : public Optimiser {
       for (const std::string& target : unknown.targets)
         ops.emplace_back(Copy{accepted(target), target});
     }
+    add_sources(accepted_sources(), ops);
     return ops;
   }
 
@@ -304,7 +313,8 @@ class TwoGrids final : public Optimiser {
                           .weight = objective().weight(settings_.unknowns.front(), found),
                           .on_bound = trial.on_bound,
                           .coarse_evaluations = state_.coarse_evaluations,
-                          .has_gradient = false},
+                          .has_gradient = false,
+                          .sources = sources_in_hand()},
             .loss_as_before = trial.loss_as_before(),
             .expected_misfit = history_.empty() ? 0 : coarse_->history().back().evaluated.misfit,
             .settled = coarse_->converged(),
@@ -358,7 +368,10 @@ class TwoGrids final : public Optimiser {
   }
 
   void begin_exact() {
-    exact_ = make_descent(limited_to(settings_, settings_.iterations - last_pass()), state_.exact,
+    Settings settings = limited_to(settings_, settings_.iterations - last_pass());
+    const Values sources = accepted_sources();
+    for (std::size_t i = 0; i < sources.size(); ++i) settings.sources[i].first = sources[i];
+    exact_ = make_descent(settings, state_.exact,
                           last_pass() == 0 ? Beginning::guess : Beginning::levels);
     follow_exact();
   }

@@ -5,6 +5,7 @@
 #include <numeric>
 
 #include "fit/range.hpp"
+#include "fit/source_memory.hpp"
 
 namespace adhex::fit {
 namespace {
@@ -13,6 +14,9 @@ constexpr double slight_shift = 0.03;
 constexpr double longest_rotation = 0.5;
 constexpr int most_steps = 6;
 constexpr int most_steps_with_fibres = 10;
+constexpr int more_steps_with_sources = 6;
+/// A move of the sources is slight if it promises less than this share of the loss.
+constexpr double slight_share = 0.002;
 
 double dot(const Values& a, const Values& b) {
   return std::inner_product(a.begin(), a.end(), b.begin(), 0.0);
@@ -24,23 +28,34 @@ Values slopes_of(const std::vector<Unknown>& unknowns, const Whole& at) {
     slopes.push_back(unknowns[u].is_fibre() ? 0 : at.slopes[u]);
   }
   slopes.insert(slopes.end(), at.torque.begin(), at.torque.end());
+  slopes.insert(slopes.end(), at.source_slopes.begin(), at.source_slopes.end());
   return slopes;
 }
 
-/// 0 where a bound holds a field.
-Values free_slopes(const std::vector<Unknown>& unknowns, const Whole& at) {
-  Values slopes = slopes_of(unknowns, at);
-  for (std::size_t u = 0; u < unknowns.size(); ++u) {
+std::span<double> sources_part(const Settings& settings, Values& all) {
+  return std::span(all).last(settings.sources.size());
+}
+
+/// 0 where a bound holds a field or a number.
+Values free_slopes(const Settings& settings, const Whole& at) {
+  Values slopes = slopes_of(settings.unknowns, at);
+  for (std::size_t u = 0; u < settings.unknowns.size(); ++u) {
     const Iterate mean{static_cast<float>(at.levels[u]), static_cast<float>(slopes[u])};
-    if (Range(unknowns[u]).holds(mean)) slopes[u] = 0;
+    if (Range(settings.unknowns[u]).holds(mean)) slopes[u] = 0;
+  }
+  const std::span of_sources = sources_part(settings, slopes);
+  for (std::size_t i = 0; i < of_sources.size(); ++i) {
+    if (holds(settings.sources[i], at.sources[i], of_sources[i])) of_sources[i] = 0;
   }
   return slopes;
 }
 
-/// Keeps the mean levels within their bounds, and then shortens all parts alike.
-void limit(const std::vector<Unknown>& unknowns, const Whole& at, Values& step) {
+/// Keeps the mean levels and the sources within their bounds, and then shortens all parts alike.
+void limit(const Settings& settings, const Whole& at, Values& step) {
+  const std::vector<Unknown>& unknowns = settings.unknowns;
+  const std::span of_sources = sources_part(settings, step);
   double excess = 1;
-  for (std::size_t u = 0; u < step.size(); ++u) {
+  for (std::size_t u = 0; u < step.size() - of_sources.size(); ++u) {
     double longest = longest_rotation;
     if (u < unknowns.size() && step[u] != 0) {
       const Range range(unknowns[u]);
@@ -49,7 +64,30 @@ void limit(const std::vector<Unknown>& unknowns, const Whole& at, Values& step) 
     }
     excess = std::max(excess, std::abs(step[u]) / longest);
   }
+  for (std::size_t i = 0; i < of_sources.size(); ++i) {
+    const auto [lowest, highest] = settings.sources[i].bounds;
+    of_sources[i] = std::clamp(of_sources[i], lowest - at.sources[i], highest - at.sources[i]);
+    if (of_sources[i] == 0) continue;
+    excess = std::max(excess, std::abs(of_sources[i]) / settings.sources[i].longest);
+  }
   for (double& part : step) part /= excess;
+}
+
+std::vector<Values> first_inverse(const Settings& settings, const Whole& at, std::size_t size) {
+  Values diagonal(size, static_cast<double>(settings.unknowns.size()) / at.curvature);
+  std::ranges::transform(settings.sources, sources_part(settings, diagonal).begin(),
+                         [](const SourceRange& range) {
+                           return range.bounds[0] < range.bounds[1] ? range.unit * range.unit : 0;
+                         });
+  std::vector<Values> inverse(size, Values(size));
+  for (std::size_t i = 0; i < size; ++i) inverse[i][i] = diagonal[i];
+  return inverse;
+}
+
+int most_steps_of(const Settings& settings) {
+  const bool fibres = std::ranges::any_of(settings.unknowns, &Unknown::is_fibre);
+  return (fibres ? most_steps_with_fibres : most_steps) +
+         (settings.sources.empty() ? 0 : more_steps_with_sources);
 }
 
 }  // namespace
@@ -73,15 +111,12 @@ void WholeSearch::learn(const Values& slopes, double length) {
   }
 }
 
-std::optional<Shift> WholeSearch::aim(const std::vector<Unknown>& unknowns, const Whole& at,
-                                      double length) {
-  const bool fibres = std::ranges::any_of(unknowns, &Unknown::is_fibre);
-  if (steps_ == (fibres ? most_steps_with_fibres : most_steps)) return std::nullopt;
-  const Values slopes = free_slopes(unknowns, at);
+std::optional<Shift> WholeSearch::aim(const Settings& settings, const Whole& at, double length) {
+  const std::vector<Unknown>& unknowns = settings.unknowns;
+  if (steps_ == most_steps_of(settings)) return std::nullopt;
+  const Values slopes = free_slopes(settings, at);
   if (steps_++ == 0) {
-    inverse_.assign(slopes.size(), Values(slopes.size()));
-    const double first = static_cast<double>(unknowns.size()) / at.curvature;
-    for (std::size_t i = 0; i < slopes.size(); ++i) inverse_[i][i] = first;
+    inverse_ = first_inverse(settings, at, slopes.size());
   } else {
     learn(slopes_of(unknowns, at), length);
   }
@@ -90,12 +125,16 @@ std::optional<Shift> WholeSearch::aim(const std::vector<Unknown>& unknowns, cons
   for (std::size_t i = 0; i < slopes.size(); ++i) {
     step_.push_back(slopes[i] == 0 ? 0 : -dot(inverse_[i], slopes));
   }
-  limit(unknowns, at, step_);
-  const auto slight = [](double part) { return std::abs(part) < slight_shift; };
-  if (!at.slight_gain && std::ranges::all_of(step_, slight)) return std::nullopt;
-  if (!(-dot(step_, slopes) > at.slight_gain.value_or(0))) return std::nullopt;
+  limit(settings, at, step_);
   const auto axes = step_.begin() + std::ssize(unknowns);
-  return Shift{{step_.begin(), axes}, {axes[0], axes[1], axes[2]}};
+  const auto sources = axes + 3;
+  const double gain = -dot(step_, slopes);
+  const auto slight = [](double part) { return std::abs(part) < slight_shift; };
+  const bool sources_rest = settings.sources.empty() || gain < slight_share * at.loss;
+  if (!at.slight_gain && std::all_of(step_.begin(), sources, slight) && sources_rest)
+    return std::nullopt;
+  if (!(gain > at.slight_gain.value_or(0))) return std::nullopt;
+  return Shift{{step_.begin(), axes}, {axes[0], axes[1], axes[2]}, {sources, step_.end()}};
 }
 
 }  // namespace adhex::fit

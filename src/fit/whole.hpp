@@ -1,5 +1,5 @@
-// The search for one shift of each whole field and one rotation of all fibres, which a fit makes
-// before it moves any cell alone. It is BFGS on those few numbers.
+// The search for one shift of each whole field, one rotation of all fibres and the sources'
+// numbers, which a fit makes before it moves any cell alone. It is BFGS on those few numbers.
 #pragma once
 
 #include <optional>
@@ -17,26 +17,30 @@ struct Whole {
   double curvature = 0;  ///< A guess at the second derivative by any of them.
   /// If set, a shift is slight by the gain that it promises, and not by its size.
   std::optional<double> slight_gain;
-  ADHEX_FIELDS(levels, slopes, torque, curvature, slight_gain)
+  Values sources;  ///< Their numbers.
+  Values source_slopes;
+  double loss = 0;
+  ADHEX_FIELDS(levels, slopes, torque, curvature, slight_gain, sources, source_slopes, loss)
 };
 
 struct Shift {
   Values by_unknown;  ///< 0 for the fibres.
   Point rotation{};
-  ADHEX_FIELDS(by_unknown, rotation)
+  Values of_sources;
+  ADHEX_FIELDS(by_unknown, rotation, of_sources)
 };
 
 class WholeSearch {
  public:
   /// The next shift; none once it would be slight, or after a few. `length` is the share of the
   /// last one that led to `at`.
-  std::optional<Shift> aim(const std::vector<Unknown>& unknowns, const Whole& at, double length);
+  std::optional<Shift> aim(const Settings& settings, const Whole& at, double length);
 
  private:
   void learn(const Values& slopes, double length);
 
   int steps_ = 0;
-  // These run over the unknowns, and then over the three axes of the rotation.
+  // These run over the unknowns, the three axes of the rotation, and the sources' numbers.
   Values step_;
   Values slopes_;
   std::vector<Values> inverse_;  ///< Of the Hessian.

@@ -54,11 +54,18 @@ struct StimulusSpec {
   std::optional<double> frequency;         ///< The peak of a Ricker wavelet, in 1/ms.
   std::optional<FieldSpec> wavelet;        ///< Factors, at `wavelet_interval` from `start` on.
   std::optional<double> wavelet_interval;  ///< By default, dt.
+  bool pinned = true;                      ///< If not, it is a source: see model/sources.hpp.
+  bool pinned_given = false;
+  bool unpinned_by_default = false;  ///< If so, it is pinned where too little was recorded.
+  std::optional<double> speed;       ///< mm/ms, of a source's front outside the grid.
+  bool found = false;                ///< Whether its place came from the recording.
 };
 
 struct BeatSpec {
   std::string key;
   std::vector<StimulusSpec> stimuli;
+  bool finds_sites = false;             ///< Whether more are to be found in the recording.
+  std::optional<std::size_t> sites;     ///< How many there are in all, if the user knows.
   std::optional<FieldSpec> observed;    ///< A map, or electrodes.
   std::optional<FieldSpec> electrodes;  ///< Electrodes, where `observed` could be read either way.
   std::optional<FieldSpec> weights;
@@ -107,6 +114,9 @@ struct FitSpec {
   std::optional<FieldSpec> continued;     ///< See fit::continued_name.
   /// For the name of each array of an earlier result, the first guess that it replaces, if any.
   std::map<std::string, std::optional<FieldSpec>> replaced;
+  /// The sources of the fit that it continues: their numbers, by beat and stimulus.
+  std::map<std::pair<std::size_t, std::size_t>, Values> continued_sources;
+  bool pinned = false;     ///< The default for its stimuli.
   bool quadratic = false;  ///< Whether the file names the regulariser "smoothness".
   /// Whether it continues a fit from before weights came from the data, on that fit's objective.
   bool first_defaults = false;

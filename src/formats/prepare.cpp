@@ -12,6 +12,7 @@
 #include "formats/inputs/find_grid.hpp"
 #include "formats/inputs/fit_coarse.hpp"
 #include "formats/inputs/fit_defaults.hpp"
+#include "formats/inputs/fit_sources.hpp"
 #include "formats/inputs/layout.hpp"
 #include "formats/inputs/parameters.hpp"
 #include "formats/inputs/regions.hpp"
@@ -120,6 +121,7 @@ class Preparation {
     open_parameters();
     if (!file_.time.dense && !has_receivers()) sleep_if_sound(job_.problem, own_blocks());
     for (int beat = 0; beat < std::ssize(file_.beats); ++beat) {
+      make_sources(file_.beats[beat], job_.problem.grid, mask_.has_value());
       beats_.emplace_back(file_, beat, shelf_, job_.problem, mask_, threads_);
     }
     job_.problem.dense = file_.time.dense && !is_heart_tissue();
@@ -170,8 +172,21 @@ class Preparation {
     if (heart_) heart_->add(block.cells, padded, pieces);
   }
 
+  void find_sites(const ForEachBlock& blocks) {
+    auto spec = file_.beats.begin();
+    for (BeatCutter& beat : beats_) {
+      if (spec->finds_sites) {
+        add_found_sites(*spec, beat.sample_times(blocks), file_, shelf_, job_.problem, site_notes_);
+        make_sources(*spec, job_.problem.grid, mask_.has_value());
+        beat.take_stimuli(shelf_, job_.problem.grid);
+      }
+      ++spec;
+    }
+  }
+
   void cut() {
     const ForEachBlock blocks = [this](const auto& visit) { for_each_block(visit); };
+    find_sites(blocks);
     parameters_->bound_scale(blocks);
     std::optional<RegionCutter> regions;
     if (job_.kind == JobKind::fit && file_.fit.regions) {
@@ -214,11 +229,13 @@ class Preparation {
     Notes notes = shelf_.notes();
     std::ranges::copy(tuning_notes_, std::back_inserter(notes));
     std::ranges::copy(parameters_->notes(), std::back_inserter(notes));
+    std::ranges::copy(site_notes_, std::back_inserter(notes));
     cut_traces(notes);
     for (const BeatCutter& beat : beats_) {
       problem.beats.push_back(beat.finish(problem, notes));
     }
     if (file_.kind == JobKind::fit) settle_fit(file_, beats_, job_, notes);
+    if (file_.kind == JobKind::fit) settle_sources(file_, shelf_, beats_, job_, notes);
     if (file_.kind == JobKind::fit) settle_coarse_grid(file_, shelf_, mask_, job_, notes);
     hints_.clear();
     if (heart_) job_.provenance.appraisal = appraise_heart(file_, job_, beats_, *heart_, notes);
@@ -228,7 +245,8 @@ class Preparation {
     return {job_, parameters_->stable_step(), notes, shelf_.names()};
   }
 
-  JobFile file_;  ///< With conductivities for its velocities, once they are tuned.
+  /// With conductivities for its velocities once they are tuned, and with its sources.
+  JobFile file_;
   const PieceSink& sink_;
   int threads_;
   bool examines_ = true;
@@ -243,6 +261,7 @@ class Preparation {
   std::optional<Survey> heart_;
   std::optional<SpeedCurves> curves_;
   Notes tuning_notes_;
+  Notes site_notes_;
   Notes hints_;  ///< On units, for a job that is refused for another cause.
 };
 

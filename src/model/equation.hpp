@@ -83,7 +83,8 @@ class Stepper {
   virtual void advance(Round round, std::optional<std::size_t> tape_slot,
                        std::vector<Sample>* samples) = 0;
 
-  /// Zeroes the tangent. `padded_direction` has the change of each differentiated parameter.
+  /// Zeroes the tangent. `padded_direction` has the change of each differentiated parameter, and
+  /// may have that of the sources' numbers.
   virtual void start_tangent(const Fields& padded_direction) = 0;
 
   /// advance() for the state and its tangent together. `tangents` grows in step with `samples`.
@@ -105,6 +106,12 @@ class Stepper {
   /// The accumulators between two folds, in a layout that no vector width changes.
   virtual Values accumulators() const = 0;
   virtual void set_accumulators(const Values& values) = 0;
+
+  /// The sums over the beat's reversed steps from which source_gradient() follows. No fold changes
+  /// them, and no vector width their layout.
+  virtual std::span<double> source_sums() { return {}; }
+  /// After a beat's last reverse(): the block's part of the gradient by all sources' numbers.
+  virtual Values source_gradient() const { return {}; }
 
   /// The cells whose update one step computes for the owned box, empty lanes of vectors included.
   virtual std::uint64_t computed_cells() const = 0;

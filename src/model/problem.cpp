@@ -6,6 +6,7 @@
 
 #include "base/hash.hpp"
 #include "model/numbers/math.hpp"
+#include "model/sources.hpp"
 
 namespace adhex::model {
 namespace {
@@ -29,7 +30,19 @@ double Ricker::at(int step) const {
   return (1 - 2 * phase * phase) * exp(-phase * phase);
 }
 
+bool Stimulus::covers(const Point& position) const {
+  if (smooth) return paced_at(*this, position).weight >= 0.5;
+  double squared = 0;
+  bool inside = true;
+  for (int axis = 0; axis < 3; ++axis) {
+    squared += (position[axis] - center[axis]) * (position[axis] - center[axis]);
+    inside = inside && lo[axis] <= position[axis] && position[axis] <= hi[axis];
+  }
+  return shape == Shape::sphere ? squared <= radius * radius : inside;
+}
+
 Box Stimulus::bounds(const Grid& grid, const Box& among) const {
+  if (smooth) return Stimulus{.center = center, .radius = reach_of(*this)}.bounds(grid, among);
   Box found{among.hi, among.lo};
   for (int axis = 0; axis < 3; ++axis) {
     Point nearest = shape == Shape::sphere ? center : lo;

@@ -32,6 +32,18 @@ struct Ricker {
   double at(int step) const;
 };
 
+/// What makes a sphere a source: see sources.hpp.
+struct Smooth {
+  double start = 0;  ///< ms
+  double duration = 0;
+  double slowness = 0;  ///< ms/mm, of its front outside the window.
+  double edge = 0;      ///< mm. The weight falls over twice this.
+  Point lo{};           ///< The window. It has no end along an axis by which no front enters.
+  Point hi{};
+  bool found = false;  ///< Whether its place came from the recording.
+  ADHEX_FIELDS(start, duration, slowness, edge, lo, hi, found)
+};
+
 struct Stimulus {
   enum class Shape : std::uint8_t { sphere, box, region };
   Shape shape = Shape::sphere;
@@ -46,9 +58,10 @@ struct Stimulus {
   /// If not empty, a factor for each step that it is on. Only stencil models take one.
   std::vector<double> wavelet;
   std::optional<Ricker> ricker;  ///< In place of `wavelet`.
+  std::optional<Smooth> smooth;  ///< Only cardiac models take one.
   ADHEX_FIELDS(shape, center, radius, lo, hi, region, first_step, end_step, amplitude, wavelet,
-               ricker)
-  std::uint32_t unwritten_fields() const { return ricker ? 0 : 1; }
+               ricker, smooth)
+  std::uint32_t unwritten_fields() const { return smooth ? 0 : ricker ? 1 : 2; }
 
   double amplitude_at(int step) const {
     if (step < first_step || step >= end_step) return 0;
@@ -56,19 +69,12 @@ struct Stimulus {
     return wavelet.empty() ? amplitude : amplitude * wavelet[step - first_step];
   }
 
-  /// A box around the unwrapped cells of `among` that a sphere or a box covers.
+  /// A box around the unwrapped cells of `among` that a sphere or a box covers, or that have any
+  /// weight in a source.
   Box bounds(const Grid& grid, const Box& among) const;
 
-  /// Whether a sphere or a box covers a cell at `position`.
-  bool covers(const Point& position) const {
-    double squared = 0;
-    bool inside = true;
-    for (int axis = 0; axis < 3; ++axis) {
-      squared += (position[axis] - center[axis]) * (position[axis] - center[axis]);
-      inside = inside && lo[axis] <= position[axis] && position[axis] <= hi[axis];
-    }
-    return shape == Shape::sphere ? squared <= radius * radius : inside;
-  }
+  /// Whether a sphere or a box covers a cell at `position`. For a source, half its weight counts.
+  bool covers(const Point& position) const;
 };
 
 enum class Observation : std::uint8_t {

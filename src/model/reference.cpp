@@ -164,7 +164,10 @@ ReferenceResult run_reference(const Problem& problem, const ReferenceInputs& inp
     auto [summary, by_time, by_trace] = misfit();
     run.count_cells(summary);
     summary.ran_densely = !held;
-    if (pass == ReferencePass::gradient) run.reverse(by_time, by_trace);
+    if (pass == ReferencePass::gradient) {
+      run.reverse(by_time, by_trace);
+      std::ranges::copy(simulation.source_gradient(), std::back_inserter(result.source_gradient));
+    }
     result.loss += summary.misfit;
     result.beats.push_back(summary);
     result.outputs[activation_name(beat)] = run.times(std::numeric_limits<double>::quiet_NaN());

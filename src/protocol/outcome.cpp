@@ -15,6 +15,14 @@ void Effort::add(const Effort& other) {
   saved_bytes += other.saved_bytes;
 }
 
+Digest Outcome::digest_of_numbers() const {
+  Digest sum;
+  sum.add(Digest::key("loss"), 0, loss);
+  const Values& sources = history.empty() ? source_gradient : history.back().sources;
+  for (std::size_t i = 0; i < sources.size(); ++i) sum.add(Digest::key("sources"), i, sources[i]);
+  return sum;
+}
+
 double Outcome::computed_share() const {
   double sum = 0;
   for (const BeatOutcome& beat : beats) sum += beat.computed_share;

@@ -146,12 +146,15 @@ struct Outcome {
   std::uint32_t dense_reruns = 0;  ///< Of beats, in all evaluations: see BeatOutcome.
   /// In a fit to planted fields, each one's error as a share of the first guess's.
   std::map<std::string, double> field_errors;
+  Values source_gradient;  ///< A gradient job's, by its sources' numbers: see model/sources.hpp.
   ADHEX_FIELDS(loss, misfit, beats, digest, manifest, outputs, saved, seconds, load_seconds,
                receipt, effort, recoveries, history, verdict, checks, computed_cells, nodes,
-               threads, dense_reruns, field_errors)
+               threads, dense_reruns, field_errors, source_gradient)
 
   /// The mean of the beats'.
   double computed_share() const;
+  /// The part of `digest` that is not of arrays.
+  Digest digest_of_numbers() const;
 };
 
 }  // namespace adhex

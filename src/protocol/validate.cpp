@@ -7,6 +7,7 @@
 #include "model/band/premises.hpp"
 #include "model/equation.hpp"
 #include "model/larchmont.hpp"
+#include "model/sources.hpp"
 #include "protocol/footprint.hpp"
 #include "protocol/limits.hpp"
 
@@ -143,6 +144,32 @@ void validate_beats(const Job& job, const model::EquationInfo& equation) {
   }
 }
 
+void validate_sources(const Job& job, model::ReadoutKind readout) {
+  const Values numbers = numbers_of(job.problem);
+  within("the number of stimuli that are not pinned", numbers.size() / model::source_numbers,
+         std::size_t{0}, limits::sources);
+  for (const model::Beat& beat : job.problem.beats) {
+    for (const model::Stimulus& source : beat.stimuli) {
+      if (!source.smooth) continue;
+      if (readout == model::ReadoutKind::traces || source.shape != model::Stimulus::Shape::sphere)
+        bad_input("only a sphere in cardiac tissue can be a source");
+      positive("a source's edge", source.smooth->edge);
+      positive("a source's duration", source.smooth->duration);
+      positive("a source's slowness", source.smooth->slowness);
+    }
+  }
+  const auto is_finite = [](double number) { return std::isfinite(number); };
+  if (!std::ranges::all_of(numbers, is_finite)) bad_input("a source's place or time is not finite");
+  if (job.kind != JobKind::fit) return;
+  if (!std::ranges::equal(job.fit.sources, numbers, {}, &fit::SourceRange::first))
+    bad_input("the fit's sources are not those of its beats");
+  for (const fit::SourceRange& range : job.fit.sources) {
+    positive("the unit of a source's number", range.unit);
+    if (!(range.bounds[0] <= range.first && range.first <= range.bounds[1] && range.longest >= 0))
+      bad_input("a source's number lies outside its bounds");
+  }
+}
+
 void validate_size(const Job& job) {
   std::size_t wavelet_values = 0;
   for (const model::Beat& beat : job.problem.beats) {
@@ -228,6 +255,7 @@ void validate(const Job& job) {
   }
   validate_parameters(job, equation);
   validate_beats(job, equation);
+  validate_sources(job, equation.readout);
   const bool suits_tiles = band::period_steps % job.problem.round_steps == 0;
   if (job.problem.sleeps && !(suits_tiles && model::may_sleep(job.problem))) {
     bad_input("the job's tiles may not sleep");

@@ -5,6 +5,7 @@
 
 #include "fit/registers.hpp"
 #include "model/larchmont.hpp"
+#include "model/sources.hpp"
 
 namespace adhex::sweep {
 namespace {
@@ -22,7 +23,8 @@ const model::Equation& exact_equation(const model::Problem& problem) {
 }  // namespace
 
 Block::Block(std::shared_ptr<const model::Problem> problem, std::size_t index)
-    : problem_(std::move(problem)),
+    : own_problem_(has_sources(*problem) ? std::make_shared<model::Problem>(*problem) : nullptr),
+      problem_(own_problem_ ? own_problem_ : std::move(problem)),
       info_(problem_->blocks[original_of(*problem_, index)]),
       equation_(exact_equation(*problem_)),
       own_context_(std::make_unique<Context>()),
@@ -175,20 +177,26 @@ Routine Block::run(const Keep& op) {
   co_await context_.port.ask(&save);
 }
 
+Values Block::shifted(const std::string& name, double shift) const {
+  Values values = get(name);
+  if (shift == 0) return values;
+  const Values& direction = get(direction_name(name));
+  for (std::size_t i = 0; i < values.size(); ++i) values[i] += shift * direction[i];
+  return values;
+}
+
 Routine Block::run(const Prepare& op) {
   ghosts_->set_evaluation(op.evaluation);
   ghosts_->set_beat(0);
   Fields padded;
   for (const model::Parameter& parameter : problem_->parameters) {
     if (parameter.uniform) continue;
-    Values shifted;
-    if (op.shift != 0 && parameter.differentiate) {
-      shifted = get(parameter.name);
-      const Values& direction = get(direction_name(parameter.name));
-      for (std::size_t i = 0; i < shifted.size(); ++i) shifted[i] += op.shift * direction[i];
-    }
-    co_await pad(parameter.name, shifted.empty() ? get(parameter.name) : shifted, padded);
+    Values moved;
+    if (op.shift != 0 && parameter.differentiate) moved = shifted(parameter.name, op.shift);
+    co_await pad(parameter.name, moved.empty() ? get(parameter.name) : moved, padded);
   }
+  if (registers_.contains(model::sources_name))
+    model::place_sources(shifted(model::sources_name, op.shift), *own_problem_);
   for (const model::Beat& beat : problem_->beats) {
     for (const model::Stimulus& stimulus : beat.stimuli) {
       if (stimulus.shape != model::Stimulus::Shape::region) continue;
@@ -252,11 +260,13 @@ Routine Block::run(const Reverse& op) {
   }
   auto seeds = readout_->seeds(passes_->samples(), get(op.pull));
   co_await passes_->reverse(std::move(seeds), gradient);
+  const bool adds = context_.team.number == 0 && passes_->beat() > 0;
   for (auto& entry : gradient) {
     co_await ghosts_->scatter_add(entry.first, entry.second);
-    put(model::gradient_name(entry.first), cells_->unpad(entry.second),
-        context_.team.number == 0 && passes_->beat() > 0);
+    put(model::gradient_name(entry.first), cells_->unpad(entry.second), adds);
   }
+  if (has_sources(*problem_))
+    put(model::gradient_name(model::sources_name), stepper_->source_gradient(), adds);
 }
 
 // A coarse block is made anew in each epoch, so its exchanges are checked but not counted.

@@ -88,6 +88,8 @@ class Block {
 
   void build(const Bytes& mask, const Hosts& hosts = {});
   void check_cells() const;
+  /// A register, moved by `shift` times its direction.
+  Values shifted(const std::string& name, double shift) const;
   void make_losses(int beat);
   void check_size(const std::string& input, const Values& values) const;
   const Values& get(const std::string& name) const;
@@ -99,6 +101,8 @@ class Block {
   const Values& loss_times() const;
   const Values& loss_traces() const;
 
+  /// Set if the problem has sources, which each Prepare moves. It is then the same as problem_.
+  std::shared_ptr<model::Problem> own_problem_;
   std::shared_ptr<const model::Problem> problem_;
   model::BlockInfo info_;
   const model::Equation& equation_;

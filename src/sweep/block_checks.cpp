@@ -1,6 +1,7 @@
 // The ops that only `verify` uses.
 #include <cmath>
 
+#include "model/sources.hpp"
 #include "sweep/block.hpp"
 
 namespace adhex::sweep {
@@ -53,6 +54,8 @@ Routine Block::run(const Tangent& op) {
     if (!parameter.differentiate) continue;
     co_await pad(parameter.name, get(direction_name(parameter.name)), direction);
   }
+  const auto of_sources = registers_.find(direction_name(model::sources_name));
+  if (of_sources != registers_.end()) direction[model::sources_name] = of_sources->second;
   std::vector<model::Sample> tangents;
   co_await passes_->tangent(op, direction, tangents);
   registers_[op.into] =

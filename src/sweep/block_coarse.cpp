@@ -24,7 +24,8 @@ Values zipped(Values left, const Values& right, const auto& combine) {
 }  // namespace
 
 Block::Block(model::Problem coarse, BlockId id, const Hosts& hosts, Block& host, const Bytes& mask)
-    : problem_(std::make_shared<const model::Problem>(std::move(coarse))),
+    : own_problem_(std::make_shared<model::Problem>(std::move(coarse))),
+      problem_(own_problem_),
       info_{id},
       equation_(host.equation_),
       context_(host.context_),

@@ -24,7 +24,8 @@ struct AdjointPiece {
   GradientParts::Coded gradient;    ///< Of the tiles that are in no chunk.
   Bytes accumulators;               ///< Empty just after a fold.
   std::uint64_t gradient_hash = 0;  ///< Of all tiles.
-  ADHEX_FIELDS(numerics, ledger, adjoint, gradient, accumulators, gradient_hash)
+  Bytes source_sums;
+  ADHEX_FIELDS(numerics, ledger, adjoint, gradient, accumulators, gradient_hash, source_sums)
 };
 
 template <class Piece>
@@ -127,6 +128,8 @@ Bytes Saver::adjoint_piece(int round) {
   AdjointPiece piece{.ledger = ledger_, .adjoint = snapshots_.read_adjoint(round)};
   piece.gradient = gradient_parts_.read(beat_.gradient, gradient_parts_.unfinished_at(round));
   piece.gradient_hash = GradientParts::hash(beat_.gradient);
+  const std::span<double> sums = stepper_.source_sums();
+  piece.source_sums = Bytes::adopt(Values(sums.begin(), sums.end()));
   if (round % schedule::fold_rounds != 0 && !planted("save-forgets-accumulators")) {
     piece.accumulators = Bytes::adopt(stepper_.accumulators());
   }
@@ -199,6 +202,10 @@ Routine Saver::restore_adjoint() {
   gradient_parts_.write(piece.gradient, gradient_parts_.unfinished_at(round), beat_.gradient);
   if (GradientParts::hash(beat_.gradient) != piece.gradient_hash)
     throw halo::Unsound("the partial gradient is not what was saved");
+  const Values sums = piece.source_sums.to_vector<double>();
+  if (sums.size() != stepper_.source_sums().size())
+    throw halo::Unsound("the sources are not where they were when the gradient was saved");
+  if (!planted("restore-forgets-sources")) std::ranges::copy(sums, stepper_.source_sums().begin());
   const auto plant = [](Values& values) {
     if (planted("resume-adds-again"))
       std::ranges::transform(values, values, values.begin(), std::plus());

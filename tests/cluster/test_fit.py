@@ -42,7 +42,9 @@ def truth(tmp_path: Path) -> Any:
 
 
 def test_regions_recover_the_true_values(tmp_path: Path, truth: Any) -> None:
-    run_strip(tmp_path / "fit", 0.2, 'bounds.scale = [0.1, 2]\nregions = "labels.npy"')
+    run_strip(
+        tmp_path / "fit", 0.2, 'bounds.scale = [0.1, 2]\nregions = "labels.npy"\npinned = true'
+    )
     np.testing.assert_allclose(np.load(tmp_path / "fit/sigma_l.npy"), truth, rtol=1e-4)
 
 

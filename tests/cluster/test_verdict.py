@@ -83,7 +83,7 @@ def test_late_pixels_are_listed_unless_screening_is_off(tmp_path: Path, times: A
     times[10, 15, 0] += 20  # At a corner of four blocks.
     beat = saved(tmp_path, times)
     assert run(tmp_path, "on", beat, {"iterations": 0})["beats"][0]["set_aside"] == [[10, 15, 0]]
-    plain = run(tmp_path, "off", beat, {"iterations": 0, "screen": False})
+    plain = run(tmp_path, "off", beat, {"iterations": 0, "screen": False, "pinned": True})
     assert plain["beats"][0]["set_aside"] == []
     assert plain["misfit"] == run(tmp_path, "forward", beat)["loss"]
 
@@ -129,7 +129,7 @@ def in_whole_squares(cells: Any, width: int) -> bool:
 
 def test_a_hold_out_follows_its_seed_and_patch(tmp_path: Path, times: Any, truth: Any) -> None:
     beat = saved(tmp_path, times)
-    result, first = held_out(tmp_path, "first", beat)
+    result, first = held_out(tmp_path, "first", beat, pinned=True)
     error = (truth + result["beats"][0]["offset"] - times)[first]
     assert result["beats"][0]["held_out_rms"] == pytest.approx(np.sqrt(np.mean(error**2)), rel=1e-4)
     listed = [row for row in residuals(tmp_path / "first") if row["role"] == "held out"]

@@ -95,7 +95,7 @@ def test_fitted_fibres_lie_along_the_fast_direction(
 
 @pytest.mark.parametrize("form", ["npy", "nifti", "hdf5"])
 def test_the_next_job_reads_the_fitted_fibres(form: str, tmp_path: Path) -> None:
-    job = fit_job(tmp_path, swirl((10, 8, 3)), iterations=2, screen=False)
+    job = fit_job(tmp_path, swirl((10, 8, 3)), iterations=2, screen=False, pinned=True)
     for beat in job["beat"]:
         beat["offset"] = "fit"  # As a fit has it, and a forward job does not.
     mask = np.ones((10, 8, 3), bool)
@@ -138,7 +138,7 @@ def test_the_signs_of_the_guess_change_only_those_of_the_result(tmp_path: Path) 
 
 def test_verify_turns_the_fibres_of_a_fit(tmp_path: Path) -> None:
     """They lie along an axis, where a direction in proportion to them would only stretch them."""
-    job = fit_job(tmp_path, swirl((10, 8, 3)))
+    job = fit_job(tmp_path, swirl((10, 8, 3)), pinned=True)
     checks = adhex_json("verify", write(tmp_path, "fit", job))["checks"]
     assert [check["passed"] and abs(check["left"]) > 0.1 for check in checks] == [True] * 5
     named = job | {"kind": "gradient", "differentiate": ["fibres"]}

@@ -8,12 +8,16 @@
 #include "formats/inputs/electrodes.hpp"
 #include "formats/inputs/stimuli.hpp"
 #include "formats/inputs/wavelets.hpp"
+#include "model/sources.hpp"
 #include "model/stencil/source_shares.hpp"
 
 namespace adhex::formats {
 namespace {
 
 using model::Observation;
+
+/// Fewer can't fix a site's place and the tissue as well.
+constexpr std::uint64_t times_for_a_source = 16;
 
 Spread cut_region(const Field& region, const std::string& name, const Block& block,
                   std::array<Tally, 3>& extent) {
@@ -68,15 +72,10 @@ BeatCutter::BeatCutter(const JobFile& file, int number, ArrayShelf& shelf,
                        const model::Problem& problem, const std::optional<Field>& mask, int threads)
     : spec_(file.beats[number]),
       number_(number),
-      beat_{.offset = spec_.offset, .fit_offset = spec_.fit_offset, .held_out = file.fit.held_out} {
-  for (const StimulusSpec& stimulus : spec_.stimuli) {
-    Source& source = sources_.emplace_back();
-    source.stimulus = stimulus.stimulus;
-    if (stimulus.wavelet) source.wavelet = shelf.get(*stimulus.wavelet);
-    if (!stimulus.region) continue;
-    source.region.emplace(*stimulus.region, shelf, problem.grid);
-    source.stimulus.region = region_name(number, sources_.size() - 1);
-  }
+      beat_{.offset = spec_.offset, .fit_offset = spec_.fit_offset, .held_out = file.fit.held_out},
+      times_(beat_, number,
+             spec_.finds_sites || !std::ranges::all_of(spec_.stimuli, &StimulusSpec::pinned)) {
+  take_stimuli(shelf, problem.grid);
   take_receivers(shelf, problem.grid, mask);
   const auto& field = spec_.observed ? spec_.observed : spec_.cotangent;
   if (spec_.electrodes) {
@@ -95,6 +94,18 @@ BeatCutter::BeatCutter(const JobFile& file, int number, ArrayShelf& shelf,
   if (file.kind != JobKind::fit) return;
   beat_.recording = file.fit.recording;
   beat_.recording->pixelated = has_times(beat_) && observed_ && observed_->resampled() != nullptr;
+}
+
+void BeatCutter::take_stimuli(ArrayShelf& shelf, const Grid& grid) {
+  for (const StimulusSpec& stimulus : std::span(spec_.stimuli).subspan(sources_.size())) {
+    Source& source = sources_.emplace_back();
+    source.stimulus = stimulus.stimulus;
+    source.may_enter = stimulus.speed.has_value();
+    if (stimulus.wavelet) source.wavelet = shelf.get(*stimulus.wavelet);
+    if (!stimulus.region) continue;
+    source.region.emplace(*stimulus.region, shelf, grid);
+    source.stimulus.region = region_name(number_, sources_.size() - 1);
+  }
 }
 
 void BeatCutter::take_own_cotangent(ArrayShelf& shelf, const Grid& grid) {
@@ -159,10 +170,23 @@ void BeatCutter::cut_times(const Block& block) {
     source.region ? paced.add_region(*source.region)
                   : paced.add_shape(with_slack(source.stimulus, block.cells.grid()));
   }
-  if (observed_) return times_.cut_map(*observed_, weights_, paced, block);
+  cut_times(block, paced, times_);
+}
+
+void BeatCutter::cut_times(const Block& block, const PacedCells& paced, RecordedTimes& into) const {
+  if (observed_) return into.cut_map(*observed_, weights_, paced, block);
   const auto held = electrodes_.find(block.id);
-  times_.cut_electrodes(held == electrodes_.end() ? std::vector<model::Electrode>() : held->second,
-                        paced, block);
+  into.cut_electrodes(held == electrodes_.end() ? std::vector<model::Electrode>() : held->second,
+                      paced, block);
+}
+
+std::vector<TimedPoint> BeatCutter::sample_times(const ForEachBlock& blocks) const {
+  RecordedTimes all(beat_, number_, true);
+  blocks([&](const Block& block) {
+    const Block unsent{block.id, block.cells, [](const std::string&, const Bytes&) {}};
+    cut_times(unsent, PacedCells(block.cells), all);
+  });
+  return all.some();
 }
 
 void BeatCutter::cut_cotangent(const Field& cotangent, const Block& block) const {
@@ -185,9 +209,11 @@ void BeatCutter::cut(const Block& block) {
       source.covered.add(touched_by_shape(source.stimulus, block.cells));
       continue;
     }
-    source.covered.add(
-        covered_by_shape(with_slack(source.stimulus, block.cells.grid()), block.cells));
-    source.without_slack.add(covered_by_shape(source.stimulus, block.cells));
+    // A centre far outside the grid is more likely a mistake than a front, unless it has a speed.
+    model::Stimulus shape = source.stimulus;
+    if (!source.may_enter) shape.smooth.reset();
+    source.covered.add(covered_by_shape(with_slack(shape, block.cells.grid()), block.cells));
+    source.without_slack.add(covered_by_shape(shape, block.cells));
   }
   if (observed_ && beat_.observation == Observation::cotangent) cut_cotangent(*observed_, block);
   if (has_times(beat_)) cut_times(block);
@@ -220,26 +246,36 @@ void BeatCutter::finish_times(model::Beat& beat, Notes& notes) const {
       observed_name_, times_.paced(), recorded_times()));
 }
 
+model::Stimulus BeatCutter::settled(const StimulusSpec& spec, const Source& source,
+                                    const model::Problem& problem) const {
+  model::Stimulus stimulus = source.stimulus;
+  if (spec.unpinned_by_default && times().count < times_for_a_source * spec_.stimuli.size())
+    stimulus.smooth.reset();
+  // Where the slack adds no cell, the job stays the one that a stored key knows.
+  if (spec_.timed && !source.region && !stimulus.smooth &&
+      source.without_slack.total().count < source.covered.total().count) {
+    stimulus = with_slack(stimulus, problem.grid);
+  }
+  for (int axis = 0; source.region && problem.sleeps && axis < 3; ++axis) {
+    stimulus.lo[axis] = source.extent[axis].total().least;
+    stimulus.hi[axis] = source.extent[axis].total().most;
+  }
+  lay_on_steps(spec, problem, stimulus);
+  shape_in_time(spec, source.wavelet, problem, stimulus);
+  return stimulus;
+}
+
 model::Beat BeatCutter::finish(const model::Problem& problem, Notes& notes) const {
   model::Beat beat = beat_;
   for (const StimulusSpec& spec : spec_.stimuli) {
     const Source& source = sources_[beat.stimuli.size()];
     if (source.covered.total().count == 0) {
-      bad_input("{} touches no tissue; the grid spans {}",
-                source.region ? source.region->name() : spec.key, describe_extent(problem.grid));
+      const bool could_enter = model::enters(source.stimulus) && !spec.speed;
+      bad_input("{} touches no tissue; the grid spans {}{}",
+                source.region ? source.region->name() : spec.key, describe_extent(problem.grid),
+                could_enter ? ". If its front enters from outside, give it a speed" : "");
     }
-    model::Stimulus& stimulus = beat.stimuli.emplace_back(source.stimulus);
-    // Where the slack adds no cell, the job stays the one that a stored key knows.
-    if (spec_.timed && !source.region &&
-        source.without_slack.total().count < source.covered.total().count) {
-      stimulus = with_slack(stimulus, problem.grid);
-    }
-    for (int axis = 0; source.region && problem.sleeps && axis < 3; ++axis) {
-      stimulus.lo[axis] = source.extent[axis].total().least;
-      stimulus.hi[axis] = source.extent[axis].total().most;
-    }
-    lay_on_steps(spec, problem, stimulus);
-    shape_in_time(spec, source.wavelet, problem, stimulus);
+    const model::Stimulus& stimulus = beat.stimuli.emplace_back(settled(spec, source, problem));
     if (stimulus.first_step < stimulus.end_step) continue;
     notes.push_back(fmt::format("{} is on at none of the {} steps of {} ms; its times are in ms",
                                 spec.key, problem.steps, problem.dt));

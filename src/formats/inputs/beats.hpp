@@ -19,6 +19,11 @@ class BeatCutter {
   BeatCutter(const JobFile& file, int number, ArrayShelf& shelf, const model::Problem& problem,
              const std::optional<Field>& mask, int threads);
 
+  /// Before any block is cut: a sample of the recorded times that are not held out.
+  std::vector<TimedPoint> sample_times(const ForEachBlock& blocks) const;
+  /// Takes the stimuli of its BeatSpec, once that has them all.
+  void take_stimuli(ArrayShelf& shelf, const Grid& grid);
+
   void cut(const Block& block);
 
   /// Once all blocks are cut and the time step is known: the beat, if it is sound as a whole.
@@ -32,6 +37,9 @@ class BeatCutter {
 
   /// The recorded times that count in the loss.
   Spread times() const { return times_.fitted(); }
+
+  /// A sample of them, if the beat has a source.
+  std::vector<TimedPoint> some_times() const { return times_.some(); }
 
   /// Their number, with those that are held out or paced.
   std::uint64_t recorded_times() const {
@@ -53,6 +61,7 @@ class BeatCutter {
     model::Stimulus stimulus;
     std::optional<Field> region;
     ArrayPtr wavelet;
+    bool may_enter = false;
     Tally covered;
     Tally without_slack;
     std::array<Tally, 3> extent;  ///< Of a region's cells, in mm along each axis.
@@ -64,6 +73,9 @@ class BeatCutter {
   /// For `verify`, which needs some loss to test.
   void take_own_cotangent(ArrayShelf& shelf, const Grid& grid);
   void cut_times(const Block& block);
+  void cut_times(const Block& block, const PacedCells& paced, RecordedTimes& into) const;
+  model::Stimulus settled(const StimulusSpec& spec, const Source& source,
+                          const model::Problem& problem) const;
   void finish_times(model::Beat& beat, Notes& notes) const;
   void cut_cotangent(const Field& cotangent, const Block& block) const;
 
@@ -79,7 +91,7 @@ class BeatCutter {
   std::optional<TraceCutter> traces_;
   std::string observed_name_;
   Notes notes_;
-  RecordedTimes times_{beat_, number_};
+  RecordedTimes times_;
 };
 
 }  // namespace adhex::formats

@@ -10,6 +10,8 @@ namespace {
 
 constexpr Index one{1, 1, 1};
 
+}  // namespace
+
 Index nearest_cell(const Grid& grid, const Point& position) {
   Index cell;
   for (int axis = 0; axis < 3; ++axis) {
@@ -18,8 +20,6 @@ Index nearest_cell(const Grid& grid, const Point& position) {
   }
   return cell;
 }
-
-}  // namespace
 
 PacedCells::PacedCells(const Cells& cells)
     : cells_(cells), box_(cells.owned().grown(one)), paced_(box_.size()) {}

@@ -8,6 +8,8 @@
 
 namespace adhex::formats {
 
+Index nearest_cell(const Grid& grid, const Point& position);
+
 /// The cells in and next to one block that a stimulus covers or touches. The stimulus decides their
 /// times, not the tissue, and a time jumps where its cell only just reaches the threshold.
 class PacedCells {

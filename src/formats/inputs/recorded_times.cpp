@@ -22,6 +22,7 @@ struct RecordedTimes::Part {
   Spread paced;
   std::vector<std::uint64_t> points;
   std::vector<Point> places;  ///< Of those that a fit fits.
+  Sample some;
 };
 
 void RecordedTimes::add(Part& part) {
@@ -31,6 +32,8 @@ void RecordedTimes::add(Part& part) {
   spacing_.add(part.places);
   if (!std::ranges::is_sorted(part.points)) std::ranges::sort(part.points);
   points_ += std::unique(part.points.begin(), part.points.end()) - part.points.begin();
+  const std::lock_guard lock(mutex_);
+  some_.add(part.some);
 }
 
 void RecordedTimes::cut_map(const Field& map, const std::optional<Field>& weights,
@@ -56,6 +59,10 @@ void RecordedTimes::cut_map(const Field& map, const std::optional<Field>& weight
     (held_out ? part.held_out : part.fitted).add(times[i]);
     if (beat_.recording && !held_out) part.places.push_back(cells.grid().position(cell));
     if (beat_.recording) part.points.push_back(pixel);
+    if (!samples_ || held_out) return;
+    part.some.add(cells.grid().box().index(cell), [&] {
+      return TimedPoint{cells.grid().position(cell), times[i]};
+    });
   });
   add(part);
   block.emit(model::observed_name(number_), Bytes::adopt(std::move(times)));
@@ -75,8 +82,10 @@ void RecordedTimes::cut_electrodes(std::vector<model::Electrode> electrodes,
     } else {
       const bool held_out = is_held_out(beat_, block.cells.grid(), electrode);
       (held_out ? part.held_out : part.fitted).add(electrode.observed);
-      if (beat_.recording && !held_out)
-        part.places.push_back(position_of(block.cells.grid(), electrode));
+      if (held_out) continue;
+      const TimedPoint point{position_of(block.cells.grid(), electrode), electrode.observed};
+      if (beat_.recording) part.places.push_back(point.position);
+      if (samples_) part.some.add(electrode.number, [&] { return point; });
     }
   }
   add(part);

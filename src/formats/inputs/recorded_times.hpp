@@ -2,8 +2,11 @@
 #pragma once
 
 #include <atomic>
+#include <mutex>
 #include <optional>
 
+#include "formats/doubts/sketch.hpp"
+#include "formats/inputs/find_sites.hpp"
 #include "formats/inputs/fitted_points.hpp"
 #include "formats/inputs/point_spacing.hpp"
 
@@ -11,8 +14,9 @@ namespace adhex::formats {
 
 class RecordedTimes {
  public:
-  /// `beat` must outlive it.
-  RecordedTimes(const model::Beat& beat, int number) : beat_(beat), number_(number) {}
+  /// `beat` must outlive it. Unless it `samples`, some() is empty.
+  RecordedTimes(const model::Beat& beat, int number, bool samples)
+      : beat_(beat), number_(number), samples_(samples) {}
 
   /// A paced cell's time is dropped, and a paced electrode loses its weight.
   void cut_map(const Field& map, const std::optional<Field>& weights, const PacedCells& paced,
@@ -29,16 +33,23 @@ class RecordedTimes {
   /// The usual distance between a fit's fitted cells or electrodes, in mm.
   double apart() const { return spacing_.median(); }
 
+  /// A sample of those that count in the loss, or all if they are few.
+  std::vector<TimedPoint> some() const { return some_.items(); }
+
  private:
+  using Sample = Sketch<TimedPoint, 16384>;
   struct Part;
   void add(Part& part);
 
   const model::Beat& beat_;
   int number_;
+  bool samples_;
   Tally fitted_;
   Tally held_out_;
   Tally paced_;
   PointSpacing spacing_;
+  std::mutex mutex_;  ///< Guards some_.
+  Sample some_;
   std::atomic<std::uint64_t> points_ = 0;
 };
 

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "model/sources.hpp"
+
 namespace adhex::formats {
 namespace {
 
@@ -12,14 +14,15 @@ constexpr double slack = 1e-9;
 
 Box cells_near(const model::Stimulus& stimulus, const Grid& grid) {
   const bool sphere = stimulus.shape == model::Stimulus::Shape::sphere;
+  const double radius = stimulus.smooth ? model::reach_of(stimulus) : stimulus.radius;
   Box box;
   for (int axis = 0; axis < 3; ++axis) {
     const auto cell = [&](double position, int spare) {
       const double place = std::floor((position - grid.origin[axis]) / grid.spacing[axis]) + spare;
       return static_cast<int>(std::clamp(place, 0.0, 1.0 * grid.shape[axis]));
     };
-    box.lo[axis] = cell(sphere ? stimulus.center[axis] - stimulus.radius : stimulus.lo[axis], -1);
-    box.hi[axis] = cell(sphere ? stimulus.center[axis] + stimulus.radius : stimulus.hi[axis], 2);
+    box.lo[axis] = cell(sphere ? stimulus.center[axis] - radius : stimulus.lo[axis], -1);
+    box.hi[axis] = cell(sphere ? stimulus.center[axis] + radius : stimulus.hi[axis], 2);
   }
   return box;
 }
@@ -44,6 +47,7 @@ Spread covered_by_shape(const model::Stimulus& stimulus, const Cells& cells) {
 
 void lay_on_steps(const StimulusSpec& spec, const model::Problem& problem,
                   model::Stimulus& stimulus) {
+  if (stimulus.smooth) return lay_source_on_steps(problem, stimulus);
   // A half goes to the even step, as in Python's and NumPy's round().
   const double first = std::nearbyint(spec.start / problem.dt);
   const double end = std::max(std::nearbyint((spec.start + spec.duration) / problem.dt), first + 1);

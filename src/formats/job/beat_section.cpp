@@ -7,6 +7,10 @@
 namespace adhex::formats {
 namespace {
 
+/// m/s
+constexpr double slowest_front = 0.001;
+constexpr double fastest_front = 20;
+
 void read_shape(const Section& table, StimulusSpec& spec) {
   using Form = model::Stimulus::Shape;
   model::Stimulus& stimulus = spec.stimulus;
@@ -43,15 +47,42 @@ void read_course(const Section& table, StimulusSpec& spec) {
   if (!spec.frequency && !spec.wavelet) spec.duration = table["duration"].positive();
 }
 
+/// A fit sets the default: see unpin_sites().
+void read_freedom(const Section& table, StimulusSpec& spec) {
+  const Entry pinned = table["pinned"];
+  if (const Entry speed = table["speed"]) {
+    if (pinned && pinned.boolean())
+      bad_input("{} is for a stimulus that is not pinned", speed.key());
+    spec.speed = speed.between(slowest_front, fastest_front);
+  }
+  spec.pinned_given = pinned || spec.speed;
+  spec.pinned = pinned ? pinned.boolean() : !spec.speed;
+  if (spec.pinned || spec.stimulus.shape == model::Stimulus::Shape::sphere) return;
+  bad_input("{} is a box or a region, and so always pinned: only a sphere can move", table.key());
+}
+
+void read_sites(const Entry& sites, JobKind kind, BeatSpec& beat) {
+  const bool can_find = kind == JobKind::fit && (beat.observed || beat.electrodes);
+  if (sites && sites.is_text() && sites.text() != "find") sites.reject("a number or \"find\"");
+  if (sites && !sites.is_text()) {
+    const auto given = static_cast<int>(beat.stimuli.size());
+    beat.sites = sites.whole(std::max(given, 1), static_cast<int>(limits::sources));
+  }
+  if (sites && !can_find) bad_input("{} needs a fit to recorded times", sites.key());
+  beat.finds_sites = can_find && (sites || beat.stimuli.empty());
+}
+
 StimulusSpec read_stimulus(const Entry& entry, bool traced) {
   Names keys{"center", "radius", "lo", "hi", "region", "start", "duration", "amplitude"};
   if (traced) keys.insert(keys.end(), {"frequency", "wavelet", "wavelet_interval"});
+  if (!traced) keys.insert(keys.end(), {"pinned", "speed"});
   const Section table = entry.section(keys);
   StimulusSpec spec{.key = table.key()};
   read_shape(table, spec);
   if (table["start"]) spec.start = table["start"].number();
   read_course(table, spec);
   spec.stimulus.amplitude = table["amplitude"].number();
+  if (!traced) read_freedom(table, spec);
   return spec;
 }
 
@@ -141,17 +172,19 @@ BeatSpec read_beat(const Entry& entry, JobKind kind, bool traced) {
   Names keys{"observed", "cotangent", "receivers", "gain", "stimulus"};
   if (!traced) {
     keys.insert(keys.end(), {"electrodes", "weights", "offset", "electrode_reach",
-                             "observed_traces", "trace_cotangent", "trace_weight"});
+                             "observed_traces", "trace_cotangent", "trace_weight", "sites"});
   }
   const Section table = entry.section(keys);
   BeatSpec beat{.key = table.key(), .timed = !traced};
   for (const Entry& stimulus : table["stimulus"].list(limits::stimuli_per_beat)) {
     beat.stimuli.push_back(read_stimulus(stimulus, traced));
   }
-  if (beat.stimuli.empty()) bad_input("{} has no [[beat.stimulus]]", table.key());
   read_traces(table, beat);
   read_gain(table["gain"], kind, beat);
   if (beat.timed) read_times(table, beat);
+  if (beat.timed) read_sites(table["sites"], kind, beat);
+  if (beat.stimuli.empty() && !beat.finds_sites)
+    bad_input("{} has no [[beat.stimulus]]", table.key());
   require_recording(table, kind, beat);
   return beat;
 }

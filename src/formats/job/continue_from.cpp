@@ -2,6 +2,7 @@
 #include "formats/blame.hpp"
 #include "formats/job/record.hpp"
 #include "formats/job/sections.hpp"
+#include "formats/limits.hpp"
 #include "formats/mapping.hpp"
 #include "formats/result/array_file.hpp"
 
@@ -36,6 +37,26 @@ bool has_first_defaults(const Json& result) {
          !result.contains(Json::json_pointer("/history/0/weight"));
 }
 
+/// Where the earlier fit moved no site, its objective has them pinned.
+void take_sources(const Entry& folder, const Json& result, FitSpec& fit) {
+  if (!result.contains(Json::json_pointer("/beats/0"))) return;
+  blaming(folder.key() + ": result.json", [&] {
+    std::size_t beat = 0;
+    for (const Entry& one : Entry(&result, "").peek("beats").list(limits::beats)) {
+      for (const Entry& source : one.peek("sources").list(limits::sources)) {
+        const auto number = source.peek("stimulus").whole(0, std::numeric_limits<int>::max());
+        const auto [x, y, z] = source.peek("center").point();
+        Values& numbers = fit.continued_sources[{beat, number}];
+        numbers = {x, y, z, source.peek("start").number()};
+        if (const Entry speed = source.peek("speed"); speed && speed.is_number())
+          numbers.push_back(1 / speed.positive());
+      }
+      ++beat;
+    }
+  });
+  if (fit.continued_sources.empty()) fit.pinned = true;
+}
+
 FieldSpec earlier_field(const Entry& folder, const std::string& parameter, const Arrays& arrays) {
   const std::string stem = std::filesystem::path(folder.text()) / parameter;
   for (const ArrayFormat format : {ArrayFormat::npy, ArrayFormat::nifti, ArrayFormat::hdf5}) {
@@ -50,6 +71,7 @@ FieldSpec earlier_field(const Entry& folder, const std::string& parameter, const
 void continue_from(const Entry& folder, JobFile& job) {
   const std::optional<Json> result = earlier_result(folder, job.arrays);
   job.fit.first_defaults = result && has_first_defaults(*result) && !job.fit.settings.noise;
+  if (result) take_sources(folder, *result, job.fit);
   const auto take = [&](const std::string& parameter, const std::optional<FieldSpec>& guess) {
     const FieldSpec field = earlier_field(folder, parameter, job.arrays);
     if (result) job.arrays.grids[*field.array()] = earlier_grid(folder, *result);

@@ -106,6 +106,25 @@ void read_points(const Section& table, FitSpec& fit) {
   }
 }
 
+/// The spheres that pace a beat with recorded times, unless the job would have too many sources.
+void unpin_sites(JobFile& job) {
+  std::vector<StimulusSpec*> sites;
+  std::size_t others = 0;
+  for (BeatSpec& beat : job.beats) {
+    for (StimulusSpec& spec : beat.stimuli) {
+      const bool paces =
+          spec.stimulus.shape == model::Stimulus::Shape::sphere && spec.stimulus.amplitude > 0;
+      if (paces && !spec.pinned_given && (beat.observed || beat.electrodes)) sites.push_back(&spec);
+      if (spec.pinned_given && !spec.pinned) ++others;
+    }
+  }
+  if (sites.size() + others > limits::sources) return;
+  for (StimulusSpec* spec : sites) {
+    spec->pinned = false;
+    spec->unpinned_by_default = true;
+  }
+}
+
 std::optional<int> read_stride(const Entry& coarse) {
   if (coarse.is_boolean()) return coarse.boolean() ? std::nullopt : std::optional(1);
   if (!coarse.is_number() || (coarse.number() != 2 && coarse.number() != 4 && coarse.number() != 8))
@@ -119,7 +138,7 @@ void read_fit(const Section& root, JobFile& job) {
   const Section table =
       root["fit"].section({"parameters", "bounds", "iterations", "smoothness", "fibre_smoothness",
                            "regulariser", "noise", "regions", "held_out", "held_out_seed",
-                           "held_out_patch", "screen", "continue_from", "coarse"});
+                           "held_out_patch", "screen", "continue_from", "coarse", "pinned"});
   // One file may serve as a fit and, with only its kind changed, as a forward job.
   if (job.kind != JobKind::fit) return;
   const Names moved = read_unknowns(table, job);
@@ -133,10 +152,13 @@ void read_fit(const Section& root, JobFile& job) {
     settings.regulariser = fit::Regulariser::total_variation;
   }
   job.fit.quadratic = table["regulariser"] && settings.regulariser == fit::Regulariser::smoothness;
+  job.fit.pinned = job.fit.quadratic && !settings.weight;
   if (table["noise"]) settings.noise = table["noise"].positive();
   if (table["regions"]) job.fit.regions = table["regions"].array_name();
   if (table["continue_from"]) continue_from(table["continue_from"], job);
   read_points(table, job.fit);
+  if (table["pinned"]) job.fit.pinned = table["pinned"].boolean();
+  if (!job.fit.pinned) unpin_sites(job);
   if (table["coarse"]) job.fit.stride = read_stride(table["coarse"]);
 }
 

@@ -5,6 +5,7 @@
 #include <numeric>
 
 #include "formats/parallel.hpp"
+#include "formats/result/sources.hpp"
 
 namespace adhex::formats {
 namespace {
@@ -170,7 +171,8 @@ double slope(const Grid& grid, const Canvas& times, const Index& cell, int axis)
 std::vector<Mark> source_marks(const Result& result, const Samples& samples, int beat) {
   using Shape = model::Stimulus::Shape;
   std::vector<Mark> marks;
-  for (const model::Stimulus& stimulus : result.job.problem.beats[beat].stimuli) {
+  const model::Problem fitted = fitted_problem(result);
+  for (const model::Stimulus& stimulus : fitted.beats[beat].stimuli) {
     if (marks.size() == most_sources) break;
     std::optional<Point> place = stimulus.center;
     if (stimulus.shape == Shape::box) place = middle_of_box(samples.grid(), stimulus);

@@ -177,8 +177,7 @@ Values owned_values(const Bytes& piece, const Cells& cells, const std::string& n
 
 void assemble(const Result& result, const Canvases& canvases, int threads) {
   std::mutex mutex;
-  Digest digest;
-  digest.add(Digest::key("loss"), 0, result.outcome.loss);
+  Digest digest = result.outcome.digest_of_numbers();
   const std::vector<BlockId> ids = painting_order(result.job.problem.partition(), canvases);
   parallel_for(ids.size(), threads, [&](std::size_t turn) {
     const Digest part = assemble_block(result, canvases, ids[turn]);

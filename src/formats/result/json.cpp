@@ -2,6 +2,7 @@
 #include <nlohmann/json.hpp>
 
 #include "formats/job/record.hpp"
+#include "formats/result/sources.hpp"
 #include "formats/result_folder.hpp"
 
 namespace adhex::formats {
@@ -132,8 +133,10 @@ Json points_json(const model::Problem& problem, const model::Beat& beat,
 Json beats_json(const Result& result) {
   const model::Problem& problem = result.job.problem;
   Json list = json_of(result.outcome.beats);
+  const Json sources = sources_json(result);
   for (std::size_t i = 0; i < list.size(); ++i) {
     const BeatOutcome& beat = result.outcome.beats[i];
+    if (i < sources.size() && !sources[i].empty()) list[i]["sources"] = sources[i];
     if (!beat.findings) continue;
     list[i]["unreached"] = beat.unreached;
     list[i]["correlation"] = json_of(beat.findings->correlation);

@@ -86,10 +86,12 @@ class AdvancedCells {
     auto next = Model::step(now, parameters_.template at<N>(at), arrays_.dt);
     const N& before = std::get<0>(now);
     N& after = std::get<0>(next);
-    Lanes forcing{};
-    if (slice_.forcing != nullptr) [[unlikely]]
-      forcing = load(slice_.forcing + (line.place - slice_.first_place) + lane);
-    after = diffuse(after, N{forcing}, load(arrays_.distinct_rates + line.rates + lane), product);
+    N forcing{Lanes{}};
+    if (slice_.forcing != nullptr) [[unlikely]] {
+      const Source<N> forced{slice_.forcing, is_dual<N> ? slice_.forcing + slice_.places : nullptr};
+      forcing = forced[line.place - slice_.first_place + lane];
+    }
+    after = diffuse(after, forcing, load(arrays_.distinct_rates + line.rates + lane), product);
     unroll<states>([&](auto i) {
       const std::ptrdiff_t to = at + i * arrays_.stride;
       store_where(live, arrays_.state + to, widen<Lanes>(value_of(std::get<i>(next))));

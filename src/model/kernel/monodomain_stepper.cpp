@@ -124,6 +124,8 @@ void MonodomainStepper::start_tangent(const Fields& padded_direction) {
   double* changes = tangent_.data() + vector_size();
   elements_.assemble_changes(parameters_.tissue(), parameters_.set_direction(padded_direction),
                              changes);
+  const auto sources = padded_direction.find(sources_name);
+  stimuli_.set_direction(sources == padded_direction.end() ? Values() : sources->second);
   arrays_.tangent = tangent_.data();
   arrays_.coefficient_changes = changes;
 }
@@ -144,7 +146,7 @@ void MonodomainStepper::run_forward(Pass pass, Round round, std::size_t tape_slo
   probes_.begin(round, arrays_.state, pass == Pass::tangent ? arrays_.tangent : nullptr);
   wavefront.for_each([&](Slice& slice) {
     const int step = round.first_step + slice.step;
-    stimuli_.force(slice, step);
+    stimuli_.force(slice, step, pass == Pass::tangent);
     if (pass == Pass::taped) slice.tape = tape(awake_, tape_slot, slice);
     const Crossing* end = kernel(arrays_, slice, strips[slice.strip].room());
     if (samples == nullptr) return;
@@ -160,6 +162,7 @@ void MonodomainStepper::start_adjoint() {
   zero(reverse_, vector_size() + tensors_size() +
                      Parameters::differentiated_in_cell(problem_) * rows_.size());
   accumulated_ = TileSet(rows_, false);
+  stimuli_.start_adjoint();
   arrays_.adjoint = reverse_.data();
   arrays_.sensitivities = reverse_.data() + vector_size();
   parameters_.set_sensitivities(arrays_.sensitivities + tensors_size());
@@ -173,6 +176,7 @@ void MonodomainStepper::reverse(Round round, std::size_t tape_slot, std::span<co
   Wavefront(rows_, awake_in_reverse_, Pass::reverse, round.steps, arrays_.form, states())
       .for_each([&](Slice& slice) {
         slice.tape = tape(awake_in_reverse_, tape_slot, slice);
+        stimuli_.gather(slice, round.first_step + slice.step, arrays_.adjoint);
         kernels_.reverse(arrays_, slice);
         filed.add(slice.step, slice.x, slice.rows);
         probes_.seed(slice, arrays_.adjoint);

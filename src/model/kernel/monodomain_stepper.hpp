@@ -33,6 +33,7 @@ class MonodomainStepper final : public Stepper {
   double* values(Vector vector, int field) override;
   void set_parameters(const Fields& padded) override;
   void set_mask(const band::Mask* mask) override { mask_ = mask; }
+  void choose_beat(int beat) override { stimuli_.start(beat); }
   void start(int beat, std::span<const Sample> sampled) override;
   void reserve_tape(std::size_t rounds) override;
   void advance(Round round, std::optional<std::size_t> tape_slot,
@@ -45,6 +46,8 @@ class MonodomainStepper final : public Stepper {
   void fold(Fields& padded_gradient) override;
   Values accumulators() const override;
   void set_accumulators(const Values& values) override;
+  std::span<double> source_sums() override { return stimuli_.sums(); }
+  Values source_gradient() const override { return stimuli_.gradient(rates_); }
   std::uint64_t computed_cells() const override { return rows_.computed_cells(); }
 
  private:

@@ -90,7 +90,7 @@ struct Slice {
   void* y_carries;  ///< For one full row.
   Lookahead lookahead;
 
-  const double* forcing = nullptr;  ///< Null if all is zero.
+  const double* forcing = nullptr;  ///< Null if all is zero. With a tangent, its changes follow it.
   Tape tape;
 };
 

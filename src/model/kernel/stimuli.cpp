@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/error.hpp"
+#include "base/exact_sum.hpp"
 #include "model/scratch.hpp"
 
 namespace adhex::model {
@@ -34,34 +35,76 @@ void Stimuli::set_regions(const Fields& padded) {
   }
 }
 
+Stimuli::Cover Stimuli::cover_of_source(const Stimulus& source) {
+  std::size_t first = paced_.size();
+  Cover cells =
+      cover(source.bounds(problem_.grid, rows_.cells().padded()), [&](Index cell, std::size_t) {
+        const Paced paced = paced_at(source, problem_.grid.position(cell));
+        if (paced.weight > 0) paced_.push_back(paced);
+        return paced.weight > 0;
+      });
+  for (Stretch& stretch : cells) stretch.paced = std::exchange(first, first + stretch.z.size());
+  return cells;
+}
+
 void Stimuli::start(int beat) {
   covers_.clear();
+  paced_.clear();
   const Box& padded = rows_.cells().padded();
+  std::size_t number = first_number(problem_, beat);
   for (const Stimulus& stimulus : problem_.beats[beat].stimuli) {
     const auto covers = [&](Index cell, std::size_t) {
       return stimulus.covers(problem_.grid.position(cell));
     };
-    Cover cells = stimulus.shape == Stimulus::Shape::region
+    Cover cells = stimulus.smooth ? cover_of_source(stimulus)
+                  : stimulus.shape == Stimulus::Shape::region
                       ? regions_.at(stimulus.region)
                       : cover(stimulus.bounds(problem_.grid, padded), covers);
-    if (!cells.empty()) covers_.emplace_back(&stimulus, std::move(cells));
+    if (!cells.empty()) covers_.push_back({&stimulus, std::move(cells), number});
+    if (stimulus.smooth) number += source_numbers;
   }
 }
 
-void Stimuli::force(Slice& slice, int step) const {
-  const std::size_t size = slice.places;
+std::span<const Stimuli::Stretch> Stimuli::within(const Covered& covered, const Slice& slice,
+                                                  int step) {
+  if (step < covered.stimulus->first_step || step >= covered.stimulus->end_step) return {};
+  const auto from = [&](int row) {
+    return std::ranges::lower_bound(covered.cells, std::pair{slice.x, row}, {},
+                                    [](const Stretch& s) {
+                                      return std::pair{s.x, s.y};
+                                    });
+  };
+  return {from(slice.rows.begin), from(slice.rows.end)};
+}
+
+/// Both rows begin at z = 0. `changes` may be null.
+void Stimuli::add_source(const Covered& covered, const Stretch& stretch, int step, double* forcing,
+                         double* changes) const {
+  const Paced* paced = &paced_[stretch.paced];
+  for (int z = stretch.z.begin; z < stretch.z.end; ++z, ++paced) {
+    const Course course = course_at(*covered.stimulus, paced->onset, step, problem_.dt);
+    forcing[z] += paced->weight * course.amplitude;
+    for (std::size_t i = 0; changes != nullptr && i < source_numbers; ++i) {
+      changes[z] += direction_[covered.first_number + i] *
+                    (paced->weight_slopes[i] * course.amplitude +
+                     paced->weight * paced->onset_slopes[i] * course.slope);
+    }
+  }
+}
+
+void Stimuli::force(Slice& slice, int step, bool with_tangent) const {
+  const std::size_t size = std::size_t{slice.places} * (with_tangent ? 2 : 1);
+  const bool changes = with_tangent && !direction_.empty();
   double* forcing = nullptr;
-  for (const auto& [stimulus, cover] : covers_) {
-    if (step < stimulus->first_step || step >= stimulus->end_step) continue;
-    auto stretch = std::ranges::lower_bound(cover, std::pair{slice.x, slice.rows.begin}, {},
-                                            [](const Stretch& s) {
-                                              return std::pair{s.x, s.y};
-                                            });
-    for (; stretch != cover.end() && stretch->x == slice.x && stretch->y < slice.rows.end;
-         ++stretch) {
+  for (const Covered& covered : covers_) {
+    for (const Stretch& stretch : within(covered, slice, step)) {
       if (forcing == nullptr) std::fill_n(forcing = scratch(Scratch::forcing, size), size, 0);
-      double* row = forcing + (std::ptrdiff_t{stretch->y} * rows_.width() - slice.first_place);
-      for (int z = stretch->z.begin; z < stretch->z.end; ++z) row[z] += stimulus->amplitude;
+      double* row = forcing + (std::ptrdiff_t{stretch.y} * rows_.width() - slice.first_place);
+      if (covered.stimulus->smooth) {
+        add_source(covered, stretch, step, row, changes ? row + slice.places : nullptr);
+        continue;
+      }
+      for (int z = stretch.z.begin; z < stretch.z.end; ++z) row[z] += covered.stimulus->amplitude;
     }
   }
   if (forcing == nullptr) return;
@@ -70,6 +113,45 @@ void Stimuli::force(Slice& slice, int step) const {
     for (int lane = 0; lane < line_width; ++lane) line[lane] *= dt;
   }
   slice.forcing = forcing;
+}
+
+void Stimuli::gather(const Slice& slice, int step, const double* adjoint) {
+  for (const Covered& covered : covers_) {
+    if (!covered.stimulus->smooth) continue;
+    for (const Stretch& stretch : within(covered, slice, step)) {
+      std::size_t i = stretch.paced;
+      for (int z = stretch.z.begin; z < stretch.z.end; ++z, ++i) {
+        const Course course = course_at(*covered.stimulus, paced_[i].onset, step, problem_.dt);
+        const double pull = adjoint[rows_.offset({stretch.x, stretch.y, z})];
+        sums_[2 * i] += pull * course.amplitude;
+        sums_[2 * i + 1] += pull * course.slope;
+      }
+    }
+  }
+}
+
+Values Stimuli::gradient(const Rates& rates) const {
+  std::vector<ExactSum> total(first_number(problem_, static_cast<int>(problem_.beats.size())));
+  for (const Covered& covered : covers_) {
+    if (!covered.stimulus->smooth) continue;
+    for (const Stretch& stretch : covered.cells) {
+      std::size_t i = stretch.paced;
+      for (int z = stretch.z.begin; z < stretch.z.end; ++z, ++i) {
+        const double rate = rates[rows_.offset({stretch.x, stretch.y, z})];
+        if (rate == 0) continue;
+        const Paced& paced = paced_[i];
+        const double by_weight = sums_[2 * i] * problem_.dt / rate;
+        const double by_onset = paced.weight * sums_[2 * i + 1] * problem_.dt / rate;
+        for (std::size_t n = 0; n < source_numbers; ++n) {
+          total[covered.first_number + n].add_product(by_weight, paced.weight_slopes[n]);
+          total[covered.first_number + n].add_product(by_onset, paced.onset_slopes[n]);
+        }
+      }
+    }
+  }
+  Values gradient(total.size());
+  std::ranges::transform(total, gradient.begin(), &ExactSum::value);
+  return gradient;
 }
 
 }  // namespace adhex::model

@@ -1,13 +1,19 @@
 // The cells of one block that each stimulus covers, and the forcing that a slice gets from them.
+//
+// The forcing is a linear input, so the loss's derivative by it is the voltage's adjoint. For each
+// cell of a source (see sources.hpp), the reverse pass sums that over the steps, and gradient()
+// chains the sums to the source's numbers. A cell's sums do not depend on the order of the slices.
 #pragma once
 
 #include <map>
+#include <span>
 #include <string>
 #include <vector>
 
+#include "model/kernel/rates.hpp"
 #include "model/kernel/rows.hpp"
 #include "model/kernel/slice.hpp"
-#include "model/problem.hpp"
+#include "model/sources.hpp"
 
 namespace adhex::model {
 
@@ -20,7 +26,17 @@ class Stimuli {
   void start(int beat);
 
   /// Sets the slice's forcing if a stimulus is on there. It lasts until this thread's next call.
-  void force(Slice& slice, int step) const;
+  void force(Slice& slice, int step, bool with_tangent) const;
+
+  /// The change of all sources' numbers, or nothing if they do not change.
+  void set_direction(Values direction) { direction_ = std::move(direction); }
+
+  void start_adjoint() { sums_.assign(2 * paced_.size(), 0); }
+  /// Call it before the slice is reversed.
+  void gather(const Slice& slice, int step, const double* adjoint);
+  std::span<double> sums() { return sums_; }
+  /// By all sources' numbers. Ghosts count too, since each holds a part of its owner's adjoint.
+  Values gradient(const Rates& rates) const;
 
  private:
   /// Local cells from (x, y, z.begin) to (x, y, z.end).
@@ -28,16 +44,30 @@ class Stimuli {
     int x;
     int y;
     Range z;
+    std::size_t paced = 0;  ///< For a source, the place of the first in paced_.
   };
   /// Sorted by (x, y).
   using Cover = std::vector<Stretch>;
 
+  struct Covered {
+    const Stimulus* stimulus;
+    Cover cells;
+    std::size_t first_number = 0;  ///< Of a source.
+  };
+
   Cover cover(const Box& box, const auto& covers) const;
+  Cover cover_of_source(const Stimulus& source);
+  static std::span<const Stretch> within(const Covered& covered, const Slice& slice, int step);
+  void add_source(const Covered& covered, const Stretch& stretch, int step, double* forcing,
+                  double* changes) const;
 
   const Problem& problem_;
   const Rows& rows_;
   std::map<std::string, Cover> regions_;
-  std::vector<std::pair<const Stimulus*, Cover>> covers_;
+  std::vector<Covered> covers_;
+  std::vector<Paced> paced_;
+  Values sums_;  ///< For each of paced_: the adjoint times the amplitude, and times its slope.
+  Values direction_;
 };
 
 }  // namespace adhex::model

@@ -66,7 +66,12 @@ std::vector<Source> sources_of(const Beat& beat, const Cells& cells,
     const Values region = by_region ? input_field(inputs, stimulus.region, cells) : Values{};
     Source& source = sources.emplace_back(Source{stimulus, {}});
     cells.for_each(cells.owned(), [&](Index cell, std::size_t i) {
-      if (by_region ? region[i] != 0 : stimulus.covers(cells.grid().position(cell))) {
+      const Point position = cells.grid().position(cell);
+      if (stimulus.smooth) {
+        const Paced paced = paced_at(stimulus, position);
+        if (paced.weight == 0) return;
+        source.cells.emplace_back(i, source.paced.emplace_back(paced).weight);
+      } else if (by_region ? region[i] != 0 : stimulus.covers(position)) {
         source.cells.emplace_back(i, 1);
       }
     });
@@ -74,11 +79,14 @@ std::vector<Source> sources_of(const Beat& beat, const Cells& cells,
   return sources;
 }
 
-Values amplitudes(const std::vector<Source>& sources, std::size_t cells, int step) {
+Values amplitudes(const std::vector<Source>& sources, std::size_t cells, int step, double dt) {
   Values sums(cells);
-  for (const auto& [stimulus, covered] : sources) {
-    const double amplitude = stimulus.amplitude_at(step);
-    for (const auto& [i, share] : covered) sums[i] += share * amplitude;
+  for (const auto& [stimulus, covered, paced] : sources) {
+    double amplitude = stimulus.amplitude_at(step);
+    for (std::size_t k = 0; k < covered.size(); ++k) {
+      if (stimulus.smooth) amplitude = course_at(stimulus, paced[k].onset, step, dt).amplitude;
+      sums[covered[k].first] += covered[k].second * amplitude;
+    }
   }
   return sums;
 }
@@ -119,6 +127,8 @@ State Simulation::start(const Beat& beat, const BandRule* rule) {
   rule_ = rule;
   period_.reset();
   sources_ = sources_of(beat, cells_, inputs_);
+  const auto is_smooth = [](const Stimulus& stimulus) { return stimulus.smooth.has_value(); };
+  by_numbers_.assign(std::ranges::count_if(beat.stimuli, is_smooth) * source_numbers, {});
   return initial_state(info_, cells_);
 }
 
@@ -149,7 +159,7 @@ void Simulation::wake(State& state, int period) const {
 void Simulation::advance(State& state, int step) {
   enter(band::period_of(step));
   const Values& kv = mesh_.multiply(voltages(state));
-  const Values amplitude = amplitudes(sources_, rates_.size(), step);
+  const Values amplitude = amplitudes(sources_, rates_.size(), step, problem_.dt);
   for (std::size_t i = 0; i < rates_.size(); ++i) {
     if (!awake_[i]) continue;
     double* cell = &state[voltage(i)];
@@ -160,8 +170,31 @@ void Simulation::advance(State& state, int step) {
     wake(state, band::period_of(step + 1));
 }
 
+void Simulation::pull_sources(int step, const State& adjoint) {
+  auto sums = by_numbers_.begin();
+  for (const auto& [stimulus, covered, paced] : sources_) {
+    if (!stimulus.smooth) continue;
+    for (std::size_t k = 0; k < covered.size(); ++k) {
+      const Course course = course_at(stimulus, paced[k].onset, step, problem_.dt);
+      for (int n = 0; n < source_numbers; ++n) {
+        const double change = paced[k].weight_slopes[n] * course.amplitude +
+                              paced[k].weight * paced[k].onset_slopes[n] * course.slope;
+        if (change != 0) sums[n].add(adjoint[voltage(covered[k].first)] * problem_.dt * change);
+      }
+    }
+    sums += source_numbers;
+  }
+}
+
+Values Simulation::source_gradient() const {
+  Values gradient(by_numbers_.size());
+  std::ranges::transform(by_numbers_, gradient.begin(), &ExactSum::value);
+  return gradient;
+}
+
 void Simulation::reverse(const State& state, int step, State& adjoint) {
   enter(band::period_of(step));
+  pull_sources(step, adjoint);
   Values p = voltages(adjoint);
   for (std::size_t i = 0; i < p.size(); ++i) p[i] *= rates_[i];
   mesh_.subtract_sensitivities(p, voltages(state));

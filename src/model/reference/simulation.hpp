@@ -3,11 +3,13 @@
 
 #include <vector>
 
+#include "base/exact_sum.hpp"
 #include "model/band/rule.hpp"
 #include "model/cell_model.hpp"
 #include "model/equation.hpp"
 #include "model/reference.hpp"
 #include "model/reference/mesh.hpp"
+#include "model/sources.hpp"
 
 namespace adhex::model::reference {
 
@@ -28,10 +30,11 @@ Fields gradient_fields(const Problem& problem, const Values& table);
 struct Source {
   Stimulus stimulus;
   std::vector<std::pair<std::size_t, double>> cells;  ///< Each with its share.
+  std::vector<Paced> paced;                           ///< For each of them, if it is smooth.
 };
 std::vector<Source> sources_of(const Beat& beat, const Cells& cells, const ReferenceInputs& inputs);
 /// Each cell's sum of the stimuli.
-Values amplitudes(const std::vector<Source>& sources, std::size_t cells, int step);
+Values amplitudes(const std::vector<Source>& sources, std::size_t cells, int step, double dt);
 
 class Simulation {
  public:
@@ -54,12 +57,15 @@ class Simulation {
 
   /// The gradient by each differentiated parameter, summed over all calls of reverse().
   Fields gradients() const;
+  /// The same by the numbers of the sources of the beat that was started last.
+  Values source_gradient() const;
 
  private:
   const double* parameters(std::size_t cell) const { return &parameters_[cell * width_]; }
   std::array<int, tissue_parameters> tissue_order() const;
   std::vector<Components> diffusivities() const;
   Values voltages(const State& state) const;
+  void pull_sources(int step, const State& adjoint);
   void enter(int period);
   void wake(State& state, int period) const;
 
@@ -74,6 +80,7 @@ class Simulation {
   Values rates_;
   Mesh mesh_;
   std::vector<Source> sources_;
+  std::vector<ExactSum> by_numbers_;
   const BandRule* rule_ = nullptr;
   std::optional<int> period_;  ///< The one that `awake_` is for.
   std::vector<bool> awake_;

@@ -62,7 +62,7 @@ class StencilRun {
 
   std::vector<Source> place_sources(const Beat& beat) const {
     std::vector<Source> sources = sources_of(beat, cells_, inputs_);
-    for (auto& [stimulus, covered] : sources) {
+    for (auto& [stimulus, covered, paced] : sources) {
       if (stimulus.shape == Stimulus::Shape::region) continue;
       covered.clear();
       for (const auto& [cell, share] :
@@ -75,7 +75,7 @@ class StencilRun {
 
   /// Calls visit(i, terms, inputs) for each cell, with its stencil and its Pointwise's inputs.
   void for_each_cell(const State& state, int step, const auto& visit) const {
-    const Values sources = amplitudes(sources_, cells_.owned_count(), step);
+    const Values sources = amplitudes(sources_, cells_.owned_count(), step, problem_.dt);
     Terms terms;
     Values inputs(stencil_inputs + width_);
     cells_.for_each(cells_.owned(), [&](Index cell, std::size_t i) {

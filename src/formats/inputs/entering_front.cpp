@@ -1,0 +1,156 @@
+#include "formats/inputs/entering_front.hpp"
+
+#include <algorithm>
+#include <cmath>
+#include <span>
+
+namespace adhex::formats {
+namespace {
+
+/// The earliest points say most of where the front came from, and least of the tissue.
+constexpr double used_share = 0.35;
+constexpr std::size_t fewest_points = 20;
+constexpr std::size_t most_points = 1500;
+/// The best tip inside must leave more than the best of all: this share of the squared residuals,
+/// and so many times their mean.
+constexpr double least_excess = 0.1;
+constexpr double least_significance = 16;
+
+/// A cone's times are a sum of these: 1, the distance r from the tip, and where its shape is open
+/// r cos 2a and r sin 2a, where a is the angle from the fibre.
+constexpr int terms = 4;
+constexpr int round_terms = 2;
+using Row = std::array<double, terms + 1>;
+
+double dot(const Point& a, const Point& b) { return a[0] * b[0] + a[1] * b[1] + a[2] * b[2]; }
+
+struct Cone {
+  Point tip{};
+  double time = 0;
+  double slowness = 0;
+  double squares = INFINITY;  ///< Of the residuals.
+};
+
+class Cones {
+ public:
+  /// `axes` are the two along which a tip may move.
+  Cones(std::span<const TimedPoint> points, std::array<int, 2> axes, const FrontShape& shape)
+      : points_(points), axes_(axes), shape_(shape) {}
+
+  /// On ever finer lattices.
+  Cone best(const Point& lo, const Point& hi) const {
+    constexpr int lattices = 6;
+    constexpr int half_side = 6;
+    Cone found;
+    Point step{};
+    for (int axis = 0; axis < 3; ++axis) {
+      found.tip[axis] = (lo[axis] + hi[axis]) / 2;
+      step[axis] = (hi[axis] - lo[axis]) / (2 * half_side);
+    }
+    for (int lattice = 0; lattice < lattices; ++lattice) {
+      const Point middle = found.tip;
+      Box{{-half_side, -half_side, 0}, {half_side + 1, half_side + 1, 1}}.for_each([&](Index at) {
+        Point tip = middle;
+        for (int i = 0; i < 2; ++i) {
+          const int axis = axes_[i];
+          tip[axis] = std::clamp(tip[axis] + at[i] * step[axis], lo[axis], hi[axis]);
+        }
+        const Cone cone = fitted(tip);
+        if (cone.slowness > 0 && cone.squares < found.squares) found = cone;
+      });
+      for (double& part : step) part /= 3;
+    }
+    return found;
+  }
+
+ private:
+  /// The terms, and then the time.
+  Row row_of(const TimedPoint& point, const Point& tip) const {
+    Point way{};
+    for (int axis = 0; axis < 3; ++axis) way[axis] = point.position[axis] - tip[axis];
+    const Point& fibre = shape_.fibre;
+    const double along = dot(way, fibre);
+    const double across = way[axes_[1]] * fibre[axes_[0]] - way[axes_[0]] * fibre[axes_[1]];
+    const double r = std::sqrt(std::max(dot(way, way) + (shape_.ratio - 1) * along * along, 0.0));
+    const double x = r > 0 ? along / r : 0;
+    const double y = r > 0 ? across / r : 0;
+    return {1, r, r * (x * x - y * y), 2 * r * x * y, point.time - points_.front().time};
+  }
+
+  /// Elimination on the rows' products leaves the residuals' squares in the last corner.
+  Cone fitted(const Point& tip) const {
+    const int used_terms = round_terms + static_cast<int>(shape_.open);
+    std::array<Row, terms + 1> products{};
+    for (const TimedPoint& point : points_) {
+      const Row row = row_of(point, tip);
+      for (int i = 0; i <= terms; ++i) {
+        for (int j = 0; j <= terms; ++j) products[i][j] += row[i] * row[j];
+      }
+    }
+    for (int pivot = 0; pivot < used_terms; ++pivot) {
+      if (!(products[pivot][pivot] > 1e-9 * static_cast<double>(points_.size()))) return {};
+      for (int i = 0; i <= terms; ++i) {
+        const double factor = i == pivot ? 0 : products[i][pivot] / products[pivot][pivot];
+        for (int j = 0; j <= terms; ++j) products[i][j] -= factor * products[pivot][j];
+      }
+    }
+    return {tip, points_.front().time + products[0][terms] / products[0][0],
+            products[1][terms] / products[1][1], products[terms][terms]};
+  }
+
+  std::span<const TimedPoint> points_;
+  std::array<int, 2> axes_;
+  FrontShape shape_;
+};
+
+void keep_earliest(std::vector<TimedPoint>& points) {
+  points.resize(std::min(points.size(), static_cast<std::size_t>(most_points / used_share)));
+  std::ranges::stable_sort(points, {}, &TimedPoint::time);
+  const auto share = static_cast<std::size_t>(used_share * static_cast<double>(points.size()));
+  points.resize(std::max(share, fewest_points));
+}
+
+double distance_to_window(const Point& tip, const model::Smooth& smooth) {
+  double squared = 0;
+  for (int axis = 0; axis < 3; ++axis) {
+    const double out = tip[axis] - std::clamp(tip[axis], smooth.lo[axis], smooth.hi[axis]);
+    squared += out * out;
+  }
+  return std::sqrt(squared);
+}
+
+}  // namespace
+
+std::optional<EnteringFront> entering_front(const model::Stimulus& source,
+                                            std::vector<TimedPoint> points, const FrontShape& shape,
+                                            double farthest) {
+  const model::Smooth& smooth = source.smooth.value();
+  std::vector<int> open;
+  for (int axis = 0; axis < 3; ++axis) {
+    if (std::isfinite(smooth.lo[axis])) open.push_back(axis);
+  }
+  if (open.empty() || points.size() < fewest_points) return std::nullopt;
+  keep_earliest(points);
+  const std::array axes{open.front(), open.size() > 1 ? open[1] : (open.front() + 1) % 3};
+  const auto best = [&](const FrontShape& of, double beyond) {
+    Point lo = source.center;
+    Point hi = source.center;
+    for (const int axis : open) {
+      lo[axis] = smooth.lo[axis] - beyond;
+      hi[axis] = smooth.hi[axis] + beyond;
+    }
+    return Cones(points, axes, of).best(lo, hi);
+  };
+  // A sphere's front seems to start from a little way off.
+  const double inside = best(shape, source.radius).squares;
+  const double anywhere = best(shape, farthest).squares;
+  const double share =
+      std::max(least_excess, least_significance / static_cast<double>(points.size() - terms));
+  if (!(inside > anywhere * (1 + share))) return std::nullopt;
+  const Cone round = best(FrontShape(), farthest);
+  const double distance = distance_to_window(round.tip, smooth);
+  if (!(distance > source.radius && std::isfinite(round.squares))) return std::nullopt;
+  return EnteringFront{round.tip, round.slowness, round.time + round.slowness * distance};
+}
+
+}  // namespace adhex::formats

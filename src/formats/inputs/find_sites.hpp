@@ -1,0 +1,26 @@
+// Where a recorded front begins: at the points that are earlier than all their surroundings.
+#pragma once
+
+#include <vector>
+
+#include "grid/box.hpp"
+
+namespace adhex::formats {
+
+struct TimedPoint {
+  Point position{};
+  double time = 0;
+};
+
+struct Earliest {
+  TimedPoint at;  ///< Its position is that of a recorded point.
+  /// ms from there until its front meets that of an earlier one, in the chain of neighbours.
+  double lead = 0;
+  bool distinct = false;  ///< Whether that is more than noise could cause.
+};
+
+/// The first of all comes first, and the others by their lead. One or two wrongly early points make
+/// none. `points` is not empty.
+std::vector<Earliest> find_earliest(const std::vector<TimedPoint>& points);
+
+}  // namespace adhex::formats

@@ -1,0 +1,59 @@
+#include "formats/result/sources.hpp"
+
+#include <nlohmann/json.hpp>
+
+#include "model/sources.hpp"
+
+namespace adhex::formats {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+Json json_of(std::size_t number, const model::Stimulus& source, const model::Stimulus& first) {
+  const model::Smooth& smooth = source.smooth.value();
+  return {{"stimulus", number},
+          {"center", source.center},
+          {"start", smooth.start},
+          {"speed", model::enters(source) ? Json(1 / smooth.slowness) : Json()},
+          {"radius", source.radius},
+          {"duration", smooth.duration},
+          {"amplitude", source.amplitude},
+          {"first_center", first.center},
+          {"found", smooth.found}};
+}
+
+Json gradient_json(const model::Stimulus& source, std::span<const double> slopes) {
+  const double slowness = source.smooth.value().slowness;
+  return {{"center", Point{slopes[0], slopes[1], slopes[2]}},
+          {"start", slopes[model::source_start]},
+          {"speed", 0.0 - slopes[model::source_slowness] * slowness * slowness}};
+}
+
+}  // namespace
+
+model::Problem fitted_problem(const Result& result) {
+  model::Problem problem = result.job.problem;
+  if (!result.outcome.history.empty())
+    place_sources(result.outcome.history.back().sources, problem);
+  return problem;
+}
+
+Json sources_json(const Result& result) {
+  const model::Problem fitted = fitted_problem(result);
+  std::span<const double> slopes = result.outcome.source_gradient;
+  Json beats = Json::array();
+  for (std::size_t beat = 0; beat < fitted.beats.size(); ++beat) {
+    Json& list = beats.emplace_back(Json::array());
+    const std::vector<model::Stimulus>& stimuli = fitted.beats[beat].stimuli;
+    for (std::size_t i = 0; i < stimuli.size(); ++i) {
+      if (!stimuli[i].smooth) continue;
+      list.push_back(json_of(i, stimuli[i], result.job.problem.beats[beat].stimuli[i]));
+      if (slopes.size() < model::source_numbers) continue;
+      list.back()["gradient"] = gradient_json(stimuli[i], slopes);
+      slopes = slopes.subspan(model::source_numbers);
+    }
+  }
+  return beats;
+}
+
+}  // namespace adhex::formats

@@ -1,0 +1,204 @@
+#include "model/sources.hpp"
+
+#include <algorithm>
+#include <cmath>
+
+#include "base/error.hpp"
+
+namespace adhex::model {
+namespace {
+
+/// A number with its derivatives by a source's centre.
+struct Sloped {
+  double value = 0;
+  Point slopes{};
+
+  friend Sloped operator+(Sloped a, const Sloped& b) {
+    a.value += b.value;
+    for (int axis = 0; axis < 3; ++axis) a.slopes[axis] += b.slopes[axis];
+    return a;
+  }
+  friend Sloped operator-(const Sloped& a, const Sloped& b) { return a + b.mapped(-b.value, -1); }
+  friend Sloped operator*(const Sloped& a, const Sloped& b) {
+    return a.mapped(a.value * b.value, b.value) + b.mapped(0, a.value);
+  }
+
+  /// A function of it that has this value and this derivative.
+  Sloped mapped(double result, double derivative) const {
+    return {result, {derivative * slopes[0], derivative * slopes[1], derivative * slopes[2]}};
+  }
+};
+
+/// Of a vector whose parts each depend on one coordinate, with these derivatives.
+Sloped length_of(const Point& parts, const Point& derivatives) {
+  Sloped length{std::sqrt(parts[0] * parts[0] + parts[1] * parts[1] + parts[2] * parts[2])};
+  for (int axis = 0; length.value > 0 && axis < 3; ++axis)
+    length.slopes[axis] = parts[axis] * derivatives[axis] / length.value;
+  return length;
+}
+
+/// Rises from 0 to 1 as x / width does.
+Sloped smooth_step(const Sloped& x, double width) {
+  const double u = std::clamp(x.value / width, 0.0, 1.0);
+  return x.mapped(u * u * (3 - 2 * u), 6 * u * (1 - u) / width);
+}
+
+/// Its slope rises from 0 to 1 as x / width does.
+double ramp_slope(double x, double width) { return std::clamp(x / width, 0.0, 1.0); }
+double ramp(double x, double width) {
+  return x < width ? x * ramp_slope(x, width) / 2 : x - width / 2;
+}
+
+/// How far the centre is beyond the window along each axis, and the derivatives of that.
+struct Beyond {
+  Point way{};
+  Point slopes{};
+
+  explicit Beyond(const Stimulus& source) {
+    const Smooth& smooth = source.smooth.value();
+    for (int axis = 0; axis < 3; ++axis) {
+      const double below = smooth.lo[axis] - source.center[axis];
+      const double out = std::max({below, source.center[axis] - smooth.hi[axis], 0.0});
+      way[axis] = ramp(out, smooth.edge);
+      slopes[axis] = (below > 0 ? -1 : 1) * ramp_slope(out, smooth.edge);
+    }
+  }
+  Sloped distance() const { return length_of(way, slopes); }
+};
+
+/// The length of the ray to a cell outside the window, over its length inside.
+Sloped odds_outside(const Smooth& smooth, Beyond beyond, const Point& position) {
+  for (int axis = 0; axis < 3; ++axis) {
+    if (beyond.way[axis] == 0) continue;
+    const double inward = beyond.slopes[axis] < 0 ? position[axis] - smooth.lo[axis]
+                                                  : smooth.hi[axis] - position[axis];
+    const double depth = std::max(inward, 0.0) + smooth.edge / 2;
+    beyond.way[axis] /= depth;
+    beyond.slopes[axis] /= depth;
+  }
+  return beyond.distance();
+}
+
+/// A narrower one would pace more or less as it passes between cells.
+double radius_of(const Stimulus& source) {
+  return std::max(source.radius, source.smooth.value().edge);
+}
+
+/// ms over which the amplitude rises, and falls.
+double rise_time(const Smooth& smooth, double dt) { return std::max(smooth.duration / 4, 2 * dt); }
+
+double farthest_corner(const Grid& grid, const Point& from) {
+  const Point last = grid.position(grid.shape - Index{1, 1, 1});
+  Point way{};
+  for (int axis = 0; axis < 3; ++axis)
+    way[axis] = std::max(from[axis] - grid.origin[axis], last[axis] - from[axis]);
+  return length_of(way, {}).value;
+}
+
+}  // namespace
+
+Values numbers_of(const Problem& problem) {
+  Values numbers;
+  for (const Beat& beat : problem.beats) {
+    for (const Stimulus& source : beat.stimuli) {
+      if (!source.smooth) continue;
+      numbers.insert(numbers.end(), source.center.begin(), source.center.end());
+      numbers.insert(numbers.end(), {source.smooth->start, source.smooth->slowness});
+    }
+  }
+  return numbers;
+}
+
+std::size_t first_number(const Problem& problem, int beat) {
+  std::size_t sources = 0;
+  for (const Beat& earlier : std::span(problem.beats).first(beat)) {
+    for (const Stimulus& stimulus : earlier.stimuli) sources += stimulus.smooth ? 1 : 0;
+  }
+  return sources * source_numbers;
+}
+
+bool has_sources(const Problem& problem) {
+  return first_number(problem, static_cast<int>(problem.beats.size())) > 0;
+}
+
+void place_sources(std::span<const double> numbers, Problem& problem) {
+  for (Beat& beat : problem.beats) {
+    for (Stimulus& source : beat.stimuli) {
+      if (!source.smooth) continue;
+      if (numbers.size() < source_numbers) bad_input("the job has more sources than numbers");
+      std::copy_n(numbers.begin(), 3, source.center.begin());
+      source.smooth->start = numbers[source_start];
+      source.smooth->slowness = numbers[source_slowness];
+      lay_source_on_steps(problem, source);
+      numbers = numbers.subspan(source_numbers);
+    }
+  }
+}
+
+// While the centre is just beyond the window, an onset may lie a little before the start.
+void lay_source_on_steps(const Problem& problem, Stimulus& source) {
+  const Smooth& smooth = source.smooth.value();
+  double first = smooth.start - rise_time(smooth, problem.dt) / 2;
+  double last = smooth.start + smooth.duration + rise_time(smooth, problem.dt) / 2;
+  if (enters(source)) {
+    const double longest = std::min(reach_of(source), farthest_corner(problem.grid, source.center));
+    first -= smooth.slowness * smooth.edge;
+    last += smooth.slowness * (longest - Beyond(source).distance().value);
+  }
+  const auto in_run = [&](double step) {
+    return static_cast<int>(std::clamp(step, 0.0, 1.0 * problem.steps));
+  };
+  source.first_step = in_run(std::floor(first / problem.dt));
+  source.end_step = in_run(std::ceil(last / problem.dt));
+}
+
+bool enters(const Stimulus& source) { return source.smooth && Beyond(source).distance().value > 0; }
+
+double reach_of(const Stimulus& source) {
+  const double edge = source.smooth.value().edge;
+  return (radius_of(source) + edge) * (1 + 2 * Beyond(source).distance().value / edge);
+}
+
+Paced paced_at(const Stimulus& source, const Point& position) {
+  const Smooth& smooth = source.smooth.value();
+  const Beyond beyond(source);
+  const double radius = radius_of(source);
+  Point way{};
+  for (int axis = 0; axis < 3; ++axis) way[axis] = source.center[axis] - position[axis];
+  const Sloped ray = length_of(way, {1, 1, 1});
+  const Sloped odds = odds_outside(smooth, beyond, position);
+  const double share = 1 / (1 + odds.value);
+  const Sloped inside = ray * odds.mapped(share, -share * share);
+  if (inside.value >= radius + smooth.edge) return {};
+
+  const Sloped weight = smooth_step(Sloped{radius + smooth.edge} - inside, 2 * smooth.edge);
+  const Sloped at_once = (Sloped{1} - smooth_step(beyond.distance(), radius)) * inside;
+  const Sloped travelled = ray - at_once - beyond.distance();
+  Paced paced{weight.value, smooth.start + smooth.slowness * travelled.value};
+  for (int axis = 0; axis < 3; ++axis) {
+    paced.weight_slopes[axis] = weight.slopes[axis];
+    paced.onset_slopes[axis] = smooth.slowness * travelled.slopes[axis];
+  }
+  paced.onset_slopes[source_start] = 1;
+  paced.onset_slopes[source_slowness] = travelled.value;
+  return paced;
+}
+
+Course course_at(const Stimulus& source, double onset, int step, double dt) {
+  if (step < source.first_step || step >= source.end_step) return {};
+  const double duration = source.smooth.value().duration;
+  const double rise = rise_time(source.smooth.value(), dt);
+  const auto charge_before = [&](int end) -> Course {
+    const double time = end * dt - onset + rise / 2;
+    if (end == 0 || time <= 0) return {};
+    if (time >= duration + rise) return {duration, 0};
+    return {ramp(time, rise) - ramp(time - duration, rise),
+            ramp_slope(time - duration, rise) - ramp_slope(time, rise)};
+  };
+  const Course before = charge_before(step);
+  const Course after = charge_before(step + 1);
+  return {source.amplitude * (after.amplitude - before.amplitude) / dt,
+          source.amplitude * (after.slope - before.slope) / dt};
+}
+
+}  // namespace adhex::model
