@@ -107,8 +107,8 @@ def _beats(options: Namespace, mesh: Mesh) -> list[Beat]:
     for table, recorded in zip(options.electrodes, recordings, strict=True) if not paced else ():
         paced.append(np.array([_mesh_job.earliest_place(recorded)]))
         print(
-            f"{table}: paced at its earliest electrode, {paced[-1][0].round(2).tolist()} mm. The "
-            "field is wrong near a wrong site, so give --site if you know it"
+            f"{table}: the fit will refine the site from its earliest electrode, at "
+            f"{paced[-1][0].round(2).tolist()} mm; give --site if you know it better"
         )
     return list(map(Beat, paced, recordings))
 

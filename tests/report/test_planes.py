@@ -13,7 +13,19 @@ from harness import read_result
 from matplotlib.image import imread
 from scipy import ndimage, spatial
 from selenium.webdriver import Chrome
-from sheet import SHAPE, SPACING, Array, activation, electrodes, pace, run, save, scored, sheet
+from sheet import (
+    SHAPE,
+    SPACING,
+    Array,
+    activation,
+    electrodes,
+    fitted,
+    pace,
+    run,
+    save,
+    scored,
+    sheet,
+)
 
 ORIGIN = np.array([-20.0, 7.0, 0.0])
 SITE = ORIGIN + np.array([3, 2, 0])
@@ -140,3 +152,15 @@ def test_a_name_stays_text_and_the_policy_stops_any_other_script(browser: Chrome
     changed.write_text("<img src=absent.png>")
     browser.get(changed.as_uri())
     assert changed.with_name("absent.png").as_uri() in requests(browser)
+
+
+def test_a_source_is_drawn_where_the_fit_left_it(browser: Chrome) -> None:
+    rows = electrodes(activation(sheet(grid=GRID, beat=[STIMULUS])), every=3, first=2)
+    rows[:, :3] += ORIGIN
+    guess = SITE + np.array([1.5, 1, 0])
+    job = scored(rows, {"stimulus": [pace(tuple(guess))]}, grid=GRID)
+    out = run(fitted(job), "--threads=1")
+    show(browser, out / "report.html")
+    center = np.array(read_result(out)["beats"][0]["sources"][0]["center"])
+    assert np.linalg.norm(center - guess) > 0.5
+    assert_same_places(Figure(browser, "Simulated").marks("source"), [center[:2]])
