@@ -202,6 +202,13 @@ class Block {
     return {};
   }
 
+  Sums operator()(const Subtract& op) {
+    Values& solution = registers_.at(solution_name);
+    std::ranges::transform(read_register(registers_, op.from), solution, solution.begin(),
+                           [&](double whole, double part) { return whole - op.share * part; });
+    return {};
+  }
+
   Sums operator()(const Sweep& op) {
     sweep(op, padded_.at(solution_name), registers_);
     return {};

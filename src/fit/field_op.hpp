@@ -166,6 +166,13 @@ struct Sweep {
   ADHEX_FIELDS(momentum, gain)
 };
 
+/// Writes the smoother's u: the register `from`, less a share of u.
+struct Subtract {
+  std::string from;
+  double share = 1;
+  ADHEX_FIELDS(from, share)
+};
+
 /// Sums y_i . step for each pair, where the step is in the step_name() registers of an evaluation.
 struct StepProducts {
   Unknown unknown;
@@ -244,10 +251,11 @@ struct SumEntries {
   ADHEX_FIELDS(name)
 };
 
-using FieldOp = std::variant<Drop, Copy, Start, SumRegions, FillRegions, Expand, Differentiate,
-                             Record, Products, Move, SumPlaces, Deviate, Chain, Pose, Stiffen,
-                             SetBlur, Sweep, StepProducts, SumTorque, Rotate, CountCrossed,
-                             TurnLevels, TurnTargets, Displace, Appraise, Write, SumEntries>;
+using FieldOp =
+    std::variant<Drop, Copy, Start, SumRegions, FillRegions, Expand, Differentiate, Record,
+                 Products, Move, SumPlaces, Deviate, Chain, Pose, Stiffen, SetBlur, Sweep,
+                 StepProducts, SumTorque, Rotate, CountCrossed, TurnLevels, TurnTargets, Displace,
+                 Appraise, Write, SumEntries, Subtract>;
 
 /// The registers whose ghosts the op reads.
 std::vector<std::string> reads_ghosts_of(const FieldOp& op);

@@ -145,6 +145,10 @@ class Lbfgs final : public Descent {
     return settings_.staged && !by_region() &&
            (settings_.automatic || settings_.regulariser == Regulariser::total_variation);
   }
+  double fitted_width() const {
+    const bool sharpens = beginning_ == Beginning::levels && settings_.shows_finer_detail();
+    return sharpens ? 2 * settings_.coarse.value().spacing : 0;
+  }
   const Curvature& curvature() const { return state_.search.curvature(); }
   const std::vector<int>& past() const { return curvature().evaluations(); }
   Objective objective() const { return {settings_, state_.cells, state_.extent}; }
@@ -191,7 +195,7 @@ class Lbfgs final : public Descent {
       case Stage::precondition:
         return add_preconditioned(unknown, objective().term(unknown, history().back().evaluated),
                                   state_.extent, memory(), curvature().unwind(state_.products).by_y,
-                                  state_.search.evaluations(), ops);
+                                  state_.search.evaluations(), fitted_width(), ops);
       case Stage::finish:
         for (const std::string& target : unknown.targets) {
           ops.emplace_back(Copy{accepted(target), target});

@@ -17,7 +17,9 @@ class Descent : public Optimiser {
 
 enum class Beginning : std::uint8_t {
   guess,
-  levels,  ///< Those in the start_name() registers, which it keeps for as long as it needs them.
+  /// Those that a coarse grid has left in the start_name() registers, which it keeps for as long as
+  /// it needs them.
+  levels,
 };
 
 /// The op that writes the sources' numbers, if there are any.

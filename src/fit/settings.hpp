@@ -83,6 +83,8 @@ struct Settings {
   std::vector<SourceRange> sources;  ///< For each number of each source: see model/sources.hpp.
   ADHEX_FIELDS(unknowns, iterations, regulariser, weight, regions, fibre_weight, staged, automatic,
                timed_beats, blur, noise, coarse, planted, sources)
+  /// Whether the recordings are dense enough to show more than the coarse grid holds.
+  bool shows_finer_detail() const { return coarse && blur < coarse->spacing; }
   /// As for a Beat.
   std::uint32_t unwritten_fields() const {
     if (!sources.empty()) return 0;

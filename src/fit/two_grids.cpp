@@ -233,9 +233,7 @@ class TwoGrids final : public Optimiser {
     return ops;
   }
 
-  bool may_show_edges() const {
-    return !state_.passes.empty() && settings_.blur < settings_.coarse.value().spacing;
-  }
+  bool may_show_edges() const { return !state_.passes.empty() && settings_.shows_finer_detail(); }
 
   /// Of the size of the change's gradient, and of half its square.
   Ops edge_sums() const {
