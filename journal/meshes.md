@@ -36,7 +36,7 @@ no openCARP and no ParaView was at hand to read them.
 ## Trying it again, with a coarse grid and worse tables
 600 nodes, none of them on the right ventricle's far wall, were recorded from a truth at 0.8 mm: 0.7 S/m, and 0.25 in a ball of 16 mm. With `--spacing 1.3` the
 three commands took 5 processor minutes, and gave 0.34 in the scar and 0.82 elsewhere, a Dice score of 0.91, and 1.3 ms held out. Both values are high, as
-a grid whose front is 14% slow must make them. There was one run.
+a grid whose front is 14% slow must make them. That was with the site pinned; with it refined they gave 0.33, 0.82 and 0.92. Each was run once.
 
 - At 2 mm the right ventricle's wall vanished under 26% of the nodes, and the only message blamed an electrode. Such a spacing is now refused, and the
   default one shrinks until the walls are there.
