@@ -4,15 +4,10 @@
 #include <cmath>
 
 #include "base/codec.hpp"
-#include "fit/lbfgs.hpp"
-#include "fit/objective.hpp"
+#include "fit/pass_ops.hpp"
 #include "fit/passes.hpp"
 #include "fit/registers.hpp"
 #include "fit/search.hpp"
-#include "fit/smoother.hpp"
-#include "fit/sweeps.hpp"
-#include "fit/trial.hpp"
-#include "model/problem.hpp"
 
 namespace adhex::fit {
 namespace {
@@ -51,21 +46,10 @@ struct State {
                exact, reason, converged)
 };
 
-/// On the coarse grid, how far a pass left the levels from those of the first guess.
-std::string change_name(const Unknown& unknown, int pass) {
-  return fmt::format("change.{}.{}", unknown.name, pass);
-}
-/// On the job's grid, a target's values after a pass.
-std::string passed_name(const std::string& target, int pass) {
-  return fmt::format("passed.{}.{}", target, pass);
-}
-
 Settings limited_to(Settings settings, int iterations) {
   settings.iterations = iterations;
   return settings;
 }
-
-void append(Ops& ops, Ops more) { std::ranges::move(more, std::back_inserter(ops)); }
 
 class TwoGrids final : public Optimiser {
  public:
@@ -84,11 +68,11 @@ class TwoGrids final : public Optimiser {
       case Stage::run:
         return run_request();
       case Stage::judge:
-        return {.ops = appraisals(), .coarse_ops = edge_sums()};
+        return pass_ops().appraise(state_.evaluated);
       case Stage::descend:
         return descent_request();
       case Stage::hand_over:
-        return hand_over_request();
+        return pass_ops().hand_over();
       case Stage::exact:
         return exact_request();
       case Stage::finish:
@@ -138,10 +122,10 @@ class TwoGrids final : public Optimiser {
   Names kept() const override {
     Names names = exact_ ? exact_->kept() : Names();
     if (state_.passes.empty() || has_exact_iteration()) return names;
-    std::ranges::copy(passed_names(last_pass()), std::back_inserter(names));
+    std::ranges::copy(pass_ops().fine_names(), std::back_inserter(names));
     if (state_.stage != Stage::run && state_.stage != Stage::descend) return names;
     Names coarse = coarse_->kept();
-    std::ranges::copy(pass_names(last_pass()), std::back_inserter(coarse));
+    std::ranges::copy(pass_ops().coarse_names(), std::back_inserter(coarse));
     for (const std::string& name : coarse) names.push_back(coarse_prefix + name);
     return names;
   }
@@ -168,33 +152,7 @@ class TwoGrids final : public Optimiser {
   int last_pass() const { return static_cast<int>(state_.passes.size()) - 1; }
   bool has_exact_iteration() const { return exact_ && !exact_->history().empty(); }
   Objective objective() const { return {settings_, state_.cells, state_.extent}; }
-
-  Names passed_names(int pass) const {
-    Names names;
-    for (const Unknown& unknown : settings_.unknowns) {
-      for (const std::string& target : unknown.targets) names.push_back(passed_name(target, pass));
-    }
-    return names;
-  }
-
-  /// The coarse registers that an accepted pass leaves, once the next has been anchored.
-  Names pass_names(int pass) const {
-    Names names;
-    for (const Unknown& unknown : settings_.unknowns) {
-      if (pass > 0) names.push_back(change_name(unknown, pass));
-    }
-    for (int beat = 0; beat < settings_.timed_beats; ++beat) {
-      for (const std::string& name : {model::observed_name(beat), model::weights_name(beat)})
-        names.push_back(anchored_name(name, pass));
-    }
-    return names;
-  }
-
-  /// Has the job's grid take the levels of a pass.
-  void add_levels(const Unknown& unknown, int pass, Request& request) const {
-    request.prolonged.push_back(change_name(unknown, pass));
-    request.ops.emplace_back(Displace{unknown, change_name(unknown, pass)});
-  }
+  PassOps pass_ops() const { return {settings_, objective(), state_.cells, last_pass()}; }
 
   Values sources_in_hand() const {
     return state_.passes.empty() ? first_sources(settings_) : coarse_->history().back().sources;
@@ -204,58 +162,9 @@ class TwoGrids final : public Optimiser {
   }
 
   Request run_request() const {
-    Request request{.then = Then::run};
-    const int pass = last_pass() + 1;
-    for (const Unknown& unknown : settings_.unknowns) {
-      if (pass == 0) {
-        request.ops.emplace_back(Start{unknown});
-        continue;
-      }
-      append(request.coarse_ops, {coarse_->recall(unknown), Deviate{unknown},
-                                  Copy{solution_name, change_name(unknown, pass)}});
-      add_levels(unknown, pass, request);
-      objective().add_expand(unknown, request.ops);
-    }
+    Request request = pass_ops().run(*coarse_);
     add_sources(sources_in_hand(), request.ops);
-    if (pass < 2) return request;
-    request.coarse_ops.emplace_back(Drop{pass_names(pass - 2)});
-    request.ops.emplace_back(Drop{passed_names(pass - 2)});
     return request;
-  }
-
-  Ops appraisals() const {
-    Ops ops;
-    for (const Unknown& unknown : settings_.unknowns) {
-      ops.emplace_back(Appraise{unknown, objective().term(unknown, state_.evaluated)});
-      for (const std::string& target : unknown.targets)
-        ops.emplace_back(Copy{target, passed_name(target, last_pass() + 1)});
-    }
-    return ops;
-  }
-
-  bool may_show_edges() const { return !state_.passes.empty() && settings_.shows_finer_detail(); }
-
-  /// Of the size of the change's gradient, and of half its square.
-  Ops edge_sums() const {
-    Ops ops;
-    for (const Unknown& unknown : settings_.unknowns) {
-      if (!may_show_edges()) break;
-      append(ops, {Copy{change_name(unknown, last_pass() + 1), level_name(unknown.name)},
-                   Appraise{unknown, {Regulariser::total_variation, 1, sharp_gradient}},
-                   Appraise{unknown, {Regulariser::smoothness, 1}}});
-    }
-    return ops;
-  }
-
-  double take_jump(std::span<const double>& sums) const {
-    double jump = 0;
-    for (std::size_t u = 0; may_show_edges() && u < settings_.unknowns.size(); ++u) {
-      const double variation = sums[Appraise::penalty];
-      const double squares = 2 * sums[Appraise::sums + Appraise::penalty];
-      if (variation > 0) jump = std::max(jump, squares / variation);
-      sums = sums.subspan(2 * std::size_t{Appraise::sums});
-    }
-    return jump * settings_.coarse.value().spacing;
   }
 
   Request descent_request() const {
@@ -267,19 +176,9 @@ class TwoGrids final : public Optimiser {
             .anchors = !state_.unseen};
   }
 
-  Request hand_over_request() const {
-    Request request{{Drop{passed_names(last_pass() - 1)}, Drop{passed_names(last_pass() + 1)}}};
-    for (const Unknown& unknown : settings_.unknowns) {
-      if (last_pass() == 0) break;
-      add_levels(unknown, last_pass(), request);
-      request.ops.emplace_back(Copy{level_name(unknown.name), start_name(unknown.name)});
-    }
-    return request;
-  }
-
   Request exact_request() const {
     Request request = exact_->ask();
-    if (has_exact_iteration()) request.ops.emplace_back(Drop{passed_names(last_pass())});
+    if (has_exact_iteration()) request.ops.emplace_back(Drop{pass_ops().fine_names()});
     return request;
   }
 
@@ -295,14 +194,8 @@ class TwoGrids final : public Optimiser {
 
   PassOutcome outcome_of(std::span<const double> sums) const {
     const Evaluated& found = state_.evaluated;
-    const double jump = take_jump(sums);
-    Trial trial{found};
-    for (const Unknown& unknown : settings_.unknowns) {
-      trial.take_penalty(unknown, objective(), history_.empty() ? found : history_.back().evaluated,
-                         sums);
-      trial.on_bound = std::max(trial.on_bound, sums.front() / state_.cells);
-      sums = sums.subspan(1);
-    }
+    const auto [trial, jump] =
+        pass_ops().appraisal(found, history_.empty() ? found : history_.back().evaluated, sums);
     return {.iteration = {.number = last_pass() + 1,
                           .evaluations = state_.runs,
                           .loss = found.misfit + trial.penalty,
