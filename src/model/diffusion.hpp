@@ -1,17 +1,18 @@
 // The stiffness matrix K of trilinear elements, applied without being stored.
 //
 // Sums and differences along x, y and z turn an element's eight corners into seven modes, on which
-// its matrix is nearly diagonal. The same butterflies, transposed, take the fluxes back along z, y
-// and x, and each adds what the element, row or plane before it left. For the cell at (x, y, z):
+// its matrix is nearly diagonal. The same butterflies, transposed, take the fluxes back along y, z
+// and x, and each adds what the row, element or plane before it left. For the cell at (x, y, z):
 //
 //   f(x, y, z) = fluxes(coefficients, modes(face(x, y, z), face(x, y, z + 1)))
-//   a(x, y, z) = lower_face(upper_face(f(x, y, z - 1)), f(x, y, z))
-//   b(x, y, z) = lower_edge(upper_edge(a(x, y - 1, z)), a(x, y, z))
+//   a(x, y, z) = lower_side(upper_side(f(x, y - 1, z)), f(x, y, z))
+//   b(x, y, z) = lower_edge(upper_edge(a(x, y, z - 1)), a(x, y, z))
 //   K v        = lower_cell(upper_cell(b(x - 1, y, z)), b(x, y, z))
-//   v[n + 1]   = diffuse(cell model's v[n + 1], dt * J, rate, K v)
+//   v[n + 1]   = the cell model's v[n + 1] + inflow(dt * J, rate, K v)
 //
 // That order defines a cell's bits. An inactive element has zero coefficients and may read any
-// finite values, or be left out: diffuse() removes the only trace of it, the sign of a zero.
+// finite values, or be left out: inflow() removes the only trace of it, the sign of a zero.
+// `q` is the quadrature's mean square of a coordinate that runs from -1 to 1 across an element.
 // x, y and z are the kernel's axes: see tissue.hpp, which also makes the coefficients and the rate.
 #pragma once
 
@@ -38,14 +39,17 @@ struct Face {
   N sum, x, y, xy;
 };
 
+/// Likewise for four cells at one y.
+template <class N>
+struct Side {
+  N sum, x, z, xz;
+};
+
 /// Likewise for an element's eight corners. Their sum carries no flux.
 template <class N>
 struct Modes {
   N x, y, z, xy, xz, yz, xyz;
 };
-
-/// The mean square of a coordinate that runs from -1 to 1.
-inline constexpr double third = 1.0 / 3;
 
 template <class N>
 ADHEX_INLINE Edge<N> edge(const N& cell, const N& next_x) {
@@ -68,7 +72,7 @@ ADHEX_INLINE Modes<N> modes(const Face<N>& a, const Face<N>& next_z) {
           .xyz = next_z.xy - a.xy};
 }
 
-/// A mode of two axes still lacks a factor 1/3, and xyz lacks 1/9. The way back supplies them.
+/// A mode of two axes still lacks a factor q, and xyz lacks q^2. The way back supplies them.
 template <class N>
 ADHEX_INLINE Modes<N> fluxes(const Tensor<N>& c, const Modes<N>& g) {
   const N xx_yy = c.xx + c.yy;
@@ -82,24 +86,24 @@ ADHEX_INLINE Modes<N> fluxes(const Tensor<N>& c, const Modes<N>& g) {
 }
 
 template <class N>
-ADHEX_INLINE Face<N> upper_face(const Modes<N>& f) {
-  return {f.z, fma(third, f.xz, f.x), fma(third, f.yz, f.y), fma(third, f.xyz, f.xy)};
+ADHEX_INLINE Side<N> upper_side(const Modes<N>& f, double q) {
+  return {f.y, fma(q, f.xy, f.x), fma(q, f.yz, f.z), fma(q, f.xyz, f.xz)};
 }
 
 template <class N>
-ADHEX_INLINE Face<N> lower_face(const Face<N>& carry, const Modes<N>& f) {
-  return {carry.sum - f.z, carry.x + fma(-third, f.xz, f.x), carry.y + fma(-third, f.yz, f.y),
-          carry.xy + fma(-third, f.xyz, f.xy)};
+ADHEX_INLINE Side<N> lower_side(const Side<N>& carry, const Modes<N>& f, double q) {
+  return {carry.sum - f.y, carry.x + fnma(q, f.xy, f.x), carry.z + fnma(q, f.yz, f.z),
+          carry.xz + fnma(q, f.xyz, f.xz)};
 }
 
 template <class N>
-ADHEX_INLINE Edge<N> upper_edge(const Face<N>& a) {
-  return {a.sum + a.y, fma(third, a.xy, a.x)};
+ADHEX_INLINE Edge<N> upper_edge(const Side<N>& a, double q) {
+  return {a.sum + a.z, fma(q, a.xz, a.x)};
 }
 
 template <class N>
-ADHEX_INLINE Edge<N> lower_edge(const Edge<N>& carry, const Face<N>& a) {
-  return {carry.sum + (a.sum - a.y), carry.x + fma(-third, a.xy, a.x)};
+ADHEX_INLINE Edge<N> lower_edge(const Edge<N>& carry, const Side<N>& a, double q) {
+  return {carry.sum + (a.sum - a.z), carry.x + fnma(q, a.xz, a.x)};
 }
 
 template <class N>
@@ -114,18 +118,18 @@ ADHEX_INLINE N lower_cell(const N& carry, const Edge<N>& b) {
 
 /// `forcing` is +0 where no stimulus is on. Adding it turns a -0 into +0.
 template <class N>
-ADHEX_INLINE N diffuse(const N& reacted, const N& forcing, const auto& rate, const N& kv) {
-  return fma(-rate, kv, reacted + forcing);
+ADHEX_INLINE N inflow(const N& forcing, const auto& rate, const N& kv) {
+  return fma(-rate, kv, forcing);
 }
 
 /// Subtracts from `sum` the derivative of p . K v by one element's coefficients.
 template <class N>
 ADHEX_INLINE Tensor<N> subtract_sensitivity(const Tensor<N>& sum, const Modes<N>& p,
-                                            const Modes<N>& v) {
-  const N xy = third * p.xy;
-  const N xz = third * p.xz;
-  const N yz = third * p.yz;
-  const N all = (third * third) * p.xyz * v.xyz;
+                                            const Modes<N>& v, double q) {
+  const N xy = q * p.xy;
+  const N xz = q * p.xz;
+  const N yz = q * p.yz;
+  const N all = (q * q) * p.xyz * v.xyz;
   const N with_xy = fma(xy, v.xy, all);
   const N with_xz = fma(xz, v.xz, all);
   return {.xx = fnma(p.x, v.x, fnma(xz, v.xz, sum.xx - with_xy)),

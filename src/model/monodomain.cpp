@@ -43,11 +43,12 @@ std::unique_ptr<Stepper> Monodomain::stepper(const Problem& problem, const Cells
   ADHEX_CHECK(std::ranges::equal(problem.parameters, info_.parameters, {}, &Parameter::name,
                                  &ParameterInfo::name));
   ADHEX_CHECK(cells.depth() == problem.round_steps);
-  const Kernels& kernels = *cell_.kernels[static_cast<int>(usable_vectors())];
+  const Vectors vectors = usable_vectors();
+  const Kernels& kernels = *cell_.kernels[static_cast<int>(vectors)];
   const bool uniform = suits_uniform_kernels(problem);
-  const KernelChoice choice{uniform ? kernels.advance_uniform : kernels.advance,
-                            kernels.advance_tangent,
-                            uniform ? kernels.reverse_uniform : kernels.reverse, rewinds(problem)};
+  const KernelChoice choice{
+      uniform ? kernels.advance_uniform : kernels.advance, kernels.advance_tangent,
+      uniform ? kernels.reverse_uniform : kernels.reverse, rewinds(problem), vectors};
   return std::make_unique<MonodomainStepper>(info_, choice, problem, cells);
 }
 
@@ -63,7 +64,9 @@ StepLimit Monodomain::step_limit(const Problem& problem, const Cells& cells,
   Pages coefficients(tensor_members * rows.size());
   const Lists stored = link_lines(rows, Rates(rows, problem.dt));
   Elements(rows, stored).assemble(tissue_values(problem, cells, padded), coefficients.data());
-  return {.diffusion = 4 * largest_eigenvalue(coefficients.span()),
+  // An element's stiffest mode varies along one direction, or at the corners is a chequerboard.
+  const auto largest = problem.quadrature == Quadrature::gauss ? largest_eigenvalue : largest_trace;
+  return {.diffusion = 4 * largest(coefficients.span()),
           .reaction = largest_stiffness(problem, cells, padded)};
 }
 

@@ -166,6 +166,15 @@ struct Repeats {
   ADHEX_FIELDS(receivers, wavelets)
 };
 
+/// Where an element's stiffness is integrated: at its eight Gauss points, which is exact, or at its
+/// corners, as its mass is.
+enum class Quadrature : std::uint8_t { gauss, nodal };
+
+/// Of a coordinate that runs from -1 to 1 across an element.
+constexpr double mean_square(Quadrature quadrature) {
+  return quadrature == Quadrature::gauss ? 1.0 / 3 : 1;
+}
+
 struct Problem {
   Grid grid;
   Index block_counts{1, 1, 1};
@@ -187,11 +196,13 @@ struct Problem {
   bool upgraded = false;
   /// Whether a stencil model computes even the cells outside its cones: see stencil/cones.hpp.
   bool dense = false;
+  Quadrature quadrature = Quadrature::gauss;  ///< Of a cardiac model.
   ADHEX_FIELDS(grid, block_counts, round_steps, dt, steps, model, model_version, parameters, beats,
-               blocks, repeats, sleeps, upgraded, dense)
+               blocks, repeats, sleeps, upgraded, dense, quadrature)
   std::uint32_t unwritten_fields() const {
-    if (dense) return 0;
-    return upgraded ? 1 : sleeps ? 2 : repeats ? 3 : 4;
+    if (quadrature != Quadrature::gauss) return 0;
+    if (dense) return 1;
+    return upgraded ? 2 : sleeps ? 3 : repeats ? 4 : 5;
   }
 
   /// Whether tiles sleep by a far looser rule, which moves the times a little. Only a fit's coarse

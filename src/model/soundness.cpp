@@ -8,7 +8,7 @@
 namespace adhex::model {
 namespace {
 
-constexpr std::uint64_t known_digest = 0xa26ebca49ced0622;
+constexpr std::uint64_t known_digest = 0x3eba30f0dfde66df;
 
 Problem known_problem(const Equation& equation) {
   Problem problem{.grid = {.shape = {5, 6, 11}, .spacing = {0.2, 0.25, 0.3}},

@@ -2,6 +2,7 @@
 // the last element that reads it. N is Lanes, or Tangent<Lanes> to take the tangent along.
 #pragma once
 
+#include "model/kernel/batches.hpp"
 #include "model/kernel/cell_parameters.hpp"
 #include "model/kernel/products.hpp"
 
@@ -19,20 +20,21 @@ Crossing* append_crossings(Crossing* end, unsigned lanes, std::uint32_t place, c
   return end;
 }
 
-/// A whole line at once, so that it can bypass the cache. A lane that sleeps may hold NaN.
-ADHEX_INLINE void record(double* taped, const double* line, unsigned lanes = 0xff) {
-  unroll<line_parts>([&](int part) {
-    const int first = part * lane_count;
-    bypass_cache(taped + first, only(part_of(lanes, part), load(line + first)));
+/// A whole line at once, so that it can bypass the cache.
+ADHEX_INLINE void record(double* taped, const double* line) {
+  unroll<line_parts>([&](int part) ADHEX_INLINE_LAMBDA {
+    bypass_cache(taped + part * lane_count, load(line + part * lane_count));
   });
 }
 
-ADHEX_INLINE void record_voltage(const Arrays& arrays, const Slice& slice, Range lines) {
-  if (slice.tape.voltage == nullptr) return;
-  for (std::ptrdiff_t i = lines.begin; i < lines.end; ++i) {
-    record(slice.tape.voltage + i * line_width, arrays.state + slice.start + slice.lines[i].at.here,
-           slice.lines[i].cells);
-  }
+/// A lane that sleeps may hold NaN.
+ADHEX_INLINE void record_voltage(const Slice& slice, const double* plane, const Line& listed) {
+  double* const taped = slice.tape.voltage + (&listed - slice.lines) * line_width;
+  const Line line = listed;
+  unroll<line_parts>([&](int part) ADHEX_INLINE_LAMBDA {
+    const int lane = part * lane_count;
+    bypass_cache(taped + lane, only(lanes_of(line.cells, part), load(plane + line.at.here + lane)));
+  });
 }
 
 /// The cells of a slice's live lines. It holds copies, which no store can alias, so that they stay
@@ -41,22 +43,37 @@ template <class Model, class N, class Parameters>
 class AdvancedCells {
  public:
   ADHEX_INLINE AdvancedCells(const Arrays& arrays, const Slice& slice, Crossing* crossings)
-      : arrays_(arrays), slice_(slice), parameters_(arrays), crossings_(crossings) {}
+      : arrays_(arrays),
+        slice_(slice),
+        parameters_(arrays),
+        state_(arrays.state + slice.start, arrays.stride),
+        crossings_(crossings) {}
 
-  ADHEX_INLINE void advance(std::ptrdiff_t i, const N* products) {
-    const Line& line = slice_.lines[i];
-    const std::ptrdiff_t at = slice_.start + line.at.here;
-    const bool taped = slice_.tape.voltage != nullptr;
-    fetch(i);
-    if (taped) record(slice_.tape.voltage + i * line_width, arrays_.state + at, line.cells);
-    if (taped && !Parameters::rewinds) record_gates(i, at);
-    const unsigned live = line.cells & slice_.live_lanes[line.z / line_width];
-    for_each_part<Model>([&](int part) ADHEX_INLINE_LAMBDA {
-      if (is_small<Model> || live != 0)
-        advance_part(line, at, part, part_of(live, part), products[part]);
+  ADHEX_INLINE void advance(const Line& line, const N* inflows) {
+    for (int field = 1; field < states; ++field)
+      prefetch(state_[field] + (&line)[states_ahead<Model>].at.here, 0);
+    if (slice_.tape.voltage != nullptr) {
+      record_voltage(slice_, state_[0], line);
+      if (!Parameters::rewinds) record_gates(line);
+    }
+    const std::uint8_t live = line.cells & slice_.live_lanes[line.z / line_width];
+    if (is_small<Model> || live != 0) advance_line(line, live, inflows);
+  }
+
+  ADHEX_INLINE void record_gates(const Line& line) const {
+    double* const taped = slice_.tape.gates + (&line - slice_.lines) * line_width;
+    unroll<states - 1>([&](int gate) ADHEX_INLINE_LAMBDA {
+      record(taped + gate * slice_.tape.stride, state_[gate + 1] + line.at.here);
     });
-    if (taped && Parameters::rewinds && !slice_.live_next.contains(static_cast<int>(i)))
-      record_gates(i, at);
+  }
+
+  /// Gates that are rewound are recorded after a line's last step.
+  ADHEX_INLINE void record_last_gates(Range batch) const {
+    if (!Parameters::rewinds || slice_.tape.voltage == nullptr) return;
+    const Range next = slice_.live_next;
+    for (int i = batch.begin; i < std::min(batch.end, next.begin); ++i)
+      record_gates(slice_.lines[i]);
+    for (int i = std::max(batch.begin, next.end); i < batch.end; ++i) record_gates(slice_.lines[i]);
   }
 
   Crossing* crossings() const { return crossings_; }
@@ -64,71 +81,92 @@ class AdvancedCells {
  private:
   static constexpr int states = Model::states.size();
 
-  ADHEX_INLINE void fetch(std::ptrdiff_t i) const {
-    constexpr int ahead = states_ahead<Model>;
-    const double* soon = arrays_.state + slice_.start + slice_.lines[i + ahead].at.here;
-    for (int field = 1; field < states; ++field) prefetch(soon + field * arrays_.stride, 0);
-  }
-
-  ADHEX_INLINE void record_gates(std::ptrdiff_t i, std::ptrdiff_t at) const {
-    unroll<states - 1>([&](int gate) {
-      record(slice_.tape.gates + gate * slice_.tape.stride + i * line_width,
-             arrays_.state + at + (gate + 1) * arrays_.stride);
+  ADHEX_INLINE void advance_line(const Line& line, std::uint8_t live, const N* inflows) {
+    const std::ptrdiff_t at = line.at.here;
+    N before[line_parts];
+    N after[line_parts];
+    unsigned risen = 0;
+    for_each_part<Model>([&](int part) ADHEX_INLINE_LAMBDA {
+      std::tie(before[part], after[part]) =
+          advance_part(at + part * lane_count, lanes_of(live, part), inflows[part]);
+      risen |=
+          rising(value_of(before[part]), widen<Lanes>(arrays_.threshold), value_of(after[part]))
+          << part * lane_count;
     });
-  }
-
-  ADHEX_INLINE void advance_part(const Line& line, std::ptrdiff_t at, int part, LaneMask live,
-                                 const N& product) {
-    const int lane = part * lane_count;
-    at += lane;
-    const Source<N> state{arrays_.state, arrays_.tangent};
-    auto now = tuple_of<states>([&](int i) { return held(state[at + i * arrays_.stride]); });
-    auto next = Model::step(now, parameters_.template at<N>(at), arrays_.dt);
-    const N& before = std::get<0>(now);
-    N& after = std::get<0>(next);
-    N forcing{Lanes{}};
-    if (slice_.forcing != nullptr) [[unlikely]] {
-      const Source<N> forced{slice_.forcing, is_dual<N> ? slice_.forcing + slice_.places : nullptr};
-      forcing = forced[line.place - slice_.first_place + lane];
+    if ((risen & live) != 0) [[unlikely]] {
+      unroll<line_parts>([&](int part) ADHEX_INLINE_LAMBDA {
+        const int lane = part * lane_count;
+        crossings_ = append_crossings(crossings_, ((risen & live) >> lane) % (1U << lane_count),
+                                      line.place + lane, before[part], after[part]);
+      });
     }
-    after = diffuse(after, forcing, load(arrays_.distinct_rates + line.rates + lane), product);
-    unroll<states>([&](auto i) {
-      const std::ptrdiff_t to = at + i * arrays_.stride;
-      store_where(live, arrays_.state + to, widen<Lanes>(value_of(std::get<i>(next))));
-      if (is_dual<N>) store_where(live, arrays_.tangent + to, change_of(std::get<i>(next)));
-    });
+  }
 
-    const unsigned risen =
-        rising(live, value_of(before), widen<Lanes>(arrays_.threshold), value_of(after));
-    if (risen != 0) [[unlikely]]
-      crossings_ = append_crossings(crossings_, risen, line.place + lane, before, after);
+  /// Returns the voltage before and after the step.
+  ADHEX_INLINE std::pair<N, N> advance_part(std::ptrdiff_t at, LaneMask live, const N& inflow) {
+    const auto changes = [&](int field) {
+      return is_dual<N> ? arrays_.tangent + slice_.start + field * arrays_.stride : nullptr;
+    };
+    auto now = tuple_of<states>([&](int i) { return held(Source<N>{state_[i], changes(i)}[at]); });
+    auto next = Model::step(now, parameters_.template at<N>(slice_.start + at), arrays_.dt);
+    std::get<0>(next) = std::get<0>(next) + inflow;
+    unroll<states>([&](auto i) {
+      const Lanes value = widen<Lanes>(value_of(std::get<i>(next)));
+      store(state_[i] + at, blend(live, value, value_of(std::get<i>(now))));
+      if (is_dual<N>) store_where(live, changes(i) + at, change_of(std::get<i>(next)));
+    });
+    return {std::get<0>(now), std::get<0>(next)};
   }
 
   Arrays arrays_;
   Slice slice_;
   Parameters parameters_;
+  States<Model> state_;
   Crossing* crossings_;
 };
+
+/// Calls visit(the form as a constant).
+ADHEX_INLINE void with_form(Form form, const auto& visit) {
+  if (form == Form::sheet) return visit(std::integral_constant<Form, Form::sheet>{});
+  if (form == Form::planar) return visit(std::integral_constant<Form, Form::planar>{});
+  visit(std::integral_constant<Form, Form::solid>{});
+}
 
 template <class Model, class N, class Parameters>
 [[gnu::flatten]] Crossing* advance_slice(const Arrays& arrays, const Slice& slice,
                                          Crossing* crossings) {
   // The lines below the live ones only leave their carries.
   const Range low{slice.visited.begin, slice.live.begin};
-  record_voltage(arrays, slice, low);
-  record_voltage(arrays, slice, {slice.live.end, slice.visited.end});
-  Progress<N> progress{Prefetcher(slice.lookahead)};
-  for_each_product<N, false>(arrays, slice, low, progress, [](std::ptrdiff_t, const N*) {});
+  if (slice.tape.voltage != nullptr) {
+    for (const Range rim : {low, Range{slice.live.end, slice.visited.end}}) {
+      for (const Line& line : slice.lines_in(rim))
+        record_voltage(slice, arrays.state + slice.start, line);
+    }
+  }
+  Progress progress;
+  const InflowKernel kernel = is_dual<N> ? arrays.inflows.tangent : arrays.inflows.forward;
+  for_each_inflow<N>(kernel, arrays, slice, low, progress, [](const Line&, const N*) {});
+
   AdvancedCells<Model, N, Parameters> cells(arrays, slice, crossings);
-  const auto finish = [&](std::ptrdiff_t i, const N* products)
-                          ADHEX_INLINE_LAMBDA { cells.advance(i, products); };
-  if constexpr (line_parts == 1 && is_small<Model> &&
-                std::same_as<Parameters, UniformParameters<Model>>) {
+  const auto take = [&](const Line& line, const N* inflows)
+                        ADHEX_INLINE_LAMBDA { cells.advance(line, inflows); };
+  const auto advance = [&](const auto& batch_step) ADHEX_INLINE_LAMBDA {
+    for_each_batch(slice.live, [&](Range batch) ADHEX_INLINE_LAMBDA {
+      batch_step(batch);
+      cells.record_last_gates(batch);
+    });
+  };
+  // Only here are there enough registers for the elements and the cells in one loop.
+  if constexpr (one_loop && is_small<Model> && std::same_as<Parameters, UniformParameters<Model>>) {
     with_form(arrays.form, [&](auto form) ADHEX_INLINE_LAMBDA {
-      multiply<N, form, false>(arrays, slice, slice.live, progress, finish);
+      advance([&](Range batch) ADHEX_INLINE_LAMBDA {
+        conduct<N, form, false>(arrays, slice, batch, progress, take);
+      });
     });
   } else {
-    for_each_product<N, false>(arrays, slice, slice.live, progress, finish);
+    advance([&](Range batch) ADHEX_INLINE_LAMBDA {
+      take_inflows<N>(kernel, arrays, slice, batch, progress, take);
+    });
   }
   return cells.crossings();
 }

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "model/cell_model.hpp"
-#include "model/kernel/products.hpp"
+#include "model/kernel/batches.hpp"
 
 namespace adhex::model {
 inline namespace ADHEX_VECTORS_NAME {

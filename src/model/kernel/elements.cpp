@@ -1,6 +1,7 @@
 #include "model/kernel/elements.hpp"
 
 #include <algorithm>
+#include <cmath>
 #include <functional>
 #include <limits>
 
@@ -99,6 +100,13 @@ template <int count>
       gradients[i][index] += sum;
     });
   });
+}
+
+/// A solid element's D[a][b] / (h_a h_b), of which its coefficients are half.
+Tensor<double> scaled_diffusivity(std::span<const double> coefficients, std::size_t offset) {
+  const double* record = &coefficients[tensor_offset(Form::solid, offset)];
+  const auto line = [&](int m) { return 2 * record[m * line_width]; };
+  return {line(0), line(1), line(2), line(3), line(4), line(5)};
 }
 
 /// Whether `bound` exceeds every eigenvalue, by Sylvester's criterion.
@@ -225,14 +233,22 @@ void Elements::scale(const Line& line, double* plane, double factor) const {
   }
 }
 
+double largest_trace(std::span<const double> coefficients) {
+  double largest = 0;
+  for (std::size_t offset = 0; offset < coefficients.size() / tensor_members; ++offset) {
+    const Tensor<double> tensor = scaled_diffusivity(coefficients, offset);
+    const double trace = tensor.xx + tensor.yy + tensor.zz;
+    if (std::isnan(trace)) return std::numeric_limits<double>::infinity();
+    largest = std::max(largest, trace);
+  }
+  return largest;
+}
+
 double largest_eigenvalue(std::span<const double> coefficients) {
   constexpr double slack = 1e-12;
   double bound = std::numeric_limits<double>::min();
   for (std::size_t offset = 0; offset < coefficients.size() / tensor_members; ++offset) {
-    const double* record = &coefficients[tensor_offset(Form::solid, offset)];
-    // A coefficient is half of D[a][b] / (h_a h_b).
-    const auto line = [&](int m) { return 2 * record[m * line_width]; };
-    const Tensor<double> tensor{line(0), line(1), line(2), line(3), line(4), line(5)};
+    const Tensor<double> tensor = scaled_diffusivity(coefficients, offset);
     if (bounds_eigenvalues(bound, tensor)) continue;
     double above = (tensor.xx + tensor.yy + tensor.zz) * (1 + slack);
     if (!(above < std::numeric_limits<double>::max()))

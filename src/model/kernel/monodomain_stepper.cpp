@@ -61,6 +61,7 @@ MonodomainStepper::MonodomainStepper(const EquationInfo& info, const KernelChoic
               .states = states(),
               .dt = problem.dt,
               .threshold = problem.parameters[threshold_parameter].uniform.value(),
+              .mean_square = mean_square(problem.quadrature),
               .state = forward_.data(),
               .distinct_rates = rates_.distinct(),
               .coefficients = forward_.data() + vector_size(),
@@ -94,6 +95,7 @@ void MonodomainStepper::set_parameters(const Fields& padded) {
   parameters_.set(padded);
   stimuli_.set_regions(padded);
   arrays_.form = form_of(problem_, rows_, parameters_.tissue());
+  arrays_.inflows = inflow_kernels(kernels_.vectors, arrays_.form);
   elements_.set_form(arrays_.form);
   elements_.assemble(parameters_.tissue(), forward_.data() + vector_size());
 }

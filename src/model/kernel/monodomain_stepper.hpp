@@ -5,6 +5,7 @@
 #include "model/equation.hpp"
 #include "model/kernel/crossings.hpp"
 #include "model/kernel/elements.hpp"
+#include "model/kernel/inflows.hpp"
 #include "model/kernel/parameters.hpp"
 #include "model/kernel/probes.hpp"
 #include "model/kernel/rates.hpp"
@@ -19,6 +20,7 @@ struct KernelChoice {
   AdvanceKernel advance_tangent;
   ReverseKernel reverse;
   bool rewinds;
+  Vectors vectors;
 };
 
 class MonodomainStepper final : public Stepper {

@@ -21,8 +21,15 @@ ADHEX_INLINE void prefetch_later(const double* array, std::ptrdiff_t offset) {
 
 class Prefetcher {
  public:
-  ADHEX_INLINE explicit Prefetcher(const Lookahead& lookahead)
-      : lookahead_(&lookahead), next_(lookahead.share.begin) {}
+  ADHEX_INLINE Prefetcher(const Lookahead& lookahead, const Progress& progress)
+      : lookahead_(&lookahead),
+        next_(lookahead.share.begin + progress.fetched),
+        wait_(progress.wait) {}
+
+  ADHEX_INLINE void save(Progress& progress) const {
+    progress.fetched = static_cast<int>(next_ - lookahead_->share.begin);
+    progress.wait = wait_;
+  }
 
   /// Once for each line that is computed. Says whether one is to be fetched now.
   ADHEX_INLINE bool due() {
@@ -62,7 +69,7 @@ class Prefetcher {
 
   const Lookahead* lookahead_;
   std::ptrdiff_t next_;
-  int wait_ = 1;
+  int wait_;
 };
 
 }  // namespace ADHEX_VECTORS_NAME

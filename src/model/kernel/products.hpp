@@ -1,24 +1,27 @@
-// diffusion.hpp on vectors: K times a field, line after line of a plane's list. A line is computed
+// diffusion.hpp on vectors, for a batch of consecutive lines of a plane's list. A line is computed
 // in as many parts as it has vectors.
 //
 // The list's next line serves as the next one along z, and a carry is read by the next row or plane
 // that has a line in its place. Across a gap both are harmless, since the elements before a gap do
-// not conduct. So the loop has no branch, whatever the shape of the tissue and of the mask.
+// not conduct. So no loop branches on the shape of the tissue or of the mask.
+//
+// With AVX-512 a batch is one loop. With narrower vectors it is three: faces, elements and sums.
+// One would spill its registers, and its chains would be longer than a processor looks ahead.
 #pragma once
 
-#include <algorithm>
-
-#include "model/kernel/butterflies.hpp"
+#include "model/kernel/assembler.hpp"
+#include "model/kernel/faces.hpp"
 
 namespace adhex::model {
 inline namespace ADHEX_VECTORS_NAME {
 
-/// What the loop over some lines of a slice leaves for the next ones.
+inline constexpr bool one_loop = line_parts == 1;
+
 template <class N>
-struct Progress {
-  Prefetcher prefetcher;
-  Face<N> z_carry{};
-};
+ADHEX_INLINE Modes<OrZero<N>> masked(LaneMask lanes, const Modes<OrZero<N>>& m) {
+  const auto kept = [&](const OrZero<N>& a) { return OrZero<N>{only(lanes, a.value), a.zero}; };
+  return {kept(m.x), kept(m.y), kept(m.z), kept(m.xy), kept(m.xz), kept(m.yz), kept(m.xyz)};
+}
 
 template <Form form>
 ADHEX_INLINE void fetch_tensor(const double* record) {
@@ -27,7 +30,6 @@ ADHEX_INLINE void fetch_tensor(const double* record) {
   for (int line = 0; line < lines; ++line) prefetch(record, line * line_bytes);
 }
 
-/// member(place in the record) gives each that the form has.
 template <Form form, class N>
 ADHEX_INLINE Tensor<OrZero<N>> tensor_of(const auto& member) {
   const auto get = [&](int m) ADHEX_INLINE_LAMBDA {
@@ -37,137 +39,138 @@ ADHEX_INLINE Tensor<OrZero<N>> tensor_of(const auto& member) {
   return {get(0), get(1), get(2), get(3), get(4), get(5)};
 }
 
-/// Adds to the sensitivities of consecutive lines' elements, from the voltage on the tape.
+template <class N, Form form>
+using ModeReader = std::conditional_t<one_loop, RunningModes<N, form>, StoredModes<N, form>>;
+
+/// Adds to the sensitivities of a batch's elements, from the voltage on the tape.
 template <Form form>
 class Sensitivities {
  public:
-  ADHEX_INLINE Sensitivities(const Arrays& arrays, const Slice& slice, int first)
-      : voltage_({slice.tape.voltage}, slice.taped[first]),
-        taped_(slice.taped),
-        last_(slice.live.end - 1),
-        tape_(slice.tape),
-        sums_(arrays.sensitivities + slice.start * record_lines(form)) {}
+  using Room = typename ModeReader<Lanes, form>::Room;
 
-  ADHEX_INLINE void add(std::ptrdiff_t i, int part, std::ptrdiff_t record,
+  ADHEX_INLINE Sensitivities(const Arrays& arrays, const Slice& slice, Range batch, Room& room)
+      : voltage_(slice),
+        modes_(voltage_, slice, batch, room),
+        sums_(held(arrays.sensitivities + slice.start * record_lines(form))),
+        q_(arrays.mean_square) {}
+
+  ADHEX_INLINE void add(std::ptrdiff_t line, std::ptrdiff_t record,
                         const Modes<OrZero<Lanes>>& adjoint) {
     const auto [xx, yy, zz, xy, xz, yz] = subtract_sensitivity(
         tensor_of<form, Lanes>([&](int place) { return load(sums_ + record + place); }), adjoint,
-        voltage_.next(taped_[i], taped_[std::min(i + 1, last_)], part));
+        modes_.next(voltage_, line), q_);
     const Lanes sums[]{xx.value, yy.value, zz.value, xy.value, xz.value, yz.value};
     unroll<tensor_members>([&](int m) ADHEX_INLINE_LAMBDA {
       if (has_member(form, m)) store(sums_ + record + line_of(form, m) * line_width, sums[m]);
     });
   }
 
-  ADHEX_INLINE void fetch(std::ptrdiff_t i, std::ptrdiff_t later_record) const {
-    fetch_tensor<form>(sums_ + later_record);
-    const double* line = tape_.voltage + i * line_width;
-    prefetch(line, 2 * lines_ahead * line_bytes);
-    if (form == Form::sheet) return;
-    prefetch(line, 2 * lines_ahead * line_bytes + tape_.next_x * std::ptrdiff_t{sizeof(double)});
-    prefetch_later(line, tape_.after_next_x);
-  }
+  ADHEX_INLINE void fetch(std::ptrdiff_t record) const { fetch_tensor<form>(sums_ + record); }
 
  private:
-  ModeReader<Lanes, form> voltage_;
-  const Corners* taped_;
-  std::ptrdiff_t last_;  ///< What the line after it reads may not be on the tape.
-  Tape tape_;
+  TapedVoltage<form> voltage_;
+  ModeReader<Lanes, form> modes_;
   double* sums_;
+  double q_;
 };
 
 /// Stands in for them on the way forward.
 struct NoSensitivities {
-  ADHEX_INLINE NoSensitivities(const auto&... /*unused*/) {}
+  struct Room {};
+  ADHEX_INLINE explicit NoSensitivities(const auto&... /*unused*/) {}
   ADHEX_INLINE void add(const auto&... /*unused*/) {}
-  ADHEX_INLINE void fetch(const auto&... /*unused*/) const {}
+  ADHEX_INLINE void fetch(std::ptrdiff_t /*record*/) const {}
 };
 
-/// Calls finish(i, K times the field in each part) for each line. The field is the voltage, or in
-/// reverse its adjoint.
+/// Takes a batch from its fluxes to its inflows. It holds copies, which no store can alias.
 template <class N, Form form, bool reverse>
-ADHEX_INLINE void multiply(const Arrays& arrays, const Slice& slice, Range range,
-                           Progress<N>& progress, const auto& finish) {
-  const Line* const lines = slice.lines;
-  const Source<N> field{reverse ? arrays.adjoint : arrays.state, arrays.tangent};
-  const Source<N> tensors = Source<N>{arrays.coefficients, arrays.coefficient_changes}.shifted(
-      slice.start * record_lines(form));
-  ModeReader<N, form> reader(field.shifted(slice.start), lines[range.begin].at);
-  Assembler<N, form> assembler(slice, progress.z_carry);
-  std::conditional_t<reverse, Sensitivities<form>, NoSensitivities> sums(arrays, slice,
-                                                                         range.begin);
-  Prefetcher prefetcher = progress.prefetcher;
-  for (std::ptrdiff_t i = range.begin; i < range.end; ++i) {
-    const Line& later = lines[i + lines_ahead];
-    reader.fetch(later.at);
-    assembler.fetch(later);
-    fetch_tensor<form>(tensors.values + std::ptrdiff_t{later.at.here} * record_lines(form));
-    sums.fetch(i, std::ptrdiff_t{later.at.here} * record_lines(form));
-    if (prefetcher.due()) prefetcher.fetch<reverse>(arrays, slice.tape, form);
+class Sums {
+ public:
+  ADHEX_INLINE Sums(const Arrays& arrays, const Slice& slice, Progress& progress)
+      : arrays_(arrays),
+        slice_(slice),
+        progress_(progress),
+        assembler_(arrays, slice, z_carry()),
+        prefetcher_(slice.lookahead, progress),
+        rates_(arrays.distinct_rates),
+        forcing_{slice.forcing, is_dual<N> ? slice.forcing + slice.places : nullptr} {}
 
-    const std::ptrdiff_t record = std::ptrdiff_t{lines[i].at.here} * record_lines(form);
-    N products[line_parts];
+  ADHEX_INLINE Side<N> along_y(const Line& line, int part, const Modes<OrZero<N>>& fluxes) {
+    return assembler_.along_y(line, part, fluxes);
+  }
+
+  /// `sides` has what along_y() gave for each part of the line.
+  ADHEX_INLINE void finish(const Line& listed, const Side<N>* sides, const auto& take) {
+    assembler_.fetch((&listed)[lines_ahead]);
+    if (prefetcher_.due()) prefetcher_.fetch<reverse>(arrays_, slice_.tape, form);
+    const Line line = listed;
+    N* const carries = assembler_.x_carries(line);
+    N inflows[line_parts]{};
+    if (!reverse && forcing_.values != nullptr) [[unlikely]] {
+      unroll<line_parts>([&](int part) ADHEX_INLINE_LAMBDA {
+        inflows[part] = forcing_[line.place - slice_.first_place + part * lane_count];
+      });
+    }
     unroll<line_parts>([&](int part) ADHEX_INLINE_LAMBDA {
-      const std::ptrdiff_t at = record + part * lane_count;
-      const LaneMask conducts = part_of(lines[i].elements, part);
-      auto modes = only(conducts, reader.next(lines[i].at, lines[i + 1].at, part));
-      sums.add(i, part, at, modes);
-      const auto tensor = tensor_of<form, N>(
-          [&](int place) ADHEX_INLINE_LAMBDA { return held(tensors[at + place]); });
-      products[part] = assembler.next(lines[i], part, fluxes(tensor, modes));
+      inflows[part] = inflow(inflows[part], load(rates_ + line.rates + part * lane_count),
+                             assembler_.along_z_and_x(sides[part], carries + part));
     });
-    finish(i, products);
+    take(listed, inflows);
   }
-  progress = {prefetcher, assembler.z_carry()};
-}
 
-/// Calls visit(the form as a constant).
-ADHEX_INLINE void with_form(Form form, const auto& visit) {
-  if (form == Form::sheet) return visit(std::integral_constant<Form, Form::sheet>{});
-  if (form == Form::planar) return visit(std::integral_constant<Form, Form::planar>{});
-  visit(std::integral_constant<Form, Form::solid>{});
-}
-
-/// Every cell model shares this loop.
-template <class N, bool reverse>
-[[gnu::flatten, gnu::noinline]] void store_products(const Arrays& arrays, const Slice& slice,
-                                                    Range range, Progress<N>& progress, N* to) {
-  with_form(arrays.form, [&](auto form) ADHEX_INLINE_LAMBDA {
-    multiply<N, form, reverse>(arrays, slice, range, progress,
-                               [&](std::ptrdiff_t, const N* products) ADHEX_INLINE_LAMBDA {
-                                 unroll<line_parts>([&](int part) { *to++ = products[part]; });
-                               });
-  });
-}
-
-/// As multiply(), but with a loop each for some lines' elements and for their cells. One loop for
-/// both runs out of registers, except on the way forward with AVX-512.
-template <class N, bool reverse>
-ADHEX_INLINE void for_each_product(const Arrays& arrays, const Slice& slice, Range lines,
-                                   Progress<N>& progress, const auto& finish) {
-  constexpr int batch = 64;
-  N products[batch * line_parts];
-  for (int first = lines.begin; first < lines.end; first += batch) {
-    const int end = std::min(first + batch, lines.end);
-    store_products<N, reverse>(arrays, slice, {first, end}, progress, products);
-    for (std::ptrdiff_t i = first; i < end; ++i) finish(i, products + (i - first) * line_parts);
+  ADHEX_INLINE void end_batch() {
+    z_carry() = assembler_.z_carry();
+    prefetcher_.save(progress_);
   }
-}
 
-template <class Model>
-inline constexpr bool is_small = Model::states.size() <= 4;
-/// A large model's line takes long, and its states fill the first-level cache sooner.
-template <class Model>
-inline constexpr int states_ahead = is_small<Model> ? lines_ahead : 2;
+ private:
+  ADHEX_INLINE Edge<N>& z_carry() { return *reinterpret_cast<Edge<N>*>(progress_.z_carry); }
 
-/// Parts that share their code are slower, so only a large model's do.
-template <class Model>
-ADHEX_INLINE void for_each_part(const auto& visit) {
-  if constexpr (is_small<Model>) {
-    unroll<line_parts>(visit);
-  } else {
-    for (int part = 0; part < line_parts; ++part) visit(part);
+  const Arrays& arrays_;
+  const Slice& slice_;
+  Progress& progress_;
+  Assembler<N, form> assembler_;
+  Prefetcher prefetcher_;
+  const double* rates_;
+  Source<N> forcing_;
+};
+
+/// Calls take(a line, the inflow of each of its parts) for each of the batch.
+template <class N, Form form, bool reverse>
+ADHEX_INLINE void conduct(const Arrays& arrays, const Slice& slice, Range batch, Progress& progress,
+                          const auto& take) {
+  using Accumulator = std::conditional_t<reverse, Sensitivities<form>, NoSensitivities>;
+  constexpr std::ptrdiff_t size = record_lines(form);
+  const CoupledField<N, form> field({reverse ? arrays.adjoint : arrays.state, arrays.tangent},
+                                    slice);
+  typename ModeReader<N, form>::Room faces;
+  ModeReader<N, form> reader(field, slice, batch, faces);
+  typename Accumulator::Room taped_faces;
+  Accumulator sensitivities(arrays, slice, batch, taped_faces);
+  const Source<N> tensors =
+      Source<N>{arrays.coefficients, arrays.coefficient_changes}.shifted(slice.start * size);
+  Sums<N, form, reverse> sums(arrays, slice, progress);
+
+  const Line* const lines = slice.lines;
+  Side<N> sides[one_loop ? 1 : batch_lines][line_parts];
+  for (std::ptrdiff_t i = batch.begin; i < batch.end; ++i) {
+    const std::ptrdiff_t later = lines[i + lines_ahead].at.here * size;
+    fetch_tensor<form>(tensors.values + later);
+    sensitivities.fetch(later);
+    const Line line = lines[i];
+    unroll<line_parts>([&](int part) ADHEX_INLINE_LAMBDA {
+      const std::ptrdiff_t record = line.at.here * size + part * lane_count;
+      auto modes = masked(lanes_of(line.elements, part), reader.next(field, i));
+      sensitivities.add(i, record, modes);
+      const auto tensor = tensor_of<form, N>(
+          [&](int place) ADHEX_INLINE_LAMBDA { return held(tensors[record + place]); });
+      sides[one_loop ? 0 : i - batch.begin][part] = sums.along_y(line, part, fluxes(tensor, modes));
+    });
+    if (one_loop) sums.finish(lines[i], sides[0], take);
   }
+  for (std::ptrdiff_t i = batch.begin; !one_loop && i < batch.end; ++i)
+    sums.finish(lines[i], sides[i - batch.begin], take);
+  sums.end_batch();
 }
 
 }  // namespace ADHEX_VECTORS_NAME

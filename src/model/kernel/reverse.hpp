@@ -5,8 +5,8 @@
 // where J is the cell model's Jacobian. Beyond the growing box and at empty lanes, p stays zero.
 #pragma once
 
+#include "model/kernel/batches.hpp"
 #include "model/kernel/cell_parameters.hpp"
-#include "model/kernel/products.hpp"
 
 namespace adhex::model {
 inline namespace ADHEX_VECTORS_NAME {
@@ -17,21 +17,24 @@ template <class Model, class Parameters>
 class ReversedCells {
  public:
   ADHEX_INLINE ReversedCells(const Arrays& arrays, const Slice& slice)
-      : arrays_(arrays), slice_(slice), parameters_(arrays) {}
+      : arrays_(arrays),
+        slice_(slice),
+        parameters_(arrays),
+        adjoint_(arrays.adjoint + slice.start, arrays.stride),
+        taped_(std::ptrdiff_t{slice.live.begin} * line_width) {}
 
-  ADHEX_INLINE void reverse(std::ptrdiff_t i, const Lanes* products) {
-    const Line& line = slice_.lines[i];
-    fetch(i);
-    const unsigned live = line.cells & slice_.live_lanes[line.z / line_width];
+  /// For each live line in turn.
+  ADHEX_INLINE void reverse(const Line& line, const Lanes* inflows) {
+    const std::ptrdiff_t taped = std::exchange(taped_, taped_ + line_width);
+    fetch(line, taped);
+    const std::uint8_t live = line.cells & slice_.live_lanes[line.z / line_width];
+    const std::ptrdiff_t here = line.at.here;
     for_each_part<Model>([&](int part) ADHEX_INLINE_LAMBDA {
-      const int lane = part * lane_count;
-      const std::ptrdiff_t at = slice_.start + line.at.here + lane;
+      const std::ptrdiff_t at = here + part * lane_count;
       Lanes reacted{};
       if (is_small<Model> || live != 0)
-        reacted = react(at, i * line_width + lane, part_of(live, part));
-      store(arrays_.adjoint + at,
-            diffuse(reacted, Lanes{}, load(arrays_.distinct_rates + line.rates + lane),
-                    products[part]));
+        reacted = react(at, taped + part * lane_count, lanes_of(live, part));
+      store(adjoint_[0] + at, reacted + inflows[part]);
     });
   }
 
@@ -43,13 +46,12 @@ class ReversedCells {
     return slice_.tape.gates + (field - 1) * slice_.tape.stride;
   }
 
-  ADHEX_INLINE void fetch(std::ptrdiff_t i) const {
+  ADHEX_INLINE void fetch(const Line& line, std::ptrdiff_t on_tape) const {
     constexpr int ahead = states_ahead<Model>;
-    const double* soon = arrays_.adjoint + slice_.start + slice_.lines[i + ahead].at.here;
     for (int field = 1; field < states; ++field) {
-      const double* taped = gate(field) + i * line_width;
+      const double* taped = gate(field) + on_tape;
       if (!Parameters::rewinds) prefetch_later(taped, slice_.tape.next_x);
-      prefetch(soon + field * arrays_.stride, 0);
+      prefetch(adjoint_[field] + (&line)[ahead].at.here, 0);
       prefetch(taped, ahead * line_bytes);
     }
   }
@@ -59,7 +61,7 @@ class ReversedCells {
   ADHEX_INLINE void rewind(std::ptrdiff_t at, std::ptrdiff_t taped, LaneMask live,
                            Lanes* state) const {
     auto after = tuple_of<states>([&](auto i) { return input<i>(state[i]); });
-    auto again = Model::step(after, parameters_.inputs(at), arrays_.dt);
+    auto again = Model::step(after, parameters_.inputs(slice_.start + at), arrays_.dt);
     unroll<states - 1>([&](auto n) {
       constexpr int i = n + 1;
       const auto& moved = std::get<i>(again);
@@ -80,13 +82,13 @@ class ReversedCells {
 
     // GCC would keep a const tuple in memory.
     auto now = tuple_of<states>([&](auto i) { return input<i>(state[i]); });
-    auto next = Model::step(now, parameters_.inputs(at), arrays_.dt);
+    auto next = Model::step(now, parameters_.inputs(slice_.start + at), arrays_.dt);
     Lanes adjoint[states];
-    unroll<states>([&](int i) { adjoint[i] = load(arrays_.adjoint + at + i * arrays_.stride); });
-    parameters_.accumulate(at, live, next, adjoint);
+    unroll<states>([&](int i) { adjoint[i] = load(adjoint_[i] + at); });
+    parameters_.accumulate(slice_.start + at, live, next, adjoint);
     unroll<states - 1>([&](auto n) ADHEX_INLINE_LAMBDA {
       constexpr int i = n + 1;
-      store(arrays_.adjoint + at + i * arrays_.stride, only(live, pull_back<i>(next, adjoint)));
+      store(adjoint_[i] + at, only(live, pull_back<i>(next, adjoint)));
     });
     return only(live, pull_back<0>(next, adjoint));
   }
@@ -94,45 +96,28 @@ class ReversedCells {
   Arrays arrays_;
   Slice slice_;
   Parameters parameters_;
+  States<Model> adjoint_;
+  std::ptrdiff_t taped_;
 };
-
-/// The adjoint of a line that is not live was zero, so it is only what its neighbours give it.
-ADHEX_INLINE void reverse_rim(const Arrays& arrays, const Slice& slice, std::ptrdiff_t i,
-                              const Lanes* products) {
-  const Line& line = slice.lines[i];
-  unroll<line_parts>([&](int part) ADHEX_INLINE_LAMBDA {
-    const Lanes rate = load(arrays.distinct_rates + line.rates + part * lane_count);
-    store(arrays.adjoint + slice.start + line.at.here + part * lane_count,
-          diffuse(Lanes{}, Lanes{}, rate, products[part]));
-  });
-}
-
-/// The elements above the live lines have no adjoint at any corner, and so no fluxes.
-template <Form form>
-ADHEX_INLINE void reverse_high_rim(const Arrays& arrays, const Slice& slice) {
-  Assembler<Lanes, form> assembler(slice, Face<Lanes>{});
-  for (std::ptrdiff_t i = slice.live.end; i < slice.visited.end; ++i) {
-    Lanes products[line_parts];
-    unroll<line_parts>([&](int part) {
-      products[part] = assembler.next(slice.lines[i], part, Modes<OrZero<Lanes>>{});
-    });
-    reverse_rim(arrays, slice, i, products);
-  }
-}
 
 template <class Model, class Parameters>
 [[gnu::flatten]] void reverse_slice(const Arrays& arrays, const Slice& slice) {
-  Progress<Lanes> progress{Prefetcher(slice.lookahead)};
-  for_each_product<Lanes, true>(arrays, slice, {slice.visited.begin, slice.live.begin}, progress,
-                                [&](std::ptrdiff_t i, const Lanes* products) ADHEX_INLINE_LAMBDA {
-                                  reverse_rim(arrays, slice, i, products);
-                                });
+  // The adjoint of a line that is not live was zero, so it is only what its neighbours give it.
+  const auto rim = [&](const Line& line, const Lanes* inflows) ADHEX_INLINE_LAMBDA {
+    double* const adjoint = arrays.adjoint + slice.start + line.at.here;
+    for (int part = 0; part < line_parts; ++part)
+      store(adjoint + part * lane_count, Lanes{} + inflows[part]);
+  };
+  const InflowKernels& kernels = arrays.inflows;
+  Progress progress;
+  for_each_inflow<Lanes>(kernels.reverse, arrays, slice, {slice.visited.begin, slice.live.begin},
+                         progress, rim);
   ReversedCells<Model, Parameters> cells(arrays, slice);
-  for_each_product<Lanes, true>(arrays, slice, slice.live, progress,
-                                [&](std::ptrdiff_t i, const Lanes* products)
-                                    ADHEX_INLINE_LAMBDA { cells.reverse(i, products); });
-  arrays.form == Form::sheet ? reverse_high_rim<Form::sheet>(arrays, slice)
-                             : reverse_high_rim<Form::solid>(arrays, slice);
+  for_each_inflow<Lanes>(kernels.reverse, arrays, slice, slice.live, progress,
+                         [&](const Line& line, const Lanes* inflows)
+                             ADHEX_INLINE_LAMBDA { cells.reverse(line, inflows); });
+  for_each_inflow<Lanes>(kernels.above_live, arrays, slice, {slice.live.end, slice.visited.end},
+                         progress, rim);
 }
 
 }  // namespace ADHEX_VECTORS_NAME

@@ -21,13 +21,37 @@ struct CellParameterArrays {
   double* sensitivity;  ///< Null unless it is differentiated.
 };
 
+struct Arrays;
+struct Slice;
+struct Range;
+
+/// What a slice's batches of lines leave for the next ones.
+struct Progress {
+  alignas(line_bytes) double z_carry[4 * line_width]{};
+  int fetched = 0;  ///< Of the Lookahead's share.
+  int wait = 1;     ///< The lines to compute until the next is fetched.
+};
+
+/// Writes the inflow of each vector of a batch, which is followed by its change if there is one.
+using InflowKernel = void (*)(const Arrays&, const Slice&, Range batch, Progress&, double* inflows);
+
+/// For one form and one instruction set.
+struct InflowKernels {
+  InflowKernel forward;
+  InflowKernel tangent;
+  InflowKernel reverse;     ///< It also adds to the sensitivities.
+  InflowKernel above_live;  ///< In reverse, for the visited lines after the live ones.
+};
+
 /// A block's arrays. Field i of a vector starts at i * stride.
 struct Arrays {
   std::ptrdiff_t stride = 0;
   int states = 0;
   Form form = Form::solid;
+  InflowKernels inflows{};
   double dt = 0;
   double threshold = 0;
+  double mean_square = 0;  ///< The q of diffusion.hpp.
   double* state = nullptr;
   double* tangent = nullptr;
   double* adjoint = nullptr;  ///< Times each cell's rate, which makes the step's K symmetric again.
@@ -92,6 +116,10 @@ struct Slice {
 
   const double* forcing = nullptr;  ///< Null if all is zero. With a tangent, its changes follow it.
   Tape tape;
+
+  [[gnu::always_inline]] std::span<const Line> lines_in(Range range) const {
+    return {lines + range.begin, lines + range.end};
+  }
 };
 
 /// A cell of a slice whose voltage rose through the threshold.

@@ -8,6 +8,10 @@
 namespace adhex::model {
 inline namespace ADHEX_VECTORS_NAME {
 
+inline constexpr int line_parts = line_width / lane_count;
+/// The lines that go through one loop before the next begins.
+inline constexpr int batch_lines = line_parts == 1 ? 64 : 8;
+
 using model::held;
 using model::only;
 using model::predecessors;
@@ -30,7 +34,7 @@ struct Source {
   }
 
   Source shifted(std::ptrdiff_t offset) const {
-    return {values + offset, is_dual<N> ? changes + offset : nullptr};
+    return {held(values + offset), is_dual<N> ? changes + offset : nullptr};
   }
 };
 

@@ -47,7 +47,7 @@ class Wavefront {
   };
 
   int stages() const { return static_cast<int>(stages_.size()); }
-  std::size_t y_carries_size() const { return 2 * numbers_ * rows_.width(); }
+  std::size_t y_carries_size() const { return 4 * numbers_ * rows_.width(); }
   std::size_t x_carries_size(std::size_t places) const {
     return rows_.thin(0) ? 0 : numbers_ * places;
   }

@@ -5,6 +5,8 @@
 #include <immintrin.h>
 #include <sleef.h>
 
+#include <cstdint>
+
 /// A function that is compiled for several instruction sets must leave no copy of itself, or the
 /// linker might hand the widest copy to a CPU that lacks it.
 #define ADHEX_INLINE [[gnu::always_inline]] inline
@@ -28,11 +30,10 @@ ADHEX_INLINE Lanes larger(Lanes a, Lanes b) { return _mm512_maskz_max_pd(0xff, a
 ADHEX_INLINE void bypass_cache(double* to, Lanes a) { _mm512_stream_pd(to, a); }
 ADHEX_INLINE LaneMask below(Lanes a, Lanes b) { return _mm512_cmp_pd_mask(a, b, _CMP_LT_OQ); }
 ADHEX_INLINE bool all_lanes(LaneMask mask) { return mask == 0xff; }
-ADHEX_INLINE unsigned rising(LaneMask among, Lanes before, Lanes level, Lanes after) {
-  const LaneMask low = _mm512_mask_cmp_pd_mask(among, before, level, _CMP_LT_OQ);
-  return _mm512_mask_cmp_pd_mask(low, level, after, _CMP_LE_OQ);
+ADHEX_INLINE unsigned rising(Lanes before, Lanes level, Lanes after) {
+  return _mm512_mask_cmp_pd_mask(below(before, level), level, after, _CMP_LE_OQ);
 }
-ADHEX_INLINE LaneMask lanes_of(unsigned bits) { return static_cast<LaneMask>(bits); }
+ADHEX_INLINE LaneMask lanes_of(std::uint8_t bits, int /*part*/ = 0) { return bits; }
 ADHEX_INLINE Lanes blend(LaneMask mask, Lanes a, Lanes b) { return _mm512_mask_mov_pd(b, mask, a); }
 ADHEX_INLINE Lanes only(LaneMask mask, Lanes a) { return _mm512_maskz_mov_pd(mask, a); }
 ADHEX_INLINE void store_where(LaneMask mask, double* to, Lanes a) {
@@ -83,16 +84,35 @@ ADHEX_INLINE LaneMask below(Lanes a, Lanes b) { return a < b; }
 ADHEX_INLINE bool all_lanes(LaneMask mask) {
   return sign_bits(__builtin_bit_cast(Lanes, mask)) == (1U << lane_count) - 1;
 }
-/// A bit for each lane `among` those given where before < level <= after.
-ADHEX_INLINE unsigned rising(LaneMask among, Lanes before, Lanes level, Lanes after) {
-  return sign_bits(__builtin_bit_cast(Lanes, among & (before < level) & (level <= after)));
+/// A bit for each lane where before < level <= after.
+ADHEX_INLINE unsigned rising(Lanes before, Lanes level, Lanes after) {
+  return sign_bits(__builtin_bit_cast(Lanes, (before < level) & (level <= after)));
 }
-/// The lanes whose bit is set, lowest first.
-ADHEX_INLINE LaneMask lanes_of(unsigned bits) {
-  const LaneMask each = 1 << LaneMask{ADHEX_LANES_FROM(0)};
-  return (each & bits) == each;
+inline namespace ADHEX_VECTORS_NAME {
+/// For each byte, a lane for each of its bits. A mask then costs only a load.
+inline constexpr struct ByteMasks {
+  alignas(64) std::int64_t of[256][8]{};
+
+  consteval ByteMasks() {
+    for (int n = 0; n < 256 * 8; ++n) of[n / 8][n % 8] = -(n / 8 >> n % 8 & 1);
+  }
+} byte_masks;
+}  // namespace ADHEX_VECTORS_NAME
+
+/// The lanes whose bit is set, lowest first. `part` counts vectors within the byte.
+ADHEX_INLINE LaneMask lanes_of(std::uint8_t bits, int part = 0) {
+  return reinterpret_cast<const LaneMask*>(byte_masks.of[bits])[part];
 }
-ADHEX_INLINE Lanes blend(LaneMask mask, Lanes a, Lanes b) { return mask ? a : b; }
+ADHEX_INLINE Lanes blend(LaneMask mask, Lanes a, Lanes b) {
+#if defined(ADHEX_VECTORS_AVX2)
+  // GCC 12 would compare the mask with zero first.
+  Lanes blended;
+  asm("vblendvpd %3, %2, %1, %0" : "=x"(blended) : "x"(b), "xm"(a), "x"(mask));
+  return blended;
+#else
+  return mask ? a : b;
+#endif
+}
 /// +0 in the other lanes, whatever they held.
 ADHEX_INLINE Lanes only(LaneMask mask, Lanes a) {
   return __builtin_bit_cast(Lanes, mask & __builtin_bit_cast(LaneMask, a));
@@ -112,6 +132,13 @@ ADHEX_INLINE void store(double* to, Lanes a) { *reinterpret_cast<Lanes*>(to) = a
 ADHEX_INLINE Lanes held(Lanes a) {
   asm("" : "+v"(a));
   return a;
+}
+
+/// The same address, which the compiler must not take apart into the terms that it came from.
+template <class T>
+ADHEX_INLINE T* held(T* address) {
+  asm("" : "+r"(address));
+  return address;
 }
 
 ADHEX_INLINE Lanes load_unaligned(const double* from) {

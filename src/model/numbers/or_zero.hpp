@@ -33,6 +33,13 @@ struct OrZero {
   ADHEX_INLINE friend OrZero fnma(const OrZero& a, const OrZero& b, const OrZero& c) {
     return a.zero || b.zero ? c : OrZero{fnma(a.value, b.value, c.value), false};
   }
+  ADHEX_INLINE friend OrZero fnma(double a, const OrZero& b, const OrZero& c) {
+    if constexpr (is_dual<N>) {
+      return fma(-a, b, c);
+    } else {
+      return fnma(OrZero{widen<N>(a), false}, b, c);
+    }
+  }
 };
 
 }  // namespace adhex::model

@@ -21,10 +21,11 @@ ADHEX_INLINE Modes<double> modes_at(const std::array<std::size_t, 8>& corner, co
 
 }  // namespace
 
-Mesh::Mesh(const Cells& cells, const std::vector<Components>& diffusivities)
-    : scales_(coefficient_scales(cells.grid())),
+Mesh::Mesh(const Cells& cells, Quadrature quadrature, const std::vector<Components>& diffusivities)
+    : q_(mean_square(quadrature)),
+      scales_(coefficient_scales(cells.grid())),
       fluxes_(cells.owned_count() + 1),
-      faces_(fluxes_.size()),
+      sides_(fluxes_.size()),
       edges_(fluxes_.size()),
       product_(cells.owned_count()) {
   cells.for_each(cells.owned(), [&](Index cell, std::size_t /*i*/) {
@@ -61,10 +62,10 @@ const Values& Mesh::multiply(const Values& v) {
     if (e.conducts) fluxes_[e.corners[0]] = fluxes(e.coefficients, modes_at(e.corners, v));
   }
   for (std::size_t i = 0; i < v.size(); ++i) {
-    faces_[i] = lower_face(upper_face(fluxes_[before_[i][2]]), fluxes_[i]);
+    sides_[i] = lower_side(upper_side(fluxes_[before_[i][1]], q_), fluxes_[i], q_);
   }
   for (std::size_t i = 0; i < v.size(); ++i) {
-    edges_[i] = lower_edge(upper_edge(faces_[before_[i][1]]), faces_[i]);
+    edges_[i] = lower_edge(upper_edge(sides_[before_[i][2]], q_), sides_[i], q_);
   }
   for (std::size_t i = 0; i < v.size(); ++i) {
     product_[i] = lower_cell(upper_cell(edges_[before_[i][0]]), edges_[i]);
@@ -76,7 +77,7 @@ void Mesh::subtract_sensitivities(const Values& p, const Values& v) {
   for (Element& e : elements_) {
     if (!e.conducts) continue;
     e.sensitivity =
-        subtract_sensitivity(e.sensitivity, modes_at(e.corners, p), modes_at(e.corners, v));
+        subtract_sensitivity(e.sensitivity, modes_at(e.corners, p), modes_at(e.corners, v), q_);
   }
 }
 

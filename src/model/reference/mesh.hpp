@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "grid/cells.hpp"
+#include "model/problem.hpp"
 #include "model/tissue.hpp"
 
 namespace adhex::model::reference {
@@ -17,7 +18,7 @@ using Components = std::array<double, 6>;
 class Mesh {
  public:
   /// `cells` own the whole grid. `diffusivities` has each simulated cell's D.
-  Mesh(const Cells& cells, const std::vector<Components>& diffusivities);
+  Mesh(const Cells& cells, Quadrature quadrature, const std::vector<Components>& diffusivities);
 
   /// From now on an element conducts only if all its corners are awake, as all are at first.
   void set_awake(const std::vector<bool>& awake);
@@ -41,13 +42,14 @@ class Mesh {
 
   void add_element(const Cells& cells, Index lowest, const std::vector<Components>& diffusivities);
 
+  double q_;
   Components scales_;
   std::vector<Element> elements_;
   /// The cell before each cell along each axis. Where there is none it is the number of cells,
   /// which is the place of a zero in the three lists below.
   std::vector<std::array<std::size_t, 3>> before_;
   std::vector<Modes<double>> fluxes_;
-  std::vector<Face<double>> faces_;
+  std::vector<Side<double>> sides_;
   std::vector<Edge<double>> edges_;
   Values product_;
 };

@@ -101,7 +101,7 @@ Simulation::Simulation(const Problem& problem, const Equation& equation, const C
       width_(problem.parameters.size()),
       parameters_(parameters_by_cell(problem, cells, inputs)),
       gradient_(parameters_.size()),
-      mesh_(cells, diffusivities()) {
+      mesh_(cells, problem.quadrature, diffusivities()) {
   cells.for_each(cells.owned(), [&](Index cell, std::size_t /*i*/) {
     rates_.push_back(diffusion_rate(problem.dt, cells.corners(cell)));
   });
@@ -164,7 +164,7 @@ void Simulation::advance(State& state, int step) {
     if (!awake_[i]) continue;
     double* cell = &state[voltage(i)];
     cell_model_.step(cell, parameters(i) + first_cell_parameter, problem_.dt);
-    cell[0] = diffuse(cell[0], problem_.dt * amplitude[i], rates_[i], kv[i]);
+    cell[0] += inflow(problem_.dt * amplitude[i], rates_[i], kv[i]);
   }
   if (rule_ != nullptr && (step + 1) % band::period_steps == 0)
     wake(state, band::period_of(step + 1));

@@ -8,8 +8,10 @@
 namespace adhex::model {
 namespace {
 
-double stable_step(Index shape, Point spacing, Point fibre) {
+double stable_step(Index shape, Point spacing, Point fibre,
+                   Quadrature quadrature = Quadrature::gauss) {
   Problem problem = TissueCase(0).problem;
+  problem.quadrature = quadrature;
   problem.grid = {shape, spacing};
   const Values tissue{0.35, 0.0875, fibre[0], fibre[1], fibre[2]};
   for (std::size_t i = 0; i < tissue.size(); ++i) problem.parameters[i].uniform = tissue[i];
@@ -30,6 +32,14 @@ TEST(StableStep, FollowsTheLargestEigenvalue) {
 
 TEST(StableStep, LeavesOutAThinAxis) {
   EXPECT_NEAR(stable_step({4, 1, 4}, {0.2, 0.001, 0.2}, {0, 1, 0}), limit(0.0875, 0.2), 1e-12);
+}
+
+TEST(StableStep, FollowsTheTraceWithNodalQuadrature) {
+  const auto nodal = [](Index shape, Point fibre) {
+    return stable_step(shape, {0.2, 0.2, 0.2}, fibre, Quadrature::nodal);
+  };
+  EXPECT_NEAR(nodal({4, 4, 4}, {1, -2, 3}), limit(0.35 + 2 * 0.0875, 0.2), 1e-12);
+  EXPECT_NEAR(nodal({4, 1, 4}, {0, 1, 0}), limit(2 * 0.0875, 0.2), 1e-12);
 }
 
 TEST(StableStep, FindsTheWorstElementAndTheWorstCell) {

@@ -26,7 +26,7 @@ class PlainLoops {
       double& v = states_[i][0];
       const double before = v;
       given_.equation->scalar_cell()->step(&v, &parameters(cell)[first_cell_parameter], dt);
-      v = diffuse(v, dt * amplitude(cell, step), diffusion_rate(dt, cells_.corners(cell)), kv[i]);
+      v += inflow(dt * amplitude(cell, step), diffusion_rate(dt, cells_.corners(cell)), kv[i]);
       if (before < threshold && threshold <= v) samples.try_emplace(i, Sample{i, step, before, v});
     });
   }
@@ -96,10 +96,11 @@ class PlainLoops {
   Values multiply(int step) const {
     std::vector<Modes<double>> all;
     grid_.box().for_each([&](Index cell) { all.push_back(fluxes_at(cell, step)); });
-    const auto faces =
-        joined(all, {0, 0, -1}, [](auto a, auto b) { return lower_face(upper_face(a), b); });
-    const auto edges =
-        joined(faces, {0, -1, 0}, [](auto a, auto b) { return lower_edge(upper_edge(a), b); });
+    const double q = mean_square(given_.problem.quadrature);
+    const auto sides =
+        joined(all, {0, -1, 0}, [&](auto a, auto b) { return lower_side(upper_side(a, q), b, q); });
+    const auto edges = joined(sides, {0, 0, -1},
+                              [&](auto a, auto b) { return lower_edge(upper_edge(a, q), b, q); });
     return joined(edges, {-1, 0, 0}, [](auto a, auto b) { return lower_cell(upper_cell(a), b); });
   }
 

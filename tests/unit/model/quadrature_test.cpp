@@ -1,5 +1,5 @@
 // The kernel against the model's definition, written again with none of the kernel's arithmetic:
-// element matrices by Gauss quadrature, and the cell model as it is published.
+// element matrices by quadrature, and the cell model as it is published.
 #include <gtest/gtest.h>
 
 #include <algorithm>
@@ -27,11 +27,13 @@ Matrix element_diffusivity(const TissueCase& given, Index element) {
   return mean;
 }
 
-Point shape_gradient(const Grid& grid, Index corner, Index gauss_point) {
+Point shape_gradient(const Problem& problem, Index corner, Index point) {
+  const Grid& grid = problem.grid;
+  const double spread = problem.quadrature == Quadrature::gauss ? 1 / std::sqrt(3.0) : 1;
   Point gradient{1, 1, 1};
   for (int a = 0; a < 3; ++a) {
     for (int b = 0; b < 3; ++b) {
-      const double x = 0.5 + (gauss_point[b] - 0.5) / std::sqrt(3.0);
+      const double x = 0.5 + (point[b] - 0.5) * spread;
       gradient[a] *= a == b ? (2 * corner[b] - 1) / grid.spacing[b] : corner[b] == 1 ? x : 1 - x;
     }
   }
@@ -52,8 +54,8 @@ void add_element(const TissueCase& given, Index element, Assembled& to) {
     element_corners.for_each([&](Index j) {
       double& entry = to.rows[grid.global_index(element + i)][grid.global_index(element + j)];
       element_corners.for_each([&](Index point) {
-        const Point left = shape_gradient(grid, i, point);
-        const Point right = shape_gradient(grid, j, point);
+        const Point left = shape_gradient(given.problem, i, point);
+        const Point right = shape_gradient(given.problem, j, point);
         for (int m = 0; m < 9; ++m) entry += left[m / 3] * d[m / 3][m % 3] * right[m % 3] / 8;
       });
     });
@@ -140,6 +142,17 @@ TEST(Kernel, AgreesWithAssemblyByQuadrature) {
     expect_agreement(TissueCase(seed), crossings);
   }
   EXPECT_GT(crossings, 1000);
+}
+
+TEST(Kernel, AgreesWithAssemblyAtTheCorners) {
+  std::size_t crossings = 0;
+  for (std::uint64_t seed = 0; seed < 20; ++seed) {
+    SCOPED_TRACE(seed);
+    TissueCase given(seed);
+    given.problem.quadrature = Quadrature::nodal;
+    expect_agreement(given, crossings);
+  }
+  EXPECT_GT(crossings, 300);
 }
 
 TEST(Kernel, AgreesWithAssemblyAcrossTiles) {

@@ -210,6 +210,15 @@ TEST_P(EachModel, UnderAMaskTheAdjointIsTheTransposeOfTheTangent) {
   EXPECT_GE(checked, 3);
 }
 
+TEST_P(EachModel, WithNodalQuadratureTheAdjointIsTheTransposeOfTheTangent) {
+  int checked = 0;
+  for_each_masked_case(12, [&](TissueCase& given) {
+    given.problem.quadrature = Quadrature::nodal;
+    checked += expect_transposes(given) > 0 ? 1 : 0;
+  });
+  EXPECT_GE(checked, 2);
+}
+
 TEST_P(EachModel, UnderAMaskNeitherWidthNorRestoredAccumulatorsChangeABit) {
   for_each_masked_case(8, [](TissueCase& given) {
     SteppedBlocks blocks(given);

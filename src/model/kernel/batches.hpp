@@ -1,0 +1,72 @@
+// How a cell model's kernel goes through a slice: the inflows of a few lines, and then their cells.
+#pragma once
+
+#include <algorithm>
+
+#include "model/kernel/prefetch.hpp"
+
+namespace adhex::model {
+inline namespace ADHEX_VECTORS_NAME {
+
+ADHEX_INLINE void for_each_batch(Range lines, const auto& visit) {
+  for (int first = lines.begin; first < lines.end; first += batch_lines)
+    visit(Range{first, std::min(first + batch_lines, lines.end)});
+}
+
+/// Calls take(a line, the inflow of each of its parts) for each of the batch.
+template <class N>
+ADHEX_INLINE void take_inflows(InflowKernel kernel, const Arrays& arrays, const Slice& slice,
+                               Range batch, Progress& progress, const auto& take) {
+  N inflows[batch_lines * line_parts];
+  kernel(arrays, slice, batch, progress, reinterpret_cast<double*>(inflows));
+  const N* parts = inflows;
+  for (const Line& line : slice.lines_in(batch))
+    take(line, std::exchange(parts, parts + line_parts));
+}
+
+/// The same for any number of lines.
+template <class N>
+ADHEX_INLINE void for_each_inflow(InflowKernel kernel, const Arrays& arrays, const Slice& slice,
+                                  Range lines, Progress& progress, const auto& take) {
+  for_each_batch(lines, [&](Range batch) ADHEX_INLINE_LAMBDA {
+    take_inflows<N>(kernel, arrays, slice, batch, progress, take);
+  });
+}
+
+template <class Model>
+inline constexpr bool is_small = Model::states.size() <= 4;
+/// A large model's line takes long, and its states fill the first-level cache sooner.
+template <class Model>
+inline constexpr int states_ahead = is_small<Model> ? lines_ahead : 2;
+
+/// Where each state of a cell model starts. A small model has a register for each.
+template <class Model>
+class States {
+ public:
+  ADHEX_INLINE States(double* first, std::ptrdiff_t stride) : stride_(stride) {
+    unroll<kept>([&](int i) ADHEX_INLINE_LAMBDA { starts_[i] = held(first + i * stride); });
+  }
+
+  ADHEX_INLINE double* operator[](int i) const {
+    return is_small<Model> ? starts_[i] : starts_[0] + i * stride_;
+  }
+
+ private:
+  static constexpr int kept = is_small<Model> ? Model::states.size() : 1;
+
+  double* starts_[kept];
+  std::ptrdiff_t stride_;
+};
+
+/// Parts that share their code are slower, so only a large model's do.
+template <class Model>
+ADHEX_INLINE void for_each_part(const auto& visit) {
+  if constexpr (is_small<Model>) {
+    unroll<line_parts>(visit);
+  } else {
+    for (int part = 0; part < line_parts; ++part) visit(part);
+  }
+}
+
+}  // namespace ADHEX_VECTORS_NAME
+}  // namespace adhex::model

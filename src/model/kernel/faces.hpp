@@ -1,0 +1,169 @@
+// The way from a field's cells to its elements' modes. In a sheet every difference along x is zero,
+// and is not computed.
+#pragma once
+
+#include <algorithm>
+
+#include "model/kernel/prefetch.hpp"
+#include "model/numbers/or_zero.hpp"
+
+namespace adhex::model {
+inline namespace ADHEX_VECTORS_NAME {
+
+/// The face whose members are read(a member of `from`).
+template <Form form>
+ADHEX_INLINE auto face_from(const auto& read, const auto&... from) {
+  using Z = OrZero<decltype(read(from.sum...))>;
+  constexpr bool flat = form == Form::sheet;
+  return Face<Z>{{read(from.sum...), false},
+                 flat ? Z{} : Z{read(from.x...), false},
+                 {read(from.y...), false},
+                 flat ? Z{} : Z{read(from.xy...), false}};
+}
+
+template <Form form, class N>
+ADHEX_INLINE Face<N> face_at(Source<N> plane, const Corners& at, int part) {
+  using Z = OrZero<N>;
+  const auto cells = [&](std::ptrdiff_t line) {
+    return Z{held(plane[line + part * lane_count]), false};
+  };
+  const auto edge_at = [&](std::ptrdiff_t line, std::ptrdiff_t next_x) {
+    const Z own = cells(line);
+    return form == Form::sheet ? Edge<Z>{own + own, {}} : edge(own, cells(next_x));
+  };
+  const auto [sum, x, y, xy] = face(edge_at(at.here, at.next_x), edge_at(at.next_y, at.next_xy));
+  return {sum.value, x.value, y.value, xy.value};
+}
+
+/// The voltage, or in reverse its adjoint, on the lines of a slice.
+template <class N, Form form>
+class CoupledField {
+ public:
+  ADHEX_INLINE CoupledField(Source<N> field, const Slice& slice)
+      : plane_(field.shifted(slice.start)), lines_(slice.lines) {}
+
+  ADHEX_INLINE Source<N> plane() const { return plane_; }
+  ADHEX_INLINE const Corners& corners(std::ptrdiff_t i) const { return lines_[i].at; }
+
+  /// What a later line reads of the row above its own.
+  ADHEX_INLINE void fetch(std::ptrdiff_t i) const {
+    const Corners& at = lines_[i + lines_ahead].at;
+    prefetch(plane_.values + at.next_y, 0);
+    if (form != Form::sheet) prefetch(plane_.values + at.next_xy, 0);
+  }
+
+ private:
+  Source<N> plane_;
+  const Line* lines_;
+};
+
+template <Form form>
+class TapedVoltage {
+ public:
+  ADHEX_INLINE explicit TapedVoltage(const Slice& slice) : tape_(slice.tape), taped_(slice.taped) {}
+
+  ADHEX_INLINE Source<Lanes> plane() const { return {tape_.voltage}; }
+  ADHEX_INLINE const Corners& corners(std::ptrdiff_t i) const { return taped_[i]; }
+
+  ADHEX_INLINE void fetch(std::ptrdiff_t i) const {
+    const double* line = tape_.voltage + i * line_width;
+    prefetch(line, 2 * lines_ahead * line_bytes);
+    if (form == Form::sheet) return;
+    prefetch(line, 2 * lines_ahead * line_bytes + tape_.next_x * std::ptrdiff_t{sizeof(double)});
+    prefetch_later(line, tape_.after_next_x);
+  }
+
+ private:
+  Tape tape_;
+  const Corners* taped_;
+};
+
+/// The line after line i. No element reaches past the last live line, and another thread may be
+/// writing what the next one reads.
+ADHEX_INLINE std::ptrdiff_t line_after(const Slice& slice, std::ptrdiff_t i) {
+  return std::min<std::ptrdiff_t>(i + 1, slice.live.end - 1);
+}
+
+/// A number for each cell of a batch, and of the line after it.
+template <class N>
+class Column {
+ public:
+  ADHEX_INLINE N operator[](std::ptrdiff_t at) const {
+    return held(Source<N>{numbers_[0], numbers_[is_dual<N> ? 1 : 0]}[at]);
+  }
+
+  ADHEX_INLINE void set(std::ptrdiff_t at, const N& number) {
+    store(numbers_[0] + at, value_of(number));
+    if constexpr (is_dual<N>) store(numbers_[1] + at, change_of(number));
+  }
+
+ private:
+  alignas(line_bytes) double numbers_[is_dual<N> ? 2 : 1][(batch_lines + 1) * line_width];
+};
+
+/// Gives the modes of a batch's elements, one vector after another. It first stores all their
+/// faces, so that a step along z is only an unaligned load.
+template <class N, Form form>
+class StoredModes {
+ public:
+  /// It lies outside, so that the rest can stay in registers.
+  using Room = Face<Column<N>>;
+
+  ADHEX_INLINE StoredModes(const auto& field, const Slice& slice, Range batch, Room& room)
+      : faces_(room) {
+    std::ptrdiff_t to = 0;
+    for (std::ptrdiff_t i = batch.begin; i < batch.end; ++i, to += line_width) {
+      field.fetch(i);
+      const Corners at = field.corners(i);
+      unroll<line_parts>([&](int part) ADHEX_INLINE_LAMBDA {
+        set(to + part * lane_count, face_at<form>(field.plane(), at, part));
+      });
+    }
+    set(to, face_at<form>(field.plane(), field.corners(line_after(slice, batch.end - 1)), 0));
+  }
+
+  ADHEX_INLINE Modes<OrZero<N>> next(const auto& /*field*/, std::ptrdiff_t /*line*/) {
+    const std::ptrdiff_t at = std::exchange(at_, at_ + lane_count);
+    return modes(face_from<form>([&](const Column<N>& c) { return c[at]; }, faces_),
+                 face_from<form>([&](const Column<N>& c) { return c[at + 1]; }, faces_));
+  }
+
+ private:
+  ADHEX_INLINE void set(std::ptrdiff_t at, const Face<N>& face) {
+    faces_.sum.set(at, face.sum);
+    faces_.y.set(at, face.y);
+    if (form == Form::sheet) return;
+    faces_.x.set(at, face.x);
+    faces_.xy.set(at, face.xy);
+  }
+
+  Room& faces_;
+  std::ptrdiff_t at_ = 0;
+};
+
+/// The same where a line is one vector. There are then enough registers to keep its face in them.
+template <class N, Form form>
+class RunningModes {
+ public:
+  struct Room {};
+
+  ADHEX_INLINE RunningModes(const auto& field, const Slice& slice, Range batch, Room& /*room*/)
+      : here_(face_at<form>(field.plane(), field.corners(batch.begin), 0)),
+        last_(line_after(slice, batch.end - 1)) {}
+
+  ADHEX_INLINE Modes<OrZero<N>> next(const auto& field, std::ptrdiff_t line) {
+    field.fetch(line);
+    const Face<N> after = face_at<form>(field.plane(), field.corners(std::min(line + 1, last_)), 0);
+    const Face<N> here = std::exchange(here_, after);
+    return modes(
+        face_from<form>([](const N& own) { return own; }, here),
+        face_from<form>([](const N& a, const N& b) { return successors(a, b); }, here, after));
+  }
+
+ private:
+  Face<N> here_;
+  std::ptrdiff_t last_;
+};
+
+}  // namespace ADHEX_VECTORS_NAME
+}  // namespace adhex::model
