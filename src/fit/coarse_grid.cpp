@@ -250,6 +250,7 @@ model::Problem coarsened(const model::Problem& problem, const Coarsening& coarse
                         .model_version = problem.model_version,
                         .parameters = problem.parameters,
                         .sleeps = problem.sleeps,
+                        .quadrature = problem.quadrature,
                         .rough = true};
   for (const model::Beat& beat : problem.beats)
     coarse.beats.push_back(coarsened(beat, coarse, step_ratio));

@@ -29,7 +29,8 @@ Point read_spacing(const Entry& entry) {
 }
 
 GridSpec read_grid(const Entry& entry) {
-  const Section table = entry.section({"shape", "spacing", "origin", "blocks", "periodic", "mask"});
+  const Section table =
+      entry.section({"shape", "spacing", "origin", "blocks", "periodic", "mask", "quadrature"});
   GridSpec grid;
   if (table["shape"]) grid.shape = read_counts(table["shape"]);
   if (table["spacing"]) grid.spacing = read_spacing(table["spacing"]);
@@ -40,6 +41,8 @@ GridSpec read_grid(const Entry& entry) {
     grid.periodic = {parts[0].boolean(), parts[1].boolean(), parts[2].boolean()};
   }
   if (table["mask"]) grid.mask = table["mask"].array_name();
+  if (const Entry rule = table["quadrature"])
+    grid.quadrature = static_cast<model::Quadrature>(rule.choice({"gauss", "nodal"}));
   return grid;
 }
 

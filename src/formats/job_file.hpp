@@ -90,6 +90,7 @@ struct GridSpec {
   std::optional<Point> origin;
   std::optional<Index> blocks;
   std::array<bool, 3> periodic{};
+  std::optional<model::Quadrature> quadrature;
   std::optional<FieldSpec> mask;
   /// Images that the job was derived with, under the keys that they had. They may place the grid.
   std::vector<FieldSpec> replaced;

@@ -99,6 +99,9 @@ class Preparation {
     problem.model = file_.model;
     problem.model_version = equation_of(problem).info().version;
     problem.grid = find_grid(file_, shelf_);
+    if (file_.grid.quadrature && !is_heart_tissue())
+      bad_input("grid.quadrature is for cardiac models, and {} has no elements", problem.model);
+    problem.quadrature = file_.grid.quadrature.value_or(model::Quadrature::gauss);
     if (!as_one_block) {
       problem.block_counts = own_blocks();
       check_partition(problem.partition());

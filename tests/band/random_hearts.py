@@ -71,7 +71,10 @@ CELLS = {
 class Heart:
     """A job of about `cells` cells, with its arrays in `folder`."""
 
-    def __init__(self, seed: int, model: str, cells: int, folder: Path) -> None:
+    def __init__(
+        self, seed: int, model: str, cells: int, folder: Path, quadrature: str = "gauss"
+    ) -> None:
+        self.quadrature = quadrature
         self.random = np.random.default_rng(seed)
         self.folder = folder
         self.cell = CELLS[model]
@@ -87,7 +90,7 @@ class Heart:
         self.steps = min(int(self._between(80, 400) / cells_per_step), 4000)
         self.job: Keys = {
             "kind": "forward",
-            "grid": self._grid(),
+            "grid": self._grid() | {"quadrature": quadrature},
             "time": {"dt": self.dt, "steps": self.steps, "round_steps": self._pick(1, 2, 3, 4, 8)},
             "model": {"name": model} | self._constants(),
             "tissue": tissue,
@@ -157,6 +160,7 @@ class Heart:
         self.diffusivity = along.max() / 1.4
         if self._chance(0.1):
             along, across = across, along
+        self.trace = (along + 2 * across).max() / 1.4
         return {
             "sigma_l": self._saved("sigma_l", along),
             "sigma_t": self._saved("sigma_t", across),
@@ -165,7 +169,8 @@ class Heart:
 
     def _step(self) -> float:
         finest = min(h for h, count in zip(self.spacing, self.shape, strict=True) if count > 1)
-        stable = 2 / (4 * self.diffusivity / finest**2 + self.cell.stiffness)
+        diffusivity = self.diffusivity if self.quadrature == "gauss" else self.trace
+        stable = 2 / (4 * diffusivity / finest**2 + self.cell.stiffness)
         return float(min(stable, self.cell.longest_step) * self._pick(0.999, 0.9, 0.9, 0.5))
 
     def _grid(self) -> Keys:

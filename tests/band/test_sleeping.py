@@ -70,7 +70,16 @@ def near_dense(folder: Path, job: Keys, *options: object) -> Run:
 def test_a_random_heart_matches_the_reference_and_a_dense_run(
     model: str, seed: int, tmp_path: Path
 ) -> None:
-    heart = Heart(seed, model, SIZE // (6 if model == "ten-tusscher" else 1), tmp_path)
+    check_heart(model, seed, tmp_path, "gauss")
+
+
+@pytest.mark.parametrize(("model", "seed"), SEEDS if "ADHEX_HEARTS" in os.environ else SEEDS[::3])
+def test_so_does_one_with_nodal_quadrature(model: str, seed: int, tmp_path: Path) -> None:
+    check_heart(model, seed, tmp_path, "nodal")
+
+
+def check_heart(model: str, seed: int, tmp_path: Path, quadrature: str) -> None:
+    heart = Heart(seed, model, SIZE // (6 if model == "ten-tusscher" else 1), tmp_path, quadrature)
     truth = Run(tmp_path, dense(heart.job))
     if np.isnan(truth.times).all():
         pytest.skip("no stimulus captures")

@@ -27,11 +27,11 @@ bool worst_at_upper_bound(const fit::Unknown& unknown) {
   return unknown.targets.front().starts_with("sigma_");
 }
 
-/// Turns each fibre so that the cell conducts best along the finest axis. No other fibres give any
-/// element a larger eigenvalue.
+/// Turns each fibre so that the cell conducts best along the finest axis, and worst along the
+/// coarsest. No other fibres give any element a larger eigenvalue or trace.
 void turn_to_worst(const model::Problem& problem, Fields& fields) {
   const Grid& grid = problem.grid;
-  const int finest = std::ranges::min(
+  const auto [finest, coarsest] = std::ranges::minmax(
       Index{0, 1, 2}, {}, [&](int axis) { return std::pair(grid.thin(axis), grid.spacing[axis]); });
   const auto value = [&](const model::Parameter& parameter, std::size_t i) {
     return parameter.uniform ? *parameter.uniform : fields.at(parameter.name)[i];
@@ -41,7 +41,7 @@ void turn_to_worst(const model::Problem& problem, Fields& fields) {
   for (int axis = 0; axis < 3; ++axis) {
     Values& part = fields.at(fibre_names[axis]);
     for (std::size_t i = 0; i < part.size(); ++i) {
-      const int worst = value(along, i) >= value(across, i) ? finest : (finest + 1) % 3;
+      const int worst = value(along, i) >= value(across, i) ? finest : coarsest;
       part[i] = axis == worst ? 1 : 0;
     }
   }
