@@ -27,6 +27,9 @@ class Sheet:
     model: Job | None = None  # The truth's [model].
     noise_length: float = 0  # mm over which the noise is correlated
     site_error: float = 0  # mm from the true site to the one that the fit is told
+    told: bool = True  # Whether the fit is given any site.
+    later_sites: tuple[tuple[float, float, float], ...] = ()  # x, y and start of each
+    window: tuple[int, int] = (0, 0)  # The fit sees only the cells from this one on.
 
 
 def varied(seed: int) -> Sheet:
@@ -57,6 +60,26 @@ def flat(seed: int) -> Sheet:
     return replace(sheet, shape=(x, y, 1), spacing=spacing)
 
 
+def with_several_sites(seed: int) -> Sheet:
+    """Two or three, far apart and up to 8 ms late. None is told."""
+    sheet, random = flat(seed), np.random.default_rng([seed, 2])
+    corners = np.array([[0.75, 0.15], [0.15, 0.8]])[: random.integers(1, 3)]
+    places = (corners + random.uniform(0, 0.1, corners.shape)) * sheet.shape[:2] * sheet.spacing
+    later = tuple((x, y, random.uniform(0, 8)) for x, y in places)
+    return replace(sheet, told=False, later_sites=later, every=min(sheet.every, 4))
+
+
+def seen_in_part(seed: int) -> Sheet:
+    """The site lies 2 to 6 mm beyond one edge of the recording, or two. It is not told."""
+    sheet, random = flat(seed), np.random.default_rng([seed, 3])
+    beyond = np.add(sheet.site[:2], random.uniform(2, 6, 2)) * (1, random.integers(2))
+    x, y = (
+        int(cells)
+        for cells in np.minimum(beyond / sheet.spacing, np.multiply(sheet.shape[:2], 0.4))
+    )
+    return replace(sheet, told=False, window=(x, y), every=min(sheet.every, 4))
+
+
 def correlated(random: np.random.Generator, shape: tuple[int, ...], cells: float) -> Array:
     """Noise with a deviation of 1, smoothed over so many cells."""
     noise: Array = ndimage.gaussian_filter(random.normal(size=shape), cells, mode="wrap")
@@ -81,6 +104,8 @@ def true_times(sheet: Sheet) -> Array:
     factor = true_factor(sheet, sheet.finer)
     job = paced_job(factor > 0, sheet.spacing / sheet.finer, 200, sheet.site, 1.5)
     job |= {"tissue": isotropic(sheet.sigma * factor), "model": sheet.model or {}}
+    stimuli = job["beat"][0]["stimulus"]
+    stimuli += [stimuli[0] | {"center": [x, y, 0], "start": at} for x, y, at in sheet.later_sites]
     return run(job).arrays["activation_0"][:: sheet.finer, :: sheet.finer, :: sheet.finer]
 
 
@@ -99,16 +124,30 @@ def recording(sheet: Sheet, times: Array) -> Array:
     return np.column_stack([i * sheet.spacing, j * sheet.spacing, 0 * i, times[i, j, 0]])
 
 
+def score_sites(sheet: Sheet, fit: Run) -> Scores:
+    """`site_error` is the farthest that a true site is from a fitted one, in mm."""
+    found = [source["center"][:2] for source in fit.summary["beats"][0].get("sources", [])]
+    if not found:
+        return {}
+    true = np.array([site[:2] for site in (sheet.site, *sheet.later_sites)])
+    true = true - np.multiply(sheet.window, sheet.spacing)
+    error = np.linalg.norm(true[:, None] - found, axis=2).min(1).max()
+    return {"site_error": error, "extra_sites": len(found) - len(true)}
+
+
 def sheet_trial(sheet: Sheet) -> Trial:
-    truth, times = true_factor(sheet, 1), true_times(sheet)
+    seen = np.s_[sheet.window[0] :, sheet.window[1] :]
+    truth, times = true_factor(sheet, 1)[seen], true_times(sheet)[seen]
     site = np.add(sheet.site, (sheet.site_error, 0, 0))
     job = paced_job(truth > 0, sheet.spacing, float(1.3 * np.nanmax(times)), site, 1.5)
+    if not sheet.told:
+        job["beat"] = [{}]
 
     def judge(fit: Run) -> Scores:
         """Another grid or cell has another speed, so there the healthy level is not judged."""
         fitted = fit.arrays["sigma_l"] / sheet.sigma
         if sheet.finer == 1 and sheet.model is None:
-            return score_field(fitted, truth)
+            return score_field(fitted, truth) | score_sites(sheet, fit)
         level = float(np.median(fitted[truth == 1]))
         return score_field(fitted / level, truth) | {"level": level}
 

@@ -13,7 +13,7 @@ from pathlib import Path
 
 import numpy as np
 from fit_hearts import atrium, optical, ventricles
-from fit_sheets import Sheet, flat, sheet_trial, varied
+from fit_sheets import Sheet, flat, seen_in_part, sheet_trial, varied, with_several_sites
 from fit_trial import Scores, Trial, run
 
 SHEETS: dict[str, Callable[[int], Sheet]] = {
@@ -30,6 +30,9 @@ SHEETS: dict[str, Callable[[int], Sheet]] = {
     "correlated": lambda seed: replace(flat(seed), noise_length=1),
     "correlated-widely": lambda seed: replace(flat(seed), noise_length=3),
     "wrong-site": lambda seed: replace(flat(seed), site_error=3),
+    "no-site": lambda seed: replace(varied(seed), told=False),
+    "several-sites": with_several_sites,
+    "site-outside": seen_in_part,
 }
 # With the option that gives each one's data.
 HEARTS: dict[str, tuple[str, Callable[[Path, int], Trial]]] = {
@@ -48,6 +51,7 @@ def parse() -> argparse.Namespace:
     parser.add_argument("--count", type=int, default=10, help="seeds for each case")
     parser.add_argument("--jobs", type=int, default=2, help="fits at a time")
     parser.add_argument("--fit", type=json.loads, default={}, help="keys of [fit], as JSON")
+    parser.add_argument("--beat", type=json.loads, default={}, help="keys of [[beat]], as JSON")
     parser.add_argument("--verdicts", action="store_true", help="print each in full")
     parser.add_argument(
         "--ventricles", type=Path, help="has mask_1.0mm.nii.gz and fibres_rulebased_1.0mm.nii.gz"
@@ -67,13 +71,14 @@ def score(options: argparse.Namespace, case: str, seed: int) -> tuple[Scores, st
     else:
         option, make = HEARTS[case]
         trial = make(getattr(options, option), seed)
-    fit = run(trial.job | {"fit": trial.job["fit"] | options.fit})
+    beats = [beat | options.beat for beat in trial.job["beat"]]
+    fit = run(trial.job | {"fit": trial.job["fit"] | options.fit, "beat": beats})
     beat, verdict = fit.summary["beats"][0], fit.summary["verdict"]
     scores = trial.judge(fit) | {"converged": float(verdict.startswith("Converged"))}
     if "holds" in scores:
         scores["wrong_but_converged"] = scores["converged"] * (1 - scores["holds"])
     scores |= {key: beat[key] or 0 for key in ("rms", "correlation", "unevenness")}
-    scores["set_aside"] = len(beat["set_aside"])
+    scores |= {"set_aside": len(beat["set_aside"]), "sources": len(beat.get("sources", []))}
     return scores | {"evaluations": fit.summary["history"][-1]["evaluations"]}, verdict
 
 
