@@ -10,6 +10,7 @@
 #include "formats/doubts/units.hpp"
 #include "formats/inputs/beats.hpp"
 #include "formats/inputs/find_grid.hpp"
+#include "formats/inputs/first_sources.hpp"
 #include "formats/inputs/fit_coarse.hpp"
 #include "formats/inputs/fit_defaults.hpp"
 #include "formats/inputs/fit_sources.hpp"
@@ -175,12 +176,11 @@ class Preparation {
     if (heart_) heart_->add(block.cells, padded, pieces);
   }
 
-  void find_sites(const ForEachBlock& blocks) {
+  void start_sources(const ForEachBlock& blocks) {
     auto spec = file_.beats.begin();
     for (BeatCutter& beat : beats_) {
-      if (spec->finds_sites) {
-        add_found_sites(*spec, beat.sample_times(blocks), file_, shelf_, job_.problem, site_notes_);
-        make_sources(*spec, job_.problem.grid, mask_.has_value());
+      if (has_sources_to_place(file_, *spec)) {
+        place_sources(*spec, beat.sample_times(blocks), file_, shelf_, job_.problem, site_notes_);
         beat.take_stimuli(shelf_, job_.problem.grid);
       }
       ++spec;
@@ -189,7 +189,7 @@ class Preparation {
 
   void cut() {
     const ForEachBlock blocks = [this](const auto& visit) { for_each_block(visit); };
-    find_sites(blocks);
+    start_sources(blocks);
     parameters_->bound_scale(blocks);
     std::optional<RegionCutter> regions;
     if (job_.kind == JobKind::fit && file_.fit.regions) {
@@ -238,7 +238,7 @@ class Preparation {
       problem.beats.push_back(beat.finish(problem, notes));
     }
     if (file_.kind == JobKind::fit) settle_fit(file_, beats_, job_, notes);
-    if (file_.kind == JobKind::fit) settle_sources(file_, shelf_, beats_, job_, notes);
+    settle_sources(file_, beats_, job_);
     if (file_.kind == JobKind::fit) settle_coarse_grid(file_, shelf_, mask_, job_, notes);
     hints_.clear();
     if (heart_) job_.provenance.appraisal = appraise_heart(file_, job_, beats_, *heart_, notes);

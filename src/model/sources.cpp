@@ -8,24 +8,40 @@
 namespace adhex::model {
 namespace {
 
-/// A number with its derivatives by a source's centre.
+/// A front that enters paces a layer that is thinner than the radius by about this share, and
+/// harder by as much. In a thick one the inner cells would run ahead of those at the wall.
+constexpr double thinning = 0.7;
+
+/// A number with its derivatives by a source's numbers.
 struct Sloped {
   double value = 0;
-  Point slopes{};
+  SourceNumbers slopes{};
+
+  static Sloped number(SourceNumber which, double value) {
+    Sloped number{value};
+    number.slopes[which] = 1;
+    return number;
+  }
 
   friend Sloped operator+(Sloped a, const Sloped& b) {
     a.value += b.value;
-    for (int axis = 0; axis < 3; ++axis) a.slopes[axis] += b.slopes[axis];
+    for (int n = 0; n < source_numbers; ++n) a.slopes[n] += b.slopes[n];
     return a;
   }
   friend Sloped operator-(const Sloped& a, const Sloped& b) { return a + b.mapped(-b.value, -1); }
   friend Sloped operator*(const Sloped& a, const Sloped& b) {
     return a.mapped(a.value * b.value, b.value) + b.mapped(0, a.value);
   }
+  friend Sloped operator/(const Sloped& a, const Sloped& b) {
+    const double ratio = a.value / b.value;
+    return a.mapped(ratio, 1 / b.value) + b.mapped(0, -ratio / b.value);
+  }
 
   /// A function of it that has this value and this derivative.
   Sloped mapped(double result, double derivative) const {
-    return {result, {derivative * slopes[0], derivative * slopes[1], derivative * slopes[2]}};
+    Sloped outcome{result, slopes};
+    for (double& slope : outcome.slopes) slope *= derivative;
+    return outcome;
   }
 };
 
@@ -37,10 +53,10 @@ Sloped length_of(const Point& parts, const Point& derivatives) {
   return length;
 }
 
-/// Rises from 0 to 1 as x / width does.
-Sloped smooth_step(const Sloped& x, double width) {
-  const double u = std::clamp(x.value / width, 0.0, 1.0);
-  return x.mapped(u * u * (3 - 2 * u), 6 * u * (1 - u) / width);
+/// Rises from 0 to 1 as x does.
+Sloped smooth_step(const Sloped& x) {
+  const double u = std::clamp(x.value, 0.0, 1.0);
+  return x.mapped(u * u * (3 - 2 * u), 6 * u * (1 - u));
 }
 
 /// Its slope rises from 0 to 1 as x / width does.
@@ -80,8 +96,9 @@ Sloped odds_outside(const Smooth& smooth, Beyond beyond, const Point& position) 
 }
 
 /// A narrower one would pace more or less as it passes between cells.
-double radius_of(const Stimulus& source) {
-  return std::max(source.radius, source.smooth.value().edge);
+Sloped radius_of(const Stimulus& source) {
+  const double edge = source.smooth.value().edge;
+  return source.radius < edge ? Sloped{edge} : Sloped::number(source_radius, source.radius);
 }
 
 /// ms over which the amplitude rises, and falls.
@@ -103,7 +120,7 @@ Values numbers_of(const Problem& problem) {
     for (const Stimulus& source : beat.stimuli) {
       if (!source.smooth) continue;
       numbers.insert(numbers.end(), source.center.begin(), source.center.end());
-      numbers.insert(numbers.end(), {source.smooth->start, source.smooth->slowness});
+      numbers.insert(numbers.end(), {source.smooth->start, source.radius, source.smooth->slowness});
     }
   }
   return numbers;
@@ -128,6 +145,7 @@ void place_sources(std::span<const double> numbers, Problem& problem) {
       if (numbers.size() < source_numbers) bad_input("the job has more sources than numbers");
       std::copy_n(numbers.begin(), 3, source.center.begin());
       source.smooth->start = numbers[source_start];
+      source.radius = numbers[source_radius];
       source.smooth->slowness = numbers[source_slowness];
       lay_source_on_steps(problem, source);
       numbers = numbers.subspan(source_numbers);
@@ -156,32 +174,28 @@ bool enters(const Stimulus& source) { return source.smooth && Beyond(source).dis
 
 double reach_of(const Stimulus& source) {
   const double edge = source.smooth.value().edge;
-  return (radius_of(source) + edge) * (1 + 2 * Beyond(source).distance().value / edge);
+  return (radius_of(source).value + edge) * (1 + 2 * Beyond(source).distance().value / edge);
 }
 
 Paced paced_at(const Stimulus& source, const Point& position) {
   const Smooth& smooth = source.smooth.value();
   const Beyond beyond(source);
-  const double radius = radius_of(source);
+  const Sloped radius = radius_of(source);
   Point way{};
   for (int axis = 0; axis < 3; ++axis) way[axis] = source.center[axis] - position[axis];
   const Sloped ray = length_of(way, {1, 1, 1});
-  const Sloped odds = odds_outside(smooth, beyond, position);
-  const double share = 1 / (1 + odds.value);
-  const Sloped inside = ray * odds.mapped(share, -share * share);
-  if (inside.value >= radius + smooth.edge) return {};
+  const Sloped inside = ray / (Sloped{1} + odds_outside(smooth, beyond, position));
+  const Sloped outside = smooth_step(beyond.distance() / radius);
+  const Sloped depth = radius - Sloped{thinning} * outside * (radius - Sloped{smooth.edge});
+  if (inside.value >= depth.value + smooth.edge) return {};
 
-  const Sloped weight = smooth_step(Sloped{radius + smooth.edge} - inside, 2 * smooth.edge);
-  const Sloped at_once = (Sloped{1} - smooth_step(beyond.distance(), radius)) * inside;
-  const Sloped travelled = ray - at_once - beyond.distance();
-  Paced paced{weight.value, smooth.start + smooth.slowness * travelled.value};
-  for (int axis = 0; axis < 3; ++axis) {
-    paced.weight_slopes[axis] = weight.slopes[axis];
-    paced.onset_slopes[axis] = smooth.slowness * travelled.slopes[axis];
-  }
-  paced.onset_slopes[source_start] = 1;
-  paced.onset_slopes[source_slowness] = travelled.value;
-  return paced;
+  const Sloped weight = (Sloped{1} + Sloped{thinning} * outside) *
+                        smooth_step(Sloped{0.5} + (depth - inside) / Sloped{2 * smooth.edge});
+  const Sloped at_once = (Sloped{1} - outside) * inside;
+  const Sloped onset =
+      Sloped::number(source_start, smooth.start) +
+      Sloped::number(source_slowness, smooth.slowness) * (ray - at_once - beyond.distance());
+  return {weight.value, onset.value, weight.slopes, onset.slopes};
 }
 
 Course course_at(const Stimulus& source, double onset, int step, double dt) {

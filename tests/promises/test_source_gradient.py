@@ -83,9 +83,9 @@ def run(job: Keys, *how: object) -> Any:
 
 
 def slopes(result: Any) -> Array:
-    """For each source: by its centre, its start and its speed."""
+    """For each source: by its centre, its start, its speed and its radius."""
     found = [one["gradient"] for beat in result["beats"] for one in beat["sources"]]
-    return np.array([[*by["center"], by["start"], by["speed"]] for by in found])
+    return np.array([[*by["center"], by["start"], by["speed"], by["radius"]] for by in found])
 
 
 def assert_close(found: Array, wanted: Array) -> None:
@@ -134,6 +134,7 @@ def test_each_slope_is_that_of_the_loss() -> None:
         1: ("center", np.eye(3)[1]),
         3: ("start", 1),
         4: ("speed", 1),
+        5: ("radius", 1),
     }
     for (beat, stimulus), found in zip(places, slopes(result), strict=True):
         for number, (key, way) in moves.items():

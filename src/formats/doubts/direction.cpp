@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "formats/doubts/pacing.hpp"
+#include "formats/inputs/distances.hpp"
 
 namespace adhex::formats {
 namespace {
@@ -14,8 +15,6 @@ constexpr double most_misplacement = 5;
 bool start_together(const std::vector<Site>& sites) {
   return std::ranges::all_of(sites, [&](const Site& site) { return site.start == sites[0].start; });
 }
-
-Point last_position(const Grid& grid) { return grid.position(grid.shape - Index{1, 1, 1}); }
 
 /// Reverses each axis of the grid that has a letter in `axes`.
 std::vector<Arrival> mirrored(std::vector<Arrival> some, std::string_view axes, const Grid& grid) {

@@ -72,9 +72,7 @@ BeatCutter::BeatCutter(const JobFile& file, int number, ArrayShelf& shelf,
                        const model::Problem& problem, const std::optional<Field>& mask, int threads)
     : spec_(file.beats[number]),
       number_(number),
-      beat_{.offset = spec_.offset, .fit_offset = spec_.fit_offset, .held_out = file.fit.held_out},
-      times_(beat_, number,
-             spec_.finds_sites || !std::ranges::all_of(spec_.stimuli, &StimulusSpec::pinned)) {
+      beat_{.offset = spec_.offset, .fit_offset = spec_.fit_offset, .held_out = file.fit.held_out} {
   take_stimuli(shelf, problem.grid);
   take_receivers(shelf, problem.grid, mask);
   const auto& field = spec_.observed ? spec_.observed : spec_.cotangent;
@@ -97,7 +95,8 @@ BeatCutter::BeatCutter(const JobFile& file, int number, ArrayShelf& shelf,
 }
 
 void BeatCutter::take_stimuli(ArrayShelf& shelf, const Grid& grid) {
-  for (const StimulusSpec& stimulus : std::span(spec_.stimuli).subspan(sources_.size())) {
+  sources_.clear();
+  for (const StimulusSpec& stimulus : spec_.stimuli) {
     Source& source = sources_.emplace_back();
     source.stimulus = stimulus.stimulus;
     source.may_enter = stimulus.speed.has_value();
@@ -163,17 +162,15 @@ void BeatCutter::take_electrodes(const FieldSpec& spec, ArrayShelf& shelf,
   placed_ = std::move(placed);
 }
 
-void BeatCutter::cut_times(const Block& block) {
+void BeatCutter::cut_times(const Block& block, RecordedTimes& into) const {
   PacedCells paced(block.cells);
   for (const Source& source : sources_) {
     if (!fit::sets_aside(beat_)) break;
+    // A found site is no electrode, and its size is fitted to the points round it.
+    if (source.stimulus.smooth && source.stimulus.smooth->found && !source.may_enter) continue;
     source.region ? paced.add_region(*source.region)
                   : paced.add_shape(with_slack(source.stimulus, block.cells.grid()));
   }
-  cut_times(block, paced, times_);
-}
-
-void BeatCutter::cut_times(const Block& block, const PacedCells& paced, RecordedTimes& into) const {
   if (observed_) return into.cut_map(*observed_, weights_, paced, block);
   const auto held = electrodes_.find(block.id);
   into.cut_electrodes(held == electrodes_.end() ? std::vector<model::Electrode>() : held->second,
@@ -184,7 +181,7 @@ std::vector<TimedPoint> BeatCutter::sample_times(const ForEachBlock& blocks) con
   RecordedTimes all(beat_, number_, true);
   blocks([&](const Block& block) {
     const Block unsent{block.id, block.cells, [](const std::string&, const Bytes&) {}};
-    cut_times(unsent, PacedCells(block.cells), all);
+    cut_times(unsent, all);
   });
   return all.some();
 }
@@ -216,7 +213,7 @@ void BeatCutter::cut(const Block& block) {
     source.without_slack.add(covered_by_shape(shape, block.cells));
   }
   if (observed_ && beat_.observation == Observation::cotangent) cut_cotangent(*observed_, block);
-  if (has_times(beat_)) cut_times(block);
+  if (has_times(beat_)) cut_times(block, times_);
 }
 
 void BeatCutter::lay_traces(const model::Problem& problem, const TimeSpec& time, Notes& notes) {

@@ -19,9 +19,9 @@ class BeatCutter {
   BeatCutter(const JobFile& file, int number, ArrayShelf& shelf, const model::Problem& problem,
              const std::optional<Field>& mask, int threads);
 
-  /// Before any block is cut: a sample of the recorded times that are not held out.
+  /// Before any block is cut: a sample of the times that would count in the loss.
   std::vector<TimedPoint> sample_times(const ForEachBlock& blocks) const;
-  /// Takes the stimuli of its BeatSpec, once that has them all.
+  /// Takes the stimuli of its BeatSpec, also once they have been placed anew.
   void take_stimuli(ArrayShelf& shelf, const Grid& grid);
 
   void cut(const Block& block);
@@ -37,9 +37,6 @@ class BeatCutter {
 
   /// The recorded times that count in the loss.
   Spread times() const { return times_.fitted(); }
-
-  /// A sample of them, if the beat has a source.
-  std::vector<TimedPoint> some_times() const { return times_.some(); }
 
   /// Their number, with those that are held out or paced.
   std::uint64_t recorded_times() const {
@@ -72,8 +69,7 @@ class BeatCutter {
                        const std::optional<Field>& mask, int threads);
   /// For `verify`, which needs some loss to test.
   void take_own_cotangent(ArrayShelf& shelf, const Grid& grid);
-  void cut_times(const Block& block);
-  void cut_times(const Block& block, const PacedCells& paced, RecordedTimes& into) const;
+  void cut_times(const Block& block, RecordedTimes& into) const;
   model::Stimulus settled(const StimulusSpec& spec, const Source& source,
                           const model::Problem& problem) const;
   void finish_times(model::Beat& beat, Notes& notes) const;
@@ -91,7 +87,7 @@ class BeatCutter {
   std::optional<TraceCutter> traces_;
   std::string observed_name_;
   Notes notes_;
-  RecordedTimes times_;
+  RecordedTimes times_{beat_, number_, false};
 };
 
 }  // namespace adhex::formats

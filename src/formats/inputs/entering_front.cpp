@@ -4,6 +4,8 @@
 #include <cmath>
 #include <span>
 
+#include "formats/inputs/distances.hpp"
+
 namespace adhex::formats {
 namespace {
 
@@ -111,12 +113,10 @@ void keep_earliest(std::vector<TimedPoint>& points) {
 }
 
 double distance_to_window(const Point& tip, const model::Smooth& smooth) {
-  double squared = 0;
-  for (int axis = 0; axis < 3; ++axis) {
-    const double out = tip[axis] - std::clamp(tip[axis], smooth.lo[axis], smooth.hi[axis]);
-    squared += out * out;
-  }
-  return std::sqrt(squared);
+  Point nearest{};
+  for (int axis = 0; axis < 3; ++axis)
+    nearest[axis] = std::clamp(tip[axis], smooth.lo[axis], smooth.hi[axis]);
+  return distance(tip, nearest);
 }
 
 }  // namespace
@@ -142,15 +142,15 @@ std::optional<EnteringFront> entering_front(const model::Stimulus& source,
     return Cones(points, axes, of).best(lo, hi);
   };
   // A sphere's front seems to start from a little way off.
-  const double inside = best(shape, source.radius).squares;
+  const double inside = best(shape, source.radius / 2).squares;
   const double anywhere = best(shape, farthest).squares;
   const double share =
       std::max(least_excess, least_significance / static_cast<double>(points.size() - terms));
   if (!(inside > anywhere * (1 + share))) return std::nullopt;
   const Cone round = best(FrontShape(), farthest);
-  const double distance = distance_to_window(round.tip, smooth);
-  if (!(distance > source.radius && std::isfinite(round.squares))) return std::nullopt;
-  return EnteringFront{round.tip, round.slowness, round.time + round.slowness * distance};
+  const double way = distance_to_window(round.tip, smooth);
+  if (!(way > source.radius / 2 && std::isfinite(round.squares))) return std::nullopt;
+  return EnteringFront{round.tip, round.slowness, round.time + round.slowness * way};
 }
 
 }  // namespace adhex::formats

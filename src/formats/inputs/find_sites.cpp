@@ -6,6 +6,7 @@
 
 #include "fit/neighbours.hpp"
 #include "formats/doubts/sketch.hpp"
+#include "formats/inputs/distances.hpp"
 
 namespace adhex::formats {
 namespace {
@@ -19,12 +20,6 @@ constexpr double least_share = 0.03;
 constexpr double first_deviations = 2;
 
 using Links = std::vector<std::vector<std::uint32_t>>;
-
-double squared_distance(const Point& a, const Point& b) {
-  double sum = 0;
-  for (int axis = 0; axis < 3; ++axis) sum += (a[axis] - b[axis]) * (a[axis] - b[axis]);
-  return sum;
-}
 
 /// Of the times from their neighbours' means, as the deviation of normal noise.
 double noise_of(const std::vector<TimedPoint>& points, const std::vector<fit::Neighbours>& near) {
@@ -109,8 +104,8 @@ class Patches {
       middle[axis] =
           median(values_of(patch.first, [&](auto i) { return points_[i].position[axis]; }));
     }
-    const auto distance = [&](auto i) { return squared_distance(points_[i].position, middle); };
-    return {points_[std::ranges::min(patch.first, {}, distance)].position, patch.begins};
+    const auto way = [&](auto i) { return distance(points_[i].position, middle); };
+    return {points_[std::ranges::min(patch.first, {}, way)].position, patch.begins};
   }
 
   const std::vector<TimedPoint>& points_;

@@ -47,7 +47,7 @@ void take_sources(const Entry& folder, const Json& result, FitSpec& fit) {
         const auto number = source.peek("stimulus").whole(0, std::numeric_limits<int>::max());
         const auto [x, y, z] = source.peek("center").point();
         Values& numbers = fit.continued_sources[{beat, number}];
-        numbers = {x, y, z, source.peek("start").number()};
+        numbers = {x, y, z, source.peek("start").number(), source.peek("radius").number()};
         if (const Entry speed = source.peek("speed"); speed && speed.is_number())
           numbers.push_back(1 / speed.positive());
       }

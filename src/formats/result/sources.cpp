@@ -26,6 +26,7 @@ Json gradient_json(const model::Stimulus& source, std::span<const double> slopes
   const double slowness = source.smooth.value().slowness;
   return {{"center", Point{slopes[0], slopes[1], slopes[2]}},
           {"start", slopes[model::source_start]},
+          {"radius", slopes[model::source_radius]},
           {"speed", 0.0 - slopes[model::source_slowness] * slowness * slowness}};
 }
 

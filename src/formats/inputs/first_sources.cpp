@@ -1,0 +1,249 @@
+#include "formats/inputs/first_sources.hpp"
+
+#include <fmt/ranges.h>
+
+#include "formats/doubts/sketch.hpp"
+#include "formats/inputs/distances.hpp"
+#include "formats/inputs/entering_front.hpp"
+#include "formats/inputs/fitted_points.hpp"
+#include "model/equation.hpp"
+
+namespace adhex::formats {
+namespace {
+
+// The figures behind these values are in journal/fitted-sources.md.
+
+constexpr double usual_slowness = 2;  // ms/mm
+constexpr std::size_t most_found = 16;
+constexpr std::size_t points_for_a_found_site = 25;
+constexpr double found_duration = 2;  // ms
+/// In the distances over which voltage diffuses during that time.
+constexpr double found_radius = 1.8;
+
+double widest_spacing(const Grid& grid) {
+  double widest = 0;
+  for (int axis = 0; axis < 3; ++axis) {
+    if (!grid.thin(axis)) widest = std::max(widest, grid.spacing[axis]);
+  }
+  return widest > 0 ? widest : std::ranges::max(grid.spacing);
+}
+
+/// A front may enter a sheet or a slab by its edges. One that came through a slab's face could give
+/// electrodes on it any times, whatever the tissue; and a whole heart has no outside.
+bool is_open(const Grid& grid, int axis, bool masked) {
+  if (grid.thin(axis) || grid.periodic[axis]) return false;
+  Point extent = last_position(grid);
+  for (int other = 0; other < 3; ++other) extent[other] -= grid.origin[other];
+  const double thickness = std::ranges::min(extent);
+  return thickness == 0 || (!masked && extent[axis] >= 2 * thickness);
+}
+
+model::Smooth smooth_of(const StimulusSpec& spec, const Grid& grid, bool masked) {
+  model::Smooth smooth{.start = spec.start,
+                       .duration = spec.duration,
+                       .slowness = spec.speed ? 1 / *spec.speed : usual_slowness,
+                       .edge = widest_spacing(grid),
+                       .found = spec.found};
+  for (int axis = 0; axis < 3; ++axis) {
+    const bool open = is_open(grid, axis, masked);
+    smooth.lo[axis] = open ? grid.origin[axis] : -INFINITY;
+    smooth.hi[axis] = open ? last_position(grid)[axis] : INFINITY;
+  }
+  return smooth;
+}
+
+bool is_sphere(const StimulusSpec& spec) {
+  return spec.stimulus.shape == model::Stimulus::Shape::sphere;
+}
+
+/// Each given sphere or box takes the site that is nearest to it, and a region the first. Returns
+/// the recording's time at the run's start, as the first of them has it.
+std::optional<double> claim_sites(const BeatSpec& beat, std::vector<Earliest>& sites) {
+  std::optional<double> zero;
+  for (const StimulusSpec& spec : beat.stimuli) {
+    if (sites.empty()) break;
+    Point middle = spec.stimulus.center;
+    for (int axis = 0; spec.stimulus.shape == model::Stimulus::Shape::box && axis < 3; ++axis)
+      middle[axis] = (spec.stimulus.lo[axis] + spec.stimulus.hi[axis]) / 2;
+    const auto nearest = std::ranges::min_element(sites, {}, [&](const Earliest& site) {
+      return spec.region ? site.at.time : distance(site.at.position, middle);
+    });
+    if (!zero) zero = nearest->at.time - spec.start;
+    sites.erase(nearest);
+  }
+  return zero;
+}
+
+std::size_t sites_wanted(const BeatSpec& beat, const std::vector<Earliest>& sites,
+                         std::size_t points) {
+  if (beat.sites) return std::min(*beat.sites, sites.size());
+  const std::size_t distinct = std::ranges::count(sites, true, &Earliest::distinct);
+  return std::clamp<std::size_t>(std::min(distinct, points / points_for_a_found_site), 1,
+                                 most_found);
+}
+
+/// From how the recorded times grow with the distance from the spheres.
+double apparent_slowness(const BeatSpec& beat, const std::vector<TimedPoint>& points) {
+  const Values distances = values_of(points, [&](const TimedPoint& point) {
+    double least = INFINITY;
+    for (const StimulusSpec& spec : beat.stimuli) {
+      if (is_sphere(spec)) least = std::min(least, distance(spec.stimulus.center, point.position));
+    }
+    return least;
+  });
+  const double ratio = robust_span(values_of(points, &TimedPoint::time)) / robust_span(distances);
+  return ratio > 0 && std::isfinite(ratio) ? ratio : usual_slowness;
+}
+
+/// The recorded points that each stimulus would reach first. None unless all are spheres.
+std::vector<std::vector<TimedPoint>> shares_of(const BeatSpec& beat,
+                                               const std::vector<TimedPoint>& points,
+                                               double slowness) {
+  std::vector<std::vector<TimedPoint>> shares(beat.stimuli.size());
+  if (!std::ranges::all_of(beat.stimuli, is_sphere)) return shares;
+  for (const TimedPoint& point : points) {
+    const auto first = std::ranges::min_element(beat.stimuli, {}, [&](const StimulusSpec& spec) {
+      return spec.start + slowness * distance(spec.stimulus.center, point.position);
+    });
+    shares[first - beat.stimuli.begin()].push_back(point);
+  }
+  return shares;
+}
+
+class Placer {
+ public:
+  Placer(BeatSpec& beat, const std::vector<TimedPoint>& points, const JobFile& file,
+         ArrayShelf& shelf, const model::Problem& problem)
+      : beat_(beat), points_(points), file_(file), shelf_(shelf), problem_(problem) {}
+
+  void add_found_sites(Notes& notes) {
+    std::vector<Earliest> sites = find_earliest(points_);
+    sites.resize(sites_wanted(beat_, sites, points_.size()));
+    const std::optional<double> given_zero = claim_sites(beat_, sites);
+    std::ranges::stable_sort(sites, {}, [](const Earliest& site) { return site.at.time; });
+    std::vector<std::string> places;
+    for (const Earliest& site : sites) {
+      const double zero = known_zero().value_or(given_zero.value_or(sites.front().at.time));
+      beat_.stimuli.push_back(source_at(site.at.position, std::max(site.at.time - zero, 0.0)));
+      places.push_back(describe(site.at.position));
+    }
+    const std::string where = fmt::format(", near {} mm", fmt::join(places, ", "));
+    const bool too_few = beat_.stimuli.size() < beat_.sites.value_or(0);
+    notes.push_back(fmt::format("{}: the recording shows {} {}site{}{}{}", beat_.key, sites.size(),
+                                given_zero ? "more " : "", sites.size() == 1 ? "" : "s",
+                                sites.empty() ? "" : where,
+                                too_few ? ", which is fewer than were asked for" : ""));
+  }
+
+  void let_fronts_enter(Notes& notes) {
+    const double slowness = apparent_slowness(beat_, points_);
+    auto shares = shares_of(beat_, points_, slowness);
+    for (std::size_t i = 0; i < shares.size(); ++i) {
+      StimulusSpec& spec = beat_.stimuli[i];
+      if (spec.pinned || spec.speed) continue;
+      spec.stimulus.smooth.value().slowness = slowness;
+      const auto front =
+          entering_front(spec.stimulus, std::move(shares[i]), front_shape(spec.stimulus.center),
+                         diagonal_of(problem_.grid));
+      if (!front) continue;
+      if (const auto zero = known_zero()) spec.start = std::max(front->time - *zero, 0.0);
+      spec.speed = 1 / front->slowness;
+      spec.unpinned_by_default = false;
+      spec.stimulus.center = front->center;
+      spec.stimulus.smooth = smooth_of(spec, problem_.grid, file_.grid.mask.has_value());
+      notes.push_back(fmt::format(
+          "{}: the recorded front enters from outside the grid, so the fit starts from {} mm",
+          spec.key, describe(front->center)));
+    }
+  }
+
+ private:
+  /// The time that a site which starts with the run would have in the recording.
+  std::optional<double> known_zero() const {
+    if (!beat_.offset_given || beat_.fit_offset) return std::nullopt;
+    return beat_.offset + found_duration / 2;
+  }
+
+  double value_at(const std::string& parameter, const Point& position) const {
+    const Index cell = nearest_cell(problem_.grid, position);
+    const Field field(file_.parameters.at(parameter), shelf_, problem_.grid);
+    return field.read({cell, cell + Index{1, 1, 1}}).front();
+  }
+
+  StimulusSpec source_at(const Point& position, double start) const {
+    const auto value = [&](const char* name) { return value_at(name, position); };
+    const double diffusivity = value("sigma_l") / (value("chi") * value("cm"));
+    const double spread = diffusivity > 0 ? std::sqrt(diffusivity * found_duration) : 0;
+    const double radius = std::max(found_radius * spread, 2 * widest_spacing(problem_.grid));
+    const double rest = equation_of(problem_).info().states.front().initial;
+    StimulusSpec spec{
+        .key = fmt::format("{}'s site near {} mm", beat_.key, describe(position)),
+        .stimulus = {.center = position, .radius = radius, .amplitude = value("threshold") - rest},
+        .start = start,
+        .duration = found_duration,
+        .pinned = false,
+        .found = true};
+    spec.stimulus.smooth = smooth_of(spec, problem_.grid, file_.grid.mask.has_value());
+    return spec;
+  }
+
+  bool is_fitted(const std::string& name) const {
+    return std::ranges::count(file_.fit.settings.unknowns, name, &fit::Unknown::name) > 0;
+  }
+
+  FrontShape front_shape(const Point& position) const {
+    using enum FrontShape::Open;
+    const double across = value_at("sigma_t", position) / value_at("sigma_l", position);
+    const bool is_given = across > 0 && std::isfinite(across);
+    const bool is_fixed = is_given && !is_fitted("sigma_l") && !is_fitted("sigma_t");
+    if (is_fixed && across == 1) return {};
+    FrontShape shape{.ratio = is_given ? across : 1, .open = is_fixed ? nothing : ratio};
+    for (int axis = 0; axis < 3; ++axis) {
+      const auto part =
+          std::ranges::find(problem_.parameters, fibre_names[axis], &model::Parameter::name);
+      if (!part->uniform) return {.open = direction};
+      shape.fibre[axis] = *part->uniform;
+    }
+    const double length = distance(shape.fibre, {});
+    for (double& part : shape.fibre) part /= length;
+    return shape;
+  }
+
+  BeatSpec& beat_;
+  const std::vector<TimedPoint>& points_;
+  const JobFile& file_;
+  ArrayShelf& shelf_;
+  const model::Problem& problem_;
+};
+
+}  // namespace
+
+void make_sources(BeatSpec& beat, const Grid& grid, bool masked) {
+  for (StimulusSpec& spec : beat.stimuli) {
+    if (!spec.pinned) spec.stimulus.smooth = smooth_of(spec, grid, masked);
+  }
+}
+
+// Where they start depends on the tissue, so a function of the tissue would have a wrong gradient.
+bool has_sources_to_place(const JobFile& file, const BeatSpec& beat) {
+  if (file.fit.misfit_only && beat.finds_sites) {
+    bad_input("{}: a function finds no sites. Run the fit, and give its sources as stimuli",
+              beat.key);
+  }
+  const bool moves = file.kind == JobKind::fit && !file.fit.misfit_only &&
+                     (beat.observed || beat.electrodes) &&
+                     !std::ranges::all_of(beat.stimuli, &StimulusSpec::pinned);
+  return moves || beat.finds_sites;
+}
+
+void place_sources(BeatSpec& beat, const std::vector<TimedPoint>& points, const JobFile& file,
+                   ArrayShelf& shelf, const model::Problem& problem, Notes& notes) {
+  if (points.empty() && beat.finds_sites)
+    bad_input("{} has no recorded time in the tissue to find its sites from", beat.key);
+  if (points.empty()) return;
+  Placer placer(beat, points, file, shelf, problem);
+  if (beat.finds_sites) placer.add_found_sites(notes);
+  placer.let_fronts_enter(notes);
+}
+
+}  // namespace adhex::formats

@@ -1,0 +1,20 @@
+// The stimuli that are not pinned, as sources (see model/sources.hpp), and where a fit starts them.
+#pragma once
+
+#include "formats/inputs/cutting.hpp"
+#include "formats/inputs/find_sites.hpp"
+
+namespace adhex::formats {
+
+/// Makes each stimulus of the beat that is not pinned smooth.
+void make_sources(BeatSpec& beat, const Grid& grid, bool masked);
+
+/// Whether place_sources() has anything to do for the beat.
+bool has_sources_to_place(const JobFile& file, const BeatSpec& beat);
+
+/// Adds the recording's sites that no given stimulus stands for, if the beat asks for that, and
+/// moves out of the grid each source whose front enters. `points` sample the beat's fitted times.
+void place_sources(BeatSpec& beat, const std::vector<TimedPoint>& points, const JobFile& file,
+                   ArrayShelf& shelf, const model::Problem& problem, Notes& notes);
+
+}  // namespace adhex::formats
