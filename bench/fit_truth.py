@@ -31,7 +31,9 @@ SHEETS: dict[str, Callable[[int], Sheet]] = {
     "correlated-widely": lambda seed: replace(flat(seed), noise_length=3),
     "wrong-site": lambda seed: replace(flat(seed), site_error=3),
     "no-site": lambda seed: replace(varied(seed), told=False),
-    "edge-site": lambda seed: replace(flat(seed), site=(0, seed // 2 % 2 * 9, 0), told=seed % 3 > 0),
+    "edge-site": lambda seed: replace(
+        flat(seed), site=(0, seed // 2 % 2 * 9, 0), told=seed % 3 > 0
+    ),
     "several-sites": with_several_sites,
     "site-outside": seen_in_part,
 }

@@ -1,0 +1,168 @@
+"""A fit refines, finds and pins its pacing sites, as a user meets it."""
+
+import tempfile
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+import pytest
+from harness import adhex, read_result
+from sheet import Array, Keys, activation, check, electrodes, fitted, pace, save, sheet, write
+
+SITE = (3.1, 2.6, 0)
+STIMULUS_KEYS = ("center", "start", "speed", "radius", "duration", "amplitude")
+
+
+@pytest.fixture(autouse=True)
+def as_a_user(tmp_path: Path, monkeypatch: pytest.MonkeyPatch, doubting: None) -> None:
+    monkeypatch.chdir(tmp_path)
+
+
+def recorded(*stimuli: Keys) -> Array:
+    """Of uniform tissue, with noise and on a clock of its own."""
+    times = activation(sheet(beat=[{"stimulus": stimuli}]))
+    return times + np.random.default_rng(0).normal(30, 0.1, times.shape)
+
+
+def fit_to(times: Array, beat: Keys, shape: Any = None, **keys: Any) -> Keys:
+    job = fitted(sheet(beat=[{"observed": save(times)} | beat]))
+    job["grid"] |= {"shape": shape or times.shape, "blocks": [2, 2, 1]}
+    job["fit"] |= keys
+    return job | {"tissue": {"sigma_l": 0.25, "sigma_t": 0.25}}
+
+
+def run(job: Keys, nodes: int = 1) -> Any:
+    out = Path(tempfile.mkdtemp(dir="."))
+    adhex("run", write(job), "--out", out, "--nodes", nodes, "--threads", 1)
+    result = read_result(out) | {"folder": out, "times": np.load(out / "activation_0.npy")}
+    if job["kind"] == "fit":
+        result["error"] = abs(np.load(out / "sigma_l.npy") / 0.2 - 1).max()
+    return result
+
+
+def sources(result: Any) -> Any:
+    return result["beats"][0]["sources"]
+
+
+def miss(source: Any, site: Any) -> float:
+    return float(np.linalg.norm(np.subtract(source["center"], site)))
+
+
+@pytest.mark.parametrize("coarse", [False, 2])
+def test_a_misplaced_site_is_refined_unless_it_is_pinned(coarse: Any) -> None:
+    times, told = recorded(pace(SITE)), pace((5, 3.5, 0))
+    job = fit_to(times, {"stimulus": [told]}, coarse=coarse)
+    result = run(job)
+    assert (result["history"][-1]["coarse_evaluations"] > 0) == bool(coarse)
+    assert result["error"] < 0.1
+    assert miss(sources(result)[0], SITE) < 0.1
+    assert sources(result)[0]["first_center"] == [5, 3.5, 0]
+    assert run(job, nodes=3)["digest"] == result["digest"]
+
+    pinned = run(fit_to(times, {"stimulus": [told | {"pinned": True}]}, iterations=8))
+    assert pinned["error"] > 0.5
+    assert "sources" not in pinned["beats"][0]
+    all_pinned = fit_to(times, {"stimulus": [told]}, iterations=8, pinned=True)
+    assert run(all_pinned)["digest"] == pinned["digest"]
+
+
+@pytest.mark.parametrize("sparse", [False, True])
+def test_two_sites_and_their_delay_are_found(sparse: bool) -> None:
+    other = (9.4, 7.3, 0)
+    times = recorded(pace(SITE), pace(other, start=4))
+    result = run(fit_to(electrodes(times, 3, 0) if sparse else times, {}, times.shape))
+    first, second = sources(result)
+    assert max(miss(first, SITE), miss(second, other)) < 0.15
+    assert second["start"] - first["start"] == pytest.approx(4, abs=0.2)
+    assert (first["found"], second["found"]) == (True, True)
+    assert result["error"] < 0.1
+
+
+def test_sites_says_how_many_are_looked_for() -> None:
+    times = recorded(pace(SITE), pace((9.4, 7.3, 0), start=4))
+
+    def found(beat: Keys) -> list[bool]:
+        return [source["found"] for source in sources(run(fit_to(times, beat, iterations=0)))]
+
+    assert found({"sites": 1}) == [True]
+    assert found({"stimulus": [pace(SITE)]}) == [False]
+    assert found({"stimulus": [pace(SITE)], "sites": "find"}) == [False, True]
+    assert found({"stimulus": [pace(SITE, pinned=True)], "sites": 2}) == [True]
+
+
+def test_a_found_site_takes_its_start_from_a_known_clock() -> None:
+    (source,) = sources(run(fit_to(recorded(pace(SITE, start=7)), {"offset": 30})))
+    assert source["start"] == pytest.approx(7, abs=0.3)
+
+
+@pytest.mark.parametrize("beat", [{}, {"stimulus": [pace((0, 0, 0))]}], ids=["found", "guessed"])
+def test_a_front_enters_from_outside_and_a_forward_job_repeats_it(beat: Keys) -> None:
+    job = fit_to(recorded(pace((1, 1, 0)))[16:, 12:], beat)
+    result = run(job)
+    (source,) = sources(result)
+    assert result["error"] < 0.15
+    assert miss(source, (-3, -2, 0)) < 1
+    assert any("enters from outside" in note for note in result["notes"])
+
+    field = str(result["folder"] / "sigma_l.npy")
+    forward = sheet(
+        grid=job["grid"],
+        time={key: result["job"][key] for key in ("dt", "steps")},
+        tissue={"sigma_l": field, "sigma_t": field},
+        beat=[{"stimulus": [{key: source[key] for key in STIMULUS_KEYS}]}],
+    )
+    np.testing.assert_allclose(run(forward)["times"], result["times"], rtol=1e-12)
+
+
+@pytest.mark.parametrize("window", [0, 16])
+def test_a_continued_fit_takes_up_the_sources(window: int) -> None:
+    times = recorded(pace((1, 1, 0)))[window:]
+    first = run(fit_to(times, {}, iterations=3))
+    again = run(fit_to(times, {}, iterations=3, continue_from=str(first["folder"])))
+    assert sources(first)[0]["center"] != sources(first)[0]["first_center"]
+    assert sources(again)[0]["first_center"] == sources(first)[0]["center"]
+    assert again["history"][0]["loss"] == pytest.approx(first["loss"], rel=1e-5)
+    assert again["loss"] < first["loss"]
+
+
+def test_a_few_times_leave_a_given_site_pinned() -> None:
+    times = recorded(pace(SITE))
+    few = electrodes(times, every=12, first=14)
+    for keys, moves in ({}, False), ({"pinned": False}, True):
+        job = fit_to(few, {"stimulus": [pace(SITE, **keys)]}, times.shape, iterations=0)
+        assert ("sources" in run(job)["beats"][0]) == moves
+
+
+BOX = {"lo": [0, 0, 0], "hi": [1, 1, 0], "duration": 2, "amplitude": 0.5}
+
+
+@pytest.mark.parametrize(
+    ("beat", "message"),
+    [
+        ({"stimulus": [pace((-9, 2, 0))]}, "If its front enters from outside, give it a speed"),
+        (
+            {"stimulus": [pace(speed=0.4, pinned=True)]},
+            "speed is for a stimulus that is not pinned",
+        ),
+        ({"stimulus": [pace(speed=400)]}, "speed"),
+        ({"stimulus": [pace((2, 2, 9), speed=0.4)]}, "touches no tissue"),
+        ({"stimulus": [BOX | {"pinned": False}]}, "only a sphere can move"),
+        ({"stimulus": [pace(), pace()], "sites": 1}, "sites"),
+        ({"sites": "many"}, 'a number or "find"'),
+        ({"stimulus": [pace(pinned=False)] * 129}, "stimuli that are not pinned is 129"),
+    ],
+)
+def test_bad_keys_are_named(beat: Keys, message: str) -> None:
+    job = fit_to(recorded(pace()), beat)
+    assert message in adhex("check", write(job), code=2).stderr
+
+
+def test_only_a_fit_to_times_finds_sites() -> None:
+    job = fit_to(recorded(pace()), {})
+    assert "shows 1 site, near" in str(check(job))
+    for spoilt, message in (
+        (job | {"kind": "gradient"}, "has no [[beat.stimulus]]"),
+        (sheet(beat=[{"stimulus": [pace()], "sites": 2}]), "needs a fit to recorded times"),
+        (fit_to(np.full((48, 40, 1), np.nan), {}), "no recorded time in the tissue to find"),
+    ):
+        assert message in adhex("check", write(spoilt), code=2).stderr

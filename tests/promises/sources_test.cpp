@@ -1,0 +1,111 @@
+// Sources keep the promises: neither crashes nor teams change a bit of their gradient or their fit.
+#include "model/sources.hpp"
+
+#include <gtest/gtest.h>
+
+#include "base/codec.hpp"
+#include "base/planted.hpp"
+#include "promises/rig.hpp"
+
+namespace adhex::testing {
+namespace {
+
+/// One source lies on the corner of eight blocks, and the other's front enters along x. Both are on
+/// across many saves.
+CutJob with_sources(JobKind kind) {
+  CutJob job = cut({.grid = {{16, 12, 8}, {0.25, 0.27, 0.23}},
+                    .blocks = {2, 2, 2},
+                    .steps = 131,
+                    .kind = kind,
+                    .beats = 3,
+                    .fit_offset = true,
+                    .resources = {.save_every = kind == JobKind::fit ? 70 : 14}});
+  const model::Smooth smooth{.start = 0.2,
+                             .duration = 2,
+                             .slowness = 0.5,
+                             .edge = 0.27,
+                             .lo = {0, -INFINITY, -INFINITY},
+                             .hi = {3.75, INFINITY, INFINITY}};
+  std::vector<model::Beat>& beats = job.job.problem.beats;
+  const model::Stimulus inside{
+      .center = {1.9, 1.5, 0.8}, .radius = 1, .amplitude = 0.6, .smooth = smooth};
+  model::Stimulus entering = inside;
+  entering.center[0] = -1.3;
+  beats[0].stimuli = {inside, entering};
+  beats[2].stimuli.push_back(inside);
+  const Values numbers = numbers_of(job.job.problem);
+  place_sources(numbers, job.job.problem);
+  for (const double number : kind == JobKind::fit ? numbers : Values())
+    job.job.fit.sources.push_back({number, {number - 0.2, number + 0.2}, 0.3, 0.1});
+  job.job.fit.staged = kind == JobKind::fit;
+  job.job.fit.timed_beats = kind == JobKind::fit ? 3 : 0;
+  validate(job.job);
+  return job;
+}
+
+Outcome undisturbed(JobKind kind) {
+  Rig rig(with_sources(kind), 1);
+  rig.run();
+  return rig.outcome.value();
+}
+
+/// Goes on from every save, on other nodes and in other teams.
+Outcome disturbed(JobKind kind) {
+  sim::Random random(2);
+  Rig rig(with_sources(kind), 3);
+  for (Epoch epoch = 1; !rig.outcome && !rig.refusal; ++epoch) {
+    rig.teams = random.between(1, 2);
+    if (epoch % 3 == 0) rig.restart(random.between(0, 2));
+    rig.assign();
+    rig.run([&] { return rig.progress && rig.progress->epoch == epoch; });
+  }
+  EXPECT_TRUE(rig.troubles.empty());
+  EXPECT_GT(rig.outcome.value().recoveries.size(), 15U);
+  return rig.outcome.value();
+}
+
+TEST(Sources, TheirGradientSurvivesACrashAfterEverySave) {
+  const Outcome calm = undisturbed(JobKind::gradient);
+  ASSERT_EQ(calm.source_gradient.size(), 3U * model::source_numbers);
+  EXPECT_EQ(std::ranges::count(calm.source_gradient, 0.0), 2);  // Slowness counts only outside.
+  const Outcome crashed = disturbed(JobKind::gradient);
+  EXPECT_EQ(crashed.source_gradient, calm.source_gradient);
+  EXPECT_EQ(crashed.digest, calm.digest);
+
+  const PlantBug plant("restore-forgets-sources");
+  EXPECT_NE(disturbed(JobKind::gradient).digest, calm.digest);
+}
+
+TEST(Sources, TheirFitSurvivesACrashAfterEverySave) {
+  const Outcome calm = undisturbed(JobKind::fit);
+  ASSERT_EQ(calm.history.size(), 4U);
+  EXPECT_NE(calm.history.back().sources, calm.history.front().sources);
+  const Outcome crashed = disturbed(JobKind::fit);
+  EXPECT_EQ(encode(crashed.history).view(), encode(calm.history).view());
+  EXPECT_EQ(crashed.digest, calm.digest);
+}
+
+TEST(Sources, AStoppedFitHasThoseOfItsLastIteration) {
+  Rig stopped(with_sources(JobKind::fit), 2);
+  stopped.run([&] { return stopped.progress && stopped.progress->history.size() == 2; });
+  stopped.stop_fit();
+  stopped.run();
+  const Outcome& outcome = stopped.outcome.value();
+  ASSERT_LT(outcome.history.size(), 4U);
+  EXPECT_EQ(outcome.misfit, outcome.history.back().evaluated.misfit);
+}
+
+TEST(Sources, AMalformedOneIsRefused) {
+  const auto expect_refused = [](const auto& spoil) {
+    Job job = with_sources(JobKind::fit).job;
+    spoil(job, job.problem.beats[0].stimuli[0]);
+    EXPECT_THROW(validate(job), Failure);
+  };
+  expect_refused([](Job&, model::Stimulus& source) { source.smooth->edge = 0; });
+  expect_refused([](Job&, model::Stimulus& source) { source.center[1] = NAN; });
+  expect_refused([](Job&, model::Stimulus& source) { source.smooth.reset(); });
+  expect_refused([](Job& job, model::Stimulus&) { job.fit.sources[1].bounds = {9, 10}; });
+}
+
+}  // namespace
+}  // namespace adhex::testing
