@@ -42,3 +42,5 @@ After that, ten such faults on three nodes delayed a new job to 6 to 21 s, where
 - A machine at a quarter of its speed cost 21 to 26% of a simulated minute. The move's price was guessed at 6% of an evaluation, from when
   checkpoints were rebuilt. At one tape it costs 10 to 13%, and a slow link 9 to 10%. Most of that is the 5 to 8 s until the rate shows it.
   Large blocks are priced higher, so that they do not move for a stall, and will cost more.
+- After those fixes, five new seeds with each of the 45 kinds of fault passed, on 3, 5, 5, 7 and 16 nodes in network namespaces of one loaded machine:
+  3,103 jobs and 220 recoveries. No other seed was tried.
