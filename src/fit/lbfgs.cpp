@@ -104,7 +104,7 @@ class Lbfgs final : public Descent {
 
   std::vector<std::string> kept() const override {
     std::vector<std::string> names;
-    if (past().empty() && beginning_ == Beginning::levels)
+    if (past().empty() && beginning_ != Beginning::guess)
       std::ranges::transform(components_, std::back_inserter(names), start_name);
     if (past().empty()) return names;
     for (const Unknown& unknown : settings_.unknowns) {
@@ -146,7 +146,7 @@ class Lbfgs final : public Descent {
            (settings_.automatic || settings_.regulariser == Regulariser::total_variation);
   }
   double fitted_width() const {
-    const bool sharpens = beginning_ == Beginning::levels && settings_.shows_finer_detail();
+    const bool sharpens = beginning_ == Beginning::fitted_levels && settings_.shows_finer_detail();
     return sharpens ? 2 * settings_.coarse.value().spacing : 0;
   }
   const Curvature& curvature() const { return state_.search.curvature(); }
@@ -206,7 +206,7 @@ class Lbfgs final : public Descent {
   void add_trial(const Unknown& unknown, Ops& ops) const {
     if (!past().empty()) {
       objective().add_expand(unknown, ops);
-    } else if (beginning_ == Beginning::levels) {
+    } else if (beginning_ != Beginning::guess) {
       for (const std::string& name : unknown.components())
         ops.emplace_back(Copy{start_name(name), level_name(name)});
       objective().add_expand(unknown, ops);

@@ -17,9 +17,8 @@ class Descent : public Optimiser {
 
 enum class Beginning : std::uint8_t {
   guess,
-  /// Those that a coarse grid has left in the start_name() registers, which it keeps for as long as
-  /// it needs them.
-  levels,
+  levels,  ///< Those in the start_name() registers, which it keeps for as long as it needs them.
+  fitted_levels,  ///< The same, if they lack only what is too fine for the coarse grid.
 };
 
 /// The op that writes the sources' numbers, if there are any.

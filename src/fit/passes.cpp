@@ -36,11 +36,11 @@ Ruling rule_on(const PassOutcome& outcome, const std::vector<Iteration>& history
     return {true, covers_enough(1 - now.evaluated.unreached) ? pass : exact_gradients};
   const Iteration& before = history.back();
   const double gain = (before.loss - outcome.loss_as_before) / now.loss;
-  if (gain > 0) return {true, after_accepting(outcome, before, gain)};
+  if (gain > 0) return {true, after_accepting(outcome, before, gain), gain < large_gain};
   const bool nothing_left = gain > -slight_gain && outcome.settled &&
                             outcome.jump <= least_sharp_jump &&
                             before.evaluated.correlation <= least_pattern;
-  return {false, nothing_left ? converged : exact_gradients};
+  return {false, nothing_left ? converged : exact_gradients, gain > -slight_gain};
 }
 
 }  // namespace adhex::fit

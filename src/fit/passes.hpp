@@ -23,6 +23,8 @@ struct Ruling {
   enum class Next : std::uint8_t { pass, exact_gradients, converged };
   bool accepted = false;
   Next next = Next::pass;
+  /// Whether the coarse grid has fitted about all that it can, and has not merely failed.
+  bool levelled_off = false;
 };
 
 /// `history` has the accepted passes, from the first guess on.

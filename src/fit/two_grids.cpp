@@ -42,8 +42,9 @@ struct State {
   Bytes exact;
   std::string reason;
   bool converged = false;
+  bool levelled_off = false;  ///< As the last Ruling said.
   ADHEX_FIELDS(stage, cells, extent, passes, runs, coarse_evaluations, evaluated, unseen, coarse,
-               exact, reason, converged)
+               exact, reason, converged, levelled_off)
 };
 
 Settings limited_to(Settings settings, int iterations) {
@@ -217,6 +218,7 @@ class TwoGrids final : public Optimiser {
     const Ruling ruling = rule_on(outcome, state_.passes);
     if (ruling.accepted) state_.passes.push_back(outcome.iteration);
     history_ = state_.passes;
+    state_.levelled_off = ruling.levelled_off;
     const Stage ending = ruling.accepted ? Stage::done : Stage::finish;
     state_.converged = ruling.next == Ruling::Next::converged;
     if (state_.converged) return end(ending, stopped_falling);
@@ -262,8 +264,8 @@ class TwoGrids final : public Optimiser {
     Settings settings = limited_to(settings_, settings_.iterations - last_pass());
     const Values sources = accepted_sources();
     for (std::size_t i = 0; i < sources.size(); ++i) settings.sources[i].first = sources[i];
-    exact_ = make_descent(settings, state_.exact,
-                          last_pass() == 0 ? Beginning::guess : Beginning::levels);
+    const Beginning passed = state_.levelled_off ? Beginning::fitted_levels : Beginning::levels;
+    exact_ = make_descent(settings, state_.exact, last_pass() == 0 ? Beginning::guess : passed);
     follow_exact();
   }
 
