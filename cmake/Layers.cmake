@@ -1,7 +1,7 @@
 # The folders of src/, lowest first. A folder includes only those that come before it.
 set(ADHEX_LAYERS
-    base grid band halo model schedule fit sweep protocol store worker driver control
-    membership placement leader node formats os etcd client app)
+    base grid band halo model schedule fit sweep protocol store worker saves control
+    membership placement queues recovery driver leader node formats os etcd client app)
 
 # adhex_layer(NAME [LIBRARY...]) makes the library adhex_NAME from the sources of this folder.
 function(adhex_layer name)

@@ -70,7 +70,7 @@ class TemporaryNode {
   }
 
   control::MemoryRecords records_;
-  control::Node node_;
+  node::Node node_;
 };
 
 /// Another node's pieces and records would be taken for this one's, and then removed as garbage.
@@ -139,7 +139,7 @@ void run_node(const os::ClusterConfig& cluster, os::HostSettings settings, std::
   spdlog::info("starting at {} on machine {}, with {} threads and {} MiB for jobs", place.address,
                node.machine, host.threads(), node.memory >> 20);
   etcd::Keeper keeper(host, cluster, place);
-  const control::Node logic(host, keeper, node);
+  const node::Node logic(host, keeper, node);
   host.run();
   spdlog::info("stopping");
 }

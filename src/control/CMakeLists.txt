@@ -1,2 +1,2 @@
 pkg_check_modules(zstd REQUIRED IMPORTED_TARGET GLOBAL libzstd)
-adhex_layer(control adhex_worker adhex_driver PkgConfig::zstd)
+adhex_layer(control adhex_store PkgConfig::zstd)

@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "control/messages.hpp"
-#include "driver/drivers.hpp"
+#include "protocol/assignment.hpp"
 
 namespace adhex::control {
 
@@ -28,7 +28,7 @@ class LocalServices {
   virtual void end(JobId job) = 0;
   virtual void stop_fit(JobId job) = 0;
   virtual void yield(JobId job, const std::string& cause) = 0;
-  virtual std::vector<driver::Drivers::Running> running() const = 0;
+  virtual std::vector<RunningJob> running() const = 0;
 
   // See store::NodeStore.
   virtual void find_inputs(const std::string& owner, const std::vector<Hash>& contents,

@@ -6,9 +6,11 @@
 
 #include "protocol/host.hpp"
 
-namespace adhex::control {
-
+namespace adhex {
 using namespace std::chrono_literals;
+}
+
+namespace adhex::control {
 
 /// Runs an action soon after it is asked for, once for any number of requests.
 class Trigger {

@@ -1,1 +1,1 @@
-adhex_layer(driver adhex_protocol)
+adhex_layer(driver adhex_recovery)

@@ -8,7 +8,7 @@
 
 #include <algorithm>
 
-#include "driver/job_state.hpp"
+#include "saves/job_state.hpp"
 
 namespace adhex::driver {
 
@@ -18,8 +18,8 @@ struct Batch {
 
   /// The first that the evaluation has not finished. If it is `resumed`, a saved step is part of
   /// it.
-  static Batch next(const model::Problem& problem, const EvaluationState& evaluation, int teams,
-                    bool resumed) {
+  static Batch next(const model::Problem& problem, const saves::EvaluationState& evaluation,
+                    int teams, bool resumed) {
     const auto first = static_cast<int>(evaluation.beats.size());
     const int left = static_cast<int>(problem.beats.size()) - first;
     return {first, std::min(teams, resumed ? evaluation.batch_beats : left)};

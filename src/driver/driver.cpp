@@ -63,11 +63,11 @@ void Driver::begin() {
   if (work_->recoveries.all().size() > 1) pacer_.expect_faults(host_.now());
   if (work_->plan.saves()) order_.save_plan.every = save_every_rounds(job);
   const auto& progress = assignment_.progress;
-  if (progress) saved_effort_ = decode_state(progress->state).earlier_effort;
+  if (progress) saved_effort_ = saves::decode_state(progress->state).earlier_effort;
   const int depth = std::max(work_->plan.shape(false).depth, work_->plan.shape(true).depth);
   order_.setup = encode(Setup{job_as_run(job), assignment_.placement,
                               progress ? progress->manifest : Manifest(), assignment_.silence,
-                              work_->plan.budgets(), sum_length(assignment_, depth)});
+                              work_->plan.budgets(), saves::sum_length(assignment_, depth)});
   run_program();
 }
 
@@ -143,12 +143,12 @@ void Driver::record(Progress progress, const Callback& then) {
   recording_ = true;
   progress.epoch = epoch();
   progress.recoveries = work_->recoveries.all();
-  JobState state = decode_state(progress.state);
+  saves::JobState state = saves::decode_state(progress.state);
   state.earlier_effort = earlier_effort();
   state.standing = standing();
   state.segments = work_->plan.shape(work_->saves.resumed()).segments;
   state.depth = work_->plan.shape(work_->saves.resumed()).depth;
-  progress.state = encode_state(state);
+  progress.state = saves::encode_state(state);
   leadership_.note(assignment_.id, epoch(), work_->program.awake());
   const Duration asked = host_.now();
   leadership_.record(assignment_.id, progress, lifetime_.bind([this, progress, then, asked] {
@@ -168,8 +168,8 @@ void Driver::pace_saves() {
   if (order_.save_plan.every != 0 && !yielding_) return;
   sweep::SavePlan& plan = order_.save_plan;
   const bool resumed = work_->saves.resumed();
-  const SavePacer::Beat beat{work_->plan.shape(resumed).segments, *first_save,
-                             work_->plan.work(resumed)};
+  const saves::SavePacer::Beat beat{work_->plan.shape(resumed).segments, *first_save,
+                                    work_->plan.work(resumed)};
   const std::uint32_t last =
       std::exchange(plan.next, pacer_.plan(host_.now(), beat, report_, order_.recorded));
   // Teams share no ghosts, so one may be several saves behind another.
@@ -225,9 +225,9 @@ void Driver::handle(const Fault& fault) {
 void Driver::plan_for_large_checkpoints(const std::string& cause) {
   if (recording_) return;
   Progress progress = work_->saves.last_again();
-  JobState state = decode_state(progress.state);
+  saves::JobState state = saves::decode_state(progress.state);
   state.has_large_checkpoints = true;
-  progress.state = encode_state(state);
+  progress.state = saves::encode_state(state);
   record(std::move(progress), [this, cause] { end_epoch({cause}); });
 }
 

@@ -3,11 +3,11 @@
 #pragma once
 
 #include "driver/drivers.hpp"
-#include "driver/epoch_log.hpp"
 #include "driver/program.hpp"
-#include "driver/recoveries.hpp"
-#include "driver/save_pacer.hpp"
 #include "protocol/branches.hpp"
+#include "recovery/epoch_log.hpp"
+#include "recovery/recoveries.hpp"
+#include "saves/save_pacer.hpp"
 
 namespace adhex::driver {
 
@@ -27,10 +27,10 @@ class Driver {
  private:
   struct Work {
     Work(const Assignment& assignment, Duration now);
-    CheckpointPlan plan;
-    SaveTracker saves;
+    saves::CheckpointPlan plan;
+    saves::SaveTracker saves;
     Program program;
-    Recoveries recoveries;
+    recovery::Recoveries recoveries;
   };
 
   template <class Action>
@@ -58,8 +58,8 @@ class Driver {
   Assignment assignment_;
   std::optional<Work> work_;
   Branches root_;
-  SavePacer pacer_;
-  EpochLog log_;
+  saves::SavePacer pacer_;
+  recovery::EpochLog log_;
   LateTicks late_;
   Order order_;
   Report report_;

@@ -54,8 +54,8 @@ void Drivers::yield(JobId job, const std::string& cause) {
   if (Driver* driver = jobs_->find(job)) driver->yield(cause);
 }
 
-std::vector<Drivers::Running> Drivers::running() const {
-  std::vector<Running> running;
+std::vector<RunningJob> Drivers::running() const {
+  std::vector<RunningJob> running;
   for (const auto& [job, driver] : jobs_->drivers) {
     running.push_back({job, driver->epoch(), driver->standing(), driver->job_seconds()});
   }

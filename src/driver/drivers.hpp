@@ -53,13 +53,7 @@ class Drivers {
   /// can be moved with little loss.
   void yield(JobId job, const std::string& cause);
 
-  struct Running {
-    JobId job;
-    Epoch epoch;
-    Standing standing;
-    std::optional<double> seconds;  ///< Of the job, in all its epochs, once it has been loaded.
-  };
-  std::vector<Running> running() const;
+  std::vector<RunningJob> running() const;
 
  private:
   class Jobs;

@@ -4,6 +4,9 @@
 #include <cmath>
 
 namespace adhex::driver {
+
+using saves::BeatState;
+
 namespace {
 
 class Mean {

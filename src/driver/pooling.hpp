@@ -3,10 +3,10 @@
 
 #include <span>
 
-#include "driver/job_state.hpp"
+#include "saves/job_state.hpp"
 
 namespace adhex::driver {
 
-fit::Evaluated pooled(std::span<const BeatState> beats);
+fit::Evaluated pooled(std::span<const saves::BeatState> beats);
 
 }  // namespace adhex::driver

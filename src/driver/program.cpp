@@ -13,7 +13,7 @@ Program::Program(const Assignment& assignment, const CheckpointPlan& plan, SaveT
       problem_(assignment.job.problem),
       plan_(plan),
       saves_(saves),
-      state_(decode_state(assignment.progress ? assignment.progress->state : Bytes())),
+      state_(saves::decode_state(assignment.progress ? assignment.progress->state : Bytes())),
       position_{state_.evaluations, static_cast<int>(state_.evaluation.beats.size())} {
   const JobKind kind = assignment.job.kind;
   plan_ahead(kind == JobKind::fit ? starts_with_gradient() : kind != JobKind::forward);
@@ -134,7 +134,7 @@ sweep::Names Program::carried(bool reverse) const {
 
 Progress Program::point() const {
   Progress point{.position = {state_.evaluations, static_cast<int>(state_.evaluation.beats.size())},
-                 .state = encode_state(state_)};
+                 .state = saves::encode_state(state_)};
   if (!optimiser_) return point;
   point.history = optimiser_->history();
   for (const std::string& name : differentiated()) {

@@ -6,12 +6,17 @@
 #include "base/routine.hpp"
 #include "driver/batch.hpp"
 #include "driver/coarse_plan.hpp"
-#include "driver/job_state.hpp"
-#include "driver/save_tracker.hpp"
 #include "protocol/awake.hpp"
 #include "protocol/orders.hpp"
+#include "saves/job_state.hpp"
+#include "saves/save_tracker.hpp"
 
 namespace adhex::driver {
+
+using saves::BeatState;
+using saves::CheckpointPlan;
+using saves::JobState;
+using saves::SaveTracker;
 
 /// Run `stage` on every block, and answer with the totals.
 struct Dispatch {

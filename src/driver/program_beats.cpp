@@ -84,7 +84,7 @@ Routine Program::run_batch(bool reverse) {
     const model::Beat& beat = problem_.beats[now.first + team];
     const auto sums = sums_of(is_measured_again(beat) ? totals : measured, team);
     const double offset = final_offset(beat, sums_of(measured, team));
-    BeatState& state = state_.evaluation.beats.emplace_back(beat_state(beat, sums, offset));
+    BeatState& state = state_.evaluation.beats.emplace_back(saves::beat_state(beat, sums, offset));
     state.outcome.findings = std::move(screened[team].findings);
     state.outcome.computed_share =
         static_cast<double>(bands[team].awake) / static_cast<double>(bands[team].all);

@@ -14,7 +14,7 @@ Routine Program::pause(sweep::Totals& measured) {
 
   AwaitCotangents need;
   Outcome& shown = need.shown;
-  shown.beats.push_back(beat_state(beat, sums_of(measured, 0), 0).outcome);
+  shown.beats.push_back(saves::beat_state(beat, sums_of(measured, 0), 0).outcome);
   shown.loss = shown.misfit = shown.beats.front().misfit;
   shown.digest = digest_of(sealed, shown);
   shown.manifest = saves_.shown_manifest();

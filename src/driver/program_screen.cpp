@@ -13,7 +13,7 @@ namespace {
 
 /// `sums` were taken with an offset that may not be the best one for the points that they count.
 double least_misfit(const model::Beat& beat, std::span<const ExactSum> sums) {
-  const BeatState state = beat_state(beat, sums, 0);
+  const BeatState state = saves::beat_state(beat, sums, 0);
   if (!beat.fit_offset || state.weight == 0) return state.outcome.misfit;
   const double mean = sums[model::sum_residual].value() / state.weight;
   return state.outcome.misfit - mean * mean / 2;

@@ -1,1 +1,1 @@
-adhex_layer(leader adhex_placement)
+adhex_layer(leader adhex_recovery)

@@ -3,12 +3,17 @@
 #include <algorithm>
 #include <utility>
 
-#include "leader/queues.hpp"
 #include "protocol/footprint.hpp"
 #include "protocol/limits.hpp"
 #include "protocol/upgrade.hpp"
+#include "queues/queues.hpp"
 
-namespace adhex::control {
+namespace adhex::leader {
+
+using control::checksum_of;
+using control::JobRecord;
+using control::ResultRecord;
+
 namespace {
 
 std::vector<Hash> inputs_of(const Job& job) {
@@ -17,7 +22,7 @@ std::vector<Hash> inputs_of(const Job& job) {
   return {contents.begin(), contents.end()};
 }
 
-jobs::Result preview_of(const JobSummary& summary, const LiveJob& live) {
+jobs::Result preview_of(const JobSummary& summary, const placement::LiveJob& live) {
   std::optional<Outcome> preview = live.preview();
   if (!preview) fail("job {} has no finished iteration to preview", live.id);
   return {summary, live.job, std::move(*preview), true};
@@ -34,7 +39,7 @@ CallHandler::CallHandler(Parts parts)
         for (auto next = open_.begin(); next != open_.end();) attempt(Ticket(next++->first));
       }) {}
 
-void CallHandler::receive(const NodeName& from, const Call& call) {
+void CallHandler::receive(const NodeName& from, const control::Call& call) {
   const Ticket ticket{from, call.id};
   if (open_.contains(ticket)) return;
   jobs::Request request = jobs::decode_request(call.request);
@@ -70,7 +75,7 @@ void CallHandler::attempt(const Ticket& ticket, const std::function<Served(Open&
   open->second.busy = true;
   context_.recorder.then([this, ticket, bytes = jobs::encode_reply(*reply)] {
     open_.erase(ticket);
-    send(context_.host, ticket.first, Answer{ticket.second, bytes});
+    send(context_.host, ticket.first, control::Answer{ticket.second, bytes});
   });
 }
 
@@ -84,13 +89,13 @@ const JobRecord& CallHandler::readable(const User& user, JobId id) const {
     if (id > 0 && id <= context_.job_table.last_id()) bad_input("job {} has been removed", id);
     bad_input("there is no job {}", id);
   }
-  if (!may_use(user, record->second.summary.queue)) {
+  if (!queues::may_use(user, record->second.summary.queue)) {
     bad_input("job {} is in a queue that is not {}'s", id, user.name);
   }
   return record->second;
 }
 
-const LiveJob* CallHandler::paused(JobId id) const {
+const placement::LiveJob* CallHandler::paused(JobId id) const {
   const auto live = context_.job_table.live().find(id);
   return live != context_.job_table.live().end() && live->second.paused ? &live->second : nullptr;
 }
@@ -103,11 +108,11 @@ CallHandler::Served CallHandler::load_result(Open& open, JobId id,
                     const std::optional<std::vector<Record>>& found) {
     attempt(ticket, [&](Open& /*open*/) -> Served {
       if (!found || found->empty()) return jobs::Unavailable{"the result's record is out of reach"};
-      return make_reply(from_record<ResultRecord>(found->front()));
+      return make_reply(control::from_record<ResultRecord>(found->front()));
     });
   };
   context_.recorder.then([this, id, loaded = std::move(loaded)] {
-    context_.records.load(keys::of(keys::result, id), lifetime_.bind(loaded));
+    context_.records.load(control::keys::of(control::keys::result, id), lifetime_.bind(loaded));
   });
   return std::nullopt;
 }
@@ -128,7 +133,7 @@ CallHandler::Served CallHandler::serve(Open& open, const jobs::Submit& call) {
   if (call.token.empty() || call.token.size() > limits::name_length) {
     bad_input("a submission needs a token of 1 to {} bytes", limits::name_length);
   }
-  resolve_queue(open.user, call.queue);
+  queues::resolve_queue(open.user, call.queue);
   if (const JobRecord* made = context_.job_table.find(open.user.name, call.token))
     return repeat(open, *made);
   validate(call.job);
@@ -161,7 +166,7 @@ CallHandler::Served CallHandler::repeat(Open& open, const JobRecord& made) {
 
 /// The job whose place the call takes, now or in an earlier try. Null if it must be a new job.
 const JobRecord* CallHandler::resume(const User& user, const jobs::Submit& call) {
-  JobTable& job_table = context_.job_table;
+  queues::JobTable& job_table = context_.job_table;
   const auto found = job_table.kept().find(call.tie.resumes);
   if (found == job_table.kept().end() || found->second.summary.user != user.name) return nullptr;
   const JobRecord& record = found->second;
@@ -177,7 +182,7 @@ const JobRecord* CallHandler::resume(const User& user, const jobs::Submit& call)
 /// A retry may have made the job while this call's inputs were looked for.
 jobs::Reply CallHandler::take(const Open& open, std::vector<Hash> missing, bool same_job) {
   const auto& call = std::get<jobs::Submit>(open.request);
-  const std::string queue = resolve_queue(open.user, call.queue);
+  const std::string queue = queues::resolve_queue(open.user, call.queue);
   const JobRecord* record = context_.job_table.find(open.user.name, call.token);
   if (record == nullptr) {
     const JobId removed = context_.job_table.removed_with({open.user.name, call.token});
@@ -231,7 +236,7 @@ CallHandler::Served CallHandler::serve(Open& open, const jobs::GetCluster& /*cal
 CallHandler::Served CallHandler::serve(Open& open, const jobs::GetResult& call) {
   const JobRecord& record = readable(open.user, call.id);
   const JobSummary summary = record.summary;
-  if (const LiveJob* live = call.preview ? paused(call.id) : nullptr) {
+  if (const placement::LiveJob* live = call.preview ? paused(call.id) : nullptr) {
     return jobs::Result{summary, live->job, *live->paused};
   }
   const bool released = context_.job_table.released(summary);
@@ -250,7 +255,7 @@ CallHandler::Served CallHandler::serve(Open& open, const jobs::GetResult& call) 
 
 CallHandler::Served CallHandler::serve(Open& open, const jobs::ListResults& call) const {
   std::optional<std::string> queue;
-  if (call.queue) queue = resolve_queue(open.user, *call.queue);
+  if (call.queue) queue = queues::resolve_queue(open.user, *call.queue);
   jobs::Released list = context_.status_builder.released(open.user, queue, call.after);
   if (open.patient && list.jobs.empty()) return std::nullopt;
   return list;
@@ -258,7 +263,7 @@ CallHandler::Served CallHandler::serve(Open& open, const jobs::ListResults& call
 
 CallHandler::Served CallHandler::serve(Open& open, const jobs::ChangeJob& call) {
   using Action = jobs::ChangeJob::Action;
-  JobTable& job_table = context_.job_table;
+  queues::JobTable& job_table = context_.job_table;
   const bool removed =
       call.id > 0 && call.id <= job_table.last_id() && !job_table.kept().contains(call.id);
   if (removed && call.action == Action::remove) {
@@ -296,4 +301,4 @@ CallHandler::Served CallHandler::serve(Open& open, const jobs::ChangeNode& call)
   return jobs::Done{};
 }
 
-}  // namespace adhex::control
+}  // namespace adhex::leader

@@ -6,34 +6,34 @@
 
 #include "control/local_services.hpp"
 #include "control/node_settings.hpp"
-#include "leader/attendance.hpp"
-#include "leader/epochs.hpp"
-#include "leader/named_inputs.hpp"
 #include "leader/status_builder.hpp"
 #include "protocol/job_calls.hpp"
+#include "queues/attendance.hpp"
+#include "queues/named_inputs.hpp"
+#include "recovery/epochs.hpp"
 
-namespace adhex::control {
+namespace adhex::leader {
 
 class CallHandler {
  public:
   struct Parts {
     Host& host;
-    const NodeSettings& settings;
+    const control::NodeSettings& settings;
     Records& records;
-    Recorder& recorder;
-    Publisher& publisher;
-    LocalServices& services;
-    const ClusterState& state;
-    MemberTable& members;
-    JobTable& job_table;
-    Epochs& epochs;
-    NamedInputs& named_inputs;
+    control::Recorder& recorder;
+    control::Publisher& publisher;
+    control::LocalServices& services;
+    const control::ClusterState& state;
+    membership::MemberTable& members;
+    queues::JobTable& job_table;
+    recovery::Epochs& epochs;
+    queues::NamedInputs& named_inputs;
     const StatusBuilder& status_builder;
-    LostResults& lost_results;
+    queues::LostResults& lost_results;
   };
   explicit CallHandler(Parts parts);
 
-  void receive(const NodeName& from, const Call& call);
+  void receive(const NodeName& from, const control::Call& call);
   /// Has the calls that wait for a change look again.
   void wake() { wake_.pull(); }
 
@@ -53,11 +53,12 @@ class CallHandler {
 
   void attempt(const Ticket& ticket, const std::function<Served(Open&)>& step);
   void attempt(const Ticket& ticket);
-  const JobRecord& readable(const User& user, JobId id) const;
-  const LiveJob* paused(JobId id) const;
-  Served load_result(Open& open, JobId id, std::function<jobs::Reply(ResultRecord)> make_reply);
-  Served repeat(Open& open, const JobRecord& made);
-  const JobRecord* resume(const User& user, const jobs::Submit& call);
+  const control::JobRecord& readable(const User& user, JobId id) const;
+  const placement::LiveJob* paused(JobId id) const;
+  Served load_result(Open& open, JobId id,
+                     std::function<jobs::Reply(control::ResultRecord)> make_reply);
+  Served repeat(Open& open, const control::JobRecord& made);
+  const control::JobRecord* resume(const User& user, const jobs::Submit& call);
   jobs::Reply take(const Open& open, std::vector<Hash> missing, bool same_job = false);
 
   Served serve(Open& open, const jobs::GetView& call);
@@ -70,10 +71,10 @@ class CallHandler {
   Served serve(Open& open, const jobs::ChangeNode& call);
 
   Parts context_;
-  Attendance attendance_;
+  queues::Attendance attendance_;
   std::map<Ticket, Open> open_;
-  Trigger wake_;
+  control::Trigger wake_;
   Lifetime lifetime_;
 };
 
-}  // namespace adhex::control
+}  // namespace adhex::leader

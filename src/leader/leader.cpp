@@ -6,22 +6,25 @@
 
 #include "leader/call_handler.hpp"
 #include "leader/scheduler.hpp"
-#include "leader/standbys.hpp"
 #include "placement/rebalancer.hpp"
 #include "placement/stragglers.hpp"
+#include "recovery/standbys.hpp"
 
-namespace adhex::control {
+namespace adhex::leader {
+
+namespace keys = control::keys;
+using recovery::Epochs;
 
 class Leader::Parts {
  public:
-  Parts(const Context& context, const LeaderId& self, Recorder& recorder)
+  Parts(const Context& context, const control::LeaderId& self, control::Recorder& recorder)
       : host_(context.host),
         recorder_(recorder),
         state_(context.tree.state()),
         founded_(context.records.life()),
         publisher_(host_, recorder,
                    {self, 0, 0, context.settings.single_machine, context.settings.silence},
-                   [&tree = context.tree, self](const StateUpdate& news) {
+                   [&tree = context.tree, self](const control::StateUpdate& news) {
                      tree.receive(self.name, news);
                    }),
         members_(host_, recorder, publisher_, context.settings.single_machine,
@@ -34,11 +37,12 @@ class Leader::Parts {
                   [this] { start_saving(); }}),
         detector_(host_, self.term, context.settings.silence, members_, publisher_,
                   {[this] { scheduler_.reconsider(); },
-                   std::bind_front(&Standbys::expect_loss, &standbys_),
+                   std::bind_front(&recovery::Standbys::expect_loss, &standbys_),
                    std::bind_front(&Epochs::lose_link, &epochs_)}),
         job_table_(host_, recorder, publisher_, [this] { changed(); }),
         epochs_(host_, recorder, publisher_, members_, detector_, job_table_),
-        placer_(detector_, context.settings.computes ? Spread::useful : Spread::all),
+        placer_(detector_,
+                context.settings.computes ? placement::Spread::useful : placement::Spread::all),
         scheduler_(host_, context.settings, members_, detector_, job_table_, epochs_, placer_),
         rebalancer_(host_, members_, job_table_.live(),
                     {std::bind_front(&Epochs::yield, &epochs_),
@@ -73,29 +77,29 @@ class Leader::Parts {
     changed();
   }
 
-  void receive(const NodeName& from, const Message& message) {
+  void receive(const NodeName& from, const control::Message& message) {
     std::visit(Overloaded{
-                   [&](const Join& join) { admit(from, join); },
-                   [&](const Suspects& suspects) {
+                   [&](const control::Join& join) { admit(from, join); },
+                   [&](const control::Suspects& suspects) {
                      for (const auto& [node, silent] : suspects.silent)
                        detector_.suspect(node, silent);
                      for (const Trouble::Silence& silence : suspects.in_jobs)
                        detector_.examine(silence);
                    },
-                   [&](const Namesake& other) {
+                   [&](const control::Namesake& other) {
                      if (members_.answers(host_.name()))
                        members_.note_twin(host_.name(), other.address);
                    },
-                   [&](const Probe& probe) { detector_.receive(probe); },
-                   [&](const Report& report) {
+                   [&](const control::Probe& probe) { detector_.receive(probe); },
+                   [&](const control::Report& report) {
                      if (members_.find(from) != nullptr) epochs_.receive(from, report);
                    },
-                   [&](const HealthReport& report) {
+                   [&](const control::HealthReport& report) {
                      detector_.receive(from, report);
                      stragglers_.receive(from, report);
                    },
-                   [&](const Call& call) { calls_.receive(from, call); },
-                   [&](const Review& review) { answer(review); },
+                   [&](const control::Call& call) { calls_.receive(from, call); },
+                   [&](const control::Review& review) { answer(review); },
                    [](const auto& /*other*/) {},
                },
                message);
@@ -105,10 +109,10 @@ class Leader::Parts {
   /// The first leader records it, and draws it if the records came without one.
   ClusterLife life_of(const std::vector<Record>& records) {
     const auto found = std::ranges::find(records, keys::life, &Record::key);
-    if (found != records.end()) return from_record<ClusterLife>(*found);
+    if (found != records.end()) return control::from_record<ClusterLife>(*found);
     const ClusterLife life =
         founded_.id != 0 ? founded_ : ClusterLife{host_.random() | 1, !records.empty()};
-    recorder_.change({{to_record(keys::life, life)}});
+    recorder_.change({{control::to_record(keys::life, life)}});
     return life;
   }
 
@@ -127,7 +131,7 @@ class Leader::Parts {
     }
   }
 
-  void admit(const NodeName& from, const Join& join) {
+  void admit(const NodeName& from, const control::Join& join) {
     const NodeName name = without_twin_mark(from);
     if (members_.is_twin(name, join.offer)) {
       members_.note_twin(name, join.offer.address);
@@ -140,16 +144,16 @@ class Leader::Parts {
       members_.admit(name, join.offer);
     } else {
       members_.note_challenge(name);
-      send(host_, from, Challenge{detector_.stamp(), padding()});
+      send(host_, from, control::Challenge{detector_.stamp(), control::padding()});
     }
   }
 
-  void answer(Review review) {
+  void answer(control::Review review) {
     store::Holdings& garbage = review.holdings;
     for (const ItemId& item : garbage.items) job_table_.forgotten().notice(item.job);
     if (job_table_.forgotten().may_name_inputs()) garbage.inputs.clear();
     std::erase_if(garbage.items, [&](const ItemId& item) {
-      return !is_garbage(job_table_.notice(item.job), item);
+      return !queues::is_garbage(job_table_.notice(item.job), item);
     });
     std::erase_if(garbage.inputs,
                   [&](const Hash& input) { return !named_inputs_.is_unnamed(input); });
@@ -162,26 +166,26 @@ class Leader::Parts {
   }
 
   Host& host_;
-  Recorder& recorder_;
-  const ClusterState& state_;
+  control::Recorder& recorder_;
+  const control::ClusterState& state_;
   ClusterLife founded_;
-  Publisher publisher_;
-  MemberTable members_;
-  FailureDetector detector_;
-  JobTable job_table_;
+  control::Publisher publisher_;
+  membership::MemberTable members_;
+  membership::FailureDetector detector_;
+  queues::JobTable job_table_;
   Epochs epochs_;
-  Placer placer_;
+  placement::Placer placer_;
   Scheduler scheduler_;
-  Rebalancer rebalancer_;
-  Standbys standbys_;
-  Stragglers stragglers_;
-  NamedInputs named_inputs_;
-  LostResults lost_results_;
+  placement::Rebalancer rebalancer_;
+  recovery::Standbys standbys_;
+  placement::Stragglers stragglers_;
+  queues::NamedInputs named_inputs_;
+  queues::LostResults lost_results_;
   StatusBuilder status_builder_;
   CallHandler calls_;
 };
 
-Leader::Leader(Context context, const LeaderId& self, NodeName previous,
+Leader::Leader(Context context, const control::LeaderId& self, NodeName previous,
                std::function<void(const std::optional<std::string>&)> ended)
     : context_(context),
       self_(self),
@@ -223,7 +227,7 @@ void Leader::start_serving(const std::vector<Record>& records) {
 }
 
 /// What comes before the records are loaded is kept, so that nobody has to wait for a repeat.
-void Leader::receive(const NodeName& from, const Message& message) {
+void Leader::receive(const NodeName& from, const control::Message& message) {
   constexpr std::size_t most_early = 4096;
   if (parts_) {
     parts_->receive(from, message);
@@ -232,4 +236,4 @@ void Leader::receive(const NodeName& from, const Message& message) {
   }
 }
 
-}  // namespace adhex::control
+}  // namespace adhex::leader

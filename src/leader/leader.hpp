@@ -10,27 +10,27 @@
 #include "control/recorder.hpp"
 #include "membership/heartbeat_tree.hpp"
 
-namespace adhex::control {
+namespace adhex::leader {
 
 class Leader {
  public:
   struct Context {
     Host& host;
-    const NodeSettings& settings;
+    const control::NodeSettings& settings;
     Records& records;
-    LocalServices& services;
-    HeartbeatTree& tree;
+    control::LocalServices& services;
+    membership::HeartbeatTree& tree;
   };
   /// `previous` led before, and fell silent. Once `ended` has run, destroy the leader in a later
   /// event. It gets the reason if the records can't be read.
-  Leader(Context context, const LeaderId& self, NodeName previous,
+  Leader(Context context, const control::LeaderId& self, NodeName previous,
          std::function<void(const std::optional<std::string>& obstacle)> ended);
   ~Leader();
 
   std::uint64_t term() const { return self_.term; }
   bool serves() const { return parts_ != nullptr; }
   /// Ignores what is not meant for a leader.
-  void receive(const NodeName& from, const Message& message);
+  void receive(const NodeName& from, const control::Message& message);
 
  private:
   class Parts;
@@ -38,13 +38,13 @@ class Leader {
   void start_serving(const std::vector<Record>& records);
 
   Context context_;
-  LeaderId self_;
+  control::LeaderId self_;
   NodeName previous_;
   std::function<void(const std::optional<std::string>&)> ended_;
-  Recorder recorder_;
+  control::Recorder recorder_;
   std::unique_ptr<Parts> parts_;
-  std::vector<std::pair<NodeName, Message>> early_;
+  std::vector<std::pair<NodeName, control::Message>> early_;
   Lifetime lifetime_;
 };
 
-}  // namespace adhex::control
+}  // namespace adhex::leader

@@ -8,7 +8,12 @@
 #include "placement/search.hpp"
 #include "placement/shortage.hpp"
 
-namespace adhex::control {
+namespace adhex::leader {
+
+using placement::LiveJob;
+using placement::Occupancy;
+using placement::Plan;
+
 namespace {
 
 using Scope = Occupancy::Scope;
@@ -30,7 +35,7 @@ constexpr double worth_waiting_seconds = 20;
 /// How long a job of so many seconds can be expected to wait for memory.
 double patience(double seconds) { return std::max(worth_waiting_seconds, 2 * seconds); }
 
-bool is_free(const LiveJob& small, const JobTable& job_table) {
+bool is_free(const LiveJob& small, const queues::JobTable& job_table) {
   int jobs = 1;
   double core_seconds = small.demand.core_seconds;
   for (const auto& [id, other] : job_table.live()) {
@@ -43,9 +48,10 @@ bool is_free(const LiveJob& small, const JobTable& job_table) {
 
 }  // namespace
 
-Scheduler::Scheduler(Host& host, const NodeSettings& settings, const MemberTable& members,
-                     const FailureDetector& detector, JobTable& job_table, Epochs& epochs,
-                     const Placer& placer)
+Scheduler::Scheduler(Host& host, const control::NodeSettings& settings,
+                     const membership::MemberTable& members,
+                     const membership::FailureDetector& detector, queues::JobTable& job_table,
+                     recovery::Epochs& epochs, const placement::Placer& placer)
     : host_(host),
       settings_(settings),
       members_(members),
@@ -205,7 +211,7 @@ void Scheduler::make_room(const LiveJob& live, const Plan& plan, const Occupancy
 /// A job that fits, but would recompute much, waits if it then ends sooner. If neither is good, it
 /// takes half of what a long job has to spare.
 bool Scheduler::holds_out(LiveJob& live, const Plan& plan, Pass& pass) {
-  const Shortage shortage = shortage_of(live, plan, pass.occupancy);
+  const placement::Shortage shortage = shortage_of(live, plan, pass.occupancy);
   bool squeezes = false;
   if (!pass.blocked && shortage.lost > patience(shortage.alone) &&
       gains_by_half(live, plan, pass.occupancy)) {
@@ -232,10 +238,10 @@ bool Scheduler::squeeze(const LiveJob& live, const Plan& plan,
                         const std::map<NodeName, std::uint64_t>& kept, double longest) {
   bool any = false;
   for (auto& [id, other] : job_table_.live()) {
-    const RunRecord& run = other.run;
+    const control::RunRecord& run = other.run;
     if (!holds_nodes(other) || (!other.can_yield() && !other.yield)) continue;
     if (other.seconds_left() < worth_waiting_seconds || other.seconds_left() > longest) continue;
-    const std::vector<Weight> weights = weights_of(other.demand, run.placement);
+    const std::vector<control::Weight> weights = placement::weights_of(other.demand, run.placement);
     for (std::size_t node = 0; node < weights.size(); ++node) {
       const auto spare = kept.find(run.placement.nodes[node]);
       if (spare == kept.end() || run.shares[node].memory <= weights[node].least + spare->second)
@@ -252,4 +258,4 @@ bool Scheduler::squeeze(const LiveJob& live, const Plan& plan,
   return any;
 }
 
-}  // namespace adhex::control
+}  // namespace adhex::leader

@@ -2,14 +2,18 @@
 
 #include <algorithm>
 
-#include "leader/queues.hpp"
 #include "protocol/limits.hpp"
+#include "queues/queues.hpp"
 
-namespace adhex::control {
+namespace adhex::leader {
+
+using control::JobRecord;
+using queues::may_use;
+
 namespace {
 
 constexpr std::size_t released_jobs_shown = 20;
-void warn_of_one_copy(const MemberTable& members, std::vector<std::string>& warnings) {
+void warn_of_one_copy(const membership::MemberTable& members, std::vector<std::string>& warnings) {
   if (!members.lacks_second_copies()) return;
   warnings.emplace_back(
       members.single_machine()
@@ -20,7 +24,7 @@ void warn_of_one_copy(const MemberTable& members, std::vector<std::string>& warn
 /// A node asks to join every 2 s.
 constexpr Duration joins_last = 8s;
 
-std::string note_on(const MemberEntry& node, Duration now) {
+std::string note_on(const membership::MemberEntry& node, Duration now) {
   if (node.twin && now - node.twin->second < joins_last) {
     return fmt::format(
         "a second process, at {}, has this name and is not admitted: stop one of the two",
@@ -43,9 +47,11 @@ std::string note_on(const MemberEntry& node, Duration now) {
 
 }  // namespace
 
-StatusBuilder::StatusBuilder(Host& host, const Records& records, const MemberTable& members,
-                             const FailureDetector& detector, const JobTable& job_table,
-                             const LostResults& lost_results)
+StatusBuilder::StatusBuilder(Host& host, const Records& records,
+                             const membership::MemberTable& members,
+                             const membership::FailureDetector& detector,
+                             const queues::JobTable& job_table,
+                             const queues::LostResults& lost_results)
     : host_(host),
       records_(records),
       members_(members),
@@ -61,12 +67,12 @@ JobSummary StatusBuilder::summary(const JobRecord& record) const {
 
 JobStatus StatusBuilder::job(const JobRecord& record) const {
   if (record.summary.state != JobState::queued) return job(record, {});
-  return job(record,
-             forecast(job_table_.live(), Occupancy(members_, job_table_.live(), host_.name())));
+  return job(record, forecast(job_table_.live(),
+                              placement::Occupancy(members_, job_table_.live(), host_.name())));
 }
 
 JobStatus StatusBuilder::job(const JobRecord& record,
-                             const std::map<JobId, Forecast>& forecasts) const {
+                             const std::map<JobId, placement::Forecast>& forecasts) const {
   const JobId id = record.summary.id;
   JobStatus status{summary(record), job_table_.released(record.summary),
                    job_table_.release_waits_for(record.summary), record.steps, record.beats};
@@ -88,8 +94,8 @@ JobStatus StatusBuilder::job(const JobRecord& record,
   return status;
 }
 
-void StatusBuilder::describe(const LiveJob& live, JobStatus& status) const {
-  const RunRecord& run = live.run;
+void StatusBuilder::describe(const placement::LiveJob& live, JobStatus& status) const {
+  const control::RunRecord& run = live.run;
   status.epoch = run.epoch;
   status.standing = live.standing;
   status.standing.saved.reset();
@@ -111,13 +117,13 @@ void StatusBuilder::describe(const LiveJob& live, JobStatus& status) const {
 }
 
 ClusterStatus StatusBuilder::cluster(const User& user) const {
-  const Occupancy occupancy(members_, job_table_.live(), host_.name());
+  const placement::Occupancy occupancy(members_, job_table_.live(), host_.name());
   ClusterStatus status{host_.name(), detector_.stamp().term, members_.single_machine(),
                        records_.health().keepers, nodes(user, occupancy)};
   for (const auto& [name, jobs] : job_table_.queues()) {
     if (may_use(user, name)) status.queues.push_back(queue(name, jobs));
   }
-  const std::map<JobId, Forecast> forecasts = forecast(job_table_.live(), occupancy);
+  const std::map<JobId, placement::Forecast> forecasts = forecast(job_table_.live(), occupancy);
   std::size_t released = 0;
   for (auto at = job_table_.kept().rbegin(); at != job_table_.kept().rend(); ++at) {
     const JobRecord& record = at->second;
@@ -133,7 +139,8 @@ ClusterStatus StatusBuilder::cluster(const User& user) const {
   return status;
 }
 
-std::vector<NodeStatus> StatusBuilder::nodes(const User& user, const Occupancy& occupancy) const {
+std::vector<NodeStatus> StatusBuilder::nodes(const User& user,
+                                             const placement::Occupancy& occupancy) const {
   std::map<NodeName, std::vector<JobId>> jobs;
   for (const auto& [id, live] : job_table_.live()) {
     if (!holds_nodes(live) || !may_use(user, job_table_.kept().at(id).summary.queue)) continue;
@@ -141,13 +148,14 @@ std::vector<NodeStatus> StatusBuilder::nodes(const User& user, const Occupancy& 
   }
   std::vector<NodeStatus> nodes;
   for (const auto& [name, node] : members_.nodes()) {
-    nodes.push_back({MemberTable::member(name, node), node.record.offer.capacity,
+    nodes.push_back({membership::MemberTable::member(name, node), node.record.offer.capacity,
                      occupancy.of(name).reserved, jobs[name], note_on(node, host_.now())});
   }
   return nodes;
 }
 
-QueueStatus StatusBuilder::queue(const std::string& name, const JobTable::Queue& queue) const {
+QueueStatus StatusBuilder::queue(const std::string& name,
+                                 const queues::JobTable::Queue& queue) const {
   QueueStatus status{name};
   for (const JobId id : queue.kept) {
     const JobSummary& job = job_table_.kept().at(id).summary;
@@ -211,4 +219,4 @@ jobs::Released StatusBuilder::released(const User& user, const std::optional<std
   return list;
 }
 
-}  // namespace adhex::control
+}  // namespace adhex::leader

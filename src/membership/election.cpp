@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <utility>
 
-namespace adhex::control {
+namespace adhex::membership {
 
 Election::Election(Host& host, Records& records, std::string address, Duration lease, Events events)
     : host_(host),
@@ -26,15 +26,16 @@ void Election::look() {
     stand(seen_revision_ == 0 ? lease_ / 15 : lease_ / 3);
     return;
   }
-  records_.peek(keys::leader, lifetime_.bind([this](std::optional<std::vector<Record>> found) {
-    try {
-      found ? consider(*found) : stand(lease_ / 15);
-    } catch (const Failure& failure) {
-      spdlog::error("{}", failure.what());
-      events_.unreadable(failure.what());
-      stand(10 * lease_);
-    }
-  }));
+  records_.peek(control::keys::leader,
+                lifetime_.bind([this](std::optional<std::vector<Record>> found) {
+                  try {
+                    found ? consider(*found) : stand(lease_ / 15);
+                  } catch (const Failure& failure) {
+                    spdlog::error("{}", failure.what());
+                    events_.unreadable(failure.what());
+                    stand(10 * lease_);
+                  }
+                }));
 }
 
 void Election::consider(const std::vector<Record>& found) {
@@ -43,7 +44,7 @@ void Election::consider(const std::vector<Record>& found) {
     return;
   }
   const Record& record = found.front();
-  const LeaderId holder = from_record<Claim>(record).leader;
+  const control::LeaderId holder = control::from_record<control::Claim>(record).leader;
   if (std::exchange(seen_revision_, record.revision) != record.revision) seen_since_ = host_.now();
   const Duration left = end_of_lease(holder.name) - host_.now();
   if (holder.name == host_.name() || left <= Duration{}) {
@@ -74,8 +75,9 @@ bool Election::is_dead(const NodeName& holder) const {
 
 /// If the outcome is unknown, the next look finds this node's name, and claims again.
 void Election::claim(std::int64_t revision, const NodeName& previous) {
-  Transaction transaction{{{keys::leader, revision}},
-                          {to_record(keys::leader, Claim{{0, host_.name(), address_}})}};
+  Transaction transaction{
+      {{control::keys::leader, revision}},
+      {control::to_record(control::keys::leader, control::Claim{{0, host_.name(), address_}})}};
   records_.commit(std::move(transaction), lifetime_.bind([this, previous](Committed committed) {
     if (committed.status != Committed::Status::done) {
       stand(lease_ / 15);
@@ -86,4 +88,4 @@ void Election::claim(std::int64_t revision, const NodeName& previous) {
   }));
 }
 
-}  // namespace adhex::control
+}  // namespace adhex::membership

@@ -10,14 +10,14 @@
 
 #include "control/stored.hpp"
 
-namespace adhex::control {
+namespace adhex::membership {
 
 class Election {
  public:
   struct Events {
     /// `previous` is the node whose claim ran out, if any.
-    std::function<void(const LeaderId& self, const NodeName& previous)> won;
-    std::function<void(const LeaderId&)> saw;
+    std::function<void(const control::LeaderId& self, const NodeName& previous)> won;
+    std::function<void(const control::LeaderId&)> saw;
     std::function<void(const std::string& reason)> unreadable;
     /// The silence limit that the leader has published. The lease follows it, up to three times its
     /// own length.
@@ -46,4 +46,4 @@ class Election {
   Lifetime lifetime_;
 };
 
-}  // namespace adhex::control
+}  // namespace adhex::membership

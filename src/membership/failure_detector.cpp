@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <bit>
 
-namespace adhex::control {
+namespace adhex::membership {
 namespace {
 
 /// No verdict rests on fewer, whatever the clock says, since the leader may have been paused.
@@ -26,7 +26,7 @@ constexpr std::size_t nodes_of_least_limit = 64;
 }  // namespace
 
 FailureDetector::FailureDetector(Host& host, std::uint64_t term, Duration silence,
-                                 MemberTable& members, Publisher& publisher, Events events)
+                                 MemberTable& members, control::Publisher& publisher, Events events)
     : host_(host),
       term_(term),
       configured_silence_(silence),
@@ -51,7 +51,10 @@ void FailureDetector::suspect_driver(const NodeName& node, Duration silent) {
 void FailureDetector::probe(const NodeName& node, Suspicion& suspicion) {
   ++suspicion.probes;
   send(host_, node,
-       Probe{stamp(), {node, host_.name()}, 0, suspicion.stopped_a_job ? padding() : Bytes()});
+       control::Probe{stamp(),
+                      {node, host_.name()},
+                      0,
+                      suspicion.stopped_a_job ? control::padding() : Bytes()});
 }
 
 /// Had the suspect's heartbeats stopped, it would be under suspicion already. So it gets some time.
@@ -94,7 +97,7 @@ void FailureDetector::clear(const NodeName& node) {
   events_.settled();
 }
 
-void FailureDetector::receive(const Probe& probe) {
+void FailureDetector::receive(const control::Probe& probe) {
   if (probe.stamp.term != term_) return;
   const NodeName& node = probe.route.front();
   const auto suspicion = suspicions_.find(node);
@@ -109,7 +112,7 @@ void FailureDetector::receive(const Probe& probe) {
   }
 }
 
-void FailureDetector::receive(const NodeName& from, const HealthReport& report) {
+void FailureDetector::receive(const NodeName& from, const control::HealthReport& report) {
   if (!members_.answers(from)) return;
   members_.set_defect(from, report.defect);
   if (report.defect) defective_.insert(from);
@@ -191,7 +194,7 @@ bool FailureDetector::probe_link(const Link& link, LinkState& state) {
     }
     end_test(link, state, false);
   } else {
-    send(host_, a, Probe{stamp(), {a, b, a, host_.name()}, 0, padding()});
+    send(host_, a, control::Probe{stamp(), {a, b, a, host_.name()}, 0, control::padding()});
   }
   return true;
 }
@@ -270,8 +273,8 @@ std::vector<Link> FailureDetector::cuts() const {
   return cuts;
 }
 
-bool FailureDetector::is_fresh(const Stamp& stamp) const {
+bool FailureDetector::is_fresh(const control::Stamp& stamp) const {
   return stamp.term == term_ && host_.now() - stamp.time < 2 * silence_;
 }
 
-}  // namespace adhex::control
+}  // namespace adhex::membership

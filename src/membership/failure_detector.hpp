@@ -10,7 +10,7 @@
 
 #include "membership/member_table.hpp"
 
-namespace adhex::control {
+namespace adhex::membership {
 
 /// Two nodes, the lesser name first.
 using Link = std::pair<NodeName, NodeName>;
@@ -23,7 +23,7 @@ class FailureDetector {
     std::function<void(const Link&)> cut;  ///< It has held up a job, and has failed its test.
   };
   FailureDetector(Host& host, std::uint64_t term, Duration silence, MemberTable& members,
-                  Publisher& publisher, Events events);
+                  control::Publisher& publisher, Events events);
 
   /// Someone has not heard from `node` for this long.
   void suspect(const NodeName& node, Duration silent);
@@ -33,8 +33,8 @@ class FailureDetector {
   void examine(const Trouble::Silence& silence);
   /// The same, and the job has ended its epoch for that.
   void suspect(const Trouble::Silence& silence);
-  void receive(const Probe& probe);
-  void receive(const NodeName& from, const HealthReport& report);
+  void receive(const control::Probe& probe);
+  void receive(const NodeName& from, const control::HealthReport& report);
   /// A node that was marked down `ago` turned out to be running.
   void reconsider(Duration ago);
 
@@ -50,8 +50,8 @@ class FailureDetector {
   Duration silence() const { return silence_; }
   /// The limit without false suspicions. It grows with the cluster.
   Duration least_silence() const;
-  Stamp stamp() const { return {term_, host_.now()}; }
-  bool is_fresh(const Stamp& stamp) const;
+  control::Stamp stamp() const { return {term_, host_.now()}; }
+  bool is_fresh(const control::Stamp& stamp) const;
 
  private:
   struct Suspicion {
@@ -85,7 +85,7 @@ class FailureDetector {
   Duration configured_silence_;
   Duration silence_;
   MemberTable& members_;
-  Publisher& publisher_;
+  control::Publisher& publisher_;
   Events events_;
   std::map<NodeName, Suspicion> suspicions_;
   std::map<Link, LinkState> links_;
@@ -97,4 +97,4 @@ class FailureDetector {
   Lifetime lifetime_;
 };
 
-}  // namespace adhex::control
+}  // namespace adhex::membership

@@ -4,7 +4,7 @@
 
 #include "base/hash.hpp"
 
-namespace adhex::control {
+namespace adhex::membership {
 namespace {
 
 constexpr Duration period = 500ms;
@@ -32,8 +32,8 @@ double median(std::vector<double> values) {
 
 }  // namespace
 
-HealthMonitor::HealthMonitor(Host& host, const NodeSettings& settings, const Records& records,
-                             const Joiner& joiner)
+HealthMonitor::HealthMonitor(Host& host, const control::NodeSettings& settings,
+                             const Records& records, const Joiner& joiner)
     : host_(host), joiner_(joiner), disk_(host), self_check_(settings, records, joiner, disk_) {
   lifetime_.repeat(host, period, [this] { tick(); });
 }
@@ -73,10 +73,11 @@ void HealthMonitor::answer(const NodeName& from, Channel channel, const Bytes& m
   Duration& due = peer(from).next_echo[channel];
   if (from == name() || now() < due) return;
   due = now() + period;
-  control::send(host_, from, Echo{mark_of(message), disk_.seconds_per_byte(), disk_.is_writing()});
+  control::send(host_, from,
+                control::Echo{mark_of(message), disk_.seconds_per_byte(), disk_.is_writing()});
 }
 
-void HealthMonitor::receive(const NodeName& from, const Echo& echo) {
+void HealthMonitor::receive(const NodeName& from, const control::Echo& echo) {
   Peer& other = peer(from);
   other.disk_seconds_per_byte = echo.disk_seconds_per_byte;
   const auto sent = std::ranges::find(other.sent, echo.mark, &Sent::mark);
@@ -91,7 +92,7 @@ void HealthMonitor::receive(const NodeName& from, const Echo& echo) {
 void HealthMonitor::tick() {
   disk_.tick(period);
   std::erase_if(peers_, [this](const auto& peer) { return now() - peer.second.used > peers_last; });
-  const HealthReport report{slow_links(), has_slow_disk(), self_check_.run()};
+  const control::HealthReport report{slow_links(), has_slow_disk(), self_check_.run()};
   const bool amiss = !report.slow_links.empty() || report.slow_disk || report.defect;
   if (std::exchange(was_amiss_, amiss) || amiss)
     control::send(host_, joiner_.leader().name, report);
@@ -124,4 +125,4 @@ bool HealthMonitor::has_slow_disk() const {
   return !others.empty() && disk_.seconds_per_byte() > slow * median(std::move(others));
 }
 
-}  // namespace adhex::control
+}  // namespace adhex::membership

@@ -12,14 +12,14 @@
 
 #include "membership/self_check.hpp"
 
-namespace adhex::control {
+namespace adhex::membership {
 
 class HealthMonitor final : public Host {
  public:
-  HealthMonitor(Host& host, const NodeSettings& settings, const Records& records,
+  HealthMonitor(Host& host, const control::NodeSettings& settings, const Records& records,
                 const Joiner& joiner);
 
-  void receive(const NodeName& from, const Echo& echo);
+  void receive(const NodeName& from, const control::Echo& echo);
 
   void send(const NodeName& to, Channel channel, Bytes message) override;
   void listen(Channel channel, Listener listener) override;
@@ -77,4 +77,4 @@ class HealthMonitor final : public Host {
   Lifetime lifetime_;
 };
 
-}  // namespace adhex::control
+}  // namespace adhex::membership

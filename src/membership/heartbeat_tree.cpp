@@ -3,27 +3,27 @@
 #include <algorithm>
 #include <utility>
 
-namespace adhex::control {
+namespace adhex::membership {
 
 HeartbeatTree::HeartbeatTree(Host& host, Duration period,
-                             std::function<void(const StateUpdate&)> on_news)
+                             std::function<void(const control::StateUpdate&)> on_news)
     : host_(host), on_news_(std::move(on_news)) {
   lifetime_.repeat(host, period, [this] { tick(); });
   lifetime_.repeat(host, period / 3, [this] { report_early(); });
 }
 
-void HeartbeatTree::receive(const NodeName& from, const StateUpdate& update) {
+void HeartbeatTree::receive(const NodeName& from, const control::StateUpdate& update) {
   if (update.leader.term < state_.leader().term) return;
   if (from == parent_) parent_heard_ = host_.now();
   if (from == update.leader.name) leader_heard_ = host_.now();
-  const std::optional<StateUpdate> news = state_.apply(update);
+  const std::optional<control::StateUpdate> news = state_.apply(update);
   if (!news) return;
   if (news->since == 0 || !news->nodes.empty()) adopt_neighbours();
   on_news_(*news);
   for (auto& [name, child] : children_) send_update(name, child);
 }
 
-void HeartbeatTree::receive(const NodeName& from, const Heartbeat& heartbeat) {
+void HeartbeatTree::receive(const NodeName& from, const control::Heartbeat& heartbeat) {
   if (heartbeat.term > state_.leader().term) return;
   Child stranger;
   const auto known = children_.find(from);
@@ -38,7 +38,7 @@ void HeartbeatTree::send_update(const NodeName& name, Child& child) {
 }
 
 void HeartbeatTree::adopt_neighbours() {
-  const ClusterState::Neighbours neighbours = state_.neighbours(host_.name());
+  const control::ClusterState::Neighbours neighbours = state_.neighbours(host_.name());
   if (std::exchange(parent_, neighbours.parent) != neighbours.parent) parent_heard_ = host_.now();
   std::map<NodeName, Child> children;
   for (const NodeName& name : neighbours.children) {
@@ -59,7 +59,7 @@ bool HeartbeatTree::orphaned() const {
 }
 
 void HeartbeatTree::report_early() {
-  Suspects suspects;
+  control::Suspects suspects;
   for (const auto& [name, child] : children_) {
     const Duration silent = host_.now() - child.heard;
     // Two heartbeats are missing. After half of the limit, tick() repeats the report.
@@ -71,11 +71,11 @@ void HeartbeatTree::report_early() {
 
 void HeartbeatTree::tick() {
   if (!parent_.empty()) {
-    const Heartbeat heartbeat{state_.leader().term, state_.version()};
+    const control::Heartbeat heartbeat{state_.leader().term, state_.version()};
     send(host_, parent_, heartbeat);
     if (uplink() != parent_) send(host_, uplink(), heartbeat);
   }
-  Suspects suspects;
+  control::Suspects suspects;
   for (const auto& [name, child] : children_) {
     const Duration silent = host_.now() - child.heard;
     if (silent > state_.silence() / 2) suspects.silent[name] = silent;
@@ -85,4 +85,4 @@ void HeartbeatTree::tick() {
   if (!suspects.silent.empty()) send(host_, state_.leader().name, suspects);
 }
 
-}  // namespace adhex::control
+}  // namespace adhex::membership

@@ -8,17 +8,18 @@
 
 #include "control/messages.hpp"
 
-namespace adhex::control {
+namespace adhex::membership {
 
 class HeartbeatTree {
  public:
   /// `on_news` gets the new part of each update, after the state has taken it.
-  HeartbeatTree(Host& host, Duration period, std::function<void(const StateUpdate&)> on_news);
+  HeartbeatTree(Host& host, Duration period,
+                std::function<void(const control::StateUpdate&)> on_news);
 
-  void receive(const NodeName& from, const StateUpdate& update);
-  void receive(const NodeName& from, const Heartbeat& heartbeat);
+  void receive(const NodeName& from, const control::StateUpdate& update);
+  void receive(const NodeName& from, const control::Heartbeat& heartbeat);
 
-  const ClusterState& state() const { return state_; }
+  const control::ClusterState& state() const { return state_; }
   /// The next node towards the leader: the parent, or the leader itself if the parent is silent.
   const NodeName& uplink() const;
   /// Whether neither has answered for the silence limit.
@@ -27,7 +28,7 @@ class HeartbeatTree {
  private:
   struct Child {
     Duration heard{};
-    Heartbeat has;  ///< What it said that it has, or what it was sent since.
+    control::Heartbeat has;  ///< What it said that it has, or what it was sent since.
   };
   void tick();
   void report_early();
@@ -35,8 +36,8 @@ class HeartbeatTree {
   void send_update(const NodeName& name, Child& child);
 
   Host& host_;
-  std::function<void(const StateUpdate&)> on_news_;
-  ClusterState state_;
+  std::function<void(const control::StateUpdate&)> on_news_;
+  control::ClusterState state_;
   NodeName parent_;
   Duration parent_heard_{};
   Duration leader_heard_{};
@@ -44,4 +45,4 @@ class HeartbeatTree {
   Lifetime lifetime_;
 };
 
-}  // namespace adhex::control
+}  // namespace adhex::membership

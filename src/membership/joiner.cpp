@@ -4,10 +4,11 @@
 #include <iterator>
 #include <utility>
 
-namespace adhex::control {
+namespace adhex::membership {
 
-Joiner::Joiner(Host& host, const NodeSettings& settings, const Records& records,
-               const HeartbeatTree& tree, const LocalServices& services, Callback on_new_leader)
+Joiner::Joiner(Host& host, const control::NodeSettings& settings, const Records& records,
+               const HeartbeatTree& tree, const control::LocalServices& services,
+               Callback on_new_leader)
     : host_(host),
       settings_(settings),
       records_(records),
@@ -19,7 +20,7 @@ Joiner::Joiner(Host& host, const NodeSettings& settings, const Records& records,
   host.after({}, lifetime_.bind([this] { tick(); }));
 }
 
-void Joiner::hear_of(const LeaderId& leader) {
+void Joiner::hear_of(const control::LeaderId& leader) {
   if (leader.term <= leader_.term) return;
   leader_ = leader;
   resigned_ = false;
@@ -28,36 +29,38 @@ void Joiner::hear_of(const LeaderId& leader) {
   // Or a second process of that name could take its place here, until there is another leader.
   host_.bind_name(leader.name, leader.address);
   joining_.restart(host_.now());
-  if (settings_.computes && !admitted()) send(host_, leader_.name, Join{offer()});
+  if (settings_.computes && !admitted()) send(host_, leader_.name, control::Join{offer()});
   on_new_leader_();
 }
 
-void Joiner::receive(const NodeName& from, const Seek& seek) {
+void Joiner::receive(const NodeName& from, const control::Seek& seek) {
   if (leader_.term == 0) return;
   host_.learn_address(from, seek.address);
   send(host_, from, leader_);
   if (from == twin_name(leader_.name, seek.address) && seek.address != leader_.address)
-    send(host_, leader_.name, Namesake{seek.address});
+    send(host_, leader_.name, control::Namesake{seek.address});
 }
 
-void Joiner::receive(const NodeName& from, const Challenge& challenge) {
+void Joiner::receive(const NodeName& from, const control::Challenge& challenge) {
   leader_heard_ = offered_at_ = host_.now();
   offered_ = offer();
-  send(host_, from, Join{offered_, challenge.stamp, tree_.state().life().id, padding()});
+  send(host_, from,
+       control::Join{offered_, challenge.stamp, tree_.state().life().id, control::padding()});
 }
 
 bool Joiner::admitted() const {
-  const TreeNode* tree_node = tree_.state().find(host_.name());
+  const control::TreeNode* tree_node = tree_.state().find(host_.name());
   return tree_.state().leader().term == leader_.term && tree_node != nullptr &&
          tree_node->member.incarnation == incarnation_ &&
          tree_node->member.state != Member::State::down;
 }
 
-Offer Joiner::offer() const {
-  Offer offer{settings_.address,
-              settings_.machine,
-              incarnation_,
-              {.threads = host_.threads(), .memory = settings_.memory, .speed = settings_.speed}};
+control::Offer Joiner::offer() const {
+  control::Offer offer{
+      settings_.address,
+      settings_.machine,
+      incarnation_,
+      {.threads = host_.threads(), .memory = settings_.memory, .speed = settings_.speed}};
   services_.describe(offer);
   offer.keeper = records_.is_keeper();
   offer.drained = offer.drained && !offer.keeper;
@@ -66,7 +69,7 @@ Offer Joiner::offer() const {
 
 /// Every offer is a write to the records, so only a large change is worth one.
 bool Joiner::offer_changed() const {
-  const Offer now = offer();
+  const control::Offer now = offer();
   const auto [less, more] = std::minmax(now.capacity.free_disk, offered_.capacity.free_disk);
   const bool worth_repeating = now.drained || less < more - more / 4;
   return now.drained != offered_.drained || now.keeper != offered_.keeper ||
@@ -89,9 +92,10 @@ void Joiner::tick() {
 
 /// It may have been admitted and missed the news, which normally comes from its parent.
 void Joiner::join_again() {
-  send(host_, leader_.name, Join{offer()});
-  const ClusterState& state = tree_.state();
-  if (++joins_ > 1) send(host_, leader_.name, Heartbeat{state.leader().term, state.version()});
+  send(host_, leader_.name, control::Join{offer()});
+  const control::ClusterState& state = tree_.state();
+  if (++joins_ > 1)
+    send(host_, leader_.name, control::Heartbeat{state.leader().term, state.version()});
 }
 
 /// A keeper is the first to know of a leader, but the keepers of old may all have been replaced.
@@ -99,12 +103,12 @@ void Joiner::seek() {
   const auto ask_one_of = [this](const auto& nodes, const auto& name_of) {
     if (nodes.empty()) return;
     const NodeName& name = name_of(*std::next(nodes.begin(), host_.random() % nodes.size()));
-    if (name != host_.name()) send(host_, name, Seek{settings_.address});
+    if (name != host_.name()) send(host_, name, control::Seek{settings_.address});
   };
   ask_one_of(records_.health().keepers, [](const NodeName& name) { return name; });
   ask_one_of(settings_.seeds, [](const auto& seed) { return seed.first; });
   ask_one_of(tree_.state().nodes(),
-             [](const TreeNode& tree_node) { return tree_node.member.name; });
+             [](const control::TreeNode& tree_node) { return tree_node.member.name; });
 }
 
-}  // namespace adhex::control
+}  // namespace adhex::membership

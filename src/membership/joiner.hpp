@@ -9,27 +9,27 @@
 #include "membership/heartbeat_tree.hpp"
 #include "protocol/records.hpp"
 
-namespace adhex::control {
+namespace adhex::membership {
 
 class Joiner {
  public:
-  Joiner(Host& host, const NodeSettings& settings, const Records& records,
-         const HeartbeatTree& tree, const LocalServices& services, Callback on_new_leader);
+  Joiner(Host& host, const control::NodeSettings& settings, const Records& records,
+         const HeartbeatTree& tree, const control::LocalServices& services, Callback on_new_leader);
 
   /// The leader of the highest term that this node has heard of.
-  const LeaderId& leader() const { return leader_; }
+  const control::LeaderId& leader() const { return leader_; }
   std::uint64_t incarnation() const { return incarnation_; }
-  Offer offer() const;
+  control::Offer offer() const;
 
   bool is_member(const NodeName& node) const { return tree_.state().find(node) != nullptr; }
   /// It has asked again and again to be admitted.
   bool is_shut_out() const { return joins_ > 2 && !admitted(); }
 
-  void hear_of(const LeaderId& leader);
+  void hear_of(const control::LeaderId& leader);
   /// This node leads no more. As the root of its tree it would never miss a parent, so it seeks.
   void resign() { resigned_ = leader_.name == host_.name(); }
-  void receive(const NodeName& from, const Seek& seek);
-  void receive(const NodeName& from, const Challenge& challenge);
+  void receive(const NodeName& from, const control::Seek& seek);
+  void receive(const NodeName& from, const control::Challenge& challenge);
 
  private:
   void tick();
@@ -39,21 +39,21 @@ class Joiner {
   void seek();
 
   Host& host_;
-  const NodeSettings& settings_;
+  const control::NodeSettings& settings_;
   const Records& records_;
   const HeartbeatTree& tree_;
-  const LocalServices& services_;
+  const control::LocalServices& services_;
   Callback on_new_leader_;
   std::uint64_t incarnation_;
-  LeaderId leader_;
+  control::LeaderId leader_;
   Duration leader_heard_{};
   bool resigned_ = false;
-  Offer offered_;
+  control::Offer offered_;
   Duration offered_at_{};
   Duration pause_ = 5ms;
-  Backoff joining_{500ms, 2s};
+  control::Backoff joining_{500ms, 2s};
   int joins_ = 0;  ///< Since it was last admitted.
   Lifetime lifetime_;
 };
 
-}  // namespace adhex::control
+}  // namespace adhex::membership

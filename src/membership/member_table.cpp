@@ -8,7 +8,11 @@
 
 #include "protocol/limits.hpp"
 
-namespace adhex::control {
+namespace adhex::membership {
+
+using control::Offer;
+using control::TreeNode;
+
 namespace {
 
 const char* words_for(Absence absence) {
@@ -28,7 +32,7 @@ Member::State MemberEntry::state() const {
   return record.draining ? Member::State::draining : Member::State::up;
 }
 
-MemberTable::MemberTable(Host& host, Recorder& recorder, Publisher& publisher,
+MemberTable::MemberTable(Host& host, control::Recorder& recorder, control::Publisher& publisher,
                          bool made_with_one_machine, Events events)
     : host_(host),
       recorder_(recorder),
@@ -50,8 +54,8 @@ Member MemberTable::member(const NodeName& name, const MemberEntry& node) {
 }
 
 void MemberTable::load(const Record& record) {
-  const NodeName name = record.key.substr(std::string_view(keys::node).size());
-  const MemberEntry& node = nodes_[name] = {from_record<NodeRecord>(record)};
+  const NodeName name = record.key.substr(std::string_view(control::keys::node).size());
+  const MemberEntry& node = nodes_[name] = {control::from_record<control::NodeRecord>(record)};
   host_.learn_address(name, node.record.offer.address);
   were_recorded_ = true;
   count_machine(node);
@@ -59,7 +63,7 @@ void MemberTable::load(const Record& record) {
 }
 
 void MemberTable::store(const NodeName& name, const MemberEntry& node) {
-  recorder_.change({{to_record(keys::node + name, node.record)}});
+  recorder_.change({{control::to_record(control::keys::node + name, node.record)}});
   publisher_.tell(TreeNode{member(name, node), node.record.slot});
   events_.changed();
 }
@@ -99,13 +103,13 @@ void MemberTable::set_defect(const NodeName& name, const std::optional<Defect>& 
 bool MemberTable::is_growing() const {
   return made_with_one_machine_ && !single_machine_ &&
          std::ranges::any_of(nodes_, [](const auto& node) {
-           return node.second.answers() && node.second.record.offer.copies == Copies::one;
+           return node.second.answers() && node.second.record.offer.copies == control::Copies::one;
          });
 }
 
 bool MemberTable::lacks_second_copies() const {
   const auto lacks = [](const auto& node) {
-    return !node.second.record.left && node.second.record.offer.copies != Copies::two;
+    return !node.second.record.left && node.second.record.offer.copies != control::Copies::two;
   };
   return single_machine_ || (made_with_one_machine_ && std::ranges::any_of(nodes_, lacks));
 }
@@ -117,12 +121,12 @@ void MemberTable::admit(const NodeName& name, const Offer& offer) {
     fail("{} can't join: the cluster has {} nodes, which is the limit", name, limits::nodes);
   }
   MemberEntry& node = nodes_[name];
-  NodeRecord& record = node.record;
+  control::NodeRecord& record = node.record;
   node.challenges = 0;
   const bool same_process = !is_new && record.offer.incarnation == offer.incarnation;
   if (same_process && (record.left || !record.down)) {
     record.offer = offer;
-    recorder_.change({{to_record(keys::node + name, record)}});
+    recorder_.change({{control::to_record(control::keys::node + name, record)}});
     return;
   }
   if (is_new) record.slot = static_cast<std::uint32_t>(nodes_.size() - 1);
@@ -222,4 +226,4 @@ std::size_t MemberTable::machines_up(std::size_t most) const {
   return machines.size();
 }
 
-}  // namespace adhex::control
+}  // namespace adhex::membership

@@ -8,10 +8,10 @@
 #include "membership/node_health.hpp"
 #include "protocol/job_calls.hpp"
 
-namespace adhex::control {
+namespace adhex::membership {
 
 struct MemberEntry {
-  NodeRecord record;
+  control::NodeRecord record;
   std::optional<Duration> marked_down;  ///< When this leader last did so.
   NodeHealth health;
   // As last published.
@@ -42,13 +42,13 @@ class MemberTable {
     /// A cluster that was made with one machine has just got a second.
     Callback grew;
   };
-  MemberTable(Host& host, Recorder& recorder, Publisher& publisher, bool made_with_one_machine,
-              Events events);
+  MemberTable(Host& host, control::Recorder& recorder, control::Publisher& publisher,
+              bool made_with_one_machine, Events events);
 
   void load(const Record& record);
-  void admit(const NodeName& name, const Offer& offer);
+  void admit(const NodeName& name, const control::Offer& offer);
   /// Whether `offer` comes from a second process, beside a member of that name that answers.
-  bool is_twin(const NodeName& name, const Offer& offer) const;
+  bool is_twin(const NodeName& name, const control::Offer& offer) const;
   void note_twin(const NodeName& name, const std::string& address);
   void note_challenge(const NodeName& name);
   void set_defect(const NodeName& name, const std::optional<Defect>& defect);
@@ -86,8 +86,8 @@ class MemberTable {
   bool count_machine(const MemberEntry& node);
 
   Host& host_;
-  Recorder& recorder_;
-  Publisher& publisher_;
+  control::Recorder& recorder_;
+  control::Publisher& publisher_;
   bool made_with_one_machine_;
   bool single_machine_;
   bool were_recorded_ = false;
@@ -95,4 +95,4 @@ class MemberTable {
   std::map<NodeName, MemberEntry> nodes_;
 };
 
-}  // namespace adhex::control
+}  // namespace adhex::membership

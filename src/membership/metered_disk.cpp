@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <utility>
 
-namespace adhex::control {
+namespace adhex::membership {
 namespace {
 
 /// A sync takes about as long as writing this much.
@@ -89,4 +89,4 @@ double MeteredDisk::seconds_per_byte() const {
   return busy_seconds_ == 0 ? 0 : busy_seconds_ / (written_ + unwritten_);
 }
 
-}  // namespace adhex::control
+}  // namespace adhex::membership

@@ -5,7 +5,7 @@
 
 #include "protocol/host.hpp"
 
-namespace adhex::control {
+namespace adhex::membership {
 
 class MeteredDisk final : public Disk {
  public:
@@ -60,4 +60,4 @@ class MeteredDisk final : public Disk {
   Lifetime lifetime_;
 };
 
-}  // namespace adhex::control
+}  // namespace adhex::membership

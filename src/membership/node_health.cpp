@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <cmath>
 
-namespace adhex::control {
+namespace adhex::membership {
 namespace {
 
 using namespace std::chrono_literals;
@@ -70,4 +70,4 @@ std::string NodeHealth::slowness(Duration now) const {
 
 double NodeHealth::usual() const { return std::round(20 * usual_) / 20; }
 
-}  // namespace adhex::control
+}  // namespace adhex::membership

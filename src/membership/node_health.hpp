@@ -4,7 +4,7 @@
 
 #include "protocol/host.hpp"
 
-namespace adhex::control {
+namespace adhex::membership {
 
 /// A finding that a node is slow. A node that is relieved for it is measured no more, so it runs
 /// out. It lasts longer each time, or a machine that stays slow would be tried again and again.
@@ -51,4 +51,4 @@ class NodeHealth {
   Finding disk_;
 };
 
-}  // namespace adhex::control
+}  // namespace adhex::membership

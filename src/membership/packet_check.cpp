@@ -4,7 +4,7 @@
 
 #include "control/timing.hpp"
 
-namespace adhex::control {
+namespace adhex::membership {
 namespace {
 
 constexpr Duration period = 500ms;
@@ -22,7 +22,7 @@ PacketCheck::PacketCheck(Host& host, const HeartbeatTree& tree, Callback loses_l
   lifetime_.repeat(host, period, [this] { tick(); });
 }
 
-void PacketCheck::receive(const Probe& probe) {
+void PacketCheck::receive(const control::Probe& probe) {
   if (probe.padding.empty()) return;
   unanswered_ = 0;
   tried_.clear();
@@ -41,16 +41,16 @@ void PacketCheck::tick() {
   last_sent_ = host_.now();
   tried_.try_emplace(peer, host_.now());
   unanswered_ = std::min(unanswered_, most_unanswered) + 1;
-  for (const Bytes& bytes : {Bytes(), padding()})
-    send(host_, peer, Probe{{}, {peer, host_.name()}, 0, bytes});
+  for (const Bytes& bytes : {Bytes(), control::padding()})
+    send(host_, peer, control::Probe{{}, {peer, host_.name()}, 0, bytes});
 }
 
 /// Members that are marked down count too, since a leader that is at fault marks all others down.
 NodeName PacketCheck::choose_peer() {
-  const std::vector<TreeNode>& nodes = tree_.state().nodes();
+  const std::vector<control::TreeNode>& nodes = tree_.state().nodes();
   if (nodes.size() < 3) return {};
   if (unanswered_ == 0 && tree_.uplink() != host_.name()) return tree_.uplink();
   return nodes[host_.random() % nodes.size()].member.name;
 }
 
-}  // namespace adhex::control
+}  // namespace adhex::membership

@@ -10,7 +10,7 @@
 
 #include "membership/heartbeat_tree.hpp"
 
-namespace adhex::control {
+namespace adhex::membership {
 
 class PacketCheck {
  public:
@@ -18,8 +18,8 @@ class PacketCheck {
   PacketCheck(Host& host, const HeartbeatTree& tree, Callback loses_long_packets);
 
   /// A probe of no leader's term is one of these.
-  static bool is_its_own(const Probe& probe) { return probe.stamp.term == 0; }
-  void receive(const Probe& probe);
+  static bool is_its_own(const control::Probe& probe) { return probe.stamp.term == 0; }
+  void receive(const control::Probe& probe);
 
  private:
   void tick();
@@ -34,4 +34,4 @@ class PacketCheck {
   Lifetime lifetime_;
 };
 
-}  // namespace adhex::control
+}  // namespace adhex::membership

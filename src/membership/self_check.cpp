@@ -2,7 +2,7 @@
 
 #include "store/copy.hpp"
 
-namespace adhex::control {
+namespace adhex::membership {
 namespace {
 
 /// A save may fill a small disk until the one before it is freed.
@@ -44,9 +44,10 @@ void SelfCheck::test_disk() {
     cannot_read_ = !read.bytes && !read.missing;
     end();
   });
-  disk_.write(test_file(), {padding()}, lifetime_.bind([this, end, judge](const auto& error) {
-    error ? end() : disk_.read(test_file(), judge);
-  }));
+  disk_.write(test_file(), {control::padding()},
+              lifetime_.bind([this, end, judge](const auto& error) {
+                error ? end() : disk_.read(test_file(), judge);
+              }));
 }
 
-}  // namespace adhex::control
+}  // namespace adhex::membership

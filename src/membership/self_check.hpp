@@ -5,11 +5,11 @@
 #include "membership/joiner.hpp"
 #include "membership/metered_disk.hpp"
 
-namespace adhex::control {
+namespace adhex::membership {
 
 class SelfCheck {
  public:
-  SelfCheck(const NodeSettings& settings, const Records& records, const Joiner& joiner,
+  SelfCheck(const control::NodeSettings& settings, const Records& records, const Joiner& joiner,
             MeteredDisk& disk)
       : settings_(settings), records_(records), joiner_(joiner), disk_(disk) {}
 
@@ -20,7 +20,7 @@ class SelfCheck {
   std::optional<std::string> check_disk();
   void test_disk();
 
-  const NodeSettings& settings_;
+  const control::NodeSettings& settings_;
   const Records& records_;
   const Joiner& joiner_;
   MeteredDisk& disk_;
@@ -31,4 +31,4 @@ class SelfCheck {
   Lifetime lifetime_;
 };
 
-}  // namespace adhex::control
+}  // namespace adhex::membership

@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <utility>
 
-namespace adhex::control {
+namespace adhex::node {
 namespace {
 
 constexpr int heartbeats_per_silence = 6;
@@ -14,7 +14,8 @@ constexpr std::size_t longest_path = 6;
 
 }  // namespace
 
-Agent::Agent(Host& host, Records& records, NodeSettings settings, LocalServices& services)
+Agent::Agent(Host& host, Records& records, control::NodeSettings settings,
+             control::LocalServices& services)
     : host_(host),
       records_(records),
       settings_(std::move(settings)),
@@ -27,31 +28,32 @@ Agent::Agent(Host& host, Records& records, NodeSettings settings, LocalServices&
       driver_link_(host, settings_.silence / heartbeats_per_silence, joiner_, services),
       forwarder_(host, joiner_, records),
       election_(host, records, settings_.address, settings_.silence,
-                {std::bind_front(&Agent::lead, this), std::bind_front(&Joiner::hear_of, &joiner_),
+                {std::bind_front(&Agent::lead, this),
+                 std::bind_front(&membership::Joiner::hear_of, &joiner_),
                  std::bind_front(&CallForwarder::set_obstacle, &forwarder_),
                  [this] { return tree_.state().silence(); }}) {
   host.listen(Channel::cluster, lifetime_.bind([this](const NodeName& from, const Bytes& bytes) {
-    receive(from, decode_message(bytes));
+    receive(from, control::decode_message(bytes));
   }));
   if (settings_.computes) host.after(1s, lifetime_.bind([this] { review(); }));
 }
 
-void Agent::receive(const NodeName& from, const Message& message) {
+void Agent::receive(const NodeName& from, const control::Message& message) {
   std::visit(Overloaded{
-                 [&](const Seek& seek) { joiner_.receive(from, seek); },
-                 [&](const LeaderId& leader) { joiner_.hear_of(leader); },
-                 [&](const Challenge& challenge) { joiner_.receive(from, challenge); },
-                 [&](const Heartbeat& heartbeat) { tree_.receive(from, heartbeat); },
-                 [&](const StateUpdate& update) { tree_.receive(from, update); },
-                 [&](const Probe& probe) { pass_on(from, probe); },
-                 [&](const Review& review) { pass_on(from, review); },
-                 [&](const Assign& assign) { driver_link_.receive(assign); },
-                 [&](const Order& order) { driver_link_.receive(order); },
-                 [&](const Resume& resume) { driver_link_.receive(resume); },
-                 [&](const Recorded& recorded) { driver_link_.receive(recorded); },
-                 [&](const Echo& echo) { monitor_.receive(from, echo); },
-                 [&](const JobNotice& notice) { obey(notice); },
-                 [&](const Answer& answer) { forwarder_.receive(answer); },
+                 [&](const control::Seek& seek) { joiner_.receive(from, seek); },
+                 [&](const control::LeaderId& leader) { joiner_.hear_of(leader); },
+                 [&](const control::Challenge& challenge) { joiner_.receive(from, challenge); },
+                 [&](const control::Heartbeat& heartbeat) { tree_.receive(from, heartbeat); },
+                 [&](const control::StateUpdate& update) { tree_.receive(from, update); },
+                 [&](const control::Probe& probe) { pass_on(from, probe); },
+                 [&](const control::Review& review) { pass_on(from, review); },
+                 [&](const control::Assign& assign) { driver_link_.receive(assign); },
+                 [&](const control::Order& order) { driver_link_.receive(order); },
+                 [&](const control::Resume& resume) { driver_link_.receive(resume); },
+                 [&](const control::Recorded& recorded) { driver_link_.receive(recorded); },
+                 [&](const control::Echo& echo) { monitor_.receive(from, echo); },
+                 [&](const control::JobNotice& notice) { obey(notice); },
+                 [&](const control::Answer& answer) { forwarder_.receive(answer); },
                  [&](const auto& /*for_the_leader*/) {
                    if (leader_) leader_->receive(from, message);
                  },
@@ -59,10 +61,10 @@ void Agent::receive(const NodeName& from, const Message& message) {
              message);
 }
 
-void Agent::pass_on(const NodeName& from, Probe probe) {
+void Agent::pass_on(const NodeName& from, control::Probe probe) {
   if (++probe.hop < probe.route.size()) {
     send(host_, probe.route[probe.hop], probe);
-  } else if (!probe.route.empty() && PacketCheck::is_its_own(probe)) {
+  } else if (!probe.route.empty() && membership::PacketCheck::is_its_own(probe)) {
     packet_check_.receive(probe);
   } else if (!probe.route.empty() && leader_) {
     leader_->receive(from, probe);
@@ -72,13 +74,14 @@ void Agent::pass_on(const NodeName& from, Probe probe) {
 /// The leader's long probes then fail, and so do this node's requests to join again.
 void Agent::admit_to_losing_packets() {
   if (!leader_) {
-    send(host_, joiner_.leader().name, Suspects{.in_jobs = {{host_.name(), host_.name()}}});
+    send(host_, joiner_.leader().name,
+         control::Suspects{.in_jobs = {{host_.name(), host_.name()}}});
   } else if (records_.health().keepers.size() > 1) {
     step_down(leader_->term(), host_.name() + " loses long packets");
   }
 }
 
-void Agent::pass_on(const NodeName& from, Review review) {
+void Agent::pass_on(const NodeName& from, control::Review review) {
   if (review.path.empty()) return;
   if (review.answered) {
     review.path.pop_back();
@@ -96,14 +99,15 @@ void Agent::pass_on(const NodeName& from, Review review) {
 void Agent::review() {
   if (!tree_.uplink().empty()) {
     store::Holdings holdings = services_.review();
-    if (!holdings.empty()) send(host_, tree_.uplink(), Review{std::move(holdings), {host_.name()}});
+    if (!holdings.empty())
+      send(host_, tree_.uplink(), control::Review{std::move(holdings), {host_.name()}});
   }
   const Duration period = std::max<Duration>(1s, static_cast<int>(view_->members.size()) * 10ms);
   host_.after(period, lifetime_.bind([this] { review(); }));
 }
 
-void Agent::take_news(const StateUpdate& news) {
-  for (const TreeNode& node : news.nodes) {
+void Agent::take_news(const control::StateUpdate& news) {
+  for (const control::TreeNode& node : news.nodes) {
     const Member& member = node.member;
     host_.bind_name(member.name, node.answers() ? std::optional(member.address) : std::nullopt);
     host_.learn_address(member.name, member.address);
@@ -118,10 +122,10 @@ void Agent::take_news(const StateUpdate& news) {
   }
   joiner_.hear_of(news.leader);
   forwarder_.set_obstacle({});  // Only a leader that has read the records has news.
-  for (const JobNotice& notice : news.notices) obey(notice);
+  for (const control::JobNotice& notice : news.notices) obey(notice);
 }
 
-void Agent::obey(const JobNotice& notice) {
+void Agent::obey(const control::JobNotice& notice) {
   driver_link_.receive(notice);
   services_.obey(notice);
 }
@@ -132,11 +136,11 @@ void Agent::follow_new_leader() {
   driver_link_.repeat_all();
 }
 
-void Agent::lead(const LeaderId& self, const NodeName& previous) {
+void Agent::lead(const control::LeaderId& self, const NodeName& previous) {
   joiner_.hear_of(self);
-  leader_ =
-      std::make_unique<Leader>(Leader::Context{host_, settings_, records_, services_, tree_}, self,
-                               previous, std::bind_front(&Agent::step_down, this, self.term));
+  leader_ = std::make_unique<leader::Leader>(
+      leader::Leader::Context{host_, settings_, records_, services_, tree_}, self, previous,
+      std::bind_front(&Agent::step_down, this, self.term));
 }
 
 /// A node that can't read the records leaves the others time to take over.
@@ -181,4 +185,4 @@ void Agent::fetch_view(std::function<void(std::optional<View>)> answer) {
   });
 }
 
-}  // namespace adhex::control
+}  // namespace adhex::node

@@ -12,12 +12,13 @@
 #include "node/call_forwarder.hpp"
 #include "node/driver_link.hpp"
 
-namespace adhex::control {
+namespace adhex::node {
 
 class Agent {
  public:
   /// It does not call `services` before the next event.
-  Agent(Host& host, Records& records, NodeSettings settings, LocalServices& services);
+  Agent(Host& host, Records& records, control::NodeSettings settings,
+        control::LocalServices& services);
 
   driver::Leadership& leadership() { return driver_link_; }
   /// For the local services, so that their traffic shows a slow disk or link.
@@ -30,31 +31,31 @@ class Agent {
   bool leads() const { return leader_ && leader_->serves(); }
 
  private:
-  void receive(const NodeName& from, const Message& message);
-  void pass_on(const NodeName& from, Probe probe);
-  void pass_on(const NodeName& from, Review review);
-  void take_news(const StateUpdate& news);
-  void obey(const JobNotice& notice);
+  void receive(const NodeName& from, const control::Message& message);
+  void pass_on(const NodeName& from, control::Probe probe);
+  void pass_on(const NodeName& from, control::Review review);
+  void take_news(const control::StateUpdate& news);
+  void obey(const control::JobNotice& notice);
   void follow_new_leader();
-  void lead(const LeaderId& self, const NodeName& previous);
+  void lead(const control::LeaderId& self, const NodeName& previous);
   void step_down(std::uint64_t term, const std::optional<std::string>& obstacle);
   void review();
   void admit_to_losing_packets();
 
   Host& host_;
   Records& records_;
-  NodeSettings settings_;
-  LocalServices& services_;
+  control::NodeSettings settings_;
+  control::LocalServices& services_;
   std::shared_ptr<const View> view_ = std::make_shared<View>();
-  HeartbeatTree tree_;
-  Joiner joiner_;
-  HealthMonitor monitor_;
-  PacketCheck packet_check_;
+  membership::HeartbeatTree tree_;
+  membership::Joiner joiner_;
+  membership::HealthMonitor monitor_;
+  membership::PacketCheck packet_check_;
   DriverLink driver_link_;
   CallForwarder forwarder_;
-  Election election_;
-  std::unique_ptr<Leader> leader_;
+  membership::Election election_;
+  std::unique_ptr<leader::Leader> leader_;
   Lifetime lifetime_;
 };
 
-}  // namespace adhex::control
+}  // namespace adhex::node

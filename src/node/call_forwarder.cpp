@@ -4,7 +4,7 @@
 
 #include "protocol/limits.hpp"
 
-namespace adhex::control {
+namespace adhex::node {
 namespace {
 
 /// Long enough for a change of leader to pass unnoticed.
@@ -14,7 +14,7 @@ constexpr Duration grace_if_shut_out = 500ms;
 
 }  // namespace
 
-CallForwarder::CallForwarder(Host& host, const Joiner& joiner, const Records& records)
+CallForwarder::CallForwarder(Host& host, const membership::Joiner& joiner, const Records& records)
     : host_(host), joiner_(joiner), records_(records), started_(host.now()) {
   host.serve(Service::jobs,
              lifetime_.bind([this](const User& user, const Bytes& request, Host::Reply reply) {
@@ -52,7 +52,7 @@ void CallForwarder::pursue(std::uint64_t id) {
 }
 
 void CallForwarder::pass_on(Open& open) {
-  const LeaderId& leader = joiner_.leader();
+  const control::LeaderId& leader = joiner_.leader();
   if (leader.term != 0 && open.sending.due(host_.now())) send(host_, leader.name, open.call);
 }
 
@@ -63,7 +63,7 @@ void CallForwarder::repeat_all() {
   }
 }
 
-void CallForwarder::receive(const Answer& answer) {
+void CallForwarder::receive(const control::Answer& answer) {
   const auto closed = open_.extract(answer.id);
   if (closed.empty()) return;
   --open_of_user_[closed.mapped().call.user];
@@ -71,7 +71,7 @@ void CallForwarder::receive(const Answer& answer) {
 }
 
 Bytes CallForwarder::unavailable() const {
-  const LeaderId& leader = joiner_.leader();
+  const control::LeaderId& leader = joiner_.leader();
   std::string reason = leader.term == 0
                            ? fmt::format("{} has found no leader", host_.name())
                            : fmt::format("the leader, {}, does not answer", leader.name);
@@ -81,4 +81,4 @@ Bytes CallForwarder::unavailable() const {
   return jobs::encode_reply(jobs::Unavailable{reason});
 }
 
-}  // namespace adhex::control
+}  // namespace adhex::node

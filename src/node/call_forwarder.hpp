@@ -8,16 +8,16 @@
 #include "membership/joiner.hpp"
 #include "protocol/job_calls.hpp"
 
-namespace adhex::control {
+namespace adhex::node {
 
 class CallForwarder {
  public:
-  CallForwarder(Host& host, const Joiner& joiner, const Records& records);
+  CallForwarder(Host& host, const membership::Joiner& joiner, const Records& records);
 
   /// Throws a Failure for a malformed request. Otherwise `reply` runs once, within a few seconds
   /// plus the request's patience.
   void ask(const User& user, const Bytes& request, Host::Reply reply);
-  void receive(const Answer& answer);
+  void receive(const control::Answer& answer);
   /// Passes every open call on to a new leader.
   void repeat_all();
   /// Why this node could not lead, for those who ask in vain.
@@ -25,17 +25,17 @@ class CallForwarder {
 
  private:
   struct Open {
-    Call call;
+    control::Call call;
     Host::Reply reply;
     Duration deadline;
-    Backoff sending{500ms, 2s};
+    control::Backoff sending{500ms, 2s};
   };
   void pursue(std::uint64_t id);
   void pass_on(Open& open);
   Bytes unavailable() const;
 
   Host& host_;
-  const Joiner& joiner_;
+  const membership::Joiner& joiner_;
   const Records& records_;
   Duration started_;
   std::map<std::uint64_t, Open> open_;
@@ -44,4 +44,4 @@ class CallForwarder {
   Lifetime lifetime_;
 };
 
-}  // namespace adhex::control
+}  // namespace adhex::node

@@ -3,9 +3,10 @@
 #include <algorithm>
 #include <utility>
 
-namespace adhex::control {
+namespace adhex::node {
 
-DriverLink::DriverLink(Host& host, Duration period, const Joiner& joiner, LocalServices& services)
+DriverLink::DriverLink(Host& host, Duration period, const membership::Joiner& joiner,
+                       control::LocalServices& services)
     : host_(host),
       joiner_(joiner),
       services_(services),
@@ -28,7 +29,7 @@ void DriverLink::finish(JobId job, Epoch epoch, const Outcome& outcome) {
 
 void DriverLink::suspect(JobId job, Epoch epoch, const std::vector<Trouble::Silence>& silences) {
   if (find(job, epoch) != nullptr)
-    send(host_, joiner_.leader().name, Suspects{.in_jobs = silences});
+    send(host_, joiner_.leader().name, control::Suspects{.in_jobs = silences});
 }
 
 void DriverLink::note(JobId job, Epoch epoch, const Awake& awake) {
@@ -37,12 +38,12 @@ void DriverLink::note(JobId job, Epoch epoch, const Awake& awake) {
 
 void DriverLink::show(JobId job, Epoch epoch, const Outcome& shown,
                       std::function<void(Inputs)> resumed) {
-  call(job, epoch, Paused{shown});
+  call(job, epoch, control::Paused{shown});
   if (Driven* driven = find(job, epoch)) driven->resumed = std::move(resumed);
 }
 
 void DriverLink::give_up(JobId job, Epoch epoch, const std::string& reason) {
-  call(job, epoch, GiveUp{reason});
+  call(job, epoch, control::GiveUp{reason});
 }
 
 void DriverLink::report(JobId job, Epoch epoch, const Trouble& trouble) {
@@ -55,7 +56,8 @@ DriverLink::Driven* DriverLink::find(JobId job, Epoch epoch) {
                                                                          : nullptr;
 }
 
-void DriverLink::call(JobId job, Epoch epoch, decltype(Report::call) call, Callback recorded) {
+void DriverLink::call(JobId job, Epoch epoch, decltype(control::Report::call) call,
+                      Callback recorded) {
   Driven* driven = find(job, epoch);
   if (driven == nullptr) return;
   driven->report.call = std::move(call);
@@ -68,7 +70,7 @@ void DriverLink::fence(JobId job, Epoch epoch) {
   fences_[job] = {std::max(fences_[job].first, epoch), host_.now()};
 }
 
-void DriverLink::receive(const Assign& assign) {
+void DriverLink::receive(const control::Assign& assign) {
   const Assignment& assignment = assign.assignment;
   if (assign.incarnation != joiner_.incarnation()) return;
   if (assignment.epoch < fences_[assignment.id].first) return;
@@ -77,7 +79,7 @@ void DriverLink::receive(const Assign& assign) {
   services_.start(assignment);
 }
 
-void DriverLink::receive(const Order& order) {
+void DriverLink::receive(const control::Order& order) {
   Driven* driven = find(order.job, order.epoch);
   if (driven == nullptr) return;
   if (order.stop && !std::exchange(driven->obeyed.stop, true)) services_.stop_fit(order.job);
@@ -87,22 +89,22 @@ void DriverLink::receive(const Order& order) {
   }
 }
 
-void DriverLink::receive(const Recorded& recorded) {
+void DriverLink::receive(const control::Recorded& recorded) {
   Driven* driven = find(recorded.job, recorded.epoch);
   const auto* progress = driven == nullptr ? nullptr : std::get_if<Progress>(&driven->report.call);
   if (progress == nullptr || progress->save != recorded.save) return;
-  driven->report.call = NoCall{};
+  driven->report.call = control::NoCall{};
   std::exchange(driven->recorded, {})();
 }
 
-void DriverLink::receive(const Resume& resume) {
+void DriverLink::receive(const control::Resume& resume) {
   Driven* driven = find(resume.job, resume.epoch);
-  if (driven == nullptr || !std::holds_alternative<Paused>(driven->report.call)) return;
-  driven->report.call = NoCall{};
+  if (driven == nullptr || !std::holds_alternative<control::Paused>(driven->report.call)) return;
+  driven->report.call = control::NoCall{};
   std::exchange(driven->resumed, {})(resume.cotangents);
 }
 
-void DriverLink::receive(const JobNotice& notice) {
+void DriverLink::receive(const control::JobNotice& notice) {
   const auto driven = driven_.find(notice.job);
   if (driven == driven_.end() || driven->second.report.epoch >= notice.fence) return;
   driven_.erase(driven);
@@ -134,7 +136,7 @@ void DriverLink::send_calls() {
   if (driven_.empty()) return;
   read_standings();
   for (auto& [job, driven] : driven_) {
-    const bool calling = !std::holds_alternative<NoCall>(driven.report.call);
+    const bool calling = !std::holds_alternative<control::NoCall>(driven.report.call);
     if (calling && driven.sending.due(host_.now())) {
       send(host_, joiner_.leader().name, driven.report);
     }
@@ -144,10 +146,10 @@ void DriverLink::send_calls() {
 void DriverLink::beat() {
   send_calls();
   for (const auto& [job, driven] : driven_) {
-    const Report& report = driven.report;
+    const control::Report& report = driven.report;
     send(host_, joiner_.leader().name,
-         Report{job, report.epoch, report.standing, {}, {}, report.seconds});
+         control::Report{job, report.epoch, report.standing, {}, {}, report.seconds});
   }
 }
 
-}  // namespace adhex::control
+}  // namespace adhex::node

@@ -6,13 +6,15 @@
 
 #include "control/local_services.hpp"
 #include "control/timing.hpp"
+#include "driver/drivers.hpp"
 #include "membership/joiner.hpp"
 
-namespace adhex::control {
+namespace adhex::node {
 
 class DriverLink final : public driver::Leadership {
  public:
-  DriverLink(Host& host, Duration period, const Joiner& joiner, LocalServices& services);
+  DriverLink(Host& host, Duration period, const membership::Joiner& joiner,
+             control::LocalServices& services);
 
   void record(JobId job, const Progress& progress, Callback recorded) override;
   void finish(JobId job, Epoch epoch, const Outcome& outcome) override;
@@ -23,39 +25,39 @@ class DriverLink final : public driver::Leadership {
   void give_up(JobId job, Epoch epoch, const std::string& reason) override;
   void report(JobId job, Epoch epoch, const Trouble& trouble) override;
 
-  void receive(const Assign& assign);
-  void receive(const Order& order);
-  void receive(const Recorded& recorded);
-  void receive(const Resume& resume);
-  void receive(const JobNotice& notice);
+  void receive(const control::Assign& assign);
+  void receive(const control::Order& order);
+  void receive(const control::Recorded& recorded);
+  void receive(const control::Resume& resume);
+  void receive(const control::JobNotice& notice);
   /// Tells a new leader everything at once.
   void repeat_all();
   void forget_jobs();
 
  private:
   struct Driven {
-    Report report;
+    control::Report report;
     Callback recorded;
-    Backoff sending{300ms, 2s};  ///< Of the call, which may be large.
-    Order obeyed;
+    control::Backoff sending{300ms, 2s};  ///< Of the call, which may be large.
+    control::Order obeyed;
     std::function<void(Inputs)> resumed;
   };
   Driven* find(JobId job, Epoch epoch);
-  void call(JobId job, Epoch epoch, decltype(Report::call) call, Callback recorded = {});
+  void call(JobId job, Epoch epoch, decltype(control::Report::call) call, Callback recorded = {});
   void fence(JobId job, Epoch epoch);
   void read_standings();
   void send_calls();
   void beat();
 
   Host& host_;
-  const Joiner& joiner_;
-  LocalServices& services_;
+  const membership::Joiner& joiner_;
+  control::LocalServices& services_;
   std::map<JobId, Driven> driven_;
   /// For each job that was driven here lately, the lowest epoch that may still start, and when
   /// that was set. It keeps a repeated Assign from starting an epoch again.
   std::map<JobId, std::pair<Epoch, Duration>> fences_;
-  Trigger send_soon_;
+  control::Trigger send_soon_;
   Lifetime lifetime_;
 };
 
-}  // namespace adhex::control
+}  // namespace adhex::node

@@ -8,11 +8,11 @@
 #include "store/node_store.hpp"
 #include "worker/worker.hpp"
 
-namespace adhex::control {
+namespace adhex::node {
 
-class Node::Parts final : public LocalServices {
+class Node::Parts final : public control::LocalServices {
  public:
-  Parts(Host& host, Records& records, const NodeSettings& settings)
+  Parts(Host& host, Records& records, const control::NodeSettings& settings)
       : host_(host),
         made_with_one_machine_(settings.single_machine),
         agent_(host, records, settings, *this),
@@ -25,14 +25,15 @@ class Node::Parts final : public LocalServices {
 
   const Agent& agent() const { return agent_; }
 
-  void describe(Offer& offer) const override {
+  void describe(control::Offer& offer) const override {
     for (const model::Equation* equation : model::equations()) {
       offer.equations[equation->info().name] = equation->info().version;
     }
     offer.capacity.free_disk = store_.room();
-    if (store_.lacks_second_copies()) offer.copies = Copies::second_due;
+    if (store_.lacks_second_copies()) offer.copies = control::Copies::second_due;
     const View& view = agent_.view();
-    if (view.term == 0 ? made_with_one_machine_ : view.single_machine) offer.copies = Copies::one;
+    if (view.term == 0 ? made_with_one_machine_ : view.single_machine)
+      offer.copies = control::Copies::one;
     offer.drained = store_.drained() && worker_->jobs().empty();
   }
 
@@ -44,7 +45,7 @@ class Node::Parts final : public LocalServices {
   }
 
   /// Every node hears of every job, so the worker is told only of its own.
-  void obey(const JobNotice& notice) override {
+  void obey(const control::JobNotice& notice) override {
     if (std::ranges::count(worker_->jobs(), notice.job) > 0)
       worker_->fence(notice.job, notice.fence);
     if (notice.job_has_ended()) worker_->release(notice.job);
@@ -55,7 +56,7 @@ class Node::Parts final : public LocalServices {
   void end(JobId job) override { drivers_->end(job); }
   void stop_fit(JobId job) override { drivers_->stop_fit(job); }
   void yield(JobId job, const std::string& cause) override { drivers_->yield(job, cause); }
-  std::vector<driver::Drivers::Running> running() const override { return drivers_->running(); }
+  std::vector<RunningJob> running() const override { return drivers_->running(); }
 
   void find_inputs(const std::string& owner, const std::vector<Hash>& contents,
                    std::function<void(std::vector<Hash>)> done) override {
@@ -76,7 +77,7 @@ class Node::Parts final : public LocalServices {
   std::unique_ptr<driver::Drivers> drivers_;
 };
 
-Node::Node(Host& host, Records& records, const NodeSettings& settings)
+Node::Node(Host& host, Records& records, const control::NodeSettings& settings)
     : parts_(std::make_unique<Parts>(host, records, settings)) {}
 
 Node::~Node() = default;
@@ -85,4 +86,4 @@ const View& Node::view() const { return parts_->agent().view(); }
 
 bool Node::leads() const { return parts_->agent().leads(); }
 
-}  // namespace adhex::control
+}  // namespace adhex::node

@@ -7,12 +7,12 @@
 #include "control/node_settings.hpp"
 #include "protocol/records.hpp"
 
-namespace adhex::control {
+namespace adhex::node {
 
 class Node {
  public:
   /// Make it on the event thread, or before that starts. `host` and `records` must outlive it.
-  Node(Host& host, Records& records, const NodeSettings& settings);
+  Node(Host& host, Records& records, const control::NodeSettings& settings);
   ~Node();
 
   /// The last view that it got. Its term is 0 until it has found a leader.
@@ -24,4 +24,4 @@ class Node {
   std::unique_ptr<Parts> parts_;
 };
 
-}  // namespace adhex::control
+}  // namespace adhex::node

@@ -4,7 +4,7 @@
 
 #include "base/codec.hpp"
 
-namespace adhex::control {
+namespace adhex::placement {
 namespace {
 
 constexpr std::size_t most_entries = 128;
@@ -33,4 +33,4 @@ Awake AwakeHistory::expect(const std::string& user, const Job& job) const {
   return entry == entries_.end() ? guess_awake(job) : entry->awake;
 }
 
-}  // namespace adhex::control
+}  // namespace adhex::placement

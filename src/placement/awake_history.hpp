@@ -7,7 +7,7 @@
 
 #include "protocol/awake.hpp"
 
-namespace adhex::control {
+namespace adhex::placement {
 
 class AwakeHistory {
  public:
@@ -23,4 +23,4 @@ class AwakeHistory {
   std::deque<Entry> entries_;  ///< The newest first.
 };
 
-}  // namespace adhex::control
+}  // namespace adhex::placement

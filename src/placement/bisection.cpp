@@ -5,7 +5,10 @@
 #include <set>
 #include <tuple>
 
-namespace adhex::control {
+namespace adhex::placement {
+
+using control::Demand;
+
 namespace {
 
 /// The first `blocks` blocks along `axis` go to the first `nodes` nodes.
@@ -145,4 +148,4 @@ void bisect(const Demand& demand, std::span<std::uint32_t> blocks, std::span<con
   bisect(demand, blocks.subspan(cut.blocks), quotas.subspan(cut.nodes), node_of_block);
 }
 
-}  // namespace adhex::control
+}  // namespace adhex::placement

@@ -6,7 +6,11 @@
 #include "model/equation.hpp"
 #include "protocol/recomputation.hpp"
 
-namespace adhex::control {
+namespace adhex::placement {
+
+using control::Demand;
+using control::Weight;
+
 namespace {
 
 /// Small virtual machines, and a busy host, take 2 ms. A quiet network takes far less.
@@ -133,4 +137,4 @@ double slowdown(const Demand& demand, const std::vector<Weight>& weights,
          adhex::slowdown(demand.segments, demand.save_every, std::move(ample));
 }
 
-}  // namespace adhex::control
+}  // namespace adhex::placement

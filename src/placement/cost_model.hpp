@@ -4,21 +4,21 @@
 #include "control/demand.hpp"
 #include "protocol/assignment.hpp"
 
-namespace adhex::control {
+namespace adhex::placement {
 
 /// About how many the whole job takes.
 double evaluations(const Job& job);
-Demand demand_of(const Job& job, Awake awake);
-inline Demand demand_of(const Job& job) { return demand_of(job, guess_awake(job)); }
+control::Demand demand_of(const Job& job, Awake awake);
+inline control::Demand demand_of(const Job& job) { return demand_of(job, guess_awake(job)); }
 
 /// That of `teams` copies of the blocks, which share the beats.
-Demand with_teams(const Demand& demand, int teams);
-inline Demand as_placed(const Demand& demand, const Placement& placement) {
+control::Demand with_teams(const control::Demand& demand, int teams);
+inline control::Demand as_placed(const control::Demand& demand, const Placement& placement) {
   return with_teams(demand, placement.teams(demand.blocks.size()));
 }
 
 /// An evaluation's time with these shares, over its time with ample memory.
-double slowdown(const Demand& demand, const std::vector<Weight>& weights,
+double slowdown(const control::Demand& demand, const std::vector<control::Weight>& weights,
                 const std::vector<Share>& shares);
 
-}  // namespace adhex::control
+}  // namespace adhex::placement

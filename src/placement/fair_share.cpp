@@ -4,7 +4,7 @@
 #include <queue>
 #include <tuple>
 
-namespace adhex::control {
+namespace adhex::placement {
 
 double fair_share(const LiveJobs& live_jobs, const Occupancy& occupancy) {
   std::set<std::string_view> users;
@@ -38,7 +38,7 @@ std::map<JobId, Forecast> forecast(const LiveJobs& live_jobs, const Occupancy& o
   const double threads = std::max(occupancy.threads() / static_cast<double>(ends.size()), 1.0);
   std::map<JobId, Forecast> forecasts;
   for (const JobId id : waiting_line(live_jobs, occupancy)) {
-    const Demand& demand = live_jobs.at(id).demand;
+    const control::Demand& demand = live_jobs.at(id).demand;
     const double start = ends.top();
     ends.pop();
     ends.push(start + demand.core_seconds / std::min<double>(threads, demand.blocks.size()));
@@ -47,4 +47,4 @@ std::map<JobId, Forecast> forecast(const LiveJobs& live_jobs, const Occupancy& o
   return forecasts;
 }
 
-}  // namespace adhex::control
+}  // namespace adhex::placement

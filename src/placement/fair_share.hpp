@@ -7,7 +7,7 @@
 
 #include "placement/occupancy.hpp"
 
-namespace adhex::control {
+namespace adhex::placement {
 
 /// The threads that are due to each user who has a job.
 double fair_share(const LiveJobs& live_jobs, const Occupancy& occupancy);
@@ -23,4 +23,4 @@ struct Forecast {
 /// Supposes that each waiting job takes over the threads of the next job to end.
 std::map<JobId, Forecast> forecast(const LiveJobs& live_jobs, const Occupancy& occupancy);
 
-}  // namespace adhex::control
+}  // namespace adhex::placement

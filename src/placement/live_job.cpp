@@ -5,7 +5,7 @@
 
 #include "placement/planner.hpp"
 
-namespace adhex::control {
+namespace adhex::placement {
 
 void LiveJob::age(Duration now) {
   const double passed = adhex::seconds(now - std::exchange(aged, now));
@@ -33,4 +33,4 @@ std::optional<Outcome> LiveJob::preview() const {
                  .history = progress->history};
 }
 
-}  // namespace adhex::control
+}  // namespace adhex::placement

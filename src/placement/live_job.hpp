@@ -9,22 +9,22 @@
 #include "control/saves.hpp"
 #include "placement/cost_model.hpp"
 
-namespace adhex::control {
+namespace adhex::placement {
 
 struct LiveJob {
   JobId id = 0;
   std::string user;
   Job job;
-  Demand demand;
-  RunRecord run;
+  control::Demand demand;
+  control::RunRecord run;
   std::optional<Progress> progress;
-  RecordedSaves saves;
+  control::RecordedSaves saves;
 
   // Not recorded.
   Duration aged{};  ///< The moment at which the times in `run` hold.
   Standing standing;
   Duration driver_heard{};
-  Backoff assigning{500ms, 4s};
+  control::Backoff assigning{500ms, 4s};
   Duration placed_at{};
   Duration not_before{};  ///< For its next epoch.
   int troubles_in_a_row = 0;
@@ -48,4 +48,4 @@ struct LiveJob {
 
 using LiveJobs = std::map<JobId, LiveJob>;
 
-}  // namespace adhex::control
+}  // namespace adhex::placement

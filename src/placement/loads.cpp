@@ -7,7 +7,7 @@
 #include <unordered_map>
 #include <utility>
 
-namespace adhex::control {
+namespace adhex::placement {
 namespace {
 
 constexpr std::uint32_t nowhere = std::numeric_limits<std::uint32_t>::max();
@@ -15,7 +15,7 @@ constexpr std::uint32_t nowhere = std::numeric_limits<std::uint32_t>::max();
 constexpr double helper_worth = 1.0 / 3;
 
 /// Each block's place in the lattice of blocks. Places that are one apart touch.
-std::vector<Index> places_of(const Demand& demand) {
+std::vector<Index> places_of(const control::Demand& demand) {
   std::vector<Index> places(demand.corners.size());
   for (int axis = 0; axis < 3; ++axis) {
     std::map<int, int> planes;
@@ -39,7 +39,7 @@ std::uint64_t key_of(const Index& place) {
 
 }  // namespace
 
-Loads::Loads(const Demand& demand, std::span<const Candidate> nodes,
+Loads::Loads(const control::Demand& demand, std::span<const Candidate> nodes,
              std::vector<std::uint32_t> node_of)
     : demand_(demand),
       nodes_(nodes),
@@ -134,4 +134,4 @@ double Loads::seconds() const {
   return std::accumulate(slowest.begin(), slowest.end(), latency);
 }
 
-}  // namespace adhex::control
+}  // namespace adhex::placement

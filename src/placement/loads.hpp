@@ -9,7 +9,7 @@
 
 #include "control/demand.hpp"
 
-namespace adhex::control {
+namespace adhex::placement {
 
 /// What a node could give to the job.
 struct Candidate {
@@ -29,7 +29,8 @@ class Loads {
   };
 
   /// `demand` and `nodes` must outlive it.
-  Loads(const Demand& demand, std::span<const Candidate> nodes, std::vector<std::uint32_t> node_of);
+  Loads(const control::Demand& demand, std::span<const Candidate> nodes,
+        std::vector<std::uint32_t> node_of);
 
   void move(std::uint32_t block, std::uint32_t node);
 
@@ -45,7 +46,7 @@ class Loads {
   void add_link(std::uint32_t block, const Link& link, double factor, double* row) const;
   void count(std::uint32_t block, double sign);
 
-  const Demand& demand_;
+  const control::Demand& demand_;
   std::span<const Candidate> nodes_;
   std::vector<std::uint32_t> node_of_;
   std::size_t phases_;
@@ -57,4 +58,4 @@ class Loads {
   std::vector<double> held_;   ///< How many blocks each node has.
 };
 
-}  // namespace adhex::control
+}  // namespace adhex::placement

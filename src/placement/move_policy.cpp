@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <utility>
 
-namespace adhex::control {
+namespace adhex::placement {
 namespace {
 
 using namespace std::chrono_literals;
@@ -113,4 +113,4 @@ void MovePolicy::note_move(int wariness, double rate) {
   evidence_.reset();
 }
 
-}  // namespace adhex::control
+}  // namespace adhex::placement

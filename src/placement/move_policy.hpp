@@ -13,7 +13,7 @@
 #include "protocol/host.hpp"
 #include "protocol/outcome.hpp"
 
-namespace adhex::control {
+namespace adhex::placement {
 
 /// What another placement promises.
 struct MoveEstimate {
@@ -78,4 +78,4 @@ class MovePolicy {
   int wariness_ = 1;               ///< That the last move had to overcome.
 };
 
-}  // namespace adhex::control
+}  // namespace adhex::placement

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
-namespace adhex::control {
+namespace adhex::placement {
 namespace {
 
 constexpr double small_core_seconds = 30;
@@ -19,7 +19,7 @@ constexpr double nearly_full = 0.85;
 
 std::uint64_t minus(std::uint64_t a, std::uint64_t b) { return a > b ? a - b : 0; }
 
-bool can_run(const Offer& offer, const Job& job) {
+bool can_run(const control::Offer& offer, const Job& job) {
   const auto equation = offer.equations.find(job.problem.model);
   return offer.numerics == job.numerics && equation != offer.equations.end() &&
          equation->second == job.problem.model_version;
@@ -43,7 +43,8 @@ double Occupancy::Use::slack() const {
   return has_room ? threads - used : 0;
 }
 
-Occupancy::Occupancy(const MemberTable& members, NodeName leader) : leader_(std::move(leader)) {
+Occupancy::Occupancy(const membership::MemberTable& members, NodeName leader)
+    : leader_(std::move(leader)) {
   for (const auto& [name, node] : members.nodes()) {
     const double pace = members.pace(node);
     const bool straggles = pace < (node.slow_link ? 1 : straggling_pace);
@@ -56,7 +57,8 @@ Occupancy::Occupancy(const MemberTable& members, NodeName leader) : leader_(std:
   level_speeds();
 }
 
-Occupancy::Occupancy(const MemberTable& members, const LiveJobs& live_jobs, const NodeName& leader)
+Occupancy::Occupancy(const membership::MemberTable& members, const LiveJobs& live_jobs,
+                     const NodeName& leader)
     : Occupancy(members, leader) {
   for (const auto& [id, live] : live_jobs) {
     if (holds_nodes(live)) add(live);
@@ -80,7 +82,7 @@ void Occupancy::count(const LiveJob& live, int sign) {
   const Placement& placement = live.run.placement;
   std::vector<int> blocks(placement.nodes.size());
   for (const std::uint32_t node : placement.node_of_block) ++blocks[node];
-  const std::vector<Weight> weights = weights_of(live.demand, placement);
+  const std::vector<control::Weight> weights = weights_of(live.demand, placement);
   const std::vector<float>& shares = live.standing.busy;
   const bool measured = live.run.active && shares.size() == blocks.size();
   for (std::size_t node = 0; node < blocks.size(); ++node) {
@@ -125,7 +127,7 @@ std::vector<Candidate> Occupancy::candidates(const Job& job, Scope scope) const 
   // A slow disk is no reason to move, but one to choose another node. Keepers have other work,
   // and losing the leader together with a driver costs more than either.
   std::ranges::stable_sort(candidates, {}, [this](const Candidate& candidate) {
-    const MemberEntry& node = *of(candidate.name).node;
+    const membership::MemberEntry& node = *of(candidate.name).node;
     return std::tuple(node.has(Defect::Kind::disk), node.slow_disk || node.slow_link,
                       candidate.name == leader_, node.record.offer.keeper, -node.health.usual());
   });
@@ -173,7 +175,7 @@ std::vector<Share> Occupancy::shares(const LiveJob& live, const Plan& plan,
     const NodeName& name = plan.placement.nodes[node];
     const Use& use = uses_.at(name);
     const Capacity& capacity = use.capacity();
-    const Weight& weight = plan.weights[node];
+    const control::Weight& weight = plan.weights[node];
     std::uint64_t spare = minus(capacity.memory, use.reserved + weight.least);
     if (!is_small(live)) spare = minus(spare, capacity.memory / headroom_divisor);
     if (wanted.contains(name)) spare = minus(spare, wanted.at(name)) / 2;
@@ -221,4 +223,4 @@ std::map<std::string, double> Occupancy::holdings() const {
   return holdings;
 }
 
-}  // namespace adhex::control
+}  // namespace adhex::placement

@@ -9,7 +9,7 @@
 #include "placement/live_job.hpp"
 #include "placement/planner.hpp"
 
-namespace adhex::control {
+namespace adhex::placement {
 
 /// It is over so soon that it may start beside any other, unless it has shown otherwise.
 bool is_small(const LiveJob& live);
@@ -17,9 +17,10 @@ bool is_small(const LiveJob& live);
 class Occupancy {
  public:
   /// With no job on any node.
-  Occupancy(const MemberTable& members, NodeName leader);
+  Occupancy(const membership::MemberTable& members, NodeName leader);
   /// A job between two epochs keeps what it had, until it turns out that it has to wait.
-  Occupancy(const MemberTable& members, const LiveJobs& live_jobs, const NodeName& leader);
+  Occupancy(const membership::MemberTable& members, const LiveJobs& live_jobs,
+            const NodeName& leader);
 
   void add(const LiveJob& live) { count(live, 1); }
   void subtract(const LiveJob& live) { count(live, -1); }
@@ -54,7 +55,7 @@ class Occupancy {
     int busy;
   };
   struct Use {
-    const MemberEntry* node = nullptr;
+    const membership::MemberEntry* node = nullptr;
     double speed = 1;
     bool straggles = false;  ///< It is so slow that `speed` heeds it.
     double measured = 1;     ///< See Candidate::pace.
@@ -90,4 +91,4 @@ class Occupancy {
 /// Whether the job's placement still reserves memory and threads.
 bool holds_nodes(const LiveJob& live);
 
-}  // namespace adhex::control
+}  // namespace adhex::placement

@@ -5,11 +5,12 @@
 #include "base/sizes.hpp"
 #include "placement/teams.hpp"
 
-namespace adhex::control {
+namespace adhex::placement {
 namespace {
 
 /// The node of the placement that is in the most cuts within it, if there is a cut.
-std::optional<NodeName> most_cut(const Placement& placement, const std::vector<Link>& cuts) {
+std::optional<NodeName> most_cut(const Placement& placement,
+                                 const std::vector<membership::Link>& cuts) {
   const auto placed = [&](const NodeName& node) {
     return std::ranges::find(placement.nodes, node) != placement.nodes.end();
   };
@@ -51,9 +52,9 @@ std::optional<Plan> Placer::plan_on(const LiveJob& live, std::vector<Candidate> 
     std::erase_if(candidates,
                   [&](const Candidate& node) { return live.out_of_memory_on.contains(node.name); });
   }
-  const std::vector<Link> cuts = detector_.cuts();
+  const std::vector<membership::Link> cuts = detector_.cuts();
   const Placement& previous = live.run.placement;
-  const Demand& demand = live.demand;
+  const control::Demand& demand = live.demand;
   while (true) {
     std::optional<Plan> plan = aim == Aim::speed
                                    ? plan_teams(live, demand, candidates, spread_)
@@ -151,17 +152,18 @@ std::optional<std::string> Placer::never_fits(const LiveJob& live,
                        live.job.problem.model, live.job.problem.model_version, live.job.numerics);
   }
   if (make_plan(live.demand, nodes, {}, Spread::all)) return std::nullopt;
-  Weight total;
-  for (const Weight& block : live.demand.blocks) total += block;
+  control::Weight total;
+  for (const control::Weight& block : live.demand.blocks) total += block;
   std::uint64_t memory = 0;
   for (const Candidate& node : nodes) memory += node.memory;
   return fmt::format(
       "it does not fit in memory: its {} blocks need {} in all and up to {} each, and the {} nodes "
       "offer {} in all and up to {} each{}",
       live.demand.blocks.size(), format_bytes(total.least),
-      format_bytes(std::ranges::max(live.demand.blocks, {}, &Weight::least).least), nodes.size(),
-      format_bytes(memory), format_bytes(std::ranges::max(nodes, {}, &Candidate::memory).memory),
+      format_bytes(std::ranges::max(live.demand.blocks, {}, &control::Weight::least).least),
+      nodes.size(), format_bytes(memory),
+      format_bytes(std::ranges::max(nodes, {}, &Candidate::memory).memory),
       live.job.resources.memory_per_node ? " within memory_per_node" : "");
 }
 
-}  // namespace adhex::control
+}  // namespace adhex::placement

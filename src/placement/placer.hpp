@@ -7,11 +7,12 @@
 #include "membership/failure_detector.hpp"
 #include "placement/occupancy.hpp"
 
-namespace adhex::control {
+namespace adhex::placement {
 
 class Placer {
  public:
-  Placer(const FailureDetector& detector, Spread spread) : detector_(detector), spread_(spread) {}
+  Placer(const membership::FailureDetector& detector, Spread spread)
+      : detector_(detector), spread_(spread) {}
 
   /// A plan on the nodes of `scope` that has no cut pair in it.
   std::optional<Plan> plan(const LiveJob& live, const Occupancy& occupancy,
@@ -39,8 +40,8 @@ class Placer {
                               Aim aim = Aim::speed) const;
   std::optional<Plan> mend(const LiveJob& live, const Occupancy& others) const;
 
-  const FailureDetector& detector_;
+  const membership::FailureDetector& detector_;
   Spread spread_;
 };
 
-}  // namespace adhex::control
+}  // namespace adhex::placement

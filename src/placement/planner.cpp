@@ -11,7 +11,11 @@
 
 #include "placement/bisection.hpp"
 
-namespace adhex::control {
+namespace adhex::placement {
+
+using control::Demand;
+using control::Weight;
+
 namespace {
 
 constexpr std::uint32_t nowhere = std::numeric_limits<std::uint32_t>::max();
@@ -329,4 +333,4 @@ double seconds_of(const Demand& demand, const std::vector<Candidate>& candidates
   return plan ? plan->seconds : never;
 }
 
-}  // namespace adhex::control
+}  // namespace adhex::placement

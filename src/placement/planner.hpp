@@ -12,13 +12,13 @@
 #include "placement/cost_model.hpp"
 #include "placement/loads.hpp"
 
-namespace adhex::control {
+namespace adhex::placement {
 
 struct Plan {
   Placement placement;
-  std::vector<Weight> weights;   ///< For each of the placement's nodes.
-  std::vector<Candidate> nodes;  ///< The same.
-  double seconds = 0;            ///< For one evaluation with ample memory: see Loads.
+  std::vector<control::Weight> weights;  ///< For each of the placement's nodes.
+  std::vector<Candidate> nodes;          ///< The same.
+  double seconds = 0;                    ///< For one evaluation with ample memory: see Loads.
 };
 
 enum class Spread : std::uint8_t {
@@ -28,25 +28,25 @@ enum class Spread : std::uint8_t {
 
 /// Nothing if the blocks don't fit the candidates' memory. Of equal candidates it prefers the
 /// earlier. Blocks stay where `previous` has them, unless their node is gone or would lag.
-std::optional<Plan> make_plan(const Demand& demand, std::vector<Candidate> candidates,
+std::optional<Plan> make_plan(const control::Demand& demand, std::vector<Candidate> candidates,
                               const Placement& previous, Spread spread);
 
 /// After a fault. Every block stays whose node is still a candidate, and the others go to as many
 /// nodes as will have them done soonest. Nothing if they don't fit.
-std::optional<Plan> mend_plan(const Demand& demand, std::vector<Candidate> candidates,
+std::optional<Plan> mend_plan(const control::Demand& demand, std::vector<Candidate> candidates,
                               const Placement& previous);
 
-std::vector<Weight> weights_of(const Demand& demand, const Placement& placement);
+std::vector<control::Weight> weights_of(const control::Demand& demand, const Placement& placement);
 
 /// Nothing if one of its nodes is no candidate, or lacks the memory.
-std::optional<Plan> plan_as(const Demand& demand, const std::vector<Candidate>& candidates,
+std::optional<Plan> plan_as(const control::Demand& demand, const std::vector<Candidate>& candidates,
                             const Placement& placement);
 /// The time for one evaluation; infinite if there is no such plan.
-double seconds_of(const Demand& demand, const std::vector<Candidate>& candidates,
+double seconds_of(const control::Demand& demand, const std::vector<Candidate>& candidates,
                   const Placement& placement);
 
 /// Whether each node of a plan made from `candidates` has the memory that its blocks `need`.
 bool fits(const Plan& plan, const std::vector<Candidate>& candidates,
-          std::uint64_t (*need)(const Weight&));
+          std::uint64_t (*need)(const control::Weight&));
 
-}  // namespace adhex::control
+}  // namespace adhex::placement

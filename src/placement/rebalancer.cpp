@@ -6,7 +6,7 @@
 #include "placement/fair_share.hpp"
 #include "placement/search.hpp"
 
-namespace adhex::control {
+namespace adhex::placement {
 namespace {
 
 constexpr std::size_t looks_per_tick = 8;
@@ -34,16 +34,16 @@ double idle_share(const LiveJob& live) {
 }
 
 double loading_seconds(const Plan& plan) {
-  Weight all;
-  for (const Weight& weight : plan.weights) all += weight;
+  control::Weight all;
+  for (const control::Weight& weight : plan.weights) all += weight;
   return loading_seconds_per_cell * static_cast<double>(all.cells) /
          static_cast<double>(plan.weights.size());
 }
 
 }  // namespace
 
-Rebalancer::Rebalancer(Host& host, const MemberTable& members, LiveJobs& live_jobs, Moves moves,
-                       const Placer& placer)
+Rebalancer::Rebalancer(Host& host, const membership::MemberTable& members, LiveJobs& live_jobs,
+                       Moves moves, const Placer& placer)
     : host_(host),
       members_(members),
       live_jobs_(live_jobs),
@@ -99,7 +99,7 @@ int Rebalancer::look_around() {
 /// is first for the jobs that wait for some.
 double Rebalancer::gain_by_memory(const LiveJob& live, const Plan& plan,
                                   const Occupancy& occupancy) const {
-  const Demand& demand = live.demand;
+  const control::Demand& demand = live.demand;
   const double factor = slowdown(demand, weights_of(demand, live.run.placement), live.run.shares) /
                         slowdown(demand, plan.weights, occupancy.shares(live, plan, {}));
   const auto wants = [](const auto& other) { return other.second.wants_memory; };
@@ -148,10 +148,10 @@ void Rebalancer::look_at(LiveJob& live, const Occupancy& occupancy) {
                                               plan->placement.nodes.size()));
     return;
   }
-  const MemberEntry& node = *members_.find(*slow);
+  const membership::MemberEntry& node = *members_.find(*slow);
   const std::string cause = *slow + " " + node.health.slowness(host_.now());
   // A save would have to cross the slow link.
   node.slow_link ? moves_.now(live, cause) : moves_.after_save(live, cause);
 }
 
-}  // namespace adhex::control
+}  // namespace adhex::placement

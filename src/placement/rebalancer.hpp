@@ -10,7 +10,7 @@
 #include "placement/move_policy.hpp"
 #include "placement/placer.hpp"
 
-namespace adhex::control {
+namespace adhex::placement {
 
 class Rebalancer {
  public:
@@ -19,7 +19,7 @@ class Rebalancer {
     std::function<void(LiveJob&, const std::string& cause)> after_save;
     std::function<void(LiveJob&, const std::string& cause)> now;
   };
-  Rebalancer(Host& host, const MemberTable& members, LiveJobs& live_jobs, Moves moves,
+  Rebalancer(Host& host, const membership::MemberTable& members, LiveJobs& live_jobs, Moves moves,
              const Placer& placer);
 
  private:
@@ -32,7 +32,7 @@ class Rebalancer {
   bool rearrange(LiveJob& live, const std::vector<Candidate>& nodes);
 
   Host& host_;
-  const MemberTable& members_;
+  const membership::MemberTable& members_;
   LiveJobs& live_jobs_;
   Moves moves_;
   const Placer& placer_;
@@ -41,4 +41,4 @@ class Rebalancer {
   Lifetime lifetime_;
 };
 
-}  // namespace adhex::control
+}  // namespace adhex::placement

@@ -5,7 +5,11 @@
 #include <numeric>
 #include <random>
 
-namespace adhex::control {
+namespace adhex::placement {
+
+using control::Demand;
+using control::Weight;
+
 namespace {
 
 constexpr double least_gain = 1.03;
@@ -196,4 +200,4 @@ Plan rearranged(const Demand& one_team, Plan plan) {
   return searched(one_team, std::move(plan), {}, most_new);
 }
 
-}  // namespace adhex::control
+}  // namespace adhex::placement

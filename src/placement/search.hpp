@@ -4,15 +4,15 @@
 
 #include "placement/planner.hpp"
 
-namespace adhex::control {
+namespace adhex::placement {
 
 /// Blocks that are where `previous` has them stay there, and every node keeps a block. Returns
 /// `plan` unless that gains 3%. The same arguments give the same plan. It takes at most a hundredth
 /// of the time of an evaluation, and a third of a second.
-Plan refined(const Demand& one_team, Plan plan, const Placement& previous);
+Plan refined(const control::Demand& one_team, Plan plan, const Placement& previous);
 
 /// The same for the plan that a job is running on. Any block may move, but a node takes at most a
 /// quarter as many as it has, or one: it has to load each.
-Plan rearranged(const Demand& one_team, Plan plan);
+Plan rearranged(const control::Demand& one_team, Plan plan);
 
-}  // namespace adhex::control
+}  // namespace adhex::placement

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
-namespace adhex::control {
+namespace adhex::placement {
 namespace {
 
 /// The ends of running jobs are rough guesses, so a wait must promise this much.
@@ -24,7 +24,7 @@ std::vector<std::pair<double, const LiveJob*>> ends_on(const Plan& plan,
 }
 
 bool has_room(const Plan& plan, const Occupancy& occupancy) {
-  const auto holds = [&](const NodeName& node, const Weight& weight) {
+  const auto holds = [&](const NodeName& node, const control::Weight& weight) {
     return occupancy.of(node).reserved + weight.least <= occupancy.of(node).capacity().memory;
   };
   return std::ranges::equal(plan.placement.nodes, plan.weights, holds);
@@ -82,4 +82,4 @@ double seconds_until_it_fits(const Plan& plan, Occupancy occupancy) {
   return seconds;
 }
 
-}  // namespace adhex::control
+}  // namespace adhex::placement

@@ -3,7 +3,7 @@
 
 #include "placement/occupancy.hpp"
 
-namespace adhex::control {
+namespace adhex::placement {
 
 /// In seconds.
 struct Shortage {
@@ -27,4 +27,4 @@ std::map<NodeName, std::uint64_t> halves_for(const Plan& plan,
 /// The seconds until enough jobs have ended for the least memory of `plan` to be free.
 double seconds_until_it_fits(const Plan& plan, Occupancy occupancy);
 
-}  // namespace adhex::control
+}  // namespace adhex::placement

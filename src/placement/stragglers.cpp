@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-namespace adhex::control {
+namespace adhex::placement {
 namespace {
 
 constexpr Duration period = 500ms;
@@ -13,12 +13,12 @@ constexpr double least_pace = 0.1;
 
 }  // namespace
 
-Stragglers::Stragglers(Host& host, MemberTable& members, const LiveJobs& live_jobs)
+Stragglers::Stragglers(Host& host, membership::MemberTable& members, const LiveJobs& live_jobs)
     : host_(host), members_(members), live_jobs_(live_jobs) {
   lifetime_.repeat(host, period, [this] { tick(); });
 }
 
-void Stragglers::receive(const NodeName& from, const HealthReport& report) {
+void Stragglers::receive(const NodeName& from, const control::HealthReport& report) {
   if (!members_.answers(from)) return;
   heard_[from] = {host_.now(), report};
   if (report.slow_disk) members_.health(from).blame_disk(host_.now());
@@ -77,4 +77,4 @@ void Stragglers::acquit_links(const std::set<NodeName>& blamed) {
   }
 }
 
-}  // namespace adhex::control
+}  // namespace adhex::placement

@@ -6,18 +6,18 @@
 
 #include "placement/occupancy.hpp"
 
-namespace adhex::control {
+namespace adhex::placement {
 
 class Stragglers {
  public:
-  Stragglers(Host& host, MemberTable& members, const LiveJobs& live_jobs);
+  Stragglers(Host& host, membership::MemberTable& members, const LiveJobs& live_jobs);
 
-  void receive(const NodeName& from, const HealthReport& report);
+  void receive(const NodeName& from, const control::HealthReport& report);
 
  private:
   struct Heard {
     Duration time;
-    HealthReport report;
+    control::HealthReport report;
   };
   void tick();
   std::set<NodeName> blamed_links() const;
@@ -25,10 +25,10 @@ class Stragglers {
   void acquit_links(const std::set<NodeName>& blamed);
 
   Host& host_;
-  MemberTable& members_;
+  membership::MemberTable& members_;
   const LiveJobs& live_jobs_;
   std::map<NodeName, Heard> heard_;
   Lifetime lifetime_;
 };
 
-}  // namespace adhex::control
+}  // namespace adhex::placement

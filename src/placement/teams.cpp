@@ -4,7 +4,7 @@
 
 #include "protocol/limits.hpp"
 
-namespace adhex::control {
+namespace adhex::placement {
 namespace {
 
 /// Another number of teams must be this much quicker. More cost memory, and fewer give up the
@@ -24,15 +24,15 @@ int most_teams(const LiveJob& live, const std::vector<Candidate>& candidates, in
 
 /// A job can't be made to give up the least that it needs, so teams must leave room for others.
 bool leaves_room(const Plan& plan, const std::vector<Candidate>& candidates) {
-  return fits(plan, candidates, [](const Weight& weight) { return 2 * weight.least; });
+  return fits(plan, candidates, [](const control::Weight& weight) { return 2 * weight.least; });
 }
 
 }  // namespace
 
-std::optional<Plan> plan_teams(const LiveJob& live, const Demand& one_team,
+std::optional<Plan> plan_teams(const LiveJob& live, const control::Demand& one_team,
                                const std::vector<Candidate>& candidates, Spread spread) {
   const auto plan_for = [&](int teams) {
-    const Demand demand = with_teams(one_team, teams);
+    const control::Demand demand = with_teams(one_team, teams);
     Placement previous = live.run.placement;
     previous.node_of_block.resize(std::min(previous.node_of_block.size(), demand.blocks.size()));
     return make_plan(demand, candidates, previous, spread);
@@ -50,4 +50,4 @@ std::optional<Plan> plan_teams(const LiveJob& live, const Demand& one_team,
   return best;
 }
 
-}  // namespace adhex::control
+}  // namespace adhex::placement

@@ -8,11 +8,11 @@
 #include "placement/live_job.hpp"
 #include "placement/planner.hpp"
 
-namespace adhex::control {
+namespace adhex::placement {
 
 /// As make_plan(), for the number of teams that suits the candidates. A job keeps the number that
 /// it has unless that does not fit, or another is far quicker.
-std::optional<Plan> plan_teams(const LiveJob& live, const Demand& one_team,
+std::optional<Plan> plan_teams(const LiveJob& live, const control::Demand& one_team,
                                const std::vector<Candidate>& candidates, Spread spread);
 
-}  // namespace adhex::control
+}  // namespace adhex::placement

@@ -65,4 +65,12 @@ struct Trouble {
   ADHEX_FIELDS(cause, silences, unsound, out_of_memory)
 };
 
+/// What a job's driver knows of it.
+struct RunningJob {
+  JobId job;
+  Epoch epoch;
+  Standing standing;
+  std::optional<double> seconds;  ///< Of the job, in all its epochs, once it has been loaded.
+};
+
 }  // namespace adhex

@@ -67,7 +67,7 @@ void SimCluster::start(SimNode& node) {
   if (node.node || node.gone) return;
   node.host.start();
   node.records = std::make_unique<SimRecords>(world_, node.host, quorum_);
-  node.node = std::make_unique<control::Node>(node.host, *node.records, settings_of(node));
+  node.node = std::make_unique<node::Node>(node.host, *node.records, settings_of(node));
 }
 
 void SimCluster::kill(SimNode& node) {

@@ -25,7 +25,7 @@ struct SimNode {
   bool gone = false;       ///< For good, with its disk.
   bool has_memory = true;  ///< What its self-check finds.
   std::unique_ptr<SimRecords> records;
-  std::unique_ptr<control::Node> node;  ///< Null while it is not running.
+  std::unique_ptr<node::Node> node;  ///< Null while it is not running.
 
   const NodeName& name() const { return host.name(); }
 };

@@ -4,8 +4,8 @@
 
 #include <algorithm>
 
-#include "driver/job_state.hpp"
-#include "driver/room.hpp"
+#include "saves/job_state.hpp"
+#include "saves/room.hpp"
 
 namespace adhex::sim {
 namespace {
@@ -106,7 +106,7 @@ void WorkAudit::check_start(const Assignment& epoch, const ComputedRound& round)
   if (!epoch.progress) return;
   const Position& saved = epoch.progress->position;
   const int tick = tick_of(saved, epoch.job.problem);
-  const int batch = driver::decode_state(epoch.progress->state).evaluation.batch_beats;
+  const int batch = saves::decode_state(epoch.progress->state).evaluation.batch_beats;
   const int team = round.beat.beat - saved.beat;
   const bool of_save =
       round.evaluation == saved.evaluation && team >= 0 && team < batch && tick > 0;
@@ -133,7 +133,7 @@ void WorkAudit::begin_part(Tally& tally, const Assignment& epoch, const sweep::F
   const Part& last = tally.parts.back();
   Part part{beat.from.tick, beat.shape, last.most_rounds};
   if (beat.from.tick > beat.shape.segments.rounds) part.most_rounds += last.shape.segments.length;
-  const schedule::Limits limits = driver::room_of(epoch, true).limits;
+  const schedule::Limits limits = saves::room_of(epoch, true).limits;
   if (beat.reversed && !has_memory(limits, last.shape)) {
     ++counts_.short_of_room;
     part.most_rounds =

@@ -93,8 +93,8 @@ TEST(Verdict, NamesBoundsAndOverfitting) {
 TEST(Pooling, BeatsCountAlikeWhateverTheirWeights) {
   for (const double weight : {1.0, 1e6}) {
     const std::array beats{
-        BeatState{{.misfit = 0.5, .rms = 1, .held_out_rms = 1}, weight, weight},
-        BeatState{{.misfit = 24.5, .rms = 7, .held_out_rms = 7}, 10, 1, 10, 30.0}};
+        saves::BeatState{{.misfit = 0.5, .rms = 1, .held_out_rms = 1}, weight, weight},
+        saves::BeatState{{.misfit = 24.5, .rms = 7, .held_out_rms = 7}, 10, 1, 10, 30.0}};
     const fit::Evaluated all = pooled(beats);
     EXPECT_EQ(all.rms, 5);
     EXPECT_EQ(all.held_out_rms, 5);

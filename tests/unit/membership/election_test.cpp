@@ -7,7 +7,7 @@
 #include "base/error.hpp"
 #include "control/memory_records.hpp"
 
-namespace adhex::control {
+namespace adhex::membership {
 namespace {
 
 using namespace std::chrono_literals;
@@ -51,12 +51,14 @@ class SlowClockHost final : public Host {
 
 bool is_replaced_within_its_lease(Absence leader) {
   SlowClockHost host(leader);
-  MemoryRecords records(host, true);
-  records.commit({{}, {to_record(keys::leader, Claim{{0, "last", "last:1"}})}}, [](Committed) {});
+  control::MemoryRecords records(host, true);
+  records.commit(
+      {{}, {control::to_record(control::keys::leader, control::Claim{{0, "last", "last:1"}})}},
+      [](Committed) {});
   bool won = false;
   const Election election(host, records, "next:1", 2s,
-                          {.won = [&](const LeaderId&, const NodeName&) { won = true; },
-                           .saw = [](const LeaderId&) {},
+                          {.won = [&](const control::LeaderId&, const NodeName&) { won = true; },
+                           .saw = [](const control::LeaderId&) {},
                            .silence = [] { return Duration(2s); }});
   host.run(100);
   return won;
@@ -68,4 +70,4 @@ TEST(Election, OnlyADeadLeaderIsReplacedAtOnceHoweverSlowlyTheClockIsRead) {
 }
 
 }  // namespace
-}  // namespace adhex::control
+}  // namespace adhex::membership

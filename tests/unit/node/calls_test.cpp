@@ -5,7 +5,7 @@
 #include "protocol/limits.hpp"
 #include "unit/node/fake_cluster.hpp"
 
-namespace adhex::control {
+namespace adhex::node {
 namespace {
 
 using Action = jobs::ChangeJob::Action;
@@ -128,7 +128,7 @@ TEST_F(Calls, ALateCopyOfASubmissionDoesNotBringARemovedJobBack) {
   EXPECT_THAT(rejection(alice, call), HasSubstr("job 1, which has just been removed"));
   world.run_for(11min);
   ask(alice, jobs::ChangeJob{wait(submit(alice, tiny_job)).summary.id, Action::remove});
-  EXPECT_EQ(records.table.load(keys::token).size(), 1U);
+  EXPECT_EQ(records.table.load(control::keys::token).size(), 1U);
 }
 
 TEST_F(Calls, AKeyIsFreeOnceItsJobIsRemovedButNotForALateCopy) {
@@ -235,8 +235,8 @@ TEST_F(Calls, ASaveFreesEarlierItemsAndARemovalAllThatNoOtherJobNames) {
 
 TEST_F(Calls, ARecordOfANewerFormatIsRefusedByName) {
   wait(submit(alice, tiny_job));
-  const std::string key = keys::of(keys::job, 1);
-  records.table.commit({{}, {{key, encode(std::tuple(record_format + 1, Bytes()))}}});
+  const std::string key = control::keys::of(control::keys::job, 1);
+  records.table.commit({{}, {{key, encode(std::tuple(control::record_format + 1, Bytes()))}}});
   for (const NodeName& keeper : records.keepers) restart(keeper);
   world.run_for(8s);
   std::string reason;
@@ -262,4 +262,4 @@ TEST(OneMachine, TakesJobsUnsavedIfItWasMadeSoAndWaitsIfItHasShrunk) {
 }
 
 }  // namespace
-}  // namespace adhex::control
+}  // namespace adhex::node

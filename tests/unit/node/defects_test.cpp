@@ -5,7 +5,7 @@
 
 #include "unit/node/fake_cluster.hpp"
 
-namespace adhex::control {
+namespace adhex::node {
 namespace {
 
 using ::testing::Contains;
@@ -75,7 +75,7 @@ TEST_F(Defects, ADefectLapsesThoughTheReportOfItsEndIsLost) {
   stage.without_memory = {"n4"};
   world.run_for(1s);
   world.network.tap = [](const sim::Message& message) {
-    return !std::holds_alternative<HealthReport>(decode_message(message.bytes));
+    return !std::holds_alternative<control::HealthReport>(control::decode_message(message.bytes));
   };
   stage.without_memory.clear();
   world.run_for(4s);
@@ -84,7 +84,7 @@ TEST_F(Defects, ADefectLapsesThoughTheReportOfItsEndIsLost) {
 
 TEST_F(Defects, ASecondProcessOfANameIsNamedAndNotAdmitted) {
   const NodeName to = leader();
-  send(world.add(twin_name("n4", "elsewhere:1")), to, Join{{.address = "elsewhere:1"}});
+  send(world.add(twin_name("n4", "elsewhere:1")), to, control::Join{{.address = "elsewhere:1"}});
   world.run_for(1s);
   EXPECT_THAT(note_on(4), HasSubstr("a second process, at elsewhere:1"));
   EXPECT_EQ(view(to).members.at(4).address, "n4:1");
@@ -95,7 +95,7 @@ TEST_F(Defects, ASecondProcessOfANameIsNamedAndNotAdmitted) {
 
 TEST_F(Defects, SoIsOneWithTheLeadersName) {
   const NodeName name = leader();
-  send(world.add(twin_name(name, "elsewhere:1")), "n4", Seek{"elsewhere:1"});
+  send(world.add(twin_name(name, "elsewhere:1")), "n4", control::Seek{"elsewhere:1"});
   world.run_for(1s);
   EXPECT_THAT(note_on(std::stoi(name.substr(1))), HasSubstr("a second process, at elsewhere:1"));
 }
@@ -137,21 +137,21 @@ TEST(TwoHalves, ThatOnlyTheLeaderJoinsCostAJobOneEpoch) {
 
 TEST(Growth, NothingStartsOrCountsAsSavedUntilTheFirstMachineHasCaughtUp) {
   FakeCluster cluster({.nodes = 1, .keepers = 1});
-  cluster.services("n0").copies = Copies::one;
+  cluster.services("n0").copies = control::Copies::one;
   cluster.world.run_for(1s);
   cluster.add("n1");
   cluster.world.run_for(1s);
   const JobId id = cluster.submit(alice, job_taking(60, {2, 1, 1}));
   cluster.world.run_for(2s);
   EXPECT_EQ(cluster.status(id).summary.state, JobState::queued);
-  cluster.services("n0").copies = Copies::second_due;
+  cluster.services("n0").copies = control::Copies::second_due;
   cluster.world.run_for(3s);
   EXPECT_EQ(cluster.status(id).summary.state, JobState::running);
   EXPECT_FALSE(cluster.status(id).standing.saved);
-  cluster.services("n0").copies = Copies::two;
+  cluster.services("n0").copies = control::Copies::two;
   cluster.world.run_for(1s);
   EXPECT_TRUE(cluster.status(id).standing.saved);
 }
 
 }  // namespace
-}  // namespace adhex::control
+}  // namespace adhex::node

@@ -8,7 +8,11 @@
 #include "unit/node/flaky_records.hpp"
 #include "unit/placement/jobs.hpp"
 
-namespace adhex::control {
+namespace adhex::node {
+
+using placement::as_fit;
+using placement::job_of;
+using placement::job_taking;
 
 inline const User alice{"alice"};
 inline const User bob{"bob"};
@@ -111,7 +115,7 @@ class FakeCluster {
 
  private:
   struct Running {
-    Running(FakeCluster& cluster, Host& host, NodeSettings settings)
+    Running(FakeCluster& cluster, Host& host, control::NodeSettings settings)
         : records(cluster.world, host, cluster.records),
           services(cluster.world, host, cluster.stage),
           agent(host, records, std::move(settings), services) {
@@ -123,11 +127,11 @@ class FakeCluster {
   };
 
   void run_on(const NodeName& name) {
-    NodeSettings settings{.address = name + ":1",
-                          .machine = name,
-                          .single_machine = layout_.nodes == 1,
-                          .expected_nodes = static_cast<std::uint32_t>(layout_.nodes),
-                          .memory = layout_.memory};
+    control::NodeSettings settings{.address = name + ":1",
+                                   .machine = name,
+                                   .single_machine = layout_.nodes == 1,
+                                   .expected_nodes = static_cast<std::uint32_t>(layout_.nodes),
+                                   .memory = layout_.memory};
     settings.has_memory = [this, name] { return !stage.without_memory.contains(name); };
     for (const NodeName& keeper : records.keepers) settings.seeds[keeper] = keeper + ":1";
     nodes_[name] = std::make_unique<Running>(*this, world.host(name), settings);
@@ -137,4 +141,4 @@ class FakeCluster {
   std::map<NodeName, std::unique_ptr<Running>> nodes_;
 };
 
-}  // namespace adhex::control
+}  // namespace adhex::node

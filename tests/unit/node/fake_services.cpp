@@ -4,7 +4,7 @@
 
 #include "model/equation.hpp"
 
-namespace adhex::control {
+namespace adhex::node {
 namespace {
 
 constexpr Duration period = 50ms;
@@ -36,7 +36,7 @@ FakeServices::~FakeServices() {
   for (const auto& [job, run] : runs_) release_threads(run);
 }
 
-void FakeServices::describe(Offer& offer) const {
+void FakeServices::describe(control::Offer& offer) const {
   offer.capacity.free_disk = free_disk;
   offer.copies = copies;
   for (const model::Equation* equation : model::equations()) {
@@ -62,8 +62,8 @@ void FakeServices::start(const Assignment& assignment) {
   }
   stage_.starts[assignment.id].push_back({world_.now(), assignment});
   end(assignment.id);
-  Run& run = runs_[assignment.id] = {assignment, demand_of(assignment.job)};
-  run.weights = weights_of(run.demand, assignment.placement);
+  Run& run = runs_[assignment.id] = {assignment, placement::demand_of(assignment.job)};
+  run.weights = placement::weights_of(run.demand, assignment.placement);
   run.saved_at = run.moved_at = host_.now();
   run.ready_at = host_.now() + (assignment.epoch > 1 ? stage_.restart_takes : Duration{});
   run.standing.rates.assign(run.weights.size(), 0);
@@ -91,8 +91,8 @@ void FakeServices::release_threads(const Run& run) {
   }
 }
 
-std::vector<driver::Drivers::Running> FakeServices::running() const {
-  std::vector<driver::Drivers::Running> running;
+std::vector<RunningJob> FakeServices::running() const {
+  std::vector<RunningJob> running;
   for (const auto& [job, run] : runs_) running.push_back({job, run.assignment.epoch, run.standing});
   return running;
 }
@@ -157,9 +157,10 @@ void FakeServices::advance(Run& run) {
       std::min(seconds(period) / slowest * work / run.demand.core_seconds, 1 - done);
   done += more;
   stage_.core_seconds += more * run.demand.core_seconds;
-  run.standing.position = {.evaluation = static_cast<int>(done * evaluations(run.assignment.job)),
-                           .phase = Phase::forward,
-                           .step = static_cast<int>(done / fraction_per_step)};
+  run.standing.position = {
+      .evaluation = static_cast<int>(done * placement::evaluations(run.assignment.job)),
+      .phase = Phase::forward,
+      .step = static_cast<int>(done / fraction_per_step)};
 }
 
 /// What a job leaves of a node, because another holds it back, is there for the other jobs.
@@ -202,4 +203,4 @@ void FakeServices::conclude(Run& run, const std::optional<Trouble>& trouble) {
   }
 }
 
-}  // namespace adhex::control
+}  // namespace adhex::node

@@ -7,10 +7,11 @@
 
 #include "control/local_services.hpp"
 #include "control/timing.hpp"
+#include "driver/drivers.hpp"
 #include "placement/planner.hpp"
 #include "sim/sim_host.hpp"
 
-namespace adhex::control {
+namespace adhex::node {
 
 /// What all the pretence shares, and what tests look at.
 struct Stage {
@@ -34,19 +35,19 @@ struct Stage {
   double core_seconds = 0;  ///< Of work done so far.
 };
 
-class FakeServices final : public LocalServices {
+class FakeServices final : public control::LocalServices {
  public:
   FakeServices(sim::World& world, Host& host, Stage& stage);
   ~FakeServices() override;
 
-  void describe(Offer& offer) const override;
+  void describe(control::Offer& offer) const override;
   void set_view(std::shared_ptr<const View> view) override { view_ = std::move(view); }
-  void obey(const JobNotice& notice) override { notices[notice.job] = notice; }
+  void obey(const control::JobNotice& notice) override { notices[notice.job] = notice; }
   void start(const Assignment& assignment) override;
   void end(JobId job) override;
   void stop_fit(JobId job) override { runs_.at(job).stop = true; }
   void yield(JobId job, const std::string& cause) override { runs_.at(job).yield = cause; }
-  std::vector<driver::Drivers::Running> running() const override;
+  std::vector<RunningJob> running() const override;
   void find_inputs(const std::string& owner, const std::vector<Hash>& contents,
                    std::function<void(std::vector<Hash>)> done) override;
   void find_lost(std::vector<PieceId> /*pieces*/, std::function<void(bool)> done) override {
@@ -58,16 +59,16 @@ class FakeServices final : public LocalServices {
 
   driver::Leadership* leadership = nullptr;
   std::uint64_t free_disk = std::uint64_t{1} << 40;
-  Copies copies = Copies::two;
-  std::map<JobId, JobNotice> notices;
+  control::Copies copies = control::Copies::two;
+  std::map<JobId, control::JobNotice> notices;
   store::Holdings held;
   store::Holdings collected;
 
  private:
   struct Run {
     Assignment assignment;
-    Demand demand;
-    std::vector<Weight> weights;
+    control::Demand demand;
+    std::vector<control::Weight> weights;
     std::vector<double> most_threads;  ///< That it could use on each node.
     Standing standing;
     std::uint32_t saves = 0;
@@ -95,4 +96,4 @@ class FakeServices final : public LocalServices {
   Lifetime lifetime_;
 };
 
-}  // namespace adhex::control
+}  // namespace adhex::node

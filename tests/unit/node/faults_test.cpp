@@ -3,7 +3,7 @@
 #include "base/planted.hpp"
 #include "unit/node/fake_cluster.hpp"
 
-namespace adhex::control {
+namespace adhex::node {
 namespace {
 
 using ::testing::Contains;
@@ -165,7 +165,7 @@ TEST_F(Faults, OnlyTheActiveEpochRecords) {
   kill(nodes[3]);
   start_of(id, 2);
   const auto report_late = [&] {
-    send(world.host(nodes[0]), leader(), Report{id, 1, {}, Outcome{.loss = -1}});
+    send(world.host(nodes[0]), leader(), control::Report{id, 1, {}, Outcome{.loss = -1}});
     world.run_for(100ms);
     return status(id).summary.state;
   };
@@ -176,7 +176,7 @@ TEST_F(Faults, OnlyTheActiveEpochRecords) {
 
 TEST_F(Faults, ASaveTooLargeToRecordRefusesItsJobAlone) {
   const Progress huge{.epoch = 1, .save = 99, .state = Bytes::adopt(std::string(8 << 20, 'x'))};
-  send(world.host(nodes[0]), leader(), Report{id, 1, {}, huge});
+  send(world.host(nodes[0]), leader(), control::Report{id, 1, {}, huge});
   EXPECT_THAT(wait(id).summary.reason, HasSubstr("the limit is"));
 }
 
@@ -298,4 +298,4 @@ TEST(RandomFaults, EveryJobIsMadeOnceAndDoneAndNoReleaseIsTakenBack) {
 }
 
 }  // namespace
-}  // namespace adhex::control
+}  // namespace adhex::node

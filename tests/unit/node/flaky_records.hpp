@@ -4,10 +4,10 @@
 #include "control/memory_records.hpp"
 #include "sim/sim_host.hpp"
 
-namespace adhex::control {
+namespace adhex::node {
 
 struct SharedTable {
-  RecordTable table;
+  control::RecordTable table;
   std::vector<NodeName> keepers;
   /// The share of commits whose outcome is unknown. Half of these take effect, some much later.
   double unknown = 0;
@@ -56,4 +56,4 @@ class FlakyRecords final : public Records {
   SharedTable& shared_;
 };
 
-}  // namespace adhex::control
+}  // namespace adhex::node

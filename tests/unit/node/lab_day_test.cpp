@@ -6,7 +6,7 @@
 
 #include "unit/node/fake_cluster.hpp"
 
-namespace adhex::control {
+namespace adhex::node {
 namespace {
 
 constexpr int nodes = 32;
@@ -100,7 +100,7 @@ class LabDay : public FakeCluster {
   }
 
   void offer(int user, const Job& job) {
-    const bool small = demand_of(job).core_seconds < 30;
+    const bool small = placement::demand_of(job).core_seconds < 30;
     const jobs::Submit submit{std::to_string(world.random.next()), "", job};
     const bool regretted = arrivals_.chance(0.05);
     const Duration regret = arrivals_.up_to(20s);
@@ -170,4 +170,4 @@ TEST(ALabsDay, DoesSoThoughJobsWaitForGhostsAThirdOfTheTime) {
 }
 
 }  // namespace
-}  // namespace adhex::control
+}  // namespace adhex::node

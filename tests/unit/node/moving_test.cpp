@@ -3,7 +3,7 @@
 #include "model/larchmont.hpp"
 #include "unit/node/fake_cluster.hpp"
 
-namespace adhex::control {
+namespace adhex::node {
 namespace {
 
 class Moving : public ::testing::Test, public FakeCluster {
@@ -217,4 +217,4 @@ TEST(DriftingSpeeds, DearMovesAreSoonGivenUp) {
 }
 
 }  // namespace
-}  // namespace adhex::control
+}  // namespace adhex::node

@@ -2,7 +2,7 @@
 
 #include "unit/node/fake_cluster.hpp"
 
-namespace adhex::control {
+namespace adhex::node {
 namespace {
 
 using ::testing::HasSubstr;
@@ -11,7 +11,8 @@ const Job small_job = job_taking(0.5, {1, 1, 1});
 
 /// Memory for this many of the job's blocks, at the least.
 std::uint64_t room_for(double blocks, const Job& job) {
-  const Weight largest = std::ranges::max(demand_of(job).blocks, {}, &Weight::least);
+  const control::Weight largest =
+      std::ranges::max(placement::demand_of(job).blocks, {}, &control::Weight::least);
   return static_cast<std::uint64_t>(blocks * static_cast<double>(largest.least));
 }
 
@@ -92,7 +93,7 @@ TEST(Sharing, ALongJobGivesUpSpareMemoryForOneThatThenEndsSooner) {
 
 /// Nodes with room for one block of `job` at full speed, and for `more` at the least.
 Layout roomy_for(const Job& job, double more) {
-  return {.nodes = 4, .memory = demand_of(job).blocks[1].ample + room_for(more, job)};
+  return {.nodes = 4, .memory = placement::demand_of(job).blocks[1].ample + room_for(more, job)};
 }
 
 TEST(Sharing, AJobThatOnlyJustFitsWaitsForAShortJobsMemory) {
@@ -167,4 +168,4 @@ TEST(Scale, NoNodesTrafficGrowsWithTheClusterAndADeepNodeIsStillMissed) {
 }
 
 }  // namespace
-}  // namespace adhex::control
+}  // namespace adhex::node

@@ -5,7 +5,7 @@
 #include "placement/loads.hpp"
 #include "protocol/footprint.hpp"
 
-namespace adhex::control {
+namespace adhex::placement {
 
 inline std::vector<Candidate> equal_nodes(int count, double threads = 1) {
   std::vector<Candidate> nodes;
@@ -57,4 +57,4 @@ inline Job as_fit(Job job, int iterations) {
   return job;
 }
 
-}  // namespace adhex::control
+}  // namespace adhex::placement

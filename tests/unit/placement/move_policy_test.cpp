@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-namespace adhex::control {
+namespace adhex::placement {
 namespace {
 
 using namespace std::chrono_literals;
@@ -63,4 +63,4 @@ TEST_F(APrudentJob, StaysIfWhatIsLeftWouldNotPayThreeTimes) {
 }
 
 }  // namespace
-}  // namespace adhex::control
+}  // namespace adhex::placement

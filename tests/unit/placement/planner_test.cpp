@@ -5,8 +5,11 @@
 #include "sim/sim_clock.hpp"
 #include "unit/placement/jobs.hpp"
 
-namespace adhex::control {
+namespace adhex::placement {
 namespace {
+
+using control::Demand;
+using control::Weight;
 
 using ::testing::Each;
 
@@ -196,4 +199,4 @@ TEST(Planner, BalancesRaggedBlocksOnUnequalNodesWithinMemory) {
 }
 
 }  // namespace
-}  // namespace adhex::control
+}  // namespace adhex::placement

@@ -4,7 +4,7 @@
 
 #include "unit/placement/jobs.hpp"
 
-namespace adhex::control {
+namespace adhex::placement {
 namespace {
 
 constexpr std::size_t blocks = 4;
@@ -47,8 +47,8 @@ TEST(Teams, EachGetsANodeOfItsOwn) {
 
 TEST(Teams, LeaveHalfOfTheMemory) {
   const LiveJob live = with_beats(2);
-  Weight team;
-  for (const Weight& block : live.demand.blocks) team += block;
+  control::Weight team;
+  for (const control::Weight& block : live.demand.blocks) team += block;
   EXPECT_EQ(place(live, nodes_of(1, 8, 4 * team.least)).teams(blocks), 2);
   EXPECT_EQ(place(live, nodes_of(1, 8, 4 * team.least - 1)).teams(blocks), 1);
 }
@@ -72,4 +72,4 @@ TEST(Teams, GrowOnlyForBeatsThatHaveNotBegun) {
 }
 
 }  // namespace
-}  // namespace adhex::control
+}  // namespace adhex::placement

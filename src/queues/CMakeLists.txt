@@ -1,0 +1,1 @@
+adhex_layer(queues adhex_placement adhex_saves)

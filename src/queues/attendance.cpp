@@ -1,0 +1,42 @@
+#include "queues/attendance.hpp"
+
+#include <algorithm>
+
+namespace adhex::queues {
+namespace {
+
+constexpr Duration period = 250ms;
+constexpr double least_grace = 20;
+constexpr double most_grace = 900;
+/// For a paused job, whose nodes another one may be waiting for.
+constexpr double least_grace_in_the_way = 0.75;
+/// A caller that comes back must begin again, so a job that has run for long is given longer.
+constexpr double share_of_run = 0.25;
+
+double grace(const placement::LiveJob& live, Duration absent, bool others_wait) {
+  const double attended = live.run.seconds.value_or(0) - seconds(absent);
+  const double least = live.paused && others_wait ? least_grace_in_the_way : least_grace;
+  return std::clamp(share_of_run * attended, least, most_grace);
+}
+
+}  // namespace
+
+Attendance::Attendance(Host& host, JobTable& job_table) : job_table_(job_table) {
+  lifetime_.repeat(host, period, [this] { tick(); });
+}
+
+void Attendance::tick() {
+  const placement::LiveJobs& jobs = job_table_.live();
+  std::erase_if(absent_, [&](const auto& entry) { return !jobs.contains(entry.first); });
+  const bool others_wait =
+      std::ranges::any_of(jobs, [](const auto& entry) { return !entry.second.run.active; });
+  std::vector<JobId> abandoned;
+  for (const auto& [id, live] : jobs) {
+    if (!job_table_.kept().at(id).attended) continue;
+    const Duration absent = absent_[id] += period;
+    if (seconds(absent) > grace(live, absent, others_wait)) abandoned.push_back(id);
+  }
+  for (const JobId id : abandoned) job_table_.abandon(id);
+}
+
+}  // namespace adhex::queues

@@ -1,0 +1,348 @@
+#include "queues/job_table.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <limits>
+#include <utility>
+
+#include "base/planted.hpp"
+#include "base/sizes.hpp"
+#include "protocol/limits.hpp"
+
+namespace adhex::queues {
+
+namespace keys = control::keys;
+using control::Change;
+using control::checksum_of;
+using control::from_record;
+using control::JobRecord;
+using control::SpecRecord;
+using control::to_record;
+using control::Token;
+using placement::LiveJob;
+
+namespace {
+
+/// The records take transactions of 8 MiB. A larger one would stop every leader that tried it.
+constexpr std::size_t largest_record = 7 * limits::mebibyte;
+
+}  // namespace
+
+JobTable::JobTable(Host& host, control::Recorder& recorder, control::Publisher& publisher,
+                   Callback changed)
+    : host_(host),
+      recorder_(recorder),
+      publisher_(publisher),
+      changed_(std::move(changed)),
+      forgotten_(host, recorder) {}
+
+void JobTable::load(const Record& record) {
+  const auto is = [&](const char* prefix) { return record.key.starts_with(prefix); };
+  const JobId id = keys::id_in(record.key);
+  if (is(keys::count)) last_id_ = from_record<JobId>(record);
+  if (is(keys::job)) index(kept_[id] = from_record<JobRecord>(record));
+  if (is(keys::forgotten)) forgotten_.load(record);
+  if (is(keys::progress)) live_.at(id).progress = live_.at(id).saves.load_whole(record);
+  if (is(keys::save)) live_.at(id).progress = live_.at(id).saves.load_difference(record);
+  if (is(keys::run)) live_.at(id).run = from_record<control::RunRecord>(record);
+  if (is(keys::token)) spend(from_record<Token>(record), id);
+  if (is(keys::spec)) specify(live_.at(id), from_record<SpecRecord>(record));
+}
+
+void JobTable::skip_forgotten(const Record& setback) {
+  constexpr JobId ids_each = 1'000'000;
+  constexpr Epoch epochs_each = 10'000;
+  const JobId number = keys::id_in(setback.key);
+  for (auto& [id, live] : live_) {
+    live.run.skipped = std::max(live.run.skipped, static_cast<Epoch>(number) * epochs_each);
+    if (live.run.active) {
+      end_epoch(live, {"the records were set back", live.standing});
+    } else {
+      recorder_.change({{run_record(live)}});
+    }
+  }
+  const JobId known = std::exchange(last_id_, std::max(last_id_, number * ids_each));
+  recorder_.change(
+      {{to_record(keys::count, last_id_), forgotten_.add(known, last_id_)}, {setback.key}});
+}
+
+void JobTable::index(const JobRecord& record) {
+  const JobSummary& summary = record.summary;
+  tokens_[{summary.user, record.token}] = summary.id;
+  queues_[summary.queue].kept.insert(summary.id);
+  bytes_ += record.bytes;
+  if (has_ended(summary.state)) return;
+  queues_[summary.queue].live.insert(summary.id);
+  LiveJob& live = live_[summary.id] = {summary.id, summary.user};
+  live.aged = live.driver_heard = live.placed_at = host_.now();
+  live.assigning.restart(host_.now());
+}
+
+void JobTable::specify(LiveJob& live, SpecRecord spec) {
+  live.job = std::move(spec.job);
+  live.demand = std::move(spec.demand);
+  if (live.progress) live.standing.position = live.progress->position;
+}
+
+const JobRecord* JobTable::find(const std::string& user, const std::string& token) const {
+  const auto made = tokens_.find({user, token});
+  if (made == tokens_.end() || planted("submit-retry-duplicates")) return nullptr;
+  return &kept_.at(made->second);
+}
+
+JobId JobTable::removed_with(const Token& token) const {
+  const auto removed = last_removed_.find(token);
+  return removed == last_removed_.end() || planted("submit-retry-duplicates") ? 0 : removed->second;
+}
+
+void JobTable::check_room(const std::string& user, std::size_t bytes) const {
+  if (bytes > limits::job_bytes) {
+    bad_input("the job takes {} bytes without its arrays, and the limit is {}; use fewer blocks",
+              bytes, limits::job_bytes);
+  }
+  const std::size_t unfinished =
+      std::ranges::count_if(live_, [&](const auto& live) { return live.second.user == user; });
+  if (unfinished >= limits::unfinished_jobs_per_user) {
+    fail("{} has {} unfinished jobs, which is the limit", user, unfinished);
+  }
+  if (kept_.size() >= limits::kept_jobs || bytes_ + bytes > limits::kept_bytes) {
+    fail("the cluster's records are full, with {} jobs in {}; remove some results", kept_.size(),
+         format_bytes(bytes_));
+  }
+}
+
+const JobRecord& JobTable::add(const std::string& user, const std::string& token,
+                               const std::string& queue, const Job& job, const jobs::Tie& tie) {
+  if (tie.pauses && !can_pause(job)) bad_input("only a gradient of one beat's cotangent can pause");
+  const JobId id = last_id_ + 1;
+  SpecRecord specified{job, placement::demand_of(job, awake_history_.expect(user, job))};
+  Record spec = to_record(keys::of(keys::spec, id), specified);
+  check_room(user, spec.value.size());
+  last_id_ = id;
+  const JobRecord& record = kept_[id] = {{id, queue, user, job.label, job.kind},
+                                         token,
+                                         job.problem.steps,
+                                         static_cast<int>(job.problem.beats.size()),
+                                         spec.value.size()};
+  kept_[id].checksum = checksum_of(job);
+  kept_[id].summary.date = job.provenance.date;
+  kept_[id].attended = tie.attended || tie.pauses;
+  kept_[id].pause = tie.pauses ? Pause::wanted : Pause::none;
+  index(record);
+  specify(live_.at(id), std::move(specified));
+  recorder_.change(
+      {{to_record(keys::count, id), to_record(keys::of(keys::job, id), record), std::move(spec)}});
+  changed_();
+  return record;
+}
+
+void JobTable::pause(LiveJob& live, const Outcome& shown) {
+  if (!std::exchange(live.paused, shown)) changed_();
+}
+
+bool JobTable::resume(LiveJob& live, const Job& job) {
+  if (!live.paused || !can_pause(job) || job.owner != live.job.owner) return false;
+  Job expected = live.job;
+  for (auto& [name, contents] : cotangents_of(job)) {
+    if (expected.inputs.contains(name)) expected.inputs[name] = std::move(contents);
+  }
+  if (checksum_of(expected) != checksum_of(job)) return false;
+  live.paused.reset();
+  live.job = job;
+  JobRecord& record = kept_.at(live.id);
+  record.pause = Pause::over;
+  record.checksum = checksum_of(job);
+  recorder_.change({{to_record(keys::of(keys::job, live.id), record),
+                     to_record(keys::of(keys::spec, live.id), SpecRecord{job, live.demand})}});
+  return true;
+}
+
+Record JobTable::run_record(LiveJob& live) {
+  live.age(host_.now());
+  return to_record(keys::of(keys::run, live.id), live.run);
+}
+
+void JobTable::begin_epoch(LiveJob& live, Placement placement, std::vector<Share> shares) {
+  live.run.epoch = live.run.last_used() + 1;
+  live.run.active = true;
+  live.run.placement = std::move(placement);
+  live.run.placement.nonce = host_.random();
+  live.run.shares = std::move(shares);
+  live.standing.busy.clear();
+  JobRecord& record = kept_.at(live.id);
+  record.summary.state = JobState::running;
+  recorder_.change({{run_record(live), to_record(keys::of(keys::job, live.id), record)}});
+}
+
+void JobTable::end_epoch(LiveJob& live, Interruption interruption) {
+  constexpr std::size_t most_interruptions = 100;
+  live.age(host_.now());
+  live.run.active = false;
+  live.paused.reset();
+  auto& interruptions = live.run.interruptions;
+  if (interruptions.size() == most_interruptions) interruptions.pop_back();
+  interruptions.push_back(std::move(interruption));
+  recorder_.change({{run_record(live)}});
+  publisher_.tell(notice(live.id));
+  changed_();
+}
+
+bool JobTable::refuse_if_too_large(JobId id, const Record& record) {
+  if (record.value.size() <= largest_record) return false;
+  drop(id, JobState::refused,
+       fmt::format("its record '{}' takes {} bytes, and the limit is {}", record.key,
+                   record.value.size(), largest_record));
+  return true;
+}
+
+bool JobTable::save(LiveJob& live, const Progress& progress) {
+  const Record saved = to_record(keys::of(keys::progress, live.id), progress);
+  if (refuse_if_too_large(live.id, saved)) return false;
+  live.progress = progress;
+  live.run.interruptions.clear();
+  live.run.unsound_in_a_row = 0;
+  Change change{{run_record(live)}};
+  live.saves.record(saved, change);
+  recorder_.change(std::move(change));
+  publisher_.tell(notice(live.id));
+  return true;
+}
+
+void JobTable::learn(LiveJob& live, const Awake& awake) {
+  if (awake.shares.empty() || awake == live.demand.awake) return;
+  live.demand = placement::demand_of(live.job, awake);
+  awake_history_.remember(live.user, live.job, awake);
+}
+
+void JobTable::ask_to_stop(JobId id) {
+  kept_.at(id).stop = true;
+  recorder_.change({{to_record(keys::of(keys::job, id), kept_.at(id))}});
+}
+
+void JobTable::finish(JobId id, const Outcome& outcome) {
+  Record result =
+      to_record(keys::of(keys::result, id), control::ResultRecord{live_.at(id).job, outcome});
+  if (refuse_if_too_large(id, result)) return;
+  JobRecord& record = kept_.at(id);
+  record.summary.loss = outcome.loss;
+  record.seconds = outcome.seconds;
+  record.outputs = outcome.manifest.items;
+  end(record, JobState::done, std::move(result));
+}
+
+void JobTable::drop(JobId id, JobState state, const std::string& reason) {
+  ++gone_;
+  kept_.at(id).summary.reason = reason;
+  end(kept_.at(id), state, std::nullopt);
+}
+
+/// A fit's iterations may have taken days, and another fit can go on from the last.
+void JobTable::drop_with_preview(const LiveJob& live, JobState state, const std::string& reason) {
+  const JobId id = live.id;
+  const std::optional<Outcome> preview = live.preview();
+  if (!preview) return drop(id, state, reason);
+  JobRecord& record = kept_.at(id);
+  record.summary.reason = fmt::format(
+      "{}. To go on from iteration {}, give continue_from the folder of `adhex result {} "
+      "--preview`",
+      reason, preview->history.back().number, id);
+  record.outputs = preview->manifest.items;
+  end(record, state,
+      to_record(keys::of(keys::result, id), control::ResultRecord{live.job, *preview}));
+}
+
+void JobTable::abandon(JobId id) {
+  kept_.at(id).abandoned = true;
+  drop_with_preview(live_.at(id), JobState::cancelled, "its caller has gone");
+}
+
+void JobTable::end(JobRecord& record, JobState state, std::optional<Record> result) {
+  const JobId id = record.summary.id;
+  spdlog::info("job {} is {}{}{}", id, name_of(state), record.summary.reason.empty() ? "" : ": ",
+               record.summary.reason);
+  record.summary.state = state;
+  record.epoch = live_.at(id).run.last_used();
+  record.position = live_.at(id).standing.position;
+  bytes_ -= std::exchange(record.bytes, result ? result->value.size() : 0);
+  bytes_ += record.bytes;
+  queues_.at(record.summary.queue).live.erase(id);
+  Change change{{to_record(keys::of(keys::job, id), record)},
+                {keys::of(keys::spec, id), keys::of(keys::run, id)}};
+  live_.extract(id).mapped().saves.erase(id, change);
+  if (result) change.puts.push_back(std::move(*result));
+  recorder_.change(std::move(change));
+  publisher_.tell(notice(id));
+  changed_();
+}
+
+void JobTable::remove(JobId id) {
+  const JobRecord record = std::move(kept_.extract(id).mapped());
+  ++gone_;
+  Queue& queue = queues_.at(record.summary.queue);
+  queue.kept.erase(id);
+  if (queue.kept.empty()) queues_.erase(record.summary.queue);
+  bytes_ -= record.bytes;
+  const Token token{record.summary.user, record.token};
+  Change change{{to_record(keys::of(keys::token, id), token)},
+                {keys::of(keys::job, id), keys::of(keys::result, id)}};
+  forget_old_tokens(change);
+  tokens_.erase(token);
+  spend(token, id);
+  recorder_.change(std::move(change));
+  publisher_.tell(notice(id));
+}
+
+void JobTable::remove_forgotten(JobId id) {
+  forgotten_.remove(id);
+  publisher_.tell(notice(id));
+}
+
+void JobTable::spend(const Token& token, JobId id) {
+  last_removed_[token] = id;
+  spent_tokens_.emplace_back(host_.now(), token, id);
+}
+
+void JobTable::forget_old_tokens(Change& change) {
+  constexpr Duration latest_copy = 10min;
+  constexpr std::size_t most_at_once = 100;
+  for (; !spent_tokens_.empty() && change.erases.size() < most_at_once; spent_tokens_.pop_front()) {
+    const auto& [removed_at, token, id] = spent_tokens_.front();
+    if (host_.now() - removed_at <= latest_copy) return;
+    if (removed_with(token) == id) last_removed_.erase(token);
+    change.erases.push_back(keys::of(keys::token, id));
+  }
+}
+
+std::optional<JobId> JobTable::release_waits_for(const JobSummary& job) const {
+  const std::set<JobId>& live = queues_.at(job.queue).live;
+  if (live.empty() || *live.begin() >= job.id || planted("release-out-of-order")) return {};
+  return *live.begin();
+}
+
+bool JobTable::released(const JobSummary& job) const {
+  return has_ended(job.state) && !release_waits_for(job);
+}
+
+control::JobNotice JobTable::notice(JobId id) const {
+  if (id > last_id_) return {id};
+  if (const auto found = live_.find(id); found != live_.end()) {
+    const LiveJob& live = found->second;
+    const Epoch fence = live.run.last_used() + (live.run.active ? 0 : 1);
+    if (!live.progress) return {id, fence};
+    return {id, fence, live.progress->epoch, live.progress->save, live.progress->manifest.items};
+  }
+  constexpr auto all = std::numeric_limits<std::uint32_t>::max();
+  const auto record = kept_.find(id);
+  if (forgotten_.contains(id)) return {id, all};
+  if (record == kept_.end()) return {id, all, all, all};
+  // No higher a fence than it needs, since a setback of the records may bring the job back.
+  return {id, record->second.epoch + 1, all, all, record->second.outputs};
+}
+
+bool is_garbage(const control::JobNotice& notice, const ItemId& item) {
+  return std::pair(item.epoch, item.save) <= std::pair(notice.epoch, notice.save) &&
+         std::ranges::find(notice.keep, item) == notice.keep.end();
+}
+
+}  // namespace adhex::queues

@@ -1,0 +1,117 @@
+// The leader's jobs: their order, their queues, and what is recorded of each. Every change is
+// recorded in the order in which it was made.
+//
+// A job is released when it and all before it in its queue have ended. That follows from the
+// recorded states alone, so every leader gives the same order, and a release is never taken back.
+#pragma once
+
+#include <deque>
+#include <map>
+#include <set>
+
+#include "control/publisher.hpp"
+#include "placement/awake_history.hpp"
+#include "placement/live_job.hpp"
+#include "protocol/job_calls.hpp"
+#include "queues/forgotten.hpp"
+
+namespace adhex::queues {
+
+class JobTable {
+ public:
+  JobTable(Host& host, control::Recorder& recorder, control::Publisher& publisher,
+           Callback changed);
+
+  /// Takes the records in the order of their keys, and ignores those of others.
+  void load(const Record& record);
+
+  /// Acts on the record of a setback, once all others are loaded. Nodes still hold the pieces and
+  /// the fences of what was forgotten, and may still run it, so no id or epoch of it is used again.
+  void skip_forgotten(const Record& setback);
+
+  /// Once all records are loaded: has each unfinished job of an earlier release begin its
+  /// evaluation again in this one's arithmetic, or refuses it.
+  void upgrade_jobs();
+
+  /// The job that this user's token made, if it is kept.
+  const control::JobRecord* find(const std::string& user, const std::string& token) const;
+  /// The last job that `token` made, if that was removed lately, and else 0.
+  JobId removed_with(const control::Token& token) const;
+  /// Throws a Failure if a limit leaves no room for it.
+  const control::JobRecord& add(const std::string& user, const std::string& token,
+                                const std::string& queue, const Job& job, const jobs::Tie& tie);
+  void pause(placement::LiveJob& live, const Outcome& shown);
+  /// Puts `job` in the place of a paused one. Returns false if they differ in more than cotangents.
+  bool resume(placement::LiveJob& live, const Job& job);
+  void begin_epoch(placement::LiveJob& live, Placement placement, std::vector<Share> shares);
+  void end_epoch(placement::LiveJob& live, Interruption interruption);
+  /// Returns false if the save is too large to record, in which case the job has been refused.
+  bool save(placement::LiveJob& live, const Progress& progress);
+  /// Takes what a run has found in place of the guess. It is not recorded.
+  void learn(placement::LiveJob& live, const Awake& awake);
+  void ask_to_stop(JobId id);
+  // These three destroy the LiveJob.
+  void finish(JobId id, const Outcome& outcome);
+  void drop(JobId id, JobState state, const std::string& reason);
+  /// Cancels a job whose caller has gone. A fit keeps its last iteration.
+  void abandon(JobId id);
+  void remove(JobId id);
+  void remove_forgotten(JobId id);
+
+  const std::map<JobId, control::JobRecord>& kept() const { return kept_; }
+  placement::LiveJobs& live() { return live_; }
+  const placement::LiveJobs& live() const { return live_; }
+  Forgotten& forgotten() { return forgotten_; }
+  const Forgotten& forgotten() const { return forgotten_; }
+  JobId last_id() const { return last_id_; }
+  /// How many jobs this leader has dropped or removed.
+  std::size_t gone() const { return gone_; }
+
+  struct Queue {
+    std::set<JobId> kept;
+    std::set<JobId> live;
+  };
+  const std::map<std::string, Queue>& queues() const { return queues_; }
+  /// The first job before this one in its queue that has not ended.
+  std::optional<JobId> release_waits_for(const JobSummary& job) const;
+  bool released(const JobSummary& job) const;
+
+  /// What is over and what is garbage, of a job that may be live, ended, removed or yet to come.
+  control::JobNotice notice(JobId id) const;
+
+ private:
+  void index(const control::JobRecord& record);
+  static void specify(placement::LiveJob& live, control::SpecRecord spec);
+  void check_room(const std::string& user, std::size_t bytes) const;
+  bool refuse_if_too_large(JobId id, const Record& record);
+  void spend(const control::Token& token, JobId id);
+  void forget_old_tokens(control::Change& change);
+  Record run_record(placement::LiveJob& live);
+  void end(control::JobRecord& record, JobState state, std::optional<Record> result);
+  void drop_with_preview(const placement::LiveJob& live, JobState state, const std::string& reason);
+
+  // In job_table_upgrade.cpp.
+  void drop_evaluation(placement::LiveJob& live);
+  void upgrade(placement::LiveJob& live);
+
+  Host& host_;
+  control::Recorder& recorder_;
+  control::Publisher& publisher_;
+  Callback changed_;
+  JobId last_id_ = 0;
+  std::map<JobId, control::JobRecord> kept_;
+  placement::LiveJobs live_;
+  std::map<std::string, Queue> queues_;
+  std::map<control::Token, JobId> tokens_;
+  /// The tokens of removed jobs, oldest first, against a late copy of their submission.
+  std::deque<std::tuple<Duration, control::Token, JobId>> spent_tokens_;
+  std::map<control::Token, JobId> last_removed_;
+  Forgotten forgotten_;
+  placement::AwakeHistory awake_history_;
+  std::uint64_t bytes_ = 0;
+  std::size_t gone_ = 0;
+};
+
+bool is_garbage(const control::JobNotice& notice, const ItemId& item);
+
+}  // namespace adhex::queues

@@ -1,0 +1,61 @@
+// The unfinished jobs of an earlier release. See protocol/upgrade.hpp.
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "base/sizes.hpp"
+#include "protocol/upgrade.hpp"
+#include "queues/job_table.hpp"
+#include "saves/save_tracker.hpp"
+
+namespace adhex::queues {
+
+namespace keys = control::keys;
+
+namespace {
+
+const char* const cause = "adhex was upgraded";
+
+}  // namespace
+
+void JobTable::upgrade_jobs() {
+  std::vector<JobId> outdated;
+  for (const auto& [id, live] : live_) {
+    if (is_outdated(live.job)) outdated.push_back(id);
+  }
+  for (const JobId id : outdated) {
+    placement::LiveJob& live = live_.at(id);
+    if (live.progress) drop_evaluation(live);
+    try {
+      upgrade(live);
+    } catch (const Failure& failure) {
+      drop_with_preview(live, JobState::refused, failure.what());
+    }
+  }
+}
+
+/// This is recorded before the new job is, so no leader finds that beside the old arithmetic.
+void JobTable::drop_evaluation(placement::LiveJob& live) {
+  live.progress = saves::before_evaluation(*live.progress);
+  control::Change change;
+  live.saves.record(control::to_record(keys::of(keys::progress, live.id), *live.progress), change);
+  recorder_.change(std::move(change));
+}
+
+void JobTable::upgrade(placement::LiveJob& live) {
+  control::SpecRecord spec{upgraded(live.job)};
+  spec.demand = placement::demand_of(spec.job);
+  const std::uint64_t largest =
+      std::ranges::max(spec.demand.blocks, {}, &control::Weight::least).least;
+  if (largest > spec.job.resources.memory_per_node.value_or(largest)) {
+    refuse("in this release a block needs {}; raise memory_per_node, and submit the job again",
+           format_bytes(largest));
+  }
+  spdlog::info("job {} goes on with numerics {}", live.id, spec.job.numerics);
+  if (live.run.active) end_epoch(live, {.cause = cause, .standing = live.standing});
+  recorder_.change({{control::to_record(keys::of(keys::spec, live.id), spec)}});
+  specify(live, std::move(spec));
+}
+
+}  // namespace adhex::queues

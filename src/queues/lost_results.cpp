@@ -1,0 +1,102 @@
+#include "queues/lost_results.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <utility>
+
+namespace adhex::queues {
+namespace {
+
+constexpr Duration period = 10min;
+constexpr Duration settling_time = 3s;
+constexpr Duration rest_between_jobs = 100ms;
+constexpr Duration longest_delay = 300ms;
+
+/// What a client must fetch to write the result.
+std::vector<PieceId> pieces_of(const control::ResultRecord& result) {
+  std::vector<PieceId> pieces;
+  const Manifest& manifest = result.outcome.manifest;
+  for (const Output& output : result.outcome.outputs) {
+    const ItemId* item = manifest.find(output.item);
+    for (std::uint32_t block = 0; item && block < result.job.problem.blocks.size(); ++block) {
+      pieces.push_back(manifest.piece(*item, block));
+    }
+  }
+  const auto mask = result.job.inputs.find(model::mask_name);
+  if (mask == result.job.inputs.end()) return pieces;
+  for (const Hash& content : mask->second) pieces.push_back(input_piece(result.job.owner, content));
+  return pieces;
+}
+
+}  // namespace
+
+LostResults::LostResults(Host& host, Records& records, control::LocalServices& services,
+                         const JobTable& job_table)
+    : host_(host), records_(records), services_(services), job_table_(job_table) {
+  lifetime_.repeat(host, period, [this] { look_at_all_soon(); });
+}
+
+void LostResults::look_at_all_soon() {
+  look_again_ = true;
+  if (std::exchange(looking_, true)) return;
+  host_.after(settling_time, lifetime_.bind([this] {
+    look_again_ = false;
+    look_after(0);
+  }));
+}
+
+void LostResults::look_after(JobId last) {
+  const auto is_done = [](const auto& kept) { return kept.second.summary.state == JobState::done; };
+  const auto next =
+      std::find_if(job_table_.kept().upper_bound(last), job_table_.kept().end(), is_done);
+  if (next == job_table_.kept().end()) {
+    std::erase_if(gone_, [&](JobId id) { return !job_table_.kept().contains(id); });
+    looking_ = false;
+    if (look_again_) look_at_all_soon();
+    return;
+  }
+  look(next->first, [this, id = next->first] {
+    host_.after(rest_between_jobs, lifetime_.bind([this, id] { look_after(id); }));
+  });
+}
+
+void LostResults::look_at(JobId id, Callback done) {
+  const auto once = [waiting = std::make_shared<Callback>(std::move(done))] {
+    if (*waiting) std::exchange(*waiting, {})();
+  };
+  host_.after(longest_delay, once);
+  look(id, once);
+}
+
+void LostResults::look(JobId id, const Callback& done) {
+  const auto conclude = lifetime_.bind([=, this](bool lost) {
+    if (!lost) {
+      gone_.erase(id);
+    } else if (job_table_.kept().contains(id) && gone_.insert(id).second) {
+      spdlog::error("no machine has a part of the result of job {}", id);
+    }
+    done();
+  });
+  const auto loaded = [=, this](const std::optional<std::vector<Record>>& found) {
+    if (!found || found->empty()) return done();
+    try {
+      services_.find_lost(pieces_of(control::from_record<control::ResultRecord>(found->front())),
+                          conclude);
+    } catch (const Failure& failure) {
+      spdlog::warn("{}", failure.what());
+      done();
+    }
+  };
+  records_.load(control::keys::of(control::keys::result, id), lifetime_.bind(loaded));
+}
+
+JobSummary LostResults::correct(JobSummary summary) const {
+  if (!gone_.contains(summary.id)) return summary;
+  summary.state = JobState::refused;
+  summary.reason = "it was done, but no machine has a part of its result any more; submit it again";
+  summary.loss.reset();
+  return summary;
+}
+
+}  // namespace adhex::queues

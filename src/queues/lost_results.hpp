@@ -1,0 +1,38 @@
+// Which finished jobs have lost every copy of an array. Nothing of it is recorded, and no piece is
+// freed because of it: the machine with the last copy may yet come back.
+#pragma once
+
+#include <set>
+
+#include "control/local_services.hpp"
+#include "queues/job_table.hpp"
+
+namespace adhex::queues {
+
+class LostResults {
+ public:
+  LostResults(Host& host, Records& records, control::LocalServices& services,
+              const JobTable& job_table);
+
+  /// Goes through all finished jobs soon. Call it when the members have changed.
+  void look_at_all_soon();
+  /// `done` runs once the answer is known, or after a moment if a node is slow to give it.
+  void look_at(JobId id, Callback done);
+  /// Shows a job that is done, but whose result is gone, as refused.
+  JobSummary correct(JobSummary summary) const;
+
+ private:
+  void look(JobId id, const Callback& done);
+  void look_after(JobId last);
+
+  Host& host_;
+  Records& records_;
+  control::LocalServices& services_;
+  const JobTable& job_table_;
+  std::set<JobId> gone_;
+  bool looking_ = false;  ///< Through all jobs.
+  bool look_again_ = false;
+  Lifetime lifetime_;
+};
+
+}  // namespace adhex::queues

@@ -1,0 +1,1 @@
+adhex_layer(recovery adhex_queues)

@@ -1,0 +1,54 @@
+// The leader's dealings with drivers. A job has at most one active epoch, and only that one can
+// record a save or an outcome. Any fault ends it; the scheduler then begins the next.
+#pragma once
+
+#include "membership/failure_detector.hpp"
+#include "queues/job_table.hpp"
+
+namespace adhex::recovery {
+
+class Epochs {
+ public:
+  Epochs(Host& host, control::Recorder& recorder, control::Publisher& publisher,
+         membership::MemberTable& members, membership::FailureDetector& detector,
+         queues::JobTable& job_table);
+
+  void begin(placement::LiveJob& live, Placement placement, std::vector<Share> shares);
+  /// Asks the driver to end its epoch after its next save.
+  void yield(placement::LiveJob& live, const std::string& cause);
+  /// The same without waiting: the job goes back to its last save.
+  void move_now(placement::LiveJob& live, const std::string& cause);
+  /// Tells the driver what the leader wishes of it, if anything.
+  void send_order(const placement::LiveJob& live);
+  /// Gives a paused driver the cotangents that its job has now.
+  void resume(const placement::LiveJob& live);
+  /// Ends every epoch that has blocks on the node.
+  void lose(const NodeName& node, const std::string& cause, Duration ago);
+  /// Ends every epoch that has blocks on both of its nodes.
+  void lose_link(const membership::Link& link);
+  /// A node that was marked down was only paused. If a job has saved nothing between two faults,
+  /// such pauses are waited out for a while.
+  void welcome_back(const NodeName& node, Duration marked_down_ago);
+  void receive(const NodeName& from, const control::Report& report);
+
+ private:
+  void tick();
+  void assign(JobId id, Epoch epoch);
+  void interrupt(placement::LiveJob& live, const std::string& cause, Duration ago);
+  void hear(placement::LiveJob& live, const Standing& standing);
+  void take(placement::LiveJob& live, const NodeName& from, const Progress& progress);
+  void take(placement::LiveJob& live, const Trouble& trouble);
+  void take(placement::LiveJob& live, const control::Paused& paused);
+  bool avoid(placement::LiveJob& live, const NodeName& node);
+  void measure(const placement::LiveJob& live);
+
+  Host& host_;
+  control::Recorder& recorder_;
+  control::Publisher& publisher_;
+  membership::MemberTable& members_;
+  membership::FailureDetector& detector_;
+  queues::JobTable& job_table_;
+  Lifetime lifetime_;
+};
+
+}  // namespace adhex::recovery

@@ -1,0 +1,116 @@
+#include "recovery/standbys.hpp"
+
+#include <algorithm>
+#include <set>
+
+#include "placement/search.hpp"
+#include "protocol/orders.hpp"
+
+namespace adhex::recovery {
+
+using placement::LiveJob;
+using placement::Plan;
+
+namespace {
+
+/// A stall of many nodes must not have the leader plan for each.
+constexpr Duration between_preloads = 1s;
+
+bool has(const Placement& placement, const NodeName& node) {
+  return std::ranges::count(placement.nodes, node) > 0;
+}
+
+/// Tapes are in Pages, checkpoints on the heap, and what is fixed is about half in each.
+KeepWarm memory_for(const LiveJob& live, const control::Weight& weight) {
+  const std::uint64_t fixed = weight.least - weight.per_slot - weight.per_taped_round;
+  return {live.id, fixed / 2 + weight.per_taped_round * live.demand.segments.length,
+          fixed / 2 + weight.per_slot};
+}
+
+}  // namespace
+
+Standbys::Standbys(Host& host, const membership::MemberTable& members,
+                   const placement::LiveJobs& live_jobs, const placement::Placer& placer)
+    : host_(host), members_(members), live_jobs_(live_jobs), placer_(placer) {
+  tick();
+}
+
+/// Planning takes time in step with the blocks, and must stay a small part of the leader's.
+void Standbys::tick() {
+  std::erase_if(preloaded_at_,
+                [this](const auto& of) { return host_.now() - of.second >= between_preloads; });
+  const Duration pause = std::max<Duration>(1s, static_cast<int>(warm_spares()) * 2ms);
+  host_.after(pause, lifetime_.bind([this] { tick(); }));
+}
+
+std::optional<Plan> Standbys::plan_without(const NodeName& node, const LiveJob& live,
+                                           placement::Occupancy& occupancy) const {
+  occupancy.subtract(live);
+  std::optional<Plan> plan = placer_.without(node, live, occupancy);
+  occupancy.add(live);
+  return plan;
+}
+
+/// For the job that needs most memory on one node. Returns the blocks that it planned.
+std::size_t Standbys::warm_spares() {
+  const LiveJob* largest = nullptr;
+  NodeName fullest;
+  std::uint64_t most = 0;
+  for (const auto& [id, live] : live_jobs_) {
+    if (!live.run.active || is_small(live)) continue;
+    const std::vector<control::Weight> weights =
+        placement::weights_of(live.demand, live.run.placement);
+    for (std::size_t node = 0; node < weights.size(); ++node) {
+      if (weights[node].ample <= most) continue;
+      most = weights[node].ample;
+      largest = &live;
+      fullest = live.run.placement.nodes[node];
+    }
+  }
+  if (largest == nullptr) return 0;
+  placement::Occupancy occupancy(members_, live_jobs_, host_.name());
+  const auto is_spare = [&](const NodeName& node) { return occupancy.of(node).jobs.empty(); };
+  if (std::ranges::none_of(occupancy.idle_nodes(), is_spare)) return 0;
+  const Plan plan = plan_without(fullest, *largest, occupancy).value_or(Plan());
+  for (std::size_t node = 0; node < plan.weights.size(); ++node) {
+    const NodeName& name = plan.placement.nodes[node];
+    if (is_spare(name) && plan.weights[node].ample <= plan.nodes[node].memory)
+      host_.send(name, Channel::work, encode_work(memory_for(*largest, plan.weights[node])));
+  }
+  return largest->demand.blocks.size();
+}
+
+void Standbys::expect_loss(const NodeName& node) {
+  std::optional<placement::Occupancy> occupancy;
+  for (const auto& [id, live] : live_jobs_) {
+    if (!live.run.active || !has(live.run.placement, node)) continue;
+    if (!preloaded_at_.try_emplace(id, host_.now()).second) continue;
+    if (!occupancy) occupancy.emplace(members_, live_jobs_, host_.name());
+    if (auto plan = plan_without(node, live, *occupancy))
+      preload(live, refined(live.demand, std::move(*plan), live.run.placement).placement);
+  }
+}
+
+void Standbys::preload(const LiveJob& live, const Placement& next) {
+  const Placement& now = live.run.placement;
+  if (next.node_of_block.size() != now.node_of_block.size()) return;
+  std::map<NodeName, Placement> gains;
+  for (std::size_t block = 0; block < now.node_of_block.size(); ++block) {
+    const NodeName& heir = next.of(block);
+    if (heir == now.of(block)) continue;
+    Placement& gain = gains[heir];
+    gain.nodes = {heir, ""};
+    gain.node_of_block.resize(now.node_of_block.size(), 1);
+    gain.node_of_block[block] = 0;
+  }
+  const Manifest saved = live.progress ? live.progress->manifest : Manifest();
+  for (auto& [heir, gain] : gains) {
+    host_.send(heir, Channel::work,
+               encode_work(Preload{live.id,
+                                   live.run.epoch + 1,
+                                   {job_as_run(live.job), std::move(gain), saved},
+                                   load_op(live.job)}));
+  }
+}
+
+}  // namespace adhex::recovery

@@ -1,0 +1,1 @@
+adhex_layer(saves adhex_protocol)

@@ -1,0 +1,60 @@
+// The scalars that a driver needs, beside the saved pieces, to go on with a job.
+#pragma once
+
+#include <set>
+#include <span>
+#include <vector>
+
+#include "base/exact_sum.hpp"
+#include "model/problem.hpp"
+#include "protocol/outcome.hpp"
+#include "schedule/segments.hpp"
+
+namespace adhex::saves {
+
+/// A finished beat.
+struct BeatState {
+  BeatOutcome outcome;
+  double weight = 0;
+  double held_out_weight = 0;
+  double unreached_weight = 0;
+  std::optional<double> misfit_as_before;  ///< As in fit::Evaluated.
+  ADHEX_FIELDS(outcome, weight, held_out_weight, unreached_weight, misfit_as_before)
+};
+
+/// From the sums of a Measure with this offset.
+BeatState beat_state(const model::Beat& beat, std::span<const ExactSum> sums, double offset);
+
+/// Of the evaluation that is under way.
+struct EvaluationState {
+  /// Whether `receipt` has the parameters' fill, which every epoch repeats.
+  bool prepared = false;
+  std::vector<BeatState> beats;
+  sweep::Receipt receipt;
+  int batch_beats = 1;  ///< How many run side by side, after `beats`.
+  std::set<int> dense;  ///< The beats that run with every tile awake, though the problem sleeps.
+  ADHEX_FIELDS(prepared, beats, receipt, batch_beats, dense)
+};
+
+struct JobState {
+  int evaluations = 0;     ///< Finished ones.
+  sweep::Receipt receipt;  ///< Theirs.
+  Bytes optimiser;
+  EvaluationState evaluation;
+  Effort earlier_effort;  ///< Of the epochs before the one that saved this.
+  /// For each beat, the points that a fit's last accepted iteration set aside.
+  std::vector<std::vector<std::uint64_t>> set_aside;
+  std::optional<schedule::Segments> segments;  ///< Of the beat that was saved.
+  int depth = 0;  ///< How many checkpoints its saves were planned to hold.
+  std::uint32_t dense_reruns = 0;
+  bool has_large_checkpoints = false;  ///< They have outgrown a plan that counted on the band.
+  Standing standing;  ///< Of the epoch that saved this. A leader that is lost takes its own along.
+  ADHEX_FIELDS(evaluations, receipt, optimiser, evaluation, earlier_effort, set_aside, segments,
+               depth, dense_reruns, has_large_checkpoints, standing)
+};
+
+Bytes encode_state(const JobState& state);
+/// The state of a job that has not begun, if `bytes` is empty.
+JobState decode_state(const Bytes& bytes);
+
+}  // namespace adhex::saves

@@ -1,0 +1,57 @@
+// Chooses when blocks save, where the job does not say: from how fast they move and from how long
+// the last save took. The choice is a tick ahead of the fastest block: the end of a segment, unless
+// that is too far off. A block that hears of it too late leaves that save incomplete, which costs
+// nothing but the save.
+#pragma once
+
+#include <optional>
+
+#include "protocol/orders.hpp"
+#include "schedule/cursor.hpp"
+
+namespace adhex::saves {
+
+class SavePacer {
+ public:
+  struct Beat {
+    schedule::Segments segments;
+    std::uint32_t first_save = 0;
+    schedule::Work work;
+  };
+
+  explicit SavePacer(Duration now) : last_save_(now) {}
+
+  /// Call it periodically during a beat. Returns the number of the next save, or 0.
+  std::uint32_t plan(Duration now, const Beat& beat, const Report& report, std::uint32_t recorded);
+
+  /// A save of another kind makes the next one less urgent.
+  void saved(Duration now) { last_save_ = now; }
+  /// What a save is taken to cost until one has been timed.
+  void expect(double seconds) { expected_seconds_ = seconds; }
+  /// If another comes soon, only the saves since the last are gained.
+  void expect_faults(Duration now) { wary_until_ = now + std::chrono::minutes(1); }
+  void hurry() { hurried_ = true; }
+
+ private:
+  void measure(Duration now, std::uint32_t save);
+  int soonest_tick(int fastest) const;
+  int next_tick(int tick, bool cheap) const;
+  int spacing_at(int tick) const;
+  std::optional<int> choose_tick(int fastest, double waited, double interval) const;
+
+  Beat beat_;
+  Duration last_save_;
+  Duration wary_until_ = Duration::min();
+  double expected_seconds_ = 0;
+  double wait_for_fold_ = 0;  ///< In seconds.
+  std::uint32_t next_ = 0;
+  bool reached_ = false;
+  bool hurried_ = false;
+  bool moving_ = false;  ///< Whether the blocks have left the tick at which they began.
+  /// The fastest block's place, as a save number, when it was last seen to move.
+  std::optional<std::pair<Duration, std::uint32_t>> seen_;
+  double ticks_per_second_ = 0;
+  double peak_rate_ = 0;  ///< Of late. After a stall, blocks are quicker than they were measured.
+};
+
+}  // namespace adhex::saves

@@ -1,0 +1,107 @@
+// Which saves a job has ordered, which items each depends on, and which may be recorded.
+//
+// A save may be recorded only when every item in its manifest is on two machines for every block.
+// The manifest names every checkpoint that the rest of the schedule uses, and all else is deleted.
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "saves/checkpoint_plan.hpp"
+#include "saves/piece_sums.hpp"
+#include "sweep/ops.hpp"
+
+namespace adhex::saves {
+
+/// `progress` without all that its evaluation has computed, so with a fit's last iteration alone.
+Progress before_evaluation(Progress progress);
+
+class SaveTracker {
+ public:
+  /// Both must outlive it.
+  SaveTracker(const Assignment& assignment, const CheckpointPlan& plan);
+
+  /// Orders the saving of those of `registers` that are new. From then on they replace all that
+  /// was kept. With `point`, that is recorded as a place to go on from.
+  sweep::Keep keep(const sweep::Names& registers, std::optional<Progress> point);
+  /// Whether the last keep() is on two machines, and recorded if it was to be.
+  bool kept() const;
+  /// Of the kept registers.
+  Manifest manifest() const { return manifest_of(kept_); }
+
+  /// Orders the saving of registers within a beat, for a client to read. No record names them, and
+  /// none frees them before the beat has ended. A later keep() does not write them again.
+  sweep::Keep show(const sweep::Names& registers);
+  bool shown() const { return is_complete(shown_); }
+  Manifest shown_manifest() const { return manifest_of(shown_); }
+
+  /// Whether the beat that is open, or is next, goes on from a saved step.
+  bool resumed() const { return resumed_; }
+  int first_tick() const { return resumed_ ? plan_.resumption().tick : 0; }
+
+  /// Opens the saves of a beat, whose start is `point`. Returns its op, for the first team.
+  sweep::Forward begin_beat(const Progress& point, const sweep::Names& carried, bool reverse);
+  /// With `last`, the evaluation ends too.
+  void end_beat(bool last);
+  /// Ends the beat, so that it can begin again in another way.
+  void repeat_beat();
+  /// The number of the save at tick 0, while a beat is open.
+  std::optional<std::uint32_t> first_save() const;
+  /// Whether the epoch is running out of numbers for its saves.
+  bool exhausted() const { return next_ > (1U << 31); }
+
+  void hear(const Report& report);
+  /// The latest save that can be recorded, if it is later than the last.
+  std::optional<Progress> next_record();
+  /// The last record, less all that depends on the missing `item`.
+  Progress fallback(const std::string& item);
+  /// The last record, or the job's start, under a new number. The epoch must end with it.
+  Progress last_again();
+  /// Whether the item can't be recomputed from a fit's last iteration.
+  bool is_precious(const std::string& item) const;
+  void recorded(const Progress& progress);
+
+  const std::optional<Progress>& last() const { return last_; }
+  /// The number of this epoch's last recorded save, or 0.
+  std::uint32_t last_number() const;
+
+ private:
+  using Items = std::map<std::string, ItemId>;
+  struct Beat {
+    Progress point;
+    std::uint32_t first_save;
+    /// The blocks' own, as far as the last save. A forward pass that is not reversed has none.
+    std::optional<schedule::Cursor> cursor;
+    schedule::Action action{schedule::Action::Kind::load, 0};  ///< The cursor's last.
+  };
+
+  ItemId item(std::uint32_t save, const std::string& name) const;
+  bool is_complete(const Items& items) const;
+  ItemSums sums_of(const ItemId& id) const;
+  Manifest manifest_of(const Items& items) const;
+  void check_follows_last(const Progress& next) const;
+  std::vector<schedule::Checkpoint> checkpoints_at(int tick);
+  /// Whether that is before the last record, unless the beat has been begun again since.
+  bool goes_back(const Position& to) const;
+  Items items_at(int tick);
+
+  const Assignment& assignment_;
+  const CheckpointPlan& plan_;
+  int rounds_;
+  bool resumed_;
+  std::optional<Progress> last_;
+  std::vector<std::uint32_t> complete_;
+  PieceSums sums_;
+  std::uint32_t next_ = 1;
+  std::uint32_t repeated_from_ = 0;  ///< The first number after the last repeat_beat().
+
+  Items kept_;
+  Items shown_;
+  std::optional<Progress> commit_;
+  std::optional<Beat> beat_;
+  Items carried_;
+  std::optional<ItemId> all_samples_;
+  Items inherited_;  ///< The checkpoints and chunks that the beat goes on from.
+};
+
+}  // namespace adhex::saves

@@ -1,0 +1,118 @@
+#include "saves/save_pacer.hpp"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <set>
+
+namespace adhex::saves {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// The most seconds between two saves of a beat whose passes go at these ticks a second.
+double longest_gap(int rounds, double forward, double reverse) {
+  constexpr std::uint32_t first_save = 1;
+  constexpr Duration period = 100ms;
+  SavePacer pacer({});
+  pacer.expect(1);
+  std::uint32_t recorded = 0;
+  Duration now{};
+  Duration last{};
+  Duration longest{};
+  double tick = 0;
+  while (tick < 2 * rounds) {
+    Report report;
+    report.fastest_tick = static_cast<int>(tick);
+    const std::uint32_t next = pacer.plan(now, {{rounds, 32, 1}, first_save}, report, recorded);
+    if (next > recorded && first_save + report.fastest_tick >= next) {
+      recorded = next;
+      last = now;
+    }
+    longest = std::max(longest, now - last);
+    now += period;
+    tick += seconds(period) * (tick < rounds ? forward : reverse);
+  }
+  return seconds(longest);
+}
+
+TEST(SavePacer, DoesNotWaitForAFoldThatItChoseAtTheForwardRate) {
+  for (int rounds = 60; rounds <= 200; ++rounds) {
+    EXPECT_LT(longest_gap(rounds, 7.5, 2.5), 13) << rounds;
+  }
+}
+
+TEST(SavePacer, WhereSavesAreSlowItWaitsLongerForAFold) {
+  constexpr int rounds = 320;
+  const auto saves_between_folds = [](double save_seconds) {
+    SavePacer pacer({});
+    Report report{.save_seconds = save_seconds};
+    std::set<std::uint32_t> ordered;
+    std::uint32_t recorded = 0;
+    for (int tenth = 0; tenth < 4 * rounds; ++tenth) {  // A fold comes every 12.8 s.
+      report.fastest_tick = rounds + tenth / 4;
+      const std::uint32_t next = pacer.plan(tenth * 100ms, {{rounds, 32, 1}, 0}, report, recorded);
+      if (std::cmp_greater_equal(report.fastest_tick, next)) ordered.insert(recorded = next);
+    }
+    return std::ranges::count_if(ordered,
+                                 [](auto tick) { return tick % schedule::fold_rounds != 0; });
+  };
+  EXPECT_GT(saves_between_folds(0.5), 8);
+  EXPECT_LE(saves_between_folds(3), 1);
+}
+
+TEST(SavePacer, OrdersNoSaveThatWouldEndAfterTheBeat) {
+  SavePacer pacer({});
+  Report report{.save_seconds = 2};
+  std::uint32_t recorded = 0;
+  for (; report.fastest_tick < 2000; report.fastest_tick += 3) {  // 30 ticks a second.
+    const std::uint32_t next =
+        pacer.plan(report.fastest_tick * 100ms / 3, {{1000, 32, 16}, 0}, report, recorded);
+    if (std::cmp_greater_equal(report.fastest_tick, next)) recorded = next;
+  }
+  EXPECT_LT(recorded, 2000U - 60);
+  EXPECT_GT(recorded, 2000U - 300);
+}
+
+TEST(SavePacer, SavesOnlyAtTheEndsOfSegmentsThatAreQuick) {
+  const schedule::Segments segments{1000, 32, 16};
+  SavePacer pacer({});
+  Report report;
+  std::set<std::uint32_t> ordered{0};
+  for (; report.fastest_tick < 2000; report.fastest_tick += 3) {
+    const std::uint32_t recorded = *std::prev(ordered.upper_bound(report.fastest_tick));
+    ordered.insert(pacer.plan(report.fastest_tick * 30ms, {segments, 0}, report, recorded));
+  }
+  EXPECT_GT(ordered.size(), 10U);
+  for (const int tick : ordered) EXPECT_TRUE(segments.begins_at(std::min(tick, 2000 - tick)));
+}
+
+TEST(SavePacer, InTheForwardPassSlowSavesDoNotStretchTheInterval) {
+  SavePacer pacer({});
+  Report report{.save_seconds = 3};
+  std::set<std::uint32_t> ordered{0};
+  for (; report.fastest_tick < 3000; report.fastest_tick += 10) {  // For 30 s.
+    const std::uint32_t recorded = *std::prev(ordered.upper_bound(report.fastest_tick));
+    ordered.insert(pacer.plan(report.fastest_tick * 10ms, {{4000, 32, 32}, 0}, report, recorded));
+  }
+  EXPECT_GT(ordered.size(), 9U);
+}
+
+TEST(SavePacer, OrdersNoSaveWhileASlowDiskWritesTheLast) {
+  SavePacer pacer({});
+  Report report;
+  Duration now{};
+  const auto a_second_on = [&] {
+    report.fastest_tick += 10;
+    return pacer.plan(now += 1s, {{10'000, 32, 1}, 1}, report, 0);
+  };
+  std::uint32_t first = 0;
+  while (first == 0) first = a_second_on();
+  report.writing = true;
+  for (int second = 0; second < 100; ++second) ASSERT_EQ(a_second_on(), first);
+  report.writing = false;
+  EXPECT_GT(a_second_on(), first);
+}
+
+}  // namespace
+}  // namespace adhex::saves
