@@ -68,12 +68,12 @@ class AdvancedCells {
   }
 
   /// Gates that are rewound are recorded after a line's last step.
-  ADHEX_INLINE void record_last_gates(Range batch) const {
+  ADHEX_INLINE void record_last_gates(Range group) const {
     if (!Parameters::rewinds || slice_.tape.voltage == nullptr) return;
     const Range next = slice_.live_next;
-    for (int i = batch.begin; i < std::min(batch.end, next.begin); ++i)
+    for (int i = group.begin; i < std::min(group.end, next.begin); ++i)
       record_gates(slice_.lines[i]);
-    for (int i = std::max(batch.begin, next.end); i < batch.end; ++i) record_gates(slice_.lines[i]);
+    for (int i = std::max(group.begin, next.end); i < group.end; ++i) record_gates(slice_.lines[i]);
   }
 
   Crossing* crossings() const { return crossings_; }
@@ -150,22 +150,22 @@ template <class Model, class N, class Parameters>
   AdvancedCells<Model, N, Parameters> cells(arrays, slice, crossings);
   const auto take = [&](const Line& line, const N* inflows)
                         ADHEX_INLINE_LAMBDA { cells.advance(line, inflows); };
-  const auto advance = [&](const auto& batch_step) ADHEX_INLINE_LAMBDA {
-    for_each_batch(slice.live, [&](Range batch) ADHEX_INLINE_LAMBDA {
-      batch_step(batch);
-      cells.record_last_gates(batch);
+  const auto advance = [&](const auto& step_group) ADHEX_INLINE_LAMBDA {
+    in_pieces<group_lines>(slice.live, [&](Range group) ADHEX_INLINE_LAMBDA {
+      step_group(group);
+      cells.record_last_gates(group);
     });
   };
   // Only here are there enough registers for the elements and the cells in one loop.
   if constexpr (one_loop && is_small<Model> && std::same_as<Parameters, UniformParameters<Model>>) {
     with_form(arrays.form, [&](auto form) ADHEX_INLINE_LAMBDA {
-      advance([&](Range batch) ADHEX_INLINE_LAMBDA {
-        conduct<N, form, false>(arrays, slice, batch, progress, take);
+      advance([&](Range group) ADHEX_INLINE_LAMBDA {
+        conduct<N, form, false>(arrays, slice, group, progress, take);
       });
     });
   } else {
-    advance([&](Range batch) ADHEX_INLINE_LAMBDA {
-      take_inflows<N>(kernel, arrays, slice, batch, progress, take);
+    advance([&](Range group) ADHEX_INLINE_LAMBDA {
+      take_inflows<N>(kernel, arrays, slice, group, progress, take);
     });
   }
   return cells.crossings();

@@ -8,28 +8,34 @@
 namespace adhex::model {
 inline namespace ADHEX_VECTORS_NAME {
 
-ADHEX_INLINE void for_each_batch(Range lines, const auto& visit) {
-  for (int first = lines.begin; first < lines.end; first += batch_lines)
-    visit(Range{first, std::min(first + batch_lines, lines.end)});
+/// The lines whose cells are stepped in one go. A large model's loop is slow to start again.
+inline constexpr int group_lines = 64;
+
+template <int size>
+ADHEX_INLINE void in_pieces(Range lines, const auto& visit) {
+  for (int first = lines.begin; first < lines.end; first += size)
+    visit(Range{first, std::min(first + size, lines.end)});
 }
 
-/// Calls take(a line, the inflow of each of its parts) for each of the batch.
+/// Calls take(a line, the inflow of each of its parts) for each of the group.
 template <class N>
 ADHEX_INLINE void take_inflows(InflowKernel kernel, const Arrays& arrays, const Slice& slice,
-                               Range batch, Progress& progress, const auto& take) {
-  N inflows[batch_lines * line_parts];
-  kernel(arrays, slice, batch, progress, reinterpret_cast<double*>(inflows));
-  const N* parts = inflows;
-  for (const Line& line : slice.lines_in(batch))
-    take(line, std::exchange(parts, parts + line_parts));
+                               Range group, Progress& progress, const auto& take) {
+  N inflows[group_lines][line_parts];
+  in_pieces<batch_lines>(group, [&](Range batch) ADHEX_INLINE_LAMBDA {
+    kernel(arrays, slice, batch, progress,
+           reinterpret_cast<double*>(inflows[batch.begin - group.begin]));
+  });
+  const auto* parts = inflows;
+  for (const Line& line : slice.lines_in(group)) take(line, *parts++);
 }
 
 /// The same for any number of lines.
 template <class N>
 ADHEX_INLINE void for_each_inflow(InflowKernel kernel, const Arrays& arrays, const Slice& slice,
                                   Range lines, Progress& progress, const auto& take) {
-  for_each_batch(lines, [&](Range batch) ADHEX_INLINE_LAMBDA {
-    take_inflows<N>(kernel, arrays, slice, batch, progress, take);
+  in_pieces<group_lines>(lines, [&](Range group) ADHEX_INLINE_LAMBDA {
+    take_inflows<N>(kernel, arrays, slice, group, progress, take);
   });
 }
 

@@ -9,7 +9,8 @@ namespace adhex::model {
 inline namespace ADHEX_VECTORS_NAME {
 
 inline constexpr int line_parts = line_width / lane_count;
-/// The lines that go through one loop before the next begins.
+/// The lines that an InflowKernel takes at once. What its loops hand on must stay in the first
+/// level of the cache.
 inline constexpr int batch_lines = line_parts == 1 ? 64 : 8;
 
 using model::held;
