@@ -66,6 +66,7 @@ def sleepless(options: argparse.Namespace, *, dense: bool) -> list[str]:
 def niederer(options: argparse.Namespace) -> list[str]:
     """The gradient of the far corner's time."""
     job: Job = tomllib.loads(NIEDERER.read_text()) | {"kind": "gradient"}
+    del job["grid"]["quadrature"]  # Earlier builds have only the default.
     cotangent = np.zeros(job["grid"]["shape"])
     cotangent[-1, -1, -1] = 1
     np.save(options.work / "corner.npy", cotangent)

@@ -1,6 +1,7 @@
 """The Niederer benchmark's nine times at several spacings, and the gradient of P8."""
 
 import argparse
+import copy
 import json
 import subprocess
 import tempfile
@@ -20,11 +21,12 @@ POINTS_MM = np.array([*CORNERS, (0.5, 0.5, 0.5)]) * SIZE_MM
 P8 = 7
 # A coarse grid slows the front.
 DURATIONS_MS = {0.5: 150.0, 0.2: 65.0, 0.1: 50.0, 0.05: 46.0}
+JOB = tomllib.loads((HERE / "job.toml").read_text())
 
 
 def job_at(spacing: float) -> dict[str, Any]:
-    job = tomllib.loads((HERE / "job.toml").read_text())
-    job["grid"] = {"shape": [round(size / spacing) + 1 for size in SIZE_MM], "spacing": spacing}
+    job = copy.deepcopy(JOB)
+    job["grid"] |= {"shape": [round(size / spacing) + 1 for size in SIZE_MM], "spacing": spacing}
     job["time"]["duration"] = DURATIONS_MS[spacing]
     job["accept"] = ["coarse-grid"]
     return job
@@ -99,9 +101,11 @@ def main() -> None:
     parser.add_argument("--spacings", type=float, nargs="*", choices=known, default=known)
     parser.add_argument("--gradient-at", type=float, choices=known, help="a spacing, in mm")
     parser.add_argument("--differences", type=float, nargs="*", default=[], help="relative steps")
+    parser.add_argument("--quadrature", choices=["nodal", "gauss"], default="nodal")
     parser.add_argument("--threads", type=int, default=10)
     parser.add_argument("--program", default=str(HERE.parents[1] / "build/bin/adhex"))
     options = parser.parse_args()
+    JOB["grid"]["quadrature"] = options.quadrature
     with tempfile.TemporaryDirectory() as folder:
         runner = Runner(options.program, options.threads, Path(folder))
         last = [float(nine_times(runner, spacing)[P8]) for spacing in options.spacings]

@@ -247,3 +247,18 @@ def test_verify_compares_with_a_dense_run(tmp_path: Path) -> None:
     errors = [check["error"] for check in checks if "dense" in check["name"]]
     assert len(errors) == 4
     assert 0 < max(errors) <= 1e-12
+
+
+def test_nodal_quadrature_verifies_and_has_its_own_step_limit(tmp_path: Path) -> None:
+    nodal = {"grid": {"quadrature": "nodal"}, "tissue": {"fibres": [3, 1, 0]}}
+    job = strip(differentiate=["sigma_l", "sigma_t", "fibres"], **nodal)
+    checks = command("verify", tmp_path, job, "--threads", 1)["checks"]
+    assert 0 < max(check["error"] for check in checks if "dense" in check["name"]) <= 1e-12
+
+    # The limits are 0.0822 ms by the largest eigenvalue, and 0.0635 ms by the trace.
+    long_step = {"dt": 0.07, "steps": 100}
+    gauss = Run(tmp_path, strip(time=long_step))
+    (tmp_path / "job.json").write_text(json.dumps(strip(time=long_step, **nodal)))
+    refusal = adhex("run", tmp_path / "job.json", "--out", tmp_path / "out", code=2)
+    assert "0.063" in refusal.stderr
+    assert not np.isnan(gauss.times).all()
