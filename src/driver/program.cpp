@@ -135,10 +135,12 @@ sweep::Names Program::carried(bool reverse) const {
 Progress Program::point() const {
   Progress point{.position = {state_.evaluations, static_cast<int>(state_.evaluation.beats.size())},
                  .state = saves::encode_state(state_)};
-  if (!optimiser_) return point;
-  point.history = optimiser_->history();
+  if (!optimiser_ && !state_.ending) return point;
+  point.history = state_.ending ? ending().history : optimiser_->history();
   for (const std::string& name : differentiated()) {
-    if (!point.history.empty()) point.preview.push_back({name, optimiser_->accepted(name)});
+    if (point.history.empty()) break;
+    point.preview.push_back(
+        {name, state_.ending ? sweep::fitted_name(name) : optimiser_->accepted(name)});
   }
   return point;
 }
@@ -177,7 +179,10 @@ double Program::fraction_done(std::uint64_t cell_steps) const {
       std::max(static_cast<double>(planned_) - done, 0.0) / static_cast<double>(whole_evaluation_);
   const int evaluations =
       assignment_.job.kind == JobKind::fit ? assignment_.job.fit.iterations + 1 : 1;
-  return (iterations_done() + 1 - left) / evaluations;
+  const double of_search = (iterations_done() + 1 - left) / evaluations;
+  const double searches = assignment_.job.fit.members + 1;
+  if (!state_.ending) return of_search / searches;
+  return (ending().members + 1 + (optimiser_ ? std::min(of_search, 1.0) : 0)) / searches;
 }
 
 Digest Program::digest_of(const sweep::Totals& sealed, const Outcome& outcome) {

@@ -110,9 +110,47 @@ class Program {
   bool starts_with_gradient() const;
   Routine recall_kept();
   Routine iterate(bool restored);
-  Routine tell_sums(Ops ops);
+  /// Runs them on the first team, and settles the ledger.
+  Routine add_up(Ops ops, Values& sums);
+  static Values values_of(const std::vector<ExactSum>& sums);
   Routine commit(Ops& ops);
   bool is_saved(const fit::Request& request) const;
+
+  // In program_ending.cpp.
+  saves::Ending& ending() { return state_.ending.value(); }
+  const saves::Ending& ending() const { return state_.ending.value(); }
+  Routine begin_ending();
+  Routine end_fit(bool restored);
+  /// Forgets the optimiser, and has `ops` drop what it kept.
+  void end_search(Ops& ops);
+  sweep::Names fitted_registers() const;
+  /// Brings them back from where they were put by.
+  void add_fitted(Ops& ops) const;
+  void add_fitted_sources(Ops& ops) const;
+  sweep::Names kept_in_ending();
+  sweep::Rerecord rerecording(int beat, const std::string& draw) const;
+  Routine substitute(Ops ops, std::vector<sweep::Rerecord> recordings);
+  static void add_all(const fit::AnyOps& more, Ops& ops);
+  static Ops ops_of(const fit::AnyOps& given);
+
+  // In program_trust.cpp.
+  Routine find_trust(bool restored);
+  fit::Probes probes() const;
+  fit::Trust trust() const;
+  sweep::Rerecord probing(int beat, double total_weight) const;
+  Routine probe_exactly(bool restored);
+  Routine probe_coarsely(Ops& ops);
+  Routine add_probe(Ops& ops);
+  std::optional<std::string> add_density(Ops& ops) const;
+
+  // In program_error_bars.cpp.
+  /// Adds to the result's `outputs`.
+  Routine find_error_bars(bool restored, sweep::Names& outputs);
+  std::vector<fit::ErrorBar> error_bars();
+  std::vector<sweep::Rerecord> member_recordings() const;
+  Routine measure_textures();
+  Routine plant_member(bool restored);
+  Routine fit_member(bool restored);
 
   // In program_coarse.cpp.
   /// Unless the coarse blocks have been made.

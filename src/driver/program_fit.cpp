@@ -3,7 +3,6 @@
 
 #include "driver/pooling.hpp"
 #include "driver/program.hpp"
-#include "driver/verdict.hpp"
 #include "fit/registers.hpp"
 
 namespace adhex::driver {
@@ -16,6 +15,7 @@ int Program::iterations_done() const {
 
 bool Program::starts_with_gradient() const {
   const fit::Settings& settings = assignment_.job.fit;
+  if (state_.ending && state_.optimiser.empty()) return !ending().has_trust;
   if (state_.optimiser.empty()) return !settings.coarse && !settings.planted;
   const Then then = fit::make_optimiser(settings, state_.optimiser)->ask().then;
   return settings.coarse ? then == Then::evaluate : then != Then::finish;
@@ -24,8 +24,11 @@ bool Program::starts_with_gradient() const {
 /// Saves the optimiser in the background, once its last save has been recorded.
 Routine Program::commit(Ops& ops) {
   co_await await_kept();
-  state_.optimiser = optimiser_->state();
-  sweep::Names kept = optimiser_->kept();
+  sweep::Names kept = state_.ending ? kept_in_ending() : sweep::Names();
+  if (optimiser_) {
+    state_.optimiser = optimiser_->state();
+    std::ranges::copy(optimiser_->kept(), std::back_inserter(kept));
+  }
   std::erase_if(kept, [&](const auto& name) { return assignment_.job.inputs.contains(name); });
   if (assignment_.job.fit.planted) kept.emplace_back(sweep::Plant::recorded_name);
   ops.emplace_back(saves_.keep(kept, point()));
@@ -51,14 +54,18 @@ Routine Program::recall_kept() {
   co_await stage(std::move(ops), totals, saves_.first_tick());
 }
 
-Routine Program::tell_sums(Ops ops) {
+Values Program::values_of(const std::vector<ExactSum>& sums) {
+  Values values;
+  for (const ExactSum& sum : sums) values.push_back(sum.value());
+  return values;
+}
+
+Routine Program::add_up(Ops ops, Values& sums) {
   ops.emplace_back(sweep::Settle{});
   sweep::Totals totals;
   co_await stage(std::move(ops), totals);
   state_.receipt.add(totals.receipt);
-  std::vector<double> sums;
-  for (const ExactSum& sum : totals.sums) sums.push_back(sum.value());
-  optimiser_->tell(sums);
+  sums = values_of(totals.sums);
 }
 
 /// Answers the optimiser's requests, up to the forward pass with its final fields.
@@ -75,7 +82,9 @@ Routine Program::iterate(bool restored) {
     if (!restored && is_saved(request)) co_await commit(ops);
     add_ops(request, ops);
     if (request.then == Then::tell_sums) {
-      co_await tell_sums(std::exchange(ops, {}));
+      Values sums;
+      co_await add_up(std::exchange(ops, {}), sums);
+      optimiser_->tell(sums);
     } else if (request.then == Then::evaluate_coarse) {
       co_await evaluate_coarse(request, ops);
     } else {
@@ -87,22 +96,16 @@ Routine Program::iterate(bool restored) {
 }
 
 Routine Program::fit() {
-  const bool restored = !state_.optimiser.empty();
+  const bool ended = state_.ending.has_value();
+  const bool restored = ended || !state_.optimiser.empty();
   if (assignment_.job.fit.planted && !restored) co_await record_planted();
-  optimiser_ = fit::make_optimiser(assignment_.job.fit, state_.optimiser);
+  if (!ended) optimiser_ = fit::make_optimiser(assignment_.job.fit, state_.optimiser);
   if (restored) co_await recall_kept();
-  co_await iterate(restored);
-  if (assignment_.job.fit.planted) co_await score_planted();
-  outcome_.history = optimiser_->history();
-  std::vector<BeatOutcome> beats;
-  for (const BeatState& beat : beats_) beats.push_back(beat.outcome);
-  const double on_bound = outcome_.history.empty() ? 0 : outcome_.history.back().on_bound;
-  outcome_.verdict = verdict(
-      {optimiser_->verdict(), optimiser_->converged(), beats, assignment_.job.fit.noise, on_bound});
-  outcome_.loss = outcome_.history.empty() ? misfit() : outcome_.history.back().loss;
-  sweep::Names outputs = readout_names(problem_.beats.size());
-  std::ranges::copy(differentiated(), std::back_inserter(outputs));
-  co_await finish(std::move(outputs));
+  if (!ended) {
+    co_await iterate(restored);
+    co_await begin_ending();
+  }
+  co_await end_fit(ended);
 }
 
 }  // namespace adhex::driver

@@ -81,15 +81,18 @@ struct Settings {
   /// Whether the nodes first record the Larchmont run's planted fields, and score the result.
   bool planted = false;
   std::vector<SourceRange> sources;  ///< For each number of each source: see model/sources.hpp.
+  int members = 0;   ///< Of the ensemble that gives error bars, if any. See error_bars.hpp.
+  double grain = 0;  ///< What `blur` would be, whether or not the fit has one. See trust.hpp.
   ADHEX_FIELDS(unknowns, iterations, regulariser, weight, regions, fibre_weight, staged, automatic,
-               timed_beats, blur, noise, coarse, planted, sources)
+               timed_beats, blur, noise, coarse, planted, sources, members, grain)
   /// Whether the recordings are dense enough to show more than the coarse grid holds.
   bool shows_finer_detail() const { return coarse && blur < coarse->spacing; }
   /// As for a Beat.
   std::uint32_t unwritten_fields() const {
-    if (!sources.empty()) return 0;
-    if (coarse || planted) return 1;
-    return staged || noise ? 3 : (fibre_weight ? 8 : 9);
+    if (members > 0 || grain > 0) return 0;
+    if (!sources.empty()) return 2;
+    if (coarse || planted) return 3;
+    return staged || noise ? 5 : (fibre_weight ? 10 : 11);
   }
 };
 

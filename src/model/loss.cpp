@@ -26,6 +26,7 @@ struct TimeLoss::Term {
   bool held_out;
   std::uint64_t point = 0;               ///< As in a Residual.
   const Electrode* electrode = nullptr;  ///< Null in a map.
+  std::uint64_t cell = 0;                ///< In a map, its global index.
   double time = 0;
   bool reached = true;
 };
@@ -101,7 +102,9 @@ void TimeLoss::for_each_term(const Values& times, const Box& box, Visit visit) c
                  observed,
                  weights_ == nullptr ? 1 : (*weights_)[i],
                  is_held_out(beat_, cells_.grid(), pixel),
-                 pixel});
+                 pixel,
+                 nullptr,
+                 cells_.grid().box().index(cell)});
   });
 }
 
@@ -155,6 +158,19 @@ Values TimeLoss::pull(const Values& times, double offset, double total_weight) c
     }
   });
   return pull;
+}
+
+Values TimeLoss::rerecorded(const Values& times,
+                            const std::function<double(const Recorded&)>& record) const {
+  Values map = observed_ == nullptr ? Values() : *observed_;
+  std::vector<Electrode> electrodes = electrodes_;
+  for_each_term(times, cells_.owned(), [&](const Term& term) {
+    const bool listed = term.electrode != nullptr;
+    (listed ? electrodes[term.electrode - electrodes_.data()].observed : map[term.places[0]]) =
+        record(
+            {term.point, listed ? term.point : term.cell, term.weight, term.observed, term.time});
+  });
+  return reads_ghosts() ? Bytes::adopt(std::move(electrodes)).to_vector<double>() : map;
 }
 
 TraceLoss::TraceLoss(const Problem& problem, int beat, const Cells& cells, const Fields& inputs)

@@ -48,6 +48,18 @@ class TimeLoss {
   /// d loss / d time. `total_weight` is that of all blocks.
   Values pull(const Values& times, double offset, double total_weight) const;
 
+  /// A recorded time: an electrode's, or that of one cell of a map.
+  struct Recorded {
+    std::uint64_t point;  ///< As in a Residual.
+    std::uint64_t place;  ///< The same, but each cell of a pixel has its own.
+    double weight;
+    double observed;
+    double simulated;
+  };
+  /// The input observed_name(), with record() in place of each recorded time, in a fixed order.
+  Values rerecorded(const Values& times,
+                    const std::function<double(const Recorded&)>& record) const;
+
  private:
   struct Term;
   template <class Visit>

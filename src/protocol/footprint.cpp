@@ -82,7 +82,11 @@ Footprint footprint(const Job& job, const model::BlockInfo& block) {
   const std::uint64_t wanted =
       std::ranges::count(problem.parameters, true, &model::Parameter::differentiate);
   const std::uint64_t inputs = job.larchmont_seed ? 6 : job.inputs.size();
-  const std::uint64_t outputs = problem.beats.size() + wanted;
+  // A fit puts its readouts by, and has two copies of other recordings. Its ensemble also needs
+  // room beside the optimiser's, for the fields, their trust, truths, errors and ends.
+  const std::uint64_t for_ending = (job.kind == JobKind::fit ? 3 * problem.beats.size() : 0) +
+                                   (job.fit.members > 0 ? 6 * wanted + 1 : 0);
+  const std::uint64_t outputs = problem.beats.size() + wanted + for_ending;
   const std::uint64_t kept = job.kind == JobKind::fit ? fit::most_registers(job.fit) : 0;
 
   const std::uint64_t geometry =

@@ -4,6 +4,7 @@
 
 #include "base/codec.hpp"
 #include "fit/coarse_grid.hpp"
+#include "fit/error_bars.hpp"
 #include "model/band/premises.hpp"
 #include "model/equation.hpp"
 #include "model/larchmont.hpp"
@@ -207,6 +208,8 @@ void validate_fit(const Job& job) {
   within("the number of regions", job.fit.regions, 0, limits::regions);
   within("the number of beats with times", job.fit.timed_beats, int{job.fit.automatic},
          static_cast<int>(job.problem.beats.size()));
+  within("the number of members", job.fit.members, 0, fit::most_members);
+  if (job.fit.grain != 0) positive("a fit's grain", job.fit.grain);
   if (job.fit.blur != 0) positive("a fit's blur", job.fit.blur);
   if (job.fit.noise) positive("a fit's noise", *job.fit.noise);
   if (job.fit.regions > 0) require_input(job, "regions");

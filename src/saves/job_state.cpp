@@ -34,6 +34,7 @@ BeatState beat_state(const model::Beat& beat, std::span<const ExactSum> sums, do
   const BeatState times = part_of_loss(beat.of_times(), sums);
   const BeatState traces = part_of_loss(beat.of_traces(), sums.subspan(model::loss_sums));
   BeatState state = beat.timed() ? times : traces;
+  state.trace_weight = traces.weight;
   BeatOutcome& outcome = state.outcome;
   outcome.misfit = times.outcome.misfit + beat.trace_weight * traces.outcome.misfit;
   outcome.offset = offset;

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/exact_sum.hpp"
+#include "fit/error_bars.hpp"
 #include "model/problem.hpp"
 #include "protocol/outcome.hpp"
 #include "schedule/segments.hpp"
@@ -19,7 +20,8 @@ struct BeatState {
   double held_out_weight = 0;
   double unreached_weight = 0;
   std::optional<double> misfit_as_before;  ///< As in fit::Evaluated.
-  ADHEX_FIELDS(outcome, weight, held_out_weight, unreached_weight, misfit_as_before)
+  double trace_weight = 0;                 ///< The sum of the recorded traces' squares.
+  ADHEX_FIELDS(outcome, weight, held_out_weight, unreached_weight, misfit_as_before, trace_weight)
 };
 
 /// From the sums of a Measure with this offset.
@@ -36,6 +38,20 @@ struct EvaluationState {
   ADHEX_FIELDS(prepared, beats, receipt, batch_beats, dense)
 };
 
+/// A fit whose search has ended, while it finds its trust and its error bars.
+struct Ending {
+  std::vector<fit::Iteration> history;
+  std::string verdict;
+  std::vector<BeatState> beats;
+  bool has_moved = false;  ///< If not, its fields are only the guess.
+  double radius = 0;       ///< As in a fit::Extent.
+  int probes = 0;          ///< Finished ones.
+  bool has_trust = false;
+  std::vector<fit::Texture> textures;  ///< For each unknown.
+  int members = 0;                     ///< Finished ones.
+  ADHEX_FIELDS(history, verdict, beats, has_moved, radius, probes, has_trust, textures, members)
+};
+
 struct JobState {
   int evaluations = 0;     ///< Finished ones.
   sweep::Receipt receipt;  ///< Theirs.
@@ -49,8 +65,9 @@ struct JobState {
   std::uint32_t dense_reruns = 0;
   bool has_large_checkpoints = false;  ///< They have outgrown a plan that counted on the band.
   Standing standing;  ///< Of the epoch that saved this. A leader that is lost takes its own along.
+  std::optional<Ending> ending;  ///< With one, `optimiser` is that of a member of the ensemble.
   ADHEX_FIELDS(evaluations, receipt, optimiser, evaluation, earlier_effort, set_aside, segments,
-               depth, dense_reruns, has_large_checkpoints, standing)
+               depth, dense_reruns, has_large_checkpoints, standing, ending)
 };
 
 Bytes encode_state(const JobState& state);

@@ -45,6 +45,7 @@ void Block::reset() {
   guest_.reset();
   time_loss_.reset();
   trace_loss_.reset();
+  restore_inputs();
   std::erase_if(registers_, [&](const auto& entry) { return !inputs_.contains(entry.first); });
   if (ghosts_) ghosts_->reset();
 }
@@ -291,6 +292,11 @@ Routine Block::run(const Seal& op) {
     broken += std::ranges::count_if(values, [](double value) { return !std::isfinite(value); });
   }
   add_count(broken);
+  co_return;
+}
+
+Routine Block::run(const fit::CellOp& op) {
+  fit::apply(op, *cells_, registers_);
   co_return;
 }
 

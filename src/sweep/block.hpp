@@ -51,6 +51,16 @@ class Block {
   Routine run(const Settle& op);
   Routine run(const Seal& op);
   Routine run(const fit::FieldOp& op);
+  Routine run(const fit::CellOp& op);
+  // In block_recordings.cpp.
+  Routine run(const Rerecord& op);
+  Routine run(const Substitute& op);
+  Routine run(const Weigh& op);
+  Routine rerecord_times(const Rerecord& op);
+  void rerecord_traces(const Rerecord& op);
+  /// A register, as the loss reads times.
+  Routine times_for(const model::TimeLoss& loss, std::string name, Values& times);
+  void restore_inputs();
   // In block_teams.cpp.
   Routine run(const HandOut& op);
   Routine run(const HandIn& op);
@@ -73,6 +83,7 @@ class Block {
   Routine run(const Coarsen& op);
   Routine run(const OnGrid& op);
   Routine run(const Prolong& op);
+  Routine run(const Restrict& op);
   Routine run(const Anchor& op);
   /// Each writes or reads an owned vector of the guest's. A block that has none has an empty one.
   Routine gather(const Values& framed, Frames::Merge merge, Values& coarse);
@@ -112,6 +123,7 @@ class Block {
   Totals totals_;
   Fields registers_;
   std::set<std::string, std::less<>> inputs_;
+  Fields substituted_;  ///< The inputs that other registers stand in for.
   bool loaded_ = false;
 
   std::optional<Cells> cells_;

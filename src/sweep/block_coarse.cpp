@@ -152,6 +152,7 @@ Routine Block::run(const Coarsen& op) {
   frames_.reset();
   transfer_.reset();
   if (!op.to) co_return;
+  passes_->release_tape();
   model::Problem coarse = fit::coarsened(*problem_, *op.to);
   coarse.blocks = op.blocks;
   const Grid grid = coarse.grid;
@@ -187,22 +188,28 @@ Routine Block::run(const Prolong& op) {
   registers_[op.name] = transfer_->prolong(framed);
 }
 
+Routine Block::run(const Restrict& op) {
+  const Values ones(info_.cells, 1);
+  Values volumes;
+  Values sums;
+  co_await restrict(ones, volumes);
+  co_await restrict(get(op.name), sums);
+  give_guest(op.name, zipped(std::move(sums), volumes, std::divides()));
+}
+
 /// The pull on each owned cell's time, at this offset. A cell that no front reached has none.
 Routine Block::pull_on_cells(const Anchor& op, double offset, Values& pull) {
   model::TimeLoss loss(*problem_, op.beat, *cells_, registers_);
   loss.set_aside(op.set_aside);
   const std::string name = model::activation_name(op.beat);
-  const Values& times = get(name);
+  Values times;
+  co_await times_for(loss, name, times);
+  pull = loss.pull(times, offset, op.total_weight);
   if (loss.reads_ghosts()) {
-    Fields padded;
-    co_await pad(name, times, padded);
-    pull = loss.pull(padded.at(name), offset, op.total_weight);
     co_await ghosts_->scatter_add(name, pull);
     pull = cells_->unpad(pull);
-  } else {
-    pull = loss.pull(times, offset, op.total_weight);
   }
-  pull = zipped(std::move(pull), times,
+  pull = zipped(std::move(pull), get(name),
                 [](double part, double time) { return std::isnan(time) ? 0 : part; });
 }
 

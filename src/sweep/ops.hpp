@@ -10,6 +10,7 @@
 
 #include "base/exact_sum.hpp"
 #include "base/hash.hpp"
+#include "fit/cell_op.hpp"
 #include "fit/field_op.hpp"
 #include "fit/screen.hpp"
 #include "model/loss.hpp"
@@ -219,6 +220,40 @@ struct Anchor {
   ADHEX_FIELDS(beat, offset, total_weight, set_aside)
 };
 
+/// Averages a register round each coarse cell, into one of the same name there.
+struct Restrict {
+  std::string name;
+  ADHEX_FIELDS(name)
+};
+
+/// Writes each cell's share of the weight of a beat's recorded times that a front has reached.
+struct Weigh {
+  Anchor of;
+  std::string into;
+  ADHEX_FIELDS(of, into)
+};
+
+/// Where a fit's result is put by.
+inline std::string fitted_name(const std::string& name) { return "fitted." + name; }
+
+/// Writes a recording of a beat's readout, with errors of random signs. They are the residuals of
+/// its fitted_name() readout, unless `sizes` has one for times of weight 1 and one for traces.
+struct Rerecord {
+  int beat = 0;
+  std::uint64_t seed = 0;
+  double offset = 0;
+  double gain = 1;
+  std::array<std::string, 2> into;  ///< For the times and the traces. Empty for none.
+  std::optional<std::array<double, 2>> sizes;
+  ADHEX_FIELDS(beat, seed, offset, gain, into, sizes)
+};
+
+/// Has copies of registers stand in for inputs, until the next Substitute or the epoch's end.
+struct Substitute {
+  std::map<std::string, std::string> by;  ///< For each input's name.
+  ADHEX_FIELDS(by)
+};
+
 /// For a fit to the Larchmont run's planted fields: see model/larchmont.hpp.
 struct Plant {
   enum class What : std::uint8_t {
@@ -234,10 +269,10 @@ struct Plant {
   ADHEX_FIELDS(what, seed, one_factor)
 };
 
-using Op =
-    std::variant<Load, Recall, Keep, Prepare, Forward, Measure, Pull, Reverse, Direct, Tangent, Dot,
-                 TestExchange, HandOut, HandIn, Settle, Seal, fit::FieldOp, SetAside, Screen, Copy,
-                 Compare, Coarsen, OnGrid, Prolong, Anchor, Plant, Replace, SurveyCoarse>;
+using Op = std::variant<Load, Recall, Keep, Prepare, Forward, Measure, Pull, Reverse, Direct,
+                        Tangent, Dot, TestExchange, HandOut, HandIn, Settle, Seal, fit::FieldOp,
+                        SetAside, Screen, Copy, Compare, Coarsen, OnGrid, Prolong, Anchor, Plant,
+                        Replace, SurveyCoarse, fit::CellOp, Restrict, Weigh, Rerecord, Substitute>;
 using Ops = std::vector<Op>;
 
 inline std::string direction_name(const std::string& parameter) { return "direction_" + parameter; }

@@ -26,6 +26,11 @@ class Passes {
   /// Reverses the last forward(), and leaves each differentiated parameter's padded gradient.
   Routine reverse(std::vector<model::Sample> seeds, Fields& gradient);
 
+  /// Between beats, for a coarse grid to use its memory.
+  void release_tape() {
+    if (std::exchange(tape_rounds_, 0) != 0) stepper_.reserve_tape(0);
+  }
+
   /// Of the last forward().
   BandTotals band_totals(BlockId block) const;
   int beat() const { return op_.beat; }

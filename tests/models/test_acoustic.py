@@ -91,6 +91,7 @@ def test_a_fit_finds_the_speed_from_traces_with_gaps(tmp_path: Path) -> None:
     assert last["rms"] < first["rms"] / 20
     assert last["held_out_rms"] < first["held_out_rms"] / 10
     assert np.load(tmp_path / "o/speed.npy") == pytest.approx(1540, abs=0.5)
+    assert np.median(np.load(tmp_path / "o/trust.npy")[8:24, 8:24]) > 0.9
     assert "recorded in red" in (tmp_path / "o/report.html").read_text()
 
 

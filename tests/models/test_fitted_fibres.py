@@ -102,7 +102,7 @@ def test_the_next_job_reads_the_fitted_fibres(form: str, tmp_path: Path) -> None
     mask[5, 3] = False
     job["grid"]["mask"] = save(tmp_path, "mask", mask)
     first = run(tmp_path, "first", job, "--format", form)
-    assert first["outputs"][-1] == "fibres"
+    assert first["outputs"][-2:] == ["fibres", "trust"]
     (file,) = (tmp_path / "first").glob("fibre*")
     tissue = job["tissue"] | {"fibres": f"first/{file.name}"}
     again = run(tmp_path, "again", job | {"kind": "forward", "tissue": tissue})

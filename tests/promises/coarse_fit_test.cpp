@@ -4,6 +4,7 @@
 
 #include "base/codec.hpp"
 #include "fit/coarse_grid.hpp"
+#include "fit/trust.hpp"
 #include "promises/rig.hpp"
 
 namespace adhex::testing {
@@ -92,6 +93,42 @@ TEST(CoarseFit, NeitherNodesNorTeamsNorGoingOnFromEverySaveChangeABit) {
   EXPECT_EQ(encode(rig.outcome->receipt).view(), encode(expected.receipt).view());
   EXPECT_EQ(encode(rig.outcome->history).view(), encode(expected.history).view());
 }
+
+/// It has exact probes with no coarse grid, and coarse ones with one.
+class ErrorBars : public ::testing::TestWithParam<bool> {};
+
+TEST_P(ErrorBars, NeitherNodesNorTeamsNorGoingOnFromEverySaveChangeABit) {
+  CutJob fit = coarse_fit(GetParam() ? 1 : 5);
+  if (!GetParam()) fit.job.fit.coarse.reset();
+  fit.job.fit.members = 2;
+  fit.job.resources.save_every = 400;
+  Rig calm(fit, 1);
+  calm.run();
+  ASSERT_TRUE(calm.outcome) << calm.refusal.value_or("");
+  const fit::Probes probes = fit::probes_for(fit.job.fit, calm.outcome->history, false);
+  ASSERT_GT(probes.count, 0);
+  ASSERT_EQ(probes.coarse, GetParam());
+  ASSERT_THAT(calm.outcome->outputs,
+              ::testing::Contains(::testing::Field(&Output::name, "sigma_l_high")));
+
+  sim::Random random(2);
+  Rig rig(fit, 3);
+  int from_a_member = 0;
+  for (Epoch epoch = 1; !rig.outcome && !rig.refusal; ++epoch) {
+    rig.teams = random.between(1, 2);
+    if (epoch % 3 == 0) rig.restart(random.between(0, 2));
+    rig.assign();
+    rig.run([&] { return rig.progress && rig.progress->epoch == epoch; });
+    from_a_member += rig.progress->manifest.find("rerecorded.1.times") != nullptr ? 1 : 0;
+  }
+  ASSERT_TRUE(rig.outcome) << rig.refusal.value_or("");
+  EXPECT_GT(from_a_member, 4);
+  EXPECT_TRUE(rig.troubles.empty());
+  EXPECT_EQ(rig.outcome->digest, calm.outcome->digest);
+  EXPECT_EQ(encode(rig.outcome->receipt).view(), encode(calm.outcome->receipt).view());
+}
+
+INSTANTIATE_TEST_SUITE_P(OnEitherGrid, ErrorBars, ::testing::Bool());
 
 TEST(CoarseFit, ReportsTheWorkThatItRedoes) {
   const Outcome calm = undisturbed(3);

@@ -164,3 +164,20 @@ def test_a_source_is_drawn_where_the_fit_left_it(browser: Chrome) -> None:
     center = np.array(read_result(out)["beats"][0]["sources"][0]["center"])
     assert np.linalg.norm(center - guess) > 0.5
     assert_same_places(Figure(browser, "Simulated").marks("source"), [center[:2]])
+
+
+def test_what_is_only_the_guess_is_grey_and_is_left_out_of_the_table(browser: Chrome) -> None:
+    rows = electrodes(true_times()[:24], every=2, first=1)
+    rows[:, :3] += ORIGIN
+    out = fit(rows, error_bars=True)
+    show(browser, out / "report.html")
+    trusted = np.load(out / "trust.npy")[..., 0] >= 0.5
+    assert 0.1 < trusted.mean() < 0.8
+    colours = np.round(255 * Figure(browser, "Conduction velocity, m/s").pixels()[..., :3])
+    np.testing.assert_array_equal((colours == 0xC4).all(axis=-1), ~trusted)
+    cells = browser.find_elements("xpath", "//tr[td = 'Conduction velocity, m/s']/td")
+    velocity = np.load(out / "velocity_l.npy")[..., 0]
+    assert float(cells[1].text) == pytest.approx(np.median(velocity[trusted]), abs=0.002)
+    assert cells[4].text == f"{trusted.mean():.0%}; the rest is only the guess"
+    width = np.load(out / "velocity_l_high.npy") - np.load(out / "velocity_l_low.npy")
+    assert f"{width.max():.3g}" in Figure(browser, "Conduction velocity: the width").element.text

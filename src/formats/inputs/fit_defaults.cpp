@@ -61,6 +61,7 @@ void settle_clocks(const JobFile& file, const std::list<BeatCutter>& beats, Job&
 
 void settle_fit(const JobFile& file, const std::list<BeatCutter>& beats, Job& job, Notes& notes) {
   fit::Settings& settings = job.fit;
+  settings.grain = blur(beats, job.problem.grid);
   if (file.fit.first_defaults) {
     notes.emplace_back(
         "fit.continue_from: that fit had fixed default weights and clocks, and this one keeps its "
@@ -73,7 +74,7 @@ void settle_fit(const JobFile& file, const std::list<BeatCutter>& beats, Job& jo
       std::ranges::count_if(beats, [](const BeatCutter& beat) { return beat.times().count > 0; }));
   settings.staged = true;
   settings.automatic = settings.timed_beats > 0 && !settings.weight && settings.regions == 0;
-  if (settings.automatic) settings.blur = blur(beats, job.problem.grid);
+  if (settings.automatic) settings.blur = settings.grain;
 }
 
 }  // namespace adhex::formats

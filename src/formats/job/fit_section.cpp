@@ -2,6 +2,7 @@
 #include <cmath>
 #include <limits>
 
+#include "fit/error_bars.hpp"
 #include "formats/job/sections.hpp"
 #include "formats/limits.hpp"
 #include "model/equation.hpp"
@@ -132,13 +133,21 @@ std::optional<int> read_stride(const Entry& coarse) {
   return static_cast<int>(coarse.number());
 }
 
+int read_members(const Entry& bars, const fit::Settings& settings) {
+  if (bars.is_boolean() && !bars.boolean()) return 0;
+  if (std::ranges::all_of(settings.unknowns, &fit::Unknown::is_fibre))
+    bad_input("{}: fibres have no error bars, and nothing else is fitted", bars.key());
+  return bars.is_boolean() ? fit::default_members
+                           : bars.whole(fit::least_members, fit::most_members);
+}
+
 }  // namespace
 
 void read_fit(const Section& root, JobFile& job) {
-  const Section table =
-      root["fit"].section({"parameters", "bounds", "iterations", "smoothness", "fibre_smoothness",
-                           "regulariser", "noise", "regions", "held_out", "held_out_seed",
-                           "held_out_patch", "screen", "continue_from", "coarse", "pinned"});
+  const Section table = root["fit"].section(
+      {"parameters", "bounds", "iterations", "smoothness", "fibre_smoothness", "regulariser",
+       "noise", "regions", "held_out", "held_out_seed", "held_out_patch", "screen", "continue_from",
+       "coarse", "pinned", "error_bars"});
   // One file may serve as a fit and, with only its kind changed, as a forward job.
   if (job.kind != JobKind::fit) return;
   const Names moved = read_unknowns(table, job);
@@ -159,6 +168,7 @@ void read_fit(const Section& root, JobFile& job) {
   read_points(table, job.fit);
   if (table["pinned"]) job.fit.pinned = table["pinned"].boolean();
   if (!job.fit.pinned) unpin_sites(job);
+  if (table["error_bars"]) settings.members = read_members(table["error_bars"], settings);
   if (table["coarse"]) job.fit.stride = read_stride(table["coarse"]);
 }
 

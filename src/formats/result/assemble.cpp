@@ -5,6 +5,7 @@
 #include <mutex>
 #include <numeric>
 
+#include "fit/error_bars.hpp"
 #include "formats/inputs/layout.hpp"
 #include "formats/job_file.hpp"
 #include "formats/mapping.hpp"
@@ -44,7 +45,10 @@ double value_outside_tissue(const Result& result, const std::string& output) {
   }
   // A fitted field of 0 would pass for scar when it is interpolated. A fibre of 0 is no direction.
   const auto& parameters = result.job.problem.parameters;
-  const bool fitted = std::ranges::count(parameters, output, &model::Parameter::name) > 0;
+  const bool fitted = std::ranges::any_of(parameters, [&](const model::Parameter& parameter) {
+    const std::string& name = parameter.name;
+    return output == name || output == fit::low_name(name) || output == fit::high_name(name);
+  });
   return fitted && std::ranges::count(fibre_names, output) == 0 ? NAN : 0;
 }
 

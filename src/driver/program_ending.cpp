@@ -1,0 +1,155 @@
+// What follows a fit's search: its result is put by, while other recordings stand in for the job's.
+#include <algorithm>
+
+#include "driver/program.hpp"
+#include "driver/verdict.hpp"
+#include "fit/lbfgs.hpp"
+#include "fit/objective.hpp"
+#include "fit/registers.hpp"
+
+namespace adhex::driver {
+namespace {
+
+/// Each input that it stands in for, with the register that has it.
+std::map<std::string, std::string> replacements(const model::Problem& problem,
+                                                const std::vector<sweep::Rerecord>& recordings) {
+  std::map<std::string, std::string> by;
+  for (const sweep::Rerecord& op : recordings) {
+    if (!op.into[0].empty()) by[model::observed_name(op.beat)] = op.into[0];
+    if (!op.into[1].empty())
+      by[model::observed_traces_name(problem.beats[op.beat], op.beat)] = op.into[1];
+  }
+  return by;
+}
+
+}  // namespace
+
+void Program::add_all(const fit::AnyOps& more, Ops& ops) {
+  for (const fit::AnyOp& op : more)
+    std::visit([&](const auto& known) { ops.emplace_back(known); }, op);
+}
+
+Program::Ops Program::ops_of(const fit::AnyOps& given) {
+  Ops ops;
+  add_all(given, ops);
+  return ops;
+}
+
+sweep::Names Program::fitted_registers() const {
+  sweep::Names names = readout_names(problem_.beats.size());
+  std::ranges::copy(differentiated(), std::back_inserter(names));
+  return names;
+}
+
+void Program::add_fitted(Ops& ops) const {
+  for (const std::string& name : fitted_registers())
+    ops.emplace_back(sweep::Copy{sweep::fitted_name(name), name});
+  add_fitted_sources(ops);
+}
+
+void Program::add_fitted_sources(Ops& ops) const {
+  const std::vector<fit::Iteration>& history = ending().history;
+  std::vector<fit::FieldOp> writes;
+  fit::add_sources(
+      history.empty() ? fit::first_sources(assignment_.job.fit) : history.back().sources, writes);
+  ops.insert(ops.end(), writes.begin(), writes.end());
+}
+
+void Program::end_search(Ops& ops) {
+  fit::Drop drop{optimiser_->kept()};
+  std::erase_if(drop.names,
+                [&](const auto& name) { return assignment_.job.inputs.contains(name); });
+  ops.emplace_back(std::move(drop));
+  if (std::exchange(coarse_, std::nullopt)) ops.emplace_back(sweep::Coarsen{});
+  optimiser_.reset();
+  state_.optimiser = {};
+}
+
+Routine Program::begin_ending() {
+  std::vector<BeatOutcome> beats;
+  for (const saves::BeatState& beat : beats_) beats.push_back(beat.outcome);
+  const std::vector<fit::Iteration>& history = optimiser_->history();
+  saves::Ending ending{.history = history,
+                       .verdict = verdict({optimiser_->verdict(), optimiser_->converged(), beats,
+                                           assignment_.job.fit.noise,
+                                           history.empty() ? 0 : history.back().on_bound}),
+                       .beats = beats_,
+                       .has_moved = history.size() > 1 || optimiser_->converged()};
+  Ops ops{fit::SumPlaces{}};
+  end_search(ops);
+  for (const std::string& name : fitted_registers())
+    ops.emplace_back(sweep::Copy{name, sweep::fitted_name(name)});
+  Values sums;
+  co_await add_up(std::move(ops), sums);
+  std::span<const double> rest = sums;
+  ending.radius = fit::Extent::take(rest).radius;
+  state_.ending = std::move(ending);
+}
+
+sweep::Names Program::kept_in_ending() {
+  const fit::Settings& settings = assignment_.job.fit;
+  sweep::Names names = fitted_registers();
+  std::ranges::transform(names, names.begin(), sweep::fitted_name);
+  if (!ending().has_trust) {
+    for (const fit::Unknown& unknown : settings.unknowns) {
+      if (ending().probes > 0) names.push_back(fit::Trust::squares_name(unknown, ending().probes));
+    }
+    return names;
+  }
+  std::ranges::copy(fit::trust_names(settings), std::back_inserter(names));
+  for (const fit::ErrorBar& bar : error_bars()) {
+    if (ending().members > 0) names.push_back(bar.squares_name(ending().members));
+    if (optimiser_) names.push_back(bar.truth_name(ending().members));
+  }
+  for (const auto& [input, name] : replacements(problem_, member_recordings())) {
+    if (optimiser_) names.push_back(name);
+  }
+  return names;
+}
+
+/// `draw` names the random signs.
+sweep::Rerecord Program::rerecording(int beat, const std::string& draw) const {
+  const model::Beat& given = problem_.beats[beat];
+  const BeatOutcome& fitted = ending().beats[beat].outcome;
+  const std::string name = fmt::format("rerecorded.{}", beat);
+  const auto named = [&](model::Observation observation, const char* part) {
+    return observation == model::Observation::none ? "" : name + part;
+  };
+  return {.beat = beat,
+          .seed = Digest::key(draw + name),
+          .offset = fitted.offset,
+          .gain = fitted.gain,
+          .into = {named(given.of_times(), ".times"), named(given.of_traces(), ".traces")}};
+}
+
+/// After the first team's `ops`, has every team take these recordings, or with none the job's own.
+Routine Program::substitute(Ops ops, std::vector<sweep::Rerecord> recordings) {
+  const sweep::Substitute op{replacements(problem_, recordings)};
+  TeamOps all = for_first_team(std::move(ops));
+  for (Ops& own : all) {
+    for (const auto& [input, name] : op.by) own.emplace_back(sweep::HandOut{name});
+    own.emplace_back(op);
+  }
+  sweep::Totals totals;
+  co_await stage(std::move(all), totals, saves_.first_tick());
+}
+
+Routine Program::end_fit(bool restored) {
+  const bool in_ensemble = ending().has_trust;
+  if (!in_ensemble) co_await find_trust(restored);
+  sweep::Names outputs = readout_names(problem_.beats.size());
+  std::ranges::copy(differentiated(), std::back_inserter(outputs));
+  std::ranges::copy(fit::trust_names(assignment_.job.fit), std::back_inserter(outputs));
+  co_await find_error_bars(in_ensemble, outputs);
+  Ops ops;
+  add_fitted(ops);
+  co_await substitute(std::move(ops), {});
+  if (assignment_.job.fit.planted) co_await score_planted();
+  beats_ = ending().beats;
+  outcome_.history = ending().history;
+  outcome_.verdict = ending().verdict;
+  outcome_.loss = outcome_.history.empty() ? misfit() : outcome_.history.back().loss;
+  co_await finish(std::move(outputs));
+}
+
+}  // namespace adhex::driver

@@ -1,0 +1,97 @@
+// A fit's ensemble. See fit/error_bars.hpp.
+//
+// The members run one after another, each as the fit itself did. While one searches, the job has an
+// optimiser again. Its truth's recordings are kept, and stand in for the job's.
+#include "driver/program.hpp"
+
+namespace adhex::driver {
+
+std::vector<fit::ErrorBar> Program::error_bars() {
+  const fit::Settings& settings = assignment_.job.fit;
+  ending().textures.resize(settings.unknowns.size());
+  std::vector<fit::ErrorBar> bars;
+  for (std::size_t u = 0; u < settings.unknowns.size(); ++u) {
+    if (!settings.unknowns[u].is_fibre())
+      bars.emplace_back(settings, settings.unknowns[u], problem_.grid, ending().textures[u]);
+  }
+  return bars;
+}
+
+std::vector<sweep::Rerecord> Program::member_recordings() const {
+  std::vector<sweep::Rerecord> recordings;
+  for (int beat = 0; beat < std::ssize(problem_.beats); ++beat)
+    recordings.push_back(rerecording(beat, fmt::format("member.{}", ending().members)));
+  return recordings;
+}
+
+Routine Program::measure_textures() {
+  for (fit::ErrorBar& bar : error_bars()) {
+    Values sums;
+    co_await add_up(ops_of(bar.survey()), sums);
+    bar.take_survey(sums, ending().radius);
+    co_await add_up(ops_of(bar.measure_detail()), sums);
+    bar.take_detail(sums);
+  }
+}
+
+/// Its stages settle no ledger before the evaluation does, since a recovery repeats them.
+Routine Program::plant_member(bool restored) {
+  Ops ops;
+  if (!restored) co_await commit(ops);
+  add_fitted(ops);
+  co_await substitute(std::exchange(ops, {}), {});
+  for (const fit::ErrorBar& bar : error_bars()) {
+    add_all(bar.draw_detail(ending().members), ops);
+    sweep::Totals drawn;
+    co_await stage(std::move(ops), drawn, saves_.first_tick());
+    ops = ops_of(bar.plant(ending().members, values_of(drawn.sums)));
+  }
+  co_await evaluate(std::exchange(ops, {}), false);
+  std::ranges::copy(member_recordings(), std::back_inserter(ops));
+  Values none;
+  co_await add_up(std::move(ops), none);
+  state_.set_aside.clear();
+}
+
+Routine Program::fit_member(bool restored) {
+  const std::vector<sweep::Rerecord> recordings = member_recordings();
+  optimiser_ = fit::make_optimiser(assignment_.job.fit, state_.optimiser);
+  co_await substitute(Ops(), recordings);
+  co_await iterate(restored);
+  Ops ops;
+  end_search(ops);
+  for (const fit::ErrorBar& bar : error_bars()) add_all(bar.add_error(ending().members), ops);
+  Values none;
+  co_await add_up(std::move(ops), none);
+  ++ending().members;
+}
+
+/// A fit that is stopped has none.
+Routine Program::find_error_bars(bool restored, sweep::Names& outputs) {
+  const int members = assignment_.job.fit.members;
+  if (members == 0) co_return;
+  if (!restored) co_await measure_textures();
+  // A saved evaluation is finished first, as in a search.
+  for (; ending().members < members && (restored || !stopping_); restored = false) {
+    const bool searching = !state_.optimiser.empty();
+    if (!searching) co_await plant_member(restored);
+    co_await fit_member(searching);
+  }
+  if (stopping_) {
+    ending().verdict += " It was stopped before it had error bars.";
+    co_return;
+  }
+  Ops ops;
+  add_fitted(ops);
+  for (const fit::ErrorBar& bar : error_bars()) add_all(bar.write_ends(members), ops);
+  Values none;
+  co_await add_up(std::move(ops), none);
+  for (const fit::Unknown& unknown : assignment_.job.fit.unknowns) {
+    for (const std::string& target : unknown.targets) {
+      if (!unknown.is_fibre())
+        outputs.insert(outputs.end(), {fit::low_name(target), fit::high_name(target)});
+    }
+  }
+}
+
+}  // namespace adhex::driver

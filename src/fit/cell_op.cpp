@@ -1,0 +1,105 @@
+#include "fit/cell_op.hpp"
+
+#include <algorithm>
+
+#include "base/numerics.hpp"
+#include "fit/registers.hpp"
+#include "model/problem.hpp"
+
+namespace adhex::fit {
+namespace {
+
+double mapped(Map::Function function, double value) {
+  const double part = std::max(value, 0.0);
+  switch (function) {
+    case Map::square:
+      return value * value;
+    case Map::root:
+      return std::sqrt(part);
+    case Map::log_size:
+      return model::log(std::max(std::abs(value), 1e-6));
+    case Map::saturation:
+      return 1 - 1 / (1 + part);
+    case Map::share:
+      break;
+  }
+  return std::min(part, 1.0);
+}
+
+class Block {
+ public:
+  Block(const Cells& cells, Fields& registers) : cells_(cells), registers_(registers) {}
+
+  void operator()(const Combine& op) {
+    Values sums(cells_.owned_count(), op.constant);
+    for (const auto& [factor, name] : op.multiples) {
+      const Values& values = read(name);
+      for (std::size_t i = 0; i < sums.size(); ++i) sums[i] += factor * values[i];
+    }
+    registers_[op.into] = std::move(sums);
+  }
+
+  void operator()(const Pair& op) {
+    const Values& left = read(op.left);
+    const Values& right = read(op.right);
+    write(op.into, [&](std::size_t i) {
+      return op.function == Pair::product ? left[i] * right[i] : std::min(left[i], right[i]);
+    });
+  }
+
+  void operator()(const Map& op) {
+    const Values& values = read(op.name);
+    write(op.name, [&](std::size_t i) { return mapped(op.function, values[i]); });
+  }
+
+  void operator()(const Scatter& op) {
+    Values& signs = registers_[op.into] = Values(cells_.owned_count());
+    cells_.for_each(cells_.owned(), [&](Index cell, std::size_t i) {
+      signs[i] = seeded_sign(op.seed, cells_.grid().box().index(cell));
+    });
+  }
+
+  void operator()(const TakeLevels& op) {
+    const Range range(op.unknown);
+    const Values& values = read(op.unknown.targets.front());
+    const Values& guess = read(guess_name(op.unknown.targets.front()));
+    const bool factor = op.unknown.is_factor();
+    write(op.into,
+          [&](std::size_t i) { return range.level(factor ? values[i] / guess[i] : values[i]); });
+  }
+
+  void operator()(const TakeTorque& op) {
+    const std::string& next = op.fibre.targets.at((op.axis + 1) % 3);
+    const std::string& last = op.fibre.targets.at((op.axis + 2) % 3);
+    const Values& x = read(next);
+    const Values& y = read(last);
+    const Values& by_x = read(model::gradient_name(next));
+    const Values& by_y = read(model::gradient_name(last));
+    write(op.into, [&](std::size_t i) { return x[i] * by_y[i] - y[i] * by_x[i]; });
+  }
+
+ private:
+  const Values& read(const std::string& name) const {
+    const Values& values = read_register(registers_, name);
+    ADHEX_CHECK(values.size() == cells_.owned_count());
+    return values;
+  }
+
+  void write(const std::string& name, const auto& value_at) {
+    Values& values = registers_[name];
+    values.resize(cells_.owned_count());
+    for (std::size_t i = 0; i < values.size(); ++i) values[i] = value_at(i);
+  }
+
+  const Cells& cells_;
+  Fields& registers_;
+};
+
+}  // namespace
+
+void apply(const CellOp& op, const Cells& cells, Fields& registers) {
+  const FlushSubnormals flush;
+  std::visit(Block(cells, registers), op);
+}
+
+}  // namespace adhex::fit

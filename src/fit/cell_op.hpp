@@ -1,0 +1,83 @@
+// Arithmetic on registers, cell by cell. Trust and error bars are made of it, and of blurs.
+#pragma once
+
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "base/hash.hpp"
+#include "fit/settings.hpp"
+#include "grid/cells.hpp"
+
+namespace adhex::fit {
+
+struct Multiple {
+  double factor = 1;
+  std::string name;
+  ADHEX_FIELDS(factor, name)
+};
+
+/// Writes a constant plus multiples of registers. `into` may be among them, as in the next two.
+struct Combine {
+  std::string into;
+  std::vector<Multiple> multiples;
+  double constant = 0;
+  ADHEX_FIELDS(into, multiples, constant)
+};
+
+struct Pair {
+  enum Function : std::uint8_t { product, least };
+  std::string into;
+  Function function = product;
+  std::string left;
+  std::string right;
+  ADHEX_FIELDS(into, function, left, right)
+};
+
+/// Changes a register in place. A blur can undershoot, so all but the square and the logarithm take
+/// a negative value for 0.
+struct Map {
+  enum Function : std::uint8_t {
+    square,
+    root,
+    log_size,    ///< Of the magnitude, which is taken to be a millionth or more.
+    saturation,  ///< x / (1 + x)
+    share,       ///< x, but at most 1.
+  };
+  Function function = square;
+  std::string name;
+  ADHEX_FIELDS(function, name)
+};
+
+inline double seeded_sign(std::uint64_t seed, std::uint64_t place) {
+  return seeded_uniform(seed, place) < 0 ? -1 : 1;
+}
+
+/// Writes the seeded_sign() of each cell's place in the grid.
+struct Scatter {
+  std::string into;
+  std::uint64_t seed = 0;
+  ADHEX_FIELDS(into, seed)
+};
+
+/// Writes the levels that the targets of an unknown have. It is no fibre.
+struct TakeLevels {
+  Unknown unknown;
+  std::string into;
+  ADHEX_FIELDS(unknown, into)
+};
+
+/// Writes the loss's derivative by a turn of each fibre about an axis, which their signs leave
+/// alone.
+struct TakeTorque {
+  Unknown fibre;
+  int axis = 0;
+  std::string into;
+  ADHEX_FIELDS(fibre, axis, into)
+};
+
+using CellOp = std::variant<Combine, Pair, Map, Scatter, TakeLevels, TakeTorque>;
+
+void apply(const CellOp& op, const Cells& cells, Fields& registers);
+
+}  // namespace adhex::fit

@@ -1,0 +1,129 @@
+#include "fit/error_bars.hpp"
+
+#include <algorithm>
+
+#include "base/hash.hpp"
+#include "fit/registers.hpp"
+#include "fit/smoother.hpp"
+#include "fit/sweeps.hpp"
+
+namespace adhex::fit {
+namespace {
+
+// The figures behind these are in journal/error-bars.md.
+
+/// Of the distance over which the levels typically change by their deviation.
+constexpr double length_share = 0.5;
+/// A member's added detail, over the fitted field's.
+constexpr double detail_gain = 5;
+/// Where nothing is seen, the error is about the deviation elsewhere, and at least this.
+constexpr double least_unseen_error = 0.1;
+constexpr double unseen_gain = 1.3;
+
+const std::string u = solution_name;
+const std::string scratch = "bar.scratch";
+
+/// Student's t at 95%, to first order. The blur of the squares makes a member count as about three.
+double quantile_for(int members) { return 1.645 + 1.524 / (3 * members); }
+
+/// Sums a register times another.
+SumRegions products(const std::string& name, const std::string& times) { return {name, 0, times}; }
+
+double deviation(double sum, double squares, double count) {
+  return count > 0 ? std::sqrt(std::max(squares / count - (sum / count) * (sum / count), 0.0)) : 0;
+}
+
+}  // namespace
+
+std::string ErrorBar::truth_name(int member) const {
+  return fmt::format("bar.truth.{}.{}", unknown_.name, member);
+}
+
+std::string ErrorBar::squares_name(int members) const {
+  return fmt::format("bar.squares.{}.{}", unknown_.name, members);
+}
+
+AnyOps ErrorBar::survey() const {
+  const std::string level = level_name(unknown_.name);
+  const std::string trust = trust_name_of(settings_, unknown_);
+  return {TakeLevels{unknown_, level},
+          Pair{scratch, Pair::product, level, level},
+          SumRegions{level},
+          SumRegions{scratch},
+          SumRegions{trust},
+          products(level, trust),
+          products(scratch, trust),
+          Appraise{unknown_, {Regulariser::total_variation, 1, 1e-9}},
+          Drop{{scratch}}};
+}
+
+void ErrorBar::take_survey(std::span<const double> sums, double radius) {
+  const auto sum = [&](std::size_t op) { return sums[2 * op]; };
+  const double cells = sums[1];
+  const double slope = sum(5) / cells;
+  const double length = slope > 0 ? deviation(sum(0), sum(1), cells) / slope : radius;
+  texture_.length = length_share * std::clamp(length, radius / 50, radius);
+  texture_.deviation = deviation(sum(3), sum(4), sum(2));
+}
+
+AnyOps ErrorBar::measure_detail() const {
+  const std::string level = level_name(unknown_.name);
+  const std::string trust = trust_name_of(settings_, unknown_);
+  AnyOps ops{Copy{level, u}};
+  add_blur(texture_.length, grid_, ops);
+  ops.insert(ops.end(), {Combine{u, {{1, level}, {-1, u}}}, Map{Map::log_size, u},
+                         SumRegions{trust}, products(u, trust), drop_smoother()});
+  return ops;
+}
+
+// A geometric mean, so that a scar's edge does not count as detail everywhere.
+void ErrorBar::take_detail(std::span<const double> sums) {
+  const bool has_detail = settings_.regions == 0 && sums[0] > 0;
+  texture_.detail = has_detail ? model::exp(sums[2] / sums[0]) : 0;
+}
+
+AnyOps ErrorBar::draw_detail(int member) const {
+  AnyOps ops{Scatter{u, Digest::key(truth_name(member))}};
+  add_blur(texture_.length, grid_, ops);
+  ops.insert(ops.end(), {SumRegions{u}, products(u, u)});
+  return ops;
+}
+
+AnyOps ErrorBar::plant(int member, std::span<const double> sums) const {
+  const std::string level = level_name(unknown_.name);
+  const double drawn = deviation(sums[0], sums[2], sums[1]);
+  const double factor = drawn > 0 ? detail_gain * texture_.detail / drawn : 0;
+  return {TakeLevels{unknown_, level},
+          Combine{level, {{1, level}, {factor, u}}, -factor * sums[0] / sums[1]}, drop_smoother(),
+          Expand{unknown_}, TakeLevels{unknown_, truth_name(member)}};
+}
+
+AnyOps ErrorBar::add_error(int member) const {
+  Combine sum{squares_name(member + 1), {{1, scratch}}};
+  if (member > 0) sum.multiples.push_back({1, squares_name(member)});
+  return {TakeLevels{unknown_, scratch}, Combine{scratch, {{1, scratch}, {-1, truth_name(member)}}},
+          Map{Map::square, scratch}, sum,
+          Drop{{scratch, truth_name(member), squares_name(member)}}};
+}
+
+// A fit carries the field on into unseen tissue, where a member's truth then agrees with it.
+AnyOps ErrorBar::write_ends(int members) const {
+  const std::string level = level_name(unknown_.name);
+  const double unseen = std::max(unseen_gain * texture_.deviation, least_unseen_error);
+  AnyOps ops{Combine{u, {{1.0 / members, squares_name(members)}}}};
+  if (settings_.regions == 0) add_blur(texture_.length / 2, grid_, ops);
+  ops.insert(ops.end(), {Combine{scratch, {{-2, trust_name_of(settings_, unknown_)}}, 1},
+                         Map{Map::share, scratch}, Map{Map::square, scratch},
+                         Combine{u, {{1, u}, {unseen * unseen, scratch}}}, Map{Map::root, u},
+                         TakeLevels{unknown_, scratch}});
+  for (const int side : {-1, 1}) {
+    ops.insert(ops.end(), {Combine{level, {{1, scratch}, {side * quantile_for(members), u}}},
+                           Expand{unknown_}});
+    for (const std::string& target : unknown_.targets)
+      ops.emplace_back(Copy{target, side < 0 ? low_name(target) : high_name(target)});
+  }
+  ops.insert(ops.end(), {Drop{{scratch, level, squares_name(members)}}, drop_smoother()});
+  return ops;
+}
+
+}  // namespace adhex::fit

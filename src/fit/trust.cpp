@@ -1,0 +1,134 @@
+#include "fit/trust.hpp"
+
+#include <algorithm>
+
+#include "fit/smoother.hpp"
+#include "fit/sweeps.hpp"
+
+namespace adhex::fit {
+namespace {
+
+// The figures behind these are in journal/trust.md.
+
+/// The change of a patch's level that is to show.
+constexpr double contrast = 0.5;
+/// A patch is at least this share of the tissue's radius.
+constexpr double patch_share = 0.125;
+/// What a recorded point within reach counts for. A cell has one at most, or a dense map would
+/// reach far beyond its edge.
+constexpr double point_worth = 2;
+
+constexpr int most_probes = 8;
+
+const std::string u = solution_name;
+const std::string near = "trust.near";
+
+int paid_for(int gradients) { return std::min((gradients + 2) / 8, most_probes); }
+
+double widest_spacing(const Grid& grid) {
+  double widest = 0;
+  for (int axis = 0; axis < 3; ++axis) {
+    if (!grid.thin(axis)) widest = std::max(widest, grid.spacing[axis]);
+  }
+  return widest;
+}
+
+}  // namespace
+
+std::string trust_name_of(const Settings& settings, const Unknown& unknown) {
+  return settings.unknowns.size() == 1 ? trust_name
+                                       : fmt::format("{}_{}", trust_name, unknown.name);
+}
+
+std::vector<std::string> trust_names(const Settings& settings) {
+  std::vector<std::string> names{trust_name};
+  for (const Unknown& unknown : settings.unknowns) {
+    if (settings.unknowns.size() > 1) names.push_back(trust_name_of(settings, unknown));
+  }
+  return names;
+}
+
+Probes probes_for(const Settings& settings, std::span<const Iteration> history, bool traced) {
+  if (history.empty()) return {};
+  int runs = 0;
+  for (const Iteration& iteration : history) {
+    if (!iteration.has_gradient) runs = iteration.evaluations;
+  }
+  const int exact = paid_for(history.back().evaluations - runs);
+  const int coarse = paid_for(history.back().coarse_evaluations);
+  if (exact < 2 && coarse > 0) return {coarse, true};
+  return {std::max(exact, traced || settings.regions > 0 ? 1 : 0)};
+}
+
+void add_blur(double width, const Grid& grid, AnyOps& ops) {
+  std::vector<FieldOp> sweeps;
+  add_blur(width, neighbourhood(grid), sweeps);
+  ops.insert(ops.end(), sweeps.begin(), sweeps.end());
+}
+
+Trust::Trust(const Settings& settings, const Grid& grid, double radius)
+    : settings_(settings),
+      grid_(grid),
+      grain_(std::max(settings.grain, widest_spacing(grid))),
+      patch_(std::max(grain_, patch_share * radius)),
+      reach_(std::max(2 * settings.grain,
+                      std::clamp(patch_ / 2, widest_spacing(grid), 3 * widest_spacing(grid)))) {}
+
+double Trust::cells_in(double width) const {
+  constexpr double root_two_pi = 2.5066;
+  double cells = 1;
+  for (int axis = 0; axis < 3; ++axis)
+    cells *= std::clamp<double>(root_two_pi * width / grid_.spacing[axis], 1, grid_.shape[axis]);
+  return cells;
+}
+
+AnyOp Trust::slopes(const Unknown& unknown, int part) {
+  if (unknown.is_fibre()) return TakeTorque{unknown, part, u};
+  return Chain{unknown};
+}
+
+std::string Trust::squares_name(const Unknown& unknown, int probes) {
+  return fmt::format("trust.squares.{}.{}", unknown.name, probes);
+}
+
+void Trust::add_slopes(const Unknown& unknown, int part, int probe, AnyOps& ops) const {
+  if (settings_.regions == 0) add_blur(grain_, grid_, ops);
+  const std::string before = squares_name(unknown, probe);
+  Combine sum{squares_name(unknown, probe + 1), {{1, u}}};
+  if (probe > 0 || part > 0) sum.multiples.push_back({1, part > 0 ? sum.into : before});
+  ops.insert(ops.end(), {Map{Map::square, u}, sum, Drop{{before}}, drop_smoother()});
+}
+
+// A wide blur would cost too much. Across a front's paths the slopes of a patch's grains are taken
+// to be independent, and along them equal.
+void Trust::add_seen(const Unknown& unknown, int probes, AnyOps& ops) const {
+  const bool whole = settings_.regions > 0;
+  const double gathered = whole ? 1 : cells_in(grain_) * cells_in(patch_) * patch_ / grain_;
+  const double factor = contrast * contrast * gathered / (probe_size * probe_size * probes);
+  const std::string squares = squares_name(unknown, probes);
+  ops.insert(ops.end(),
+             {Combine{u, {{factor, squares}}}, Drop{{squares}}, Map{Map::saturation, u}});
+  if (!whole) add_blur(2 * grain_, grid_, ops);
+}
+
+void Trust::add_rating(int probes, const std::optional<std::string>& density, AnyOps& ops) const {
+  if (density) {
+    ops.insert(ops.end(),
+               {Map{Map::share, *density}, Combine{u, {{point_worth * cells_in(reach_), *density}}},
+                Drop{{*density}}});
+    add_blur(reach_, grid_, ops);
+    ops.insert(ops.end(), {Map{Map::saturation, u}, Copy{u, near}});
+  } else {
+    ops.emplace_back(Combine{near, {}, 1});
+  }
+  ops.emplace_back(Combine{trust_name, {}, 1});
+  for (const Unknown& unknown : settings_.unknowns) {
+    if (probes > 0) add_seen(unknown, probes, ops);
+    const std::string own = trust_name_of(settings_, unknown);
+    ops.insert(ops.end(), {Combine{own, {{0.5, near}}, 0.5}, Pair{own, Pair::product, own, u},
+                           Map{Map::share, own}, Pair{trust_name, Pair::least, trust_name, own}});
+  }
+  ops.insert(ops.end(), {Drop{{near}}, drop_smoother()});
+}
+
+}  // namespace adhex::fit

@@ -1,0 +1,69 @@
+// How far the data fix a fitted field in each cell, from 0 to 1.
+//
+// Tissue is *seen* if a change of a small patch there would show above the noise. A probe measures
+// that: it is the gradient at the fitted fields with residuals of random signs, whose mean square
+// is the misfit's curvature. But a front that is timed only further on tells the delay along its
+// whole path, and not where it arose. So seen tissue gets a half, and the other half by how *near*
+// it is to recorded times.
+#pragma once
+
+#include <span>
+
+#include "fit/cell_op.hpp"
+#include "fit/optimiser.hpp"
+
+namespace adhex::fit {
+
+using AnyOp = std::variant<FieldOp, CellOp>;
+using AnyOps = std::vector<AnyOp>;
+
+inline const char* const trust_name = "trust";
+/// Of one unknown. A fit of several has one for each, and its trust_name is the least.
+std::string trust_name_of(const Settings& settings, const Unknown& unknown);
+std::vector<std::string> trust_names(const Settings& settings);
+
+struct Probes {
+  int count = 0;
+  bool coarse = false;  ///< Whether they run on the coarse grid.
+};
+
+/// As many as an eighth of the fit's own gradients pay for. With none, tissue counts as seen where
+/// it is near. That is no use if the fit has traces or regions, so it then gets one.
+Probes probes_for(const Settings& settings, std::span<const Iteration> history, bool traced);
+
+/// A probe's residuals are so small that its gradient is this times that of the log-likelihood.
+inline constexpr double probe_size = 1e-6;
+
+/// The ops that find it, on the grid that the probes run on.
+class Trust {
+ public:
+  /// `settings` must outlive it. `radius` is as in an Extent.
+  Trust(const Settings& settings, const Grid& grid, double radius);
+
+  /// An unknown has one part, and a fibre three. Writes the smoother's u from a probe's gradient.
+  static AnyOp slopes(const Unknown& unknown, int part);
+  /// Adds to the probes' squares. With regions, u must first be made each one's sum.
+  void add_slopes(const Unknown& unknown, int part, int probe, AnyOps& ops) const;
+  /// The register that has an unknown's squares after so many probes.
+  static std::string squares_name(const Unknown& unknown, int probes);
+
+  /// Writes trust_names(). The register `density` has the recorded points in each cell; without one
+  /// all tissue is near.
+  void add_rating(int probes, const std::optional<std::string>& density, AnyOps& ops) const;
+
+ private:
+  /// How many cells a Gaussian of this deviation covers.
+  double cells_in(double width) const;
+  void add_seen(const Unknown& unknown, int probes, AnyOps& ops) const;
+
+  const Settings& settings_;
+  Grid grid_;
+  double grain_;  ///< mm: the deviation of the blur of the slopes.
+  double patch_;  ///< mm: that of the patch whose change is to show.
+  double reach_;  ///< mm: that over which a recorded point is near.
+};
+
+/// Blurs the smoother's u.
+void add_blur(double width, const Grid& grid, AnyOps& ops);
+
+}  // namespace adhex::fit

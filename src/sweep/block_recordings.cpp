@@ -1,0 +1,83 @@
+// Made-up recordings, for a fit's probes and its ensemble.
+#include <cmath>
+
+#include "sweep/block.hpp"
+
+namespace adhex::sweep {
+
+using Recorded = model::TimeLoss::Recorded;
+
+Routine Block::times_for(const model::TimeLoss& loss, std::string name, Values& times) {
+  times = get(name);
+  if (!loss.reads_ghosts()) co_return;
+  Fields padded;
+  co_await pad(name, times, padded);
+  times = std::move(padded.at(name));
+}
+
+Routine Block::rerecord_times(const Rerecord& op) {
+  const model::TimeLoss loss(*problem_, op.beat, *cells_, registers_);
+  const std::string name = model::activation_name(op.beat);
+  Values times;
+  Values errors;
+  if (!op.sizes) {
+    co_await times_for(loss, fitted_name(name), times);
+    loss.rerecorded(times, [&](const Recorded& at) {
+      return errors.emplace_back(fit::seeded_sign(op.seed, at.point) *
+                                 (at.simulated + op.offset - at.observed));
+    });
+  }
+  co_await times_for(loss, name, times);
+  auto error = errors.begin();
+  registers_[op.into[0]] = loss.rerecorded(times, [&](const Recorded& at) {
+    if (!op.sizes) return at.simulated + op.offset + *error++;
+    const double size = at.weight > 0 ? op.sizes->front() / std::sqrt(at.weight) : 0;
+    return at.simulated + op.offset + fit::seeded_sign(op.seed, at.place) * size;
+  });
+}
+
+void Block::rerecord_traces(const Rerecord& op) {
+  const model::Beat& beat = problem_->beats[op.beat];
+  const std::string name = model::traces_name(op.beat);
+  const Values& traces = get(name);
+  const Values& fitted = get(fitted_name(name));
+  Values recorded = get(model::observed_traces_name(beat, op.beat));
+  std::size_t i = 0;
+  model::for_each_run(*problem_, name, *cells_, [&](std::uint64_t first, int count) {
+    for (std::uint64_t place = first; place < first + count; ++place, ++i) {
+      if (std::isnan(recorded[i])) continue;
+      const double size = op.sizes ? op.sizes->back() : op.gain * fitted[i] - recorded[i];
+      recorded[i] = op.gain * traces[i] + fit::seeded_sign(~op.seed, place) * size;
+    }
+  });
+  registers_[op.into[1]] = std::move(recorded);
+}
+
+Routine Block::run(const Rerecord& op) {
+  ghosts_->set_beat(op.beat);
+  if (!op.into[0].empty()) co_await rerecord_times(op);
+  if (!op.into[1].empty()) rerecord_traces(op);
+}
+
+void Block::restore_inputs() {
+  for (auto& [name, values] : std::exchange(substituted_, {})) registers_[name] = std::move(values);
+}
+
+Routine Block::run(const Substitute& op) {
+  restore_inputs();
+  for (const auto& [input, name] : op.by)
+    substituted_[input] = std::exchange(registers_.at(input), get(name));
+  co_return;
+}
+
+// The pull is the weight times the residual, so one millisecond more adds the weight to it.
+Routine Block::run(const Weigh& op) {
+  ghosts_->set_beat(op.of.beat);
+  std::array<Values, 2> pulls;
+  for (int later = 0; later < 2; ++later)
+    co_await pull_on_cells(op.of, op.of.offset + later, pulls[later]);
+  std::ranges::transform(pulls[1], pulls[0], pulls[1].begin(), std::minus());
+  registers_[op.into] = std::move(pulls[1]);
+}
+
+}  // namespace adhex::sweep

@@ -1,0 +1,155 @@
+"""A fit says where its data fix the field, and on request within what."""
+
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+import pytest
+from harness import LastingCluster, adhex, lasting_cluster, read_result, wait_until
+from scipy import ndimage
+from sheet import Array, Keys, activation, fitted, pace, run, save, scored, sheet, write
+
+GRID: Keys = {"shape": (36, 32, 1), "spacing": 0.5, "blocks": (2, 2, 1)}
+TABLES: Keys = {"grid": GRID, "time": {"duration": 60, "dt": 0.08}}
+SIGMA = 0.5
+
+
+@pytest.fixture(autouse=True)
+def in_own_folder(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.chdir(tmp_path)
+
+
+def tissue(sigma: Any) -> Keys:
+    return {"sigma_l": sigma, "sigma_t": sigma}
+
+
+def planted(seed: int, **beat: Any) -> tuple[Array, Array]:
+    """A smooth field, and its times with noise."""
+    random = np.random.default_rng(seed)
+    level = ndimage.gaussian_filter(random.normal(size=(36, 32, 1)), 4, mode="wrap")
+    truth = SIGMA * np.exp(0.2 * (level - level.mean()) / level.std())
+    job = sheet(tissue=tissue(save(truth)), beat=[{"stimulus": [pace()]} | beat], **TABLES)
+    return truth, activation(job) + random.normal(3, 0.2, truth.shape)
+
+
+def fit_of(times: Array, beat: Keys | None = None, **fit: Any) -> Keys:
+    job = fitted(scored(times, beat, tissue=tissue(0.9 * SIGMA), **TABLES))
+    return job | {"fit": job["fit"] | fit}
+
+
+def arrays(job: Keys) -> dict[str, Array]:
+    return {file.stem: np.load(file) for file in run(job, "--threads=1").glob("*.npy")}
+
+
+def window() -> Array:
+    """The front crosses 12 rows on its way to the recorded ones, and 12 after them."""
+    times = planted(0)[1]
+    times[:12] = times[24:] = np.nan
+    return times
+
+
+@pytest.mark.parametrize("fit", [{}, {"coarse": 2}, {"smoothness": 0.1}], ids=str)
+def test_trust_is_high_where_recorded_half_on_the_way_and_none_beyond(fit: Keys) -> None:
+    trust = arrays(fit_of(window(), **fit))["trust"]
+    assert 0 <= trust.min() <= trust.max() <= 1
+    assert np.median(trust[13:22]) > 0.85
+    assert 0.25 < trust[2:5, 2:8].mean() < 0.65
+    assert trust[32:].max() < 0.1
+
+
+def test_a_short_fit_takes_no_probe_and_one_that_has_not_moved_has_no_trust() -> None:
+    trust = arrays(fit_of(window(), iterations=2))["trust"]
+    assert trust[13:22].min() > 0.85
+    assert trust[32:].max() < 0.1
+    assert not arrays(fit_of(window(), iterations=0))["trust"].any()
+
+
+def test_a_field_that_no_front_feels_has_no_trust() -> None:
+    """A plane front along the fibres says nothing of the conductivity across them."""
+    plane = {"stimulus": [{"lo": [0, 0, 0], "hi": [1.5, 99, 9], "duration": 2, "amplitude": 0.5}]}
+    times = activation(sheet(tissue=tissue(SIGMA), beat=[plane], **TABLES))
+    bounds = {"sigma_l": [0.1, 1], "sigma_t": [0.1, 1]}
+    found = arrays(fit_of(times, plane, parameters=list(bounds), bounds=bounds, noise=0.2))
+    assert np.median(found["trust_sigma_l"]) > 0.8
+    assert np.median(found["trust_sigma_t"]) < 0.1
+    least = np.minimum(found["trust_sigma_l"], found["trust_sigma_t"])
+    np.testing.assert_array_equal(found["trust"], least)
+
+
+def test_a_region_has_one_trust_and_one_error_bar() -> None:
+    labels = np.indices((36, 32, 1))[0] // 14
+    found = arrays(fit_of(window(), regions=save(labels), error_bars=4))
+    for name in "trust", "sigma_l_low":
+        assert all(np.ptp(found[name][labels == label]) == 0 for label in range(3))
+    assert found["trust"][20, 0, 0] > 0.9 > 0.1 > found["trust"][35, 0, 0]
+
+
+def test_nine_in_ten_intervals_hold_the_truth() -> None:
+    """And they are no wider than that needs."""
+    ratios = []
+    for seed in range(100, 106):
+        truth, times = planted(seed)
+        found = arrays(fit_of(times, error_bars=4) | {"grid": GRID | {"blocks": (1, 1, 1)}})
+        half_width = np.log(found["sigma_l_high"] / found["sigma_l_low"]) / 2
+        ratios.append(abs(np.log(found["sigma_l"] / truth)) / half_width)
+    assert 0.85 <= np.mean(np.less(ratios, 1)) <= 0.95
+
+
+def test_error_bars_change_nothing_else_and_are_wide_where_nothing_is_seen() -> None:
+    plain, barred = arrays(fit_of(window())), arrays(fit_of(window(), error_bars=4))
+    for name, values in plain.items():
+        np.testing.assert_array_equal(barred[name], values)
+    for name in "sigma_l", "sigma_t", "velocity_l", "velocity_t":
+        assert (barred[f"{name}_low"] < barred[name]).all()
+        assert (barred[name] < barred[f"{name}_high"]).all()
+    width = np.log(barred["sigma_l_high"] / barred["sigma_l_low"])
+    assert width[32:].mean() > 1.5 * width[13:22].mean()
+
+
+def test_error_bars_that_cannot_be_had_are_refused() -> None:
+    def message(**fit: Any) -> str:
+        return adhex("check", write(fit_of(window(), **fit)), code=2).stderr
+
+    assert "fit.error_bars" in message(error_bars=1)
+    assert "fibres have no error bars" in message(error_bars=True, parameters=["fibres"], bounds={})
+
+
+def await_ensemble(cluster: LastingCluster, job_id: str, calm: Any) -> Any:
+    """The job's status, once it is well past its own search."""
+    searched = calm["history"][-1]["evaluations"]
+
+    def status() -> Any:
+        now = cluster.json("status", job_id)
+        assert now["state"] != "done"
+        return now if (now.get("evaluation") or 0) > 2 * searched else None
+
+    return wait_until(status)
+
+
+@pytest.fixture
+def five(tmp_path: Path) -> Iterator[LastingCluster]:
+    with lasting_cluster(tmp_path / "cluster", nodes=5) as running:
+        yield running
+
+
+def test_an_ensemble_outlasts_a_killed_node_and_a_stop_gives_the_fit(five: LastingCluster) -> None:
+    job = fit_of(window(), error_bars=30, iterations=8)
+    calm = read_result(run(job, "--threads=1"))
+    job_id = five.submit(Path(write(job)))
+    victim = await_ensemble(five, job_id, calm)["nodes"][0]
+    five.signal(victim)
+    result = five.result(job_id, Path("killed"))
+    five.restart(victim)
+    assert result["recoveries"]
+    assert (result["digest"], result["receipt"]) == (calm["digest"], calm["receipt"])
+
+    job_id = five.submit(Path(write(job | {"fit": job["fit"] | {"error_bars": 200}})))
+    await_ensemble(five, job_id, calm)
+    five.run("result", job_id, "--preview", "--out", "preview")
+    five.run("stop", job_id)
+    stopped = five.result(job_id, Path("stopped"))
+    assert "before it had error bars" in stopped["verdict"]
+    plain = run(job | {"fit": job["fit"] | {"error_bars": False}}, "--threads=1")
+    assert stopped["digest"] == read_result(plain)["digest"]
+    np.testing.assert_array_equal(np.load("preview/sigma_l.npy"), np.load(plain / "sigma_l.npy"))
