@@ -77,7 +77,7 @@ def by_command(build: Path, size: dict[str, int], job: Path, out: Path) -> float
     shutil.rmtree(out, ignore_errors=True)
     flags = [f"--{key}={value}" for key, value in size.items()]
     start = time.perf_counter()
-    command = [build / "bin/adhex", "run", job, "--out", out, *flags]
+    command = [str(build / "bin/adhex"), "run", str(job), "--out", str(out), *flags]
     ended = subprocess.run(command, capture_output=True, text=True, check=False)
     assert ended.returncode == 0, ended.stderr
     return time.perf_counter() - start
