@@ -119,21 +119,9 @@ So the default blocks stay. On a machine under a load of 130, polling left the w
 On one core, turns of 2, 12 or 32 planes and tiles of half the size all gave 6.0 to 6.6 s for 70 x 120 x 110. A profile has most of the kernel's time at the first load of each tap's
 cache line. Stepping two planes at once would halve those along x, and was not tried.
 
-## The cardiac engine's lists
-We expected a list of lines to cost a wide stencil too much, with 18 neighbours for each. A prototype of the forward step (6b4867e), on a loaded Zen 4 and with one list for all planes,
-says otherwise. It gives the least of 30 steps, in two runs:
-
-| ns for a cell | 32^3 | 80^3 | 160^3 |
-|---|---|---|---|
-| taps as distances, as today | 1.92, 1.90 | 2.77, 2.31 | 4.25, 4.22 |
-| lists, with 25 fixed taps | 1.41, 1.37 | 2.72, 2.30 | 4.25, 4.24 |
-
-So stencil models would not lose by lists, nor gain on a real block. They still have their own layout and wavefront, because the cardiac ones are written for elements between 8 cells, and
-we did not get to generalising them. They share the pipeline, the pages, the receivers, the vector builds, and all above the stepper.
-
-## Where that leaves us
+## Where that left us
 The aim was 1.5 times the speed of Devito with checkpoints, on each of nine shapes. At 49f420d two meet it (1.57 and 4.5), and both by leaving out three quarters of the cells or more. One has 1.48, four
-have 1.0 to 1.3, and two are slower than Devito. So is a tenth job, with receivers all over the grid, in its one run. The manual has today's runs. These were the earlier ones, on another guest:
+have 1.0 to 1.3, and two are slower than Devito. So is a tenth job, with receivers all over the grid, in its one run. [acoustic-retuning.md](acoustic-retuning.md) goes on from there. These were the earlier ones, on another guest:
 
 | `--shape`, `--steps` | threads | adhex | Devito, checkpoints | Devito, every step |
 |---|---|---|---|---|
