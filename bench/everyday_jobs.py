@@ -24,11 +24,13 @@ Job = dict[str, Any]
 SPACING = 0.2
 TOLERANCE = 1e-12
 IN_PYTHON = """
-import adhex, json, sys, time
+import adhex, json, pathlib, sys, time
+paths = map(pathlib.Path, sys.argv[2:])
+first, job = (adhex.Job(json.loads(path.read_text()), path.parent) for path in paths)
 with adhex.Cluster(**json.loads(sys.argv[1])) as cluster:
-    cluster.run(sys.argv[2])
+    cluster.run(first)
     start = time.perf_counter()
-    cluster.run(sys.argv[3])
+    cluster.run(job)
     print(time.perf_counter() - start)
 """
 # Each has its kind, its shape and its steps.
