@@ -59,7 +59,20 @@ Would a wide stencil lose by the cardiac kernel's lists of lines? A first protot
 The second (28315f8) has the stepper's rounds, tiles and fetching, and checks that both ways agree. A list entry has 18 neighbours in 76 bytes. Planes that are alike share a list, but under a
 mask or a cone few are. The medians of 21 rounds, in ns for a cell-step:
 
-LISTS
+| cells | Zen 3, two runs: distances | one list | a list for each plane | Zen 4, AVX-512: distances | one list | a list for each plane |
+|---|---|---|---|---|---|---|
+| 48^3 | 2.55, 2.61 | 2.60, 2.60 | 2.66, 2.70 | 2.04 | 1.51 | 1.56 |
+| 80^3 | 2.74, 2.96 | 2.91, 3.14 | 3.10, 3.36 | 2.22 | 1.84 | 2.07 |
+| 120^3 | 2.86, 2.86 | 3.14, 3.19 | 3.39, 3.43 | 2.32 | 1.98 | 2.23 |
+| 160^3 | 2.90, 2.96 | 3.15, 3.21 | 3.38, 3.47 | 2.39 | 2.06 | 2.33 |
+
+From 80^3 on, lists lose 6 to 12% on AVX2, and 13 to 20% where planes differ. On AVX-512 they win 14 to 17%, or 3 to 7%. But the lists' loop has paired, fixed taps, which
+gained as much with distances in the prototype above, and nothing in the stepper. So stencil models keep their own layout. Only the forward step was timed, and no grid with a mask, where lists would skip more.
+
+## Where that leaves us
+[The manual](../docs/stencil-models.md#speed) has every run. Four of ten shapes reach 1.5 times Devito's speed, three of them narrowly, and one has 1.48. The worst went from 0.6 to 0.8: 80^3 took 1.9 s on this guest,
+not the 1.45 of the trial. On one core of Zen 3 nothing moved (15.7 s for 16.1), and the 256^3 jobs were no faster than on the last guest, where Devito was also faster than here.
+On one core both programs wait for the same caches, and a long run leaves no cells out. In a small solid, most of a tile's cells pass to another core at every step.
 
 ## Not built
 Cones at the speed of sound would leave out, on paper, three quarters of the 160^3 job, 40% of 70 x 120 x 110 and 15% of 80^3. But what they drop is not 0. Their mask would have
