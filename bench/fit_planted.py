@@ -75,7 +75,7 @@ def planted(seed: int, tissue: str = "sheet", field: str | None = None) -> Plant
     random = np.random.default_rng([seed, 7])
     kind, field, recording = TISSUES[tissue], field or FIELDS[seed % 4], RECORDINGS[seed % 3]
     size = random.uniform(17, 25, 2)
-    places = kind.spacing * np.indices((*(size / kind.spacing).astype(int), kind.layers))
+    places = kind.spacing * np.indices((*(size / kind.spacing).astype(int), kind.layers), float)
     truth = SIGMA * np.exp(true_level(random, places, kind.spacing, field))
     job = paced_job(truth > 0, kind.spacing, 200, (*size * random.uniform(0.05, 0.3, 2), 0), 1.5)
 

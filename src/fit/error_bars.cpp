@@ -15,7 +15,7 @@ namespace {
 /// Of the distance over which the levels typically change by their deviation.
 constexpr double length_share = 0.5;
 /// A member's added detail, over the fitted field's.
-constexpr double detail_gain = 5;
+constexpr double detail_gain = 4.5;
 /// Where nothing is seen, the error is about the deviation elsewhere, and at least this.
 constexpr double least_unseen_error = 0.1;
 constexpr double unseen_gain = 1.3;

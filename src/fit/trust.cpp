@@ -23,7 +23,7 @@ constexpr int most_probes = 8;
 const std::string u = solution_name;
 const std::string near = "trust.near";
 
-int paid_for(int gradients) { return std::min((gradients + 2) / 8, most_probes); }
+int paid_for(int gradients) { return std::min(gradients / 8, most_probes); }
 
 double widest_spacing(const Grid& grid) {
   double widest = 0;

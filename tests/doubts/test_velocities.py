@@ -40,8 +40,8 @@ def test_a_plane_front_has_the_given_speed(spacing: Any, tables: Keys) -> None:
     assert plane_speed(tissue, 1, spacing, **tables) == pytest.approx(0.22, rel=0.01)
 
 
-@pytest.mark.parametrize("across", [False, True])
-def test_so_has_one_that_is_oblique_to_the_grid(across: bool) -> None:
+@pytest.mark.parametrize(("across", "rule"), [(False, "gauss"), (True, "gauss"), (True, "nodal")])
+def test_so_has_one_that_is_oblique_to_the_grid(across: bool, rule: str) -> None:
     """The front runs along the sheet's diagonal, and the tuning for an axis would miss it."""
     x, y, _ = np.indices((150, 150, 1)) * 0.4
     speed, start = (0.25 if across else 0.6), 56
@@ -51,7 +51,7 @@ def test_so_has_one_that_is_oblique_to_the_grid(across: bool) -> None:
         "amplitude": 0.5,
     }
     tables = {
-        "grid": {"shape": x.shape, "spacing": 0.4},
+        "grid": {"shape": x.shape, "spacing": 0.4, "quadrature": rule},
         "time": {"duration": 12 / speed, "dt": 0.05},
         "beat": [{"stimulus": [beat]}],
         "accept": ["all"],
@@ -64,7 +64,7 @@ def test_so_has_one_that_is_oblique_to_the_grid(across: bool) -> None:
         return float(7 * 0.4 * np.sqrt(2) / (times[86] - times[79]))
 
     assert measured(tissue) == pytest.approx(speed, rel=0.01)
-    if across:
+    if across and rule == "gauss":
         notes = " ".join(check(sheet(tissue=tissue, **tables))["notes"]).split()
         for_an_axis = {name: float(notes[notes.index(name) + 2]) for name in ("sigma_l", "sigma_t")}
         assert measured(for_an_axis) != pytest.approx(speed, rel=0.03)

@@ -98,7 +98,7 @@ TEST(CoarseFit, NeitherNodesNorTeamsNorGoingOnFromEverySaveChangeABit) {
 class ErrorBars : public ::testing::TestWithParam<bool> {};
 
 TEST_P(ErrorBars, NeitherNodesNorTeamsNorGoingOnFromEverySaveChangeABit) {
-  CutJob fit = coarse_fit(GetParam() ? 1 : 5);
+  CutJob fit = coarse_fit(GetParam() ? 1 : 7);
   if (!GetParam()) fit.job.fit.coarse.reset();
   fit.job.fit.members = 2;
   fit.job.resources.save_every = 400;

@@ -129,3 +129,15 @@ def test_a_fit_continues_from_a_result_as_from_its_folder(
     assert local.run(job.replace(fit={"continue_from": tmp_path / "first"})).digest == second.digest
     second.save(tmp_path / "second")
     assert local.run(tmp_path / "second/job.json").digest == second.digest
+
+
+def test_a_fit_in_velocities_gives_its_trust_and_error_bars(local: adhex.Cluster) -> None:
+    fit = {"parameters": ["velocity_l"], "bounds": {"velocity_l": [0.2, 0.6]}, "iterations": 3}
+    along = np.full(SHAPE, 40.0) * UNITS("cm/s")
+    tissue = {"velocity_l": along, "velocity_t": 25 * UNITS("cm/s")}
+    result = local.run(tiny_job(kind="fit", tissue=tissue, fit=fit | {"error_bars": 4}))
+    assert any("velocity_t = 0.25 m/s" in note for note in result.info["notes"])
+    low, found, high = (result[f"velocity_l{end}"] for end in ("_low", "", "_high"))
+    assert np.nanmin(np.diff([0 * low + 0.2, low, found, high, 0 * low + 0.6], axis=0)) > -1e-9
+    assert 0 < result["trust"].max() <= 1
+    assert local.run(result.job).digest == result.digest
