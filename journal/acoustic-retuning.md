@@ -51,7 +51,7 @@ Seconds on Zen 3, on a node that had run the job before. Each row changes the fi
 | after 4, in 1 or 4 blocks | 2.72, 2.80; 2.58, 2.57 |
 
 The two rows with other signals also took whole stages in turn, which alone changed nothing. Both choices (35d4429) undo earlier ones: rare signals and long turns were
-chosen on single runs, while first touches and sleeping threads were still in the times. No bit depends on them. On a machine with more busy threads than cores, 16 tiles wait more
+chosen while first touches of memory were still in the times. No bit depends on them. On a machine with more busy threads than cores, 16 tiles wait more
 than 8.
 
 ## Stencil models and the cardiac engine's lists

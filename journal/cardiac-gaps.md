@@ -24,6 +24,8 @@ and the margin for a stalling front keep its share at 0.56. On 8 threads of Zen 
 [The figures](../docs/benchmarks.md#everyday-jobs) are worst for small gradients, in which nothing sleeps. On one core of Zen 4, the 53 x 41 x 29 job's kernels took 680 ms for dd6227b's 717, but first touches of memory took 218 ms
 for under 10. Through Python, on a node that has its memory, the gap is gone. We suspect the tape, whose segments are now longer so that saves are smaller. Shorter ones on a single machine were not tried.
 
+The forward job gains only 1.3 times, since it computes 0.65 of its cell-steps. The sheet's fit ended at a misfit of 1.9e-3 for dd6227b's 4.2e-3. Before fits moved their sites it reached 7.7e-7; we did not trace that.
+
 A fit of 83 x 71 x 19 cells took 28 s for 12 iterations, and dd6227b 16 s. But it passed dd6227b's last misfit in its second iteration, and ended 150 times lower. That was one pair, before fits moved their sites.
 
 ## The least memory
