@@ -23,6 +23,7 @@ _UNITS = {
     "mm": ("spacing", "origin", "center", "radius", "lo", "hi", "receivers"),
     "ms": ("dt", "duration", "start", "offset", "observed", "trace_interval", "wavelet_interval"),
     "1/ms": ("frequency",),
+    "m/s": ("speed",),
 }
 
 

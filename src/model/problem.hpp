@@ -36,12 +36,12 @@ struct Ricker {
 struct Smooth {
   double start = 0;  ///< ms
   double duration = 0;
-  double slowness = 0;  ///< ms/mm, of its front outside the window.
-  double edge = 0;      ///< mm. The weight falls over twice this.
-  Point lo{};           ///< The window. It has no end along an axis by which no front enters.
+  double speed = 0;  ///< mm/ms, of its front outside the window.
+  double edge = 0;   ///< mm. The weight falls over twice this.
+  Point lo{};        ///< The window. It has no end along an axis by which no front enters.
   Point hi{};
   bool found = false;  ///< Whether its place came from the recording.
-  ADHEX_FIELDS(start, duration, slowness, edge, lo, hi, found)
+  ADHEX_FIELDS(start, duration, speed, edge, lo, hi, found)
 };
 
 struct Stimulus {

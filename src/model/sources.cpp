@@ -120,7 +120,7 @@ Values numbers_of(const Problem& problem) {
     for (const Stimulus& source : beat.stimuli) {
       if (!source.smooth) continue;
       numbers.insert(numbers.end(), source.center.begin(), source.center.end());
-      numbers.insert(numbers.end(), {source.smooth->start, source.radius, source.smooth->slowness});
+      numbers.insert(numbers.end(), {source.smooth->start, source.radius, source.smooth->speed});
     }
   }
   return numbers;
@@ -146,7 +146,7 @@ void place_sources(std::span<const double> numbers, Problem& problem) {
       std::copy_n(numbers.begin(), 3, source.center.begin());
       source.smooth->start = numbers[source_start];
       source.radius = numbers[source_radius];
-      source.smooth->slowness = numbers[source_slowness];
+      source.smooth->speed = numbers[source_speed];
       lay_source_on_steps(problem, source);
       numbers = numbers.subspan(source_numbers);
     }
@@ -160,8 +160,8 @@ void lay_source_on_steps(const Problem& problem, Stimulus& source) {
   double last = smooth.start + smooth.duration + rise_time(smooth, problem.dt) / 2;
   if (enters(source)) {
     const double longest = std::min(reach_of(source), farthest_corner(problem.grid, source.center));
-    first -= smooth.slowness * smooth.edge;
-    last += smooth.slowness * (longest - Beyond(source).distance().value);
+    first -= smooth.edge / smooth.speed;
+    last += (longest - Beyond(source).distance().value) / smooth.speed;
   }
   const auto in_run = [&](double step) {
     return static_cast<int>(std::clamp(step, 0.0, 1.0 * problem.steps));
@@ -194,7 +194,7 @@ Paced paced_at(const Stimulus& source, const Point& position) {
   const Sloped at_once = (Sloped{1} - outside) * inside;
   const Sloped onset =
       Sloped::number(source_start, smooth.start) +
-      Sloped::number(source_slowness, smooth.slowness) * (ray - at_once - beyond.distance());
+      (ray - at_once - beyond.distance()) / Sloped::number(source_speed, smooth.speed);
   return {weight.value, onset.value, weight.slopes, onset.slopes};
 }
 

@@ -16,12 +16,7 @@
 namespace adhex::model {
 
 /// A source's numbers: its centre's coordinates come first.
-enum SourceNumber : std::uint8_t {
-  source_start = 3,
-  source_radius,
-  source_slowness,
-  source_numbers
-};
+enum SourceNumber : std::uint8_t { source_start = 3, source_radius, source_speed, source_numbers };
 using SourceNumbers = std::array<double, source_numbers>;
 
 /// The register with the numbers of all sources, beat after beat. Every block has the same. Its

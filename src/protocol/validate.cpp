@@ -156,7 +156,7 @@ void validate_sources(const Job& job, model::ReadoutKind readout) {
         bad_input("only a sphere in cardiac tissue can be a source");
       positive("a source's edge", source.smooth->edge);
       positive("a source's duration", source.smooth->duration);
-      positive("a source's slowness", source.smooth->slowness);
+      positive("a source's speed", source.smooth->speed);
     }
   }
   const auto is_finite = [](double number) { return std::isfinite(number); };

@@ -21,7 +21,8 @@ class RandomBeat:
         self.heart, self.fit = stimuli.heart, fit
         drawn = [stimuli.draw() for _ in range(self.dice.pick(1, 1, 2))]
         self.keys: Keys = {"stimulus": [keys for keys, _ in drawn]}
-        self.values: Beat = {"sources": sum(sources for _, sources in drawn)}
+        each = [sources for _, sources in drawn]
+        self.values: Beat = {"sources": sum(each), "each_stimulus": each}
         if times := self.heart and self.dice.maybe(0.8):
             self.dice.pick(self.add_map, self.add_electrodes, *[self.add_cotangent] * (not fit))()
         if not times or self.dice.maybe(0.3):

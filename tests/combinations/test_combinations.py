@@ -17,6 +17,7 @@ import pytest
 from harness import ROOT, adhex, adhex_json
 from numpy_mesh import AXES, FIBRE, Array, Fields, Mesh
 from numpy_run import Beat
+from numpy_source import source_values
 from random_case import Case
 from random_stimuli import Keys
 
@@ -114,6 +115,18 @@ def with_fitted_points(case: Case, run: Run, number: int) -> Beat:
     return beat | {"observed": times}
 
 
+def with_fitted_sources(case: Case, beat: Beat, sources: list[Keys]) -> Beat:
+    mesh, grid, each = case.mesh, case.job["grid"], list(beat["each_stimulus"])
+    extent = (np.array(mesh.shape) - 1) * mesh.h
+    edges = (extent.min() == 0) | ("mask" not in grid) & (extent >= 2 * extent.min())
+    open_axes = edges & (extent > 0) & ~np.array(grid.get("periodic", False))
+    for source in sources:
+        each[source["stimulus"]] = source_values(
+            source, mesh, open_axes, case.simulation.dt, case.simulation.steps
+        )
+    return beat | {"sources": sum(each)}
+
+
 def regulariser(mesh: Mesh, kind: str, levels: Array) -> Any:
     """Of weight 1, for one column of levels or the fibres' three."""
     q = np.zeros(mesh.size)
@@ -137,7 +150,10 @@ def check_fit(case: Case, run: Run) -> None:
             weight = fit["fibre_smoothness" if name == "fibres" else "smoothness"]
             levels = values if name == "fibres" else np.log(values)
             loss += weight * regulariser(case.mesh, fit["regulariser"], levels)
-    beats = [with_fitted_points(case, run, number) for number in range(len(case.beats))]
+    beats = [
+        with_fitted_sources(case, with_fitted_points(case, run, number), found.get("sources", []))
+        for number, found in enumerate(run.info["beats"])
+    ]
     compare_with_numpy(case, run, p, beats)
     if "regulariser" in fit:
         assert_close("loss", run.info["loss"], loss, 1e-5)

@@ -22,7 +22,7 @@ CutJob with_sources(JobKind kind) {
                     .resources = {.save_every = kind == JobKind::fit ? 70 : 14}});
   const model::Smooth smooth{.start = 0.2,
                              .duration = 2,
-                             .slowness = 0.5,
+                             .speed = 2,
                              .edge = 0.27,
                              .lo = {0, -INFINITY, -INFINITY},
                              .hi = {3.75, INFINITY, INFINITY}};
@@ -67,7 +67,7 @@ Outcome disturbed(JobKind kind) {
 TEST(Sources, TheirGradientSurvivesACrashAfterEverySave) {
   const Outcome calm = undisturbed(JobKind::gradient);
   ASSERT_EQ(calm.source_gradient.size(), 3U * model::source_numbers);
-  EXPECT_EQ(std::ranges::count(calm.source_gradient, 0.0), 2);  // Slowness counts only outside.
+  EXPECT_EQ(std::ranges::count(calm.source_gradient, 0.0), 2);  // The speed counts only outside.
   const Outcome crashed = disturbed(JobKind::gradient);
   EXPECT_EQ(crashed.source_gradient, calm.source_gradient);
   EXPECT_EQ(crashed.digest, calm.digest);

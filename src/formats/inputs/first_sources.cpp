@@ -41,7 +41,7 @@ bool is_open(const Grid& grid, int axis, bool masked) {
 model::Smooth smooth_of(const StimulusSpec& spec, const Grid& grid, bool masked) {
   model::Smooth smooth{.start = spec.start,
                        .duration = spec.duration,
-                       .slowness = spec.speed ? 1 / *spec.speed : usual_slowness,
+                       .speed = spec.speed.value_or(1 / usual_slowness),
                        .edge = widest_spacing(grid),
                        .found = spec.found};
   for (int axis = 0; axis < 3; ++axis) {
@@ -141,7 +141,7 @@ class Placer {
     for (std::size_t i = 0; i < shares.size(); ++i) {
       StimulusSpec& spec = beat_.stimuli[i];
       if (spec.pinned || spec.speed) continue;
-      spec.stimulus.smooth.value().slowness = slowness;
+      spec.stimulus.smooth.value().speed = 1 / slowness;
       const auto front =
           entering_front(spec.stimulus, std::move(shares[i]), front_shape(spec.stimulus.center),
                          diagonal_of(problem_.grid));

@@ -8,7 +8,7 @@ namespace {
 
 // The figures behind these values are in journal/fitted-sources.md.
 
-constexpr double slowness_leeway = 4;
+constexpr double speed_leeway = 4;
 /// A source may lie so many of the grid's diagonals beyond it.
 constexpr double farthest_outside = 3;
 /// Of its first radius.
@@ -30,7 +30,7 @@ class Ranges {
         rivals_(std::sqrt(static_cast<double>(beat.stimuli.size()))) {}
 
   std::array<fit::SourceRange, model::source_numbers> all() const {
-    return {along(0), along(1), along(2), of_start(), of_radius(), of_slowness()};
+    return {along(0), along(1), along(2), of_start(), of_radius(), of_speed()};
   }
 
  private:
@@ -46,7 +46,7 @@ class Ranges {
     return {place,
             {std::min(grid.origin[axis] - beyond, place),
              std::max(last_position(grid)[axis] + beyond, place)},
-            1.5 * rivals_ / smooth_.slowness,
+            1.5 * rivals_ * smooth_.speed,
             std::max(2 * source_.radius, diagonal_of(grid) / 8)};
   }
 
@@ -63,16 +63,16 @@ class Ranges {
     if (!is_guessed() || radius <= smooth_.edge) return held_at(radius);
     return {radius,
             {std::max(least_radius_share * radius, smooth_.edge), most_radius_share * radius},
-            3 * rivals_ / smooth_.slowness,
+            3 * rivals_ * smooth_.speed,
             radius / 4};
   }
 
-  fit::SourceRange of_slowness() const {
-    const double slowness = smooth_.slowness;
-    return {slowness,
-            {slowness / slowness_leeway, slowness * slowness_leeway},
-            6 * rivals_ * slowness / span_,
-            slowness / 4};
+  fit::SourceRange of_speed() const {
+    const double speed = smooth_.speed;
+    return {speed,
+            {speed / speed_leeway, speed * speed_leeway},
+            6 * rivals_ * speed / span_,
+            speed / 4};
   }
 
   const model::Problem& problem_;

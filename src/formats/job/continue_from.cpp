@@ -49,7 +49,7 @@ void take_sources(const Entry& folder, const Json& result, FitSpec& fit) {
         Values& numbers = fit.continued_sources[{beat, number}];
         numbers = {x, y, z, source.peek("start").number(), source.peek("radius").number()};
         if (const Entry speed = source.peek("speed"); speed && speed.is_number())
-          numbers.push_back(1 / speed.positive());
+          numbers.push_back(speed.positive());
       }
       ++beat;
     }

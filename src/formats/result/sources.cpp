@@ -14,7 +14,7 @@ Json json_of(std::size_t number, const model::Stimulus& source, const model::Sti
   return {{"stimulus", number},
           {"center", source.center},
           {"start", smooth.start},
-          {"speed", model::enters(source) ? Json(1 / smooth.slowness) : Json()},
+          {"speed", model::enters(source) ? Json(smooth.speed) : Json()},
           {"radius", source.radius},
           {"duration", smooth.duration},
           {"amplitude", source.amplitude},
@@ -22,12 +22,11 @@ Json json_of(std::size_t number, const model::Stimulus& source, const model::Sti
           {"found", smooth.found}};
 }
 
-Json gradient_json(const model::Stimulus& source, std::span<const double> slopes) {
-  const double slowness = source.smooth.value().slowness;
+Json gradient_json(std::span<const double> slopes) {
   return {{"center", Point{slopes[0], slopes[1], slopes[2]}},
           {"start", slopes[model::source_start]},
           {"radius", slopes[model::source_radius]},
-          {"speed", 0.0 - slopes[model::source_slowness] * slowness * slowness}};
+          {"speed", slopes[model::source_speed]}};
 }
 
 }  // namespace
@@ -50,7 +49,7 @@ Json sources_json(const Result& result) {
       if (!stimuli[i].smooth) continue;
       list.push_back(json_of(i, stimuli[i], result.job.problem.beats[beat].stimuli[i]));
       if (slopes.size() < model::source_numbers) continue;
-      list.back()["gradient"] = gradient_json(stimuli[i], slopes);
+      list.back()["gradient"] = gradient_json(slopes);
       slopes = slopes.subspan(model::source_numbers);
     }
   }
