@@ -13,12 +13,44 @@ Below, "error" is the field's, as a share of a uniform field's, and work is in g
 
 | option | for | against |
 |---|---|---|
-| a twin of each block, on its node (built) | Restriction and interpolation are local. Placement, saves, epochs and the ledger stay as they are, and the twin is the same class as a block | Small blocks: at full size 32 x 32 x 16 cells, which compute 1.6 times their own cells at k = 4, and exchange with up to 26 neighbours |
-| a few machines, with blocks of their own (not built) | Blocks of 64^3 would compute 1.15 times their cells, and send 0.4 of the ghosts | A second placement and its recovery, and a gather and a scatter in each pass. The other machines idle or change hands every half minute |
+| a twin of each block, on its node (built first; 6b89bf8 has it) | Restriction and interpolation are local. Placement, saves and the ledger stay as they are | At full size a twin is 32 x 32 x 16 cells with 26 neighbours. The job's blocks had to be cut for it, and its tiles often could not sleep |
+| twins with rounds of 8 steps (not built) | half the messages | 2.4 times their own cells to compute, and a third more bytes |
+| groups of whole blocks (not built) | simple transfers | a prime count of blocks can't be grouped, and the cuts stay tied |
+| a job of its own on few machines (not built) | the others could work for another job | a second placement and its recovery, every half minute |
+| **blocks of its own, each inside one of the job's (built)** | It needs no placement, epoch or save of its own, and any block can be a host | An exchange between the grids for each transfer and each saved register. Three more lanes |
 
-By arithmetic, not by measurement: a coarse gradient of the full run is 8.4 million cells for 600 steps, about 50 core-seconds at 10 ns.
-That is 0.9 s on 16 machines of 4 cores. On 128 the twins compute for 0.16 s, and the rest is 300 rounds of messages, so they
-are the faster while a round takes under 2.5 ms. A separate grid would use fewer core-hours only if the idle machines found other work.
+I chose twins by arithmetic that allowed a round 2.5 ms, and on 120 machines a round took 17: 5 s for a coarse gradient, and over half of
+the fit's 869 s. The arithmetic had counted bytes and not packets. Blocks are [placed by phase](banded-larchmont.md), so a machine's four
+twins had some 90 neighbours on other machines, and those machines spend 0.1 ms on a packet on a quiet day.
+
+Fewer machines alone would not have helped. By the same figures, cubes of 64 cells on 30 machines send as many bytes each as four twins, and
+compute for longer. What counts is the slowest machine's packets and bytes in a round:
+
+| for a machine, at full size (computed) | packets | ghost values, if all are awake | cells |
+|---|---|---|---|
+| four twins | up to 104 | 150,000 | 66,000 |
+| a cube of 64 | up to 26 | 192,000 | 262,000 |
+| a column of 32 x 32 x 128 (taken) | up to 8 | 128,000 | 131,000 |
+
+So the blocks are the cheapest cut by cells and ghosts, with a penalty for cutting all three axes. There are n / sqrt(cells in a coarse cell)
+of them for a job of n, but no fewer than 16 or n, or one large machine's threads would idle. The driver picks the hosts in each epoch, evenly
+over the nodes: fixed hosts would often share a machine. Each block saves the part of a coarse register that lies over it, so saves don't
+depend on the hosts. I had also suspected the preconditioner's sweeps, which may number 200; on the coarse grid there are 3 to 6.
+
+## Its band
+The job's rule keeps twelve digits of a dense run, and a coarse tile is 4 to 8 mm wide, so little slept. The coarse grid now wakes a tile at
+a floor 1e10 times as high, and freezes it a fixed 16 ms after its last crossing, whatever its neighbours do. A cell that takes longer than that
+to follow its neighbour is lost to the coarse grid, and the exact run then judges the pass.
+
+| | by the job's rule | by the rough one |
+|---|---|---|
+| Larchmont, 256 x 256 x 128: share of the coarse cell-steps | 0.85 | 0.39 |
+| its loss after a pass | 0.02971262 | 0.02971261 |
+| ventricles, two passes: all cell-steps, and the error | 1.14e11, 0.204 | 4.5e10, 0.204 |
+| `electrodes`, seed 101: work, and the error | 16.7, 0.290 | 6.3, 0.291 |
+
+The passes' own forward runs could use it too, for about half their cell-steps. Then the history would not be the exact model's, so they don't.
+Rounding the coarse ghosts to 20 bits might halve their bytes again, and was not tried.
 
 ## What the coarse grid minimises
 The study interpolated the coarse times to every recorded point at each step, which is work on the fine grid for each coarse gradient.
@@ -58,9 +90,32 @@ My first rule went on with exact gradients only where neighbouring residuals sti
 | sheet with a scar two coarse cells wide | 0.55 | 0.425, for 98 | 0.05 | | 0.459, for 70 |
 
 A blurred edge hardly shows in the times, but it does in the field. So a mean jump of over 0.25 also leads to exact gradients, unless
-the points are too sparse to place an edge: with electrodes the passes alone gave 0.365 against 0.371. The price is high. Sharpening the round scar
-took 25 more gradients, and the error was 0.228 after 4 iterations and 0.214 after 10. The exact descent begins with no pairs, and
-rediscovers the smooth directions that the coarse grid knew. Using the coarse grid as its preconditioner is the next thing to try.
+the points are too sparse to place an edge: with electrodes the passes alone gave 0.365 against 0.371.
+## Sharpening
+The exact descent after the passes was no quicker than one from the guess, and a thin scar ended 6 to 10% worse. Its first step was refused
+twice, and later ones gained 1e-5 each. A time sums the slowness along a path, so the misfit is stiffest for smooth changes, and L-BFGS takes its
+scale from those, though the coarse grid has fitted them. So the estimate now has the filter 1 - a Blur on either side.
+
+Forward runs and gradients until convergence, and the error, on sheets of 200 x 200 cells at a stride of 4. The blur's width is in coarse cells.
+
+| a | width | share of 1 / D | a thin scar | a channel |
+|---|---|---|---|---|
+| exact gradients alone | | 0.7 | 55, 0.314 | over 62, 0.243 |
+| 0 | | 0.7 | 52, 0.331 | 48, 0.236 |
+| 0 | | 0.35 | 57, 0.322 | 45, 0.237 |
+| 0.9 | 1; 3; 6 | 0.7 | 40, 0.310; 37, 0.315; 40, 0.328 | |
+| 0.97 | 2 | 0.7 | over 52, 0.314 | |
+| 0.8 | 2 | 0.35 | 31, 0.311 | 31, 0.232 |
+| 0.9 | 2 | 0.15 | 27, 0.306 | 32, 0.230 |
+
+I took 0.87, 2 and 0.2. Used after every hand-over (de5f33d), it harmed the real atrial map, where a pass fails while smooth changes are
+still wanted: the loss ended at 3.89, against 3.45 without it and 3.47 by exact gradients alone. So it needs a last pass that gained under a tenth.
+Handing the coarse grid's pairs to the exact descent was not tried.
+
+## Two fields from one beat
+The full-size fit left 0.82 and 0.60 of the guess's errors, and I doubted the coarse grid. On `adhex bench larchmont --kind fit --shape 128 128 64
+--steps 2400` it left 0.79 and 0.73, and `--exact` left 0.80 and 0.74 with 20 times the cell-steps. Both reach the noise. One beat gives a cell
+one speed, in one direction, which can't settle two conductivities.
 
 A stated objective gets no coarse grid. The study's passes ended 2 to 12% above the least loss, and exact steps from there were not reliably quicker.
 
