@@ -42,15 +42,6 @@ void note_risks(const os::ClusterConfig& cluster) {
     print_note("With one machine, nothing counts as saved until another joins.");
 }
 
-/// As one word of a shell's command.
-std::string shell_word(const std::string& text) {
-  const bool plain = std::all_of(text.begin(), text.end(), [](unsigned char c) {
-    return std::isalnum(c) != 0 ||
-           std::string_view("/._-").find(static_cast<char>(c)) != std::string_view::npos;
-  });
-  return plain ? text : "'" + CLI::detail::find_and_replace(text, "'", R"('\'')") + "'";
-}
-
 void up(const ClusterOptions& options) {
   client::LastingCluster::create(options.folder,
                                  options.nodes != 0 ? options.nodes : default_nodes);

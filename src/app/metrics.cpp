@@ -22,7 +22,8 @@ struct Gauges {
   }
 };
 
-void add_node(prometheus::Registry& registry, const NodeStatus& node, const NodeName& leader) {
+void add_node_metrics(prometheus::Registry& registry, const NodeStatus& node,
+                      const NodeName& leader) {
   const Gauges gauges{registry, "adhex_node_", {{"node", printable(node.member.name)}}};
   gauges.set("up", "1 if it takes work", node.member.state == Member::State::up);
   gauges.set("leader", "1 if it leads", node.member.name == leader);
@@ -66,7 +67,7 @@ std::string metrics_text(const ClusterStatus& cluster) {
   gauges.set("term", "Grows with each new leader", cluster.term);
   gauges.set("keepers", "Nodes that keep the records", cluster.keepers.size());
   gauges.set("warnings", "Warnings that `adhex status` shows", cluster.warnings.size());
-  for (const NodeStatus& node : cluster.nodes) add_node(registry, node, cluster.leader);
+  for (const NodeStatus& node : cluster.nodes) add_node_metrics(registry, node, cluster.leader);
   for (const QueueStatus& queue : cluster.queues) add_queue(registry, queue);
   for (const JobStatus& job : cluster.jobs) {
     if (job.summary.state == JobState::running) add_job(registry, job);

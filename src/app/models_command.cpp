@@ -14,7 +14,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-Json to_json(const model::EquationInfo& info) {
+Json model_json(const model::EquationInfo& info) {
   Json parameters = Json::array();
   for (const auto& parameter : info.parameters) {
     parameters.push_back({{"name", parameter.name},
@@ -47,7 +47,7 @@ void print_model(const model::EquationInfo& info) {
 
 void list_models(const CommonOptions& options) {
   for (const model::Equation* equation : model::equations()) {
-    options.json ? print_json(to_json(equation->info())) : print_model(equation->info());
+    options.json ? print_json(model_json(equation->info())) : print_model(equation->info());
   }
 }
 
@@ -99,7 +99,7 @@ void build_model(const BuildOptions& options) {
   fs::create_directories(options.folder);
   os::write_file(file, os::read_file(built).view());
   fs::permissions(file, fs::perms::group_read | fs::perms::others_read, fs::perm_options::add);
-  if (options.json) return print_json(to_json(info));
+  if (options.json) return print_json(model_json(info));
   print_table({{"model", info.name}, {"version", info.version}, {"written to", file.string()}});
 }
 

@@ -46,7 +46,7 @@ std::vector<JobSummary> forgotten_by(const etcd::Setback& setback) {
   return forgotten;
 }
 
-Json to_json(const etcd::Setback& setback) {
+Json setback_json(const etcd::Setback& setback) {
   Json json = {{"accepted", true},
                {"forgotten", Json::array()},
                {"set_aside", nullptr},
@@ -59,7 +59,7 @@ Json to_json(const etcd::Setback& setback) {
 }
 
 void report(const etcd::Setback& setback, const RecordsOptions& options) {
-  if (options.json) return print_json(to_json(setback));
+  if (options.json) return print_json(setback_json(setback));
   print_line("The records are served again.");
   Table rows;
   for (const JobSummary& job : forgotten_by(setback)) {

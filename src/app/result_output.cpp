@@ -1,22 +1,12 @@
 #include "app/result_output.hpp"
 
 #include <algorithm>
-#include <cctype>
 
 #include "app/terminal.hpp"
 #include "formats/text.hpp"
 
 namespace adhex::app {
 namespace {
-
-/// `text` as one word of a shell command, whatever it holds.
-std::string shell_word(const std::string& text) {
-  const auto plain = [](unsigned char c) {
-    return std::isalnum(c) != 0 || c == '_' || c == '.' || c == '/' || c == '-';
-  };
-  if (!text.empty() && std::ranges::all_of(text, plain)) return text;
-  return "'" + formats::replaced(text, "'", "'\\''") + "'";
-}
 
 void add_checked_rows(Table& rows, const Outcome& outcome) {
   std::uint64_t unactivated = 0;

@@ -9,7 +9,7 @@
 namespace adhex::app {
 namespace {
 
-using Action = jobs::ChangeNode::Action;
+using NodeAction = jobs::ChangeNode::Action;
 
 struct StatusOptions : ClientOptions {
   JobId id = 0;
@@ -17,11 +17,11 @@ struct StatusOptions : ClientOptions {
   int port = 0;
 };
 
-struct NodeOptions : ClientOptions {
+struct NodeChangeOptions : ClientOptions {
   NodeName node;
 };
 
-void print_job(const JobStatus& status) {
+void print_job_status(const JobStatus& status) {
   const JobSummary& job = status.summary;
   Table rows{{"job", fmt::format("{} ({}) {}", job.id, client::name_of(job.kind), job.label)},
              {"queue", job.queue},
@@ -94,14 +94,14 @@ void status(const StatusOptions& options) {
   client::Client client = connect(options);
   if (options.id != 0) {
     const JobStatus job = client.status(options.id);
-    return options.json ? print_json(client::to_json(job)) : print_job(job);
+    return options.json ? print_json(client::to_json(job)) : print_job_status(job);
   }
   const ClusterStatus cluster = client.status();
   options.json ? print_json(client::to_json(cluster)) : print_cluster(cluster);
 }
 
-template <Action action>
-void change(const NodeOptions& options) {
+template <NodeAction action>
+void change_node(const NodeChangeOptions& options) {
   client::Client client = connect(options);
   client.change(options.node, action);
   ClusterStatus cluster = client.status();
@@ -110,9 +110,9 @@ void change(const NodeOptions& options) {
   print_table(node_table(cluster));
 }
 
-template <Action action>
-void add_change(CLI::App& app, const std::string& name, const std::string& summary) {
-  auto [command, options] = add_command(cluster_commands(app), name, summary, change<action>);
+template <NodeAction action>
+void add_node_change(CLI::App& app, const std::string& name, const std::string& summary) {
+  auto [command, options] = add_command(cluster_commands(app), name, summary, change_node<action>);
   command.add_option("name", options.node, "The node")->required();
   add_client_options(command, options, brief_timeout);
 }
@@ -131,9 +131,10 @@ void add_status_command(CLI::App& app) {
 }
 
 void add_membership_commands(CLI::App& app) {
-  add_change<Action::drain>(app, "drain", "Move a node's work and data to the others");
-  add_change<Action::resume>(app, "resume", "End a node's drain");
-  add_change<Action::forget>(app, "forget", "Say that a drained or lost node is gone for good");
+  add_node_change<NodeAction::drain>(app, "drain", "Move a node's work and data to the others");
+  add_node_change<NodeAction::resume>(app, "resume", "End a node's drain");
+  add_node_change<NodeAction::forget>(app, "forget",
+                                      "Say that a drained or lost node is gone for good");
 }
 
 }  // namespace adhex::app

@@ -5,7 +5,10 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <cctype>
 #include <cstdio>
+
+#include "formats/text.hpp"
 
 namespace adhex::app {
 namespace {
@@ -38,6 +41,14 @@ std::string printable(std::string_view text) {
     plain += quoted[i];
   }
   return plain;
+}
+
+std::string shell_word(const std::string& text) {
+  const auto plain = [](unsigned char c) {
+    return std::isalnum(c) != 0 || c == '_' || c == '.' || c == '/' || c == '-';
+  };
+  if (!text.empty() && std::ranges::all_of(text, plain)) return text;
+  return "'" + formats::replaced(text, "'", "'\\''") + "'";
 }
 
 void print_json(const Json& value) { write_line(stdout, client::to_text(value)); }

@@ -29,6 +29,9 @@ void print_note(std::string_view text);
 /// `text` with control characters and invalid UTF-8 as escapes.
 std::string printable(std::string_view text);
 
+/// `text` as one word of a shell command, whatever it holds.
+std::string shell_word(const std::string& text);
+
 /// The last line of a terminal's stderr, rewritten in place while this lives.
 class StatusLine {
  public:

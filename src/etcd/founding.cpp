@@ -7,8 +7,6 @@
 namespace adhex::etcd {
 namespace {
 
-using Kind = Verdict::Kind;
-
 Roster latest(const Reports& reports, Roster Holding::*which) {
   Roster roster;
   for (const auto& [node, report] : reports) {
@@ -49,7 +47,7 @@ std::vector<NodeName> bad_disks(const Roster& roster, const Reports& reports) {
   return nodes;
 }
 
-Verdict conclude(Verdict verdict, Kind kind, std::string reason) {
+Verdict conclude(Verdict verdict, Verdict::Kind kind, std::string reason) {
   verdict.kind = kind;
   verdict.reason = std::move(reason);
   return verdict;
@@ -61,14 +59,14 @@ Verdict judge_first_start(const Origin& origin, const Reports& reports, bool can
   const Verdict verdict{.source = origin.keepers.front(),
                         .needed = {origin.keepers.begin(), origin.keepers.end()}};
   if (const auto missing = absent(verdict.needed, reports); !missing.empty()) {
-    return conclude(verdict, Kind::wait,
+    return conclude(verdict, Verdict::Kind::wait,
                     fmt::format("the first start waits for {}", fmt::join(missing, ", ")));
   }
   const std::size_t heard = count_heard(origin, reports);
   if (heard < origin.nodes.size() && (!canvassed || 2 * heard <= origin.nodes.size())) {
-    return conclude(verdict, Kind::canvass, "the first start waits for most of the nodes");
+    return conclude(verdict, Verdict::Kind::canvass, "the first start waits for most of the nodes");
   }
-  return conclude(verdict, Kind::found, "the records are being made");
+  return conclude(verdict, Verdict::Kind::found, "the records are being made");
 }
 
 /// Why the best copy may lack an acknowledged write, although all of `roster` has been heard.
@@ -102,10 +100,10 @@ Verdict judge_restart(const Origin& origin, const Reports& reports, bool canvass
   const auto missing = absent(verdict.needed, reports);
   if (planted("found-on-a-majority") && 2 * missing.size() < verdict.needed.size()) {
     for (const NodeName& node : missing) verdict.needed.erase(node);
-    return conclude(verdict, Kind::found, "");
+    return conclude(verdict, Verdict::Kind::found, "");
   }
   if (!missing.empty()) {
-    return conclude(verdict, Kind::wait,
+    return conclude(verdict, Verdict::Kind::wait,
                     fmt::format("the records restart once all their keepers are back, and wait "
                                 "for {}. {}",
                                 fmt::join(missing, ", "), way_out(verdict.source)));
@@ -114,23 +112,24 @@ Verdict judge_restart(const Origin& origin, const Reports& reports, bool canvass
   // A lone keeper's disk has no other keeper to contradict it, and any node may know of a better.
   const bool wants_witnesses = reason || roster.seats.size() < 2;
   if (wants_witnesses && !canvassed && count_heard(origin, reports) < origin.nodes.size()) {
-    return conclude(verdict, Kind::canvass, "the records are restarting");
+    return conclude(verdict, Verdict::Kind::canvass, "the records are restarting");
   }
   if (reason) {
-    return conclude(verdict, Kind::lost,
+    return conclude(verdict, Verdict::Kind::lost,
                     fmt::format("too much is lost to be sure of the records, so none are served: "
                                 "{}. {}",
                                 *reason, way_out(verdict.source)));
   }
   verdict.needed.insert(verdict.source);
   const bool source_is_idle = absent(verdict.needed, reports).empty();
-  return conclude(verdict, source_is_idle ? Kind::found : Kind::wait, "the records are restarting");
+  return conclude(verdict, source_is_idle ? Verdict::Kind::found : Verdict::Kind::wait,
+                  "the records are restarting");
 }
 
 }  // namespace
 
 Verdict judge(const Origin& origin, const Reports& reports, bool canvassed) {
-  if (anyone_is(Report::State::serving, reports)) return {.kind = Kind::served};
+  if (anyone_is(Report::State::serving, reports)) return {.kind = Verdict::Kind::served};
   return std::ranges::any_of(reports, shows_history)
              ? judge_restart(origin, reports, canvassed)
              : judge_first_start(origin, reports, canvassed);

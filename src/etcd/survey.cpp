@@ -18,14 +18,14 @@ struct Question {
   ADHEX_FIELDS(round, asked, address, known)
 };
 
-struct Answer {
+struct SurveyAnswer {
   std::uint64_t round = 0;
   Duration asked{};
   Report report;
   ADHEX_FIELDS(round, asked, report)
 };
 
-using Message = std::variant<Question, Answer, Launch>;
+using Message = std::variant<Question, SurveyAnswer, Launch>;
 
 }  // namespace
 
@@ -110,9 +110,9 @@ void Survey::receive(const NodeName& from, const Bytes& bytes) {
     heard_from(from, question.address);
     hooks_.heard_of(question.known);
     host_.send(from, Channel::records,
-               encode(Message(Answer{question.round, question.asked, hooks_.own()})));
+               encode(Message(SurveyAnswer{question.round, question.asked, hooks_.own()})));
   };
-  const auto on_answer = [&](const Answer& answer) {
+  const auto on_answer = [&](const SurveyAnswer& answer) {
     if (answer.round == round_) take(from, {answer.asked, answer.report});
   };
   std::visit(Overloaded{on_question, on_answer, hooks_.launched}, decode<Message>(bytes));

@@ -22,7 +22,7 @@ Matrix take_triangle(std::span<const double>& sums, std::size_t rows, std::size_
 }
 
 /// The sum of row[j] factors[j] for first <= j < end.
-double dot(const Values& row, const Values& factors, std::size_t first, std::size_t end) {
+double partial_dot(const Values& row, const Values& factors, std::size_t first, std::size_t end) {
   double sum = 0;
   for (std::size_t j = first; j < end; ++j) sum += row[j] * factors[j];
   return sum;
@@ -76,7 +76,7 @@ Direction Curvature::unwind(std::span<const double> products) const {
   Direction step{Values(count), Values(count + 1)};
   step.by_y[count] = -1;
   for (const std::size_t i : std::vector(used.rbegin(), used.rend())) {
-    step.by_s[i] = dot(sy[i], step.by_y, i + 1, count + 1) / sy[i][i];
+    step.by_s[i] = partial_dot(sy[i], step.by_y, i + 1, count + 1) / sy[i][i];
     step.by_y[i] = -step.by_s[i];
   }
   return step;
@@ -86,7 +86,7 @@ Values Curvature::rewind(std::span<const double> products, const Values& outcome
   Values by_s = unwind(products).by_s;
   const Matrix sy = take_triangle(products, pairs_.size(), pairs_.size() + 1);
   for (const std::size_t i : curved(sy))
-    by_s[i] -= (outcome[i] + dot(sy[i], by_s, 0, i)) / sy[i][i];
+    by_s[i] -= (outcome[i] + partial_dot(sy[i], by_s, 0, i)) / sy[i][i];
   return by_s;
 }
 
@@ -101,7 +101,7 @@ Direction Curvature::direction(std::span<const double> products, double loss) co
   Direction step = unwind(products);
   for (double& factor : step.by_y) factor *= scale;
   Values outcome;
-  for (const Values& row : ydy) outcome.push_back(dot(row, step.by_y, 0, count + 1));
+  for (const Values& row : ydy) outcome.push_back(partial_dot(row, step.by_y, 0, count + 1));
   step.by_s = rewind(products, outcome);
   return step;
 }

@@ -12,7 +12,7 @@ constexpr std::size_t chunk = 128;
 using Row = std::array<double, chunk>;
 
 /// In a fixed order, which a compiler may vectorise without changing a bit.
-double dot(const Row& a, const Row& b) {
+double row_dot(const Row& a, const Row& b) {
   constexpr std::size_t lanes = 8;
   std::array<double, lanes> sum{};
   for (std::size_t i = 0; i < chunk; i += lanes) {
@@ -133,20 +133,20 @@ std::vector<ExactSum> compare(const Range& range, const Values& earlier, const V
     const Iterates to(later, first);
     const Row s = change(from.level, to.level);
     const Row y = change(from.slope, to.slope);
-    sums[Record::sg].add(dot(s, to.slope));
-    sums[Record::sy].add(dot(s, y));
-    sums[Record::ss].add(dot(s, s));
-    sums[Record::yy].add(dot(y, y));
-    sums[Record::free_gg].add(dot(times(to.slope, to.freedom(range)), to.slope));
+    sums[Record::sg].add(row_dot(s, to.slope));
+    sums[Record::sy].add(row_dot(s, y));
+    sums[Record::ss].add(row_dot(s, s));
+    sums[Record::yy].add(row_dot(y, y));
+    sums[Record::free_gg].add(row_dot(times(to.slope, to.freedom(range)), to.slope));
     Row ones{};
     Row on_bound{};
     for (std::size_t i = 0; i < std::min(chunk, later.size() - first); ++i) {
       ones[i] = 1;
       on_bound[i] = range.on_bound(to.level[i]) ? 1 : 0;
     }
-    sums[Record::level].add(dot(ones, to.level));
-    sums[Record::slope].add(dot(ones, to.slope));
-    sums[Record::on_bound].add(dot(ones, on_bound));
+    sums[Record::level].add(row_dot(ones, to.level));
+    sums[Record::slope].add(row_dot(ones, to.slope));
+    sums[Record::on_bound].add(row_dot(ones, on_bound));
   }
   return sums;
 }
@@ -160,7 +160,7 @@ std::vector<ExactSum> products(const Products& op, const std::string& component,
     pairs.load(first);
     auto sum = sums.begin();
     const auto add_row = [&](const Row& left, std::size_t i) {
-      for (std::size_t j = i; j < rows; ++j) (sum++)->add(dot(left, pairs.y[j]));
+      for (std::size_t j = i; j < rows; ++j) (sum++)->add(row_dot(left, pairs.y[j]));
     };
     for (std::size_t i = 0; i + 1 < rows; ++i) add_row(pairs.s[i], i);
     for (std::size_t i = 0; i < rows; ++i) add_row(times(pairs.y[i], pairs.diagonal), i);
@@ -191,7 +191,7 @@ std::vector<ExactSum> step_products(const StepProducts& op, const std::string& c
   for (std::size_t first = 0; first < pairs.cells(); first += chunk) {
     pairs.load(first);
     const Row step = chunk_of(steps, first);
-    for (std::size_t k = 0; k < sums.size(); ++k) sums[k].add(dot(pairs.y[k], step));
+    for (std::size_t k = 0; k < sums.size(); ++k) sums[k].add(row_dot(pairs.y[k], step));
   }
   return sums;
 }

@@ -38,7 +38,7 @@ constexpr double many_crossed = 0.05;
 /// The change in the loss that the slope at a step's start promised.
 double promised(const Trial& trial) { return trial.record[Record::sg] - trial.record[Record::sy]; }
 
-double slight_gain(double loss) {
+double slight_gain_at(double loss) {
   return settled_gain_in_noise * std::max(loss, least_noise * least_noise / 2);
 }
 
@@ -133,7 +133,8 @@ Search::Next Search::go_on(const Trial& trial, const Settings& settings) {
 bool Search::has_settled(const Settings& settings) const {
   if (settings.automatic) {
     return gains_.size() == settling_iterations &&
-           std::accumulate(gains_.begin(), gains_.end(), 0.0) < slight_gain(history_.back().loss);
+           std::accumulate(gains_.begin(), gains_.end(), 0.0) <
+               slight_gain_at(history_.back().loss);
   }
   if (history_.size() <= settling_iterations) return false;
   const double earlier = history_[history_.size() - 1 - settling_iterations].loss;
@@ -151,7 +152,7 @@ Search::Next Search::shorten(const Trial& trial, double loss, const Settings& se
   }
   if (whole_) return descend();
   // The loss has slight kinks, which end a search that has nothing left to gain.
-  const double slight = slight_gain(history_.back().loss) / settling_iterations;
+  const double slight = slight_gain_at(history_.back().loss) / settling_iterations;
   if (settings.automatic && !gains_.empty() && gains_.back() < slight) return converge();
   if (curvature_.evaluations().size() == 1) return finish("Stopped: no step lowers the loss.");
   curvature_.forget();

@@ -17,7 +17,7 @@ using Ops = std::vector<FieldOp>;
 using Then = Request::Then;
 
 /// A pass is descend, run, judge.
-enum class Stage : std::uint8_t {
+enum class GridStage : std::uint8_t {
   survey,
   run,
   judge,
@@ -28,8 +28,8 @@ enum class Stage : std::uint8_t {
   done,    ///< The same, if that was the last run.
 };
 
-struct State {
-  Stage stage = Stage::survey;
+struct GridState {
+  GridStage stage = GridStage::survey;
   double cells = 0;
   Extent extent;
   std::vector<Iteration> passes;  ///< The accepted ones. The one in hand is their number.
@@ -54,31 +54,31 @@ Settings limited_to(Settings settings, int iterations) {
 
 class TwoGrids final : public Optimiser {
  public:
-  TwoGrids(Settings settings, State state)
+  TwoGrids(Settings settings, GridState state)
       : settings_(std::move(settings)),
         state_(std::move(state)),
         coarse_(make_descent(limited_to(settings_, coarse_iterations), state_.coarse)),
         history_(state_.passes) {
-    if (state_.stage == Stage::exact) begin_exact();
+    if (state_.stage == GridStage::exact) begin_exact();
   }
 
   Request ask() const override {
     switch (state_.stage) {
-      case Stage::survey:
+      case GridStage::survey:
         return {{SumPlaces{}}};
-      case Stage::run:
+      case GridStage::run:
         return run_request();
-      case Stage::judge:
+      case GridStage::judge:
         return pass_ops().appraise(state_.evaluated);
-      case Stage::descend:
+      case GridStage::descend:
         return descent_request();
-      case Stage::hand_over:
+      case GridStage::hand_over:
         return pass_ops().hand_over();
-      case Stage::exact:
+      case GridStage::exact:
         return exact_request();
-      case Stage::finish:
+      case GridStage::finish:
         return {copy_targets(), Then::finish};
-      case Stage::done:
+      case GridStage::done:
         break;
     }
     return {.then = Then::done};
@@ -87,17 +87,17 @@ class TwoGrids final : public Optimiser {
   void tell(const std::vector<double>& sums) override {
     std::span<const double> rest = sums;
     switch (state_.stage) {
-      case Stage::survey:
+      case GridStage::survey:
         state_.cells = sums[SumPlaces::count];
         state_.extent = Extent::take(rest);
-        state_.stage = Stage::run;
+        state_.stage = GridStage::run;
         return;
-      case Stage::judge:
+      case GridStage::judge:
         return judge(sums);
-      case Stage::descend:
+      case GridStage::descend:
         return descend(sums);
-      case Stage::hand_over:
-        state_.stage = Stage::exact;
+      case GridStage::hand_over:
+        state_.stage = GridStage::exact;
         return begin_exact();
       default:
         exact_->tell(sums);
@@ -107,14 +107,14 @@ class TwoGrids final : public Optimiser {
 
   void tell(const Evaluated& evaluated) override {
     if (exact_) return exact_->tell(evaluated);
-    if (state_.stage == Stage::descend) return tell_coarse(evaluated);
+    if (state_.stage == GridStage::descend) return tell_coarse(evaluated);
     state_.evaluated = evaluated;
     ++state_.runs;
-    state_.stage = Stage::judge;
+    state_.stage = GridStage::judge;
   }
 
   Bytes state() const override {
-    State state = state_;
+    GridState state = state_;
     state.coarse = exact_ ? Bytes() : coarse_->state();
     if (exact_) state.exact = exact_->state();
     return encode(state);
@@ -124,7 +124,7 @@ class TwoGrids final : public Optimiser {
     Names names = exact_ ? exact_->kept() : Names();
     if (state_.passes.empty() || has_exact_iteration()) return names;
     std::ranges::copy(pass_ops().fine_names(), std::back_inserter(names));
-    if (state_.stage != Stage::run && state_.stage != Stage::descend) return names;
+    if (state_.stage != GridStage::run && state_.stage != GridStage::descend) return names;
     Names coarse = coarse_->kept();
     std::ranges::copy(pass_ops().coarse_names(), std::back_inserter(coarse));
     for (const std::string& name : coarse) names.push_back(coarse_prefix + name);
@@ -139,7 +139,7 @@ class TwoGrids final : public Optimiser {
   void stop() override {
     if (has_exact_iteration()) return exact_->stop();
     exact_.reset();
-    end(Stage::finish, stopped_on_request);
+    end(GridStage::finish, stopped_on_request);
   }
   const std::vector<Iteration>& history() const override { return history_; }
   std::string verdict() const override {
@@ -219,17 +219,17 @@ class TwoGrids final : public Optimiser {
     if (ruling.accepted) state_.passes.push_back(outcome.iteration);
     history_ = state_.passes;
     state_.levelled_off = ruling.levelled_off;
-    const Stage ending = ruling.accepted ? Stage::done : Stage::finish;
+    const GridStage ending = ruling.accepted ? GridStage::done : GridStage::finish;
     state_.converged = ruling.next == Ruling::Next::converged;
     if (state_.converged) return end(ending, stopped_falling);
     if (last_pass() >= settings_.iterations)
       return end(ending, reached_limit(settings_.iterations));
-    state_.stage = ruling.next == Ruling::Next::pass ? Stage::descend : Stage::hand_over;
+    state_.stage = ruling.next == Ruling::Next::pass ? GridStage::descend : GridStage::hand_over;
     state_.unseen.reset();
-    if (state_.stage == Stage::descend && last_pass() > 0) coarse_->renew(coarse_iterations);
+    if (state_.stage == GridStage::descend && last_pass() > 0) coarse_->renew(coarse_iterations);
   }
 
-  void end(Stage stage, std::string reason) {
+  void end(GridStage stage, std::string reason) {
     state_.stage = stage;
     state_.reason = std::move(reason);
   }
@@ -239,7 +239,7 @@ class TwoGrids final : public Optimiser {
     ++state_.coarse_evaluations;
     const Evaluated& exact = state_.evaluated;
     if (!state_.unseen && !covers_enough(coarse.count)) {
-      state_.stage = Stage::hand_over;
+      state_.stage = GridStage::hand_over;
       return;
     }
     if (!state_.unseen) state_.unseen = std::max(exact.misfit - coarse.misfit, 0.0);
@@ -253,11 +253,11 @@ class TwoGrids final : public Optimiser {
   void descend(const std::vector<double>& sums) {
     const auto finite = [](double sum) { return std::isfinite(sum); };
     if (coarse_->history().empty() && !std::ranges::all_of(sums, finite)) {
-      state_.stage = Stage::hand_over;
+      state_.stage = GridStage::hand_over;
       return;
     }
     coarse_->tell(sums);
-    if (coarse_->ask().then == Then::finish) state_.stage = Stage::run;
+    if (coarse_->ask().then == Then::finish) state_.stage = GridStage::run;
   }
 
   void begin_exact() {
@@ -281,7 +281,7 @@ class TwoGrids final : public Optimiser {
   }
 
   Settings settings_;
-  State state_;
+  GridState state_;
   std::unique_ptr<Descent> coarse_;
   std::unique_ptr<Descent> exact_;  ///< From the hand-over on.
   std::vector<Iteration> history_;
@@ -290,7 +290,8 @@ class TwoGrids final : public Optimiser {
 }  // namespace
 
 std::unique_ptr<Optimiser> make_two_grids(const Settings& settings, const Bytes& state) {
-  return std::make_unique<TwoGrids>(settings, state.empty() ? State() : decode<State>(state));
+  return std::make_unique<TwoGrids>(settings,
+                                    state.empty() ? GridState() : decode<GridState>(state));
 }
 
 }  // namespace adhex::fit

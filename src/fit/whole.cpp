@@ -18,7 +18,7 @@ constexpr int more_steps_with_sources = 6;
 /// A move of the sources is slight if it promises less than this share of the loss.
 constexpr double slight_share = 0.002;
 
-double dot(const Values& a, const Values& b) {
+double inner_product(const Values& a, const Values& b) {
   return std::inner_product(a.begin(), a.end(), b.begin(), 0.0);
 }
 
@@ -99,11 +99,11 @@ void WholeSearch::learn(const Values& slopes, double length) {
     s[i] *= length;
     y[i] -= slopes_[i];
   }
-  const double sy = dot(s, y);
+  const double sy = inner_product(s, y);
   if (!(sy > 0)) return;
   Values hy;
-  for (const Values& row : inverse_) hy.push_back(dot(row, y));
-  const double along = 1 + dot(y, hy) / sy;
+  for (const Values& row : inverse_) hy.push_back(inner_product(row, y));
+  const double along = 1 + inner_product(y, hy) / sy;
   for (std::size_t i = 0; i < s.size(); ++i) {
     for (std::size_t j = 0; j < s.size(); ++j) {
       inverse_[i][j] += (along * s[i] * s[j] - hy[i] * s[j] - s[i] * hy[j]) / sy;
@@ -123,12 +123,12 @@ std::optional<Shift> WholeSearch::aim(const Settings& settings, const Whole& at,
   slopes_ = slopes_of(unknowns, at);
   step_.clear();
   for (std::size_t i = 0; i < slopes.size(); ++i) {
-    step_.push_back(slopes[i] == 0 ? 0 : -dot(inverse_[i], slopes));
+    step_.push_back(slopes[i] == 0 ? 0 : -inner_product(inverse_[i], slopes));
   }
   limit(settings, at, step_);
   const auto axes = step_.begin() + std::ssize(unknowns);
   const auto sources = axes + 3;
-  const double gain = -dot(step_, slopes);
+  const double gain = -inner_product(step_, slopes);
   const auto slight = [](double part) { return std::abs(part) < slight_shift; };
   const bool sources_rest = settings.sources.empty() || gain < slight_share * at.loss;
   if (!at.slight_gain && std::all_of(step_.begin(), sources, slight) && sources_rest)

@@ -12,7 +12,7 @@ using namespace std::chrono_literals;
 
 /// The rates of healthy virtual machines swing by a factor of two. The gap between these keeps a
 /// node that is near one of them from changing sides at every measure.
-constexpr double slow = 0.45;
+constexpr double slow_pace = 0.45;
 constexpr double recovered = 0.6;
 /// The weights of a new measure, of which a job gives three a second.
 constexpr double weight_lately = 0.5;
@@ -34,7 +34,7 @@ void Finding::confirm(Duration now) {
 
 void NodeHealth::measure(Duration now, double pace, double available) {
   lately_ += weight_lately * (pace / available - lately_);
-  if (lately_ < (threads_.holds(now) ? recovered : slow)) {
+  if (lately_ < (threads_.holds(now) ? recovered : slow_pace)) {
     threads_.confirm(now);
     usual_ = 1;
     measures_ = 1 / weight_usually;  // The first ones after the spell will be low.

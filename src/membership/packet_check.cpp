@@ -7,7 +7,7 @@
 namespace adhex::membership {
 namespace {
 
-constexpr Duration period = 500ms;
+constexpr Duration probe_period = 500ms;
 constexpr Duration calm_period = 3s;
 /// So many in a row are not lost by chance.
 constexpr int most_unanswered = 6;
@@ -19,7 +19,7 @@ PacketCheck::PacketCheck(Host& host, const HeartbeatTree& tree, Callback loses_l
       tree_(tree),
       loses_long_packets_(std::move(loses_long_packets)),
       last_sent_(host.now()) {
-  lifetime_.repeat(host, period, [this] { tick(); });
+  lifetime_.repeat(host, probe_period, [this] { tick(); });
 }
 
 void PacketCheck::receive(const control::Probe& probe) {

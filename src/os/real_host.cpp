@@ -30,7 +30,7 @@ constexpr std::chrono::seconds task_watch_period(1);
 
 /// Longer than the failure detector's, so that a link never loses messages over a silence that
 /// would otherwise have done no harm.
-Duration patience_with_nodes(const ClusterConfig& cluster) { return cluster.silence * 3 / 2; }
+Duration patience_with_peers(const ClusterConfig& cluster) { return cluster.silence * 3 / 2; }
 
 std::mt19937_64 seeded_generator() {
   std::random_device device;
@@ -45,7 +45,7 @@ struct RealHost::Parts {
       : settings(std::move(given)),
         tls(cluster.authority.certificate, issue(cluster.authority, {Role::node, settings.name})),
         disk(io, settings.data),
-        peers(io, tls, settings.address, patience_with_nodes(cluster)),
+        peers(io, tls, settings.address, patience_with_peers(cluster)),
         services(io, cluster.revoked_users, settings.limits),
         pool(std::max(settings.threads, 1), [this](Task task, Duration spent) {
           asio::post(io, [task = std::move(task), spent] {

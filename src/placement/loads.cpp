@@ -1,7 +1,6 @@
 #include "placement/loads.hpp"
 
 #include <algorithm>
-#include <limits>
 #include <map>
 #include <numeric>
 #include <unordered_map>
@@ -10,7 +9,6 @@
 namespace adhex::placement {
 namespace {
 
-constexpr std::uint32_t nowhere = std::numeric_limits<std::uint32_t>::max();
 /// A thread without a block helps with another's. Four make a block about twice as quick.
 constexpr double helper_worth = 1.0 / 3;
 

@@ -4,12 +4,16 @@
 #pragma once
 
 #include <cstdint>
+#include <limits>
 #include <span>
 #include <vector>
 
 #include "control/demand.hpp"
 
 namespace adhex::placement {
+
+/// The node of a block that has none.
+inline constexpr std::uint32_t nowhere = std::numeric_limits<std::uint32_t>::max();
 
 /// What a node could give to the job.
 struct Candidate {

@@ -18,7 +18,6 @@ using control::Weight;
 
 namespace {
 
-constexpr std::uint32_t nowhere = std::numeric_limits<std::uint32_t>::max();
 constexpr double never = std::numeric_limits<double>::infinity();
 
 /// A guess at what recomputing more than once costs. It only has to favour room.

@@ -12,7 +12,7 @@ using control::Weight;
 
 namespace {
 
-constexpr double least_gain = 1.03;
+constexpr double least_speed_up = 1.03;
 constexpr double tries_per_block = 800;
 /// A search is a hundredth of an evaluation, and no more than this.
 constexpr double most_seconds = 0.3;
@@ -182,7 +182,7 @@ Plan searched(const Demand& one_team, Plan plan, const Placement& staying, doubl
   if (movable.empty() || affordable < 2 * count) return plan;
   Search search(demand, plan, std::move(movable), most_new);
   const Loads& loads = search.run(static_cast<int>(std::min(affordable, tries_per_block * count)));
-  if (loads.seconds() * least_gain > plan.seconds) return plan;
+  if (loads.seconds() * least_speed_up > plan.seconds) return plan;
   plan.seconds = loads.seconds();
   plan.placement.node_of_block = loads.node_of();
   plan.weights = weights_of(one_team, plan.placement);

@@ -8,7 +8,7 @@
 namespace adhex::queues {
 namespace {
 
-constexpr Duration period = 10min;
+constexpr Duration review_period = 10min;
 constexpr Duration settling_time = 3s;
 constexpr Duration rest_between_jobs = 100ms;
 constexpr Duration longest_delay = 300ms;
@@ -34,7 +34,7 @@ std::vector<PieceId> pieces_of(const control::ResultRecord& result) {
 LostResults::LostResults(Host& host, Records& records, control::LocalServices& services,
                          const JobTable& job_table)
     : host_(host), records_(records), services_(services), job_table_(job_table) {
-  lifetime_.repeat(host, period, [this] { look_at_all_soon(); });
+  lifetime_.repeat(host, review_period, [this] { look_at_all_soon(); });
 }
 
 void LostResults::look_at_all_soon() {

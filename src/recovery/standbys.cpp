@@ -16,7 +16,7 @@ namespace {
 /// A stall of many nodes must not have the leader plan for each.
 constexpr Duration between_preloads = 1s;
 
-bool has(const Placement& placement, const NodeName& node) {
+bool places_on(const Placement& placement, const NodeName& node) {
   return std::ranges::count(placement.nodes, node) > 0;
 }
 
@@ -83,7 +83,7 @@ std::size_t Standbys::warm_spares() {
 void Standbys::expect_loss(const NodeName& node) {
   std::optional<placement::Occupancy> occupancy;
   for (const auto& [id, live] : live_jobs_) {
-    if (!live.run.active || !has(live.run.placement, node)) continue;
+    if (!live.run.active || !places_on(live.run.placement, node)) continue;
     if (!preloaded_at_.try_emplace(id, host_.now()).second) continue;
     if (!occupancy) occupancy.emplace(members_, live_jobs_, host_.name());
     if (auto plan = plan_without(node, live, *occupancy))

@@ -15,7 +15,7 @@ namespace adhex::formats {
 namespace {
 
 using Image = std::unique_ptr<nifti_image, decltype(&nifti_image_free)>;
-using Header = std::unique_ptr<void, decltype(&std::free)>;
+using RawHeader = std::unique_ptr<void, decltype(&std::free)>;
 
 Image read_header(const std::filesystem::path& path) {
   static std::once_flag quiet;
@@ -32,7 +32,7 @@ Image read_header(const std::filesystem::path& path) {
 std::uint64_t offset_of_values(const nifti_image& image) {
   constexpr std::int64_t extension_flags = 4;
   int version = 0;
-  const Header header(nifti_read_header(image.fname, &version, 0), std::free);
+  const RawHeader header(nifti_read_header(image.fname, &version, 0), std::free);
   const bool second = version == 2;
   if (!header || (second ? static_cast<nifti_2_header*>(header.get())->magic
                          : static_cast<nifti_1_header*>(header.get())->magic)[1] != '+') {
@@ -42,7 +42,7 @@ std::uint64_t offset_of_values(const nifti_image& image) {
   return std::max(image.iname_offset, size + extension_flags);
 }
 
-std::string dtype_of(const nifti_image& image) {
+std::string voxel_dtype(const nifti_image& image) {
   static const std::map<int, std::string> types{
       {DT_UINT8, "u1"},   {DT_INT8, "i1"},   {DT_UINT16, "u2"}, {DT_INT16, "i2"},
       {DT_UINT32, "u4"},  {DT_INT32, "i4"},  {DT_UINT64, "u8"}, {DT_INT64, "i8"},
@@ -115,7 +115,7 @@ VectorAxes vector_axes_of(const nifti_image& image) {
   if (name == "ras" || image.intent_code == NIFTI_INTENT_DISPVECT) return VectorAxes::ras;
   if (image.intent_code != NIFTI_INTENT_VECTOR || image.time_units == NIFTI_UNITS_MSEC) return {};
   int version = 0;
-  const Header header(nifti_read_header(image.fname, &version, 0), std::free);
+  const RawHeader header(nifti_read_header(image.fname, &version, 0), std::free);
   const bool regular =
       header && version == 1 && static_cast<nifti_1_header*>(header.get())->regular == 'r';
   return regular ? VectorAxes::itk : VectorAxes::unstated;
@@ -126,7 +126,7 @@ VectorAxes vector_axes_of(const nifti_image& image) {
 Array read_nifti(const ArraySource& source) {
   const Image image = read_header(source.path);
   const Shape shape(image->dim + 1, image->dim + 1 + image->ndim);
-  const std::string dtype = dtype_of(*image);
+  const std::string dtype = voxel_dtype(*image);
   const std::uint64_t offset = offset_of_values(*image);
   const Bytes file = lowercase(source.path.extension().native()) == ".gz"
                          ? inflate(source, offset + packed_size(shape, Dtype(dtype).size()))

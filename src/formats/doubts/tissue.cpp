@@ -2,6 +2,7 @@
 
 #include <cmath>
 
+#include "fit/fibre.hpp"
 #include "formats/doubts/sketch.hpp"
 
 namespace adhex::formats {
@@ -44,7 +45,7 @@ std::array<double, 2> leeway_of(const Job& job, const Values& guess) {
   return leeway;
 }
 
-double dot(const Point& a, const Point& b) { return a[0] * b[0] + a[1] * b[1] + a[2] * b[2]; }
+using fit::dot;
 
 double spacing_along(const Point& direction, const Grid& grid) {
   Point scaled{};

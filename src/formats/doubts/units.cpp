@@ -2,6 +2,7 @@
 
 #include <cmath>
 
+#include "formats/inputs/distances.hpp"
 #include "model/tissue.hpp"
 
 namespace adhex::formats {
@@ -21,10 +22,6 @@ constexpr double shortest_usual_step = 1e-3;
 constexpr double most_diffusivity = 0.85;
 /// mm/ms. A slow model, or a coarse grid, may need a high conductivity to reach it.
 constexpr double quickest_muscle = 0.8;
-
-double diagonal_of(const Grid& grid) {
-  return distance_between(grid.origin, grid.position(grid.shape - Index{1, 1, 1}), {});
-}
 
 double widest_spacing(const Grid& grid) {
   double widest = 0;

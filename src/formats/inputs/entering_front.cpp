@@ -4,6 +4,7 @@
 #include <cmath>
 #include <span>
 
+#include "fit/fibre.hpp"
 #include "formats/inputs/distances.hpp"
 
 namespace adhex::formats {
@@ -24,7 +25,7 @@ constexpr int terms = 4;
 constexpr int round_terms = 2;
 using Row = std::array<double, terms + 1>;
 
-double dot(const Point& a, const Point& b) { return a[0] * b[0] + a[1] * b[1] + a[2] * b[2]; }
+using fit::dot;
 
 struct Cone {
   Point tip{};

@@ -5,6 +5,7 @@
 #include <cmath>
 #include <numbers>
 
+#include "fit/fibre.hpp"
 #include "formats/inputs/fibre.hpp"
 #include "formats/inputs/volume.hpp"
 #include "formats/mapping.hpp"
@@ -16,7 +17,7 @@ enum Reading : std::uint8_t { ras, lps, voxel };
 constexpr std::array<const char*, 3> reading_names{"RAS", "LPS", "voxel"};
 using Turns = std::array<Affine, 3>;
 
-double dot(const Point& a, const Point& b) { return a[0] * b[0] + a[1] * b[1] + a[2] * b[2]; }
+using fit::dot;
 
 Turns turns_for(const Affine& affine) {
   Turns turns{{{{{1}, {0, 1}, {0, 0, 1}}}, {{{-1}, {0, -1}, {0, 0, 1}}}}};

@@ -8,7 +8,7 @@ namespace {
 
 /// In voxels. It puts a point on the face between two voxels in the upper one, whatever rounding
 /// has done to it.
-constexpr double slack = 1e-6;
+constexpr double voxel_slack = 1e-6;
 
 Point transformed(const Affine& m, const Point& p) {
   const auto row = [&](int i) {
@@ -94,7 +94,8 @@ Box ImageFrame::near(const Point& position, double reach) const {
   Box box;
   for (int i = 0; i < 3; ++i) {
     const auto& row = to_voxel_[i];
-    const double voxels = reach * std::sqrt(squared_distance({row[0], row[1], row[2]}, {})) + slack;
+    const double voxels =
+        reach * std::sqrt(squared_distance({row[0], row[1], row[2]}, {})) + voxel_slack;
     const auto inside = [&](double place) {
       return static_cast<int>(place > 0 ? std::min(place, 1.0 * shape_[i]) : 0);
     };
@@ -108,8 +109,8 @@ std::optional<Index> Image::voxel_at(const Point& position) const {
   const Point place = frame_.voxel(position);
   Index voxel;
   for (int i = 0; i < 3; ++i) {
-    const double from_face = place[i] + (0.5 + slack);
-    if (!(from_face >= 0 && from_face < volume_.box().hi[i] + 2 * slack)) return std::nullopt;
+    const double from_face = place[i] + (0.5 + voxel_slack);
+    if (!(from_face >= 0 && from_face < volume_.box().hi[i] + 2 * voxel_slack)) return std::nullopt;
     voxel[i] = std::min(static_cast<int>(from_face), volume_.box().hi[i] - 1);
   }
   return voxel;

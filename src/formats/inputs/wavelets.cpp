@@ -12,7 +12,7 @@ namespace adhex::formats {
 namespace {
 
 /// `place` counts the values, which are 0 before the first and after the last.
-double value_at(const Values& values, double place, int radius) {
+double sample_at(const Values& values, double place, int radius) {
   if (std::abs(place - std::nearbyint(place)) < 1e-6) place = std::nearbyint(place);
   const auto before = static_cast<std::ptrdiff_t>(std::floor(place));
   double sum = 0;
@@ -35,7 +35,7 @@ void resample(const StimulusSpec& spec, const Values& values, const model::Probl
   stimulus.first_step = step;
   const double end = static_cast<double>(values.size()) - 1e-6;
   for (; step < problem.steps && place_of(step) < end; ++step) {
-    stimulus.wavelet.push_back(value_at(values, place_of(step), radius));
+    stimulus.wavelet.push_back(sample_at(values, place_of(step), radius));
   }
   stimulus.end_step = step;
 }

@@ -10,7 +10,7 @@ namespace {
 
 constexpr int most_drawn = 8;
 constexpr std::size_t most_points = 900;
-constexpr int left = 40;
+constexpr int left_margin = 40;
 constexpr double width = 450;
 constexpr int row_height = 40;
 
@@ -39,7 +39,7 @@ std::string polyline(const Values& trace, double peak, int middle, std::string_v
     if (step < next || std::isnan(trace[step])) continue;
     next = step + trace.size() / most_points + 1;
     const double across = static_cast<double>(step) / static_cast<double>(trace.size());
-    points += fmt::format("{:.1f},{:.1f} ", left + width * across,
+    points += fmt::format("{:.1f},{:.1f} ", left_margin + width * across,
                           middle - 0.45 * row_height * (peak > 0 ? trace[step] / peak : 0));
   }
   return fmt::format(R"(<polyline points="{}" fill="none" stroke="{}"/>)", points, colour);

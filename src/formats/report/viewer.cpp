@@ -10,7 +10,7 @@ namespace adhex::formats {
 namespace {
 
 constexpr std::size_t most_layers = 20;
-constexpr std::size_t most_marks = 2000;
+constexpr std::size_t most_viewer_marks = 2000;
 
 // A vertex's code: 0 for no value, or from 1 to `levels` over the range; and two flags.
 constexpr std::uint16_t levels = 0x3fff;
@@ -53,7 +53,7 @@ void Viewer::add(const Map& map, const std::string& prefix) {
   if (!map.on_surface || samples_.surface().quads().empty() || layers_.size() == most_layers)
     return;
   nlohmann::json marks = nlohmann::json::array();
-  for (const auto& [role, at, value] : Map::thinned(map.marks, most_marks)) {
+  for (const auto& [role, at, value] : Map::thinned(map.marks, most_viewer_marks)) {
     marks.push_back({role, rounded(at[0]), rounded(at[1]), rounded(at[2]),
                      role == Mark::Role::source ? 0xffffff : map.scale.colour(value)});
   }

@@ -9,7 +9,7 @@ namespace {
 
 using Json = nlohmann::ordered_json;
 
-Json json_of(std::size_t number, const model::Stimulus& source, const model::Stimulus& first) {
+Json source_json(std::size_t number, const model::Stimulus& source, const model::Stimulus& first) {
   const model::Smooth& smooth = source.smooth.value();
   return {{"stimulus", number},
           {"center", source.center},
@@ -47,7 +47,7 @@ Json sources_json(const Result& result) {
     const std::vector<model::Stimulus>& stimuli = fitted.beats[beat].stimuli;
     for (std::size_t i = 0; i < stimuli.size(); ++i) {
       if (!stimuli[i].smooth) continue;
-      list.push_back(json_of(i, stimuli[i], result.job.problem.beats[beat].stimuli[i]));
+      list.push_back(source_json(i, stimuli[i], result.job.problem.beats[beat].stimuli[i]));
       if (slopes.size() < model::source_numbers) continue;
       list.back()["gradient"] = gradient_json(slopes);
       slopes = slopes.subspan(model::source_numbers);
