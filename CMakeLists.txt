@@ -1,8 +1,9 @@
 cmake_minimum_required(VERSION 3.25)
-project(adhex VERSION 0.1.0 LANGUAGES C CXX)
+project(adhex VERSION 0.2.0 LANGUAGES C CXX)
 
 find_package(GTest QUIET)
 option(ADHEX_TESTS "Build the tests" ${GTest_FOUND})
+option(ADHEX_UNITY "Compile each folder as one file: a faster first build, slower later ones" OFF)
 set(ADHEX_SANITIZE "" CACHE STRING "Sanitizers, as for -fsanitize=")
 
 include(cmake/Settings.cmake)

@@ -18,14 +18,17 @@ files_like() {
 
 compiled_files() {
   files_like '\.cpp$' "$@" | while read -r file; do
-    if grep -qF "\"file\": \"$PWD/$file\"" build/compile_commands.json; then echo "$file"; fi
+    if grep -qF "\"file\": \"$PWD/$file\"" build-lint/compile_commands.json; then echo "$file"; fi
   done
 }
 
 # It goes on after a finding, to show them all.
 check_lint() {
   local failed=0 folder
+  # Nothing is built there. It gives clang-tidy each source alone, which a unity build does not.
+  configure build-lint -DADHEX_TESTS=ON -DADHEX_UNITY=OFF
   python tools/check_layers.py || failed=1
+  python tools/check_names.py || failed=1
   files_like '\.[ch]pp$' "$@" | xargs -r clang-format --dry-run --Werror || failed=1
   files_like '(^|/)run$|\.sh$|^tools/bundle$' "$@" | xargs -r shellcheck -x || failed=1
   files_like '\.pyi?$' "$@" | xargs -r ruff format --quiet --diff || failed=1
@@ -33,7 +36,7 @@ check_lint() {
   for folder in bench examples python tools; do
     files_like "^$folder/.*\.py$" "$@" | xargs -r mypy --no-error-summary || failed=1
   done
-  compiled_files "$@" | xargs -r -P "$jobs" -n 1 clang-tidy-16 -p build --quiet 2>&1 |
+  compiled_files "$@" | xargs -r -P "$jobs" -n 1 clang-tidy-16 -p build-lint --quiet 2>&1 |
     sed '/^[0-9]* warnings\? generated\.$/d' || failed=1
   return $failed
 }

@@ -57,9 +57,11 @@ need_python() {
   export PATH=$venv/bin:$PATH
 }
 
-# configure FOLDER [CMAKE OPTION...]
+# configure FOLDER [CMAKE OPTION...] makes a unity build. A folder that exists keeps its choice.
 configure() {
-  cmake -B "$1" -G Ninja --log-level=WARNING "${@:2}" >/dev/null
+  local first=()
+  [[ -f $1/CMakeCache.txt ]] || first=(-DADHEX_UNITY=ON)
+  cmake -B "$1" -G Ninja --log-level=WARNING "${first[@]}" "${@:2}" >/dev/null
 }
 
 # compile FOLDER [TARGET...]
