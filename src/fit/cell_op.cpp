@@ -26,9 +26,9 @@ double mapped(Map::Function function, double value) {
   return std::min(part, 1.0);
 }
 
-class Block {
+class CellBlock {
  public:
-  Block(const Cells& cells, Fields& registers) : cells_(cells), registers_(registers) {}
+  CellBlock(const Cells& cells, Fields& registers) : cells_(cells), registers_(registers) {}
 
   void operator()(const Combine& op) {
     Values sums(cells_.owned_count(), op.constant);
@@ -99,7 +99,7 @@ class Block {
 
 void apply(const CellOp& op, const Cells& cells, Fields& registers) {
   const FlushSubnormals flush;
-  std::visit(Block(cells, registers), op);
+  std::visit(CellBlock(cells, registers), op);
 }
 
 }  // namespace adhex::fit

@@ -20,7 +20,6 @@ constexpr double detail_gain = 4.5;
 constexpr double least_unseen_error = 0.1;
 constexpr double unseen_gain = 1.3;
 
-const std::string u = solution_name;
 const std::string scratch = "bar.scratch";
 
 /// Student's t at 95%, to first order. The blur of the squares makes a member count as about three.
@@ -69,10 +68,11 @@ void ErrorBar::take_survey(std::span<const double> sums, double radius) {
 AnyOps ErrorBar::measure_detail() const {
   const std::string level = level_name(unknown_.name);
   const std::string trust = trust_name_of(settings_, unknown_);
-  AnyOps ops{Copy{level, u}};
+  AnyOps ops{Copy{level, solution_name}};
   add_blur(texture_.length, grid_, ops);
-  ops.insert(ops.end(), {Combine{u, {{1, level}, {-1, u}}}, Map{Map::log_size, u},
-                         SumRegions{trust}, products(u, trust), drop_smoother()});
+  ops.insert(ops.end(), {Combine{solution_name, {{1, level}, {-1, solution_name}}},
+                         Map{Map::log_size, solution_name}, SumRegions{trust},
+                         products(solution_name, trust), drop_smoother()});
   return ops;
 }
 
@@ -83,9 +83,9 @@ void ErrorBar::take_detail(std::span<const double> sums) {
 }
 
 AnyOps ErrorBar::draw_detail(int member) const {
-  AnyOps ops{Scatter{u, Digest::key(truth_name(member))}};
+  AnyOps ops{Scatter{solution_name, Digest::key(truth_name(member))}};
   add_blur(texture_.length, grid_, ops);
-  ops.insert(ops.end(), {SumRegions{u}, products(u, u)});
+  ops.insert(ops.end(), {SumRegions{solution_name}, products(solution_name, solution_name)});
   return ops;
 }
 
@@ -94,8 +94,8 @@ AnyOps ErrorBar::plant(int member, std::span<const double> sums) const {
   const double drawn = deviation(sums[0], sums[2], sums[1]);
   const double factor = drawn > 0 ? detail_gain * texture_.detail / drawn : 0;
   return {TakeLevels{unknown_, level},
-          Combine{level, {{1, level}, {factor, u}}, -factor * sums[0] / sums[1]}, drop_smoother(),
-          Expand{unknown_}, TakeLevels{unknown_, truth_name(member)}};
+          Combine{level, {{1, level}, {factor, solution_name}}, -factor * sums[0] / sums[1]},
+          drop_smoother(), Expand{unknown_}, TakeLevels{unknown_, truth_name(member)}};
 }
 
 AnyOps ErrorBar::add_error(int member) const {
@@ -110,15 +110,16 @@ AnyOps ErrorBar::add_error(int member) const {
 AnyOps ErrorBar::write_ends(int members) const {
   const std::string level = level_name(unknown_.name);
   const double unseen = std::max(unseen_gain * texture_.deviation, least_unseen_error);
-  AnyOps ops{Combine{u, {{1.0 / members, squares_name(members)}}}};
+  AnyOps ops{Combine{solution_name, {{1.0 / members, squares_name(members)}}}};
   if (settings_.regions == 0) add_blur(texture_.length / 2, grid_, ops);
   ops.insert(ops.end(), {Combine{scratch, {{-2, trust_name_of(settings_, unknown_)}}, 1},
                          Map{Map::share, scratch}, Map{Map::square, scratch},
-                         Combine{u, {{1, u}, {unseen * unseen, scratch}}}, Map{Map::root, u},
-                         TakeLevels{unknown_, scratch}});
+                         Combine{solution_name, {{1, solution_name}, {unseen * unseen, scratch}}},
+                         Map{Map::root, solution_name}, TakeLevels{unknown_, scratch}});
   for (const int side : {-1, 1}) {
-    ops.insert(ops.end(), {Combine{level, {{1, scratch}, {side * quantile_for(members), u}}},
-                           Expand{unknown_}});
+    ops.insert(ops.end(),
+               {Combine{level, {{1, scratch}, {side * quantile_for(members), solution_name}}},
+                Expand{unknown_}});
     for (const std::string& target : unknown_.targets)
       ops.emplace_back(Copy{target, side < 0 ? low_name(target) : high_name(target)});
   }

@@ -25,7 +25,7 @@ double median(std::span<double> values) {
   return values.size() % 2 == 1 ? *upper : (*upper + *std::max_element(values.begin(), upper)) / 2;
 }
 
-double deviation(std::span<const double> values) {
+double robust_deviation(std::span<const double> values) {
   const auto count = static_cast<double>(values.size());
   double mean = 0;
   for (const double value : values) mean += value / count;
@@ -50,7 +50,7 @@ Setting setting_of(const model::Residual& point, std::span<const model::Residual
     around[k] = other.value();
     crossing = std::max(crossing, std::abs(other.simulated - point.simulated));
   }
-  const double scatter = deviation(around);
+  const double scatter = robust_deviation(around);
   return {std::abs(point.value() - median(around)), scatter, crossing};
 }
 

@@ -20,7 +20,6 @@ constexpr double point_worth = 2;
 
 constexpr int most_probes = 8;
 
-const std::string u = solution_name;
 const std::string near = "trust.near";
 
 int paid_for(int gradients) { return std::min(gradients / 8, most_probes); }
@@ -83,7 +82,7 @@ double Trust::cells_in(double width) const {
 }
 
 AnyOp Trust::slopes(const Unknown& unknown, int part) {
-  if (unknown.is_fibre()) return TakeTorque{unknown, part, u};
+  if (unknown.is_fibre()) return TakeTorque{unknown, part, solution_name};
   return Chain{unknown};
 }
 
@@ -94,9 +93,9 @@ std::string Trust::squares_name(const Unknown& unknown, int probes) {
 void Trust::add_slopes(const Unknown& unknown, int part, int probe, AnyOps& ops) const {
   if (settings_.regions == 0) add_blur(grain_, grid_, ops);
   const std::string before = squares_name(unknown, probe);
-  Combine sum{squares_name(unknown, probe + 1), {{1, u}}};
+  Combine sum{squares_name(unknown, probe + 1), {{1, solution_name}}};
   if (probe > 0 || part > 0) sum.multiples.push_back({1, part > 0 ? sum.into : before});
-  ops.insert(ops.end(), {Map{Map::square, u}, sum, Drop{{before}}, drop_smoother()});
+  ops.insert(ops.end(), {Map{Map::square, solution_name}, sum, Drop{{before}}, drop_smoother()});
 }
 
 // A wide blur would cost too much. Across a front's paths the slopes of a patch's grains are taken
@@ -106,18 +105,18 @@ void Trust::add_seen(const Unknown& unknown, int probes, AnyOps& ops) const {
   const double gathered = whole ? 1 : cells_in(grain_) * cells_in(patch_) * patch_ / grain_;
   const double factor = contrast * contrast * gathered / (probe_size * probe_size * probes);
   const std::string squares = squares_name(unknown, probes);
-  ops.insert(ops.end(),
-             {Combine{u, {{factor, squares}}}, Drop{{squares}}, Map{Map::saturation, u}});
+  ops.insert(ops.end(), {Combine{solution_name, {{factor, squares}}}, Drop{{squares}},
+                         Map{Map::saturation, solution_name}});
   if (!whole) add_blur(2 * grain_, grid_, ops);
 }
 
 void Trust::add_rating(int probes, const std::optional<std::string>& density, AnyOps& ops) const {
   if (density) {
-    ops.insert(ops.end(),
-               {Map{Map::share, *density}, Combine{u, {{point_worth * cells_in(reach_), *density}}},
-                Drop{{*density}}});
+    ops.insert(ops.end(), {Map{Map::share, *density},
+                           Combine{solution_name, {{point_worth * cells_in(reach_), *density}}},
+                           Drop{{*density}}});
     add_blur(reach_, grid_, ops);
-    ops.insert(ops.end(), {Map{Map::saturation, u}, Copy{u, near}});
+    ops.insert(ops.end(), {Map{Map::saturation, solution_name}, Copy{solution_name, near}});
   } else {
     ops.emplace_back(Combine{near, {}, 1});
   }
@@ -125,8 +124,9 @@ void Trust::add_rating(int probes, const std::optional<std::string>& density, An
   for (const Unknown& unknown : settings_.unknowns) {
     if (probes > 0) add_seen(unknown, probes, ops);
     const std::string own = trust_name_of(settings_, unknown);
-    ops.insert(ops.end(), {Combine{own, {{0.5, near}}, 0.5}, Pair{own, Pair::product, own, u},
-                           Map{Map::share, own}, Pair{trust_name, Pair::least, trust_name, own}});
+    ops.insert(ops.end(),
+               {Combine{own, {{0.5, near}}, 0.5}, Pair{own, Pair::product, own, solution_name},
+                Map{Map::share, own}, Pair{trust_name, Pair::least, trust_name, own}});
   }
   ops.insert(ops.end(), {Drop{{near}}, drop_smoother()});
 }
