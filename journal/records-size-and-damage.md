@@ -20,6 +20,8 @@ that one transaction can erase.
 etcd reads its log only when it starts. Hashing the log as it grows would miss damage before the first look, so the keeper checks etcd's own
 CRC-32C chain. Keepers that start together look at about the same moment, and two that both gave up their members would lose the quorum
 with two bad disks. So damage is reported to the others first, and members are replaced one at a time.
+"Once all keepers serve" was not enough for that: between the first one's removal and its return, the two that are left all serve. On a
+loaded machine the second then gave up too, and the records stopped with "too much is lost". It now also waits while a free seat has a candidate.
 
 A wrong guess: the pause between looks was 50 times the last look's time, which included 2 s of rereading the bad entry. The next look
 came 100 s later. A look that finds damage no longer counts.

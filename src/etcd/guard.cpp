@@ -387,10 +387,13 @@ std::optional<std::string> Guard::reason_to_end(const Reports& reports) const {
   if (life_.has_served && life_.led_in_vain > vain_lead_limit && seats.size() > 2 && ended == 0)
     return "it is etcd's leader, and gets nothing confirmed";
 
-  // One at a time, and only while the others can make up for it.
+  // One at a time, and only while the others can make up for it. The one before may be between
+  // losing its seat and getting a new one.
+  const bool refills = has_vacancy(launch.roster, view_, settings_.origin) &&
+                       !candidates(launch.roster, view_).empty();
   const Report* damaged = first_damaged(launch.roster, reports);
   if (damaged != nullptr && damaged->seat.life == life_.id && life_.damaged_for > damage_notice &&
-      all_serve(launch.roster, reports)) {
+      all_serve(launch.roster, reports) && !refills) {
     return life_.damage;
   }
 

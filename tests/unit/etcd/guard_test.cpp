@@ -128,6 +128,23 @@ TEST_F(GuardStory, TwoOfFiveMayBeCutOffAsSoonAsARestartedKeeperIsSaidToServe) {
   }
 }
 
+TEST_F(GuardStory, ASecondDamagedKeeperWaitsUntilTheFirstHasItsSeatAgain) {
+  begin(3);
+  const std::int64_t generation = cluster->generation();
+  const Life first = cluster->roster().seats[1].life;
+  for (const int index : {1, 2}) node(index).replica->damage();
+  ASSERT_TRUE(cluster->world.run_until([&] { return !node(1).guard->is_keeper(); }, 10s));
+  ASSERT_TRUE(cluster->world.run_until([&] { return !node(0).disk.known.has(first); }, 10s));
+  node(1).host.pause();
+  pass(2s);
+  EXPECT_TRUE(node(2).serves());
+  node(1).host.resume();
+  pass(20s);
+  EXPECT_EQ(cluster->generation(), generation);
+  EXPECT_EQ(cluster->keepers().size(), 3U);
+  EXPECT_FALSE(node(1).replica->is_damaged() || node(2).replica->is_damaged());
+}
+
 TEST_F(GuardStory, LostAndDrainingKeepersAreReplaced) {
   begin(5);
   kill({0});

@@ -89,7 +89,11 @@ void ModelReplica::inspect(std::function<void(Standing)> done) {
     if (contents.roster.seats.empty() || !commit([](ModelGeneration&) {}))
       return done({.leads_in_vain = generation_->stuck_leader == life_});
     const std::set<Life>& members = generation_->members;
-    done({"", contents.roster, contents.roster_version, {members.begin(), members.end()}});
+    done({"",
+          contents.roster,
+          contents.roster_version,
+          {members.begin(), members.end()},
+          is_damaged() ? "its log" : ""});
   });
 }
 

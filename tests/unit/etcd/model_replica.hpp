@@ -60,6 +60,9 @@ class ModelReplica final : public Replica {
   std::size_t voters() const { return generation_->members.size(); }
   /// It becomes a leader whose heartbeats pass, and whose entries do not.
   void lead_in_vain() { generation_->stuck_leader = life_; }
+  /// Its member finds damage in its log.
+  void damage() { damaged_ = life_; }
+  bool is_damaged() const { return damaged_ == life_; }
   /// The member's process ends.
   void crash();
 
@@ -76,6 +79,7 @@ class ModelReplica final : public Replica {
   ModelDisk& disk_;
   ModelEtcd& etcd_;
   Life life_ = 0;
+  std::optional<Life> damaged_;
   Launch launch_;
   ModelGeneration* generation_ = nullptr;
   Duration busy_until_{};
