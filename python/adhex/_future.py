@@ -14,6 +14,7 @@ class Future:
 
     def __init__(self, connection: _core.Connection, sequence: int) -> None:
         self._connection = connection
+        self._released = False
         self.id = sequence
 
     def __repr__(self) -> str:
@@ -28,11 +29,14 @@ class Future:
 
     def done(self) -> bool:
         """Whether it is released: it and all jobs before it in its queue have ended."""
-        return bool(self.status()["released"])
+        self._released = bool(self.status()["released"])
+        return self._released
 
     def wait(self, timeout: float | None = None) -> None:
         """Waits for the release. After a TimeoutError or Ctrl-C, the job goes on."""
-        self._connection.wait(self.id, timeout, None, False)
+        # Once it is known to be released, a slow answer is no timeout.
+        self._connection.wait(self.id, None if self._released else timeout, None, False)
+        self._released = True
 
     def result(self, timeout: float | None = None, *, even_if_doubted: bool = False) -> Result:
         """Waits, then downloads the result. Raises RefusedError if the job gives none."""
