@@ -119,6 +119,7 @@ void Driver::advance() {
 
 void Driver::pause(AwaitCotangents& need) {
   paused_ = true;
+  need.shown.manifest = work_->saves.shown_manifest();  // Only written pieces have their sums.
   leadership_.show(assignment_.id, epoch(), need.shown,
                    lifetime_.bind([this, &need](Inputs cotangents) {
                      paused_ = false;

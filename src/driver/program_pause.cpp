@@ -17,7 +17,6 @@ Routine Program::pause(sweep::Totals& measured) {
   shown.beats.push_back(saves::beat_state(beat, sums_of(measured, 0), 0).outcome);
   shown.loss = shown.misfit = shown.beats.front().misfit;
   shown.digest = digest_of(sealed, shown);
-  shown.manifest = saves_.shown_manifest();
   for (const std::string& name : outputs) shown.outputs.push_back({name, name});
   co_await port_.ask(&need);
 
