@@ -26,6 +26,7 @@ struct LiveJob {
   Duration driver_heard{};
   control::Backoff assigning{500ms, 4s};
   Duration placed_at{};
+  Duration saved_at{};    ///< Or placed, if that was later.
   Duration not_before{};  ///< For its next epoch.
   int troubles_in_a_row = 0;
   std::set<NodeName> out_of_memory_on;

@@ -10,8 +10,10 @@ namespace adhex::placement {
 namespace {
 
 constexpr std::size_t looks_per_tick = 8;
-/// Moves took 3 to 38 s with 4 million cells on each node, on disks that write 150 MB/s.
-constexpr double loading_seconds_per_cell = 2e-6;
+/// With 4 million cells on each node, a job is stepping again 1 to 4 s after its epoch has ended.
+constexpr double loading_seconds_per_cell = 1e-6;
+/// To order a save and write it, which a straggler is slow at too.
+constexpr double seconds_for_a_save = 3;
 
 /// A straggler from which `plan` takes blocks, if there is one.
 std::optional<NodeName> relieved_by(const Plan& plan, const LiveJob& live,
@@ -150,8 +152,12 @@ void Rebalancer::look_at(LiveJob& live, const Occupancy& occupancy) {
   }
   const membership::MemberEntry& node = *members_.find(*slow);
   const std::string cause = *slow + " " + node.health.slowness(host_.now());
-  // A save would have to cross the slow link.
-  node.slow_link ? moves_.now(live, cause) : moves_.after_save(live, cause);
+  const double redoing = (1 - gain) * seconds(host_.now() - live.saved_at);
+  // A save would have to cross the slow link. If the node is to keep some blocks, the wait tells
+  // how many, since its rate may still be falling.
+  const bool leaves = std::ranges::count(plan->placement.nodes, *slow) == 0;
+  const bool at_once = node.slow_link || (leaves && redoing < seconds_for_a_save);
+  at_once ? moves_.now(live, cause) : moves_.after_save(live, cause);
 }
 
 }  // namespace adhex::placement

@@ -200,6 +200,7 @@ bool JobTable::save(LiveJob& live, const Progress& progress) {
   const Record saved = to_record(keys::of(keys::progress, live.id), progress);
   if (refuse_if_too_large(live.id, saved)) return false;
   live.progress = progress;
+  live.saved_at = host_.now();
   live.run.interruptions.clear();
   live.run.unsound_in_a_row = 0;
   Change change{{run_record(live)}};

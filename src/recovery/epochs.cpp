@@ -39,7 +39,7 @@ void Epochs::begin(LiveJob& live, Placement placement, std::vector<Share> shares
   job_table_.begin_epoch(live, std::move(placement), std::move(shares));
   spdlog::info("job {} begins epoch {} on {} nodes, driven by {}", live.id, live.run.epoch,
                live.run.placement.nodes.size(), live.run.placement.nodes.front());
-  live.driver_heard = live.placed_at = host_.now();
+  live.driver_heard = live.placed_at = live.saved_at = host_.now();
   live.assigning.restart(host_.now());
   live.yield.reset();
   live.destination.reset();

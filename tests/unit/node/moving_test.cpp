@@ -144,9 +144,9 @@ std::size_t epochs_of_large_blocks(double slowness, Duration spell) {
 }
 
 TEST(LargeBlocks, MoveOnlyForAGrossAndLastingStraggler) {
-  EXPECT_EQ(epochs_of_large_blocks(4, 8s), 1U);
+  EXPECT_EQ(epochs_of_large_blocks(4, 4s), 1U);
   EXPECT_EQ(epochs_of_large_blocks(2.3, 60s), 1U);
-  EXPECT_EQ(epochs_of_large_blocks(4, 20s), 2U);
+  EXPECT_EQ(epochs_of_large_blocks(4, 8s), 2U);
 }
 
 TEST(AKeeper, IsNotCalledSlowForWhatEtcdTakesAndIsTheLastToGetWork) {
