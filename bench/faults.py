@@ -171,7 +171,7 @@ def wait_for_start(job: int) -> Any:
     while not (status := adhex("status", job) or {}).get("nodes") or not status.get("step"):
         if status.get("state") in ("done", "refused", "cancelled"):
             return None
-        before = running(job - 1)
+        before = running(job - 1) if job > 1 else None
         time.sleep(1 if before is None or passes_done(before) > 1.8 else 4)
     return status
 
