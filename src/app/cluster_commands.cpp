@@ -130,7 +130,7 @@ Command<ClusterOptions> add_folder_command(CLI::App& app, const std::string& nam
 void add_cluster_commands(CLI::App& app) {
   auto starts = add_folder_command(app, "up", "Start a lasting cluster on this machine", up);
   starts.command.add_option("--nodes", starts.options.nodes, "Node processes; 3 by default")
-      ->check(CLI::PositiveNumber);
+      ->check(at_least(1));
   add_size_options(starts.command, starts.options.threads, starts.options.memory);
 
   add_folder_command(app, "down", "Stop a local cluster, and keep its data", down);

@@ -42,6 +42,16 @@ Command<Options> add_command(CLI::App& parent, const std::string& name, const st
   return {*command, *options};
 }
 
+/// For a count or an id. CLI11's own check quotes the largest double, in 309 digits.
+inline CLI::Validator at_least(std::int64_t least) {
+  const auto check = [least](const std::string& text) {
+    std::int64_t number = 0;
+    if (CLI::detail::lexical_cast(text, number) && number >= least) return std::string();
+    return "'" + text + "' is no whole number of at least " + std::to_string(least);
+  };
+  return {check, ""};
+}
+
 CLI::Option* add_cluster_option(CLI::App& command, CommonOptions& options);
 
 /// The parent of `cluster up` and its kin.

@@ -150,8 +150,7 @@ void add_results(CLI::App& app) {
   auto [command, options] =
       add_command(app, "results", "List results in submission order", results);
   command.add_option("--queue", options.queue, "One queue; by default all that you may read");
-  command.add_option("--after", options.after, "Start after this sequence")
-      ->check(CLI::NonNegativeNumber.description(""));
+  command.add_option("--after", options.after, "Start after this sequence")->check(at_least(0));
   command.add_flag("--follow", options.follow, "Go on waiting for more");
   add_client_options(command, options);
 }
@@ -159,9 +158,7 @@ void add_results(CLI::App& app) {
 template <Action action>
 void add_change(CLI::App& app, const std::string& name, const std::string& summary) {
   auto [command, options] = add_command(app, name, summary, change<action>);
-  command.add_option("id", options.ids, "The jobs' ids")
-      ->check(CLI::PositiveNumber.description(""))
-      ->required();
+  command.add_option("id", options.ids, "The jobs' ids")->check(at_least(1))->required();
   add_client_options(command, options, brief_timeout);
 }
 

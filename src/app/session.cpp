@@ -54,7 +54,7 @@ void add_node_options(CLI::App& command, SessionOptions& options) {
       ->check(CLI::Range(1, static_cast<int>(limits::nodes)));
   command
       .add_option("--threads", options.threads, "Compute threads for each; by default all cores")
-      ->check(CLI::PositiveNumber.description(""));
+      ->check(at_least(1));
 }
 
 Session::Session(const SessionOptions& options, const client::Submission& submission)

@@ -59,7 +59,7 @@ void add_client_options(CLI::App& command, ClientOptions& options, double defaul
 }
 
 CLI::Option* add_job_id(CLI::App& command, JobId& id) {
-  return command.add_option("id", id, "The job's id")->check(CLI::PositiveNumber.description(""));
+  return command.add_option("id", id, "The job's id")->check(at_least(1));
 }
 
 client::Client connect(const ClientOptions& options) {
