@@ -183,6 +183,17 @@ std::vector<Share> Occupancy::shares(const LiveJob& live, const Plan& plan,
     shares.push_back({std::min(weight.ample, most), capacity.free_disk / (use.jobs.size() + 1),
                       capacity.threads, most});
   }
+  // Room for a lost node's blocks means a shorter tape, and so more checkpoints to save.
+  const std::uint64_t largest = std::ranges::max(shares, {}, &Share::memory).memory;
+  const auto is_spare = [&](const Candidate& node) {
+    const std::uint64_t memory = node.memory - node.memory / headroom_divisor;
+    // Machines of one kind offer a little more or less.
+    return uses_.at(node.name).jobs.empty() && memory + memory / 32 >= largest &&
+           std::ranges::count(plan.placement.nodes, node.name) == 0;
+  };
+  if (std::ranges::any_of(candidates(live.job, Scope::idle), is_spare)) {
+    for (Share& share : shares) share.most_memory = 0;
+  }
   return shares;
 }
 

@@ -17,7 +17,8 @@ struct Share {
   std::uint64_t memory = 0;  ///< Already within the job's memory_per_node.
   std::uint64_t disk = 0;
   int threads = 1;
-  std::uint64_t most_memory = 0;  ///< What it could give to more blocks; 0 if that is not known.
+  /// What it could give to a lost node's blocks as well; 0 if a spare would take them.
+  std::uint64_t most_memory = 0;
   ADHEX_FIELDS(memory, disk, threads, most_memory)
 };
 

@@ -124,6 +124,18 @@ TEST(Sharing, ALongJobGivesUpMemoryOnceForASweepAndGetsItBack) {
   EXPECT_EQ(cluster.stage.starts[id].back().assignment.shares[1].memory, ample);
 }
 
+TEST(Sharing, AJobKeepsRoomForALostNodesBlocksOnlyIfNoSpareWouldTakeThem) {
+  const auto room_for_more = [](int nodes) {
+    FakeCluster cluster({.nodes = nodes});
+    const JobId id = cluster.submit(alice, job_taking(60, {2, 2, 1}));
+    const std::vector<Share> shares = cluster.start_of(id).assignment.shares;
+    EXPECT_EQ(shares.size(), 4U);
+    return std::ranges::count_if(shares, [](const Share& share) { return share.most_memory > 0; });
+  };
+  EXPECT_EQ(room_for_more(4), 4);
+  EXPECT_EQ(room_for_more(5), 0);
+}
+
 TEST(Sharing, AJobThatCanNeverFitIsRefusedWithTheNumbersAndOneThatLostANodeWaits) {
   Job job = job_taking(20, {4, 1, 1});
   job.resources.memory_per_node = room_for(1, job);
