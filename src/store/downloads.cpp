@@ -3,33 +3,26 @@
 #include <algorithm>
 
 namespace adhex::store {
+namespace {
 
-int Downloads::Source::window() const {
-  const auto is_read = [](const Wanted& wanted) {
-    return wanted.download->purpose == Purpose::read;
-  };
-  return std::ranges::any_of(queue, is_read) ? ChunkWindow::widest : for_copies.chunks();
-}
+constexpr int most_chunks_in_flight = 8;
 
-void Downloads::pull(const NodeName& from, const PieceId& id, Purpose purpose, Loaded done) {
-  sources_[from].queue.push_back(
-      {std::make_shared<Download>(Download{id, purpose, std::move(done)}), 0});
+}  // namespace
+
+void Downloads::pull(const NodeName& from, const PieceId& id, Loaded done) {
+  sources_[from].queue.push_back({std::make_shared<Download>(Download{id, std::move(done)}), 0});
   request_chunks(from);
 }
 
 void Downloads::request_chunks(const NodeName& from) {
   Source& source = sources_[from];
-  while (!source.queue.empty() && source.in_flight < source.window()) {
+  while (!source.queue.empty() && source.in_flight < most_chunks_in_flight) {
     const Wanted wanted = std::move(source.queue.front());
     source.queue.pop_front();
     if (!wanted.download->done) continue;
     ++source.in_flight;
     peers_.call(from, Read{wanted.download->id, wanted.chunk},
-                [this, from, wanted, asked = host_.now()](const auto& reply) {
-                  if (reply && reply->bytes.size() == chunk_size)
-                    sources_[from].for_copies.measure(host_.now(), host_.now() - asked);
-                  receive(from, wanted, reply);
-                });
+                [this, from, wanted](const auto& reply) { receive(from, wanted, reply); });
   }
 }
 

@@ -5,7 +5,6 @@
 #include <deque>
 #include <map>
 
-#include "store/chunk_window.hpp"
 #include "store/local_copies.hpp"
 #include "store/peers.hpp"
 
@@ -13,18 +12,14 @@ namespace adhex::store {
 
 class Downloads {
  public:
-  /// A copy is made beside jobs that wait for their ghosts, and leaves the links' queues empty.
-  enum class Purpose : std::uint8_t { read, copy };
-
   Downloads(Host& host, Peers& peers) : host_(host), peers_(peers) {}
 
   /// `done` runs later, with a sound copy, or nothing if the node has none or fell silent.
-  void pull(const NodeName& from, const PieceId& id, Purpose purpose, Loaded done);
+  void pull(const NodeName& from, const PieceId& id, Loaded done);
 
  private:
   struct Download {
     PieceId id;
-    Purpose purpose;
     Loaded done;  ///< Empty once it has ended.
     std::vector<Bytes> chunks;
     std::size_t received = 0;
@@ -36,9 +31,6 @@ class Downloads {
   struct Source {
     std::deque<Wanted> queue;
     int in_flight = 0;
-    ChunkWindow for_copies;
-
-    int window() const;
   };
   void request_chunks(const NodeName& from);
   void receive(const NodeName& from, const Wanted& wanted, const std::optional<Read::Reply>& reply);

@@ -70,7 +70,7 @@ void Finder::pull_next(const Shared& search) {
     advance(search);
   };
   source == host_.name() ? local_.read(search->id, pulled)
-                         : downloads_.pull(source, search->id, Downloads::Purpose::read, pulled);
+                         : downloads_.pull(source, search->id, pulled);
 }
 
 void Finder::broadcast(const Shared& search, const View& view) {

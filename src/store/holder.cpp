@@ -73,12 +73,10 @@ void Holder::obtain(const NodeName& from, const Offer& offer, const Stored& done
   };
   if (offer.enclosed) return local_.write(offer.id, *offer.enclosed, written);
   if (auto reason = local_.refusal(offer.size, offer.worth)) return done(std::move(reason));
-  downloads_.pull(from, offer.id, Downloads::Purpose::copy,
-                  [=, this](const std::optional<Copy>& copy) {
-                    if (!copy)
-                      return done(fmt::format("it could not read the piece from {}", from));
-                    local_.write(offer.id, *copy, written);
-                  });
+  downloads_.pull(from, offer.id, [=, this](const std::optional<Copy>& copy) {
+    if (!copy) return done(fmt::format("it could not read the piece from {}", from));
+    local_.write(offer.id, *copy, written);
+  });
 }
 
 std::optional<std::string> Holder::confirm(const NodeName& from, const Offer& offer) {

@@ -9,8 +9,6 @@ namespace adhex::worker {
 namespace {
 
 constexpr Duration retry_delay = std::chrono::milliseconds(500);
-/// Each waits for two checksums, a few round trips and two syncs, and most are small.
-constexpr std::size_t pieces_at_once = 6;
 using Status = store::Fetched::Status;
 
 }  // namespace
@@ -79,9 +77,9 @@ void SaveIo::save(std::size_t block, sweep::Save save) {
     for (const sweep::Save::Piece& piece : save.pieces) put_precious(block, piece);
   } else {
     ++saving.pending;
-    ADHEX_CHECK(!writers_[block].is_busy() && !save.pieces.empty());
-    writers_[block] = {save.number, {save.pieces.begin(), save.pieces.end()}, save.pieces.size()};
-    write_more(block);
+    ADHEX_CHECK(writers_[block].left.empty() && !save.pieces.empty());
+    writers_[block] = {save.number, {save.pieces.begin(), save.pieces.end()}};
+    write_next(block);
   }
   settle(save.number);
 }
@@ -118,30 +116,19 @@ void SaveIo::put_precious(std::size_t block, const sweep::Save::Piece& piece) {
   });
 }
 
-void SaveIo::write_more(std::size_t block) {
-  Writer& writer = writers_.at(block);
-  for (; !writer.left.empty() && writer.on_their_way < pieces_at_once; writer.left.pop_front()) {
-    ++writer.on_their_way;
-    put(block, writer.left.front(), store::Worth::recomputable,
-        std::bind_front(&SaveIo::piece_ended, this, block, writer.begun++));
-  }
-}
-
-void SaveIo::piece_ended(std::size_t block, std::size_t place, bool written) {
-  Writer& writer = writers_.at(block);
-  Saving& saving = saving_.at(writer.save);
-  --writer.on_their_way;
-  if (!written) {
-    writer.written = std::min(writer.written, place);
-    writer.left.clear();
-    saving.failed = true;
-  }
-  write_more(block);
-  if (writer.is_busy()) return;
-  --saving.pending;
-  save_seconds_ = seconds(host_.now() - saving.since);
-  settle(writer.save);
-  if (writer.flushed) std::exchange(writer.flushed, {})();
+void SaveIo::write_next(std::size_t block) {
+  put(block, writers_.at(block).left.front(), store::Worth::recomputable, [=, this](bool written) {
+    Writer& writer = writers_.at(block);
+    writer.written += written ? 1 : 0;
+    written ? writer.left.pop_front() : writer.left.clear();
+    if (!writer.left.empty()) return write_next(block);
+    Saving& saving = saving_.at(writer.save);
+    --saving.pending;
+    saving.failed = saving.failed || !written;
+    save_seconds_ = seconds(host_.now() - saving.since);
+    settle(writer.save);
+    if (writer.flushed) std::exchange(writer.flushed, {})();
+  });
 }
 
 void SaveIo::settle(std::uint32_t save) {
@@ -160,7 +147,7 @@ void SaveIo::flush(std::size_t block, sweep::Flush& request, Callback done) {
     request.written = writer.written;
     done();
   };
-  if (!writer.is_busy()) std::exchange(writer.flushed, {})();
+  if (writer.left.empty()) std::exchange(writer.flushed, {})();
 }
 
 void SaveIo::forget_up_to(std::uint32_t save) {
@@ -178,7 +165,7 @@ void SaveIo::add_to(Report& report) const {
   report.effort.saved_bytes += saved_bytes_;
   report.note = note_;
   report.writing =
-      std::ranges::any_of(writers_, [](const auto& of) { return of.second.is_busy(); });
+      std::ranges::any_of(writers_, [](const auto& of) { return !of.second.left.empty(); });
   for (const auto& [id, fault] : missing_) {
     if (!report.fault || report.fault->kind < fault.kind) report.fault = fault;
   }

@@ -34,17 +34,13 @@ class SaveIo {
     bool failed = false;
     Duration since{};
   };
-  /// A block's last save that is not precious. Only a few pieces are on their way at once, so that
-  /// however many there are, no other node has to hold them all in memory.
+  /// A block's last save that is not precious. Its pieces go one at a time, so that however many
+  /// there are, no other node has to hold more than one in memory.
   struct Writer {
     std::uint32_t save = 0;
     std::deque<sweep::Save::Piece> left;
-    std::size_t written = 0;  ///< Once none is on its way: those before the first that failed.
-    std::size_t begun = 0;
-    std::size_t on_their_way = 0;
+    std::size_t written = 0;
     Callback flushed;
-
-    bool is_busy() const { return on_their_way > 0; }
   };
 
   PieceId saved_piece(std::size_t block, int team, const std::string& name) const;
@@ -53,8 +49,7 @@ class SaveIo {
            std::function<void(bool written)> done);
   void note_written(const PieceId& id, std::size_t size);
   void put_precious(std::size_t block, const sweep::Save::Piece& piece);
-  void write_more(std::size_t block);
-  void piece_ended(std::size_t block, std::size_t place, bool written);
+  void write_next(std::size_t block);
   void settle(std::uint32_t save);
 
   Host& host_;

@@ -117,40 +117,6 @@ TEST(Put, SendsASlowPieceOnce) {
   EXPECT_LT(sent, bytes.size() + chunk_size / 2);
 }
 
-/// The longest that a short message from a piece's home takes, while `move` runs.
-Duration longest_trip_during(StoreCluster& cluster, const std::function<void()>& move) {
-  sim::SimHost& from = cluster.world.host("n0");
-  Duration longest{};
-  Lifetime lifetime;
-  cluster.world.host("n2").listen(
-      Channel::ghosts, lifetime.bind([&](const auto&, const Bytes& sent) {
-        longest = std::max(longest, cluster.world.now() - sent.to_vector<Duration>().front());
-      }));
-  lifetime.repeat(from, 1ms, [&] {
-    from.send("n2", Channel::ghosts, Bytes::adopt(std::vector{cluster.world.now()}));
-  });
-  move();
-  return longest;
-}
-
-TEST(Put, FillsALinkWithoutKeepingOtherMessagesWaiting) {
-  StoreCluster cluster("abc");
-  cluster.world.network.bytes_per_second = 100e6;  // A chunk takes 5 ms.
-  const Duration start = cluster.world.now();
-  const auto put = [&] { EXPECT_EQ(cluster.put(item_piece("n0"), some_bytes(32 << 20)), ""); };
-  EXPECT_LT(longest_trip_during(cluster, put), 17ms);
-  EXPECT_LT(cluster.world.now() - start, 600ms);
-}
-
-TEST(Put, KeepsManyChunksOnTheirWayToAFarNode) {
-  StoreCluster cluster("ab");
-  cluster.world.network.delay = 40ms;
-  cluster.world.network.jitter = 5ms;
-  const Duration start = cluster.world.now();
-  EXPECT_EQ(cluster.put(item_piece("n0"), some_bytes(32 << 20)), "");
-  EXPECT_LT(cluster.world.now() - start, 1500ms);  // One at a time would take over 5 s.
-}
-
 TEST(Put, OutlastsALossyNetwork) {
   for (std::uint64_t seed = 0; seed < 20; ++seed) {
     StoreCluster cluster("abcd", seed);
