@@ -8,6 +8,7 @@
 #include "formats/job/record.hpp"
 #include "model/readout.hpp"
 #include "model/reference.hpp"
+#include "sweep/item.hpp"
 
 namespace adhex::app {
 namespace {
@@ -48,7 +49,8 @@ void require_finite(const model::ReferenceResult& found) {
   const auto finite = [](double value) { return std::isfinite(value); };
   if (!finite(found.loss)) refuse("the computation overflowed: the loss is {}", found.loss);
   for (const auto& [name, values] : found.outputs) {
-    if (name.starts_with("activation_") || std::ranges::all_of(values, finite)) continue;
+    const bool may_be_nan = sweep::Item::named(name).kind == sweep::Item::Kind::times;
+    if (may_be_nan || std::ranges::all_of(values, finite)) continue;
     refuse("the computation overflowed: {} is not finite", name);
   }
 }

@@ -94,9 +94,7 @@ void print_checks(const std::vector<Check>& checks) {
 void require_passed(const formats::Result& result) {
   if (result.job.kind == JobKind::verify &&
       client::to_json(result.outcome.checks)["passed"] != true) {
-    const bool idle = std::ranges::any_of(result.outcome.checks, [](const Check& check) {
-      return check.name.ends_with("(tests nothing)");
-    });
+    const bool idle = std::ranges::any_of(result.outcome.checks, &Check::tests_nothing);
     throw Reported(FailureKind::refused,
                    idle ? "a test has nothing to compare, since the loss does not change with the "
                           "parameters; run for longer, or verify the job without its recordings"

@@ -44,7 +44,7 @@ Routine Program::recall_kept() {
   sweep::Recall recall;
   for (const ItemId& item : saves_.manifest().items) recall.registers.push_back(item.name);
   const auto is_coarse = [](const std::string& name) {
-    return name.starts_with(fit::coarse_prefix);
+    return sweep::Item::named(name).kind == sweep::Item::Kind::coarse;
   };
   if (std::ranges::any_of(recall.registers, is_coarse)) co_await coarsen();
   Ops ops{std::move(recall)};

@@ -6,6 +6,7 @@
 
 #include "driver/program.hpp"
 #include "model/band/premises.hpp"
+#include "model/parameter_names.hpp"
 #include "model/sources.hpp"
 
 namespace adhex::driver {
@@ -25,6 +26,7 @@ Check of_derivatives(Check check) {
   if ((check.left != 0 || check.right != 0) && check.tolerance <= loosest) return check;
   check.name += " (tests nothing)";
   check.passed = false;
+  check.tests_nothing = true;
   return check;
 }
 
@@ -97,7 +99,7 @@ std::map<std::string, Program::Compared> Program::compared_outputs(bool observed
   std::map<std::string, Compared> outputs{
       {"activation times", {readout_names(problem_.beats.size()), false}}};
   for (const std::string& name : observed ? variables() : sweep::Names()) {
-    const std::string key = name.starts_with("fibre_") ? "fibres" : name;
+    const std::string key = model::is_fibre(name) ? "fibres" : name;
     outputs["gradient by " + key].names.push_back(model::gradient_name(name));
   }
   return outputs;

@@ -7,6 +7,7 @@
 #include "base/error.hpp"
 #include "model/cell_model.hpp"
 #include "model/equation.hpp"
+#include "model/parameter_names.hpp"
 #include "model/sources.hpp"
 #include "model/tissue.hpp"
 
@@ -163,7 +164,7 @@ bool may_coarsen(const model::Problem& problem, const Settings& settings) {
     if (problem.grid.periodic[axis] && !problem.grid.thin(axis)) return false;
   }
   const auto is_conductivity = [](const Unknown& unknown) {
-    return unknown.is_factor() || unknown.name == "sigma_l" || unknown.name == "sigma_t";
+    return unknown.is_factor() || model::is_conductivity(unknown.name);
   };
   return std::ranges::all_of(settings.unknowns, is_conductivity) &&
          std::ranges::all_of(std::span(problem.parameters).subspan(model::threshold_parameter),

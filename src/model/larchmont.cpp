@@ -8,6 +8,7 @@
 #include "base/error.hpp"
 #include "base/hash.hpp"
 #include "model/equation.hpp"
+#include "model/parameter_names.hpp"
 
 namespace adhex::model {
 namespace {
@@ -171,8 +172,8 @@ Problem larchmont_problem(Index shape, int steps, std::uint64_t seed) {
                   .model_version = info.version};
   if (shape == larchmont_shape) problem.block_counts = {8, 8, 8};
   for (const ParameterInfo& parameter : info.parameters) {
-    const bool conductivity = parameter.name.starts_with("sigma_");
-    const bool field = conductivity || parameter.name.starts_with("fibre_");
+    const bool conductivity = is_conductivity(parameter.name);
+    const bool field = conductivity || is_fibre(parameter.name);
     problem.parameters.push_back(
         {parameter.name, field ? std::nullopt : parameter.fallback, conductivity});
   }

@@ -4,6 +4,7 @@
 #include "base/numerics.hpp"
 #include "model/equation.hpp"
 #include "model/numbers/math.hpp"
+#include "model/parameter_names.hpp"
 
 namespace adhex::model {
 namespace {
@@ -16,7 +17,7 @@ Problem known_problem(const Equation& equation) {
                   .dt = 0.025,
                   .steps = 120};
   for (const ParameterInfo& parameter : equation.info().parameters) {
-    const bool field = parameter.name.starts_with("sigma") || parameter.name.starts_with("fibre");
+    const bool field = is_conductivity(parameter.name) || is_fibre(parameter.name);
     problem.parameters.push_back(
         {parameter.name, field ? std::nullopt : parameter.fallback, field});
   }

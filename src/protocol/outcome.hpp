@@ -121,7 +121,8 @@ struct Check {
   double error = 0;
   double tolerance = 0;
   bool passed = false;
-  ADHEX_FIELDS(name, left, right, error, tolerance, passed)
+  bool tests_nothing = false;  ///< Any derivative would pass it, so it has not passed.
+  ADHEX_FIELDS(name, left, right, error, tolerance, passed, tests_nothing)
 };
 
 struct Outcome {

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "sweep/saves.hpp"
+#include "sweep/item.hpp"
 
 namespace adhex {
 namespace {
@@ -31,7 +31,8 @@ Ring::Order::Order(const Ring& ring, const PieceId& id) : ring_(ring) {
                          ? std::ranges::max_element(places, {}, score)
                          : std::ranges::lower_bound(places, key_of(id.home), {}, &Place::key);
   start_ = static_cast<std::size_t>(first - places.begin());
-  if (sweep::is_of_sweep(id.item.name)) turn_ = mix(mix(id.item.save) + id.block) >> 32;
+  if (sweep::Item::named(id.item.name).is_of_sweep())
+    turn_ = mix(mix(id.item.save) + id.block) >> 32;
 }
 
 const Member& Ring::Order::operator[](std::size_t step) const {

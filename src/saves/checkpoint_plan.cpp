@@ -46,9 +46,9 @@ CheckpointPlan::CheckpointPlan(const Assignment& assignment)
   for (const model::BlockInfo& block : problem_.blocks) cells_ += block.cells * teams_;
   if (const auto& progress = assignment.progress) {
     resumption_.tick = tick_of(progress->position);
-    for (const ItemId& item : progress->manifest.items) {
-      if (const auto round = sweep::round_of_state(item.name))
-        resumption_.checkpoints.push_back(*round);
+    for (const ItemId& id : progress->manifest.items) {
+      const auto item = sweep::Item::named(id.name);
+      if (item.kind == sweep::Item::Kind::state) resumption_.checkpoints.push_back(item.number);
     }
     std::ranges::sort(resumption_.checkpoints);
   }

@@ -46,9 +46,10 @@ struct Saved {
 
   explicit Saved(const Assignment& assignment) {
     if (!assignment.progress) return;
-    for (const ItemId& item : assignment.progress->manifest.items) {
-      checkpoints += sweep::round_of_state(item.name) ? 1 : 0;
-      registers += sweep::is_of_sweep(item.name) ? 0 : 1;
+    for (const ItemId& id : assignment.progress->manifest.items) {
+      const auto item = sweep::Item::named(id.name);
+      checkpoints += item.kind == sweep::Item::Kind::state ? 1 : 0;
+      registers += item.is_of_sweep() ? 0 : 1;
     }
   }
 };

@@ -9,15 +9,15 @@
 namespace adhex::saves {
 namespace {
 
+using sweep::Item;
+
 /// What depends on an item grows from one kind to the next.
 enum class Role : std::uint8_t { checkpoint, sweep, carried, kept };
 
 Role role_of(const std::string& name) {
-  if (sweep::round_of_state(name)) return Role::checkpoint;
-  if (sweep::is_of_sweep(name)) return Role::sweep;
-  const bool carried =
-      name.starts_with("activation_") || name.starts_with("traces_") || name.starts_with("grad_");
-  return carried ? Role::carried : Role::kept;
+  const Item item = Item::named(name);
+  if (item.is_of_sweep()) return item.kind == Item::Kind::state ? Role::checkpoint : Role::sweep;
+  return item.is_output() ? Role::carried : Role::kept;
 }
 
 }  // namespace
@@ -44,8 +44,9 @@ SaveTracker::SaveTracker(const Assignment& assignment, const CheckpointPlan& pla
   for (const ItemId& id : last_->manifest.items) {
     if (role_of(id.name) == Role::kept) kept_[id.name] = id;
     if (role_of(id.name) == Role::carried) carried_[id.name] = id;
-    if (sweep::round_of_state(id.name) || sweep::is_chunk(id.name)) inherited_[id.name] = id;
-    if (id.name == sweep::samples_item && first_tick() > rounds_) all_samples_ = id;
+    const Item::Kind kind = Item::named(id.name).kind;
+    if (kind == Item::Kind::state || kind == Item::Kind::chunk) inherited_[id.name] = id;
+    if (kind == Item::Kind::samples && first_tick() > rounds_) all_samples_ = id;
   }
 }
 
@@ -135,8 +136,8 @@ void SaveTracker::end_beat(bool last) {
   // A finished beat's map never changes, but the gradient does with each beat.
   std::erase_if(carried_, [&](const auto& entry) {
     const ItemId* recorded = last_ ? last_->manifest.find(entry.first) : nullptr;
-    return entry.first.starts_with("grad_") || recorded == nullptr || *recorded != entry.second ||
-           last;
+    const bool changes = Item::named(entry.first).kind == Item::Kind::gradient;
+    return changes || recorded == nullptr || *recorded != entry.second || last;
   });
   beat_.reset();
   all_samples_.reset();

@@ -288,7 +288,7 @@ Routine Block::run(const Seal& op) {
   for (const std::string& name : op.registers) {
     const Values& values = get(name);
     totals_.digest.add(model::digest_of(*problem_, name, *cells_, values));
-    if (name.starts_with("activation_")) continue;
+    if (Item::named(name).kind == Item::Kind::times) continue;
     broken += std::ranges::count_if(values, [](double value) { return !std::isfinite(value); });
   }
   add_count(broken);

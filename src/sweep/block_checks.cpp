@@ -1,6 +1,7 @@
 // The ops that only `verify` uses.
 #include <cmath>
 
+#include "model/parameter_names.hpp"
 #include "model/sources.hpp"
 #include "sweep/block.hpp"
 
@@ -39,7 +40,7 @@ Routine Block::run(const Direct& /*op*/) {
       // Uphill, so that gradient times direction does not cancel.
       const bool falls = gradient != registers_.end() && gradient->second[i] < 0;
       // A share of the value would leave a 0 where it is, and only stretch a fibre along an axis.
-      const bool absolute = values[i] == 0 || parameter.name.starts_with("fibre_");
+      const bool absolute = values[i] == 0 || model::is_fibre(parameter.name);
       direction[i] =
           (falls ? -1 : 1) * (absolute ? 1 : std::abs(values[i])) * (0.75 + direction[i] / 4);
     }

@@ -69,21 +69,22 @@ void Block::give_guest(const std::string& name, Values values) {
 }
 
 Routine Block::piece_of(std::string kept, Values& piece) {
-  if (kept.starts_with(fit::coarse_prefix)) {
-    co_await scatter(kept.substr(fit::coarse_prefix.size()), piece);
+  if (const Item item = Item::named(kept); item.kind == Item::Kind::coarse) {
+    co_await scatter(item.of, piece);
   } else {
     context_.timed(&Spent::saving, [&] { piece = get(kept); });
   }
 }
 
 Routine Block::restore(std::string kept, Values piece) {
-  if (!kept.starts_with(fit::coarse_prefix)) {
+  const Item item = Item::named(kept);
+  if (item.kind != Item::Kind::coarse) {
     registers_[kept] = std::move(piece);
     co_return;
   }
   Values coarse;
   co_await gather(piece, Frames::Merge::copy, coarse);
-  give_guest(kept.substr(fit::coarse_prefix.size()), std::move(coarse));
+  give_guest(item.of, std::move(coarse));
 }
 
 // Fibres of opposite signs would cancel in a plain mean, so theirs comes from that of f f'.

@@ -2,6 +2,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "model/parameter_names.hpp"
 #include "sweep/block.hpp"
 
 namespace adhex::sweep {
@@ -21,7 +22,7 @@ void note_conductivity(const model::Problem& problem, const Cells& cells, const 
   double uniform = 1;
   std::vector<const Values*> fields;
   for (const model::Parameter& parameter : problem.parameters) {
-    if (parameter.name != "sigma_l" && parameter.name != "sigma_t") continue;
+    if (!model::is_conductivity(parameter.name)) continue;
     uniform *= std::sqrt(parameter.uniform.value_or(1));
     if (!parameter.uniform) fields.push_back(&registers.at(parameter.name));
   }

@@ -16,30 +16,15 @@
 
 #include <algorithm>
 #include <cstdint>
-#include <optional>
-#include <string>
 #include <vector>
 
 #include "base/fields.hpp"
 #include "model/problem.hpp"
 #include "schedule/segments.hpp"
+#include "sweep/item.hpp"
 
 namespace adhex::sweep {
 
-inline const char* const samples_item = "samples";
-inline const char* const adjoint_item = "adjoint";
-inline std::string state_item(int round) { return "state." + std::to_string(round); }
-inline std::optional<int> round_of_state(const std::string& item) {
-  if (!item.starts_with("state.")) return std::nullopt;
-  return std::stoi(item.substr(item.find('.') + 1));
-}
-
-inline std::string chunk_item(int end) { return "chunk." + std::to_string(end); }
-inline bool is_chunk(const std::string& item) { return item.starts_with("chunk."); }
-/// Whether it is any of these, and not a register.
-inline bool is_of_sweep(const std::string& item) {
-  return round_of_state(item) || is_chunk(item) || item == samples_item || item == adjoint_item;
-}
 /// The rounds of a chunk of the gradient, which ends at a fold.
 inline int gradient_chunk_rounds(int rounds) {
   return schedule::fold_rounds * std::max(rounds / (15 * schedule::fold_rounds), 1);
@@ -55,17 +40,6 @@ inline std::vector<int> chunk_ends(const model::Problem& problem, int tick) {
     if (2 * rounds - round <= tick) ends.push_back(2 * rounds - round);
   }
   return ends;
-}
-
-/// Those of a save's items that a block reads before it can compute: no checkpoint but the last.
-inline std::vector<std::string> read_first(std::vector<std::string> items) {
-  std::optional<int> last;
-  for (const std::string& item : items) last = std::max(last, round_of_state(item));
-  std::erase_if(items, [](const std::string& item) {
-    return item != samples_item && item != adjoint_item && !is_chunk(item);
-  });
-  if (last) items.push_back(state_item(*last));
-  return items;
 }
 
 /// The driver orders only saves that are schedule::is_lossless().

@@ -8,6 +8,22 @@ namespace adhex::worker {
 
 using Status = store::Fetched::Status;
 
+/// The items that a block reads before it can compute: no checkpoint but the last.
+std::vector<std::string> read_first(const Manifest& saved) {
+  std::vector<std::string> names;
+  int last = -1;
+  for (const ItemId& id : saved.items) {
+    const auto item = sweep::Item::named(id.name);
+    if (item.kind == sweep::Item::Kind::state) {
+      last = std::max(last, item.number);
+    } else if (item.is_of_sweep()) {
+      names.push_back(id.name);
+    }
+  }
+  if (last >= 0) names.push_back(sweep::state_item(last));
+  return names;
+}
+
 void ReadAhead::get(const PieceId& id, std::function<void(store::Fetched)> done) {
   const auto read = reads_.find(id);
   if (read == reads_.end()) return pieces_.get(id, std::move(done));
@@ -46,11 +62,8 @@ void ReadAhead::arrived(const PieceId& id, store::Fetched fetched) {
 
 /// Only the first team's blocks are sure to go on from pieces of their own place.
 void ReadAhead::request_first(JobId job, const Setup& setup) {
-  std::vector<std::string> names;
-  for (const ItemId& item : setup.saved.items) names.push_back(item.name);
-  names = sweep::read_first(std::move(names));
   std::vector<PieceId> ids;
-  for (const std::string& name : names) {
+  for (const std::string& name : read_first(setup.saved)) {
     for (std::uint32_t block = 0; block < setup.job.problem.blocks.size(); ++block) {
       if (setup.placement.of(block) == host_.name())
         ids.push_back(setup.saved.piece(*setup.saved.find(name), block));

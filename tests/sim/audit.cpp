@@ -44,8 +44,7 @@ std::string name_of(const PieceId& id) {
 std::vector<PieceId> pieces_of(const Manifest& manifest, const Job& job) {
   std::vector<PieceId> pieces;
   for (const ItemId& item : manifest.items) {
-    const bool of_pass = item.name == sweep::samples_item || item.name == sweep::adjoint_item ||
-                         sweep::round_of_state(item.name) || sweep::is_chunk(item.name);
+    const bool of_pass = sweep::Item::named(item.name).is_of_sweep();
     const std::size_t blocks = of_pass ? manifest.placements.at(item.epoch).node_of_block.size()
                                        : job.problem.blocks.size();
     for (std::uint32_t block = 0; block < blocks; ++block) {

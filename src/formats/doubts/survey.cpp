@@ -2,6 +2,7 @@
 
 #include "formats/inputs/stimuli.hpp"
 #include "formats/memo.hpp"
+#include "model/parameter_names.hpp"
 
 namespace adhex::formats {
 namespace {
@@ -117,7 +118,7 @@ void Survey::add(const Cells& cells, const Fields& padded, const Pieces& pieces)
     merge(beats_[beat], part);
   }
   for (const auto& [name, values] : padded) {
-    if (!name.starts_with("sigma_")) continue;
+    if (!model::is_conductivity(name)) continue;
     const std::vector<LostScar> lost = find_lost_scar(cells, values);
     const std::lock_guard lock(mutex_);
     std::ranges::copy(lost, std::back_inserter(lost_scar_[name]));

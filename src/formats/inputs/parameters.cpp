@@ -5,6 +5,7 @@
 
 #include "formats/inputs/fibre.hpp"
 #include "formats/inputs/layout.hpp"
+#include "model/parameter_names.hpp"
 
 namespace adhex::formats {
 namespace {
@@ -24,7 +25,7 @@ fit::Unknown* mover_of(const std::string& parameter, fit::Settings& settings) {
 
 /// More conductivity never steadies a step. Of other parameters that is not known.
 bool worst_at_upper_bound(const fit::Unknown& unknown) {
-  return unknown.targets.front().starts_with("sigma_");
+  return model::is_conductivity(unknown.targets.front());
 }
 
 /// Turns each fibre so that the cell conducts best along the finest axis, and worst along the
@@ -131,7 +132,7 @@ Values ParameterCutter::read_scalar(Source& source, const Cells& cells) const {
     if (!std::isfinite(value) || !allows(sign, value)) {
       reject(i, fmt::format("but {} must be finite{}{}", source.info->name,
                             sign == model::any_sign ? "" : fmt::format(" and {}", describe(sign)),
-                            value == 0 && source.info->name.starts_with("sigma_")
+                            value == 0 && model::is_conductivity(source.info->name)
                                 ? "; to block a front, cut those cells out of the mask"
                                 : advice_on_images(source.field, file_.wall_reach)));
     }
