@@ -7,19 +7,16 @@
 #include "base/error.hpp"
 #include "base/sizes.hpp"
 #include "protocol/awake.hpp"
+#include "protocol/cost_model.hpp"
 #include "protocol/recomputation.hpp"
 
 namespace adhex::client {
 namespace {
 
-/// To load a cell, to make its coefficients and its loss, and to hand over its results.
 double seconds_per_cell(const Job& job) {
-  const double passes = job.kind == JobKind::forward ? 1 : 3;
-  return 1.5e-7 * passes * static_cast<double>(job.problem.beats.size());
+  const double passes = job.kind == JobKind::forward ? 1 : cost::passes;
+  return cost::per_cell_and_pass * passes * static_cast<double>(job.problem.beats.size());
 }
-
-/// Nodes code ghosts and wait for each other. 16 machines and 28 both lost about two thirds.
-double cost_of_spreading(std::size_t nodes) { return std::min(1 + std::log2(nodes) / 2, 3.0); }
 
 double ample_core_seconds(const Job& job) {
   const std::vector<model::BlockInfo>& blocks = job.problem.blocks;
@@ -102,7 +99,7 @@ double estimated_wall_seconds(const Job& job, const std::vector<Capacity>& nodes
   std::ranges::sort(by_memory, {}, &Capacity::memory);
   const Capacity& median = by_memory[nodes.size() / 2];
   const auto used = std::min(nodes.size(), teams * job.problem.blocks.size());
-  return seconds * cost_of_spreading(used) * slowdown_on(job, nodes.size(), median);
+  return seconds * cost::of_spreading(used) * slowdown_on(job, nodes.size(), median);
 }
 
 }  // namespace adhex::client

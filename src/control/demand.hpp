@@ -5,28 +5,20 @@
 #include <vector>
 
 #include "protocol/awake.hpp"
+#include "protocol/footprint.hpp"
 #include "protocol/piece.hpp"
-#include "schedule/segments.hpp"
 
 namespace adhex::control {
 
-struct Weight {
+struct Weight : MemoryNeeds {
   double seconds = 0;  ///< Of one core, for one evaluation, if it is always awake.
-  std::uint64_t least = 0;
-  std::uint64_t ample = 0;
   std::uint64_t cells = 0;
-  std::uint64_t per_slot = 0;  ///< See Footprint.
-  std::uint64_t per_taped_round = 0;
-  ADHEX_FIELDS(seconds, least, ample, cells, per_slot, per_taped_round)
+  ADHEX_FIELDS(seconds, fixed, ample, cells, per_slot, per_taped_round)
 
-  Weight& operator+=(const Weight& other) {
+  void operator+=(const Weight& other) {
+    MemoryNeeds::operator+=(other);
     seconds += other.seconds;
-    least += other.least;
-    ample += other.ample;
     cells += other.cells;
-    per_slot += other.per_slot;
-    per_taped_round += other.per_taped_round;
-    return *this;
   }
 };
 

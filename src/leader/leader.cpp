@@ -6,8 +6,8 @@
 
 #include "leader/call_handler.hpp"
 #include "leader/scheduler.hpp"
+#include "placement/observed.hpp"
 #include "placement/rebalancer.hpp"
-#include "placement/stragglers.hpp"
 #include "recovery/standbys.hpp"
 
 namespace adhex::leader {
@@ -36,6 +36,7 @@ class Leader::Parts {
                   },
                   [this] { start_saving(); }}),
         detector_(host_, self.term, context.settings.silence, members_, publisher_,
+                  [this] { return loads_of(job_table_.live(), members_); },
                   {[this] { scheduler_.reconsider(); },
                    std::bind_front(&recovery::Standbys::expect_loss, &standbys_),
                    std::bind_front(&Epochs::lose_link, &epochs_)}),
@@ -49,7 +50,6 @@ class Leader::Parts {
                      std::bind_front(&Epochs::move_now, &epochs_)},
                     placer_),
         standbys_(host_, members_, job_table_.live(), placer_),
-        stragglers_(host_, members_, job_table_.live()),
         named_inputs_(host_, context.records, recorder, job_table_),
         lost_results_(host_, context.records, context.services, job_table_),
         status_builder_(host_, context.records, members_, detector_, job_table_, lost_results_),
@@ -94,10 +94,7 @@ class Leader::Parts {
                    [&](const control::Report& report) {
                      if (members_.find(from) != nullptr) epochs_.receive(from, report);
                    },
-                   [&](const control::HealthReport& report) {
-                     detector_.receive(from, report);
-                     stragglers_.receive(from, report);
-                   },
+                   [&](const control::HealthReport& report) { detector_.receive(from, report); },
                    [&](const control::Call& call) { calls_.receive(from, call); },
                    [&](const control::Review& review) { answer(review); },
                    [](const auto& /*other*/) {},
@@ -178,7 +175,6 @@ class Leader::Parts {
   Scheduler scheduler_;
   placement::Rebalancer rebalancer_;
   recovery::Standbys standbys_;
-  placement::Stragglers stragglers_;
   queues::NamedInputs named_inputs_;
   queues::LostResults lost_results_;
   StatusBuilder status_builder_;

@@ -201,7 +201,7 @@ void Scheduler::make_room(const LiveJob& live, const Plan& plan, const Occupancy
   for (std::size_t node = 0; node < plan.weights.size(); ++node) {
     const NodeName& name = plan.placement.nodes[node];
     const Occupancy::Use& use = occupancy.of(name);
-    if (use.reserved + plan.weights[node].least > use.capacity().memory) tight[name] = 0;
+    if (use.reserved + plan.weights[node].least() > use.capacity().memory) tight[name] = 0;
   }
   if (!gains_by_half(live, plan, occupancy)) tight.clear();
   const double wait = seconds_until_it_fits(plan, occupancy);
@@ -219,7 +219,7 @@ bool Scheduler::holds_out(LiveJob& live, const Plan& plan, Pass& pass) {
     std::map<NodeName, std::uint64_t> kept;
     for (std::size_t node = 0; node < shares.size(); ++node) {
       if (shares[node].memory >= plan.weights[node].ample) continue;
-      kept[plan.placement.nodes[node]] = 3 * (shares[node].memory - plan.weights[node].least);
+      kept[plan.placement.nodes[node]] = 3 * (shares[node].memory - plan.weights[node].least());
     }
     squeezes = squeeze(live, plan, kept, INFINITY);
   }
@@ -244,7 +244,7 @@ bool Scheduler::squeeze(const LiveJob& live, const Plan& plan,
     const std::vector<control::Weight> weights = placement::weights_of(other.demand, run.placement);
     for (std::size_t node = 0; node < weights.size(); ++node) {
       const auto spare = kept.find(run.placement.nodes[node]);
-      if (spare == kept.end() || run.shares[node].memory <= weights[node].least + spare->second)
+      if (spare == kept.end() || run.shares[node].memory <= weights[node].least() + spare->second)
         continue;
       any = true;
       if (!other.yield) epochs_.yield(other, fmt::format("it gave up memory for job {}", live.id));
@@ -253,7 +253,7 @@ bool Scheduler::squeeze(const LiveJob& live, const Plan& plan,
   wanted_.clear();
   wanted_by_ = live.id;
   for (std::size_t node = 0; node < plan.weights.size(); ++node) {
-    wanted_[plan.placement.nodes[node]] = plan.weights[node].least;
+    wanted_[plan.placement.nodes[node]] = plan.weights[node].least();
   }
   return any;
 }

@@ -13,8 +13,6 @@ constexpr int least_probes = 5;
 constexpr int most_limits = 8;
 constexpr int ticks_per_silence = 15;
 constexpr Duration time_apart = 20s;
-/// Several reports may be lost in a row.
-constexpr Duration defects_last = 3s;
 /// In a larger cluster, cuts are found only by the jobs that they stop.
 constexpr std::size_t most_nodes_surveyed = 64;
 constexpr Duration memory_of_false_alarms = 3min;
@@ -26,7 +24,8 @@ constexpr std::size_t nodes_of_least_limit = 64;
 }  // namespace
 
 FailureDetector::FailureDetector(Host& host, std::uint64_t term, Duration silence,
-                                 MemberTable& members, control::Publisher& publisher, Events events)
+                                 MemberTable& members, control::Publisher& publisher,
+                                 JobLoads loads, Events events)
     : host_(host),
       term_(term),
       configured_silence_(silence),
@@ -34,6 +33,7 @@ FailureDetector::FailureDetector(Host& host, std::uint64_t term, Duration silenc
       members_(members),
       publisher_(publisher),
       events_(std::move(events)),
+      sick_nodes_(host, members, std::move(loads)),
       last_tick_(host.now()) {
   lifetime_.repeat(host, silence / ticks_per_silence, [this] { tick(); });
 }
@@ -112,20 +112,6 @@ void FailureDetector::receive(const control::Probe& probe) {
   }
 }
 
-void FailureDetector::receive(const NodeName& from, const control::HealthReport& report) {
-  if (!members_.answers(from)) return;
-  members_.set_defect(from, report.defect);
-  if (report.defect) defective_.insert(from);
-}
-
-void FailureDetector::expire_defects() {
-  std::erase_if(defective_, [this](const NodeName& node) {
-    if (host_.now() - members_.find(node)->defect_heard < defects_last) return false;
-    members_.set_defect(node, std::nullopt);
-    return true;
-  });
-}
-
 void FailureDetector::tick() {
   if (host_.now() - std::exchange(last_tick_, host_.now()) > configured_silence_ / 3) {
     for (auto& [node, suspicion] : suspicions_)
@@ -135,7 +121,6 @@ void FailureDetector::tick() {
   for (auto state = links_.begin(); state != links_.end();) {
     state = probe_link(state->first, state->second) ? std::next(state) : links_.erase(state);
   }
-  expire_defects();
   adjust_silence();
 }
 

@@ -1,14 +1,13 @@
-// Decides which nodes are down, which have a defect, and which links are cut. A stalled node
-// silences its neighbours too, so the leader takes nobody's word: it probes the nodes that are
-// named, and the links between them.
+// Decides which nodes are down, which links are cut, and through SickNodes which nodes are slow or
+// have a defect. A stalled node silences its neighbours too, so the leader takes nobody's word: it
+// probes the nodes that are named, and the links between them.
 #pragma once
 
 #include <deque>
 #include <map>
-#include <set>
 #include <utility>
 
-#include "membership/member_table.hpp"
+#include "membership/sick_nodes.hpp"
 
 namespace adhex::membership {
 
@@ -23,7 +22,7 @@ class FailureDetector {
     std::function<void(const Link&)> cut;  ///< It has held up a job, and has failed its test.
   };
   FailureDetector(Host& host, std::uint64_t term, Duration silence, MemberTable& members,
-                  control::Publisher& publisher, Events events);
+                  control::Publisher& publisher, JobLoads loads, Events events);
 
   /// Someone has not heard from `node` for this long.
   void suspect(const NodeName& node, Duration silent);
@@ -34,7 +33,10 @@ class FailureDetector {
   /// The same, and the job has ended its epoch for that.
   void suspect(const Trouble::Silence& silence);
   void receive(const control::Probe& probe);
-  void receive(const NodeName& from, const control::HealthReport& report);
+  void receive(const NodeName& from, const control::HealthReport& report) {
+    sick_nodes_.receive(from, report);
+  }
+  void measure(Rates rates) { sick_nodes_.measure(std::move(rates)); }
   /// A node that was marked down `ago` turned out to be running.
   void reconsider(Duration ago);
 
@@ -73,7 +75,6 @@ class FailureDetector {
   void probe(const NodeName& node, Suspicion& suspicion);
   void clear(const NodeName& node);
   bool is_overdue(const NodeName& node, const Suspicion& suspicion) const;
-  void expire_defects();
   bool probe_link(const Link& link, LinkState& state);
   void test_links_of(const NodeName& node);
   void end_test(const Link& link, LinkState& state, bool passed);
@@ -92,7 +93,7 @@ class FailureDetector {
   std::deque<Duration> false_alarms_;
   /// The longest that a node has lately taken to answer, and when it did.
   std::pair<Duration, Duration> slowest_answer_;
-  std::set<NodeName> defective_;
+  SickNodes sick_nodes_;
   Duration last_tick_;
   Lifetime lifetime_;
 };

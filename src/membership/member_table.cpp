@@ -21,9 +21,6 @@ const char* words_for(Absence absence) {
                                     : "its machine is off or cut off";
 }
 
-/// The part of a core that etcd and its messages take from a keeper. That is no slow machine.
-constexpr double etcd_threads = 0.3;
-
 }  // namespace
 
 Member::State MemberEntry::state() const {
@@ -92,7 +89,6 @@ void MemberTable::set_defect(const NodeName& name, const std::optional<Defect>& 
   MemberEntry& node = nodes_.at(name);
   const bool same = defect ? node.has(defect->kind) : !node.defect;
   node.defect = defect;
-  node.defect_heard = host_.now();
   if (same) return;
   defect ? spdlog::warn("{} {}", name, defect->cause)
          : spdlog::info("{} reports no defect any more", name);
@@ -179,13 +175,6 @@ void MemberTable::change(const jobs::ChangeNode& change) {
     node.record.left = true;
   }
   store(change.node, node);
-}
-
-void MemberTable::measure(const NodeName& name, double pace) {
-  MemberEntry& node = nodes_.at(name);
-  const Offer& offer = node.record.offer;
-  node.health.measure(host_.now(), pace,
-                      offer.keeper ? 1 - etcd_threads / offer.capacity.threads : 1);
 }
 
 void MemberTable::publish_health() {

@@ -19,7 +19,6 @@ struct MemberEntry {
   bool slow_link = false;
   std::optional<Defect> defect;
 
-  Duration defect_heard{};
   /// The address of another process that has asked to join under this name, and when it last did.
   std::optional<std::pair<std::string, Duration>> twin;
   int challenges = 0;  ///< That it has not answered.
@@ -55,8 +54,6 @@ class MemberTable {
   void mark_down(const NodeName& name, Duration silent, Absence absence);
   /// Throws a bad-input Failure if the change does not apply.
   void change(const jobs::ChangeNode& change);
-  /// Takes a measure of a node's speed against its fellows in a job, where 1 is as offered.
-  void measure(const NodeName& name, double pace);
   NodeHealth& health(const NodeName& name) { return nodes_.at(name).health; }
   /// Tells every node of the disks and links whose verdicts have changed.
   void publish_health();

@@ -34,7 +34,8 @@ class NodeHealth {
   /// 1, unless the node's threads are far slower than its fellows', or its link holds it back.
   double pace(Duration now) const;
   bool has_slow_disk(Duration now) const { return disk_.holds(now); }
-  bool has_slow_link(Duration now) const { return link_.holds(now) && !threads_.holds(now); }
+  bool is_link_blamed(Duration now) const { return link_.holds(now); }
+  bool has_slow_link(Duration now) const { return is_link_blamed(now) && !threads_.holds(now); }
   /// What is slow, in words that can follow the node's name; empty if nothing is.
   std::string slowness(Duration now) const;
   /// Its pace over the last half minute of measures in any jobs, to a twentieth. A spell in which

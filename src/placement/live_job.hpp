@@ -7,7 +7,7 @@
 #include <string>
 
 #include "control/saves.hpp"
-#include "placement/cost_model.hpp"
+#include "placement/job_demand.hpp"
 
 namespace adhex::placement {
 

@@ -6,11 +6,10 @@
 #include <unordered_map>
 #include <utility>
 
+#include "protocol/cost_model.hpp"
+
 namespace adhex::placement {
 namespace {
-
-/// A thread without a block helps with another's. Four make a block about twice as quick.
-constexpr double helper_worth = 1.0 / 3;
 
 /// Each block's place in the lattice of blocks. Places that are one apart touch.
 std::vector<Index> places_of(const control::Demand& demand) {
@@ -115,7 +114,8 @@ void Loads::move(std::uint32_t block, std::uint32_t node) {
 void Loads::time(std::uint32_t node, std::span<double> seconds) const {
   const Candidate& its = nodes_[node];
   const double busy = std::min(held_[node], its.threads);
-  const double factor = 1 / (its.speed * its.pace * (busy + helper_worth * (its.threads - busy)));
+  const double factor =
+      1 / (its.speed * its.pace * (busy + cost::helper_worth * (its.threads - busy)));
   for (std::size_t phase = 0; phase < phases_; ++phase) {
     seconds[phase] = factor * load_[node * phases_ + phase];
   }

@@ -3,13 +3,13 @@
 #include <algorithm>
 #include <utility>
 
+#include "protocol/cost_model.hpp"
+
 namespace adhex::placement {
 namespace {
 
 using namespace std::chrono_literals;
 
-/// A smaller gain is within the error of the planner's estimates.
-constexpr double least_gain = 0.1;
 /// The rest of the job must gain this many times the cost.
 constexpr double margin = 3;
 /// Nodes that stay free for this long are not just between two jobs.
@@ -60,7 +60,8 @@ void MovePolicy::measure_move(Duration standstill) {
 double MovePolicy::cost(double rate, double loading) const {
   const double evaluation_seconds = 1 / (rate * evaluations_);
   const double rebuilding =
-      evaluation_seconds * (position_.phase == Phase::reverse ? 0.015 : 0.005);
+      evaluation_seconds *
+      (position_.phase == Phase::reverse ? cost::moving_in_reverse : cost::moving_forward);
   const double guess = std::max(loading, 1 + rebuilding);
   return costs_.contains(position_.phase) ? std::max(guess, costs_.at(position_.phase)) : guess;
 }
@@ -75,7 +76,7 @@ int MovePolicy::wariness(const Moment& to) const {
 }
 
 bool MovePolicy::advises(const MoveEstimate& estimate) {
-  if (estimate.gain < least_gain || (last_move_ && last_move_->under_way)) {
+  if (estimate.gain < cost::least_gain_of_a_move || (last_move_ && last_move_->under_way)) {
     evidence_.reset();
     return false;
   }
@@ -96,7 +97,8 @@ bool MovePolicy::advises(const MoveEstimate& estimate) {
 }
 
 bool MovePolicy::advises_between_evaluations(const MoveEstimate& estimate) {
-  if (estimate.gain < least_gain || (last_move_ && last_move_->under_way)) return false;
+  if (estimate.gain < cost::least_gain_of_a_move || (last_move_ && last_move_->under_way))
+    return false;
   const double each = seconds(evaluation_);
   const double left = std::min(evaluations_ * (1 - furthest_), trusted_evaluations);
   const double rate = 1 / (each * evaluations_);

@@ -93,7 +93,7 @@ void Occupancy::count(const LiveJob& live, int sign) {
     use.busy += busy;
     use.used += measured ? sign * 1.0 * shares[node] * use.capacity().threads : busy;
     use.reserved += sign * live.run.shares[node].memory;
-    use.needed += sign * weights[node].least;
+    use.needed += sign * weights[node].least();
   }
 }
 
@@ -176,10 +176,10 @@ std::vector<Share> Occupancy::shares(const LiveJob& live, const Plan& plan,
     const Use& use = uses_.at(name);
     const Capacity& capacity = use.capacity();
     const control::Weight& weight = plan.weights[node];
-    std::uint64_t spare = minus(capacity.memory, use.reserved + weight.least);
+    std::uint64_t spare = minus(capacity.memory, use.reserved + weight.least());
     if (!is_small(live)) spare = minus(spare, capacity.memory / headroom_divisor);
     if (wanted.contains(name)) spare = minus(spare, wanted.at(name)) / 2;
-    const std::uint64_t most = within_limit(live.job, weight.least + spare);
+    const std::uint64_t most = within_limit(live.job, weight.least() + spare);
     shares.push_back({std::min(weight.ample, most), capacity.free_disk / (use.jobs.size() + 1),
                       capacity.threads, most});
   }

@@ -159,8 +159,8 @@ std::optional<std::string> Placer::never_fits(const LiveJob& live,
   return fmt::format(
       "it does not fit in memory: its {} blocks need {} in all and up to {} each, and the {} nodes "
       "offer {} in all and up to {} each{}",
-      live.demand.blocks.size(), format_bytes(total.least),
-      format_bytes(std::ranges::max(live.demand.blocks, {}, &control::Weight::least).least),
+      live.demand.blocks.size(), format_bytes(total.least()),
+      format_bytes(std::ranges::max(live.demand.blocks, {}, &control::Weight::least).least()),
       nodes.size(), format_bytes(memory),
       format_bytes(std::ranges::max(nodes, {}, &Candidate::memory).memory),
       live.job.resources.memory_per_node ? " within memory_per_node" : "");

@@ -10,6 +10,7 @@
 #include <tuple>
 
 #include "placement/bisection.hpp"
+#include "protocol/cost_model.hpp"
 
 namespace adhex::placement {
 
@@ -20,15 +21,8 @@ namespace {
 
 constexpr double never = std::numeric_limits<double>::infinity();
 
-/// A guess at what recomputing more than once costs. It only has to favour room.
-constexpr double short_of_memory = 1.2;
-/// More nodes must gain this much to be worth taking.
-constexpr double worth_a_node = 1.03;
-/// A node may lag this much before its blocks are moved, or compactness is given up.
-constexpr double tolerated_lag = 1.1;
-
 double handicap(const Weight& weight, std::uint64_t memory) {
-  return weight.ample > memory ? short_of_memory : 1;
+  return weight.ample > memory ? cost::short_of_memory : 1;
 }
 
 /// Blocks on candidates, some perhaps nowhere yet.
@@ -56,7 +50,7 @@ class Deal {
     const Candidate& candidate = nodes_[node];
     const double longest = std::max(longest_[node], more.seconds);
     more += weights_[node];
-    if (more.least > candidate.memory) return never;
+    if (more.least() > candidate.memory) return never;
     return std::max(more.seconds / candidate.threads, longest) / candidate.speed *
            handicap(more, candidate.memory);
   }
@@ -84,7 +78,7 @@ class Deal {
       if (node_of_[block] == nowhere) blocks.push_back(block);
     }
     std::ranges::stable_sort(blocks, std::greater(), [&](std::uint32_t block) {
-      return std::pair(demand_->blocks[block].seconds, demand_->blocks[block].least);
+      return std::pair(demand_->blocks[block].seconds, demand_->blocks[block].least());
     });
     return blocks;
   }
@@ -132,7 +126,7 @@ Deal Deal::greedy(std::size_t nodes) const {
 Deal Deal::compact(const Deal& greedy) const {
   std::vector<Quota> quotas;
   for (std::uint32_t node = 0; node < nodes_.size(); ++node) {
-    if (greedy.weights_[node].least == weights_[node].least) continue;
+    if (greedy.weights_[node].least() == weights_[node].least()) continue;
     quotas.push_back({node, greedy.weights_[node].seconds - weights_[node].seconds});
   }
   std::vector<std::uint32_t> blocks = undealt();
@@ -147,7 +141,7 @@ Plan Deal::plan() const {
   Plan plan;
   std::vector<std::uint32_t> place(nodes_.size());
   for (std::uint32_t node = 0; node < nodes_.size(); ++node) {
-    if (weights_[node].least == 0) continue;
+    if (weights_[node].least() == 0) continue;
     place[node] = static_cast<std::uint32_t>(plan.weights.size());
     plan.placement.nodes.push_back(nodes_[node].name);
     plan.weights.push_back(weights_[node]);
@@ -188,7 +182,7 @@ Deal stay(const Demand& demand, std::span<const Candidate> nodes, const Placemen
   for (std::uint32_t block = 0; block < home.size(); ++block) {
     const std::uint32_t node = home[block];
     if (node == nowhere) continue;
-    const bool keeps_up = before.seconds(node) <= goal * tolerated_lag;
+    const bool keeps_up = before.seconds(node) <= goal * cost::tolerated_lag;
     if (keeps_up || deal.seconds(node, demand.blocks[block]) <= goal * 1.001) deal.put(block, node);
   }
   return deal;
@@ -200,12 +194,12 @@ Deal on_fewest(const Deal& start, std::size_t nodes) {
   const Deal all = start.greedy(nodes);
   const auto too_slow = [&](std::size_t count) {
     const Deal deal = start.greedy(count);
-    return deal.seconds() > all.seconds() * worth_a_node ||
-           deal.mean_seconds() > all.mean_seconds() * worth_a_node;
+    return deal.seconds() > all.seconds() * cost::worth_another_plan ||
+           deal.mean_seconds() > all.mean_seconds() * cost::worth_another_plan;
   };
   // One node pays nothing for exchanges, so it may be quicker than two.
   Deal alone = start.greedy(1);
-  if (alone.seconds() <= all.seconds() * worth_a_node) return alone;
+  if (alone.seconds() <= all.seconds() * cost::worth_another_plan) return alone;
   std::vector<std::size_t> counts(nodes);
   std::iota(counts.begin(), counts.end(), 1);
   return start.greedy(*std::partition_point(counts.begin(), counts.end() - 1, too_slow));
@@ -263,7 +257,7 @@ std::optional<Deal> complete(const Deal& start, std::size_t nodes, Spread spread
   const Deal greedy = spread == Spread::all ? start.greedy(nodes) : on_fewest(start, nodes);
   if (greedy.seconds() == never) return std::nullopt;
   const Deal compact = start.compact(greedy);
-  return compact.seconds() <= greedy.seconds() * tolerated_lag ? compact : greedy;
+  return compact.seconds() <= greedy.seconds() * cost::tolerated_lag ? compact : greedy;
 }
 
 }  // namespace
@@ -280,7 +274,7 @@ std::optional<Plan> make_plan(const Demand& demand, std::vector<Candidate> candi
   const std::optional<Deal> kept = complete(staying, candidates.size(), spread);
   // Only a job that does best on one node gains much by moving more blocks than it must.
   const bool gathers =
-      fresh->used() == 1 && kept && kept->seconds() > fresh->seconds() * tolerated_lag;
+      fresh->used() == 1 && kept && kept->seconds() > fresh->seconds() * cost::tolerated_lag;
   Plan plan = (kept && !gathers ? *kept : *fresh).plan();
   keep_driver(plan, previous);
   return plan;

@@ -9,7 +9,7 @@
 #include <optional>
 #include <vector>
 
-#include "placement/cost_model.hpp"
+#include "placement/job_demand.hpp"
 #include "placement/loads.hpp"
 
 namespace adhex::placement {

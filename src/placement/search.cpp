@@ -5,6 +5,8 @@
 #include <numeric>
 #include <random>
 
+#include "protocol/cost_model.hpp"
+
 namespace adhex::placement {
 
 using control::Demand;
@@ -12,7 +14,6 @@ using control::Weight;
 
 namespace {
 
-constexpr double least_speed_up = 1.03;
 constexpr double tries_per_block = 800;
 /// A search is a hundredth of an evaluation, and no more than this.
 constexpr double most_seconds = 0.3;
@@ -82,14 +83,14 @@ class Search {
     }
   }
 
+  /// Only its least and its ample memory count.
   Weight after(std::uint32_t node, const Weight& coming, const Weight& going) const {
-    return {.least = weights_[node].least + coming.least - going.least,
-            .ample = weights_[node].ample + coming.ample - going.ample};
+    return {{.fixed = weights_[node].least() + coming.least() - going.least(),
+             .ample = weights_[node].ample + coming.ample - going.ample}};
   }
-
   bool holds(std::uint32_t node, const Weight& coming, const Weight& going) const {
     const Weight weight = after(node, coming, going);
-    return weight.least > 0 && weight.least <= nodes_[node].memory &&
+    return weight.least() > 0 && weight.least() <= nodes_[node].memory &&
            1.0 * weight.ample <= most_ample_[node];
   }
 
@@ -182,7 +183,7 @@ Plan searched(const Demand& one_team, Plan plan, const Placement& staying, doubl
   if (movable.empty() || affordable < 2 * count) return plan;
   Search search(demand, plan, std::move(movable), most_new);
   const Loads& loads = search.run(static_cast<int>(std::min(affordable, tries_per_block * count)));
-  if (loads.seconds() * least_speed_up > plan.seconds) return plan;
+  if (loads.seconds() * cost::worth_another_plan > plan.seconds) return plan;
   plan.seconds = loads.seconds();
   plan.placement.node_of_block = loads.node_of();
   plan.weights = weights_of(one_team, plan.placement);

@@ -3,11 +3,10 @@
 #include <algorithm>
 #include <cmath>
 
+#include "protocol/cost_model.hpp"
+
 namespace adhex::placement {
 namespace {
-
-/// The ends of running jobs are rough guesses, so a wait must promise this much.
-constexpr double worth_waiting = 1.2;
 
 /// The jobs on the plan's nodes, with their seconds left, soonest first.
 std::vector<std::pair<double, const LiveJob*>> ends_on(const Plan& plan,
@@ -25,7 +24,7 @@ std::vector<std::pair<double, const LiveJob*>> ends_on(const Plan& plan,
 
 bool has_room(const Plan& plan, const Occupancy& occupancy) {
   const auto holds = [&](const NodeName& node, const control::Weight& weight) {
-    return occupancy.of(node).reserved + weight.least <= occupancy.of(node).capacity().memory;
+    return occupancy.of(node).reserved + weight.least() <= occupancy.of(node).capacity().memory;
   };
   return std::ranges::equal(plan.placement.nodes, plan.weights, holds);
 }
@@ -38,9 +37,9 @@ Shortage shortage_of(const LiveJob& live, const Plan& plan, const Occupancy& occ
   const double now =
       ample * slowdown(live.demand, plan.weights, occupancy.shares(live, plan, wanted));
   Shortage shortage{.alone = now};
-  if (now < worth_waiting * ample) return shortage;
+  if (now < cost::worth_waiting * ample) return shortage;
   Occupancy later = occupancy;
-  double soonest = now / worth_waiting;
+  double soonest = now / cost::worth_waiting;
   for (const auto& [end, other] : ends_on(plan, occupancy)) {
     later.subtract(*other);
     shortage.alone = ample * slowdown(live.demand, plan.weights, later.shares(live, plan, {}));

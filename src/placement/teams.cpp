@@ -2,14 +2,11 @@
 
 #include <algorithm>
 
+#include "protocol/cost_model.hpp"
 #include "protocol/limits.hpp"
 
 namespace adhex::placement {
 namespace {
-
-/// Another number of teams must be this much quicker. More cost memory, and fewer give up the
-/// saved steps of the others.
-constexpr double worth_a_change = 1.25;
 
 /// Teams are for threads that the blocks would leave idle, and for beats that have not begun.
 int most_teams(const LiveJob& live, const std::vector<Candidate>& candidates, int present) {
@@ -24,7 +21,7 @@ int most_teams(const LiveJob& live, const std::vector<Candidate>& candidates, in
 
 /// A job can't be made to give up the least that it needs, so teams must leave room for others.
 bool leaves_room(const Plan& plan, const std::vector<Candidate>& candidates) {
-  return fits(plan, candidates, [](const control::Weight& weight) { return 2 * weight.least; });
+  return fits(plan, candidates, [](const control::Weight& weight) { return 2 * weight.least(); });
 }
 
 }  // namespace
@@ -45,7 +42,7 @@ std::optional<Plan> plan_teams(const LiveJob& live, const control::Demand& one_t
     if (teams == present || !saves_a_turn) continue;
     std::optional<Plan> plan = plan_for(teams);
     if (!plan || (teams > 1 && !leaves_room(*plan, candidates))) continue;
-    if (!best || plan->seconds * worth_a_change <= best->seconds) best = std::move(plan);
+    if (!best || plan->seconds * cost::worth_other_teams <= best->seconds) best = std::move(plan);
   }
   return best;
 }

@@ -5,6 +5,7 @@
 #include <cmath>
 
 #include "model/readout.hpp"
+#include "protocol/cost_model.hpp"
 
 namespace adhex {
 namespace {
@@ -38,16 +39,12 @@ std::uint64_t ample_memory(const Job& job, const Footprint& print) {
 
 }  // namespace
 
-Footprint& Footprint::operator+=(const Footprint& block) {
-  fixed += block.fixed;
-  per_slot += block.per_slot;
-  per_taped_round += block.per_taped_round;
+void Footprint::operator+=(const Footprint& block) {
+  MemoryNeeds::operator+=(block);
   disk += block.disk;
   disk_of_inputs += block.disk_of_inputs;
   disk_of_steps += block.disk_of_steps;
   save = std::max(save, block.save);
-  ample += block.ample;
-  return *this;
 }
 
 /// A tile is awake for about 48 ms, and is coded to half its size. In a longer run it may never
@@ -94,7 +91,7 @@ Footprint footprint(const Job& job, const model::BlockInfo& block) {
   // Two exchanges' messages each way, and each way's history for predicting them.
   const std::uint64_t messages = 16 * ghosts * equation.info().states.size();
   const std::uint64_t registers = longest * (inputs + outputs + 1) + owned * kept;
-  Footprint print{.fixed = kernel.forward + geometry + messages + registers + samples};
+  Footprint print{{.fixed = kernel.forward + geometry + messages + registers + samples}};
   // A save is held until it is written, and so is a neighbour's that arrives here.
   std::uint64_t save = std::max({state + samples, longest * outputs, padded * inputs / 2});
   print.disk_of_inputs = longest * inputs;
@@ -117,15 +114,13 @@ Footprint footprint(const Job& job, const model::BlockInfo& block) {
 }
 
 double estimated_seconds(const Job& job, const model::BlockInfo& block) {
-  constexpr double forward_seconds_per_state = 1.5e-9;
-  constexpr double seconds_per_round = 2e-5;
   const model::Problem& problem = job.problem;
   const double cells = static_cast<double>(block.cells + block.stored) / 2;
   const auto states = static_cast<double>(equation_of(problem).info().states.size());
-  const double forward = cells * problem.steps * states * forward_seconds_per_state +
-                         problem.rounds() * seconds_per_round;
+  const double forward = cells * problem.steps * states * cost::per_state_and_step +
+                         problem.rounds() * cost::per_round;
   return forward * static_cast<double>(problem.beats.size()) *
-         (job.kind == JobKind::forward ? 1 : 4);
+         (job.kind == JobKind::forward ? 1 : cost::gradient_in_forward_passes);
 }
 
 }  // namespace adhex

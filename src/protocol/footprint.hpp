@@ -8,22 +8,33 @@
 
 namespace adhex {
 
-/// One block's bytes.
-struct Footprint {
+/// The bytes that a block holds, or several.
+struct MemoryNeeds {
   std::uint64_t fixed = 0;
   std::uint64_t per_slot = 0;  ///< For each checkpoint in memory.
   std::uint64_t per_taped_round = 0;
-  std::uint64_t disk = 0;            ///< For one copy of its saves and results, at the least.
-  std::uint64_t save = 0;            ///< Its largest save.
-  std::uint64_t disk_of_inputs = 0;  ///< The part of `disk` that is there before it starts.
-  std::uint64_t disk_of_steps = 0;   ///< The part that shrinks with the tiles that are awake.
   /// With this much it has the preferred segments, and recomputes each at most once.
   std::uint64_t ample = 0;
 
   /// The least with which it runs at all.
   std::uint64_t least() const { return fixed + per_slot + per_taped_round; }
+  void operator+=(const MemoryNeeds& other) {
+    fixed += other.fixed;
+    per_slot += other.per_slot;
+    per_taped_round += other.per_taped_round;
+    ample += other.ample;
+  }
+};
+
+/// Those, and what it writes.
+struct Footprint : MemoryNeeds {
+  std::uint64_t disk = 0;            ///< For one copy of its saves and results, at the least.
+  std::uint64_t save = 0;            ///< Its largest save.
+  std::uint64_t disk_of_inputs = 0;  ///< The part of `disk` that is there before it starts.
+  std::uint64_t disk_of_steps = 0;   ///< The part that shrinks with the tiles that are awake.
+
   /// Makes it that of several blocks on one node, whose `save` is the largest.
-  Footprint& operator+=(const Footprint& block);
+  void operator+=(const Footprint& block);
 };
 
 Footprint footprint(const Job& job, const model::BlockInfo& block);

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "protocol/cost_model.hpp"
+
 namespace adhex {
 
 /// `memory_per_node` also covers the process itself, with its buffers, and the copy that each
@@ -18,7 +20,6 @@ schedule::Budget budget_of(const Job& job, const Footprint& needs, std::uint64_t
   return {memory - std::min(memory, needs.fixed), needs.per_slot, needs.per_taped_round};
 }
 
-/// Such an evaluation takes as long as four forward passes: see estimated_seconds().
 double slowdown(const schedule::Segments& preferred, int save_every,
                 std::vector<schedule::Budget> budgets) {
   const auto shape =
@@ -26,7 +27,7 @@ double slowdown(const schedule::Segments& preferred, int save_every,
   if (!shape) return 1;
   const int count = shape->segments.count(0, preferred.rounds);
   const std::uint64_t again = schedule::advanced_segments(count, shape->slots) - (count - 1);
-  return 1 + static_cast<double>(again) / count / 4;
+  return 1 + static_cast<double>(again) / count / cost::gradient_in_forward_passes;
 }
 
 }  // namespace adhex

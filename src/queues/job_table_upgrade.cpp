@@ -47,7 +47,7 @@ void JobTable::upgrade(placement::LiveJob& live) {
   control::SpecRecord spec{upgraded(live.job)};
   spec.demand = placement::demand_of(spec.job);
   const std::uint64_t largest =
-      std::ranges::max(spec.demand.blocks, {}, &control::Weight::least).least;
+      std::ranges::max(spec.demand.blocks, {}, &control::Weight::least).least();
   if (largest > spec.job.resources.memory_per_node.value_or(largest)) {
     refuse("in this release a block needs {}; raise memory_per_node, and submit the job again",
            format_bytes(largest));

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/planted.hpp"
+#include "placement/observed.hpp"
 #include "placement/planner.hpp"
 
 namespace adhex::recovery {
@@ -187,7 +188,8 @@ void Epochs::hear(LiveJob& live, const Standing& standing) {
   live.standing = standing;
   live.age(host_.now());
   if (!live.run.seconds && standing.position.phase != Phase::loading) live.run.seconds = 0;
-  measure(live);
+  // At first, rates are low from page faults.
+  if (host_.now() - live.placed_at >= 2s) detector_.measure(rates_of(live, members_));
 }
 
 /// A repeat of an earlier save must not replace a later one, whose notice may have freed its
@@ -233,29 +235,6 @@ void Epochs::take(LiveJob& live, const Trouble& trouble) {
   live.not_before = host_.now() + excess * 300ms;
   if (trouble.out_of_memory && !excused) live.not_before += 1s;  // For the node's self-check.
   interrupt(live, trouble.cause, trouble.silences.empty() ? Duration{} : detector_.silence());
-}
-
-/// Compares each node's rate, for its blocks and its offered speed, with that of the job's median
-/// node.
-void Epochs::measure(const LiveJob& live) {
-  const std::vector<NodeName>& nodes = live.run.placement.nodes;
-  // At first, rates are low from page faults.
-  if (live.standing.rates.size() != nodes.size() || host_.now() - live.placed_at < 2s) return;
-  const std::vector<control::Weight> weights =
-      placement::weights_of(live.demand, live.run.placement);
-  std::vector<std::pair<double, const NodeName*>> rates;
-  for (std::size_t node = 0; node < nodes.size(); ++node) {
-    const double offered = members_.find(nodes[node])->record.offer.capacity.speed;
-    if (const double rate = live.standing.rates[node]; rate > 0) {
-      const double seconds_per_cell =
-          weights[node].seconds / static_cast<double>(weights[node].cells);
-      rates.emplace_back(rate * seconds_per_cell / offered, &nodes[node]);
-    }
-  }
-  if (rates.size() < 2) return;
-  std::ranges::sort(rates);
-  const double median = rates[rates.size() / 2].first;
-  for (const auto& [rate, node] : rates) members_.measure(*node, rate / median);
 }
 
 }  // namespace adhex::recovery

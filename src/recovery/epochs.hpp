@@ -40,7 +40,6 @@ class Epochs {
   void take(placement::LiveJob& live, const Trouble& trouble);
   void take(placement::LiveJob& live, const control::Paused& paused);
   bool avoid(placement::LiveJob& live, const NodeName& node);
-  void measure(const placement::LiveJob& live);
 
   Host& host_;
   control::Recorder& recorder_;

@@ -22,9 +22,8 @@ bool places_on(const Placement& placement, const NodeName& node) {
 
 /// Tapes are in Pages, checkpoints on the heap, and what is fixed is about half in each.
 KeepWarm memory_for(const LiveJob& live, const control::Weight& weight) {
-  const std::uint64_t fixed = weight.least - weight.per_slot - weight.per_taped_round;
-  return {live.id, fixed / 2 + weight.per_taped_round * live.demand.segments.length,
-          fixed / 2 + weight.per_slot};
+  return {live.id, weight.fixed / 2 + weight.per_taped_round * live.demand.segments.length,
+          weight.fixed / 2 + weight.per_slot};
 }
 
 }  // namespace

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "protocol/assignment.hpp"
+#include "protocol/cost_model.hpp"
 #include "protocol/footprint.hpp"
 #include "schedule/choose_shape.hpp"
 
@@ -38,7 +39,9 @@ class CheckpointPlan {
   bool saves() const { return saves_; }
 
   /// A guess at how long the largest node takes to save.
-  double save_seconds() const { return static_cast<double>(largest_state_) / 50e6; }
+  double save_seconds() const {
+    return static_cast<double>(largest_state_) / cost::saved_bytes_per_second;
+  }
 
   /// The cell-steps of a batch, or of what is left of it, recomputation included.
   std::uint64_t cell_steps(bool resumed, bool reverse) const;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "protocol/cost_model.hpp"
 #include "protocol/footprint.hpp"
 
 namespace adhex::worker {
@@ -33,7 +34,7 @@ Fault fault_of(const std::exception& error, const NodeName& node) {
 BlockTasks::BlockTasks(Host& host, JobId job, const Setup& setup, Listeners listeners)
     : host_(host), node_(host.name()), job_(job), listeners_(std::move(listeners)) {
   const model::Problem& problem = setup.job.problem;
-  const double tasks = 3.0 * problem.rounds() * static_cast<double>(problem.beats.size());
+  const double tasks = cost::passes * problem.rounds() * static_cast<double>(problem.beats.size());
   for (std::size_t index = 0; index < setup.placement.node_of_block.size(); ++index) {
     if (setup.placement.of(index) != node_) continue;
     const model::BlockInfo& info = problem.blocks[sweep::original_of(problem, index)];

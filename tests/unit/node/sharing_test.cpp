@@ -13,7 +13,7 @@ const Job small_job = job_taking(0.5, {1, 1, 1});
 std::uint64_t room_for(double blocks, const Job& job) {
   const control::Weight largest =
       std::ranges::max(placement::demand_of(job).blocks, {}, &control::Weight::least);
-  return static_cast<std::uint64_t>(blocks * static_cast<double>(largest.least));
+  return static_cast<std::uint64_t>(blocks * static_cast<double>(largest.least()));
 }
 
 TEST(Sharing, ASweepWaitsItsTurnWhileOthersAndSmallJobsStartAtOnce) {

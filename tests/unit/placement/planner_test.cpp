@@ -111,7 +111,7 @@ TEST(Mending, PrefersANodeThatHasAmpleMemory) {
   const Demand demand = demand_of(job_of({3, 1, 1}));
   const Placement before = make_plan(demand, equal_nodes(3), {}, Spread::all).value().placement;
   std::vector<Candidate> nodes = equal_nodes(5);
-  nodes[3].memory = demand.blocks[1].least;
+  nodes[3].memory = demand.blocks[1].least();
   nodes.erase(nodes.begin());
   EXPECT_TRUE(counts(mend_plan(demand, nodes, before).value().placement).contains("n4"));
 }
@@ -124,14 +124,14 @@ TEST(Mending, MovesNoBlockOfASurvivorWhateverItsSpeedAndStaysWithinMemory) {
     const Placement before = make_plan(demand, nodes, {}, Spread::all).value().placement;
     const NodeName lost = before.of(random.below(demand.blocks.size()));
     std::erase_if(nodes, [&](const Candidate& node) { return node.name == lost; });
-    const std::uint64_t largest = std::ranges::max(demand.blocks, {}, &Weight::least).least;
+    const std::uint64_t largest = std::ranges::max(demand.blocks, {}, &Weight::least).least();
     const std::uint64_t memory = largest * (demand.blocks.size() / nodes.size() + 2);
     for (Candidate& node : nodes) node = {node.name, 1, 0.1 + random.fraction(), memory};
     const Plan plan = mend_plan(demand, nodes, before).value();
     EXPECT_EQ(moved(before, plan.placement), counts(before).at(lost)) << seed;
     EXPECT_TRUE(before.nodes[0] == lost || plan.placement.nodes[0] == before.nodes[0]) << seed;
     for (const Weight& weight : weights_of(demand, plan.placement)) {
-      EXPECT_LE(weight.least, memory) << seed;
+      EXPECT_LE(weight.least(), memory) << seed;
     }
   }
 }
@@ -161,7 +161,7 @@ TEST(Planner, SpreadsATinyJobOnlyWhenAskedTo) {
 TEST(Planner, FillsMemoryExactlyButNoFurther) {
   const Demand demand = demand_of(job_of({2, 2, 2}));
   std::vector<Candidate> nodes = equal_nodes(4);
-  for (Candidate& node : nodes) node.memory = 2 * demand.blocks.front().least;
+  for (Candidate& node : nodes) node.memory = 2 * demand.blocks.front().least();
   EXPECT_TRUE(make_plan(demand, nodes, {}, Spread::useful));
   --nodes[2].memory;
   EXPECT_FALSE(make_plan(demand, nodes, {}, Spread::useful));
@@ -182,12 +182,12 @@ TEST(Planner, BalancesRaggedBlocksOnUnequalNodesWithinMemory) {
     double threads = 0;
     for (Candidate& node : nodes) {
       threads += node.threads = random.between(1, 4);
-      if (seed % 2 == 0) node.memory = total.least / nodes.size() + 2 * largest.least;
+      if (seed % 2 == 0) node.memory = total.least() / nodes.size() + 2 * largest.least();
     }
     const Plan plan = make_plan(demand, nodes, {}, Spread::useful).value();
     EXPECT_EQ(counts(plan.placement).size(), plan.placement.nodes.size()) << seed;
     for (const Weight& weight : weights_of(demand, plan.placement)) {
-      EXPECT_LE(weight.least, nodes[0].memory) << seed;
+      EXPECT_LE(weight.least(), nodes[0].memory) << seed;
     }
     const double bound = total.seconds / threads + largest.seconds + demand.exchange_seconds;
     const double latency = plan.nodes.size() > 1 ? demand.exchange_seconds : 0;

@@ -55,7 +55,7 @@ TEST(Awake, GivesEachTeamItsOwnBeats) {
 }
 
 TEST(Loads, AddUpEachPhasesSlowestNodeWithItsLinks) {
-  const Demand demand{.blocks = std::vector<control::Weight>(3, {.seconds = 10, .cells = 64}),
+  const Demand demand{.blocks = std::vector<control::Weight>(3, {{}, 10, 64}),
                       .corners = {{0, 0, 0}, {4, 0, 0}, {8, 0, 0}},
                       .block_shape = {4, 4, 4},
                       .exchange_seconds = 100,
@@ -94,7 +94,7 @@ TEST_F(AFront, KeepsAllNodesBusyAndIsPlacedTheSameEachTime) {
 }
 
 TEST_F(AFront, CrowdsNoNodeThatIsShortOfMemory) {
-  for (Candidate& node : nodes) node.memory = 4 * demand.blocks[2].least;
+  for (Candidate& node : nodes) node.memory = 4 * demand.blocks[2].least();
   nodes[0].pace = 0.5;
   for (const control::Weight& weight : refined(demand, first_plan(demand, nodes), {}).weights) {
     EXPECT_EQ(weight.cells, 4 * demand.blocks[0].cells);

@@ -49,15 +49,15 @@ TEST(Teams, LeaveHalfOfTheMemory) {
   const LiveJob live = with_beats(2);
   control::Weight team;
   for (const control::Weight& block : live.demand.blocks) team += block;
-  EXPECT_EQ(place(live, nodes_of(1, 8, 4 * team.least)).teams(blocks), 2);
-  EXPECT_EQ(place(live, nodes_of(1, 8, 4 * team.least - 1)).teams(blocks), 1);
+  EXPECT_EQ(place(live, nodes_of(1, 8, 4 * team.least())).teams(blocks), 2);
+  EXPECT_EQ(place(live, nodes_of(1, 8, 4 * team.least() - 1)).teams(blocks), 1);
 }
 
 TEST(Teams, StayUnlessTheyNoLongerFit) {
   LiveJob live = with_beats(4);
   live.run.placement = place(live, nodes_of(4, 4));
   EXPECT_EQ(place(live, nodes_of(1, 4)).teams(blocks), 4);
-  const std::uint64_t one_team = weights_of(live.demand, live.run.placement).front().least;
+  const std::uint64_t one_team = weights_of(live.demand, live.run.placement).front().least();
   EXPECT_EQ(place(live, nodes_of(1, 4, one_team)).teams(blocks), 1);
 }
 

@@ -1,9 +1,10 @@
-#include "placement/cost_model.hpp"
+#include "placement/job_demand.hpp"
 
 #include <algorithm>
 #include <utility>
 
 #include "model/equation.hpp"
+#include "protocol/cost_model.hpp"
 #include "protocol/recomputation.hpp"
 
 namespace adhex::placement {
@@ -13,11 +14,6 @@ using control::Weight;
 
 namespace {
 
-/// Small virtual machines, and a busy host, take 2 ms. A quiet network takes far less.
-constexpr double seconds_per_exchange = 5e-4;
-/// At each end: packing, coding and the network's processing.
-constexpr double seconds_per_message = 3e-5;
-constexpr double seconds_per_ghost_value = 1.5e-8;
 /// A block that is its team's only one waits for other nodes just this often.
 constexpr double stages_in_a_beat = 4;
 
@@ -31,13 +27,13 @@ bool nearly_equal(const std::vector<model::BlockInfo>& blocks) {
 void price_exchanges(const Job& job, Demand& demand) {
   const model::Problem& problem = job.problem;
   const model::EquationInfo& equation = equation_of(problem).info();
-  const double passes = job.kind == JobKind::forward ? 1 : 3;
+  const double passes = job.kind == JobKind::forward ? 1 : cost::passes;
   const double in_a_beat = problem.blocks.size() > 1 ? passes * problem.rounds() : stages_in_a_beat;
   const double exchanges = in_a_beat * static_cast<double>(problem.beats.size());
-  demand.exchange_seconds = seconds_per_exchange * exchanges;
-  demand.message_seconds = seconds_per_message * exchanges;
+  demand.exchange_seconds = cost::per_exchange * exchanges;
+  demand.message_seconds = cost::per_message * exchanges;
   demand.ghost_seconds =
-      seconds_per_ghost_value * exchanges * static_cast<double>(equation.states.size());
+      cost::per_ghost_value * exchanges * static_cast<double>(equation.states.size());
   demand.ghost_depth = equation.radius * problem.round_steps;
 }
 
@@ -75,12 +71,10 @@ Demand demand_of(const Job& job, Awake awake) {
                 .save_every = save_every_rounds(job)};
   Weight total;
   for (const model::BlockInfo& block : problem.blocks) {
-    const Footprint bytes = footprint(job, block);
     const double share = demand.awake.mean(demand.blocks.size(), problem.blocks.size());
     demand.core_seconds += estimated_seconds(job, block) * share * evaluations(job);
-    total +=
-        demand.blocks.emplace_back(Weight{estimated_seconds(job, block), bytes.least(), bytes.ample,
-                                          block.cells, bytes.per_slot, bytes.per_taped_round});
+    total += demand.blocks.emplace_back(
+        Weight{footprint(job, block), estimated_seconds(job, block), block.cells});
     demand.corners.push_back(problem.partition().box(block.id).lo);
   }
   if (nearly_equal(problem.blocks)) {
@@ -129,9 +123,9 @@ double slowdown(const Demand& demand, const std::vector<Weight>& weights,
   std::vector<schedule::Budget> ample;
   for (std::size_t node = 0; node < weights.size(); ++node) {
     const Weight& weight = weights[node];
-    const std::uint64_t fixed = weight.least - weight.per_slot - weight.per_taped_round;
-    given.push_back({shares[node].memory - fixed, weight.per_slot, weight.per_taped_round});
-    ample.push_back({weight.ample - fixed, weight.per_slot, weight.per_taped_round});
+
+    given.push_back({shares[node].memory - weight.fixed, weight.per_slot, weight.per_taped_round});
+    ample.push_back({weight.ample - weight.fixed, weight.per_slot, weight.per_taped_round});
   }
   return adhex::slowdown(demand.segments, demand.save_every, std::move(given)) /
          adhex::slowdown(demand.segments, demand.save_every, std::move(ample));

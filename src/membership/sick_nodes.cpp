@@ -1,0 +1,89 @@
+#include "membership/sick_nodes.hpp"
+
+#include <algorithm>
+
+namespace adhex::membership {
+namespace {
+
+constexpr Duration judging_period = 500ms;
+constexpr Duration complaints_last = 1500ms;
+/// Several reports may be lost in a row.
+constexpr Duration defects_last = 3s;
+constexpr int least_witnesses = 2;
+/// Any less, and a job that stalls for another reason would have a slow link count for too much.
+constexpr double least_pace = 0.1;
+/// The part of a core that etcd and its messages take from a keeper. That is no slow machine.
+constexpr double etcd_threads = 0.3;
+
+}  // namespace
+
+SickNodes::SickNodes(Host& host, MemberTable& members, JobLoads loads)
+    : host_(host), members_(members), loads_(std::move(loads)) {
+  lifetime_.repeat(host, judging_period, [this] { tick(); });
+}
+
+void SickNodes::receive(const NodeName& from, const control::HealthReport& report) {
+  if (!members_.answers(from)) return;
+  heard_[from] = {host_.now(), report.slow_links};
+  members_.set_defect(from, report.defect);
+  if (report.slow_disk) members_.health(from).blame_disk(host_.now());
+}
+
+void SickNodes::measure(Rates rates) {
+  if (rates.size() < 2) return;
+  std::ranges::sort(rates);
+  const double median = rates[rates.size() / 2].first;
+  for (const auto& [rate, node] : rates) {
+    const control::Offer& offer = members_.find(*node)->record.offer;
+    const double available = offer.keeper ? 1 - etcd_threads / offer.capacity.threads : 1;
+    members_.health(*node).measure(host_.now(), rate / median, available);
+  }
+}
+
+void SickNodes::tick() {
+  std::erase_if(heard_, [this](const auto& of) {
+    const bool expired = host_.now() - of.second.time >= defects_last;
+    if (expired) members_.set_defect(of.first, std::nullopt);
+    return expired;
+  });
+  const std::set<NodeName> blamed = blamed_links();
+  const auto was_blamed = [this](const auto& of) {
+    return of.second.health.is_link_blamed(host_.now());
+  };
+  if (!blamed.empty() || std::ranges::any_of(members_.nodes(), was_blamed)) judge_links(blamed);
+  members_.publish_health();
+}
+
+/// If many are blamed, it is the network.
+std::set<NodeName> SickNodes::blamed_links() const {
+  std::map<NodeName, int> witnesses;
+  for (const auto& [witness, heard] : heard_) {
+    if (host_.now() - heard.time > complaints_last) continue;
+    for (const NodeName& node : heard.slow_links) ++witnesses[node];
+  }
+  std::set<NodeName> blamed;
+  for (const auto& [node, count] : witnesses) {
+    if (count >= least_witnesses && members_.answers(node)) blamed.insert(node);
+  }
+  if (3 * blamed.size() > members_.nodes().size()) blamed.clear();
+  return blamed;
+}
+
+/// A job that a link holds back leaves even its busiest node idle, and by just as much. Complaints
+/// end when a node is relieved, too, so their end counts only under the same load.
+void SickNodes::judge_links(const std::set<NodeName>& blamed) {
+  std::map<NodeName, double> paces;
+  for (const NodeName& node : blamed) paces[node] = 1;
+  for (const JobLoad& job : loads_()) {
+    for (const NodeName& node : job.nodes) {
+      if (blamed.contains(node)) {
+        paces[node] = std::min(paces[node], std::max(job.busiest, least_pace));
+      } else if (job.running_since && job.nodes.size() > least_witnesses) {
+        members_.health(node).acquit_link_if_blamed_after(*job.running_since);
+      }
+    }
+  }
+  for (const auto& [node, pace] : paces) members_.health(node).blame_link(host_.now(), pace);
+}
+
+}  // namespace adhex::membership

@@ -1,0 +1,48 @@
+// The failure detector's verdicts on nodes that answer: which have a defect, and whose threads,
+// disk or link are slow. A node judges its own disk. It can't judge its own link, since all its
+// peers then look alike to it, so that takes two witnesses. Its threads are judged by its jobs'
+// rates.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "membership/member_table.hpp"
+
+namespace adhex::membership {
+
+/// What a job shows of its nodes' links.
+struct JobLoad {
+  std::vector<NodeName> nodes;
+  std::optional<Duration> running_since;
+  double busiest = 0;  ///< The part of its time for which the busiest of them computes.
+};
+using JobLoads = std::function<std::vector<JobLoad>()>;
+
+/// Of each node in one job: its speed, over the speed that it has offered.
+using Rates = std::vector<std::pair<double, const NodeName*>>;
+
+class SickNodes {
+ public:
+  SickNodes(Host& host, MemberTable& members, JobLoads loads);
+
+  void receive(const NodeName& from, const control::HealthReport& report);
+  void measure(Rates rates);
+
+ private:
+  struct Heard {
+    Duration time;
+    std::vector<NodeName> slow_links;
+  };
+  void tick();
+  std::set<NodeName> blamed_links() const;
+  void judge_links(const std::set<NodeName>& blamed);
+
+  Host& host_;
+  MemberTable& members_;
+  JobLoads loads_;
+  std::map<NodeName, Heard> heard_;
+  Lifetime lifetime_;
+};
+
+}  // namespace adhex::membership
