@@ -11,8 +11,6 @@ function(adhex_add_vector_builds target)
     # These checks keep every temporary in memory, and a large model then takes minutes to compile.
     list(APPEND options -fno-sanitize-address-use-after-scope
          -fno-sanitize=null,alignment,object-size,pointer-overflow,vptr)
-    # An inactive element may read a line that another thread's tile writes, and makes no use of it.
-    list(APPEND options -fno-sanitize=thread)
   endif()
   set_source_files_properties(${ARGN} PROPERTIES COMPILE_OPTIONS "${options}")
   foreach(set AVX2 AVX512)

@@ -50,7 +50,7 @@ class Sensitivities {
 
   ADHEX_INLINE Sensitivities(const Arrays& arrays, const Slice& slice, Range batch, Room& room)
       : voltage_(slice),
-        modes_(voltage_, slice, batch, room),
+        modes_(voltage_, batch, room),
         sums_(held(arrays.sensitivities + slice.start * record_lines(form))),
         q_(arrays.mean_square) {}
 
@@ -144,7 +144,7 @@ ADHEX_INLINE void conduct(const Arrays& arrays, const Slice& slice, Range batch,
   const CoupledField<N, form> field({reverse ? arrays.adjoint : arrays.state, arrays.tangent},
                                     slice);
   typename ModeReader<N, form>::Room faces;
-  ModeReader<N, form> reader(field, slice, batch, faces);
+  ModeReader<N, form> reader(field, batch, faces);
   typename Accumulator::Room taped_faces;
   Accumulator sensitivities(arrays, slice, batch, taped_faces);
   const Source<N> tensors =
