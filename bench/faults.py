@@ -1,4 +1,4 @@
-"""What faults cost a gradient: the table of docs/fault-costs.md. It needs only Python itself.
+"""What faults cost a gradient: the table in docs/performance.md. It needs only Python itself.
 
     python3 bench/faults.py machine NAME --pid CMD --start CMD --plan WORD...    on each machine
     python3 bench/faults.py client --machines 33 --plan WORD...                  on one more

@@ -1,4 +1,4 @@
-"""A lab's day of real jobs, on a running cluster: see docs/fault-costs.md. It needs only Python.
+"""A lab's day of real jobs, on a running cluster. It needs only Python.
 
     python3 bench/lab_day.py cpu > NAME.cpu        on each machine, throughout
     python3 bench/lab_day.py day > day.json        on one more, with the operator's cluster file

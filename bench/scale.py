@@ -1,4 +1,4 @@
-"""The cluster figures of docs/scale.md, on any running cluster. It needs only Python itself.
+"""The cluster figures of docs/performance.md, on any running cluster. It needs only Python itself.
 
     python3 bench/scale.py larchmont    three gradients; one for `kill`; verify; a fit for `kill`
     python3 bench/scale.py weak 4 10    one block for each of 4^3 and 10^3 one-core machines

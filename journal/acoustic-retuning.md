@@ -70,7 +70,7 @@ From 80^3 on, lists lose 6 to 12% on AVX2, and 13 to 20% where planes differ. On
 gained as much with distances in the prototype above, and nothing in the stepper. So stencil models keep their own layout. Only the forward step was timed, and no grid with a mask, where lists would skip more.
 
 ## Where that leaves us
-[The manual](../docs/stencil-models.md#speed) has every run. Four of ten shapes reach 1.5 times Devito's speed, three of them narrowly, and one has 1.48. The worst went from 0.6 to 0.8: 80^3 took 1.9 s on this guest,
+[A table](earlier-runs.md#the-acoustic-gradient) has every run. Four of ten shapes reach 1.5 times Devito's speed, three of them narrowly, and one has 1.48. The worst went from 0.6 to 0.8: 80^3 took 1.9 s on this guest,
 not the 1.45 of the trial. On one core of Zen 3 nothing moved (15.7 s for 16.1), and the 256^3 jobs were no faster than on the last guest, where Devito was also faster than here.
 On one core both programs wait for the same caches, and a long run leaves no cells out. In a small solid, most of a tile's cells pass to another core at every step.
 

@@ -2,7 +2,7 @@
 
 "Xeon" is a guest with AVX-512 under a load of 15 to 100, where kernels were compared by the least of many alternating runs. "EPYC"
 is an idle guest with 512 KiB of L2 a core, which we had for one sitting. Kernels are in ns for a cell-step, and jobs in seconds.
-The figures against Devito are in [stencil-models.md](../docs/stencil-models.md#speed).
+The figures against Devito are in [a table](earlier-runs.md#the-acoustic-gradient).
 
 ## The problem
 The gradient took 1.8 times as long as Devito's. On the Xeon, 160^3 cells and 300 steps took 32 s on one core, and Devito 17. A

@@ -43,7 +43,7 @@ two against each other.
   its turn, so none matched. Only the test that counts replayed blocks saw it.
 
 ## Numbers
-[docs/beats.md](../docs/beats.md) has the table. From one node to four, in three rounds on a machine that was busy with other work,
+[Another page](earlier-runs.md#beats-side-by-side) has the table. From one node to four, in three rounds on a machine that was busy with other work,
 a forward job was 2.1 to 2.8 times as quick, a gradient 2.3 to 2.9 times, and a fit 1.4 to 3.4 times. All digests were equal.
 The ideal is 4. We don't know how much of the gap is the load, and how much the saves and logs that one node does not make.
 

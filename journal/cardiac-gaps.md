@@ -21,7 +21,7 @@ Fetching the states two lines ahead took 3 and 5% from the two kernels, with bot
 and the margin for a stalling front keep its share at 0.56. On 8 threads of Zen 3 the gradient took 146 s, a quarter of it waiting. dd6227b, beside it, was stopped after 230 s, so 2.5 times is still the only ratio that we have.
 
 ## Everyday jobs
-[The figures](../docs/benchmarks.md#everyday-jobs) are worst for small gradients, in which nothing sleeps. On one core of Zen 4, the 53 x 41 x 29 job's kernels took 680 ms for dd6227b's 717, but first touches of memory took 218 ms
+[The figures](earlier-runs.md#everyday-jobs) are worst for small gradients, in which nothing sleeps. On one core of Zen 4, the 53 x 41 x 29 job's kernels took 680 ms for dd6227b's 717, but first touches of memory took 218 ms
 for under 10. Through Python, on a node that has its memory, the gap is gone. We suspect the tape, whose segments are now longer so that saves are smaller. Shorter ones on a single machine were not tried.
 
 The forward job gains only 1.3 times, since it computes 0.65 of its cell-steps. The sheet's fit ended at a misfit of 1.9e-3 for dd6227b's 4.2e-3. Before fits moved their sites it reached 7.7e-7; we did not trace that.

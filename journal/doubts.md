@@ -72,3 +72,37 @@ ratio in each cell, and that tells them from a user's numbers.
 - A mirrored map whose site lies within about 3 mm of the mirror: it looks like a misplaced site. The fit's verdict shows the residual.
 - Conductivities in mS/cm, or a large grid in cm with no recordings: the speeds that they make are possible.
 - A clock error smaller than twice the front's travel to the nearest recorded point.
+
+## The conditions, in detail
+| name | raised when |
+|---|---|
+| `coarse-grid` | a front in typical tissue is over 25% too slow or too fast: see choosing a spacing |
+| `coarse-step` | `dt` causes that error; or it is unstable for a state other than the voltage |
+| `thin-tissue` | the mask has tissue one cell thick, which is not simulated: over 5% of it, a wall of 25 cells, or a bridge with no way round it within 3 mm |
+| | a scar is too thin to block: four cells in a row, or 1% of all, whose every element conducts ten times better than they do |
+| `units` | `chi` times `cm` is 7 or more, and the conductivity does not make up for it |
+| | a front's speed is below 0.04 or above 5 m/s; for a fit, everywhere inside its bounds |
+| | `sigma_l` looks like mS/cm: over 1.2 S/m with the usual `chi` and `cm`, at over 0.8 m/s, unless the grid is a strand or the recordings bear it out |
+| | `sigma_t` is 1.2 times `sigma_l` or more, and a fit's bounds can't undo it. If that ratio varies by cell, as in fitted fields, it takes 2 times, and fibres other than the default |
+| | `threshold` is not between the voltage's rest and its peak |
+| | the spacing looks like cm: 0.05 or less, with stimuli under 0.35 mm deep, no recordings or receivers, and a run over four times as long as a front needs |
+| | the spacing is 10 mm or more; or it is far finer than a front, on a grid only a few fronts wide |
+| | the run is shorter than an upstroke, unless it gives `steps` and a `dt` of 0.001 or more |
+| | a sphere of 200 mm or more paces the whole grid, in a beat with no receivers |
+| | recorded times make a speed 25 times off the tissue's, or 8 times and over 10 m/s; or half of it, from electrodes that would also fit the grid if they were in cm |
+| | recorded traces lie far from the model's range of voltage, and their gain does not make up for it |
+| `time-marks` | a number such as -1, 0, 9999 or -999.9 lies far from all other times, is heaped at an end of them, or stands among very different neighbours |
+| | all times are equal. A map of one positive time, with a given offset, is taken as a target |
+| `clock` | with an offset that is not fitted, the times nearest to the stimuli and in sight of them are over 4 ms late, even for a front half as fast, or 2 ms early |
+| `repeated-activation` | a stimulus paces tissue that has recovered from an earlier one, and recorded times come after it, could have spread from its place, or have a fitted offset. In a beat with receivers, times that suit either wave count as the first's |
+| `no-capture` | a stimulus would not excite even a lone cell, in a beat with no receivers |
+| `unreached-tissue` | over 0.2% of the recorded times lie in parts of the mask that no stimulus touches |
+| | with a fitted offset, the times span over twice the run |
+| `moved-electrodes` | 2% of the electrodes or receivers lie over 2 mm outside the tissue, or half of them over 1 mm. On a grid coarser than 1 mm, count cells |
+| | one lies beyond a periodic seam |
+| `mask-values` | a mask or a region holds several labels, or fractions: see masks |
+| `orientation` | fibres, a plain array beside a flipped image, or a square recording can be read two ways: see orientation |
+| | recorded times fall with the distance from the stimuli, in over 70% of pairs of points |
+| | a mirror image of the recording starts 5 mm nearer to the stimuli (on a small grid, a third of its diagonal), and its times rise with the distance far more regularly |
+| `incomplete-file` | a table seems cut off, or HDF5 chunks were never written |
+| `table-rows` | a line of a recording may or may not be a sample |

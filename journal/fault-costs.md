@@ -2,7 +2,7 @@
 
 ## The problem
 Until now a fault's cost was known from the simulator and from processes on one host. We ran 32 blocks of a million cells on 33
-one-core virtual machines. A kill cost 8.4 s in forward and 26.7 s in reverse, one run each. [docs/fault-costs.md](../docs/fault-costs.md) has the present figures.
+one-core virtual machines. A kill cost 8.4 s in forward and 26.7 s in reverse, one run each. [The manual](../docs/performance.md#faults) has the present figures.
 
 ## What we expected, and what we saw
 We planned 18 runs of a minute, at 750 steps. The first took 132 s, with the threads waiting for 66% of it: 22 GB of ghosts and 28 GB

@@ -1,7 +1,7 @@
 # An independent check of the promises
 
 The simulator and the crash tests were written with the engine in view, so they can share its blind spots. `tests/audit/` was written
-from the requirements, `docs/` and the program's output, without reading `src/`. [audit.md](../docs/audit.md) lists its checks.
+from the requirements, `docs/` and the program's output, without reading `src/`. `tests/audit/check.py` has its checks.
 
 The load only records, and the checker judges afterwards. So a corrected check can be held against old records, which happened twice.
 
@@ -101,7 +101,7 @@ The load then got fibres, traces, several beats and larger gradients. Local proc
 
 Local recovery and the new kinds of job had been audited only on one host. At a4d51de the load ran on 32 one-core virtual machines,
 with 6 users, 340 s and seed 2. The plan of faults was fixed beforehand and run once, and no check was changed.
-[audit.md](../docs/audit.md#on-32-machines) lists the 28 faults.
+[A table](earlier-runs.md#the-audit-on-32-machines) lists the 28 faults.
 
 | | |
 |---|---|
@@ -224,7 +224,7 @@ Neither counts the work itself: both trust the program's counters. `promises/los
 The audit did not find the race that 344c5c5 mends. It needs threads that share a block of a million cells, and the local nodes have one
 thread. `slab` was added for it afterwards.
 
-A last run, at fb7cb66, had five local nodes of three threads and 8 results of `slab`. It broke no promise: [audit.md](../docs/audit.md#on-one-machine)
+A last run, at fb7cb66, had five local nodes of three threads and 8 results of `slab`. It broke no promise: [its figures](earlier-runs.md#the-audit-on-one-machine)
 has its figures. Each of its jobs ended on one node, so it says little of ghosts between nodes.
 
 A run on 33 real machines was prepared, with power cuts, partitions and full disks, but no machines could be had. So the audit has not

@@ -40,7 +40,7 @@ grid's Laplacian.
 Projection stands in for L-BFGS-B's search for the Cauchy point, which sorts all cells' breakpoints.
 Cells that a bound holds are left out of every product. That set changes, so all 131 products are taken
 anew in each iteration. On the engine the counts are 0.38 to 1.00 times SciPy's over twelve problems
-(docs/fitting.md).
+([the table](earlier-runs.md#the-optimiser-against-scipy)).
 
 ## Ten pairs for the price of five
 The history is the last 11 points with their gradients, and s and y are their differences. Points

@@ -74,3 +74,20 @@ slowest write took 0.18 s.
 
 The client is libcurl. A call that can be abandoned needs its multi interface, and it polls, so a leader's thousand connections
 can't push it past the descriptors that `select` takes.
+
+## The guard, step by step
+etcd assumes that a member's disk remembers all that the member has promised. If one holder of a write is down and the other returns
+with an old disk, etcd drops that write without an error. A node can't tell that its disk is old, so no disk is ever trusted to vote.
+
+1. **A member lives once.** Each start of etcd has a new identity and an empty log. What an ended member left is read in isolation,
+   and becomes the node's *copy*.
+2. **The roster** lists who may vote, and is stored among the records. A node gets its seat before it may start a member.
+3. **With a quorum alive,** a returning node's old member is removed and a new one added.
+4. **Without one,** the remaining members stop. Once every node on the roster of the best copy is idle, they found a new
+   *generation*: a new etcd cluster, filled from that copy. It is filled only when all of them have entered it, so there can't be two.
+5. **Every answer waits for a second write.** etcd does not sync the fact that an entry is committed until the next entry comes.
+   Only a keeper's look at who leads does not wait, and may be out of date, since it leads to nothing but a conditional write.
+6. **Every node is a witness.** It remembers the latest roster and position that it has seen served, and writes them to disk
+   when the roster changes and every 30 s. Keepers that have forgotten that position can't start again below it.
+
+Revisions hold the generation in their upper bits, so they only grow.

@@ -93,7 +93,7 @@ The default for that grid is now 6 x 6 x 1, between the two. We then timed whole
 | 8 x 8 x 2 | 91.9 | 1,959 | 552 | 338 |
 
 ## What it reached
-[The benchmarks](../docs/benchmarks.md) have every run, and the method. These are on an idle Zen 3 but for the last two.
+[The benchmarks](earlier-runs.md#against-dd6227b) have every run, and the method. These are on an idle Zen 3 but for the last two.
 
 | what | aim | reached | met |
 |---|---|---|---|

@@ -47,4 +47,17 @@ We had expected a wrong field to leave a large residual. With smooth noise it le
 that a scar fitted to times with no noise may be said to have a pattern: it leaves 0.009 to 0.035 ms, which is the regulariser's.
 
 The limits on size, on the share set aside and on traces are judgements, and were not tuned. The results on fresh seeds are in
-[the manual](../docs/verdict.md#measured).
+[the manual](../docs/performance.md#how-true-a-fit-is).
+
+## The test, in detail
+Every evaluation compares each point's residual with the median of its 8 nearest neighbours'. A wrong annotation differs from all its
+neighbours, while a scar delays several points and those behind them. So a point is set aside if it differs by more than each of these:
+
+| cause | most that it explains |
+|---|---|
+| noise | 5 robust deviations of the beat's differences, and more for a point of less weight |
+| tissue | a front's usual time between neighbours; or 8 deviations of the neighbours' own residuals, if that is less and the conductivity at the point is at least 0.86 of the points' median |
+| the grid | 0.1 ms |
+
+The test is repeated on the points that remain, up to 6 times, which removes a clump from its rim inwards. A point comes back as soon as
+the fields explain it. Held-out points are screened too, but have no say about fitted ones.

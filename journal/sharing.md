@@ -67,3 +67,22 @@ The slowest 1% took 2.0 s, and 4.6 s with the leader killed. We found four cause
 
 On those 16 processes, 99% of 90 small jobs started within 1.3 s, and within 1.2 s in a run whose leader and its etcd were frozen halfway.
 If the lost machine also leads etcd, etcd's own election of 1 to 2 s comes first.
+
+## The rules
+Users take turns, the one who holds the fewest threads first. A user's **fair share** is all threads divided by the users who have
+unfinished jobs. A job is **small** if its estimate is at most 30 core-seconds, until it has run for 30 s. Each user's small jobs
+start in submission order, and so do their large ones. A job starts as soon as its memory is free and one of these holds:
+
+| condition | so that |
+|---|---|
+| it is small, and its user then runs at most 8 small jobs, of 60 core-seconds in all | no small job waits for a large one |
+| half of what it could use, up to a fair share, is idle or within its user's share | every user can run at least one job at once, and a sweep takes no more than its share while others want theirs |
+| more than 10% of the threads are idle | the cluster stays busy |
+| running jobs leave more than 5% of the threads' time unused | the time in which they wait for ghosts is used |
+
+A job that starts under the last rule goes to the nodes with the most unused time, and takes only half of the memory that is spare
+there. It keeps off nodes that are 85% busy, that have four blocks running for each thread, or that run a large job of another user
+who has no more than a fair share.
+
+A job that lost a node goes before all of these. `adhex status` gives a waiting job's place in line, what it waits for, and its
+expected start, which supposes that each waiting job takes over the threads of the next job to end.

@@ -106,3 +106,35 @@ Octants lead by only 4 cells, too few while a stimulus's voltage still rushes ou
 
 We had hoped for far less with ten Tusscher, whose steady front needs only 8 ms ahead and 7 behind. But that slab's front takes 4 ms to cross a tile sideways, and the lag
 must also cover a front that stalls.
+
+## The rule
+One grid of **tiles** of 8 x 8 x 8 cells covers the job. Each goes from asleep to awake to frozen, and changes only between **periods** of 8 steps. An element
+conducts only if all its corners are awake, so no cell reads a sleeper, and the reverse pass is the transpose of the forward one.
+
+**A tile wakes** when a stimulus within 48 cells begins, or when a cell within 4 cells of it is more than the floor from rest. It takes the state of a cell
+that nothing has touched. For 32 periods after a stimulus, 8 cells count instead of 4. While a later stimulus is still to come, the floor is a million times lower.
+
+**A tile freezes** when its cells have all crossed the threshold, some time ago, and enough excited tissue lies between it and any cell that has not. That
+depth is counted in **screening lengths**, sqrt(D / r), over which a disturbance falls by a factor of e.
+
+| model | wait | lengths | r |
+|---|---|---|---|
+| `mitchell-schaeffer` | 27 `tau_in` | 24 | how fast the plateau still damps a disturbance when the run ends |
+| `aliev-panfilov` | 27 `time_scale / k` | 24 | likewise |
+| `ten-tusscher` | 4 ms | 20 | 1.44 / ms. Its plateau hardly damps, so the front must outrun the disturbance |
+
+These stay awake once they have woken:
+
+- Tissue whose plateau nears its end before the run does: after about 150 ms with the default model. So re-entry is computed in full.
+- Tissue near cells that never activate, and near a stimulus that has not ended.
+- All tissue in a beat with a negative stimulus.
+- All of ten Tusscher's, if the grid has a mask, `g_na` is under 14, `k_o` is over 6, or anywhere a cell is wider than 1.3 screening lengths, as in a scar.
+
+These premises are checked as a beat runs:
+
+- The cells beside a tile that wakes are within 100 floors of rest.
+- With ten Tusscher's cells, the front keeps moving away from each frozen tile. One that stalls for over about 5 ms does not.
+- A gradient job of over 120 ms has an RMS residual of at least a 1,200th of its length, or of exactly 0. Nearer to a perfect fit, rounding could pass the bound.
+
+If one fails, that beat's forward pass is run again densely, and its result is the dense one. That costs one forward pass, and the gain. If a fit reports
+many reruns, give it `dense = true`.

@@ -52,7 +52,7 @@ A table checks each piece against its functions, and evaluates them directly whe
 and not wrong. Ten Tusscher's jump at -40 mV lies between two pieces, and all its 512 pieces pass.
 
 ## Against gotranx
-[The figures](../docs/niederer.md#speed) give 2.6 to 2.7 times its speed on the Xeon, and 1.9 in one run of six. On Zen 3 they give 1.8
+[The figures](earlier-runs.md#ten-tusscher-against-gotranx) give 2.6 to 2.7 times its speed on the Xeon, and 1.9 in one run of six. On Zen 3 they give 1.8
 to 2.1 for a job of under a second, and 2.2 to 2.4 for the slab. We did not find out why the short job is slower there.
 
 We tried to speed the peer up. On the Xeon it took 92 ns as the benchmark builds it, 90 to 96 with GCC's scheduling, 98 to 101 with

@@ -1,4 +1,4 @@
-// Decides when each job gets nodes. It runs whenever something has changed. docs/scheduling.md has
+// Decides when each job gets nodes. It runs whenever something has changed. journal/sharing.md has
 // the rules.
 #pragma once
 

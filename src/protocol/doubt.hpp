@@ -22,7 +22,7 @@ struct Doubt {
   std::string cure;       ///< What to change, starting with a capital. No full stop.
 };
 
-/// Every name that `accept` takes. docs/doubts.md describes each.
+/// Every name that `accept` takes. docs/troubleshooting.md describes each.
 const std::vector<std::string>& doubt_names();
 
 bool accepts(const Accepted& accepted, std::string_view name);

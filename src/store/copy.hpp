@@ -1,4 +1,4 @@
-// A copy of a piece, in memory and as a file. The format is in docs/storage.md.
+// A copy of a piece, in memory and as a file. The format is in docs/operating.md.
 //
 // The checksum is taken once, from the bytes that were put, and travels with every copy. It is
 // checked after every read and every transfer, so damage is never passed on.

@@ -1,4 +1,4 @@
-"""Seeded faults for a local cluster, one at a time, as docs/failures.md says it can bear."""
+"""Seeded faults for a local cluster, one at a time, as docs/promises.md says it can bear."""
 
 import random
 import shutil
@@ -8,7 +8,7 @@ from pathlib import Path
 
 from harness import LastingCluster
 
-# docs/storage.md: copies are made again 3 s after a node returns. Two lost disks within that
+# docs/operating.md: copies are made again 3 s after a node returns. Two lost disks within that
 # time may cost a saved step.
 REPAIR_SECONDS = 6
 

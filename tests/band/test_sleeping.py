@@ -50,7 +50,7 @@ def dense(job: Keys) -> Keys:
 
 
 def near_dense(folder: Path, job: Keys, *options: object) -> Run:
-    """Runs the job, and asserts the bounds of docs/band.md."""
+    """Runs the job, and asserts the bounds of docs/promises.md."""
     run, full = Run(folder, job, *options), Run(folder, dense(job))
     assert full.share == 1
     residual = np.sqrt(2 * full.info["loss"]) if "observed" in job["beat"][0] else 1

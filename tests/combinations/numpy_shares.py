@@ -1,4 +1,4 @@
-"""The section "Between cells" of docs/stencil-models.md, in NumPy."""
+"""The section "Between cells" of docs/models.md, in NumPy."""
 
 import numpy as np
 from numpy_mesh import Array, Mesh

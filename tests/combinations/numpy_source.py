@@ -1,4 +1,4 @@
-"""A source's value at each step and cell, by the formulas of docs/sources.md."""
+"""A source's value at each step and cell, as docs/models.md describes it."""
 
 from typing import Any
 

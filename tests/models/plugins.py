@@ -7,8 +7,8 @@ from typing import Any
 from harness import ROOT, adhex_json
 
 
-def blocks(language: str, page: str = "own-models.md") -> list[str]:
-    text = (ROOT / "docs" / page).read_text()
+def blocks(language: str) -> list[str]:
+    text = (ROOT / "docs/own-models.md").read_text()
     return re.findall(rf"^```{language}\n(.*?)^```", text, re.DOTALL | re.MULTILINE)
 
 
@@ -20,6 +20,6 @@ def build(source: str, folder: Path, code: int = 0) -> Any:
 
 SOURCES = {
     "fitzhugh": blocks("cpp")[0],
-    "heat": blocks("cpp", "stencil-models.md")[0],
+    "heat": blocks("cpp")[1],
     "lopsided": Path(__file__).with_name("lopsided.hpp").read_text(),
 }

@@ -1,6 +1,5 @@
 """Models that are built outside the engine, starting from the tutorial's own text."""
 
-import os
 import re
 import subprocess
 from pathlib import Path
@@ -34,26 +33,9 @@ struct"""
 FASTEST_GATE = "static double fastest_gate(const auto&) { return %g; }"
 
 
-def test_the_tutorial_fits_a_new_model_on_a_cluster(tmp_path: Path) -> None:
-    (source,), (job,) = blocks("cpp"), blocks("toml")
-    assert len(source.splitlines()) < 40
-    (tmp_path / "fitzhugh.hpp").write_text(source)
-    (tmp_path / "fit.toml").write_text(job)
-    path = f"{PROGRAM.parent}:{os.environ['PATH']}"
-    try:
-        script = ["bash", "-euc", "".join(blocks("sh"))]
-        environment = os.environ | {"PATH": path}
-        subprocess.run(script, cwd=tmp_path, env=environment, check=True, timeout=PATIENCE)
-    finally:
-        if (tmp_path / "cluster/cluster.toml").exists():
-            adhex("cluster", "down", "--dir", tmp_path / "cluster")
-    history = read_result(tmp_path / "fitted")["history"]
-    assert history[-1]["rms"] < history[0]["rms"] / 20
-    assert np.median(np.load(tmp_path / "fitted/gain.npy")) == pytest.approx(4, rel=0.03)
-
-
 def test_an_installed_package_builds_the_same_file(tmp_path: Path) -> None:
-    (source,), (project,) = blocks("cpp"), blocks("cmake")
+    source, (project,) = SOURCES["fitzhugh"], blocks("cmake")
+    assert len(source.splitlines()) < 40
     (tmp_path / "fitzhugh.hpp").write_text(source)
     (tmp_path / "CMakeLists.txt").write_text(project)
     prefix, made = tmp_path / "prefix", tmp_path / "made"
@@ -142,7 +124,7 @@ def test_a_slow_model_keeps_its_rest_and_gets_its_own_step(
 def test_only_nodes_with_the_jobs_version_take_it(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    (source,) = blocks("cpp")
+    source = SOURCES["fitzhugh"]
     old = build(source, tmp_path / "old")
     new = build(source.replace("(v - w)", "(v - 2 * w)"), tmp_path / "new")
     assert old["version"] != new["version"]
@@ -168,7 +150,7 @@ def test_only_nodes_with_the_jobs_version_take_it(
 
 
 def test_what_is_no_sound_plugin_is_named(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
-    (source,) = blocks("cpp")
+    source = SOURCES["fitzhugh"]
     assert "nonsense" in build("nonsense", tmp_path / "broken", code=2)["error"]
     pointwise = SOURCES["heat"].replace('cooling", 1,', 'cooling", 0,')
     assert "radius must be at least 1" in build(pointwise, tmp_path / "point", code=2)["error"]

@@ -1,4 +1,4 @@
-"""The examples of the manual work as they stand."""
+"""The manual's tutorials work as they stand, and its links and lists are true."""
 
 import os
 import re
@@ -7,58 +7,86 @@ import sys
 from pathlib import Path
 
 import adhex
+import numpy as np
 import pytest
-from harness import PATIENCE, PROGRAM, ROOT, LastingCluster
+from harness import PATIENCE, PROGRAM, ROOT, read_result
+
+TUTORIALS = ["first-fit.md", "commands.md", "python.md", "own-models.md"]
+BLOCK = re.compile(r"(?:Save this as `(\S+)`[^\n]*\n\n)?^```(\w+)\n(.*?)^```", re.DOTALL | re.M)
 
 
-def examples(page: str, language: str) -> str:
-    text = (ROOT / "docs" / page).read_text()
-    blocks = re.findall(rf"^```{language}\n(.*?)^```", text, re.DOTALL | re.MULTILINE)
-    assert len(blocks) > 3
-    return "\n".join(blocks)
-
-
-def run_shell(page: str, folder: Path, **environment: str) -> str:
-    """What the page's commands print."""
-    path = f"{PROGRAM.parent}:{Path(sys.executable).parent}:{os.environ['PATH']}"
-    command = ["bash", "-ec", examples(page, "sh")]
-    return subprocess.check_output(
-        command,
-        cwd=folder,
-        env=os.environ | {"PATH": path, **environment},
-        text=True,
-        timeout=PATIENCE,
-    )
+def typed(page: str) -> str:
+    """What a reader of the page types. Its Python blocks are one program."""
+    blocks = BLOCK.findall((ROOT / "docs" / page).read_text())
+    shell = [
+        f"cat > {file} <<'FILE'\n{text}FILE\n" if file else text
+        for file, language, text in blocks
+        if file or language == "sh"
+    ]
+    if program := "".join(text for _, language, text in blocks if language == "python"):
+        shell.append(f"cat > page.py <<'FILE'\n{program}FILE\npython3 page.py\n")
+    assert shell
+    return "".join(shell)
 
 
 @pytest.mark.usefixtures("doubting")
-def test_the_python_page(tmp_path: Path) -> None:
-    environment = os.environ | {"PYTHONPATH": str(Path(adhex.__file__).parents[1])}
-    command = [sys.executable, "-c", examples("python.md", "python")]
-    subprocess.run(command, check=True, cwd=tmp_path, env=environment, timeout=PATIENCE)
-
-
-def test_the_commands_page(cluster: LastingCluster, job: Path) -> None:
-    run_shell("commands.md", job.parent, ADHEX_CLUSTER=str(cluster.file))
-    assert (job.parent / "kept" / "result.json").exists()
-
-
-@pytest.mark.usefixtures("doubting")
-def test_the_first_fit(tmp_path: Path) -> None:
+def test_the_tutorials_in_order_in_one_shell(tmp_path: Path) -> None:
+    environment = os.environ | {
+        "PATH": f"{PROGRAM.parent}:{Path(sys.executable).parent}:{os.environ['PATH']}",
+        "PYTHONPATH": str(Path(adhex.__file__).parents[1]),
+    }
+    command = ["bash", "-euc", "".join(map(typed, TUTORIALS))]
     try:
-        printed = run_shell("first-fit.md", tmp_path)
+        printed = subprocess.check_output(
+            command, cwd=tmp_path, env=environment, text=True, timeout=PATIENCE * len(TUTORIALS)
+        )
     finally:
-        subprocess.run([PROGRAM, "cluster", "down", "--dir", tmp_path / "lab"], check=False)
+        for file in tmp_path.rglob("cluster.toml"):
+            subprocess.run([PROGRAM, "cluster", "down", "--dir", file.parent], check=False)
+
     found = re.search(r"in the scar (\S+) S/m, elsewhere (\S+)", printed)
     assert found
     assert float(found[1]) == pytest.approx(0.09, rel=0.15)
     assert float(found[2]) == pytest.approx(0.3, rel=0.03)
 
+    assert read_result(tmp_path / "kept")["digest"] == read_result(tmp_path / "truth")["digest"]
+
+    fitted = tmp_path / "fitzhugh/fitted"
+    history = read_result(fitted)["history"]
+    assert history[-1]["rms"] < history[0]["rms"] / 20
+    assert np.median(np.load(fitted / "gain.npy")) == pytest.approx(4, rel=0.03)
+
+
+def anchors(page: Path) -> set[str]:
+    headings = re.findall(r"^#+ (.*)", page.read_text(), re.MULTILINE)
+    return {re.sub(r"[^\w -]", "", heading.lower()).replace(" ", "-") for heading in headings}
+
 
 def test_links_lead_somewhere() -> None:
     pages = [*ROOT.glob("*.md"), *ROOT.glob("docs/*.md"), *ROOT.glob("journal/*.md")]
     links = [
-        (page, to) for page in pages for to in re.findall(r"\]\(([\w./-]+)[#)]", page.read_text())
+        (page.name, page.parent / (file or page.name), anchor)
+        for page in pages
+        for file, anchor in re.findall(r"\]\(([\w./-]*)#?([\w-]*)\)", page.read_text())
     ]
     assert len(links) > 50
-    assert [(page.name, to) for page, to in links if not (page.parent / to).exists()] == []
+    assert [link for link in links if not link[1].exists()] == []
+    assert [link for link in links if link[2] and link[2] not in anchors(link[1])] == []
+
+
+def test_the_pages_that_the_code_names_exist() -> None:
+    named = {
+        page
+        for folder in ("bench", "examples", "python", "src", "tests", "tools")
+        for file in (ROOT / folder).rglob("*")
+        if file.suffix in {".cpp", ".hpp", ".py"}
+        for page in re.findall(r"\bdocs/[\w-]+\.md", file.read_text())
+    }
+    assert len(named) > 5
+    assert [page for page in named if not (ROOT / page).exists()] == []
+
+
+def test_the_architecture_lists_the_folders_in_their_order() -> None:
+    table = (ROOT / "docs/architecture.md").read_text().partition("| folder | job |")[2]
+    layers = (ROOT / "cmake/Layers.cmake").read_text().partition("set(ADHEX_LAYERS")[2]
+    assert re.findall(r"^\| `(\w+)` \|", table, re.MULTILINE) == layers.partition(")")[0].split()

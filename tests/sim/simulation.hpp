@@ -1,5 +1,5 @@
 // One seed's story: a cluster starts, users submit jobs, faults strike and then heal. Every job
-// must give the bits of its undisturbed run, and the cluster must tidy up. See docs/simulator.md.
+// must give the bits of its undisturbed run, and the cluster must tidy up. See docs/testing.md.
 #pragma once
 
 #include <cstdint>

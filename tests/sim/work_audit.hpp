@@ -1,4 +1,4 @@
-// Counts the rounds that each block computes, and holds them to the bound of docs/recovery.md.
+// Counts the rounds that each block computes, and holds them to the bound of docs/promises.md.
 //
 // When an epoch goes on from a save, what was computed since that save is struck off the count.
 // What stands may not pass the calm run's rounds, plus one segment for each save in reverse that

@@ -1,4 +1,4 @@
-"""Reads a local cluster's disks as docs/storage.md describes them, and takes no node's word."""
+"""Reads a local cluster's disks as docs/operating.md describes them, and takes no node's word."""
 
 import os
 import re
