@@ -1,7 +1,7 @@
 # A manual of 15 pages
 
 ## The problem
-The manual had 32,000 words at dd6227b, and a page for each later feature took it to 47,000 in 41 pages (by `wc -w`, which counts a table's bars). A reader who
+The manual had 32,000 words at dd6227b, and a page for each later feature took it to 46,000 in 41 pages (by `wc -w`, which counts a table's bars). A reader who
 reviewed it found figures that disagreed, commit hashes, missed targets, and words of the code on users' pages, but no help in choosing a spacing.
 
 ## The options
