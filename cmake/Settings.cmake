@@ -24,6 +24,12 @@ if(ADHEX_SANITIZE)
   add_link_options(-fsanitize=${ADHEX_SANITIZE})
 endif()
 
+# A folder compiled as one file takes up to 1.6 GB, and pip starts a compiler for every core.
+cmake_host_system_information(RESULT mebibytes QUERY TOTAL_PHYSICAL_MEMORY)
+math(EXPR compilers "${mebibytes} / 1536 + 1")
+set_property(GLOBAL APPEND PROPERTY JOB_POOLS compilers=${compilers})
+set(CMAKE_JOB_POOL_COMPILE compilers)
+
 find_program(ADHEX_CCACHE ccache)
 if(ADHEX_CCACHE)
   set(CMAKE_CXX_COMPILER_LAUNCHER ${ADHEX_CCACHE})

@@ -27,7 +27,6 @@ endforeach()
 pybind11_add_module(adhex_python NO_EXTRAS core/connection.cpp core/inputs.cpp core/module.cpp)
 set_target_properties(adhex_python PROPERTIES OUTPUT_NAME _core LIBRARY_OUTPUT_DIRECTORY ${package})
 target_include_directories(adhex_python PRIVATE ${CMAKE_CURRENT_SOURCE_DIR})
-target_compile_definitions(adhex_python PRIVATE ADHEX_VERSION="${PROJECT_VERSION}")
 target_link_libraries(adhex_python PRIVATE adhex_app)
 # PyTorch has copies of fmt and of other libraries that this module has too.
 target_link_options(adhex_python PRIVATE LINKER:--exclude-libs,ALL)

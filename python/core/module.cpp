@@ -13,6 +13,7 @@
 #include "formats/memo.hpp"
 #include "os/log.hpp"
 #include "os/plugins.hpp"
+#include "protocol/release.hpp"
 
 namespace adhex::python {
 namespace {
@@ -206,7 +207,7 @@ void bind(py::module_& module) {
   os::start_logging("client", spdlog::level::err);
   py::register_exception_translator(raise_failure);
   os::load_plugins();
-  module.attr("version") = ADHEX_VERSION;
+  module.attr("version") = adhex::release_number();
   module.def("private_queue", client::private_queue);
   py::class_<formats::Memo, std::shared_ptr<formats::Memo>>(module, "Memo").def(py::init());
   py::class_<Submission>(module, "Submission")

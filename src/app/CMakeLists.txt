@@ -12,5 +12,4 @@ target_include_directories(adhex_app PRIVATE ${CMAKE_CURRENT_BINARY_DIR})
 
 add_executable(adhex main.cpp)
 target_link_libraries(adhex PRIVATE adhex_app)
-target_compile_definitions(adhex PRIVATE ADHEX_VERSION="${PROJECT_VERSION}")
 install(TARGETS adhex)

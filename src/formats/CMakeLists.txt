@@ -10,8 +10,6 @@ find_library(CSV_LIBRARY csv REQUIRED)
 adhex_layer(formats adhex_protocol nlohmann_json::nlohmann_json PkgConfig::file_formats ZLIB::ZLIB
             PNG::PNG ${NIFTI_LIBRARY} ${CSV_LIBRARY} Threads::Threads)
 target_compile_definitions(adhex_formats PRIVATE ZLIB_CONST)
-set_source_files_properties(job/record.cpp PROPERTIES COMPILE_DEFINITIONS
-                            ADHEX_VERSION="${PROJECT_VERSION}")
 target_include_directories(adhex_formats SYSTEM PRIVATE ${NIFTI_INCLUDE})
 
 file(READ report/viewer.js viewer_script)

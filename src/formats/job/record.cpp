@@ -12,6 +12,7 @@
 #include "formats/limits.hpp"
 #include "formats/memo.hpp"
 #include "formats/parallel.hpp"
+#include "protocol/release.hpp"
 
 namespace adhex::formats {
 namespace {
@@ -123,7 +124,7 @@ void record(const JobFile& file, Prepared& prepared) {
 }
 
 void stamp(Job& job) {
-  job.provenance.release = ADHEX_VERSION;
+  job.provenance.release = release_number();
   job.provenance.date = std::time(nullptr);
 }
 
