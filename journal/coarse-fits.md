@@ -128,11 +128,23 @@ A stated objective gets no coarse grid. The study's passes ended 2 to 12% above 
   evaluation, a third of it in the sweeps. The full run's gradient has some 50 for each cell. The sweeps' messages were not timed on a network.
 - A save of a coarse step is left out while the last is still being written, so that no step waits for the fine fields' save.
 
+## The ventricles
+One gradient of `examples/ventricles.py` takes dd6227b 2.9e10 cell-steps, so its 20 iterations take at least 6.1e11. Its manual gave an error of 0.30.
+
+| | error | Dice | cell-steps | of dd6227b's |
+|---|---|---|---|---|
+| exact gradients alone, 20 iterations, sites pinned | 0.229 | 0.973 | 4.5e11 | 0.74 |
+| two passes, sites pinned | 0.204 | 0.984 | 4.5e10 | 0.07 |
+| **three passes, with the trust (the example)** | 0.194 | 0.986 | 7.0e10 | 0.11 |
+| no limit: four passes and ten exact iterations, and then stopped | 0.149 | 0.992 | 3.4e11 | 0.56 |
+
+So the passes match the exact fit at the example's former limit for well under a quarter. They don't match the field that sharpening reaches,
+and an exact fit of 50 iterations, which was not run, may come near that too. A coarse cell-step of this thin wall still costs several times
+a fine one, in ghosts, lists and tape: on a loaded machine the example took 0.29 of the first row's CPU time.
+
 ## Misses
-- `examples/ventricles.py` allows only a stride of 2, and its scar then calls for exact gradients. With one beat, a coarse gradient there has 0.13
-  of an exact one's cell-steps, but takes 0.28 of its threads' time. The twins are about 28 x 34 x 51 cells and mostly empty, and a quarter
-  of their time goes to ghosts. So the choice of a stride, which counts cell-steps, is too hopeful about seconds at a stride of 2.
-  The example now stops after two passes. Its three beats were not run to the end, with or without the coarse grid.
-- On the real atrial map the third pass raised the loss, and exact gradients ran to the limit of 50 iterations. The held-out residual was
-  3.88 ms against 4.05, for 8% more cell-steps (one draw of the patches). The optical map is too small for a coarse grid.
+- On the real atrial map the passes gain nothing in the end. Over two draws of the patches the held-out residual was 3.24 and 4.72 ms, against
+  3.22 and 4.42 by exact gradients alone, for 1.07 and 0.96 of the cell-steps. The optical map is too small for a coarse grid.
+- At 18.9 million cells (`--shape 384 384 128`) a gradient took 68 and 75 s on 32 idle cores. Both fits, of one field and of two, passed a limit of 180 s
+  that I had set too low, so they have no figure with the coarse grid's own blocks. With twins, one field took 191 s when a gradient took 94.
 - Restricting fitted fibres and cell parameters was not built. Both would need a stable step at their bounds on the coarse grid.
