@@ -19,12 +19,14 @@ class Tissue:
     layers: int = 1  # Only the first is recorded.
     across: float = 1  # sigma_t over sigma_l
     stride: int | bool = True  # fit.coarse
+    two_fields: bool = False  # Whether each conductivity is fitted, from a guess of its own.
 
 
 TISSUES = {
     "sheet": Tissue(0.5, 0.07),
     "wall": Tissue(0.5, 0.07, layers=6, across=0.4),
     "fine-sheet": Tissue(0.25, 0.02, stride=2),
+    "two-fields": Tissue(0.5, 0.07, across=0.5, two_fields=True),
 }
 
 
@@ -32,6 +34,7 @@ TISSUES = {
 class Planted:
     job: Job
     truth: Array  # sigma_l
+    across: float
     field: str
     recording: str
 
@@ -88,4 +91,8 @@ def planted(seed: int, tissue: str = "sheet", field: str | None = None) -> Plant
     guess = conducting(SIGMA * random.uniform(0.75, 1.3))
     fit = as_fit(job, guess, recorded(random, times, kind.spacing, recording), {"scale": [0.1, 3]})
     fit["fit"]["coarse"] = kind.stride
-    return Planted(fit, truth, field, recording)
+    if kind.two_fields:
+        guess["sigma_t"] *= random.uniform(0.75, 1.3)
+        bounds = {"sigma_l": [0.05, 1.9], "sigma_t": [0.03, 1.9]}
+        fit["fit"] |= {"parameters": list(bounds), "bounds": bounds}
+    return Planted(fit, truth, kind.across, field, recording)

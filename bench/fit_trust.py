@@ -11,7 +11,7 @@ from functools import partial
 from itertools import pairwise
 
 import numpy as np
-from fit_planted import SIGMA, Planted, planted
+from fit_planted import SIGMA, TISSUES, Planted, planted
 from fit_trial import Scores, run
 
 TRUSTED = 0.5
@@ -20,8 +20,11 @@ TRUST_RANGES = (0, 0.1, 0.3, 0.5, 0.7, 0.9, 1.01)
 
 def score_bars(case: Planted, members: int) -> Scores:
     fit = run(case.job | {"fit": case.job["fit"] | {"error_bars": members}}).arrays
-    low, high, trusted = fit["sigma_l_low"], fit["sigma_l_high"], fit["trust"] >= TRUSTED
-    holds = (low <= case.truth) & (case.truth <= high)
+    low, high = (
+        np.array([fit[f"sigma_l{end}"], fit[f"sigma_t{end}"]]) for end in ("_low", "_high")
+    )
+    truth, trusted = np.array([case.truth, case.across * case.truth]), fit["trust"] >= TRUSTED
+    holds = ((low <= truth) & (truth <= high)).mean(axis=0)
     scores = {"holds": holds.mean(), "half_width": np.median(np.log(high / low)) / 2}
     for name, cells in (("where_trusted", trusted), ("elsewhere", ~trusted)):
         if cells.mean() > 0.05:
@@ -68,7 +71,7 @@ def main() -> None:
     parser.add_argument("--count", type=int, default=48)
     parser.add_argument("--jobs", type=int, default=2, help="fits at a time")
     parser.add_argument("--members", type=int, default=12)
-    parser.add_argument("--tissue", choices=["sheet", "wall", "fine-sheet"], default="sheet")
+    parser.add_argument("--tissue", choices=list(TISSUES), default="sheet")
     parser.add_argument("--each", action="store_true", help="print each fit's scores")
     options = parser.parse_args()
     with ThreadPoolExecutor(options.jobs) as pool:

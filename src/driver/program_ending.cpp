@@ -74,7 +74,8 @@ Routine Program::begin_ending() {
                                            assignment_.job.fit.noise,
                                            history.empty() ? 0 : history.back().on_bound}),
                        .beats = beats_,
-                       .has_moved = history.size() > 1 || optimiser_->converged()};
+                       .has_moved = history.size() > 1 || optimiser_->converged(),
+                       .ended_early = fit::ended_early(history, optimiser_->converged())};
   Ops ops{fit::SumPlaces{}};
   end_search(ops);
   for (const std::string& name : fitted_registers())

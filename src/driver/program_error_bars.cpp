@@ -32,6 +32,7 @@ Routine Program::measure_textures() {
     co_await add_up(ops_of(bar.measure_detail()), sums);
     bar.take_detail(sums);
   }
+  fit::share_textures(ending().textures);
 }
 
 /// Its stages settle no ledger before the evaluation does, since a recovery repeats them.
@@ -81,6 +82,9 @@ Routine Program::find_error_bars(bool restored, sweep::Names& outputs) {
     ending().verdict += " It was stopped before it had error bars.";
     co_return;
   }
+  if (ending().ended_early)
+    ending().verdict +=
+        " Its error bars are too narrow, since it was still gaining: give it more iterations.";
   Ops ops;
   add_fitted(ops);
   for (const fit::ErrorBar& bar : error_bars()) add_all(bar.write_ends(members), ops);

@@ -34,6 +34,29 @@ double deviation(double sum, double squares, double count) {
 
 }  // namespace
 
+void share_textures(std::span<Texture> textures) {
+  Texture shared = std::ranges::max(textures, {}, &Texture::detail);
+  shared.detail = 0;
+  for (const Texture& texture : textures) {
+    shared.detail += texture.detail;
+    shared.deviation = std::max(shared.deviation, texture.deviation);
+  }
+  for (Texture& texture : textures) {
+    if (shared.detail > 0) texture = shared;
+    texture.deviation = shared.deviation;
+  }
+}
+
+bool ended_early(std::span<const Iteration> history, bool converged) {
+  constexpr double large_gain = 0.01;
+  if (converged || history.size() < 2) return !converged;
+  return history[history.size() - 2].loss > (1 + large_gain) * history.back().loss;
+}
+
+double ErrorBar::unseen_error() const {
+  return std::max(unseen_gain * texture_.deviation, least_unseen_error);
+}
+
 std::string ErrorBar::truth_name(int member) const {
   return fmt::format("bar.truth.{}.{}", unknown_.name, member);
 }
@@ -89,12 +112,15 @@ AnyOps ErrorBar::draw_detail(int member) const {
   return ops;
 }
 
+// Several fields may be able to make up for each other as wholes, so each is then also shifted.
 AnyOps ErrorBar::plant(int member, std::span<const double> sums) const {
   const std::string level = level_name(unknown_.name);
   const double drawn = deviation(sums[0], sums[2], sums[1]);
   const double factor = drawn > 0 ? detail_gain * texture_.detail / drawn : 0;
+  const double sign = seeded_sign(Digest::key(unknown_.name), member);
+  const double shift = settings_.unknowns.size() > 1 ? sign * unseen_error() : 0;
   return {TakeLevels{unknown_, level},
-          Combine{level, {{1, level}, {factor, solution_name}}, -factor * sums[0] / sums[1]},
+          Combine{level, {{1, level}, {factor, solution_name}}, shift - factor * sums[0] / sums[1]},
           drop_smoother(), Expand{unknown_}, TakeLevels{unknown_, truth_name(member)}};
 }
 
@@ -109,7 +135,7 @@ AnyOps ErrorBar::add_error(int member) const {
 // A fit carries the field on into unseen tissue, where a member's truth then agrees with it.
 AnyOps ErrorBar::write_ends(int members) const {
   const std::string level = level_name(unknown_.name);
-  const double unseen = std::max(unseen_gain * texture_.deviation, least_unseen_error);
+  const double unseen = unseen_error();
   AnyOps ops{Combine{solution_name, {{1.0 / members, squares_name(members)}}}};
   if (settings_.regions == 0) add_blur(texture_.length / 2, grid_, ops);
   ops.insert(ops.end(), {Combine{scratch, {{-2, trust_name_of(settings_, unknown_)}}, 1},

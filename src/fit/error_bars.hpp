@@ -26,6 +26,12 @@ struct Texture {
   ADHEX_FIELDS(length, deviation, detail)
 };
 
+/// One field can stay flat while another takes up its part, so each gets the detail of all.
+void share_textures(std::span<Texture> textures);
+
+/// Whether a search ended while it still gained so much that its members' truths are too plain.
+bool ended_early(std::span<const Iteration> history, bool converged);
+
 /// The ops for one unknown that is no fibre. A take_ function takes the sums of the ops before it.
 class ErrorBar {
  public:
@@ -53,6 +59,8 @@ class ErrorBar {
   AnyOps write_ends(int members) const;
 
  private:
+  double unseen_error() const;
+
   const Settings& settings_;
   const Unknown& unknown_;
   const Grid& grid_;

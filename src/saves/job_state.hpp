@@ -43,13 +43,15 @@ struct Ending {
   std::vector<fit::Iteration> history;
   std::string verdict;
   std::vector<BeatState> beats;
-  bool has_moved = false;  ///< If not, its fields are only the guess.
-  double radius = 0;       ///< As in a fit::Extent.
-  int probes = 0;          ///< Finished ones.
+  bool has_moved = false;    ///< If not, its fields are only the guess.
+  bool ended_early = false;  ///< See fit::ended_early().
+  double radius = 0;         ///< As in a fit::Extent.
+  int probes = 0;            ///< Finished ones.
   bool has_trust = false;
   std::vector<fit::Texture> textures;  ///< For each unknown.
   int members = 0;                     ///< Finished ones.
-  ADHEX_FIELDS(history, verdict, beats, has_moved, radius, probes, has_trust, textures, members)
+  ADHEX_FIELDS(history, verdict, beats, has_moved, ended_early, radius, probes, has_trust, textures,
+               members)
 };
 
 struct JobState {

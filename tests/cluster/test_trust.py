@@ -107,6 +107,13 @@ def test_error_bars_change_nothing_else_and_are_wide_where_nothing_is_seen() -> 
     assert width[32:].mean() > 1.5 * width[13:22].mean()
 
 
+def test_a_fit_that_is_cut_short_says_that_its_error_bars_are_too_narrow() -> None:
+    for iterations in 3, 50:
+        job = fit_of(planted(0)[1], error_bars=4, iterations=iterations)
+        out = run(job | {"grid": GRID | {"blocks": (1, 1, 1)}}, "--threads=1")
+        assert ("too narrow" in read_result(out)["verdict"]) == (iterations == 3)
+
+
 def test_error_bars_that_cannot_be_had_are_refused() -> None:
     def message(**fit: Any) -> str:
         return adhex("check", write(fit_of(window(), **fit)), code=2).stderr
