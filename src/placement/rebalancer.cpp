@@ -5,15 +5,12 @@
 
 #include "placement/fair_share.hpp"
 #include "placement/search.hpp"
+#include "protocol/cost_model.hpp"
 
 namespace adhex::placement {
 namespace {
 
 constexpr std::size_t looks_per_tick = 8;
-/// With 4 million cells on each node, a job is stepping again 1 to 4 s after its epoch has ended.
-constexpr double loading_seconds_per_cell = 1e-6;
-/// To order a save and write it, which a straggler is slow at too.
-constexpr double seconds_for_a_save = 3;
 
 /// A straggler from which `plan` takes blocks, if there is one.
 std::optional<NodeName> relieved_by(const Plan& plan, const LiveJob& live,
@@ -38,7 +35,7 @@ double idle_share(const LiveJob& live) {
 double loading_seconds(const Plan& plan) {
   control::Weight all;
   for (const control::Weight& weight : plan.weights) all += weight;
-  return loading_seconds_per_cell * static_cast<double>(all.cells) /
+  return cost::per_cell_moved * static_cast<double>(all.cells) /
          static_cast<double>(plan.weights.size());
 }
 
@@ -156,7 +153,7 @@ void Rebalancer::look_at(LiveJob& live, const Occupancy& occupancy) {
   // A save would have to cross the slow link. If the node is to keep some blocks, the wait tells
   // how many, since its rate may still be falling.
   const bool leaves = std::ranges::count(plan->placement.nodes, *slow) == 0;
-  const bool at_once = node.slow_link || (leaves && redoing < seconds_for_a_save);
+  const bool at_once = node.slow_link || (leaves && redoing < cost::per_save);
   at_once ? moves_.now(live, cause) : moves_.after_save(live, cause);
 }
 

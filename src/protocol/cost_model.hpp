@@ -7,7 +7,7 @@
 
 namespace adhex::cost {
 
-// One core's seconds.
+// Whatever is `per` something is in seconds, and these are one core's.
 inline constexpr double per_state_and_step = 1.5e-9;  ///< Of a cell, forwards.
 inline constexpr double per_round = 2e-5;             ///< Of a block.
 /// To load a cell, to make its coefficients and its loss, and to hand over its results.
@@ -30,7 +30,11 @@ inline constexpr double per_ghost_value = 1.5e-8;
 /// thirds.
 inline double of_spreading(std::size_t nodes) { return std::min(1 + std::log2(nodes) / 2, 3.0); }
 
-inline constexpr double saved_bytes_per_second = 50e6;
+inline constexpr double per_saved_byte = 2e-8;
+/// With 4 million cells on each node, a job is stepping again 1 to 4 s after its epoch has ended.
+inline constexpr double per_cell_moved = 1e-6;
+/// To order a save and write it, which a straggler is slow at too.
+inline constexpr double per_save = 3;
 /// The parts of an evaluation that a move computes again. In reverse it records one tape.
 inline constexpr double moving_forward = 0.005;
 inline constexpr double moving_in_reverse = 0.015;

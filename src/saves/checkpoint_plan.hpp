@@ -39,9 +39,7 @@ class CheckpointPlan {
   bool saves() const { return saves_; }
 
   /// A guess at how long the largest node takes to save.
-  double save_seconds() const {
-    return static_cast<double>(largest_state_) / cost::saved_bytes_per_second;
-  }
+  double save_seconds() const { return static_cast<double>(largest_state_) * cost::per_saved_byte; }
 
   /// The cell-steps of a batch, or of what is left of it, recomputation included.
   std::uint64_t cell_steps(bool resumed, bool reverse) const;
