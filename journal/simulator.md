@@ -107,4 +107,7 @@ Seed 300246 was the simulator's too, with that code as well: one block, on a nod
 multiple of its `save_every` to the next. Such rounds now count as an advance, within one epoch. The job stayed on that node beside six idle ones,
 because a node's rate is compared only with those of the same job.
 
+Two planted livelocks showed that this hides none. A beat that began again for ever broke the bound on work, in 3 of the first 10 seeds. An epoch
+that ended at each save was called stuck after 10 minutes, in 2. Neither is kept in the code, but a scene holds that such an epoch's rounds are no advance.
+
 Each of the first four has a scene in `timed_faults_test.cpp`. So has the planted `missing-epoch-check`, which one seed in 100 caught.

@@ -229,6 +229,28 @@ TEST(OtherBytesUnderAPiecesName, AreNotHandedToAClient) {
   }
 }
 
+/// Or a job that went back to one save for ever would never be called stuck.
+TEST(Audit, RoundsOfAnEpochThatRecordsNoSaveAreNoAdvance) {
+  Scene scene(1);
+  scene.run_to(Pass::reverse, 8);
+  int saves_withheld = 0;
+  scene.world.network.tap = [&](const Message& message) {
+    if (message.channel != Channel::cluster) return true;
+    const control::Message decoded = control::decode_message(message.bytes);
+    const auto* report = std::get_if<control::Report>(&decoded);
+    if (report == nullptr || report->epoch == 1) return true;
+    if (std::holds_alternative<Progress>(report->call)) ++saves_withheld;
+    return std::holds_alternative<control::NoCall>(report->call);  // Nor does its result pass.
+  };
+  scene.cluster.kill(scene.node("n4"));
+  ASSERT_TRUE(scene.world.run_until([&] { return saves_withheld > 0; }, 1min));
+  const Duration computing = scene.world.now();
+  scene.world.run_for(1min);
+  EXPECT_LT(scene.audit.last_advance(), computing);
+  scene.world.network.tap = {};
+  scene.expect_undisturbed_result();
+}
+
 TEST(DiskFaults, ACopyWhoseRemovalAHungDiskDelaysIsNotTakenForTheLastOne) {
   Scene scene(1);
   scene.finish();
