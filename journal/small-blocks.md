@@ -60,3 +60,17 @@ four blocks among more threads.
 A round is bound by the latency of memory, all over: in the last runs 38% of it was packing, 43% the kernel, and 19% mailboxes and the rest. A message has a header of over 100 bytes for
 13 values on average, and is moved three times. Only stepping a thread's blocks as one box would remove that. But these jobs exist to exercise the
 exchange, and the order of a gradient's sums belongs to the blocks.
+
+A second profile (300 steps, 4 threads, loaded machine) was flat: no function had over 4.5%. `halo` had 26%, the kernel 23%, mailboxes and their locks 16%,
+`sweep` 9% and the operating system 11%.
+
+A thread takes its blocks round by round, so each has left the cache when its turn comes. Other orders should have kept some in it, and gained nothing
+that the noise would show. They were switches in a trial build. 300 steps on 16 threads, at a load of 50 to 70, with one digest throughout:
+
+| a thread's next block | user seconds |
+|---|---|
+| the earliest round, first come (kept) | 14.3, 14.1 |
+| the earliest round, last come | 13.6, 14.8 |
+| the latest round, first come | 15.0, 15.5 |
+| the latest round, last come | 14.8, 15.8 |
+| the last to come | 14.3, 14.6 |
