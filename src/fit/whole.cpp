@@ -16,7 +16,7 @@ constexpr int most_steps = 6;
 constexpr int most_steps_with_fibres = 10;
 constexpr int more_steps_with_sources = 6;
 /// A move of the sources is slight if it promises less than this share of the loss.
-constexpr double slight_share = 0.002;
+constexpr double slight_share = 0.05;
 
 double inner_product(const Values& a, const Values& b) {
   return std::inner_product(a.begin(), a.end(), b.begin(), 0.0);

@@ -78,6 +78,14 @@ def test_two_sites_and_their_delay_are_found(sparse: bool) -> None:
     assert result["error"] < 0.1
 
 
+def test_a_found_site_is_wide_enough_for_slow_cells() -> None:
+    slow = {"model": {"name": "aliev-panfilov"}, "time": {"duration": 140}}
+    times = activation(sheet(beat=[{"stimulus": [pace(SITE)]}]) | slow)
+    result = run(fit_to(times, {}, iterations=10) | slow)
+    assert result["history"][0]["unreached"] == 0
+    assert miss(sources(result)[0], SITE) < 0.15
+
+
 def test_sites_says_how_many_are_looked_for() -> None:
     times = recorded(pace(SITE), pace((9.4, 7.3, 0), start=4))
 

@@ -5,6 +5,7 @@
 #include "base/codec.hpp"
 #include "fit/coarse_grid.hpp"
 #include "fit/trust.hpp"
+#include "model/sources.hpp"
 #include "promises/rig.hpp"
 
 namespace adhex::testing {
@@ -28,8 +29,19 @@ void record(CutJob& fit, int beat, const std::function<double(const Point&)>& ti
   }
 }
 
+void add_source(Job& job) {
+  const model::Smooth smooth{
+      .duration = 2, .speed = 1, .edge = 0.27, .lo = {-9, -9, -9}, .hi = {9, 9, 9}};
+  job.problem.beats[0].stimuli.push_back(
+      {.center = {1.1, 1.3, 0.7}, .radius = 1, .amplitude = 0.3, .smooth = smooth});
+  const Values numbers = numbers_of(job.problem);
+  place_sources(numbers, job.problem);
+  for (const double number : numbers)
+    job.fit.sources.push_back({number, {number - 0.3, number + 0.3}, 0.3, 0.1});
+}
+
 /// No tissue gives these times, so exact gradients follow the passes.
-CutJob coarse_fit(int iterations) {
+CutJob coarse_fit(int iterations, bool with_source = false) {
   const auto time_at = [](const Point& at) {
     const Point beyond{std::max(at[0] - 1.3, 0.0), std::max(at[1] - 1.4, 0.0), 0};
     return 2.6 * std::hypot(beyond[0], 1.4 * beyond[1]);
@@ -53,6 +65,7 @@ CutJob coarse_fit(int iterations) {
   settings.iterations = iterations;
   settings.staged = settings.automatic = true;
   settings.timed_beats = 2;
+  if (with_source) add_source(fit.job);
   settings.coarse = fit::coarsening_of(fit.job.problem, 2);
   settings.coarse->block_counts = {3, 2, 1};
   settings.coarse->round_steps = 1;
@@ -129,6 +142,23 @@ TEST_P(ErrorBars, NeitherNodesNorTeamsNorGoingOnFromEverySaveChangeABit) {
 }
 
 INSTANTIATE_TEST_SUITE_P(OnEitherGrid, ErrorBars, ::testing::Bool());
+
+TEST(CoarseFit, ItsSourcesSurviveGoingOnFromEverySave) {
+  Rig calm(coarse_fit(3, true), 1);
+  calm.run();
+  const Outcome& expected = calm.outcome.value();
+  ASSERT_FALSE(expected.history[1].has_gradient);
+  EXPECT_NE(expected.history[1].sources, expected.history[0].sources);
+
+  Rig rig(coarse_fit(3, true), 3);
+  for (Epoch epoch = 1; !rig.outcome && !rig.refusal; ++epoch) {
+    rig.teams = 1 + static_cast<int>(epoch % 2);
+    if (epoch % 3 == 0) rig.restart(epoch % 2);
+    rig.assign();
+    rig.run([&] { return rig.progress && rig.progress->epoch == epoch; });
+  }
+  EXPECT_EQ(rig.outcome.value().digest, expected.digest);
+}
 
 TEST(CoarseFit, ReportsTheWorkThatItRedoes) {
   const Outcome calm = undisturbed(3);

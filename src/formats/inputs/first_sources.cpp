@@ -6,7 +6,9 @@
 #include "formats/inputs/distances.hpp"
 #include "formats/inputs/entering_front.hpp"
 #include "formats/inputs/fitted_points.hpp"
+#include "model/cell_model.hpp"
 #include "model/equation.hpp"
+#include "model/tissue.hpp"
 
 namespace adhex::formats {
 namespace {
@@ -17,8 +19,10 @@ constexpr double usual_slowness = 2;  // ms/mm
 constexpr std::size_t most_found = 16;
 constexpr std::size_t points_for_a_found_site = 25;
 constexpr double found_duration = 2;  // ms
-/// In the distances over which voltage diffuses during that time.
+/// In the distances over which voltage diffuses while a site is paced, or while its cells fire.
 constexpr double found_radius = 1.8;
+/// Firing takes so many of the membrane's shortest time constants.
+constexpr double time_to_fire = 5.5;
 
 double widest_spacing(const Grid& grid) {
   double widest = 0;
@@ -170,10 +174,19 @@ class Placer {
     return field.read({cell, cell + Index{1, 1, 1}}).front();
   }
 
+  double firing_time(const Point& position) const {
+    const Values own = values_of(
+        std::span(problem_.parameters).subspan(model::first_cell_parameter),
+        [&](const model::Parameter& parameter) { return value_at(parameter.name, position); });
+    const double rate = equation_of(problem_).scalar_cell()->stiffness(own.data());
+    return rate > 0 ? time_to_fire / rate : 0;
+  }
+
   StimulusSpec source_at(const Point& position, double start) const {
     const auto value = [&](const char* name) { return value_at(name, position); };
     const double diffusivity = value("sigma_l") / (value("chi") * value("cm"));
-    const double spread = diffusivity > 0 ? std::sqrt(diffusivity * found_duration) : 0;
+    const double time = std::max(found_duration, firing_time(position));
+    const double spread = diffusivity > 0 ? std::sqrt(diffusivity * time) : 0;
     const double radius = std::max(found_radius * spread, 2 * widest_spacing(problem_.grid));
     const double rest = equation_of(problem_).info().states.front().initial;
     StimulusSpec spec{

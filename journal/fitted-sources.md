@@ -1,0 +1,94 @@
+# Fitting the pacing sites
+
+## The problem
+A site 3 mm off gave a true field in 3 of 10 seeded sheets (`bench/fit_truth.py wrong-site`), and a camera's view often holds no site.
+The sharp sphere has no derivative by its place or time: it covers a cell or not, and is on at a step or not.
+
+## The gradient
+The forcing is a linear input, so the loss's derivative by it is the voltage's adjoint. Each block keeps two sums for each cell that a
+source paces: the adjoint times the pulse, and times the pulse's slope. At the end of the beat it chains them to the source's six numbers.
+
+- Sums for each cell have the steps' order whatever the threads. One sum for each source would have needed exact addition in the inner loop.
+- Ghosts count too, since deep ghosts are forced as well and each holds a part of its owner's adjoint. So no exchange was added.
+- The numbers are a short register, and so is a block's part of their gradient. Beats, teams, saves, the coarse grid and `verify` then
+  treat them as they treat fields. Returning the gradient as a reverse pass's sums would have cost each coarse step another stage.
+- The optimiser holds the numbers itself, and adds their products to the blocks' (`fit/source_memory`).
+
+On five jobs (overlapping sources, entry by an edge and a corner, a source on the corner of eight blocks, a ring, sleeping tiles) the
+gradient matches the reference and the tangent run to 1e-12. On one each it matches the dense run to 1e-12, and central differences to 1e-5.
+
+## A front from outside
+Padding the grid would have changed every array's shape, and left the fit a margin of tissue with no data. A free time for each edge
+cell needs a regulariser of its own. Neither was built. Instead the sphere's distance is measured along the ray *inside* the grid, which
+turns a sphere into a layer along the wall as its centre leaves, and the onset follows the ray.
+
+**Wrong guess: that descent would carry a site out.** From the corner of a window whose true site lay 8.5 mm outside, it moved 0.01 mm in
+50 iterations, and the field ran from 0.92 to 2.5 of the truth. A source just outside explains a flat front worse than one on the edge.
+So cones are fitted on the client first. With a free ellipse for the tip inside, that test did not fire either: an ellipse from the corner passes
+for a far front. It now takes from the job whatever the job says of the anisotropy. The field then ran from 0.99 to 1.03.
+
+The layer's cells are late at the wall and early within. With the true centre and speed, on ten sheets (h from 0.25 to 0.75 mm):
+
+| layer's radius, amplitude | RMS error of the times, ms | worst near the wall, ms |
+|---|---|---|
+| 1.5 mm, 0.5 (the sphere's own; 9c453df) | 0.11 to 0.21 | 1.2 to 2.7 |
+| 0.75 mm, 1 | 0.06 to 0.30 | 0.4 to 1.5 |
+| 0.5 mm, 1 | 0.04 to 0.30 | 0.3 to 1.1 |
+
+Thin layers are better except on coarse grids, so the layer thins towards one cell, by 70%. That alone was not enough:
+
+| `site-outside`, seeds 0 to 19 | hold |
+|---|---|
+| the layer's times count in the loss | 15 |
+| they are left out, as those at any stimulus are | 19 |
+| and a tip counts as outside from half a radius on, not a whole one | 20; `edge-site` stays at 20 |
+
+The centre is poorly fixed where the front is nearly flat: two of ten new seeds put it 20 mm off, with a true field.
+A slab's faces stay closed, since a front through one could give the electrodes on it any times, whatever the tissue.
+
+## Finding sites
+Minima of the recorded times, ranked by how long they last before they merge. A patch counts from its third point, which drops wrongly early
+points with no estimate of the speed. It found the right number of sites in all 30 new sheets that had none given, with 1 to 3 each.
+
+A found sphere of fixed size (9c453df) had a radius of 1.5 mm in a 7 mm optical map, and held-out patches were 0.74 ms off. With its radius fitted and
+its points kept in the loss, they are 0.30 ms off. Its first radius came from diffusion during the pulse alone. For Aliev-Panfilov
+cells, which fire slowly, that fit ended at half the true conductivity; the radius now follows the membrane's rate too.
+
+## What it costs where the site was right
+A noise-free sheet with two true sites (`bench/everyday_jobs.py`, `sheet-fit`). The shifts move the sources too, and stop when a step promises
+under a share of the loss:
+
+| | misfit after 12 iterations | after 20 | field's RMS error after 20 |
+|---|---|---|---|
+| pinned | 7.7e-7 | | 0.16% after 12 |
+| share 0.002 (9c453df) | 1.9e-3 | 3.2e-5 | 0.41% |
+| the same, forgetting the shifts' pairs | 1.9e-3 | 3.5e-5 | 0.59% |
+| **share 0.05** | 1.3e-4 | 3.3e-5 | 0.74% |
+
+At 0.002 the shifts spent all 12 iterations on making the sites explain a slow patch. Scars came out slightly better at 0.05 (error 0.28 against 0.29).
+The soft sphere leaves a floor of about 6e-6 ms². On noisy sheets with the true site (`varied`, ten new seeds) a fit takes 30 gradients
+in place of 28, for the same field.
+
+In the real ventricles with 250 outer electrodes and 1 ms of noise (seed 1000, site refined), healthy tissue came out at 0.93 to 1.07, and a
+scar at a Dice of 0.86.
+
+## Real maps: the loss to interpolation stays
+RMS error on held-out patches, with every point scored, in ms:
+
+| | pinned | refined | found | 12 found | 40 found | RBF |
+|---|---|---|---|---|---|---|
+| optical, mean of seeds 0 to 5 | 0.31 | 0.29 | 0.30 | | | 0.23 |
+| atrium, seed 0 | 3.9 | not run | 4.0 and 4.2, in two builds | 4.2 | 3.8 | 2.8 |
+
+So the sites were not the cause. What the search for one showed:
+
+- **Optical.** The residual is smooth over a few pixels, and the default weight takes it for noise. With `noise = 0.03` the fitted
+  residual falls from 0.16 to 0.10 ms, and the held-out error to 0.25. That is detail in the times, not evidence of a truer field.
+- **Atrium.** Forty sites lower the fitted residual from 1.9 to 1.4 ms, and the cells on the upper bound from 3.6% to 0.04%. Yet the fit is worse than
+  the RBF by about half everywhere: 2.6 against 1.8 ms within 1.5 mm of a fitted point, 4.5 against 3.5 beyond 3 mm, and in fast and slow
+  regions alike. The model plus an RBF of its residual gives 2.9. So a front in an isotropic wall adds nothing to smoothness on this map.
+  Whether the wall, the fibres or the annotations are at fault is not known.
+
+The guess no longer matters much. On the optical map's first 18 rows, which do not hold the site, two guesses 1.5 mm apart and no guess all
+put it outside, within 1.1 mm of each other, and their fields correlate at 0.99 or more. Pinned, the two leave 1.7 and 0.30 ms, against 0.08.
+The centre is 3 to 4 mm beyond the true one, since the real front is flatter there than a cone.
