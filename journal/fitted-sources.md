@@ -27,6 +27,11 @@ turns a sphere into a layer along the wall as its centre leaves, and the onset f
 So cones are fitted on the client first. With a free ellipse for the tip inside, that test did not fire either: an ellipse from the corner passes
 for a far front. It now takes from the job whatever the job says of the anisotropy. The field then ran from 0.99 to 1.03.
 
+Where the anisotropy is fitted, the cones' linear terms are only nearly an ellipse, and a true site at a corner was moved 6 mm out. In such false
+cases the best tip lay within 2.1 mm and lowered the RMS residual by a factor of 1.3 at most; true ones lay 3.8 mm off or more, and gave 2.8 or more. So there the
+tip must lie two radii off, or halve the residual. The source then takes the round cone that fits the times along the wall, since a round
+cone through all the early points put two true ones back inside.
+
 The layer's cells are late at the wall and early within. With the true centre and speed, on ten sheets (h from 0.25 to 0.75 mm):
 
 | layer's radius, amplitude | RMS error of the times, ms | worst near the wall, ms |
@@ -69,8 +74,8 @@ At 0.002 the shifts spent all 12 iterations on making the sites explain a slow p
 The soft sphere leaves a floor of about 6e-6 ms². On noisy sheets with the true site (`varied`, ten new seeds) a fit takes 30 gradients
 in place of 28, for the same field.
 
-In the real ventricles with 250 outer electrodes and 1 ms of noise (seed 1000, site refined), healthy tissue came out at 0.93 to 1.07, and a
-scar at a Dice of 0.86.
+In the real ventricles with 250 outer electrodes and 1 ms of noise (seed 1000), healthy tissue came out at 0.93 to 1.07, and a
+scar at a Dice of 0.86, both with the site refined and with none given. A noise-free fit of two regions' fibres ends 0.27 degrees off, and under 0.1 if pinned.
 
 ## Real maps: the loss to interpolation stays
 RMS error on held-out patches, with every point scored, in ms:

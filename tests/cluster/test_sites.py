@@ -122,6 +122,17 @@ def test_a_front_enters_from_outside_and_a_forward_job_repeats_it(beat: Keys) ->
     np.testing.assert_allclose(run(forward)["times"], result["times"], rtol=1e-12)
 
 
+@pytest.mark.parametrize(("site", "window"), [((0, 0, 0), 0), ((0, 5, 0), 0), ((1, 5, 0), 24)])
+def test_unknown_anisotropy_neither_hides_nor_feigns_a_front_from_outside(
+    site: tuple[float, ...], window: int
+) -> None:
+    truth = sheet(beat=[{"stimulus": [pace(site)]}], tissue={"sigma_l": 0.4, "sigma_t": 0.14})
+    job = fit_to(activation(truth)[window:], {}, iterations=0)
+    bounds = {"sigma_l": [0.05, 0.5], "sigma_t": [0.05, 0.5]}
+    job["fit"] |= {"parameters": list(bounds), "bounds": bounds}
+    assert (sources(run(job))[0]["speed"] is not None) == (window > 0)
+
+
 @pytest.mark.parametrize("window", [0, 16])
 def test_a_continued_fit_takes_up_the_sources(window: int) -> None:
     times = recorded(pace((1, 1, 0)))[window:]

@@ -70,6 +70,7 @@ def test_regions_give_fibres_a_conductivity_and_a_cell_parameter_together(tmp_pa
     bounds = {"sigma_l": [0.1, 0.45], "v_gate": [0, 0.2]}
     job = fit_job(tmp_path, truth, 0.36, bounds=bounds, regions=save(tmp_path, "labels", labels))
     job["fit"]["parameters"] += ["sigma_l", "v_gate"]
+    job["fit"]["pinned"] = True  # A soft sphere would leave the fibres 0.3 degrees off.
     run(tmp_path, "fit", job | {"model": {"v_gate": 0.11}})
     assert degrees_between(np.load(tmp_path / "fit/fibres.npy"), truth).max() < 0.1
     np.testing.assert_allclose(np.load(tmp_path / "fit/sigma_l.npy"), 0.36, rtol=0.01)

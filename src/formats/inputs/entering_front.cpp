@@ -18,6 +18,10 @@ constexpr std::size_t most_points = 1500;
 /// and so many times their mean.
 constexpr double least_excess = 0.1;
 constexpr double least_significance = 16;
+/// A cone of open shape is only nearly an ellipse, and a tip outside makes up for that. So that
+/// must lie so many radii off, or leave only this share of the squares.
+constexpr double least_radii_if_open = 2;
+constexpr double decisive_share = 0.25;
 
 /// A cone's times are a sum of these: 1, the distance r from the tip, and where its shape is open
 /// r cos 2a and r sin 2a, where a is the angle from the fibre.
@@ -120,6 +124,33 @@ double distance_to_window(const Point& tip, const model::Smooth& smooth) {
   return distance(tip, nearest);
 }
 
+/// The round cone that has the times along the walls beyond which `tip` lies. A source's front is
+/// round, and an ellipse's times along a wall are those of a round one from elsewhere.
+Cone along_walls(const model::Stimulus& source, const Point& tip, std::vector<TimedPoint> points,
+                 std::array<int, 2> axes, double farthest) {
+  const model::Smooth& smooth = source.smooth.value();
+  std::erase_if(points, [&](const TimedPoint& point) {
+    return std::ranges::none_of(axes, [&](int axis) {
+      const double wall = std::clamp(tip[axis], smooth.lo[axis], smooth.hi[axis]);
+      return wall != tip[axis] && std::abs(point.position[axis] - wall) <= source.radius;
+    });
+  });
+  if (points.size() < fewest_points) return {};
+  points.resize(std::min(points.size(), most_points));
+  Point lo = tip;
+  Point hi = tip;
+  for (const int axis : axes) {
+    if (!std::isfinite(smooth.lo[axis])) continue;
+    const bool below = tip[axis] < smooth.lo[axis];
+    const bool above = tip[axis] > smooth.hi[axis];
+    lo[axis] = above ? std::min(smooth.hi[axis] + source.radius, tip[axis])
+                     : smooth.lo[axis] - (below ? farthest : 0);
+    hi[axis] = below ? std::max(smooth.lo[axis] - source.radius, tip[axis])
+                     : smooth.hi[axis] + (above ? farthest : 0);
+  }
+  return Cones(points, axes, {}).best(lo, hi);
+}
+
 }  // namespace
 
 std::optional<EnteringFront> entering_front(const model::Stimulus& source,
@@ -131,6 +162,7 @@ std::optional<EnteringFront> entering_front(const model::Stimulus& source,
     if (std::isfinite(smooth.lo[axis])) open.push_back(axis);
   }
   if (open.empty() || points.size() < fewest_points) return std::nullopt;
+  const std::vector<TimedPoint> all = points;
   keep_earliest(points);
   const std::array axes{open.front(), open.size() > 1 ? open[1] : (open.front() + 1) % 3};
   const auto best = [&](const FrontShape& of, double beyond) {
@@ -144,11 +176,17 @@ std::optional<EnteringFront> entering_front(const model::Stimulus& source,
   };
   // A sphere's front seems to start from a little way off.
   const double inside = best(shape, source.radius / 2).squares;
-  const double anywhere = best(shape, farthest).squares;
+  const Cone anywhere = best(shape, farthest);
   const double share =
       std::max(least_excess, least_significance / static_cast<double>(points.size() - terms));
-  if (!(inside > anywhere * (1 + share))) return std::nullopt;
-  const Cone round = best(FrontShape(), farthest);
+  if (!(inside > anywhere.squares * (1 + share))) return std::nullopt;
+  const bool is_open = shape.open != FrontShape::Open::nothing;
+  if (is_open && anywhere.squares > decisive_share * inside &&
+      distance_to_window(anywhere.tip, smooth) < least_radii_if_open * source.radius)
+    return std::nullopt;
+  Cone round = anywhere;
+  if (is_open || shape.ratio != 1) round = along_walls(source, anywhere.tip, all, axes, farthest);
+  if (!std::isfinite(round.squares)) round = best({}, farthest);
   const double way = distance_to_window(round.tip, smooth);
   if (!(way > source.radius / 2 && std::isfinite(round.squares))) return std::nullopt;
   return EnteringFront{round.tip, round.slowness, round.time + round.slowness * way};
