@@ -97,3 +97,6 @@ So the sites were not the cause. What the search for one showed:
 The guess no longer matters much. On the optical map's first 18 rows, which do not hold the site, two guesses 1.5 mm apart and no guess all
 put it outside, within 1.1 mm of each other, and their fields correlate at 0.99 or more. Pinned, the two leave 1.7 and 0.30 ms, against 0.08.
 The centre is 3 to 4 mm beyond the true one, since the real front is flatter there than a cone.
+
+With no site given, `examples/optical.py` puts it at (6.27, 0.39) mm, 0.4 mm from where the map is said to have been paced, and leaves 0.172 ms (0.200 on
+held-out pixels). `examples/atrium.py` finds one site and leaves 1.87 ms (2.00).
