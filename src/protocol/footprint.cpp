@@ -48,10 +48,10 @@ void Footprint::operator+=(const Footprint& block) {
 }
 
 /// A tile is awake for about 48 ms, and is coded to half its size. In a longer run it may never
-/// freeze, since its plateau ends.
+/// freeze, since its plateau ends. A verification runs densely too.
 double checkpoint_share(const Job& job) {
   const double ms = job.problem.steps * job.problem.dt;
-  return job.problem.sleeps && ms >= 80 && ms <= 160 ? 0.4 : 1;
+  return job.problem.sleeps && job.kind != JobKind::verify && ms >= 80 && ms <= 160 ? 0.4 : 1;
 }
 
 int save_every_rounds(const Job& job) {

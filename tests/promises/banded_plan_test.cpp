@@ -18,12 +18,14 @@ const Scene bar{.grid = {{96, 16, 16}, {0.25, 0.27, 0.23}},
                 .sleeps = true};
 
 /// With little more memory than the tape and the expected checkpoints need at the least.
-Outcome run_tightly() {
+Outcome run_tightly(JobKind kind = JobKind::gradient) {
   Rig rig(cut(bar), 2);
+  const double share = checkpoint_share(rig.job);
+  EXPECT_LT(share, 0.5);
+  rig.job.kind = kind;
   const Footprint block = rig.largest_footprint();
   const auto product = static_cast<double>(block.per_taped_round * block.per_slot) *
-                       rig.job.problem.rounds() * checkpoint_share(rig.job);
-  EXPECT_LT(checkpoint_share(rig.job), 0.5);
+                       rig.job.problem.rounds() * share;
   rig.memory = block.fixed + static_cast<std::uint64_t>(2.1 * std::sqrt(product));
   rig.run();
   EXPECT_TRUE(rig.outcome) << rig.refusal.value_or("");
@@ -45,6 +47,10 @@ TEST(BandedPlan, IsGivenUpOnceIfTheCheckpointsAreLarge) {
   EXPECT_EQ(tight.digest, ample.digest);
   EXPECT_EQ(tight.receipt, ample.receipt);
   EXPECT_EQ(tight.recoveries.size(), 1U);
+}
+
+TEST(BandedPlan, IsNotTriedForTheDenseRunOfAVerification) {
+  EXPECT_TRUE(run_tightly(JobKind::verify).recoveries.empty());
 }
 
 }  // namespace
