@@ -74,3 +74,5 @@ that the noise would show. They were switches in a trial build. 300 steps on 16 
 | the latest round, first come | 15.0, 15.5 |
 | the latest round, last come | 14.8, 15.8 |
 | the last to come | 14.3, 14.6 |
+
+At 41d4a30, at a load of 20 to 27, the whole job took 16.1 and 22.1 s in 512 blocks, and 1.9 and 2.1 s in the default ones: 8 to 11 times as long.
