@@ -4,6 +4,9 @@
 
 #include <algorithm>
 #include <array>
+#include <span>
+
+#include "sweep/item.hpp"
 
 namespace adhex {
 
@@ -39,6 +42,14 @@ std::map<Hash, Hash> input_keys(const Job& job) {
     for (const Hash& content : contents) keys[input_piece(job.owner, content).content] = content;
   }
   return keys;
+}
+
+PieceId Placement::piece(const ItemId& item, std::uint32_t block, std::string sum) const {
+  PieceId id{
+      .item = item, .block = block, .home = of(block), .nonce = nonce, .sum = std::move(sum)};
+  if (nonce != 0 && sweep::Item::named(item.name).is_of_sweep())
+    id.nonce += std::ranges::count(std::span(node_of_block).first(block), node_of_block[block]);
+  return id;
 }
 
 std::string ItemSums::of(std::size_t block) const {

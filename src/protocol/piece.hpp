@@ -36,7 +36,9 @@ struct PieceId {
   std::uint32_t block = 0;  ///< Its place in the Placement.
   /// The node that computed it. Its copies belong on nodes that follow from this name.
   NodeName home;
-  std::uint64_t nonce = 0;  ///< Of the Placement under which it was computed.
+  /// Of the Placement under which it was computed. In a saved step a node's blocks count up from
+  /// there, and so take turns among the holders.
+  std::uint64_t nonce = 0;
   /// The short_sum() of a computed piece's bytes, so no other bytes can go by its name. It is empty
   /// in records of formats 1 and 2.
   std::string sum;
@@ -63,9 +65,7 @@ struct Placement {
   std::uint64_t nonce = 0;
   ADHEX_FIELDS(nodes, node_of_block, nonce)
   const NodeName& of(std::size_t block) const { return nodes[node_of_block[block]]; }
-  PieceId piece(const ItemId& item, std::uint32_t block, std::string sum) const {
-    return {.item = item, .block = block, .home = of(block), .nonce = nonce, .sum = std::move(sum)};
-  }
+  PieceId piece(const ItemId& item, std::uint32_t block, std::string sum) const;
   int teams(std::size_t blocks) const { return static_cast<int>(node_of_block.size() / blocks); }
 };
 

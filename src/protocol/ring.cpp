@@ -32,7 +32,7 @@ Ring::Order::Order(const Ring& ring, const PieceId& id) : ring_(ring) {
                          : std::ranges::lower_bound(places, key_of(id.home), {}, &Place::key);
   start_ = static_cast<std::size_t>(first - places.begin());
   if (sweep::Item::named(id.item.name).is_of_sweep())
-    turn_ = mix(mix(id.item.save) + id.block) >> 32;
+    turn_ = static_cast<std::uint32_t>(mix(id.item.save) + id.nonce);
 }
 
 const Member& Ring::Order::operator[](std::size_t step) const {

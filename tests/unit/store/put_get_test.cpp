@@ -1,5 +1,7 @@
 #include <gmock/gmock.h>
 
+#include <random>
+
 #include "store/requests.hpp"
 #include "store_cluster.hpp"
 
@@ -220,6 +222,26 @@ TEST(Ring, GivesEachOfAThousandNodesOneOthersCopies) {
     EXPECT_EQ(sharers.size(), 4U);
   }
   for (const auto& [name, count] : taken) EXPECT_EQ(count, 240) << name;
+}
+
+TEST(Ring, GivesEachNodeAsManyPiecesOfEverySaveAsItMakes) {
+  const auto view = std::make_shared<View>();
+  Placement placement{.nonce = mix(1)};
+  for (int i = 10; i < 42; ++i) {
+    placement.nodes.push_back(std::to_string(i));
+    view->members.push_back({std::to_string(i), "", std::to_string(i), Member::State::up});
+    placement.node_of_block.insert(placement.node_of_block.end(), 4, i - 10);
+  }
+  std::ranges::shuffle(placement.node_of_block, std::mt19937(1));
+  const Ring ring(view);
+  for (std::uint32_t save = 1; save < 20; ++save) {
+    std::map<NodeName, Names> homes;
+    for (std::uint32_t block = 0; block < 128; ++block) {
+      const PieceId id = placement.piece({7, 1, save, "adjoint"}, block, "");
+      homes[ring.holders(id, 2)[1]->name].insert(id.home);
+    }
+    for (const NodeName& node : placement.nodes) EXPECT_EQ(homes[node].size(), 4U) << node;
+  }
 }
 
 TEST(Put, KeepsWithinALimitBelowTheDisksSize) {
