@@ -60,7 +60,8 @@ void Driver::begin() {
   if (!work_) work_.emplace(assignment_, started_);
   pacer_.expect(work_->plan.save_seconds());
   // One fault may be a move, or a machine that is gone for good.
-  if (work_->recoveries.all().size() > 1) pacer_.expect_faults(host_.now());
+  if (work_->recoveries.all().size() > 1)
+    pacer_.expect_faults(host_.now(), assignment_.interruptions.size() > 1);
   if (work_->plan.saves()) order_.save_plan.every = save_every_rounds(job);
   const auto& progress = assignment_.progress;
   if (progress) saved_effort_ = saves::decode_state(progress->state).earlier_effort;

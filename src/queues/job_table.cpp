@@ -326,14 +326,17 @@ bool JobTable::released(const JobSummary& job) const {
 }
 
 control::JobNotice JobTable::notice(JobId id) const {
+  constexpr auto all = std::numeric_limits<std::uint32_t>::max();
   if (id > last_id_) return {id};
   if (const auto found = live_.find(id); found != live_.end()) {
     const LiveJob& live = found->second;
     const Epoch fence = live.run.last_used() + (live.run.active ? 0 : 1);
-    if (!live.progress) return {id, fence};
-    return {id, fence, live.progress->epoch, live.progress->save, live.progress->manifest.items};
+    const Progress none;
+    const Progress& saved = live.progress ? *live.progress : none;
+    // An epoch that is over can record nothing more, so what it wrote since the save is garbage.
+    if (saved.epoch < fence) return {id, fence, fence - 1, all, saved.manifest.items};
+    return {id, fence, saved.epoch, saved.save, saved.manifest.items};
   }
-  constexpr auto all = std::numeric_limits<std::uint32_t>::max();
   const auto record = kept_.find(id);
   if (forgotten_.contains(id)) return {id, all};
   if (record == kept_.end()) return {id, all, all, all};

@@ -14,7 +14,7 @@ struct Pace {
   double wait_per_save_second;
 };
 constexpr Pace calm_pace{2.5, 2, 5, 8};
-constexpr Pace wary_pace{1, 1, 2, 3};
+constexpr Pace wary_pace{1, 1, 2, 5};
 
 constexpr double most_interval = 6;
 constexpr double overdue_after = 8;
@@ -97,8 +97,7 @@ std::uint32_t SavePacer::plan(Duration now, const Beat& beat, const Report& repo
   const double interval =
       forward ? pace.interval
               : std::clamp(cost * pace.interval_per_save_second, pace.interval, most_interval);
-  wait_for_fold_ =
-      std::clamp(report.save_seconds * pace.wait_per_save_second, pace.wait_for_fold, longest_wait);
+  wait_for_fold_ = std::clamp(cost * pace.wait_per_save_second, pace.wait_for_fold, longest_wait);
   const double waited = seconds(now - last_save_);
   // A tick that was chosen at the forward pass's rate comes far later than was thought.
   if (next_ != 0 && !reached_ && ticks_per_second_ > 0) {
@@ -114,7 +113,7 @@ std::uint32_t SavePacer::plan(Duration now, const Beat& beat, const Report& repo
   if (next_ != 0 && !finished && (!reached_ || waited < overdue)) return next_;
   std::optional<int> tick;
   if (wary && !moving_) {
-    tick = next_tick(report.fastest_tick + spacing_at(report.fastest_tick) / 2 + 1, true);
+    tick = next_tick(report.fastest_tick + spacing_at(report.fastest_tick) / 4 + 1, !starved_);
   } else if (ticks_per_second_ > 0) {  // Until then, any tick is likely to be missed.
     tick = choose_tick(report.fastest_tick, waited, interval);
   }

@@ -29,7 +29,11 @@ class SavePacer {
   /// What a save is taken to cost until one has been timed.
   void expect(double seconds) { expected_seconds_ = seconds; }
   /// If another comes soon, only the saves since the last are gained.
-  void expect_faults(Duration now) { wary_until_ = now + std::chrono::minutes(1); }
+  /// If the job is `starved`, the last epoch ended before a save, so the first waits for no fold.
+  void expect_faults(Duration now, bool starved) {
+    wary_until_ = now + std::chrono::minutes(1);
+    starved_ = starved;
+  }
   void hurry() { hurried_ = true; }
 
  private:
@@ -47,6 +51,7 @@ class SavePacer {
   std::uint32_t next_ = 0;
   bool reached_ = false;
   bool hurried_ = false;
+  bool starved_ = false;
   bool moving_ = false;  ///< Whether the blocks have left the tick at which they began.
   /// The fastest block's place, as a save number, when it was last seen to move.
   std::optional<std::pair<Duration, std::uint32_t>> seen_;

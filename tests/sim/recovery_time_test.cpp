@@ -4,6 +4,7 @@
 #include "protocol/orders.hpp"
 #include "sim/sim_client.hpp"
 #include "sim/sim_log.hpp"
+#include "store/copy.hpp"
 #include "worker/router.hpp"
 
 namespace adhex::sim {
@@ -185,6 +186,35 @@ TEST_F(RecoveryTime, ADeathEveryTenSecondsCostsLessThanHalfOfThem) {
 
 TEST_F(RecoveryTime, WithADeathEverySixSecondsTheJobStillEnds) {
   EXPECT_LT(kill_every(6s), 40);
+  extra_seconds();
+}
+
+TEST_F(RecoveryTime, EpochsThatRecordNoSaveLeaveNothingOnTheDisks) {
+  world.run_for(30s);
+  const SimNode& watched = node(bystander());
+  const auto pieces_of = [&](Epoch epoch) {
+    return std::ranges::count_if(world.host(watched.name()).disk().files, [&](const auto& file) {
+      const auto name = store::FileName::parse(file.first);
+      return name && name->id.item.epoch == epoch;
+    });
+  };
+  const auto lose = [&](const NodeName& name) {
+    cluster.kill(node(name));
+    world.run_for(1500ms);
+    cluster.start(node(name));
+  };
+  world.network.tap = [](const Message& message) {  // The driver hears of no save any more.
+    if (message.channel != Channel::driver) return true;
+    return std::get<Report>(decode_work(message.bytes)).saves.empty();
+  };
+  std::erase(nodes, watched.name());
+  std::erase(nodes, cluster.leader()->name());
+  lose(nodes.at(1));
+  ASSERT_TRUE(world.run_until([&] { return pieces_of(2) > 0; }, 10s));
+  cluster.kill(node(nodes.at(2)));
+  EXPECT_TRUE(world.run_until([&] { return pieces_of(2) == 0; }, 1500ms));
+  EXPECT_GT(pieces_of(1), 0);
+  world.network.tap = {};
   extra_seconds();
 }
 

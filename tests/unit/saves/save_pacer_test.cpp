@@ -61,6 +61,22 @@ TEST(SavePacer, WhereSavesAreSlowItWaitsLongerForAFold) {
   EXPECT_LE(saves_between_folds(3), 1);
 }
 
+TEST(SavePacer, AfterRepeatedFaultsItsFirstSaveIsAtAFoldUnlessTheLastEpochSavedNothing) {
+  const auto first_save = [](bool starved) {
+    SavePacer pacer({});
+    pacer.expect(1.3);
+    pacer.expect_faults({}, starved);
+    Report report;
+    for (int tenth = 0;; ++tenth) {  // It loads for 4 s, and then a fold comes every 3.2 s.
+      report.fastest_tick = 1024 + std::max(tenth - 40, 0);
+      const std::uint32_t next = pacer.plan(tenth * 100ms, {{960, 32, 32}, 0}, report, 0);
+      if (next != 0 && std::cmp_greater_equal(report.fastest_tick, next)) return next;
+    }
+  };
+  EXPECT_EQ(first_save(false), 1056U);
+  EXPECT_LT(first_save(true), 1040U);
+}
+
 TEST(SavePacer, OrdersNoSaveThatWouldEndAfterTheBeat) {
   SavePacer pacer({});
   Report report{.save_seconds = 2};
