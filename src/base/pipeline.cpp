@@ -5,12 +5,7 @@
 
 #include "base/polling.hpp"
 
-#include <fstream>
-#include <string>
 namespace adhex {
-static char knobs[32][16]; static int knob_count = 1;
-void read_knobs() { std::ifstream in("/tmp/knobs"); int n = 0; while (in >> knobs[n]) ++n; knob_count = std::max(n, 1); }
-bool knob(char c) { timespec t; clock_gettime(CLOCK_REALTIME_COARSE, &t); for (const char* p = knobs[t.tv_sec % knob_count]; *p; ++p) if (*p == c) return true; return false; }
 namespace {
 
 constexpr int last_mark = std::numeric_limits<int>::max();
@@ -26,19 +21,15 @@ int Pipeline::runners() { return 1 + (own_helpers == nullptr ? 0 : own_helpers->
 
 Pipeline::Clock::duration Pipeline::borrowed() { return own_borrowed; }
 
-thread_local double pipe_stats[10]; static thread_local int depth; static thread_local bool followed;
 void Pipeline::run(int stages, const Work& work) {
-  ++depth; if (depth == 1) followed = false; int own = 0;
   Pipeline pipeline(stages, work);
   const bool shared = stages > 1 && runners() > 1;
   const auto start = Clock::now();
   std::optional<int> stage = pipeline.take();
   if (shared) own_helpers->offer(pipeline);
-  for (; stage; stage = pipeline.take()) { ++own; pipeline.run_stage(*stage); }
+  for (; stage; stage = pipeline.take()) pipeline.run_stage(*stage);
   if (shared) own_helpers->withdraw(pipeline);
-  --depth; pipeline.finish();
-  if (depth == 0) { double* s = pipe_stats + (followed ? 0 : 5); using D = std::chrono::duration<double>;
-    s[0] += D(Clock::now() - start).count(); s[1] += D(pipeline.worked_).count(); for (auto& st : pipeline.stages_) s[2] += D(st.waited).count(); s[3] += stages; s[4] += own; }
+  pipeline.finish();
   if (shared) own_borrowed += pipeline.worked_ - (Clock::now() - start);
 }
 
@@ -61,7 +52,6 @@ void Pipeline::finish() {
 }
 
 void Pipeline::follow(int stage, int mark) {
-  followed = true;
   if (stage == 0) return;
   Stage& ahead = stages_[stage - 1];
   const auto clear = [&] { return ahead.passed >= mark; };

@@ -8,11 +8,7 @@
 
 namespace adhex {
 
-bool knob(char c);
-void read_knobs();
 inline std::chrono::steady_clock::time_point end_of_polling() {
-  if (knob('p')) return std::chrono::steady_clock::now() + std::chrono::microseconds(40);
-  if (knob('q')) return std::chrono::steady_clock::now() + std::chrono::microseconds(400);
   return std::chrono::steady_clock::now() + std::chrono::milliseconds(3);
 }
 

@@ -155,7 +155,7 @@ void ComputePool::work(Thread& self) {
     changed_.wait(lock, has_work);
     --idle_;
     if (stopping_) return;
-    group != nullptr && !(knob('h') && !offers_.empty()) ? serve(self, *group, lock) : help(self, lock);
+    group != nullptr ? serve(self, *group, lock) : help(self, lock);
   }
 }
 

@@ -4,18 +4,7 @@
 
 #include "protocol/cost_model.hpp"
 #include "protocol/footprint.hpp"
-#include "base/polling.hpp"
-static std::int64_t last_steps[100000], last_tick[100000];
 
-#include <cstdio>
-#include <unistd.h>
-#include <fmt/ranges.h>
-#include <map>
-static FILE* trace_file = getenv("TRACE") ? fopen(getenv("TRACE"), "a") : nullptr;
-static double tnow() { return std::chrono::duration<double>(std::chrono::system_clock::now().time_since_epoch()).count(); }
-static thread_local double t_start;
-#define TR(...) do { if (trace_file) fprintf(trace_file, __VA_ARGS__); } while (0)
-namespace adhex { extern thread_local double pipe_stats[10]; }
 namespace adhex::worker {
 namespace {
 
@@ -58,7 +47,6 @@ BlockTasks::BlockTasks(Host& host, JobId job, const Setup& setup, Listeners list
     by_id_.back() = &member;
   }
   choose_threads(problem);
-  read_knobs();
 }
 
 /// Blocks that are close go to one thread, so that most of their messages stay on its core.
@@ -96,7 +84,6 @@ void BlockTasks::Member::account(Duration took) {
                       .cell_steps = spent.cell_steps,
                       .dense_cell_steps = spent.dense_cell_steps});
   tallies.busy += took;
-  if (spent.cell_steps) last_steps[index] = spent.cell_steps; last_tick[index] = block->context().tick;
   tallies.slowest_tick = tallies.fastest_tick = block->context().tick;
   if (4 * spent.cell_steps < round_cell_steps || spent.dense_cell_steps == 0) return;
   tallies.timed_cell_steps += static_cast<double>(spent.cell_steps);
@@ -106,7 +93,7 @@ void BlockTasks::Member::account(Duration took) {
 Task BlockTasks::task_of(Member& member) {
   return {.work = [this, &member] { work(member); },
           .group = job_,
-          .rank = (member.tasks++, knob('S') ? (last_tick[member.index] << 24) + std::int64_t(member.index) : knob('U') ? (last_tick[member.index] * 16) + std::int64_t(member.index) : knob('F') ? 0 : knob('R') ? -last_steps[member.index] - (member.awaited == halo::Occasion{.pass = halo::Pass::reverse}.lane() ? 1L << 40 : 0) : knob('H') ? -last_steps[member.index] : knob('T') ? (last_tick[member.index] << 24) - last_steps[member.index] : knob('L') ? last_steps[member.index] : member.tasks),
+          .rank = member.tasks++,
           .cost = member.cost,
           .overdue = [this, &member] { listeners_.overdue(member.index); },
           .then = [this, &member](Duration took) { return end_task(member, took); },
@@ -115,7 +102,6 @@ Task BlockTasks::task_of(Member& member) {
 }
 
 void BlockTasks::work(Member& member) const {
-  t_start = tnow();
   try {
     {
       const std::lock_guard lock(member.mutex);
@@ -147,11 +133,9 @@ std::vector<halo::Message> BlockTasks::hand_over(const sweep::Await& await,
         remote.push_back(std::move(message));
         continue;
       }
-      const auto name = message.name;
       std::unique_lock lock(target->mutex);
       target->mailboxes[lane].accept(std::move(message));
       if (!target->wake()) continue;
-      TR("W %zu %.5f %u %zu:%d L\n", target->index, tnow(), name.source, lane, int(name.occasion.place));
       lock.unlock();
       woken.push_back(task_of(*target));
     }
@@ -162,11 +146,6 @@ std::vector<halo::Message> BlockTasks::hand_over(const sweep::Await& await,
 
 Sequel BlockTasks::end_task(Member& member, Duration took) {
   Sequel sequel;
-  { const auto& sp = member.block->context().spent;
-    const auto* aw = std::get_if<sweep::Await*>(member.stop.request);
-    std::string s = fmt::format(" {:.5f},{}", fmt::join(pipe_stats, ","), sp.cell_steps); std::fill_n(pipe_stats, 10, 0); if (aw) for (auto* t : (*aw)->fresh) s += fmt::format(" {}:{}", t->occasion.lane(), t->occasion.place);
-    TR("T %zu %.5f %.5f %.5f %.5f %.5f %d%s\n", member.index, t_start, tnow(), sp.computing + sp.recomputing, sp.packing, sp.saving, member.block->context().tick, s.c_str());
-    if (!aw && trace_file) fflush(trace_file); }
   const auto* await = std::get_if<sweep::Await*>(member.stop.request);
   std::vector<halo::Message> remote;
   if (await != nullptr) remote = hand_over(**await, sequel.tasks);
@@ -227,11 +206,8 @@ void BlockTasks::deliver(halo::Message message) {
   std::unique_lock lock(target->mutex);
   Mailbox& mailbox = target->mailboxes[message.name.occasion.lane()];
   if (!mailbox.lacks(message.name)) return;
-  const auto name = message.name;
-  const auto bytes = message.values.size();
   mailbox.accept(std::move(message));
   if (!target->wake()) return;
-  TR("W %zu %.5f %u %zu:%d %zu\n", target->index, tnow(), name.source, name.occasion.lane(), int(name.occasion.place), bytes);
   lock.unlock();
   host_.compute(task_of(*target));
 }
