@@ -65,14 +65,15 @@ class Table:
 
 @dataclass(frozen=True, eq=False)
 class Earlier:
-    """The fields of a result that a fit continues from, on that result's grid."""
+    """The fields and the sources of a result that a fit continues from, on that result's grid."""
 
     info: dict[str, Any] = field(repr=False)
     fields: dict[str, NDArray[Any]] = field(repr=False)
 
     def for_engine(self, name: str) -> dict[str, _core.Array]:
         grid = self.info["job"]
-        return {
+        text = np.frombuffer(json.dumps(self.info).encode(), np.uint8)
+        return Described(text).for_engine(f"{name}/result.json") | {
             f"{name}/{parameter}.npy": _core.Array(values, grid["spacing"], grid["origin"])
             for parameter, values in self.fields.items()
         }
@@ -94,7 +95,9 @@ def taken(value: Any, key: str) -> NDArray[Any] | Input:
         return value
     if isinstance(value, _ResultLike):
         fitted = {k: _frozen(v) for k, v in value.arrays.items() if not k.startswith(_UNFITTED)}
-        return Earlier({name: value.info[name] for name in ("format", "job", "history")}, fitted)
+        return Earlier(
+            {name: value.info[name] for name in ("format", "job", "history", "beats")}, fitted
+        )
     value = _in_order_of_labels(value)
     if columns := _columns(value):
         return Table([_column(str(name), cells, key) for name, cells in columns])

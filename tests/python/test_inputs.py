@@ -131,6 +131,18 @@ def test_a_fit_continues_from_a_result_as_from_its_folder(
     assert local.run(tmp_path / "second/job.json").digest == second.digest
 
 
+def test_a_fit_continues_the_sources_of_a_result(local: adhex.Cluster) -> None:
+    fit = {"parameters": ["sigma_l"], "bounds": {"sigma_l": [0.05, 0.4]}, "iterations": 2}
+    pulse = {"center": [0.1, 0.1, 0], "radius": 1, "duration": 1, "amplitude": 1, "pinned": False}
+    beat = tiny_job()["beat"][0] | {"stimulus": [pulse]}
+    job = adhex.Job(tiny_job(kind="fit", fit=fit | {"screen": False}, beat=[beat]))
+    first = local.run(job)
+    (source,) = first.sources()
+    assert source["center"] != source["first_center"]
+    second = local.run(job.replace(fit={"continue_from": first}))
+    assert second.sources()[0]["first_center"] == source["center"]
+
+
 def test_a_fit_in_velocities_gives_its_trust_and_error_bars(local: adhex.Cluster) -> None:
     fit = {"parameters": ["velocity_l"], "bounds": {"velocity_l": [0.2, 0.6]}, "iterations": 3}
     along = np.full(SHAPE, 40.0) * UNITS("cm/s")

@@ -9,11 +9,20 @@
 namespace adhex::formats {
 namespace {
 
+/// A result in memory has its result.json as an array of bytes.
+std::string_view text_of(const ArrayView& bytes) {
+  if (bytes.shape.size() != 1 || bytes.strides != Shape{1}) return {};
+  return {static_cast<const char*>(bytes.data), static_cast<std::size_t>(bytes.shape.front())};
+}
+
 /// A folder of arrays alone will do, but a newer result's arrays may mean something else.
 std::optional<Json> earlier_result(const Entry& folder, const Arrays& arrays) {
   const std::filesystem::path file = arrays.folder / folder.text() / "result.json";
-  if (!exists(file)) return std::nullopt;
-  const Json result = Json::parse(map_file(file).view(), nullptr, false);
+  const auto held = arrays.memory.find(folder.text() + "/result.json");
+  if (held == arrays.memory.end() && !exists(file)) return std::nullopt;
+  const Json result = held == arrays.memory.end()
+                          ? Json::parse(map_file(file).view(), nullptr, false)
+                          : Json::parse(text_of(held->second->view), nullptr, false);
   if (!result.contains("format") || !result["format"].is_number_integer()) {
     bad_input("{}: {} is not a result of adhex", folder.key(), file.string());
   }
