@@ -14,8 +14,10 @@ constexpr int most_unanswered = 6;
 
 }  // namespace
 
-PacketCheck::PacketCheck(Host& host, const HeartbeatTree& tree, Callback loses_long_packets)
+PacketCheck::PacketCheck(Host& host, const Records& records, const HeartbeatTree& tree,
+                         Callback loses_long_packets)
     : host_(host),
+      records_(records),
       tree_(tree),
       loses_long_packets_(std::move(loses_long_packets)),
       last_sent_(host.now()) {
@@ -46,11 +48,16 @@ void PacketCheck::tick() {
 }
 
 /// Members that are marked down count too, since a leader that is at fault marks all others down.
+/// So do keepers that are no members yet, since it admits nobody.
 NodeName PacketCheck::choose_peer() {
-  const std::vector<control::TreeNode>& nodes = tree_.state().nodes();
-  if (nodes.size() < 3) return {};
+  const std::vector<control::TreeNode>& members = tree_.state().nodes();
+  std::vector<NodeName> outsiders = records_.health().keepers;
+  std::erase_if(outsiders, [this](const NodeName& name) { return tree_.state().find(name); });
+  const std::size_t known = members.size() + outsiders.size();
+  if (known < 3) return {};
   if (unanswered_ == 0 && tree_.uplink() != host_.name()) return tree_.uplink();
-  return nodes[host_.random() % nodes.size()].member.name;
+  const std::size_t drawn = host_.random() % known;
+  return drawn < members.size() ? members[drawn].member.name : outsiders[drawn - members.size()];
 }
 
 }  // namespace adhex::membership

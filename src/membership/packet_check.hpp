@@ -2,20 +2,22 @@
 // without jumbo frames. Heartbeats are short, so nothing else need show it.
 //
 // Now and then it has a neighbour return a short probe and a long one. While no long one comes
-// back, it tries other members in quick succession. On a real connection a lost packet holds up all
-// that follows it, so any bytes from such a member show that short packets pass.
+// back, it tries other nodes in quick succession. On a real connection a lost packet holds up all
+// that follows it, so any bytes from such a node show that short packets pass.
 #pragma once
 
 #include <map>
 
 #include "membership/heartbeat_tree.hpp"
+#include "protocol/records.hpp"
 
 namespace adhex::membership {
 
 class PacketCheck {
  public:
   /// `loses_long_packets` is called twice a second while that holds.
-  PacketCheck(Host& host, const HeartbeatTree& tree, Callback loses_long_packets);
+  PacketCheck(Host& host, const Records& records, const HeartbeatTree& tree,
+              Callback loses_long_packets);
 
   /// A probe of no leader's term is one of these.
   static bool is_its_own(const control::Probe& probe) { return probe.stamp.term == 0; }
@@ -26,6 +28,7 @@ class PacketCheck {
   NodeName choose_peer();
 
   Host& host_;
+  const Records& records_;
   const HeartbeatTree& tree_;
   Callback loses_long_packets_;
   Duration last_sent_;

@@ -13,6 +13,12 @@ using testing::HasSubstr;
 using testing::IsEmpty;
 using testing::Not;
 
+ClusterStatus status_of(SimCluster& cluster) {
+  const Answer answer = cluster.world().call_and_wait(
+      cluster.leader()->name(), Service::jobs, {"ann"}, jobs::encode_request(jobs::GetCluster{}));
+  return jobs::read_reply<jobs::GetCluster>(answer.reply.value()).value();
+}
+
 /// One job runs again and again on six machines, of which the last is the faulty one.
 class Defective : public testing::Test {
  protected:
@@ -39,11 +45,7 @@ class Defective : public testing::Test {
     return seconds(world.now() - start);
   }
 
-  ClusterStatus status() {
-    const Answer answer = world.call_and_wait(cluster.leader()->name(), Service::jobs, {"ann"},
-                                              jobs::encode_request(jobs::GetCluster{}));
-    return jobs::read_reply<jobs::GetCluster>(answer.reply.value()).value();
-  }
+  ClusterStatus status() { return status_of(cluster); }
   std::string note() { return status().nodes.back().note; }
   SimDisk& disk() { return world.host("n5").disk(); }
 
@@ -131,6 +133,36 @@ TEST_F(Defective, AnIdleNodeOrLeaderThatLosesLongPacketsFindsOutByItself) {
     world.run_for(3s);
   }
 }
+
+/// The parameter is how many of the two other machines have joined when the fault begins.
+class FirstLeader : public testing::TestWithParam<int> {};
+
+TEST_P(FirstLeader, ThatLosesLongPacketsGivesWayToKeepersThatCouldNotJoin) {
+  spdlog::set_level(spdlog::level::off);
+  World world(1);
+  SimCluster cluster(world, {.machines = 3});
+  Audit audit(cluster);
+  ASSERT_TRUE(world.run_until([&] { return cluster.leader() != nullptr; }, 1s));
+  const NodeName first = cluster.leader()->name();
+  std::vector<NodeName> others = cluster.quorum().keepers;
+  std::erase(others, first);
+  world.network.narrow = {others.begin() + GetParam(), others.end()};
+  world.run_for(200ms);
+  ASSERT_EQ(status_of(cluster).nodes.size(), 1 + GetParam());
+
+  world.network.narrow = {first};
+  world.run_for(15s);
+  ASSERT_NE(cluster.leader(), nullptr);
+  ASSERT_NE(cluster.leader()->name(), first);
+  const Workload workload = wide_workload(1, 2);
+  SimClient client(cluster, audit, {"ann"});
+  Errand errand(client, workload, {.token = "job", .job = workload.job});
+  errand.start();
+  EXPECT_TRUE(world.run_until([&] { return errand.finished(); }, 2min));
+  EXPECT_EQ(audit.violation(), "");
+}
+
+INSTANTIATE_TEST_SUITE_P(Defective, FirstLeader, testing::Values(0, 1));
 
 class OneMachine : public Defective {
  protected:
