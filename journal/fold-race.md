@@ -21,3 +21,6 @@ commits to read. The sanitizer then named the line in 4 s, on a block of 64 x 64
 A zero is not added (344c5c5). Three runs on the 120 machines then gave one digest and one receipt, those of the first run before.
 The thread sanitizer now also runs jobs whose threads share folds, lists, links and saves; the first of them fails without the fix.
 Work that is shared only above some size needs a sanitized job above that size.
+
+At first the vector kernels were left out, for one read past a slice's last live line, which no element uses. A sanitized build now skips that read
+(ffbf599), and reports it if it is put back. The kernels then take some 60 times as long, and the three large jobs 3 minutes of processor time.

@@ -105,8 +105,8 @@ The default for that grid is now 6 x 6 x 1, between the two. We then timed whole
 | the Niederer slab, over dd6227b (busy Zen 4, one pair) | 3 | 2.5 | no |
 | a slab with fibres in no plane, likewise | 2.5 | 2.0 | no |
 
-**Dense on one core may have got slower.** Rows take 24.8 ns on Zen 3, beside Devito's 46.3. Pencils took 18.2 to 21.1 on such machines
-at other times, when Devito took 47.4 to 57.5. We have not run the two kernels in turns there. On the busy Zen 4, with AVX-512, rows took
+**Dense on one core got slower,** as [later runs in turns](kernel-avx2.md) showed. Rows take 24.8 ns on Zen 3, beside Devito's 46.3. Pencils took 18.2 to 21.1 on such machines
+at other times, when Devito took 47.4 to 57.5. On the busy Zen 4, with AVX-512, rows took
 19.0 beside 42.0. On 16 cores we timed only Devito's element form, which had been the faster there; on one core, only its stencil form.
 
 **The ventricles wait.** They compute a fifth of the cell-steps, but their threads wait for 57 to 59% of the time, where dd6227b's wait for
