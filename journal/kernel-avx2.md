@@ -37,15 +37,15 @@ In the product, as ns for a cell-step of `bench_kernel --planar --steps 16`:
 The loops that all models share are now compiled once, and not with each model. GCC's scheduling before register allocation gains them 2%, but cost
 AVX-512's loop for elements and cells 20%, so it is on for that file alone. Sheets gained nothing, and with AVX-512 became 3% slower.
 
-Narrow vectors no longer prefetch within the list. That took 0 to 5% off on both processors, and changed nothing on 32 threads. AVX-512 still does,
-since it gained the prototype 8% on four threads.
+With narrow vectors the shared loops no longer prefetch within the list. That took 1% off here. A variant that also left out the gates' prefetch took 3 to 5% off on Zen 3,
+and nothing on its 32 threads. Sheets lost 4%, so they still prefetch, as does AVX-512, where it had gained the prototype 8% on four threads.
 
 ## What failed
 | idea | result |
 |---|---|
 | a path without masks for lines whose elements all conduct | from 5% quicker to 3% slower on slabs, and 3 to 8% slower on a curved wall, where the branch can't be predicted |
 | no prefetch of the next plane; none at all | 4%, 12% slower |
-| the cells stepped after each batch of 8 | ten Tusscher lost 4%, so they are stepped in groups of 64 |
+| the cells stepped after each batch of 8 | ten Tusscher lost 4%, so its cells are stepped in groups of 64. Those cost a small model's sheets 7% |
 | gates not stepped ahead of the front | counted, not built: about 3%, since the gate's adjoint must still be stepped and each row adds a branch. It would need a second step from each model |
 
 ## What it reached

@@ -145,13 +145,13 @@ template <class Model, class N, class Parameters>
   }
   Progress progress;
   const InflowKernel kernel = is_dual<N> ? arrays.inflows.tangent : arrays.inflows.forward;
-  for_each_inflow<N>(kernel, arrays, slice, low, progress, [](const Line&, const N*) {});
+  for_each_inflow<Model, N>(kernel, arrays, slice, low, progress, [](const Line&, const N*) {});
 
   AdvancedCells<Model, N, Parameters> cells(arrays, slice, crossings);
   const auto take = [&](const Line& line, const N* inflows)
                         ADHEX_INLINE_LAMBDA { cells.advance(line, inflows); };
   const auto advance = [&](const auto& step_group) ADHEX_INLINE_LAMBDA {
-    in_pieces<group_lines>(slice.live, [&](Range group) ADHEX_INLINE_LAMBDA {
+    in_pieces<group_lines<Model>>(slice.live, [&](Range group) ADHEX_INLINE_LAMBDA {
       step_group(group);
       cells.record_last_gates(group);
     });
@@ -165,7 +165,7 @@ template <class Model, class N, class Parameters>
     });
   } else {
     advance([&](Range group) ADHEX_INLINE_LAMBDA {
-      take_inflows<N>(kernel, arrays, slice, group, progress, take);
+      take_inflows<Model, N>(kernel, arrays, slice, group, progress, take);
     });
   }
   return cells.crossings();

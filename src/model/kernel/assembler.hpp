@@ -52,7 +52,8 @@ class Assembler {
 
   ADHEX_INLINE void fetch(const Line& line) const {
     if (form == Form::sheet) return;
-    prefetch(x_carries_, (std::ptrdiff_t{line.place} - first_place_) * (sizeof(N) / lane_count));
+    prefetch_soon<form>(x_carries_,
+                        (std::ptrdiff_t{line.place} - first_place_) * (sizeof(N) / lane_count));
   }
 
  private:

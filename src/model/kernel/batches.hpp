@@ -8,8 +8,12 @@
 namespace adhex::model {
 inline namespace ADHEX_VECTORS_NAME {
 
+template <class Model>
+inline constexpr bool is_small = Model::states.size() <= 4;
+
 /// The lines whose cells are stepped in one go. A large model's loop is slow to start again.
-inline constexpr int group_lines = 64;
+template <class Model>
+inline constexpr int group_lines = is_small<Model> ? batch_lines : 64;
 
 template <int size>
 ADHEX_INLINE void in_pieces(Range lines, const auto& visit) {
@@ -18,10 +22,10 @@ ADHEX_INLINE void in_pieces(Range lines, const auto& visit) {
 }
 
 /// Calls take(a line, the inflow of each of its parts) for each of the group.
-template <class N>
+template <class Model, class N>
 ADHEX_INLINE void take_inflows(InflowKernel kernel, const Arrays& arrays, const Slice& slice,
                                Range group, Progress& progress, const auto& take) {
-  N inflows[group_lines][line_parts];
+  N inflows[group_lines<Model>][line_parts];
   in_pieces<batch_lines>(group, [&](Range batch) ADHEX_INLINE_LAMBDA {
     kernel(arrays, slice, batch, progress,
            reinterpret_cast<double*>(inflows[batch.begin - group.begin]));
@@ -31,16 +35,14 @@ ADHEX_INLINE void take_inflows(InflowKernel kernel, const Arrays& arrays, const 
 }
 
 /// The same for any number of lines.
-template <class N>
+template <class Model, class N>
 ADHEX_INLINE void for_each_inflow(InflowKernel kernel, const Arrays& arrays, const Slice& slice,
                                   Range lines, Progress& progress, const auto& take) {
-  in_pieces<group_lines>(lines, [&](Range group) ADHEX_INLINE_LAMBDA {
-    take_inflows<N>(kernel, arrays, slice, group, progress, take);
+  in_pieces<group_lines<Model>>(lines, [&](Range group) ADHEX_INLINE_LAMBDA {
+    take_inflows<Model, N>(kernel, arrays, slice, group, progress, take);
   });
 }
 
-template <class Model>
-inline constexpr bool is_small = Model::states.size() <= 4;
 /// A large model's line takes long, and its states fill the first-level cache sooner.
 template <class Model>
 inline constexpr int states_ahead = is_small<Model> ? lines_ahead : 2;

@@ -61,8 +61,8 @@ class CoupledField {
   /// What a later line reads of the row above its own.
   ADHEX_INLINE void fetch(std::ptrdiff_t i) const {
     const Corners& at = lines_[i + lines_ahead].at;
-    prefetch(plane_.values + at.next_y, 0);
-    if (form != Form::sheet) prefetch(plane_.values + at.next_xy, 0);
+    prefetch_soon<form>(plane_.values + at.next_y, 0);
+    if (form != Form::sheet) prefetch_soon<form>(plane_.values + at.next_xy, 0);
   }
 
  private:
@@ -86,9 +86,10 @@ class TapedVoltage {
 
   ADHEX_INLINE void fetch(std::ptrdiff_t i) const {
     const double* line = tape_.voltage + i * line_width;
-    prefetch(line, 2 * lines_ahead * line_bytes);
+    prefetch_soon<form>(line, 2 * lines_ahead * line_bytes);
     if (form == Form::sheet) return;
-    prefetch(line, 2 * lines_ahead * line_bytes + tape_.next_x * std::ptrdiff_t{sizeof(double)});
+    prefetch_soon<form>(
+        line, 2 * lines_ahead * line_bytes + tape_.next_x * std::ptrdiff_t{sizeof(double)});
     prefetch_later(line, tape_.after_next_x);
   }
 

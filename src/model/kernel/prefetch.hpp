@@ -13,6 +13,13 @@ ADHEX_INLINE void prefetch(const void* array, std::ptrdiff_t bytes) {
   __builtin_prefetch(reinterpret_cast<void*>(reinterpret_cast<std::intptr_t>(array) + bytes));
 }
 
+/// For a line further down the list. With narrow vectors a line takes so long that the processor
+/// keeps up by itself, except in a sheet.
+template <Form form>
+ADHEX_INLINE void prefetch_soon(const void* array, std::ptrdiff_t bytes) {
+  if (line_parts == 1 || form == Form::sheet) prefetch(array, bytes);
+}
+
 /// Into the second level of the cache, for a later slice.
 ADHEX_INLINE void prefetch_later(const double* array, std::ptrdiff_t offset) {
   const std::intptr_t address = reinterpret_cast<std::intptr_t>(array) + offset * 8;

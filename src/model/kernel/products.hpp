@@ -27,7 +27,7 @@ template <Form form>
 ADHEX_INLINE void fetch_tensor(const double* record) {
   constexpr int lines = record_lines(form);
 #pragma GCC unroll 6
-  for (int line = 0; line < lines; ++line) prefetch(record, line * line_bytes);
+  for (int line = 0; line < lines; ++line) prefetch_soon<form>(record, line * line_bytes);
 }
 
 template <Form form, class N>

@@ -110,14 +110,14 @@ template <class Model, class Parameters>
   };
   const InflowKernels& kernels = arrays.inflows;
   Progress progress;
-  for_each_inflow<Lanes>(kernels.reverse, arrays, slice, {slice.visited.begin, slice.live.begin},
-                         progress, rim);
+  for_each_inflow<Model, Lanes>(kernels.reverse, arrays, slice,
+                                {slice.visited.begin, slice.live.begin}, progress, rim);
   ReversedCells<Model, Parameters> cells(arrays, slice);
-  for_each_inflow<Lanes>(kernels.reverse, arrays, slice, slice.live, progress,
-                         [&](const Line& line, const Lanes* inflows)
-                             ADHEX_INLINE_LAMBDA { cells.reverse(line, inflows); });
-  for_each_inflow<Lanes>(kernels.above_live, arrays, slice, {slice.live.end, slice.visited.end},
-                         progress, rim);
+  for_each_inflow<Model, Lanes>(kernels.reverse, arrays, slice, slice.live, progress,
+                                [&](const Line& line, const Lanes* inflows)
+                                    ADHEX_INLINE_LAMBDA { cells.reverse(line, inflows); });
+  for_each_inflow<Model, Lanes>(kernels.above_live, arrays, slice,
+                                {slice.live.end, slice.visited.end}, progress, rim);
 }
 
 }  // namespace ADHEX_VECTORS_NAME
