@@ -14,7 +14,7 @@ struct Pace {
   double wait_per_save_second;
 };
 constexpr Pace calm_pace{2.5, 2, 5, 8};
-constexpr Pace wary_pace{1, 1, 2, 5};
+constexpr Pace wary_pace{1, 1, 2, 8};
 
 constexpr double most_interval = 6;
 constexpr double overdue_after = 8;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "sweep/item.hpp"
+
 namespace adhex::store {
 namespace {
 
@@ -15,7 +17,12 @@ void Finder::find(const PieceId& id, Found done) {
   const auto search = std::make_shared<Search>(Search{id, {std::move(done)}});
   searches_[id] = search;
   if (local_.find(id) != nullptr) search->sources.push_back(host_.name());
-  for (const Member* member : ring_.holders(id, likely_holders)) {
+  auto holders = ring_.holders(id, likely_holders);
+  // An heir reads a node's whole save. The second copies are on several nodes, and so come sooner.
+  if (holders.size() > 1 && holders[0]->name == id.home &&
+      sweep::Item::named(id.item.name).is_of_sweep())
+    std::swap(holders[0], holders[1]);
+  for (const Member* member : holders) {
     if (member->name != host_.name() && !peers_.is_silent(member->name))
       search->sources.push_back(member->name);
   }

@@ -64,11 +64,11 @@ TEST(SavePacer, WhereSavesAreSlowItWaitsLongerForAFold) {
 TEST(SavePacer, AfterRepeatedFaultsItsFirstSaveIsAtAFoldUnlessTheLastEpochSavedNothing) {
   const auto first_save = [](bool starved) {
     SavePacer pacer({});
-    pacer.expect(1.3);
+    pacer.expect(1.2);
     pacer.expect_faults({}, starved);
     Report report;
-    for (int tenth = 0;; ++tenth) {  // It loads for 4 s, and then a fold comes every 3.2 s.
-      report.fastest_tick = 1024 + std::max(tenth - 40, 0);
+    for (int tenth = 0;; ++tenth) {  // It loads for 4 s, and at first a fold takes 6.4 s.
+      report.fastest_tick = 1024 + std::max(tenth - 40, 0) / 2;
       const std::uint32_t next = pacer.plan(tenth * 100ms, {{960, 32, 32}, 0}, report, 0);
       if (next != 0 && std::cmp_greater_equal(report.fastest_tick, next)) return next;
     }

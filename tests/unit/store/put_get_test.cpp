@@ -75,6 +75,22 @@ TEST(Get, ReadsFromAHolderWithASlowLinkLast) {
   EXPECT_LT(cluster.world.now() - before, 100ms);
 }
 
+TEST(Get, ReadsAnotherNodesSaveFromItsSecondCopies) {
+  StoreCluster cluster("abcdef");
+  PieceId id = piece;
+  id.item.name = "adjoint";
+  ASSERT_EQ(cluster.put(id, small), "");
+  const Names holders = cluster.holders(id);
+  const NodeName heir = holders.contains("n1") ? "n2" : "n1";
+  Names asked;
+  cluster.world.network.tap = [&](const sim::Message& message) {
+    if (message.from == heir && message.to != heir) asked.insert(message.to);
+    return true;
+  };
+  EXPECT_EQ(cluster.get(heir, id).bytes, small);
+  EXPECT_EQ(asked, Names{*holders.rbegin()});
+}
+
 TEST(Put, PassesOverSilentAndFullNodes) {
   StoreCluster cluster("abcde");
   cluster.world.host(cluster.preferred(piece, 1)).pause();
