@@ -12,6 +12,7 @@ namespace {
 
 using namespace adhex;
 using namespace adhex::control;
+using namespace adhex::placement;
 
 Job larchmont_job(Index shape, Index blocks, bool sleeps) {
   Job job{.problem = model::larchmont_problem(shape, model::larchmont_steps, 1),

@@ -78,8 +78,9 @@ struct Keeper::Parts {
   }
 
   void answer(const std::optional<Failure>& failure) {
-    const auto write = [this, failure] {
-      answer_order(folder, failure);
+    // Copies of an exception share their text, by a count that the thread sanitizer can't see.
+    const auto write = [this, answer = encode_answer(failure)] {
+      answer_order(folder, answer);
       return true;
     };
     calls.run(write, [](const auto& written, const std::string& why) {

@@ -116,9 +116,12 @@ std::optional<Override> take_order(const Folder& folder) {
   return decode<Override>(os::read_file(taken));
 }
 
-void answer_order(const Folder& folder, const std::optional<Failure>& failure) {
-  const Answer answer = failure ? Answer{failure->kind(), failure->what()} : Answer{};
-  os::write_file(folder.file("answer"), encode(answer).view());
+Bytes encode_answer(const std::optional<Failure>& failure) {
+  return encode(failure ? Answer{failure->kind(), failure->what()} : Answer{});
+}
+
+void answer_order(const Folder& folder, const Bytes& answer) {
+  os::write_file(folder.file("answer"), answer.view());
 }
 
 }  // namespace adhex::etcd

@@ -32,6 +32,7 @@ Setback accept_loss(const std::filesystem::path& data);
 
 /// The node's side. The order is gone afterwards, so that it is obeyed at most once.
 std::optional<Override> take_order(const Folder& folder);
-void answer_order(const Folder& folder, const std::optional<Failure>& failure);
+Bytes encode_answer(const std::optional<Failure>& failure);
+void answer_order(const Folder& folder, const Bytes& answer);
 
 }  // namespace adhex::etcd

@@ -143,12 +143,8 @@ TEST(ExactGradient, OneDigestForAnyMemoryAndAStimulusAcrossCheckpoints) {
   const Scene scene{.blocks = {2, 2, 1}, .steps = 131};
   const Outcome clean = outcome_of(scene);
   const CutJob job = cut(scene);
-  Footprint all;
-  for (const auto& block : job.job.problem.blocks) {
-    const Footprint print = footprint(job.job, block);
-    all = {all.fixed + print.fixed, all.per_slot + print.per_slot,
-           all.per_taped_round + print.per_taped_round};
-  }
+  MemoryNeeds all;
+  for (const auto& block : job.job.problem.blocks) all += footprint(job.job, block);
   std::uint64_t work = ~0ULL;
   for (const int spare : {0, 2, 9, 60}) {
     Rig rig(job, 1);
