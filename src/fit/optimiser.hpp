@@ -102,6 +102,8 @@ class Optimiser {
   /// may be called.
   virtual void stop() = 0;
   virtual const std::vector<Iteration>& history() const = 0;
+  /// So far, with those of an iteration that is still under way.
+  virtual int coarse_evaluations() const { return 0; }
   /// Why it finished, in a sentence for the user.
   virtual std::string verdict() const = 0;
   /// Whether it finished at a minimum.

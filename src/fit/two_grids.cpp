@@ -142,6 +142,7 @@ class TwoGrids final : public Optimiser {
     end(GridStage::finish, stopped_on_request);
   }
   const std::vector<Iteration>& history() const override { return history_; }
+  int coarse_evaluations() const override { return state_.coarse_evaluations; }
   std::string verdict() const override {
     if (!exact_) return state_.reason;
     const bool at_limit = !exact_->converged() && history_.back().number >= settings_.iterations;

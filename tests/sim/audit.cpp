@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "saves/job_state.hpp"
 #include "store/copy.hpp"
 #include "sweep/saves.hpp"
 
@@ -31,6 +32,13 @@ bool gives_up(const Progress& save, const Progress& last) {
   if (is_before(last.position, save.position)) return false;
   return is_before(save.position, last.position) ||
          save.manifest.items.size() < last.manifest.items.size();
+}
+
+/// A Position does not count them, though dozens may lie between two evaluations.
+int coarse_evaluations(const Job& job, const Progress& save) {
+  if (!job.fit.coarse) return 0;
+  const Bytes state = saves::decode_state(save.state).optimiser;
+  return fit::make_optimiser(job.fit, state)->coarse_evaluations();
 }
 
 std::string name_of(const PieceId& id) {
@@ -124,6 +132,11 @@ void Audit::check_save(JobId id, const Progress& progress) {
   if (!history.furthest_saved || is_before(*history.furthest_saved, at)) {
     history.furthest_saved = at;
     history.furthest_epoch = progress.epoch;
+    last_advance_ = cluster_.world().now();
+  }
+  if (const int done = coarse_evaluations(history.job, progress);
+      done > history.most_coarse_evaluations) {
+    history.most_coarse_evaluations = done;
     last_advance_ = cluster_.world().now();
   }
   if (const auto last = std::exchange(history.last_save, progress);

@@ -53,7 +53,8 @@ class Audit {
     control::RunRecord run;
     std::vector<std::pair<Duration, Position>> saves;  ///< When each was recorded.
     std::optional<Position> furthest_saved;
-    Epoch furthest_epoch = 1;  ///< That saved it.
+    Epoch furthest_epoch = 1;         ///< That saved it.
+    int most_coarse_evaluations = 0;  ///< That any save had finished.
     std::optional<Progress> last_save;
     Manifest result;
     bool removed = false;
