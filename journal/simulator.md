@@ -111,3 +111,28 @@ Two planted livelocks showed that this hides none. A beat that began again for e
 that ended at each save was called stuck after 10 minutes, in 2. Neither is kept in the code, but a scene holds that such an epoch's rounds are no advance.
 
 Each of the first four has a scene in `timed_faults_test.cpp`. So has the planted `missing-epoch-check`, which one seed in 100 caught.
+
+## Seeds 400,000 to 499,999
+Two failed, with the code of a281c07. One job never left the queue, and one could never save, but the cause is the same, and the product's.
+The first leader began to lose long packets within 60 ms of the cluster's start. A node blames itself for that only on the word of two
+peers ([why](sick-machines.md#lost-long-packets-took-four-tries)), and it asked members alone. Joining takes a long message, so this leader never had two.
+
+| seed | who had joined | what followed |
+|---|---|---|
+| 481738 | the leader, of four nodes | nobody else was admitted, and no job was accepted |
+| 491146 | the leader and one more, of three | the leader marked that one down, and ran the job alone |
+
+A real cluster whose first leader has too small an MTU from the start is in the first case. Now a node also asks the keepers that are no
+members yet (3976764). No check has changed. Both seeds still failed just before that commit, and pass with it. `FirstLeader` in `defects_test.cpp` has a scene
+for each. The only keeper of a cluster still leads on, since nobody could take over.
+
+## Fits that go on after their search
+The workload's fits already moved their sites, and many had one probe for their trust. Now four in five of those on small grids take eight
+iterations, a coarse grid, error bars from four members, or error bars with regions. Only 5 of 28 fits with a coarse grid took passes on it.
+
+Two of the first 960 seeds, 7502 and 7507, were called stuck, and that was the simulator's. Their fit saved every 25 s, but a position does
+not count coarse evaluations, and one pass of them took over 10 minutes. I first blamed the preconditioner's sweeps, but there were at most 109 to a stage.
+In 7507 the job had one checkpoint slot, so each coarse gradient took about 4,000 rounds. A save that holds more finished coarse evaluations than any
+before it is now an advance. Work that is only repeated still is not. Both jobs then end with their undisturbed bits.
+
+Seeds 0 to 1,999 pass. In 58 of them a fit went on from a save after its search, which each seed's line counts as `in_ending`.

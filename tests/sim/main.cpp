@@ -16,13 +16,15 @@ bool run(const Scenario& scenario) {
   std::fflush(stdout);  // A broken invariant stops the program, and the seed must show.
   const Verdict verdict = adhex::sim::simulate(scenario);
   fmt::print(
-      "{} jobs={} faults={} saves={} recoveries={} in_reverse={} widest={} team_epochs={} "
+      "{} jobs={} faults={} saves={} recoveries={} in_reverse={} in_ending={} widest={} "
+      "team_epochs={} "
       "regroupings={} resumed={} short_of_room={} left_for_later={} seconds={:.0f} events={} "
       "trace={:016x} {}\n",
       verdict.violation.empty() ? "ok" : "FAILED", verdict.jobs, verdict.faults, verdict.saves,
-      verdict.recoveries, verdict.recoveries_in_reverse, verdict.widest_job, verdict.team_epochs,
-      verdict.regroupings, verdict.resumed, verdict.short_of_room, verdict.left_for_later,
-      verdict.seconds, verdict.events, verdict.trace, verdict.violation);
+      verdict.recoveries, verdict.recoveries_in_reverse, verdict.recoveries_in_ending,
+      verdict.widest_job, verdict.team_epochs, verdict.regroupings, verdict.resumed,
+      verdict.short_of_room, verdict.left_for_later, verdict.seconds, verdict.events, verdict.trace,
+      verdict.violation);
   return verdict.violation.empty();
 }
 

@@ -222,9 +222,12 @@ class Story {
     verdict.left_for_later = audit_.resumptions().left_for_later;
     for (const Errand& errand : errands_) {
       verdict.widest_job = std::max<std::size_t>(verdict.widest_job, errand.outcome().nodes);
+      const std::vector<fit::Iteration>& history = errand.outcome().history;
       for (const Recovery& recovery : errand.outcome().recoveries) {
         ++verdict.recoveries;
         if (recovery.saved.phase == Phase::reverse) ++verdict.recoveries_in_reverse;
+        if (!history.empty() && recovery.saved.evaluation > history.back().evaluations)
+          ++verdict.recoveries_in_ending;
       }
     }
     return verdict;

@@ -23,8 +23,10 @@ struct Verdict {
   std::size_t saves = 0;
   std::size_t recoveries = 0;
   std::size_t recoveries_in_reverse = 0;  ///< That went on from a save in the reverse pass.
-  std::size_t widest_job = 0;             ///< In nodes.
-  std::size_t team_epochs = 0;            ///< That ran beats side by side.
+  /// That went on from a save after a fit's search: in its probes, or its ensemble.
+  std::size_t recoveries_in_ending = 0;
+  std::size_t widest_job = 0;   ///< In nodes.
+  std::size_t team_epochs = 0;  ///< That ran beats side by side.
   std::size_t regroupings = 0;  ///< Epochs with another number of teams than the one before.
   std::size_t resumed = 0;  ///< Blocks that went on from a saved step, within the bound on work.
   std::size_t short_of_room = 0;   ///< Those of them that lacked the memory for the saved schedule.

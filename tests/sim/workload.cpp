@@ -13,6 +13,13 @@ namespace {
 constexpr double spacing = 0.4;  // mm
 constexpr double dt = 0.2;       // ms
 
+constexpr std::string_view on_two_grids = "iterations = 5, coarse = 2";
+/// Trust takes a probe for each eight gradients, on the grid that they were on, and one for
+/// regions.
+constexpr std::array<std::string_view, 5> searches{
+    "iterations = 2", "iterations = 8", on_two_grids, "iterations = 2, error_bars = 4",
+    "iterations = 1, error_bars = 4, regions = 'halves'"};
+
 struct Design {
   const char* kind = "gradient";
   Index shape;
@@ -23,6 +30,7 @@ struct Design {
   int beats = 1;
   bool masked = false;
   bool electrodes = false;
+  std::string_view search = "iterations = 2";  ///< Of a fit.
 };
 
 formats::ArrayPtr array_of(Values values, formats::Shape shape) {
@@ -56,6 +64,7 @@ formats::Arrays arrays(const Design& design, Random& random) {
   formats::Arrays arrays;
   arrays.memory["sigma"] = field(shape, [&](Index) { return 0.15 + 0.1 * random.fraction(); });
   arrays.memory["mask"] = field(shape, tissue);
+  arrays.memory["halves"] = field(shape, [&](Index cell) { return 2 * cell[1] < shape[1]; });
   arrays.memory["observed"] = design.electrodes ? electrodes(design, random) : field(shape, time);
   return arrays;
 }
@@ -71,7 +80,9 @@ std::string job_text(const Design& design) {
       fmt::join(design.blocks, ","), fmt::join(design.periodic, ","),
       design.masked ? ", mask = 'mask'" : "");
   if (design.kind == std::string_view("fit")) {
-    text += "fit = {parameters = ['sigma_l'], bounds = {sigma_l = [0.1, 0.3]}, iterations = 2}\n";
+    text +=
+        fmt::format("fit = {{parameters = ['sigma_l'], bounds = {{sigma_l = [0.1, 0.3]}}, {}}}\n",
+                    design.search);
   }
   for (int beat = 0; beat < design.beats; ++beat) {
     text += fmt::format(
@@ -117,6 +128,10 @@ Workload small_workload(std::uint64_t seed) {
     design.periodic = {};
     design.round_steps = 4;
     design.steps = random.between(140, 200);
+  } else {
+    design.search = searches.at(mix(seed) % searches.size());
+    if (design.kind == std::string_view("fit") && design.search == on_two_grids)
+      design.periodic = {};
   }
   return build(design, random);
 }
@@ -150,7 +165,8 @@ Resources random_resources(const Job& job, std::size_t nodes, Random& random) {
 double estimated_seconds(const Job& job) {
   double total = 0;
   for (const model::BlockInfo& block : job.problem.blocks) total += estimated_seconds(job, block);
-  return job.kind == JobKind::fit ? total * (job.fit.iterations + 1) : total;
+  return job.kind == JobKind::fit ? total * (job.fit.iterations + 1) * (job.fit.members + 1)
+                                  : total;
 }
 
 }  // namespace adhex::sim

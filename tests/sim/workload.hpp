@@ -15,7 +15,8 @@ struct Workload {
 };
 
 /// A forward job, a gradient or a fit of up to 16 blocks, with or without a mask, seams,
-/// electrodes and a second beat.
+/// electrodes and a second beat. Most fits move their sites, and some have regions, a coarse grid,
+/// probes for their trust, or error bars.
 Workload small_workload(std::uint64_t seed);
 /// A gradient of `side` cubed blocks.
 Workload wide_workload(std::uint64_t seed, int side);
