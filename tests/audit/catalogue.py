@@ -31,11 +31,16 @@ KINDS = {
     "fibres": "fit",  # from two beats, the second with traces
     "coarse": "fit",  # on a coarse grid
     "stall": "gradient",  # its front stalls near frozen tiles, so it is run again densely
+    "nodal": "gradient",  # with nodal quadrature
+    "sites": "fit",  # finds where its beat began
+    "bars": "fit",  # with error bars, and held-out points
+    "waves": "gradient",  # of a stencil model
 }
-PLAIN = ("forward", "gradient", "traces", "beats", "fit", "fibres")
+PLAIN = ("forward", "gradient", "traces", "beats", "fit", "fibres", "nodal", "sites")
+STEP = {"stall": 0.005, "waves": 0.2}  # ms, where it is not the usual one
 
 SIZES = {
-    "tiny": Size((13, 10, 7), (3, 2, 2), 200, 50, 6, PLAIN),
+    "tiny": Size((13, 10, 7), (3, 2, 2), 200, 50, 6, (*PLAIN, "bars")),
     "small": Size((32, 24, 16), (3, 3, 2), 500, 28, 2, PLAIN),
     "medium": Size((64, 48, 32), (4, 3, 2), 1000, 14, 1, PLAIN),
     # Leaves threads idle, on which its beats can run side by side.
@@ -43,8 +48,13 @@ SIZES = {
     # Spreads over many nodes.
     "large": Size((128, 128, 64), (4, 4, 1), 1600, 8, 1, ("forward", "gradient", "beats")),
     "sheet": Size((48, 32, 1), (3, 2, 1), 1200, 10, 2, ("coarse",)),
+    # Its coarse grid has several blocks, and not the job's.
+    "patch": Size((112, 100, 1), (3, 3, 1), 2400, 14, 1, ("coarse", "sites", "bars")),
+    "pool": Size((48, 40, 24), (3, 2, 2), 300, 10, 2, ("waves",)),
     "rod": Size((120, 1, 1), (3, 1, 1), 8000, 6, 1, ("stall",)),
-    "strip": Size((256, 32, 1), (8, 2, 1), 4000, 20, 1, ("forward", "gradient"), sleeps=True),
+    "strip": Size(
+        (256, 32, 1), (8, 2, 1), 4000, 20, 1, ("forward", "gradient", "nodal"), sleeps=True
+    ),
     "bar": Size(
         (256, 32, 16), (8, 2, 1), 4000, 20, 1, ("gradient", "beats", "coarse"), sleeps=True
     ),
@@ -69,10 +79,17 @@ OVERFLOW = "tiny-overflow-0"
 # What the Python programs differentiate, and the start of their jobs' labels.
 CALLERS = {"tiny": "tiny-beats-0", "strip": "strip-gradient-0", "bar": "bar-gradient-0"}
 CALLER = "caller"
+# The start of the labels of jobs that their users stop, run again and remove.
+PASSING = "passing"
+VERIFIED = {"tiny": "tiny-gradient-1", "medium": "medium-nodal-0", "pool": "pool-waves-1"}
 
 
 def size_of(recipe: str) -> Size:
     return SIZES[recipe.split("-")[0]]
+
+
+def is_fit(recipe: str) -> bool:
+    return KINDS.get(recipe.split("-")[1]) == "fit"
 
 
 def draw_recipe(chance: random.Random, sizes: list[str]) -> str:
@@ -133,9 +150,34 @@ def beats_of(recipe: str, kind: str, size: Size) -> str:
         return beat(recipe, 0, 0) + beat(recipe, x, 0) + beat(recipe, x / 2, y / 2)
     if kind == "fibres":
         return beat(recipe, 0, y) + beat(recipe, 0, 0, traced=True)
+    if kind == "sites":
+        return '[[beat]]\nobserved = "lat.npy"'
     if kind == "stall":
         return beat(recipe, -1, 0, amplitude=36)
     return beat(recipe, 0, 0, traced=kind == "traces")
+
+
+def equation_of(recipe: str, kind: str, size: Size) -> str:
+    """The tables of the model and the beats."""
+    if kind == "waves":
+        return """[model]
+name = "acoustic"
+speed = "sigma_l.npy"
+[[beat]]
+receivers = [[3.1, 2.6, 1.3], [7.1, 6.2, 3.8]]
+observed = "voltage.npy"
+[[beat.stimulus]]
+center = [4.6, 4.1, 2.9]
+radius = 0.3
+frequency = 0.15
+amplitude = 1.0"""
+    return f"""[model]
+name = "{"ten-tusscher" if kind == "stall" else "mitchell-schaeffer"}"
+[tissue]
+sigma_l = "sigma_l.npy"
+sigma_t = 0.1
+fibres = {[1, 0, 0] if kind == "stall" else [0.9, 0.3, 0.1]}
+{beats_of(recipe, kind, size)}"""
 
 
 def write_job(
@@ -159,22 +201,19 @@ shape = {list(size.shape)}
 spacing = {0.05 if stalls else 0.25}
 blocks = {list(size.blocks)}
 periodic = [false, {str(periodic).lower()}, false]
+{'quadrature = "nodal"' if kind == "nodal" else ""}
 [time]
-dt = {0.005 if stalls else 0.025}
+dt = {STEP.get(kind, 0.025)}
 steps = {size.steps}
 dense = {str(dense).lower()}
-[model]
-name = "{"ten-tusscher" if stalls else "mitchell-schaeffer"}"
-[tissue]
-sigma_l = "sigma_l.npy"
-sigma_t = 0.1
-fibres = {[1, 0, 0] if stalls else [0.9, 0.3, 0.1]}
-{beats_of(recipe, kind, size)}
+{equation_of(recipe, kind, size)}
 [fit]
 parameters = ["{"fibres" if kind == "fibres" else "sigma_l"}", "sigma_t"]
 bounds = {{ {"" if kind == "fibres" else "sigma_l = [0.02, 0.6], "}sigma_t = [0.005, 0.25] }}
 iterations = 3
 {"coarse = 2" if kind == "coarse" else ""}
+{"error_bars = 4" if kind == "bars" else ""}
+{"held_out = 0.2" if kind == "bars" else ""}
 [resources]
 {"" if save_every is None else f"save_every = {save_every}"}
 """)

@@ -10,7 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
-import promises  # noqa: F401
+import passing_promises  # noqa: F401
 from catalogue import CALLER, size_of
 from history import History
 from recorder import Call, read_record
@@ -57,6 +57,9 @@ def extent(history: History) -> dict[str, Any]:
         "jobs with beats side by side": sum(
             any(seen.said.get("beats_at_once", 1) > 1 for seen in sightings)
             for sightings in history.sightings.values()
+        ),
+        "calls on passing jobs": Counter(
+            f"{call['verb']} {call['code']}" for call in history.calls if "passing" in call
         ),
         "downloads": sum(bool(call["folder"]) for call in history.honest("result")),
         "recoveries": Counter(r["phase"] for s in summaries for r in s["recoveries"]),

@@ -110,10 +110,84 @@ def caller_leaves_its_result(history: History) -> None:
     final_lines(history).append({"id": "9999", "label": "caller-9", "state": "done"})
 
 
+@breaks("right_bits")
+def another_residual(history: History) -> None:
+    download(history)["folder"]["tables"]["residuals_0.csv"] = "0" * 64
+
+
+def alter_summaries(history: History, **fields: object) -> None:
+    for summary in history.summaries().values():
+        summary.update(fields)
+
+
+@breaks("fits_say_what_to_trust")
+def fit_without_trust(history: History) -> None:
+    alter_summaries(history, kind="fit", outputs=["sigma_l"])
+
+
+@breaks("confirmed_is_kept")
+def result_on_one_machine(history: History) -> None:
+    alter_summaries(history, saved=False)
+
+
+@breaks("exchange_is_transposed")
+def inner_products_differ(history: History) -> None:
+    check = {"name": "<L x, y> = <x, L^T y>", "left": 1, "right": 1 + 2e-12, "passed": True}
+    add(history, "verify", passing="", lines=[{"checks": [check]}])
+
+
+@breaks("a_rerun_has_the_same_bits")
+def rerun_has_another_array(history: History) -> None:
+    folder = copy.deepcopy(download(history)["folder"])
+    folder["arrays"][min(folder["arrays"])] = "0" * 64
+    add(history, "result", passing="", recipe=history.recipes[folder["summary"]["name"]])
+    history.calls[-1]["folder"] = folder
+
+
+@breaks("a_rerun_has_the_same_bits")
+def removal_frees_a_shared_input(history: History) -> None:
+    add(history, "result", passing="", code=3, folder=None)
+
+
+def add_preview(history: History, *losses: int, digest: str | None = None) -> None:
+    """Of a fit whose losses are 3, 2 and 1."""
+    history.expected["fit"] = {"folder": {"summary": {"history": [3, 2, 1]}}}
+    folder = {"summary": {"history": list(losses), "preview": True, "digest": digest}}
+    add(history, "result", passing="", recipe="fit", unfinished=True, folder=folder)
+    history.calls[-1]["arguments"] = ["9999"]
+
+
+@breaks("an_unfinished_fit_is_a_beginning")
+def preview_has_another_loss(history: History) -> None:
+    add_preview(history, 3, 1)
+
+
+@breaks("an_unfinished_fit_is_a_beginning")
+def iteration_is_lost(history: History) -> None:
+    add_preview(history, 3, 2)
+    add_preview(history, 3)
+
+
+@breaks("an_unfinished_fit_is_a_beginning")
+def preview_passes_for_a_result(history: History) -> None:
+    add_preview(history, 3, digest="0")
+
+
+@breaks("removed_jobs_stay_gone")
+def removed_job_is_listed(history: History) -> None:
+    add(history, "remove", passing="", arguments=[history.final[0]["id"]])
+
+
+@breaks("removed_jobs_stay_gone")
+def removed_job_has_a_status(history: History) -> None:
+    for verb in ("remove", "status"):
+        add(history, verb, passing="", arguments=["9999"])
+
+
 @breaks("whole_or_nothing")
 def killed_download_lacks_an_array(history: History) -> None:
     call = download(history)
-    call["folder"]["arrays"].popitem()
+    del call["folder"]["arrays"][min(call["folder"]["arrays"])]
     call.update(code=-9, interrupted=True)
 
 

@@ -4,7 +4,7 @@ from collections import defaultdict
 from dataclasses import dataclass
 from typing import Any
 
-from catalogue import CALLER
+from catalogue import CALLER, PASSING
 from recorder import Call
 
 ENDED = ("done", "refused", "cancelled")
@@ -22,8 +22,8 @@ class Sighting:
 
 
 def is_submitted(line: dict[str, Any]) -> bool:
-    """Whether a listing's line is of a job that stays, unlike those of the Python programs."""
-    return "id" in line and not line.get("label", "").startswith(CALLER)
+    """Whether a listing's line is of a job that nobody removes."""
+    return "id" in line and not line.get("label", "").startswith((CALLER, PASSING))
 
 
 def unended(status: Call) -> list[dict[str, Any]]:
@@ -34,6 +34,8 @@ def unended(status: Call) -> list[dict[str, Any]]:
 
 def sightings_in(call: Call) -> list[tuple[str, Sighting]]:
     verb, times = call["verb"], (call["began"], call["ended"])
+    if "passing" in call:
+        return []
     if verb == "result" and call["code"] in (0, 3):
         said = {"state": "done"} if call["code"] == 0 else {}
         return [(call["arguments"][0], Sighting(*times, said, True))]
@@ -67,8 +69,11 @@ class History:
                 self.sightings[job].append(sighting)
 
     def honest(self, *verbs: str) -> list[Call]:
-        """Calls that their user has the right to make."""
-        return [c for c in self.calls if c["verb"] in verbs and not c.get("trespass")]
+        """Calls that their user has the right to make, but for those on passing jobs."""
+        return [c for c in self.calls if c["verb"] in verbs and not {"trespass", "passing"} & {*c}]
+
+    def passing(self, *verbs: str) -> list[Call]:
+        return [c for c in self.calls if c["verb"] in verbs and "passing" in c]
 
     def summaries(self) -> dict[str, Any]:
         """The `result.json` of each job that was downloaded."""

@@ -16,8 +16,21 @@ from collections.abc import Iterable
 from concurrent.futures import Future, ThreadPoolExecutor
 from dataclasses import dataclass, replace
 from pathlib import Path
+from typing import Any
 
-from catalogue import CALLER, CALLERS, FLAWS, SIZES, draw_recipe, size_of, write_job
+from catalogue import (
+    CALLER,
+    CALLERS,
+    FLAWS,
+    OVERFLOW,
+    PASSING,
+    SIZES,
+    VERIFIED,
+    draw_recipe,
+    is_fit,
+    size_of,
+    write_job,
+)
 from history import is_submitted, unended
 from recorder import OPERATOR, PYTHON, Call, Client, Recorder, describe_result
 
@@ -40,11 +53,16 @@ class Load:
         return self.recorder.add(client.call(verb, *arguments) | notes)
 
     def download(
-        self, client: Client, job: str, kill_after: float | None = None, **notes: object
+        self,
+        client: Client,
+        job: str,
+        *options: str,
+        kill_after: float | None = None,
+        **notes: object,
     ) -> Call:
         with tempfile.TemporaryDirectory(dir=self.scratch) as parent:
             out = Path(parent) / "result"
-            call = client.call("result", job, "--out", out, kill_after=kill_after)
+            call = client.call("result", job, "--out", out, *options, kill_after=kill_after)
             return self.recorder.add(call | notes | {"folder": describe_result(out)})
 
 
@@ -67,7 +85,9 @@ class Errand:
         write_job(self.file.parent, self.recipe, self.label, save_every)
         if size_of(self.recipe).sleeps and self.happens(0.3):
             self.limit_memory()
-        if self.happens(0.05):
+        if "waves" in self.recipe:  # the edits are those of a cardiac job
+            self.key = []
+        if self.happens(0.05) and "waves" not in self.recipe:
             self.submit_edited(*self.chance.choice(list(FLAWS.values())))
         elif job := self.submit():
             self.meddle(job)
@@ -152,6 +172,48 @@ def work(load: Load, client: Client, seed: int) -> None:
         errand.result()
 
 
+def use_and_remove(load: Load, client: Client, label: str) -> None:
+    """Stops a job, runs it again and removes it, while others name inputs of the same content."""
+    chance = random.Random(label)
+    if (recipe := draw_recipe(chance, load.sizes)) == OVERFLOW:
+        return
+    notes: dict[str, Any] = {"passing": label, "recipe": recipe}
+    queue = ["--queue", f"/{label}"]
+    file = write_job(load.scratch / label, recipe, label, chance.choice([None, 100]))
+    made = load.call(client, "submit", file, *queue, **notes)
+    shutil.rmtree(file.parent)
+    if made["code"] != 0:
+        return
+    job = made["lines"][0]["id"]
+    if stops := is_fit(recipe):
+        time.sleep(chance.expovariate(0.4))
+        load.download(client, job, "--preview", unfinished=True, **notes)
+        load.call(client, "stop", job, **notes)
+    if load.download(client, job, unfinished=stops, **notes)["code"] != 0:
+        return
+    again = load.call(client, "rerun", job, *queue, **notes)
+    load.call(client, "remove", job, **notes)
+    for line in again["lines"] if again["code"] == 0 else []:
+        load.download(client, line["id"], **notes)
+        load.call(client, "remove", line["id"], **notes)
+    load.call(client, "status", job, **notes)
+
+
+def pass_through(load: Load, seed: int, number: int) -> None:
+    """Jobs that leave no trace: `verify`, and those that are removed."""
+    for turn in itertools.count():
+        if time.monotonic() > load.ends:
+            return
+        label, client = f"{PASSING}-{seed}-{number}-{turn}", load.users[turn % len(load.users)]
+        if turn % 4:
+            use_and_remove(load, client, label)
+            continue
+        recipes = [VERIFIED[size] for size in load.sizes if size in VERIFIED]
+        file = write_job(load.scratch / label, random.Random(label).choice(recipes), label)
+        load.call(client, "verify", file, passing=label)
+        shutil.rmtree(file.parent)
+
+
 def call_from_python(load: Load, seed: int, number: int) -> None:
     """Gradients that pause for a cotangent, and callers that are killed."""
     chance = random.Random(f"{seed}-{CALLER}-{number}")
@@ -200,11 +262,12 @@ def run(load: Load, seed: int) -> None:
         if (greeting := load.call(client, "status"))["code"] != 0:
             raise SystemExit(f"{client.cluster} does not reach its cluster: {greeting['stderr']}")
     follower = load.operator.start("results", "--follow")
-    with ThreadPoolExecutor(len(load.users) + load.callers + 1) as pool:
+    with ThreadPoolExecutor(2 * len(load.users) + load.callers + 1) as pool:
         following = pool.submit(follow, load, follower.stdout or [])
         try:
             tasks = [pool.submit(work, load, user, seed) for user in load.users]
             tasks += [pool.submit(call_from_python, load, seed, n) for n in range(load.callers)]
+            tasks += [pool.submit(pass_through, load, seed, n) for n in range(len(load.users) // 2)]
             for task in tasks:
                 task.result()
             take_stock(load)

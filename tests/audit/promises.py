@@ -17,7 +17,7 @@ def bits(folder: dict[str, Any] | None) -> object:
     if not folder or not folder["summary"]:
         return None
     keys = ("loss", "digest", "history", "beats", "receipt", "computed_share", "dense_reruns")
-    return folder["arrays"], [folder["summary"][key] for key in keys]
+    return folder["arrays"], folder["tables"], [folder["summary"][key] for key in keys]
 
 
 @promise
@@ -66,6 +66,11 @@ def jobs_end_with_their_callers(history: History) -> Iterator[str]:
                 yield f"{line['label']} left job {line['id']} behind"
 
 
+def computed_arrays(folder: dict[str, Any]) -> set[str]:
+    """The held-out cells are an input, which `outputs` does not list."""
+    return {n.removesuffix(".npy") for n in folder["arrays"] if not n.startswith("held_out")}
+
+
 @promise
 def whole_or_nothing(history: History) -> Iterator[str]:
     """Success leaves a whole folder, failure none, and a killed download either."""
@@ -74,10 +79,22 @@ def whole_or_nothing(history: History) -> Iterator[str]:
         if call["code"] >= 0 and (call["code"] == 0) != bool(folder):
             yield f"job {job}: exit code {call['code']} disagrees with what was written"
         summary = folder and folder["summary"]
-        if folder and not (summary and len(summary["outputs"]) == len(folder["arrays"])):
+        if folder and not (summary and computed_arrays(folder) == set(summary["outputs"])):
             yield f"job {job}: the folder is partial"
         if summary and summary["receipt"]["applied"] != summary["receipt"]["expected"]:
             yield f"job {job}: the receipt does not balance"
+
+
+@promise
+def fits_say_what_to_trust(history: History) -> Iterator[str]:
+    """Every fit has `trust`, and the intervals and sites that it was asked for."""
+    for job, summary in history.summaries().items():
+        kind = history.recipes.get(summary["name"], "--").split("-")[1]
+        names = {"trust", *(["sigma_l_low", "sigma_l_high"] if kind == "bars" else [])}
+        if summary["kind"] == "fit" and not names <= set(summary["outputs"]):
+            yield f"job {job} lacks one of {sorted(names)}"
+        if kind == "sites" and not summary["beats"][0]["sources"]:
+            yield f"job {job} found no site"
 
 
 @promise
@@ -97,6 +114,9 @@ def confirmed_is_kept(history: History) -> Iterator[str]:
     for call in history.honest("status", "result", "cancel"):
         if call["code"] == BAD_INPUT:
             yield f"{call['verb']} {call['arguments'][:1]} was turned away: {call['lines']}"
+    for job, summary in history.summaries().items():
+        if not summary["saved"]:
+            yield f"job {job} was released unsaved"
     fetched = {
         c["arguments"][0] for c in history.honest("result") if c.get("final") and c["folder"]
     }

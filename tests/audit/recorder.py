@@ -41,10 +41,13 @@ def describe_result(folder: Path) -> dict[str, Any] | None:
     if not folder.exists():
         return None
     summary = folder / "result.json"
+
+    def hashes(pattern: str) -> dict[str, str]:
+        return {p.name: hashlib.sha256(p.read_bytes()).hexdigest() for p in folder.glob(pattern)}
+
     return {
-        "arrays": {
-            p.name: hashlib.sha256(p.read_bytes()).hexdigest() for p in folder.glob("*.npy")
-        },
+        "arrays": hashes("*.npy"),
+        "tables": hashes("*.csv"),
         "summary": json.loads(summary.read_text()) if summary.exists() else None,
     }
 

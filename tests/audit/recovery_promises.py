@@ -12,6 +12,7 @@ from registry import promise
 FAULT_OR_MOVE = re.compile(
     "was silent|was restarted|heard nothing|can't reach each other|no node that answers"
     "|runs faster|memory for job|more memory|of its speed|has a slow|more tiles are awake"
+    "|is being drained"
 )
 # Nodes that the leader can't hear may go on for long after its last word of them.
 CUT_OFF = re.compile("cut off|can't reach|heard nothing")

@@ -7,7 +7,7 @@ import tempfile
 from pathlib import Path
 from typing import Any
 
-from catalogue import KINDS, OVERFLOW, read_array, size_of, write_job
+from catalogue import OVERFLOW, is_fit, read_array, size_of, write_job
 from recorder import PYTHON, describe_result
 
 REFUSED = 3
@@ -30,7 +30,7 @@ def distance(result: Path, reference: Path) -> float:
 def has_reference(recipe: str) -> bool:
     """A fit has none, and the reference takes minutes on the larger grids."""
     too_large = ("large", "narrow", "medium-beats", "bar-beats", "wall", "slab")
-    return KINDS.get(recipe.split("-")[1]) != "fit" and not recipe.startswith(too_large)
+    return not is_fit(recipe) and not recipe.startswith(too_large)
 
 
 def run_undisturbed(program: list[str], recipe: str) -> dict[str, Any]:
