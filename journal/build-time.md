@@ -2,7 +2,7 @@
 
 ## The problem
 `./run build` took 19 processor-minutes at dd6227b, and should take half. The program has since grown past 400 source files. All figures
-are user and system time on a Zen 4 guest under a load of 60 to 100, which inflates them.
+are user and system time on a Zen 4 guest under a load of 60 to 100 unless they say otherwise.
 
 ## Where it went
 Fourteen files drawn at random, and one of the dearest, each compiled once in each way:
@@ -27,12 +27,14 @@ We first turned it down, for three reasons. Each has an answer.
 | A clash that is no error changes which overload is called | `tools/check_names.py` refuses any name that two files of a folder define, and the tests run on the unity build. It reads the text, so it can't see a name that hides a header's; the two of those were errors |
 | An edit recompiles many files, and clang-tidy needs single ones | `-DADHEX_UNITY=OFF`, which a build folder keeps. Lint configures a folder of its own, which also shows that each file compiles alone |
 
-Two fresh clones were built at the same time, with empty compiler caches:
+Processor-minutes for `./run build` in fresh clones, with empty compiler caches:
 
-| | minutes |
-|---|---|
-| dd6227b | 16.6 |
-| 1cd8884 | 10.2 |
+| | dd6227b | unity build |
+|---|---|---|
+| at the same time, under a load of 60 (1cd8884) | 16.6 | 10.2 |
+| one after the other, under a load of 15 to 40 (457a5b4) | 17.6 | 9.6, 10.2 |
+
+That is 0.55 to 0.61 of dd6227b's, so the half is missed. `pip install git+URL`, which also builds the Python module, took 11.1.
 
 The vector kernels have their own options, so they are still compiled alone. A gradient, a job of 256 small blocks and a fit gave the same
 digests in both kinds of build. On one thread the gradient took 4.9 to 5.2 s in the unity build and 4.9 to 5.3 s in the other, in eight pairs.
@@ -50,3 +52,4 @@ More than half of a unit's time is now code generation, spread over 35 units of 
 
 `-O1` for all cold layers would save about 40 s, and slow the leader of a large cluster by an amount that we have not measured. Units of
 several folders would share more, but the largest already takes 1.6 GB and sets the time on many cores. We took neither.
+Precompiling the standard headers and fmt no longer helps: six units took 60 s with and without it.
