@@ -135,4 +135,10 @@ not count coarse evaluations, and one pass of them took over 10 minutes. I first
 In 7507 the job had one checkpoint slot, so each coarse gradient took about 4,000 rounds. A save that holds more finished coarse evaluations than any
 before it is now an advance. Work that is only repeated still is not. Both jobs then end with their undisturbed bits.
 
-Seeds 0 to 1,999 pass. In 58 of them a fit went on from a save after its search, which each seed's line counts as `in_ending`.
+Seeds 0 to 1,999 then passed. In 58 of them a fit went on from a save after its search, which each seed's line counts as `in_ending`.
+
+Three of the next 300 (500228, 500275, 500280) showed the same gap in another check. Of two saves at one position, the one with fewer items
+counted as a fallback, and the coarse descent rightly drops items as it goes. In 500228 no epoch had even ended. Such saves are now compared by their
+coarse evaluations first, so losing one of those is a fallback too. Then 2,585 seeds passed, the first 20 of each hundred from 500,000 on, for more kinds of jobs.
+
+A seed now costs 0.29 s of a loaded core where it cost 0.16 s, over the same 400 seeds.

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <limits>
+
 #include "saves/job_state.hpp"
 #include "store/copy.hpp"
 #include "sweep/saves.hpp"
@@ -28,17 +30,21 @@ bool is_before(const Position& a, const Position& b) {
   return order(a) < order(b);
 }
 
-bool gives_up(const Progress& save, const Progress& last) {
-  if (is_before(last.position, save.position)) return false;
-  return is_before(save.position, last.position) ||
-         save.manifest.items.size() < last.manifest.items.size();
-}
-
-/// A Position does not count them, though dozens may lie between two evaluations.
+/// A Position does not count them, though dozens may lie between two evaluations. The end of the
+/// search comes after them all.
 int coarse_evaluations(const Job& job, const Progress& save) {
   if (!job.fit.coarse) return 0;
-  const Bytes state = saves::decode_state(save.state).optimiser;
-  return fit::make_optimiser(job.fit, state)->coarse_evaluations();
+  const saves::JobState state = saves::decode_state(save.state);
+  if (state.ending) return std::numeric_limits<int>::max();
+  return fit::make_optimiser(job.fit, state.optimiser)->coarse_evaluations();
+}
+
+bool gives_up(const Job& job, const Progress& save, const Progress& last) {
+  if (is_before(last.position, save.position)) return false;
+  const auto holds = [&](const Progress& one) {
+    return std::pair(coarse_evaluations(job, one), one.manifest.items.size());
+  };
+  return is_before(save.position, last.position) || holds(save) < holds(last);
 }
 
 std::string name_of(const PieceId& id) {
@@ -140,7 +146,7 @@ void Audit::check_save(JobId id, const Progress& progress) {
     last_advance_ = cluster_.world().now();
   }
   if (const auto last = std::exchange(history.last_save, progress);
-      last && gives_up(progress, *last)) {
+      last && gives_up(history.job, progress, *last)) {
     ++fallbacks_;
     work_.fall_back(id, progress.epoch);
   }
