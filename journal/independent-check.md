@@ -229,3 +229,41 @@ has its figures. Each of its jobs ended on one node, so it says little of ghosts
 
 A run on 33 real machines was prepared, with power cuts, partitions and full disks, but no machines could be had. So the audit has not
 seen the band, the cache of ghosts or the present recovery under those faults. `wall` has only been run undisturbed.
+
+## Before release 0.2.0
+
+The manual's promises were listed again, by a model that had written none of the engine, and held against the checks.
+
+| promise | check |
+|---|---|
+| the exchange's inner products agree to 1e-12, across nodes | new: `exchange_is_transposed` runs `verify` under the faults |
+| a gradient matches the reference and the dense run; the same bits everywhere | `matches_reference`, `matches_dense_run`, `right_bits`, which now has the residuals' tables too |
+| each contribution once, with the same receipt; no partial result | `whole_or_nothing`, which now compares names; `right_bits`, `no_check_fails` |
+| saved means on two machines | `confirmed_is_kept`, now also of results; `saved_steps_hold` |
+| a fault costs only the work since the save | `redone_work_is_bounded`, `redone_work_is_reported` |
+| order in a queue, and none between queues | `released_in_order`, `listings_have_no_gaps`, `queues_are_independent`, `sequences_follow_submission` |
+| no fault refuses a job, and every job ends | `endings_are_final_and_earned`, `every_job_ends` |
+| `rerun` has the same digest; `remove` frees no input that another job names | new: `a_rerun_has_the_same_bits`, `removed_jobs_stay_gone` |
+| a preview has no digest; `stop` ends at the last iteration | new: `an_unfinished_fit_is_a_beginning` |
+| every fit has trust, and the intervals and sites that it asks for | new: `fits_say_what_to_trust`; their values by `right_bits` |
+| no ghost from the wrong step; a replaced node records nothing | none of their own, since a client sees only the bits |
+
+The load gained fits that find their sites, error bars with held-out points, a coarse grid of several blocks, nodal quadrature and
+acoustic waves. Eleven new falsified records each fail the check that they aim at.
+
+### Two rehearsals
+
+Seven local nodes of one thread, on a busy host. A node is now also drained just before it is killed or paused. The second rehearsal (61c383f, 21
+faults, 90 jobs done) broke no promise. The first (41d4a30, a fault every 4 s) found these:
+
+1. **One lost disk stopped the records until an operator stepped in.** A drained keeper had been taken out of etcd, but not yet out of
+   the roster, when another of the three lost its disk, under a second later. The first one's folder was sound, but etcd's `--force-new-cluster`
+   panics with "removed all voters" on a log that holds the member's own removal. So it counted as a second bad disk, where the manual allows one.
+   After `records accept-loss`, all 15 confirmed jobs ended as they should, 13 with the undisturbed bits and 2 cancelled by their users.
+2. **One coarse fit's figures were wrong** after that: its `effort` was 6% below the undisturbed run's, and a move reported 1,300 redone steps
+   for 200. Not traced.
+
+The first is not mended. To pass over the folder would be unsafe, since the leaver and the lost disk may be the only two that hold a write. It
+has to be read: perhaps by letting etcd replay the log without that flag, and then opening its database alone. That was not tried.
+
+`result.json` does not list `held_out_0` under `outputs`, which the check of whole folders first took for a stray file.
