@@ -10,6 +10,8 @@ namespace {
 constexpr Duration patience = std::chrono::milliseconds(150);
 /// A message that a live peer has sent this often in vain will not come.
 constexpr int most_repeats = 2000;
+/// A first connection may need a route to be found, and each lost packet of it costs a second.
+constexpr int limits_for_first_contact = 3;
 
 }  // namespace
 
@@ -112,8 +114,10 @@ void Router::chase() {
 void Router::add_to(Report& report) const {
   report.effort.ghost_bytes += bytes_sent_;
   for (const auto& [node, since] : overdue_) {
-    const Duration heard = std::max(since, host_.last_heard(node).value_or(since));
-    if (host_.now() - heard > setup_.silence) report.silences.push_back({host_.name(), node});
+    const std::optional<Duration> heard = host_.last_heard(node);
+    const Duration limit = setup_.silence * (heard >= began_ ? 1 : limits_for_first_contact);
+    if (host_.now() - std::max(since, heard.value_or(since)) > limit)
+      report.silences.push_back({host_.name(), node});
   }
   for (const auto& [block, lanes] : blocks_) {
     for (std::size_t lane = 0; lane < lanes.size(); ++lane) {

@@ -74,6 +74,7 @@ class Router {
   Epoch epoch_;
   const Setup& setup_;
   BlockTasks& tasks_;
+  Duration began_ = host_.now();
   std::map<std::size_t, std::array<Lane, halo::lanes>> blocks_;
   /// For each peer that blocks are waiting for, since when.
   std::map<NodeName, Duration> overdue_;

@@ -128,6 +128,19 @@ TEST(SavedSteps, ASilentNodeIsNamedAndNeverHangsTheJob) {
   for (const auto& silence : rig.troubles[0].silences) EXPECT_EQ(silence.suspect, "n2");
 }
 
+TEST(SavedSteps, TwoNodesGetLongerToMakeTheirFirstContact) {
+  const auto troubles_with_a_cut_of = [](Duration length) {
+    Rig rig(cut(two_beats()), 4);
+    rig.world.network.cuts = {{"n2", "n3"}, {"n3", "n2"}};
+    rig.world.host("n0").after(length, [&] { rig.world.network.cuts.clear(); });
+    rig.run();
+    EXPECT_TRUE(rig.outcome);
+    return rig.troubles.size();
+  };
+  EXPECT_EQ(troubles_with_a_cut_of(std::chrono::seconds(8)), 0U);
+  EXPECT_EQ(troubles_with_a_cut_of(std::chrono::seconds(12)), 1U);
+}
+
 TEST(SavedSteps, AComputationThatNeverEndsCostsOneEpoch) {
   Rig rig(cut(two_beats()), 4);
   rig.run([&] { return saved_at(rig, 0, Phase::reverse, 70); });
