@@ -32,6 +32,18 @@ cases the best tip lay within 2.1 mm and lowered the RMS residual by a factor of
 tip must lie two radii off, or halve the residual. The source then takes the round cone that fits the times along the wall, since a round
 cone through all the early points put two true ones back inside.
 
+A sphere's front is no cone in anisotropic tissue: it starts round, so from a wall it looks as flat as one from outside. Hence the sphere's own front
+is tried inside too. On 160 scarred sheets with ratios of 0.15 to 1 and noise of 0.02 to 0.5 ms, half with the true site given within 2 mm of a wall and half with it 2 to 6 mm outside:
+
+| inside | true sites moved out, of 80 | entering fronts missed, of 80 |
+|---|---|---|
+| a cone | 10 | 0 |
+| or a sphere, up to half a radius outside | 5 | 3 |
+| or a sphere, within the grid | 5 | 1 |
+| **the same, also with the ratio to the power 1.1** | 4 | 1 |
+
+The last three rows were chosen on those sheets. A false move raised the field's RMS error from about 0.09 to 0.13, and the one miss from 0.12 to 0.18, so the threshold stays low.
+
 The layer's cells are late at the wall and early within. With the true centre and speed, on ten sheets (h from 0.25 to 0.75 mm):
 
 | layer's radius, amplitude | RMS error of the times, ms | worst near the wall, ms |
@@ -76,6 +88,11 @@ in place of 28, for the same field.
 
 In the real ventricles with 250 outer electrodes and 1 ms of noise (seed 1000), healthy tissue came out at 0.93 to 1.07, and a
 scar at a Dice of 0.86, both with the site refined and with none given. A noise-free fit of two regions' fibres ends 0.27 degrees off, and under 0.1 if pinned.
+
+A sphere of one cell's radius on a sheet covers 5 cells, and its source 3.8. At 1.1 times its threshold the fit ended at a residual of 1.5 ms, or was refused as not capturing.
+With its amplitude raised by that ratio it reaches the noise, 0.055 ms, at 1.01 times the threshold. Spheres of 2 to 6 cells did so before.
+
+A sphere of 20 mm that reaches 1 mm into a sheet becomes an entering front, and the field's error is 0.21, against 0.06 if pinned. Cutting its radius to 3.5 mm gave 0.29, and was dropped.
 
 ## Real maps: the loss to interpolation stays
 RMS error on held-out patches, with every point scored, in ms:

@@ -106,6 +106,13 @@ struct TimeSpec {
   bool dense = false;                    ///< Whether every cell is computed at every step.
 };
 
+/// A source of the result that a fit continues from.
+struct EarlierSource {
+  Values numbers;  ///< As model::SourceNumbers, perhaps without the speed.
+  Point first_center{};
+  bool given_alike = false;  ///< Both jobs give this stimulus the same centre.
+};
+
 struct FitSpec {
   bool misfit_only = false;  ///< See misfit_of().
   fit::Settings settings;
@@ -115,8 +122,8 @@ struct FitSpec {
   std::optional<FieldSpec> continued;     ///< See fit::continued_name.
   /// For the name of each array of an earlier result, the first guess that it replaces, if any.
   std::map<std::string, std::optional<FieldSpec>> replaced;
-  /// The sources of the fit that it continues: their numbers, by beat and stimulus.
-  std::map<std::pair<std::size_t, std::size_t>, Values> continued_sources;
+  /// The sources of the fit that it continues, by beat and stimulus.
+  std::map<std::pair<std::size_t, std::size_t>, EarlierSource> continued_sources;
   bool pinned = false;     ///< The default for its stimuli.
   bool quadratic = false;  ///< Whether the file names the regulariser "smoothness".
   /// Whether it continues a fit from before weights came from the data, on that fit's objective.

@@ -144,6 +144,41 @@ def test_a_continued_fit_takes_up_the_sources(window: int) -> None:
     assert again["loss"] < first["loss"]
 
 
+@pytest.mark.parametrize("given", [False, True])
+def test_a_fit_continued_with_another_beat_keeps_that_beats_site(given: bool) -> None:
+    def job(site: tuple[float, ...], **keys: Any) -> Keys:
+        beat = {"stimulus": [pace(site)]} if given else {}
+        return fit_to(recorded(pace(site)), beat, iterations=1, **keys)
+
+    other = (9.4, 7.3, 0)
+    again = run(job(other, continue_from=str(run(job(SITE))["folder"])))
+    assert miss(sources(again)[0], other) < 0.5
+
+
+def test_a_site_that_moved_far_is_taken_up_by_each_fit_of_a_chain() -> None:
+    times, beat = recorded(pace(SITE)), {"stimulus": [pace((4.4, 3, 0), radius=0.5, amplitude=1)]}
+    last = run(fit_to(times, beat, iterations=10))
+    assert miss(sources(last)[0], (4.4, 3, 0)) > 1
+    for _ in range(2):
+        again = run(fit_to(times, beat, iterations=1, continue_from=str(last["folder"])))
+        assert sources(again)[0]["first_center"] == sources(last)[0]["center"]
+        last = again
+
+
+def test_a_sphere_of_one_cell_that_barely_captures_still_does_as_a_source() -> None:
+    needle = pace((3, 3, 0), radius=0.25, amplitude=1.5)
+    tissue = {"tissue": {"sigma_l": 0.25, "sigma_t": 0.25}}
+    times = activation(sheet(beat=[{"stimulus": [needle]}]) | tissue)
+    assert run(fit_to(times, {"stimulus": [needle]}, iterations=0))["history"][0]["unreached"] == 0
+
+
+def test_a_true_site_on_a_wall_across_the_fibres_stays_there() -> None:
+    beat = {"stimulus": [pace((0, 5, 0))]}
+    strong = {"tissue": {"sigma_l": 0.3, "sigma_t": 0.045}, "accept": ["coarse-grid"]}
+    job = fit_to(activation(sheet(beat=[beat]) | strong), beat, iterations=0) | strong
+    assert sources(run(job))[0]["center"] == [0, 5, 0]
+
+
 def test_a_few_times_leave_a_given_site_pinned() -> None:
     times = recorded(pace(SITE))
     few = electrodes(times, every=12, first=14)

@@ -35,12 +35,11 @@ std::optional<Doubt> doubt_capture(const Job& job, const BeatOutcome& outcome, s
       2 * activated > 3 * job.provenance.appraisal.paced_cells[number]) {
     return std::nullopt;
   }
-  return Doubt{
-      "no-capture",
-      fmt::format("the stimuli of beat {} did not capture: they cover {} cells, and only "
-                  "{} of {} activated",
-                  number + 1, job.provenance.appraisal.paced_cells[number], activated, cells),
-      "Make them stronger, longer or wider, and check that they start within the run"};
+  return Doubt{"no-capture",
+               fmt::format("the stimuli of beat {} did not capture: they cover {} cells, and only "
+                           "{} of {} activated",
+                           number, job.provenance.appraisal.paced_cells[number], activated, cells),
+               "Make them stronger, longer or wider, and check that they start within the run"};
 }
 
 /// Fronts that still travel at the end are sound, unless the cells ahead pull a fitted offset.
@@ -54,7 +53,7 @@ std::optional<Doubt> doubt_reach(const Job& job, const BeatOutcome& outcome, std
   return Doubt{"unreached-tissue",
                fmt::format("in beat {} no front reached {:.3g}% of the recorded times, which count "
                            "as activated at the run's end",
-                           number + 1, 100 * outcome.unreached),
+                           number, 100 * outcome.unreached),
                travelling ? "A front was still travelling, so lengthen the run"
                           : "The front was blocked, so check the scar and the spacing, or write "
                             "NaN for those times"};
@@ -66,7 +65,7 @@ std::optional<Doubt> doubt_silence(const BeatOutcome& outcome, std::size_t numbe
   return Doubt{"unreached-tissue",
                fmt::format("in beat {} the simulated traces account for less than a millionth of "
                            "the recorded ones",
-                           number + 1),
+                           number),
                "Check that a wave reaches the receivers within the run, the recording's gain, and "
                "that it has NaN where nothing was recorded"};
 }

@@ -1,4 +1,5 @@
 #include "formats/inputs/beats.hpp"
+#include "formats/inputs/first_sources.hpp"
 
 #include <algorithm>
 #include <cmath>
@@ -248,6 +249,7 @@ model::Stimulus BeatCutter::settled(const StimulusSpec& spec, const Source& sour
   model::Stimulus stimulus = source.stimulus;
   if (spec.unpinned_by_default && times().count < times_for_a_source * spec_.stimuli.size())
     stimulus.smooth.reset();
+  if (spec.unpinned_by_default && stimulus.smooth) keep_charge(stimulus, problem.grid);
   // Where the slack adds no cell, the job stays the one that a stored key knows.
   if (spec_.timed && !source.region && !stimulus.smooth &&
       source.without_slack.total().count < source.covered.total().count) {

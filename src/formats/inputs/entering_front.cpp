@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numbers>
 #include <span>
 
 #include "fit/fibre.hpp"
@@ -22,6 +23,9 @@ constexpr double least_significance = 16;
 /// must lie so many radii off, or leave only this share of the squares.
 constexpr double least_radii_if_open = 2;
 constexpr double decisive_share = 0.25;
+/// A coarse grid slows a front most across the fibres, as if the conductivities' ratio were raised
+/// to such a power.
+constexpr std::array ratio_powers{1.0, 1.1};
 
 /// A cone's times are a sum of these: 1, the distance r from the tip, and where its shape is open
 /// r cos 2a and r sin 2a, where a is the angle from the fibre.
@@ -38,11 +42,47 @@ struct Cone {
   double squares = INFINITY;  ///< Of the residuals.
 };
 
+/// The front from a sphere starts round, and becomes an ellipse only far from it. It has passed a
+/// place once the planes that touched the sphere all have.
+class SphereFront {
+ public:
+  SphereFront(double radius, double ratio) : radius_(radius) {
+    for (std::size_t i = 0; i < planes_.size(); ++i) {
+      const double angle = std::numbers::pi / 2 * static_cast<double>(i) / (planes_.size() - 1.0);
+      const double along = std::cos(angle);
+      const double across = std::sin(angle);
+      planes_[i] = {along, across, 1 / std::sqrt(along * along / ratio + across * across)};
+    }
+  }
+
+  /// How far it has run across the fibres when it gets to a place so far from the centre.
+  double way_to(double along, double across) const {
+    double way = 0;
+    for (const Plane& plane : planes_) {
+      const double beyond = plane.along * std::abs(along) + plane.across * across - radius_;
+      way = std::max(way, beyond * plane.slowness);
+    }
+    return way;
+  }
+
+ private:
+  struct Plane {
+    double along = 0;  ///< The parts of its normal.
+    double across = 0;
+    double slowness = 0;  ///< Over that across the fibres.
+  };
+  double radius_;
+  std::array<Plane, 32> planes_;
+};
+
 class Cones {
  public:
-  /// `axes` are the two along which a tip may move.
-  Cones(std::span<const TimedPoint> points, std::array<int, 2> axes, const FrontShape& shape)
-      : points_(points), axes_(axes), shape_(shape) {}
+  /// `axes` are the two along which a tip may move. With a `radius`, it is a sphere's centre.
+  Cones(std::span<const TimedPoint> points, std::array<int, 2> axes, const FrontShape& shape,
+        double radius = 0)
+      : points_(points), axes_(axes), shape_(shape) {
+    if (radius > 0) sphere_.emplace(radius, shape.ratio);
+  }
 
   /// On ever finer lattices.
   Cone best(const Point& lo, const Point& hi) const {
@@ -81,7 +121,10 @@ class Cones {
     const double r = std::sqrt(std::max(dot(way, way) + (shape_.ratio - 1) * along * along, 0.0));
     const double x = r > 0 ? along / r : 0;
     const double y = r > 0 ? across / r : 0;
-    return {1, r, r * (x * x - y * y), 2 * r * x * y, point.time - points_.front().time};
+    const double run =
+        sphere_ ? sphere_->way_to(along, std::sqrt(std::max(dot(way, way) - along * along, 0.0)))
+                : r;
+    return {1, run, run * (x * x - y * y), 2 * run * x * y, point.time - points_.front().time};
   }
 
   /// Elimination on the rows' products leaves the residuals' squares in the last corner.
@@ -108,6 +151,7 @@ class Cones {
   std::span<const TimedPoint> points_;
   std::array<int, 2> axes_;
   FrontShape shape_;
+  std::optional<SphereFront> sphere_;
 };
 
 void keep_earliest(std::vector<TimedPoint>& points) {
@@ -165,17 +209,21 @@ std::optional<EnteringFront> entering_front(const model::Stimulus& source,
   const std::vector<TimedPoint> all = points;
   keep_earliest(points);
   const std::array axes{open.front(), open.size() > 1 ? open[1] : (open.front() + 1) % 3};
-  const auto best = [&](const FrontShape& of, double beyond) {
+  const auto best = [&](const FrontShape& of, double beyond, double radius = 0) {
     Point lo = source.center;
     Point hi = source.center;
     for (const int axis : open) {
       lo[axis] = smooth.lo[axis] - beyond;
       hi[axis] = smooth.hi[axis] + beyond;
     }
-    return Cones(points, axes, of).best(lo, hi);
+    return Cones(points, axes, of, radius).best(lo, hi);
   };
   // A sphere's front seems to start from a little way off.
-  const double inside = best(shape, source.radius / 2).squares;
+  double inside = best(shape, source.radius / 2).squares;
+  for (FrontShape on_grid = shape; const double power : ratio_powers) {
+    on_grid.ratio = std::pow(shape.ratio, power);
+    inside = std::min(inside, best(on_grid, 0, source.radius).squares);
+  }
   const Cone anywhere = best(shape, farthest);
   const double share =
       std::max(least_excess, least_significance / static_cast<double>(points.size() - terms));

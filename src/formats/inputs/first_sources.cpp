@@ -8,6 +8,7 @@
 #include "formats/inputs/fitted_points.hpp"
 #include "model/cell_model.hpp"
 #include "model/equation.hpp"
+#include "model/sources.hpp"
 #include "model/tissue.hpp"
 
 namespace adhex::formats {
@@ -21,6 +22,8 @@ constexpr std::size_t points_for_a_found_site = 25;
 constexpr double found_duration = 2;  // ms
 /// In the distances over which voltage diffuses while a site is paced, or while its cells fire.
 constexpr double found_radius = 1.8;
+/// A wider sphere keeps its charge to a few percent.
+constexpr double few_cells = 3;
 /// Firing takes so many of the membrane's shortest time constants.
 constexpr double time_to_fire = 5.5;
 
@@ -112,6 +115,27 @@ std::vector<std::vector<TimedPoint>> shares_of(const BeatSpec& beat,
     shares[first - beat.stimuli.begin()].push_back(point);
   }
   return shares;
+}
+
+/// The charge of a sphere over that of the source which takes its place.
+double charge_ratio(const model::Stimulus& source, const Grid& grid) {
+  const Index middle = nearest_cell(grid, source.center);
+  Box around{middle, middle + Index{1, 1, 1}};
+  for (int axis = 0; axis < 3; ++axis) {
+    const int cells = static_cast<int>(std::min<double>(
+        std::ceil(model::reach_of(source) / grid.spacing[axis]), grid.shape[axis]));
+    around.lo[axis] = std::max(middle[axis] - cells, 0);
+    around.hi[axis] = std::min(middle[axis] + cells + 1, grid.shape[axis]);
+  }
+  const double slack = 1e-9 * widest_spacing(grid);
+  double sharp = 0;
+  double smooth = 0;
+  around.for_each([&](Index cell) {
+    const Point position = grid.position(cell);
+    sharp += distance(position, source.center) <= source.radius + slack ? 1 : 0;
+    smooth += model::paced_at(source, position).weight;
+  });
+  return smooth > 0 ? sharp / smooth : 1;
 }
 
 class Placer {
@@ -235,6 +259,11 @@ void make_sources(BeatSpec& beat, const Grid& grid, bool masked) {
   for (StimulusSpec& spec : beat.stimuli) {
     if (!spec.pinned) spec.stimulus.smooth = smooth_of(spec, grid, masked);
   }
+}
+
+void keep_charge(model::Stimulus& source, const Grid& grid) {
+  if (model::enters(source) || source.radius >= few_cells * widest_spacing(grid)) return;
+  source.amplitude *= std::max(charge_ratio(source, grid), 1.0);
 }
 
 // Where they start depends on the tissue, so a function of the tissue would have a wrong gradient.

@@ -17,4 +17,8 @@ bool has_sources_to_place(const JobFile& file, const BeatSpec& beat);
 void place_sources(BeatSpec& beat, const std::vector<TimedPoint>& points, const JobFile& file,
                    ArrayShelf& shelf, const model::Problem& problem, Notes& notes);
 
+/// A sphere of a few cells may lose a quarter of its charge as it becomes a source, and then not
+/// capture. This raises the source's amplitude by as much.
+void keep_charge(model::Stimulus& source, const Grid& grid);
+
 }  // namespace adhex::formats

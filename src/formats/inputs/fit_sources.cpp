@@ -83,6 +83,16 @@ class Ranges {
   double rivals_;  ///< The stimuli share the recorded points, so each one's numbers count for less.
 };
 
+/// If not, the earlier fit had another beat in this place, or the user has moved the site.
+bool is_same_site(const EarlierSource& earlier, const model::Stimulus& source, const Grid& grid) {
+  const Point fitted{earlier.numbers[0], earlier.numbers[1], earlier.numbers[2]};
+  // The farther outside a site lies, the less well its place is known.
+  const double outside = distance(source.center, grid.position(nearest_cell(grid, source.center)));
+  const double leeway = 2 * source.radius + outside;
+  return earlier.given_alike || distance(source.center, fitted) <= leeway ||
+         distance(source.center, earlier.first_center) <= leeway;
+}
+
 /// The bounds, and the recorded points that count, stay those of the first fit.
 void continue_sources(const JobFile& file, Job& job) {
   Values numbers = numbers_of(job.problem);
@@ -92,7 +102,10 @@ void continue_sources(const JobFile& file, Job& job) {
     for (std::size_t i = 0; i < stimuli.size(); ++i) {
       if (!stimuli[i].smooth) continue;
       const auto earlier = file.fit.continued_sources.find({beat, i});
-      if (earlier != file.fit.continued_sources.end()) std::ranges::copy(earlier->second, next);
+      if (earlier != file.fit.continued_sources.end() &&
+          is_same_site(earlier->second, stimuli[i], job.problem.grid)) {
+        std::ranges::copy(earlier->second.numbers, next);
+      }
       next += model::source_numbers;
     }
   }

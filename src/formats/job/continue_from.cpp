@@ -46,8 +46,16 @@ bool has_first_defaults(const Json& result) {
          !result.contains(Json::json_pointer("/history/0/weight"));
 }
 
+bool is_given_alike(const Json& result, const JobFile& job, std::size_t beat, std::size_t number) {
+  if (beat >= job.beats.size() || number >= job.beats[beat].stimuli.size()) return false;
+  const Json::json_pointer center(fmt::format("/keys/beat/{}/stimulus/{}/center", beat, number));
+  return result.contains(center) &&
+         result[center] == Json(job.beats[beat].stimuli[number].stimulus.center);
+}
+
 /// Where the earlier fit moved no site, its objective has them pinned.
-void take_sources(const Entry& folder, const Json& result, FitSpec& fit) {
+void take_sources(const Entry& folder, const Json& result, JobFile& job) {
+  FitSpec& fit = job.fit;
   if (!result.contains(Json::json_pointer("/beats/0"))) return;
   blaming(folder.key() + ": result.json", [&] {
     std::size_t beat = 0;
@@ -55,7 +63,10 @@ void take_sources(const Entry& folder, const Json& result, FitSpec& fit) {
       for (const Entry& source : one.peek("sources").list(limits::sources)) {
         const auto number = source.peek("stimulus").whole(0, std::numeric_limits<int>::max());
         const auto [x, y, z] = source.peek("center").point();
-        Values& numbers = fit.continued_sources[{beat, number}];
+        EarlierSource& earlier = fit.continued_sources[{beat, number}];
+        earlier.first_center = source.peek("first_center").point();
+        earlier.given_alike = is_given_alike(result, job, beat, number);
+        Values& numbers = earlier.numbers;
         numbers = {x, y, z, source.peek("start").number(), source.peek("radius").number()};
         if (const Entry speed = source.peek("speed"); speed && speed.is_number())
           numbers.push_back(speed.positive());
@@ -80,7 +91,7 @@ FieldSpec earlier_field(const Entry& folder, const std::string& parameter, const
 void continue_from(const Entry& folder, JobFile& job) {
   const std::optional<Json> result = earlier_result(folder, job.arrays);
   job.fit.first_defaults = result && has_first_defaults(*result) && !job.fit.settings.noise;
-  if (result) take_sources(folder, *result, job.fit);
+  if (result) take_sources(folder, *result, job);
   const auto take = [&](const std::string& parameter, const std::optional<FieldSpec>& guess) {
     const FieldSpec field = earlier_field(folder, parameter, job.arrays);
     if (result) job.arrays.grids[*field.array()] = earlier_grid(folder, *result);
