@@ -23,6 +23,7 @@ _USUAL_SIGMA = 0.25
 _SIGMA_LIMITS = (0.05, 0.7)
 _ANISOTROPY = 3.0
 _NEIGHBOURS = 5
+_FEWEST_FOR_A_SLOPE = 20
 _MOST_FOR_A_SLOPE = 1000
 
 
@@ -58,7 +59,10 @@ def guess_tissue(beats: list[Beat], *, has_fibres: bool) -> dict[str, float]:
     for beat in beats:
         if beat.recorded is not None:
             some = beat.recorded[:: math.ceil(len(beat.recorded) / _MOST_FOR_A_SLOPE)]
-            slope = stats.siegelslopes(some[:, 3], beat.distances(some[:, :3])).slope
+            distances = beat.distances(some[:, :3])
+            # On its way to the far side of a chamber, a front runs much farther than in a line.
+            near = np.argsort(distances, kind="stable")[: max(len(some) // 2, _FEWEST_FOR_A_SLOPE)]
+            slope = stats.siegelslopes(some[near, 3], distances[near]).slope
             sigmas += [(_SPEED * slope) ** -2] if slope > 0 else []
     sigma = float(np.clip(np.median(sigmas or _USUAL_SIGMA), *_SIGMA_LIMITS))
     ratio = math.sqrt(_ANISOTROPY) if has_fibres else 1

@@ -9,6 +9,7 @@ import numpy as np
 import pytest
 from adhex._mesh_files import read_mesh, write_mesh
 from adhex._mesh_grid import Grid, Sampler
+from adhex._mesh_job import Beat, guess_tissue
 from adhex.mesh import main
 from harness import adhex, adhex_json
 from surfaces import write_surface
@@ -194,3 +195,13 @@ def test_bad_input_names_its_cause(
     mesh(f"to-grid {given} --site -5 20 7 --out case {options}", 2)
     assert cause in capsys.readouterr().err
     assert not Path("case").exists()
+
+
+def test_the_guess_for_a_chamber_follows_the_speed_along_its_wall() -> None:
+    """Or healthy tissue would lie beyond the job's bounds."""
+    directions = np.random.default_rng(0).normal(size=(400, 3))
+    directions /= np.linalg.norm(directions, axis=1, keepdims=True)
+    radius, speed = 9, 0.6
+    recorded = np.column_stack([radius * directions, radius * np.arccos(directions[:, 2]) / speed])
+    guess = guess_tissue([Beat(np.array([[0, 0, radius]]), recorded)], has_fibres=False)
+    assert 0.8 * np.sqrt(guess["sigma_l"]) == pytest.approx(speed, rel=0.2)
