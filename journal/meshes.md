@@ -17,8 +17,10 @@ engine's own reader, so that headings and units mean the same as in a job. Only 
 - The spacing must be chosen before the tissue is known, so it follows from a guess: the repeated median of the times' slope against the straight
   distance from the site. On the ventricles below that gave 0.38 S/m for 0.5, so the grid errs on the fine side. On the real atrial points it gave
   0.67 S/m, 1 mm and the site that the example has.
-  Those two figures are from all electrodes. Only the nearer half counts now, since the far side's paths are much longer than the line. On a sphere of 9 mm at 0.7 m/s with a slow belt,
+  Those two figures are from all electrodes. Only the earlier half counts now, since the far side's paths are much longer than the line. On a sphere of 9 mm at 0.7 m/s with a slow belt,
   all of them gave 0.22 S/m: 36% of the cells ended on the upper bound, and the held-out error was 0.72 ms. The nearer half gives 0.59 S/m, no cell on a bound, and 0.25 ms, at a noise of 0.2.
+  On the ventricles at 0.6 S/m and 1.2 mm, paced at one node, all gave 0.22, the nearer half 0.21 and the earlier half 0.26; on the sphere that gives 0.60, and on the atrial points its limit of 0.7.
+  The guess stays low, so without fibres the upper bound is 5 times it, up from 3.
 
 ## On the real ventricles
 The truth was made from the same surface at 0.6 mm: 0.5 S/m, and 0.15 in a ball of 15 mm. 2,000 of its 24,991 nodes were recorded, with 0.5 ms of

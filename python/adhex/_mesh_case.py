@@ -52,7 +52,8 @@ def to_grid(options: Namespace) -> None:
     if options.accept:
         job = {"accept": options.accept} | job
     if options.electrodes:
-        job["fit"] = {"parameters": ["scale"], "bounds": {"scale": [0.1, 3.0]}, "held_out": 0.2}
+        bounds = _mesh_job.scale_bounds(has_fibres=fibres is not None)
+        job["fit"] = {"parameters": ["scale"], "bounds": {"scale": bounds}, "held_out": 0.2}
         job["fit"] |= {"regions": "regions.npy"} if options.regions else {}
     with _new_folder(options.out) as folder:
         for number, table in enumerate(options.electrodes):

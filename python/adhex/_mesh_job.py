@@ -59,14 +59,18 @@ def guess_tissue(beats: list[Beat], *, has_fibres: bool) -> dict[str, float]:
     for beat in beats:
         if beat.recorded is not None:
             some = beat.recorded[:: math.ceil(len(beat.recorded) / _MOST_FOR_A_SLOPE)]
-            distances = beat.distances(some[:, :3])
             # On its way to the far side of a chamber, a front runs much farther than in a line.
-            near = np.argsort(distances, kind="stable")[: max(len(some) // 2, _FEWEST_FOR_A_SLOPE)]
-            slope = stats.siegelslopes(some[near, 3], distances[near]).slope
+            early = some[np.argsort(some[:, 3])[: max(len(some) // 2, _FEWEST_FOR_A_SLOPE)]]
+            slope = stats.siegelslopes(early[:, 3], beat.distances(early[:, :3])).slope
             sigmas += [(_SPEED * slope) ** -2] if slope > 0 else []
     sigma = float(np.clip(np.median(sigmas or _USUAL_SIGMA), *_SIGMA_LIMITS))
     ratio = math.sqrt(_ANISOTROPY) if has_fibres else 1
     return {"sigma_l": round(min(sigma * ratio, 1.1), 3), "sigma_t": round(sigma / ratio, 3)}
+
+
+def scale_bounds(*, has_fibres: bool) -> list[float]:
+    """Detours make the guess low. With fibres, that along them has been raised already."""
+    return [0.1, 3.0 if has_fibres else 5.0]
 
 
 def resolving_spacing(tissue: dict[str, float], thickness: float | None) -> float:
