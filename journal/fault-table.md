@@ -28,7 +28,10 @@ block on each node, which halved its segments. With a spare it no longer does (0
 
 **The slowest holder set a save's time.** The median block's pieces were written in 0.5 s, and the last in 1.9. Holders were drawn by hash, so some node
 always took twice its share. A node's blocks now take turns exactly. The mean save then took 1.07 s for 1.34, and so the pacer ordered 40 where it had
-ordered 33: 78 GB, and 116 s against 104, so 11% where the target is 8%. We kept that, since it loses less work to a fault.
+ordered 33: 78 GB, and 116 and 122 s against 104 and 105, of which 3.8 were a recovery.
+So saves cost **11 to 21%, where the target is 8%**, and the gain has gone into closer saves. We kept that, since it loses less work to a fault.
+
+The shares below are against the calm run of 116 s.
 
 ## One fault
 Before that last change, faults in reverse took 9.2, 9.9, 6.8 and 6.3 s, and after it 5.2, 7.9 and 4.7. The targets are 5 s, and 8 at worst. For a silent node, 2.1 s go to
