@@ -61,12 +61,40 @@ In the one full-size fit that happened twice, and cost 3.2 and 0.5 s. The forwar
 
 ## The full-size fit
 It took 869 s, or about 5 gradients' time, and over half of that on the coarse grid. A coarse gradient took about 5 s, where arithmetic had
-allowed under 1: its 300 rounds of messages take 17 ms each here, and the fit sent 3 TB. So on these machines [a coarse grid on few
-machines](coarse-fits.md) would win, which is the option that was not built. A `stop` was sent in its last seconds, but its verdict is "Converged".
+allowed under 1: its 300 rounds of messages take 17 ms each here, and the fit sent 3 TB. So [the coarse grid](coarse-fits.md) was then given blocks of its own. A `stop` was sent in its last seconds, but its verdict is "Converged".
+
+## The full size on 92 machines
+Only 94 machines were free at once, so the 512 blocks lay five or six to a machine. Each row is one run, at 55c0a6f.
+
+| what | result |
+|---|---|
+| `--kind verify`: maps, and both gradients, against the dense run | 1.4e-16, 1.9e-15, 4.1e-16 |
+| gradient times direction against the tangent run; the whole run's inner product | 1.1e-16; 1.4e-16 |
+| its banded gradient, which saves nothing, by the progress lines | about 180 s |
+| `--kind fit`, with a machine killed on the coarse grid | 728 s, 55 of them for the recording: 3.7 such gradients |
+| its field errors, forward runs and coarse gradients | 0.82 and 0.60; 6; 89, of about 3.5 s each |
+| `bench/transfers.py`, 12.9 GB each way | 64 s up and 42 s down, in 2.3 GiB; the client's four cores were 57% and 42% busy |
+
+The recordings were far from the map in that check. With 0.1 ms of residual the error has been measured only up to 10.5 million cells.
+The coarse grid's own blocks took its gradient from 5 s to 3.5, where we had hoped for 1.
+
+The runs showed two faults. A verification planned its checkpoints by the band, outgrew them in its dense run and began again, which cost 65 s.
+And three times in an hour a pair of machines that had not talked before lost its first packets for over 3 s. One of them counted 12 repeated SYNs.
+Each time the job lost an epoch and left a node out. [A first contact](../src/worker/router.cpp) now gets three times the limit; no real run has tried that.
+
+## One block on each one-core machine
+48 such machines were to be had. Dense, for 500 steps, on fresh nodes and in turns, 6437bb1 took 41, 61 and 36 s, and dd6227b 42, 44 and 41.
+**The aim of half the time is missed, with no gain at all.** The median machine was idle for half of the time in both, and the slowest for a fifth.
+In the run of 61 s one fell to 29% of its speed, and the job moved. A dense block gains nothing from the band, and can't be shared out.
+
+## Two fits at once
+On 16 machines, a fit of 512 x 512 x 256 cells holds 11.3 of each machine's 12.5 GiB. A second user's fit was queued for memory, with a start
+expected in 20 minutes, when we looked after 6 s. So two get no more gradients than one, where the aim was 1.25 times. The tape is still budgeted dense.
+The lone fit's first three evaluations took about 115, 140 and 125 s, and a gradient alone 113 s. Two of them were steps that its line search refused.
 
 ## What to try next
-A block cut in x as well, so that its parts don't wait for each other; one pool of tape for a node's blocks, which are awake at different
-times; the rim first in the forward pass; fewer bytes in checkpoints.
+[The order of tasks](task-order.md) gains nothing. What is left is one pool of tape for a node's blocks, which are awake at different times, the inside
+of a block before its ghosts come, and fewer bytes in saves.
 
 ## Release 0.1.0, for comparison
 The Larchmont run on 128 machines took 287 to 295 s on a busy day ([the budget](larchmont-budget.md)), and 351 s with a kill. No fit ended.

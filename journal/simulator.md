@@ -142,3 +142,8 @@ counted as a fallback, and the coarse descent rightly drops items as it goes. In
 coarse evaluations first, so losing one of those is a fallback too. Then 2,585 seeds passed, the first 20 of each hundred from 500,000 on, for more kinds of jobs.
 
 A seed now costs 0.29 s of a loaded core where it cost 0.16 s, over the same 400 seeds.
+
+## Seeds from 600,000
+Of 97,544 that ended in the time allowed, at af87e3f, one failed. In 684442 a cluster that lives for one run refused a job for want of nodes
+the moment a link was cut: its minute of patience was counted from the submission, and the job had queued for longer. It now counts from when
+nodes are lacking. `Sharing.APassingClusterWaitsAMinuteForNodesHoweverLongTheJobWasQueued` fails without that.

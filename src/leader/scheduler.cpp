@@ -81,6 +81,7 @@ void Scheduler::run() {
   pass.fair = fair_share(job_table_.live(), pass.occupancy);
   for (auto& [id, live] : job_table_.live()) {
     live.wants_memory = false;
+    if (!std::exchange(live.wants_nodes, false)) live.wants_nodes_since = host_.now();
     if (live.run.epoch > 0 && !live.run.active) resume(live, pass);
   }
   admit(pass);
@@ -181,7 +182,8 @@ void Scheduler::hold(LiveJob& live, Pass& pass) {
   if (never || !placer_.plan(live, Occupancy(members_, host_.name()), Scope::up)) {
     live.waits_for = never ? "more nodes, since " + *never
                            : "nodes: too few are up and can reach each other to hold its blocks";
-    if (!settings_.computes && host_.now() - live.driver_heard > passing_absence) {
+    live.wants_nodes = true;
+    if (!settings_.computes && host_.now() - live.wants_nodes_since > passing_absence) {
       refusals_[live.id] = "it waited in vain for " + *live.waits_for;
     }
     return;

@@ -37,6 +37,8 @@ struct LiveJob {
   std::optional<std::string> waits_for;  ///< What for, if it has to wait for nodes.
   std::optional<Outcome> paused;         ///< What it shows, while it waits for its cotangents.
   bool wants_memory = false;             ///< Whether it waits for that.
+  bool wants_nodes = false;              ///< Whether too few are up to hold it.
+  Duration wants_nodes_since{};
 
   /// Brings the times in `run` up to `now`.
   void age(Duration now);

@@ -24,6 +24,7 @@ struct Layout {
   int keepers = 3;
   std::uint64_t memory = std::uint64_t{64} << 30;
   std::uint64_t seed = 1;
+  bool lasts = true;  ///< If not, one more node leads and computes nothing, as under `adhex run`.
 };
 
 class FakeCluster {
@@ -32,6 +33,10 @@ class FakeCluster {
   explicit FakeCluster(const Layout& layout = {}) : world(layout.seed), layout_(layout) {
     spdlog::set_level(spdlog::level::off);
     for (int node = 0; node < layout.keepers; ++node) records.keepers.push_back(name(node));
+    if (!layout.lasts) {
+      records.keepers = {"leader"};
+      add("leader");
+    }
     for (int node = 0; node < layout.nodes; ++node) add(name(node));
     ask(admin, jobs::GetView{static_cast<std::uint32_t>(layout.nodes), 10s});
   }
@@ -132,6 +137,7 @@ class FakeCluster {
                                    .single_machine = layout_.nodes == 1,
                                    .expected_nodes = static_cast<std::uint32_t>(layout_.nodes),
                                    .memory = layout_.memory};
+    settings.computes = name != "leader";
     settings.has_memory = [this, name] { return !stage.without_memory.contains(name); };
     for (const NodeName& keeper : records.keepers) settings.seeds[keeper] = keeper + ":1";
     nodes_[name] = std::make_unique<Running>(*this, world.host(name), settings);

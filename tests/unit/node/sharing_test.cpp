@@ -136,6 +136,20 @@ TEST(Sharing, AJobKeepsRoomForALostNodesBlocksOnlyIfNoSpareWouldTakeThem) {
   EXPECT_EQ(room_for_more(5), 0);
 }
 
+TEST(Sharing, APassingClusterWaitsAMinuteForNodesHoweverLongTheJobWasQueued) {
+  const Job job = job_taking(20, {4, 1, 1});
+  FakeCluster cluster({.nodes = 4, .memory = room_for(1.2, job), .lasts = false});
+  const JobId first = cluster.submit(alice, job_taking(600, {4, 1, 1}));
+  cluster.start_of(first);
+  const JobId id = cluster.submit(bob, job);
+  cluster.world.run_for(90s);
+  cluster.kill("n3");
+  cluster.world.run_for(50s);
+  EXPECT_EQ(cluster.status(id).summary.state, JobState::queued);
+  cluster.world.run_for(30s);
+  EXPECT_THAT(cluster.status(id).summary.reason, HasSubstr("waited in vain"));
+}
+
 TEST(Sharing, AJobThatCanNeverFitIsRefusedWithTheNumbersAndOneThatLostANodeWaits) {
   Job job = job_taking(20, {4, 1, 1});
   job.resources.memory_per_node = room_for(1, job);
