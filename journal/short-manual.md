@@ -9,7 +9,7 @@ reviewed it found figures that disagreed, commit hashes, missed targets, and wor
 |---|---|
 | merge the pages as they are | keeps every word, and so every fault but the number of files |
 | drop limits, formats and the lists of what is not covered | the only way that we saw to reach 16,000 words. Users can't find those anywhere else |
-| **keep what a user or an operator acts on** | chosen. It leaves about 19,000 words |
+| **keep what a user or an operator acts on** | chosen. It leaves about 19,500 words |
 
 What went is mostly the rules and constants of scheduling, failure detection, storage and saving. They change often, nobody can set them, and they stand in the code
 beside the reasons in this journal. The rules of [the band](sleeping-tiles.md#the-rule), [the guard](records-guard.md#the-guard-step-by-step),
