@@ -117,3 +117,8 @@ The centre is 3 to 4 mm beyond the true one, since the real front is flatter the
 
 With no site given, `examples/optical.py` puts it at (6.27, 0.39) mm, 0.4 mm from where the map is said to have been paced, and leaves 0.172 ms (0.200 on
 held-out pixels). `examples/atrium.py` finds one site and leaves 1.87 ms (2.00).
+
+## What moving every given site costs
+A site that is given rightly is still smoothed and moved a little. So `value_and_grad` of a fit's job, which keeps the sharp sphere, no longer gives that
+fit's misfit at its field: on one noise-free sheet it gave 3.6 times as much, and the same with `pinned = true` in both. Six tests had to pin their sites for
+the same reason. A fit that keeps a given site unless moving it pays would mend both, and is not built.
