@@ -142,9 +142,19 @@ So the passes match the exact fit at the example's former limit for well under a
 and an exact fit of 50 iterations, which was not run, may come near that too. A coarse cell-step of this thin wall still costs several times
 a fine one, in ghosts, lists and tape: on a loaded machine the example took 0.29 of the first row's CPU time.
 
+## At 18.9 million cells
+`adhex bench larchmont --shape 384 384 128 --nodes 4 --threads 8` at 7f443a4, on an idle 32-core Zen 3 guest, where a gradient took 87.6 and 88.0 s and a forward run 21.7 and 21.8.
+Each fit ran once, between the two gradients. By the progress lines its recording took about 20 s, which the third column leaves out. The aim was 4 gradients.
+
+| `--kind fit` | seconds | in gradients | exact forward runs | coarse evaluations | share of the error left |
+|---|---|---|---|---|---|
+| `--fields 1` | 244 | 2.5 | 6 | 86 | 0.16 |
+| `--fields 2` | 252 | 2.6 | 6 | 83 | 0.74 and 0.62 |
+
+Both converged at a residual of 0.200 ms with no exact gradient, and their threads waited for half the time. No exact fit was run at this size, so these runs don't show that its field is no better.
+On another guest an earlier commit's gradient took 68 and 75 s. With twins, one field took 191 s when a gradient took 94.
+
 ## Misses
 - On the real atrial map the passes gain nothing in the end. Over two draws of the patches the held-out residual was 3.24 and 4.72 ms, against
   3.22 and 4.42 by exact gradients alone, for 1.07 and 0.96 of the cell-steps. The optical map is too small for a coarse grid.
-- At 18.9 million cells (`--shape 384 384 128`) a gradient took 68 and 75 s on 32 idle cores. Both fits, of one field and of two, passed a limit of 180 s
-  that I had set too low, so they have no figure with the coarse grid's own blocks. With twins, one field took 191 s when a gradient took 94.
 - Restricting fitted fibres and cell parameters was not built. Both would need a stable step at their bounds on the coarse grid.

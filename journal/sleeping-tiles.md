@@ -138,3 +138,11 @@ These premises are checked as a beat runs:
 
 If one fails, that beat's forward pass is run again densely, and its result is the dense one. That costs one forward pass, and the gain. If a fit reports
 many reruns, give it `dense = true`.
+
+## Where nothing can sleep
+The aim was at most 3% over `dense = true`. These are the seconds of `bench/versus_build.py` at f251fcb on an idle 32-core Zen 3 guest, in five pairs whose order alternated. The difference is within the runs' spread.
+
+| threads | `sleepless` | `sleepless-dense` | ratio of the medians |
+|---|---|---|---|
+| 4 | 6.17, 6.14, 6.28, 6.21, 6.23 | 5.84, 6.04, 6.79, 6.70, 6.49 | 0.96 |
+| 16 | 3.82, 3.74, 3.72, 4.06, 3.64 | 3.78, 3.74, 3.80, 3.78, 3.75 | 0.99 |

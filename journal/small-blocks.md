@@ -76,3 +76,6 @@ that the noise would show. They were switches in a trial build. 300 steps on 16 
 | the last to come | 14.3, 14.6 |
 
 At 41d4a30, at a load of 20 to 27, the whole job took 16.1 and 22.1 s in 512 blocks, and 1.9 and 2.1 s in the default ones: 8 to 11 times as long.
+
+At f251fcb, on idle Zen 3, `adhex bench larchmont --shape 65 63 33 --nodes 1 --threads 16` took 21.5, 21.9 and 23.6 s with `--blocks 8 8 8`, and by turns 0.97, 0.99 and 1.00 s in the default 2 x 2 x 1.
+That is 22 times as long, with the same loss. The default blocks compute 0.24 of the cell-steps and the small ones all, so a computed cell-step costs 5.3 times as much.
