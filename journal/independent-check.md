@@ -267,3 +267,53 @@ The first is not mended. To pass over the folder would be unsafe, since the leav
 has to be read: perhaps by letting etcd replay the log without that flag, and then opening its database alone. That was not tried.
 
 `result.json` does not list `held_out_0` under `outputs`, which the check of whole folders first took for a stray file.
+
+### 481 faults on 37 machines
+
+At 532c262, on 37 four-core virtual machines, with six users and two Python callers on another. The load had seed 19, and ran once, for 935 s.
+The faults were drawn from seeds, and overlapped. The undisturbed runs were made on yet another machine.
+
+| fault | times |
+|---|---|
+| a node killed; stopped by SIGTERM; stopped to copy its disk | 170, 41, 14 |
+| a node paused for up to 12 s, with its etcd; without | 108, 34 |
+| a node back with an old disk; an empty one, at least 30 s apart | 14, 13 |
+| the power cut of one machine; of 22 at once, with all the first keepers | 34, 6 |
+| a cut for 6 to 12 s: two-way, one-way | 14, 16 |
+| 25% of a node's packets lost, with reordering and duplicates; a disk held to 20 operations a second | 11, 6 |
+
+Nodes were also drained 61 times, each about a second before a planned kill or pause. By the logs, 50 moves took place. A fault hit a
+job 64 times while it waited to move, and 22 times before a moved job was back.
+
+| | |
+|---|---|
+| jobs: done, cancelled, refused as meant | 236, 10, 8 |
+| their downloads, all with the undisturbed bits | 472 |
+| results by nodes: 1, 2 to 10, 11 to 18 | 186, 40, 10 |
+| recoveries and moves in them: loading, forward, reverse, coarse, finishing | 41, 181, 34, 293, 1 |
+| other jobs: verified, stopped, run again, removed | 15, 21, 42, 84 |
+| gradients from Python; those that went on from a pause | 262, 228 |
+| recorded calls | 28,422 |
+| largest distance from the reference; from the dense run | 7.1e-15, 5.5e-16 |
+| nodes that ended by themselves, or logged a broken invariant | 0 |
+
+25 of the 26 checks held as they stood. `redone_work_is_reported` flagged four jobs, and was changed after seeing them:
+
+- A fit with error bars has gradients that its history lacks, so the check allowed for too few saves.
+- Three jobs with no fault ran three beats on two teams, where [the idle team repeats a beat](beats-side-by-side.md). They computed 36 to 45% more than
+  on one. The check first allowed a third, which was too little, presumably since beats differ in how much sleeps. It now allows one dense beat.
+
+Two things broke no promise, and should be mended:
+
+- **A large coarse fit can stand still while faults go on.** Its probes for `trust` on the coarse grid are not saved. One fit showed the same saved step for
+  448 s and 73 recoveries, and the longest job took 827 s. The last job ended 3 minutes after the last fault.
+- **A keeper's folder could not be read 18 times.** That is the message of the first rehearsal's finding, but etcd's own logs were not checked.
+  With five keepers the records never needed an operator.
+
+What the run does not cover:
+
+- Those fits held back their queues, and a user keeps only six jobs open. So the load thinned: 203 confirmed submissions in the first
+  four minutes, and 50 in the next eight. Only 34 recoveries were in reverse.
+- A power cut of all machines, a full or damaged disk, a really replaced machine, clock skew, an upgrade, and the records' `restore`.
+- Grids above 2.1 million cells, and jobs on more than 18 nodes.
+- Any commit after 532c262.

@@ -127,7 +127,14 @@ def redone_work_is_reported(history: History) -> Iterator[str]:
         extra = summary["effort"]["cell_steps"] - calm["effort"]["cell_steps"]
         reported = sum(fault["redone_cell_steps"] for fault in summary["recoveries"])
         evaluations = 1 + max((row["evaluations"] for row in summary["history"]), default=0)
-        segments = evaluations * len(summary["beats"]) + len(summary["recoveries"])
+        beats = len(summary["beats"])
+        run = summary["job"]["steps"] * summary["job"]["simulated_cells"]
+        # The history lacks the gradients for trust and error bars.
+        gradients = max(evaluations * beats, calm["effort"]["cell_steps"] // (3 * run))
+        segments = gradients + len(summary["recoveries"])
+        if any(beats % (s.said.get("beats_at_once") or 1) for s in history.sightings[job]):
+            # In the last turn, a team with no beat repeats another's, at most densely.
+            extra = min(extra, max(reported, extra - 3 * run))
         factor = 1 if summary["computed_share"] == 1 and not summary["dense_reruns"] else 4
         if has_coarse_grid(summary):
             extra = min(extra, reported)
