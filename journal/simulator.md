@@ -147,3 +147,5 @@ A seed now costs 0.29 s of a loaded core where it cost 0.16 s, over the same 400
 Of 97,544 that ended in the time allowed, at af87e3f, one failed. In 684442 a cluster that lives for one run refused a job for want of nodes
 the moment a link was cut: its minute of patience was counted from the submission, and the job had queued for longer. It now counts from when
 nodes are lacking. `Sharing.APassingClusterWaitsAMinuteForNodesHoweverLongTheJobWasQueued` fails without that.
+
+At e791d8a, 94,523 seeds from 700,000 on passed and none failed. A time limit cut off the rest of the 100,000.
