@@ -19,8 +19,9 @@ def heed_signals() -> None:
 @pytest.fixture(scope="session", autouse=True)
 def own_ports() -> None:
     """Keeps one process's tests from taking the ports of a node that another's has killed."""
-    count = 16384 // int(os.environ.get("PYTEST_XDIST_WORKER_COUNT", "1"))
-    first = 16384 + count * int(os.environ.get("PYTEST_XDIST_WORKER", "gw0").removeprefix("gw"))
+    low, high = map(int, os.environ.get("ADHEX_PORTS", "16384-32767").split("-"))
+    count = (high + 1 - low) // int(os.environ.get("PYTEST_XDIST_WORKER_COUNT", "1"))
+    first = low + count * int(os.environ.get("PYTEST_XDIST_WORKER", "gw0").removeprefix("gw"))
     os.environ["ADHEX_PORTS"] = f"{first}-{first + count - 1}"
 
 
