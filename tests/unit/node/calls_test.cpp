@@ -243,7 +243,7 @@ TEST_F(Calls, ARecordOfANewerFormatIsRefusedByName) {
   const auto answer =
       world.call_and_wait("n0", Service::jobs, alice, jobs::encode_request(jobs::Status{1}));
   EXPECT_FALSE(jobs::read_reply<jobs::Status>(answer.reply.value(), &reason));
-  EXPECT_THAT(reason, HasSubstr("'" + key + "': it has format 4"));
+  EXPECT_THAT(reason, HasSubstr("'" + key + "': it has format 5"));
 }
 
 TEST(OneMachine, TakesJobsUnsavedIfItWasMadeSoAndWaitsIfItHasShrunk) {
