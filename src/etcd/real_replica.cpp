@@ -236,7 +236,7 @@ Roster RealReplica::apply(Table& table, const Change& change, const Standing& ba
   VersionedRoster current{*basis.roster, basis.roster_version};
   for (const Step& step : steps_of(change, *basis.roster)) {
     if (step.kind == Step::Kind::set_seats) {
-      current = table.set_seats(step.seats, current.version);
+      current = table.set_roster(current.roster.reseated(step.seats), current.version);
     } else if (step.kind == Step::Kind::add_member) {
       gateway_.call("cluster/member/add", {{"peerURLs", {peer_url(change.seat)}}}, call_timeout);
     } else if (const auto id = ids.find(change.seat.life); id != ids.end()) {

@@ -11,6 +11,7 @@
 
 #include "base/fields.hpp"
 #include "protocol/host.hpp"
+#include "protocol/line.hpp"
 #include "protocol/view.hpp"
 
 namespace adhex::etcd {
@@ -27,8 +28,12 @@ struct Seat {
   /// Set before the member is removed, on one seat at most. etcd's changes of members take no
   /// conditions, so two keepers could otherwise remove one each, and leave a lone voter.
   bool doomed = false;
-  ADHEX_FIELDS(node, address, life, disk, doomed)
+  bool learner = false;  ///< Its member gets the records, and no write waits for it.
+  ADHEX_FIELDS(node, address, life, disk, doomed, learner)
   bool operator==(const Seat&) const = default;
+
+  /// Whether every write can count on its member's vote.
+  bool votes() const { return !doomed && !learner; }
 };
 
 /// A point in the records' history. Each generation is an etcd cluster of its own, which begins
@@ -50,7 +55,8 @@ struct Roster {
   Position position;
   std::vector<Seat> seats;
   ClusterLife cluster_life;  ///< Positions of different ones can't be compared.
-  ADHEX_FIELDS(position, seats, cluster_life)
+  Marks marks;
+  ADHEX_FIELDS(position, seats, cluster_life, marks)
 
   /// Anything may belong to a cluster whose life is not known.
   bool belongs_to(const ClusterLife& ours) const {
@@ -58,6 +64,20 @@ struct Roster {
   }
   bool has(Life life) const { return std::ranges::count(seats, life, &Seat::life) > 0; }
   bool has(const NodeName& node) const { return std::ranges::count(seats, node, &Seat::node) > 0; }
+  std::size_t voters() const { return std::ranges::count_if(seats, &Seat::votes); }
+
+  /// 0 unless there is exactly one.
+  Life lone_voter() const {
+    return voters() == 1 ? std::ranges::find_if(seats, &Seat::votes)->life : 0;
+  }
+
+  /// With other seats. A lone voter's old disk can restart by itself, so a second vote begins a
+  /// later line, which that voter's life marks.
+  Roster reseated(std::vector<Seat> others) const {
+    Roster next{position, std::move(others), cluster_life, marks};
+    if (voters() == 1 && next.voters() > 1) next.marks.push_back(lone_voter());
+    return next;
+  }
 };
 
 /// What a node's disk says. Any of it may be older than what the node once wrote.

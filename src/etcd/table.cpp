@@ -11,6 +11,8 @@ using namespace std::chrono_literals;
 
 const std::string records_prefix = "record/";
 const std::string roster_key = "roster";
+/// It begins with `roster_key`, so one read gives both.
+const std::string marks_key = "roster-marks";
 const std::string life_key = "life";
 const std::string confirmation_key = "confirmation";
 
@@ -30,6 +32,11 @@ Json put(const std::string& key, std::string_view value) {
   Json operations = Json::array();
   add_put(operations, key, value);
   return operations;
+}
+
+void add_roster(Json& operations, const Roster& roster) {
+  add_put(operations, marks_key, encode(roster.marks).view());
+  add_put(operations, roster_key, encode(roster.seats).view());
 }
 
 Json compare(const std::string& key, const char* relation, std::int64_t revision) {
@@ -90,13 +97,16 @@ std::optional<VersionedRoster> Table::roster() {
   return roster_in(range);
 }
 
-VersionedRoster Table::set_seats(const std::vector<Seat>& seats, std::int64_t version) {
+VersionedRoster Table::set_roster(Roster roster, std::int64_t version) {
+  Json operations = Json::array();
+  add_roster(operations, roster);
   const Json reply = transact(Json::array({compare(roster_key, "EQUAL", version)}),
-                              put(roster_key, encode(seats).view()), call_timeout);
+                              std::move(operations), call_timeout);
   if (!succeeded(reply)) fail("another keeper has changed the roster");
   confirm(reply.at("header"), call_timeout);
   const std::int64_t revision = number_at(reply.at("header"), "revision");
-  return {{{generation_, revision}, seats}, revision};
+  roster.position = {generation_, revision};
+  return {std::move(roster), revision};
 }
 
 void Table::seed(const Copy& copy, const Roster& roster) {
@@ -113,7 +123,7 @@ void Table::seed(const Copy& copy, const Roster& roster) {
   }
   add_put(batch, life_key, encode(roster.cluster_life).view());
   add_put(batch, generation_key(generation_), "");
-  add_put(batch, roster_key, encode(roster.seats).view());
+  add_roster(batch, roster);
   flush();
 }
 
@@ -183,8 +193,12 @@ Json Table::walk(const std::string& prefix, std::int64_t revision, Duration time
 std::optional<VersionedRoster> Table::roster_in(const Range& range) const {
   if (range.records.empty()) return std::nullopt;
   const Record& record = range.records.front();
-  const Position position{generation_, number_at(range.header, "revision")};
-  return VersionedRoster{{position, decode<std::vector<Seat>>(record.value)}, record.revision};
+  Roster roster{{generation_, number_at(range.header, "revision")},
+                decode<std::vector<Seat>>(record.value)};
+  if (const Record& last = range.records.back(); last.key == marks_key) {
+    roster.marks = decode<Marks>(last.value);
+  }
+  return VersionedRoster{std::move(roster), record.revision};
 }
 
 Json Table::transact(Json conditions, Json operations, Duration timeout) {

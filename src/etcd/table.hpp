@@ -43,8 +43,8 @@ class Table {
 
   /// Nothing until the generation is seeded.
   std::optional<VersionedRoster> roster();
-  /// Fails if the roster is no longer at `version`.
-  VersionedRoster set_seats(const std::vector<Seat>& seats, std::int64_t version);
+  /// Writes its seats and marks. Fails if the roster is no longer at `version`.
+  VersionedRoster set_roster(Roster roster, std::int64_t version);
 
   void seed(const Copy& copy, const Roster& roster);
   /// No later call to this generation is acknowledged, by any member. dump() still works.

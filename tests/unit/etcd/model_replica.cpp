@@ -122,7 +122,7 @@ void ModelReplica::take_steps(Life life, std::vector<Step> steps, Roster roster,
     if (step.kind == Step::Kind::add_member) all.members.insert(life);
     if (step.kind == Step::Kind::remove_member) all.members.erase(life);
     if (step.kind != Step::Kind::set_seats) return;
-    all.contents.roster.seats = step.seats;
+    all.contents.roster = all.contents.roster.reseated(step.seats);
     ++all.contents.roster_version;
   };
   later([=, this] {
