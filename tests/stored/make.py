@@ -1,6 +1,7 @@
-"""Writes an archive for the tests beside it: make.py format-N.tar.xz, or busy-N.tar.xz.
+"""Writes an archive for the tests beside it: make.py KIND-N.tar.xz.
 
-Run it with PYTHONPATH=tests/support. ADHEX_PROGRAM is the release that stores.
+KIND is format, busy or fitting. Run it with PYTHONPATH=tests/support.
+ADHEX_PROGRAM is the release that stores.
 Once a format has been released its archives stay as they are, and a new format gets new ones.
 """
 
@@ -16,6 +17,7 @@ from collections.abc import Callable
 from pathlib import Path
 
 from busy import keep_busy
+from fitting import keep_fitting
 from harness import LastingCluster, adhex, lasting_cluster, wait_until, write_job
 
 # The records remember addresses. Nothing listens on this one when they are opened again.
@@ -76,6 +78,7 @@ if __name__ == "__main__":
     os.environ["ADHEX_ACCEPT"] = "all"
     target = Path(__file__).with_name(sys.argv[1])
     with tempfile.TemporaryDirectory() as folder:
-        make(Path(folder), keep_busy if target.name.startswith("busy") else use)
+        kinds = {"format": use, "busy": keep_busy, "fitting": keep_fitting}
+        make(Path(folder), kinds[target.name.split("-")[0]])
         with tarfile.open(target, "w:xz") as archive:
             archive.add(folder, ".", filter=published)

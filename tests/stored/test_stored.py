@@ -15,19 +15,24 @@ def replace_in(file: Path, old: bytes, new: bytes) -> None:
     file.write_bytes(content.replace(old, new, 1))
 
 
-@pytest.mark.parametrize("archive", ["format-1.tar.xz", "format-2.tar.xz"])
-def test_a_stored_cluster_opens_whole(stored: Path, tmp_path: Path) -> None:
+@pytest.mark.parametrize("archive", ["format-1.tar.xz", "format-2.tar.xz", "format-3.tar.xz"])
+def test_a_stored_cluster_opens_whole(archive: str, stored: Path, tmp_path: Path) -> None:
+    old_defaults = archive != "format-3.tar.xz"
+    fit = with_first_defaults(stored / "fit") if old_defaults else stored / "fit/job.toml"
     with lasting_cluster(stored / "cluster", nodes=3) as cluster:
         for job_id in (1, 2):
             cluster.result(job_id, tmp_path / f"result-{job_id}")
             assert_same_result(stored / f"result-{job_id}", tmp_path / f"result-{job_id}")
         assert cluster.json("status", 3)["state"] == "cancelled"
         resumed = cluster.result(4, tmp_path / "resumed")
-        assert cluster.submit(with_first_defaults(stored / "fit"), "--key", "monday") == "2"
+        assert cluster.submit(fit, "--key", "monday") == "2"
         assert cluster.submit(stored / "unfinished/job.toml") == "5"
         assert resumed["digest"] == cluster.result(5, tmp_path / "again")["digest"]
     recovery = resumed["recoveries"][0]
-    assert (recovery["phase"], recovery["saved_step"]) == ("reverse", 0)
+    # A gradient of other numerics starts again.
+    upgraded = any("An earlier release stored" in note for note in resumed["notes"])
+    assert (recovery["phase"], recovery["saved_step"]) == ("reverse", 0 if upgraded else 16_000)
+    assert upgraded or archive == "format-3.tar.xz"
 
 
 def test_the_first_defaults_give_a_stored_fit_again(stored: Path, tmp_path: Path) -> None:

@@ -1,0 +1,50 @@
+"""A lab's cluster of 0.2.0 is upgraded in mid-run. Its jobs are those of fitting.py."""
+
+from pathlib import Path
+
+import pytest
+from fitting import FINISHED, UNFINISHED_FITS, Job
+from harness import LastingCluster, lasting_cluster, read_result
+from old_results import assert_close_result, assert_same_result
+
+
+@pytest.fixture
+def archive() -> str:
+    return "fitting-3.tar.xz"
+
+
+def old_and_new(cluster: LastingCluster, job: Job, stored: Path) -> tuple[Path, Path]:
+    folder = job.folder_of(stored)
+    cluster.result(job.value, folder / "new")
+    return folder / "result", folder / "new"
+
+
+def check_finished_jobs(cluster: LastingCluster, stored: Path) -> None:
+    for job in FINISHED:
+        assert_same_result(*old_and_new(cluster, job, stored))
+
+
+def test_its_jobs_go_on_to_their_old_results(stored: Path) -> None:
+    with lasting_cluster(stored / "cluster", nodes=3) as cluster:
+        check_finished_jobs(cluster, stored)
+        assert_close_result(*old_and_new(cluster, Job.GRADIENT, stored))
+        for job in UNFINISHED_FITS:
+            old, new = old_and_new(cluster, job, stored)
+            assert_close_result(old, new, within=1e-9)
+            # It had finished these, so they have the old bits.
+            losses = [[row["loss"] for row in read_result(x)["history"][:2]] for x in (old, new)]
+            assert losses[0] == losses[1]
+
+
+def test_its_keys_still_give_their_jobs(stored: Path) -> None:
+    with lasting_cluster(stored / "cluster", nodes=3) as cluster:
+        for job in Job:
+            assert cluster.submit(job.file_in(stored), "--key", job.name) == str(job)
+
+
+def test_its_backup_is_restored(stored: Path) -> None:
+    with lasting_cluster(stored / "cluster", nodes=3) as cluster:
+        cluster.run("records", "restore", stored / "backup", "--data", cluster.data("n0"))
+        check_finished_jobs(cluster, stored)
+        for job in UNFINISHED_FITS:
+            assert_close_result(*old_and_new(cluster, job, stored), within=1e-9)
