@@ -95,14 +95,15 @@ os::ListedNode node_on(const std::string& host) {
 
 void init(const ClusterOptions& options) {
   const std::filesystem::path file = client::ClusterFolder{options.folder}.config();
-  if (std::filesystem::exists(file)) {
-    bad_input("{} exists, and replacing it would lock you out of its cluster", file.string());
+  const std::filesystem::path for_clients = file.parent_path() / "client.toml";
+  for (const std::filesystem::path& made : {file, for_clients}) {
+    if (!std::filesystem::exists(made)) continue;
+    bad_input("{} exists, and replacing it would lock you out of its cluster", made.string());
   }
   std::vector<os::ListedNode> nodes(options.hosts.size());
   std::transform(options.hosts.begin(), options.hosts.end(), nodes.begin(), node_on);
   const os::ClusterConfig cluster = os::make_cluster(std::move(nodes), false);
   os::write_config(file, cluster);
-  const std::filesystem::path for_clients = file.parent_path() / "client.toml";
   os::write_config(for_clients, os::for_operator(cluster));
   note_risks(cluster);
   Json made = summary(file, cluster);
@@ -143,6 +144,7 @@ void add_cluster_commands(CLI::App& app) {
   inits.command
       .add_option("--hosts", inits.options.hosts, "HOST or HOST:PORT, with commas between")
       ->required()
+      ->allow_extra_args(false)  // Or else it strips the brackets of [::1],[::2].
       ->delimiter(',');
 }
 

@@ -52,6 +52,9 @@ inline CLI::Validator at_least(std::int64_t least) {
   return {check, ""};
 }
 
+/// For all options of `app` and of its commands. CLI11 would read 010 as 8, and 0x0a as 10.
+void read_integers_as_decimal(CLI::App& app);
+
 CLI::Option* add_cluster_option(CLI::App& command, CommonOptions& options);
 
 /// The parent of `cluster up` and its kin.
