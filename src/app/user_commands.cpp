@@ -2,6 +2,7 @@
 #include "app/operator_commands.hpp"
 #include "app/terminal.hpp"
 #include "os/config.hpp"
+#include "os/files.hpp"
 
 namespace adhex::app {
 namespace {
@@ -24,7 +25,10 @@ void add(const UserOptions& options) {
 
 void revoke(const UserOptions& options) {
   const std::filesystem::path file = options.cluster_file();
-  os::write_config(file, os::without_researcher(os::read_config(file), options.name));
+  os::read_config(file);  // It says what is wrong with a file that can't be edited.
+  os::edit_file(file, [&] {
+    return os::format_config(os::without_researcher(os::read_config(file), options.name));
+  });
   print_note(fmt::format("A node turns {} away once it has restarted with {}", options.name,
                          file.string()));
   if (options.json) print_json({{"revoked", options.name}});

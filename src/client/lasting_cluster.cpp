@@ -140,9 +140,12 @@ const os::ListedNode& LastingCluster::listed(const NodeName& name) const {
 }
 
 NodeName LastingCluster::add_node() {
-  config_.nodes.push_back(listing(config_.nodes.size(), listen_on_free_ports(config_.nodes)));
-  os::check_nodes(config_.nodes);
-  os::write_config(folder_.config(), config_);
+  os::edit_file(folder_.config(), [&] {
+    config_ = os::read_config(folder_.config());
+    config_.nodes.push_back(listing(config_.nodes.size(), listen_on_free_ports(config_.nodes)));
+    os::check_nodes(config_.nodes);
+    return os::format_config(config_);
+  });
   return config_.nodes.back().name;
 }
 

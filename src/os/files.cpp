@@ -65,6 +65,40 @@ void write_synced(const fs::path& file, std::span<const Bytes> parts) {
   evict(opened, unsynced);
 }
 
+/// `finish` is given the new file, before that takes the name.
+void replace_file(const fs::path& file, std::span<const Bytes> parts,
+                  const std::function<void(const fs::path&)>& finish) {
+  const fs::path folder = fs::absolute(file).parent_path();
+  // Hidden, so that whoever counts a folder's files by the start of their names does not count it.
+  const fs::path unfinished =
+      folder / fmt::format(".{}{}", file.filename().native(), unfinished_suffix);
+  make_folders(folder);
+  ::unlink(unfinished.c_str());
+  try {
+    write_synced(unfinished, parts);
+    if (finish) finish(unfinished);
+    if (::rename(unfinished.c_str(), file.c_str()) != 0) fail_with_errno("replace", file.native());
+  } catch (const Failure&) {
+    ::unlink(unfinished.c_str());
+    throw;
+  }
+  sync_folder(folder);
+}
+
+/// An edit replaces the file, so the one that was locked may no longer have the name.
+Descriptor lock_for_edit(const fs::path& file, struct stat& status) {
+  for (;;) {
+    // NFS locks only what is open for writing.
+    Descriptor lock = open_file(file, ::access(file.c_str(), W_OK) == 0 ? O_RDWR : O_RDONLY);
+    struct stat named {};
+    if (TEMP_FAILURE_RETRY(::flock(lock.get(), LOCK_EX)) != 0 ||
+        ::fstat(lock.get(), &status) != 0 || ::stat(file.c_str(), &named) != 0) {
+      fail_with_errno("lock", file.native());
+    }
+    if (named.st_ino == status.st_ino) return lock;
+  }
+}
+
 }  // namespace
 
 void fail_with_errno(std::string_view action, std::string_view subject) {
@@ -74,25 +108,27 @@ void fail_with_errno(std::string_view action, std::string_view subject) {
 }
 
 void write_file(const fs::path& file, std::span<const Bytes> parts) {
-  const fs::path folder = fs::absolute(file).parent_path();
-  // Hidden, so that whoever counts a folder's files by the start of their names does not count it.
-  const fs::path unfinished =
-      folder / fmt::format(".{}{}", file.filename().native(), unfinished_suffix);
-  make_folders(folder);
-  ::unlink(unfinished.c_str());
-  try {
-    write_synced(unfinished, parts);
-    if (::rename(unfinished.c_str(), file.c_str()) != 0) fail_with_errno("replace", file.native());
-  } catch (const Failure&) {
-    ::unlink(unfinished.c_str());
-    throw;
-  }
-  sync_folder(folder);
+  replace_file(file, parts, {});
 }
 
 void write_file(const fs::path& file, std::string_view text) {
   const Bytes whole = Bytes::copy(text);
   write_file(file, std::span(&whole, 1));
+}
+
+void edit_file(const fs::path& file, const std::function<std::string()>& new_text) {
+  const fs::path real = fs::weakly_canonical(file);
+  struct stat old {};
+  const Descriptor lock = lock_for_edit(real, old);
+  const Bytes text = Bytes::copy(new_text());
+  replace_file(real, std::span(&text, 1), [&](const fs::path& draft) {
+    const Descriptor made = open_file(draft, O_RDONLY | O_NOFOLLOW);
+    if (::fchown(made.get(), old.st_uid, old.st_gid) != 0 ||
+        ::fchmod(made.get(), old.st_mode & ACCESSPERMS) != 0) {
+      fail_with_errno("keep the owner of", real.native());
+    }
+    sync(made, draft);
+  });
 }
 
 Bytes read_file(const fs::path& file) {

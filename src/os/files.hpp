@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -21,6 +22,10 @@ inline constexpr std::string_view unfinished_suffix = "~unfinished";
 /// read it. Missing folders are made.
 void write_file(const std::filesystem::path& file, std::span<const Bytes> parts);
 void write_file(const std::filesystem::path& file, std::string_view text);
+
+/// Replaces a file that exists, or the one that it links to, and keeps its owner and mode. Edits
+/// take turns, so `new_text` may read the file.
+void edit_file(const std::filesystem::path& file, const std::function<std::string()>& new_text);
 
 /// Reads a regular file, and leaves none of it in the page cache.
 Bytes read_file(const std::filesystem::path& file);
