@@ -85,13 +85,19 @@ class Overview {
   std::string metrics() { return metrics_text(client_.status()); }
 
  private:
+  /// With the date, since ids recur in a cluster that is made afresh.
+  using Key = std::pair<JobId, std::int64_t>;
+
   void add_stories(std::vector<JobStatus>& jobs) {
     const std::scoped_lock lock(mutex_);
-    std::map<JobId, JobStatus> shown;
+    std::map<Key, JobStatus> shown;
     for (JobStatus& job : jobs) {
       if (!job.released) continue;
-      const JobId id = job.summary.id;
-      job = shown[id] = released_.contains(id) ? released_.at(id) : in_full(job);
+      const Key key{job.summary.id, job.summary.date};
+      const JobStatus& full = shown[key] =
+          released_.contains(key) ? released_.at(key) : in_full(job);
+      job.history = full.history;
+      job.recoveries = full.recoveries;
     }
     released_ = std::move(shown);
   }
@@ -107,7 +113,7 @@ class Overview {
 
   client::Client& client_;
   std::mutex mutex_;
-  std::map<JobId, JobStatus> released_;
+  std::map<Key, JobStatus> released_;
 };
 
 httplib::Server::Handler showing(std::function<std::string()> text, const char* type) {

@@ -3,6 +3,7 @@
 import json
 import signal
 import subprocess
+import tempfile
 import urllib.error
 import urllib.request
 from collections.abc import Iterator
@@ -89,3 +90,25 @@ def test_a_port_that_is_taken_is_reported(
 ) -> None:
     port = urlsplit(addresses["page"]).port
     assert "taken" in shared_cluster.run("status", "--serve", "--port", port, code=1).stderr
+
+
+def test_the_page_shows_that_a_result_is_lost(
+    shared_cluster: LastingCluster, addresses: dict[str, str], job: Path, tmp_path: Path
+) -> None:
+    def shown() -> str:
+        jobs = json.loads(fetch(addresses["metrics"].replace("/metrics", "/status")))["jobs"]
+        return next(one["state"] for one in jobs if one["id"] == job_id)
+
+    job_id = shared_cluster.submit(job, "--queue", "/lost")
+    shared_cluster.result(job_id, tmp_path / "out")
+    assert shown() == "done"
+
+    def is_lost() -> bool:
+        for piece in shared_cluster.folder.glob(f"nodes/*/data/pieces-*/**/precious-{job_id}-*"):
+            piece.unlink(missing_ok=True)
+        out = tempfile.mkdtemp(dir=tmp_path)
+        start("result", job_id, "--out", out, "--cluster", shared_cluster.file).communicate()
+        return bool(shared_cluster.json("status", job_id)["state"] == "refused")
+
+    wait_until(is_lost)
+    assert shown() == "refused"
