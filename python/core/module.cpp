@@ -13,6 +13,7 @@
 #include "formats/memo.hpp"
 #include "os/log.hpp"
 #include "os/plugins.hpp"
+#include "os/process.hpp"
 #include "protocol/release.hpp"
 
 namespace adhex::python {
@@ -204,6 +205,7 @@ void bind_connection(py::module_& module) {
 }
 
 void bind(py::module_& module) {
+  os::fill_standard_descriptors();
   os::start_logging("client", spdlog::level::err);
   py::register_exception_translator(raise_failure);
   os::load_plugins();

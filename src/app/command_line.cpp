@@ -1,6 +1,7 @@
 #include "app/command_line.hpp"
 
 #include <algorithm>
+#include <csignal>
 #include <exception>
 #include <string_view>
 
@@ -9,6 +10,7 @@
 #include "base/error.hpp"
 #include "os/log.hpp"
 #include "os/plugins.hpp"
+#include "os/process.hpp"
 #include "protocol/release.hpp"
 
 namespace adhex::app {
@@ -32,15 +34,14 @@ std::string complaint(const CLI::App& app, const CLI::ParseError& error) {
   return strays.empty() ? error.what() : fmt::format("'{}' is not expected here", strays.front());
 }
 
-}  // namespace
-
-int run_command_line(std::span<char*> arguments) {
+int parse_and_run(std::span<char*> arguments) {
   os::start_logging("client", spdlog::level::err);
   const bool json = std::ranges::count(arguments, std::string_view("--json")) > 0;
   CLI::App app("Exact gradients of grid simulations, across many machines", "adhex");
   app.set_version_flag("--version", fmt::format("adhex {}", release_number()));
   app.require_subcommand(1);
   add_commands(app);
+  read_integers_as_decimal(app);
   try {
     // A plug-in that no longer loads must not stand in the way of building it again.
     if (!builds_model(arguments)) os::load_plugins();
@@ -57,6 +58,17 @@ int run_command_line(std::span<char*> arguments) {
   } catch (const std::exception& error) {
     return report_failure(FailureKind::other, error.what(), json);
   }
+}
+
+}  // namespace
+
+int run_command_line(std::span<char*> arguments) {
+  os::fill_standard_descriptors();
+  // A write that fails must not end the work.
+  for (const int number : {SIGPIPE, SIGXFSZ}) std::signal(number, SIG_IGN);
+  const int code = parse_and_run(arguments);
+  if (code != 0 || !output_has_failed()) return code;
+  return report_failure(FailureKind::other, "stdout did not take all of the output", false);
 }
 
 }  // namespace adhex::app

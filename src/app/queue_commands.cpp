@@ -98,9 +98,11 @@ void results(const ResultsOptions& options) {
                            behind,
                            options.queue ? "" : "; with --queue, only that queue's jobs count"));
   };
-  connect(options).results(
-      options.queue, options.after, options.follow,
-      [&](const JobSummary& job) { print_job(job, options.json); }, held);
+  const auto each = [&](const JobSummary& job) {
+    print_job(job, options.json);
+    if (output_has_failed()) fail("stdout did not take the line of job {}", job.id);
+  };
+  connect(options).results(options.queue, options.after, options.follow, each, held);
 }
 
 /// It ends at the first id that fails.

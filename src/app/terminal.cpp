@@ -22,9 +22,10 @@ std::size_t terminal_width() {
   return ioctl(STDERR_FILENO, TIOCGWINSZ, &size) == 0 ? size.ws_col : 0;
 }
 
-void write_line(std::FILE* stream, std::string_view text) {
-  fmt::print(stream, "{}\n", text);
-  std::fflush(stream);
+/// A failure is left for output_has_failed() to find.
+void write_line(const std::string& text) {
+  std::fputs((text + '\n').c_str(), stdout);
+  std::fflush(stdout);
 }
 
 /// A terminal that has gone must not end the work.
@@ -51,13 +52,15 @@ std::string shell_word(const std::string& text) {
   return "'" + formats::replaced(text, "'", "'\\''") + "'";
 }
 
-void print_json(const Json& value) { write_line(stdout, client::to_text(value)); }
+void print_json(const Json& value) { write_line(client::to_text(value)); }
 
-void print_line(std::string_view text) { write_line(stdout, printable(text)); }
+void print_line(std::string_view text) { write_line(printable(text)); }
 
 void print_note(std::string_view text) {
   tell((terminal_width() > 0 ? erase_line : "") + printable(text) + '\n');
 }
+
+bool output_has_failed() { return std::fflush(stdout) != 0 || std::ferror(stdout) != 0; }
 
 StatusLine::~StatusLine() {
   if (shown_) std::fputs(erase_line, stderr);
@@ -84,7 +87,7 @@ void print_table(const Table& rows) {
     for (std::size_t i = 0; i < row.size(); ++i) {
       line += fmt::format("{:<{}}  ", printable(row[i]), widths[i]);
     }
-    write_line(stdout, line.substr(0, line.find_last_not_of(' ') + 1));
+    write_line(line.substr(0, line.find_last_not_of(' ') + 1));
   }
 }
 

@@ -26,6 +26,9 @@ void print_json(const Json& value);
 void print_line(std::string_view text);
 void print_note(std::string_view text);
 
+/// Whether anything for stdout was lost. Printing never throws, so that it never ends the work.
+bool output_has_failed();
+
 /// `text` with control characters and invalid UTF-8 as escapes.
 std::string printable(std::string_view text);
 

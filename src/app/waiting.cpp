@@ -16,7 +16,6 @@ std::atomic<bool>& interrupt_flag() {
 /// `timeout` and the like send one signal twice, so only a later one counts as a second. A hangup
 /// never does, since nobody is there to mean it.
 void on_interrupt(int number) {
-  std::signal(SIGPIPE, SIG_IGN);  // Whatever reads our output may have had the signal too.
   constexpr auto moment = std::chrono::milliseconds(500);
   static std::atomic<client::Clock::time_point> first{};
   const auto now = client::Clock::now();

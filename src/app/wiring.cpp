@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
+#include <csignal>
 #include <thread>
 
 #include "base/pages.hpp"
@@ -17,9 +18,6 @@ namespace adhex::app {
 namespace {
 
 constexpr int data_format = 1;
-
-/// Enough to find the leader after the first keepers have gone, however large the cluster.
-constexpr std::size_t most_seeds = 16;
 
 struct Memory {
   std::uint64_t for_jobs = 0;
@@ -133,9 +131,7 @@ void run_node(const os::ClusterConfig& cluster, os::HostSettings settings, std::
     node.machine =
         machine.emplace(cluster.id, os::machine_identity(os::Address::parse(place.address))).text();
   }
-  for (const os::ListedNode& other : cluster.nodes) {
-    if (node.seeds.size() < most_seeds) node.seeds.emplace(other.name, other.address);
-  }
+  for (const os::ListedNode& other : cluster.nodes) node.seeds.emplace(other.name, other.address);
   spdlog::info("starting at {} on machine {}, with {} threads and {} MiB for jobs", place.address,
                node.machine, host.threads(), node.memory >> 20);
   etcd::Keeper keeper(host, cluster, place);
@@ -146,6 +142,8 @@ void run_node(const os::ClusterConfig& cluster, os::HostSettings settings, std::
 
 void run_temporary_node(const os::ClusterConfig& cluster, os::HostSettings settings,
                         std::uint64_t memory, Descriptor lifeline) {
+  // A batch system signals every process. The owner still needs the node, and its end ends it.
+  for (const int number : {SIGINT, SIGTERM, SIGHUP}) std::signal(number, SIG_IGN);
   const std::filesystem::path data = settings.data;
   const auto folder = client::ClusterFolder::around(data);
   os::RealHost host(cluster, std::move(settings));

@@ -158,6 +158,15 @@ bool wait_until(const std::function<bool()>& condition, Duration patience) {
   return true;
 }
 
+void fill_standard_descriptors() {
+  for (const int number : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) {
+    // It gets the lowest free number.
+    if (::fcntl(number, F_GETFD) < 0) {
+      ::open("/dev/null", number == STDERR_FILENO ? O_WRONLY : O_RDONLY);
+    }
+  }
+}
+
 fs::path this_program() {
   const char* launcher = ::secure_getenv("ADHEX_LAUNCHER");
   return launcher != nullptr ? fs::path(launcher) : fs::read_symlink("/proc/self/exe");

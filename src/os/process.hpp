@@ -54,6 +54,10 @@ class Process {
 /// Checks `condition` every few milliseconds. Returns false if it is still false after `patience`.
 bool wait_until(const std::function<bool()>& condition, Duration patience);
 
+/// Opens /dev/null in place of a closed stdin, stdout or stderr, so that no socket takes its
+/// number. Writing to such a stdout still fails.
+void fill_standard_descriptors();
+
 /// The command that started this process: ADHEX_LAUNCHER, which a bundle's and a wheel's launchers
 /// set, or else the running executable.
 std::filesystem::path this_program();

@@ -8,6 +8,8 @@ from pathlib import Path
 
 import pytest
 from harness import (
+    PATIENCE,
+    PROGRAM,
     LastingCluster,
     adhex,
     finish,
@@ -47,6 +49,36 @@ def test_a_fit_is_kept_though_its_terminal_has_gone(tmp_path: Path) -> None:
     process.stderr.close()
     assert process.wait(60) == 1
     assert len(read_result(tmp_path / "out")["history"]) >= 3
+
+
+def test_a_fit_is_kept_though_its_nodes_get_the_signal_too(tmp_path: Path) -> None:
+    process = start_fit(tmp_path)
+    (node,) = Path(f"/proc/{process.pid}/task/{process.pid}/children").read_text().split()
+    for number in signal.SIGTERM, signal.SIGINT, signal.SIGHUP:
+        os.kill(int(node), number)
+    process.terminate()
+    finish(process, 1)
+    assert read_result(tmp_path / "out")["digest"]
+
+
+def test_a_fit_outlives_the_reader_of_its_progress(tmp_path: Path) -> None:
+    reading, writing = os.pipe()
+    os.close(reading)
+    words = [PROGRAM, "run", write_job(tmp_path, kind="fit"), "--out", tmp_path / "out"]
+    ended = subprocess.run(words, stdout=writing, stderr=writing, timeout=PATIENCE, check=False)
+    os.close(writing)
+    assert ended.returncode == 1
+    assert read_result(tmp_path / "out")["digest"]
+
+
+@pytest.mark.parametrize(("streams", "code"), [(">/dev/full", 1), (">&- 2>&-", 1), ("<&- 2>&-", 0)])
+def test_lost_output_is_a_failure_but_loses_no_result(
+    job: Path, tmp_path: Path, streams: str, code: int
+) -> None:
+    for words in '"$1" --out "$2"', "--help":
+        line = ["sh", "-c", f'exec "$0" run {words} {streams}', PROGRAM, job, tmp_path / "out"]
+        assert subprocess.run(line, timeout=PATIENCE, check=False).returncode == code
+    assert read_result(tmp_path / "out")["digest"]
 
 
 def test_a_result_whose_folder_was_taken_meanwhile_is_written_elsewhere(
