@@ -23,7 +23,8 @@ const model::Equation& exact_equation(const model::Problem& problem) {
 }  // namespace
 
 Block::Block(std::shared_ptr<const model::Problem> problem, std::size_t index)
-    : own_problem_(has_sources(*problem) ? std::make_shared<model::Problem>(*problem) : nullptr),
+    : given_problem_(problem),
+      own_problem_(has_sources(*problem) ? std::make_shared<model::Problem>(*problem) : nullptr),
       problem_(own_problem_ ? own_problem_ : std::move(problem)),
       info_(problem_->blocks[original_of(*problem_, index)]),
       equation_(exact_equation(*problem_)),
@@ -46,6 +47,7 @@ void Block::reset() {
   time_loss_.reset();
   trace_loss_.reset();
   restore_inputs();
+  if (own_problem_) own_problem_->beats = given_problem_->beats;
   std::erase_if(registers_, [&](const auto& entry) { return !inputs_.contains(entry.first); });
   if (ghosts_) ghosts_->reset();
 }

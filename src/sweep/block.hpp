@@ -112,6 +112,7 @@ class Block {
   const Values& loss_times() const;
   const Values& loss_traces() const;
 
+  std::shared_ptr<const model::Problem> given_problem_;  ///< A coarse block has none.
   /// Set if the problem has sources, which each Prepare moves. It is then the same as problem_.
   std::shared_ptr<model::Problem> own_problem_;
   std::shared_ptr<const model::Problem> problem_;
