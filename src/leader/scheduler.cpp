@@ -27,7 +27,7 @@ constexpr double tolerated_idleness = 0.1;
 constexpr double tolerated_slack = 0.05;
 /// How long the first leader waits for the nodes that the cluster starts with.
 constexpr Duration gathering_time = 5s;
-/// A cluster that lives for one job does not get its nodes back, unless they were only paused.
+/// A cluster that lives for one job does not get back a node whose process has ended.
 constexpr Duration passing_absence = 60s;
 /// No job is made to give up memory that others will free sooner than this.
 constexpr double worth_waiting_seconds = 20;
@@ -183,7 +183,9 @@ void Scheduler::hold(LiveJob& live, Pass& pass) {
     live.waits_for = never ? "more nodes, since " + *never
                            : "nodes: too few are up and can reach each other to hold its blocks";
     live.wants_nodes = true;
-    if (!settings_.computes && host_.now() - live.wants_nodes_since > passing_absence) {
+    if (settings_.computes) return;
+    if (some_node_may_return()) live.wants_nodes_since = host_.now();
+    if (host_.now() - live.wants_nodes_since > passing_absence) {
       refusals_[live.id] = "it waited in vain for " + *live.waits_for;
     }
     return;
@@ -195,6 +197,22 @@ void Scheduler::hold(LiveJob& live, Pass& pass) {
   if (const auto plan = placer_.plan(live, pass.occupancy.squeezed(), Scope::up)) {
     make_room(live, *plan, pass.occupancy);
   }
+}
+
+/// Only a machine that is being called shows whether the process has ended.
+bool Scheduler::some_node_may_return() {
+  bool any = false;
+  for (const auto& [name, node] : members_.nodes()) {
+    const std::uint64_t process = node.record.offer.incarnation;
+    if (node.state() != Member::State::down || ended_.contains(process)) continue;
+    if (host_.absence(name) == Absence::dead) {
+      ended_.insert(process);
+    } else {
+      send(host_, name, control::Probe{detector_.stamp(), {name, host_.name()}});
+      any = true;
+    }
+  }
+  return any;
 }
 
 /// A job that can soon have the memory of short jobs leaves that of the longer ones alone.

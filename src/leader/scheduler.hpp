@@ -39,6 +39,7 @@ class Scheduler {
   void begin(placement::LiveJob& live, placement::Plan plan,
              const std::map<NodeName, std::uint64_t>& wanted, Pass& pass);
   void hold(placement::LiveJob& live, Pass& pass);
+  bool some_node_may_return();
   void make_room(const placement::LiveJob& live, const placement::Plan& plan,
                  const placement::Occupancy& occupancy);
   bool holds_out(placement::LiveJob& live, const placement::Plan& plan, Pass& pass);
@@ -58,6 +59,7 @@ class Scheduler {
   std::map<NodeName, std::uint64_t> wanted_;
   JobId wanted_by_ = 0;
   std::map<JobId, std::string> refusals_;
+  std::set<std::uint64_t> ended_;  ///< The incarnations that are known to have.
   control::Trigger trigger_;
   Lifetime lifetime_;
 };

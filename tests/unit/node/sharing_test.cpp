@@ -150,6 +150,19 @@ TEST(Sharing, APassingClusterWaitsAMinuteForNodesHoweverLongTheJobWasQueued) {
   EXPECT_THAT(cluster.status(id).summary.reason, HasSubstr("waited in vain"));
 }
 
+TEST(Sharing, APassingClusterWaitsForAPausedNodeForAsLongAsItLives) {
+  for (const bool returns : {true, false}) {
+    FakeCluster cluster({.nodes = 1, .lasts = false});
+    const JobId id = cluster.submit(alice, job_taking(20, {1, 1, 1}));
+    cluster.start_of(id);
+    cluster.world.host("n0").pause();
+    cluster.world.run_for(5min);
+    EXPECT_EQ(cluster.status(id).summary.state, JobState::running);
+    returns ? cluster.world.host("n0").resume() : cluster.kill("n0");
+    EXPECT_EQ(cluster.wait(id).summary.state, returns ? JobState::done : JobState::refused);
+  }
+}
+
 TEST(Sharing, AJobThatCanNeverFitIsRefusedWithTheNumbersAndOneThatLostANodeWaits) {
   Job job = job_taking(20, {4, 1, 1});
   job.resources.memory_per_node = room_for(1, job);
