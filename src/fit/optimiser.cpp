@@ -7,6 +7,10 @@
 
 namespace adhex::fit {
 
+void forget_earlier_sources(std::vector<Iteration>& history) {
+  for (std::size_t row = 0; row + 1 < history.size(); ++row) history[row].sources = Values();
+}
+
 std::unique_ptr<Optimiser> make_optimiser(const Settings& settings, const Bytes& state) {
   if (settings.coarse) return make_two_grids(settings, state);
   return make_descent(settings, state);

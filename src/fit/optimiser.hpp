@@ -46,10 +46,14 @@ struct Iteration {
   double on_bound = 0;  ///< The share of cells, for the unknown that has most.
   int coarse_evaluations = 0;  ///< So far. They are not among `evaluations`.
   bool has_gradient = true;    ///< If not, only a forward run judged it.
-  Values sources;              ///< Their numbers: see model/sources.hpp.
+  /// Their numbers: see model/sources.hpp. In a history, only the last row has them.
+  Values sources;
   ADHEX_FIELDS(number, evaluations, loss, evaluated, gradient_norm, step, weight, on_bound,
                coarse_evaluations, has_gradient, sources)
 };
+
+/// A history is in every save's record, which has no room for the sources of every row.
+void forget_earlier_sources(std::vector<Iteration>& history);
 
 struct Request {
   enum class Then : std::uint8_t {

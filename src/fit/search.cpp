@@ -107,6 +107,7 @@ Search::Next Search::accept(const Trial& trial, Iteration iteration, const Setti
     if (gains_.size() > settling_iterations) gains_.erase(gains_.begin());
   }
   history_.push_back(iteration);
+  forget_earlier_sources(history_);
   clear_move();
   if (settings.automatic && has_settled(settings)) return converge();
   if (iteration.number >= iterations_) return finish(reached_limit(iterations_));

@@ -218,6 +218,7 @@ class TwoGrids final : public Optimiser {
     const PassOutcome outcome = outcome_of(sums);
     const Ruling ruling = rule_on(outcome, state_.passes);
     if (ruling.accepted) state_.passes.push_back(outcome.iteration);
+    forget_earlier_sources(state_.passes);
     history_ = state_.passes;
     state_.levelled_off = ruling.levelled_off;
     const GridStage ending = ruling.accepted ? GridStage::done : GridStage::finish;
@@ -279,6 +280,7 @@ class TwoGrids final : public Optimiser {
       added.evaluations += state_.runs;
       added.coarse_evaluations = state_.coarse_evaluations;
     }
+    forget_earlier_sources(history_);
   }
 
   Settings settings_;

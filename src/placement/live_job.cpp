@@ -25,9 +25,11 @@ double LiveJob::seconds_left() const {
 
 std::optional<Outcome> LiveJob::preview() const {
   if (!progress || progress->preview.empty() || progress->history.empty()) return std::nullopt;
+  std::vector<std::string> items;
+  for (const Output& output : progress->preview) items.push_back(output.item);
   return Outcome{.loss = progress->history.back().loss,
                  .misfit = progress->history.back().evaluated.misfit,
-                 .manifest = progress->manifest,
+                 .manifest = progress->manifest.only(items),
                  .outputs = progress->preview,
                  .recoveries = progress->recoveries,
                  .history = progress->history};

@@ -21,8 +21,7 @@ inline constexpr int steps = 10'000'000;
 inline constexpr int round_steps = 16;
 inline constexpr std::size_t beats = 64;
 inline constexpr std::size_t stimuli_per_beat = 4096;
-/// Of a job. Each row of a fit's history has their numbers.
-inline constexpr std::size_t sources = 128;
+inline constexpr std::size_t sources = 128;  ///< Of a job.
 inline constexpr std::size_t receivers_per_beat = 1 << 15;
 /// Receivers times steps. One block's samples of a beat still fit a piece.
 inline constexpr std::uint64_t trace_values = std::uint64_t{1} << 25;

@@ -62,6 +62,17 @@ PieceId Manifest::piece(const ItemId& item, std::uint32_t block) const {
       .piece(item, block, found == sums.end() ? "" : found->second.of(block));
 }
 
+Manifest Manifest::only(const std::vector<std::string>& names) const {
+  Manifest part;
+  for (const ItemId& item : items) {
+    if (std::ranges::count(names, item.name) == 0) continue;
+    part.items.push_back(item);
+    part.placements.try_emplace(item.epoch, placements.at(item.epoch));
+    if (const auto found = sums.find(item.name); found != sums.end()) part.sums.insert(*found);
+  }
+  return part;
+}
+
 const ItemId* Manifest::find(std::string_view name) const {
   const auto item = std::ranges::find(items, name, &ItemId::name);
   return item == items.end() ? nullptr : &*item;

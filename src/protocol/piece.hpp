@@ -87,6 +87,8 @@ struct Manifest {
   /// Null if there is none of this name.
   const ItemId* find(std::string_view name) const;
   PieceId piece(const ItemId& item, std::uint32_t block) const;
+  /// The same with only those of its items that have these names.
+  Manifest only(const std::vector<std::string>& names) const;
 };
 
 }  // namespace adhex

@@ -27,6 +27,26 @@ namespace {
 /// The records take transactions of 8 MiB. A larger one would stop every leader that tried it.
 constexpr std::size_t largest_record = 7 * limits::mebibyte;
 
+/// Takes out the middle half, and returns whether there was one.
+template <class Row>
+bool shorten(std::vector<Row>& rows) {
+  const auto end = std::max<std::ptrdiff_t>(std::ssize(rows) / 4, 1);
+  if (std::ssize(rows) <= 2 * end) return false;
+  rows.erase(rows.begin() + end, rows.end() - end);
+  return true;
+}
+
+/// An outcome that is too large gives up the middle of its story, and keeps its arrays.
+Record result_record(const LiveJob& live, Outcome outcome) {
+  control::ResultRecord result{live.job, std::move(outcome)};
+  fit::forget_earlier_sources(result.outcome.history);
+  while (true) {
+    Record record = to_record(keys::of(keys::result, live.id), result);
+    if (record.value.size() <= largest_record) return record;
+    if (!shorten(result.outcome.recoveries) && !shorten(result.outcome.history)) return record;
+  }
+}
+
 }  // namespace
 
 JobTable::JobTable(Host& host, control::Recorder& recorder, control::Publisher& publisher,
@@ -222,8 +242,7 @@ void JobTable::ask_to_stop(JobId id) {
 }
 
 void JobTable::finish(JobId id, const Outcome& outcome) {
-  Record result =
-      to_record(keys::of(keys::result, id), control::ResultRecord{live_.at(id).job, outcome});
+  Record result = result_record(live_.at(id), outcome);
   if (refuse_if_too_large(id, result)) return;
   JobRecord& record = kept_.at(id);
   record.summary.loss = outcome.loss;
@@ -232,30 +251,30 @@ void JobTable::finish(JobId id, const Outcome& outcome) {
   end(record, JobState::done, std::move(result));
 }
 
-void JobTable::drop(JobId id, JobState state, const std::string& reason) {
-  ++gone_;
-  kept_.at(id).summary.reason = reason;
-  end(kept_.at(id), state, std::nullopt);
-}
-
 /// A fit's iterations may have taken days, and another fit can go on from the last.
-void JobTable::drop_with_preview(const LiveJob& live, JobState state, const std::string& reason) {
-  const JobId id = live.id;
-  const std::optional<Outcome> preview = live.preview();
-  if (!preview) return drop(id, state, reason);
+void JobTable::drop(JobId id, JobState state, const std::string& reason) {
   JobRecord& record = kept_.at(id);
+  const LiveJob& live = live_.at(id);
+  const bool is_unwanted = state == JobState::cancelled && !record.abandoned;
+  const std::optional<Outcome> preview = is_unwanted ? std::nullopt : live.preview();
+  std::optional<Record> result;
+  if (preview) result = result_record(live, *preview);
+  if (!result || result->value.size() > largest_record) {
+    ++gone_;
+    record.summary.reason = reason;
+    return end(record, state, std::nullopt);
+  }
   record.summary.reason = fmt::format(
       "{}. To go on from iteration {}, give continue_from the folder of `adhex result {} "
       "--preview`",
       reason, preview->history.back().number, id);
   record.outputs = preview->manifest.items;
-  end(record, state,
-      to_record(keys::of(keys::result, id), control::ResultRecord{live.job, *preview}));
+  end(record, state, std::move(result));
 }
 
 void JobTable::abandon(JobId id) {
   kept_.at(id).abandoned = true;
-  drop_with_preview(live_.at(id), JobState::cancelled, "its caller has gone");
+  drop(id, JobState::cancelled, "its caller has gone");
 }
 
 void JobTable::end(JobRecord& record, JobState state, std::optional<Record> result) {

@@ -52,8 +52,9 @@ class JobTable {
   void ask_to_stop(JobId id);
   // These three destroy the LiveJob.
   void finish(JobId id, const Outcome& outcome);
+  /// A fit keeps its last iteration as a preview, unless its user has cancelled it.
   void drop(JobId id, JobState state, const std::string& reason);
-  /// Cancels a job whose caller has gone. A fit keeps its last iteration.
+  /// Cancels a job whose caller has gone.
   void abandon(JobId id);
   void remove(JobId id);
   void remove_forgotten(JobId id);
@@ -88,7 +89,6 @@ class JobTable {
   void forget_old_tokens(control::Change& change);
   Record run_record(placement::LiveJob& live);
   void end(control::JobRecord& record, JobState state, std::optional<Record> result);
-  void drop_with_preview(const placement::LiveJob& live, JobState state, const std::string& reason);
 
   // In job_table_upgrade.cpp.
   void drop_evaluation(placement::LiveJob& live);

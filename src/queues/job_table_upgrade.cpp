@@ -30,7 +30,7 @@ void JobTable::upgrade_jobs() {
     try {
       upgrade(live);
     } catch (const Failure& failure) {
-      drop_with_preview(live, JobState::refused, failure.what());
+      drop(id, JobState::refused, failure.what());
     }
   }
 }

@@ -48,7 +48,9 @@ BeatState beat_state(const model::Beat& beat, std::span<const ExactSum> sums, do
 Bytes encode_state(const JobState& state) { return encode(state); }
 
 JobState decode_state(const Bytes& bytes) {
-  return bytes.empty() ? JobState{} : decode<JobState>(bytes);
+  JobState state = bytes.empty() ? JobState{} : decode<JobState>(bytes);
+  if (state.ending) fit::forget_earlier_sources(state.ending->history);  // 0.2.0 saved them.
+  return state;
 }
 
 }  // namespace adhex::saves

@@ -148,7 +148,12 @@ TEST(CoarseFit, ItsSourcesSurviveGoingOnFromEverySave) {
   calm.run();
   const Outcome& expected = calm.outcome.value();
   ASSERT_FALSE(expected.history[1].has_gradient);
-  EXPECT_NE(expected.history[1].sources, expected.history[0].sources);
+  Rig passed(coarse_fit(3, true), 1);
+  passed.run([&] { return passed.progress && passed.progress->history.size() == 2; });
+  const Values first = numbers_of(passed.job.problem);
+  ASSERT_EQ(passed.progress.value().history.at(1).sources.size(), first.size());
+  EXPECT_NE(passed.progress->history[1].sources, first);
+  EXPECT_TRUE(passed.progress->history[0].sources.empty());
 
   Rig rig(coarse_fit(3, true), 3);
   for (Epoch epoch = 1; !rig.outcome && !rig.refusal; ++epoch) {

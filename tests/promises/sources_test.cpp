@@ -79,10 +79,37 @@ TEST(Sources, TheirGradientSurvivesACrashAfterEverySave) {
 TEST(Sources, TheirFitSurvivesACrashAfterEverySave) {
   const Outcome calm = undisturbed(JobKind::fit);
   ASSERT_EQ(calm.history.size(), 4U);
-  EXPECT_NE(calm.history.back().sources, calm.history.front().sources);
+  const Values first = numbers_of(with_sources(JobKind::fit).job.problem);
+  ASSERT_EQ(calm.history.back().sources.size(), first.size());
+  EXPECT_NE(calm.history.back().sources, first);
   const Outcome crashed = disturbed(JobKind::fit);
   EXPECT_EQ(encode(crashed.history).view(), encode(calm.history).view());
   EXPECT_EQ(crashed.digest, calm.digest);
+}
+
+TEST(Sources, ASaveHasThoseOfItsLastIterationOnly) {
+  Rig rig(with_sources(JobKind::fit), 2);
+  rig.run([&] { return rig.progress && rig.progress->history.size() == 3; });
+  const std::vector<fit::Iteration>& history = rig.progress.value().history;
+  EXPECT_TRUE(history[0].sources.empty() && history[1].sources.empty());
+  EXPECT_EQ(history[2].sources.size(), 3U * model::source_numbers);
+}
+
+/// The Taylor test moves them, in blocks that the next epoch keeps.
+TEST(Sources, VerifyGivesTheSameFiguresAfterACrashInTheTaylorTest) {
+  Rig rig(with_sources(JobKind::verify), 3);
+  const std::vector<std::uint32_t> nodes{0, 0, 0, 1, 1, 1, 2, 2};
+  rig.assign(nodes);
+  rig.run([&] {
+    const Position at = rig.standing().position;
+    return at.evaluation == 1 && at.beat == 1;
+  });
+  ASSERT_FALSE(rig.outcome);
+  rig.restart(2);
+  rig.assign(nodes);
+  rig.run();
+  EXPECT_EQ(encode(rig.outcome.value().checks).view(),
+            encode(undisturbed(JobKind::verify).checks).view());
 }
 
 TEST(Sources, AStoppedFitHasThoseOfItsLastIteration) {
