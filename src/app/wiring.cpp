@@ -13,6 +13,7 @@
 #include "node/node.hpp"
 #include "os/machine.hpp"
 #include "os/machine_name.hpp"
+#include "os/own_folder.hpp"
 
 namespace adhex::app {
 namespace {
@@ -122,6 +123,7 @@ void run_node(const os::ClusterConfig& cluster, os::HostSettings settings, std::
   const etcd::KeeperSettings place{.address = settings.address, .data = settings.data};
   os::RealHost host(cluster, std::move(settings));
   host.stop_on_signals();
+  os::keep_to_folder(place.data);
   claim_data_folder(cluster, host.name(), place.data);
 
   control::NodeSettings node =

@@ -7,6 +7,7 @@
 #include "base/codec.hpp"
 #include "base/hash.hpp"
 #include "os/files.hpp"
+#include "os/own_folder.hpp"
 
 namespace adhex::etcd {
 namespace {
@@ -126,6 +127,7 @@ void Folder::write_roster(const std::string& name, const Roster& roster) const {
 }
 
 void Folder::remove(const fs::path& member) const {
+  os::exit_if_folder_is_lost();
   const fs::path trash = file("trash");
   fs::remove_all(trash);
   fs::rename(member, trash);

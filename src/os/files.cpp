@@ -11,6 +11,8 @@
 #include <cstdlib>
 #include <mutex>
 
+#include "os/own_folder.hpp"
+
 namespace adhex::os {
 namespace {
 
@@ -108,7 +110,9 @@ void fail_with_errno(std::string_view action, std::string_view subject) {
 }
 
 void write_file(const fs::path& file, std::span<const Bytes> parts) {
+  exit_if_folder_is_lost();
   replace_file(file, parts, {});
+  exit_if_folder_is_lost();
 }
 
 void write_file(const fs::path& file, std::string_view text) {
@@ -156,6 +160,7 @@ void make_folders(const fs::path& folder) {
   for (const fs::path& part : fs::absolute(folder)) {
     made /= part;
     if (fs::is_directory(made, absent)) continue;
+    exit_if_folder_is_lost();
     if (::mkdir(made.c_str(), S_IRWXU) != 0 && errno != EEXIST) {
       fail_with_errno("make the folder", made.native());
     }

@@ -5,6 +5,8 @@
 
 #include <algorithm>
 
+#include "os/own_folder.hpp"
+
 namespace adhex::os {
 namespace {
 
@@ -120,6 +122,7 @@ void RealDisk::read(const std::string& name, std::function<void(Contents)> done)
 
 void RealDisk::remove(const std::string& name) {
   const auto work = [this, name] {
+    exit_if_folder_is_lost();
     std::error_code absent;
     return fs::remove(path_of(name), absent);
   };

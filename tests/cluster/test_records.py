@@ -2,6 +2,7 @@
 
 import os
 import shutil
+import signal
 from pathlib import Path
 
 import pytest
@@ -15,6 +16,13 @@ def cut_power(cluster: LastingCluster, emptied: list[str]) -> None:
         shutil.rmtree(cluster.data(node))
     for node in cluster.nodes:
         cluster.restart(node)
+
+
+def has_ended(pid: int) -> bool:
+    try:
+        return not Path(f"/proc/{pid}/cmdline").read_bytes()
+    except (FileNotFoundError, ProcessLookupError):
+        return True
 
 
 def test_a_result_outlasts_a_power_cut_and_an_empty_disk(
@@ -143,3 +151,20 @@ def test_a_job_that_has_ended_since_a_backup_runs_again(
     wait_until(lambda: status()["state"] == "running")
     step = status()["step"]
     wait_until(lambda: status()["step"] != step)
+
+
+@pytest.mark.parametrize("replaced", [False, True])
+def test_a_node_ends_once_its_folder_is_no_longer_there(
+    cluster: LastingCluster, tmp_path: Path, replaced: bool
+) -> None:
+    data, pid = cluster.data("n0"), cluster.pid("n0")
+    cluster.signal("n0", signal.SIGSTOP)
+    data.rename(tmp_path / "moved")
+    if replaced:
+        data.mkdir()
+        (data / ".lock").touch()
+    cluster.signal("n0", signal.SIGCONT)
+    wait_until(lambda: "so this node ends" in (data.parent / "log").read_text())
+    wait_until(lambda: has_ended(pid))
+    assert not (data / "records").exists()
+    assert data.exists() == replaced
