@@ -5,7 +5,6 @@
 
 #include <cstdint>
 #include <deque>
-#include <limits>
 #include <memory>
 #include <vector>
 
@@ -29,14 +28,14 @@ struct TreeNode {
 struct JobNotice {
   JobId job = 0;
   Epoch fence = 0;  ///< The epochs below this one are over.
-  /// The job's items up to (epoch, save) are garbage, but for `keep`.
+  /// The job's items up to (epoch, save) are garbage, but for `keep` and what is `spared`.
   Epoch epoch = 0;
   std::uint32_t save = 0;
   std::vector<ItemId> keep;
   std::uint64_t version = 0;
-  ADHEX_FIELDS(job, fence, epoch, save, keep, version)
-
-  bool job_has_ended() const { return epoch == std::numeric_limits<Epoch>::max(); }
+  Epoch spared = 0;  ///< See ItemId::is_spared().
+  bool ended = false;
+  ADHEX_FIELDS(job, fence, epoch, save, keep, version, spared, ended)
 };
 
 struct LeaderId {

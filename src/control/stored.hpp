@@ -96,7 +96,8 @@ struct RunRecord {
 struct ForgottenRecord {
   std::vector<std::pair<JobId, JobId>> ranges;  ///< Each from after its first id up to its second.
   std::set<JobId> removed;
-  ADHEX_FIELDS(ranges, removed)
+  Epoch skipped = 0;  ///< No epoch before the last setback was higher. It is 0 until format 4.
+  ADHEX_FIELDS(ranges, removed, skipped)
 };
 
 struct ResultRecord {

@@ -48,8 +48,8 @@ class Node::Parts final : public control::LocalServices {
   void obey(const control::JobNotice& notice) override {
     if (std::ranges::count(worker_->jobs(), notice.job) > 0)
       worker_->fence(notice.job, notice.fence);
-    if (notice.job_has_ended()) worker_->release(notice.job);
-    store_.keep_only(notice.job, notice.epoch, notice.save, notice.keep);
+    if (notice.ended) worker_->release(notice.job);
+    store_.keep_only(notice.job, notice.epoch, notice.save, notice.keep, notice.spared);
   }
 
   void start(const Assignment& assignment) override { drivers_->start(assignment); }

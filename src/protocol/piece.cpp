@@ -29,6 +29,10 @@ std::string short_sum(const Hash& whole, std::size_t length) {
   return sum;
 }
 
+bool ItemId::is_spared(Epoch spared) const {
+  return spared > 0 && epoch <= spared && !sweep::Item::named(name).is_of_sweep();
+}
+
 PieceId input_piece(const std::string& owner, const Hash& content) {
   if (owner.empty()) return {.content = content};
   // Partly inverted, so that it is not the content_hash() of any bytes that a user could send.

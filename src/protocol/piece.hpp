@@ -27,6 +27,9 @@ struct ItemId {
   std::string name;        ///< Letters, digits, '_' and '.'; made by the engine.
   ADHEX_FIELDS(job, epoch, save, name)
   auto operator<=>(const ItemId&) const = default;
+
+  /// Whether it is precious, and of an epoch up to `spared`. Records that were set back may name it.
+  bool is_spared(Epoch spared) const;
 };
 
 /// An input, by its key in `content` alone (see input_piece()); or else a block's part of an item.

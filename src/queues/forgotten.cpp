@@ -1,11 +1,29 @@
 #include "queues/forgotten.hpp"
 
 namespace adhex::queues {
+namespace {
 
-Record Forgotten::add(JobId after, JobId last) {
-  recorded_.ranges.emplace_back(after, last);
+/// For each unit of a setback's number, which is 100 or more above the last one's.
+constexpr JobId ids_each = 1'000'000;
+constexpr Epoch epochs_each = 10'000;
+constexpr Epoch least_leap = 100;
+
+}  // namespace
+
+void Forgotten::load(const Record& record) {
+  recorded_ = control::from_record<control::ForgottenRecord>(record);
+  if (recorded_.skipped == 0) recorded_.skipped = static_cast<Epoch>(last_id() / ids_each) * epochs_each;
+}
+
+/// Two setbacks that know nothing of each other can have one number, hence the random part.
+Record Forgotten::add(std::uint64_t number, JobId known) {
+  const JobId offset = host_.random() % (ids_each * least_leap / 2);
+  recorded_.ranges.emplace_back(known, std::max(known, number * ids_each + offset));
+  recorded_.skipped = std::max(recorded_.skipped, static_cast<Epoch>(number) * epochs_each);
   return control::to_record(control::keys::forgotten, recorded_);
 }
+
+Epoch Forgotten::last_fence() const { return recorded_.skipped + least_leap * epochs_each; }
 
 bool Forgotten::contains(JobId id) const {
   const auto holds = [id](const auto& range) { return id > range.first && id <= range.second; };

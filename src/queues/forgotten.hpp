@@ -1,5 +1,6 @@
 // The jobs that a setback of the records has forgotten. Nodes keep their arrays until the operator
-// removes each job by its id, so that restoring newer records brings the results back.
+// removes each job by its id, so that restoring newer records brings the results back. Likewise
+// they keep the precious items that any other job had by then, until that job is removed.
 #pragma once
 
 #include <set>
@@ -13,11 +14,15 @@ class Forgotten {
   Forgotten(Host& host, control::Recorder& recorder)
       : host_(host), recorder_(recorder), since_(host.now()) {}
 
-  void load(const Record& record) {
-    recorded_ = control::from_record<control::ForgottenRecord>(record);
-  }
-  /// Returns the record that forgets the ids in (after, last].
-  Record add(JobId after, JobId last);
+  void load(const Record& record);
+  /// Returns the record of setback `number`, before which the last id was `known`. The nodes may
+  /// have seen later ids and epochs, so those up to last_id() and skipped() are never used.
+  Record add(std::uint64_t number, JobId known);
+  JobId last_id() const { return recorded_.ranges.empty() ? 0 : recorded_.ranges.back().second; }
+  /// 0 for a job that came after the last setback.
+  Epoch skipped(JobId id) const { return id <= last_id() ? recorded_.skipped : 0; }
+  /// Ends every epoch of these records, and none that follows another setback.
+  Epoch last_fence() const;
   bool contains(JobId id) const;
   void remove(JobId id);
 

@@ -71,20 +71,17 @@ void JobTable::load(const Record& record) {
 }
 
 void JobTable::skip_forgotten(const Record& setback) {
-  constexpr JobId ids_each = 1'000'000;
-  constexpr Epoch epochs_each = 10'000;
-  const JobId number = keys::id_in(setback.key);
+  Record forgotten = forgotten_.add(keys::id_in(setback.key), last_id_);
+  last_id_ = forgotten_.last_id();
   for (auto& [id, live] : live_) {
-    live.run.skipped = std::max(live.run.skipped, static_cast<Epoch>(number) * epochs_each);
+    live.run.skipped = std::max(live.run.skipped, forgotten_.skipped(id));
     if (live.run.active) {
       end_epoch(live, {"the records were set back", live.standing});
     } else {
       recorder_.change({{run_record(live)}});
     }
   }
-  const JobId known = std::exchange(last_id_, std::max(last_id_, number * ids_each));
-  recorder_.change(
-      {{to_record(keys::count, last_id_), forgotten_.add(known, last_id_)}, {setback.key}});
+  recorder_.change({{to_record(keys::count, last_id_), std::move(forgotten)}, {setback.key}});
 }
 
 void JobTable::index(const JobRecord& record) {
@@ -202,6 +199,7 @@ void JobTable::end_epoch(LiveJob& live, Interruption interruption) {
   live.paused.reset();
   auto& interruptions = live.run.interruptions;
   if (interruptions.size() == most_interruptions) interruptions.pop_back();
+  interruption.epoch = live.run.epoch;
   interruptions.push_back(std::move(interruption));
   recorder_.change({{run_record(live)}});
   publisher_.tell(notice(live.id));
@@ -344,28 +342,30 @@ bool JobTable::released(const JobSummary& job) const {
   return has_ended(job.state) && !release_waits_for(job);
 }
 
+/// No fence is higher than it needs to be, since a setback of the records may bring the job back.
 control::JobNotice JobTable::notice(JobId id) const {
   constexpr auto all = std::numeric_limits<std::uint32_t>::max();
   if (id > last_id_) return {id};
+  const Epoch spared = forgotten_.skipped(id);
   if (const auto found = live_.find(id); found != live_.end()) {
     const LiveJob& live = found->second;
     const Epoch fence = live.run.last_used() + (live.run.active ? 0 : 1);
     const Progress none;
     const Progress& saved = live.progress ? *live.progress : none;
     // An epoch that is over can record nothing more, so what it wrote since the save is garbage.
-    if (saved.epoch < fence) return {id, fence, fence - 1, all, saved.manifest.items};
-    return {id, fence, saved.epoch, saved.save, saved.manifest.items};
+    if (saved.epoch < fence) return {id, fence, fence - 1, all, saved.manifest.items, 0, spared};
+    return {id, fence, saved.epoch, saved.save, saved.manifest.items, 0, spared};
   }
+  if (forgotten_.contains(id)) return {id, forgotten_.last_fence()};
   const auto record = kept_.find(id);
-  if (forgotten_.contains(id)) return {id, all};
-  if (record == kept_.end()) return {id, all, all, all};
-  // No higher a fence than it needs, since a setback of the records may bring the job back.
-  return {id, record->second.epoch + 1, all, all, record->second.outputs};
+  if (record == kept_.end()) return {id, forgotten_.last_fence(), all, all, {}, 0, 0, true};
+  const Epoch last = std::max(record->second.epoch, spared);
+  return {id, last + 1, last, all, record->second.outputs, 0, spared, true};
 }
 
 bool is_garbage(const control::JobNotice& notice, const ItemId& item) {
   return std::pair(item.epoch, item.save) <= std::pair(notice.epoch, notice.save) &&
-         std::ranges::find(notice.keep, item) == notice.keep.end();
+         std::ranges::find(notice.keep, item) == notice.keep.end() && !item.is_spared(notice.spared);
 }
 
 }  // namespace adhex::queues

@@ -38,7 +38,7 @@ Holdings Collector::review() {
 }
 
 void Collector::collect(const Holdings& garbage) {
-  for (const ItemId& item : garbage.items) remove_items(item, item, {});
+  for (const ItemId& item : garbage.items) remove_items(item, item, {}, 0);
   const auto asked = input_tickets_.extract(garbage.ticket);
   if (!asked) return;
   for (const Hash& content : garbage.inputs) {
@@ -51,18 +51,18 @@ void Collector::collect(const Holdings& garbage) {
 }
 
 void Collector::keep_only(JobId job, Epoch epoch, std::uint32_t save,
-                          const std::vector<ItemId>& keep) {
+                          const std::vector<ItemId>& keep, Epoch spared) {
   const std::string after_every_name = "~";
-  remove_items({.job = job}, {job, epoch, save, after_every_name}, keep);
+  remove_items({.job = job}, {job, epoch, save, after_every_name}, keep, spared);
 }
 
 void Collector::remove_items(const ItemId& first, const ItemId& last,
-                             const std::vector<ItemId>& keep) {
+                             const std::vector<ItemId>& keep, Epoch spared) {
   const LocalCopies::Entries& entries = local_.entries();
   auto next = entries.lower_bound({.item = first});
   while (next != entries.end() && !next->first.is_input() && next->first.item <= last) {
     const PieceId id = (next++)->first;
-    if (std::ranges::find(keep, id.item) == keep.end()) local_.remove(id);
+    if (std::ranges::find(keep, id.item) == keep.end() && !id.item.is_spared(spared)) local_.remove(id);
   }
 }
 

@@ -162,8 +162,8 @@ Holdings NodeStore::review() { return parts_->collector.review(); }
 void NodeStore::collect(const Holdings& garbage) { parts_->collector.collect(garbage); }
 
 void NodeStore::keep_only(JobId job, Epoch epoch, std::uint32_t save,
-                          const std::vector<ItemId>& keep) {
-  parts_->collector.keep_only(job, epoch, save, keep);
+                          const std::vector<ItemId>& keep, Epoch spared) {
+  parts_->collector.keep_only(job, epoch, save, keep, spared);
 }
 
 bool NodeStore::drained() const {

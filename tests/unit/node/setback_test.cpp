@@ -1,0 +1,115 @@
+// What a leader frees, fences and counts once the records have been set back.
+#include <gmock/gmock.h>
+
+#include "unit/node/fake_cluster.hpp"
+
+namespace adhex::node {
+namespace {
+
+using Action = jobs::ChangeJob::Action;
+using ::testing::ElementsAre;
+
+class Setbacks : public ::testing::Test, public FakeCluster {
+ protected:
+  Setbacks() : FakeCluster({.nodes = 4, .keepers = 1}) {}
+
+  control::RecordTable backup() const { return records.table; }
+
+  /// Only the keeper restarts, so the other nodes remember their fences.
+  void restore(const control::RecordTable& earlier) {
+    kill("n0");
+    Transaction back{.puts = earlier.load("")};
+    for (const Record& record : records.table.load("")) back.erases.push_back(record.key);
+    records.table.commit({.erases = std::exchange(back.erases, {})});
+    back.puts.push_back({setback_prefix + std::to_string(number_ += 101)});
+    records.table.commit(back);
+    restart("n0");
+    world.run_for(10s);
+  }
+
+  std::vector<ItemId> garbage_among(const std::vector<ItemId>& items) {
+    FakeServices& node = services("n3");
+    node.collected = {};
+    node.held = {1, items};
+    world.run_for(3s);
+    return node.collected.items;
+  }
+
+  JobId start_long_job() {
+    const JobId id = submit(alice, job_taking(100'000, {4, 1, 1}));
+    start_of(id);
+    world.run_for(3s);
+    return id;
+  }
+
+  void expect_to_run(JobId id) {
+    const double before = stage.core_seconds;
+    world.run_for(5s);
+    EXPECT_GT(stage.core_seconds, before);
+    EXPECT_EQ(stage.starts[id].back().assignment.epoch, status(id).epoch);
+  }
+
+ private:
+  int number_ = 0;
+};
+
+TEST_F(Setbacks, WhatIsPreciousOfAnEarlierJobStaysUntilItIsRemoved) {
+  const JobId id = start_long_job();
+  restore(backup());
+  const ItemId checkpoint{id, 2, 1, "state.3"};
+  const std::vector<ItemId> items{{id, 1, 900, "activation_0"}, checkpoint, {id, 2, 2, "x"}};
+  EXPECT_THAT(garbage_among(items), ElementsAre(checkpoint));
+  EXPECT_GE(services("n3").notices.at(id).spared, 2U);
+
+  ask(alice, jobs::ChangeJob{id, Action::cancel});
+  restart("n0");
+  world.run_for(10s);
+  EXPECT_THAT(garbage_among(items), ElementsAre(checkpoint));
+  ask(alice, jobs::ChangeJob{id, Action::remove});
+  EXPECT_EQ(garbage_among(items), items);
+}
+
+TEST_F(Setbacks, AnUndoKeepsWhatAJobWroteInBetween) {
+  const JobId id = start_long_job();
+  const control::RecordTable running = backup();
+  ask(alice, jobs::ChangeJob{id, Action::cancel});
+  const control::RecordTable ended = backup();
+  restore(running);
+  const Epoch between = status(id).epoch;
+  restore(ended);
+  const ItemId checkpoint{id, between, 1, "state.3"};
+  EXPECT_THAT(garbage_among({checkpoint, {id, between, 2, "x"}}), ElementsAre(checkpoint));
+  const double done = stage.core_seconds;
+  world.run_for(5s);
+  EXPECT_EQ(stage.core_seconds, done);
+}
+
+TEST_F(Setbacks, AJobThatWasForgottenOrRemovedIsFencedBelowTheNextSetback) {
+  const control::RecordTable empty = backup();
+  const JobId id = start_long_job();
+  const control::RecordTable running = backup();
+  ask(alice, jobs::ChangeJob{id, Action::cancel});
+  ask(alice, jobs::ChangeJob{id, Action::remove});
+  world.run_for(1s);
+  Epoch fence = services("n3").notices.at(id).fence;
+  restore(running);
+  EXPECT_LE(fence, status(id).epoch);
+  expect_to_run(id);
+
+  restore(empty);
+  ask(admin, jobs::ChangeJob{id, Action::remove});
+  world.run_for(1s);
+  fence = services("n3").notices.at(id).fence;
+  restore(running);
+  EXPECT_LE(fence, status(id).epoch);
+  expect_to_run(id);
+}
+
+TEST_F(Setbacks, TheEpochThatASetbackEndsIsNamed) {
+  const JobId id = start_long_job();
+  restore(backup());
+  EXPECT_EQ(start_of(id, 2).assignment.interruptions.at(0).epoch, 1U);
+}
+
+}  // namespace
+}  // namespace adhex::node
