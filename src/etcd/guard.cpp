@@ -141,6 +141,7 @@ std::optional<Failure> Guard::obey(Override order, Obeyed obeyed) {
     order.backup.cluster_life = life_to_continue(reports, life_.id);
     order.backup.cluster_life.inherited |= order.seed == Seed::backup;
   }
+  if (!order.is_wanted()) return Failure(FailureKind::other, "the order's command has ended");
   if (is_keeper() && anyone_is(State::serving, reports)) replica_.close_generation();
   end_life("the operator has ordered a new generation");
   override_ = order;

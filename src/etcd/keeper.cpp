@@ -66,21 +66,36 @@ struct Keeper::Parts {
         });
   }
 
+  using Order = std::shared_ptr<const TakenOrder>;
+
   void look_for_order() {
-    if (!guard.is_open()) return;
-    const auto obey = [this](const auto& order, const std::string& failure) {
-      if (!order) return answer(Failure(FailureKind::other, failure));
-      if (!*order) return;
-      if (auto refusal = guard.obey(**order, std::bind_front(&Parts::answer, this)))
-        answer(refusal);
-    };
-    calls.run([this] { return take_order(folder); }, obey);
+    if (!guard.is_open() || std::exchange(is_looking, true)) return;
+    calls.run([this] { return TakenOrder::take(folder); },
+              [this](const auto& taken, const std::string& failure) {
+                is_looking = false;
+                if (!taken) return spdlog::error("records: cannot take an order: {}", failure);
+                if (*taken) read_backup(*taken);
+              });
   }
 
-  void answer(const std::optional<Failure>& failure) {
+  void read_backup(const Order& taken) {
+    calls.run([taken] { return taken->read_backup(); },
+              [this, taken](const auto& backup, const std::string& failure) {
+                backup ? obey(taken, *backup) : answer(taken, Failure(FailureKind::other, failure));
+              });
+  }
+
+  void obey(const Order& taken, std::shared_ptr<const Copy> backup) {
+    const auto refusal = guard.obey(taken->order(), std::bind_front(&Parts::answer, this, taken));
+    refusal ? answer(taken, refusal) : replica.set_backup(std::move(backup));
+  }
+
+  void answer(const Order& taken, const std::optional<Failure>& failure) {
+    if (failure) spdlog::warn("records: an order is not carried out: {}", failure->what());
     // Copies of an exception share their text, by a count that the thread sanitizer can't see.
-    const auto write = [this, answer = encode_answer(failure)] {
-      answer_order(folder, answer);
+    const auto write = [taken, kind = failure ? failure->kind() : FailureKind::other,
+                        message = std::string(failure ? failure->what() : "")] {
+      taken->answer(kind, message);
       return true;
     };
     calls.run(write, [](const auto& written, const std::string& why) {
@@ -94,6 +109,7 @@ struct Keeper::Parts {
   Gateway gateway;
   RealReplica replica;
   Guard guard;
+  bool is_looking = false;  ///< For an order.
   Background calls;
   Lifetime lifetime;
 };

@@ -1,10 +1,15 @@
 #include "etcd/orders.hpp"
 
+#include <fcntl.h>
+#include <sys/file.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <random>
+
 #include "base/codec.hpp"
 #include "os/files.hpp"
+#include "os/own_folder.hpp"
 #include "os/process.hpp"
 
 namespace adhex::etcd {
@@ -20,8 +25,40 @@ constexpr Duration answer_limit = 15min;
 struct Answer {
   FailureKind kind = FailureKind::other;
   std::string message;
-  ADHEX_FIELDS(kind, message)
+  std::uint64_t order = 0;
+  ADHEX_FIELDS(kind, message, order)
 };
+
+/// Each locks a byte of its own in the order's file.
+enum class Party : std::uint8_t { command, node };
+
+struct flock byte_of(Party party, short type) {
+  return {.l_type = type, .l_whence = SEEK_SET, .l_start = static_cast<off_t>(party), .l_len = 1};
+}
+
+/// The lock ends with the descriptor, and so with its process.
+Descriptor open_as(Party party, const fs::path& path) {
+  Descriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  struct flock lock = byte_of(party, F_RDLCK);
+  if (!file || ::fcntl(file.get(), F_OFD_SETLK, &lock) != 0) os::fail_with_errno("lock", path.native());
+  return file;
+}
+
+bool is_present(Party other, const Descriptor& file) {
+  struct flock lock = byte_of(other, F_WRLCK);
+  return ::fcntl(file.get(), F_OFD_GETLK, &lock) == 0 && lock.l_type != F_UNLCK;
+}
+
+/// The files of all orders have the same names.
+Descriptor exclude_other_commands(const Folder& folder) {
+  const fs::path path = folder.file("");
+  Descriptor lock(::open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (lock && ::flock(lock.get(), LOCK_EX | LOCK_NB) == 0) return lock;
+  if (errno == EWOULDBLOCK) fail("another `adhex records` command is under way on this node");
+  os::fail_with_errno("lock", path.native());
+}
+
+Hash sum_of(const Copy& copy) { return checksum(encode(copy).view()); }
 
 Folder folder_of_node(const fs::path& data) {
   const Folder folder(data);
@@ -43,20 +80,36 @@ void hand_over(const fs::path& draft, const fs::path& file) {
   fs::rename(draft, file);
 }
 
-void give_order(const Folder& folder, const Override& order) {
-  const fs::path answer = folder.file("answer");
-  const fs::path file = folder.file("order");
-  fs::remove(answer);
+std::optional<Answer> answer_to(const Override& order, const Folder& folder) {
+  if (!fs::exists(folder.file("answer"))) return std::nullopt;
+  const auto answer = decode<Answer>(os::read_file(folder.file("answer")));
+  return answer.order == order.id ? std::optional(answer) : std::nullopt;
+}
+
+void give_order(const Folder& folder, Override order) {
+  std::random_device random;
+  order.id = std::uniform_int_distribution<std::uint64_t>(1)(random);
+  fs::remove(folder.file("answer"));
   os::write_file(folder.file("draft"), encode(order).view());
-  hand_over(folder.file("draft"), file);
-  if (!os::wait_until([&] { return !fs::exists(file); }, taking_limit) && fs::remove(file)) {
+  const Descriptor file = open_as(Party::command, folder.file("draft"));
+  hand_over(folder.file("draft"), folder.file("order"));
+
+  const auto is_in_hand = [&] { return is_present(Party::node, file); };
+  const auto is_answered = [&] { return answer_to(order, folder).has_value(); };
+  if (!os::wait_until([&] { return is_in_hand() || is_answered(); }, taking_limit) &&
+      fs::remove(folder.file("order"))) {
     fail("the node did not take the order: it must be running, and have read its records");
   }
-  if (!os::wait_until([&] { return fs::exists(answer); }, answer_limit)) {
+  if (!os::wait_until([&] { return !is_in_hand() || is_answered(); }, answer_limit)) {
     fail("the node took the order, but has not finished; see its log");
   }
-  const auto [kind, message] = decode<Answer>(os::read_file(answer));
-  if (!message.empty()) throw Failure(kind, message);
+  const std::optional<Answer> answer = answer_to(order, folder);
+  if (!answer) {
+    fail(
+        "the node took the order, and then ended or could not answer. See its log and `adhex "
+        "status`, and give the order again if it was not carried out");
+  }
+  if (!answer->message.empty()) throw Failure(answer->kind, answer->message);
 }
 
 /// The node's copy stays as it was until its new member has ended.
@@ -92,9 +145,10 @@ Setback restore(const fs::path& data, const fs::path& backup, bool assume_ours) 
   const Folder folder = folder_of_node(data);
   auto copy = read_copy(backup);
   if (!copy) bad_input("there is no backup at {}", backup.native());
+  const Descriptor lock = exclude_other_commands(folder);
   write_copy(folder.file("draft"), *copy);
   hand_over(folder.file("draft"), folder.file("backup"));
-  give_order(folder, {Seed::backup, copy->roster, copy->cluster, assume_ours});
+  give_order(folder, {.seed = Seed::backup, .backup = copy->roster, .cluster = copy->cluster, .assume_ours = assume_ours, .sum = sum_of(*copy)});
   Setback setback = setback_in(folder);
   setback.after = std::move(*copy);
   return setback;
@@ -102,26 +156,41 @@ Setback restore(const fs::path& data, const fs::path& backup, bool assume_ours) 
 
 Setback accept_loss(const fs::path& data) {
   const Folder folder = folder_of_node(data);
+  const Descriptor lock = exclude_other_commands(folder);
   give_order(folder, {});
   Setback setback = setback_in(folder);
   setback.after = setback.before;
   return setback;
 }
 
-std::optional<Override> take_order(const Folder& folder) {
-  const fs::path file = folder.file("order");
-  if (!fs::exists(file)) return std::nullopt;
-  const fs::path taken = folder.file("order-taken");
-  fs::rename(file, taken);
-  return decode<Override>(os::read_file(taken));
+std::shared_ptr<TakenOrder> TakenOrder::take(const Folder& folder) {
+  if (!fs::exists(folder.file("order"))) return nullptr;
+  os::exit_if_folder_is_lost();
+  fs::rename(folder.file("order"), folder.file("order-taken"));
+  return std::make_shared<TakenOrder>(folder, folder.file("order-taken"));
 }
 
-Bytes encode_answer(const std::optional<Failure>& failure) {
-  return encode(failure ? Answer{failure->kind(), failure->what()} : Answer{});
+TakenOrder::TakenOrder(Folder folder, const fs::path& file)
+    : folder_(std::move(folder)),
+      file_(std::make_shared<Descriptor>(open_as(Party::node, file))),
+      order_(decode<Override>(os::read_file(file))) {
+  order_.is_wanted = [held = std::weak_ptr(file_)] {
+    const auto file = held.lock();
+    return file && is_present(Party::command, *file);
+  };
 }
 
-void answer_order(const Folder& folder, const Bytes& answer) {
-  os::write_file(folder.file("answer"), answer.view());
+std::shared_ptr<const Copy> TakenOrder::read_backup() const {
+  if (order_.seed != Seed::backup) return nullptr;
+  std::optional<Copy> copy = read_copy(folder_.file("backup"));
+  if (!copy || sum_of(*copy) != order_.sum) fail("the backup was replaced before the node read it");
+  return std::make_shared<Copy>(std::move(*copy));
+}
+
+/// An answer that nobody waits for could replace the next command's.
+void TakenOrder::answer(FailureKind kind, const std::string& message) const {
+  if (!order_.is_wanted()) return;
+  os::write_file(folder_.file("answer"), encode(Answer{kind, message, order_.id}).view());
 }
 
 }  // namespace adhex::etcd

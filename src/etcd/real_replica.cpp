@@ -188,12 +188,11 @@ void RealReplica::tidy() {
 }
 
 /// The node may have waited for hours since it read its disk, and was chosen for what it said then.
-Copy RealReplica::read_seed(Seed seed) const {
-  const bool restoring = seed == Seed::backup;
-  if (!restoring && !reported_) return {};
-  std::optional<Copy> copy = read_copy(folder_.file(restoring ? "backup" : "copy"));
+Copy RealReplica::read_own_copy() const {
+  if (!reported_) return {};
+  std::optional<Copy> copy = read_copy(folder_.file("copy"));
   const Position found = copy ? copy->roster.position : Position{};
-  if (restoring ? !copy : found != reported_.value_or(Roster{}).position) {
+  if (found != reported_->position) {
     fail("the copy of the records on this node's disk has been removed or replaced");
   }
   return std::move(copy).value_or(Copy{});
@@ -201,8 +200,8 @@ Copy RealReplica::read_seed(Seed seed) const {
 
 void RealReplica::seed(Seed seed, std::function<void(bool)> done) {
   const auto work = [this, seed, table = table_, roster = launch_.roster,
-                     opening = openings_.load()] {
-    Copy first = read_seed(seed);
+                     opening = openings_.load(), backup = std::exchange(backup_, {})] {
+    Copy first = seed == Seed::backup ? *backup : read_own_copy();
     const auto can_go_on = [&] {
       return stopping_ || openings_ != opening || process_->exit_code() || has_leader(gateway_);
     };

@@ -27,13 +27,16 @@ class RealReplica final : public Replica {
               std::function<void(std::optional<Roster>)> done) override;
   void remember(const Roster& known) override;
 
+  /// What the next seed() of a backup writes.
+  void set_backup(std::shared_ptr<const Copy> backup) { backup_ = std::move(backup); }
+
   /// Of the member that was started last.
   std::shared_ptr<Table> table() const { return table_; }
 
  private:
   Holding read_disk();
   bool salvage(const Folder::Leftover& leftover, Holding& holding);
-  Copy read_seed(Seed seed) const;
+  Copy read_own_copy() const;
   Standing look(const std::shared_ptr<Table>& table);
   std::map<Life, std::string> member_ids();
   Roster apply(Table& table, const Change& change, const Standing& basis);
@@ -53,6 +56,7 @@ class RealReplica final : public Replica {
   // Of the event thread.
   std::shared_ptr<Table> table_;
   Launch launch_;
+  std::shared_ptr<const Copy> backup_;
 
   // Of the background thread.
   std::optional<os::Process> process_;

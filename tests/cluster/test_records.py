@@ -3,10 +3,20 @@
 import os
 import shutil
 import signal
+import subprocess
 from pathlib import Path
 
 import pytest
-from harness import LastingCluster, adhex_json, wait_until, write_endless_job, write_job
+from harness import (
+    LastingCluster,
+    adhex_json,
+    finish,
+    lasting_cluster,
+    start,
+    wait_until,
+    write_endless_job,
+    write_job,
+)
 
 
 def cut_power(cluster: LastingCluster, emptied: list[str]) -> None:
@@ -168,3 +178,42 @@ def test_a_node_ends_once_its_folder_is_no_longer_there(
     wait_until(lambda: has_ended(pid))
     assert not (data / "records").exists()
     assert data.exists() == replaced
+
+
+def begin_restore(cluster: LastingCluster, backup: Path) -> "subprocess.Popen[str]":
+    """Returns once the order waits for n0, which must be paused."""
+    command = start("records", "restore", backup, "--data", cluster.data("n0"))
+    wait_until((cluster.data("n0") / "records/order").exists)
+    return command
+
+
+def test_an_order_ends_with_its_command(job: Path, tmp_path: Path) -> None:
+    with lasting_cluster(tmp_path / "cluster", nodes=1) as cluster:
+        cluster.run("records", "backup", tmp_path / "backup", "--data", cluster.data("n0"))
+        job_id = cluster.submit(job)
+        cluster.signal("n0", signal.SIGSTOP)
+        command = begin_restore(cluster, tmp_path / "backup")
+        command.kill()
+        command.communicate()
+        cluster.signal("n0", signal.SIGCONT)
+        log = cluster.data("n0").parent / "log"
+        wait_until(lambda: "the order's command has ended" in log.read_text())
+        assert cluster.json("status", job_id)["id"] == job_id
+
+
+def test_a_second_restore_is_refused_and_changes_nothing(job: Path, tmp_path: Path) -> None:
+    with lasting_cluster(tmp_path / "cluster", nodes=1) as cluster:
+        node = ("--data", cluster.data("n0"))
+        cluster.run("records", "backup", tmp_path / "empty", *node)
+        job_id = cluster.submit(job)
+        cluster.run("records", "backup", tmp_path / "backup", *node)
+        cluster.signal("n0", signal.SIGSTOP)
+        first = begin_restore(cluster, tmp_path / "backup")
+        first.send_signal(signal.SIGSTOP)
+        second = cluster.run("records", "restore", tmp_path / "empty", *node, code=1)
+        cluster.signal("n0", signal.SIGCONT)
+        wait_until((cluster.data("n0") / "records/answer").exists)
+        first.send_signal(signal.SIGCONT)
+        finish(first)
+        assert "under way" in second.stderr
+        assert cluster.json("status", job_id)["id"] == job_id
