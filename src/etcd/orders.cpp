@@ -40,7 +40,8 @@ struct flock byte_of(Party party, short type) {
 Descriptor open_as(Party party, const fs::path& path) {
   Descriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
   struct flock lock = byte_of(party, F_RDLCK);
-  if (!file || ::fcntl(file.get(), F_OFD_SETLK, &lock) != 0) os::fail_with_errno("lock", path.native());
+  if (!file || ::fcntl(file.get(), F_OFD_SETLK, &lock) != 0)
+    os::fail_with_errno("lock", path.native());
   return file;
 }
 
@@ -148,7 +149,11 @@ Setback restore(const fs::path& data, const fs::path& backup, bool assume_ours) 
   const Descriptor lock = exclude_other_commands(folder);
   write_copy(folder.file("draft"), *copy);
   hand_over(folder.file("draft"), folder.file("backup"));
-  give_order(folder, {.seed = Seed::backup, .backup = copy->roster, .cluster = copy->cluster, .assume_ours = assume_ours, .sum = sum_of(*copy)});
+  give_order(folder, {.seed = Seed::backup,
+                      .backup = copy->roster,
+                      .cluster = copy->cluster,
+                      .assume_ours = assume_ours,
+                      .sum = sum_of(*copy)});
   Setback setback = setback_in(folder);
   setback.after = std::move(*copy);
   return setback;

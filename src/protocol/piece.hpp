@@ -28,7 +28,8 @@ struct ItemId {
   ADHEX_FIELDS(job, epoch, save, name)
   auto operator<=>(const ItemId&) const = default;
 
-  /// Whether it is precious, and of an epoch up to `spared`. Records that were set back may name it.
+  /// Whether it is precious, and of an epoch up to `spared`. Records that were set back may name
+  /// it.
   bool is_spared(Epoch spared) const;
 };
 

@@ -12,7 +12,8 @@ constexpr Epoch least_leap = 100;
 
 void Forgotten::load(const Record& record) {
   recorded_ = control::from_record<control::ForgottenRecord>(record);
-  if (recorded_.skipped == 0) recorded_.skipped = static_cast<Epoch>(last_id() / ids_each) * epochs_each;
+  if (recorded_.skipped == 0)
+    recorded_.skipped = static_cast<Epoch>(last_id() / ids_each) * epochs_each;
 }
 
 /// Two setbacks that know nothing of each other can have one number, hence the random part.

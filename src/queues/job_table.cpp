@@ -365,7 +365,8 @@ control::JobNotice JobTable::notice(JobId id) const {
 
 bool is_garbage(const control::JobNotice& notice, const ItemId& item) {
   return std::pair(item.epoch, item.save) <= std::pair(notice.epoch, notice.save) &&
-         std::ranges::find(notice.keep, item) == notice.keep.end() && !item.is_spared(notice.spared);
+         std::ranges::find(notice.keep, item) == notice.keep.end() &&
+         !item.is_spared(notice.spared);
 }
 
 }  // namespace adhex::queues

@@ -147,9 +147,8 @@ void Epochs::welcome_back(const NodeName& node, Duration marked_down_ago) {
 
 void Epochs::interrupt(LiveJob& live, const std::string& cause, Duration ago) {
   spdlog::warn("job {} ends epoch {}: {}", live.id, live.run.epoch, cause);
-  job_table_.end_epoch(live, {.cause = cause,
-                              .standing = live.standing,
-                              .seconds_ago = seconds(ago)});
+  job_table_.end_epoch(live,
+                       {.cause = cause, .standing = live.standing, .seconds_ago = seconds(ago)});
   live.standing.effort = {};
   live.standing.cell_steps_left.reset();
 }

@@ -62,7 +62,8 @@ void Collector::remove_items(const ItemId& first, const ItemId& last,
   auto next = entries.lower_bound({.item = first});
   while (next != entries.end() && !next->first.is_input() && next->first.item <= last) {
     const PieceId id = (next++)->first;
-    if (std::ranges::find(keep, id.item) == keep.end() && !id.item.is_spared(spared)) local_.remove(id);
+    if (std::ranges::find(keep, id.item) == keep.end() && !id.item.is_spared(spared))
+      local_.remove(id);
   }
 }
 

@@ -12,12 +12,14 @@ class Collector {
 
   Holdings review();
   void collect(const Holdings& garbage);
-  void keep_only(JobId job, Epoch epoch, std::uint32_t save, const std::vector<ItemId>& keep, Epoch spared);
+  void keep_only(JobId job, Epoch epoch, std::uint32_t save, const std::vector<ItemId>& keep,
+                 Epoch spared);
 
  private:
   bool is_idle(const LocalCopies::Entry& input) const;
   /// Removes the pieces of the items from `first` to `last`, but for `keep` and what is `spared`.
-  void remove_items(const ItemId& first, const ItemId& last, const std::vector<ItemId>& keep, Epoch spared);
+  void remove_items(const ItemId& first, const ItemId& last, const std::vector<ItemId>& keep,
+                    Epoch spared);
 
   Host& host_;
   LocalCopies& local_;

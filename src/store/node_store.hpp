@@ -65,7 +65,8 @@ class NodeStore final : public Pieces {
   void collect(const Holdings& garbage);
   /// Removes the job's items up to (epoch, save), but for `keep` and what is `spared`, without
   /// waiting for a review.
-  void keep_only(JobId job, Epoch epoch, std::uint32_t save, const std::vector<ItemId>& keep, Epoch spared = 0);
+  void keep_only(JobId job, Epoch epoch, std::uint32_t save, const std::vector<ItemId>& keep,
+                 Epoch spared = 0);
 
   /// Whether this node is draining and has handed all its pieces on, so that it may leave.
   bool drained() const;

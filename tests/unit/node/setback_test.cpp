@@ -36,7 +36,7 @@ class Setbacks : public ::testing::Test, public FakeCluster {
   }
 
   JobId start_long_job() {
-    const JobId id = submit(alice, job_taking(100'000, {4, 1, 1}));
+    const JobId id = submit(alice, job_taking(1000, {4, 1, 1}));
     start_of(id);
     world.run_for(3s);
     return id;
