@@ -11,6 +11,7 @@
 #include <utility>
 
 #include "base/first_touch.hpp"
+#include "base/fork.hpp"
 
 namespace adhex {
 namespace {
@@ -60,7 +61,7 @@ class Spares {
   }
 
  private:
-  std::mutex mutex_;
+  ForkSafeMutex mutex_;
   std::multimap<std::size_t, double*> arrays_;
   std::span<double> reserve_;
 };

@@ -13,6 +13,7 @@
 #include <system_error>
 
 #include "base/descriptor.hpp"
+#include "base/fork.hpp"
 
 namespace adhex::formats {
 namespace {
@@ -35,6 +36,7 @@ class Mappings {
  public:
   /// Never destroyed, since a mapping may outlive main().
   static Mappings& all() {
+    const NoFork no_fork;
     static auto* mappings = new Mappings;
     return *mappings;
   }
@@ -58,7 +60,7 @@ class Mappings {
 
  private:
   std::uint64_t least_resident_ = 0;  ///< Since the last release: libraries, and others' mappings.
-  std::mutex mutex_;
+  ForkSafeMutex mutex_;
   std::map<char*, std::uint64_t> sizes_;
 };
 

@@ -28,13 +28,14 @@ void Memo::watch(const std::filesystem::path& file) {
 }
 
 void Memo::refresh() {
+  decltype(values_) outdated;  // Freed after the lock, since freeing an array may wait for Python.
   const std::scoped_lock lock(mutex_);
   const auto is_unchanged = [](const auto& file) {
     return signature_of(file.first) == file.second;
   };
   if (std::ranges::all_of(files_, is_unchanged)) return;
   files_.clear();
-  values_.clear();
+  outdated.swap(values_);
   bytes_ = 0;
 }
 

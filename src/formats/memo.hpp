@@ -7,9 +7,10 @@
 #include <cstdint>
 #include <filesystem>
 #include <map>
-#include <mutex>
 #include <string>
 #include <vector>
+
+#include "base/fork.hpp"
 
 namespace adhex::formats {
 
@@ -43,7 +44,7 @@ class Memo {
   bool has_room_for(std::uint64_t bytes);
   void keep(const std::string& key, std::any value);
 
-  std::mutex mutex_;
+  ForkSafeMutex mutex_;
   std::map<std::filesystem::path, Signature> files_;
   std::map<std::string, std::shared_ptr<const std::any>> values_;
   std::uint64_t bytes_ = 0;

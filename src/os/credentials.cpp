@@ -91,6 +91,7 @@ std::string alternative_names(std::vector<std::string> hosts) {
 }  // namespace
 
 Credential make_authority(const std::string& name) {
+  const InOpenssl inside;
   const Owned<EVP_PKEY> key = make_key();
   const Owned<X509> certificate = unsigned_certificate(*key, "authority", name);
   add_extension(*certificate, NID_basic_constraints, "critical,CA:TRUE,pathlen:0");
@@ -106,6 +107,7 @@ Credential issue(const Credential& authority, const Holder& holder,
         "this is a client's or a researcher's cluster file; only the operator's cluster.toml can "
         "do that");
   }
+  const InOpenssl inside;
   const Owned<EVP_PKEY> key = make_key();
   const std::string_view role = role_names.at(static_cast<std::size_t>(holder.role));
   const Owned<X509> certificate = unsigned_certificate(*key, role, holder.name);
@@ -118,6 +120,7 @@ Credential issue(const Credential& authority, const Holder& holder,
 }
 
 Holder holder_of(const X509& certificate) {
+  const InOpenssl inside;
   const std::string unit = subject_field(certificate, NID_organizationalUnitName);
   const auto* role = std::find(role_names.begin(), role_names.end(), unit);
   if (role == role_names.end()) fail("a certificate has the unknown role '{}'", unit);

@@ -11,6 +11,7 @@
 #include <cstdlib>
 #include <mutex>
 
+#include "base/fork.hpp"
 #include "os/own_folder.hpp"
 
 namespace adhex::os {
@@ -152,7 +153,7 @@ Bytes read_file(const fs::path& file) {
 
 void make_folders(const fs::path& folder) {
   // Without this, one thread could count on a folder whose name another has not synced yet.
-  static std::mutex making;
+  static constinit ForkSafeMutex making;
   const std::lock_guard lock(making);
   std::error_code absent;
   if (fs::is_directory(folder, absent)) return;

@@ -6,6 +6,8 @@
 
 #include <cstdlib>
 
+#include "base/fork.hpp"
+
 namespace adhex::os {
 namespace {
 
@@ -21,14 +23,21 @@ class QuotedMessage final : public spdlog::custom_flag_formatter {
   }
 };
 
+class StderrSink final : public spdlog::sinks::stderr_sink_mt {
+ public:
+  void log(const spdlog::details::log_msg& message) override {
+    const NoFork no_fork;
+    spdlog::sinks::stderr_sink_mt::log(message);
+  }
+};
+
 }  // namespace
 
 void start_logging(const std::string& node, spdlog::level::level_enum level) {
   auto formatter = std::make_unique<spdlog::pattern_formatter>(spdlog::pattern_time_type::utc);
   formatter->add_flag<QuotedMessage>('q').set_pattern(
       "time=%Y-%m-%dT%H:%M:%S.%eZ level=%l node=%n message=%q");
-  auto logger =
-      std::make_shared<spdlog::logger>(node, std::make_shared<spdlog::sinks::stderr_sink_mt>());
+  auto logger = std::make_shared<spdlog::logger>(node, std::make_shared<StderrSink>());
   logger->set_formatter(std::move(formatter));
   const char* asked = ::secure_getenv("ADHEX_LOG");
   logger->set_level(asked != nullptr ? spdlog::level::from_str(asked) : level);

@@ -8,17 +8,25 @@
 #include <string>
 
 #include "os/credentials.hpp"
+#include "protocol/in_openssl.hpp"
 
 namespace adhex::os {
 
-struct OpensslDeleter {
-  void operator()(BIO* object) const { BIO_free(object); }
-  void operator()(BIGNUM* object) const { BN_free(object); }
-  void operator()(EVP_PKEY* object) const { EVP_PKEY_free(object); }
-  void operator()(SSL* object) const { SSL_free(object); }
-  void operator()(SSL_CTX* object) const { SSL_CTX_free(object); }
-  void operator()(X509* object) const { X509_free(object); }
-  void operator()(X509_EXTENSION* object) const { X509_EXTENSION_free(object); }
+class OpensslDeleter {
+ public:
+  void operator()(auto* object) const {
+    const InOpenssl inside;
+    free(object);
+  }
+
+ private:
+  static void free(BIO* object) { BIO_free(object); }
+  static void free(BIGNUM* object) { BN_free(object); }
+  static void free(EVP_PKEY* object) { EVP_PKEY_free(object); }
+  static void free(SSL* object) { SSL_free(object); }
+  static void free(SSL_CTX* object) { SSL_CTX_free(object); }
+  static void free(X509* object) { X509_free(object); }
+  static void free(X509_EXTENSION* object) { X509_EXTENSION_free(object); }
 };
 
 template <class T>

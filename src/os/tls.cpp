@@ -23,8 +23,9 @@ TlsStream& stream_of(BIO* bio) { return *static_cast<TlsStream*>(BIO_get_data(bi
 
 }  // namespace
 
-TlsContext::TlsContext(const std::string& authority_certificate, const Credential& own)
-    : context_(SSL_CTX_new(TLS_method())) {
+TlsContext::TlsContext(const std::string& authority_certificate, const Credential& own) {
+  const InOpenssl inside;
+  context_.reset(SSL_CTX_new(TLS_method()));
   SSL_CTX* context = context_.get();
   check_openssl(context != nullptr && SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) == 1 &&
                     SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256") == 1,
@@ -63,8 +64,9 @@ const BIO_METHOD* TlsStream::transport() {
   return method;
 }
 
-TlsStream::TlsStream(const TlsContext& context, int socket, Side side)
-    : socket_(socket), ssl_(SSL_new(context.get())) {
+TlsStream::TlsStream(const TlsContext& context, int socket, Side side) : socket_(socket) {
+  const InOpenssl inside;
+  ssl_.reset(SSL_new(context.get()));
   check_openssl(ssl_ != nullptr, "start TLS");
   BIO* bio = BIO_new(transport());
   BIO_set_data(bio, this);
@@ -97,6 +99,7 @@ void TlsStream::throw_unless_waiting(int result) {
 }
 
 bool TlsStream::handshake() {
+  const InOpenssl inside;
   ERR_clear_error();
   const int result = SSL_do_handshake(ssl_.get());
   if (result != 1) throw_unless_waiting(result);
@@ -106,6 +109,7 @@ bool TlsStream::handshake() {
 Holder TlsStream::peer() const { return holder_of(*SSL_get0_peer_certificate(ssl_.get())); }
 
 std::size_t TlsStream::read(std::span<char> into) {
+  const InOpenssl inside;
   ERR_clear_error();  // SSL_get_error() would blame this call for an earlier one's error.
   std::size_t count = 0;
   const int result = SSL_read_ex(ssl_.get(), into.data(), into.size(), &count);
@@ -123,6 +127,7 @@ void TlsStream::write(std::string_view bytes) {
 }
 
 void TlsStream::seal(std::string_view bytes) {
+  const InOpenssl inside;
   if (++seals_ % seals_for_each_key == 0) SSL_key_update(ssl_.get(), SSL_KEY_UPDATE_NOT_REQUESTED);
   std::size_t count = 0;
   if (SSL_write_ex(ssl_.get(), bytes.data(), bytes.size(), &count) != 1) {

@@ -6,11 +6,13 @@
 #include <array>
 #include <span>
 
+#include "protocol/in_openssl.hpp"
 #include "sweep/item.hpp"
 
 namespace adhex {
 
 Hash content_hash(const Bytes& bytes) {
+  const InOpenssl inside;
   std::array<unsigned char, EVP_MAX_MD_SIZE> digest{};
   ADHEX_CHECK(
       EVP_Digest(bytes.data(), bytes.size(), digest.data(), nullptr, EVP_sha256(), nullptr));

@@ -141,8 +141,8 @@ Bytes values_of(const Hdf5Id& dataset, const Hdf5Id& type, const Shape& shape,
 
 }  // namespace
 
-std::unique_lock<std::mutex> lock_hdf5() {
-  static std::mutex mutex;
+std::unique_lock<ForkSafeMutex> lock_hdf5() {
+  static constinit ForkSafeMutex mutex;
   std::unique_lock lock(mutex);
   H5Eset_auto2(H5E_DEFAULT, nullptr, nullptr);
   return lock;

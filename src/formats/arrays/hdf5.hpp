@@ -5,11 +5,13 @@
 
 #include <mutex>
 
+#include "base/fork.hpp"
+
 namespace adhex::formats {
 
 /// Hold it around every call into HDF5 or matio, which are not built for threads everywhere. It
 /// also stops the library from printing its own errors.
-std::unique_lock<std::mutex> lock_hdf5();
+std::unique_lock<ForkSafeMutex> lock_hdf5();
 
 /// Closes an identifier of any kind. A failed call gives one that is false.
 class Hdf5Id {

@@ -9,6 +9,7 @@
 #include <cmath>
 
 #include "formats/text.hpp"
+#include "protocol/in_openssl.hpp"
 
 namespace adhex::formats {
 namespace {
@@ -153,6 +154,7 @@ std::string base64(std::span<const std::byte> bytes) {
 
 std::string page(const std::string& title, const std::string& html, std::string_view script) {
   std::array<unsigned char, SHA256_DIGEST_LENGTH> hash{};
+  const InOpenssl inside;
   EVP_Digest(script.data(), script.size(), hash.data(), nullptr, EVP_sha256(), nullptr);
   return fmt::format(R"(<!doctype html>
 <html lang="en"><meta charset="utf-8">

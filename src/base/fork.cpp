@@ -1,0 +1,89 @@
+#include "base/fork.hpp"
+
+#include <pthread.h>
+#include <unistd.h>
+
+#include <memory>
+#include <set>
+#include <shared_mutex>
+
+namespace adhex {
+namespace {
+
+/// It favours readers, so a thread that holds it may wait for another that takes it.
+std::shared_mutex& fork_gate() {
+  static constinit std::shared_mutex gate;
+  return gate;
+}
+
+int& gate_depth() {
+  thread_local int depth = 0;
+  return depth;
+}
+
+void enter_gate() {
+  if (gate_depth()++ == 0) fork_gate().lock_shared();
+}
+
+void leave_gate() {
+  if (--gate_depth() == 0) fork_gate().unlock_shared();
+}
+
+struct ParentsDescriptors {
+  static ParentsDescriptors& all() {
+    const NoFork no_fork;
+    static auto* const descriptors = new ParentsDescriptors;
+    return *descriptors;
+  }
+  ForkSafeMutex mutex;
+  std::set<int> numbers;
+};
+
+void after_fork_in_parent() {
+  --gate_depth();
+  fork_gate().unlock();
+}
+
+void after_fork_in_child() {
+  std::set<int>& numbers = ParentsDescriptors::all().numbers;
+  for (const int number : numbers) ::close(number);
+  numbers.clear();
+  --gate_depth();
+  std::construct_at(&fork_gate());  // Its holder is known by a thread id, which has changed.
+}
+
+[[maybe_unused]] const int fork_handlers =
+    ::pthread_atfork(keep_other_threads_out, after_fork_in_parent, after_fork_in_child);
+
+}  // namespace
+
+NoFork::NoFork() { enter_gate(); }
+
+NoFork::~NoFork() { leave_gate(); }
+
+void ForkSafeMutex::lock() {
+  enter_gate();
+  mutex_.lock();
+}
+
+void ForkSafeMutex::unlock() {
+  mutex_.unlock();
+  leave_gate();
+}
+
+ParentOnly::ParentOnly(int descriptor) : descriptor_(descriptor) {
+  const std::lock_guard lock(ParentsDescriptors::all().mutex);
+  ParentsDescriptors::all().numbers.insert(descriptor_);
+}
+
+ParentOnly::~ParentOnly() {
+  const std::lock_guard lock(ParentsDescriptors::all().mutex);
+  ParentsDescriptors::all().numbers.erase(descriptor_);
+}
+
+void keep_other_threads_out() {
+  fork_gate().lock();
+  ++gate_depth();
+}
+
+}  // namespace adhex
