@@ -1,146 +1,157 @@
 #include "os/caller.hpp"
 
-#include <poll.h>
+#include <unistd.h>
+#include <asio/ip/address.hpp>
 
 #include <algorithm>
+#include <atomic>
 #include <list>
+#include <map>
 #include <mutex>
+#include <thread>
 
-#include "os/wire.hpp"
+#include "base/fork.hpp"
 
 namespace adhex::os {
 namespace {
 
-using Clock = std::chrono::steady_clock;
-
-constexpr std::chrono::milliseconds between_checks(50);
-constexpr std::chrono::seconds patience_with_nodes(60);
-
 /// Well within the usual limit of 1,024 descriptors for a process.
 constexpr std::size_t most_idle = 256;
-
-struct Timeouts {
-  Duration greeting;
-  Duration reply;
-};
-
-class Connection {
- public:
-  Connection(const TlsContext& tls, std::string address)
-      : address_(std::move(address)),
-        socket_(connect(Address::parse(address_))),
-        wire_(tls, socket_.get(), Side::dialler, [](const Holder& /*node*/) {}) {}
-
-  const std::string& address() const { return address_; }
-
-  /// A node says nothing unasked, so anything to read means that it has closed the connection.
-  bool is_stale() const { return wait_for(POLLIN, {}); }
-
-  Bytes call(Message request, Timeouts timeouts, const std::function<bool()>& interrupted) {
-    wire_.send(std::move(request));
-    std::optional<Bytes> reply;
-    auto last_moved = Clock::now();
-    auto next_check = last_moved + between_checks;
-    while (!reply) {
-      const bool moved = turn(reply);
-      const auto now = Clock::now();
-      if (moved) last_moved = now;
-      const Duration timeout = wire_.greeted() ? timeouts.reply : timeouts.greeting;
-      if (now - last_moved > timeout) {
-        throw Unreachable(fmt::format("no answer for {:.3g} s", seconds(timeout)));
-      }
-      if (now < next_check || reply) continue;
-      if (interrupted && interrupted()) throw Interrupted();
-      next_check = now + between_checks;
-    }
-    return *reply;
-  }
-
- private:
-  static Descriptor connect(const Address& address) {
-    Descriptor socket = start_connecting({resolve(address.host), address.port});
-    tune_connection(socket.get(), patience_with_nodes);
-    return socket;
-  }
-
-  bool wait_for(short events, std::chrono::milliseconds patience) const {
-    pollfd wanted{socket_.get(), events, 0};
-    return ::poll(&wanted, 1, static_cast<int>(patience.count())) > 0;
-  }
-
-  /// Returns whether any bytes moved.
-  bool turn(std::optional<Bytes>& reply) {
-    const bool more = wire_.receive([&](const Message& message) { reply = message.bytes; });
-    const Wire::Output output = wire_.transmit();
-    if (reply || more || output == Wire::Output::more) return true;
-    return wait_for(output == Wire::Output::blocked ? POLLIN | POLLOUT : POLLIN, between_checks);
-  }
-
-  std::string address_;
-  Descriptor socket_;
-  Wire wire_;
-};
 
 Credential credential_in(const ClusterConfig& cluster) {
   if (cluster.user) return *cluster.user;
   return issue(cluster.authority, {Role::cluster_operator, std::string(operator_name)});
 }
 
+/// A lookup can't be interrupted, so a name gets a thread that can be left behind.
+std::shared_future<std::string> start_lookup(const std::string& host) {
+  std::error_code is_a_name;
+  asio::ip::make_address(host, is_a_name);
+  std::packaged_task<std::string()> lookup([=] { return is_a_name ? resolve(host) : host; });
+  std::shared_future<std::string> ip = lookup.get_future();
+  is_a_name ? std::thread(std::move(lookup)).detach() : lookup();
+  return ip;
+}
+
 }  // namespace
 
 class Caller::Pool {
  public:
-  Pool(const ClusterConfig& cluster, std::function<bool()> interrupted)
+  explicit Pool(const ClusterConfig& cluster)
       : tls_(cluster.authority.certificate, credential_in(cluster)),
-        user_{tls_.holder().name, tls_.holder().role == Role::cluster_operator},
-        interrupted_(std::move(interrupted)) {}
+        user_{tls_.holder().name, tls_.holder().role == Role::cluster_operator} {}
 
-  const User& user() const { return user_; }
-
-  Bytes call(const std::string& address, Message request, Timeouts timeouts) {
-    std::unique_ptr<Connection> connection = take_idle(address);
-    if (!connection) connection = std::make_unique<Connection>(tls_, address);
-    Bytes reply = connection->call(std::move(request), timeouts, interrupted_);
-    const std::lock_guard lock(mutex_);
-    idle_.push_front(std::move(connection));
-    if (idle_.size() > most_idle) idle_.pop_back();
-    return reply;
+  static std::shared_ptr<Pool> of(const ClusterConfig& cluster) {
+    static constinit ForkSafeMutex mutex;
+    const std::lock_guard lock(mutex);
+    static auto* const pools = new std::map<std::string, std::weak_ptr<Pool>>;
+    std::erase_if(*pools, [](const auto& entry) { return entry.second.expired(); });
+    const Credential& own = cluster.user ? *cluster.user : cluster.authority;
+    std::weak_ptr<Pool>& known = (*pools)[fmt::format(
+        "{} {} {} {}", ::getpid(), cluster.authority.certificate, own.certificate, own.key)];
+    std::shared_ptr<Pool> pool = known.lock();
+    if (!pool) known = pool = std::make_shared<Pool>(cluster);
+    return pool;
   }
 
- private:
-  std::unique_ptr<Connection> take_idle(const std::string& address) {
-    const auto leads_there = [&](const auto& idle) { return idle->address() == address; };
+  const User& user() const { return user_; }
+  std::atomic<bool>& made_contact() { return made_contact_; }
+
+  /// A lookup that outlasts one try serves the next.
+  std::unique_ptr<Connection> dial(const std::string& address) {
     const std::lock_guard lock(mutex_);
-    idle_.remove_if([&](const auto& idle) { return leads_there(idle) && idle->is_stale(); });
-    const auto found = std::find_if(idle_.begin(), idle_.end(), leads_there);
-    if (found == idle_.end()) return nullptr;
-    std::unique_ptr<Connection> connection = std::move(*found);
-    idle_.erase(found);
+    std::shared_future<std::string>& ip = lookups_[address];
+    if (!ip.valid()) ip = start_lookup(Address::parse(address).host);
+    auto connection = std::make_unique<Connection>(tls_, address, ip);
+    if (ip.wait_for(Duration()) == std::future_status::ready) lookups_.erase(address);
     return connection;
   }
 
+  void keep(std::unique_ptr<Connection> connection) {
+    const std::lock_guard lock(mutex_);
+    idle_.push_front(std::move(connection));
+    if (idle_.size() > most_idle) idle_.pop_back();
+  }
+
+  std::unique_ptr<Connection> take_idle(const std::string& address) {
+    const std::lock_guard lock(mutex_);
+    for (auto idle = idle_.begin(); idle != idle_.end();) {
+      if ((*idle)->address() != address) {
+        ++idle;
+        continue;
+      }
+      std::unique_ptr<Connection> connection = std::move(*idle);
+      idle = idle_.erase(idle);
+      if (!connection->is_stale()) return connection;
+    }
+    return nullptr;
+  }
+
+  /// Its next connection is a new one, to wherever its name leads by then.
+  void forget(const std::string& address) {
+    const std::lock_guard lock(mutex_);
+    idle_.remove_if([&](const auto& idle) { return idle->address() == address; });
+    lookups_.erase(address);
+  }
+
+ private:
   TlsContext tls_;
   User user_;
-  std::function<bool()> interrupted_;
+  std::atomic<bool> made_contact_ = false;
   std::mutex mutex_;
   std::list<std::unique_ptr<Connection>> idle_;  ///< The most recently used first.
+  std::map<std::string, std::shared_future<std::string>> lookups_;
 };
 
 Caller::Caller(const ClusterConfig& cluster, std::function<bool()> interrupted)
-    : pool_(std::make_unique<Pool>(cluster, std::move(interrupted))) {}
+    : pool_(Pool::of(cluster)), interrupted_(std::move(interrupted)) {}
 
-Caller::~Caller() = default;
+Caller::Reached Caller::race(std::span<const std::string> addresses, Duration head_start,
+                             Duration greeting, std::unique_ptr<Connection>& winner) {
+  Reached reached;
+  const Race race{head_start, greeting, std::bind_front(&Pool::dial, pool_.get()), interrupted_};
+  winner = race.run(addresses, reached.missed);
+  if (winner) reached.address = winner->address();
+  if (winner || std::ranges::count(reached.missed, Miss::Kind::full, &Miss::kind) > 0) {
+    pool_->made_contact() = true;
+  }
+  return reached;
+}
+
+Caller::Reached Caller::reach(std::span<const std::string> addresses, Duration greeting,
+                              bool afresh) {
+  constexpr Duration short_head_start = std::chrono::milliseconds(250);
+  std::unique_ptr<Connection> connection = afresh ? nullptr : pool_->take_idle(addresses.front());
+  Reached reached{addresses.front()};
+  if (!connection) {
+    reached = race(addresses, afresh ? short_head_start : greeting, greeting, connection);
+    // The new one takes an old one's place, so that a long outage does not fill the pool.
+    if (connection && afresh) pool_->take_idle(connection->address());
+  }
+  if (connection) pool_->keep(std::move(connection));
+  return reached;
+}
 
 Bytes Caller::call(const std::string& address, Service service, const Bytes& request,
                    Duration timeout, std::optional<Duration> greeting) {
   check_request(service, request.size());
+  std::unique_ptr<Connection> connection = pool_->take_idle(address);
+  if (!connection) {
+    const Reached reached = race({&address, 1}, {}, greeting.value_or(timeout), connection);
+    if (!connection) throw Unreachable(reached.missed.front().text());
+  }
   try {
     const Kind kind{Kind::Type::request, static_cast<std::uint8_t>(service)};
-    return pool_->call(address, {kind, request}, {greeting.value_or(timeout), timeout});
+    Bytes reply = connection->call({kind, request}, timeout, interrupted_);
+    pool_->keep(std::move(connection));
+    return reply;
   } catch (const Unreachable& error) {
-    throw Unreachable(fmt::format("cannot reach {}: {}", address, error.what()));
+    pool_->forget(address);
+    throw Unreachable(Miss{.address = address, .why = error.what()}.text());
   }
 }
+
+bool Caller::has_made_contact() const { return pool_->made_contact(); }
 
 const User& Caller::user() const { return pool_->user(); }
 

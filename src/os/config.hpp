@@ -34,6 +34,7 @@ struct ClusterConfig {
   std::vector<NodeName> keepers;
   bool rehearsal = false;       ///< Every node counts as a machine of its own.
   bool single_machine = false;  ///< Made with one machine. Nothing is saved until another joins.
+  bool temporary = false;  ///< Its one keeper never comes back, so its clients do not wait for it.
   Duration silence = std::chrono::seconds(2);  ///< The failure detector's limit.
   std::vector<std::string> revoked_users;
 

@@ -15,9 +15,9 @@ constexpr std::size_t largest_file = std::size_t{4} << 20;
 constexpr double least_silence = 0.1;
 constexpr double most_silence = 3600;
 
-constexpr std::array<std::string_view, 11> known_keys = {
+constexpr std::array<std::string_view, 12> known_keys = {
     "format",          "id",      "rehearsal", "single_machine", "revoked_users", "etcd_authority",
-    "silence_seconds", "keepers", "nodes",     "authority",      "user"};
+    "silence_seconds", "keepers", "nodes",     "authority",      "user",          "temporary"};
 
 using Entry = toml::node_view<const toml::node>;
 
@@ -119,6 +119,7 @@ ClusterConfig parse_config(std::string_view text) {
   config.keepers = list_of(file, "keepers", required<std::string>);
   config.rehearsal = required<bool>(file["rehearsal"], "rehearsal");
   config.single_machine = required<bool>(file["single_machine"], "single_machine");
+  config.temporary = file["temporary"].value_or(false);
   config.silence = read_silence(file);
   config.revoked_users = list_of(file, "revoked_users", required<std::string>);
   config.authority = read_credential(file, "authority");
@@ -142,7 +143,8 @@ std::string format_config(const ClusterConfig& config) {
     text += fmt::format("  {{ name = {}, address = {} }},\n", text_literal(node.name),
                         text_literal(node.address));
   }
-  return text + "]\n" + section("authority", config.authority) +
+  text += config.temporary ? "]\ntemporary = true\n" : "]\n";
+  return text + section("authority", config.authority) +
          section("etcd_authority", config.etcd_authority) +
          section("user", config.user.value_or(Credential{}));
 }

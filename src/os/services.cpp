@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "os/socket.hpp"
+
 namespace adhex::os {
 
 void Services::adopt(const Holder& client, Link& link) {
@@ -9,22 +11,35 @@ void Services::adopt(const Holder& client, Link& link) {
     fail("the credentials of '{}' are revoked", client.name);
   }
   Account& account = accounts_[client.name];
-  if (account.connections >= limits_.connections) {
-    fail("'{}' has {} connections to this node, which is the limit", client.name,
-         account.connections);
+  if (std::ssize(account.sessions) >= limits_.connections) {
+    close_longest_idle(account);
+    refuse("'{}' has {} connections to this node, which is the limit", client.name,
+           limits_.connections);
   }
-  ++account.connections;
   const User user{client.name, client.role == Role::cluster_operator};
   const auto session = std::make_shared<Session>(Session{user, link.weak_from_this(), account});
+  account.sessions.insert(session.get());
   link.hand_to({
       .deliver = [this, session](const Message& request) { accept(session, request); },
       .heard = [this, session](std::uint64_t bytes) { charge(*session, bytes); },
       .closed =
           [session](const Failure& /*why*/) {
             session->settle();
-            --session->account.connections;
+            session->account.sessions.erase(session.get());
           },
   });
+}
+
+/// It makes room for the user's next try. Clients keep their connections in case they need them.
+void Services::close_longest_idle(const Account& account) {
+  std::shared_ptr<Link> idle;
+  auto since = std::chrono::steady_clock::now() - std::chrono::seconds(1);
+  for (const Session* session : account.sessions) {
+    if (session->owed_a_reply || session->unanswered > 0 || session->settled > since) continue;
+    since = session->settled;
+    idle = session->link.lock();
+  }
+  if (idle) idle->close(Unreachable("the connection was idle"));
 }
 
 void Services::charge(Session& session, std::uint64_t bytes) const {

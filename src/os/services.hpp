@@ -6,6 +6,7 @@
 
 #include <map>
 #include <memory>
+#include <set>
 #include <vector>
 
 #include "os/link.hpp"
@@ -24,8 +25,9 @@ class Services {
   void adopt(const Holder& client, Link& link);
 
  private:
+  struct Session;
   struct Account {
-    int connections = 0;
+    std::set<const Session*> sessions;
     std::uint64_t unanswered = 0;
     std::chrono::steady_clock::time_point paid_until;
   };
@@ -35,13 +37,16 @@ class Services {
     Account& account;
     bool owed_a_reply = false;
     std::uint64_t unanswered = 0;  ///< Its part of the account's.
+    std::chrono::steady_clock::time_point settled = std::chrono::steady_clock::now();
 
     void settle() {
       account.unanswered -= std::exchange(unanswered, 0);
       owed_a_reply = false;
+      settled = std::chrono::steady_clock::now();
     }
   };
 
+  static void close_longest_idle(const Account& account);
   void charge(Session& session, std::uint64_t bytes) const;
   void accept(const std::shared_ptr<Session>& session, const Message& request);
   void answer(const std::shared_ptr<Session>& session, const Message& request);

@@ -20,12 +20,19 @@ inline constexpr int protocol_version = 4;
 
 inline constexpr std::size_t largest_message = limits::piece_bytes + limits::mebibyte;
 
+/// The two ends can't talk to each other.
+class OtherVersion : public Failure {
+ public:
+  explicit OtherVersion(const std::string& message) : Failure(FailureKind::other, message) {}
+};
+
 /// Bad input if a request of this size is too large for its service.
 void check_request(Service service, std::size_t size);
 
 class Wire {
  public:
-  /// Sees who is at the other end, and throws a Failure to turn it away.
+  /// Sees who is at the other end, and throws a Failure to turn it away: a refused one if it may
+  /// try again.
   using Admit = std::function<void(const Holder& peer)>;
   using Deliver = std::function<void(const Message& message)>;
 

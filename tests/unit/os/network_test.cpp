@@ -174,6 +174,45 @@ TEST_F(Network, ANodeThatHasGreetedGetsTheWholeTimeout) {
   EXPECT_EQ(echo(Duration(-1)).view(), "x");
 }
 
+TEST_F(Network, SilentNodesArePassedOverSideBySide) {
+  std::vector<Descriptor> silent(20);
+  std::vector<std::string> addresses;
+  for (Descriptor& listener : silent) {
+    listener = listen_on({"127.0.0.1", 0});
+    addresses.push_back(Address{"127.0.0.1", port_of(listener)}.text());
+  }
+  addresses.push_back(b->address());
+  const Caller::Reached reached = Caller(cluster).reach(addresses, std::chrono::hours(1), true);
+  EXPECT_EQ(reached.address, b->address());
+  EXPECT_EQ(reached.missed.size(), silent.size());
+}
+
+TEST_F(Network, ALookupThatNeverEndsHoldsNobodyUp) {
+  const TlsContext tls(cluster.authority.certificate, *for_researcher(cluster, "ada").user);
+  std::promise<std::string> never;
+  std::promise<std::string> found;
+  found.set_value("127.0.0.1");
+  const auto dial = [&](const std::string& address) {
+    auto& lookup = address == b->address() ? found : never;
+    return std::make_unique<Connection>(tls, address, lookup.get_future());
+  };
+  std::vector<Miss> missed;
+  const std::vector<std::string> addresses{"lost:1", b->address()};
+  EXPECT_EQ((Race{{}, std::chrono::hours(1), dial}.run(addresses, missed)->address()),
+            b->address());
+}
+
+TEST_F(Network, AFullNodeMakesRoomForTheNextTry) {
+  const TestNode strict(cluster, "c", 0, {.connections = 1});
+  Caller idle(for_researcher(cluster, "ada"));
+  idle.call(strict.address(), Service::pieces, {}, hang);
+  Caller other(for_researcher(cluster, "ada"));
+  const std::vector addresses{strict.address()};
+  EXPECT_EQ(other.reach(addresses, hang, false).missed.at(0).kind, Miss::Kind::full);
+  EXPECT_TRUE(
+      wait_until([&] { return other.reach(addresses, hang, false).address.has_value(); }, hang));
+}
+
 TEST_F(Network, APooledConnectionToARestartedNodeIsReplaced) {
   Caller caller(cluster);
   const auto echo = [&] {
