@@ -3,19 +3,18 @@
 import json
 import logging
 import re
-import tempfile
 from dataclasses import replace
 from pathlib import Path
 from typing import Any, NamedTuple, Self
 
-from . import _core
-from ._errors import BadInputError, Error
+from . import _core, _ending
+from ._arrays import Input
+from ._errors import BadInputError
 from ._future import Future
 from ._job import Job, JobLike, StrPath, as_job, prepare
 from ._result import Result
 
 _PROGRAM = Path(__file__).parent / "bin" / "adhex"
-_SECONDS_TO_DISCARD = 30.0
 _log = logging.getLogger("adhex")
 
 
@@ -24,7 +23,7 @@ class Tie(NamedTuple):
 
     attended: bool = True
     pauses: bool = False
-    resumes: int = 0
+    resumes: tuple[int, int] = (0, 0)
 
 
 ATTENDED = Tie()
@@ -47,7 +46,6 @@ class Cluster:
             self._connection = _core.Connection(Path(file))
         else:
             raise BadInputError("nodes and threads are for a temporary cluster, which has no file")
-        self._temporary = file is None
         self._notes: set[str] = set()
 
     def __reduce__(self) -> tuple[Any, ...]:
@@ -79,31 +77,61 @@ class Cluster:
         """
         return self._run(as_job(job), queue, keep_result=True)
 
-    def _run(self, job: Job, queue: str | None = None, *, keep_result: bool) -> Result:
+    def _run(
+        self, job: Job, queue: str | None = None, *, keep_result: bool, closing: bool = False
+    ) -> Result:
         submission, inputs = prepare(job, self._connection)
         queue = _core.private_queue() if queue is None else queue
-        future = self._submit(submission, queue)
-        result = self._collect(future, submission, queue, keep_result=keep_result)
-        return replace(result, inputs=inputs)
+        return self._collect(
+            [], submission, queue, inputs, keep_result=keep_result, closing=closing
+        )
 
     def _collect(
-        self, future: Future, submission: _core.Submission, queue: str, *, keep_result: bool
+        self,
+        jobs: list[Future],
+        submission: _core.Submission,
+        queue: str,
+        inputs: dict[str, Input],
+        *,
+        keep_result: bool,
+        closing: bool = False,
     ) -> Result:
+        """One `try` lasts until the result is returned, since Ctrl-C may come at any line."""
+        result = None
         try:
-            while self._connection.wait(future.id, None, submission, False):
-                _log.warning(
-                    "job %d was cancelled while this program was away, and runs again", future.id
-                )
-                self._abandon(future, keep_result=False)
-                future = self._submit(submission, queue)
-            result = future._fetch(preview=False)
+            self._see_through(jobs, submission, queue, keep_result=keep_result)
+            result = replace(jobs[-1]._fetch(), inputs=inputs)
+            self._log_once(result.info["notes"])
+            if closing:
+                self.close()
+            else:
+                _ending.end_delivered(jobs, result)
+            return result
         except BaseException as error:
-            if self._abandon(future, keep_result=keep_result):
-                self._keep(future, error)
+            if keep_result and result is not None:
+                if _ending.save(result, error) and not closing:
+                    _ending.end_delivered(jobs, result)
+            elif keep_result:
+                for job in reversed(jobs):
+                    _ending.keep(job, error)
+            elif jobs:
+                _ending.end(jobs[-1], lacks=False)
             raise
-        self._abandon(future, keep_result=False)
-        self._log_once(result.info["notes"])
-        return result
+
+    def _see_through(
+        self, jobs: list[Future], submission: _core.Submission, queue: str, *, keep_result: bool
+    ) -> None:
+        """Waits for the last of `jobs`, and adds one whenever there is none that will finish."""
+        if not jobs:
+            jobs.append(self._submit(submission, queue))
+        while jobs[-1]._wait(source=submission):
+            number = jobs[-1].id
+            _log.warning("job %d was cancelled while this program was away, and runs again", number)
+            if _ending.end(jobs[-1], lacks=keep_result) is not False and keep_result:
+                _log.warning("until then, cluster.future(%d).preview() has its iterations", number)
+            else:
+                jobs.pop()
+            jobs.append(self._submit(submission, queue))
 
     def future(self, job_id: int | str) -> Future:
         """A job that was submitted earlier, by any program."""
@@ -111,11 +139,14 @@ class Cluster:
 
     def results(self, queue: str | None = None) -> list[dict[str, Any]]:
         """The released jobs in submission order, as `adhex results --json` gives them."""
-        return [json.loads(line) for line in self._connection.results(queue)]
+        lines, held, behind = self._connection.results(queue)
+        if held:
+            _log.warning("results held back behind job %d, which has not ended: %d", behind, held)
+        return [json.loads(line) for line in lines]
 
     def status(self) -> dict[str, Any]:
         """Nodes, queues and jobs, as `adhex status --json` gives them."""
-        return dict(json.loads(self._connection.status(None)))
+        return dict(json.loads(self._connection.status()))
 
     def _submit(
         self,
@@ -126,8 +157,7 @@ class Cluster:
         tie: Tie = ATTENDED,
     ) -> Future:
         self._log_once(json.loads(submission.describe())["notes"])
-        accepted = json.loads(self._connection.submit(submission, queue, key, tie))
-        return self.future(accepted["sequence"])
+        return Future(self._connection, *self._connection.submit(submission, queue, key, tie))
 
     def _log_once(self, notes: list[str]) -> None:
         """An optimiser's evaluations repeat a note with other figures."""
@@ -136,29 +166,12 @@ class Cluster:
                 self._notes.add(words)
                 _log.warning("%s", note)
 
-    def _keep(self, future: Future, error: BaseException) -> None:
-        """A temporary cluster may end with the error, so its result goes to a folder too."""
-        error.add_note(f"adhex kept what it has of the result: cluster.future({future.id})")
-        if not self._temporary:
-            return
-        try:
-            folder = tempfile.mkdtemp(prefix="adhex-result-")
-            future.write(folder, even_if_doubted=True)
-        except (Error, OSError) as trouble:
-            error.add_note(f"adhex could not write the result to a folder: {trouble}")
-        else:
-            error.add_note(f"adhex wrote the result to {folder}")
-
-    def _abandon(self, future: Future, *, keep_result: bool) -> bool:
-        """Whether the job is still on the cluster."""
-        try:
-            return self._connection.abandon(future.id, keep_result, _SECONDS_TO_DISCARD)
-        except (Error, TimeoutError, MemoryError, RuntimeError) as error:
-            _log.warning("job %d is left on the cluster: %s", future.id, error)
-            return True
-
 
 def run(job: JobLike, *, nodes: int | None = None, threads: int | None = None) -> Result:
     """Runs one job on a temporary cluster. A result that it can't return is left in a folder."""
-    with Cluster(nodes=nodes, threads=threads) as cluster:
-        return cluster.run(job)
+    cluster = Cluster(nodes=nodes, threads=threads)
+    try:
+        return cluster._run(as_job(job), keep_result=True, closing=True)
+    except BaseException:
+        cluster.close()
+        raise

@@ -12,20 +12,26 @@ from ._result import Result
 class Future:
     """A job on a cluster. It runs, and its result is kept, whatever becomes of this object."""
 
-    def __init__(self, connection: _core.Connection, sequence: int) -> None:
+    def __init__(self, connection: _core.Connection, sequence: int, seal: int = 0) -> None:
         self._connection = connection
         self._released = False
+        self._seal = seal  # See JobSeal. A typed id gets it with the first answer.
         self.id = sequence
 
     def __repr__(self) -> str:
         return f"<adhex.Future of job {self.id}>"
 
     def __reduce__(self) -> tuple[Any, ...]:
-        return _reconnected, (self._connection.file(), self.id)
+        return _reconnected, (self._connection.file(), *self._ref)
+
+    @property
+    def _ref(self) -> tuple[int, int]:
+        return self.id, self._seal
 
     def status(self) -> dict[str, Any]:
         """As `adhex status ID --json` gives it."""
-        return dict(json.loads(self._connection.status(self.id)))
+        status, self._seal = self._connection.job_status(self._ref)
+        return dict(json.loads(status))
 
     def done(self) -> bool:
         """Whether it is released: it and all jobs before it in its queue have ended."""
@@ -35,13 +41,13 @@ class Future:
     def wait(self, timeout: float | None = None) -> None:
         """Waits for the release. After a TimeoutError or Ctrl-C, the job goes on."""
         # Once it is known to be released, a slow answer is no timeout.
-        self._connection.wait(self.id, None if self._released else timeout, None, False)
+        self._wait(None if self._released else timeout)
         self._released = True
 
     def result(self, timeout: float | None = None, *, even_if_doubted: bool = False) -> Result:
         """Waits, then downloads the result. Raises RefusedError if the job gives none."""
         self.wait(timeout)
-        return self._fetch(preview=False, even_if_doubted=even_if_doubted)
+        return self._fetch(even_if_doubted=even_if_doubted)
 
     def preview(self) -> Result:
         """A running fit's last finished iteration."""
@@ -52,29 +58,41 @@ class Future:
     ) -> None:
         """Waits, then writes the folder that `adhex result` does, without holding its arrays."""
         self.wait()
-        self._connection.write(self.id, Path(folder), array_format, even_if_doubted)
+        self._connection.write(self._ref, Path(folder), array_format, False, even_if_doubted)
 
     def cancel(self) -> bool:
         """Drops the job. False if it had ended otherwise."""
-        return bool(json.loads(self._connection.cancel(self.id))["state"] == "cancelled")
+        return bool(json.loads(self._connection.cancel(self._ref))["state"] == "cancelled")
 
     def stop(self) -> None:
         """Ends a fit at its last finished iteration."""
-        self._connection.stop(self.id)
+        self._connection.stop(self._ref)
 
     def remove(self) -> None:
         """Has the cluster forget a released job, and free its disk space."""
-        self._connection.remove(self.id)
+        self._connection.remove(self._ref)
 
     def rerun(self, *, queue: str = "") -> "Future":
         """Submits a finished job again, with the inputs that the cluster keeps."""
-        accepted = json.loads(self._connection.rerun(self.id, queue))
-        return Future(self._connection, accepted["sequence"])
+        return Future(self._connection, *self._connection.rerun(self._ref, queue))
 
-    def _fetch(self, *, preview: bool, even_if_doubted: bool = False) -> Result:
-        info, arrays = self._connection.fetch(self.id, preview, even_if_doubted)
+    def _wait(
+        self,
+        timeout: float | None = None,
+        source: _core.Submission | None = None,
+        *,
+        or_paused: bool = False,
+    ) -> bool:
+        """Whether the job was cancelled because nobody had waited for it."""
+        abandoned, self._seal = self._connection.wait(self._ref, timeout, source, or_paused)
+        return abandoned
+
+    def _fetch(
+        self, *, preview: bool = False, paused: bool = False, even_if_doubted: bool = False
+    ) -> Result:
+        info, arrays = self._connection.fetch(self._ref, preview, paused, even_if_doubted)
         return Result(json.loads(info), arrays)
 
 
-def _reconnected(file: StrPath, sequence: int) -> Future:
-    return Future(_core.Connection(Path(file)), sequence)
+def _reconnected(file: StrPath, sequence: int, seal: int = 0) -> Future:
+    return Future(_core.Connection(Path(file)), sequence, seal)

@@ -39,7 +39,9 @@ class OwnCluster:
             self._evaluations += 1
         try:
             with self._lock:
-                cluster = self._cluster = self._cluster or Cluster()
+                if self._cluster is None or not self._cluster._connection.can_compute():
+                    self._cluster = Cluster()
+                cluster = self._cluster
             yield cluster
         finally:
             with self._lock:

@@ -47,11 +47,13 @@ class PausedJob:
     def forward(self) -> Result | None:
         """The maps and traces, or None if the pause ended before they had been fetched."""
         try:
-            self._cluster._connection.wait(self._future.id, None, self._submission, True)
+            self._future._wait(source=self._submission, or_paused=True)
             with self._attended():
-                return self._future.preview()
+                return self._future._fetch(paused=True)
         except BadInputError:
-            raise
+            if self._exists():
+                raise
+            return None
         except Error:
             return None
         finally:
@@ -64,17 +66,24 @@ class PausedJob:
         queue = _core.private_queue()
         with self._attended():
             submission = prepare(job, cluster._connection)[0]
-            future = cluster._submit(submission, queue, tie=Tie(resumes=self._future.id))
-        self._done_with = self.resumed = future.id == self._future.id
+            future = cluster._submit(submission, queue, tie=Tie(resumes=self._future._ref))
+        self._done_with = self.resumed = future._ref == self._future._ref
         self.discard()
-        return cluster._collect(future, submission, queue, keep_result=False)
+        return cluster._collect([future], submission, queue, {}, keep_result=False)
 
     def discard(self) -> None:
         """If this fails, the cluster cancels the job by itself."""
         if not self._done_with:
             self._done_with = True
             with suppress(Error, TimeoutError):
-                self._cluster._connection.abandon(self._future.id, False, _SECONDS_TO_DISCARD)
+                self._cluster._connection.end(self._future._ref, False, _SECONDS_TO_DISCARD)
+
+    def _exists(self) -> bool:
+        try:
+            self._future.status()
+        except BadInputError:
+            return False
+        return True
 
     @contextmanager
     def _attended(self) -> Iterator[None]:
@@ -85,7 +94,7 @@ class PausedJob:
             interrupt.watch()
             with suppress(Error, KeyboardInterrupt):
                 while not over.wait(_SECONDS_BETWEEN_CALLS):
-                    self._cluster._connection.attend(self._future.id)
+                    self._cluster._connection.attend(self._future._ref)
 
         thread = threading.Thread(target=attend)
         thread.start()

@@ -1,6 +1,7 @@
 """What a job's beats yield as a function of its parameter fields, for automatic differentiation."""
 
 import logging
+import os
 import threading
 import weakref
 from abc import ABC, abstractmethod
@@ -55,6 +56,7 @@ class _Passes:
         self._tickets = count(1)
         self._lock = threading.Lock()
         weakref.finalize(self, _Passes._discard, self._kept)
+        _ALL_PASSES.add(self)
 
     def __reduce__(self) -> tuple[Any, ...]:
         return _Passes, (self._most,)
@@ -76,6 +78,17 @@ class _Passes:
     def _discard(passes: dict[int, _Pass]) -> None:
         for one in passes.values():
             one.discard()
+
+    @staticmethod
+    def forget_all() -> None:
+        """In a forked child: the paused jobs are its parent's to resume or to end."""
+        for passes in _ALL_PASSES:
+            passes._lock = threading.Lock()
+            passes._kept.clear()
+
+
+_ALL_PASSES: "weakref.WeakSet[_Passes]" = weakref.WeakSet()
+os.register_at_fork(after_in_child=_Passes.forget_all)
 
 
 class Simulation(Function, ABC):
@@ -122,15 +135,15 @@ class Simulation(Function, ABC):
         """The arrays, and for each the ticket with which its backward pass goes on from here."""
         members = _members(fields)
         passes = [_Pass() for _ in members]
-        tickets = self._passes.add(passes)
         try:
             arrays = self._begin(members, passes)
+            for one, array in zip(passes, arrays, strict=True):
+                one.no_value = np.isnan(array)
+            tickets = self._passes.add(passes)  # From now on, other threads may discard them.
         except BaseException:
-            for ticket in tickets:
-                self._passes.take(ticket).discard()
+            for one in passes:
+                one.discard()
             raise
-        for one, array in zip(passes, arrays, strict=True):
-            one.no_value = np.isnan(array)
         values = _with_leading_axes(fields, [self._filled(array) for array in arrays])
         return values, np.array(tickets, np.int32).reshape(fields.shape[:-_FIELD_AXES])
 

@@ -9,9 +9,10 @@ namespace adhex::python {
 namespace {
 
 void log_delay(const std::string& reason) {
-  const pybind11::gil_scoped_acquire gil;
-  const auto logger = pybind11::module_::import("logging").attr("getLogger")("adhex");
-  logger.attr("warning")("waiting: %s", reason);
+  with_gil([&] {
+    const auto logger = pybind11::module_::import("logging").attr("getLogger")("adhex");
+    logger.attr("warning")("waiting: %s", reason);
+  });
 }
 
 }  // namespace
@@ -20,7 +21,9 @@ Connection::Connection(const std::filesystem::path& cluster_file)
     : config_(os::read_config(cluster_file)), file_(absolute(cluster_file)) {}
 
 Connection::Connection(const client::LocalNodes& nodes)
-    : local_(app::start_local_cluster(nodes)), file_(absolute(local_->config_file())) {
+    : local_(app::start_local_cluster(nodes)),
+      config_(local_->config()),
+      file_(absolute(local_->config_file())) {
   call([&](client::Client& client) { client.await_nodes(nodes.count); });
 }
 
@@ -29,10 +32,19 @@ Connection::Connection(const client::LocalNodes& nodes)
 void Connection::notice_fork() {
   if (std::exchange(process_, ::getpid()) == ::getpid()) return;
   static auto* const inherited = new std::vector<std::shared_ptr<void>>();
-  if (local_) config_ = local_->config();
   inherited->push_back(std::move(local_));
   inherited->insert(inherited->end(), lines_.begin(), lines_.end());
   lines_.clear();
+}
+
+bool Connection::can_compute() {
+  notice_fork();
+  try {
+    if (local_) local_->check_alive(client::LocalCluster::Need::computing);
+    return true;
+  } catch (const Failure&) {
+    return false;
+  }
 }
 
 void Connection::close() {

@@ -26,13 +26,27 @@ class Connection {
   /// By which another process reaches the cluster.
   const std::filesystem::path& file() const { return file_; }
 
+  bool is_temporary() const { return config_.temporary; }
+  /// False once this process's temporary cluster has lost too many nodes.
+  bool can_compute();
+
   /// Calls in other threads fail.
   void close();
 
   template <class Work>
   auto call(Work work, std::optional<double> timeout = {}, double grace = 0) {
     const std::shared_ptr<Line> line = borrow();
+    line->client->set_timeout({});
     return interruptibly(line->interrupt, timeout, grace, [&] { return work(*line->client); });
+  }
+
+  /// For a call that only asks or tells the cluster something. It bears with a short outage only.
+  template <class Work>
+  auto brief_call(Work work) {
+    return call([&](client::Client& client) {
+      client.set_timeout(client::brief_timeout);
+      return work(client);
+    });
   }
 
  private:

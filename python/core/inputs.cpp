@@ -3,6 +3,7 @@
 #include <pybind11/stl.h>
 #include <pybind11/stl/filesystem.h>
 
+#include "core/gil.hpp"
 #include "formats/arrays/unit.hpp"
 #include "formats/blame.hpp"
 #include "formats/inputs/volume.hpp"
@@ -20,10 +21,8 @@ using Column = std::pair<std::string, decltype(formats::TableColumn::cells)>;
 
 /// Reads the NumPy array where it lies.
 formats::ArrayView borrow(const py::buffer& array) {
-  const std::shared_ptr<py::buffer_info> info(new py::buffer_info(array.request()), [](auto* last) {
-    const py::gil_scoped_acquire gil;
-    delete last;
-  });
+  const std::shared_ptr<py::buffer_info> info(new py::buffer_info(array.request()),
+                                              [](auto* last) { with_gil([&] { delete last; }); });
   return {.owner = info,
           .data = info->ptr,
           .dtype = array.attr("dtype").attr("str").cast<std::string>(),

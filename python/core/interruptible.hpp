@@ -10,6 +10,8 @@
 #include <memory>
 #include <optional>
 
+#include "core/gil.hpp"
+
 namespace adhex::python {
 
 /// Ctrl-C for a thread other than the main one: its present or next call is interrupted, once.
@@ -45,8 +47,8 @@ auto interruptibly(std::atomic<bool>& interrupt, std::optional<double> timeout, 
   interrupt = false;
   auto result = std::async(std::launch::async, std::move(work));
   const auto is_ready = [&] {
-    const pybind11::gil_scoped_release release;
-    return result.wait_for(std::chrono::milliseconds(20)) == std::future_status::ready;
+    return without_gil([&] { return result.wait_for(std::chrono::milliseconds(20)); }) ==
+           std::future_status::ready;
   };
   const auto seconds = [&] { return std::chrono::duration<double>(Clock::now() - start).count(); };
   std::optional<double> raised_at;

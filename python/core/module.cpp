@@ -5,6 +5,7 @@
 #include <pybind11/stl/filesystem.h>
 #include <spdlog/spdlog.h>
 
+#include "base/fork.hpp"
 #include "client/status_json.hpp"
 #include "core/connection.hpp"
 #include "core/inputs.hpp"
@@ -22,6 +23,13 @@ namespace {
 namespace py = pybind11;
 using client::Client;
 using client::Submission;
+
+/// A job's id and its seal.
+using Ref = std::pair<JobId, JobSeal>;
+
+client::JobRef job_of(Ref ref) { return {ref.first, ref.second}; }
+
+Ref ref_of(const client::Accepted& accepted) { return {accepted.id, accepted.seal}; }
 
 template <class T>
 std::string as_json(const T& value) {
@@ -55,113 +63,112 @@ Submission prepare(const std::string& json, const std::filesystem::path& folder,
 
 /// Makes a NumPy array in `arrays` for each output, and returns their memory.
 std::map<std::string, std::span<double>> allocate(const formats::Result& result, py::dict& arrays) {
-  const py::gil_scoped_acquire gil;
   std::map<std::string, std::span<double>> memory;
-  for (const formats::ResultArray& output : formats::arrays_of(result)) {
-    const py::buffer array = py::module_::import("numpy").attr("empty")(output.shape);
-    arrays[output.name.c_str()] = array;
-    const py::buffer_info info = array.request(true);
-    memory[output.name] = {static_cast<double*>(info.ptr), static_cast<std::size_t>(info.size)};
-  }
+  const bool made = with_gil([&] {
+    arrays.clear();  // Of a preview that was overtaken.
+    for (const formats::ResultArray& output : formats::arrays_of(result)) {
+      const py::buffer array = py::module_::import("numpy").attr("empty")(output.shape);
+      arrays[output.name.c_str()] = array;
+      const py::buffer_info info = array.request(true);
+      memory[output.name] = {static_cast<double*>(info.ptr), static_cast<std::size_t>(info.size)};
+    }
+  });
+  if (!made) fail("Python is ending");
   return memory;
 }
 
-py::tuple fetch(Connection& connection, JobId id, bool preview, bool even_if_doubted) {
+py::tuple fetch(Connection& connection, Ref job, bool preview, bool paused, bool even_if_doubted) {
+  const client::Download download{
+      .preview = preview, .even_if_doubted = even_if_doubted, .paused = paused};
   py::dict arrays;
   std::string json;
   connection.call([&](Client& client) {
-    client.with_result(
-        id, preview,
-        [&](formats::Result& result) {
-          formats::assemble_outputs(result, allocate(result, arrays), client.streams());
-          json = formats::result_json(result);
-        },
-        even_if_doubted);
+    client.with_result(job_of(job), download, [&](formats::Result& result) {
+      formats::assemble_outputs(result, allocate(result, arrays), client.streams());
+      json = formats::result_json(result);
+    });
   });
   return py::make_tuple(json, arrays);
 }
 
-void write(Connection& connection, JobId id, const std::filesystem::path& folder,
-           const std::string& format, bool even_if_doubted) {
-  const client::Download download{.format = formats::parse_array_format(format),
-                                  .even_if_doubted = even_if_doubted};
-  connection.call([&](Client& client) { client.write_result(id, folder, download); });
+void write(Connection& connection, Ref job, const std::filesystem::path& folder,
+           const std::string& format, bool preview, bool even_if_doubted) {
+  const client::Download download{preview, formats::parse_array_format(format), even_if_doubted};
+  connection.call([&](Client& client) { client.write_result(job_of(job), folder, download); });
+}
+
+bool end(Connection& connection, Ref job, bool lacks, double timeout) {
+  return connection.call([&](Client& client) { return client.end(job_of(job), lacks); }, timeout);
 }
 
 /// If this fails, the cluster cancels the job by itself.
-void try_to_discard(Connection& connection, JobId id, double timeout) {
+void try_to_discard(Connection& connection, Ref job, double timeout) {
   try {
-    connection.call([&](Client& client) { client.discard(id); }, timeout);
+    end(connection, job, false, timeout);
   } catch (const std::exception& error) {
-    spdlog::debug("job {} is left on the cluster: {}", id, error.what());
+    spdlog::debug("job {} is left on the cluster: {}", job.first, error.what());
   }
 }
 
 /// After Ctrl-C nobody would learn the id of an attended job, so that is discarded here.
-std::string submit(Connection& connection, const Submission& submission, const std::string& queue,
-                   const std::string& key, const std::tuple<bool, bool, JobId>& tie) {
-  const jobs::Tie tied{std::get<0>(tie), std::get<1>(tie), std::get<2>(tie)};
+Ref submit(Connection& connection, const Submission& submission, const std::string& queue,
+           const std::string& key, const std::tuple<bool, bool, Ref>& tie) {
+  const auto& [attended, pauses, resumes] = tie;
+  const jobs::Tie tied{attended, pauses, resumes.first, resumes.second};
   constexpr double seconds_for_an_answer = 3;
-  std::optional<client::Accepted> accepted;
+  std::optional<Ref> job;
   try {
-    connection.call([&](Client& c) { accepted = c.submit(submission, queue, key, tied); }, {},
+    connection.call([&](Client& c) { job = ref_of(c.submit(submission, queue, key, tied)); }, {},
                     tied.attended ? seconds_for_an_answer : 0);
     if (PyErr_CheckSignals() != 0) throw py::error_already_set();
   } catch (const py::error_already_set&) {
-    if (accepted && tied.attended) try_to_discard(connection, accepted->id, seconds_for_an_answer);
+    if (job && tied.attended) try_to_discard(connection, *job, seconds_for_an_answer);
     throw;
   }
-  return as_json(accepted.value());
+  return job.value();
 }
 
-std::string status(Connection& connection, std::optional<JobId> id) {
-  return connection.call(
-      [&](Client& c) { return id ? as_json(c.status(*id)) : as_json(c.status()); });
+std::string status(Connection& connection) {
+  return as_json(connection.brief_call([](Client& client) { return client.status(); }));
 }
 
-std::vector<std::string> results(Connection& connection, const std::optional<std::string>& queue) {
-  std::vector<std::string> lines;
-  connection.call([&](Client& client) {
-    client.results(queue, 0, false, [&](const JobSummary& job) { lines.push_back(as_json(job)); });
-  });
-  return lines;
+/// With the job's seal.
+std::pair<std::string, JobSeal> job_status(Connection& connection, Ref job) {
+  const JobStatus status = connection.brief_call([&](Client& c) { return c.status(job_of(job)); });
+  return {as_json(status), status.seal};
 }
 
-/// Returns whether the job was cancelled because nobody had waited for it.
-bool wait(Connection& connection, JobId id, std::optional<double> timeout, const Submission* source,
-          bool or_paused) {
-  const auto wait = [&](Client& client) { return client.wait(id, {}, source, or_paused); };
-  return connection.call(wait, timeout).abandoned;
+/// The released jobs, and how many more wait for which job.
+auto results(Connection& connection, const std::optional<std::string>& queue) {
+  std::tuple<std::vector<std::string>, std::uint64_t, JobId> found;
+  const auto each = [&](const JobSummary& job) { std::get<0>(found).push_back(as_json(job)); };
+  const auto held = [&](std::uint64_t count, JobId behind) {
+    std::get<1>(found) = count;
+    std::get<2>(found) = behind;
+  };
+  connection.brief_call([&](Client& client) { client.results(queue, 0, false, each, held); });
+  return found;
 }
 
-void attend(Connection& connection, JobId id) {
-  connection.call([&](Client& client) { client.attend(id); });
+/// Returns whether the job was cancelled because nobody had waited for it, and its seal.
+std::pair<bool, JobSeal> wait(Connection& connection, Ref job, std::optional<double> timeout,
+                              const Submission* source, bool or_paused) {
+  const JobStatus status = connection.call(
+      [&](Client& client) { return client.wait(job_of(job), {}, source, or_paused); }, timeout);
+  return {status.abandoned, status.seal};
+}
+
+void attend(Connection& connection, Ref job) {
+  connection.call([&](Client& client) { client.attend(job_of(job)); });
 }
 
 template <jobs::ChangeJob::Action action>
-std::string change(Connection& connection, JobId id) {
-  return as_json(connection.call([&](Client& client) { return client.change(id, action); }));
+std::string change(Connection& connection, Ref job) {
+  return as_json(connection.brief_call([&](Client& c) { return c.change(job_of(job), action); }));
 }
 
-std::string rerun(Connection& connection, JobId id, const std::string& queue) {
-  return as_json(connection.call([&](Client& client) { return client.rerun(id, queue); }));
-}
-
-/// Ends the job. With `keep_result`, one that has a result or finished iterations stays.
-bool abandon(Connection& connection, JobId id, bool keep_result, double timeout) {
-  using Action = jobs::ChangeJob::Action;
-  const auto end = [&](Client& client) {
-    if (keep_result) {
-      const JobStatus status = client.status(id);
-      const bool iterated = !has_ended(status.summary.state) && status.history.size() > 1;
-      const JobState state = client.change(id, iterated ? Action::stop : Action::cancel).state;
-      if (iterated) client.wait(id);
-      if (iterated || state == JobState::done) return true;
-    }
-    client.discard(id);
-    return false;
-  };
-  return connection.call(end, timeout);
+Ref rerun(Connection& connection, Ref job, const std::string& queue) {
+  return ref_of(connection.call([&](Client& client) { return client.rerun(job_of(job), queue); }));
 }
 
 std::string doubt(Accepted accepted, const std::string& name, const std::string& finding,
@@ -191,23 +198,27 @@ void bind_connection(py::module_& module) {
       .def("close", &Connection::close)
       .def("submit", submit)
       .def("status", status)
+      .def("job_status", job_status)
       .def("results", results)
       .def("wait", wait)
       .def("attend", attend)
       .def("file", &Connection::file)
+      .def("is_temporary", &Connection::is_temporary)
+      .def("can_compute", &Connection::can_compute)
       .def("fetch", fetch)
       .def("write", write)
       .def("cancel", change<Action::cancel>)
       .def("stop", change<Action::stop>)
       .def("remove", change<Action::remove>)
       .def("rerun", rerun)
-      .def("abandon", abandon);
+      .def("end", end);
 }
 
 void bind(py::module_& module) {
   os::fill_standard_descriptors();
   os::start_logging("client", spdlog::level::err);
   py::register_exception_translator(raise_failure);
+  Py_AtExit(keep_other_threads_out);  // A daemon thread's call, and its cluster, may still run.
   os::load_plugins();
   module.attr("version") = adhex::release_number();
   module.def("private_queue", client::private_queue);

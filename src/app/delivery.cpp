@@ -32,16 +32,15 @@ std::optional<std::string> try_place(const fs::path& place,
   }
 }
 
-/// A new name, so that the user's folder stays free for a sound result.
-fs::path place_of_doubted(const fs::path& folder) {
+}  // namespace
+
+fs::path place_beside(const fs::path& folder, const std::string& suffix) {
   std::error_code unknown;
   fs::path whole = fs::absolute(folder, unknown).lexically_normal();
   if (!whole.has_filename()) whole = whole.parent_path();
-  const std::string name = whole.string() + "-doubted";
+  const std::string name = whole.string() + suffix;
   return fs::exists(name, unknown) ? name + "-" + client::random_key().substr(0, 8) : name;
 }
-
-}  // namespace
 
 void deliver(const fs::path& folder, const std::function<void(const fs::path&)>& write) {
   const client::Patience patience = terminal_patience();
@@ -61,7 +60,7 @@ void deliver_examined(const fs::path& folder,
   try {
     deliver(folder, [&](const fs::path& place) { write(place, false); });
   } catch (const formats::Doubted& doubt) {
-    const fs::path aside = place_of_doubted(folder);
+    const fs::path aside = place_beside(folder, "-doubted");
     try {
       deliver(aside, [&](const fs::path& place) { write(place, true); });
     } catch (const Failure& trouble) {

@@ -116,10 +116,10 @@ std::string iteration_row(const fit::Iteration& iteration) {
                      iteration.step);
 }
 
-JobStatus watch(client::Client& client, JobId id, const client::Submission* source) {
+JobStatus watch(client::Client& client, client::JobRef job, const client::Submission* source) {
   Display display;
   return client.wait(
-      id, [&](const JobStatus& status) { display.show(status); }, source);
+      job, [&](const JobStatus& status) { display.show(status); }, source);
 }
 
 }  // namespace adhex::app

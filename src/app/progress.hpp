@@ -16,6 +16,7 @@ std::string iteration_heading();
 std::string iteration_row(const fit::Iteration& iteration);
 
 /// Shows the job's progress until it is released.
-JobStatus watch(client::Client& client, JobId id, const client::Submission* source = nullptr);
+JobStatus watch(client::Client& client, client::JobRef job,
+                const client::Submission* source = nullptr);
 
 }  // namespace adhex::app

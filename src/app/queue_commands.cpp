@@ -53,16 +53,16 @@ void submit(const SubmitOptions& options) {
 
 void rerun(const RerunOptions& options) {
   client::Client client = connect(options);
-  print_accepted(client.rerun(options.id, options.queue), options);
+  print_accepted(client.rerun({options.id}, options.queue), options);
 }
 
 void result(const ResultOptions& options) {
   os::keep_freed_memory();
   options.output.check();
   client::Client client = connect(options);
-  if (!options.preview) watch(client, options.id);
+  const client::JobRef job{options.id, options.preview ? 0 : watch(client, {options.id}).seal};
   const client::Download download{.preview = options.preview, .format = options.output.format()};
-  const formats::Result written = client.write_result(options.id, options.output.folder, download);
+  const formats::Result written = client.write_result(job, options.output.folder, download);
   print_result(written, options.output, options.json);
   require_passed(written);
 }
@@ -74,7 +74,7 @@ void inputs(const ResultOptions& options) {
     formats::write_stored_inputs(options.output.folder, result, options.output.format(),
                                  client.streams());
   };
-  client.with_result(options.id, false, write, true);
+  client.with_result({options.id}, {.even_if_doubted = true}, write);
   options.json ? print_json({{"written_to", options.output.folder}})
                : print_table({{"written to", options.output.folder}});
 }
@@ -110,7 +110,7 @@ template <Action action>
 void change(const ChangeOptions& options) {
   client::Client client = connect(options);
   for (const JobId id : options.ids) {
-    const JobSummary job = client.change(id, action);
+    const JobSummary job = client.change({id}, action);
     // Nothing is known of a job that was removed before, or forgotten.
     job.queue.empty() && !options.json ? print_line(fmt::format("{:<6} removed", id))
                                        : print_job(job, options.json);

@@ -23,10 +23,7 @@ struct RunOptions : JobOptions {
   bool reference = false;
 };
 
-formats::Result run_on_nodes(const RunOptions& options, const formats::JobFile& file) {
-  const client::Submission submission = options.prepare(file);
-  print_notes(submission.prepared());
-  Session session(options, submission);
+formats::Result wait_and_write(Session& session, const RunOptions& options) {
   const auto write = [&] {
     return session.write_result(options.output.folder, options.output.format());
   };
@@ -34,10 +31,24 @@ formats::Result run_on_nodes(const RunOptions& options, const formats::JobFile& 
     session.wait();
     return write();
   } catch (const os::Interrupted&) {
-    if (!session.stop_fit()) throw;
+    if (!session.stop()) throw;
   }
   print_result(write(), options.output, options.json);
-  throw Reported(FailureKind::other, "interrupted; the fit's finished iterations are written");
+  throw Reported(FailureKind::other, "interrupted; what the job had finished is written");
+}
+
+formats::Result run_on_nodes(const RunOptions& options, const formats::JobFile& file) {
+  const client::Submission submission = options.prepare(file);
+  print_notes(submission.prepared());
+  Session session(options, submission);
+  try {
+    return wait_and_write(session, options);
+  } catch (const Failure& failure) {
+    if (failure.kind() != FailureKind::refused) throw;
+    const std::string kept = session.write_preview(options.output.folder, options.output.format());
+    if (kept.empty()) throw;
+    refuse("{}. {}", failure.what(), kept);
+  }
 }
 
 formats::Result run_reference(const RunOptions& options, const formats::JobFile& file) {

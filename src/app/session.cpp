@@ -63,28 +63,28 @@ Session::Session(const SessionOptions& options, const client::Submission& submis
       config_(local_ ? local_->config() : os::read_config(options.cluster_file())),
       client_(connect_to(local_.get(), options)) {
   if (local_) client_.await_nodes(options.local_nodes().count);
-  id_ = client_.submit(submission, local_ ? "" : client::private_queue()).id;
+  job_ = client_.submit(submission, local_ ? "" : client::private_queue()).job();
 }
 
 Session::~Session() {
   if (local_) return;
-  if (undelivered_) {
-    print_note(fmt::format("the result is kept on the cluster: `adhex result {} --out DIR`", id_));
-    return;
-  }
   try {
     // client_ may have been interrupted.
-    client::Client(config_, {.timeout = std::chrono::seconds(5)}).discard(id_);
+    if (client::Client(config_, {.timeout = std::chrono::seconds(5)}).end(job_, !delivered_)) {
+      print_note(
+          fmt::format("the result is kept on the cluster: `adhex result {} --out DIR`", job_.id));
+    }
   } catch (const std::exception& error) {
-    print_note(fmt::format("job {} is left on the cluster: {}", id_, error.what()));
+    print_note(fmt::format("job {} is left on the cluster: {}", job_.id, error.what()));
   }
 }
 
-void Session::wait() { watch(client_, id_, &submission_); }
+void Session::wait() { watch(client_, job_, &submission_); }
 
 formats::Result Session::result() {
   formats::Result found;
-  client_.with_result(id_, false, [&](formats::Result& result) { found = std::move(result); });
+  client_.with_result(job_, {}, [&](formats::Result& result) { found = std::move(result); });
+  delivered_ = true;
   return found;
 }
 
@@ -93,24 +93,38 @@ formats::Result Session::write_result(const std::filesystem::path& folder,
   formats::Result written;
   const auto write = [&](const std::filesystem::path& place, bool even_if_doubted) {
     written =
-        client_.write_result(id_, place, {.format = format, .even_if_doubted = even_if_doubted});
+        client_.write_result(job_, place, {.format = format, .even_if_doubted = even_if_doubted});
   };
-  undelivered_ = true;  // Also if the next call fails.
-  undelivered_ = client_.status(id_).summary.state == JobState::done;
+  delivered_ = false;
   local_ ? deliver_examined(folder, write) : write(folder, false);
-  undelivered_ = false;
+  delivered_ = true;
   return written;
 }
 
-bool Session::stop_fit() {
-  if (submission_.job().kind != JobKind::fit) return false;
+bool Session::stop() {
   resume_after_interrupt();
-  const JobStatus status = client_.status(id_);
-  if (status.history.size() < 2 && !status.released) return false;
-  print_note("stopping the fit at its last finished iteration; a second Ctrl-C gives that up");
-  client_.change(id_, jobs::ChangeJob::Action::stop);
-  client_.wait(id_, {}, &submission_);
+  if (!client_.end(job_, true)) return false;
+  print_note(submission_.job().kind == JobKind::fit
+                 ? "stopping the fit at its last finished iteration; a second Ctrl-C gives that up"
+                 : "writing the result, which is ready; a second Ctrl-C gives it up");
+  client_.wait(job_, {}, &submission_);
   return true;
+}
+
+std::string Session::write_preview(const std::filesystem::path& folder,
+                                   formats::ArrayFormat format) {
+  if (submission_.job().kind != JobKind::fit) return {};
+  const std::filesystem::path aside = place_beside(folder, "-preview");
+  try {
+    if (client_.status(job_).history.size() < 2) return {};
+    deliver(aside, [&](const std::filesystem::path& place) {
+      client_.write_result(job_, place,
+                           {.preview = true, .format = format, .even_if_doubted = true});
+    });
+  } catch (const Failure& trouble) {
+    return fmt::format("As for the last finished iteration: {}", trouble.what());
+  }
+  return fmt::format("The last finished iteration is kept in {}", aside.string());
 }
 
 }  // namespace adhex::app

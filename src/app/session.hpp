@@ -1,5 +1,5 @@
 // One job from submission to result, on a temporary cluster or on a lasting one. Neither keeps
-// anything of it afterwards, unless a lasting one has a result that could not be written.
+// anything of it afterwards, unless a lasting one has a result that the user lacks.
 #pragma once
 
 #include <memory>
@@ -40,17 +40,20 @@ class Session {
   /// These throw a refused Failure if the job gives no result.
   formats::Result result();
   formats::Result write_result(const std::filesystem::path& folder, formats::ArrayFormat format);
-  /// After an interrupt: ends a fit at its last finished iteration, and waits for its result.
-  /// Returns false at once if the job is no fit, or has finished no iteration.
-  bool stop_fit();
+  /// After an interrupt: ends the job, a fit at its last finished iteration, and waits for its
+  /// result. Returns false at once if there will be none.
+  bool stop();
+  /// For a job that gives no result: writes a fit's last finished iteration beside `folder`, and
+  /// returns a sentence on that. It is empty if there is no such iteration.
+  std::string write_preview(const std::filesystem::path& folder, formats::ArrayFormat format);
 
  private:
   const client::Submission& submission_;
   std::unique_ptr<client::LocalCluster> local_;
   os::ClusterConfig config_;
   client::Client client_;
-  JobId id_ = 0;
-  bool undelivered_ = false;  ///< Writing the result has failed.
+  client::JobRef job_;
+  bool delivered_ = false;
 };
 
 }  // namespace adhex::app

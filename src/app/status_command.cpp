@@ -93,7 +93,7 @@ void status(const StatusOptions& options) {
   if (options.serve) return serve_status(options, options.port);
   client::Client client = connect(options);
   if (options.id != 0) {
-    const JobStatus job = client.status(options.id);
+    const JobStatus job = client.status({options.id});
     return options.json ? print_json(client::to_json(job)) : print_job_status(job);
   }
   const ClusterStatus cluster = client.status();

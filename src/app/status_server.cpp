@@ -104,7 +104,7 @@ class Overview {
 
   JobStatus in_full(const JobStatus& job) {
     try {
-      return client_.status(job.summary.id);
+      return client_.status({job.summary.id});
     } catch (const Failure& failure) {
       if (failure.kind() != FailureKind::bad_input) throw;
       return job;  // It has just been removed.

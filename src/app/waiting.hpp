@@ -18,7 +18,7 @@ struct ClientOptions : CommonOptions {
 };
 
 /// --timeout for a command that only asks or tells the cluster something.
-inline constexpr double brief_timeout = 30;
+inline constexpr double brief_timeout = client::brief_timeout.count();
 
 /// Adds --cluster and --timeout.
 void add_client_options(CLI::App& command, ClientOptions& options, double default_timeout = 0);

@@ -1,6 +1,7 @@
 #include "client/client.hpp"
 
 #include <algorithm>
+#include <mutex>
 #include <random>
 
 #include "client/estimate.hpp"
@@ -28,12 +29,30 @@ PieceId output_piece(const Outcome& outcome, const std::string& name, std::uint3
   return outcome.manifest.piece(*item, block);
 }
 
-Patience hoping_for(LocalCluster& cluster, Patience patience) {
-  patience.check_hope = [&cluster] { cluster.check_alive(); };
+Patience hoping_for(LocalCluster& cluster, const std::atomic<int>& computing, Patience patience) {
+  using Need = LocalCluster::Need;
+  patience.check_hope = [&] {
+    cluster.check_alive(computing > 0 ? Need::computing : Need::answers);
+  };
   return patience;
 }
 
+/// The job has moved on from the pieces that are being fetched.
+class Overtaken : public std::exception {};
+
 }  // namespace
+
+/// While one lives, a temporary cluster that can't finish a job ends the waits.
+class Client::Computing {
+ public:
+  explicit Computing(Client& client) : count_(client.computing_) { ++count_; }
+  ~Computing() { --count_; }
+  Computing(const Computing&) = delete;
+  Computing& operator=(const Computing&) = delete;
+
+ private:
+  std::atomic<int>& count_;
+};
 
 std::string random_key() {
   std::random_device random;
@@ -46,10 +65,9 @@ Client::Client(const os::ClusterConfig& cluster, Patience patience)
     : link_(cluster, std::move(patience)), first_nodes_(cluster.nodes.size()) {}
 
 Client::Client(LocalCluster& cluster, Patience patience)
-    : Client(cluster.config(), hoping_for(cluster, std::move(patience))) {
-  local_ = &cluster;
-  --first_nodes_;
-}
+    : link_(cluster.config(), hoping_for(cluster, computing_, std::move(patience))),
+      first_nodes_(cluster.config().nodes.size() - 1),
+      local_(&cluster) {}
 
 Submission Client::prepare(formats::JobFile file) {
   std::optional<std::vector<Capacity>> nodes;
@@ -73,6 +91,7 @@ std::vector<Capacity> Client::capacities() {
 
 Accepted Client::submit(const Submission& submission, const std::string& queue,
                         const std::string& key, const jobs::Tie& tie) {
+  const Computing computing(*this);
   check_fits(submission.job(), {});
   jobs::Submit request{key.empty() ? random_key() : key, queue, submission.job(), {}, tie};
   if (!key.empty()) request.after = 0;
@@ -93,25 +112,34 @@ Accepted Client::submit(const Submission& submission, const std::string& queue,
 }
 
 /// The inputs are another owner's if the job is a colleague's, or from before inputs had owners.
-Accepted Client::rerun(JobId id, const std::string& queue) {
-  const Job stored = link_.call(jobs::GetResult{id}).job;
+Accepted Client::rerun(JobRef job, const std::string& queue) {
+  jobs::GetResult request{.id = job.id, .seal = job.seal};
+  const jobs::Result stored = link_.call(request);
+  request.seal = stored.seal;
+  const Callback check = when_unreachable([&] { link_.call(request); });
   const auto fetch = [&](const Hash& content) {
-    return link_.get_piece({input_piece(stored.owner, content), id},
-                           fmt::format("an input of job {}", id));
+    return link_.get_piece({input_piece(stored.job.owner, content), job.id},
+                           fmt::format("an input of job {}", job.id), check);
   };
-  return submit(Submission(upgraded(stored), fetch), queue);
+  return submit(Submission(upgraded(stored.job), fetch), queue);
 }
 
-JobStatus Client::wait(JobId id, const Watcher& watcher, const Submission* source, bool or_paused) {
+JobStatus Client::wait(JobRef job, const Watcher& watcher, const Submission* source,
+                       bool or_paused) {
   for (;;) {
-    JobStatus status = link_.call(jobs::Status{id, glance, false, or_paused});
+    JobStatus status = link_.call(jobs::Status{job.id, glance, false, or_paused, job.seal});
+    job.seal = status.seal;
     if (watcher) watcher(status);
     if (status.released || (or_paused && status.paused)) return status;
+    const Computing computing(*this);
+    link_.patience().check();
     forget_ended_nodes(source);
   }
 }
 
-void Client::attend(JobId id) { link_.call(jobs::Status{id, 1ms}); }
+void Client::attend(JobRef job) {
+  link_.call(jobs::Status{.id = job.id, .patience = 1ms, .seal = job.seal});
+}
 
 /// A temporary cluster's node never comes back, so nothing should wait for the pieces that it had.
 /// No input counts as lost until its holders are forgotten, so it is sent again before that.
@@ -126,18 +154,40 @@ void Client::forget_ended_nodes(const Submission* source) {
   }
 }
 
-formats::Result Client::attach_pieces(jobs::Result record) {
+/// For all the streams of a download. After a check that passes, the next is a second later.
+Callback Client::when_unreachable(Callback check_record) {
+  struct Checks {
+    std::mutex mutex;
+    Clock::time_point due;
+  };
+  return [this, check_record = std::move(check_record), checks = std::make_shared<Checks>()] {
+    const std::lock_guard lock(checks->mutex);
+    if (Clock::now() < checks->due) return;
+    check_record();
+    if (local_ != nullptr) local_->check_alive(LocalCluster::Need::arrays);
+    forget_ended_nodes(nullptr);
+    checks->due = Clock::now() + 1s;
+  };
+}
+
+formats::Result Client::attach_pieces(jobs::Result record, const jobs::GetResult& request) {
   const auto shared = std::make_shared<const jobs::Result>(std::move(record));
+  const Callback check = when_unreachable([=, this] {
+    if (link_.call(request).outcome.manifest.items != shared->outcome.manifest.items) {
+      throw Overtaken();
+    }
+  });
   const auto describe = [](const std::string& name, std::uint32_t block) {
     return fmt::format("block {} of {}", block, name);
   };
   const auto input = [=, this](const std::string& name, std::uint32_t block) {
     const Hash content = shared->job.inputs.at(name).at(block);
     return link_.get_piece({input_piece(shared->job.owner, content), shared->summary.id},
-                           describe(name, block));
+                           describe(name, block), check);
   };
   const auto output = [=, this](const std::string& name, std::uint32_t block) {
-    return link_.get_piece({output_piece(shared->outcome, name, block)}, describe(name, block));
+    return link_.get_piece({output_piece(shared->outcome, name, block)}, describe(name, block),
+                           check);
   };
   return {.id = std::to_string(shared->summary.id),
           .sequence = shared->summary.id,
@@ -149,39 +199,46 @@ formats::Result Client::attach_pieces(jobs::Result record) {
           .preview = shared->preview};
 }
 
-void Client::with_result(JobId id, bool preview, const std::function<void(formats::Result&)>& use,
-                         bool even_if_doubted) {
+void Client::with_result(JobRef job, const Download& download,
+                         const std::function<void(formats::Result&)>& use) {
+  jobs::GetResult request{job.id, download.preview, job.seal, download.paused};
   for (Retry retry(link_.patience());;) {
-    formats::Result result = attach_pieces(link_.call(jobs::GetResult{id, preview}));
-    formats::examine_outcome(result, even_if_doubted);
+    jobs::Result record = link_.call(request);
+    request.seal = record.seal;
+    const std::vector<ItemId> items = record.outcome.manifest.items;
+    formats::Result result = attach_pieces(std::move(record), request);
+    formats::examine_outcome(result, download.even_if_doubted);
     link_.refresh_view();
     try {
       return use(result);
     } catch (const PieceLost&) {
-      if (!result.preview) {
-        status(id);  // The leader then looks too, and shows the loss to everyone.
+      if (link_.call(request).outcome.manifest.items == items) {
+        status(
+            {job.id, request.seal});  // The leader then looks too, and shows the loss to everyone.
         throw;
       }
-      retry.after("the fit finishes iterations faster than its preview can be fetched");
+    } catch (const Overtaken&) {
     }
+    retry.after("the fit finishes iterations faster than its preview can be fetched");
   }
 }
 
-formats::Result Client::write_result(JobId id, const std::filesystem::path& folder,
+formats::Result Client::write_result(JobRef job, const std::filesystem::path& folder,
                                      const Download& download) {
   formats::Result written;
-  const auto write = [&](formats::Result& result) {
+  with_result(job, download, [&](formats::Result& result) {
     formats::write_result_folder(folder, result, download.format, streams());
     written = std::move(result);
-  };
-  with_result(id, download.preview, write, download.even_if_doubted);
+  });
   return written;
 }
 
 void Client::results(const std::optional<std::string>& queue, JobId after, bool follow,
                      const std::function<void(const JobSummary&)>& each, const Held& held) {
+  std::uint64_t life = 0;
   for (Duration patience{};;) {
-    const jobs::Released released = link_.call(jobs::ListResults{queue, after, patience});
+    const jobs::Released released = link_.call(jobs::ListResults{queue, after, patience, life});
+    life = released.life;
     for (const JobSummary& job : released.jobs) {
       each(job);
       after = job.id;
@@ -193,12 +250,27 @@ void Client::results(const std::optional<std::string>& queue, JobId after, bool 
   }
 }
 
-void Client::discard(JobId id) {
-  change(id, jobs::ChangeJob::Action::cancel);
-  change(id, jobs::ChangeJob::Action::remove);
+bool Client::end(JobRef job, bool lacks) {
+  using Action = jobs::ChangeJob::Action;
+  const jobs::Status look{.id = job.id, .seal = job.seal};
+  try {
+    JobStatus status = link_.call(look);
+    if (!has_ended(status.summary.state)) {
+      const bool stops = lacks && status.history.size() > 1;
+      change(job, stops ? Action::stop : Action::cancel);
+      if (stops) return true;
+      status = link_.call(look);
+    }
+    if (lacks && status.has_outcome) return true;
+    if (status.released) change(job, Action::remove);
+  } catch (const Failure& failure) {
+    if (failure.kind() != FailureKind::bad_input) throw;  // Or else the job has gone already.
+  }
+  return false;
 }
 
 void Client::await_nodes(std::size_t count) {
+  const Computing computing(*this);
   for (Retry retry(link_.patience());;) {
     const View view = link_.call(jobs::GetView{static_cast<std::uint32_t>(count), glance});
     const auto up = std::ranges::count(view.members, Member::State::up, &Member::state);

@@ -1,11 +1,12 @@
 // What a user can do with a cluster. The command and the Python package both go through here.
 //
 //   Client client(os::read_config("cluster.toml"), patience);
-//   const JobId id = client.submit(client.prepare(formats::read_job_file("job.toml"))).id;
-//   client.wait(id);
-//   client.write_result(id, "result");
+//   const JobRef job = client.submit(client.prepare(formats::read_job_file("job.toml"))).job();
+//   client.wait(job);
+//   client.write_result(job, "result");
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 #include <filesystem>
 #include <functional>
@@ -18,8 +19,15 @@
 
 namespace adhex::client {
 
+struct JobRef {
+  JobId id = 0;
+  JobSeal seal = 0;
+};
+
 struct Accepted : jobs::Submitted {
   std::uint64_t uploaded_bytes = 0;
+
+  JobRef job() const { return {id, seal}; }
 };
 
 struct Download {
@@ -28,6 +36,8 @@ struct Download {
   formats::ArrayFormat format = formats::ArrayFormat::npy;
   /// Take a result whose doubts are not accepted, with a note of each.
   bool even_if_doubted = false;
+  /// Take a paused job's forward pass.
+  bool paused = false;
 };
 
 /// 128 random bits, in hexadecimal.
@@ -39,7 +49,7 @@ std::string private_queue();
 class Client {
  public:
   Client(const os::ClusterConfig& cluster, Patience patience);
-  /// Its waits end once the cluster's processes can't finish a job. `cluster` must outlive it.
+  /// A call ends once the processes that it needs have ended. `cluster` must outlive it.
   Client(LocalCluster& cluster, Patience patience);
 
   /// Reads and checks the job's inputs, unless its grid shows that this cluster is far too small.
@@ -51,22 +61,22 @@ class Client {
                   const std::string& key = {}, const jobs::Tie& tie = {});
 
   /// Submits a released job again, as it was settled and with the inputs that the cluster keeps.
-  Accepted rerun(JobId id, const std::string& queue = {});
+  Accepted rerun(JobRef job, const std::string& queue = {});
 
   using Watcher = std::function<void(const JobStatus&)>;
   /// Returns as soon as the job is released. `watcher` hears of it a few times a second.
   /// Inputs that a temporary cluster loses with its nodes are sent again from `source`.
-  JobStatus wait(JobId id, const Watcher& watcher = {}, const Submission* source = nullptr,
+  JobStatus wait(JobRef job, const Watcher& watcher = {}, const Submission* source = nullptr,
                  bool or_paused = false);
 
   /// Counts as waiting for the job, for a caller that is busy with its arrays.
-  void attend(JobId id);
+  void attend(JobRef job);
 
   /// Lends `use` a released job's result, whose pieces are fetched as they are asked for. A preview
   /// that a later iteration overtakes is lent again. Throws a refused Failure if there is none.
-  void with_result(JobId id, bool preview, const std::function<void(formats::Result&)>& use,
-                   bool even_if_doubted = false);
-  formats::Result write_result(JobId id, const std::filesystem::path& folder,
+  void with_result(JobRef job, const Download& download,
+                   const std::function<void(formats::Result&)>& use);
+  formats::Result write_result(JobRef job, const std::filesystem::path& folder,
                                const Download& download = {});
 
   /// Told how many jobs have ended, but are not released until the job `behind` has.
@@ -75,29 +85,39 @@ class Client {
   void results(const std::optional<std::string>& queue, JobId after, bool follow,
                const std::function<void(const JobSummary&)>& each, const Held& held = {});
 
-  /// Cancels the job if it has not ended, and forgets it. No job before it may be running.
-  void discard(JobId id);
+  /// For a job that ran for this caller alone: cancels it if it runs, and has the cluster forget
+  /// it. But if the caller `lacks` what it has made, a result or a preview stays, and a fit with a
+  /// finished iteration is asked to stop. Returns whether there is such a thing to fetch.
+  bool end(JobRef job, bool lacks);
 
   /// Returns once `count` nodes are up.
   void await_nodes(std::size_t count);
 
-  JobStatus status(JobId id) { return link_.call(jobs::Status{.id = id, .look = true}); }
+  JobStatus status(JobRef job) {
+    return link_.call(jobs::Status{.id = job.id, .look = true, .seal = job.seal});
+  }
   ClusterStatus status() { return link_.call(jobs::GetCluster{}); }
-  JobSummary change(JobId id, jobs::ChangeJob::Action action) {
-    return link_.call(jobs::ChangeJob{id, action});
+  JobSummary change(JobRef job, jobs::ChangeJob::Action action) {
+    return link_.call(jobs::ChangeJob{job.id, action, job.seal});
   }
   void change(const NodeName& node, jobs::ChangeNode::Action action) {
     link_.call(jobs::ChangeNode{node, action});
   }
 
   int streams() const { return link_.streams(); }
+  /// For the calls from now on: see Patience::timeout.
+  void set_timeout(std::optional<Duration> timeout) { link_.set_timeout(timeout); }
 
  private:
-  formats::Result attach_pieces(jobs::Result record);
+  class Computing;
+
+  formats::Result attach_pieces(jobs::Result record, const jobs::GetResult& request);
+  Callback when_unreachable(Callback check_record);
 
   std::vector<Capacity> capacities();
   void forget_ended_nodes(const Submission* source);
 
+  std::atomic<int> computing_ = 0;  ///< Calls under way that need nodes which can run a job.
   Link link_;
   std::size_t first_nodes_;  ///< Those that the cluster was made with, and that compute.
   LocalCluster* local_ = nullptr;

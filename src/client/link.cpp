@@ -20,38 +20,63 @@ struct Link::Errand {
   Retry retry;
   Duration silence;
   Duration longest_silence;
-  Duration held_back{};  ///< What the request allows the node on top of that.
+  Duration held_back{};      ///< What the request allows the node on top of that.
+  bool met_silence = false;  ///< Then a kept connection no longer shows that its node answers.
+
+  void note_silence() {
+    met_silence = true;
+    silence = std::min(2 * silence, longest_silence);
+  }
 };
 
 Link::Link(const os::ClusterConfig& cluster, Patience patience)
-    : patience_(std::move(patience)), caller_(cluster, patience_.interrupted), routes_(cluster) {}
+    : patience_(std::move(patience)),
+      caller_(cluster, patience_.interrupted),
+      routes_(cluster),
+      temporary_(cluster.temporary) {}
 
-bool Link::attempt(Errand& errand, const std::string& address) {
+bool Link::attempt(Errand& errand, const std::vector<std::string>& addresses) {
   patience_.check();
-  Trouble trouble;
-  try {
-    const Duration timeout = errand.held_back + errand.silence;
-    const Bytes reply =
-        caller_.call(address, errand.service, errand.request, timeout, errand.silence / 4);
-    made_contact_ = true;
-    routes_.answered(address);
-    trouble = errand.accept(reply);
-  } catch (const os::Unreachable& error) {
-    trouble = error.what();
-    errand.silence = std::min(2 * errand.silence, errand.longest_silence);
-  }
+  const auto [address, missed] = caller_.reach(addresses, errand.silence / 4, errand.met_silence);
+  for (const os::Miss& miss : missed) routes_.failed(miss.address);
+  const Trouble trouble = address ? ask(errand, *address) : explain(errand, missed);
   if (!trouble) return true;
-  routes_.failed(address);
+  if (address) routes_.failed(*address);
+  // A full node has no room for a fresh connection.
+  if (!address && missed.front().kind != os::Miss::Kind::full) errand.note_silence();
   check_contact(errand.retry, *trouble);
   errand.retry.after(*trouble);
   return false;
 }
 
+Link::Trouble Link::ask(Errand& errand, const std::string& address) {
+  Bytes reply;
+  try {
+    const Duration timeout = errand.held_back + errand.silence;
+    reply = caller_.call(address, errand.service, errand.request, timeout, errand.silence / 4);
+  } catch (const os::Unreachable& error) {
+    errand.note_silence();
+    return error.what();
+  }
+  routes_.answered(address);
+  return errand.accept(reply);
+}
+
+std::string Link::explain(const Errand& errand, const std::vector<os::Miss>& missed) const {
+  using Kind = os::Miss::Kind;
+  if (temporary_ && errand.service == Service::jobs && missed.front().kind == Kind::absent) {
+    fail("the temporary cluster has ended, with the program that started it or with close()");
+  }
+  const auto other = std::ranges::find(missed, Kind::other_version, &os::Miss::kind);
+  if (other == missed.end()) return missed.front().text();
+  const std::size_t others = std::ranges::count(missed, Kind::other_version, &os::Miss::kind);
+  if (2 * others > missed.size()) fail("{}", other->text());
+  return other->text();
+}
+
 void Link::check_contact(const Retry& retry, const std::string& trouble) const {
-  constexpr std::size_t enough_nodes = 5;
-  const bool tried_enough =
-      std::cmp_greater_equal(retry.failures() + 1, std::min(routes_.members(), enough_nodes));
-  if (!made_contact_ && tried_enough && retry.elapsed() >= patience_.first_contact) {
+  if (!caller_.has_made_contact() && retry.elapsed() >= patience_.first_contact &&
+      routes_.all_have_failed()) {
     fail("no node of the cluster answers. Is it running? The last try: {}", trouble);
   }
 }
@@ -110,12 +135,14 @@ std::vector<Hash> Link::find_missing(const std::vector<Hash>& contents) {
   return missing;
 }
 
-Bytes Link::get_piece(const GetPiece& request, const std::string& what) {
+Bytes Link::get_piece(const GetPiece& request, const std::string& what,
+                      const Callback& check_wanted) {
   using Status = GetPiece::Reply::Status;
   GetPiece::Reply reply;
   call_pieces(request.id, request, [&](const Bytes& encoded) {
     reply = decode<GetPiece::Reply>(encoded);
     if (reply.status == Status::lost) throw PieceLost(fmt::format("no machine has {}", what));
+    if (reply.status != Status::found) check_wanted();
     if (reply.status == Status::forbidden) fail("these credentials may not read {}", what);
     return reply.status == Status::found
                ? Trouble()

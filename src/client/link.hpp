@@ -2,7 +2,6 @@
 // made again, on another node, until it has one or its Patience ends.
 #pragma once
 
-#include <atomic>
 #include <string>
 #include <vector>
 
@@ -40,12 +39,15 @@ class Link {
   void put_input(const Hash& content, const Bytes& bytes);
   /// The inputs that are not on two machines. The others are kept for another `input_grace`.
   std::vector<Hash> find_missing(const std::vector<Hash>& contents);
-  /// `what` names the piece in messages.
-  Bytes get_piece(const GetPiece& request, const std::string& what);
+  /// `what` names the piece in messages. A piece that was freed looks like one whose holders are
+  /// silent, so whenever none can be reached, `check_wanted` may throw to end the wait.
+  Bytes get_piece(const GetPiece& request, const std::string& what, const Callback& check_wanted);
 
   /// How many pieces to move at once.
   int streams() const;
   const Patience& patience() const { return patience_; }
+  /// Not during a call.
+  void set_timeout(std::optional<Duration> timeout) { patience_.timeout = timeout; }
 
  private:
   /// Why a try failed; nothing if it did not.
@@ -56,13 +58,16 @@ class Link {
   void call_jobs(const jobs::Request& request, const Accept& accept);
   void call_pieces(const PieceId& near, const PieceRequest& request, const Accept& accept);
   /// Returns whether the errand is done. If not, it has paused for the next try.
-  bool attempt(Errand& errand, const std::string& address);
+  bool attempt(Errand& errand, const std::vector<std::string>& addresses);
+  Trouble ask(Errand& errand, const std::string& address);
+  /// Why no node greeted. It throws if none ever will.
+  std::string explain(const Errand& errand, const std::vector<os::Miss>& missed) const;
   void check_contact(const Retry& retry, const std::string& trouble) const;
 
   Patience patience_;
   os::Caller caller_;
   Routes routes_;
-  std::atomic<bool> made_contact_ = false;
+  bool temporary_;
 };
 
 }  // namespace adhex::client

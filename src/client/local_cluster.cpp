@@ -10,6 +10,7 @@
 #include <future>
 #include <mutex>
 
+#include "base/fork.hpp"
 #include "os/real_host.hpp"
 #include "os/socket.hpp"
 
@@ -40,6 +41,7 @@ os::ClusterConfig temporary_cluster(const std::vector<Descriptor>& listeners) {
   }
   os::ClusterConfig cluster = os::make_cluster(std::move(nodes), true);
   cluster.keepers = {leader_name};
+  cluster.temporary = true;
   cluster.single_machine = listeners.size() == 2;
   return cluster;
 }
@@ -52,6 +54,9 @@ struct LocalCluster::Parts {
   os::ClusterConfig config;
   Lifeline lifeline;
   std::optional<os::RealHost> host;
+  /// A forked child's copies would keep the nodes alive, and hide from clients that we have gone.
+  ParentOnly our_lifeline{lifeline.ours.get()};
+  std::optional<ParentOnly> our_listener;
   std::vector<os::Process> nodes;
   std::mutex mutex;  ///< For `nodes`.
   std::shared_future<void> leading;
@@ -73,11 +78,13 @@ LocalCluster::LocalCluster(const LocalNodes& nodes, const StartLeader& start_lea
     parts_->nodes.emplace_back(command);
   }
 
+  const int listener = listeners.front().get();
   os::RealHost& host = parts_->host.emplace(
       parts_->config, os::HostSettings{.name = leader_name,
                                        .data = folder.data(leader_name),
                                        .threads = 0,
                                        .listener = std::move(listeners.front())});
+  parts_->our_listener.emplace(listener);
   parts_->leading = std::async(std::launch::async, [&host, start_leader, &config = parts_->config] {
     const std::shared_ptr<void> leader = start_leader(host, config);
     host.run();
@@ -111,14 +118,15 @@ std::vector<NodeName> LocalCluster::ended() {
   return names;
 }
 
-void LocalCluster::check_alive() {
+void LocalCluster::check_alive(Need need) {
   const std::shared_future<void> leading = parts_->leading;
   if (leading.wait_for(Duration()) == std::future_status::ready) leading.get();
   const std::vector<NodeName> lost = ended();
   const std::size_t count = parts_->nodes.size();
-  if (count - lost.size() < std::min<std::size_t>(2, count)) {
+  if (need == Need::computing && count - lost.size() < std::min<std::size_t>(2, count)) {
     refuse("too few nodes are left to finish the job: {} ended", fmt::join(lost, ", "));
   }
+  if (need == Need::arrays && lost.size() == count) refuse("every node of the cluster has ended");
 }
 
 }  // namespace adhex::client

@@ -32,8 +32,13 @@ class LocalCluster {
   std::vector<pid_t> pids() const;
   /// The computing nodes whose processes have ended. Any thread may call this and check_alive().
   std::vector<NodeName> ended();
-  /// Throws a Failure once too few nodes are left to finish a job: two, or the only one.
-  void check_alive();
+  enum class Need : std::uint8_t {
+    answers,    ///< The leader.
+    arrays,     ///< And a node.
+    computing,  ///< And two nodes, or the only one.
+  };
+  /// Throws a Failure once what is needed has ended.
+  void check_alive(Need need);
 
  private:
   struct Parts;

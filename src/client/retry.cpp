@@ -28,6 +28,7 @@ void Retry::after(const std::string& reason) {
   constexpr Duration noticeable = 2s;
   constexpr Duration first_pause = 2ms;
   constexpr int most_doublings = 7;
+  if (failures_ == 0) start_ = Clock::now();
   if (patience_.timeout && elapsed() >= *patience_.timeout) {
     fail("gave up after {:g} s: {}", seconds(*patience_.timeout), reason);
   }

@@ -12,6 +12,9 @@ namespace adhex::client {
 
 using Clock = std::chrono::steady_clock;
 
+/// The timeout of a call that only asks or tells the cluster something.
+inline constexpr std::chrono::seconds brief_timeout(30);
+
 /// Each function may be called from several threads at once.
 struct Patience {
   /// Once it says yes, whatever is waiting throws os::Interrupted.
@@ -20,7 +23,8 @@ struct Patience {
   std::function<void(const std::string& reason)> on_delay = [](const std::string&) {};
   /// Called between waits. It throws if waiting has become pointless.
   std::function<void()> check_hope = [] {};
-  /// How long one call may go on failing. Without it, a call outlasts any outage.
+  /// How long one call may go on failing, from the end of its first failed try. Without it, a call
+  /// outlasts any outage.
   std::optional<Duration> timeout;
   /// How long to try a cluster of which no node has ever answered.
   Duration first_contact = std::chrono::seconds(10);
@@ -40,11 +44,12 @@ class Retry {
   void after(const std::string& reason);
 
   int failures() const { return failures_; }
-  Clock::duration elapsed() const { return Clock::now() - start_; }
+  /// Since the first failure. The time before that may have been a sound wait.
+  Clock::duration elapsed() const { return failures_ == 0 ? Duration() : Clock::now() - start_; }
 
  private:
   const Patience& patience_;
-  Clock::time_point start_ = Clock::now();
+  Clock::time_point start_;
   int failures_ = 0;
 };
 

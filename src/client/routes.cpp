@@ -1,12 +1,14 @@
 #include "client/routes.hpp"
 
 #include <algorithm>
+#include <set>
 
 #include "base/error.hpp"
 
 namespace adhex::client {
 
-Routes::Routes(const os::ClusterConfig& cluster) : listed_(cluster.nodes) {
+Routes::Routes(const os::ClusterConfig& cluster)
+    : listed_(cluster.nodes), temporary_(cluster.temporary) {
   if (listed_.empty()) bad_input("the cluster's file lists no node");
   std::stable_partition(listed_.begin(), listed_.end(), [&](const os::ListedNode& node) {
     return std::ranges::count(cluster.keepers, node.name) > 0;
@@ -23,7 +25,8 @@ std::size_t Routes::members() const {
   return ring_ ? ring_->size() : listed_.size();
 }
 
-std::string Routes::for_jobs() const {
+std::vector<std::string> Routes::for_jobs() const {
+  if (temporary_) return {listed_.front().address};
   const std::scoped_lock lock(mutex_);
   std::vector<std::string> addresses;
   if (const Member* leader = ring_ ? ring_->find(ring_->view().leader) : nullptr) {
@@ -34,10 +37,10 @@ std::string Routes::for_jobs() const {
     const Member& member = ring_->view().members[place];
     if (member.state != Member::State::left) addresses.push_back(member.address);
   }
-  return least_suspect(addresses);
+  return least_suspect(std::move(addresses));
 }
 
-std::string Routes::for_piece(const PieceId& id) const {
+std::vector<std::string> Routes::for_piece(const PieceId& id) const {
   constexpr std::size_t candidates = 8;
   const std::scoped_lock lock(mutex_);
   std::vector<std::string> addresses;
@@ -47,7 +50,14 @@ std::string Routes::for_piece(const PieceId& id) const {
   if (addresses.empty()) {
     for (const os::ListedNode& node : listed_) addresses.push_back(node.address);
   }
-  return least_suspect(addresses);
+  return least_suspect(std::move(addresses));
+}
+
+bool Routes::all_have_failed() const {
+  const std::scoped_lock lock(mutex_);
+  return std::ranges::all_of(listed_, [&](const os::ListedNode& node) {
+    return failures_.contains(node.address) || (temporary_ && &node != &listed_.front());
+  });
 }
 
 void Routes::failed(const std::string& address) {
@@ -60,12 +70,29 @@ void Routes::answered(const std::string& address) {
   failures_.erase(address);
 }
 
-std::string Routes::least_suspect(const std::vector<std::string>& addresses) const {
+/// A large cluster's nodes take turns, but each try has the first few: the leader and the keepers.
+std::vector<std::string> Routes::least_suspect(std::vector<std::string> addresses) const {
+  constexpr std::size_t always = 6;
+  constexpr std::size_t in_turn = 26;
+  std::set<std::string> seen;
+  std::erase_if(addresses,
+                [&](const std::string& address) { return !seen.insert(address).second; });
+  const std::vector first(addresses.begin(),
+                          addresses.begin() + std::min(always, addresses.size()));
   const Clock::time_point forgiven = Clock::now() - std::chrono::minutes(1);
-  return std::ranges::min(addresses, {}, [&](const std::string& address) {
+  // Those that were never tried go before the forgiven, if that is the only way to give them a
+  // turn.
+  const bool crowded = addresses.size() > in_turn && failures_.size() >= in_turn;
+  std::ranges::stable_sort(addresses, {}, [&](const std::string& address) {
     const auto failure = failures_.find(address);
-    return failure == failures_.end() ? forgiven : std::max(failure->second, forgiven);
+    if (failure == failures_.end()) return crowded ? Clock::time_point::min() : forgiven;
+    return crowded ? failure->second : std::max(failure->second, forgiven);
   });
+  addresses.resize(std::min(addresses.size(), in_turn));
+  for (const std::string& address : first) {
+    if (std::ranges::count(addresses, address) == 0) addresses.push_back(address);
+  }
+  return addresses;
 }
 
 }  // namespace adhex::client

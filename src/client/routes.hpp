@@ -22,19 +22,22 @@ class Routes {
   void learn(View view);
   std::size_t members() const;
 
-  /// The leader, or else the node that failed longest ago.
-  std::string for_jobs() const;
-  /// The nearest node to the piece in its ring that has not failed lately.
-  std::string for_piece(const PieceId& id) const;
+  /// The nodes for one try, with those that failed lately last. The leader leads the others.
+  std::vector<std::string> for_jobs() const;
+  /// Likewise, from the nearest to the piece in its ring.
+  std::vector<std::string> for_piece(const PieceId& id) const;
+  /// Whether each listed node's last try has failed.
+  bool all_have_failed() const;
 
   void failed(const std::string& address);
   void answered(const std::string& address);
 
  private:
-  std::string least_suspect(const std::vector<std::string>& addresses) const;
+  std::vector<std::string> least_suspect(std::vector<std::string> addresses) const;
 
   mutable std::mutex mutex_;
   std::vector<os::ListedNode> listed_;  ///< Keepers first.
+  bool temporary_;
   std::optional<Ring> ring_;
   std::map<std::string, Clock::time_point> failures_;
 };

@@ -28,6 +28,7 @@ void Publisher::tell(const JobNotice& notice) {
 }
 
 void Publisher::set_life(const ClusterLife& life) {
+  life_ = life;
   recorder_.then([this, life] { head_.life = life; });
 }
 

@@ -18,6 +18,8 @@ class Publisher {
   void tell(const TreeNode& tree_node);
   void tell(const JobNotice& notice);
   void set_life(const ClusterLife& life);
+  /// What set_life() was given, which may not be recorded yet.
+  const ClusterLife& life() const { return life_; }
   void set_silence(Duration silence);
   /// Asking for two copies is always safe, so this does not wait for the records.
   void set_several_machines() { head_.single_machine = false; }
@@ -28,6 +30,7 @@ class Publisher {
   void flush_soon();
 
   Recorder& recorder_;
+  ClusterLife life_;
   StateUpdate head_;
   std::function<void(const StateUpdate&)> publish_;
   std::map<NodeName, TreeNode> nodes_;

@@ -22,10 +22,10 @@ std::vector<Hash> inputs_of(const Job& job) {
   return {contents.begin(), contents.end()};
 }
 
-jobs::Result preview_of(const JobSummary& summary, const placement::LiveJob& live) {
+jobs::Result preview_of(const JobSummary& summary, const placement::LiveJob& live, JobSeal seal) {
   std::optional<Outcome> preview = live.preview();
   if (!preview) fail("job {} has no finished iteration to preview", live.id);
-  return {summary, live.job, std::move(*preview), true};
+  return {summary, live.job, std::move(*preview), true, seal};
 }
 
 jobs::Layout layout_of(const Job& job) {
@@ -79,7 +79,13 @@ void CallHandler::attempt(const Ticket& ticket, const std::function<Served(Open&
   });
 }
 
-const JobRecord& CallHandler::readable(const User& user, JobId id) const {
+JobSeal CallHandler::seal_of(const JobRecord& record) const {
+  const std::string text =
+      fmt::format("{} {} {}", context_.publisher.life().id, record.summary.user, record.token);
+  return checksum(text).low | 1;
+}
+
+const JobRecord& CallHandler::readable(const User& user, JobId id, JobSeal seal) const {
   const auto record = context_.job_table.kept().find(id);
   if (record == context_.job_table.kept().end()) {
     if (context_.job_table.forgotten().contains(id)) {
@@ -88,6 +94,12 @@ const JobRecord& CallHandler::readable(const User& user, JobId id) const {
     }
     if (id > 0 && id <= context_.job_table.last_id()) bad_input("job {} has been removed", id);
     bad_input("there is no job {}", id);
+  }
+  if (seal != 0 && seal != seal_of(record->second)) {
+    bad_input(
+        "job {} is gone, and another job has its id: the cluster was made afresh, or its records "
+        "were set back",
+        id);
   }
   if (!queues::may_use(user, record->second.summary.queue)) {
     bad_input("job {} is in a queue that is not {}'s", id, user.name);
@@ -170,6 +182,7 @@ const JobRecord* CallHandler::resume(const User& user, const jobs::Submit& call)
   const auto found = job_table.kept().find(call.tie.resumes);
   if (found == job_table.kept().end() || found->second.summary.user != user.name) return nullptr;
   const JobRecord& record = found->second;
+  if (call.tie.seal != 0 && call.tie.seal != seal_of(record)) return nullptr;
   if (record.pause == Pause::over)
     return record.checksum == checksum_of(call.job) ? &record : nullptr;
   const auto live = job_table.live().find(record.summary.id);
@@ -201,12 +214,14 @@ jobs::Reply CallHandler::take(const Open& open, std::vector<Hash> missing, bool 
     bad_input("the key was used for job {}, which is another job or in another queue",
               record->summary.id);
   }
-  return jobs::Submitted{record->summary.id, record->summary.queue,
-                         !context_.members.lacks_second_copies()};
+  return jobs::Submitted{.id = record->summary.id,
+                         .queue = record->summary.queue,
+                         .saved = !context_.members.lacks_second_copies(),
+                         .seal = seal_of(*record)};
 }
 
 CallHandler::Served CallHandler::serve(Open& open, const jobs::Status& call) {
-  const JobRecord& record = readable(open.user, call.id);
+  const JobRecord& record = readable(open.user, call.id, call.seal);
   if (call.patience > Duration{}) attendance_.hear(call.id);
   const bool awaited =
       context_.job_table.released(record.summary) || (call.or_paused && paused(call.id) != nullptr);
@@ -220,8 +235,10 @@ CallHandler::Served CallHandler::serve(Open& open, const jobs::Status& call) {
     return std::nullopt;
   }
   JobStatus status = context_.status_builder.job(record);
+  status.seal = seal_of(record);
+  status.has_outcome = record.summary.state == JobState::done || !record.outputs.empty();
   const bool has_story = record.summary.kind == JobKind::fit || record.epoch > 1;
-  if (record.summary.state != JobState::done || !has_story) return status;
+  if (!status.has_outcome || !has_story) return status;
   return load_result(open, call.id, [status](ResultRecord result) mutable {
     status.history = std::move(result.outcome.history);
     status.recoveries = std::move(result.outcome.recoveries);
@@ -234,30 +251,38 @@ CallHandler::Served CallHandler::serve(Open& open, const jobs::GetCluster& /*cal
 }
 
 CallHandler::Served CallHandler::serve(Open& open, const jobs::GetResult& call) {
-  const JobRecord& record = readable(open.user, call.id);
+  const JobRecord& record = readable(open.user, call.id, call.seal);
   const JobSummary summary = record.summary;
-  if (const placement::LiveJob* live = call.preview ? paused(call.id) : nullptr) {
-    return jobs::Result{summary, live->job, *live->paused};
+  const JobSeal seal = seal_of(record);
+  if (const placement::LiveJob* live = call.paused ? paused(call.id) : nullptr) {
+    return jobs::Result{summary, live->job, *live->paused, false, seal};
   }
   const bool released = context_.job_table.released(summary);
   if (!released && !(call.preview && summary.kind == JobKind::fit)) {
     fail("job {} is not released yet", call.id);
   }
-  if (!has_ended(summary.state)) return preview_of(summary, context_.job_table.live().at(call.id));
+  if (!has_ended(summary.state))
+    return preview_of(summary, context_.job_table.live().at(call.id), seal);
   const bool done = summary.state == JobState::done;
   if (!done && !(call.preview && !record.outputs.empty())) {
     refuse("job {} was {}: {}", call.id, name_of(summary.state), summary.reason);
   }
-  return load_result(open, call.id, [summary, preview = !released || !done](ResultRecord result) {
-    return jobs::Result{summary, std::move(result.job), std::move(result.outcome), preview};
-  });
+  return load_result(open, call.id,
+                     [summary, seal, preview = !released || !done](ResultRecord result) {
+                       return jobs::Result{summary, std::move(result.job),
+                                           std::move(result.outcome), preview, seal};
+                     });
 }
 
 CallHandler::Served CallHandler::serve(Open& open, const jobs::ListResults& call) const {
   std::optional<std::string> queue;
   if (call.queue) queue = queues::resolve_queue(open.user, *call.queue);
+  const std::uint64_t life = context_.publisher.life().id;
+  if (call.life != 0 && call.life != life)
+    fail("the cluster was made afresh, so its ids begin again");
   jobs::Released list = context_.status_builder.released(open.user, queue, call.after);
   if (open.patient && list.jobs.empty()) return std::nullopt;
+  list.life = life;
   return list;
 }
 
@@ -268,11 +293,13 @@ CallHandler::Served CallHandler::serve(Open& open, const jobs::ChangeJob& call) 
       call.id > 0 && call.id <= job_table.last_id() && !job_table.kept().contains(call.id);
   if (removed && call.action == Action::remove) {
     if (!job_table.forgotten().contains(call.id)) return JobSummary{call.id};
-    if (!open.user.is_operator) bad_input("only the operator can remove a forgotten job");
+    if (!open.user.is_operator || call.seal != 0) {
+      bad_input("only the operator can remove a forgotten job, by its id");
+    }
     job_table.remove_forgotten(call.id);
     return JobSummary{call.id};
   }
-  const JobRecord& record = readable(open.user, call.id);
+  const JobRecord& record = readable(open.user, call.id, call.seal);
   const JobSummary summary = record.summary;
   if (!open.user.is_operator && summary.user != open.user.name) {
     bad_input("job {} is {}'s, and only they or the operator can change it", call.id, summary.user);

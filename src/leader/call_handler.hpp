@@ -53,7 +53,8 @@ class CallHandler {
 
   void attempt(const Ticket& ticket, const std::function<Served(Open&)>& step);
   void attempt(const Ticket& ticket);
-  const control::JobRecord& readable(const User& user, JobId id) const;
+  JobSeal seal_of(const control::JobRecord& record) const;
+  const control::JobRecord& readable(const User& user, JobId id, JobSeal seal) const;
   const placement::LiveJob* paused(JobId id) const;
   Served load_result(Open& open, JobId id,
                      std::function<jobs::Reply(control::ResultRecord)> make_reply);

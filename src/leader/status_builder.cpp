@@ -201,11 +201,15 @@ jobs::Released StatusBuilder::released(const User& user, const std::optional<std
   };
   const auto has_room = [&] { return list.jobs.size() < limits::results_per_reply; };
   if (!queue) {
+    const auto first_live = std::ranges::find_if(job_table_.live(), [&](const auto& live) {
+      return may_use(user, job_table_.kept().at(live.first).summary.queue);
+    });
     std::optional<JobId> waits_for;
     for (auto at = job_table_.kept().upper_bound(after);
          at != job_table_.kept().end() && has_room(); ++at) {
-      const auto& live = job_table_.live();
-      if (!live.empty() && at->first > live.begin()->first) waits_for = live.begin()->first;
+      if (first_live != job_table_.live().end() && at->first > first_live->first) {
+        waits_for = first_live->first;
+      }
       if (may_use(user, at->second.summary.queue)) add(at->second, waits_for);
     }
   } else if (const auto found = job_table_.queues().find(*queue);

@@ -167,7 +167,8 @@ void Agent::may_read(const User& user, JobId job, std::function<void(bool)> answ
 }
 
 void Agent::fetch_job(const User& user, JobId job, std::function<void(std::optional<Job>)> answer) {
-  const Bytes request = jobs::encode_request(jobs::GetResult{job, true});
+  const Bytes request =
+      jobs::encode_request(jobs::GetResult{.id = job, .preview = true, .paused = true});
   forwarder_.ask(user, request, [answer = std::move(answer)](const Bytes& bytes) {
     jobs::Reply reply = jobs::decode_reply(bytes);
     if (std::holds_alternative<jobs::Unavailable>(reply)) return;

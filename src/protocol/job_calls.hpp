@@ -55,7 +55,8 @@ struct Submitted {
   /// Set if the token made a job that an earlier release cut in this other way. Only a job that is
   /// cut alike can be compared with it.
   std::optional<Layout> earlier;
-  ADHEX_FIELDS(id, queue, saved, missing, removed, earlier)
+  JobSeal seal = 0;
+  ADHEX_FIELDS(id, queue, saved, missing, removed, earlier, seal)
 };
 
 /// How a job is tied to the program that submits it.
@@ -65,7 +66,8 @@ struct Tie {
   /// If that job is paused, and differs only in its cotangents, this one takes its place and its
   /// id.
   JobId resumes = 0;
-  ADHEX_FIELDS(attended, pauses, resumes)
+  JobSeal seal = 0;  ///< Of that job.
+  ADHEX_FIELDS(attended, pauses, resumes, seal)
 };
 
 /// Answered once the job is recorded and its inputs are on two machines.
@@ -89,7 +91,8 @@ struct Status {
   Duration patience{};
   bool look = false;       ///< If it is done, first look whether the nodes still have its arrays.
   bool or_paused = false;  ///< Answered as soon as it is paused, too.
-  ADHEX_FIELDS(id, patience, look, or_paused)
+  JobSeal seal = 0;
+  ADHEX_FIELDS(id, patience, look, or_paused, seal)
 };
 
 struct GetCluster {
@@ -104,33 +107,37 @@ struct Result {
   /// its pieces go once the fit has saved a later iteration.
   Outcome outcome;
   bool preview = false;
-  ADHEX_FIELDS(summary, job, outcome, preview)
+  JobSeal seal = 0;
+  ADHEX_FIELDS(summary, job, outcome, preview, seal)
 };
 
 /// Rejected unless the job is released and done: as `refused` if it was refused or cancelled.
-/// As the preview of a paused job, it gives a whole result of the forward pass.
 struct GetResult {
   using Reply = Result;
   JobId id = 0;
   bool preview = false;  ///< Take a fit's last finished iteration if it is not released yet.
-  ADHEX_FIELDS(id, preview)
+  JobSeal seal = 0;
+  bool paused = false;  ///< If it is paused, take its forward pass's outputs, as a whole result.
+  ADHEX_FIELDS(id, preview, seal, paused)
 };
 
 struct Released {
   std::vector<JobSummary> jobs;  ///< By sequence; at most limits::results_per_reply.
   std::uint64_t held = 0;  ///< Jobs that have ended, and are not listed until `held_behind` has.
   JobId held_behind = 0;
-  ADHEX_FIELDS(jobs, held, held_behind)
+  std::uint64_t life = 0;  ///< ClusterLife::id
+  ADHEX_FIELDS(jobs, held, held_behind, life)
 };
 
 /// Released results. If there is none past `after`, it waits for one for at most `patience`.
 struct ListResults {
   using Reply = Released;
-  /// Without one: all queues that the caller may read, up to the first job that has not ended.
+  /// Without one: all queues that the caller may read, up to their first unfinished job.
   std::optional<std::string> queue;
   JobId after = 0;
   Duration patience{};
-  ADHEX_FIELDS(queue, after, patience)
+  std::uint64_t life = 0;  ///< If not 0, that of the reply which gave `after`.
+  ADHEX_FIELDS(queue, after, patience, life)
 };
 
 struct ChangeJob {
@@ -142,7 +149,8 @@ struct ChangeJob {
   };
   JobId id = 0;
   Action action = Action::cancel;
-  ADHEX_FIELDS(id, action)
+  JobSeal seal = 0;
+  ADHEX_FIELDS(id, action, seal)
 };
 
 /// For the operator only.

@@ -18,6 +18,10 @@ enum class JobState : std::uint8_t { queued, running, done, refused, cancelled }
 std::string_view name_of(JobState state);
 constexpr bool has_ended(JobState state) { return state >= JobState::done; }
 
+/// Tells a job from any other that has had its id, or will: ids recur in a cluster that is made
+/// afresh, or whose records are set back. A call with 0, as for a typed id, means whichever has it.
+using JobSeal = std::uint64_t;
+
 /// A job's line in a list.
 struct JobSummary {
   JobId id = 0;  ///< Also its sequence.
@@ -52,9 +56,12 @@ struct JobStatus {
   std::vector<std::string> warnings;
   bool paused = false;
   bool abandoned = false;  ///< It was cancelled because nobody waited for it.
+  JobSeal seal = 0;        ///< Only in the reply to Status.
+  /// It has ended with a result or a preview, whether or not the nodes have its arrays just now.
+  bool has_outcome = false;
   ADHEX_FIELDS(summary, released, release_waits_for, steps, beats, epoch, standing, nodes, leader,
                place_in_line, expected_start, waits_for, seconds, history, recoveries, warnings,
-               paused, abandoned)
+               paused, abandoned, seal, has_outcome)
 };
 
 /// What a node has, as it said when it joined.

@@ -236,6 +236,7 @@ void JobTable::learn(LiveJob& live, const Awake& awake) {
 
 void JobTable::ask_to_stop(JobId id) {
   kept_.at(id).stop = true;
+  kept_.at(id).attended = false;  // Its result is wanted, however long that takes.
   recorder_.change({{to_record(keys::of(keys::job, id), kept_.at(id))}});
 }
 

@@ -22,9 +22,10 @@ from harness import (
 )
 
 
-def start_fit(folder: Path) -> "subprocess.Popen[str]":
+def start_fit(folder: Path, nodes: int = 1) -> "subprocess.Popen[str]":
     """A run of a fit that has printed its second iteration."""
-    process = start("run", write_long_fit(folder / "job"), "--out", folder / "out", "--threads", 1)
+    fit = write_long_fit(folder / "job")
+    process = start("run", fit, "--out", folder / "out", "--threads", 1, "--nodes", nodes)
     assert process.stderr is not None
     assert any(line.split()[0] == "2" for line in process.stderr)
     return process
@@ -59,6 +60,15 @@ def test_a_fit_is_kept_though_its_nodes_get_the_signal_too(tmp_path: Path) -> No
     process.terminate()
     finish(process, 1)
     assert read_result(tmp_path / "out")["digest"]
+
+
+def test_a_fit_that_loses_a_node_leaves_its_last_iteration(tmp_path: Path) -> None:
+    process = start_fit(tmp_path, nodes=2)
+    nodes = Path(f"/proc/{process.pid}/task/{process.pid}/children").read_text().split()
+    os.kill(int(nodes[0]), signal.SIGKILL)
+    assert str(tmp_path / "out-preview") in finish(process, 3).stderr
+    assert len(read_result(tmp_path / "out-preview")["history"]) >= 3
+    assert not (tmp_path / "out").exists()
 
 
 def test_a_fit_outlives_the_reader_of_its_progress(tmp_path: Path) -> None:

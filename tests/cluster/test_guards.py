@@ -4,14 +4,15 @@ import socket
 import ssl
 import stat
 import struct
+import subprocess
 import tomllib
 from collections.abc import Iterator
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 from typing import Any
 
 import pytest
-from harness import LastingCluster, adhex
+from harness import LastingCluster, adhex, finish, start
 
 HELLO, MESSAGE, REQUEST, REPLY, FAILURE = range(5)
 JOBS, PIECES = range(2)
@@ -123,6 +124,29 @@ def test_another_version_is_refused_by_name(researcher: Path) -> None:
         versions = receive(stream)[1] + b"9"
         stream.sendall(HEADER.pack(HELLO, 0, len(versions)) + versions)
         assert versions.decode() in complaint(stream)
+
+
+def test_a_client_passes_over_a_node_of_another_version(
+    shared_cluster: LastingCluster, tmp_path: Path
+) -> None:
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    authority = read(shared_cluster.file)["authority"]
+    (tmp_path / "ca.pem").write_text(authority["certificate"] + authority["key"])
+    request = "req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /OU=node/CN=old"
+    files = "-config /dev/null -CA ca.pem -CAkey ca.pem -keyout old.key -out old.pem"
+    subprocess.run(["openssl", *request.split(), *files.split()], cwd=tmp_path, check=True)
+    context.load_cert_chain(tmp_path / "old.pem", tmp_path / "old.key")
+    with socket.create_server(("127.0.0.1", 0)) as old:
+        ours, theirs = first_port(shared_cluster.file), old.getsockname()[1]
+        file = tmp_path / "mixed.toml"
+        file.write_text(shared_cluster.file.read_text().replace(f':{ours}"', f':{theirs}"'))
+        command = start("status", "--cluster", file)
+        # On a loaded machine, the client may have gone on to the next node already.
+        with suppress(OSError), context.wrap_socket(old.accept()[0], server_side=True) as stream:
+            stream.sendall(HEADER.pack(HELLO, 0, 10) + b"protocol 1")
+            while stream.recv(100):
+                pass
+        finish(command)
 
 
 def test_one_user_cannot_take_every_connection(

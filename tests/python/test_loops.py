@@ -19,6 +19,8 @@ import jax
 import jax.numpy as jnp
 import numpy as np
 import pytest
+from adhex._pause import PausedJob
+from adhex._simulations import ActivationMaps, _Pass
 from harness import LastingCluster, wait_until, write_job
 from tiny import SHAPE, SIGMA_L, tiny_job
 
@@ -63,6 +65,44 @@ def test_a_backward_pass_needs_no_pause(local: adhex.Cluster) -> None:
     _, backward = jax.vjp(maps, SIGMA_L)
     assert unfinished(local) == [], "beats whose pause has failed don't try again at once"
     np.testing.assert_array_equal(backward(COTANGENT)[0], engines_gradient(local))
+
+
+def test_a_paused_gradient_has_no_preview(local: adhex.Cluster) -> None:
+    _, backward = jax.vjp(adhex.jax.activation_maps(tiny_job(), ["sigma_l"], local), SIGMA_L)
+    with pytest.raises(adhex.Error, match="not released"):
+        local.future(unfinished(local)[0]["id"]).preview()
+    np.testing.assert_array_equal(backward(COTANGENT)[0], engines_gradient(local))
+
+
+def test_a_forward_pass_that_runs_is_not_discarded_for_later_ones(
+    local: adhex.Cluster, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    simulation = ActivationMaps(tiny_job(), ["sigma_l"], local, None)
+    fields, forward, first = SIGMA_L[None], PausedJob.forward, threading.Lock()
+
+    def after_many_others(job: PausedJob) -> Any:
+        if first.acquire(blocking=False):
+            simulation._passes.add([_Pass() for _ in range(16)])
+            assert not job._done_with
+        return forward(job)
+
+    monkeypatch.setattr(PausedJob, "forward", after_many_others)
+    _, tickets = simulation.begin(fields)
+    gradient = simulation.backward(fields, tickets, COTANGENT)
+    np.testing.assert_array_equal(gradient[0], engines_gradient(local))
+    assert unfinished(local) == []
+
+
+@pytest.mark.filterwarnings("ignore:.*fork")
+def test_a_forked_child_leaves_its_parents_paused_jobs_alone(local: adhex.Cluster) -> None:
+    simulation = ActivationMaps(tiny_job(), ["sigma_l"], local, None)
+    _, tickets = simulation.begin(SIGMA_L[None])
+    paused = {job["id"] for job in unfinished(local)}
+    if (child := os.fork()) == 0:
+        os._exit(len(simulation._passes.take(int(tickets)).jobs))
+    assert os.waitpid(child, 0)[1] == 0
+    assert {job["id"] for job in unfinished(local)} == paused
+    simulation.backward(SIGMA_L[None], tickets, COTANGENT)
 
 
 def test_a_pause_outlasts_a_node_and_its_leader(cluster: LastingCluster) -> None:

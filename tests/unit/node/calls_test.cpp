@@ -53,6 +53,16 @@ TEST_F(Calls, ATinyJobWaitsForNoTimer) {
   EXPECT_LT(world.now() - began, 100ms) << "of which the pretended job takes 50";
 }
 
+TEST_F(Calls, AStrangersJobHoldsBackNoResults) {
+  submit(bob, job_taking(10'000, {1, 1, 1}));
+  const JobId id = wait(submit(alice, tiny_job)).summary.id;
+  const jobs::Released hers = ask(alice, jobs::ListResults{});
+  ASSERT_EQ(hers.jobs.size(), 1);
+  EXPECT_EQ(hers.jobs[0].id, id);
+  EXPECT_EQ(ask(admin, jobs::ListResults{}).held, 1);
+  EXPECT_THAT(rejection(alice, jobs::ListResults{.life = hers.life + 1}), HasSubstr("afresh"));
+}
+
 TEST_F(Calls, AnAttendedJobEndsOnceNobodyWaitsForIt) {
   const Job job = job_taking(10'000, {1, 1, 1});
   const auto attended = [&](const std::string& name) {
@@ -193,6 +203,16 @@ TEST_F(Calls, AUserHasALimitedNumberOfUnfinishedJobs) {
   for (std::size_t job = 0; job < limits::unfinished_jobs_per_user; ++job) submit(alice, endless);
   EXPECT_THAT(rejection(alice, jobs::Submit{"t", "", tiny_job}), HasSubstr("the limit"));
   EXPECT_TRUE(wait(submit(bob, tiny_job), 1s).released);
+}
+
+TEST_F(Calls, AFitThatWasAskedToStopNeedsNobodyToWaitForIt) {
+  const jobs::Submit call{"token", "", as_fit(long_job, 50), {}, {.attended = true}};
+  const JobId id = ask(alice, call).id;
+  for (int node = 0; node < 4; ++node) ask(admin, jobs::ChangeNode{name(node)});
+  kill(start_of(id).assignment.placement.nodes.front());
+  ask(alice, jobs::ChangeJob{id, Action::stop});
+  world.run_for(60s);
+  EXPECT_FALSE(has_ended(status(id).summary.state)) << "no node can end it yet";
 }
 
 TEST_F(Calls, AStopOutlivesTheLeaderAndTheEpoch) {
