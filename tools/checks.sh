@@ -83,6 +83,20 @@ check_thread() {
   "${bench[@]}" --shape 128 64 64 --blocks 2 1 1 --steps 100 --kind fit --iterations 1
 }
 
+# The cases that `release` leaves out. Two of them go back to an earlier release.
+check_cases() {
+  local old=$PWD/build-old
+  ((EUID == 0)) || die "The cases make network namespaces and disks, so they need root"
+  need_packages packages-cases.txt
+  compile build
+  (build_wheel)
+  mkdir -p "$old"
+  git archive dd6227b | tar -xC "$old"
+  configure "$old/build" -S "$old" -DADHEX_TESTS=OFF
+  compile "$old/build" adhex
+  ADHEX_OLD=$old/build/bin/adhex pytest -n "$python_jobs" --dist worksteal -m long -rxX tests/bugs
+}
+
 # A plain `&` would make the command ignore Ctrl-C.
 in_background() { (trap - INT QUIT; "$@") & }
 
@@ -107,7 +121,7 @@ run_checks() {
   local parts=("$@") part side_by_side=$((jobs >= 8))
   (($#)) || parts=(lint release address thread)
   for part in "${parts[@]}"; do
-    [[ $part =~ ^(lint|release|address|thread)$ ]] || die "There is no check named $part"
+    [[ $part =~ ^(lint|release|address|thread|cases)$ ]] || die "There is no check named $part"
   done
   rm -rf build/logs && mkdir build/logs
   ((!side_by_side)) || ((${#parts[@]} == 1)) || jobs=$((jobs / 2))

@@ -1,0 +1,23 @@
+"""The README's known issues, the table of open bugs and the cases agree."""
+
+import re
+
+from harness import ROOT
+from runner import all_cases, table
+
+
+def test_the_known_issues_are_the_open_bugs() -> None:
+    section = (ROOT / "README.md").read_text().split("\n## Known issues\n")[1].split("\n## ")[0]
+    rows = re.findall(r"(?m)^\| ([a-z]+-\d+(?:, [a-z]+-\d+)*) \|", section)
+    assert sorted(bug for row in rows for bug in row.split(", ")) == sorted(table("open_bugs"))
+
+
+def test_each_open_bug_has_a_case() -> None:
+    cases = set(all_cases())
+    for bug, its_cases in table("open_bugs").items():
+        assert its_cases and set(its_cases) <= cases, bug
+
+
+def test_the_kinds_name_cases() -> None:
+    kinds = table("kinds")
+    assert {*kinds["quick"], *kinds["racy"]} <= set(all_cases())
