@@ -44,7 +44,7 @@ class Files {
   }
   fs::path path() const { return draft_.path(); }
   void publish() const {
-    writing_to(folder_, [&] { draft_.publish(); });
+    writing_to(folder_, [&] { draft_.publish("result.json"); });
   }
 
  private:

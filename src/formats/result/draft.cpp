@@ -68,22 +68,21 @@ void Draft::write(const std::string& name, std::string_view text) const {
   std::ranges::copy(text, map_for_writing(path() / name, text.size()).data.get());
 }
 
-void Draft::publish() const {
+void Draft::publish(const fs::path& last) const {
   for (const fs::directory_entry& file : fs::directory_iterator(path())) sync_to_disk(file);
-  if (fs::exists(target_)) return move_files_in();
+  if (fs::exists(target_)) return move_files_in(last);
   sync_to_disk(path());
   fs::rename(path(), target_);
   sync_to_disk(target_.parent_path());
 }
 
 /// The lock keeps two commands from mixing their results, where the file system has locks.
-void Draft::move_files_in() const {
+void Draft::move_files_in(const fs::path& last) const {
   const Descriptor lock(::open(target_.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
   ::flock(lock.get(), LOCK_EX);
   if (!holds_nothing(target_)) {
     throw fs::filesystem_error("", std::make_error_code(std::errc::directory_not_empty));
   }
-  const fs::path last = "result.json";
   std::vector<fs::path> moved;
   try {
     for (const fs::path& file : std::vector<fs::path>(fs::directory_iterator(path()), {})) {

@@ -2,7 +2,7 @@
 //
 // A new folder is made beside its place and renamed, so it appears whole. One that exists may be a
 // mount point, a shell's working folder, or have an owner and mode of its own. It is filled from
-// inside, and result.json comes last.
+// inside, and the file that describes the others comes last.
 #pragma once
 
 #include <filesystem>
@@ -24,11 +24,11 @@ class Draft {
 
   std::filesystem::path path() const { return holder_ / "result"; }
   void write(const std::string& name, std::string_view text) const;
-  /// Never replaces a file.
-  void publish() const;
+  /// Never replaces a file. Whoever finds the file `last` finds all others too.
+  void publish(const std::filesystem::path& last) const;
 
  private:
-  void move_files_in() const;
+  void move_files_in(const std::filesystem::path& last) const;
 
   std::filesystem::path target_;
   std::filesystem::path holder_;

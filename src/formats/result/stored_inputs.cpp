@@ -66,7 +66,7 @@ void write_stored_inputs(const std::filesystem::path& folder, const Result& resu
   assemble(shown, canvases, threads);
   canvases.clear();
   draft.write("keys.json", recorded_keys(result.job).dump(2) + '\n');
-  draft.publish();
+  draft.publish("keys.json");
 }
 
 }  // namespace adhex::formats
