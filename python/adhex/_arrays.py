@@ -1,5 +1,6 @@
 """A user's arrays and tables as values that never change, with all that describes them."""
 
+import copy
 import csv
 import json
 import re
@@ -95,9 +96,7 @@ def taken(value: Any, key: str) -> NDArray[Any] | Input:
         return value
     if isinstance(value, _ResultLike):
         fitted = {k: _frozen(v) for k, v in value.arrays.items() if not k.startswith(_UNFITTED)}
-        return Earlier(
-            {name: value.info[name] for name in ("format", "job", "history", "beats")}, fitted
-        )
+        return Earlier(copy.deepcopy(value.info), fitted)
     value = _in_order_of_labels(value)
     if columns := _columns(value):
         return Table([_column(str(name), cells, key) for name, cells in columns])
@@ -112,9 +111,9 @@ def _frozen(array: NDArray[Any]) -> NDArray[Any]:
         base = base.base
     if not isinstance(base, np.ndarray):
         return array
-    copy = np.array(array[tuple(slice(None if stride else 1) for stride in array.strides)])
-    copy.flags.writeable = False
-    return np.broadcast_to(copy, array.shape)
+    own = np.array(array[tuple(slice(None if stride else 1) for stride in array.strides)])
+    own.flags.writeable = False
+    return np.broadcast_to(own, array.shape)
 
 
 def _attributes(value: Any) -> Mapping[str, Any]:

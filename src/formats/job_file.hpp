@@ -25,6 +25,8 @@ struct Arrays {
   std::map<std::string, Grid> grids;
   /// What a settled job's arrays must still hash to.
   std::map<std::string, std::string> hashes;
+  /// For each file that is no array, the hash of what the job takes from it.
+  std::map<std::string, Hash> excerpts;
   std::shared_ptr<Memo> memo;  ///< Null unless the job is one of several evaluations.
 
   /// For what is read from this array. Arrays in memory differ from one evaluation to the next.

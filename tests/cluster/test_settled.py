@@ -64,8 +64,12 @@ def test_a_cluster_reruns_a_job_whose_files_are_gone(cluster: LastingCluster, jo
     assert after["date"] in cluster.run("results").stdout.splitlines()[-1]
 
 
+@pytest.mark.parametrize("folder_exists", [False, True])
 def test_a_cluster_gives_a_jobs_inputs_back(
-    shared_cluster: LastingCluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+    shared_cluster: LastingCluster,
+    tmp_path: Path,
+    monkeypatch: pytest.MonkeyPatch,
+    folder_exists: bool,
 ) -> None:
     monkeypatch.chdir(tmp_path)
     shape, random = (12, 10, 1), np.random.default_rng(0)
@@ -84,6 +88,8 @@ def test_a_cluster_gives_a_jobs_inputs_back(
     )
     job_id = shared_cluster.submit(Path(sheet.write(job)))
     shared_cluster.result(job_id, tmp_path / "result")
+    if folder_exists:
+        Path("back").mkdir()
     shared_cluster.run("inputs", job_id, "--out", "back")
     np.testing.assert_array_equal(np.load("back/mask.npy"), mask)
     np.testing.assert_array_equal(np.load("back/sigma_l.npy"), np.where(mask, sigma, np.nan))
@@ -104,6 +110,26 @@ def test_a_continued_fit_keeps_its_grid(tmp_path: Path, guess: str | float) -> N
     second = read_result(tmp_path / "second")
     assert second["job"] == first["job"]
     assert second["misfit"] == pytest.approx(first["misfit"], rel=1e-9)
+
+
+def test_a_continued_fits_job_needs_all_that_it_took_from_the_first(tmp_path: Path) -> None:
+    fit = {"parameters": ["sigma_l"], "bounds": {"sigma_l": [0.02, 0.35]}, "iterations": 2}
+    run(placed_job(tmp_path, kind="fit", fit=fit), tmp_path / "first")
+    continued = placed_job(tmp_path, kind="fit", fit=fit | {"continue_from": "first"})
+    second, settled = run(continued, tmp_path / "second"), tmp_path / "second/job.json"
+    (tmp_path / "first").rename(tmp_path / "old")
+    run(tmp_path / "old/job.json", tmp_path / "first")
+    assert run(settled, tmp_path / "again")["digest"] == second["digest"]
+
+    (tmp_path / "sigma.nii").rename(tmp_path / "guess.nii")
+    assert "sigma.nii" in run(settled, tmp_path / "no", 2)["error"]
+    (tmp_path / "guess.nii").rename(tmp_path / "sigma.nii")
+    earlier = read_result(tmp_path / "first")
+    earlier["beats"][0]["sources"][0]["start"] += 0.1
+    (tmp_path / "first/result.json").write_text(json.dumps(earlier))
+    assert "result.json has changed" in run(settled, tmp_path / "no", 2)["error"]
+    (tmp_path / "first/result.json").unlink()
+    assert "result.json, which inputs.hashes lists" in run(settled, tmp_path / "no", 2)["error"]
 
 
 def test_a_fit_is_not_continued_in_another_place(tmp_path: Path) -> None:

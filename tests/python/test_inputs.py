@@ -12,6 +12,7 @@ import pint
 import pytest
 import xarray as xr
 from harness import adhex_json
+from sheet import sheet
 from tiny import SHAPE, SIGMA_L, tiny_job
 
 UNITS: Any = pint.UnitRegistry()
@@ -141,6 +142,24 @@ def test_a_fit_continues_the_sources_of_a_result(local: adhex.Cluster) -> None:
     assert source["center"] != source["first_center"]
     second = local.run(job.replace(fit={"continue_from": first}))
     assert second.sources()[0]["first_center"] == source["center"]
+
+
+@pytest.mark.parametrize("in_lists", [True, False])
+def test_a_site_that_moved_far_is_taken_up_from_a_result(
+    local: adhex.Cluster, in_lists: bool
+) -> None:
+    needle = {"center": [3, 3, 0], "radius": 0.5, "duration": 2, "amplitude": 1}
+    truth = adhex.Job(sheet(beat=[{"stimulus": [needle]}]))
+    given = needle | {"center": [4.4, 3, 0]}
+    beat = {"observed": local.run(truth).activation(), "stimulus": [given] if in_lists else given}
+    fit = {"parameters": ["scale"], "bounds": {"scale": [0.5, 2]}, "iterations": 10}
+    job = adhex.Job(sheet(kind="fit", fit=fit, beat=[beat] if in_lists else beat))
+    last = local.run(job)
+    assert last.sources()[0]["center"][0] < 3.4
+    for _ in range(2):
+        again = local.run(job.replace(fit={"continue_from": last, "iterations": 1}))
+        assert again.sources()[0]["first_center"] == last.sources()[0]["center"]
+        last = again
 
 
 def test_a_fit_in_velocities_gives_its_trust_and_error_bars(local: adhex.Cluster) -> None:

@@ -15,11 +15,17 @@ std::string_view text_of(const ArrayView& bytes) {
   return {static_cast<const char*>(bytes.data), static_cast<std::size_t>(bytes.shape.front())};
 }
 
+std::string result_name(const Entry& folder) { return folder.text() + "/result.json"; }
+
 /// A folder of arrays alone will do, but a newer result's arrays may mean something else.
 std::optional<Json> earlier_result(const Entry& folder, const Arrays& arrays) {
   const std::filesystem::path file = arrays.folder / folder.text() / "result.json";
-  const auto held = arrays.memory.find(folder.text() + "/result.json");
-  if (held == arrays.memory.end() && !exists(file)) return std::nullopt;
+  const auto held = arrays.memory.find(result_name(folder));
+  if (held == arrays.memory.end() && !exists(file)) {
+    if (!arrays.hashes.contains(result_name(folder))) return std::nullopt;
+    bad_input("{}: there is no {}, which inputs.hashes lists. Put the file back", folder.key(),
+              file.string());
+  }
   const Json result = held == arrays.memory.end()
                           ? Json::parse(map_file(file).view(), nullptr, false)
                           : Json::parse(text_of(held->second->view), nullptr, false);
@@ -48,7 +54,13 @@ bool has_first_defaults(const Json& result) {
 
 bool is_given_alike(const Json& result, const JobFile& job, std::size_t beat, std::size_t number) {
   if (beat >= job.beats.size() || number >= job.beats[beat].stimuli.size()) return false;
-  const Json::json_pointer center(fmt::format("/keys/beat/{}/stimulus/{}/center", beat, number));
+  // One table may stand for a list of one.
+  const auto item = [&](const std::string& list, std::size_t place) {
+    const Json::json_pointer pointer(list);
+    const bool lone = place == 0 && result.contains(pointer) && result[pointer].is_object();
+    return lone ? list : fmt::format("{}/{}", list, place);
+  };
+  const Json::json_pointer center(item(item("/keys/beat", beat) + "/stimulus", number) + "/center");
   return result.contains(center) &&
          result[center] == Json(job.beats[beat].stimuli[number].stimulus.center);
 }
@@ -77,6 +89,15 @@ void take_sources(const Entry& folder, const Json& result, JobFile& job) {
   if (fit.continued_sources.empty()) fit.pinned = true;
 }
 
+/// Not of the whole result.json, whose dates and times differ when its job is run again.
+Hash hash_of_taken(const Grid& grid, const FitSpec& fit) {
+  Json taken = {grid.spacing, grid.origin, fit.first_defaults, fit.pinned};
+  for (const auto& [place, source] : fit.continued_sources) {
+    taken.push_back({place, source.first_center, source.given_alike, source.numbers});
+  }
+  return checksum(taken.dump());
+}
+
 FieldSpec earlier_field(const Entry& folder, const std::string& parameter, const Arrays& arrays) {
   const std::string stem = std::filesystem::path(folder.text()) / parameter;
   for (const ArrayFormat format : {ArrayFormat::npy, ArrayFormat::nifti, ArrayFormat::hdf5}) {
@@ -91,7 +112,11 @@ FieldSpec earlier_field(const Entry& folder, const std::string& parameter, const
 void continue_from(const Entry& folder, JobFile& job) {
   const std::optional<Json> result = earlier_result(folder, job.arrays);
   job.fit.first_defaults = result && has_first_defaults(*result) && !job.fit.settings.noise;
-  if (result) take_sources(folder, *result, job);
+  if (result) {
+    take_sources(folder, *result, job);
+    job.arrays.excerpts[result_name(folder)] =
+        hash_of_taken(earlier_grid(folder, *result), job.fit);
+  }
   const auto take = [&](const std::string& parameter, const std::optional<FieldSpec>& guess) {
     const FieldSpec field = earlier_field(folder, parameter, job.arrays);
     if (result) job.arrays.grids[*field.array()] = earlier_grid(folder, *result);

@@ -48,6 +48,7 @@ Hash checksum_of_file(const fs::path& path) {
 }
 
 Hash hash_of(const Arrays& arrays, const std::string& name) {
+  if (arrays.excerpts.contains(name)) return arrays.excerpts.at(name);
   if (arrays.memory.contains(name)) return checksum(memory_of(arrays.memory.at(name)->view));
   return Memo::recall(arrays.memo.get(), "hash " + name,
                       [&] { return checksum_of_file(array_file_of(arrays.folder / name)); });
@@ -107,12 +108,14 @@ void read_inputs(const Entry& entry, JobFile& job) {
 
 bool has_array(const Arrays& arrays, const std::string& name) {
   std::error_code unreadable;
-  return arrays.memory.contains(name) ||
+  return arrays.memory.contains(name) || arrays.hashes.contains(name) ||
          fs::is_regular_file(array_file_of(arrays.folder / name), unreadable);
 }
 
 void record(const JobFile& file, Prepared& prepared) {
-  prepared.hashes = checked_hashes(file.arrays, prepared.arrays);
+  Names names = prepared.arrays;
+  for (const auto& excerpt : file.arrays.excerpts) names.push_back(excerpt.first);
+  prepared.hashes = checked_hashes(file.arrays, names);
   Json keys = Json::parse(file.keys);
   write_defaults(file, keys);
   write_layout(prepared.job.problem, keys);

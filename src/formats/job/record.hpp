@@ -17,7 +17,7 @@ class Entry;
 /// The table [inputs].
 void read_inputs(const Entry& entry, JobFile& job);
 
-/// Whether `name` is in memory, or its file exists.
+/// Whether `name` is in memory, or its file exists, or must exist since `inputs.hashes` lists it.
 bool has_array(const Arrays& arrays, const std::string& name);
 
 /// Fills Prepared::hashes and the job's Provenance. An array that no longer has the hash which
