@@ -27,7 +27,7 @@ void add_checked_rows(Table& rows, const Outcome& outcome) {
   if (!outcome.recoveries.empty()) {
     rows.push_back({"recoveries", std::to_string(outcome.recoveries.size())});
   }
-  if (!outcome.saved) rows.push_back({"saved", "no: one machine can't keep two copies"});
+  if (!outcome.saved) rows.push_back({"saved", "no: only one machine has all of it"});
 }
 
 }  // namespace
@@ -75,7 +75,7 @@ void print_accepted(const client::Accepted& accepted, const CommonOptions& optio
   if (options.json) return print_json(client::to_json(accepted));
   print_line(std::to_string(accepted.id));
   print_note(fmt::format("job {} is in the queue {}{}. Next:", accepted.id, accepted.queue,
-                         accepted.saved ? "" : ", unsaved since there is only one machine"));
+                         accepted.saved ? "" : ", unsaved since only one machine has all of it"));
   const std::string cluster = "--cluster " + shell_word(options.cluster);
   print_note(fmt::format("  adhex status {} {}", accepted.id, cluster));
   print_note(fmt::format("  adhex result {0} --out result-{0} {1}", accepted.id, cluster));

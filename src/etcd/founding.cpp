@@ -35,12 +35,12 @@ std::size_t count_heard(const Origin& origin, const Reports& reports) {
   });
 }
 
-/// One less than the fewest disks that hold a write. The roster may be one seat ahead of etcd.
-std::size_t bad_disks_survived(std::size_t seats) { return seats >= 5 ? 2 : seats >= 2 ? 1 : 0; }
+/// One less than the fewest disks that hold a write.
+std::size_t bad_disks_survived(std::size_t voters) { return voters >= 5 ? 2 : voters >= 2 ? 1 : 0; }
 
 std::vector<NodeName> bad_disks(const Roster& roster, const Reports& reports) {
   std::vector<NodeName> nodes;
-  for (const Seat& seat : roster.seats) {
+  for (const Seat& seat : without_learner(roster.seats)) {
     const Holding& holding = reports.at(seat.node).holding;
     if (holding.damaged || holding.disk != seat.disk) nodes.push_back(seat.node);
   }
@@ -73,7 +73,7 @@ Verdict judge_first_start(const Origin& origin, const Reports& reports, bool can
 std::optional<std::string> doubt(const Roster& roster, const Reports& reports) {
   if (planted("trust-bad-disks")) return std::nullopt;
   const auto bad = bad_disks(roster, reports);
-  if (bad.size() > bad_disks_survived(roster.seats.size())) {
+  if (bad.size() > bad_disks_survived(roster.voters())) {
     return fmt::format("the records of {} are gone or damaged", fmt::join(bad, ", "));
   }
   const Report* best = best_copy(reports);
@@ -90,11 +90,11 @@ Verdict judge_restart(const Origin& origin, const Reports& reports, bool canvass
     roster = *best->holding.copy;
   }
   Verdict verdict{.source = best != nullptr ? best->seat.node : origin.keepers.front()};
-  for (const Seat& seat : roster.seats) verdict.needed.insert(seat.node);
+  for (const Seat& seat : without_learner(roster.seats)) verdict.needed.insert(seat.node);
   // A later generation may have been served by seats that no copy heard so far knows of.
   const Roster entered = latest(reports, &Holding::entered);
   if (entered.position.generation > roster.position.generation) {
-    for (const Seat& seat : entered.seats) verdict.needed.insert(seat.node);
+    for (const Seat& seat : without_learner(entered.seats)) verdict.needed.insert(seat.node);
   }
 
   const auto missing = absent(verdict.needed, reports);
@@ -110,7 +110,7 @@ Verdict judge_restart(const Origin& origin, const Reports& reports, bool canvass
   }
   const auto reason = doubt(roster, reports);
   // A lone keeper's disk has no other keeper to contradict it, and any node may know of a better.
-  const bool wants_witnesses = reason || roster.seats.size() < 2;
+  const bool wants_witnesses = reason || roster.voters() < 2;
   if (wants_witnesses && !canvassed && count_heard(origin, reports) < origin.nodes.size()) {
     return conclude(verdict, Verdict::Kind::canvass, "the records are restarting");
   }

@@ -146,6 +146,11 @@ bool is_leader(Gateway& gateway) {
   return status.contains("leader") && status.at("leader") == status.at("header").at("member_id");
 }
 
+std::int64_t revision_learnt(Gateway& gateway) {
+  const Json status = gateway.call("maintenance/status", Json::object(), 1s);
+  return status.value("isLearner", false) ? number_at(status.at("header"), "revision") : 0;
+}
+
 std::string to_base64(std::string_view bytes) {
   std::string text((bytes.size() + 2) / 3 * 4, '\0');
   EVP_EncodeBlock(reinterpret_cast<unsigned char*>(text.data()),

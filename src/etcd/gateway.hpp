@@ -65,6 +65,8 @@ class Gateway {
 bool has_leader(Gateway& gateway);
 /// Whether the member takes itself for that leader.
 bool is_leader(Gateway& gateway);
+/// The member's revision if it is a learner, and else 0.
+std::int64_t revision_learnt(Gateway& gateway);
 
 /// The gateway writes bytes in base 64 and 64-bit numbers as text, and omits fields that are zero.
 std::string to_base64(std::string_view bytes);

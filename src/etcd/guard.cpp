@@ -31,6 +31,8 @@ constexpr Duration vain_lead_limit = 4s;
 constexpr Duration lag_remembered = 45s;
 /// Two seats need both keepers, so a third is kept this many times as long if nobody can take it.
 constexpr int patiences_without_candidate = 60;
+/// A keeper that leaves waits this many times as long for a successor.
+constexpr int patiences_for_successor = 3;
 
 const Report* first_damaged(const Roster& roster, const Reports& reports) {
   for (const Seat& seat : roster.seats) {
@@ -55,17 +57,18 @@ std::string risk_of(const Launch& launch, const Reports& reports,
         "keepers serve: {}",
         damaged->seat.node, damaged->damage);
   }
-  if (roster.seats.size() == 1) {
+  const std::vector<Seat> seats = without_learner(roster.seats);
+  if (seats.size() == 1) {
     return fmt::format(
         "only {} keeps the records: the cluster waits while it is down, and loses its queues and "
-        "results with that disk. Three machines are needed to avoid that",
-        roster.seats.front().node);
+        "results with that disk. Three machines are needed to avoid both",
+        seats.front().node);
   }
-  const std::size_t alive = std::ranges::count_if(roster.seats, [&](const Seat& seat) {
+  const std::size_t alive = std::ranges::count_if(seats, [&](const Seat& seat) {
     return !silent.contains(seat.node) && !has_ended(seat, launch.founder, reports) &&
            state_of(seat, reports).value_or(Report::State::serving) == Report::State::serving;
   });
-  if (alive > roster.seats.size() / 2 + 1) return "";
+  if (alive > seats.size() / 2 + 1) return "";
   return fmt::format("only {} keepers are left, and the cluster waits if one more is lost", alive);
 }
 
@@ -85,10 +88,11 @@ Guard::Guard(Host& host, Replica& replica, GuardSettings settings)
 }
 
 RecordsHealth Guard::health() const {
-  RecordsHealth health{nodes_of(holding_.known.seats), warning_,
+  RecordsHealth health{nodes_of(without_learner(holding_.known.seats)), warning_,
                        lagged_at_ && host_.now() - *lagged_at_ < lag_remembered};
+  health.lone = life_.launch.roster.voters() < 2;
   if (const auto keeper = first_awaited(); keeper && warning_.empty()) {
-    health.warning = fmt::format("{} is listed as a keeper, but does not serve yet", *keeper);
+    health.warning = fmt::format("{} is becoming a keeper, and does not serve yet", *keeper);
   }
   return health;
 }
@@ -116,7 +120,7 @@ void Guard::await(const NodeName& keeper) {
 std::optional<NodeName> Guard::first_awaited() const {
   if (life_.state != State::serving) return std::nullopt;
   for (const Seat& seat : holding_.known.seats) {
-    if (!life_.launch.roster.has(seat.life)) return seat.node;
+    if (seat.learner || !life_.launch.roster.has(seat.life)) return seat.node;
     if (life_.awaited.contains(seat.node) && state_of(seat, survey_.reports()) != State::serving)
       return seat.node;
   }
@@ -226,7 +230,8 @@ Report Guard::report() const {
           life_.launch.founder,
           holding_,
           warning_,
-          life_.damage};
+          life_.damage,
+          life_.learnt_at && host_.now() - *life_.learnt_at < short_silence};
 }
 
 std::string Guard::warning(const Reports& reports) const {
@@ -358,10 +363,13 @@ void Guard::watch(const Reports& reports, Duration period) {
   life_.led_in_vain = life_.leads_in_vain ? life_.led_in_vain + period : Duration{};
   const bool excused = life_.state == State::serving || anyone_is(State::seeding, reports);
   life_.unserved = excused ? Duration{} : life_.unserved + period;
-  const bool all_answer = std::ranges::all_of(
-      life_.launch.roster.seats, [&](const Seat& seat) { return reports.contains(seat.node); });
+  const bool all_answer = std::ranges::all_of(life_.launch.roster.seats, [&](const Seat& seat) {
+    return seat.learner || reports.contains(seat.node);
+  });
   life_.stalled = excused || !all_answer ? Duration{} : life_.stalled + period;
   if (!life_.damage.empty()) life_.damaged_for += period;
+  if (all_voters_serve(life_.launch.roster, reports)) life_.leaver_waited += period;
+  if (!has_leaver(life_.launch.roster, view_)) life_.leaver_waited = {};
   if (const auto reason = reason_to_end(reports)) return end_life(*reason);
 
   for (const Seat& seat : life_.launch.roster.seats) {
@@ -374,7 +382,7 @@ void Guard::watch(const Reports& reports, Duration period) {
 
 std::optional<std::string> Guard::reason_to_end(const Reports& reports) const {
   const Launch& launch = life_.launch;
-  const std::vector<Seat>& seats = launch.roster.seats;
+  const std::vector<Seat> seats = without_learner(launch.roster.seats);
   if (holding_.known.position > launch.roster.position && !holding_.known.has(life_.id)) {
     return "it has lost its seat";
   }
@@ -412,6 +420,7 @@ void Guard::inspected(const Standing& standing) {
   }
   holding_.entered = life_.launch.roster;
   life_.leads_in_vain = standing.leads_in_vain;
+  if (standing.learnt > std::exchange(life_.learnt, standing.learnt)) life_.learnt_at = host_.now();
   if (!standing.roster) {
     life_.state = State::waiting;
     return seed_if_all_entered();
@@ -466,7 +475,8 @@ void Guard::tend(const Standing& standing) {
                       survey_.reports(),
                       survey_.silent_for(short_silence),
                       survey_.silent_for(settings_.patience),
-                      survey_.silent_for(patiences_without_candidate * settings_.patience)};
+                      survey_.silent_for(patiences_without_candidate * settings_.patience),
+                      life_.leaver_waited > patiences_for_successor * settings_.patience};
   if (const auto change = next_change(now, view_, settings_.origin)) {
     replica_.change(*change, standing,
                     in_this_life([this, change](const std::optional<Roster>& roster) {

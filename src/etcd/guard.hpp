@@ -69,6 +69,9 @@ class Guard {
     Verdict verdict;
     std::string damage;
     Duration damaged_for{};
+    Duration leaver_waited{};
+    std::int64_t learnt = 0;  ///< See Standing.
+    std::optional<Duration> learnt_at;
   };
 
   void tick(Duration period);

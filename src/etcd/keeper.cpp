@@ -19,7 +19,8 @@ constexpr Duration call_limit = 3s;
 constexpr Duration order_period = 500ms;
 
 Origin origin_of(const os::ClusterConfig& cluster) {
-  Origin origin{.keepers = cluster.keepers, .cluster = cluster.id};
+  Origin origin{
+      .keepers = cluster.keepers, .cluster = cluster.id, .single_machine = cluster.single_machine};
   for (const os::ListedNode& node : cluster.nodes) {
     origin.nodes.push_back(node.name);
     origin.addresses[node.name] = node.address;

@@ -143,12 +143,12 @@ Standing RealReplica::look(const std::shared_ptr<Table>& table) {
   try {
     found = table->roster();
   } catch (const Failure&) {
-    return {.leads_in_vain = is_leader(gateway_)};
+    return {.leads_in_vain = is_leader(gateway_), .learnt = revision_learnt(gateway_)};
   }
   if (!found) return {};
   Standing standing{.roster = found->roster, .roster_version = found->version};
-  for (const auto& [life, id] : member_ids()) standing.members.push_back(life);
-  is_alone_ = standing.members.size() == 1;
+  for (const auto& [life, listed] : list_members()) standing.members.push_back(life);
+  is_alone_ = without_learner(found->roster.seats).size() == 1;
   tidy();
   scrub(table);
   standing.damage = damage_;
@@ -165,13 +165,14 @@ void RealReplica::scrub(const std::shared_ptr<Table>& table) {
   folder_.write_roster("known", known_);
 }
 
-std::map<Life, std::string> RealReplica::member_ids() {
-  std::map<Life, std::string> ids;
+std::map<Life, RealReplica::Listed> RealReplica::list_members() {
+  std::map<Life, Listed> members;
   const Json list = gateway_.call("cluster/member/list", Json::object(), call_timeout);
   for (const Json& member : list.at("members")) {
-    ids[life_in(member.at("peerURLs").at(0))] = member.at("ID");
+    members[life_in(member.at("peerURLs").at(0))] = {member.at("ID"),
+                                                     member.value("isLearner", false)};
   }
-  return ids;
+  return members;
 }
 
 /// Runs only while the member serves, when it holds all that an unreadable leftover did, unless
@@ -231,15 +232,22 @@ void RealReplica::change(const Change& change, const Standing& basis,
 
 Roster RealReplica::apply(Table& table, const Change& change, const Standing& basis) {
   // Read now, so that a late removal can't hit the same life added again.
-  const std::map<Life, std::string> ids = member_ids();
+  const std::map<Life, Listed> members = list_members();
+  const auto listed = members.find(change.seat.life);
   VersionedRoster current{*basis.roster, basis.roster_version};
   for (const Step& step : steps_of(change, *basis.roster)) {
     if (step.kind == Step::Kind::set_seats) {
       current = table.set_roster(current.roster.reseated(step.seats), current.version);
     } else if (step.kind == Step::Kind::add_member) {
-      gateway_.call("cluster/member/add", {{"peerURLs", {peer_url(change.seat)}}}, call_timeout);
-    } else if (const auto id = ids.find(change.seat.life); id != ids.end()) {
-      gateway_.call("cluster/member/remove", {{"ID", id->second}}, call_timeout);
+      gateway_.call("cluster/member/add",
+                    {{"peerURLs", {peer_url(change.seat)}}, {"isLearner", change.seat.learner}},
+                    call_timeout);
+    } else if (step.kind == Step::Kind::promote_member) {
+      if (listed == members.end()) fail("the learner has been removed");
+      if (!listed->second.learner) continue;
+      gateway_.call("cluster/member/promote", {{"ID", listed->second.id}}, call_timeout);
+    } else if (listed != members.end()) {
+      gateway_.call("cluster/member/remove", {{"ID", listed->second.id}}, call_timeout);
     }
   }
   return current.roster;

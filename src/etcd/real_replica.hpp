@@ -38,7 +38,11 @@ class RealReplica final : public Replica {
   bool salvage(const Folder::Leftover& leftover, Holding& holding);
   Copy read_own_copy() const;
   Standing look(const std::shared_ptr<Table>& table);
-  std::map<Life, std::string> member_ids();
+  struct Listed {
+    std::string id;
+    bool learner;
+  };
+  std::map<Life, Listed> list_members();
   Roster apply(Table& table, const Change& change, const Standing& basis);
   void tidy();
   void rescue_lone_member(Table& table);

@@ -19,6 +19,7 @@ struct Standing {
   std::vector<Life> members;   ///< By etcd's own list, read after the roster.
   std::string damage;          ///< What the member has on disk, and could not read again.
   bool leads_in_vain = false;  ///< It is etcd's leader, and yet got nothing confirmed.
+  std::int64_t learnt = 0;     ///< The revision that it has got to, if it is a learner.
 };
 
 /// What a new generation begins with. Only `own_copy` is known to have every change.

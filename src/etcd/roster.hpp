@@ -113,8 +113,9 @@ struct Report {
   Life founder = 0;  ///< Of the generation that its member is in.
   Holding holding;
   std::string warning;
-  std::string damage;  ///< What its running member could not read again.
-  ADHEX_FIELDS(seat, state, founder, holding, warning, damage)
+  std::string damage;     ///< What its running member could not read again.
+  bool keeps_up = false;  ///< Its member is a learner, and has just got a write.
+  ADHEX_FIELDS(seat, state, founder, holding, warning, damage, keeps_up)
 };
 
 /// The nodes that have answered lately.
@@ -139,6 +140,12 @@ inline bool has_ended(const Seat& seat, Life founder, const Reports& reports) {
   return report.seat.life != seat.life || (report.founder != 0 && report.founder != founder);
 }
 
+/// The seats that a quorum or a restart may need.
+inline std::vector<Seat> without_learner(std::vector<Seat> seats) {
+  std::erase_if(seats, [](const Seat& seat) { return seat.learner; });
+  return seats;
+}
+
 inline std::vector<NodeName> nodes_of(const std::vector<Seat>& seats) {
   std::vector<NodeName> nodes(seats.size());
   std::ranges::transform(seats, nodes.begin(), &Seat::node);
@@ -151,6 +158,7 @@ struct Origin {
   std::vector<NodeName> keepers;
   std::map<NodeName, std::string> addresses;
   std::string cluster;  ///< Its id.
+  bool single_machine = false;
 };
 
 }  // namespace adhex::etcd

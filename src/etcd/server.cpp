@@ -130,9 +130,41 @@ std::optional<Copy> Server::salvage(const Folder::Leftover& leftover,
                                     const std::atomic<bool>& stopping) const {
   // etcd makes this folder under another name, and renames it before it writes any entry.
   if (!fs::exists(leftover.path / "member/wal")) return std::nullopt;
+  const fs::path log = folder_.file("etcd.log");
+  rotate(log);
+  const std::size_t logged = fs::exists(log) ? fs::file_size(log) : 0;
+  try {
+    // Each entry reaches the database as it is applied, so a panic at the end loses none.
+    return read(leftover, {"--force-new-cluster", "--backend-batch-limit=1"}, stopping);
+  } catch (const Failure&) {
+    // So ends the replay of a whole log that leaves its member without a vote.
+    if (os::read_file(log).view().find("panic: removed all voters", logged) == std::string::npos)
+      throw;
+  }
+  return read_database_alone(leftover, stopping);
+}
+
+std::optional<Copy> Server::read_database_alone(const Folder::Leftover& leftover,
+                                                const std::atomic<bool>& stopping) const {
+  // Within the leftover, so that it goes with it.
+  const fs::path alone = leftover.path / "alone";
+  fs::remove_all(alone);
+  os::make_folders(alone / "member/snap");
+  std::error_code error;
+  if (!fs::copy_file(leftover.path / "member/snap/db", alone / "member/snap/db", error)) {
+    fail("cannot copy its database: {}", error.message());
+  }
+  return read({alone, leftover.generation}, {"--initial-cluster=default=https://127.0.0.1:0"},
+              stopping);
+}
+
+std::optional<Copy> Server::read(const Folder::Leftover& leftover,
+                                 const std::vector<std::string>& flags,
+                                 const std::atomic<bool>& stopping) const {
   const Tls tls = make_tls(os::make_authority("adhex salvage"), address_);
   os::Command reader = command(leftover.path, tls);
-  add_flags(reader, {"--force-new-cluster", "--listen-peer-urls=https://127.0.0.1:0",
+  add_flags(reader, flags);
+  add_flags(reader, {"--listen-peer-urls=https://127.0.0.1:0",
                      "--initial-advertise-peer-urls=https://127.0.0.1:0", "--heartbeat-interval=10",
                      "--election-timeout=50"});
   os::Process process(reader);

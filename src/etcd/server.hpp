@@ -35,6 +35,10 @@ class Server {
 
  private:
   os::Command command(const std::filesystem::path& data, const Tls& tls) const;
+  std::optional<Copy> read(const Folder::Leftover& leftover, const std::vector<std::string>& flags,
+                           const std::atomic<bool>& stopping) const;
+  std::optional<Copy> read_database_alone(const Folder::Leftover& leftover,
+                                          const std::atomic<bool>& stopping) const;
 
   Folder folder_;
   os::Address address_;

@@ -42,13 +42,16 @@ std::size_t wanted(const Roster& roster, const View& view, const Origin& origin)
     if (!is_leaving(view, node)) machines.insert(machine_of(view, node));
   }
   const std::size_t first = origin.keepers.size();
-  // A cluster that began with its records on several disks never goes down to one.
-  const std::size_t least = first <= machines.size() ? first : std::min<std::size_t>(first, 2);
-  return std::max(os::keepers_for(machines.size()), least);
+  // Only a cluster that was made with one machine may go down to one disk.
+  const std::size_t least = origin.single_machine ? 1 : 2;
+  return std::max({os::keepers_for(machines.size()), first <= machines.size() ? first : 0, least});
 }
 
 bool is_my_turn(const Situation& now, const View& view) {
-  for (const Seat& seat : staying(now.launch.roster, view)) {
+  const Roster& roster = now.launch.roster;
+  if (roster.voters() == 1)
+    return std::ranges::find_if(roster.seats, &Seat::votes)->node == now.self;
+  for (const Seat& seat : staying(roster, view)) {
     if (seat.node == now.self) return true;
     const bool asked_just_now = !now.reports.contains(seat.node) && !now.silent.contains(seat.node);
     if (asked_just_now || state_of(seat, now.reports) == State::serving) return false;
@@ -73,6 +76,18 @@ bool should_lose(const Seat& seat, const Situation& now, const View& view) {
   return !others.empty() && is_sound(view, others.front());
 }
 
+/// No voter goes meanwhile, since the learner may have its vote already.
+std::optional<Change> tend_learner(const Seat& learner, const Situation& now, const View& view) {
+  const auto state = state_of(learner, now.reports);
+  const bool ready = state && !now.silent.contains(learner.node) &&
+                     (state == State::serving || now.reports.at(learner.node).keeps_up);
+  const bool unwanted = is_leaving(view, learner.node) || now.lost.contains(learner.node);
+  if (ready && !unwanted) return Change{Kind::promote, learner};
+  const auto must_go = [&](const Seat& seat) { return should_lose(seat, now, view); };
+  if (!unwanted && std::ranges::none_of(now.launch.roster.seats, must_go)) return std::nullopt;
+  return Change{Kind::remove, learner};
+}
+
 /// Finishes what a change left half done, and takes out members that are gone or do not serve.
 std::optional<Change> repair(const Situation& now, const View& view) {
   const Roster& roster = now.launch.roster;
@@ -84,6 +99,8 @@ std::optional<Change> repair(const Situation& now, const View& view) {
       return Change{Kind::remove, seat};
     }
   }
+  const auto learner = std::ranges::find(roster.seats, true, &Seat::learner);
+  if (learner != roster.seats.end()) return tend_learner(*learner, now, view);
   if (roster.seats.size() < 3) return std::nullopt;  // Both of two answered just now.
   for (const Seat& seat : roster.seats) {
     if (should_lose(seat, now, view)) return Change{Kind::remove, seat};
@@ -99,7 +116,9 @@ std::optional<Change> recruit(const Situation& now, const View& view, const Orig
   for (const NodeName& node : nodes) {
     const auto found = now.reports.find(node);
     if (found != now.reports.end() && found->second.state == State::idle) {
-      return Change{Kind::add, found->second.seat};
+      Seat seat = found->second.seat;
+      seat.learner = now.launch.roster.voters() % 2 == 1;
+      return Change{Kind::add, seat};
     }
   }
   return std::nullopt;
@@ -123,10 +142,12 @@ std::vector<Step> steps_of(const Change& change, const Roster& roster) {
   std::vector<Seat> seats = roster.seats;
   if (change.kind == Kind::add) {
     seats.push_back(change.seat);
-    // The roster comes second, so that no other keeper can unseat the life in between. But a lone
-    // member has no rival, and no quorum once it has added another.
-    if (roster.seats.size() == 1) return {{set_seats, seats}, {add_member}};
+    // The roster comes second, so that no other keeper can unseat the life in between.
     return {{add_member}, {set_seats, seats}};
+  }
+  if (change.kind == Kind::promote) {
+    for (Seat& seat : seats) seat.learner = false;
+    return {{promote_member}, {set_seats, seats}};
   }
   // Even if the life has no seat, the first step keeps whoever is adding it from giving it one.
   for (Seat& seat : seats) seat.doomed |= seat.life == change.seat.life;
@@ -155,16 +176,30 @@ bool has_vacancy(const Roster& roster, const View& view, const Origin& origin) {
   return staying(roster, view).size() < wanted(roster, view, origin);
 }
 
+bool has_leaver(const Roster& roster, const View& view) {
+  return staying(roster, view).size() < roster.seats.size();
+}
+
+bool all_voters_serve(const Roster& roster, const Reports& reports) {
+  return std::ranges::all_of(roster.seats, [&](const Seat& seat) {
+    return seat.learner || state_of(seat, reports) == State::serving;
+  });
+}
+
 std::optional<Change> next_change(const Situation& now, const View& view, const Origin& origin) {
   if (!is_my_turn(now, view)) return std::nullopt;
   if (auto change = repair(now, view)) return change;
 
   const Roster& roster = now.launch.roster;
-  const bool all_serve = std::ranges::all_of(roster.seats, [&](const Seat& seat) {
-    return state_of(seat, now.reports) == State::serving;
-  });
-  if (!all_serve || view.members.empty()) return std::nullopt;
-  if (auto change = dismiss(now, view, wanted(roster, view, origin))) return change;
+  if (roster.voters() < roster.seats.size() || !all_voters_serve(roster, now.reports) ||
+      view.members.empty()) {
+    return std::nullopt;
+  }
+  // A successor comes first, so that the roster outlasts as many faults as before all along.
+  const std::size_t seats = wanted(roster, view, origin);
+  if (roster.seats.size() > seats || candidates(roster, view).empty() || now.leaver_is_overdue) {
+    if (auto change = dismiss(now, view, seats)) return change;
+  }
   return has_vacancy(roster, view, origin) ? recruit(now, view, origin) : std::nullopt;
 }
 

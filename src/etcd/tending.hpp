@@ -1,5 +1,9 @@
 // How a serving generation keeps the right members: one change at a time, and none that would put
 // its quorum at risk.
+//
+// A vote that raises the quorum goes only to a member that runs already. So a newcomer to an odd
+// number of voters is a learner first. etcd gives it its vote before the roster does, and even then
+// each write is on a majority of the other seats, so that a restart can do without it.
 #pragma once
 
 #include <set>
@@ -11,7 +15,7 @@
 namespace adhex::etcd {
 
 struct Change {
-  enum class Kind : std::uint8_t { add, remove };
+  enum class Kind : std::uint8_t { add, promote, remove };
   Kind kind = Kind::add;
   Seat seat;
 };
@@ -20,8 +24,9 @@ struct Change {
 struct Step {
   enum class Kind : std::uint8_t {
     add_member,
-    remove_member,  ///< If it is one.
-    set_seats,      ///< If nobody else has changed the roster since the change was chosen.
+    promote_member,  ///< If it is a learner.
+    remove_member,   ///< If it is one.
+    set_seats,       ///< If nobody else has changed the roster since the change was chosen.
   };
   Kind kind = Kind::set_seats;
   std::vector<Seat> seats;
@@ -39,6 +44,7 @@ struct Situation {
   std::set<NodeName> silent;  ///< For a second or more.
   std::set<NodeName> lost;    ///< Silent for longer than the cluster's patience.
   std::set<NodeName> long_lost;
+  bool leaver_is_overdue = false;  ///< It has waited long enough for a successor.
 };
 
 /// The nodes that could take a seat, on machines that have none. Those with a defect count only
@@ -47,6 +53,9 @@ std::vector<NodeName> candidates(const Roster& roster, const View& view);
 
 /// Whether another keeper should be added, if there is a candidate.
 bool has_vacancy(const Roster& roster, const View& view, const Origin& origin);
+
+bool has_leaver(const Roster& roster, const View& view);
+bool all_voters_serve(const Roster& roster, const Reports& reports);
 
 /// Nothing if all is well, or if tending is another keeper's turn. Two may tend at once by
 /// mistake, which costs only needless changes.

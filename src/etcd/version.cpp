@@ -9,13 +9,18 @@ namespace adhex::etcd {
 Version parse_version(std::string_view printed) {
   const std::string text(printed.substr(0, 1000));
   std::smatch match;
-  if (!std::regex_search(text, match, std::regex(R"(etcd Version: (\d{1,4})\.(\d{1,4})\.)"))) {
+  if (!std::regex_search(text, match,
+                         std::regex(R"(etcd Version: (\d{1,4})\.(\d{1,4})\.(\d{1,4}))"))) {
     fail("`etcd --version` names no version: {:.200}", text);
   }
-  const Version version{std::stoi(match[1]), std::stoi(match[2])};
-  if (version < Version{3, 4}) {
-    fail("a lasting cluster needs etcd 3.4 or later, and this is {}.{}", version.major,
-         version.minor);
+  const Version version{std::stoi(match[1]), std::stoi(match[2]), std::stoi(match[3])};
+  // Earlier ones can't read the folder of a member that has known a learner: etcd's issue 12285.
+  // The first three of 3.5 can skip a committed entry after a kill: its issue 13766.
+  if (version < Version{3, 4, 14} || (version >= Version{3, 5} && version < Version{3, 5, 3})) {
+    fail(
+        "a lasting cluster needs etcd 3.4.14 or later, but not 3.5.0 to 3.5.2, and this is "
+        "{}.{}.{}",
+        version.major, version.minor, version.patch);
   }
   return version;
 }

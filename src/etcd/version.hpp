@@ -11,10 +11,11 @@ namespace adhex::etcd {
 struct Version {
   int major = 0;
   int minor = 0;
+  int patch = 0;
   auto operator<=>(const Version&) const = default;
 };
 
-/// From what `etcd --version` prints. Throws a Failure unless it is 3.4 or later.
+/// From what `etcd --version` prints. Throws a Failure for a release that could lose records.
 Version parse_version(std::string_view printed);
 
 std::vector<std::string> flags_for(Version version);

@@ -216,7 +216,7 @@ jobs::Reply CallHandler::take(const Open& open, std::vector<Hash> missing, bool 
   }
   return jobs::Submitted{.id = record->summary.id,
                          .queue = record->summary.queue,
-                         .saved = !context_.members.lacks_second_copies(),
+                         .saved = context_.status_builder.saves(),
                          .seal = seal_of(*record)};
 }
 
@@ -268,7 +268,8 @@ CallHandler::Served CallHandler::serve(Open& open, const jobs::GetResult& call) 
     refuse("job {} was {}: {}", call.id, name_of(summary.state), summary.reason);
   }
   return load_result(open, call.id,
-                     [summary, seal, preview = !released || !done](ResultRecord result) {
+                     [this, summary, seal, preview = !released || !done](ResultRecord result) {
+                       result.outcome.saved &= !context_.records.health().lone;
                        return jobs::Result{summary, std::move(result.job),
                                            std::move(result.outcome), preview, seal};
                      });

@@ -104,7 +104,7 @@ void StatusBuilder::describe(const placement::LiveJob& live, JobStatus& status) 
   if (holds_nodes(live)) status.nodes = run.placement.nodes;
   if (run.seconds) status.seconds = *run.seconds + seconds(host_.now() - live.aged);
   if (live.progress) {
-    if (!members_.lacks_second_copies()) status.standing.saved = live.progress->position;
+    if (saves()) status.standing.saved = live.progress->position;
     status.history = live.progress->history;
     status.recoveries = live.progress->recoveries;
   }
@@ -186,8 +186,14 @@ std::vector<std::string> StatusBuilder::warnings() const {
 std::optional<std::string> StatusBuilder::too_few_machines() const {
   const std::size_t needed = members_.single_machine() ? 1 : 2;
   const std::size_t up = members_.machines_up(needed);
-  if (up >= needed) return std::nullopt;
-  return up == 0 ? "no machine is up" : "only one machine is up, and saving takes two";
+  if (up < needed)
+    return up == 0 ? "no machine is up" : "only one machine is up, and saving takes two";
+  if (needed == 1 || !records_.health().lone) return std::nullopt;
+  return "only one machine keeps the records, and nothing is saved until a second does";
+}
+
+bool StatusBuilder::saves() const {
+  return !members_.lacks_second_copies() && !records_.health().lone;
 }
 
 jobs::Released StatusBuilder::released(const User& user, const std::optional<std::string>& queue,

@@ -22,6 +22,8 @@ class StatusBuilder {
                           JobId after) const;
   /// Why no job can be taken now, if none can.
   std::optional<std::string> too_few_machines() const;
+  /// Whether what is recorded now is on two machines, with its pieces.
+  bool saves() const;
 
  private:
   JobStatus job(const control::JobRecord& record,

@@ -40,7 +40,7 @@ ClusterConfig for_client(ClusterConfig cluster, const Holder& holder) {
 
 std::size_t keepers_for(std::size_t machines) {
   constexpr std::size_t large_cluster = 16;
-  if (machines < 3) return 1;
+  if (machines < 3) return std::max<std::size_t>(machines, 1);
   return machines < large_cluster ? 3 : 5;
 }
 

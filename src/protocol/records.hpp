@@ -47,7 +47,8 @@ struct RecordsHealth {
   std::vector<NodeName> keepers;
   std::string warning;   ///< For `adhex status`: what is at risk, or why nothing is served.
   bool lagging = false;  ///< This node's member has lately failed to serve while others did.
-  ADHEX_FIELDS(keepers, warning, lagging)
+  bool lone = false;  ///< On a keeper: a write may be on only one disk, so nothing counts as saved.
+  ADHEX_FIELDS(keepers, warning, lagging, lone)
 };
 
 /// Used on the event thread. Every call is answered, within a few seconds.

@@ -20,6 +20,13 @@ class GuardStory : public testing::Test {
     ASSERT_TRUE(cluster->takes_a_write());
     pass(10s);
   }
+  void begin_on_one_machine() {
+    spdlog::set_level(spdlog::level::off);
+    cluster.emplace(1, 2, 1);
+    node(1).machine = "n0";
+    ASSERT_TRUE(cluster->takes_a_write());
+    pass(10s);
+  }
   void TearDown() override { EXPECT_EQ(cluster->wrong_answers, losses_accepted); }
 
   ModelNode& node(int index) { return cluster->nodes[index]; }
@@ -82,7 +89,7 @@ TEST_F(GuardStory, ThreeKeepersServeWhileACutMovesFromOneToAnother) {
 }
 
 TEST_F(GuardStory, ALoneKeeperSaysWhatItRisksAndRestartsAlone) {
-  begin(2, 1);
+  begin_on_one_machine();
   EXPECT_THAT(warning(1), HasSubstr("only n0 keeps the records"));
   kill({0, 1});
   start({0});
@@ -90,7 +97,7 @@ TEST_F(GuardStory, ALoneKeeperSaysWhatItRisksAndRestartsAlone) {
 }
 
 TEST_F(GuardStory, ALoneKeepersOldDiskIsFoundOutByAWitness) {
-  begin(2, 1);
+  begin_on_one_machine();
   const ModelDisk old = node(0).disk;
   pass(10s);
   kill({0});
@@ -191,7 +198,10 @@ TEST_F(GuardStory, TheRosterFollowsTheNumberOfMachines) {
   EXPECT_EQ(cluster->keepers().size(), 5);
   for (int index = 2; index < 16; ++index) node(index).state = Member::State::left;
   pass(60s);
-  EXPECT_THAT(cluster->keepers(), testing::ElementsAre(testing::AnyOf("n0", "n1")));
+  EXPECT_THAT(cluster->keepers(), UnorderedElementsAre("n0", "n1"));
+  node(0).state = Member::State::draining;
+  pass(60s);
+  EXPECT_THAT(cluster->keepers(), testing::ElementsAre("n1"));
 }
 
 TEST_F(GuardStory, WithoutAQuorumAllMustReturn) {

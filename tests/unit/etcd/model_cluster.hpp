@@ -18,13 +18,16 @@ struct ModelNode {
   std::uint64_t incarnation = 0;
   std::unique_ptr<ModelReplica> replica;
   std::unique_ptr<Guard> guard;
+  std::string machine;  ///< If it has none of its own.
 
   bool serves() const { return guard && !host.paused() && guard->is_keeper(); }
 };
 
 class ModelCluster {
  public:
+  /// With one keeper it is made as one machine.
   ModelCluster(std::uint64_t seed, int size, int keepers) : world(seed) {
+    origin_.single_machine = keepers == 1;
     for (int index = 0; index < size; ++index) {
       origin_.nodes.push_back(fmt::format("n{}", index));
       nodes.push_back({world.add(origin_.nodes.back())});
@@ -54,7 +57,9 @@ class ModelCluster {
     return world.run_until([&] { return acknowledged_.writes.size() > before; }, limit);
   }
 
-  std::vector<NodeName> keepers() const { return nodes_of(acknowledged_.roster.seats); }
+  std::vector<NodeName> keepers() const {
+    return nodes_of(without_learner(acknowledged_.roster.seats));
+  }
   std::int64_t generation() const { return acknowledged_.roster.position.generation; }
   const Roster& roster() const { return acknowledged_.roster; }
 
@@ -92,8 +97,9 @@ class ModelCluster {
     View view{.leader = leader};
     for (const ModelNode& node : nodes) {
       const NodeName& name = node.host.name();
+      const std::string machine = node.machine.empty() ? name : node.machine;
       view.members.push_back(
-          {name, "here", name, node.guard ? node.state : Member::State::down, node.incarnation});
+          {name, "here", machine, node.guard ? node.state : Member::State::down, node.incarnation});
       if (node.guard && node.guard->health().lagging)
         view.members.back().defect = Defect::Kind::records;
     }

@@ -46,17 +46,28 @@ void ModelReplica::start(const Seat& self, const Launch& launch) {
   });
 }
 
+bool ModelReplica::is_linked_to(const ModelReplica& other) const {
+  const NodeName& name = other.host_.name();
+  const bool linked =
+      world_.network.passes(host_.name(), name) && world_.network.passes(name, host_.name());
+  return !other.host_.paused() && (linked || &other == this);
+}
+
+std::int64_t ModelReplica::learn() {
+  const auto teaches = [&](const auto& other) {
+    return is_linked_to(*other.second) && !other.second->quorum().empty();
+  };
+  if (std::ranges::none_of(generation_->running, teaches)) return 0;
+  generation_->caught_up.insert(life_);
+  disk_.member = generation_->contents;
+  return generation_->contents.roster.position.revision;
+}
+
 std::vector<ModelReplica*> ModelReplica::quorum() const {
   std::vector<ModelReplica*> reached;
   if (generation_ == nullptr || !generation_->members.contains(life_)) return reached;
   for (const auto& [life, other] : generation_->running) {
-    const NodeName& name = other->host_.name();
-    const bool linked =
-        world_.network.passes(host_.name(), name) && world_.network.passes(name, host_.name());
-    if (generation_->members.contains(life) && !other->host_.paused() &&
-        (linked || other == this)) {
-      reached.push_back(other);
-    }
+    if (generation_->members.contains(life) && is_linked_to(*other)) reached.push_back(other);
   }
   if (2 * reached.size() <= generation_->members.size()) reached.clear();
   return reached;
@@ -85,10 +96,12 @@ std::optional<Contents> ModelReplica::write(int value) {
 void ModelReplica::inspect(std::function<void(Standing)> done) {
   later([this, done = std::move(done)] {
     if (generation_ == nullptr) return done({.failure = "crashed"});
+    if (generation_->learners.contains(life_)) return done({.learnt = learn()});
     const Contents contents = generation_->contents;
     if (contents.roster.seats.empty() || !commit([](ModelGeneration&) {}))
       return done({.leads_in_vain = generation_->stuck_leader == life_});
-    const std::set<Life>& members = generation_->members;
+    std::set<Life> members = generation_->members;
+    members.insert(generation_->learners.begin(), generation_->learners.end());
     done({"",
           contents.roster,
           contents.roster_version,
@@ -108,30 +121,36 @@ void ModelReplica::seed(Seed /*seed*/, std::function<void(bool)> done) {
 
 void ModelReplica::change(const Change& change, const Standing& basis,
                           std::function<void(std::optional<Roster>)> done) {
-  take_steps(change.seat.life, steps_of(change, *basis.roster), *basis.roster, basis.roster_version,
+  take_steps(change.seat, steps_of(change, *basis.roster), *basis.roster, basis.roster_version,
              std::move(done));
 }
 
-void ModelReplica::take_steps(Life life, std::vector<Step> steps, Roster roster,
+void ModelReplica::take_steps(const Seat& seat, std::vector<Step> steps, Roster roster,
                               std::int64_t version,
                               std::function<void(std::optional<Roster>)> done) {
   if (steps.empty()) return done(roster);
   const Step step = steps.front();
   steps.erase(steps.begin());
-  const auto edit = [step, life](ModelGeneration& all) {
-    if (step.kind == Step::Kind::add_member) all.members.insert(life);
-    if (step.kind == Step::Kind::remove_member) all.members.erase(life);
+  const auto edit = [step, seat](ModelGeneration& all) {
+    const Life life = seat.life;
+    if (step.kind == Step::Kind::add_member && !all.members.contains(life) &&
+        !all.learners.contains(life))
+      (seat.learner ? all.learners : all.members).insert(life);
+    if (step.kind == Step::Kind::promote_member) all.members.insert(all.learners.extract(life));
+    if (step.kind == Step::Kind::remove_member && all.learners.erase(life) == 0)
+      all.members.erase(life);
     if (step.kind != Step::Kind::set_seats) return;
     all.contents.roster = all.contents.roster.reseated(step.seats);
     ++all.contents.roster_version;
   };
   later([=, this] {
     const bool sets = step.kind == Step::Kind::set_seats;
+    const bool promotes = step.kind == Step::Kind::promote_member;
     if (generation_ == nullptr || (sets && generation_->contents.roster_version != version) ||
-        !commit(edit)) {
+        (promotes && !generation_->caught_up.contains(seat.life)) || !commit(edit)) {
       return done({});
     }
-    take_steps(life, steps, sets ? generation_->contents.roster : roster, version + sets, done);
+    take_steps(seat, steps, sets ? generation_->contents.roster : roster, version + sets, done);
   });
 }
 

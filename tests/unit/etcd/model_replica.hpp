@@ -32,7 +32,9 @@ class ModelReplica;
 
 struct ModelGeneration {
   Contents contents;
-  std::set<Life> members;
+  std::set<Life> members;  ///< Those that vote.
+  std::set<Life> learners;
+  std::set<Life> caught_up;  ///< Once, which is all that etcd asks of a learner.
   std::map<Life, ModelReplica*> running;
   Life stuck_leader = 0;  ///< While it runs, nothing is committed.
 };
@@ -68,10 +70,13 @@ class ModelReplica final : public Replica {
 
  private:
   void later(Callback step);
-  void take_steps(Life life, std::vector<Step> steps, Roster roster, std::int64_t version,
+  void take_steps(const Seat& seat, std::vector<Step> steps, Roster roster, std::int64_t version,
                   std::function<void(std::optional<Roster>)> done);
   /// The members that this one can reach, if they are a majority.
   std::vector<ModelReplica*> quorum() const;
+  bool is_linked_to(const ModelReplica& other) const;
+  /// Copies the records from a voter that has a quorum. Returns their revision, or else 0.
+  std::int64_t learn();
   bool commit(const std::function<void(ModelGeneration&)>& edit);
 
   sim::World& world_;

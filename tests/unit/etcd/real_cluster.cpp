@@ -10,7 +10,7 @@ namespace adhex::etcd::test {
 
 using namespace std::chrono_literals;
 
-os::ClusterConfig loopback_cluster(int size) {
+os::ClusterConfig loopback_cluster(int size, bool lone) {
   std::random_device random;
   const auto host =
       fmt::format("127.{}.{}.{}", 1 + random() % 250, random() % 250, 1 + random() % 250);
@@ -19,7 +19,7 @@ os::ClusterConfig loopback_cluster(int size) {
     nodes[index] = {fmt::format("n{}", index),
                     fmt::format("{}:{}", host, 9100 + index * os::ports_per_node)};
   }
-  return os::make_cluster(std::move(nodes), /*rehearsal=*/true);
+  return os::make_cluster(std::move(nodes), /*rehearsal=*/!lone);
 }
 
 bool eventually(const std::function<bool()>& condition) { return os::wait_until(condition, 90s); }
@@ -36,7 +36,7 @@ RealCluster::Running::~Running() {
   thread.join();
 }
 
-RealCluster::RealCluster(int size) : config(loopback_cluster(size)) {
+RealCluster::RealCluster(int size, bool lone) : config(loopback_cluster(size, lone)) {
   spdlog::set_level(spdlog::level::info);
   for (int index = 0; index < size; ++index) start(index);
 }
@@ -62,8 +62,10 @@ void RealCluster::move(int index) {
 void RealCluster::send_view(const ClusterLife& life) {
   View view{.life = life};
   for (const auto& [name, address] : nodes_) {
-    const bool is_up = running_.contains(static_cast<int>(view.members.size()));
-    view.members.push_back({name, address, name, is_up ? Member::State::up : Member::State::down});
+    const int index = static_cast<int>(view.members.size());
+    const auto state = draining_.contains(index) ? Member::State::draining : Member::State::up;
+    view.members.push_back(
+        {name, address, name, running_.contains(index) ? state : Member::State::down});
   }
   for (const auto& entry : running_) {
     entry.second->host.post([&node = *entry.second, view] {

@@ -3,6 +3,7 @@
 
 #include <future>
 #include <map>
+#include <set>
 #include <thread>
 
 #include "etcd/keeper.hpp"
@@ -11,14 +12,14 @@
 namespace adhex::etcd::test {
 
 /// A cluster of nodes n0, n1, ..., on a loopback address that no other test is likely to use.
-os::ClusterConfig loopback_cluster(int size);
+os::ClusterConfig loopback_cluster(int size, bool lone = false);
 
 bool eventually(const std::function<bool()>& condition);
 
 class RealCluster {
  public:
-  /// Starts all the nodes.
-  explicit RealCluster(int size);
+  /// Starts all the nodes. With `lone`, the first is the one keeper until a view shows the others.
+  explicit RealCluster(int size, bool lone = false);
   ~RealCluster();
 
   void start(int index);
@@ -27,6 +28,8 @@ class RealCluster {
   std::filesystem::path data(int index) const;
   /// Tells every running node that all are up, but for those that are not running.
   void send_view(const ClusterLife& life = {});
+  /// From the next view on.
+  void drain(int index) { draining_.insert(index); }
   /// Gives the node another port from its next start, and leaves `config` as it is.
   void move(int index);
 
@@ -61,6 +64,7 @@ class RealCluster {
     std::thread thread;
   };
   std::vector<os::ListedNode> nodes_ = config.nodes;
+  std::set<int> draining_;
   std::map<int, std::unique_ptr<Running>> running_;
 };
 

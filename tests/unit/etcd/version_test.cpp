@@ -17,7 +17,7 @@ std::vector<std::string> flags_of(const std::string& release) {
 }
 
 TEST(Version, EachReleaseGetsFlagsThatItKnows) {
-  for (const char* release : {"3.4.16", "3.5.30"}) {
+  for (const char* release : {"3.4.14", "3.5.3", "3.5.30"}) {
     EXPECT_THAT(flags_of(release), Contains("--experimental-peer-skip-client-san-verification"));
   }
   for (const char* release : {"3.6.0", "3.7.0-rc.1", "3.10.2"}) {
@@ -26,7 +26,9 @@ TEST(Version, EachReleaseGetsFlagsThatItKnows) {
 }
 
 TEST(Version, AnOlderEtcdOrAnotherProgramIsRefused) {
-  EXPECT_THAT([] { flags_of("3.3.25"); }, ThrowsMessage<Failure>(HasSubstr("3.4 or later")));
+  for (const char* release : {"3.3.25", "3.4.13", "3.5.0", "3.5.2"}) {
+    EXPECT_THAT([&] { flags_of(release); }, ThrowsMessage<Failure>(HasSubstr("3.4.14 or later")));
+  }
   EXPECT_THAT([] { parse_version("no"); }, ThrowsMessage<Failure>(HasSubstr("names no version")));
 }
 

@@ -253,6 +253,18 @@ TEST_F(Calls, ASaveFreesEarlierItemsAndARemovalAllThatNoOtherJobNames) {
   EXPECT_THAT(rejection(alice, jobs::Status{id}), HasSubstr("removed"));
 }
 
+TEST_F(Calls, NothingIsSavedWhileTheRecordsHaveOneVoter) {
+  const jobs::Submit first{"first", "", tiny_job};
+  const JobId id = wait(ask(alice, first).id).summary.id;
+  records.lone = true;
+  EXPECT_FALSE(ask_once("n0", alice, jobs::Submit{"second", "", tiny_job}));
+  EXPECT_FALSE(ask(alice, first).saved);
+  EXPECT_FALSE(ask(alice, jobs::GetResult{id}).outcome.saved);
+  records.lone = false;
+  EXPECT_TRUE(ask(alice, jobs::Submit{"second", "", tiny_job}).saved);
+  EXPECT_TRUE(ask(alice, jobs::GetResult{id}).outcome.saved);
+}
+
 TEST_F(Calls, ARecordOfANewerFormatIsRefusedByName) {
   wait(submit(alice, tiny_job));
   const std::string key = control::keys::of(control::keys::job, 1);

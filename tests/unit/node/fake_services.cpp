@@ -198,8 +198,9 @@ void FakeServices::conclude(Run& run, const std::optional<Trouble>& trouble) {
     leadership->report(job, epoch, *trouble);
   } else {
     leadership->note(job, epoch, stage_.awake);
-    leadership->finish(job, epoch,
-                       {.loss = 1.0 * epoch, .manifest = {{{job, epoch, run.saves + 1, "out"}}}});
+    leadership->finish(
+        job, epoch,
+        {.loss = 1.0 * epoch, .manifest = {{{job, epoch, run.saves + 1, "out"}}}, .saved = true});
   }
 }
 

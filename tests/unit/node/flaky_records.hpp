@@ -13,6 +13,7 @@ struct SharedTable {
   double unknown = 0;
   std::set<NodeName> shut_out;
   std::uint64_t commits = 0;
+  bool lone = false;
 };
 
 class FlakyRecords final : public Records {
@@ -41,7 +42,9 @@ class FlakyRecords final : public Records {
   }
 
   void set_view(const View& /*view*/) override {}
-  RecordsHealth health() const override { return {shared_.keepers}; }
+  RecordsHealth health() const override {
+    return {.keepers = shared_.keepers, .lone = shared_.lone};
+  }
 
  private:
   Duration delay() { return Duration(1000) + world_.random.up_to(Duration(3000)); }

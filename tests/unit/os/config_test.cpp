@@ -52,7 +52,7 @@ TEST(Config, SurvivesItsFileAndStaysSmall) {
 TEST(Config, KeepersAreOnDifferentMachines) {
   const std::vector<ListedNode> nodes = {{"a", "x:1"}, {"b", "x:4"}, {"c", "y:1"}, {"d", "z:1"}};
   EXPECT_THAT(make_cluster(nodes, false).keepers, ElementsAre("a", "c", "d"));
-  EXPECT_EQ(cluster_of(2).keepers.size(), 1);
+  EXPECT_EQ(cluster_of(2).keepers.size(), 2);
   EXPECT_EQ(cluster_of(16).keepers.size(), 5);
 }
 

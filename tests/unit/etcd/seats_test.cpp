@@ -1,0 +1,216 @@
+// Changes of keepers, with one fault at each moment of them: on the model, and on real etcd.
+#include <gmock/gmock.h>
+#include <spdlog/spdlog.h>
+
+#include "etcd/server.hpp"
+#include "model_cluster.hpp"
+#include "os/socket.hpp"
+#include "real_cluster.hpp"
+
+namespace adhex::etcd::test {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::ElementsAre;
+using testing::UnorderedElementsAre;
+using Texts = std::map<std::string, std::string>;
+
+class Seats : public testing::Test {
+ protected:
+  Seats() { spdlog::set_level(spdlog::level::off); }
+
+  /// Runs `story` for each 40 ms of a change, which it begins itself.
+  void at_each_moment(int size, int keepers, const std::function<void(Duration)>& story) {
+    for (Duration moment{}; moment < 4s && !HasFailure(); moment += 40ms) {
+      SCOPED_TRACE(moment / 1ms);
+      cluster.emplace(moment / 1ms, size, keepers);
+      for (int index = 1; index < size && keepers == 1; ++index) node(index).machine = "n0";
+      ASSERT_TRUE(cluster->takes_a_write());
+      pass(10s);
+      story(moment);
+      EXPECT_EQ(cluster->wrong_answers, 0);
+    }
+  }
+  ModelNode& node(int index) { return cluster->nodes[index]; }
+  void pass(Duration span) { cluster->world.run_for(span); }
+  /// As when a firewall closes etcd's port.
+  void cut_off_etcd_of(const NodeName& name) {
+    sim::World& world = cluster->world;
+    world.network.mute = {name};
+    world.network.tap = [&world](const sim::Message& message) {
+      world.deliver(message);
+      return false;
+    };
+  }
+
+  std::optional<ModelCluster> cluster;
+};
+
+TEST_F(Seats, WhileAKeeperIsReplacedAnyOneNodeMayDie) {
+  for (const int keepers : {3, 5}) {
+    for (const int victim : {0, 1, 2, keepers}) {
+      SCOPED_TRACE(victim);
+      at_each_moment(keepers + 2, keepers, [&](Duration moment) {
+        node(0).state = Member::State::draining;
+        pass(moment);
+        ModelCluster::kill(node(victim));
+        EXPECT_TRUE(cluster->takes_a_write(10s));
+        pass(60s);
+        EXPECT_THAT(cluster->keepers(), testing::Not(testing::Contains("n0")));
+        EXPECT_GE(cluster->keepers().size(), 3U);
+      });
+    }
+  }
+}
+
+TEST_F(Seats, WhileAKeeperLeavesAnyOneDiskMayBeLostInAPowerCut) {
+  for (const int size : {3, 4}) {
+    for (int victim = 0; victim < size; ++victim) {
+      at_each_moment(size, 3, [&](Duration moment) {
+        node(0).state = Member::State::draining;
+        pass(moment);
+        for (ModelNode& each : cluster->nodes) ModelCluster::kill(each);
+        node(victim).disk = {};
+        for (ModelNode& each : cluster->nodes) cluster->start(each);
+        EXPECT_TRUE(cluster->takes_a_write());
+      });
+    }
+  }
+}
+
+TEST_F(Seats, ALoneKeeperOutlastsANewcomerThatDiesWithoutItsSeatsVote) {
+  at_each_moment(2, 1, [&](Duration moment) {
+    node(1).machine.clear();
+    pass(moment);
+    ModelCluster::kill(node(1));
+    const bool served = cluster->takes_a_write();
+    EXPECT_EQ(served, node(0).disk.member->roster.voters() == 1);
+    EXPECT_TRUE(!served || node(0).guard->health().lone);
+    cluster->start(node(1));
+    pass(60s);
+    EXPECT_THAT(cluster->keepers(), UnorderedElementsAre("n0", "n1"));
+    EXPECT_FALSE(node(0).guard->health().lone);
+  });
+}
+
+TEST_F(Seats, OnceTwoKeepersSaveEitherDiskMayBeLost) {
+  for (const int victim : {0, 1}) {
+    at_each_moment(2, 1, [&](Duration moment) {
+      node(1).machine.clear();
+      ASSERT_TRUE(cluster->world.run_until([&] { return !node(0).guard->health().lone; }, 10s));
+      pass(moment);
+      ModelCluster::kill(node(victim));
+      node(victim).disk = {};
+      cluster->start(node(victim));
+      EXPECT_TRUE(cluster->takes_a_write());
+    });
+  }
+}
+
+TEST_F(Seats, ANewcomerWhoseEtcdIsCutOffStopsNothing) {
+  cluster.emplace(1, 2, 1);
+  cut_off_etcd_of("n1");
+  ASSERT_TRUE(cluster->takes_a_write());
+  for (int second = 0; second < 300; ++second) ASSERT_TRUE(cluster->takes_a_write(2s));
+  ModelCluster::kill(node(0));
+  ModelCluster::kill(node(1));
+  cluster->start(node(0));
+  EXPECT_TRUE(cluster->takes_a_write());
+}
+
+TEST_F(Seats, ALeaverGoesThoughItsSuccessorFails) {
+  cluster.emplace(1, 4, 3);
+  cut_off_etcd_of("n3");
+  pass(10s);
+  node(0).state = Member::State::draining;
+  pass(150s);
+  EXPECT_THAT(cluster->keepers(), testing::Not(testing::Contains("n0")));
+}
+
+bool comes_to_have(RealCluster& cluster, int index, const std::vector<NodeName>& keepers) {
+  return eventually([&] { return cluster.health(index).keepers == keepers; });
+}
+
+Json call_member(const RealCluster& cluster, int index, std::string_view method,
+                 const Json& request) {
+  const auto address = os::Address::parse(cluster.config.nodes[index].address);
+  return Gateway(address, make_tls(cluster.config.etcd_authority, address))
+      .call(method, request, 30s);
+}
+
+TEST(RealSeats, ASecondKeeperMakesUpForTheFirstsDisk) {
+  RealCluster cluster(2, true);
+  cluster.put(0, "a", "1");
+  EXPECT_TRUE(cluster.health(0).lone);
+  cluster.send_view();
+  ASSERT_TRUE(eventually([&] { return !cluster.health(0).lone; }));
+  cluster.put(0, "b", "2");
+  cluster.kill(0);
+  std::filesystem::remove_all(cluster.data(0));
+  cluster.start(0);
+  EXPECT_EQ(cluster.contents(0), (Texts{{"a", "1"}, {"b", "2"}}));
+}
+
+TEST(RealSeats, ANewcomerWhosePortIsTakenStopsNothing) {
+  RealCluster cluster(2, true);
+  cluster.put(0, "a", "1");
+  const Descriptor taken =
+      os::listen_on(os::Address::parse(cluster.config.nodes[1].address).etcd_peer());
+  cluster.send_view();
+  ASSERT_TRUE(eventually([&] { return !Folder(cluster.data(1)).read().entered.seats.empty(); }));
+  cluster.kill(1);
+  cluster.put(0, "b", "2");
+  cluster.kill(0);
+  cluster.start(0);
+  EXPECT_EQ(cluster.contents(0), (Texts{{"a", "1"}, {"b", "2"}}));
+}
+
+TEST(RealSeats, ASuccessorVotesBeforeTheLeaverGoes) {
+  RealCluster cluster(4);
+  for (const int index : {0, 1, 2}) cluster.put(index, "a", "1");
+  cluster.drain(0);
+  cluster.send_view();
+  std::size_t fewest = 3;
+  const auto is_replaced = [&] {
+    const std::vector<NodeName> keepers = cluster.health(1).keepers;
+    fewest = std::min(fewest, keepers.size());
+    return testing::Value(keepers, ElementsAre("n1", "n2", "n3"));
+  };
+  ASSERT_TRUE(eventually(is_replaced));
+  EXPECT_EQ(fewest, 3U);
+  cluster.kill(2);
+  EXPECT_EQ(cluster.contents(3), (Texts{{"a", "1"}}));
+}
+
+TEST(RealSeats, AClusterMadeAsOneMachineMovesToAnother) {
+  RealCluster cluster(2, true);
+  cluster.put(0, "a", "1");
+  cluster.drain(0);
+  cluster.send_view();
+  ASSERT_TRUE(comes_to_have(cluster, 1, {"n1"}));
+  cluster.kill(0);
+  cluster.kill(1);
+  cluster.start(1);
+  EXPECT_EQ(cluster.contents(1), (Texts{{"a", "1"}}));
+}
+
+// Only etcd's leader is sure to have its own removal in its log.
+TEST(RealSeats, TheFolderOfARemovedMemberIsReadWhole) {
+  RealCluster cluster(3);
+  for (const int index : {0, 1, 2}) cluster.put(index, "a", "1");
+  Json status;
+  int leaver = 0;
+  ASSERT_TRUE(eventually([&] {
+    status = call_member(cluster, leaver = (leaver + 1) % 3, "maintenance/status", Json::object());
+    return status.value("leader", Json()) == status.at("header").at("member_id");
+  }));
+  cluster.put(leaver, "b", "2");
+  cluster.drain(leaver);
+  cluster.send_view();
+  const Folder folder(cluster.data(leaver));
+  ASSERT_TRUE(eventually([&] { return folder.members().empty(); }));
+  EXPECT_EQ(read_copy(folder.file("copy")).value().records.size(), 2U);
+}
+
+}  // namespace
+}  // namespace adhex::etcd::test
