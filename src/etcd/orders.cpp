@@ -59,7 +59,7 @@ Descriptor exclude_other_commands(const Folder& folder) {
   os::fail_with_errno("lock", path.native());
 }
 
-Hash sum_of(const Copy& copy) { return checksum(encode(copy).view()); }
+Hash checksum_of_copy(const Copy& copy) { return checksum(encode(copy).view()); }
 
 Folder folder_of_node(const fs::path& data) {
   const Folder folder(data);
@@ -153,7 +153,7 @@ Setback restore(const fs::path& data, const fs::path& backup, bool assume_ours) 
                       .backup = copy->roster,
                       .cluster = copy->cluster,
                       .assume_ours = assume_ours,
-                      .sum = sum_of(*copy)});
+                      .sum = checksum_of_copy(*copy)});
   Setback setback = setback_in(folder);
   setback.after = std::move(*copy);
   return setback;
@@ -188,7 +188,8 @@ TakenOrder::TakenOrder(Folder folder, const fs::path& file)
 std::shared_ptr<const Copy> TakenOrder::read_backup() const {
   if (order_.seed != Seed::backup) return nullptr;
   std::optional<Copy> copy = read_copy(folder_.file("backup"));
-  if (!copy || sum_of(*copy) != order_.sum) fail("the backup was replaced before the node read it");
+  if (!copy || checksum_of_copy(*copy) != order_.sum)
+    fail("the backup was replaced before the node read it");
   return std::make_shared<Copy>(std::move(*copy));
 }
 

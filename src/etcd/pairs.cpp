@@ -15,7 +15,7 @@ constexpr std::size_t part_bytes = std::size_t{3} << 20;
 constexpr std::size_t seal_bytes = 16;
 
 std::string seal(std::string_view key, std::string_view value) {
-  return fmt::format("{:016x}", checksum(key).low ^ mix(checksum(value).low));
+  return fmt::format("{:016x}", seal_of(key, value));
 }
 
 std::string key_of_part(const std::string& key, std::size_t part) {
@@ -30,6 +30,10 @@ std::string end_of(std::string prefix) {
 }
 
 }  // namespace
+
+std::uint64_t seal_of(std::string_view key, std::string_view value) {
+  return checksum(key).low ^ mix(checksum(value).low);
+}
 
 void add_put(Json& operations, const std::string& key, std::string_view value) {
   const std::string sealed = seal(key, value).append(value);

@@ -15,6 +15,9 @@
 
 namespace adhex::etcd {
 
+/// The checksum that a value starts with.
+std::uint64_t seal_of(std::string_view key, std::string_view value);
+
 /// These append to the operations of a transaction. No key holds a zero byte.
 void add_put(Json& operations, const std::string& key, std::string_view value);
 void add_erase(Json& operations, const std::string& key);

@@ -2,6 +2,7 @@
 
 #include "base/codec.hpp"
 #include "base/planted.hpp"
+#include "control/stored.hpp"
 #include "etcd/pairs.hpp"
 
 namespace adhex::etcd {
@@ -14,11 +15,15 @@ const std::string roster_key = "roster";
 /// It begins with `roster_key`, so one read gives both.
 const std::string marks_key = "roster-marks";
 const std::string life_key = "life";
+const std::string seals_prefix = "seal/";
+const std::string digest_key = "digest";
+/// The leader writes it several times a second, and its past values do no harm.
+const std::string unlisted_key = records_prefix + control::keys::leader;
 const std::string confirmation_key = "confirmation";
 
 constexpr Duration bulk_timeout = 30s;
 constexpr std::size_t batch_bytes = std::size_t{4} << 20;
-constexpr std::size_t largest_batch = 1000;
+constexpr std::size_t largest_batch = 2000;
 constexpr int revision_bits = 36;
 /// In place of a revision: whatever this member has. After an election, etcd 3.4 can hold up all
 /// linearizable reads for 6 s, while it takes writes. So the calls that others wait for make none.
@@ -34,9 +39,53 @@ Json put(const std::string& key, std::string_view value) {
   return operations;
 }
 
+std::uint64_t listed_seal(const Record& record) {
+  return record.key == unlisted_key ? 0 : seal_of(record.key, record.value.view());
+}
+
+std::uint64_t sum_of(const std::vector<Record>& records) {
+  std::uint64_t sum = 0;
+  for (const Record& record : records) sum += listed_seal(record);
+  return sum;
+}
+
+/// Returns the seal that it has listed.
+std::uint64_t add_listed(Json& operations, const Record& record) {
+  add_put(operations, record.key, record.value.view());
+  const std::uint64_t seal = listed_seal(record);
+  if (record.key != unlisted_key)
+    add_put(operations, seals_prefix + record.key, encode(seal).view());
+  return seal;
+}
+
 void add_roster(Json& operations, const Roster& roster) {
-  add_put(operations, marks_key, encode(roster.marks).view());
-  add_put(operations, roster_key, encode(roster.seats).view());
+  add_listed(operations, {marks_key, encode(roster.marks)});
+  add_listed(operations, {roster_key, encode(roster.seats)});
+}
+
+std::vector<std::string> listed_keys_of(const Transaction& transaction) {
+  std::vector<std::string> keys;
+  for (const Record& record : transaction.puts) keys.push_back(records_prefix + record.key);
+  for (const std::string& key : transaction.erases) keys.push_back(records_prefix + key);
+  std::erase(keys, unlisted_key);
+  return keys;
+}
+
+/// Adds the seals that it puts to `sum`.
+Json operations_of(const Transaction& transaction, std::uint64_t& sum) {
+  Json operations = Json::array();
+  for (const Record& record : transaction.puts) {
+    sum += add_listed(operations, {records_prefix + record.key, record.value});
+  }
+  for (const std::string& key : transaction.erases) {
+    add_erase(operations, records_prefix + key);
+    add_erase(operations, fmt::format("{}{}{}", seals_prefix, records_prefix, key));
+  }
+  return operations;
+}
+
+Json look_up(const std::string& key) {
+  return {{"request_range", {{"key", to_base64(key)}, {"serializable", true}}}};
 }
 
 Json compare(const std::string& key, const char* relation, std::int64_t revision) {
@@ -54,6 +103,8 @@ std::vector<Record> Table::load(const std::string& prefix) {
   catch_up();
   Range range = read(records_prefix + prefix, as_held, call_timeout);
   confirm(range.header, call_timeout);
+  if (!list_checked_) check_list(range.revision);
+  check_against_list(records_prefix + prefix, range);
   return records_in(std::move(range));
 }
 
@@ -70,19 +121,78 @@ std::vector<Record> Table::records_in(Range range) const {
 }
 
 Committed Table::commit(const Transaction& transaction, Duration timeout) {
-  Json conditions = Json::array();
-  Json operations = Json::array();
-  for (const auto& [key, revision] : transaction.conditions) {
-    conditions.push_back(compare(records_prefix + key, "EQUAL", narrow(revision)));
+  const auto deadline = std::chrono::steady_clock::now() + timeout;
+  const std::vector<std::string> keys = listed_keys_of(transaction);
+  Digest digest = keys.empty() ? Digest{} : digest_without(keys);
+  while (true) {
+    Json conditions = Json::array();
+    for (const auto& [key, revision] : transaction.conditions) {
+      conditions.push_back(compare(records_prefix + key, "EQUAL", narrow(revision)));
+    }
+    Json operations = operations_of(transaction, digest.sum);
+    if (!keys.empty()) {
+      conditions.push_back(compare(digest_key, "EQUAL", digest.version));
+      add_put(operations, digest_key, encode(digest.sum).view());
+    }
+    const Json reply = transact(std::move(conditions), std::move(operations), timeout);
+    confirm(reply.at("header"), call_timeout);
+    if (succeeded(reply))
+      return {Committed::Status::done, widen(number_at(reply.at("header"), "revision"))};
+    if (keys.empty()) return {Committed::Status::conflict};
+    const std::int64_t tried = std::exchange(digest, digest_without(keys)).version;
+    if (digest.version == tried) return {Committed::Status::conflict};
+    if (std::chrono::steady_clock::now() > deadline) fail("other transactions keep coming first");
   }
-  for (const Record& record : transaction.puts) {
-    add_put(operations, records_prefix + record.key, record.value.view());
+}
+
+Table::Digest Table::digest_without(const std::vector<std::string>& keys) {
+  Json reads = Json::array({look_up(digest_key)});
+  for (const std::string& key : keys) reads.push_back(look_up(seals_prefix + key));
+  const Json reply = gateway_.call("kv/txn", {{"success", std::move(reads)}}, call_timeout);
+  if (!list_checked_) check_list(number_at(reply.at("header"), "revision"));
+  Digest digest;
+  Joiner joiner([&](const Record& record) {
+    const auto number = decode<std::uint64_t>(record.value);
+    if (record.key == digest_key) digest.version = record.revision;
+    digest.sum += record.key == digest_key ? number : -number;
+  });
+  for (const Json& response : reply.at("responses")) {
+    for (const Json& pair : response.at("response_range").value("kvs", Json::array()))
+      joiner.add(pair);
   }
-  for (const std::string& key : transaction.erases) add_erase(operations, records_prefix + key);
-  const Json reply = transact(std::move(conditions), std::move(operations), timeout);
-  confirm(reply.at("header"), call_timeout);
-  if (!succeeded(reply)) return {Committed::Status::conflict};
-  return {Committed::Status::done, widen(number_at(reply.at("header"), "revision"))};
+  joiner.flush();
+  require_sound(!joiner.found_damage());
+  return digest;
+}
+
+std::optional<std::uint64_t> Table::digest_at(std::int64_t revision) {
+  const Range range = read(digest_key, revision, bulk_timeout);
+  if (range.records.empty()) return std::nullopt;
+  return decode<std::uint64_t>(range.records.front().value);
+}
+
+std::uint64_t Table::listed_sum(const std::string& prefix, std::int64_t revision) {
+  std::uint64_t sum = 0;
+  walk(seals_prefix + prefix, revision, bulk_timeout,
+       [&](const Record& seal) { sum += decode<std::uint64_t>(seal.value); });
+  return sum;
+}
+
+/// A member reads its database into an index only as it joins, so what it shows then, it shows for
+/// as long as it runs.
+void Table::check_list(std::int64_t revision) {
+  require_sound(listed_sum(records_prefix, revision) == digest_at(revision));
+  list_checked_ = true;
+}
+
+void Table::check_against_list(const std::string& prefix, const Range& range) {
+  require_sound(sum_of(range.records) == listed_sum(prefix, range.revision));
+}
+
+void Table::require_sound(bool sound) {
+  if (sound) return;
+  damaged_ = true;
+  fail("a record in etcd's database is damaged");
 }
 
 /// The confirmation brings the member up to date, so a roster that is still the same was current.
@@ -112,16 +222,18 @@ VersionedRoster Table::set_roster(Roster roster, std::int64_t version) {
 void Table::seed(const Copy& copy, const Roster& roster) {
   Json batch = Json::array();
   std::size_t bytes = 0;
+  std::uint64_t digest = 0;
   const auto flush = [&] {
     gateway_.call("kv/txn", {{"success", std::exchange(batch, Json::array())}}, bulk_timeout);
     bytes = 0;
   };
   for (const auto& [key, value] : copy.records) {
-    add_put(batch, records_prefix + key, value.view());
+    digest += add_listed(batch, {records_prefix + key, value});
     bytes += key.size() + value.size();
     if (batch.size() >= largest_batch || bytes >= batch_bytes) flush();
   }
-  add_put(batch, life_key, encode(roster.cluster_life).view());
+  add_put(batch, digest_key, encode(digest).view());
+  add_listed(batch, {life_key, encode(roster.cluster_life)});
   add_put(batch, generation_key(generation_), "");
   add_roster(batch, roster);
   flush();
@@ -134,17 +246,30 @@ void Table::close() {
 }
 
 void Table::scrub() {
-  walk(records_prefix, 0, bulk_timeout, [](const Record& /*record*/) {});
+  std::uint64_t sum = 0;
+  const Json header = walk(records_prefix, 0, bulk_timeout,
+                           [&](const Record& record) { sum += listed_seal(record); });
+  require_sound(sum == digest_at(number_at(header, "revision")));
+  check_list(number_at(header, "revision"));
 }
 
+/// What a release before the digest wrote has nothing to be checked against.
 std::optional<Copy> Table::dump() {
-  const auto found = roster_in(read(roster_key, 0, bulk_timeout));
+  const Range seats = read(roster_key, 0, bulk_timeout);
+  const Range lives = read(life_key, seats.revision, bulk_timeout);
+  const std::optional<std::uint64_t> digest = digest_at(seats.revision);
+  if (digest) {
+    check_against_list(roster_key, seats);
+    check_against_list(life_key, lives);
+  }
+  const auto found = roster_in(seats);
   if (!found) return std::nullopt;
   Copy copy{found->roster};
-  for (const Record& life : read(life_key, copy.roster.position.revision, bulk_timeout).records) {
+  for (const Record& life : lives.records)
     copy.roster.cluster_life = decode<ClusterLife>(life.value);
-  }
-  for (Record& record : read(records_prefix, copy.roster.position.revision, bulk_timeout).records) {
+  Range all = read(records_prefix, seats.revision, bulk_timeout);
+  require_sound(!digest || sum_of(all.records) == digest);
+  for (Record& record : all.records) {
     copy.records.emplace_back(record.key.substr(records_prefix.size()), std::move(record.value));
   }
   return copy;
@@ -154,6 +279,7 @@ Table::Range Table::read(const std::string& prefix, std::int64_t revision, Durat
   Range range;
   range.header = walk(prefix, revision, timeout,
                       [&](Record record) { range.records.push_back(std::move(record)); });
+  range.revision = revision > 0 ? revision : number_at(range.header, "revision");
   return range;
 }
 
@@ -183,10 +309,7 @@ Json Table::walk(const std::string& prefix, std::int64_t revision, Duration time
                               : pager.go_on();
   }
   joiner.flush();
-  if (joiner.found_damage()) {
-    damaged_ = true;
-    fail("a record in etcd's database is damaged");
-  }
+  require_sound(!joiner.found_damage());
   return header;
 }
 

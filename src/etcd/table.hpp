@@ -4,6 +4,11 @@
 // etcd syncs an entry before it acknowledges it, but not the fact that it is committed, and a copy
 // read from a disk holds only what that disk knew to be committed. So no answer is given until a
 // second write has followed in the same raft term: with it, a majority has synced that fact.
+//
+// A damaged database can hide a record, or show an earlier or erased one, with a sound seal. So
+// each seal is also listed under a key of its own, and the *digest* is the sum of the records'
+// seals. A transaction takes the seals that it replaces from that list, once that has matched the
+// digest.
 #pragma once
 
 #include <atomic>
@@ -55,14 +60,26 @@ class Table {
   /// Reads every record from this member's database, and keeps none.
   void scrub();
 
-  /// Whether a value has ever failed its checksum.
+  /// Whether a value or the digest has ever failed its check.
   bool is_damaged() const { return damaged_; }
 
  private:
   struct Range {
     std::vector<Record> records;
     Json header;
+    std::int64_t revision = 0;  ///< As of which they were read.
   };
+  struct Digest {
+    std::uint64_t sum = 0;
+    std::int64_t version = 0;
+  };
+  /// The digest as this member has it, less the seals of `keys`.
+  Digest digest_without(const std::vector<std::string>& keys);
+  std::optional<std::uint64_t> digest_at(std::int64_t revision);
+  std::uint64_t listed_sum(const std::string& prefix, std::int64_t revision);
+  void check_list(std::int64_t revision);
+  void check_against_list(const std::string& prefix, const Range& range);
+  void require_sound(bool sound);
   Range read(const std::string& prefix, std::int64_t revision, Duration timeout);
   Json walk(const std::string& prefix, std::int64_t revision, Duration timeout,
             const std::function<void(Record)>& each);
@@ -77,6 +94,7 @@ class Table {
   Gateway& gateway_;
   std::int64_t generation_;
   std::atomic<bool> damaged_ = false;
+  std::atomic<bool> list_checked_ = false;
 };
 
 }  // namespace adhex::etcd

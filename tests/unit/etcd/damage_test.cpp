@@ -82,5 +82,36 @@ TEST(Damage, ALoneKeeperMendsItsLogAndItsCopy) {
   EXPECT_EQ(cluster.contents(0), (Texts{{"a", "1"}, {"b", "2"}}));
 }
 
+/// Stops a lone keeper with all its writes in its database, and flips a bit wherever that has
+/// `text`.
+bool is_noticed(const std::string& text, std::size_t offset) {
+  RealCluster cluster(1);
+  for (const char* key : {"kept", "erased"}) cluster.put(0, key, "1");
+  EXPECT_TRUE(eventually(
+      [&] { return cluster.commit(0, {.erases = {"erased"}}).status == Committed::Status::done; }));
+  cluster.put(0, "last", "1");
+  const fs::path database = member_of(cluster, 0) / "member/snap/db";
+  EXPECT_TRUE(eventually(
+      [&] { return os::read_file(database).view().find("record/last") != std::string::npos; }));
+  cluster.put(0, "later", "1");
+  EXPECT_TRUE(eventually(
+      [&] { return os::read_file(database).view().find("record/later") != std::string::npos; }));
+  cluster.kill(0);
+  const std::string bytes(os::read_file(database).view());
+  EXPECT_NE(bytes.find(text), std::string::npos);
+  for (auto at = bytes.find(text); at != std::string::npos; at = bytes.find(text, at + 1)) {
+    flip_a_bit(database, static_cast<std::streamoff>(at + offset));
+  }
+  cluster.start(0);
+  const auto is_refused = [&] { return cluster.health(0).warning.starts_with("too much is lost"); };
+  eventually([&] { return is_refused() || cluster.load(0, ""); });
+  return is_refused();
+}
+
+// In the database, a key follows a newline and its length, and "t" marks an erasure.
+TEST(Damage, AHiddenRecordIsNoticed) { EXPECT_TRUE(is_noticed("\n\x0brecord/kept", 2)); }
+TEST(Damage, ALostErasureIsNoticed) { EXPECT_TRUE(is_noticed("t\n\x0drecord/erased", 3)); }
+TEST(Damage, HiddenMarksAreNoticed) { EXPECT_TRUE(is_noticed("\n\x0croster-marks", 2)); }
+
 }  // namespace
 }  // namespace adhex::etcd::test
