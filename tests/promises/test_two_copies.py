@@ -1,6 +1,7 @@
 """A step is saved only on the disks of two machines, and a job outlives the loss of both."""
 
 import resource
+import shutil
 from pathlib import Path
 
 import disks
@@ -82,12 +83,30 @@ def test_nodes_on_one_host_count_as_one_machine(
 
 def test_a_cluster_that_has_shrunk_to_one_machine_waits(job: Path, tmp_path: Path) -> None:
     """The node that is left keeps the records and leads, so only the second copy is lacking."""
-    with lasting_cluster(tmp_path / "cluster", nodes=2) as cluster:
+    with lasting_cluster(tmp_path / "cluster", nodes=1) as cluster:
+        adhex("cluster", "add-node", "--dir", cluster.folder)
+        wait_until(lambda: cluster.json("status")["keepers"] == ["n0", "n1"])
+        cluster.run("cluster", "drain", "n1")
+        wait_until(lambda: cluster.json("status")["keepers"] == ["n0"])
         cluster.signal("n1")
+        wait_until(lambda: cluster.member("n1")["state"] == "down")
+        cluster.run("cluster", "resume", "n1")
         submit = start("submit", job, "--cluster", cluster.file)
         assert submit.stderr is not None
-        wait_until(lambda: cluster.member("n1")["state"] == "down")
         assert submit.stderr.readline().startswith("waiting: ")
         assert not cluster.json("status")["jobs"]
         cluster.restart("n1")
         assert cluster.result(finish(submit).stdout.split()[0], tmp_path / "out")["saved"]
+
+
+@pytest.mark.parametrize("lost", ["n0", "n1"])
+def test_two_machines_outlast_either_disk(job: Path, tmp_path: Path, lost: str) -> None:
+    with lasting_cluster(tmp_path / "cluster", nodes=2) as cluster:
+        job_id = cluster.submit(job)
+        before = cluster.result(job_id, tmp_path / "before")
+        assert before["saved"]
+        cluster.cut_power()
+        shutil.rmtree(cluster.data(lost))
+        for node in cluster.nodes:
+            cluster.restart(node)
+        assert cluster.result(job_id, tmp_path / "after")["digest"] == before["digest"]

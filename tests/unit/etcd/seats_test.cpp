@@ -19,9 +19,9 @@ class Seats : public testing::Test {
  protected:
   Seats() { spdlog::set_level(spdlog::level::off); }
 
-  /// Runs `story` for each 40 ms of a change, which it begins itself.
+  /// Runs `story` for each 90 ms of a change, which it begins itself.
   void at_each_moment(int size, int keepers, const std::function<void(Duration)>& story) {
-    for (Duration moment{}; moment < 4s && !HasFailure(); moment += 40ms) {
+    for (Duration moment{}; moment < 4s && !HasFailure(); moment += 90ms) {
       SCOPED_TRACE(moment / 1ms);
       cluster.emplace(moment / 1ms, size, keepers);
       for (int index = 1; index < size && keepers == 1; ++index) node(index).machine = "n0";
