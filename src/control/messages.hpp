@@ -12,6 +12,7 @@
 #include "protocol/awake.hpp"
 #include "protocol/job_status.hpp"
 #include "store/holdings.hpp"
+#include "store/shortfall.hpp"
 
 namespace adhex::control {
 
@@ -193,9 +194,19 @@ struct HealthReport {
   ADHEX_FIELDS(slow_links, slow_disk, defect)
 };
 
+/// It climbs the tree to the leader, when it changes, and now and then.
+struct CopyReport {
+  NodeName node;
+  std::uint64_t incarnation = 0;
+  std::uint64_t number = 0;  ///< Counts up.
+  store::Shortfall shortfall;
+  std::uint32_t hops = 0;
+  ADHEX_FIELDS(node, incarnation, number, shortfall, hops)
+};
+
 using Message = std::variant<Seek, LeaderId, Join, Challenge, Heartbeat, StateUpdate, Suspects,
                              Probe, Assign, Order, Report, Recorded, JobNotice, Call, Answer,
-                             Review, Echo, HealthReport, Resume, Namesake>;
+                             Review, Echo, HealthReport, Resume, Namesake, CopyReport>;
 
 void send(Host& host, const NodeName& to, const Message& message);
 Message decode_message(const Bytes& bytes);

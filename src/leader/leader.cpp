@@ -31,10 +31,12 @@ class Leader::Parts {
                  {std::bind_front(&Epochs::lose, &epochs_),
                   std::bind_front(&Epochs::welcome_back, &epochs_),
                   [this] {
+                    copy_watch_.members_changed();
                     lost_results_.look_at_all_soon();
                     changed();
                   },
                   [this] { start_saving(); }}),
+        copy_watch_(members_),
         detector_(host_, self.term, context.settings.silence, members_, publisher_,
                   [this] { return loads_of(job_table_.live(), members_); },
                   {[this] { scheduler_.reconsider(); },
@@ -52,7 +54,8 @@ class Leader::Parts {
         standbys_(host_, members_, job_table_.live(), placer_),
         named_inputs_(host_, context.records, recorder, job_table_),
         lost_results_(host_, context.records, context.services, job_table_),
-        status_builder_(host_, context.records, members_, detector_, job_table_, lost_results_),
+        status_builder_(host_, context.records, members_, copy_watch_, detector_, job_table_,
+                        lost_results_),
         calls_({host_, context.settings, context.records, recorder, publisher_, context.services,
                 context.tree.state(), members_, job_table_, epochs_, named_inputs_, status_builder_,
                 lost_results_}) {}
@@ -95,6 +98,7 @@ class Leader::Parts {
                      if (members_.find(from) != nullptr) epochs_.receive(from, report);
                    },
                    [&](const control::HealthReport& report) { detector_.receive(from, report); },
+                   [&](const control::CopyReport& report) { copy_watch_.receive(report); },
                    [&](const control::Call& call) { calls_.receive(from, call); },
                    [&](const control::Review& review) { answer(review); },
                    [](const auto& /*other*/) {},
@@ -168,6 +172,7 @@ class Leader::Parts {
   ClusterLife founded_;
   control::Publisher publisher_;
   membership::MemberTable members_;
+  membership::CopyWatch copy_watch_;
   membership::FailureDetector detector_;
   queues::JobTable job_table_;
   Epochs epochs_;

@@ -49,12 +49,14 @@ std::string note_on(const membership::MemberEntry& node, Duration now) {
 
 StatusBuilder::StatusBuilder(Host& host, const Records& records,
                              const membership::MemberTable& members,
+                             const membership::CopyWatch& copy_watch,
                              const membership::FailureDetector& detector,
                              const queues::JobTable& job_table,
                              const queues::LostResults& lost_results)
     : host_(host),
       records_(records),
       members_(members),
+      copy_watch_(copy_watch),
       detector_(detector),
       job_table_(job_table),
       lost_results_(lost_results) {}
@@ -172,6 +174,7 @@ std::vector<std::string> StatusBuilder::warnings() const {
   std::vector<std::string> warnings;
   warn_of_one_copy(members_, warnings);
   if (const auto few = too_few_machines()) warnings.push_back(*few);
+  if (const auto lack = copy_watch_.warning()) warnings.push_back(*lack);
   if (const std::string risk = records_.health().warning; !risk.empty()) warnings.push_back(risk);
   for (const auto& [a, b] : detector_.cuts()) {
     warnings.push_back(fmt::format("{} and {} can't reach each other, and share no job", a, b));

@@ -1,6 +1,7 @@
 // What the leader knows, put into the replies of Service::jobs.
 #pragma once
 
+#include "membership/copy_watch.hpp"
 #include "membership/failure_detector.hpp"
 #include "placement/fair_share.hpp"
 #include "queues/lost_results.hpp"
@@ -10,6 +11,7 @@ namespace adhex::leader {
 class StatusBuilder {
  public:
   StatusBuilder(Host& host, const Records& records, const membership::MemberTable& members,
+                const membership::CopyWatch& copy_watch,
                 const membership::FailureDetector& detector, const queues::JobTable& job_table,
                 const queues::LostResults& lost_results);
 
@@ -36,6 +38,7 @@ class StatusBuilder {
   Host& host_;
   const Records& records_;
   const membership::MemberTable& members_;
+  const membership::CopyWatch& copy_watch_;
   const membership::FailureDetector& detector_;
   const queues::JobTable& job_table_;
   const queues::LostResults& lost_results_;

@@ -47,7 +47,8 @@ Member MemberTable::member(const NodeName& name, const MemberEntry& node) {
           offer.incarnation,
           node.slow_disk,
           node.slow_link,
-          node.defect ? std::optional(node.defect->kind) : std::nullopt};
+          node.defect ? std::optional(node.defect->kind) : std::nullopt,
+          node.disk_fails()};
 }
 
 void MemberTable::load(const Record& record) {
@@ -87,7 +88,8 @@ void MemberTable::note_challenge(const NodeName& name) {
 
 void MemberTable::set_defect(const NodeName& name, const std::optional<Defect>& defect) {
   MemberEntry& node = nodes_.at(name);
-  const bool same = defect ? node.has(defect->kind) : !node.defect;
+  const bool same =
+      defect ? node.has(defect->kind) && node.disk_fails() == defect->disk_fails : !node.defect;
   node.defect = defect;
   if (same) return;
   defect ? spdlog::warn("{} {}", name, defect->cause)
@@ -110,7 +112,7 @@ bool MemberTable::lacks_second_copies() const {
   return single_machine_ || (made_with_one_machine_ && std::ranges::any_of(nodes_, lacks));
 }
 
-void MemberTable::admit(const NodeName& name, const Offer& offer) {
+void MemberTable::admit(const NodeName& name, Offer offer) {
   ADHEX_CHECK(name == without_twin_mark(name) && !is_twin(name, offer));
   const bool is_new = !nodes_.contains(name);
   if (is_new && nodes_.size() - count(Member::State::left) >= limits::nodes) {
@@ -119,6 +121,9 @@ void MemberTable::admit(const NodeName& name, const Offer& offer) {
   MemberEntry& node = nodes_[name];
   control::NodeRecord& record = node.record;
   node.challenges = 0;
+  // A new process must look before it knows, but the time of one machine does not come back.
+  if (!is_new && !single_machine_ && record.offer.copies == control::Copies::two)
+    offer.copies = control::Copies::two;
   const bool same_process = !is_new && record.offer.incarnation == offer.incarnation;
   if (same_process && (record.left || !record.down)) {
     record.offer = offer;

@@ -27,6 +27,7 @@ struct MemberEntry {
   Member::State state() const;
   bool answers() const { return !record.down && !record.left; }
   bool has(Defect::Kind kind) const { return defect && defect->kind == kind; }
+  bool disk_fails() const { return defect && defect->disk_fails; }
 };
 
 class MemberTable {
@@ -45,7 +46,7 @@ class MemberTable {
               bool made_with_one_machine, Events events);
 
   void load(const Record& record);
-  void admit(const NodeName& name, const control::Offer& offer);
+  void admit(const NodeName& name, control::Offer offer);
   /// Whether `offer` comes from a second process, beside a member of that name that answers.
   bool is_twin(const NodeName& name, const control::Offer& offer) const;
   void note_twin(const NodeName& name, const std::string& address);

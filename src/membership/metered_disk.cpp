@@ -21,24 +21,42 @@ bool exceeds(Duration stalled, double limit, double bytes) {
 
 }  // namespace
 
-void MeteredDisk::write(const std::string& name, std::vector<Bytes> parts,
-                        std::function<void(std::optional<std::string>)> done) {
+void MeteredDisk::write(const std::string& name, std::vector<Bytes> parts, Written done) {
   if (writes_hang()) return host_.after({}, [done] { done("writes hang"); });
   double bytes = bytes_per_write;
   for (const Bytes& part : parts) bytes += static_cast<double>(part.size());
+  host_.disk().write(name, std::move(parts), time_write(bytes, std::move(done)));
+}
+
+void MeteredDisk::sync(const std::string& folder, Written done) {
+  const bool first = busy_seconds_ == 0;
+  host_.disk().sync(folder, time_write(bytes_per_write, [this, first, done](auto error) {
+                      if (first && !is_writing())
+                        busy_seconds_ = written_ = 0;  // It says nothing of the speed.
+                      done(std::move(error));
+                    }));
+}
+
+MeteredDisk::Written MeteredDisk::time_write(double bytes, Written done) {
   account();
   unwritten_ += bytes;
   largest_file_ = std::max(largest_file_, bytes);
-  host_.disk().write(name, std::move(parts),
-                     lifetime_.bind([this, bytes, done = std::move(done)](auto error) {
-                       account();
-                       unwritten_ -= bytes;
-                       written_ += bytes;
-                       if (unwritten_ == 0) backlog_ = {};
-                       writes_stalled_ = {};
-                       error_ = error;
-                       done(std::move(error));
-                     }));
+  return lifetime_.bind([this, bytes, done = std::move(done)](auto error) {
+    account();
+    unwritten_ -= bytes;
+    written_ += bytes;
+    if (unwritten_ == 0) backlog_ = {};
+    writes_stalled_ = {};
+    error_ = error;
+    done(std::move(error));
+  });
+}
+
+void MeteredDisk::list(const std::string& folder, std::function<void(Listing)> done) {
+  host_.disk().list(folder, lifetime_.bind([this, done = std::move(done)](Listing files) {
+    last_listing_failed_ = !files;
+    done(std::move(files));
+  }));
 }
 
 void MeteredDisk::read(const std::string& name, std::function<void(Contents)> done) {

@@ -9,17 +9,22 @@ namespace adhex::membership {
 
 class MeteredDisk final : public Disk {
  public:
+  using Written = std::function<void(std::optional<std::string>)>;
   explicit MeteredDisk(Host& host) : host_(host) {}
 
   /// While writes hang, it fails at once.
-  void write(const std::string& name, std::vector<Bytes> parts,
-             std::function<void(std::optional<std::string>)> done) override;
+  void write(const std::string& name, std::vector<Bytes> parts, Written done) override;
   /// It fails once reads hang.
   void read(const std::string& name, std::function<void(Contents)> done) override;
-  void remove(const std::string& name) override { host_.disk().remove(name); }
-  void list(const std::string& folder, std::function<void(Listing)> done) override {
-    host_.disk().list(folder, std::move(done));
+  void evict(const std::string& name) override {
+    if (!reads_hang()) host_.disk().evict(name);
   }
+  void remove(const std::string& name) override { host_.disk().remove(name); }
+  void sync(const std::string& folder, Written done) override;
+  void list(const std::string& folder, std::function<void(Listing)> done) override;
+  bool fails() const override { return fails_; }
+  /// The self-check's verdict.
+  void set_fails(bool fails) { fails_ = fails; }
   std::uint64_t free_bytes() const override { return host_.disk().free_bytes(); }
 
   /// Call it regularly. Time is counted in these calls, so a pause of the node is not the disk's.
@@ -35,8 +40,10 @@ class MeteredDisk final : public Disk {
   /// That of the last write, if it failed.
   const std::optional<std::string>& error() const { return error_; }
   bool last_read_failed() const { return last_read_failed_; }
+  bool last_listing_failed() const { return last_listing_failed_; }
 
  private:
+  Written time_write(double bytes, Written done);
   void account();
   bool writes_hang() const;
   bool reads_hang() const;
@@ -51,6 +58,8 @@ class MeteredDisk final : public Disk {
   Duration backlog_{};
   std::optional<std::string> error_;
   bool last_read_failed_ = false;
+  bool last_listing_failed_ = false;
+  bool fails_ = false;
   // For how long some have been under way, and none has ended.
   Duration writes_stalled_{};
   Duration reads_stalled_{};

@@ -17,7 +17,7 @@ class SelfCheck {
   std::optional<Defect> run();
 
  private:
-  std::optional<std::string> check_disk();
+  std::optional<Defect> check_disk();
   void test_disk();
 
   const control::NodeSettings& settings_;

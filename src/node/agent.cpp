@@ -25,6 +25,8 @@ Agent::Agent(Host& host, Records& records, control::NodeSettings settings,
       joiner_(host, settings_, records, tree_, services, [this] { follow_new_leader(); }),
       monitor_(host, settings_, records, joiner_),
       packet_check_(host, records, tree_, [this] { admit_to_losing_packets(); }),
+      copy_reporter_(host, joiner_, tree_, services,
+                     [this](const control::CopyReport& report) { pass_on(host_.name(), report); }),
       driver_link_(host, settings_.silence / heartbeats_per_silence, joiner_, services),
       forwarder_(host, joiner_, records),
       election_(host, records, settings_.address, settings_.silence,
@@ -47,6 +49,7 @@ void Agent::receive(const NodeName& from, const control::Message& message) {
                  [&](const control::StateUpdate& update) { tree_.receive(from, update); },
                  [&](const control::Probe& probe) { pass_on(from, probe); },
                  [&](const control::Review& review) { pass_on(from, review); },
+                 [&](const control::CopyReport& report) { pass_on(from, report); },
                  [&](const control::Assign& assign) { driver_link_.receive(assign); },
                  [&](const control::Order& order) { driver_link_.receive(order); },
                  [&](const control::Resume& resume) { driver_link_.receive(resume); },
@@ -95,6 +98,14 @@ void Agent::pass_on(const NodeName& from, control::Review review) {
   }
 }
 
+void Agent::pass_on(const NodeName& from, control::CopyReport report) {
+  if (leader_) {
+    leader_->receive(from, report);
+  } else if (++report.hops < longest_path && !tree_.uplink().empty()) {
+    send(host_, tree_.uplink(), report);
+  }
+}
+
 /// In a large cluster each node asks less often, so that the leader's work stays the same.
 void Agent::review() {
   if (!tree_.uplink().empty()) {
@@ -119,6 +130,7 @@ void Agent::take_news(const control::StateUpdate& news) {
     view_ = std::make_shared<const View>(tree_.state().view());
     services_.set_view(view_);
     records_.set_view(*view_);
+    report_copies();
   }
   joiner_.hear_of(news.leader);
   forwarder_.set_obstacle({});  // Only a leader that has read the records has news.

@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "leader/leader.hpp"
+#include "membership/copy_watch.hpp"
 #include "membership/election.hpp"
 #include "membership/health_monitor.hpp"
 #include "membership/joiner.hpp"
@@ -27,6 +28,8 @@ class Agent {
   void may_read(const User& user, JobId job, std::function<void(bool)> answer);
   void fetch_job(const User& user, JobId job, std::function<void(std::optional<Job>)> answer);
   void fetch_view(std::function<void(std::optional<View>)> answer);
+  /// The store's shortfall may have changed.
+  void report_copies() { copy_reporter_.wake(); }
   const View& view() const { return *view_; }
   bool leads() const { return leader_ && leader_->serves(); }
 
@@ -34,6 +37,7 @@ class Agent {
   void receive(const NodeName& from, const control::Message& message);
   void pass_on(const NodeName& from, control::Probe probe);
   void pass_on(const NodeName& from, control::Review review);
+  void pass_on(const NodeName& from, control::CopyReport report);
   void take_news(const control::StateUpdate& news);
   void obey(const control::JobNotice& notice);
   void follow_new_leader();
@@ -51,6 +55,7 @@ class Agent {
   membership::Joiner joiner_;
   membership::HealthMonitor monitor_;
   membership::PacketCheck packet_check_;
+  membership::CopyReporter copy_reporter_;
   DriverLink driver_link_;
   CallForwarder forwarder_;
   membership::Election election_;

@@ -18,7 +18,8 @@ class Node::Parts final : public control::LocalServices {
         agent_(host, records, settings, *this),
         store_(agent_.monitored_host(), {std::bind_front(&Agent::may_read, &agent_),
                                          std::bind_front(&Agent::fetch_job, &agent_),
-                                         std::bind_front(&Agent::fetch_view, &agent_)}) {
+                                         std::bind_front(&Agent::fetch_view, &agent_),
+                                         std::bind_front(&Agent::report_copies, &agent_)}) {
     forget_jobs();
     if (settings.most_piece_bytes) store_.limit_to(*settings.most_piece_bytes);
   }
@@ -30,7 +31,8 @@ class Node::Parts final : public control::LocalServices {
       offer.equations[equation->info().name] = equation->info().version;
     }
     offer.capacity.free_disk = store_.room();
-    if (store_.lacks_second_copies()) offer.copies = control::Copies::second_due;
+    if (made_with_one_machine_ && store_.lacks_second_copies())
+      offer.copies = control::Copies::second_due;
     const View& view = agent_.view();
     if (view.term == 0 ? made_with_one_machine_ : view.single_machine)
       offer.copies = control::Copies::one;
@@ -65,6 +67,7 @@ class Node::Parts final : public control::LocalServices {
   void find_lost(std::vector<PieceId> pieces, std::function<void(bool)> done) override {
     store_.find_lost(std::move(pieces), std::move(done));
   }
+  store::Shortfall shortfall() const override { return store_.shortfall(); }
   store::Holdings review() override { return store_.review(); }
   void collect(const store::Holdings& garbage) override { store_.collect(garbage); }
 

@@ -13,6 +13,7 @@
 
 #include "base/fork.hpp"
 #include "os/own_folder.hpp"
+#include "protocol/host.hpp"
 
 namespace adhex::os {
 namespace {
@@ -34,10 +35,6 @@ Descriptor open_file(const fs::path& file, int flags) {
 
 void sync(const Descriptor& opened, const fs::path& file) {
   if (::fsync(opened.get()) != 0) fail_with_errno("sync", file.native());
-}
-
-void sync_folder(const fs::path& folder) {
-  sync(open_file(folder, O_RDONLY | O_DIRECTORY), folder);
 }
 
 void evict(const Descriptor& opened, std::size_t size) {
@@ -107,7 +104,8 @@ Descriptor lock_for_edit(const fs::path& file, struct stat& status) {
 void fail_with_errno(std::string_view action, std::string_view subject) {
   const int error = errno;
   fail("cannot {} {}: {}", action, subject,
-       error == ENOSPC ? "the disk is full" : std::generic_category().message(error));
+       error == ENOSPC || error == EDQUOT ? std::string(Disk::is_full)
+                                          : std::generic_category().message(error));
 }
 
 void write_file(const fs::path& file, std::span<const Bytes> parts) {
@@ -149,6 +147,15 @@ Bytes read_file(const fs::path& file) {
   }
   evict(opened, bytes.size());
   return bytes;
+}
+
+void evict_file(const fs::path& file) {
+  const Descriptor opened(::open(file.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
+  if (opened) ::posix_fadvise(opened.get(), 0, 0, POSIX_FADV_DONTNEED);
+}
+
+void sync_folder(const fs::path& folder) {
+  sync(open_file(folder, O_RDONLY | O_DIRECTORY), folder);
 }
 
 void make_folders(const fs::path& folder) {

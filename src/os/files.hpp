@@ -27,8 +27,13 @@ void write_file(const std::filesystem::path& file, std::string_view text);
 /// take turns, so `new_text` may read the file.
 void edit_file(const std::filesystem::path& file, const std::function<std::string()>& new_text);
 
-/// Reads a regular file, and leaves none of it in the page cache.
+/// Reads a regular file. Only a small one stays in the page cache.
 Bytes read_file(const std::filesystem::path& file);
+/// Drops the file from the page cache, if it can be opened.
+void evict_file(const std::filesystem::path& file);
+
+/// Returns once the names in `folder` would survive a power cut.
+void sync_folder(const std::filesystem::path& folder);
 
 /// Makes what is missing of `folder`, for its owner alone, and syncs each new name.
 void make_folders(const std::filesystem::path& folder);

@@ -14,9 +14,12 @@ static_assert(std::endian::native == std::endian::little);
 /// About what a queued message costs beside its bytes, so that empty ones fill a queue too.
 constexpr std::size_t overhead = 128;
 
-/// A word that a halo message was sent must not overtake the halo message, or it would be sent
-/// again.
-constexpr Kind kept_in_order{Kind::Type::message, static_cast<std::uint8_t>(Channel::ghosts)};
+constexpr Kind of_ghosts{Kind::Type::message, static_cast<std::uint8_t>(Channel::ghosts)};
+constexpr Kind of_store{Kind::Type::message, static_cast<std::uint8_t>(Channel::store)};
+
+/// A word that a halo message was sent must not overtake the halo message, nor a store's poll its
+/// request or reply, or those would be sent again.
+bool is_kept_in_order(Kind kind) { return kind == of_ghosts || kind == of_store; }
 
 /// Blocks wait for ghosts, and seldom for the pieces that share the connection.
 constexpr std::size_t ghosts_turn = 8 * fragment_size;
@@ -32,7 +35,7 @@ FrameHeader header_of(Kind kind, std::size_t size) {
 }  // namespace
 
 bool FrameWriter::push(Message message) {
-  const bool is_long = message.bytes.size() > fragment_size || message.kind == kept_in_order;
+  const bool is_long = message.bytes.size() > fragment_size || is_kept_in_order(message.kind);
   auto lane = std::find_if(lanes_.begin(), lanes_.end(), [&](const Lane& other) {
     return other.kind == message.kind && other.is_long == is_long;
   });
@@ -57,7 +60,7 @@ FrameWriter::Frame FrameWriter::pop() {
   if (lane.messages.empty()) {
     lanes_.pop_front();
     sent_this_turn_ = 0;
-  } else if (sent_this_turn_ >= (lane.kind == kept_in_order ? ghosts_turn : fragment_size)) {
+  } else if (sent_this_turn_ >= (lane.kind == of_ghosts ? ghosts_turn : fragment_size)) {
     lanes_.splice(lanes_.end(), lanes_, lanes_.begin());
     sent_this_turn_ = 0;
   }

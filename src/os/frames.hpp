@@ -1,6 +1,6 @@
 // Messages as frames on a stream of bytes. A long message is cut into fragments, and the kinds of
-// message take turns, so a short one never waits for a long one to finish. Only ghosts stay in
-// order, and they have longer turns.
+// message take turns, so a short one never waits for a long one to finish. Only ghosts and the
+// store's messages stay in order, and ghosts have longer turns.
 //
 // A frame is the message's type and stream (a byte each), its whole size (four bytes,
 // little-endian) and its next `fragment_size` bytes, or all that are left. One long message of each

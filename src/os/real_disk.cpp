@@ -14,6 +14,7 @@ namespace fs = std::filesystem;
 
 constexpr std::size_t writing_threads = 6;
 constexpr std::size_t reading_threads = 4;
+constexpr auto remove_again_after = std::chrono::seconds(5);
 
 bool is_unfinished(const fs::path& file) { return file.native().ends_with(unfinished_suffix); }
 
@@ -108,6 +109,8 @@ void RealDisk::write(const std::string& name, std::vector<Bytes> parts,
       return failure.what();
     }
   };
+  removals_.erase(name);
+  unremoved_.erase(name);
   enqueue(writers_, name, work, std::move(done));
 }
 
@@ -120,13 +123,55 @@ void RealDisk::read(const std::string& name, std::function<void(Contents)> done)
   enqueue(readers_, name, work, std::move(done));
 }
 
+void RealDisk::evict(const std::string& name) {
+  const auto work = [this, name] {
+    evict_file(path_of(name));
+    return true;
+  };
+  enqueue<bool>(readers_, name, work, {});
+}
+
 void RealDisk::remove(const std::string& name) {
   const auto work = [this, name] {
     exit_if_folder_is_lost();
-    std::error_code absent;
-    return fs::remove(path_of(name), absent);
+    std::error_code error;
+    fs::remove(path_of(name), error);
+    return static_cast<bool>(error);
   };
-  enqueue<bool>(writers_, name, work, {});
+  const std::uint64_t number = removals_[name] = ++removals_begun_;
+  enqueue<bool>(writers_, name, work, [this, name, number](bool failed) {
+    const auto last = removals_.find(name);
+    if (last == removals_.end() || last->second != number) return;
+    removals_.erase(last);
+    if (failed) remove_later(name);
+  });
+}
+
+void RealDisk::remove_later(const std::string& name) {
+  unremoved_.insert(name);
+  if (unremoved_.size() > 1) return;
+  retry_.expires_after(remove_again_after);
+  retry_.async_wait([this](std::error_code cancelled) {
+    if (cancelled) return;
+    for (const std::string& left : std::exchange(unremoved_, {})) remove(left);
+  });
+}
+
+void RealDisk::sync(const std::string& folder,
+                    std::function<void(std::optional<std::string>)> done) {
+  const auto work = [this, folder]() -> std::optional<std::string> {
+    try {
+      std::error_code error;
+      if (!fs::exists(path_of(folder), error) && !error) return std::nullopt;
+      sync_folder(path_of(folder));
+      sync_folder(folder_);  // The folder's own name may be as new.
+      return std::nullopt;
+    } catch (const std::exception& failure) {
+      return failure.what();
+    }
+  };
+  // Under a name of its own, so that a listing need not wait for it.
+  enqueue(writers_, folder + "/.", work, std::move(done));
 }
 
 void RealDisk::list(const std::string& folder, std::function<void(Listing)> done) {
@@ -149,6 +194,7 @@ std::uint64_t RealDisk::free_bytes() const {
 }
 
 void RealDisk::stop() {
+  retry_.cancel();
   writers_.stop();
   readers_.stop();
   writers_.join();

@@ -4,11 +4,13 @@
 #pragma once
 
 #include <asio/io_context.hpp>
+#include <asio/steady_timer.hpp>
 #include <asio/thread_pool.hpp>
 
 #include <deque>
 #include <filesystem>
 #include <map>
+#include <set>
 
 #include "os/files.hpp"
 #include "protocol/host.hpp"
@@ -23,7 +25,10 @@ class RealDisk final : public Disk {
   void write(const std::string& name, std::vector<Bytes> parts,
              std::function<void(std::optional<std::string> error)> done) override;
   void read(const std::string& name, std::function<void(Contents)> done) override;
+  void evict(const std::string& name) override;
   void remove(const std::string& name) override;
+  void sync(const std::string& folder,
+            std::function<void(std::optional<std::string> error)> done) override;
   void list(const std::string& folder, std::function<void(Listing)> done) override;
   std::uint64_t free_bytes() const override;
 
@@ -45,11 +50,16 @@ class RealDisk final : public Disk {
   void enqueue(asio::thread_pool& threads, const std::string& name, Work work,
                std::function<void(Result)> done);
   void run_first(const std::string& name);
+  void remove_later(const std::string& name);
 
   asio::io_context& io_;
   std::filesystem::path folder_;
   Descriptor lock_;
   std::map<std::string, std::deque<Operation>> queues_;  ///< The first of each is running.
+  std::map<std::string, std::uint64_t> removals_;  ///< The last of each name, until it succeeds.
+  std::uint64_t removals_begun_ = 0;
+  std::set<std::string> unremoved_;  ///< Those to try again.
+  asio::steady_timer retry_{io_};
   asio::thread_pool writers_;
   asio::thread_pool readers_;
 };

@@ -11,6 +11,7 @@
 #include <memory>
 #include <optional>
 #include <string>
+#include <string_view>
 #include <utility>
 #include <vector>
 
@@ -96,7 +97,13 @@ class Disk {
     bool missing = false;  ///< The disk says that there is no such file. An error says nothing.
   };
   virtual void read(const std::string& name, std::function<void(Contents)> done) = 0;
+  /// Drops what is cached of the file, so that the next read shows what the disk itself holds.
+  virtual void evict(const std::string& name) = 0;
+  /// One that fails is tried again, until the name is written anew.
   virtual void remove(const std::string& name) = 0;
+  /// Makes the names in `folder` outlast a power cut. An earlier process may have died before that.
+  virtual void sync(const std::string& folder,
+                    std::function<void(std::optional<std::string> error)> done) = 0;
   struct Entry {
     std::string name;
     std::uint64_t size;
@@ -105,6 +112,11 @@ class Disk {
   using Listing = std::optional<std::vector<Entry>>;
   virtual void list(const std::string& folder, std::function<void(Listing)> done) = 0;
   virtual std::uint64_t free_bytes() const = 0;
+  /// Whether it has been found to fail or to hang.
+  virtual bool fails() const { return false; }
+
+  /// An error ends in these words if it is only for lack of room.
+  static constexpr std::string_view is_full = "the disk is full";
 };
 
 /// Why a node may be silent, as far as its machine's own answers show.

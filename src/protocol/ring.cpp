@@ -24,6 +24,11 @@ const Member* Ring::find(const NodeName& name) const {
   return member != view_->members.end() && member->name == name ? &*member : nullptr;
 }
 
+bool Ring::answers(const NodeName& name) const {
+  const Member* member = find(name);
+  return member != nullptr && member->state != Member::State::down;
+}
+
 Ring::Order::Order(const Ring& ring, const PieceId& id) : ring_(ring) {
   const auto& places = ring.places_;
   const auto score = [&](const Place& place) { return mix(place.key ^ id.content.low); };
@@ -48,9 +53,20 @@ std::vector<const Member*> Ring::holders(const PieceId& id, std::size_t count) c
     const Member& member = order[step];
     const bool new_machine =
         std::ranges::find(chosen, member.machine, &Member::machine) == chosen.end();
-    if (member.state == Member::State::up && new_machine) chosen.push_back(&member);
+    if (member.holds_copies() && new_machine) chosen.push_back(&member);
   }
   return chosen;
+}
+
+std::uint64_t layout(const std::vector<Member>& members) {
+  std::uint64_t sum = 0;
+  for (const Member& member : members) {
+    for (const std::uint64_t part :
+         {key_of(member.name), key_of(member.machine), member.incarnation,
+          static_cast<std::uint64_t>(member.state), static_cast<std::uint64_t>(member.disk_fails)})
+      sum = mix(sum + part);
+  }
+  return sum | 1;
 }
 
 }  // namespace adhex

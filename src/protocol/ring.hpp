@@ -25,6 +25,8 @@ class Ring {
   std::size_t size() const { return places_.size(); }
   /// Null if there is none of this name.
   const Member* find(const NodeName& name) const;
+  /// Whether it is a member, and not taken for down.
+  bool answers(const NodeName& name) const;
 
   /// The members as a piece prefers them, whatever their states.
   class Order {
@@ -39,8 +41,8 @@ class Ring {
     std::size_t turn_ = 0;
   };
 
-  /// The first `count` members in the piece's order that are up and on distinct machines, or as
-  /// many as there are. They point into the view.
+  /// The first `count` members in the piece's order that hold copies and are on distinct machines,
+  /// or as many as there are. They point into the view.
   std::vector<const Member*> holders(const PieceId& id, std::size_t count) const;
 
  private:
@@ -51,5 +53,8 @@ class Ring {
   std::shared_ptr<const View> view_;
   std::vector<Place> places_;
 };
+
+/// A checksum of all that decides where copies belong, and which of them count. It is never 0.
+std::uint64_t layout(const std::vector<Member>& members);
 
 }  // namespace adhex

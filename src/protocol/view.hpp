@@ -19,8 +19,9 @@ struct Defect {
     memory,   ///< It gets no blocks.
   };
   Kind kind = Kind::disk;
-  std::string cause;  ///< In words that can follow the node's name.
-  ADHEX_FIELDS(kind, cause)
+  std::string cause;        ///< In words that can follow the node's name.
+  bool disk_fails = false;  ///< Its disk fails or hangs, whatever the `kind`. A full one does not.
+  ADHEX_FIELDS(kind, cause, disk_fails)
 };
 
 struct Member {
@@ -38,11 +39,15 @@ struct Member {
   bool slow_disk = false;
   bool slow_link = false;
   std::optional<Defect::Kind> defect;
-  ADHEX_FIELDS(name, address, machine, state, incarnation, slow_disk, slow_link, defect)
+  bool disk_fails = false;  ///< It still serves what it can read, but that counts for no copy.
+  ADHEX_FIELDS(name, address, machine, state, incarnation, slow_disk, slow_link, defect, disk_fails)
+
+  /// Whether copies belong on it.
+  bool holds_copies() const { return state == State::up && !disk_fails; }
 
   /// Whether `node` does better to ask another member for pieces.
   bool is_slow_for(const NodeName& node) const {
-    return slow_disk || defect == Defect::Kind::disk || (slow_link && name != node);
+    return slow_disk || disk_fails || defect == Defect::Kind::disk || (slow_link && name != node);
   }
 };
 

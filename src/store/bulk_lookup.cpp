@@ -1,15 +1,23 @@
 #include "store/bulk_lookup.hpp"
 
+#include "base/codec.hpp"
 #include "store/replicator.hpp"
 
 namespace adhex::store {
 namespace {
 
+/// Each may have to be read, and a member that answers nothing for long is taken for silent.
+constexpr std::size_t most_ids_asked = 64;
+constexpr int most_open_calls = 4;
+constexpr std::size_t most_misses_remembered = 4096;
+
 struct Lookup {
-  /// The pieces that still lack copies, with the machines that have one.
-  std::map<PieceId, std::set<std::string>> lacking;
+  Peers& peers;
+  const Ring& ring;
   std::size_t needed = 1;
   bool for_job = false;
+  /// The pieces that still lack copies, with the machines that have one.
+  std::map<PieceId, std::set<std::string>> lacking;
 
   void count(const PieceId& id, const std::string& machine) {
     const auto piece = lacking.find(id);
@@ -19,26 +27,100 @@ struct Lookup {
   }
 };
 
-/// Asks each lacking piece's holders from place `first` to before `end`. `done` runs once all have
-/// answered or no piece is lacking.
-void ask_holders(Peers& peers, const Ring& ring, const std::shared_ptr<Lookup>& call,
-                 std::size_t first, std::size_t end, Callback done) {
-  std::map<const Member*, std::vector<PieceId>> questions;
-  for (const auto& [id, machines] : call->lacking) {
-    const std::vector<const Member*> holders = ring.holders(id, end);
-    for (std::size_t i = first; i < holders.size(); ++i) questions[holders[i]].push_back(id);
+/// Asks members, each about its own list. It ends once no answer can change anything.
+class Round : public std::enable_shared_from_this<Round> {
+ public:
+  using Ids = std::shared_ptr<const std::vector<PieceId>>;
+  Round(std::shared_ptr<Lookup> lookup, Callback done)
+      : lookup_(std::move(lookup)), done_(std::move(done)) {}
+
+  void begin(const std::map<const Member*, Ids>& questions) {
+    for (const auto& [member, ids] : questions) {
+      const auto list = std::make_shared<List>(List{member->name, member->machine, ids});
+      for (int call = 0; call < most_open_calls; ++call) ask(list);
+    }
+    end_if_settled();
   }
-  if (questions.empty()) return done();
-  const auto unanswered = std::make_shared<std::size_t>(questions.size());
-  const auto finish = std::make_shared<Callback>(std::move(done));
-  for (auto& [member, ids] : questions) {
-    const auto count = [=, machine = member->machine](std::optional<Ask::Reply> reply) {
-      if (!reply) reply.emplace();
-      for (const PieceId& id : reply->held) call->count(id, machine);
-      if ((--*unanswered == 0 || call->lacking.empty()) && *finish) std::exchange(*finish, {})();
-    };
-    peers.call(member->name, Ask{std::move(ids), call->for_job, ring.view().life}, count);
+
+ private:
+  struct List {
+    NodeName node;
+    std::string machine;
+    Ids ids;
+    std::size_t asked = 0;
+  };
+
+  void ask(const std::shared_ptr<List>& list) {
+    std::vector<PieceId> ids;
+    while (list->asked < list->ids->size() && ids.size() < most_ids_asked) {
+      const PieceId& id = (*list->ids)[list->asked++];
+      const auto piece = lookup_->lacking.find(id);
+      if (piece != lookup_->lacking.end() && !piece->second.contains(list->machine))
+        ids.push_back(id);
+    }
+    if (ids.empty()) return;
+    ++unanswered_;
+    lookup_->peers.call(list->node,
+                        Ask{std::move(ids), lookup_->for_job, lookup_->ring.view().life},
+                        [self = shared_from_this(), list](const std::optional<Ask::Reply>& reply) {
+                          self->take(list, reply);
+                        });
   }
+
+  void take(const std::shared_ptr<List>& list, const std::optional<Ask::Reply>& reply) {
+    --unanswered_;
+    if (reply && reply->counts) {
+      for (const PieceId& id : reply->held) lookup_->count(id, list->machine);
+      ask(list);
+    } else {
+      list->asked = list->ids->size();
+    }
+    end_if_settled();
+  }
+
+  void end_if_settled() {
+    if (done_ && (unanswered_ == 0 || lookup_->lacking.empty())) std::exchange(done_, {})();
+  }
+
+  std::shared_ptr<Lookup> lookup_;
+  Callback done_;
+  std::size_t unanswered_ = 0;
+};
+
+/// Asks about each lacking piece those members that `whom` names for it.
+template <class Whom>
+void ask_holders(const std::shared_ptr<Lookup>& lookup, Whom whom, Callback done) {
+  std::map<const Member*, std::vector<PieceId>> lists;
+  for (const auto& [id, machines] : lookup->lacking) {
+    for (const Member* member : whom(id)) lists[member].push_back(id);
+  }
+  std::map<const Member*, Round::Ids> questions;
+  for (auto& [member, ids] : lists)
+    questions[member] = std::make_shared<std::vector<PieceId>>(std::move(ids));
+  std::make_shared<Round>(lookup, std::move(done))->begin(questions);
+}
+
+void ask_everyone(const std::shared_ptr<Lookup>& lookup, Callback done) {
+  const auto ids = std::make_shared<std::vector<PieceId>>();
+  for (const auto& [id, machines] : lookup->lacking) ids->push_back(id);
+  std::map<const Member*, Round::Ids> questions;
+  for (const Member& member : lookup->ring.view().members) {
+    if (member.holds_copies() && !lookup->peers.is_silent(member.name)) questions[&member] = ids;
+  }
+  std::make_shared<Round>(lookup, std::move(done))->begin(questions);
+}
+
+/// The first members to which a write would offer the piece, but for the `asked` first holders.
+std::vector<const Member*> further_holders(const Ring& ring, const PieceId& id, std::size_t asked) {
+  std::vector<const Member*> members;
+  const std::vector<const Member*> near = ring.holders(id, asked);
+  const Ring::Order order(ring, id);
+  for (std::size_t step = 0; step < ring.size() && members.size() < most_refusals; ++step) {
+    const Member& member = order[step];
+    if (member.holds_copies() && !member.is_slow_for({}) && std::ranges::count(near, &member) == 0)
+      members.push_back(&member);
+  }
+  return members;
 }
 
 /// It stops at the first that is not found, since a silent member would delay each of the rest.
@@ -54,32 +136,50 @@ void search_in_turn(Finder& finder, const std::shared_ptr<Lookup>& call,
 
 }  // namespace
 
-void find_missing_inputs(Peers& peers, const Ring& ring, const std::string& owner,
-                         const std::vector<Hash>& contents,
-                         std::function<void(std::vector<Hash>)> done) {
-  const auto call =
-      std::make_shared<Lookup>(Lookup{.needed = copies_needed(ring.view()), .for_job = true});
-  for (const Hash& content : contents) call->lacking[input_piece(owner, content)];
-  const auto conclude = [=, done = std::move(done)] {
+void InputFinder::find_missing(const std::string& owner, const std::vector<Hash>& contents,
+                               Found done) {
+  const Hash key = checksum(encode(std::pair(owner, contents)).view());
+  open_[key].push_back(std::move(done));
+  if (open_[key].size() > 1) return;
+  const auto lookup =
+      std::make_shared<Lookup>(Lookup{peers_, ring_, copies_needed(ring_.view()), true});
+  for (const Hash& content : contents) lookup->lacking[input_piece(owner, content)];
+  const Callback conclude = [=, this] {
     std::set<Hash> missing;
     for (const Hash& content : contents) {
-      if (call->lacking.contains(input_piece(owner, content))) missing.insert(content);
+      if (lookup->lacking.contains(input_piece(owner, content))) missing.insert(content);
     }
-    done({missing.begin(), missing.end()});
+    missed_at_.erase(key);
+    if (!missing.empty()) remember_miss(key);
+    const auto waiting = open_.extract(key);
+    for (const Found& found : waiting.mapped()) found({missing.begin(), missing.end()});
   };
-  // A write passes over holders that are silent or full: seldom more than one, but up to a limit.
+  // A write seldom passes over more than one holder.
   constexpr std::size_t near = likely_holders + 1;
-  ask_holders(peers, ring, call, 0, near, [&peers, &ring, call, conclude] {
-    ask_holders(peers, ring, call, near, near + most_refusals, conclude);
-  });
+  ask_holders(
+      lookup, [&](const PieceId& id) { return ring_.holders(id, near); },
+      [=, this] {
+        if (missed_at_.contains(key)) return ask_everyone(lookup, conclude);
+        ask_holders(
+            lookup, [&](const PieceId& id) { return further_holders(ring_, id, near); }, conclude);
+      });
+}
+
+void InputFinder::remember_miss(const Hash& key) {
+  if (missed_at_.size() == most_misses_remembered) {
+    const auto time = [](const auto& miss) { return miss.second; };
+    missed_at_.erase(std::ranges::min_element(missed_at_, {}, time));
+  }
+  missed_at_[key] = host_.now();
 }
 
 void find_lost_pieces(Peers& peers, const Ring& ring, Finder& finder,
                       const std::vector<PieceId>& pieces, std::function<void(bool)> done) {
-  const auto call = std::make_shared<Lookup>();
-  for (const PieceId& id : pieces) call->lacking[id];
-  ask_holders(peers, ring, call, 0, likely_holders,
-              [&finder, call, done = std::move(done)] { search_in_turn(finder, call, done); });
+  const auto lookup = std::make_shared<Lookup>(Lookup{peers, ring});
+  for (const PieceId& id : pieces) lookup->lacking[id];
+  ask_holders(
+      lookup, [&](const PieceId& id) { return ring.holders(id, likely_holders); },
+      [&finder, lookup, done = std::move(done)] { search_in_turn(finder, lookup, done); });
 }
 
 }  // namespace adhex::store

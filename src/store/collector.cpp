@@ -20,18 +20,23 @@ bool Collector::is_idle(const LocalCopies::Entry& input) const {
 Holdings Collector::review() {
   const Duration now = host_.now();
   Holdings holdings{.ticket = host_.random()};
-  for (auto& [id, entry] : local_.entries()) {
-    if (now < entry.review_due || (id.is_input() && !is_idle(entry))) continue;
-    const bool listed = !holdings.items.empty() && holdings.items.back() == id.item;
-    if (!listed && holdings.items.size() + holdings.inputs.size() == most_reviewed) break;
-    if (id.is_input()) {
-      holdings.inputs.push_back(id.content);
-    } else if (!listed) {
-      holdings.items.push_back(id.item);
-    }
+  const auto take = [now](LocalCopies::Entry& entry) {
+    if (now < entry.review_due) return false;
     entry.review_due =
         now + std::clamp((now - entry.wanted_at) / 4, shortest_interval, longest_interval);
-  }
+    return true;
+  };
+  items_.begin();
+  items_.walk([&](const PieceId& id, LocalCopies::Entry& entry) {
+    if (take(entry) && (holdings.items.empty() || holdings.items.back() != id.item))
+      holdings.items.push_back(id.item);
+    return holdings.items.size() < most_reviewed;
+  });
+  inputs_.begin();
+  inputs_.walk([&](const PieceId& id, LocalCopies::Entry& entry) {
+    if (is_idle(entry) && take(entry)) holdings.inputs.push_back(id.content);
+    return holdings.inputs.size() < most_reviewed;
+  });
   std::erase_if(input_tickets_, [&](const auto& old) { return now - old.second >= input_grace; });
   if (!holdings.inputs.empty()) input_tickets_[holdings.ticket] = now;
   return holdings;

@@ -2,13 +2,17 @@
 #pragma once
 
 #include "store/holdings.hpp"
-#include "store/local_copies.hpp"
+#include "store/lap.hpp"
 
 namespace adhex::store {
 
 class Collector {
  public:
-  Collector(Host& host, LocalCopies& local) : host_(host), local_(local) {}
+  Collector(Host& host, LocalCopies& local)
+      : host_(host),
+        local_(local),
+        items_(local, Lap::Over::items),
+        inputs_(local, Lap::Over::inputs) {}
 
   Holdings review();
   void collect(const Holdings& garbage);
@@ -23,6 +27,9 @@ class Collector {
 
   Host& host_;
   LocalCopies& local_;
+  // Each review goes on from where the last one stopped, and inputs do not wait for items.
+  Lap items_;
+  Lap inputs_;
   std::map<std::uint64_t, Duration> input_tickets_;  ///< When each review with inputs was made.
 };
 

@@ -5,6 +5,8 @@
 namespace adhex::store {
 namespace {
 
+constexpr const char* disk_fails = "its disk fails or hangs";
+
 /// Jobs in quick succession share their inputs, and reading large ones again would delay each.
 bool is_trusted(const LocalCopies::Entry& entry, Duration now) {
   return entry.size > chunk_size && entry.sound_at &&
@@ -17,7 +19,8 @@ void Holder::answer(const Ask& ask, std::function<void(Ask::Reply)> done) {
   if (ask.life.id != local_.life().id) return done({.unsure = true});
   const auto reply = std::make_shared<Ask::Reply>();
   const auto unfinished = std::make_shared<std::size_t>(1);
-  const auto finish_one = [=] {
+  const auto finish_one = [=, this] {
+    reply->counts = local_.counts();
     if (--*unfinished == 0) done(std::move(*reply));
   };
   for (const PieceId& id : ask.ids) {
@@ -41,29 +44,39 @@ void Holder::answer(const Ask& ask, std::function<void(Ask::Reply)> done) {
 
 void Holder::take(const NodeName& from, const Offer& offer, Stored done) {
   if (offer.life.id != local_.life().id) return done("it is in another life of the cluster");
-  std::vector<Stored>& waiting = arriving_[offer.id];
-  waiting.emplace_back([this, from, offer, done = std::move(done)](const auto& error) {
-    done(error ? error : confirm(from, offer));
-  });
+  if (!local_.counts()) return done(disk_fails);
+  std::vector<Arrival>& waiting = arriving_[offer.id];
+  waiting.push_back({from, offer, std::move(done)});
   if (waiting.size() > 1) return;
-  const Stored finish = [this, id = offer.id](const std::optional<std::string>& error) {
-    const auto arrived = arriving_.extract(id);
-    for (const Stored& waiter : arrived.mapped()) waiter(error);
-  };
+  const Stored finish = std::bind_front(&Holder::end_arrival, this, offer.id);
   const LocalCopies::Entry* entry = local_.find(offer.id);
   if (!offer.check && entry != nullptr && entry->sound()) return finish(std::nullopt);
-  local_.read(offer.id, [=, this](const std::optional<Copy>& held) {
+  local_.read_afresh(offer.id, [=, this](const std::optional<Copy>& held) {
     if (held && held->sum == offer.sum.value_or(held->sum)) return finish(std::nullopt);
     const LocalCopies::Entry* listed = local_.find(offer.id);
     if (listed == nullptr || listed->sound()) return obtain(from, offer, finish);
     // A disk that writes but can't read would take the piece again and again, in another's place.
     obtain(from, offer, [=, this](const std::optional<std::string>& error) {
       if (error) return finish(error);
-      local_.read(offer.id, [finish](const std::optional<Copy>& copy) {
+      local_.read_afresh(offer.id, [finish](const std::optional<Copy>& copy) {
         finish(copy ? std::nullopt : std::optional<std::string>("its disk can't read it back"));
       });
     });
   });
+}
+
+/// If the first sender could not give the piece, the next may.
+void Holder::end_arrival(const PieceId& id, const std::optional<std::string>& error) {
+  const std::vector<Arrival> arrived = std::move(arriving_.extract(id).mapped());
+  for (const Arrival& arrival : arrived) {
+    if (!error) {
+      arrival.done(confirm(arrival.from, arrival.offer));
+    } else if (arrival.from == arrived.front().from) {
+      arrival.done(error);
+    } else {
+      take(arrival.from, arrival.offer, arrival.done);
+    }
+  }
 }
 
 void Holder::obtain(const NodeName& from, const Offer& offer, const Stored& done) {
@@ -82,6 +95,7 @@ void Holder::obtain(const NodeName& from, const Offer& offer, const Stored& done
 std::optional<std::string> Holder::confirm(const NodeName& from, const Offer& offer) {
   LocalCopies::Entry* entry = local_.find(offer.id);
   if (entry == nullptr) return "it has dropped the piece";
+  if (!local_.counts()) return disk_fails;
   if (from == host_.name()) entry->leaving = false;  // The copy is needed here after all.
   if (entry->leaving) return "it is handing the piece on";
   entry->wanted_at = std::max(entry->wanted_at, host_.now() - offer.idle);

@@ -1,5 +1,5 @@
-// A node's answers to Ask and Offer. It confirms a piece only while that is synced on its disk and
-// not about to leave.
+// A node's answers to Ask and Offer. It confirms a piece only while that is synced on a sound
+// disk, and not about to leave.
 #pragma once
 
 #include <map>
@@ -18,6 +18,12 @@ class Holder {
   bool idle() const { return arriving_.empty(); }
 
  private:
+  struct Arrival {
+    NodeName from;
+    Offer offer;
+    Stored done;
+  };
+  void end_arrival(const PieceId& id, const std::optional<std::string>& error);
   void obtain(const NodeName& from, const Offer& offer, const Stored& done);
   std::optional<std::string> confirm(const NodeName& from, const Offer& offer);
 
@@ -25,7 +31,7 @@ class Holder {
   LocalCopies& local_;
   Downloads& downloads_;
   /// Several holders may offer one piece at once. It is fetched and written once.
-  std::map<PieceId, std::vector<Stored>> arriving_;
+  std::map<PieceId, std::vector<Arrival>> arriving_;
 };
 
 }  // namespace adhex::store

@@ -14,7 +14,9 @@ namespace {
 using limits::mebibyte;
 
 constexpr std::uint64_t most_bytes_reading = 128 * mebibyte;
-constexpr Duration list_again_after = std::chrono::seconds(1);
+constexpr Duration try_again_after = std::chrono::seconds(1);
+constexpr Duration longest_wait_for_sync = std::chrono::seconds(2);
+constexpr int files_sorted_at_once = 4096;
 /// A file may be away for a moment, as while an operator moves a folder.
 constexpr Duration missing_until_gone = std::chrono::seconds(10);
 
@@ -32,40 +34,70 @@ std::uint64_t reserve(Worth worth, std::uint64_t usable) {
 
 LocalCopies::LocalCopies(Host& host, std::function<void(const PieceId&)> damaged)
     : host_(host), damaged_(std::move(damaged)) {
-  list();
+  const Callback list_once = lifetime_.bind([this, begun = std::make_shared<bool>()] {
+    if (!std::exchange(*begun, true)) list();
+  });
+  sync_names(list_once);
+  host_.after(longest_wait_for_sync, list_once);  // A disk that can't sync may still read.
+}
+
+void LocalCopies::sync_names(const Callback& tried) {
+  host_.disk().sync(pieces_folder, lifetime_.bind([this, tried](const auto& error) {
+    names_synced_ = !error;
+    tried();
+    if (error) host_.after(try_again_after, lifetime_.bind([this, tried] { sync_names(tried); }));
+  }));
 }
 
 void LocalCopies::list() {
-  host_.disk().list(pieces_folder,
-                    lifetime_.bind([this](const auto& files) { take_listing(files); }));
+  host_.disk().list(pieces_folder, lifetime_.bind([this](Disk::Listing files) {
+    take_listing(std::move(files));
+  }));
 }
 
-void LocalCopies::take_listing(const Disk::Listing& files) {
+void LocalCopies::take_listing(Disk::Listing files) {
   if (!files) {
     spdlog::warn("cannot list {}, so this node serves no piece yet", pieces_folder);
-    return host_.after(list_again_after, lifetime_.bind([this] { list(); }));
+    return host_.after(try_again_after, lifetime_.bind([this] { list(); }));
   }
-  std::vector<File> named;
-  for (const Disk::Entry& file : *files) {
-    if (const auto name = FileName::parse(file.name)) named.push_back({*name, file.size});
-  }
-  sort_out(named);
-  listed_ = true;
-  for (const Callback& callback : std::exchange(waiting_for_listing_, {})) callback();
+  unparsed_ = std::move(*files);
+  sort_out();
 }
 
 void LocalCopies::enter(const ClusterLife& life) {
-  if (life.id == life_.id && life.inherited == life_.inherited) return;
+  if (life == life_) return;
   life_ = life;
-  std::vector<File> files = std::exchange(of_other_lives_, {});
-  for (const auto& [id, entry] : entries_) files.push_back({file_of(id, entry), entry.size});
+  if (unsorted_.size() < of_other_lives_.size()) std::swap(unsorted_, of_other_lives_);
+  std::ranges::move(std::exchange(of_other_lives_, {}), std::back_inserter(unsorted_));
+  for (const auto& [id, entry] : entries_) unsorted_.push_back({file_of(id, entry), entry.size});
   entries_.clear();
   bytes_ = 0;
-  sort_out(files);
+  if (std::exchange(listed_, false)) sort_out();
 }
 
-void LocalCopies::sort_out(const std::vector<File>& files) {
-  for (const File& file : files) add(file.name, file.size);
+/// There may be millions of files, so it takes a slice at a time.
+void LocalCopies::sort_out() {
+  for (int count = 0; !unparsed_.empty() || !unsorted_.empty(); ++count) {
+    if (count == files_sorted_at_once)
+      return host_.after({}, lifetime_.bind([this] { sort_out(); }));
+    if (!unsorted_.empty()) {
+      add(unsorted_.back().name, unsorted_.back().size);
+      unsorted_.pop_back();
+      continue;
+    }
+    const std::optional<FileName> name = FileName::parse(unparsed_.back().name);
+    if (name && name->id != PieceId()) add(*name, unparsed_.back().size);  // Not the test file.
+    unparsed_.pop_back();
+  }
+  unparsed_.shrink_to_fit();
+  unsorted_.shrink_to_fit();
+  warn_of_other_lives();
+  listed_ = true;
+  for (Callback& callback : std::exchange(waiting_for_listing_, {}))
+    when_listed(std::move(callback));
+}
+
+void LocalCopies::warn_of_other_lives() const {
   if (life_.id == 0 || of_other_lives_.empty()) return;
   std::uint64_t bytes = 0;
   for (const File& file : of_other_lives_) bytes += file.size;
@@ -103,6 +135,7 @@ void LocalCopies::remove(const PieceId& id) {
   if (!removed) return;
   bytes_ -= removed.mapped().size;
   host_.disk().remove(file_of(removed.key(), removed.mapped()).text());
+  if (removed_) removed_(removed.key());
 }
 
 std::uint64_t LocalCopies::free_bytes() const {
@@ -136,7 +169,11 @@ void LocalCopies::write(const PieceId& id, const Copy& copy, Stored done) {
   const auto synced = [=, this](const std::optional<std::string>& error) {
     bytes_writing_ -= size;
     writing_.erase(id);
-    if (error) return done("its disk failed: " + *error);
+    if (error) {
+      // The file may be there all the same, and nothing would ever free it.
+      if (listed_ && name.life == life_.id && find(id) == nullptr) host_.disk().remove(name.text());
+      return done("its disk failed: " + *error);
+    }
     add(name, size);
     if (Entry* entry = find(id); entry != nullptr && in_doubt) {
       entry->health = Health::unreadable;
@@ -148,10 +185,14 @@ void LocalCopies::write(const PieceId& id, const Copy& copy, Stored done) {
   host_.disk().write(name.text(), to_file(id, copy), lifetime_.bind(synced));
 }
 
-void LocalCopies::read(const PieceId& id, Loaded done) {
+void LocalCopies::read(const PieceId& id, Loaded done) { read(id, false, std::move(done)); }
+
+void LocalCopies::read_afresh(const PieceId& id, Loaded done) { read(id, true, std::move(done)); }
+
+void LocalCopies::read(const PieceId& id, bool afresh, Loaded done) {
   const Entry* entry = find(id);
   if (entry == nullptr) return done(std::nullopt);
-  reads_.push_back({id, *entry, std::move(done)});
+  reads_.push_back({id, *entry, std::move(done), afresh});
   start_reads();
 }
 
@@ -160,7 +201,9 @@ void LocalCopies::start_reads() {
     const Reading reading = std::move(reads_.front());
     reads_.pop_front();
     bytes_reading_ += reading.entry.size;
-    host_.disk().read(file_of(reading.id, reading.entry).text(),
+    const std::string name = file_of(reading.id, reading.entry).text();
+    if (reading.afresh) host_.disk().evict(name);
+    host_.disk().read(name,
                       lifetime_.bind([this, reading](const auto& file) { check(reading, file); }));
   }
 }
@@ -180,7 +223,7 @@ void LocalCopies::end_read(const Reading& reading, std::optional<Copy> copy, Hea
   start_reads();
   Entry* entry = find(reading.id);
   if (entry == nullptr || entry->serial != reading.entry.serial) {
-    return read(reading.id, reading.done);
+    return read(reading.id, reading.afresh, reading.done);
   }
   if (copy) {
     entry->health = Health::sound;
@@ -188,8 +231,10 @@ void LocalCopies::end_read(const Reading& reading, std::optional<Copy> copy, Hea
   } else if (file != Health::sound) {
     doubt(reading.id, *entry, file);
   } else if (!reading.again) {  // The bytes may have been harmed on their way from the disk.
-    reads_.push_front({reading.id, *entry, reading.done, true});
+    reads_.push_front({reading.id, *entry, reading.done, true, true});
     return start_reads();
+  } else if (!counts()) {  // Its fault may pass.
+    doubt(reading.id, *entry, Health::unreadable);
   } else {
     spdlog::warn("{} is damaged", file_of(reading.id, *entry).text());
     remove(reading.id);
@@ -205,8 +250,10 @@ void LocalCopies::doubt(const PieceId& id, Entry& entry, Health file) {
     if (host_.now() - entry.missing_since >= missing_until_gone) entry.health = Health::gone;
   }
   if (before != Health::sound) return;
-  spdlog::warn("{} is {}", file_of(id, entry).text(),
-               file == Health::missing ? "missing" : "unreadable");
+  if (counts()) {
+    spdlog::warn("{} is {}", file_of(id, entry).text(),
+                 file == Health::missing ? "missing" : "unreadable");
+  }
   damaged_(id);
 }
 

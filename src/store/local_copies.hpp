@@ -45,7 +45,16 @@ class LocalCopies {
   /// `damaged` hears of each copy that has just been found damaged, unreadable or missing.
   LocalCopies(Host& host, std::function<void(const PieceId&)> damaged);
 
-  /// Runs `callback` once the disk has been listed, which is now except at the start.
+  /// `removed` hears of each copy that is no longer listed.
+  void watch_removals(std::function<void(const PieceId&)> removed) {
+    removed_ = std::move(removed);
+  }
+  /// Whether the listed copies can be counted on. If not, they are still served.
+  bool counts() const { return names_synced_ && !host_.disk().fails(); }
+  std::uint64_t last_serial() const { return serials_; }
+
+  /// Runs `callback` once the disk has been listed, which is now except at the start, and for a
+  /// moment after enter().
   void when_listed(Callback callback);
   bool listed() const { return listed_; }
   void enter(const ClusterLife& life);
@@ -64,6 +73,8 @@ class LocalCopies {
   void write(const PieceId& id, const Copy& copy, Stored done);
   /// Gives a copy only if it is sound, and still listed when `done` runs.
   void read(const PieceId& id, Loaded done);
+  /// The same, but never from the cache: for a read that vouches for the copy.
+  void read_afresh(const PieceId& id, Loaded done);
   /// Does nothing while the piece is being written, which would list it again without its file.
   void remove(const PieceId& id);
 
@@ -72,6 +83,7 @@ class LocalCopies {
     PieceId id;
     Entry entry;
     Loaded done;
+    bool afresh = false;
     bool again = false;  ///< The last read failed its checksum.
   };
   struct File {
@@ -79,11 +91,14 @@ class LocalCopies {
     std::uint64_t size;
   };
   std::uint64_t free_bytes() const;
+  void sync_names(const Callback& tried);
   void list();
-  void take_listing(const Disk::Listing& files);
-  void sort_out(const std::vector<File>& files);
+  void take_listing(Disk::Listing files);
+  void sort_out();
+  void warn_of_other_lives() const;
   bool is_ours(const FileName& name) const;
   void add(const FileName& name, std::uint64_t size);
+  void read(const PieceId& id, bool afresh, Loaded done);
   void start_reads();
   void check(const Reading& reading, const Disk::Contents& file);
   void end_read(const Reading& reading, std::optional<Copy> copy, Health file);
@@ -91,7 +106,12 @@ class LocalCopies {
 
   Host& host_;
   std::function<void(const PieceId&)> damaged_;
+  std::function<void(const PieceId&)> removed_;
+  bool names_synced_ = false;
   bool listed_ = false;
+  // Still to be sorted out.
+  std::vector<Disk::Entry> unparsed_;
+  std::vector<File> unsorted_;
   std::vector<Callback> waiting_for_listing_;
   ClusterLife life_;
   Entries entries_;

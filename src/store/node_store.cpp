@@ -9,6 +9,7 @@
 #include "store/collector.hpp"
 #include "store/finder.hpp"
 #include "store/holder.hpp"
+#include "store/mender.hpp"
 #include "store/repair.hpp"
 #include "store/scrub.hpp"
 
@@ -18,12 +19,23 @@ struct NodeStore::Parts {
   Parts(Host& node, NodeStore& store, const LeaderCalls& leader)
       : host(node),
         finder(host, local, peers, downloads, ring, leader.fetch_view),
-        clients(host, store, leader) {}
+        repair(host, local, peers, replicator, ring, leader.shortfall_changed),
+        mender(host, local, std::bind_front(&Parts::obtain, this), leader.shortfall_changed),
+        clients(host, store, leader) {
+    local.watch_removals([this](const PieceId& id) {
+      repair.forget(id);
+      mender.forget(id);
+    });
+  }
 
-  void serve(const NodeName& from, const Request& request, const Peers::Respond& respond);
+  void receive(const NodeName& from, const Request& request, const Peers::Respond& respond);
+  void serve(const NodeName& from, const Ask& ask, const Peers::Respond& respond);
+  void serve(const NodeName& from, const Offer& offer, const Peers::Respond& respond);
+  void serve(const NodeName& from, const Read& read, const Peers::Respond& respond);
   void replicate(const PieceId& id, const Copy& copy, const Stored& done);
+  void top_up(const PieceId& id, const NodeName& holder);
   void replace_damaged(const PieceId& id);
-  void obtain(const PieceId& id);
+  void obtain(const PieceId& id, const Callback& done);
 
   /// Runs `callback` outside the present call, and once the store knows what it holds.
   void later(Callback callback) {
@@ -34,15 +46,15 @@ struct NodeStore::Parts {
   Host& host;
   Ring ring{std::make_shared<View>()};
   LocalCopies local{host, [this](const PieceId& id) { replace_damaged(id); }};
-  Peers peers{host, [this](const NodeName& from, const Request& request, const auto& respond) {
-                local.when_listed([=, this] { serve(from, request, respond); });
-              }};
+  Peers peers{host, std::bind_front(&Parts::receive, this)};
   ChunkServer chunk_server{host, local};
   Downloads downloads{host, peers};
   Holder holder{host, local, downloads};
   Replicator replicator{host, peers, ring};
   Finder finder;
-  Repair repair{host, local, peers, replicator, ring};
+  InputFinder input_finder{host, peers, ring};
+  Repair repair;
+  Mender mender;
   Scrub scrub{host, local};
   Collector collector{host, local};
   ClientService clients;
@@ -50,33 +62,45 @@ struct NodeStore::Parts {
   Lifetime lifetime;
 };
 
-void NodeStore::Parts::serve(const NodeName& from, const Request& request,
+void NodeStore::Parts::receive(const NodeName& from, const Request& request,
+                               const Peers::Respond& respond) {
+  // A node may be asked before it has its first view.
+  const auto learn = [this](const auto& call) {
+    if (local.life().id == 0) local.enter(call.life);
+  };
+  std::visit(Overloaded{learn, [](const Read& /*read*/) {}}, request);
+  local.when_listed(
+      [=, this] { std::visit([&](const auto& call) { serve(from, call, respond); }, request); });
+}
+
+void NodeStore::Parts::serve(const NodeName& /*from*/, const Ask& ask,
                              const Peers::Respond& respond) {
-  const auto answered = [this, respond](Ask::Reply reply) {
+  holder.answer(ask, [this, respond](Ask::Reply reply) {
     reply.view = {ring.view().term, ring.view().version};
     respond(std::move(reply));
-  };
-  // A node may be asked before it has its first view.
-  const auto learn = [this](const ClusterLife& life) {
-    if (local.life().id == 0) local.enter(life);
-  };
-  const auto taken = [respond](const auto& error) { respond(Offer::Reply{error}); };
-  if (std::holds_alternative<Offer>(request) && repair.draining()) return taken("it is draining");
-  std::visit(
-      Overloaded{[&](const Ask& ask) {
-                   learn(ask.life);
-                   holder.answer(ask, answered);
-                   for (const PieceId& id : ask.ids) {
-                     if (ask.obtain && ask.life.id == local.life().id && local.find(id) == nullptr)
-                       obtain(id);
-                   }
-                 },
-                 [&](const Offer& offer) {
-                   learn(offer.life);
-                   holder.take(from, offer, taken);
-                 },
-                 [&](const Read& read) { chunk_server.serve(read, respond); }},
-      request);
+  });
+  if (ask.life.id != local.life().id) return;
+  for (const PieceId& id : ask.ids) {
+    if (ask.obtain && local.find(id) == nullptr) obtain(id, [] {});
+    if (ask.top_up) repair.top_up(id);
+  }
+}
+
+void NodeStore::Parts::serve(const NodeName& from, const Offer& offer,
+                             const Peers::Respond& respond) {
+  if (repair.draining()) return respond(Offer::Reply{"it is draining"});
+  // This node's search for single copies may be over.
+  if (offer.alone && ring.view().term != 0 && !ring.view().single_machine)
+    return respond(Offer::Reply{"a second machine has joined"});
+  const bool had = local.find(offer.id) != nullptr;
+  holder.take(from, offer, [=, this, size = offer.size, worth = offer.worth](const auto& error) {
+    respond(Offer::Reply{error, had, error && local.refusal(size, worth)});
+  });
+}
+
+void NodeStore::Parts::serve(const NodeName& /*from*/, const Read& read,
+                             const Peers::Respond& respond) {
+  chunk_server.serve(read, respond);
 }
 
 void NodeStore::Parts::replicate(const PieceId& id, const Copy& copy, const Stored& done) {
@@ -85,23 +109,30 @@ void NodeStore::Parts::replicate(const PieceId& id, const Copy& copy, const Stor
       .id = id, .worth = copy.worth, .size = copy.size(), .enclosed = copy, .sum = copy.sum};
   const std::size_t needed = copies_needed(ring.view());
   const std::size_t copies = planted("one-copy-counts") ? 1 : needed;
-  replicator.replicate(offer, copies, [=, this, kept = pinned](const auto& error) {
+  replicator.replicate(offer, copies, [=, this, kept = pinned](const Replicator::Result& result) {
+    const std::optional<std::string>& error = result.error;
     if (!error && needed < copies_needed(ring.view())) return replicate(id, copy, done);
-    if (!error && copy.worth == Worth::precious) repair.top_up(id);
+    if (!error && copy.worth == Worth::precious) top_up(id, result.holders.front().name);
     done(error);
   });
 }
 
-void NodeStore::Parts::replace_damaged(const PieceId& id) {
-  ++damaged;
-  obtain(id);
+void NodeStore::Parts::top_up(const PieceId& id, const NodeName& holder) {
+  if (local.find(id) != nullptr) return repair.top_up(id);
+  peers.call(holder, Ask{.ids = {id}, .life = local.life(), .top_up = true},
+             [](const auto& /*reply*/) {});
 }
 
-void NodeStore::Parts::obtain(const PieceId& id) {
-  finder.find(id, [this, id](Fetched::Status status, const Copy& copy) {
-    if (status != Fetched::Status::found) return;
+void NodeStore::Parts::replace_damaged(const PieceId& id) {
+  ++damaged;
+  mender.mend(id);
+}
+
+void NodeStore::Parts::obtain(const PieceId& id, const Callback& done) {
+  finder.find(id, [this, id, done](Fetched::Status status, const Copy& copy) {
+    if (status != Fetched::Status::found) return done();
     holder.take(host.name(), {.id = id, .enclosed = copy, .life = local.life()},
-                [](const auto& /*error*/) {});
+                [done](const auto& /*error*/) { done(); });
   });
 }
 
@@ -137,7 +168,7 @@ void NodeStore::get(const PieceId& id, std::function<void(Fetched)> done) {
 void NodeStore::find_inputs(const std::string& owner, const std::vector<Hash>& contents,
                             std::function<void(std::vector<Hash>)> done) {
   parts_->later([this, owner, contents, done = std::move(done)] {
-    find_missing_inputs(parts_->peers, parts_->ring, owner, contents, done);
+    parts_->input_finder.find_missing(owner, contents, done);
   });
 }
 
@@ -151,10 +182,8 @@ void NodeStore::limit_to(std::uint64_t bytes) { parts_->local.limit_to(bytes); }
 
 void NodeStore::set_view(std::shared_ptr<const View> view) {
   parts_->local.enter(view->life);
-  if (copies_needed(*view) > copies_needed(parts_->ring.view()))
-    parts_->repair.make_second_copies();
   parts_->ring = Ring(std::move(view));
-  parts_->repair.survey_soon();
+  parts_->repair.follow_ring();
 }
 
 Holdings NodeStore::review() { return parts_->collector.review(); }
@@ -172,7 +201,13 @@ bool NodeStore::drained() const {
          std::ranges::all_of(parts_->local.entries(), gone) && parts_->holder.idle();
 }
 
-bool NodeStore::lacks_second_copies() const { return parts_->repair.lacks_second_copies(); }
+Shortfall NodeStore::shortfall() const {
+  Shortfall shortfall = parts_->repair.shortfall();
+  shortfall.pieces += parts_->mender.pieces();
+  return shortfall;
+}
+
+bool NodeStore::lacks_second_copies() const { return !parts_->repair.has_seen_second_copies(); }
 
 std::uint64_t NodeStore::room() const { return parts_->local.room(Worth::recomputable); }
 

@@ -8,6 +8,7 @@
 
 #include "protocol/view.hpp"
 #include "store/holdings.hpp"
+#include "store/shortfall.hpp"
 #include "store/store.hpp"
 
 namespace adhex::store {
@@ -28,6 +29,7 @@ struct LeaderCalls {
   MayRead may_read;
   FetchJob fetch_job;
   FetchView fetch_view;
+  Callback shortfall_changed = [] {};  ///< Or it may have. It must not call the store at once.
 };
 
 class NodeStore final : public Pieces {
@@ -70,7 +72,9 @@ class NodeStore final : public Pieces {
 
   /// Whether this node is draining and has handed all its pieces on, so that it may leave.
   bool drained() const;
-  /// Whether it holds pieces from the time of one machine that may still have one copy.
+  Shortfall shortfall() const;
+  /// Whether it may hold pieces from the time of one machine that still have one copy. A node that
+  /// has just started can't know.
   bool lacks_second_copies() const;
   /// The bytes of checkpoints that it would still take.
   std::uint64_t room() const;

@@ -82,6 +82,9 @@ void Peers::serve(const NodeName& from, std::uint64_t number, const Request& req
     peers_[from].ticks_unanswered = peers_[from].ticks_without_progress = 0;
   }
   if (!serving_.emplace(from, number).second) return;
+  // Its answers to our polls may be queued behind many more of these.
+  if (const auto* offer = std::get_if<Offer>(&request); offer != nullptr && offer->enclosed)
+    peers_[from].ticks_unanswered = 0;
   handler_(from, request, [this, from, number](Reply reply) {
     serving_.erase({from, number});
     send(from, {number, std::move(reply)});

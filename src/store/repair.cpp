@@ -8,51 +8,72 @@ namespace {
 using std::chrono::seconds;
 
 constexpr Duration survey_period = seconds(60);
+/// It lets a node that only restarts come back before third copies are made in its place.
 constexpr Duration settling_time = seconds(3);
 constexpr Duration retry_after = seconds(10);
 constexpr Duration top_up_after = seconds(2);
-constexpr std::size_t most_ids_asked = 2048;
 constexpr std::uint64_t most_bytes_under_way = 16 << 20;
 constexpr std::uint64_t least_task_bytes = most_bytes_under_way / 16;
 constexpr std::uint64_t paced_bytes_per_second = 16 << 20;
-/// For a checkpoint's second copy. Its job is recovering, and needs the disks for its next saves.
-constexpr std::uint64_t checkpoint_bytes_per_second = 32 << 20;
-
-std::size_t copies_wanted(Worth worth) { return worth == Worth::precious ? 3 : 2; }
+/// For its pace, a smaller piece counts as this large: it still takes two syncs.
+constexpr std::uint64_t least_paced_bytes = 32 << 10;
+constexpr Duration least_rest = std::chrono::milliseconds(2);
+constexpr std::size_t most_jobs_named = 64;
 
 }  // namespace
 
-struct Repair::Survey {
-  struct Tally {
-    std::size_t held = 0;
-    std::size_t wanted = 0;
-    bool belongs_here = false;
-  };
-  std::map<PieceId, Tally> pieces;
-  std::size_t unanswered = 0;
-  std::size_t needed = 0;  ///< Copies, when it began.
-};
-
 Repair::Repair(Host& host, LocalCopies& local, Peers& peers, Replicator& replicator,
-               const Ring& ring)
-    : host_(host), local_(local), peers_(peers), replicator_(replicator), ring_(ring) {}
+               const Ring& ring, Callback changed)
+    : host_(host),
+      local_(local),
+      replicator_(replicator),
+      ring_(ring),
+      changed_(std::move(changed)),
+      checkpoints_(host, local, peers, ring, Worth::recomputable,
+                   {std::bind_front(&Repair::judge, this, std::cref(checkpoints_)),
+                    std::bind_front(&Repair::end_batch, this)}),
+      precious_(host, local, peers, ring, Worth::precious,
+                {std::bind_front(&Repair::judge, this, std::cref(precious_)),
+                 std::bind_front(&Repair::end_batch, this)}) {}
 
 bool Repair::draining() const {
   const Member* self = ring_.find(host_.name());
   return self != nullptr && self->state == Member::State::draining;
 }
 
-// Then it is either cut off or about to get a later view, and its copies only look like surplus.
-bool Repair::is_taken_for_down() const {
-  const Member* self = ring_.find(host_.name());
-  return self == nullptr || self->state == Member::State::down;
+void Repair::follow_ring() {
+  const View& view = ring_.view();
+  if (view.single_machine) has_seen_second_copies_ = false;
+  const std::uint64_t now = layout(view.members);
+  if (std::tie(now, view.single_machine, view.life) == std::tie(layout_, single_machine_, life_))
+    return;
+  if (view.life != life_) {
+    lack_second_.clear();
+    lack_third_.clear();
+  }
+  std::tie(layout_, single_machine_, life_) = std::tie(now, view.single_machine, view.life);
+  ++changes_;
+  // Changes that never end leave half of the time for third copies.
+  if (!settled_at_ || host_.now() >= *settled_at_ + settling_time) {
+    settled_at_ = host_.now() + settling_time;
+    host_.after(settling_time, lifetime_.bind([this] { start_tasks(); }));
+  }
+  checkpoints_.restart();
+  precious_.restart();
+  changed_();
 }
 
-void Repair::survey_soon() { survey_within(draining() ? Duration() : settling_time); }
+bool Repair::is_current() const { return checkpoints_.is_current() && precious_.is_current(); }
 
-void Repair::make_second_copies() {
-  lacks_second_copies_ = true;
-  survey_within({});
+Shortfall Repair::shortfall() const {
+  Shortfall shortfall{is_current() ? layout_ : 0, lack_second_.size() + lack_third_.size()};
+  auto after = lack_second_.lower_bound({.content = {0, 1}});  // The inputs come last.
+  while (after != lack_second_.begin() && shortfall.jobs.size() < most_jobs_named) {
+    shortfall.jobs.push_back(std::prev(after)->item.job);
+    after = lack_second_.lower_bound({.item = {.job = shortfall.jobs.back()}});
+  }
+  if (after != lack_second_.begin()) shortfall.jobs_below = shortfall.jobs.back();
+  return shortfall;
 }
 
 void Repair::survey_within(Duration delay) {
@@ -62,110 +83,150 @@ void Repair::survey_within(Duration delay) {
   host_.after(delay, lifetime_.bind([this, due] {
     if (survey_due_ != due) return;
     survey_due_.reset();
-    survey_within(lacks_second_copies_ ? seconds(1) : draining() ? settling_time : survey_period);
-    survey();
+    retry_missed_ = checkpoints_.is_open() || precious_.is_open();
+    checkpoints_.repeat();
+    precious_.repeat();
   }));
 }
 
-void Repair::survey() {
-  if (is_taken_for_down()) return;
-  const auto survey = std::make_shared<Survey>();
-  survey->needed = copies_needed(ring_.view());
-  std::map<NodeName, std::vector<PieceId>> questions;
-  for (const auto& [id, entry] : local_.entries()) {
-    if (entry.gone()) continue;  // Any other holder will offer it.
-    Survey::Tally& tally = survey->pieces[id];
-    for (const Member* member : ring_.holders(id, copies_wanted(entry.worth))) {
-      ++tally.wanted;
-      tally.belongs_here = tally.belongs_here || member->name == host_.name();
-      std::vector<PieceId>& ids = questions[member->name];
-      if (ids.size() == most_ids_asked) ask(survey, member->name, std::exchange(ids, {}));
-      ids.push_back(id);
-    }
-  }
-  for (auto& [node, ids] : questions) ask(survey, node, std::move(ids));
-  if (questions.empty()) conclude(*survey);
-}
-
-void Repair::ask(const std::shared_ptr<Survey>& survey, const NodeName& node,
-                 std::vector<PieceId> ids) {
-  ++survey->unanswered;
-  peers_.call(node, Ask{std::move(ids), false, ring_.view().life},
-              [this, survey](std::optional<Ask::Reply> reply) {
-                if (!reply) reply.emplace();
-                for (const PieceId& id : reply->held) ++survey->pieces[id].held;
-                if (--survey->unanswered == 0) conclude(*survey);
-              });
-}
-
-void Repair::conclude(const Survey& survey) {
-  const std::size_t needed = copies_needed(ring_.view());
-  const auto has_two = [](const auto& piece) { return piece.second.held >= 2; };
-  if (survey.needed > 1 && std::ranges::all_of(survey.pieces, has_two))
-    lacks_second_copies_ = false;
-  for (const auto& [id, tally] : survey.pieces) {
-    if (tally.belongs_here && tally.held == tally.wanted) continue;
-    enqueue({.id = id, .urgent = tally.held < needed || draining()});
+void Repair::end_batch() {
+  if (!checkpoints_.is_open() && !precious_.is_open()) {
+    const Duration period = std::exchange(retry_missed_, false) ? retry_after : survey_period;
+    survey_within(draining() ? settling_time : period);
   }
   start_tasks();
 }
 
+// Under a layout that has been surveyed, copies lack only for a moment: they are being written, or
+// went elsewhere. So that is no shortfall, unless it turns out that they can't be made.
+void Repair::judge(const Survey& survey, const PieceId& id, const Survey::Tally& tally) {
+  const LocalCopies::Entry* entry = local_.find(id);
+  if (entry == nullptr || entry->gone()) return forget(id);  // Any other holder will offer it.
+  Need need = tally.held < tally.wanted ? Need::third_copy : Need::tidying;
+  if (tally.held < copies_needed(ring_.view()))
+    need = entry->worth == Worth::precious ? Need::second_copy : Need::checkpoint_copy;
+  if (need == Need::tidying) forget(id);
+  if (!survey.is_current() || lack_second_.contains(id)) note_lack(id, need);
+  const bool stays = tally.belongs_here || keeps_all();
+  if (tally.held < tally.wanted || !stays) enqueue(id, need);
+}
+
+/// The fault of a failing disk may pass.
+bool Repair::keeps_all() const {
+  const Member* self = ring_.find(host_.name());
+  return self != nullptr && self->disk_fails && !draining();
+}
+
+void Repair::note_lack(const PieceId& id, Need need) {
+  lack_second_.erase(id);
+  lack_third_.erase(id);
+  if (need != Need::tidying) (need == Need::third_copy ? lack_third_ : lack_second_).insert(id);
+}
+
+void Repair::forget(const PieceId& id) {
+  for (Queue& queue : queues_) queue.ids.erase(id);
+  if (lack_second_.erase(id) + lack_third_.erase(id) > 0) changed_();
+}
+
 void Repair::top_up(const PieceId& id) {
   host_.after(top_up_after, lifetime_.bind([this, id] {
-    enqueue({id});
+    const auto has_it = [&](const Queue& queue) { return queue.ids.contains(id); };
+    if (local_.find(id) == nullptr || std::ranges::any_of(queues_, has_it)) return;
+    enqueue(id, Need::third_copy);
     start_tasks();
   }));
 }
 
-void Repair::enqueue(const RepairTask& task) {
-  const LocalCopies::Entry* entry = local_.find(task.id);
-  if (entry == nullptr || !queued_.insert(task.id).second) return;
-  const bool first = task.urgent && entry->worth == Worth::precious;
-  tasks_.insert(first ? tasks_.begin() : tasks_.end(), task);
-}
-
-void Repair::start_tasks() {
-  while (!tasks_.empty() && bytes_under_way_ < most_bytes_under_way) {
-    const RepairTask task = std::move(tasks_.front());
-    tasks_.pop_front();
-    const LocalCopies::Entry* entry = local_.find(task.id);
-    if (entry == nullptr) {
-      queued_.erase(task.id);
-      continue;
-    }
-    const std::uint64_t bytes = std::max(entry->size, least_task_bytes);
-    // Several small pieces are under way at once, so each rests for longer than its bytes take.
-    const std::uint64_t paced = std::max(entry->size, entry->size * most_bytes_under_way / bytes);
-    const bool hurries = task.urgent && (entry->worth == Worth::precious || draining());
-    const std::uint64_t rate = task.urgent ? checkpoint_bytes_per_second : paced_bytes_per_second;
-    const Duration rest(hurries ? 0 : paced * 1'000'000 / rate);
-    const auto make_way = lifetime_.bind([this, bytes, id = task.id] {
-      queued_.erase(id);
-      bytes_under_way_ -= bytes;
-      start_tasks();
-    });
-    bytes_under_way_ += bytes;
-    perform(task, *entry, [this, rest, make_way] { host_.after(rest, make_way); });
+void Repair::enqueue(const PieceId& id, Need need) {
+  for (Queue& queue : queues_) queue.ids.erase(id);
+  if (const auto open = under_way_.find(id); open != under_way_.end()) {
+    open->second = need;
+  } else {
+    queues_.at(static_cast<std::size_t>(need)).ids.insert(id);
   }
 }
 
-void Repair::perform(const RepairTask& task, const LocalCopies::Entry& entry, Callback done) {
-  const auto holders = ring_.holders(task.id, copies_wanted(entry.worth));
-  if (holders.empty() || is_taken_for_down()) return done();
-  const bool surplus = holders.size() >= copies_needed(ring_.view()) &&
-                       std::ranges::find(holders, host_.name(), &Member::name) == holders.end();
-  local_.find(task.id)->leaving = surplus;
-  const Offer offer{task.id, entry.worth, entry.size, surplus, host_.now() - entry.wanted_at};
-  replicator_.replicate(offer, holders.size(), [=, this](const std::optional<std::string>& error) {
-    LocalCopies::Entry* now = local_.find(task.id);
-    const bool leaving = now != nullptr && std::exchange(now->leaving, false);
-    if (error) {
-      survey_within(retry_after);
-    } else if (leaving) {
-      local_.remove(task.id);
-    }
-    done();
+bool Repair::hurries(Need need) const { return need < Need::third_copy || draining(); }
+
+std::optional<std::pair<PieceId, Repair::Need>> Repair::take_next() {
+  for (std::size_t rank = 0; rank < queues_.size(); ++rank) {
+    const auto need = static_cast<Need>(rank);
+    Queue& queue = queues_.at(rank);
+    // What rests for its pace does not hold up what hurries.
+    const bool waits = hurries(need) ? bytes_under_way_ >= most_bytes_under_way
+                                     : bytes_under_way_ + bytes_resting_ >= most_bytes_under_way ||
+                                           host_.now() < settled_at_;
+    if (queue.ids.empty() || waits) continue;
+    const auto next = queue.ids.upper_bound(queue.last);
+    queue.last = queue.ids.extract(next == queue.ids.end() ? queue.ids.begin() : next).value();
+    return std::pair(queue.last, need);
+  }
+  return std::nullopt;
+}
+
+void Repair::start_tasks() {
+  if (is_current() && lack_second_.empty() && !single_machine_) has_seen_second_copies_ = true;
+  changed_();
+  // A node that is taken for down may be cut off, and its copies only look like surplus.
+  if (!ring_.answers(host_.name())) return;
+  while (const auto task = take_next()) {
+    if (local_.find(task->first) != nullptr) start(task->first, task->second);
+  }
+}
+
+void Repair::start(const PieceId& id, Need need) {
+  const LocalCopies::Entry& entry = *local_.find(id);
+  const std::uint64_t bytes = std::max(entry.size, least_task_bytes);
+  // Several small pieces are under way at once, so each rests for longer than its bytes take.
+  const std::uint64_t size = std::max(entry.size, least_paced_bytes);
+  const std::uint64_t paced = std::max(size, size * most_bytes_under_way / bytes);
+  const Duration rest(hurries(need) ? 0 : paced * 1'000'000 / paced_bytes_per_second);
+  const auto make_way = lifetime_.bind([this, bytes] {
+    bytes_resting_ -= bytes;
+    start_tasks();
   });
+  const Done done = [=, this](bool worked) {
+    if (const auto again = under_way_.extract(id).mapped()) enqueue(id, *again);
+    changed_();
+    host_.after(worked ? Duration() : least_rest, lifetime_.bind([=, this] {
+      bytes_under_way_ -= bytes;
+      bytes_resting_ += bytes;
+      host_.after(worked ? rest : Duration(), make_way);
+      start_tasks();
+    }));
+  };
+  bytes_under_way_ += bytes;
+  under_way_[id];
+  if (entry.sound() && local_.counts()) return offer(id, done);
+  local_.read(id, [=, this](const std::optional<Copy>& copy) {
+    if (copy) return offer(id, done);
+    forget(id);  // Any other holder will offer it.
+    done(false);
+  });
+}
+
+void Repair::offer(const PieceId& id, const Done& done) {
+  LocalCopies::Entry& entry = *local_.find(id);
+  const auto holders = ring_.holders(id, copies_wanted(entry.worth));
+  if (holders.empty() || !ring_.answers(host_.name())) return done(false);
+  const bool enough = holders.size() >= copies_needed(ring_.view());
+  const bool surplus = enough && !keeps_all() &&
+                       std::ranges::find(holders, host_.name(), &Member::name) == holders.end();
+  entry.leaving = surplus;
+  const auto ended = [=, this, changes = changes_](const Replicator::Result& result) {
+    LocalCopies::Entry* now = local_.find(id);
+    const bool leaving = now != nullptr && std::exchange(now->leaving, false);
+    const bool has_second = enough && result.holders.size() >= copies_needed(ring_.view());
+    const bool has_all = !result.error || result.lacks_room;
+    if (now != nullptr && changes == changes_) {  // Or else the new survey judges.
+      note_lack(id, !has_second ? Need::second_copy : has_all ? Need::tidying : Need::third_copy);
+    }
+    if (result.error && !(has_second && has_all)) survey_within(retry_after);
+    if (!result.error && leaving) local_.remove(id);
+    done(result.moved || surplus);
+  };
+  replicator_.replicate({id, entry.worth, entry.size, surplus, host_.now() - entry.wanted_at},
+                        holders.size(), ended);
 }
 
 }  // namespace adhex::store

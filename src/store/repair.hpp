@@ -1,58 +1,83 @@
-// Keeps each piece on the machines where it belongs. A survey asks those which of this node's
-// pieces they hold, and what they lack is then offered to them, a little at a time.
+// Keeps each piece on the machines where it belongs. Surveys ask those which of this node's pieces
+// they hold, and what they lack is then offered to them, a little at a time. What is found lacking
+// after a change of the layout stays in the shortfall() until it has been made up for.
 //
 // A surplus copy is marked as leaving before the others are asked to check theirs, and a node never
 // confirms a copy that is leaving. So two nodes can't each drop a piece on the other's word, even
 // if their views differ.
 #pragma once
 
-#include <deque>
+#include <array>
 #include <set>
 
-#include "store/local_copies.hpp"
 #include "store/replicator.hpp"
+#include "store/shortfall.hpp"
+#include "store/survey.hpp"
 
 namespace adhex::store {
 
 class Repair {
  public:
-  Repair(Host& host, LocalCopies& local, Peers& peers, Replicator& replicator, const Ring& ring);
+  /// `changed` hears whenever the shortfall() may have.
+  Repair(Host& host, LocalCopies& local, Peers& peers, Replicator& replicator, const Ring& ring,
+         Callback changed);
 
-  /// The delay lets a node that only restarts come back before its pieces are copied.
-  void survey_soon();
-  /// The cluster has just got a second machine.
-  void make_second_copies();
-  bool lacks_second_copies() const { return lacks_second_copies_; }
+  /// Call it with every view.
+  void follow_ring();
   /// Makes the third copy of a precious piece that was just put, unless it is soon garbage.
   void top_up(const PieceId& id);
+  /// The piece is no longer held here.
+  void forget(const PieceId& id);
 
+  Shortfall shortfall() const;
+  /// Whether all that it holds has had two copies at some time since the node started.
+  bool has_seen_second_copies() const { return has_seen_second_copies_; }
   bool draining() const;
 
  private:
-  struct RepairTask {
-    PieceId id;
-    bool urgent = false;  ///< Others are paced, to leave the links to running jobs.
+  /// The most pressing first. The last two are paced, to leave the links to running jobs.
+  enum class Need : std::uint8_t { checkpoint_copy, second_copy, third_copy, tidying };
+  struct Queue {
+    std::set<PieceId> ids;
+    PieceId last;  ///< That was taken. It goes on from there, so none waits for ever.
   };
-  struct Survey;
-  bool is_taken_for_down() const;
+  /// Hears whether the task has moved or read the piece.
+  using Done = std::function<void(bool worked)>;
+
+  bool is_current() const;
+  bool keeps_all() const;
+  bool hurries(Need need) const;
   void survey_within(Duration delay);
-  void survey();
-  void ask(const std::shared_ptr<Survey>& survey, const NodeName& node, std::vector<PieceId> ids);
-  void conclude(const Survey& survey);
-  void enqueue(const RepairTask& task);
+  void judge(const Survey& survey, const PieceId& id, const Survey::Tally& tally);
+  void end_batch();
+  void note_lack(const PieceId& id, Need need);
+  void enqueue(const PieceId& id, Need need);
+  std::optional<std::pair<PieceId, Need>> take_next();
   void start_tasks();
-  void perform(const RepairTask& task, const LocalCopies::Entry& entry, Callback done);
+  void start(const PieceId& id, Need need);
+  void offer(const PieceId& id, const Done& done);
 
   Host& host_;
   LocalCopies& local_;
-  Peers& peers_;
   Replicator& replicator_;
   const Ring& ring_;
+  Callback changed_;
+  Survey checkpoints_;
+  Survey precious_;
+  std::uint64_t layout_ = 0;
+  bool single_machine_ = false;
+  ClusterLife life_;
+  std::uint64_t changes_ = 0;  ///< Of the layout.
+  std::optional<Duration> settled_at_;
   std::optional<Duration> survey_due_;
-  bool lacks_second_copies_ = false;
-  std::deque<RepairTask> tasks_;
-  std::set<PieceId> queued_;  ///< Waiting or under way.
+  bool retry_missed_ = false;  ///< A survey fell due while the last was open.
+  bool has_seen_second_copies_ = false;
+  std::set<PieceId> lack_second_;
+  std::set<PieceId> lack_third_;
+  std::array<Queue, 4> queues_;
+  std::map<PieceId, std::optional<Need>> under_way_;  ///< With what has been asked for since.
   std::uint64_t bytes_under_way_ = 0;
+  std::uint64_t bytes_resting_ = 0;
   Lifetime lifetime_;
 };
 

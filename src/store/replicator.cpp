@@ -28,39 +28,63 @@ std::string shortage(std::size_t copies, std::size_t wanted, std::vector<std::st
 struct Replicator::Attempt {
   Offer offer;
   std::size_t copies = 0;
-  Stored done;
+  Done done;
   Duration started{};
   std::set<NodeName> tried;
   std::multiset<std::string> machines;  ///< That have confirmed, or have an offer unanswered.
   std::set<NodeName> awaited;           ///< Those with an unanswered offer that are counted on.
   std::map<NodeName, TransferTimer::Transfer> transfers;
   std::set<NodeName> last_resorts;  ///< Known to be slow, so only a defect has another asked.
-  std::size_t confirmed = 0;
+  std::vector<Member> confirmed;    ///< As they were when they got the offer.
   std::vector<std::string> refusals;
+  std::size_t silences = 0;
+  std::size_t defects = 0;     ///< Refusals by members that were known to have one.
+  std::size_t lacks_room = 0;  ///< Refusals by members whose disks are full or fail.
+  bool moved = false;
 };
 
-void Replicator::replicate(Offer offer, std::size_t copies, Stored done) {
+void Replicator::replicate(Offer offer, std::size_t copies, Done done) {
   advance(
       std::make_shared<Attempt>(Attempt{std::move(offer), copies, std::move(done), host_.now()}));
 }
 
 void Replicator::advance(const std::shared_ptr<Attempt>& attempt) {
   if (!attempt->done) return;
-  while (attempt->confirmed + attempt->awaited.size() < attempt->copies) {
+  recount(*attempt);
+  const std::size_t copies = attempt->confirmed.size();
+  while (copies + attempt->awaited.size() < attempt->copies) {
     const Member* member = next_candidate(*attempt);
     if (member == nullptr) break;
     make_offer(attempt, *member);
   }
-  if (attempt->confirmed == attempt->copies) return std::exchange(attempt->done, {})(std::nullopt);
-  if (attempt->confirmed < attempt->machines.size()) return;
+  if (copies >= attempt->copies)
+    return std::exchange(attempt->done, {})({std::nullopt, attempt->confirmed, attempt->moved});
+  if (copies < attempt->machines.size()) return;
   if (attempt->refusals.empty() && host_.now() < attempt->started + wait_for_members) {
     return host_.after(look_again, lifetime_.bind([this, attempt] { advance(attempt); }));
   }
-  attempt->done(shortage(attempt->confirmed, attempt->copies, attempt->refusals));
+  const bool lacks_room =
+      attempt->lacks_room > 0 && attempt->lacks_room == attempt->refusals.size();
+  std::exchange(attempt->done, {})({shortage(copies, attempt->copies, attempt->refusals),
+                                    attempt->confirmed, attempt->moved, lacks_room});
+}
+
+/// A member that has been lost since it confirmed counts no more: the survey after that loss may
+/// have come before the other copies.
+void Replicator::recount(Attempt& attempt) const {
+  std::erase_if(attempt.confirmed, [&](const Member& then) {
+    const Member* now = ring_.find(then.name);
+    if (now != nullptr && now->incarnation == then.incarnation &&
+        (now->holds_copies() || !then.holds_copies()))
+      return false;
+    attempt.tried.erase(then.name);
+    attempt.machines.erase(attempt.machines.find(then.machine));
+    return true;
+  });
 }
 
 const Member* Replicator::next_candidate(const Attempt& attempt) const {
-  if (attempt.refusals.size() >= most_refusals) return nullptr;
+  if (attempt.silences >= most_refusals) return nullptr;  // Then this node is cut off.
   const Member* silent = nullptr;
   const Member* slow = nullptr;
   const Ring::Order order(ring_, attempt.offer.id);
@@ -71,6 +95,7 @@ const Member* Replicator::next_candidate(const Attempt& attempt) const {
       continue;
     const bool is_silent = peers_.is_silent(member.name);
     if (!is_silent && !is_slow(member.name)) return &member;
+    if (member.defect == Defect::Kind::disk && attempt.defects >= most_refusals) continue;
     const Member*& last_resort = is_silent ? silent : slow;
     if (last_resort == nullptr) last_resort = &member;
   }
@@ -109,6 +134,7 @@ void Replicator::make_offer(const std::shared_ptr<Attempt>& attempt, const Membe
   time_transfer(attempt, member.name);
   Offer offer = attempt->offer;
   offer.life = ring_.view().life;
+  offer.alone = ring_.view().single_machine;
   if (member.name != host_.name() && offer.size > chunk_size && offer.enclosed) {
     offer.enclosed.reset();
     attempt->transfers[member.name] = timer_.begin(host_.now(), offer.size);
@@ -120,8 +146,12 @@ void Replicator::make_offer(const std::shared_ptr<Attempt>& attempt, const Membe
       timer_.end(transfer.mapped(), host_.now(), stored && attempt->done);
     }
     if (stored) {
-      ++attempt->confirmed;
+      attempt->confirmed.push_back(member);
+      attempt->moved = attempt->moved || !reply->had;
     } else {
+      if (!reply) ++attempt->silences;
+      if (member.defect == Defect::Kind::disk) ++attempt->defects;
+      if (member.disk_fails || (reply && reply->full)) ++attempt->lacks_room;
       attempt->machines.erase(attempt->machines.find(member.machine));
       attempt->refusals.push_back(
           fmt::format("{}: {}", member.name, reply ? *reply->error : "it does not answer"));

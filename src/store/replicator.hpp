@@ -12,7 +12,8 @@ namespace adhex::store {
 /// How many machines must hold a piece before it counts as stored.
 inline std::size_t copies_needed(const View& view) { return view.single_machine ? 1 : 2; }
 
-/// A write gives up once this many members have refused it.
+/// A write tries every member, but only this many that are silent, and as many with defective
+/// disks.
 inline constexpr std::size_t most_refusals = 16;
 
 class Replicator {
@@ -21,12 +22,20 @@ class Replicator {
   Replicator(Host& host, Peers& peers, const Ring& ring)
       : host_(host), peers_(peers), ring_(ring) {}
 
+  struct Result {
+    std::optional<std::string> error;
+    std::vector<Member> holders;
+    bool moved = false;       ///< Some member had to fetch the piece.
+    bool lacks_room = false;  ///< It failed, but only at members whose disks are full or fail.
+  };
+  using Done = std::function<void(const Result&)>;
   /// This node must hold the piece, or else enclose it and, if it exceeds a chunk, pin it.
-  void replicate(Offer offer, std::size_t copies, Stored done);
+  void replicate(Offer offer, std::size_t copies, Done done);
 
  private:
   struct Attempt;
   void advance(const std::shared_ptr<Attempt>& attempt);
+  void recount(Attempt& attempt) const;
   const Member* next_candidate(const Attempt& attempt) const;
   bool is_slow(const NodeName& name) const;
   void time_transfer(const std::weak_ptr<Attempt>& watched, const NodeName& name);

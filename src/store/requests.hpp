@@ -18,12 +18,14 @@ struct Ask {
   bool for_job = false;  ///< A job will rely on the answer: check them, and note them as wanted.
   ClusterLife life;
   bool obtain = false;  ///< I can't reach their holders, so try to get copies for me.
-  ADHEX_FIELDS(ids, for_job, life, obtain)
+  bool top_up = false;  ///< I have put them, and hold none, so see to their third copies.
+  ADHEX_FIELDS(ids, for_job, life, obtain, top_up)
   struct Reply {
     std::vector<PieceId> held;
     std::pair<std::uint64_t, std::uint64_t> view;  ///< The term and version of my view.
     bool unsure = false;  ///< I may have others of them, but can't tell now.
-    ADHEX_FIELDS(held, view, unsure)
+    bool counts = true;   ///< If not, my disk fails: try it, but take it for no copy.
+    ADHEX_FIELDS(held, view, unsure, counts)
   };
 };
 
@@ -38,10 +40,13 @@ struct Offer {
   std::optional<Copy> enclosed;
   std::optional<Hash> sum;  ///< Given by its maker. A copy with other content is then replaced.
   ClusterLife life;
-  ADHEX_FIELDS(id, worth, size, check, idle, enclosed, sum, life)
+  bool alone = false;  ///< I know of no second machine, so this may stay the only copy.
+  ADHEX_FIELDS(id, worth, size, check, idle, enclosed, sum, life, alone)
   struct Reply {
     std::optional<std::string> error;
-    ADHEX_FIELDS(error)
+    bool had = false;   ///< I held it already.
+    bool full = false;  ///< I have no room for it.
+    ADHEX_FIELDS(error, had, full)
   };
 };
 

@@ -1,34 +1,25 @@
-// Reads every copy again and again, slowly, so that damage is found before a second copy fails.
+// Reads every copy from the disk again and again, slowly, so that damage is found before a second
+// copy fails. A lap skips what was written after it began, or a running job would hold it for ever.
 #pragma once
 
-#include "store/local_copies.hpp"
+#include "store/lap.hpp"
 
 namespace adhex::store {
 
 class Scrub {
  public:
-  Scrub(Host& host, LocalCopies& local) : host_(host), local_(local) {
-    go_on({}, rest_between_laps);
-  }
+  Scrub(Host& host, LocalCopies& local);
 
  private:
-  static constexpr Duration rest_between_laps = std::chrono::seconds(30);
-  static constexpr Duration rest_between_pieces = std::chrono::milliseconds(50);
-  static constexpr std::uint64_t bytes_per_microsecond = 4;
-
-  void go_on(const PieceId& last, Duration rest) {
-    host_.after(rest, lifetime_.bind([this, last] { check_piece_after(last); }));
-  }
-
-  void check_piece_after(const PieceId& last) {
-    const auto next = local_.entries().upper_bound(last);
-    if (next == local_.entries().end()) return go_on({}, rest_between_laps);
-    const Duration rest = rest_between_pieces + Duration(next->second.size / bytes_per_microsecond);
-    local_.read(next->first, [this, id = next->first, rest](const auto&) { go_on(id, rest); });
-  }
+  void begin_anywhere();
+  void begin_lap();
+  void go_on(Duration rest);
+  void check_next();
 
   Host& host_;
   LocalCopies& local_;
+  Lap lap_;
+  std::uint64_t newest_ = 0;  ///< The last serial when the lap began.
   Lifetime lifetime_;
 };
 

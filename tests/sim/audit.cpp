@@ -237,6 +237,15 @@ std::set<PieceId> Audit::kept_pieces() const {
   return kept;
 }
 
+// A new piece gets its third copy unannounced, and a damaged one counts until it has been read.
+void Audit::saw_calm() {
+  Copies held = copies(false);
+  for (const PieceId& id : kept_pieces()) {
+    expect(held[id].size() >= 2, "nothing was warned of, with {} on {} machines", name_of(id),
+           held[id].size());
+  }
+}
+
 std::string Audit::untidiness(bool inputs_too) {
   Copies held = copies(true);
   const std::size_t wanted = std::min<std::size_t>(3, cluster_.machines());

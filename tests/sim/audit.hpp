@@ -32,6 +32,9 @@ class Audit {
   /// `queue` is empty for the list of all queues.
   void saw_released(const std::string& queue, JobId after, const std::vector<JobSummary>& jobs);
 
+  /// `status` shows every node as up and sound, and warns of nothing.
+  void saw_calm();
+
   /// What is amiss on the disks of a cluster at rest: garbage, damage, or too few copies.
   std::string untidiness(bool inputs_too);
   /// The nodes that hold a job's blocks at present, each job's driver first.

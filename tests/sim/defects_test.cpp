@@ -49,6 +49,24 @@ class Defective : public testing::Test {
   std::string note() { return status().nodes.back().note; }
   SimDisk& disk() { return world.host("n5").disk(); }
 
+  /// The fewest copies that any of `files` has on the nodes but `without`.
+  std::size_t fewest_copies(const SimDisk::Files& files, const NodeName& without = "") {
+    std::size_t fewest = SIZE_MAX;
+    for (const auto& file : files) {
+      const auto holds = [&](const SimNode& node) {
+        return node.name() != without && node.host.disk().files.contains(file.first);
+      };
+      fewest = std::min<std::size_t>(fewest, std::ranges::count_if(cluster.nodes(), holds));
+    }
+    return fewest;
+  }
+  void wait_until_calm() {
+    for (int look = 0; !status().warnings.empty(); ++look) {
+      ASSERT_LT(look, 6000);
+      world.run_for(10ms);
+    }
+  }
+
   void expect_left_out() {
     EXPECT_LT(run_job(), 1.5 * calm);
     EXPECT_THAT(last_nodes, Not(Contains("n5")));
@@ -97,6 +115,37 @@ TEST_F(Defective, ADiskThatWritesButCannotReadIsTestedUntilItCan) {
   expect_left_out();
   disk().readable = true;
   expect_back_after(2s);
+}
+
+TEST_F(Defective, ADeadDisksCopiesAreMadeAgainAndAFullOnesAreNot) {
+  world.run_for(10s);
+  const SimDisk::Files files = disk().files;
+  disk().capacity = 0;
+  world.run_for(1min);
+  EXPECT_EQ(fewest_copies(files, "n5"), 2U);
+  disk().capacity = SimDisk::usual_capacity;
+  world.run_for(5s);
+  disk().readable = disk().writable = false;
+  for (int look = 0; note().empty() && look < 1000; ++look) world.run_for(100ms);
+  ASSERT_THAT(note(), HasSubstr("fails"));
+  const Duration named = world.now();
+  wait_until_calm();
+  EXPECT_EQ(fewest_copies(files, "n5"), 3U);
+  EXPECT_LT(world.now() - named, 5s);
+  EXPECT_EQ(disk().files.size(), files.size());
+}
+
+TEST_F(Defective, AReplacedMachineIsWarnedOfUntilItHasItsCopies) {
+  world.run_for(10s);
+  const SimDisk::Files files = disk().files;
+  cluster.kill(cluster.nodes().back());
+  disk().replace({});
+  disk().latency = 100ms;
+  cluster.start(cluster.nodes().back());
+  world.run_for(500ms);
+  EXPECT_THAT(status().warnings, Contains(HasSubstr("take no machine or disk away")));
+  wait_until_calm();
+  EXPECT_EQ(fewest_copies(files), 3U);
 }
 
 TEST_F(Defective, AFullDiskIsLeftOutUntilItHasRoom) {
@@ -179,6 +228,25 @@ TEST_F(OneMachine, IsWarnedOfUntilASecondHasCopiesOfItsResults) {
   }
   for (const auto& [name, bytes] : world.host("n0").disk().files) {
     EXPECT_TRUE(second.host.disk().files.contains(name)) << name;
+  }
+}
+
+TEST_F(OneMachine, ThatRestartsStillKnowsThatItsPiecesLackCopies) {
+  const auto unsaved = Contains(HasSubstr("nothing counts as saved"));
+  SimNode& first = cluster.nodes().front();
+  SimNode& second = cluster.add_machine();
+  cluster.start(second);
+  second.host.disk().writable = false;
+  for (const bool copied : {false, true}) {
+    world.run_for(20s);
+    cluster.kill(first);
+    cluster.start(first);
+    ASSERT_TRUE(world.run_until([&] { return cluster.leader() != nullptr; }, 20s));
+    for (int look = 0; look < 500; ++look) {
+      ASSERT_EQ(testing::Value(status().warnings, unsaved), !copied);
+      world.run_for(10ms);
+    }
+    second.host.disk().writable = true;
   }
 }
 

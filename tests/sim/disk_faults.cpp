@@ -34,6 +34,7 @@ bool DiskFaults::substitute(SimNode& node, const std::string& file) {
 }
 
 void DiskFaults::damage_file(SimNode& node, const std::string& file) {
+  if (cluster_.world().random.chance(0.5)) node.host.disk().cache(file);
   if (cluster_.world().random.chance(0.25) && substitute(node, file)) return;
   audit_.excuse(file, node.machine);
   node.host.disk().damage(file);
@@ -55,7 +56,7 @@ bool DiskFaults::replace(SimNode& node, SimDisk::Files files) {
       whole = false;
     }
   }
-  node.host.disk().files = std::move(files);
+  node.host.disk().replace(std::move(files));
   return whole;
 }
 

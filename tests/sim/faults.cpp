@@ -81,6 +81,7 @@ void Faults::strike() {
 void Faults::heal() {
   spdlog::info("HEAL");
   healed_ = true;
+  healed_at_ = world_.now();
   for (const auto& [number, ending] : std::exchange(endings_, {})) ending();
 }
 
@@ -221,10 +222,11 @@ Callback Faults::hang_disk(SimNode& node) {
 
 Callback Faults::fail_disk(SimNode& node) {
   SimDisk& disk = node.host.disk();
-  const std::size_t way = world_.random.below(3);
-  disk.writable = way == 0;
-  disk.readable = way == 1;
-  return [&disk] { disk.writable = disk.readable = true; };
+  const std::size_t way = world_.random.below(4);
+  disk.writable = way == 0 || way == 3;
+  disk.readable = way == 1 || way == 3;
+  disk.syncs = way != 3;
+  return [&disk] { disk.writable = disk.readable = disk.syncs = true; };
 }
 
 Callback Faults::take_memory(SimNode& node) {

@@ -21,6 +21,7 @@ class Faults {
   void strike_until_healed();
   /// Ends all faults, and starts no more.
   void heal();
+  bool none_since(Duration time) const { return healed_ && endings_.empty() && healed_at_ <= time; }
   bool any_draining() const { return draining_ > 0; }
   std::size_t count() const { return count_; }
 
@@ -69,6 +70,7 @@ class Faults {
   std::vector<Kind> kinds_;
   Duration mean_gap_{};
   bool healed_ = false;
+  Duration healed_at_{};
   std::size_t count_ = 0;
   std::size_t draining_ = 0;
   std::map<std::size_t, Callback> endings_;

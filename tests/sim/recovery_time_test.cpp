@@ -175,8 +175,9 @@ TEST_F(RecoveryTime, NodesThatWereCutOffTogetherDoNotRaiseTheSilenceLimit) {
   world.network.tap = {};
   const Answer answer =
       world.call_and_wait(leader, Service::jobs, {"ann"}, jobs::encode_request(jobs::GetCluster{}));
+  // The stores could not count copies until this moment.
   EXPECT_THAT(jobs::read_reply<jobs::GetCluster>(answer.reply.value()).value().warnings,
-              testing::IsEmpty());
+              testing::ElementsAre(testing::HasSubstr("take no machine or disk away")));
 }
 
 TEST_F(RecoveryTime, ADeathEveryTenSecondsCostsLessThanHalfOfThem) {

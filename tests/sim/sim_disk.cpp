@@ -47,19 +47,45 @@ void SimDisk::write(const std::string& name, std::vector<Bytes> parts,
     if (!writable) {
       error = "Input/output error";
     } else if (whole.size() > free_bytes()) {
-      error = "No space left on device";
+      error = is_full;
     } else {
-      files[name] = whole;
+      cached_.erase(name);
+      unsynced[name] = whole;
+      if (!syncs) error = "Input/output error";
+      if (syncs && !(dying_ && random_.chance(0.5))) sync_names();
     }
     process_.run([=] { done(error); });
   });
+}
+
+void SimDisk::sync_names() {
+  for (auto& [name, bytes] : std::exchange(unsynced, {})) files[name] = bytes;
+}
+
+void SimDisk::sync(const std::string& /*folder*/,
+                   std::function<void(std::optional<std::string>)> done) {
+  enqueue(latency, [=, this] {
+    std::optional<std::string> error;
+    writable&& syncs ? sync_names() : void(error = "Input/output error");
+    process_.run([=] { done(error); });
+  });
+}
+
+const Bytes* SimDisk::seen(const std::string& name) const {
+  if (unsynced.contains(name)) return &unsynced.at(name);
+  if (!files.contains(name)) return nullptr;
+  return &(cached_.contains(name) ? cached_ : files).at(name);
+}
+
+void SimDisk::evict(const std::string& name) {
+  if (process_.alive()) cached_.erase(name);
 }
 
 void SimDisk::read(const std::string& name, std::function<void(Contents)> done) {
   const std::size_t size = files.contains(name) ? files[name].size() : 0;
   enqueue(latency + time_for(size), [=, this] {
     Contents found;
-    if (readable) found = files.contains(name) ? Contents{files[name]} : Contents{.missing = true};
+    if (readable) found = seen(name) != nullptr ? Contents{*seen(name)} : Contents{.missing = true};
     process_.run([=] { done(found); });
   });
 }
@@ -72,6 +98,8 @@ void SimDisk::remove(const std::string& name) {
   if (process_.alive()) removing_.insert(name);
   enqueue(latency, [=, this] {
     removing_.erase(removing_.find(name));
+    unsynced.erase(name);
+    cached_.erase(name);
     std::erase_if(removed_, [&](const Removed& removed) {
       return removed.time + removal_synced_after < clock_.now();
     });
@@ -83,7 +111,9 @@ void SimDisk::list(const std::string& folder, std::function<void(Listing)> done)
   const std::string prefix = folder.empty() || folder.ends_with('/') ? folder : folder + '/';
   enqueue(latency, [=, this] {
     std::vector<Entry> entries;
-    for (const auto& [name, bytes] : files) {
+    Files all = unsynced;
+    all.insert(files.begin(), files.end());
+    for (const auto& [name, bytes] : all) {
       if (name.starts_with(prefix)) entries.push_back({name, bytes.size()});
     }
     process_.run([listing = readable ? Listing(entries) : Listing(), done] { done(listing); });
@@ -98,7 +128,9 @@ std::uint64_t SimDisk::free_bytes() const {
 
 void SimDisk::lose_process() {
   pending_.resize(random_.below(pending_.size() + 1));
+  dying_ = true;
   for (const Callback& operation : std::exchange(pending_, {})) operation();
+  dying_ = false;
   removing_.clear();
   busy_until_ = {};
   due_ = 0;
@@ -107,12 +139,20 @@ void SimDisk::lose_process() {
 
 void SimDisk::lose_power() {
   pending_.clear();
+  unsynced.clear();
+  cached_.clear();
   lose_process();
   for (const Removed& removed : std::exchange(removed_, {})) {
     if (removed.time + removal_synced_after >= clock_.now()) {
       files.emplace(removed.name, removed.bytes);
     }
   }
+}
+
+void SimDisk::replace(Files others) {
+  files = std::move(others);
+  unsynced.clear();
+  cached_.clear();
 }
 
 void SimDisk::damage(const std::string& name) {

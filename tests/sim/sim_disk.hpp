@@ -20,7 +20,10 @@ class SimDisk final : public Disk {
   void write(const std::string& name, std::vector<Bytes> parts,
              std::function<void(std::optional<std::string>)> done) override;
   void read(const std::string& name, std::function<void(Contents)> done) override;
+  void evict(const std::string& name) override;
   void remove(const std::string& name) override;
+  void sync(const std::string& folder,
+            std::function<void(std::optional<std::string>)> done) override;
   void list(const std::string& folder, std::function<void(Listing)> done) override;
   std::uint64_t free_bytes() const override;
 
@@ -34,9 +37,15 @@ class SimDisk final : public Disk {
   bool keeps(const std::string& name) const;
   /// Flips a bit of the file, or cuts it short.
   void damage(const std::string& name);
+  /// Reads go on giving what the file holds now, until it is evicted or the power is cut.
+  void cache(const std::string& name) { cached_.emplace(name, files.at(name)); }
 
   using Files = std::map<std::string, Bytes>;
+  /// Another disk takes its place.
+  void replace(Files others);
   Files files;  ///< What is synced.
+  /// Files whose folder has not been synced since they were written. A power cut takes them.
+  Files unsynced;
   static constexpr std::uint64_t usual_capacity = std::uint64_t{8} << 30;
   static constexpr Duration usual_latency{200};
   std::uint64_t capacity = usual_capacity;
@@ -44,6 +53,7 @@ class SimDisk final : public Disk {
   double bytes_per_second = 800e6;
   bool readable = true;  ///< If not, reads and listings fail, and no file is harmed.
   bool writable = true;
+  bool syncs = true;  ///< If not, a write fails, and leaves its file unsynced.
 
  private:
   struct Removed {
@@ -52,12 +62,17 @@ class SimDisk final : public Disk {
     Bytes bytes;
   };
   void enqueue(Duration takes, Callback operation);
+  void sync_names();
+  /// Null if there is no such file.
+  const Bytes* seen(const std::string& name) const;
   Duration time_for(std::size_t bytes) const;
 
   Clock& clock_;
   Random& random_;
   Process& process_;
   bool hung_ = false;
+  bool dying_ = false;
+  Files cached_;
   std::size_t due_ = 0;  ///< Of the pending operations.
   std::deque<Callback> pending_;
   std::multiset<std::string> removing_;

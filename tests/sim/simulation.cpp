@@ -122,6 +122,7 @@ class Story {
     world_.network.jitter = world_.random.up_to(2 * world_.network.delay);
     operator_.follow("");
     operator_.follow("shared");
+    watch_warnings();
     for (const KnownJob* job : plan_.jobs) add_errand(*job);
     if (plan_.trial != Trial::loss) weather_storm();
     if (plan_.trial != Trial::storm) {
@@ -157,6 +158,22 @@ class Story {
     wait_for_errands(alone ? 10s + world_.random.up_to(40s) : world_.random.up_to(15s));
     faults_.heal();
     world_.run_for(2s);  // The last machines come back from a blackout.
+  }
+
+  /// The leader's word is checked once it has had time to hear of the last fault.
+  void watch_warnings() {
+    if (plan_.shape.machines >= many_machines) return;
+    operator_.ask(jobs::GetCluster{}, [this, asked = world_.now()](const ClusterStatus& status) {
+      const auto sound = [this](const NodeStatus& listed) {
+        const SimNode& node =
+            *std::ranges::find(cluster_.nodes(), listed.member.name, &SimNode::name);
+        return listed.note.empty() &&
+               (listed.member.state == Member::State::up) == (node.node != nullptr);
+      };
+      const bool calm = status.warnings.empty() && std::ranges::all_of(status.nodes, sound);
+      if (calm && faults_.none_since(asked - 1s)) audit_.saw_calm();
+      world_.after(calm ? 5s : 500ms, [this] { watch_warnings(); });
+    });
   }
 
   bool broken() const { return !audit_.violation().empty(); }

@@ -9,6 +9,7 @@
 #include "control/timing.hpp"
 #include "driver/drivers.hpp"
 #include "placement/planner.hpp"
+#include "protocol/ring.hpp"
 #include "sim/sim_host.hpp"
 
 namespace adhex::node {
@@ -54,6 +55,7 @@ class FakeServices final : public control::LocalServices {
     done(false);
   }
   void forget_jobs() override {}
+  store::Shortfall shortfall() const override { return {view_ ? layout(view_->members) : 0}; }
   store::Holdings review() override { return held; }
   void collect(const store::Holdings& garbage) override { collected = garbage; }
 

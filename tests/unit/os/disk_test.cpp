@@ -2,6 +2,7 @@
 #include <sys/resource.h>
 
 #include <csignal>
+#include <thread>
 
 #include "test_cluster.hpp"
 
@@ -97,6 +98,36 @@ TEST_F(DataFolder, AFailedWriteKeepsTheOldFileAndLeavesNothing) {
   EXPECT_THAT(error, Optional(HasSubstr("cannot write")));
   EXPECT_EQ(read("f").value().view(), "old");
   EXPECT_FALSE(fs::exists(node.folder() / ("f" + std::string(unfinished_suffix))));
+}
+
+TEST_F(DataFolder, AnEvictedFileIsReadFromTheDisk) {
+  if (is_in_memory(node.folder())) GTEST_SKIP() << "the temporary folder is on no disk";
+  const auto blocks_read = [] {
+    rusage usage{};
+    ::getrusage(RUSAGE_SELF, &usage);
+    return usage.ru_inblock;
+  };
+  write("f", {Bytes::copy("small")});
+  read("f");
+  const auto before = blocks_read();
+  node.on_host([&](Host& host) { host.disk().evict("f"); });
+  EXPECT_EQ(read("f").value().view(), "small");
+  EXPECT_GT(blocks_read(), before);
+}
+
+TEST_F(DataFolder, ARemovalThatFailsIsTriedAgainUnlessTheFileIsWrittenAnew) {
+  for (const std::string name : {"f", "g"}) {
+    write(name + "/obstacle", {});
+    node.on_host([&](Host& host) { host.disk().remove(name); });
+    read(name);
+    fs::remove_all(node.folder() / name);
+  }
+  write_file(node.folder() / "g", "left");
+  write("f", {Bytes::copy("new")});
+  for (int look = 0; look < 6000 && fs::exists(node.folder() / "g"); ++look)
+    std::this_thread::sleep_for(std::chrono::milliseconds(10));
+  EXPECT_FALSE(read("g"));
+  EXPECT_TRUE(read("f"));
 }
 
 TEST_F(DataFolder, TwoNodesCannotShareIt) {

@@ -71,11 +71,24 @@ TEST_F(Network, AShortMessageOvertakesALongOneThatArrivesWhole) {
   std::mt19937_64 random(5);
   const Bytes piece = Bytes::adopt(random_text(random, 12'000'001));
   a.on_host([&](Host& host) {
-    host.send("b", Channel::store, piece);
-    host.send("b", Channel::store, Bytes::copy("short"));
+    host.send("b", Channel::records, piece);
+    host.send("b", Channel::records, Bytes::copy("short"));
   });
   EXPECT_EQ(b->inbox().take().bytes.size(), 5);
   EXPECT_TRUE(b->inbox().take().bytes == piece);
+}
+
+TEST_F(Network, OnlyAnotherChannelOvertakesALongMessageOfTheStore) {
+  std::mt19937_64 random(5);
+  const Bytes piece = Bytes::adopt(random_text(random, 12'000'001));
+  a.on_host([&](Host& host) {
+    host.send("b", Channel::store, piece);
+    host.send("b", Channel::store, Bytes::copy("poll"));
+    host.send("b", Channel::cluster, Bytes::copy("heartbeat"));
+  });
+  EXPECT_EQ(b->inbox().take().bytes.size(), 9);
+  EXPECT_TRUE(b->inbox().take().bytes == piece);
+  EXPECT_EQ(b->inbox().take().bytes.size(), 4);
 }
 
 TEST_F(Network, ALinkOutlivesItsKeys) {

@@ -33,6 +33,7 @@ struct StoreCluster {
       view.members.push_back({name, "", {machine}, Member::State::up});
       world.add(name);
     }
+    std::ranges::sort(view.members, {}, &Member::name);
     for (const Member& member : view.members) start(member.name);
     world.run_for(10ms);
   }

@@ -1,0 +1,22 @@
+// What a node tells the leader of its pieces' copies.
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "protocol/job.hpp"
+
+namespace adhex::store {
+
+struct Shortfall {
+  /// The layout() under which it has looked at all its pieces; 0 while it is looking.
+  std::uint64_t layout = 0;
+  /// Those that lack a second copy, or a third for which a sound machine has room.
+  std::uint64_t pieces = 0;
+  /// The latest jobs of which a piece lacks its second copy.
+  std::vector<JobId> jobs;
+  JobId jobs_below = 0;  ///< Any of these may have one too.
+  ADHEX_FIELDS(layout, pieces, jobs, jobs_below)
+};
+
+}  // namespace adhex::store

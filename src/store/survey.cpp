@@ -1,0 +1,78 @@
+#include "store/survey.hpp"
+
+namespace adhex::store {
+namespace {
+
+constexpr std::size_t batch_size = 512;
+
+}  // namespace
+
+// An open batch is finished, so that repair advances however often the layout changes.
+void Survey::restart() {
+  current_ = false;
+  lap_.begin();
+  if (!std::exchange(busy_, true)) return go_on();
+  if (!batch_) return;
+  std::erase_if(batch_->awaited, [this](const NodeName& node) {
+    const Member* member = ring_.find(node);
+    return member == nullptr || !member->holds_copies();
+  });
+  host_.after({}, lifetime_.bind([this] {
+    if (batch_ && batch_->awaited.empty()) conclude();
+  }));
+}
+
+void Survey::repeat() {
+  if (std::exchange(busy_, true)) return;
+  lap_.begin();
+  go_on();
+}
+
+void Survey::go_on() {
+  host_.after({}, lifetime_.bind([this] { local_.when_listed([this] { ask_next(); }); }));
+}
+
+void Survey::ask_next() {
+  // A node that is taken for down is cut off or about to get a later view.
+  if (!ring_.answers(host_.name())) {
+    busy_ = false;
+    return;
+  }
+  batch_ = std::make_shared<Batch>();
+  std::map<NodeName, std::vector<PieceId>> questions;
+  lap_.walk([&](const PieceId& id, const LocalCopies::Entry& entry) {
+    if (entry.worth != worth_) return true;
+    Tally& tally = batch_->pieces[id];
+    for (const Member* member : ring_.holders(id, copies_wanted(worth_))) {
+      ++tally.wanted;
+      tally.belongs_here = tally.belongs_here || member->name == host_.name();
+      questions[member->name].push_back(id);
+    }
+    return batch_->pieces.size() < batch_size;
+  });
+  for (auto& [node, ids] : questions) ask(node, std::move(ids));
+  if (batch_->awaited.empty()) conclude();
+}
+
+void Survey::ask(const NodeName& node, std::vector<PieceId> ids) {
+  batch_->awaited.insert(node);
+  peers_.call(node, Ask{std::move(ids), false, ring_.view().life},
+              [this, node, asked = std::weak_ptr(batch_)](const std::optional<Ask::Reply>& reply) {
+                if (asked.expired() || batch_->awaited.erase(node) == 0) return;
+                if (reply && reply->counts) {
+                  for (const PieceId& id : reply->held) ++batch_->pieces[id].held;
+                }
+                if (batch_->awaited.empty()) conclude();
+              });
+}
+
+void Survey::conclude() {
+  const std::map<PieceId, Tally> pieces = std::move(std::exchange(batch_, {})->pieces);
+  for (const auto& [id, tally] : pieces) events_.counted(id, tally);
+  busy_ = lap_.is_open();
+  current_ = current_ || !busy_;
+  if (busy_) go_on();
+  events_.batch_ended();
+}
+
+}  // namespace adhex::store

@@ -1,0 +1,65 @@
+// Asks the members where this node's pieces of one worth belong whether they hold them. It asks
+// about one batch at a time, so neither its memory nor its steps grow with the number of pieces.
+#pragma once
+
+#include "protocol/ring.hpp"
+#include "store/lap.hpp"
+#include "store/peers.hpp"
+
+namespace adhex::store {
+
+inline std::size_t copies_wanted(Worth worth) { return worth == Worth::precious ? 3 : 2; }
+
+class Survey {
+ public:
+  struct Tally {
+    std::size_t held = 0;
+    std::size_t wanted = 0;
+    bool belongs_here = false;
+  };
+  struct Events {
+    std::function<void(const PieceId&, const Tally&)> counted;
+    Callback batch_ended;
+  };
+  /// `ring` follows the latest view.
+  Survey(Host& host, LocalCopies& local, Peers& peers, const Ring& ring, Worth worth, Events events)
+      : host_(host),
+        local_(local),
+        peers_(peers),
+        ring_(ring),
+        worth_(worth),
+        events_(std::move(events)),
+        lap_(local) {}
+
+  /// The layout has changed, so all must be counted anew.
+  void restart();
+  /// Begins another lap, unless one is under way.
+  void repeat();
+  bool is_open() const { return busy_; }
+  /// Whether it has counted all since the last restart().
+  bool is_current() const { return current_; }
+
+ private:
+  struct Batch {
+    std::map<PieceId, Tally> pieces;
+    std::set<NodeName> awaited;
+  };
+  void go_on();
+  void ask_next();
+  void ask(const NodeName& node, std::vector<PieceId> ids);
+  void conclude();
+
+  Host& host_;
+  LocalCopies& local_;
+  Peers& peers_;
+  const Ring& ring_;
+  Worth worth_;
+  Events events_;
+  Lap lap_;
+  std::shared_ptr<Batch> batch_;
+  bool busy_ = false;
+  bool current_ = false;
+  Lifetime lifetime_;
+};
+
+}  // namespace adhex::store
