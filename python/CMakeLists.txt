@@ -33,6 +33,6 @@ target_link_options(adhex_python PRIVATE LINKER:--exclude-libs,ALL)
 
 if(SKBUILD)
   install(TARGETS adhex_python DESTINATION adhex COMPONENT wheel)
-  install(PROGRAMS command.py RENAME adhex DESTINATION ${SKBUILD_SCRIPTS_DIR} COMPONENT wheel)
+  install(FILES _adhex_command.py DESTINATION . COMPONENT wheel)
   install(PROGRAMS $<TARGET_FILE:adhex> DESTINATION adhex/bin COMPONENT wheel)
 endif()

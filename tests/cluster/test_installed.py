@@ -3,6 +3,9 @@
 import os
 import shutil
 import subprocess
+import sys
+import tomllib
+import zipfile
 from pathlib import Path
 
 import pytest
@@ -20,6 +23,29 @@ def test_the_installed_program_gives_the_same_digest(job: Path, tmp_path: Path) 
     run(tmp_path / "prefix/bin/adhex", "run", job, "--nodes", 2, "--out", tmp_path / "theirs")
     adhex("run", job, "--out", tmp_path / "ours")
     assert read_result(tmp_path / "theirs")["digest"] == read_result(tmp_path / "ours")["digest"]
+
+
+def test_the_wheels_command_starts_from_a_folder_with_a_space(tmp_path: Path) -> None:
+    """The launcher is pip's own, for the project's entry point. Building a wheel takes minutes."""
+    scripts = tomllib.loads((ROOT / "pyproject.toml").read_text())["project"]["scripts"]
+    wheel = tmp_path / "adhex-0-py3-none-any.whl"
+    with zipfile.ZipFile(wheel, "w") as files:
+        files.write(ROOT / "python/_adhex_command.py", "_adhex_command.py")
+        files.writestr("adhex/__init__.py", "raise SystemExit('the package was imported')")
+        for name, text in {
+            "METADATA": "Metadata-Version: 2.1\nName: adhex\nVersion: 0\n",
+            "WHEEL": "Wheel-Version: 1.0\nRoot-Is-Purelib: true\n",
+            "RECORD": "",
+            "entry_points.txt": f"[console_scripts]\nadhex = {scripts['adhex']}\n",
+        }.items():
+            files.writestr(f"adhex-0.dist-info/{name}", text)
+    tools = tmp_path / "my env/bin"
+    run(sys.executable, "-m", "venv", "--without-pip", tools.parent)
+    pip = [sys.executable, "-m", "pip", "--python", tools / "python"]
+    run(*pip, "install", "--no-index", wheel, PATH=os.defpath)
+    (package,) = tools.parent.glob("lib/*/site-packages/adhex")
+    (package / "bin").symlink_to(PROGRAM.parent)
+    run(tools / "adhex", "--version", PATH=os.defpath)
 
 
 @pytest.fixture(scope="module")
