@@ -131,7 +131,9 @@ void run_node(const os::ClusterConfig& cluster, os::HostSettings settings, std::
   std::optional<os::MachineName> machine;
   if (!cluster.rehearsal) {
     node.machine =
-        machine.emplace(cluster.id, os::machine_identity(os::Address::parse(place.address))).text();
+        machine
+            .emplace(cluster.authority.key, os::machine_identity(os::Address::parse(place.address)))
+            .text();
   }
   for (const os::ListedNode& other : cluster.nodes) node.seeds.emplace(other.name, other.address);
   spdlog::info("starting at {} on machine {}, with {} threads and {} MiB for jobs", place.address,

@@ -2,7 +2,8 @@
 // runs, so a node that starts later takes the name that the running ones have.
 //
 // Each node shows the name as an abstract Unix socket. Those belong to the host's network
-// namespace, whoever the user is, and go with their process.
+// namespace, whoever the user is, and go with their process. Any account can bind one, so only
+// those count that are signed with the cluster's secret.
 #pragma once
 
 #include <string>
@@ -14,7 +15,7 @@ namespace adhex::os {
 class MachineName {
  public:
   /// `proposed` is taken if no other node of the cluster runs on this host.
-  MachineName(const std::string& cluster_id, const std::string& proposed);
+  MachineName(const std::string& secret, const std::string& proposed);
 
   const std::string& text() const { return text_; }
 

@@ -2,8 +2,11 @@
 
 #include <fcntl.h>
 #include <gmock/gmock.h>
+#include <asio/io_context.hpp>
+#include <asio/local/stream_protocol.hpp>
 
 #include <csignal>
+#include <fstream>
 
 #include "os/machine.hpp"
 #include "os/machine_name.hpp"
@@ -88,6 +91,38 @@ TEST(MachineName, StaysWhileAnyNodeOfTheClusterRunsOnTheHost) {
   EXPECT_EQ(MachineName(cluster, "third").text(), longest);
   second.reset();
   EXPECT_EQ(MachineName(cluster, "fourth").text(), "fourth");
+}
+
+TEST(MachineName, IsOneForNodesThatStartTogether) {
+  const std::string secret = TemporaryFolder().path();
+  std::array<std::optional<MachineName>, 8> nodes;
+  {
+    std::vector<std::jthread> starting;
+    for (std::size_t i = 0; i < nodes.size(); ++i) {
+      starting.emplace_back([&, i] { nodes.at(i).emplace(secret, std::to_string(i)); });
+    }
+  }
+  for (const auto& node : nodes) EXPECT_EQ(node->text(), nodes.front()->text());
+}
+
+TEST(MachineName, IgnoresSocketsThatAreNotSigned) {
+  const std::string secret = TemporaryFolder().path();
+  const std::string own = std::filesystem::path(secret).filename();
+  std::string shown;
+  {
+    const MachineName first(secret, own);
+    std::ifstream table("/proc/net/unix");
+    while (table >> shown && !shown.ends_with('/' + own)) {
+    }
+  }
+  ASSERT_TRUE(shown.starts_with('@'));
+  shown.front() = '\0';
+  asio::io_context io;
+  std::vector<asio::local::stream_protocol::acceptor> strangers;
+  for (const std::string& name : {shown + "-elsewhere", shown.substr(0, shown.find('/'))}) {
+    strangers.emplace_back(io, asio::local::stream_protocol::endpoint(name));
+  }
+  EXPECT_EQ(MachineName(secret, "here").text(), "here");
 }
 
 }  // namespace
