@@ -40,7 +40,7 @@ void Connection::notice_fork() {
 bool Connection::can_compute() {
   notice_fork();
   try {
-    if (local_) local_->check_alive(client::LocalCluster::Need::computing);
+    if (local_) client::Survivors(*local_).check_can_compute();
     return true;
   } catch (const Failure&) {
     return false;

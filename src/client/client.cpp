@@ -29,14 +29,6 @@ PieceId output_piece(const Outcome& outcome, const std::string& name, std::uint3
   return outcome.manifest.piece(*item, block);
 }
 
-Patience hoping_for(LocalCluster& cluster, const std::atomic<int>& computing, Patience patience) {
-  using Need = LocalCluster::Need;
-  patience.check_hope = [&] {
-    cluster.check_alive(computing > 0 ? Need::computing : Need::answers);
-  };
-  return patience;
-}
-
 /// The job has moved on from the pieces that are being fetched.
 class Overtaken : public std::exception {};
 
@@ -62,12 +54,23 @@ std::string random_key() {
 std::string private_queue() { return "/" + random_key().substr(0, 12); }
 
 Client::Client(const os::ClusterConfig& cluster, Patience patience)
-    : link_(cluster, std::move(patience)), first_nodes_(cluster.nodes.size()) {}
+    : survivors_(cluster),
+      link_(cluster, hoping(std::move(patience))),
+      first_nodes_(cluster.nodes.size() - (cluster.temporary ? 1 : 0)) {}
 
 Client::Client(LocalCluster& cluster, Patience patience)
-    : link_(cluster.config(), hoping_for(cluster, computing_, std::move(patience))),
-      first_nodes_(cluster.config().nodes.size() - 1),
-      local_(&cluster) {}
+    : local_(&cluster),
+      survivors_(cluster),
+      link_(cluster.config(), hoping(std::move(patience))),
+      first_nodes_(cluster.config().nodes.size() - 1) {}
+
+Patience Client::hoping(Patience patience) {
+  patience.check_hope = [this] {
+    if (local_ != nullptr) local_->check_alive();
+    if (computing_ > 0) survivors_.check_can_compute();
+  };
+  return patience;
+}
 
 Submission Client::prepare(formats::JobFile file) {
   std::optional<std::vector<Capacity>> nodes;
@@ -144,7 +147,7 @@ void Client::attend(JobRef job) {
 /// A temporary cluster's node never comes back, so nothing should wait for the pieces that it had.
 /// No input counts as lost until its holders are forgotten, so it is sent again before that.
 void Client::forget_ended_nodes(const Submission* source) {
-  const std::vector<NodeName> ended = local_ ? local_->ended() : std::vector<NodeName>();
+  const std::vector<NodeName> ended = survivors_.ended();
   if (ended.empty()) return;
   for (const Member& member : link_.call(jobs::GetView{}).members) {
     if (member.state == Member::State::down && std::ranges::count(ended, member.name) > 0) {
@@ -164,7 +167,7 @@ Callback Client::when_unreachable(Callback check_record) {
     const std::lock_guard lock(checks->mutex);
     if (Clock::now() < checks->due) return;
     check_record();
-    if (local_ != nullptr) local_->check_alive(LocalCluster::Need::arrays);
+    survivors_.check_any();
     forget_ended_nodes(nullptr);
     checks->due = Clock::now() + 1s;
   };

@@ -15,6 +15,7 @@
 #include "client/link.hpp"
 #include "client/local_cluster.hpp"
 #include "client/submission.hpp"
+#include "client/survivors.hpp"
 #include "formats/result_folder.hpp"
 
 namespace adhex::client {
@@ -48,8 +49,9 @@ std::string private_queue();
 
 class Client {
  public:
+  /// On a temporary cluster, a call ends once the processes that it needs have ended.
   Client(const os::ClusterConfig& cluster, Patience patience);
-  /// A call ends once the processes that it needs have ended. `cluster` must outlive it.
+  /// `cluster` must outlive it.
   Client(LocalCluster& cluster, Patience patience);
 
   /// Reads and checks the job's inputs, unless its grid shows that this cluster is far too small.
@@ -111,6 +113,7 @@ class Client {
  private:
   class Computing;
 
+  Patience hoping(Patience patience);
   formats::Result attach_pieces(jobs::Result record, const jobs::GetResult& request);
   Callback when_unreachable(Callback check_record);
 
@@ -118,9 +121,10 @@ class Client {
   void forget_ended_nodes(const Submission* source);
 
   std::atomic<int> computing_ = 0;  ///< Calls under way that need nodes which can run a job.
+  LocalCluster* local_ = nullptr;
+  Survivors survivors_;
   Link link_;
   std::size_t first_nodes_;  ///< Those that the cluster was made with, and that compute.
-  LocalCluster* local_ = nullptr;
 };
 
 }  // namespace adhex::client

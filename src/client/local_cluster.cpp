@@ -1,10 +1,8 @@
 #include "client/local_cluster.hpp"
 
 #include <fcntl.h>
-#include <fmt/ranges.h>
 #include <unistd.h>
 
-#include <algorithm>
 #include <array>
 #include <csignal>
 #include <future>
@@ -118,15 +116,9 @@ std::vector<NodeName> LocalCluster::ended() {
   return names;
 }
 
-void LocalCluster::check_alive(Need need) {
+void LocalCluster::check_alive() {
   const std::shared_future<void> leading = parts_->leading;
   if (leading.wait_for(Duration()) == std::future_status::ready) leading.get();
-  const std::vector<NodeName> lost = ended();
-  const std::size_t count = parts_->nodes.size();
-  if (need == Need::computing && count - lost.size() < std::min<std::size_t>(2, count)) {
-    refuse("too few nodes are left to finish the job: {} ended", fmt::join(lost, ", "));
-  }
-  if (need == Need::arrays && lost.size() == count) refuse("every node of the cluster has ended");
 }
 
 }  // namespace adhex::client

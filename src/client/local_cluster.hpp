@@ -32,13 +32,8 @@ class LocalCluster {
   std::vector<pid_t> pids() const;
   /// The computing nodes whose processes have ended. Any thread may call this and check_alive().
   std::vector<NodeName> ended();
-  enum class Need : std::uint8_t {
-    answers,    ///< The leader.
-    arrays,     ///< And a node.
-    computing,  ///< And two nodes, or the only one.
-  };
-  /// Throws a Failure once what is needed has ended.
-  void check_alive(Need need);
+  /// Throws what has ended the leader, if anything has.
+  void check_alive();
 
  private:
   struct Parts;

@@ -148,6 +148,18 @@ def test_a_lost_node_leaves_finished_results_and_a_fits_iterations(tmp_path: Pat
     assert len(read_result(folder)["history"]) > 2
 
 
+def test_a_copy_of_a_temporary_cluster_waits_for_no_node_that_has_ended(tmp_path: Path) -> None:
+    with adhex.Cluster(threads=1) as cluster:
+        copy = pickle.loads(pickle.dumps(cluster))
+        finished = copy.submit(tiny_job())
+        finished.wait()
+        running = copy.submit(tiny_job(time=ENDLESS))
+        dead_node(tmp_path)
+        for call in running.wait, finished.result, lambda: copy.submit(tiny_job()):
+            with pytest.raises(adhex.RefusedError, match="ended"):
+                call()
+
+
 def test_functions_replace_their_cluster_once_its_node_has_died(tmp_path: Path) -> None:
     printed = python(
         "f = adhex.value_and_grad(tiny.tiny_job(), ['sigma_l'])\n"
