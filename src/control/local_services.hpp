@@ -8,6 +8,7 @@
 
 #include "control/messages.hpp"
 #include "protocol/assignment.hpp"
+#include "store/store.hpp"
 
 namespace adhex::control {
 
@@ -33,7 +34,8 @@ class LocalServices {
   // See store::NodeStore.
   virtual void find_inputs(const std::string& owner, const std::vector<Hash>& contents,
                            std::function<void(std::vector<Hash> missing)> done) = 0;
-  virtual void find_lost(std::vector<PieceId> pieces, std::function<void(bool any)> done) = 0;
+  virtual void find_lost(std::vector<PieceId> pieces,
+                         std::function<void(store::Fetched::Status)> done) = 0;
   virtual store::Shortfall shortfall() const = 0;
   virtual store::Holdings review() = 0;
   virtual void collect(const store::Holdings& garbage) = 0;

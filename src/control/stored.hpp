@@ -8,6 +8,7 @@
 //   state/life          ClusterLife
 //   state/node/NAME     NodeRecord
 //   state/progress/ID   Progress    until the job ends
+//   state/reserve/ID    Progress    the save that a job has gone back behind, until it passes it
 //   state/run/ID        RunRecord   until the job ends
 //   state/save/N/ID     Bytes       the Nth difference from that Progress; see saves.hpp
 //   state/setback/N     nothing     until a leader has acted on it; see protocol/records.hpp
@@ -87,8 +88,11 @@ struct RunRecord {
   int unsound_in_a_row = 0;
   int unsound = 0;
   Epoch skipped = 0;  ///< Epochs up to this one may have run in records that were set back.
+  std::vector<NodeName> avoided;  ///< The nodes on which it has failed, the latest last.
+  /// Seconds since it first missed a piece, unless it has saved something new since.
+  std::optional<double> waited_for_holders;
   ADHEX_FIELDS(epoch, active, placement, shares, interruptions, seconds, unsound_in_a_row, unsound,
-               skipped)
+               skipped, avoided, waited_for_holders)
 
   Epoch last_used() const { return std::max(epoch, skipped); }
 };
@@ -115,6 +119,7 @@ inline constexpr const char* job = "state/job/";
 inline constexpr const char* life = "state/life";
 inline constexpr const char* node = "state/node/";
 inline constexpr const char* progress = "state/progress/";
+inline constexpr const char* reserve = "state/reserve/";
 inline constexpr const char* run = "state/run/";
 inline constexpr const char* save = "state/save/";
 inline constexpr const char* spec = "state/spec/";

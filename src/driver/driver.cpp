@@ -1,6 +1,7 @@
 #include "driver/driver.hpp"
 
 #include <algorithm>
+#include <future>
 
 #include "base/codec.hpp"
 #include "halo/exchange.hpp"
@@ -14,11 +15,13 @@ constexpr Duration yield_patience = std::chrono::seconds(10);
 constexpr int limits_until_verdict = 2;
 /// Long enough for a restart or a short cut in the network.
 constexpr Duration least_wait_for_holders = std::chrono::seconds(30);
+constexpr int most_rounds_planned_at_once = 20'000;
+constexpr double planning_seconds_per_round = 1e-7;
 
 }  // namespace
 
-Driver::Work::Work(const Assignment& assignment, Duration now)
-    : plan(assignment),
+Driver::Work::Work(const Assignment& assignment, saves::CheckpointPlan planned, Duration now)
+    : plan(std::move(planned)),
       saves(assignment, plan),
       program(assignment, plan, saves),
       recoveries(assignment,
@@ -28,7 +31,8 @@ Driver::Work::Work(const Assignment& assignment, Duration now)
 Driver::Driver(Host& host, Leadership& leadership, Assignment assignment)
     : host_(host),
       leadership_(leadership),
-      assignment_(std::move(assignment)),
+      shared_assignment_(std::make_shared<const Assignment>(std::move(assignment))),
+      assignment_(*shared_assignment_),
       root_(host, {assignment_.placement.nodes.front()}, assignment_.silence),
       pacer_(host.now()),
       log_(assignment_, host.now()),
@@ -36,7 +40,7 @@ Driver::Driver(Host& host, Leadership& leadership, Assignment assignment)
       order_{.job = assignment_.id, .epoch = assignment_.epoch},
       started_(host.now()),
       last_record_(host.now()) {
-  host.after({}, lifetime_.bind([this] { guarded([this] { begin(); }); }));
+  plan();
   lifetime_.repeat(host, order_period, [this] { guarded([this] { tick(); }); });
 }
 
@@ -55,9 +59,30 @@ void Driver::guarded(Action&& action) {
   }
 }
 
-void Driver::begin() {
+/// Planning walks the schedule, which may have millions of segments. A short one does not wait for
+/// a thread, since all the job's nodes would wait with it.
+void Driver::plan() {
+  if (assignment_.job.problem.rounds() <= most_rounds_planned_at_once) {
+    const auto at_once = [this] { begin(saves::CheckpointPlan(assignment_)); };
+    return host_.after({}, lifetime_.bind([this, at_once] { guarded(at_once); }));
+  }
+  const auto planning = std::make_shared<std::packaged_task<saves::CheckpointPlan()>>(
+      [assignment = shared_assignment_] { return saves::CheckpointPlan(*assignment); });
+  const auto planned = [this, planning](Duration /*spent*/) {
+    guarded([&] { begin(planning->get_future().get()); });
+  };
+  const auto overdue = [this] { guarded([this] { handle(Fault::hang_on(host_.name())); }); };
+  host_.compute({.work = [planning] { (*planning)(); },
+                 .done = lifetime_.bind(planned),
+                 .group = assignment_.id,
+                 .cost = planning_seconds_per_round * assignment_.job.problem.rounds(),
+                 .overdue = lifetime_.bind(overdue)});
+}
+
+void Driver::begin(saves::CheckpointPlan planned) {
   const Job& job = assignment_.job;
-  if (!work_) work_.emplace(assignment_, started_);
+  work_.emplace(assignment_, std::move(planned), started_);
+  if (stops_fit_) work_->program.stop_fit();
   pacer_.expect(work_->plan.save_seconds());
   // One fault may be a move, or a machine that is gone for good.
   if (work_->recoveries.all().size() > 1)
@@ -96,7 +121,7 @@ void Driver::hear(const NodeName& from, Report report) {
 }
 
 void Driver::advance() {
-  if (paused_) return;
+  if (paused_ || ending_) return;
   if (!recording_) {
     if (auto progress = work_->saves.next_record()) {
       record(std::move(*progress), [this] { yielding_ ? end_epoch({*yielding_}) : advance(); });
@@ -125,7 +150,7 @@ void Driver::pause(AwaitCotangents& need) {
                    lifetime_.bind([this, &need](Inputs cotangents) {
                      paused_ = false;
                      need.cotangents = std::move(cotangents);
-                     guarded([this] { run_program(); });
+                     if (!ending_) guarded([this] { run_program(); });
                    }));
 }
 
@@ -182,7 +207,10 @@ void Driver::pace_saves() {
 
 void Driver::watch() {
   if (report_.fault) handle(*report_.fault);
-  if (!report_.fault) missing_since_.reset();
+  if (!report_.fault) {
+    missing_since_.reset();
+    lack_ = Lack::none;
+  }
   if (report_.silences.empty()) silent_since_.reset();
   if (ended_ || report_.silences.empty()) return;
   if (!silent_since_) silent_since_ = host_.now();
@@ -191,7 +219,9 @@ void Driver::watch() {
   if (host_.now() - *silent_since_ < limits_until_verdict * assignment_.silence) return;
   const Trouble::Silence& first = report_.silences.front();
   end_epoch(
-      {fmt::format("{} heard nothing from {}", first.witness, first.suspect), report_.silences});
+      {fmt::format("{} {} from {}", first.witness,
+                   first.loses_ghosts ? "never got some ghosts" : "heard nothing", first.suspect),
+       report_.silences});
 }
 
 /// Machines that hold a saved step usually come back. Waiting for as long as it would take to do
@@ -211,17 +241,40 @@ double Driver::seconds_to_wait_for_holders() const {
 
 void Driver::handle(const Fault& fault) {
   if (fault.kind == Fault::Kind::refused) refuse("{}", fault.message);
-  if (fault.kind == Fault::Kind::unsound)
-    return end_epoch(
-        {.cause = fault.message, .unsound = true, .out_of_memory = fault.out_of_memory});
+  if (fault.kind == Fault::Kind::unsound) {
+    return end_epoch({.cause = fault.message,
+                      .unsound = true,
+                      .out_of_memory = fault.out_of_memory,
+                      .failed_on = fault.failed_on,
+                      .hung = fault.hung});
+  }
   if (fault.kind == Fault::Kind::outgrown) return plan_for_large_checkpoints(fault.message);
+  if (fault.kind != Fault::Kind::unreadable) return wait_for_piece(fault);
+  if (recording_) return;
+  Progress progress = work_->saves.fallback(fault.item);
+  progress.holds_last = false;
+  end_with(std::move(progress), fault.message);
+}
+
+/// A piece that seems lost may be on a disk that is not mounted yet. So a lasting cluster never
+/// gives up one that it can't compute again.
+void Driver::wait_for_piece(const Fault& fault) {
   if (!missing_since_) missing_since_ = host_.now();
+  lack_ = Lack::awaited;
   const bool lost = fault.kind == Fault::Kind::lost;
-  const double patience = lost ? seconds(assignment_.silence) : seconds_to_wait_for_holders();
-  if (recording_ || seconds(host_.now() - *missing_since_) < patience) return;
-  if (fault.item.empty() && lost) refuse("{}; submit the job again", fault.message);
-  if (fault.item.empty() || (!lost && work_->saves.is_precious(fault.item))) return;
-  record(work_->saves.fallback(fault.item), [this, cause = fault.message] { end_epoch({cause}); });
+  const double waited = seconds(host_.now() - *missing_since_);
+  if (waited < seconds(assignment_.silence)) return;
+  const bool precious = fault.item.empty() || work_->saves.is_precious(fault.item);
+  if (precious && lost && !assignment_.temporary) lack_ = Lack::stranded;
+  if (recording_ || (precious && !(lost && assignment_.temporary))) return;
+  if (!lost && assignment_.waited_for_holders + waited < seconds_to_wait_for_holders()) return;
+  if (fault.item.empty()) refuse("{}; submit the job again", fault.message);
+  end_with(work_->saves.fallback(fault.item), fault.message);
+}
+
+void Driver::end_with(Progress progress, const std::string& cause) {
+  ending_ = true;
+  record(std::move(progress), [this, cause] { end_epoch({cause}); });
 }
 
 void Driver::plan_for_large_checkpoints(const std::string& cause) {
@@ -230,7 +283,7 @@ void Driver::plan_for_large_checkpoints(const std::string& cause) {
   saves::JobState state = saves::decode_state(progress.state);
   state.has_large_checkpoints = true;
   progress.state = saves::encode_state(state);
-  record(std::move(progress), [this, cause] { end_epoch({cause}); });
+  end_with(std::move(progress), cause);
 }
 
 void Driver::end_epoch(const Trouble& trouble) {
@@ -265,10 +318,8 @@ void Driver::leave() {
 }
 
 void Driver::stop_fit() {
-  guarded([this] {
-    if (!work_) work_.emplace(assignment_, started_);
-    work_->program.stop_fit();
-  });
+  stops_fit_ = true;
+  if (work_) work_->program.stop_fit();
 }
 
 void Driver::yield(const std::string& cause) {
@@ -313,6 +364,8 @@ Standing Driver::standing() const {
   const Program& program = work_->program;
   Standing standing{.position = position(), .note = report_.note, .effort = report_.effort};
   standing.beats_at_once = program.beats_at_once();
+  standing.lack = lack_;
+  standing.stuck = report_.stuck;
   if (report_.fault) standing.note = report_.fault->message;
   const auto& saved = work_->saves.last();
   if (saved && !assignment_.single_machine) standing.saved = saved->position;

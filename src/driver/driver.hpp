@@ -26,7 +26,7 @@ class Driver {
 
  private:
   struct Work {
-    Work(const Assignment& assignment, Duration now);
+    Work(const Assignment& assignment, saves::CheckpointPlan planned, Duration now);
     saves::CheckpointPlan plan;
     saves::SaveTracker saves;
     Program program;
@@ -35,7 +35,8 @@ class Driver {
 
   template <class Action>
   void guarded(Action&& action);
-  void begin();
+  void plan();
+  void begin(saves::CheckpointPlan planned);
   void tick();
   void advance();
   void pause(AwaitCotangents& need);
@@ -45,8 +46,11 @@ class Driver {
   void watch();
   double seconds_to_wait_for_holders() const;
   void handle(const Fault& fault);
+  void wait_for_piece(const Fault& fault);
   void pace_saves();
   void record(Progress progress, const Callback& then);
+  /// The record may free what the program would go on to name, so that stops at once.
+  void end_with(Progress progress, const std::string& cause);
   void plan_for_large_checkpoints(const std::string& cause);
   void end_epoch(const Trouble& trouble);
   Position position() const;
@@ -55,7 +59,8 @@ class Driver {
 
   Host& host_;
   Leadership& leadership_;
-  Assignment assignment_;
+  std::shared_ptr<const Assignment> shared_assignment_;  ///< With the task that plans.
+  const Assignment& assignment_;
   std::optional<Work> work_;
   Branches root_;
   saves::SavePacer pacer_;
@@ -68,7 +73,10 @@ class Driver {
 
   bool recording_ = false;
   bool paused_ = false;
+  bool ending_ = false;  ///< With the record that has been asked for.
   bool ended_ = false;
+  bool stops_fit_ = false;
+  Lack lack_ = Lack::none;
   std::optional<std::string> yielding_;
   Duration yield_by_{};
   std::optional<Duration> silent_since_;

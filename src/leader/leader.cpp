@@ -8,6 +8,7 @@
 #include "leader/scheduler.hpp"
 #include "placement/observed.hpp"
 #include "placement/rebalancer.hpp"
+#include "recovery/held_saves.hpp"
 #include "recovery/standbys.hpp"
 
 namespace adhex::leader {
@@ -43,7 +44,9 @@ class Leader::Parts {
                    std::bind_front(&recovery::Standbys::expect_loss, &standbys_),
                    std::bind_front(&Epochs::lose_link, &epochs_)}),
         job_table_(host_, recorder, publisher_, [this] { changed(); }),
-        epochs_(host_, recorder, publisher_, members_, detector_, job_table_),
+        epochs_(host_, recorder, publisher_, members_, detector_, job_table_,
+                !context.settings.computes),
+        held_saves_(host_, context.services, job_table_, epochs_),
         placer_(detector_,
                 context.settings.computes ? placement::Spread::useful : placement::Spread::all),
         scheduler_(host_, context.settings, members_, detector_, job_table_, epochs_, placer_),
@@ -176,6 +179,7 @@ class Leader::Parts {
   membership::FailureDetector detector_;
   queues::JobTable job_table_;
   Epochs epochs_;
+  recovery::HeldSaves held_saves_;
   placement::Placer placer_;
   Scheduler scheduler_;
   placement::Rebalancer rebalancer_;

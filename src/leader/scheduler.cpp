@@ -97,9 +97,21 @@ void Scheduler::resume(LiveJob& live, Pass& pass) {
     return;
   }
   if (holds_nodes(live)) pass.occupancy.subtract(live);
-  if (live.avoiding)
-    live.avoiding = placer_.plan(live, Occupancy(members_, host_.name()), Scope::up).has_value();
+  avoid_all_it_can(live);
   if (!place(live, placer_.next(live, pass.occupancy, pass.fair), pass)) hold(live, pass);
+}
+
+/// If the job does not fit without the nodes on which it has failed, it takes the earliest back.
+void Scheduler::avoid_all_it_can(LiveJob& live) {
+  if (live.run.avoided.empty()) return;
+  const Occupancy idle(members_, host_.name());
+  const auto fits_with = [&](std::size_t taken_back) {
+    live.needs_avoided = taken_back;
+    return placer_.plan(live, idle, Scope::up).has_value();
+  };
+  if (!fits_with(live.run.avoided.size())) return;
+  std::size_t taken_back = 0;
+  while (!fits_with(taken_back)) ++taken_back;
 }
 
 /// Once one of a user's jobs has to wait, so do their later ones of its size.

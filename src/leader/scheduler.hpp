@@ -31,6 +31,7 @@ class Scheduler {
   void run();
   bool gathering() const;
   void resume(placement::LiveJob& live, Pass& pass);
+  void avoid_all_it_can(placement::LiveJob& live);
   void admit(Pass& pass);
   bool is_due(const placement::LiveJob& live, const Pass& pass) const;
   bool may_pass(const placement::LiveJob& live, const Pass& pass) const;

@@ -106,7 +106,7 @@ void StatusBuilder::describe(const placement::LiveJob& live, JobStatus& status) 
   if (holds_nodes(live)) status.nodes = run.placement.nodes;
   if (run.seconds) status.seconds = *run.seconds + seconds(host_.now() - live.aged);
   if (live.progress) {
-    if (saves()) status.standing.saved = live.progress->position;
+    if (saves()) status.standing.saved = live.saved_position();
     status.history = live.progress->history;
     status.recoveries = live.progress->recoveries;
   }

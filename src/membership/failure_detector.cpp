@@ -13,6 +13,8 @@ constexpr int least_probes = 5;
 constexpr int most_limits = 8;
 constexpr int ticks_per_silence = 15;
 constexpr Duration time_apart = 20s;
+constexpr int most_strikes = 3;
+constexpr int limits_to_remember = 15;
 /// In a larger cluster, cuts are found only by the jobs that they stop.
 constexpr std::size_t most_nodes_surveyed = 64;
 constexpr Duration memory_of_false_alarms = 3min;
@@ -63,7 +65,7 @@ void FailureDetector::examine(const Trouble::Silence& silence) {
   if (!members_.answers(link.first) || !members_.answers(link.second)) return;
   const auto known = links_.find(link);
   const bool just_passed = known != links_.end() && !known->second.test && !known->second.cut &&
-                           known->second.until - time_apart + silence_ / 2 > host_.now();
+                           known->second.tested > host_.now() - silence_ / 2;
   if (just_passed || (known != links_.end() && known->second.holds_up_a_job)) return;
   suspect(silence.suspect, silence_ / 2);
   suspect(silence.witness, {});
@@ -73,6 +75,7 @@ void FailureDetector::examine(const Trouble::Silence& silence) {
   if (silence.suspect == silence.witness) return;
   LinkState& state = links_[link];
   state.holds_up_a_job = true;
+  state.loses_ghosts = silence.loses_ghosts;
   if (state.test) return;
   state.test = Suspicion{host_.now(), host_.now()};
   probe_link(link, state);
@@ -81,12 +84,16 @@ void FailureDetector::examine(const Trouble::Silence& silence) {
 void FailureDetector::suspect(const Trouble::Silence& silence) {
   const Link link = std::minmax(silence.witness, silence.suspect);
   if (const auto known = links_.find(link); known != links_.end() && !known->second.test)
-    known->second.until = {};
+    known->second.tested.reset();
   examine(silence);
   const auto state = links_.find(link);
-  if (state != links_.end() && state->second.test &&
-      !std::exchange(state->second.test->stopped_a_job, true))
-    ++state->second.strikes;
+  if (state == links_.end() || !state->second.test) return;
+  if (!std::exchange(state->second.test->stopped_a_job, true)) ++state->second.strikes;
+  if (!silence.loses_ghosts) return;
+  spdlog::warn("ghosts from {} never reach {}, so the two are kept apart", silence.suspect,
+               silence.witness);
+  state->second.loses_ghosts = true;
+  state->second.strikes = most_strikes;
 }
 
 void FailureDetector::clear(const NodeName& node) {
@@ -196,10 +203,13 @@ void FailureDetector::test_links_of(const NodeName& node) {
 /// A link that keeps stopping jobs is avoided even though it carries probes.
 void FailureDetector::end_test(const Link& link, LinkState& state, bool passed) {
   const bool held_up_a_job = std::exchange(state.holds_up_a_job, false);
-  if (passed && !state.cut && held_up_a_job) false_alarm();
-  state.cut = !passed || state.strikes >= 3;
+  if (passed && !state.cut && held_up_a_job && !state.loses_ghosts) false_alarm();
+  state.cut = !passed || state.strikes >= most_strikes;
   state.test.reset();
-  state.until = host_.now() + time_apart;
+  state.tested = host_.now();
+  // Only a job can find that fault again, and it takes several limits to.
+  const bool hides_a_fault = passed && state.strikes > 0;
+  state.until = host_.now() + time_apart + (hides_a_fault ? limits_to_remember * silence_ : 0s);
   if (state.cut && held_up_a_job) events_.cut(link);
   events_.settled();
 }

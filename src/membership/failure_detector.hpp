@@ -37,6 +37,8 @@ class FailureDetector {
     sick_nodes_.receive(from, report);
   }
   void measure(Rates rates) { sick_nodes_.measure(std::move(rates)); }
+  /// A computation hung on the node, and has since ended on others.
+  void blame_for_hang(const NodeName& node) { sick_nodes_.blame_for_hang(node); }
   /// A node that was marked down `ago` turned out to be running.
   void reconsider(Duration ago);
 
@@ -68,7 +70,9 @@ class FailureDetector {
     bool cut = false;
     int strikes = 0;              ///< Jobs that it stopped lately.
     bool holds_up_a_job = false;  ///< Until the test has ended.
-    Duration until{};             ///< When a cut is tested again, or else when it is forgotten.
+    bool loses_ghosts = false;    ///< Then it was no false alarm, though probes pass.
+    std::optional<Duration> tested;
+    Duration until{};  ///< When a cut is tested again, or else when it is forgotten.
   };
   void tick();
   void probe_nodes();

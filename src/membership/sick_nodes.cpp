@@ -9,6 +9,7 @@ constexpr Duration judging_period = 500ms;
 constexpr Duration complaints_last = 1500ms;
 /// Several reports may be lost in a row.
 constexpr Duration defects_last = 3s;
+constexpr Duration hangs_last = 5min;
 constexpr int least_witnesses = 2;
 /// Any less, and a job that stalls for another reason would have a slow link count for too much.
 constexpr double least_pace = 0.1;
@@ -25,7 +26,7 @@ SickNodes::SickNodes(Host& host, MemberTable& members, JobLoads loads)
 void SickNodes::receive(const NodeName& from, const control::HealthReport& report) {
   if (!members_.answers(from)) return;
   heard_[from] = {host_.now(), report.slow_links};
-  members_.set_defect(from, report.defect);
+  members_.set_defect(from, report.defect ? report.defect : own_finding(from));
   if (report.slow_disk) members_.health(from).blame_disk(host_.now());
 }
 
@@ -40,10 +41,29 @@ void SickNodes::measure(Rates rates) {
   }
 }
 
+void SickNodes::blame_for_hang(const NodeName& node) {
+  const MemberEntry* member = members_.find(node);
+  if (member == nullptr) return;
+  hangs_[node] = {host_.now(), member->record.offer.incarnation};
+  if (!member->defect) members_.set_defect(node, own_finding(node));
+}
+
+std::optional<Defect> SickNodes::own_finding(const NodeName& node) const {
+  if (!hangs_.contains(node)) return std::nullopt;
+  return Defect{Defect::Kind::threads, "had a computation that never ended; restart it"};
+}
+
 void SickNodes::tick() {
+  std::erase_if(hangs_, [this](const auto& of) {
+    const MemberEntry& node = *members_.find(of.first);
+    const bool over = host_.now() - of.second.time >= hangs_last ||
+                      node.record.offer.incarnation != of.second.incarnation;
+    if (over && node.has(Defect::Kind::threads)) members_.set_defect(of.first, std::nullopt);
+    return over;
+  });
   std::erase_if(heard_, [this](const auto& of) {
     const bool expired = host_.now() - of.second.time >= defects_last;
-    if (expired) members_.set_defect(of.first, std::nullopt);
+    if (expired) members_.set_defect(of.first, own_finding(of.first));
     return expired;
   });
   const std::set<NodeName> blamed = blamed_links();

@@ -28,13 +28,20 @@ class SickNodes {
 
   void receive(const NodeName& from, const control::HealthReport& report);
   void measure(Rates rates);
+  /// It holds for some minutes, or until the node is restarted.
+  void blame_for_hang(const NodeName& node);
 
  private:
   struct Heard {
     Duration time;
     std::vector<NodeName> slow_links;
   };
+  struct Hang {
+    Duration time;
+    std::uint64_t incarnation;
+  };
   void tick();
+  std::optional<Defect> own_finding(const NodeName& node) const;
   std::set<NodeName> blamed_links() const;
   void judge_links(const std::set<NodeName>& blamed);
 
@@ -42,6 +49,7 @@ class SickNodes {
   MemberTable& members_;
   JobLoads loads_;
   std::map<NodeName, Heard> heard_;
+  std::map<NodeName, Hang> hangs_;
   Lifetime lifetime_;
 };
 

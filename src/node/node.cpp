@@ -64,7 +64,8 @@ class Node::Parts final : public control::LocalServices {
                    std::function<void(std::vector<Hash>)> done) override {
     store_.find_inputs(owner, contents, std::move(done));
   }
-  void find_lost(std::vector<PieceId> pieces, std::function<void(bool)> done) override {
+  void find_lost(std::vector<PieceId> pieces,
+                 std::function<void(store::Fetched::Status)> done) override {
     store_.find_lost(std::move(pieces), std::move(done));
   }
   store::Shortfall shortfall() const override { return store_.shortfall(); }

@@ -76,7 +76,7 @@ NodeName Peers::name_of(const End& end) const {
 std::optional<Duration> Peers::last_heard(const NodeName& node) const {
   if (node == name_) return monotonic_now();
   const auto peer = peers_.find(node);
-  return peer == peers_.end() ? std::nullopt : peer->second.heard;
+  return peer == peers_.end() ? std::nullopt : peer->second.spoke;
 }
 
 Absence Peers::absence(const NodeName& node) const {
@@ -153,10 +153,10 @@ void Peers::adopt(const NodeName& node, Link& link) {
           [this, end, &link](const Message& message) {
             const bool is_address = message.kind.stream == address_stream;
             if (is_address) end->address = std::string(message.bytes.view());
-            hear(end, link);
+            hear(end, link, !is_address);
             if (!is_address) receive(*end, Channel{message.kind.stream}, message.bytes);
           },
-      .heard = [this, end, &link](std::uint64_t /*bytes*/) { hear(end, link); },
+      .heard = [this, end, &link](std::uint64_t /*bytes*/) { hear(end, link, true); },
       .closed = [this, end, &link](const Failure& why) { lost(name_of(*end), link, why); },
   });
   link.send({{Kind::Type::message, address_stream}, Bytes::copy(address_)});
@@ -164,11 +164,12 @@ void Peers::adopt(const NodeName& node, Link& link) {
 
 /// A link is sent on only once it has carried something: the other end may yet find that it dialled
 /// the wrong node.
-void Peers::hear(const std::shared_ptr<End>& end, Link& link) {
+void Peers::hear(const std::shared_ptr<End>& end, Link& link, bool speaks) {
   if (!end->address) return;
   const NodeName name = name_of(*end);
   Peer& peer = peers_[name];
   peer.heard = monotonic_now();
+  if (speaks) peer.spoke = peer.heard;
   peer.refused.reset();
   peer.worked = true;
   peer.stand_in.reset();

@@ -47,6 +47,7 @@ class Peers {
     std::weak_ptr<End> end;
     std::optional<NodeName> stand_in;  ///< The twin that has Channel::records while this is silent.
     std::optional<Duration> heard;
+    std::optional<Duration> spoke;    ///< The same, but for the address that each new link brings.
     std::optional<Duration> refused;  ///< When a dial last was, unless it has been heard since.
     bool worked = false;              ///< Whether it has been heard since the last dial.
     bool dialling = false;
@@ -58,7 +59,7 @@ class Peers {
   void dial(const NodeName& node);
   void connect(const NodeName& node, const std::optional<Address>& resolved);
   NodeName name_of(const End& end) const;
-  void hear(const std::shared_ptr<End>& end, Link& link);
+  void hear(const std::shared_ptr<End>& end, Link& link, bool speaks);
   void receive(const End& end, Channel channel, const Bytes& message);
   void deliver(const NodeName& from, Channel channel, const Bytes& message);
   void lost(const NodeName& node, const Link& link, const Failure& why);

@@ -1,6 +1,7 @@
 #include "placement/live_job.hpp"
 
 #include <algorithm>
+#include <span>
 #include <utility>
 
 #include "placement/planner.hpp"
@@ -10,6 +11,7 @@ namespace adhex::placement {
 void LiveJob::age(Duration now) {
   const double passed = adhex::seconds(now - std::exchange(aged, now));
   if (run.seconds) *run.seconds += passed;
+  if (run.waited_for_holders) *run.waited_for_holders += passed;
   for (Interruption& interruption : run.interruptions) interruption.seconds_ago += passed;
 }
 
@@ -21,6 +23,21 @@ double LiveJob::seconds_left() const {
   const std::size_t blocks = std::max(demand.blocks.size(), run.placement.node_of_block.size());
   const double slower = slowdown(demand, weights_of(demand, run.placement), run.shares);
   return slower * demand.core_seconds / std::clamp<double>(threads, 1, blocks);
+}
+
+bool LiveJob::avoids(const NodeName& node) const {
+  return std::ranges::count(std::span(run.avoided).subspan(needs_avoided), node) > 0;
+}
+
+std::vector<ItemId> LiveJob::saved_items() const {
+  std::vector<ItemId> items = progress ? progress->manifest.items : std::vector<ItemId>();
+  if (held) items.insert(items.end(), held->manifest.items.begin(), held->manifest.items.end());
+  return items;
+}
+
+std::optional<Position> LiveJob::saved_position() const {
+  if (held) return held->position;
+  return progress ? std::optional(progress->position) : std::nullopt;
 }
 
 std::optional<Outcome> LiveJob::preview() const {

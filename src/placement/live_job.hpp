@@ -3,7 +3,6 @@
 
 #include <map>
 #include <optional>
-#include <set>
 #include <string>
 
 #include "control/saves.hpp"
@@ -19,6 +18,8 @@ struct LiveJob {
   control::RunRecord run;
   std::optional<Progress> progress;
   control::RecordedSaves saves;
+  /// A later save than `progress`, of which a piece was missing. Nothing of it is freed.
+  std::optional<Progress> held;
 
   // Not recorded.
   Duration aged{};  ///< The moment at which the times in `run` hold.
@@ -29,9 +30,10 @@ struct LiveJob {
   Duration saved_at{};    ///< Or placed, if that was later.
   Duration not_before{};  ///< For its next epoch.
   int troubles_in_a_row = 0;
-  std::set<NodeName> out_of_memory_on;
-  bool avoiding = false;                 ///< Those nodes, unless it has turned out to need them.
-  NodeName lost_node;                    ///< The last that it lost.
+  std::size_t needs_avoided = 0;    ///< It has turned out to need the first so many of those nodes.
+  int moves_when_stuck = 0;         ///< Since its last save.
+  std::optional<NodeName> hung_on;  ///< Since its last save.
+  NodeName lost_node;               ///< The last that it lost.
   std::optional<std::string> yield;      ///< Why it has been asked to give way, if it has.
   std::optional<Placement> destination;  ///< Where it is to go then, if that is settled.
   std::optional<std::string> waits_for;  ///< What for, if it has to wait for nodes.
@@ -43,6 +45,11 @@ struct LiveJob {
   /// Brings the times in `run` up to `now`.
   void age(Duration now);
   double seconds_left() const;
+  bool avoids(const NodeName& node) const;
+  /// Those of `progress` and of `held`.
+  std::vector<ItemId> saved_items() const;
+  /// The furthest that is recorded.
+  std::optional<Position> saved_position() const;
   /// A fit's last saved iteration, if it has one.
   std::optional<Outcome> preview() const;
   /// A job that saves nothing would start again from its inputs.

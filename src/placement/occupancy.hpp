@@ -73,7 +73,8 @@ class Occupancy {
     /// The threads' worth of time that one more job could take from nobody.
     double slack() const;
     bool up() const {
-      return node->state() == Member::State::up && !node->has(Defect::Kind::memory);
+      return node->state() == Member::State::up && !node->has(Defect::Kind::memory) &&
+             !node->has(Defect::Kind::threads);
     }
     /// Any other that is up keeps its blocks, but gets more only if they fit nowhere else.
     bool sound() const { return up() && !node->has(Defect::Kind::disk); }

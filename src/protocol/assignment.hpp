@@ -45,8 +45,10 @@ struct Assignment {
   bool single_machine = false;
   Duration silence{};  ///< How long a node may be silent before it is suspected.
   Pause pause = Pause::none;
+  bool temporary = false;         ///< The cluster's nodes and disks never come back.
+  double waited_for_holders = 0;  ///< Seconds, in earlier epochs.
   ADHEX_FIELDS(id, epoch, job, placement, shares, progress, interruptions, seconds_so_far,
-               single_machine, silence, pause)
+               single_machine, silence, pause, temporary, waited_for_holders)
 };
 
 /// Why a driver can't go on in its epoch.
@@ -55,15 +57,18 @@ struct Trouble {
   struct Silence {
     NodeName witness;
     NodeName suspect;
-    ADHEX_FIELDS(witness, suspect)
+    bool loses_ghosts = false;  ///< The suspect is heard, but its ghosts never arrive.
+    ADHEX_FIELDS(witness, suspect, loses_ghosts)
   };
   std::string cause;
   std::vector<Silence> silences;
-  /// A ledger or a recomputed state did not agree, or memory ran out. A new epoch may repair that;
-  /// if it keeps happening, the job is refused.
+  /// A ledger or a recomputed state did not agree, a computation hung, or memory ran out. A new
+  /// epoch may repair that; if it keeps happening, the job is refused.
   bool unsound = false;
   std::optional<NodeName> out_of_memory;  ///< Where that happened.
-  ADHEX_FIELDS(cause, silences, unsound, out_of_memory)
+  std::optional<NodeName> failed_on;      ///< Where a check failed or a computation hung, if known.
+  bool hung = false;
+  ADHEX_FIELDS(cause, silences, unsound, out_of_memory, failed_on, hung)
 };
 
 /// What a job's driver knows of it.

@@ -38,6 +38,7 @@ void Branches::hear(const NodeName& child, Report report) {
   } else {  // A subtree in which only some have begun the next stage looks older, and may be stuck.
     found->report->silences = std::move(report.silences);
     found->report->fault = std::move(report.fault);
+    found->report->stuck = std::move(report.stuck);
   }
 }
 

@@ -147,7 +147,7 @@ class Host {
   /// Gives the name to the process at `address`, or with nothing to any process. The messages of
   /// another with that name then come from twin_name(), and answers reach it there.
   virtual void bind_name(const NodeName& /*node*/, const std::optional<std::string>& /*address*/) {}
-  /// When any bytes last came from `node`, even part of a long message.
+  /// When any part of a message last came from `node`.
   virtual std::optional<Duration> last_heard(const NodeName& node) const = 0;
   /// It is current only while something is being sent to the node, or if a link has just closed.
   virtual Absence absence(const NodeName& node) const = 0;

@@ -7,6 +7,12 @@
 
 namespace adhex {
 
+Fault Fault::hang_on(const NodeName& node) {
+  return {.message = fmt::format("a computation on {} never ended", node),
+          .failed_on = node,
+          .hung = true};
+}
+
 void Report::merge(const Report& other) {
   done = done && other.done && stage == other.stage;
   stage = std::min(stage, other.stage);
@@ -30,6 +36,7 @@ void Report::merge(const Report& other) {
   paces.insert(paces.end(), other.paces.begin(), other.paces.end());
   silences.insert(silences.end(), other.silences.begin(), other.silences.end());
   if (other.fault && (!fault || fault->kind < other.fault->kind)) fault = other.fault;
+  if (!stuck) stuck = other.stuck;
   if (note.empty()) note = other.note;
   for (const EpochWork& work : other.earlier_work) {
     auto own = std::ranges::find(earlier_work, work.epoch, &EpochWork::epoch);

@@ -55,6 +55,7 @@ struct Fault {
   enum class Kind : std::uint8_t {
     unreachable,  ///< No copy of `item` answers. The worker keeps trying.
     lost,         ///< No copy of `item` is left.
+    unreadable,   ///< Its copies are as they were written, and can't be decoded.
     outgrown,     ///< The checkpoints take more memory than was planned.
     unsound,
     refused,
@@ -63,7 +64,11 @@ struct Fault {
   std::string message;
   std::string item;  ///< Empty for an input.
   std::optional<NodeName> out_of_memory;
-  ADHEX_FIELDS(kind, message, item, out_of_memory)
+  std::optional<NodeName> failed_on;  ///< With `hung`, as in a Trouble.
+  bool hung = false;
+  ADHEX_FIELDS(kind, message, item, out_of_memory, failed_on, hung)
+
+  static Fault hang_on(const NodeName& node);
 };
 
 /// How hard one node has worked lately.
@@ -109,9 +114,10 @@ struct Report {
   std::string note;
   bool writing = false;  ///< Whether any checkpoint is still on its way to the disks.
   std::vector<EpochWork> earlier_work;  ///< In the first stage: one for each epoch.
-  WrittenItems written;  ///< After the last recorded save, and up to the last of `saves`.
+  WrittenItems written;           ///< After the last recorded save, and up to the last of `saves`.
+  std::optional<NodeName> stuck;  ///< As in a Standing.
   ADHEX_FIELDS(job, epoch, stage, done, totals, slowest_tick, fastest_tick, saves, save_seconds,
-               effort, paces, silences, fault, note, writing, earlier_work, written)
+               effort, paces, silences, fault, note, writing, earlier_work, written, stuck)
 
   void merge(const Report& other);
   void drop_unsaved_items();

@@ -43,6 +43,13 @@ struct Effort {
   void add(const Effort& other);
 };
 
+/// Whether a job waits for a piece.
+enum class Lack : std::uint8_t {
+  none,
+  awaited,
+  stranded,  ///< No member has a copy, and it can't be computed again.
+};
+
 /// What a running job's driver knows of it.
 struct Standing {
   Position position;              ///< Of its slowest block.
@@ -59,8 +66,10 @@ struct Standing {
   std::vector<float> busy;
   std::uint32_t unused = 0;  ///< Holds its place in stored records.
   int beats_at_once = 1;     ///< From position.beat on.
+  Lack lack = Lack::none;
+  std::optional<NodeName> stuck;  ///< A node that has long tried in vain to write or read a piece.
   ADHEX_FIELDS(position, saved, fraction_done, waiting_for, note, effort, rates, cell_steps_left,
-               busy, unused, beats_at_once)
+               busy, unused, beats_at_once, lack, stuck)
 };
 
 struct Recovery {
@@ -92,7 +101,9 @@ struct Progress {
   std::vector<Output> preview;  ///< A fit's fields at the last iteration in `history`.
   std::vector<Recovery> recoveries;
   Bytes state;  ///< The driver's own.
-  ADHEX_FIELDS(epoch, save, position, manifest, history, preview, recoveries, state)
+  /// It goes back behind the last save, whose pieces may yet return. The leader holds that one.
+  bool holds_last = false;
+  ADHEX_FIELDS(epoch, save, position, manifest, history, preview, recoveries, state, holds_last)
 };
 
 struct BeatOutcome {

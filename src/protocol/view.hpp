@@ -17,6 +17,7 @@ struct Defect {
     records,  ///< Its etcd does not serve. It gives up its seat.
     disk,     ///< It stores nothing, and gets blocks only if no other node has room for them.
     memory,   ///< It gets no blocks.
+    threads,  ///< Nor does one whose computation has hung. This is the leader's finding.
   };
   Kind kind = Kind::disk;
   std::string cause;        ///< In words that can follow the node's name.

@@ -68,6 +68,7 @@ void JobTable::load(const Record& record) {
     fail("the record '{}' is of no unfinished job", record.key);
   if (is(keys::progress)) live_.at(id).progress = live_.at(id).saves.load_whole(record);
   if (is(keys::save)) live_.at(id).progress = live_.at(id).saves.load_difference(record);
+  if (is(keys::reserve)) live_.at(id).held = from_record<Progress>(record);
   if (is(keys::run)) live_.at(id).run = from_record<control::RunRecord>(record);
   if (is(keys::token)) spend(from_record<Token>(record), id);
   if (is(keys::spec)) specify(live_.at(id), from_record<SpecRecord>(record));
@@ -220,11 +221,14 @@ bool JobTable::refuse_if_too_large(JobId id, const Record& record) {
 bool JobTable::save(LiveJob& live, const Progress& progress) {
   const Record saved = to_record(keys::of(keys::progress, live.id), progress);
   if (refuse_if_too_large(live.id, saved)) return false;
+  Change change;
+  hold_or_release(live, progress, change);
   live.progress = progress;
   live.saved_at = host_.now();
   live.run.interruptions.clear();
   live.run.unsound_in_a_row = 0;
-  Change change{{run_record(live)}};
+  if (!progress.holds_last) live.run.waited_for_holders.reset();
+  change.puts.push_back(run_record(live));
   live.saves.record(saved, change);
   recorder_.change(std::move(change));
   publisher_.tell(notice(live.id));
@@ -291,6 +295,7 @@ void JobTable::end(JobRecord& record, JobState state, std::optional<Record> resu
   queues_.at(record.summary.queue).live.erase(id);
   Change change{{to_record(keys::of(keys::job, id), record)},
                 {keys::of(keys::spec, id), keys::of(keys::run, id)}};
+  release_held(live_.at(id), change);
   live_.extract(id).mapped().saves.erase(id, change);
   if (result) change.puts.push_back(std::move(*result));
   recorder_.change(std::move(change));
@@ -357,8 +362,8 @@ control::JobNotice JobTable::notice(JobId id) const {
     const Progress none;
     const Progress& saved = live.progress ? *live.progress : none;
     // An epoch that is over can record nothing more, so what it wrote since the save is garbage.
-    if (saved.epoch < fence) return {id, fence, fence - 1, all, saved.manifest.items, 0, spared};
-    return {id, fence, saved.epoch, saved.save, saved.manifest.items, 0, spared};
+    if (saved.epoch < fence) return {id, fence, fence - 1, all, live.saved_items(), 0, spared};
+    return {id, fence, saved.epoch, saved.save, live.saved_items(), 0, spared};
   }
   if (forgotten_.contains(id)) return {id, forgotten_.last_fence()};
   const auto record = kept_.find(id);

@@ -47,6 +47,10 @@ class JobTable {
   void end_epoch(placement::LiveJob& live, Interruption interruption);
   /// Returns false if the save is too large to record, in which case the job has been refused.
   bool save(placement::LiveJob& live, const Progress& progress);
+  /// Makes the held save the one to go on from. No epoch may be active.
+  void return_to_held(placement::LiveJob& live);
+  /// Begins the recorded count of seconds, unless it has begun.
+  void wait_for_holders(placement::LiveJob& live);
   /// Takes what a run has found in place of the guess. It is not recorded.
   void learn(placement::LiveJob& live, const Awake& awake);
   void ask_to_stop(JobId id);
@@ -89,6 +93,10 @@ class JobTable {
   void forget_old_tokens(control::Change& change);
   Record run_record(placement::LiveJob& live);
   void end(control::JobRecord& record, JobState state, std::optional<Record> result);
+
+  // In job_table_held.cpp.
+  void hold_or_release(placement::LiveJob& live, const Progress& next, control::Change& change);
+  static void release_held(placement::LiveJob& live, control::Change& change);
 
   // In job_table_upgrade.cpp.
   void drop_evaluation(placement::LiveJob& live);

@@ -39,6 +39,7 @@ void JobTable::upgrade_jobs() {
 void JobTable::drop_evaluation(placement::LiveJob& live) {
   live.progress = saves::before_evaluation(*live.progress);
   control::Change change;
+  release_held(live, change);
   live.saves.record(control::to_record(keys::of(keys::progress, live.id), *live.progress), change);
   recorder_.change(std::move(change));
 }

@@ -70,8 +70,8 @@ void LostResults::look_at(JobId id, Callback done) {
 }
 
 void LostResults::look(JobId id, const Callback& done) {
-  const auto conclude = lifetime_.bind([=, this](bool lost) {
-    if (!lost) {
+  const auto conclude = lifetime_.bind([=, this](store::Fetched::Status status) {
+    if (status != store::Fetched::Status::lost) {
       gone_.erase(id);
     } else if (job_table_.kept().contains(id) && gone_.insert(id).second) {
       spdlog::error("no machine has a part of the result of job {}", id);
@@ -92,6 +92,14 @@ void LostResults::look(JobId id, const Callback& done) {
 }
 
 JobSummary LostResults::correct(JobSummary summary) const {
+  const auto live = job_table_.live().find(summary.id);
+  if (live != job_table_.live().end() && live->second.standing.lack == Lack::stranded) {
+    summary.state = JobState::refused;
+    summary.reason = fmt::format(
+        "{}. The job keeps its place and all else that it has, and goes on when a copy returns. If "
+        "none will, end it with `adhex cancel {}`",
+        live->second.standing.note, summary.id);
+  }
   if (!gone_.contains(summary.id)) return summary;
   summary.state = JobState::refused;
   summary.reason = "it was done, but no machine has a part of its result any more; submit it again";

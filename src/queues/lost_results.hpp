@@ -18,7 +18,7 @@ class LostResults {
   void look_at_all_soon();
   /// `done` runs once the answer is known, or after a moment if a node is slow to give it.
   void look_at(JobId id, Callback done);
-  /// Shows a job that is done, but whose result is gone, as refused.
+  /// Shows a job as refused if it is stranded, or is done but its result is gone.
   JobSummary correct(JobSummary summary) const;
 
  private:

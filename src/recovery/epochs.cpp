@@ -7,6 +7,7 @@
 #include "base/planted.hpp"
 #include "placement/observed.hpp"
 #include "placement/planner.hpp"
+#include "saves/checkpoint_plan.hpp"
 
 namespace adhex::recovery {
 
@@ -18,19 +19,23 @@ namespace {
 constexpr int most_unsound_in_a_row = 3;
 constexpr int most_unsound = 20;
 /// Running out of memory on more nodes than this is the job's own fault.
-constexpr std::size_t most_nodes_avoided = 16;
+constexpr std::size_t most_nodes_excused = 16;
+constexpr std::size_t most_nodes_avoided = 64;
+/// If more nodes than this are stuck in turn, it is not they who are at fault.
+constexpr int most_moves_when_stuck = 3;
 
 }  // namespace
 
 Epochs::Epochs(Host& host, control::Recorder& recorder, control::Publisher& publisher,
                membership::MemberTable& members, membership::FailureDetector& detector,
-               queues::JobTable& job_table)
+               queues::JobTable& job_table, bool temporary)
     : host_(host),
       recorder_(recorder),
       publisher_(publisher),
       members_(members),
       detector_(detector),
-      job_table_(job_table) {
+      job_table_(job_table),
+      temporary_(temporary) {
   lifetime_.repeat(host, detector.silence() / 6, [this] { tick(); });
 }
 
@@ -61,10 +66,11 @@ void Epochs::assign(JobId id, Epoch epoch) {
     const NodeName& driver = run.placement.nodes.front();
     publisher_.flush();
     send(host_, driver,
-         control::Assign{members_.find(driver)->record.offer.incarnation,
-                         {id, epoch, live.job, run.placement, run.shares, live.progress,
-                          run.interruptions, run.seconds.value_or(0), members_.single_machine(),
-                          detector_.silence(), job_table_.kept().at(id).pause}});
+         control::Assign{
+             members_.find(driver)->record.offer.incarnation,
+             {id, epoch, live.job, run.placement, run.shares, live.progress, run.interruptions,
+              run.seconds.value_or(0), members_.single_machine(), detector_.silence(),
+              job_table_.kept().at(id).pause, temporary_, run.waited_for_holders.value_or(0)}});
     send_order(live);
   });
 }
@@ -78,6 +84,11 @@ void Epochs::yield(LiveJob& live, const std::string& cause) {
 void Epochs::move_now(LiveJob& live, const std::string& cause) {
   live.yield = cause;
   interrupt(live, cause, {});
+}
+
+void Epochs::return_to_held(LiveJob& live) {
+  if (live.run.active) interrupt(live, "the pieces of its furthest save are back", {});
+  job_table_.return_to_held(live);
 }
 
 void Epochs::send_order(const LiveJob& live) {
@@ -150,6 +161,8 @@ void Epochs::interrupt(LiveJob& live, const std::string& cause, Duration ago) {
   job_table_.end_epoch(live,
                        {.cause = cause, .standing = live.standing, .seconds_ago = seconds(ago)});
   live.standing.effort = {};
+  live.standing.lack = Lack::none;
+  live.standing.stuck.reset();
   live.standing.cell_steps_left.reset();
 }
 
@@ -168,9 +181,12 @@ void Epochs::receive(const NodeName& from, const control::Report& report) {
   if (report.seconds) live.run.seconds = report.seconds;
   job_table_.learn(live, report.awake);
   std::visit(Overloaded{
-                 [&](const control::NoCall&) { send_order(live); },
+                 [&](const control::NoCall&) {
+                   leave_stuck_node(live);
+                   send_order(live);
+                 },
                  [&](const Progress& progress) { take(live, from, progress); },
-                 [&](const Outcome& outcome) { job_table_.finish(report.job, outcome); },
+                 [&](const Outcome& outcome) { take(live, outcome); },
                  [&](const control::GiveUp& end) {
                    job_table_.drop(report.job, JobState::refused, end.reason);
                  },
@@ -185,6 +201,7 @@ void Epochs::hear(LiveJob& live, const Standing& standing) {
   live.assigning.restart(host_.now());
   live.standing = standing;
   live.age(host_.now());
+  if (standing.lack != Lack::none) job_table_.wait_for_holders(live);
   if (!live.run.seconds && standing.position.phase != Phase::loading) live.run.seconds = 0;
   // At first, rates are low from page faults.
   if (host_.now() - live.placed_at >= 2s) detector_.measure(rates_of(live, members_));
@@ -196,7 +213,10 @@ void Epochs::take(LiveJob& live, const NodeName& from, const Progress& progress)
   const bool repeat = live.progress && live.progress->epoch == progress.epoch &&
                       live.progress->save >= progress.save;
   if (!repeat) {
-    live.troubles_in_a_row = 0;
+    if (names_garbage(live, progress.manifest)) return;
+    live.troubles_in_a_row = live.moves_when_stuck = 0;
+    if (live.progress && saves::comes_before(live.progress->position, progress.position))
+      blame_hang(live);
     if (!job_table_.save(live, progress)) return;
   } else {
     detector_.suspect(from, {});  // It may be unable to hear the answer.
@@ -207,31 +227,91 @@ void Epochs::take(LiveJob& live, const NodeName& from, const Progress& progress)
       });
 }
 
-/// Returns whether the node is to blame, and not the job.
+void Epochs::take(LiveJob& live, const Outcome& outcome) {
+  if (names_garbage(live, outcome.manifest)) return;
+  blame_hang(live);
+  job_table_.finish(live.id, outcome);
+}
+
+/// If it does, the epoch ends, and the next computes that again.
+bool Epochs::names_garbage(LiveJob& live, const Manifest& manifest) {
+  const control::JobNotice notice = job_table_.notice(live.id);
+  const auto freed = std::ranges::find_if(
+      manifest.items, [&](const ItemId& item) { return queues::is_garbage(notice, item); });
+  if (freed == manifest.items.end() || planted("missing-epoch-check")) return false;
+  interrupt(live, fmt::format("its driver named {}, which had been freed", freed->name), {});
+  return true;
+}
+
+/// Only once the job has got further elsewhere, or a model that loops would mark every node.
+void Epochs::blame_hang(LiveJob& live) {
+  const std::optional<NodeName> node = std::exchange(live.hung_on, std::nullopt);
+  if (node && std::ranges::count(live.run.placement.nodes, *node) == 0)
+    detector_.blame_for_hang(*node);
+}
+
+/// A job on one node has no ghosts to find its cut links by. Another node can do no better with a
+/// piece whose holder may be down, or with too few disks to write to.
+void Epochs::leave_stuck_node(LiveJob& live) {
+  const std::optional<NodeName> stuck = live.standing.stuck;
+  if (!stuck || live.standing.lack == Lack::stranded) return;
+  if (live.moves_when_stuck >= most_moves_when_stuck) return;
+  if (live.standing.lack != Lack::none && members_.count(Member::State::down) > 0) return;
+  std::set<std::string> machines;
+  for (const auto& [name, node] : members_.nodes()) {
+    if (name != *stuck && node.state() == Member::State::up && !node.defect)
+      machines.insert(node.record.offer.machine);
+  }
+  if (machines.size() < 2) return;
+  ++live.moves_when_stuck;
+  avoid(live, *stuck);
+  interrupt(live, fmt::format("{} can't reach the disks that it needs", *stuck), {});
+}
+
+/// The job leaves the node's whole machine, if there is another. Returns whether the node is new to
+/// that list.
 bool Epochs::avoid(LiveJob& live, const NodeName& node) {
+  std::vector<NodeName>& avoided = live.run.avoided;
+  const bool is_new = std::erase(avoided, node) == 0;
   const membership::MemberEntry* member = members_.find(node);
-  if (member != nullptr && member->has(Defect::Kind::memory)) return true;
-  live.avoiding = true;
-  return live.out_of_memory_on.size() < most_nodes_avoided &&
-         live.out_of_memory_on.insert(node).second;
+  for (const auto& [name, other] : members_.nodes()) {
+    if (name == node || member == nullptr || members_.single_machine()) continue;
+    if (other.record.offer.machine != member->record.offer.machine) continue;
+    std::erase(avoided, name);
+    avoided.push_back(name);
+  }
+  avoided.push_back(node);
+  while (avoided.size() > most_nodes_avoided) avoided.erase(avoided.begin());
+  live.needs_avoided = 0;
+  return is_new;
+}
+
+/// The node is blamed first, and is avoided. So three failures in a row are on three machines,
+/// unless no other can hold the job.
+bool Epochs::is_refused_for(LiveJob& live, const Trouble& trouble) {
+  if (trouble.out_of_memory) {
+    const membership::MemberEntry* member = members_.find(*trouble.out_of_memory);
+    if (member != nullptr && member->has(Defect::Kind::memory)) return false;
+    if (avoid(live, *trouble.out_of_memory) && live.run.avoided.size() <= most_nodes_excused)
+      return false;
+    live.not_before += 1s;  // For the node's self-check.
+  }
+  if (trouble.hung) live.hung_on = trouble.failed_on;
+  if (!trouble.failed_on || !avoid(live, *trouble.failed_on)) ++live.run.unsound;
+  return ++live.run.unsound_in_a_row >= most_unsound_in_a_row || live.run.unsound >= most_unsound;
 }
 
 void Epochs::take(LiveJob& live, const Trouble& trouble) {
-  const bool excused = trouble.out_of_memory && avoid(live, *trouble.out_of_memory);
-  if (trouble.unsound && !excused) {
-    ++live.run.unsound;
-    if (++live.run.unsound_in_a_row >= most_unsound_in_a_row || live.run.unsound >= most_unsound) {
-      const std::string reason =
-          fmt::format("it failed {} times; the last time: {}", live.run.unsound, trouble.cause);
-      job_table_.drop(live.id, JobState::refused, reason);
-      return;
-    }
-  }
-  for (const Trouble::Silence& silence : trouble.silences) detector_.suspect(silence);
   // A trouble that no new epoch cures must not keep the cluster busy with new epochs.
   const int excess = std::clamp(++live.troubles_in_a_row - 2, 0, 10);
   live.not_before = host_.now() + excess * 300ms;
-  if (trouble.out_of_memory && !excused) live.not_before += 1s;  // For the node's self-check.
+  if (trouble.unsound && is_refused_for(live, trouble)) {
+    const int times = std::max(live.run.unsound, live.run.unsound_in_a_row);
+    return job_table_.drop(
+        live.id, JobState::refused,
+        fmt::format("it failed {} times; the last time: {}", times, trouble.cause));
+  }
+  for (const Trouble::Silence& silence : trouble.silences) detector_.suspect(silence);
   interrupt(live, trouble.cause, trouble.silences.empty() ? Duration{} : detector_.silence());
 }
 

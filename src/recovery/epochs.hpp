@@ -11,7 +11,7 @@ class Epochs {
  public:
   Epochs(Host& host, control::Recorder& recorder, control::Publisher& publisher,
          membership::MemberTable& members, membership::FailureDetector& detector,
-         queues::JobTable& job_table);
+         queues::JobTable& job_table, bool temporary);
 
   void begin(placement::LiveJob& live, Placement placement, std::vector<Share> shares);
   /// Asks the driver to end its epoch after its next save.
@@ -22,6 +22,8 @@ class Epochs {
   void send_order(const placement::LiveJob& live);
   /// Gives a paused driver the cotangents that its job has now.
   void resume(const placement::LiveJob& live);
+  /// Has the job go on from its held save, whose pieces are all back.
+  void return_to_held(placement::LiveJob& live);
   /// Ends every epoch that has blocks on the node.
   void lose(const NodeName& node, const std::string& cause, Duration ago);
   /// Ends every epoch that has blocks on both of its nodes.
@@ -39,7 +41,12 @@ class Epochs {
   void take(placement::LiveJob& live, const NodeName& from, const Progress& progress);
   void take(placement::LiveJob& live, const Trouble& trouble);
   void take(placement::LiveJob& live, const control::Paused& paused);
+  void take(placement::LiveJob& live, const Outcome& outcome);
+  bool names_garbage(placement::LiveJob& live, const Manifest& manifest);
+  bool is_refused_for(placement::LiveJob& live, const Trouble& trouble);
   bool avoid(placement::LiveJob& live, const NodeName& node);
+  void blame_hang(placement::LiveJob& live);
+  void leave_stuck_node(placement::LiveJob& live);
 
   Host& host_;
   control::Recorder& recorder_;
@@ -47,6 +54,7 @@ class Epochs {
   membership::MemberTable& members_;
   membership::FailureDetector& detector_;
   queues::JobTable& job_table_;
+  bool temporary_;
   Lifetime lifetime_;
 };
 

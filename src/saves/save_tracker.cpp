@@ -239,6 +239,7 @@ bool SaveTracker::is_precious(const std::string& item) const { return role_of(it
 Progress SaveTracker::last_again() {
   Progress progress = last_.value_or(Progress());
   progress.save = next_++;
+  progress.holds_last = false;
   return progress;
 }
 
@@ -262,6 +263,7 @@ Progress SaveTracker::fallback(const std::string& item) {
     state = {.earlier_effort = state.earlier_effort};
   }
   progress.save = next_++;
+  progress.holds_last = role != Role::kept;
   progress.manifest = manifest_of(items);
   progress.state = encode_state(state);
   return progress;

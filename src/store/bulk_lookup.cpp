@@ -125,12 +125,12 @@ std::vector<const Member*> further_holders(const Ring& ring, const PieceId& id, 
 
 /// It stops at the first that is not found, since a silent member would delay each of the rest.
 void search_in_turn(Finder& finder, const std::shared_ptr<Lookup>& call,
-                    const std::function<void(bool)>& done) {
-  if (call->lacking.empty()) return done(false);
+                    const std::function<void(Fetched::Status)>& done) {
+  if (call->lacking.empty()) return done(Fetched::Status::found);
   const PieceId id = call->lacking.extract(call->lacking.begin()).key();
   finder.find(id, [&finder, call, done](Fetched::Status status, const Copy& /*copy*/) {
     if (status == Fetched::Status::found) return search_in_turn(finder, call, done);
-    done(status == Fetched::Status::lost);
+    done(status);
   });
 }
 
@@ -174,7 +174,8 @@ void InputFinder::remember_miss(const Hash& key) {
 }
 
 void find_lost_pieces(Peers& peers, const Ring& ring, Finder& finder,
-                      const std::vector<PieceId>& pieces, std::function<void(bool)> done) {
+                      const std::vector<PieceId>& pieces,
+                      std::function<void(Fetched::Status)> done) {
   const auto lookup = std::make_shared<Lookup>(Lookup{peers, ring});
   for (const PieceId& id : pieces) lookup->lacking[id];
   ask_holders(

@@ -29,8 +29,10 @@ class InputFinder {
   std::map<Hash, Duration> missed_at_;
 };
 
-/// Finds whether any of the pieces is lost. Only those that no holder lists are searched for.
+/// Gives `found` if all the pieces are, or else the status of the first that is not. Only those
+/// that no holder lists are searched for.
 void find_lost_pieces(Peers& peers, const Ring& ring, Finder& finder,
-                      const std::vector<PieceId>& pieces, std::function<void(bool any)> done);
+                      const std::vector<PieceId>& pieces,
+                      std::function<void(Fetched::Status)> done);
 
 }  // namespace adhex::store

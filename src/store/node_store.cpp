@@ -172,7 +172,7 @@ void NodeStore::find_inputs(const std::string& owner, const std::vector<Hash>& c
   });
 }
 
-void NodeStore::find_lost(std::vector<PieceId> pieces, std::function<void(bool)> done) {
+void NodeStore::find_lost(std::vector<PieceId> pieces, std::function<void(Fetched::Status)> done) {
   parts_->later([this, pieces = std::move(pieces), done = std::move(done)] {
     find_lost_pieces(parts_->peers, parts_->ring, parts_->finder, pieces, done);
   });

@@ -52,7 +52,7 @@ class NodeStore final : public Pieces {
 
   /// Finds whether any of these is lost, as get() would, but without reading those that are listed
   /// where they belong.
-  void find_lost(std::vector<PieceId> pieces, std::function<void(bool any)> done);
+  void find_lost(std::vector<PieceId> pieces, std::function<void(Fetched::Status)> done);
 
   /// Takes the disk to have room for no more than `bytes` of pieces.
   void limit_to(std::uint64_t bytes);

@@ -74,7 +74,7 @@ void Passes::start_beat(Forward op) {
   beat_.checkpoints.assign(op_.shape.slots, {});
   beat_.samples.clear();
   beat_.samples.reserve(cells_.owned_count());
-  snapshots_.hashes().clear();
+  snapshots_.hashes() = {};
   cursor_.reset();
   action_.reset();
   ghosts_.cache().resume({ghosts_.evaluation(), op_.beat, op_.dense}, op_.from.tick);

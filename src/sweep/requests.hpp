@@ -71,6 +71,14 @@ struct Outgrown : std::runtime_error {
   Outgrown() : std::runtime_error("more tiles are awake than the checkpoints had memory for") {}
 };
 
+/// Thrown if the block's piece of a saved item can't be decoded.
+struct Unreadable : std::runtime_error {
+  Unreadable(std::string name, const std::string& why)
+      : std::runtime_error("a piece of " + name + " can't be read: " + why),
+        item(std::move(name)) {}
+  std::string item;
+};
+
 /// Seconds that a block has spent, and the cell-steps that it has computed.
 struct Spent {
   double computing = 0;

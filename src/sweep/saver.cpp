@@ -10,11 +10,12 @@ namespace {
 
 struct SamplesPiece {
   std::uint32_t numerics = numerics_version;
-  halo::Ledger ledger;  ///< Not used in reverse.
-  Snapshots::Hashes hashes;
-  Bytes samples;  ///< Since the last chunk.
+  halo::Ledger ledger;                         ///< Not used in reverse.
+  std::map<int, std::uint64_t> listed_hashes;  ///< As 0.2.0 saved them.
+  Bytes samples;                               ///< Since the last chunk.
   Bytes band;
-  ADHEX_FIELDS(numerics, ledger, hashes, samples, band)
+  StateHashes::Packed hashes;
+  ADHEX_FIELDS(numerics, ledger, listed_hashes, samples, band, hashes)
 };
 
 struct AdjointPiece {
@@ -28,9 +29,19 @@ struct AdjointPiece {
   ADHEX_FIELDS(numerics, ledger, adjoint, gradient, accumulators, gradient_hash, source_sums)
 };
 
+/// A piece that can't be decoded is no fault of the job's, which can compute it again.
+template <class Decode>
+auto reading(const std::string& item, const Decode& decode) {
+  try {
+    return decode();
+  } catch (const Failure& failure) {
+    throw Unreadable(item, failure.what());
+  }
+}
+
 template <class Piece>
-Piece decode_piece(const Bytes& bytes) {
-  auto piece = decode<Piece>(bytes);
+Piece decode_piece(const std::string& item, const Bytes& bytes) {
+  auto piece = reading(item, [&] { return decode<Piece>(bytes); });
   if (piece.numerics != numerics_version) {
     refuse("a checkpoint has numerics version {}, not {}", piece.numerics, numerics_version);
   }
@@ -119,9 +130,9 @@ Bytes Saver::samples_piece(const halo::Ledger& ledger) {
   const std::vector<int> ends = chunk_ends(problem_, std::min(context_.tick, problem_.rounds()));
   return encode(
       SamplesPiece{.ledger = ledger,
-                   .hashes = snapshots_.hashes(),
                    .samples = samples_of(ends.empty() ? 0 : ends.back(), problem_.rounds()),
-                   .band = band_.save(beat_.samples)});
+                   .band = band_.save(beat_.samples),
+                   .hashes = snapshots_.hashes().pack()});
 }
 
 Bytes Saver::adjoint_piece(int round) {
@@ -168,12 +179,16 @@ Routine Saver::restore_samples() {
   if (!op_.from.checkpoints.empty())
     request.later.push_back(state_item(op_.from.checkpoints.back()));
   co_await context_.port.ask(&request);
-  auto piece = decode_piece<SamplesPiece>(request.pieces.back());
+  auto piece = decode_piece<SamplesPiece>(samples_item, request.pieces.back());
   request.pieces.back() = piece.samples;
-  for (const Bytes& chunk : request.pieces) decode_samples(chunk, beat_.samples);
+  for (std::size_t i = 0; i < request.pieces.size(); ++i)
+    reading(request.names[i], [&] { decode_samples(request.pieces[i], beat_.samples); });
   ledger_ = piece.ledger;
-  snapshots_.hashes() = std::move(piece.hashes);
-  band_.restore(piece.band, beat_.samples.size());
+  reading(samples_item, [&] {
+    snapshots_.hashes() = StateHashes(piece.hashes);
+    band_.restore(piece.band, beat_.samples.size());
+  });
+  for (const auto& [round, hash] : piece.listed_hashes) snapshots_.hashes().note(round, hash);
 }
 
 Routine Saver::restore_state(int round, int next, Bytes& piece) {
@@ -191,12 +206,13 @@ Routine Saver::restore_adjoint() {
   std::ranges::transform(ends, std::back_inserter(request.names), chunk_item);
   request.names.emplace_back(adjoint_item);
   co_await context_.port.ask(&request);
-  const auto piece = decode_piece<AdjointPiece>(request.pieces.back());
+  const auto piece = decode_piece<AdjointPiece>(adjoint_item, request.pieces.back());
   if (!planted("restore-forgets-ledger")) ledger_ = piece.ledger;
   const int round = 2 * rounds - op_.from.tick;
   snapshots_.write_adjoint(round, piece.adjoint);
   for (std::size_t i = 0; i < ends.size(); ++i) {
-    gradient_parts_.write(decode<GradientParts::Coded>(request.pieces[i]),
+    const auto coded = [&] { return decode<GradientParts::Coded>(request.pieces[i]); };
+    gradient_parts_.write(reading(request.names[i], coded),
                           gradient_parts_.finished_at(2 * rounds - ends[i]), beat_.gradient);
   }
   gradient_parts_.write(piece.gradient, gradient_parts_.unfinished_at(round), beat_.gradient);

@@ -21,7 +21,7 @@ Snapshots::Snapshots(const model::Problem& problem, const Cells& cells, int fiel
       strides_(problem.sleeps ? Strides() : Strides::of(cells.owned())) {}
 
 void Snapshots::hold_to(int round, std::uint64_t hash) const {
-  if (const auto first = hashes_.find(round); first != hashes_.end() && first->second != hash) {
+  if (hashes_.find(round).value_or(hash) != hash) {
     throw halo::Unsound(fmt::format("the state before round {} is not what it first was", round));
   }
 }
@@ -35,7 +35,7 @@ std::uint64_t Snapshots::hash(int round) {
 }
 
 void Snapshots::check(int round) {
-  if (hashes_.contains(round)) hold_to(round, hash(round));
+  if (hashes_.find(round)) hold_to(round, hash(round));
 }
 
 Snapshots::Copy Snapshots::read(Vector vector, const halo::Selection& tiles) {

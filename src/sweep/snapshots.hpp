@@ -3,23 +3,20 @@
 // hash that it had in the forward pass.
 #pragma once
 
-#include <map>
-
 #include "sweep/band.hpp"
 #include "sweep/field_codec.hpp"
+#include "sweep/state_hashes.hpp"
 
 namespace adhex::sweep {
 
 class Snapshots {
  public:
-  using Hashes = std::map<int, std::uint64_t>;
-
   Snapshots(const model::Problem& problem, const Cells& cells, int fields, model::Stepper& stepper,
             const Band& band);
 
   /// The state is that before `round`. The forward pass notes its hash, and the others throw
   /// halo::Unsound if it is not as it was then.
-  void note_hash(int round) { hashes_[round] = hash(round); }
+  void note_hash(int round) { hashes_.note(round, hash(round)); }
   void check(int round);
   Bytes read_state(int round);
   void write_state(int round, const Bytes& from);
@@ -34,7 +31,7 @@ class Snapshots {
   /// Of a state with every tile awake, before it is coded.
   std::uint64_t dense_bytes() const { return route_.size() * fields_ * sizeof(double); }
 
-  Hashes& hashes() { return hashes_; }
+  StateHashes& hashes() { return hashes_; }
 
  private:
   struct Copy {
@@ -60,7 +57,7 @@ class Snapshots {
   int fields_;
   halo::Route route_;
   Strides strides_;
-  Hashes hashes_;
+  StateHashes hashes_;
 };
 
 }  // namespace adhex::sweep

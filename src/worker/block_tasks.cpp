@@ -28,7 +28,9 @@ Fault fault_of(const std::exception& error, const NodeName& node) {
     return {Fault::Kind::outgrown, error.what()};
   if (dynamic_cast<const std::bad_alloc*>(&error) != nullptr)
     return {Fault::Kind::unsound, node + " ran out of memory", {}, node};
-  return {Fault::Kind::unsound, error.what()};
+  if (const auto* piece = dynamic_cast<const sweep::Unreadable*>(&error))
+    return {Fault::Kind::unreadable, error.what(), piece->item};
+  return {.kind = Fault::Kind::unsound, .message = error.what(), .failed_on = node};
 }
 
 BlockTasks::BlockTasks(Host& host, JobId job, const Setup& setup, Listeners listeners)

@@ -141,7 +141,7 @@ void LocalBlocks::finish(std::size_t index) {
 }
 
 void LocalBlocks::give_up_task() {
-  fault_ = {Fault::Kind::unsound, fmt::format("a computation on {} never ended", host_.name())};
+  fault_ = Fault::hang_on(host_.name());
   changed_();
 }
 

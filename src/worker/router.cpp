@@ -8,8 +8,8 @@ namespace adhex::worker {
 namespace {
 
 constexpr Duration patience = std::chrono::milliseconds(150);
-/// A message that a live peer has sent this often in vain will not come.
-constexpr int most_repeats = 2000;
+/// A peer whose bytes keep coming gets longer, since its answer may be behind a large message.
+constexpr int limits_for_an_answer = 20;
 /// A first connection may need a route to be found, and each lost packet of it costs a second.
 constexpr int limits_for_first_contact = 3;
 
@@ -55,8 +55,6 @@ void Router::send(std::size_t block, std::vector<halo::Message> messages) {
     const std::size_t number = message.name.occasion.lane();
     Lane& lane = lanes[number];
     lane.since = now;
-    lane.step = message.name.occasion.step;
-    lane.repeats = 0;
     lane.keep(message);
     const std::uint32_t node = setup_.placement.node_of_block[index_of(message.name.target)];
     deliveries[{number, node}].messages.push_back(std::move(message));
@@ -66,6 +64,8 @@ void Router::send(std::size_t block, std::vector<halo::Message> messages) {
 }
 
 void Router::hear(const NodeName& from, GhostPacket packet) {
+  if (const auto wait = overdue_.find(from); wait != overdue_.end())
+    wait->second.answered = host_.now();
   if (auto* delivery = std::get_if<Delivery>(&packet.body)) {
     for (halo::Message& message : delivery->messages) tasks_.deliver(std::move(message));
   } else {
@@ -81,7 +81,8 @@ void Router::answer(const NodeName& from, const Query& query) {
     Lane* lane = find_lane(were_sent ? name.target : name.source, name);
     if (lane == nullptr) continue;
     if (were_sent && tasks_.lacks(name)) {
-      ++lane->repeats;
+      Loss& loss = losses_.try_emplace(from, Loss{name, host_.now()}).first->second;
+      if (loss.name == name) loss.last = host_.now();
       reply.names.push_back(name);
     } else if (const halo::Message* message = were_sent ? nullptr : lane->find_sent(name)) {
       reply.names.push_back(name);
@@ -95,7 +96,7 @@ void Router::answer(const NodeName& from, const Query& query) {
 
 void Router::chase() {
   std::map<NodeName, Query> queries;
-  std::map<NodeName, Duration> overdue;
+  std::map<NodeName, Wait> overdue;
   for (const auto& [block, lanes] : blocks_) {
     for (std::size_t lane = 0; lane < lanes.size(); ++lane) {
       if (host_.now() - lanes[lane].since < patience) continue;
@@ -103,32 +104,33 @@ void Router::chase() {
         const NodeName& node = setup_.placement.of(index_of(name.source));
         if (node == host_.name()) continue;
         queries[node].names.push_back(name);
-        overdue[node] = overdue_.contains(node) ? overdue_[node] : host_.now();
+        overdue[node] = overdue_.contains(node) ? overdue_[node] : Wait{host_.now(), host_.now()};
       }
     }
   }
   overdue_ = std::move(overdue);
+  std::erase_if(losses_, [this](const auto& of) { return !tasks_.lacks(of.second.name); });
   for (auto& [node, query] : queries) send(node, std::move(query));
 }
 
 void Router::add_to(Report& report) const {
   report.effort.ghost_bytes += bytes_sent_;
-  for (const auto& [node, since] : overdue_) {
+  for (const auto& [node, wait] : overdue_) {
     const std::optional<Duration> heard = host_.last_heard(node);
     const Duration limit = setup_.silence * (heard >= began_ ? 1 : limits_for_first_contact);
-    if (host_.now() - std::max(since, heard.value_or(since)) > limit)
-      report.silences.push_back({host_.name(), node});
-  }
-  for (const auto& [block, lanes] : blocks_) {
-    for (std::size_t lane = 0; lane < lanes.size(); ++lane) {
-      if (lanes[lane].repeats < most_repeats || tasks_.missing(block, lane).empty()) continue;
-      report.fault = {Fault::Kind::unsound,
-                      fmt::format("at step {}, a contribution to block {} never arrived",
-                                  lanes[lane].step, sweep::id_of(setup_.job.problem, block))};
-    }
+    const auto loss = losses_.find(node);
+    const bool sent_in_vain =
+        loss != losses_.end() && loss->second.last - loss->second.first > setup_.silence;
+    const bool silent = host_.now() - std::max(wait.since, heard.value_or(wait.since)) > limit;
+    const bool unanswered = host_.now() - wait.answered > limits_for_an_answer * setup_.silence;
+    if (silent || sent_in_vain || unanswered)
+      report.silences.push_back({host_.name(), node, sent_in_vain || !silent});
   }
 }
 
-void Router::forgive() { overdue_.clear(); }
+void Router::forgive() {
+  overdue_.clear();
+  losses_.clear();
+}
 
 }  // namespace adhex::worker

@@ -3,7 +3,8 @@
 // A block that has waited asks its peers which of its messages they have sent, and asks for those
 // again that did not come before the answer. So nothing is sent twice merely because a link is
 // slow. A block is never more than one message ahead of a neighbour in a lane, so the last two that
-// it sent on a link are enough to make up for the network.
+// it sent on a link are enough to make up for the network. A message that keeps being sent in vain
+// is a fault of its link, never of the job.
 #pragma once
 
 #include <map>
@@ -55,12 +56,21 @@ class Router {
   struct Lane {
     std::map<Index, std::vector<halo::Message>> sent;  ///< By direction.
     Duration since{};
-    int step = 0;  ///< Of the last transfer.
-    int repeats = 0;
 
     void keep(const halo::Message& message);
     /// Null unless it was sent lately.
     const halo::Message* find_sent(const halo::Name& name) const;
+  };
+
+  /// A message that a peer has sent, and that had not come when the peer first and last said so.
+  struct Loss {
+    halo::Name name;
+    Duration first;
+    Duration last;
+  };
+  struct Wait {
+    Duration since;
+    Duration answered;  ///< When a whole packet last came, or else as `since`.
   };
 
   std::size_t index_of(BlockId block) const { return sweep::index_of(setup_.job.problem, block); }
@@ -76,8 +86,8 @@ class Router {
   BlockTasks& tasks_;
   Duration began_ = host_.now();
   std::map<std::size_t, std::array<Lane, halo::lanes>> blocks_;
-  /// For each peer that blocks are waiting for, since when.
-  std::map<NodeName, Duration> overdue_;
+  std::map<NodeName, Wait> overdue_;  ///< The peers that blocks are waiting for.
+  std::map<NodeName, Loss> losses_;   ///< The oldest of each peer.
   std::uint64_t bytes_sent_ = 0;
 };
 

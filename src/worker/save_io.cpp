@@ -9,6 +9,8 @@ namespace adhex::worker {
 namespace {
 
 constexpr Duration retry_delay = std::chrono::milliseconds(500);
+/// A node is stuck once it has failed for so many limits of silence.
+constexpr int limits_until_stuck = 5;
 using Status = store::Fetched::Status;
 
 }  // namespace
@@ -55,10 +57,11 @@ void SaveIo::fetch(std::size_t block, sweep::Fetch& request, Callback done) {
 void SaveIo::get(const PieceId& id, const std::string& name, std::function<void(Bytes)> found) {
   pieces_.get(id, lifetime_.bind([=, this](store::Fetched fetched) {
     if (fetched.status == Status::found) {
-      missing_.erase(id);
+      if (missing_.erase(id) > 0) failing_since_.reset();
       return found(std::move(fetched.bytes));
     }
     const bool lost = fetched.status == Status::lost;
+    if (!failing_since_) failing_since_ = host_.now();
     missing_[id] = {lost ? Fault::Kind::lost : Fault::Kind::unreachable,
                     fmt::format(fmt::runtime(lost ? "no copy is left of a piece of {}"
                                                   : "no node that answers has a piece of {}"),
@@ -109,8 +112,10 @@ void SaveIo::note_written(const PieceId& id, std::size_t size) {
 void SaveIo::put_precious(std::size_t block, const sweep::Save::Piece& piece) {
   put(block, piece, store::Worth::precious, [=, this](bool written) {
     if (!written) {
+      if (!failing_since_) failing_since_ = host_.now();
       return host_.after(retry_delay, lifetime_.bind([=, this] { put_precious(block, piece); }));
     }
+    failing_since_.reset();
     --saving_.at(piece.number).pending;
     settle(piece.number);
   });
@@ -164,6 +169,8 @@ void SaveIo::add_to(Report& report) const {
   report.save_seconds = save_seconds_;
   report.effort.saved_bytes += saved_bytes_;
   report.note = note_;
+  if (failing_since_ && host_.now() - *failing_since_ > limits_until_stuck * setup_.silence)
+    report.stuck = host_.name();
   report.writing =
       std::ranges::any_of(writers_, [](const auto& of) { return !of.second.left.empty(); });
   for (const auto& [id, fault] : missing_) {

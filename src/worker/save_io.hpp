@@ -64,6 +64,7 @@ class SaveIo {
   std::set<std::uint32_t> complete_;
   WrittenItems written_;
   std::map<PieceId, Fault> missing_;
+  std::optional<Duration> failing_since_;  ///< To read, or to write what is precious.
   std::string note_;
   double save_seconds_ = 0;
   std::uint64_t saved_bytes_ = 0;

@@ -58,10 +58,11 @@ struct Fault {
   const char* name;
   bool absorbed_if_constant;
   std::function<void(Parcels&, const Parcels&)> tamper;
+  bool never_arrives = false;
 };
 
 const std::vector<Fault> faults{
-    {"dropped", false, [](Parcels& message, auto&) { message.clear(); }},
+    {"dropped", false, [](Parcels& message, auto&) { message.clear(); }, true},
     {"repeated", true, [](Parcels& message, auto&) { message.push_back(message[0]); }},
     {"altered", false,
      [](Parcels& message, auto&) {
@@ -72,7 +73,8 @@ const std::vector<Fault> faults{
     {"stale", false,
      [](Parcels& message, auto& earlier) {
        message[0] = last_from(earlier, message[0].name.direction);
-     }},
+     },
+     true},
     {"stale, in disguise", false,
      [](Parcels& message, auto& earlier) {
        disguise(message[0], last_from(earlier, message[0].name.direction));
@@ -80,6 +82,16 @@ const std::vector<Fault> faults{
     {"opposite, in disguise", false, [](Parcels& message, auto& earlier) {
        disguise(message[0], last_from(earlier, -message[0].name.direction));
      }}};
+
+/// In a rig's first epoch, each block is on the node of its own number.
+void expect_link_to_be_named(const Trouble& trouble, Index direction) {
+  const auto node_at = [](Index place) { return fmt::format("n{}", directions.index(place)); };
+  EXPECT_FALSE(trouble.unsound);
+  ASSERT_EQ(trouble.silences.size(), 1U);
+  EXPECT_TRUE(trouble.silences[0].loses_ghosts);
+  EXPECT_EQ(trouble.silences[0].witness, node_at({0, 0, 0}));
+  EXPECT_EQ(trouble.silences[0].suspect, node_at(direction));
+}
 
 class EachDirection : public ::testing::TestWithParam<int> {
  protected:
@@ -100,7 +112,7 @@ TEST_P(EachDirection, APassingFaultOnTheWireIsRepaired) {
   }
 }
 
-TEST_P(EachDirection, ALastingFaultOnTheWireIsAbsorbedOrRefused) {
+TEST_P(EachDirection, ALastingFaultOnTheWireIsAbsorbedOrGivesNoResult) {
   for (const Fault& fault : faults) {
     Rig rig(cut(scene), 27);
     rig.most_troubles = 1;
@@ -109,7 +121,13 @@ TEST_P(EachDirection, ALastingFaultOnTheWireIsAbsorbedOrRefused) {
     rig.run();
     ASSERT_GT(count, 0);
     ASSERT_EQ(rig.outcome.has_value(), fault.absorbed_if_constant) << fault.name;
-    EXPECT_TRUE(rig.outcome ? rig.outcome->digest == clean_digest() : rig.troubles[0].unsound);
+    if (rig.outcome) {
+      EXPECT_EQ(rig.outcome->digest, clean_digest());
+    } else if (fault.never_arrives) {
+      expect_link_to_be_named(rig.troubles.at(0), directions.cell(place()));
+    } else {
+      EXPECT_TRUE(rig.troubles.at(0).unsound) << fault.name;
+    }
   }
 }
 

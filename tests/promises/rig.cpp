@@ -45,6 +45,8 @@ void Rig::assign(std::vector<std::uint32_t> node_of_block) {
                         .interruptions = interruptions_,
                         .silence = 2s};
   assignment.pause = pause;
+  assignment.temporary = temporary;
+  assignment.waited_for_holders = waited_for_holders;
   for (std::uint32_t node = 0; node < nodes_.size(); ++node) {
     if (std::ranges::count(node_of_block, node) > 0)
       assignment.placement.nodes.push_back(nodes_[node]);
@@ -100,7 +102,13 @@ Values Rig::output(const std::string& name) const {
 void Rig::lose(const std::string& item, int team) {
   const ItemId* id = progress.value().manifest.find(item);
   ASSERT_NE(id, nullptr) << item;
-  pieces_.erase(progress->manifest.piece(*id, team * job.problem.blocks.size() + 1));
+  lost_.insert(
+      pieces_.extract(progress->manifest.piece(*id, team * job.problem.blocks.size() + 1)));
+}
+
+void Rig::replace(const std::string& item, const Bytes& bytes) {
+  const Manifest& manifest = progress.value().manifest;
+  pieces_.at(manifest.piece(*manifest.find(item), 1)) = bytes;
 }
 
 void Rig::record(JobId /*job*/, const Progress& saved, Callback recorded) {
@@ -115,7 +123,7 @@ void Rig::record(JobId /*job*/, const Progress& saved, Callback recorded) {
            std::tie(item.epoch, item.save) <= std::tie(saved.epoch, saved.save) &&
            std::ranges::count(saved.manifest.items, item) == 0;
   });
-  world.host(nodes_[0]).after(100us, std::move(recorded));
+  world.host(nodes_[0]).after(recording_takes, std::move(recorded));
 }
 
 void Rig::report(JobId /*job*/, Epoch /*epoch*/, const Trouble& trouble) {
@@ -133,7 +141,7 @@ void Rig::put(const PieceId& id, Bytes bytes, const Hash& /*sum*/, store::Worth 
 void Rig::get(const PieceId& id, std::function<void(store::Fetched)> done) {
   world.host(nodes_[0]).after(100us, [this, id, done = std::move(done)] {
     const auto found = pieces_.find(id);
-    if (found == pieces_.end()) return done({store::Fetched::Status::lost});
+    if (found == pieces_.end()) return done({missing_is});
     done({store::Fetched::Status::found, found->second});
   });
 }

@@ -31,6 +31,10 @@ class Rig : driver::Leadership, store::Pieces {
   Values output(const std::string& name) const;
   /// Loses every copy of the recorded item of this name, for one of the team's blocks.
   void lose(const std::string& item, int team = 0);
+  /// Brings back all that was lost, whether or not it has been freed since.
+  void find_again() { pieces_.merge(lost_); }
+  /// Puts `bytes` in the place of that piece.
+  void replace(const std::string& item, const Bytes& bytes);
 
   sim::World world;
   Job job;
@@ -41,6 +45,10 @@ class Rig : driver::Leadership, store::Pieces {
   bool has_new_leader = false;  ///< If so, assign() has heard nothing of the epoch that it ends.
   std::size_t most_troubles = 3;
   Pause pause = Pause::none;  ///< For the next assign().
+  bool temporary = false;
+  double waited_for_holders = 0;
+  Duration recording_takes = std::chrono::microseconds(100);  ///< Until the driver hears of it.
+  store::Fetched::Status missing_is = store::Fetched::Status::lost;
 
   std::optional<Progress> progress;
   std::optional<Outcome> outcome;
@@ -68,6 +76,7 @@ class Rig : driver::Leadership, store::Pieces {
   void get(const PieceId& id, std::function<void(store::Fetched)> done) override;
 
   std::map<PieceId, Bytes> pieces_;
+  std::map<PieceId, Bytes> lost_;
   std::vector<NodeName> nodes_;
   std::vector<std::unique_ptr<worker::Worker>> workers_;
   std::optional<driver::Drivers> drivers_;

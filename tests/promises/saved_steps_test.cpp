@@ -117,6 +117,71 @@ TEST(SavedSteps, WithEveryCopyOfAnItemLostTheJobFallsBack) {
   }
 }
 
+TEST(SavedSteps, APieceThatCannotBeDecodedIsComputedAgain) {
+  for (const char* item : {"adjoint", "samples"}) {
+    Rig rig(cut(two_beats()), 3);
+    rig.run([&] { return saved_at(rig, 1, Phase::reverse, 70); });
+    rig.replace(item, Bytes::copy("nonsense"));
+    rig.assign();
+    rig.run([&] { return rig.progress->epoch == 2; });
+    EXPECT_FALSE(rig.progress->holds_last);
+    rig.run();
+    expect_same(rig, outcome_of(two_beats()));
+  }
+}
+
+TEST(SavedSteps, AJobDoesNothingMoreOnceItHasAskedToGoBack) {
+  Rig rig(cut(two_beats()), 3);
+  rig.run([&] { return saved_at(rig, 1, Phase::reverse, 70); });
+  rig.lose("state.14");
+  rig.assign();
+  rig.run([&] { return rig.standing().lack == Lack::awaited; });
+  rig.recording_takes = std::chrono::minutes(1);
+  rig.run([&] { return rig.progress->holds_last; });
+  rig.find_again();
+  rig.recording_takes = std::chrono::microseconds(100);
+  rig.world.run_for(std::chrono::seconds(30));
+  EXPECT_NE(rig.standing().position.phase, Phase::finishing);
+  EXPECT_FALSE(rig.outcome);
+  rig.run();
+  expect_same(rig, outcome_of(two_beats()));
+}
+
+TEST(SavedSteps, TheWaitForHoldersGoesOnFromEarlierEpochs) {
+  Rig rig(cut(two_beats()), 3);
+  rig.run([&] { return saved_at(rig, 1, Phase::reverse, 70); });
+  rig.lose("samples");
+  rig.missing_is = store::Fetched::Status::unreachable;
+  rig.waited_for_holders = 25;
+  rig.assign();
+  const Duration began = rig.world.now();
+  rig.run([&] { return rig.progress->holds_last; });
+  EXPECT_NEAR(seconds(rig.world.now() - began), 5, 1);
+}
+
+TEST(SavedSteps, OnlyATemporaryClusterGivesUpAFitsIterations) {
+  const Scene scene{
+      .grid = {{12, 8, 6}, {0.25, 0.27, 0.23}}, .blocks = {2, 2, 1}, .kind = JobKind::fit};
+  const Outcome clean = outcome_of(scene);
+  for (const bool temporary : {false, true}) {
+    Rig rig(cut(scene), 2);
+    rig.temporary = temporary;
+    rig.run([&] { return rig.progress && rig.progress->history.size() == 2; });
+    rig.lose(rig.progress->preview.at(0).item);
+    rig.assign();
+    const Duration began = rig.world.now();
+    rig.run([&] { return rig.world.now() - began > std::chrono::minutes(2); });
+    if (!temporary) {
+      EXPECT_EQ(rig.standing().lack, Lack::stranded);
+      EXPECT_EQ(rig.progress->history.size(), 2U);
+      rig.find_again();
+      rig.run();
+    }
+    expect_same(rig, clean);
+    EXPECT_EQ(rig.troubles.size(), temporary ? 1U : 0U);
+  }
+}
+
 TEST(SavedSteps, ASilentNodeIsNamedAndNeverHangsTheJob) {
   Rig rig(cut(two_beats()), 4);
   rig.most_troubles = 1;
@@ -149,6 +214,24 @@ TEST(SavedSteps, AComputationThatNeverEndsCostsOneEpoch) {
   expect_same(rig, outcome_of(two_beats()));
   ASSERT_EQ(rig.troubles.size(), 1U);
   EXPECT_EQ(rig.troubles[0].cause, "a computation on n2 never ended");
+  EXPECT_EQ(rig.troubles[0].failed_on, "n2");
+}
+
+TEST(SavedSteps, ALongScheduleIsPlannedOffTheEventThread) {
+  Rig rig(cut({.grid = {{4, 4, 4}, {0.25, 0.27, 0.23}},
+               .blocks = {1, 1, 1},
+               .round_steps = 1,
+               .steps = 30'000,
+               .resources = {.save_every = 100}}),
+          1);
+  rig.world.host("n0").tasks_to_hang = 1;
+  rig.assign();
+  rig.world.run_for(std::chrono::seconds(1));
+  EXPECT_FALSE(rig.standing().cell_steps_left);
+  rig.run([&] { return rig.progress.has_value(); });
+  EXPECT_TRUE(rig.progress);
+  ASSERT_EQ(rig.troubles.size(), 1U);
+  EXPECT_TRUE(rig.troubles[0].hung);
 }
 
 TEST(SavedSteps, ByDefaultASlowJobSavesWithinTenSeconds) {

@@ -88,6 +88,10 @@ void Audit::committed(const Transaction& transaction) {
     jobs_[id].job = from_record<control::SpecRecord>(put).job;
     check_saved(inputs_of(jobs_[id].job), "a submission");
   });
+  for_each(keys::reserve, [&](JobId id, const Record& put) {
+    jobs_[id].held = from_record<Progress>(put);
+    jobs_[id].holds = true;
+  });
   for_each(keys::progress,
            [&](JobId id, auto& put) { check_save(id, recorded_[id].load_whole(put)); });
   for_each(keys::save,
@@ -100,6 +104,7 @@ void Audit::committed(const Transaction& transaction) {
            [&](JobId id, auto& put) { check_run(id, from_record<control::RunRecord>(put)); });
   for (const std::string& key : transaction.erases) {
     if (key.starts_with(keys::job)) jobs_[keys::id_in(key)].removed = true;
+    if (key.starts_with(keys::reserve)) jobs_[keys::id_in(key)].holds = false;
   }
 }
 
@@ -114,6 +119,10 @@ void Audit::check_job(const control::JobRecord& record) {
   if (has_ended(record.summary.state) && !has_ended(old.summary.state)) {
     last_advance_ = cluster_.world().now();
   }
+  const std::optional<Progress>& save = jobs_[id].last_save;
+  const bool had_preview = save && !save->preview.empty();
+  expect(record.summary.state != JobState::refused || !had_preview || !record.outputs.empty(),
+         "job {} was refused, and lost its iterations", id);
   jobs_[id].record = record;
 }
 
@@ -132,6 +141,7 @@ void Audit::check_save(JobId id, const Progress& progress) {
   const Position& at = progress.position;
   spdlog::debug("job {} saved {}.{}: evaluation {}, beat {}, phase {}, step {}", id, progress.epoch,
                 progress.save, at.evaluation, at.beat, static_cast<int>(at.phase), at.step);
+  if (is_a_return(id, progress)) return;
   expect(progress.epoch == history.run.epoch && history.run.active,
          "job {} recorded a save of epoch {}, which had ended", id, progress.epoch);
   check_saved(pieces_of(progress.manifest, history.job), "a save");
@@ -147,11 +157,25 @@ void Audit::check_save(JobId id, const Progress& progress) {
   }
   if (const auto last = std::exchange(history.last_save, progress);
       last && gives_up(history.job, progress, *last)) {
+    expect(history.holds || !progress.holds_last, "job {} went back, and held no save", id);
     ++fallbacks_;
     work_.fall_back(id, progress.epoch);
   }
   history.saves.emplace_back(cluster_.world().now(), at);
   ++saves_;
+}
+
+/// To the save that was held, which was checked when it was first recorded.
+bool Audit::is_a_return(JobId id, const Progress& progress) {
+  History& history = jobs_[id];
+  const auto is_it = [&](const std::optional<Progress>& save) {
+    return save && save->epoch == progress.epoch && save->save == progress.save;
+  };
+  if (!is_it(history.held) && !is_it(history.last_save)) return false;
+  history.last_save = progress;
+  history.saves.emplace_back(cluster_.world().now(), progress.position);
+  work_.fall_back(id, history.run.epoch);
+  return true;
 }
 
 // On slow cores, the rounds between two multiples of `save_every` may take any time. Those of one
@@ -195,7 +219,8 @@ void Audit::saw_status(const JobStatus& status, Duration asked) {
   if (status.released) check_released(status.summary);
   const std::optional<Position>& saved = status.standing.saved;
   const History& history = jobs_[id];
-  bool covered = !saved || has_ended(history.record.summary.state);
+  bool covered = !saved || has_ended(history.record.summary.state) ||
+                 (history.holds && !is_before(history.held->position, *saved));
   for (auto save = history.saves.rbegin(); !covered && save != history.saves.rend(); ++save) {
     covered = !is_before(save->second, *saved);
     if (save->first < asked) break;

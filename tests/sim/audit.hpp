@@ -59,6 +59,8 @@ class Audit {
     Epoch furthest_epoch = 1;         ///< That saved it.
     int most_coarse_evaluations = 0;  ///< That any save had finished.
     std::optional<Progress> last_save;
+    std::optional<Progress> held;  ///< The last that was.
+    bool holds = false;
     Manifest result;
     bool removed = false;
   };
@@ -68,6 +70,7 @@ class Audit {
   void check_job(const control::JobRecord& record);
   void check_run(JobId id, const control::RunRecord& run);
   void check_save(JobId id, const Progress& progress);
+  bool is_a_return(JobId id, const Progress& progress);
   void saw_round(JobId id, Epoch epoch);
   void check_saved(const std::vector<PieceId>& pieces, const std::string& what);
   void check_released(const JobSummary& job);

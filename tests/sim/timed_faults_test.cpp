@@ -360,6 +360,39 @@ TEST(TimedFaults, AComputationThatNeverEndsIsDoneAgain) {
   EXPECT_THAT(scene.errand->outcome().recoveries.at(0).cause, HasSubstr("never ended"));
 }
 
+TEST(TimedFaults, AMachineOnWhichEveryComputationHangsCostsOnlyTime) {
+  Scene scene(1);
+  scene.node(scene.run_to(Pass::reverse, 8).from).host.tasks_to_hang = 1'000'000;
+  scene.expect_undisturbed_result();
+}
+
+/// As a firewall that resets long messages. Probes and questions pass.
+TEST(TimedFaults, ALinkThatLosesAllGhostsCostsOnlyTime) {
+  for (std::uint64_t seed = 0; seed < 3; ++seed) {
+    Scene scene(seed);
+    const Message link = scene.run_to(Pass::reverse, 8);
+    scene.world.network.tap = [&](const Message& message) {
+      return message.channel != Channel::ghosts || message.from != link.from ||
+             message.to != link.to ||
+             std::holds_alternative<worker::Query>(worker::decode_ghosts(message.bytes).body);
+    };
+    scene.expect_undisturbed_result();
+    EXPECT_THAT(scene.errand->outcome().recoveries.at(0).cause, HasSubstr(link.from));
+  }
+}
+
+/// Something else keeps coming over the link, so the peer is always heard.
+TEST(TimedFaults, SoDoesOneThatLosesTheQuestionsToo) {
+  Scene scene(1);
+  const Message link = scene.run_to(Pass::reverse, 8);
+  scene.world.network.tap = [&](Message& message) {
+    if (message.channel == Channel::ghosts && message.from == link.from && message.to == link.to)
+      message.channel = Channel::records;
+    return true;
+  };
+  scene.expect_undisturbed_result();
+}
+
 TEST(TimedFaults, AJobWhoseComputationsNeverEndIsRefused) {
   Scene scene(1);
   scene.run_to(Pass::reverse, 8);

@@ -59,6 +59,34 @@ TEST_F(Defects, AJobThatRunsOutOfMemoryEverywhereIsRefused) {
   EXPECT_THAT(job.reason, HasSubstr("no memory"));
 }
 
+TEST_F(Defects, ANodeOnWhichComputationsHangCostsOneJobOneEpoch) {
+  stage.hanging = {"n4"};
+  const JobId id = submit_wide();
+  start_of(id, 2);
+  world.run_for(5s);
+  EXPECT_THAT(note_on(4), HasSubstr("never ended"));
+  const JobId later = submit_wide();
+  EXPECT_EQ(wait(id).summary.state, JobState::done);
+  EXPECT_EQ(wait(later).summary.state, JobState::done);
+  EXPECT_THAT(stage.starts[later][0].assignment.placement.nodes, Not(Contains("n4")));
+}
+
+TEST_F(Defects, AJobThatHangsEverywhereIsRefusedAfterThreeMachinesAndMarksNone) {
+  stage.hanging = {"n0", "n1", "n2", "n3", "n4", "n5"};
+  const JobId id = submit(alice, job_taking(60, {1, 1, 1}));
+  EXPECT_EQ(wait(id).summary.state, JobState::refused);
+  std::set<NodeName> tried;
+  for (const auto& start : stage.starts[id]) tried.insert(start.assignment.placement.nodes[0]);
+  EXPECT_EQ(tried.size(), 3U);
+  for (int node = 0; node < 6; ++node) EXPECT_EQ(note_on(node), "");
+}
+
+TEST_F(Defects, AJobLeavesANodeThatCannotStoreItsResult) {
+  const JobId id = submit(alice, job_taking(20, {1, 1, 1}));
+  stage.stuck = {start_of(id).assignment.placement.nodes[0]};
+  EXPECT_EQ(wait(id, 1min).summary.state, JobState::done);
+}
+
 TEST_F(Defects, NodesWithFullDisksGetBlocksOnlyIfThereIsNoOther) {
   services("n4").free_disk = 0;
   world.run_for(3s);

@@ -1,4 +1,4 @@
-// What is left of a job that does not end well. The tests speak for its driver.
+// What is left of a job that goes back, or does not end well. The tests speak for its driver.
 #include <gmock/gmock.h>
 
 #include "unit/node/fake_cluster.hpp"
@@ -6,8 +6,10 @@
 namespace adhex::node {
 namespace {
 
+using ::testing::Contains;
 using ::testing::ElementsAre;
 using ::testing::HasSubstr;
+using ::testing::Not;
 
 class Endings : public ::testing::Test, public FakeCluster {
  protected:
@@ -84,6 +86,87 @@ TEST_F(Endings, AResultThatIsTooLargeLosesMiddleRowsAndNoArray) {
   EXPECT_EQ(result.history.front().number, 0);
   EXPECT_EQ(result.history.back().number, 70'000);
   EXPECT_EQ(result.manifest.items, save.manifest.items);
+}
+
+TEST_F(Endings, AnOutcomeThatNamesAFreedItemIsComputedAgain) {
+  const Progress save = save_of(7);
+  record(save);
+  driver().finish(id, save.epoch, {.manifest = {{{id, save.epoch, 2, "activation_0"}}}});
+  EXPECT_THAT(start_of(id, 2).assignment.interruptions.at(0).cause, HasSubstr("activation_0"));
+  EXPECT_EQ(status(id).summary.state, JobState::running);
+}
+
+TEST_F(Endings, AStrandedFitShowsAsRefusedUntilACopyReturns) {
+  const Progress save = save_of(7);
+  record(save);
+  stage.lack = Lack::stranded;
+  world.run_for(1min);
+  EXPECT_EQ(status(id).summary.state, JobState::refused);
+  EXPECT_FALSE(status(id).released);
+  EXPECT_EQ(notice().keep, save.manifest.items);
+  stage.lack = Lack::none;
+  world.run_for(1s);
+  EXPECT_EQ(status(id).summary.state, JobState::running);
+}
+
+TEST_F(Endings, TheWaitForHoldersOutlastsEpochsAndLeaders) {
+  stage.lack = Lack::awaited;
+  world.run_for(10s);
+  driver().report(id, assignment().epoch, {"a move"});
+  start_of(id, 2);
+  world.run_for(1s);
+  restart(leader());
+  EXPECT_GT(start_of(id, 3).assignment.waited_for_holders, 9);
+}
+
+/// The fit has gone back from step 900 to step 0, and has a new epoch.
+class GoingBack : public Endings {
+ protected:
+  GoingBack() {
+    stage.pieces = store::Fetched::Status::lost;
+    held.position = {.phase = Phase::forward, .step = 900};
+    record(held);
+    Progress back = save_at(0, 6);
+    back.holds_last = true;
+    record(back);
+    driver().report(id, back.epoch, {"a piece is missing"});
+    start_of(id, 2);
+  }
+
+  Progress save_at(int step, std::uint32_t number) {
+    Progress save = held;
+    save.epoch = assignment().epoch;
+    save.save = number;
+    save.position.step = step;
+    save.manifest.items.pop_back();
+    return save;
+  }
+
+  Progress held = save_of(7);
+};
+
+TEST_F(GoingBack, FreesAndHidesNothingUntilTheOldSaveIsPassed) {
+  EXPECT_EQ(assignment().progress.value().position.step, 0);
+  restart(leader());
+  start_of(id, 3);
+  record(save_at(500, 1));
+  EXPECT_EQ(status(id).standing.saved.value().step, 900);
+  EXPECT_THAT(notice().keep, Contains(held.manifest.items[1]));
+  record(save_at(1000, 2));
+  EXPECT_EQ(status(id).standing.saved.value().step, 1000);
+  EXPECT_THAT(notice().keep, Not(Contains(held.manifest.items[1])));
+}
+
+TEST_F(GoingBack, IsUndoneWhenThePiecesReturn) {
+  record(save_at(500, 1));
+  world.run_for(20s);
+  EXPECT_EQ(stage.starts[id].size(), 2U);
+  stage.pieces = store::Fetched::Status::found;
+  const Progress from = start_of(id, 3).assignment.progress.value();
+  EXPECT_EQ(from.position.step, 900);
+  EXPECT_EQ(from.manifest.items, held.manifest.items);
+  world.run_for(20s);
+  EXPECT_EQ(stage.starts[id].size(), 3U);
 }
 
 }  // namespace

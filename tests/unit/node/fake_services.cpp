@@ -125,11 +125,19 @@ void FakeServices::tick(JobId job, Epoch epoch) {
   }
   run.moved_at = host_.now();
   if (host_.now() < run.ready_at) return;
-  advance(run);
   const std::vector<NodeName>& nodes = run.assignment.placement.nodes;
+  run.standing.lack = stage_.lack;
+  const auto stuck = std::ranges::find_first_of(nodes, stage_.stuck);
+  run.standing.stuck = stuck == nodes.end() ? std::nullopt : std::optional(*stuck);
+  if (run.standing.stuck || stage_.lack != Lack::none) return;
+  advance(run);
+  const auto hanging = std::ranges::find_first_of(nodes, stage_.hanging);
   const auto short_one = std::ranges::find_first_of(nodes, stage_.short_of_memory);
   if (short_one != nodes.end()) {
     conclude(run, Trouble{.cause = "no memory", .unsound = true, .out_of_memory = *short_one});
+  } else if (hanging != nodes.end()) {
+    conclude(run,
+             Trouble{.cause = "it hung", .unsound = true, .failed_on = *hanging, .hung = true});
   } else if (stage_.unsound.contains(job)) {
     conclude(run, Trouble{.cause = "the ledger is off", .unsound = true});
   } else if (!run.recording && (run.standing.fraction_done >= 1 || run.stop)) {

@@ -27,9 +27,13 @@ struct Stage {
   std::map<NodeName, Wants> wants;
   std::set<Hash> missing_inputs;
   std::set<JobId> unsound;
-  std::set<NodeName> short_of_memory;  ///< Jobs fail there.
-  std::set<NodeName> without_memory;   ///< The node's self-check fails.
-  Awake awake;                         ///< What every job finds.
+  std::set<NodeName> short_of_memory;                             ///< Jobs fail there.
+  std::set<NodeName> hanging;                                     ///< So do they there.
+  std::set<NodeName> without_memory;                              ///< The node's self-check fails.
+  Awake awake;                                                    ///< What every job finds.
+  store::Fetched::Status pieces = store::Fetched::Status::found;  ///< What each search finds.
+  Lack lack = Lack::none;                                         ///< What each driver says.
+  std::set<NodeName> stuck;                                       ///< Jobs stand still there.
   Duration save_every = 1s;
   Duration restart_takes{};  ///< For which a job stands still in each later epoch.
   double duty = 1;  ///< The part of the time in which a job on several nodes waits for no ghosts.
@@ -51,8 +55,9 @@ class FakeServices final : public control::LocalServices {
   std::vector<RunningJob> running() const override;
   void find_inputs(const std::string& owner, const std::vector<Hash>& contents,
                    std::function<void(std::vector<Hash>)> done) override;
-  void find_lost(std::vector<PieceId> /*pieces*/, std::function<void(bool)> done) override {
-    done(false);
+  void find_lost(std::vector<PieceId> /*pieces*/,
+                 std::function<void(store::Fetched::Status)> done) override {
+    done(stage_.pieces);
   }
   void forget_jobs() override {}
   store::Shortfall shortfall() const override { return {view_ ? layout(view_->members) : 0}; }

@@ -23,7 +23,9 @@ class APiece : public testing::Test {
     cluster.announce("n0", Member::State::up);
   }
   bool is_lost() {
-    return cluster.await<bool>([&](auto done) { cluster.stores["n1"]->find_lost({id}, done); });
+    return cluster.await<Fetched::Status>([&](auto done) {
+      cluster.stores["n1"]->find_lost({id}, done);
+    }) == Fetched::Status::lost;
   }
 
   StoreCluster cluster{"abc"};
