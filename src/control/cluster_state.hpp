@@ -8,6 +8,7 @@
 #include <memory>
 #include <vector>
 
+#include "protocol/line.hpp"
 #include "protocol/piece.hpp"
 #include "protocol/view.hpp"
 
@@ -42,7 +43,8 @@ struct LeaderId {
   std::uint64_t term = 0;  ///< 0: none is known.
   NodeName name;
   std::string address;
-  ADHEX_FIELDS(term, name, address)
+  Line line;  ///< Terms compare only within one.
+  ADHEX_FIELDS(term, name, address, line)
 };
 
 /// All that changed in the leader's term after version `since`, up to `version`.

@@ -204,9 +204,16 @@ struct CopyReport {
   ADHEX_FIELDS(node, incarnation, number, shortfall, hops)
 };
 
+/// Another message, with the line of the leader that its sender follows.
+struct InLine {
+  Line line;
+  Bytes message;
+  ADHEX_FIELDS(line, message)
+};
+
 using Message = std::variant<Seek, LeaderId, Join, Challenge, Heartbeat, StateUpdate, Suspects,
                              Probe, Assign, Order, Report, Recorded, JobNotice, Call, Answer,
-                             Review, Echo, HealthReport, Resume, Namesake, CopyReport>;
+                             Review, Echo, HealthReport, Resume, Namesake, CopyReport, InLine>;
 
 void send(Host& host, const NodeName& to, const Message& message);
 Message decode_message(const Bytes& bytes);

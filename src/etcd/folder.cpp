@@ -2,10 +2,13 @@
 
 #include <spdlog/spdlog.h>
 
+#include <charconv>
 #include <random>
 
 #include "base/codec.hpp"
 #include "base/hash.hpp"
+#include "control/stored.hpp"
+#include "etcd/lines.hpp"
 #include "os/files.hpp"
 #include "os/own_folder.hpp"
 
@@ -24,6 +27,21 @@ struct Envelope {
   ADHEX_FIELDS(format, sum, body)
 };
 
+/// All that a later format is sure to share with this one.
+struct Format {
+  int format = 0;
+  ADHEX_FIELDS(format)
+};
+
+int format_of(const fs::path& file) {
+  if (!fs::exists(file)) return 0;
+  try {
+    return decode<Format>(os::read_file(file)).format;
+  } catch (const Failure&) {
+    return 0;
+  }
+}
+
 std::uint64_t identity(const fs::path& file) {
   if (!fs::exists(file)) {
     std::random_device random;
@@ -35,6 +53,11 @@ std::uint64_t identity(const fs::path& file) {
 void describe(const Copy& copy, Holding& holding) {
   holding.copy = copy.roster;
   holding.has_records = !copy.records.empty();
+  holding.content = 0;
+  for (const auto& [key, value] : copy.records) {
+    if (key == control::keys::leader) continue;
+    holding.content += mix(checksum(key).low ^ mix(checksum(value.view()).low));
+  }
 }
 
 }  // namespace
@@ -58,11 +81,6 @@ std::optional<Copy> read_copy(const fs::path& file) {
   }
 }
 
-bool is_set_back(const Roster& newer, const Roster& older) {
-  return newer.position.generation - older.position.generation >= setback_leap ||
-         !older.belongs_to(newer.cluster_life);
-}
-
 fs::path Folder::member(std::int64_t generation, Life life) const {
   return file(fmt::format("{}{}-{:016x}", member_prefix, generation, life));
 }
@@ -72,47 +90,80 @@ std::vector<Folder::Leftover> Folder::members() const {
   if (!fs::exists(path_)) return found;
   for (const auto& entry : fs::directory_iterator(path_)) {
     const std::string name = entry.path().filename();
-    if (name.starts_with(member_prefix)) {
-      found.push_back({entry.path(), std::stoll(name.substr(member_prefix.size()))});
+    if (!name.starts_with(member_prefix)) continue;
+    Leftover leftover{entry.path(), 0, fs::exists(keeping_note(entry.path()))};
+    const std::string_view rest = std::string_view(name).substr(member_prefix.size());
+    if (std::from_chars(rest.begin(), rest.end(), leftover.generation).ec == std::errc{}) {
+      found.push_back(std::move(leftover));
     }
   }
   return found;
 }
 
-Holding Folder::read() const {
+fs::path Folder::keeping_note(const fs::path& member) const {
+  return file("kept-" + member.filename().native());
+}
+
+void Folder::keep(const Leftover& leftover) const {
+  os::write_file(keeping_note(leftover.path), "");
+}
+
+fs::path Folder::own_file(const std::string& name) const {
+  const bool is_newer = format_of(file(name)) > records_format;
+  return file(is_newer ? fmt::format("{}-{}", name, records_format) : name);
+}
+
+/// A newer file counts as damage until this release has written its own.
+std::optional<Copy> Folder::read_own(const std::string& name, Holding& holding) const {
+  try {
+    const fs::path own = own_file(name);
+    return read_copy(fs::exists(own) ? own : file(name));
+  } catch (const Failure& failure) {
+    spdlog::error("records: {}", failure.what());
+    holding.damaged = true;
+    return std::nullopt;
+  }
+}
+
+Holding Folder::read_line() const {
   Holding holding;
-  const auto read_file = [&](const std::string& name) -> std::optional<Copy> {
-    try {
-      return read_copy(file(name));
-    } catch (const Failure& failure) {
-      spdlog::error("records: {}", failure.what());
-      holding.damaged = true;
-      return std::nullopt;
-    }
-  };
   holding.disk = identity(file("identity"));
-  if (const auto copy = read_file("copy")) describe(*copy, holding);
-  holding.entered = read_file("entered").value_or(Copy{}).roster;
-  holding.known = read_file("known").value_or(Copy{}).roster;
+  holding.known = read_own("known", holding).value_or(Copy{}).roster;
+  return holding;
+}
+
+Holding Folder::read() const {
+  Holding holding = read_line();
+  if (const auto copy = read_own("copy", holding)) describe(*copy, holding);
+  holding.entered = read_own("entered", holding).value_or(Copy{}).roster;
   return holding;
 }
 
 void Folder::keep_if_better(const Copy& copy, Holding& holding) const {
-  if (holding.copy && holding.copy->position >= copy.roster.position) {
+  if (holding.copy && !is_better_copy(copy.roster, *holding.copy, holding.known)) {
     if (is_set_back(*holding.copy, copy.roster)) set_aside(copy);
     return;
   }
-  if (holding.copy && is_set_back(copy.roster, *holding.copy)) {
-    set_aside(read_copy(file("copy")).value_or(Copy{}));
+  // The marks that a generation has gained since it was entered have cost it nothing.
+  const bool was_entered = copy.roster.position.generation == holding.entered.position.generation;
+  if (holding.copy && is_set_back(was_entered ? holding.entered : copy.roster, *holding.copy)) {
+    set_own_copy_aside(*holding.copy);
   }
-  write_copy(file("copy"), copy);
+  write_copy(own_file("copy"), copy);
   describe(copy, holding);
 }
 
+/// Two lines may pass the same position.
 fs::path Folder::aside(const Roster& roster) const {
   const auto [generation, revision] = roster.position;
-  return file(
-      fmt::format("set-aside/{:016x}-{}-{}.bak", roster.cluster_life.id, generation, revision));
+  const std::string line = roster.marks.empty() ? "" : fmt::format("-{:016x}", roster.marks.back());
+  return file(fmt::format("set-aside/{:016x}-{}-{}{}.bak", roster.cluster_life.id, generation,
+                          revision, line));
+}
+
+void Folder::set_own_copy_aside(const Roster& roster) const {
+  if (fs::exists(aside(roster))) return;
+  if (const auto copy = read_copy(own_file("copy"))) set_aside(*copy);
 }
 
 void Folder::set_aside(const Copy& copy) const {
@@ -123,7 +174,7 @@ void Folder::set_aside(const Copy& copy) const {
 }
 
 void Folder::write_roster(const std::string& name, const Roster& roster) const {
-  write_copy(file(name), {roster});
+  write_copy(own_file(name), {roster});
 }
 
 void Folder::remove(const fs::path& member) const {
@@ -131,6 +182,7 @@ void Folder::remove(const fs::path& member) const {
   const fs::path trash = file("trash");
   fs::remove_all(trash);
   fs::rename(member, trash);
+  fs::remove(keeping_note(member));
   fs::remove_all(trash);
 }
 

@@ -3,9 +3,12 @@
 //   member-<generation>-<life>/   etcd's own data; that of an ended life is read once, then removed
 //   copy                          the best copy that ended lives have left; it only moves forward
 //   entered, known, identity      see Holding
-//   set-aside/                    copies that a setback or another life of the cluster has
-//   outranked address                       the node's, for a backup to find the member order,
-//   answer, backup         to and from the operator (see orders.hpp)
+//   set-aside/                    copies that have lost to another line of the records
+//   kept-member-...               says that the same befell that folder, which could not be read
+//   address                       the node's, for a backup to find the member
+//   order, answer, backup         to and from the operator (see orders.hpp)
+//
+// A `copy`, `entered` or `known` of a newer format stays, and `copy-1` and so on stand in for it.
 #pragma once
 
 #include <filesystem>
@@ -21,9 +24,6 @@ namespace adhex::etcd {
 void write_copy(const std::filesystem::path& file, const Copy& copy);
 std::optional<Copy> read_copy(const std::filesystem::path& file);
 
-/// Whether `newer` may lack what `older` has, although it outranks it.
-bool is_set_back(const Roster& newer, const Roster& older);
-
 class Folder {
  public:
   explicit Folder(const std::filesystem::path& data) : path_(data / "records") {}
@@ -34,26 +34,39 @@ class Folder {
   struct Leftover {
     std::filesystem::path path;
     std::int64_t generation;
+    bool is_kept = false;
 
     bool is_set_back_by(const Roster& roster) const {
-      return roster.position.generation - generation >= setback_leap;
+      return is_kept || roster.position.generation - generation >= setback_leap;
     }
   };
   std::vector<Leftover> members() const;
 
+  /// Has an unread folder stay, although the node goes on without it.
+  void keep(const Leftover& leftover) const;
+
   /// What the files say, apart from the members' folders.
   Holding read() const;
+  /// Only `known` and `disk`.
+  Holding read_line() const;
+  /// Where this release has its `copy`, `entered` or `known`.
+  std::filesystem::path own_file(const std::string& name) const;
   /// Makes `copy` the node's copy unless that would be a step back, and updates `holding`.
-  /// If a setback or another life of the cluster lies between the two, the loser is set aside.
+  /// If the winner may lack something of the loser, that is set aside.
   void keep_if_better(const Copy& copy, Holding& holding) const;
   /// Keeps `copy` as a backup that only the operator removes.
   void set_aside(const Copy& copy) const;
+  /// The same for the node's copy, whose roster is given.
+  void set_own_copy_aside(const Roster& roster) const;
   std::filesystem::path aside(const Roster& roster) const;
   void write_roster(const std::string& name, const Roster& roster) const;
   /// A crash leaves all of `member` or nothing.
   void remove(const std::filesystem::path& member) const;
 
  private:
+  std::optional<Copy> read_own(const std::string& name, Holding& holding) const;
+  std::filesystem::path keeping_note(const std::filesystem::path& member) const;
+
   std::filesystem::path path_;
 };
 

@@ -3,14 +3,15 @@
 #include <fmt/ranges.h>
 
 #include "base/planted.hpp"
+#include "etcd/lines.hpp"
 
 namespace adhex::etcd {
 namespace {
 
-Roster latest(const Reports& reports, Roster Holding::*which) {
+Roster latest_known(const Reports& reports) {
   Roster roster;
   for (const auto& [node, report] : reports) {
-    if ((report.holding.*which).position > roster.position) roster = report.holding.*which;
+    if (is_later(report.holding.known, roster)) roster = report.holding.known;
   }
   return roster;
 }
@@ -35,16 +36,49 @@ std::size_t count_heard(const Origin& origin, const Reports& reports) {
   });
 }
 
-/// One less than the fewest disks that hold a write.
-std::size_t bad_disks_survived(std::size_t voters) { return voters >= 5 ? 2 : voters >= 2 ? 1 : 0; }
-
 std::vector<NodeName> bad_disks(const Roster& roster, const Reports& reports) {
   std::vector<NodeName> nodes;
-  for (const Seat& seat : without_learner(roster.seats)) {
-    const Holding& holding = reports.at(seat.node).holding;
-    if (holding.damaged || holding.disk != seat.disk) nodes.push_back(seat.node);
+  for (const Seat& seat : holders(roster)) {
+    const auto found = reports.find(seat.node);
+    if (found == reports.end() || found->second.holding.damaged ||
+        found->second.holding.disk != seat.disk) {
+      nodes.push_back(seat.node);
+    }
   }
   return nodes;
+}
+
+/// The founder's own etcd must work, and a node that has no vote should not get one by chance.
+NodeName source_among(const Reports& reports, const Report& best) {
+  const Roster& roster = *best.holding.copy;
+  const auto cost = [&](const Report& report) {
+    const bool holds = std::ranges::count(holders(roster), report.seat.node, &Seat::node) > 0;
+    return std::pair(!holds, report.failures);
+  };
+  const Report* source = &best;
+  for (const auto& [node, report] : reports) {
+    const auto& copy = report.holding.copy;
+    const bool is_equal = copy && copy->position.generation == roster.position.generation &&
+                          copy->marks == roster.marks && copy->seats == roster.seats &&
+                          report.holding.content == best.holding.content;
+    if (is_equal && cost(report) < cost(*source)) source = &report;
+  }
+  return source->seat.node;
+}
+
+/// A later generation may have been served by seats that no copy heard so far knows of.
+std::set<NodeName> needed_by(const Roster& roster, const Reports& reports) {
+  std::set<NodeName> needed;
+  for (const Seat& seat : holders(roster)) needed.insert(seat.node);
+  for (const auto& [node, report] : reports) {
+    const Roster& entered = report.holding.entered;
+    const Kin kin = kin_of(entered, roster);
+    if (kin == Kin::later ||
+        (kin != Kin::earlier && entered.position.generation > roster.position.generation)) {
+      for (const Seat& seat : holders(entered)) needed.insert(seat.node);
+    }
+  }
+  return needed;
 }
 
 Verdict conclude(Verdict verdict, Verdict::Kind kind, std::string reason) {
@@ -73,36 +107,35 @@ Verdict judge_first_start(const Origin& origin, const Reports& reports, bool can
 std::optional<std::string> doubt(const Roster& roster, const Reports& reports) {
   if (planted("trust-bad-disks")) return std::nullopt;
   const auto bad = bad_disks(roster, reports);
-  if (bad.size() > bad_disks_survived(roster.voters())) {
+  if (bad.size() > bad_disks_survived(roster)) {
     return fmt::format("the records of {} are gone or damaged", fmt::join(bad, ", "));
   }
   const Report* best = best_copy(reports);
-  if (best == nullptr || best->holding.copy->position < roster.position) {
+  if (best == nullptr || is_later(roster, *best->holding.copy)) {
     return "every copy of the records is older than what was once served";
   }
   return std::nullopt;
 }
 
-Verdict judge_restart(const Origin& origin, const Reports& reports, bool canvassed) {
+Verdict judge_restart(const Origin& origin, const Reports& reports, bool canvassed,
+                      const std::set<NodeName>& long_silent) {
   const Report* best = best_copy(reports);
-  Roster roster = latest(reports, &Holding::known);
-  if (best != nullptr && best->holding.copy->position >= roster.position) {
-    roster = *best->holding.copy;
-  }
-  Verdict verdict{.source = best != nullptr ? best->seat.node : origin.keepers.front()};
-  for (const Seat& seat : without_learner(roster.seats)) verdict.needed.insert(seat.node);
-  // A later generation may have been served by seats that no copy heard so far knows of.
-  const Roster entered = latest(reports, &Holding::entered);
-  if (entered.position.generation > roster.position.generation) {
-    for (const Seat& seat : without_learner(entered.seats)) verdict.needed.insert(seat.node);
-  }
+  Roster roster = latest_known(reports);
+  if (best != nullptr && !is_later(roster, *best->holding.copy)) roster = *best->holding.copy;
+  Verdict verdict{.source = best != nullptr ? source_among(reports, *best) : origin.keepers.front(),
+                  .needed = needed_by(roster, reports),
+                  .roster = roster};
 
   const auto missing = absent(verdict.needed, reports);
   if (planted("found-on-a-majority") && 2 * missing.size() < verdict.needed.size()) {
     for (const NodeName& node : missing) verdict.needed.erase(node);
     return conclude(verdict, Verdict::Kind::found, "");
   }
-  if (!missing.empty()) {
+  // Three of five hold each write, so one may be absent and another have an old disk.
+  if (missing.size() == 1 && bad_disks_survived(roster) > 1 && roster.has(missing.front()) &&
+      long_silent.contains(missing.front()) && !doubt(roster, reports)) {
+    verdict.passed_over = missing.front();
+  } else if (!missing.empty()) {
     return conclude(verdict, Verdict::Kind::wait,
                     fmt::format("the records restart once all their keepers are back, and wait "
                                 "for {}. {}",
@@ -121,34 +154,63 @@ Verdict judge_restart(const Origin& origin, const Reports& reports, bool canvass
                                 *reason, way_out(verdict.source)));
   }
   verdict.needed.insert(verdict.source);
-  const bool source_is_idle = absent(verdict.needed, reports).empty();
+  const bool source_is_idle = absent({verdict.source}, reports).empty();
   return conclude(verdict, source_is_idle ? Verdict::Kind::found : Verdict::Kind::wait,
                   "the records are restarting");
 }
 
 }  // namespace
 
-Verdict judge(const Origin& origin, const Reports& reports, bool canvassed) {
+Verdict judge(const Origin& origin, const Reports& reports, bool canvassed,
+              const std::set<NodeName>& long_silent) {
   if (anyone_is(Report::State::serving, reports)) return {.kind = Verdict::Kind::served};
   return std::ranges::any_of(reports, shows_history)
-             ? judge_restart(origin, reports, canvassed)
+             ? judge_restart(origin, reports, canvassed, long_silent)
              : judge_first_start(origin, reports, canvassed);
+}
+
+Launch launch_of(const Verdict& verdict, const Reports& reports, std::int64_t next_generation) {
+  const Life founder = reports.at(verdict.source).seat.life;
+  const bool sets_back = !verdict.passed_over.empty();
+  Roster roster{{next_generation + (sets_back ? setback_leap : 0)},
+                {},
+                life_to_continue(reports, founder),
+                verdict.roster.marks};
+  for (const NodeName& node : verdict.needed) {
+    if (node != verdict.passed_over) roster.seats.push_back(reports.at(node).seat);
+  }
+  const bool grows = verdict.roster.voters() < 2 && roster.voters() >= 2;
+  const bool is_unmarked = roster.marks.empty();
+  if (is_unmarked) roster.marks = latest_known(reports).marks;
+  if (is_unmarked || grows || sets_back) roster.marks.push_back(founder);
+  return {std::move(roster), founder, true};
+}
+
+std::vector<Seat> holders(const Roster& roster) {
+  std::vector<Seat> seats = roster.seats;
+  const bool lone = roster.voters() == 1;
+  std::erase_if(seats, [&](const Seat& seat) { return lone ? !seat.votes() : seat.learner; });
+  return seats;
 }
 
 const Report* best_copy(const Reports& reports) {
   const Report* best = nullptr;
   for (const auto& [node, report] : reports) {
     const auto& copy = report.holding.copy;
-    if (copy && (best == nullptr || copy->position > best->holding.copy->position)) best = &report;
+    if (copy && (best == nullptr || is_later(*copy, *best->holding.copy))) best = &report;
   }
   return best;
 }
 
 std::int64_t next_generation(const Reports& reports) {
-  const Report* best = best_copy(reports);
-  return 1 + std::max({latest(reports, &Holding::entered).position.generation,
-                       latest(reports, &Holding::known).position.generation,
-                       best != nullptr ? best->holding.copy->position.generation : 0});
+  std::int64_t highest = 0;
+  for (const auto& [node, report] : reports) {
+    const Holding& holding = report.holding;
+    highest =
+        std::max({highest, holding.entered.position.generation, holding.known.position.generation,
+                  holding.copy ? holding.copy->position.generation : 0});
+  }
+  return highest + 1;
 }
 
 ClusterLife life_to_continue(const Reports& reports, std::uint64_t fresh) {
@@ -156,18 +218,8 @@ ClusterLife life_to_continue(const Reports& reports, std::uint64_t fresh) {
   if (best != nullptr && best->holding.copy->cluster_life.id != 0) {
     return best->holding.copy->cluster_life;
   }
-  const ClusterLife known = latest(reports, &Holding::known).cluster_life;
+  const ClusterLife known = latest_known(reports).cluster_life;
   return known.id != 0 ? known : ClusterLife{fresh, std::ranges::any_of(reports, shows_history)};
-}
-
-void disregard_other_lives(Holding& holding, const ClusterLife& ours) {
-  if (holding.copy && !holding.copy->belongs_to(ours)) {
-    holding.copy.reset();
-    holding.has_records = false;
-  }
-  for (Roster* roster : {&holding.entered, &holding.known}) {
-    if (!roster->belongs_to(ours)) *roster = {};
-  }
 }
 
 std::string way_out(const NodeName& node) {

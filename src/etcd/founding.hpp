@@ -24,10 +24,21 @@ struct Verdict {
   NodeName source;            ///< Holds the best copy, and is the one to found.
   std::set<NodeName> needed;  ///< These get the seats.
   std::string reason;         ///< For the operator, unless `served`.
+  /// One of `needed` that gets no seat. It may hide a write, so the founding counts as a setback.
+  NodeName passed_over;
+  Roster roster;  ///< The one that is restarted.
 };
 
 /// `canvassed`: all nodes have been asked for long enough that the silent ones can be passed over.
-Verdict judge(const Origin& origin, const Reports& reports, bool canvassed);
+/// `long_silent`: keepers that have been asked for long enough to count as bad disks.
+Verdict judge(const Origin& origin, const Reports& reports, bool canvassed,
+              const std::set<NodeName>& long_silent);
+
+/// What the source of a verdict to found launches.
+Launch launch_of(const Verdict& verdict, const Reports& reports, std::int64_t next_generation);
+
+/// The seats that a restart waits for. A learner is in no quorum, and a lone voter has every write.
+std::vector<Seat> holders(const Roster& roster);
 
 /// The report with the most advanced copy, the first by name among equals; null if none has one.
 const Report* best_copy(const Reports& reports);
@@ -37,9 +48,6 @@ std::int64_t next_generation(const Reports& reports);
 
 /// The life that a new generation continues. If no node knows of one, it gets the id `fresh`.
 ClusterLife life_to_continue(const Reports& reports, std::uint64_t fresh);
-
-/// Makes a disk of another life of the cluster look empty.
-void disregard_other_lives(Holding& holding, const ClusterLife& ours);
 
 /// What to tell an operator who can't bring the missing keepers or disks back.
 std::string way_out(const NodeName& node);

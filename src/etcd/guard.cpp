@@ -29,6 +29,10 @@ constexpr Duration lag_limit = 4s;
 constexpr Duration vain_lead_limit = 4s;
 /// A node whose member has lagged is the last choice for a seat for this long.
 constexpr Duration lag_remembered = 45s;
+/// For a rival line's seats to show that it is dead.
+constexpr Duration rival_patience = 3s;
+/// For the last of five keepers to come back.
+constexpr Duration restart_patience = 60s;
 /// Two seats need both keepers, so a third is kept this many times as long if nobody can take it.
 constexpr int patiences_without_candidate = 60;
 /// A keeper that leaves waits this many times as long for a successor.
@@ -40,6 +44,10 @@ const Report* first_damaged(const Roster& roster, const Reports& reports) {
     if (state_of(seat, reports) && !found->second.damage.empty()) return &found->second;
   }
   return nullptr;
+}
+
+Failure not_restarted(const std::string& reason) {
+  return {FailureKind::other, "the records were not restarted: " + reason};
 }
 
 bool all_serve(const Roster& roster, const Reports& reports) {
@@ -79,8 +87,17 @@ Guard::Guard(Host& host, Replica& replica, GuardSettings settings)
       replica_(replica),
       settings_(std::move(settings)),
       survey_(host, {.own = [this] { return report(); },
-                     .heard_of = [this](const Roster& known) { hear_of(known); },
-                     .launched = [this](const Launch& launch) { enter(launch); }}),
+                     .heard_of = std::bind_front(&Guard::hear_of, this),
+                     .launched =
+                         [this](const Launch& launch) {
+                           if (report().orders.empty()) enter(launch);
+                         },
+                     .told_to_end =
+                         [this](const NodeName& from, Life life) {
+                           if (life == life_.id) end_life("the operator's order on " + from);
+                         },
+                     .told_to_await = std::bind_front(&Guard::await_order, this)}),
+      holding_(replica.recall()),
       gossiped_at_(host.now()) {
   for (const auto& [node, address] : settings_.origin.addresses) survey_.suggest(node, address);
   begin_life({});
@@ -127,39 +144,116 @@ std::optional<NodeName> Guard::first_awaited() const {
   return std::nullopt;
 }
 
-/// A disk from before the cluster was made afresh would keep this node from hearing its keepers.
-void Guard::follow_life_of_view() {
-  if (holding_.known.belongs_to(view_.life)) return;
-  holding_.known = {.cluster_life = view_.life};
-  replica_.remember(holding_.known);
+Line Guard::line() const {
+  const Roster& roster = life_.launch.roster;
+  return {roster.marks, roster.lone_voter(), roster.cluster_life};
+}
+
+bool Guard::follows(const Line& line) const {
+  return knows_its_line() && etcd::follows(line_of(holding_), line);
 }
 
 std::optional<Failure> Guard::obey(Override order, Obeyed obeyed) {
-  if (obeyed_) return Failure(FailureKind::other, "this node is still obeying an earlier order");
-  const Reports reports = survey_.reports();
-  if (auto refusal = refusal_of(order, host_.name(), is_keeper(), settings_.origin, reports)) {
+  if (obedience_) return Failure(FailureKind::other, "this node is still obeying an earlier order");
+  try {
+    check(order, {host_.name(), settings_.origin, survey_.reports(), is_keeper()});
+  } catch (const Failure& refusal) {
     return refusal;
   }
-  order.generation = std::max(order.backup.position.generation, next_generation(reports));
-  if (order.backup.cluster_life.id == 0) {
-    order.backup.cluster_life = life_to_continue(reports, life_.id);
-    order.backup.cluster_life.inherited |= order.seed == Seed::backup;
-  }
-  if (!order.is_wanted()) return Failure(FailureKind::other, "the order's command has ended");
-  if (is_keeper() && anyone_is(State::serving, reports)) replica_.close_generation();
-  end_life("the operator has ordered a new generation");
-  override_ = order;
+  survey_.introduce(order.backup);
+  obedience_.emplace(std::move(order));
   obeyed_ = std::move(obeyed);
+  survey_.forget();
+  tick_after({}, {});
   return std::nullopt;
 }
 
+void Guard::advance_order(Duration period) {
+  const Reports reports = survey_.reports();
+  const Scene scene{host_.name(), settings_.origin, reports, is_keeper()};
+  try {
+    switch (obedience_->advance(scene, survey_.silent_for(Obedience::patience), period)) {
+      case Obedience::Step::wait:
+        return;
+      case Obedience::Step::close:
+        return close_generation();
+      case Obedience::Step::end_members:
+        return end_members(reports);
+      case Obedience::Step::be_awaited:
+        return be_awaited(scene);
+      case Obedience::Step::found:
+        life_.seed = obedience_->order().seed;
+        return enter(
+            launch_of(obedience_->order(), scene, next_generation(survey_.reports_of_all_lines())));
+      case Obedience::Step::conclude:
+        return conclude_order({});
+    }
+  } catch (const Failure& refusal) {
+    conclude_order(refusal);
+  }
+}
+
+void Guard::close_generation() {
+  if (life_.state != State::serving) return obedience_->closed(false);
+  replica_.close_generation(lifetime_.bind([this](bool worked) { obedience_->closed(worked); }));
+}
+
+void Guard::end_members(const Reports& reports) {
+  for (const auto& [node, report] : reports) {
+    if (!report.runs_a_member()) continue;
+    node == host_.name() ? end_life("the operator has ordered a new generation")
+                         : survey_.tell_to_end(report.seat);
+  }
+}
+
+void Guard::be_awaited(const Scene& scene) {
+  Roster roster = holding_.known;
+  roster.position = {next_generation(scene.reports)};
+  roster.seats = {scene.own().seat};
+  for (const NodeName& node : scene.keepers()) survey_.tell_to_await(node, roster);
+}
+
+/// A restart waits for the seats of a later `entered`, so this may only add to those.
+void Guard::await_order(Roster roster) {
+  const Roster& entered = holding_.entered;
+  if (life_.state != State::idle || life_.busy || roster.seats.empty() ||
+      entered.has(roster.seats.front().life) || !is_later(roster, holding_.known))
+    return;
+  if (is_later(entered, holding_.known) && !are_rivals(entered, holding_.known)) {
+    roster.seats.insert(roster.seats.end(), entered.seats.begin(), entered.seats.end());
+    roster.position = std::max(roster.position, entered.position);
+  }
+  survey_.introduce(roster);
+  replica_.await(roster, in_this_life([this, roster](bool worked) {
+                   if (worked) holding_.entered = roster;
+                 }));
+}
+
+/// The last question shows no order, so the others need not wait for it to lapse.
 void Guard::conclude_order(std::optional<Failure> failure) {
-  override_.reset();
+  survey_.ask(std::exchange(obedience_, std::nullopt)->asked(), {});
   if (const Obeyed obeyed = std::exchange(obeyed_, {})) obeyed(std::move(failure));
 }
 
+/// A running member may be getting a second voter, so the line is changed only once it has ended.
+void Guard::face_rivals() {
+  const std::set<NodeName> silent = survey_.silent_for(rival_patience);
+  std::erase_if(strangers_, [&](const NodeName& node) { return silent.contains(node); });
+  standoff_ = settle(host_.name(), survey_.reports_of_all_lines(), strangers_, silent);
+  if (standoff_.kind != Standoff::Kind::gives_way || life_.state == State::opening) return;
+  const std::string keepers = fmt::format("{}", fmt::join(nodes_of(standoff_.rival.seats), ", "));
+  if (life_.state != State::idle) return end_life("other records are kept by " + keepers);
+  spdlog::warn("records: this node leaves the records that it knew, for those kept by {}", keepers);
+  holding_.known = standoff_.rival;
+  replica_.remember(holding_.known);
+  strangers_.clear();
+  view_ = {};
+  end_life("it has changed to other records");
+}
+
 void Guard::tick(Duration period) {
-  if (life_.state == State::idle) follow_life_of_view();
+  face_rivals();
+  if (obedience_) advance_order(period);
   const Reports reports = survey_.reports();
   if (life_.state == State::idle) {
     consider_founding(reports, period);
@@ -180,6 +274,7 @@ void Guard::tick_after(Duration delay, Duration period) {
 }
 
 Duration Guard::next_period() const {
+  if (obedience_ || standoff_.holds_back()) return eager_period;
   const bool calm = life_.state == State::idle
                         ? !is_concerned() || life_.verdict.kind == Verdict::Kind::served
                         : life_.state == State::serving && !is_refilling();
@@ -201,6 +296,8 @@ bool Guard::is_concerned() const {
 std::set<NodeName> Guard::whom_to_ask(const Reports& reports) {
   const Origin& origin = settings_.origin;
   std::set<NodeName> nodes = life_.verdict.needed;
+  nodes.insert(standoff_.asked.begin(), standoff_.asked.end());
+  if (obedience_) nodes.insert(obedience_->asked().begin(), obedience_->asked().end());
   const auto add_one_of = [&](const std::vector<NodeName>& some) {
     if (!some.empty()) nodes.insert(some[host_.random() % some.size()]);
   };
@@ -225,27 +322,47 @@ std::set<NodeName> Guard::whom_to_ask(const Reports& reports) {
 }
 
 Report Guard::report() const {
-  return {{host_.name(), settings_.address, life_.id, holding_.disk},
-          life_.state,
-          life_.launch.founder,
-          holding_,
-          warning_,
-          life_.damage,
-          life_.learnt_at && host_.now() - *life_.learnt_at < short_silence};
+  Report own{{host_.name(), settings_.address, life_.id, holding_.disk},
+             life_.state,
+             life_.launch.founder,
+             holding_,
+             warning_,
+             life_.damage,
+             life_.learnt_at && host_.now() - *life_.learnt_at < short_silence,
+             survey_.orders(),
+             failures_};
+  if (obedience_) own.orders[host_.name()] = obedience_->order().id;
+  return own;
 }
 
 std::string Guard::warning(const Reports& reports) const {
+  if (standoff_.kind == Standoff::Kind::apart) {
+    return fmt::format(
+        "the records have forked: {} follows those kept by {}, and some nodes those kept by {}. "
+        "Stop the nodes of the fork that is not wanted, and move their folders `records` away",
+        host_.name(), fmt::join(nodes_of(holding_.known.seats), ", "),
+        fmt::join(nodes_of(standoff_.rival.seats), ", "));
+  }
   if (life_.state == State::serving) {
     return risk_of(life_.launch, reports, survey_.silent_for(short_silence));
   }
+  const Verdict& verdict = life_.verdict;
+  if (verdict.kind == Verdict::Kind::lost) return verdict.reason;
   if (!failure_.empty()) {
-    return fmt::format("{} can't keep the records: {}", host_.name(), failure_);
+    const bool waits = verdict.kind == Verdict::Kind::wait && !verdict.reason.empty();
+    return fmt::format("{}{} can't keep the records: {}", waits ? verdict.reason + "; " : "",
+                       host_.name(), failure_);
   }
-  if (!life_.verdict.reason.empty()) return life_.verdict.reason;
+  if (!verdict.reason.empty()) return verdict.reason;
   for (const auto& [node, report] : reports) {
     if (report.state == State::serving) return report.warning;
   }
-  if (is_keeper()) return "the records have no quorum of keepers. " + way_out(host_.name());
+  if (is_keeper()) {
+    const Report* best = best_copy(reports);
+    const bool is_behind = best != nullptr && is_later(*best->holding.copy, life_.launch.roster);
+    return "the records have no quorum of keepers. " +
+           way_out(is_behind ? best->seat.node : host_.name());
+  }
   for (const auto& [node, report] : reports) {
     if (life_.state == State::idle && node != host_.name() && !report.warning.empty() &&
         (holding_.known.has(node) || holding_.known.seats.empty())) {
@@ -255,17 +372,28 @@ std::string Guard::warning(const Reports& reports) const {
   return "no keeper is known to serve the records";
 }
 
-void Guard::hear_of(const Roster& known) {
-  const ClusterLife ours = holding_.known.cluster_life;
-  if (!known.belongs_to(ours) || known.position <= holding_.known.position) return;
-  const bool changed = known.seats != holding_.known.seats;
-  holding_.known = known;
-  if (known.cluster_life.id == 0) holding_.known.cluster_life = ours;
+void Guard::hear_of(const NodeName& from, const Roster& known) {
+  if (!knows_its_line()) return;
+  if (!are_rivals(known, holding_.known)) {
+    strangers_.erase(from);
+    return learn(known);
+  }
+  survey_.introduce(known);
+  if (strangers_.empty()) tick_after({}, {});
+  strangers_.insert(from);
+}
+
+void Guard::learn(const Roster& known) {
+  if (are_rivals(known, holding_.known) || !is_later(known, holding_.known)) return;
+  const Roster before = std::exchange(holding_.known, known);
+  if (known.cluster_life.id == 0) holding_.known.cluster_life = before.cluster_life;
+  const bool changed = known.seats != before.seats || known.marks != before.marks;
   if (changed) survey_.introduce(known);
   if (changed || host_.now() - remembered_at_ >= remember_period) {
     remembered_at_ = host_.now();
     replica_.remember(known);
   }
+  if (is_keeper() && known.marks != before.marks) tick_after({}, {});  // Its member may be over.
 }
 
 void Guard::begin_life(Duration delay) {
@@ -277,6 +405,8 @@ void Guard::begin_life(Duration delay) {
           host_.after(delay, in_this_life([this, found = std::move(*holding)] { opened(found); }));
         } else {
           failure_ = failure;
+          has_read_disk_ = true;
+          if (obedience_ && obedience_->has_closed()) conclude_order(not_restarted(failure));
           host_.after(gossip_period, in_this_life([this] { end_life(failure_); }));
         }
       });
@@ -285,29 +415,27 @@ void Guard::begin_life(Duration delay) {
 
 void Guard::end_life(const std::string& reason, Duration delay) {
   spdlog::warn("records: this node's etcd member is given up: {}", reason);
-  conclude_order(Failure(FailureKind::other, "the records were not restarted: " + reason));
+  if (obedience_ && obedience_->is_founding()) conclude_order(not_restarted(reason));
   begin_life(delay);
 }
 
 void Guard::opened(Holding holding) {
   const Roster heard = std::exchange(holding_, std::move(holding)).known;
-  hear_of(heard);
+  has_read_disk_ = true;
+  if (are_rivals(heard, holding_.known)) holding_.known = {};
+  learn(heard);
+  if (holding_.known.seats.empty() && holding_.copy) learn(*holding_.copy);
   survey_.introduce(holding_.copy.value_or(Roster{}));
   survey_.introduce(holding_.entered);
   survey_.introduce(holding_.known);
   life_.state = State::idle;
-  if (const auto order = std::exchange(override_, std::nullopt)) found_alone(*order);
-}
-
-void Guard::found_alone(const Override& order) {
-  const auto newest = std::max(order.generation, next_generation(survey_.reports()));
-  life_.seed = order.seed;
-  enter({{{newest + setback_leap}, {report().seat}, order.backup.cluster_life}, life_.id, true});
 }
 
 void Guard::consider_founding(const Reports& reports, Duration period) {
+  if (anyone_is(State::serving, reports) && !holding_.known.has(host_.name())) failure_.clear();
   if (!is_concerned()) return;
-  life_.verdict = judge(settings_.origin, reports, life_.canvassed >= canvass_time);
+  life_.verdict = judge(settings_.origin, reports, life_.canvassed >= canvass_time,
+                        survey_.silent_for(restart_patience));
   const Verdict& verdict = life_.verdict;
   if (verdict.kind == Verdict::Kind::canvass) life_.canvassed += period;
   if (verdict.kind == Verdict::Kind::served) life_.canvassed = {};
@@ -317,23 +445,27 @@ void Guard::consider_founding(const Reports& reports, Duration period) {
     return begin_life({});  // To read the disk again: it may only have been full.
   }
   if (verdict.kind != Verdict::Kind::found || verdict.source != host_.name()) return;
+  const auto shows_an_order = [](const auto& one) { return !one.second.orders.empty(); };
+  if (standoff_.holds_back() || std::ranges::any_of(reports, shows_an_order)) return;
 
-  Launch launch{
-      {{next_generation(reports)}, {}, life_to_continue(reports, life_.id)}, life_.id, true};
-  for (const NodeName& node : verdict.needed) launch.roster.seats.push_back(reports.at(node).seat);
+  const Launch launch =
+      launch_of(verdict, reports, next_generation(survey_.reports_of_all_lines()));
+  if (!verdict.passed_over.empty()) {
+    spdlog::warn("records: {} is passed over, as if its disk were lost", verdict.passed_over);
+    life_.seed = Seed::doubtful_copy;
+  }
   enter(launch);
   for (const Seat& seat : launch.roster.seats) survey_.tell(seat.node, launch);
 }
 
 void Guard::enter(const Launch& launch) {
   if (life_.state != State::idle || !launch.roster.has(life_.id)) return;
+  const Kin kin = kin_of(launch.roster, line_of(holding_));
+  if (launch.founder != life_.id && (kin == Kin::rival || kin == Kin::earlier)) return;
   spdlog::info("records: {} generation {} with {}", launch.founding ? "founding" : "joining",
                launch.roster.position.generation, fmt::join(nodes_of(launch.roster.seats), ", "));
   life_.state = State::waiting;
   life_.launch = launch;
-  if (holding_.known.cluster_life.id != 0 && !holding_.known.belongs_to(cluster_life())) {
-    holding_.known = {};
-  }
   life_.verdict = {};
   life_.unserved = {};
   survey_.forget();
@@ -383,7 +515,8 @@ void Guard::watch(const Reports& reports, Duration period) {
 std::optional<std::string> Guard::reason_to_end(const Reports& reports) const {
   const Launch& launch = life_.launch;
   const std::vector<Seat> seats = without_learner(launch.roster.seats);
-  if (holding_.known.position > launch.roster.position && !holding_.known.has(life_.id)) {
+  if (are_rivals(holding_.known, launch.roster)) return "other records have been served";
+  if (is_later(holding_.known, launch.roster) && !holding_.known.has(life_.id)) {
     return "it has lost its seat";
   }
   const std::size_t ended = std::ranges::count_if(
@@ -415,6 +548,14 @@ std::optional<std::string> Guard::reason_to_end(const Reports& reports) const {
 void Guard::inspected(const Standing& standing) {
   if (!standing.failure.empty()) {
     failure_ = standing.failure;
+    if (!std::exchange(life_.has_failed, true)) ++failures_;
+    // It has entered, which is all that the other founders need of it.
+    const Launch& launch = life_.launch;
+    if (launch.founding && launch.founder != life_.id && launch.roster.seats.size() > 2 &&
+        !anyone_is(State::serving, survey_.reports())) {
+      holding_.entered = launch.roster;
+      return;
+    }
     const Duration longer = std::min<Duration>(2 * backoff_ + calm_period, longest_backoff);
     return end_life(failure_, std::exchange(backoff_, longer));
   }
@@ -429,11 +570,11 @@ void Guard::inspected(const Standing& standing) {
   life_.has_served = true;
   lagged_at_.reset();
   failure_.clear();
+  failures_ = 0;
   backoff_ = {};
   life_.damage = standing.damage;
   adopt(*standing.roster);
-  conclude_order({});
-  tend(standing);
+  if (!standoff_.holds_back() && !(obedience_ && obedience_->has_closed())) tend(standing);
 }
 
 void Guard::seed_if_all_entered() {
@@ -447,6 +588,7 @@ void Guard::seed_if_all_entered() {
   if (!std::ranges::all_of(launch.roster.seats, has_entered)) return;
   life_.state = State::seeding;
   replica_.seed(life_.seed, in_this_life([this](bool worked) {
+                  failures_ += worked ? 0 : 1;
                   if (!worked) return end_life("the records could not be written to it");
                   life_.state = State::waiting;
                   life_.launch.founding = false;
@@ -454,7 +596,7 @@ void Guard::seed_if_all_entered() {
 }
 
 void Guard::adopt(Roster roster) {
-  roster.cluster_life = cluster_life();
+  roster.cluster_life = life_.launch.roster.cluster_life;
   if (roster.seats != life_.launch.roster.seats) {
     life_.seats_changed = host_.now();
     spdlog::info("records: the keepers are {}", fmt::join(nodes_of(roster.seats), ", "));
@@ -465,7 +607,7 @@ void Guard::adopt(Roster roster) {
   }
   life_.launch.roster = roster;
   life_.launch.founding = false;
-  hear_of(roster);
+  learn(roster);
 }
 
 void Guard::tend(const Standing& standing) {

@@ -7,6 +7,9 @@
 //     (founding.hpp). A life enters one generation only, and a generation is seeded only once all
 //     its lives have entered it. So two can't both be founded, and the old one is dead by then.
 //
+// A lone keeper or an operator can still fork the records, so all of this holds within the line
+// that a node follows (lines.hpp).
+//
 // Ending a life is always safe, since to the others it is a crash.
 #pragma once
 
@@ -15,7 +18,8 @@
 #include <string>
 
 #include "etcd/founding.hpp"
-#include "etcd/override.hpp"
+#include "etcd/lines.hpp"
+#include "etcd/obedience.hpp"
 #include "etcd/replica.hpp"
 #include "etcd/survey.hpp"
 #include "protocol/records.hpp"
@@ -38,11 +42,13 @@ class Guard {
   void set_view(const View& view);
   /// Whether the node has read its disk, without which it can judge no order.
   bool is_open() const { return life_.state != Report::State::opening; }
-  ClusterLife cluster_life() const { return life_.launch.roster.cluster_life; }
+  /// Of its member.
+  Line line() const;
+  bool follows(const Line& line) const;
 
   /// Gets nothing once the ordered generation serves, or else the reason why it never will.
   using Obeyed = std::function<void(std::optional<Failure>)>;
-  /// Gives the reason if it refuses, and then `obeyed` does not run.
+  /// Gives the reason if it refuses at once, and then `obeyed` does not run.
   std::optional<Failure> obey(Override order, Obeyed obeyed = {});
 
  private:
@@ -55,6 +61,7 @@ class Guard {
     Launch launch;
     Seed seed = Seed::own_copy;
     bool has_served = false;
+    bool has_failed = false;
     bool busy = false;      ///< A call to the replica is under way.
     Duration unserved{};    ///< Counted in ticks, so that a pause of this node adds nothing.
     Duration stalled{};     ///< The part of that for which all keepers have answered.
@@ -81,8 +88,10 @@ class Guard {
   Duration next_period() const;
   Report report() const;
   std::string warning(const Reports& reports) const;
-  void follow_life_of_view();
-  void hear_of(const Roster& known);
+  bool knows_its_line() const { return has_read_disk_ || !holding_.known.seats.empty(); }
+  void hear_of(const NodeName& from, const Roster& known);
+  void learn(const Roster& known);
+  void face_rivals();
   std::set<NodeName> whom_to_ask(const Reports& reports);
   bool is_concerned() const;
   bool is_refilling() const;
@@ -90,7 +99,11 @@ class Guard {
   void begin_life(Duration delay);
   void end_life(const std::string& reason, Duration delay = {});
   void opened(Holding holding);
-  void found_alone(const Override& order);
+  void advance_order(Duration period);
+  void close_generation();
+  void end_members(const Reports& reports);
+  void be_awaited(const Scene& scene);
+  void await_order(Roster roster);
   void conclude_order(std::optional<Failure> failure);
   void consider_founding(const Reports& reports, Duration period);
   void enter(const Launch& launch);
@@ -121,9 +134,13 @@ class Guard {
   View view_;
   Holding holding_;
   Current life_;
-  std::optional<Override> override_;
+  bool has_read_disk_ = false;    ///< Or has failed to.
+  std::set<NodeName> strangers_;  ///< They follow rival lines.
+  Standoff standoff_;
+  std::optional<Obedience> obedience_;
   Obeyed obeyed_;
-  std::string failure_;  ///< Of the disk or of etcd, until this node serves.
+  std::string failure_;  ///< Of the disk or of etcd, until the records are served.
+  int failures_ = 0;
   std::string warning_;
   Duration backoff_{};
   std::optional<Duration> lagged_at_;

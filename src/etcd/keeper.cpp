@@ -144,7 +144,9 @@ void Keeper::commit(Transaction transaction, std::function<void(Committed)> done
 
 void Keeper::set_view(const View& view) { parts_->guard.set_view(view); }
 
-ClusterLife Keeper::life() const { return parts_->guard.cluster_life(); }
+Line Keeper::line() const { return parts_->guard.line(); }
+
+bool Keeper::follows(const Line& line) const { return parts_->guard.follows(line); }
 
 RecordsHealth Keeper::health() const { return parts_->guard.health(); }
 

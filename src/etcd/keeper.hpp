@@ -36,7 +36,8 @@ class Keeper final : public Records {
             std::function<void(std::optional<std::vector<Record>>)> done) override;
   void commit(Transaction transaction, std::function<void(Committed)> done) override;
   void set_view(const View& view) override;
-  ClusterLife life() const override;
+  Line line() const override;
+  bool follows(const Line& line) const override;
   RecordsHealth health() const override;
 
  private:

@@ -2,10 +2,14 @@
 
 #include <fmt/ranges.h>
 
+#include "base/planted.hpp"
 #include "etcd/founding.hpp"
+#include "etcd/lines.hpp"
 
 namespace adhex::etcd {
 namespace {
+
+using State = Report::State;
 
 bool share_a_disk(const Roster& one, const Roster& other) {
   return std::ranges::any_of(one.seats, [&](const Seat& seat) {
@@ -17,8 +21,11 @@ void check_origin(const Override& order, const Origin& origin, const Roster& kno
   if (!order.cluster.empty() && order.cluster != origin.cluster) {
     bad_input("the backup is of cluster {}, and this is cluster {}", order.cluster, origin.cluster);
   }
-  if (!order.backup.belongs_to(known.cluster_life)) {
-    bad_input("the backup is of another cluster, or of this one before it was made afresh");
+  if (!order.backup.belongs_to(known.cluster_life) && !(order.holds_life && order.assume_ours)) {
+    bad_input("the backup is of another cluster, or of this one before it was made afresh{}",
+              order.holds_life ? ". This node still has files from then: to go back to those, "
+                                 "and set the present records aside, give --assume-ours"
+                               : "");
   }
   const bool unnamed = order.backup.cluster_life.id == 0;
   if (unnamed && !order.assume_ours && !known.seats.empty() && !share_a_disk(order.backup, known)) {
@@ -28,36 +35,78 @@ void check_origin(const Override& order, const Origin& origin, const Roster& kno
   }
 }
 
-void check_loss(const Report& own, bool is_keeper, const Reports& reports) {
-  if (anyone_is(Report::State::serving, reports)) {
+/// A member that runs may hold more than its node's copy.
+void check_loss(const Scene& scene) {
+  if (anyone_is(State::serving, scene.reports)) {
     fail("the records are being served, so there is no loss to accept");
   }
-  const Report* best = best_copy(reports);
-  const auto& copy = own.holding.copy;
-  if (!is_keeper && best != nullptr && (!copy || copy->position < best->holding.copy->position)) {
+  const Report* best = best_copy(scene.reports);
+  const auto& copy = scene.own().holding.copy;
+  if (scene.own().state == State::idle && best != nullptr &&
+      (!copy || is_later(*best->holding.copy, *copy))) {
     fail("{} has a newer copy of the records: run this there", best->seat.node);
   }
 }
 
 }  // namespace
 
-std::optional<Failure> refusal_of(const Override& order, const NodeName& self, bool is_keeper,
-                                  const Origin& origin, const Reports& reports) {
-  const Report& own = reports.at(self);
-  try {
-    if (order.seed == Seed::doubtful_copy) {
-      check_loss(own, is_keeper, reports);
-      return std::nullopt;
-    }
-    check_origin(order, origin, own.holding.known);
-    if (!is_keeper && anyone_is(Report::State::serving, reports)) {
-      fail("run this on one of the keepers: {}",
-           fmt::join(nodes_of(own.holding.known.seats), ", "));
-    }
-    return std::nullopt;
-  } catch (const Failure& refusal) {
-    return refusal;
+std::vector<NodeName> Scene::keepers() const {
+  const Roster& known = own().holding.known;
+  return known.seats.empty() ? origin.keepers : nodes_of(holders(known));
+}
+
+void check(const Override& order, const Scene& scene) {
+  if (order.seed != Seed::backup) return check_loss(scene);
+  const Roster& known = scene.own().holding.known;
+  check_origin(order, scene.origin, known);
+  if (!scene.is_keeper && anyone_is(State::serving, scene.reports)) {
+    fail("run this on one of the keepers: {}", fmt::join(nodes_of(known.seats), ", "));
   }
+}
+
+void check_silence(const Override& order, const Scene& scene, bool closes) {
+  if (planted("order-asks-nobody")) return;
+  const std::vector<NodeName> keepers = scene.keepers();
+  std::vector<NodeName> silent = keepers;
+  std::erase_if(silent, [&](const NodeName& node) { return scene.reports.contains(node); });
+  const bool restores = order.seed == Seed::backup;
+  if (silent.empty() || (restores && (closes || 2 * silent.size() < keepers.size()))) return;
+  if (scene.own().state == State::idle && !scene.own().holding.copy) {
+    fail(
+        "this node has no copy of the records, and there is no answer from {}. If a keeper is "
+        "left, run `adhex records accept-loss` there. In place of those that are gone for good, "
+        "you may also start nodes of their names with empty folders",
+        fmt::join(silent, ", "));
+  }
+  if (restores) {
+    fail(
+        "there is no answer from {}, where the records may still be served. If those are gone for "
+        "good, run `adhex records accept-loss`, and then restore",
+        fmt::join(silent, ", "));
+  }
+}
+
+Launch launch_of(const Override& order, const Scene& scene, std::int64_t next_generation) {
+  const Seat& self = scene.own().seat;
+  Roster roster{{std::max(order.backup.position.generation, next_generation) + setback_leap},
+                {self},
+                order.backup.cluster_life,
+                scene.own().holding.known.marks};
+  if (roster.cluster_life.id == 0) {
+    roster.cluster_life = life_to_continue(scene.reports, self.life);
+    roster.cluster_life.inherited |= order.seed == Seed::backup;
+  }
+  const auto extend = [&](const Roster& other) {
+    if (kin_of(other.marks, roster.marks) == Kin::later) roster.marks = other.marks;
+  };
+  for (const auto& [node, report] : scene.reports) {
+    extend(report.holding.copy.value_or(Roster{}));
+    extend(report.holding.entered);
+  }
+  // If the backup is ahead of all that was heard, its line may be served where nobody was asked.
+  if (scene.own().holding.known.seats.empty()) extend(order.backup);
+  roster.marks.push_back(self.life);
+  return {std::move(roster), self.life, true};
 }
 
 }  // namespace adhex::etcd

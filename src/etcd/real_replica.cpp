@@ -4,6 +4,7 @@
 
 #include <thread>
 
+#include "etcd/lines.hpp"
 #include "etcd/space.hpp"
 
 namespace adhex::etcd {
@@ -27,6 +28,13 @@ auto log_failure(const char* what) {
   };
 }
 
+auto tell_outcome(const char* what, std::function<void(bool)> done) {
+  return [what, done = std::move(done)](const auto& worked, const std::string& failure) {
+    log_failure(what)(worked, failure);
+    done(worked.has_value());
+  };
+}
+
 }  // namespace
 
 RealReplica::RealReplica(os::RealHost& host, Server server, Folder folder, Tls tls,
@@ -39,6 +47,14 @@ RealReplica::RealReplica(os::RealHost& host, Server server, Folder folder, Tls t
       background_(host, 1) {}
 
 RealReplica::~RealReplica() { stopping_ = true; }
+
+Holding RealReplica::recall() {
+  try {
+    return folder_.read_line();
+  } catch (const std::exception&) {
+    return {};  // open() says why.
+  }
+}
 
 void RealReplica::open(std::function<void(std::optional<Holding>, std::string)> done) {
   ++openings_;
@@ -62,13 +78,13 @@ void RealReplica::copy_from(Table& table) const {
   if (const auto copy = table.dump()) folder_.keep_if_better(*copy, holding);
 }
 
-void RealReplica::close_generation() {
+void RealReplica::close_generation(std::function<void(bool)> done) {
   const auto work = [this, table = table_] {
     table->close();
     copy_from(*table);
     return true;
   };
-  background_.run(work, log_failure("close the generation"));
+  background_.run(work, tell_outcome("close the generation", std::move(done)));
 }
 
 Holding RealReplica::read_disk() {
@@ -81,6 +97,13 @@ Holding RealReplica::read_disk() {
     holding.damaged |= !leftover.is_set_back_by(holding.copy.value_or(Roster{}));
   }
   reported_ = holding.copy;
+  is_set_aside_ = false;
+  entered_ = holding.entered;
+  try {
+    set_copy_aside_for(holding.known);
+  } catch (const Failure& failure) {
+    spdlog::warn("records: cannot set a copy aside yet: {}", failure.what());
+  }
   return holding;
 }
 
@@ -99,12 +122,20 @@ bool RealReplica::salvage(const Folder::Leftover& leftover, Holding& holding) {
   return true;
 }
 
-/// A copy of another life of the cluster must go, since its position may be the higher.
+void RealReplica::set_copy_aside_for(const Roster& roster) {
+  if (!reported_ || is_set_aside_ || !is_set_back(roster, *reported_)) return;
+  folder_.set_own_copy_aside(*reported_);
+  is_set_aside_ = true;
+}
+
 void RealReplica::make_way_for(const Roster& roster) {
+  if (is_set_back(roster, entered_)) {
+    for (const Folder::Leftover& leftover : folder_.members()) folder_.keep(leftover);
+  }
   if (!reported_ || !is_set_back(roster, *reported_)) return;
-  if (const auto copy = read_copy(folder_.file("copy"))) folder_.set_aside(*copy);
-  if (reported_->belongs_to(roster.cluster_life)) return;
-  std::filesystem::remove(folder_.file("copy"));
+  folder_.set_own_copy_aside(*reported_);
+  if (!must_make_way(*reported_, roster)) return;
+  std::filesystem::remove(folder_.own_file("copy"));
   reported_.reset();
 }
 
@@ -191,7 +222,7 @@ void RealReplica::tidy() {
 /// The node may have waited for hours since it read its disk, and was chosen for what it said then.
 Copy RealReplica::read_own_copy() const {
   if (!reported_) return {};
-  std::optional<Copy> copy = read_copy(folder_.file("copy"));
+  std::optional<Copy> copy = read_copy(folder_.own_file("copy"));
   const Position found = copy ? copy->roster.position : Position{};
   if (found != reported_->position) {
     fail("the copy of the records on this node's disk has been removed or replaced");
@@ -201,7 +232,8 @@ Copy RealReplica::read_own_copy() const {
 
 void RealReplica::seed(Seed seed, std::function<void(bool)> done) {
   const auto work = [this, seed, table = table_, roster = launch_.roster,
-                     opening = openings_.load(), backup = std::exchange(backup_, {})] {
+                     opening = openings_.load(),
+                     backup = seed == Seed::backup ? std::exchange(backup_, {}) : nullptr] {
     Copy first = seed == Seed::backup ? *backup : read_own_copy();
     const auto can_go_on = [&] {
       return stopping_ || openings_ != opening || process_->exit_code() || has_leader(gateway_);
@@ -215,10 +247,7 @@ void RealReplica::seed(Seed seed, std::function<void(bool)> done) {
     table->seed(first, roster);
     return true;
   };
-  background_.run(work, [done = std::move(done)](const auto& worked, const std::string& failure) {
-    log_failure("seed the new generation")(worked, failure);
-    done(worked.has_value());
-  });
+  background_.run(work, tell_outcome("seed the new generation", std::move(done)));
 }
 
 void RealReplica::change(const Change& change, const Standing& basis,
@@ -253,9 +282,18 @@ Roster RealReplica::apply(Table& table, const Change& change, const Standing& ba
   return current.roster;
 }
 
+void RealReplica::await(const Roster& roster, std::function<void(bool)> done) {
+  const auto work = [this, roster] {
+    folder_.write_roster("entered", roster);
+    return true;
+  };
+  background_.run(work, tell_outcome("note an order", std::move(done)));
+}
+
 void RealReplica::remember(const Roster& known) {
   const auto work = [this, known] {
     folder_.write_roster("known", known_ = known);
+    if (!process_) set_copy_aside_for(known);
     return true;
   };
   background_.run(work, log_failure("note the keepers"));

@@ -18,13 +18,15 @@ class RealReplica final : public Replica {
               Duration scrub_period);
   ~RealReplica() override;
 
+  Holding recall() override;
   void open(std::function<void(std::optional<Holding>, std::string)> done) override;
-  void close_generation() override;
+  void close_generation(std::function<void(bool)> done) override;
   void start(const Seat& self, const Launch& launch) override;
   void inspect(std::function<void(Standing)> done) override;
   void seed(Seed seed, std::function<void(bool)> done) override;
   void change(const Change& change, const Standing& basis,
               std::function<void(std::optional<Roster>)> done) override;
+  void await(const Roster& roster, std::function<void(bool)> done) override;
   void remember(const Roster& known) override;
 
   /// What the next seed() of a backup writes.
@@ -48,6 +50,7 @@ class RealReplica final : public Replica {
   void rescue_lone_member(Table& table);
   void copy_from(Table& table) const;
   void make_way_for(const Roster& roster);
+  void set_copy_aside_for(const Roster& roster);
   void scrub(const std::shared_ptr<Table>& table);
 
   const Server server_;
@@ -66,6 +69,7 @@ class RealReplica final : public Replica {
   std::optional<os::Process> process_;
   std::filesystem::path member_folder_;
   std::optional<Roster> reported_;  ///< Of the copy that the last open() found.
+  bool is_set_aside_ = false;       ///< That copy.
   Roster entered_;
   Roster known_;
   bool is_alone_ = false;  ///< The member was the only one when it last served.

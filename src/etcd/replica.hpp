@@ -30,11 +30,14 @@ class Replica {
  public:
   virtual ~Replica() = default;
 
+  /// The `known` and `disk` of the Holding, or nothing of them if the disk fails. It blocks, so
+  /// that a node that starts knows its line before it hears anyone.
+  virtual Holding recall() = 0;
   /// Kills the member if there is one, and turns what it left into the node's copy.
   virtual void open(std::function<void(std::optional<Holding>, std::string failure)> done) = 0;
   /// Has all members of this generation acknowledge nothing more, and makes what they did
   /// acknowledge the node's copy. Without a quorum it does nothing.
-  virtual void close_generation() = 0;
+  virtual void close_generation(std::function<void(bool worked)> done) = 0;
   /// Notes the launch on disk as `entered`, then starts a member with an empty log.
   virtual void start(const Seat& self, const Launch& launch) = 0;
   virtual void inspect(std::function<void(Standing)> done) = 0;
@@ -43,7 +46,9 @@ class Replica {
   /// Leaves the roster alone if it has changed since `basis`. Gives the new one, once confirmed.
   virtual void change(const Change& change, const Standing& basis,
                       std::function<void(std::optional<Roster>)> done) = 0;
-  /// Notes it on disk as `known`.
+  /// Notes it on disk as `entered`, and starts nothing.
+  virtual void await(const Roster& roster, std::function<void(bool worked)> done) = 0;
+  /// Notes it on disk as `known`. If no member runs, a copy that it sets back is set aside.
   virtual void remember(const Roster& known) = 0;
 };
 

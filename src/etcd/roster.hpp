@@ -45,8 +45,8 @@ struct Position {
   auto operator<=>(const Position&) const = default;
 };
 
-/// A generation that an operator orders is this far above all known ones, so that it also outranks
-/// those that only unreachable nodes have seen.
+/// A generation that may lack acknowledged writes is this far above all known ones, so that its
+/// jobs and epochs are numbered above those that only unreachable nodes have seen.
 inline constexpr std::int64_t setback_leap = 100;
 
 /// Who may vote, as of a position. It is stored among the records, and a life gets its seat before
@@ -54,8 +54,8 @@ inline constexpr std::int64_t setback_leap = 100;
 struct Roster {
   Position position;
   std::vector<Seat> seats;
-  ClusterLife cluster_life;  ///< Positions of different ones can't be compared.
-  Marks marks;
+  ClusterLife cluster_life;
+  Marks marks;  ///< Compare rosters by lines.hpp, never by their positions alone.
   ADHEX_FIELDS(position, seats, cluster_life, marks)
 
   /// Anything may belong to a cluster whose life is not known.
@@ -85,11 +85,13 @@ struct Holding {
   std::optional<Roster> copy;  ///< Of the best copy of the records that earlier lives left.
   bool has_records = false;    ///< That copy is not empty.
   bool damaged = false;        ///< Something that may be newer than the copy can't be read.
-  Roster entered;              ///< What the latest life to start a member was told.
-  Roster known;                ///< The latest that anyone has been heard to serve.
+  Roster entered;              ///< What the latest life to start a member or await one was told.
+  Roster known;                ///< The latest of its line that anyone has been heard to serve.
   /// Drawn when the folder is made. It tells an emptied disk from one that has got nothing yet.
   std::uint64_t disk = 0;
-  ADHEX_FIELDS(copy, has_records, damaged, entered, known, disk)
+  /// Equal for copies that differ only in the leader's claim, which needs no keeping.
+  std::uint64_t content = 0;
+  ADHEX_FIELDS(copy, has_records, damaged, entered, known, disk, content)
 };
 
 /// Tells the lives in `roster` to start their members.
@@ -102,11 +104,12 @@ struct Launch {
 
 struct Report {
   enum class State : std::uint8_t {
-    opening,  ///< `holding` is not known yet.
+    opening,  ///< Of `holding`, only `known` and `disk` can be relied on yet.
     idle,     ///< This life has started no member, and no earlier life's member runs.
     waiting,  ///< Its member runs, without a quorum or without records.
     seeding,
     serving,
+    apart,  ///< It follows a rival line. No node says so of itself.
   };
   Seat seat;
   State state = State::opening;
@@ -115,7 +118,14 @@ struct Report {
   std::string warning;
   std::string damage;     ///< What its running member could not read again.
   bool keeps_up = false;  ///< Its member is a learner, and has just got a write.
-  ADHEX_FIELDS(seat, state, founder, holding, warning, damage, keeps_up)
+  /// The ids of the operator's orders that it has lately been shown, by the node that obeys each.
+  std::map<NodeName, std::uint64_t> orders;
+  int failures = 0;  ///< Of its etcd, since that last served.
+  ADHEX_FIELDS(seat, state, founder, holding, warning, damage, keeps_up, orders, failures)
+
+  bool runs_a_member() const {
+    return state == State::waiting || state == State::seeding || state == State::serving;
+  }
 };
 
 /// The nodes that have answered lately.

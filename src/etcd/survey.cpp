@@ -1,7 +1,7 @@
 #include "etcd/survey.hpp"
 
 #include "base/codec.hpp"
-#include "etcd/founding.hpp"
+#include "etcd/lines.hpp"
 
 namespace adhex::etcd {
 namespace {
@@ -15,7 +15,8 @@ struct Question {
   Duration asked{};
   std::string address;
   Roster known;
-  ADHEX_FIELDS(round, asked, address, known)
+  std::optional<std::uint64_t> order;  ///< The one that the asker obeys.
+  ADHEX_FIELDS(round, asked, address, known, order)
 };
 
 struct SurveyAnswer {
@@ -25,7 +26,17 @@ struct SurveyAnswer {
   ADHEX_FIELDS(round, asked, report)
 };
 
-using Message = std::variant<Question, SurveyAnswer, Launch>;
+struct End {
+  Life life = 0;
+  ADHEX_FIELDS(life)
+};
+
+struct Await {
+  Roster roster;
+  ADHEX_FIELDS(roster)
+};
+
+using Message = std::variant<Question, SurveyAnswer, Launch, End, Await>;
 
 }  // namespace
 
@@ -38,8 +49,9 @@ Survey::Survey(Host& host, Hooks hooks)
 
 void Survey::ask(const std::set<NodeName>& nodes, Duration period) {
   const Report own = hooks_.own();
-  const Bytes question =
-      encode(Message(Question{round_, host_.now(), own.seat.address, own.holding.known}));
+  Question asked{round_, host_.now(), own.seat.address, line_of(own.holding)};
+  if (own.orders.contains(host_.name())) asked.order = own.orders.at(host_.name());
+  const Bytes question = encode(Message(asked));
   std::erase_if(silence_, [&](const auto& entry) { return !nodes.contains(entry.first); });
   for (const NodeName& node : nodes) {
     if (node == host_.name()) continue;
@@ -53,20 +65,40 @@ void Survey::tell(const NodeName& node, const Launch& launch) {
   host_.send(node, Channel::records, encode(Message(launch)));
 }
 
+void Survey::tell_to_end(const Seat& seat) {
+  host_.send(seat.node, Channel::records, encode(Message(End{seat.life})));
+}
+
+void Survey::tell_to_await(const NodeName& node, const Roster& roster) {
+  host_.send(node, Channel::records, encode(Message(Await{roster})));
+}
+
 void Survey::forget() {
   round_ = host_.random();
   heard_.clear();
 }
 
 Reports Survey::reports() const {
+  Reports all = reports_of_all_lines();
+  const Roster line = all.at(host_.name()).holding.known;
+  return seen_from(line, std::move(all));
+}
+
+Reports Survey::reports_of_all_lines() const {
   Reports reports{{host_.name(), hooks_.own()}};
   for (const auto& [node, heard] : heard_) {
     if (heard.report && host_.now() - heard.asked <= freshness)
       reports.emplace(node, *heard.report);
   }
-  const ClusterLife ours = reports.at(host_.name()).holding.known.cluster_life;
-  for (auto& [node, report] : reports) disregard_other_lives(report.holding, ours);
   return reports;
+}
+
+std::map<NodeName, std::uint64_t> Survey::orders() const {
+  std::map<NodeName, std::uint64_t> orders;
+  for (const auto& [node, shown] : shown_) {
+    if (host_.now() - shown.at <= freshness) orders[node] = shown.order;
+  }
+  return orders;
 }
 
 std::set<NodeName> Survey::silent_for(Duration span) const {
@@ -108,14 +140,19 @@ void Survey::try_another_address(const NodeName& node) {
 void Survey::receive(const NodeName& from, const Bytes& bytes) {
   const auto on_question = [&](const Question& question) {
     heard_from(from, question.address);
-    hooks_.heard_of(question.known);
+    hooks_.heard_of(from, question.known);
+    shown_.erase(from);
+    if (question.order) shown_[from] = {host_.now(), *question.order};
     host_.send(from, Channel::records,
                encode(Message(SurveyAnswer{question.round, question.asked, hooks_.own()})));
   };
   const auto on_answer = [&](const SurveyAnswer& answer) {
     if (answer.round == round_) take(from, {answer.asked, answer.report});
   };
-  std::visit(Overloaded{on_question, on_answer, hooks_.launched}, decode<Message>(bytes));
+  const auto on_end = [&](const End& end) { hooks_.told_to_end(from, end.life); };
+  const auto on_await = [&](const Await& await) { hooks_.told_to_await(await.roster); };
+  std::visit(Overloaded{on_question, on_answer, hooks_.launched, on_end, on_await},
+             decode<Message>(bytes));
 }
 
 void Survey::take(const NodeName& from, Heard heard) {
@@ -127,7 +164,7 @@ void Survey::take(const NodeName& from, Heard heard) {
   const Holding& holding = heard.report->holding;
   if (holding.copy) introduce(*holding.copy);
   introduce(holding.entered);
-  hooks_.heard_of(holding.known);
+  hooks_.heard_of(from, line_of(holding));
   heard_[from] = std::move(heard);
 }
 

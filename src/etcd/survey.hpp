@@ -1,4 +1,4 @@
-// Asks other nodes for their Reports, answers theirs, and carries Launches.
+// Asks other nodes for their Reports, answers theirs, and tells them to start and end members.
 //
 // Every answer names the question that it belongs to, so a late one is never taken for news.
 #pragma once
@@ -15,20 +15,27 @@ class Survey {
  public:
   struct Hooks {
     std::function<Report()> own;
-    std::function<void(const Roster& known)> heard_of;
+    std::function<void(const NodeName& from, const Roster& known)> heard_of;
     std::function<void(const Launch&)> launched;
+    std::function<void(const NodeName& from, Life life)> told_to_end;
+    std::function<void(Roster)> told_to_await;
   };
   Survey(Host& host, Hooks hooks);
 
   /// `period` is the time since the last round of questions, which counts as silence.
   void ask(const std::set<NodeName>& nodes, Duration period);
   void tell(const NodeName& node, const Launch& launch);
+  void tell_to_end(const Seat& seat);
+  void tell_to_await(const NodeName& node, const Roster& roster);
   /// Ignores the answers to all questions so far, or only those of `node`.
   void forget();
   void forget(const NodeName& node) { heard_[node] = {host_.now()}; }
 
-  /// With this node's own, and without what is of another life of the cluster.
+  /// With this node's own, and as seen from its line.
   Reports reports() const;
+  Reports reports_of_all_lines() const;
+  /// Those that other nodes' latest questions have shown.
+  std::map<NodeName, std::uint64_t> orders() const;
   /// Those that have left questions unanswered for this long.
   std::set<NodeName> silent_for(Duration span) const;
 
@@ -43,6 +50,10 @@ class Survey {
     Duration asked{};
     std::optional<Report> report;
   };
+  struct Shown {
+    Duration at{};
+    std::uint64_t order = 0;
+  };
   void receive(const NodeName& from, const Bytes& bytes);
   void take(const NodeName& from, Heard heard);
   void heard_from(const NodeName& node, const std::string& address);
@@ -52,6 +63,7 @@ class Survey {
   Hooks hooks_;
   std::uint64_t round_;
   std::map<NodeName, Heard> heard_;
+  std::map<NodeName, Shown> shown_;
   std::map<NodeName, Duration> silence_;
   std::set<NodeName> addressed_;
   std::map<NodeName, std::vector<std::string>> suggested_;

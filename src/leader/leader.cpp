@@ -22,7 +22,7 @@ class Leader::Parts {
       : host_(context.host),
         recorder_(recorder),
         state_(context.tree.state()),
-        founded_(context.records.life()),
+        founded_(context.records.line().life),
         publisher_(host_, recorder,
                    {self, 0, 0, context.settings.single_machine, context.settings.silence},
                    [&tree = context.tree, self](const control::StateUpdate& news) {

@@ -75,16 +75,17 @@ bool Election::is_dead(const NodeName& holder) const {
 
 /// If the outcome is unknown, the next look finds this node's name, and claims again.
 void Election::claim(std::int64_t revision, const NodeName& previous) {
-  Transaction transaction{
-      {{control::keys::leader, revision}},
-      {control::to_record(control::keys::leader, control::Claim{{0, host_.name(), address_}})}};
-  records_.commit(std::move(transaction), lifetime_.bind([this, previous](Committed committed) {
+  control::LeaderId self{0, host_.name(), address_, records_.line()};
+  Transaction transaction{{{control::keys::leader, revision}},
+                          {control::to_record(control::keys::leader, control::Claim{self})}};
+  records_.commit(std::move(transaction), lifetime_.bind([=, this](Committed committed) mutable {
     if (committed.status != Committed::Status::done) {
       stand(lease_ / 15);
       return;
     }
     replaced_[previous] = host_.now();
-    events_.won({static_cast<std::uint64_t>(committed.revision), host_.name(), address_}, previous);
+    self.term = static_cast<std::uint64_t>(committed.revision);
+    events_.won(self, previous);
   }));
 }
 

@@ -34,7 +34,10 @@ double median(std::vector<double> values) {
 
 HealthMonitor::HealthMonitor(Host& host, const control::NodeSettings& settings,
                              const Records& records, const Joiner& joiner)
-    : host_(host), joiner_(joiner), disk_(host), self_check_(settings, records, joiner, disk_) {
+    : ForwardingHost(host),
+      joiner_(joiner),
+      disk_(host),
+      self_check_(settings, records, joiner, disk_) {
   lifetime_.repeat(host, period, [this] { tick(); });
 }
 

@@ -10,11 +10,12 @@
 #include <deque>
 #include <map>
 
+#include "membership/forwarding_host.hpp"
 #include "membership/self_check.hpp"
 
 namespace adhex::membership {
 
-class HealthMonitor final : public Host {
+class HealthMonitor final : public ForwardingHost {
  public:
   HealthMonitor(Host& host, const control::NodeSettings& settings, const Records& records,
                 const Joiner& joiner);
@@ -24,25 +25,6 @@ class HealthMonitor final : public Host {
   void send(const NodeName& to, Channel channel, Bytes message) override;
   void listen(Channel channel, Listener listener) override;
   Disk& disk() override { return disk_; }
-
-  const NodeName& name() const override { return host_.name(); }
-  Duration now() const override { return host_.now(); }
-  void after(Duration delay, Callback callback) override {
-    host_.after(delay, std::move(callback));
-  }
-  std::uint64_t random() override { return host_.random(); }
-  void learn_address(const NodeName& node, const std::string& address) override {
-    host_.learn_address(node, address);
-  }
-  std::optional<Duration> last_heard(const NodeName& node) const override {
-    return host_.last_heard(node);
-  }
-  Absence absence(const NodeName& node) const override { return host_.absence(node); }
-  void serve(Service service, Handler handler) override {
-    host_.serve(service, std::move(handler));
-  }
-  void compute(Task task) override { host_.compute(std::move(task)); }
-  int threads() const override { return host_.threads(); }
 
  private:
   struct Sent {
@@ -68,7 +50,6 @@ class HealthMonitor final : public Host {
   std::vector<NodeName> slow_links() const;
   bool has_slow_disk() const;
 
-  Host& host_;
   const Joiner& joiner_;
   MeteredDisk disk_;
   SelfCheck self_check_;

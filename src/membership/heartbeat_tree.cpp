@@ -32,6 +32,11 @@ void HeartbeatTree::receive(const NodeName& from, const control::Heartbeat& hear
   send_update(from, child);
 }
 
+void HeartbeatTree::forget() {
+  state_ = {};
+  adopt_neighbours();
+}
+
 void HeartbeatTree::send_update(const NodeName& name, Child& child) {
   send(host_, name, state_.since(child.has.term, child.has.version));
   child.has = {state_.leader().term, state_.version()};

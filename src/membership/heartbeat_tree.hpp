@@ -18,6 +18,8 @@ class HeartbeatTree {
 
   void receive(const NodeName& from, const control::StateUpdate& update);
   void receive(const NodeName& from, const control::Heartbeat& heartbeat);
+  /// Back to knowing no leader and no member.
+  void forget();
 
   const control::ClusterState& state() const { return state_; }
   /// The next node towards the leader: the parent, or the leader itself if the parent is silent.

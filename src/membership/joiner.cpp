@@ -7,17 +7,34 @@
 namespace adhex::membership {
 
 Joiner::Joiner(Host& host, const control::NodeSettings& settings, const Records& records,
-               const HeartbeatTree& tree, const control::LocalServices& services,
-               Callback on_new_leader)
+               const HeartbeatTree& tree, const control::LocalServices& services, Events events)
     : host_(host),
       settings_(settings),
       records_(records),
       tree_(tree),
       services_(services),
-      on_new_leader_(std::move(on_new_leader)),
+      events_(std::move(events)),
       incarnation_(host.random()) {
   for (const auto& [name, address] : settings.seeds) host.learn_address(name, address);
   host.after({}, lifetime_.bind([this] { tick(); }));
+}
+
+void Joiner::check_line() {
+  if (leader_.term != 0 && !records_.follows(leader_.line)) leave_line();
+}
+
+bool Joiner::moves_to(const Line& line) {
+  check_line();
+  if (!records_.follows(line)) return false;
+  if (leader_.term == 0 || line.is_continuous_with(leader_.line)) return true;
+  if (kin_of(line.marks, leader_.line.marks) != Kin::later) return false;
+  leave_line();
+  return true;
+}
+
+void Joiner::leave_line() {
+  leader_ = {};
+  events_.left_line();
 }
 
 void Joiner::hear_of(const control::LeaderId& leader) {
@@ -30,7 +47,7 @@ void Joiner::hear_of(const control::LeaderId& leader) {
   host_.bind_name(leader.name, leader.address);
   joining_.restart(host_.now());
   if (settings_.computes && !admitted()) send(host_, leader_.name, control::Join{offer()});
-  on_new_leader_();
+  events_.new_leader();
 }
 
 void Joiner::receive(const NodeName& from, const control::Seek& seek) {
@@ -77,6 +94,7 @@ bool Joiner::offer_changed() const {
 }
 
 void Joiner::tick() {
+  check_line();
   const bool outside = settings_.computes && !admitted();
   if (!settings_.computes || (!outside && !offer_changed())) {
     joining_.reset();

@@ -13,10 +13,15 @@ namespace adhex::membership {
 
 class Joiner {
  public:
+  struct Events {
+    Callback new_leader;
+    /// The records have forked or been set back, so all that leaders have said so far is void.
+    Callback left_line;
+  };
   Joiner(Host& host, const control::NodeSettings& settings, const Records& records,
-         const HeartbeatTree& tree, const control::LocalServices& services, Callback on_new_leader);
+         const HeartbeatTree& tree, const control::LocalServices& services, Events events);
 
-  /// The leader of the highest term that this node has heard of.
+  /// The leader of the highest term that this node has heard of in its line.
   const control::LeaderId& leader() const { return leader_; }
   std::uint64_t incarnation() const { return incarnation_; }
   control::Offer offer() const;
@@ -25,6 +30,11 @@ class Joiner {
   /// It has asked again and again to be admitted.
   bool is_shut_out() const { return joins_ > 2 && !admitted(); }
 
+  /// Forgets the leader if the records have left its line.
+  void check_line();
+  /// Whether a leader of `line` may be followed. For a later line, the present one is forgotten.
+  bool moves_to(const Line& line);
+  /// Call it only if moves_to() has allowed that leader's line.
   void hear_of(const control::LeaderId& leader);
   /// This node leads no more. As the root of its tree it would never miss a parent, so it seeks.
   void resign() { resigned_ = leader_.name == host_.name(); }
@@ -32,6 +42,7 @@ class Joiner {
   void receive(const NodeName& from, const control::Challenge& challenge);
 
  private:
+  void leave_line();
   void tick();
   bool admitted() const;
   bool offer_changed() const;
@@ -43,7 +54,7 @@ class Joiner {
   const Records& records_;
   const HeartbeatTree& tree_;
   const control::LocalServices& services_;
-  Callback on_new_leader_;
+  Events events_;
   std::uint64_t incarnation_;
   control::LeaderId leader_;
   Duration leader_heard_{};

@@ -16,25 +16,26 @@ constexpr std::size_t longest_path = 6;
 
 Agent::Agent(Host& host, Records& records, control::NodeSettings settings,
              control::LocalServices& services)
-    : host_(host),
+    : host_(host, [this]() -> const Line& { return joiner_.leader().line; }),
       records_(records),
       settings_(std::move(settings)),
       services_(services),
-      tree_(host, settings_.silence / heartbeats_per_silence,
+      tree_(host_, settings_.silence / heartbeats_per_silence,
             std::bind_front(&Agent::take_news, this)),
-      joiner_(host, settings_, records, tree_, services, [this] { follow_new_leader(); }),
-      monitor_(host, settings_, records, joiner_),
-      packet_check_(host, records, tree_, [this] { admit_to_losing_packets(); }),
-      copy_reporter_(host, joiner_, tree_, services,
+      joiner_(host_, settings_, records, tree_, services,
+              {[this] { follow_new_leader(); }, [this] { leave_line(); }}),
+      monitor_(host_, settings_, records, joiner_),
+      packet_check_(host_, records, tree_, [this] { admit_to_losing_packets(); }),
+      copy_reporter_(host_, joiner_, tree_, services,
                      [this](const control::CopyReport& report) { pass_on(host_.name(), report); }),
-      driver_link_(host, settings_.silence / heartbeats_per_silence, joiner_, services),
-      forwarder_(host, joiner_, records),
-      election_(host, records, settings_.address, settings_.silence,
-                {std::bind_front(&Agent::lead, this),
-                 std::bind_front(&membership::Joiner::hear_of, &joiner_),
+      driver_link_(host_, settings_.silence / heartbeats_per_silence, joiner_, services),
+      forwarder_(host_, joiner_, records),
+      election_(host_, records, settings_.address, settings_.silence,
+                {std::bind_front(&Agent::lead, this), std::bind_front(&Agent::hear_of, this),
                  std::bind_front(&CallForwarder::set_obstacle, &forwarder_),
                  [this] { return tree_.state().silence(); }}) {
   host.listen(Channel::cluster, lifetime_.bind([this](const NodeName& from, const Bytes& bytes) {
+    joiner_.check_line();
     receive(from, control::decode_message(bytes));
   }));
   if (settings_.computes) host.after(1s, lifetime_.bind([this] { review(); }));
@@ -43,10 +44,13 @@ Agent::Agent(Host& host, Records& records, control::NodeSettings settings,
 void Agent::receive(const NodeName& from, const control::Message& message) {
   std::visit(Overloaded{
                  [&](const control::Seek& seek) { joiner_.receive(from, seek); },
-                 [&](const control::LeaderId& leader) { joiner_.hear_of(leader); },
+                 [&](const control::LeaderId& leader) { hear_of(leader); },
+                 [&](const control::InLine& wrapped) { unwrap(from, wrapped); },
                  [&](const control::Challenge& challenge) { joiner_.receive(from, challenge); },
                  [&](const control::Heartbeat& heartbeat) { tree_.receive(from, heartbeat); },
-                 [&](const control::StateUpdate& update) { tree_.receive(from, update); },
+                 [&](const control::StateUpdate& update) {
+                   if (joiner_.moves_to(update.leader.line)) tree_.receive(from, update);
+                 },
                  [&](const control::Probe& probe) { pass_on(from, probe); },
                  [&](const control::Review& review) { pass_on(from, review); },
                  [&](const control::CopyReport& report) { pass_on(from, report); },
@@ -62,6 +66,17 @@ void Agent::receive(const NodeName& from, const control::Message& message) {
                  },
              },
              message);
+}
+
+/// A node of another line is only told who leads in this one.
+void Agent::unwrap(const NodeName& from, const control::InLine& wrapped) {
+  const control::Message message = control::decode_message(wrapped.message);
+  if (std::holds_alternative<control::InLine>(message)) return;
+  if (joiner_.moves_to(wrapped.line) || std::holds_alternative<control::Seek>(message)) {
+    receive(from, message);
+  } else if (std::holds_alternative<control::Heartbeat>(message) && joiner_.leader().term != 0) {
+    send(host_, from, joiner_.leader());
+  }
 }
 
 void Agent::pass_on(const NodeName& from, control::Probe probe) {
@@ -142,6 +157,20 @@ void Agent::obey(const control::JobNotice& notice) {
   services_.obey(notice);
 }
 
+void Agent::hear_of(const control::LeaderId& leader) {
+  if (joiner_.moves_to(leader.line)) joiner_.hear_of(leader);
+}
+
+/// Its own leader must not act again, so it does not wait for the next event as step_down() does.
+void Agent::leave_line() {
+  if (std::exchange(leader_, nullptr)) {
+    spdlog::warn("{} leads no more: the records have gone another way", host_.name());
+    election_.stand({});
+  }
+  tree_.forget();
+  driver_link_.forget_jobs();
+}
+
 void Agent::follow_new_leader() {
   if (leader_ && leader_->term() < joiner_.leader().term) step_down(leader_->term(), {});
   forwarder_.repeat_all();
@@ -149,6 +178,7 @@ void Agent::follow_new_leader() {
 }
 
 void Agent::lead(const control::LeaderId& self, const NodeName& previous) {
+  if (!joiner_.moves_to(self.line)) return election_.stand(settings_.silence / 6);
   joiner_.hear_of(self);
   leader_ = std::make_unique<leader::Leader>(
       leader::Leader::Context{host_, settings_, records_, services_, tree_}, self, previous,

@@ -9,6 +9,7 @@
 #include "membership/election.hpp"
 #include "membership/health_monitor.hpp"
 #include "membership/joiner.hpp"
+#include "membership/line_host.hpp"
 #include "membership/packet_check.hpp"
 #include "node/call_forwarder.hpp"
 #include "node/driver_link.hpp"
@@ -35,18 +36,21 @@ class Agent {
 
  private:
   void receive(const NodeName& from, const control::Message& message);
+  void unwrap(const NodeName& from, const control::InLine& wrapped);
   void pass_on(const NodeName& from, control::Probe probe);
   void pass_on(const NodeName& from, control::Review review);
   void pass_on(const NodeName& from, control::CopyReport report);
   void take_news(const control::StateUpdate& news);
   void obey(const control::JobNotice& notice);
+  void hear_of(const control::LeaderId& leader);
   void follow_new_leader();
+  void leave_line();
   void lead(const control::LeaderId& self, const NodeName& previous);
   void step_down(std::uint64_t term, const std::optional<std::string>& obstacle);
   void review();
   void admit_to_losing_packets();
 
-  Host& host_;
+  membership::LineHost host_;
   Records& records_;
   control::NodeSettings settings_;
   control::LocalServices& services_;

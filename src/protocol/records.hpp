@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "protocol/line.hpp"
 #include "protocol/view.hpp"
 
 namespace adhex {
@@ -69,8 +70,10 @@ class Records {
   virtual void commit(Transaction transaction, std::function<void(Committed)> done) = 0;
   /// Every node passes on each view, by which lost or draining keepers are replaced.
   virtual void set_view(const View& view) = 0;
-  /// The identity that these records were founded with, if they have one of their own.
-  virtual ClusterLife life() const { return {}; }
+  /// The line that this keeper serves. Records that can't fork have no marks, and no life.
+  virtual Line line() const { return {}; }
+  /// Whether this node may obey a leader of `line`, as far as it knows the records.
+  virtual bool follows(const Line& /*line*/) const { return true; }
   virtual RecordsHealth health() const = 0;
 };
 

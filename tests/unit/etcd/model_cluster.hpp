@@ -26,14 +26,16 @@ struct ModelNode {
 class ModelCluster {
  public:
   /// With one keeper it is made as one machine.
-  ModelCluster(std::uint64_t seed, int size, int keepers) : world(seed) {
+  /// Only the first `listed` nodes, if that is given, are in the cluster's file and are started.
+  ModelCluster(std::uint64_t seed, int size, int keepers, int listed = 0) : world(seed) {
     origin_.single_machine = keepers == 1;
     for (int index = 0; index < size; ++index) {
       origin_.nodes.push_back(fmt::format("n{}", index));
       nodes.push_back({world.add(origin_.nodes.back())});
     }
     origin_.keepers.assign(origin_.nodes.begin(), origin_.nodes.begin() + keepers);
-    for (ModelNode& node : nodes) start(node);
+    if (listed > 0) origin_.nodes.resize(listed);
+    for (std::size_t index = 0; index < origin_.nodes.size(); ++index) start(nodes[index]);
     tick();
   }
 
@@ -53,8 +55,8 @@ class ModelCluster {
 
   /// Whether a write is acknowledged within `limit`.
   bool takes_a_write(Duration limit = std::chrono::seconds(60)) {
-    const std::size_t before = acknowledged_.writes.size();
-    return world.run_until([&] { return acknowledged_.writes.size() > before; }, limit);
+    const int before = answers_;
+    return world.run_until([&] { return answers_ > before; }, limit);
   }
 
   std::vector<NodeName> keepers() const {
@@ -62,6 +64,7 @@ class ModelCluster {
   }
   std::int64_t generation() const { return acknowledged_.roster.position.generation; }
   const Roster& roster() const { return acknowledged_.roster; }
+  const Contents& contents() const { return acknowledged_; }
 
   /// As when `leader` has just admitted a node.
   void announce(const NodeName& leader) { send_view(leader); }
@@ -74,12 +77,15 @@ class ModelCluster {
   std::deque<ModelNode> nodes;
   /// How often an answer lacked an acknowledged write, or had an older position than the last.
   int wrong_answers = 0;
+  /// Sees each answer, whose last write is the one that it acknowledges.
+  std::function<void(const ModelNode&, const Contents&)> on_answer;
 
  private:
   void tick() {
     ModelNode& node = nodes[world.random.below(nodes.size())];
     if (const auto held = node.serves() ? node.replica->write(++last_value_) : std::nullopt) {
       check(*held);
+      if (on_answer) on_answer(node, *held);
       send_view(node.host.name());
     }
     world.after(std::chrono::milliseconds(100), [this] { tick(); });
@@ -91,26 +97,38 @@ class ModelCluster {
       ++wrong_answers;
     }
     acknowledged_ = held;
+    ++answers_;
+  }
+
+  Line line_of(const NodeName& leader) const {
+    const auto name = [](const ModelNode& node) { return node.host.name(); };
+    return std::ranges::find(nodes, leader, name)->guard->line();
   }
 
   void send_view(const NodeName& leader) {
+    const auto follows = [line = line_of(leader)](const ModelNode& node) {
+      return node.guard && node.guard->follows(line);
+    };
     View view{.leader = leader};
     for (const ModelNode& node : nodes) {
       const NodeName& name = node.host.name();
+      if (node.incarnation == 0) continue;
       const std::string machine = node.machine.empty() ? name : node.machine;
-      view.members.push_back(
-          {name, "here", machine, node.guard ? node.state : Member::State::down, node.incarnation});
+      view.members.push_back({name, "here", machine,
+                              follows(node) ? node.state : Member::State::down, node.incarnation});
       if (node.guard && node.guard->health().lagging)
         view.members.back().defect = Defect::Kind::records;
     }
     for (ModelNode& node : nodes) {
-      if (node.guard && world.network.passes(leader, node.host.name())) node.guard->set_view(view);
+      if (follows(node) && world.network.passes(leader, node.host.name()))
+        node.guard->set_view(view);
     }
   }
 
   Origin origin_;
   Contents acknowledged_;
   int last_value_ = 0;
+  int answers_ = 0;
 };
 
 }  // namespace adhex::etcd::test

@@ -1,5 +1,7 @@
 #include "model_replica.hpp"
 
+#include "etcd/lines.hpp"
+
 namespace adhex::etcd::test {
 
 using namespace std::chrono_literals;
@@ -14,18 +16,44 @@ void ModelReplica::crash() {
   if (generation_ != nullptr) std::exchange(generation_, nullptr)->running.erase(life_);
 }
 
+Holding ModelReplica::recall() {
+  if (disk_.identity == 0) disk_.identity = world_.random.next() | 1;
+  return {.known = disk_.known, .disk = disk_.identity};
+}
+
+void ModelReplica::keep_if_better(const Contents& left) {
+  if (disk_.copy && !is_better_copy(left.roster, disk_.copy->roster, disk_.known)) {
+    if (is_set_back(disk_.copy->roster, left.roster)) disk_.aside.push_back(left);
+    return;
+  }
+  disk_.copy = left;
+}
+
+void ModelReplica::set_copy_aside_for(const Roster& roster) {
+  if (!disk_.copy || !is_set_back(roster, disk_.copy->roster)) return;
+  if (disk_.aside.empty() || disk_.aside.back().roster.position != disk_.copy->roster.position)
+    disk_.aside.push_back(*disk_.copy);
+}
+
+void ModelReplica::close_generation(std::function<void(bool)> done) {
+  later([this, done = std::move(done)] {
+    const bool worked = commit([](ModelGeneration& all) { all.closed = true; });
+    if (worked) keep_if_better(generation_->contents);
+    done(worked);
+  });
+}
+
 void ModelReplica::open(std::function<void(std::optional<Holding>, std::string)> done) {
   later([this, done = std::move(done)] {
     crash();
     const auto left = std::exchange(disk_.member, std::nullopt);
-    if (left && !left->roster.seats.empty() &&
-        (!disk_.copy || disk_.copy->roster.position < left->roster.position)) {
-      disk_.copy = left;
-    }
-    if (disk_.identity == 0) disk_.identity = mix(world_.events());
+    if (left && !left->roster.seats.empty()) keep_if_better(*left);
+    set_copy_aside_for(disk_.known);
+    recall();
     Holding holding{.entered = disk_.entered, .known = disk_.known, .disk = disk_.identity};
     if (disk_.copy) holding.copy = disk_.copy->roster;
     holding.has_records = disk_.copy && !disk_.copy->writes.empty();
+    holding.content = disk_.copy ? disk_.copy->writes.size() : 0;
     done(holding, "");
   });
 }
@@ -35,13 +63,17 @@ void ModelReplica::start(const Seat& self, const Launch& launch) {
     ADHEX_CHECK(self.life != life_);
     life_ = self.life;
     launch_ = launch;
+    set_copy_aside_for(launch.roster);
+    if (disk_.copy && must_make_way(disk_.copy->roster, launch.roster)) disk_.copy.reset();
     disk_.entered = launch.roster;
+    if (etcd_fails) return;
     const auto [place, is_new] = etcd_.try_emplace(launch.founder);
     generation_ = &place->second;
     generation_->running[life_] = this;
     if (!is_new) return;
     generation_->contents.roster.position = launch.roster.position;
     generation_->contents.roster.cluster_life = launch.roster.cluster_life;
+    generation_->contents.roster.marks = launch.roster.marks;
     for (const Seat& seat : launch.roster.seats) generation_->members.insert(seat.life);
   });
 }
@@ -75,7 +107,9 @@ std::vector<ModelReplica*> ModelReplica::quorum() const {
 
 bool ModelReplica::commit(const std::function<void(ModelGeneration&)>& edit) {
   std::vector<ModelReplica*> holders = quorum();
-  if (holders.empty() || generation_->running.contains(generation_->stuck_leader)) return false;
+  if (holders.empty() || generation_->closed ||
+      generation_->running.contains(generation_->stuck_leader))
+    return false;
   const bool confirmed = !world_.random.chance(0.03);
   const std::size_t count =
       confirmed ? generation_->members.size() / 2 + 1 : world_.random.below(holders.size());
@@ -110,10 +144,11 @@ void ModelReplica::inspect(std::function<void(Standing)> done) {
   });
 }
 
-void ModelReplica::seed(Seed /*seed*/, std::function<void(bool)> done) {
-  later([this, done = std::move(done)] {
+void ModelReplica::seed(Seed seed, std::function<void(bool)> done) {
+  later([this, seed, done = std::move(done)] {
     done(commit([&](ModelGeneration& all) {
-      all.contents.writes = disk_.copy.value_or(Contents{}).writes;
+      all.contents.writes =
+          (seed == Seed::backup ? backup : disk_.copy.value_or(Contents{})).writes;
       all.contents.roster.seats = launch_.roster.seats;
     }));
   });
@@ -154,8 +189,18 @@ void ModelReplica::take_steps(const Seat& seat, std::vector<Step> steps, Roster 
   });
 }
 
+void ModelReplica::await(const Roster& roster, std::function<void(bool)> done) {
+  later([this, roster, done = std::move(done)] {
+    disk_.entered = roster;
+    done(true);
+  });
+}
+
 void ModelReplica::remember(const Roster& known) {
-  later([this, known] { disk_.known = known; });
+  later([this, known] {
+    disk_.known = known;
+    if (generation_ == nullptr) set_copy_aside_for(known);
+  });
 }
 
 }  // namespace adhex::etcd::test

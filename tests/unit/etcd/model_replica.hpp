@@ -26,6 +26,7 @@ struct ModelDisk {
   Roster entered;
   Roster known;
   std::uint64_t identity = 0;
+  std::vector<Contents> aside;
 };
 
 class ModelReplica;
@@ -37,6 +38,7 @@ struct ModelGeneration {
   std::set<Life> caught_up;  ///< Once, which is all that etcd asks of a learner.
   std::map<Life, ModelReplica*> running;
   Life stuck_leader = 0;  ///< While it runs, nothing is committed.
+  bool closed = false;
 };
 
 /// By founder.
@@ -48,13 +50,15 @@ class ModelReplica final : public Replica {
       : world_(world), host_(host), disk_(disk), etcd_(etcd) {}
   ~ModelReplica() override { crash(); }
 
+  Holding recall() override;
   void open(std::function<void(std::optional<Holding>, std::string)> done) override;
-  void close_generation() override {}
+  void close_generation(std::function<void(bool)> done) override;
   void start(const Seat& self, const Launch& launch) override;
   void inspect(std::function<void(Standing)> done) override;
   void seed(Seed seed, std::function<void(bool)> done) override;
   void change(const Change& change, const Standing& basis,
               std::function<void(std::optional<Roster>)> done) override;
+  void await(const Roster& roster, std::function<void(bool)> done) override;
   void remember(const Roster& known) override;
 
   /// Appends `value`. Gives all that is then held, if that is confirmed.
@@ -68,8 +72,13 @@ class ModelReplica final : public Replica {
   /// The member's process ends.
   void crash();
 
+  Contents backup;          ///< What a restore seeds.
+  bool etcd_fails = false;  ///< Its members end as soon as they start.
+
  private:
   void later(Callback step);
+  void keep_if_better(const Contents& left);
+  void set_copy_aside_for(const Roster& roster);
   void take_steps(const Seat& seat, std::vector<Step> steps, Roster roster, std::int64_t version,
                   std::function<void(std::optional<Roster>)> done);
   /// The members that this one can reach, if they are a majority.

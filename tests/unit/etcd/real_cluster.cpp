@@ -36,15 +36,18 @@ RealCluster::Running::~Running() {
   thread.join();
 }
 
-RealCluster::RealCluster(int size, bool lone) : config(loopback_cluster(size, lone)) {
+RealCluster::RealCluster(int size, bool lone, int listed)
+    : config(loopback_cluster(size, lone)), listed_(listed > 0 ? listed : size) {
   spdlog::set_level(spdlog::level::info);
-  for (int index = 0; index < size; ++index) start(index);
+  for (int index = 0; index < listed_; ++index) start(index);
 }
 
 RealCluster::~RealCluster() = default;
 
 void RealCluster::start(int index) {
-  running_[index] = std::make_unique<Running>(config, nodes_[index], data(index));
+  os::ClusterConfig file = config;
+  file.nodes.resize(listed_);
+  running_[index] = std::make_unique<Running>(file, nodes_[index], data(index));
 }
 
 void RealCluster::kill(int index) { running_.erase(index); }

@@ -19,7 +19,8 @@ bool eventually(const std::function<bool()>& condition);
 class RealCluster {
  public:
   /// Starts all the nodes. With `lone`, the first is the one keeper until a view shows the others.
-  explicit RealCluster(int size, bool lone = false);
+  /// If `listed` is given, only so many are in the cluster's file, and are started.
+  explicit RealCluster(int size, bool lone = false, int listed = 0);
   ~RealCluster();
 
   void start(int index);
@@ -63,6 +64,7 @@ class RealCluster {
     Keeper keeper;
     std::thread thread;
   };
+  int listed_;
   std::vector<os::ListedNode> nodes_ = config.nodes;
   std::set<int> draining_;
   std::map<int, std::unique_ptr<Running>> running_;

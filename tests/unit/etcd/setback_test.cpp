@@ -22,7 +22,8 @@ fs::path backup_of(RealCluster& cluster, const std::string& name) {
 
 ClusterLife life_of(RealCluster& cluster, int index) {
   cluster.contents(index);
-  return cluster.ask<ClusterLife>(index, [](Keeper& keeper, auto done) { done(keeper.life()); });
+  return cluster.ask<ClusterLife>(index,
+                                  [](Keeper& keeper, auto done) { done(keeper.line().life); });
 }
 
 TEST(Setback, ABackupOfAnotherClusterOrLifeIsRefused) {
@@ -108,6 +109,53 @@ TEST(Setback, ADiskOfAnEarlierLifeCountsAsEmptyHoweverAdvancedItIs) {
   for (const int index : {0, 1, 2}) cluster.kill(index);
   for (const int index : {0, 1, 2}) cluster.start(index);
   EXPECT_THAT(cluster.contents(0), testing::ElementsAre(Pair("new", "2")));
+}
+
+TEST(Setback, AFirstMachineThatStartsAloneFromAnOldOrEmptyDiskGivesWay) {
+  for (const bool is_empty : {false, true}) {
+    RealCluster cluster(3, true, 1);
+    const fs::path image = cluster.folder.path() / "image";
+    cluster.put(0, "first", "");
+    cluster.kill(0);
+    fs::copy(cluster.data(0), image, fs::copy_options::recursive);
+    for (const int index : {0, 1, 2}) cluster.start(index);
+    cluster.send_view();
+    for (const int index : {0, 1, 2}) cluster.contents(index);
+    cluster.put(0, "saved", "");
+    for (const int index : {0, 1, 2}) cluster.kill(index);
+    fs::remove_all(cluster.data(0));
+    if (!is_empty) fs::rename(image, cluster.data(0));
+    for (int restart = 0; restart < 3; ++restart) {
+      cluster.kill(0);
+      cluster.start(0);
+      cluster.put(0, "alone", "");
+    }
+    for (const int index : {1, 2}) cluster.start(index);
+    EXPECT_THAT(cluster.contents(1), testing::ElementsAre(Pair("first", ""), Pair("saved", "")));
+    EXPECT_TRUE(eventually([&] { return cluster.contents(0).contains("saved"); }));
+    const fs::directory_iterator aside(Folder(cluster.data(0)).file("set-aside"));
+    EXPECT_THAT(read_copy(aside->path()).value().records, Contains(testing::Key("alone")));
+  }
+}
+
+TEST(Setback, AKeeperThatKnowsOfAnEarlierRestoreJoinsTheLaterOne) {
+  RealCluster cluster(3);
+  const fs::path backup = backup_of(cluster, "backup");
+  restore(cluster.data(2), backup);
+  cluster.put(2, "earlier", "");
+  for (const int index : {0, 1, 2}) cluster.kill(index);
+  for (const int index : {0, 1}) fs::remove_all(cluster.data(index));
+  cluster.start(0);
+  EXPECT_THAT([&] { restore(cluster.data(0), backup); },
+              ThrowsMessage<Failure>(HasSubstr("no answer from n1, n2")));
+  cluster.start(1);
+  restore(cluster.data(0), backup);
+  cluster.send_view();
+  cluster.put(1, "later", "");
+  cluster.start(2);
+  cluster.send_view();
+  EXPECT_TRUE(eventually([&] { return cluster.contents(2).contains("later"); }));
+  EXPECT_FALSE(cluster.contents(2).contains("earlier"));
 }
 
 TEST(Setback, KeepersThatMovedRestartThoughTheClustersFileIsOutOfDate) {

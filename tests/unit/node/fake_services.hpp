@@ -59,7 +59,7 @@ class FakeServices final : public control::LocalServices {
                  std::function<void(store::Fetched::Status)> done) override {
     done(stage_.pieces);
   }
-  void forget_jobs() override {}
+  void forget_jobs() override { ++times_forgotten; }
   store::Shortfall shortfall() const override { return {view_ ? layout(view_->members) : 0}; }
   store::Holdings review() override { return held; }
   void collect(const store::Holdings& garbage) override { collected = garbage; }
@@ -68,6 +68,7 @@ class FakeServices final : public control::LocalServices {
   std::uint64_t free_disk = std::uint64_t{1} << 40;
   control::Copies copies = control::Copies::two;
   std::map<JobId, control::JobNotice> notices;
+  int times_forgotten = 0;
   store::Holdings held;
   store::Holdings collected;
 

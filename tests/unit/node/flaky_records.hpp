@@ -14,6 +14,7 @@ struct SharedTable {
   std::set<NodeName> shut_out;
   std::uint64_t commits = 0;
   bool lone = false;
+  std::map<NodeName, Line> lines;  ///< That each node knows of.
 };
 
 class FlakyRecords final : public Records {
@@ -41,6 +42,10 @@ class FlakyRecords final : public Records {
     host_.after(delay(), [=] { done(committed); });
   }
 
+  Line line() const override { return shared_.lines[host_.name()]; }
+  bool follows(const Line& other) const override {
+    return other.leads_to(line().marks) || kin_of(other.marks, line().marks) == Kin::later;
+  }
   void set_view(const View& /*view*/) override {}
   RecordsHealth health() const override {
     return {.keepers = shared_.keepers, .lone = shared_.lone};

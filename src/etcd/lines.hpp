@@ -1,0 +1,66 @@
+// How rosters compare when the records have forked (protocol/line.hpp), and which of two rival
+// lines gives way.
+//
+// A node follows one line: that of its `known`. A line with two voters may have confirmed what no
+// other has, so its nodes leave it only once it is dead, and can never restart. A lone voter
+// confirms nothing as saved, and may have started from an old or empty disk, so it gives way.
+#pragma once
+
+#include <set>
+
+#include "etcd/roster.hpp"
+
+namespace adhex::etcd {
+
+using adhex::kin_of;
+/// Rosters of an older release have no marks, and are rivals only if their lives differ.
+Kin kin_of(const Roster& one, const Roster& other);
+inline bool are_rivals(const Roster& one, const Roster& other) {
+  return kin_of(one, other) == Kin::rival;
+}
+
+/// By line, and then by position.
+bool is_later(const Roster& one, const Roster& other);
+
+/// Whether `winner` may lack what `loser` has, although it replaces it.
+bool is_set_back(const Roster& winner, const Roster& loser);
+
+/// Whether a copy must go once it is set aside, since it could outrank what `entered` will hold.
+bool must_make_way(const Roster& copy, const Roster& entered);
+
+/// Whether a node that follows `known` keeps the copy `one` in place of `other`.
+bool is_better_copy(const Roster& one, const Roster& other, const Roster& known);
+
+/// Its `known`, unless its copy shows a second voter that it had no time to note.
+const Roster& line_of(const Holding& holding);
+
+/// Whether a node that follows `known` obeys a leader of `line`.
+bool follows(const Roster& known, const Line& line);
+
+/// One less than the fewest disks that hold a write.
+std::size_t bad_disks_survived(const Roster& roster);
+
+/// A rival's nodes become `apart`, and its copies count as damage.
+Reports seen_from(const Roster& line, Reports reports);
+
+/// What a node does about the nodes of other lines that it has met.
+struct Standoff {
+  enum class Kind : std::uint8_t {
+    none,
+    asking,  ///< A lone voter can't tell yet, so it neither restarts nor recruits.
+    gives_way,
+    apart,  ///< The rival is alive too.
+  };
+  Kind kind = Kind::none;
+  Roster rival;
+  std::set<NodeName> asked;
+
+  bool holds_back() const { return kind == Kind::asking || kind == Kind::gives_way; }
+};
+
+/// `reports` are as they came. `strangers` have named a rival as their `known`, and the `silent`
+/// have been asked for long enough.
+Standoff settle(const NodeName& self, const Reports& reports, const std::set<NodeName>& strangers,
+                const std::set<NodeName>& silent);
+
+}  // namespace adhex::etcd

@@ -1,0 +1,120 @@
+#include "etcd/obedience.hpp"
+
+#include "base/planted.hpp"
+#include "etcd/lines.hpp"
+
+namespace adhex::etcd {
+namespace {
+
+using State = Report::State;
+
+/// For the other nodes to end their members and read them. Large records take a while.
+constexpr Duration ending_limit = std::chrono::seconds(60);
+
+/// Whether all who answer have heard of this node's line, so that they obey no earlier one.
+bool is_announced(const Scene& scene) {
+  return std::ranges::all_of(scene.reports, [&](const auto& one) {
+    const Report& report = one.second;
+    return report.state == State::apart || report.state == State::opening ||
+           kin_of(report.holding.known.marks, scene.own().holding.known.marks) != Kin::earlier;
+  });
+}
+
+/// Or the keepers could restart while this node is cut off, and lose to its line afterwards.
+bool is_awaited(const Scene& scene) {
+  const std::vector<NodeName> keepers = scene.keepers();
+  return std::ranges::count(keepers, scene.self) > 0 ||
+         std::ranges::none_of(keepers, [&](const NodeName& node) {
+           const auto found = scene.reports.find(node);
+           return found != scene.reports.end() && found->second.state != State::apart &&
+                  !found->second.holding.entered.has(scene.own().seat.life);
+         });
+}
+
+}  // namespace
+
+Obedience::Step Obedience::advance(const Scene& scene, const std::set<NodeName>& silent,
+                                   Duration period) {
+  waited_ += period;
+  if (phase_ == Phase::closing) return Step::wait;
+  if (phase_ == Phase::founding) {
+    const bool told = is_announced(scene) || waited_ > ending_limit;
+    return scene.is_keeper && told ? Step::conclude : Step::wait;
+  }
+  const bool all_heard = has_heard_all(scene, silent) || planted("order-asks-nobody");
+  if (!is_alone(scene) || !all_heard) return Step::wait;
+  return phase_ == Phase::asking ? ask(scene) : end(scene);
+}
+
+void Obedience::closed(bool worked) {
+  is_closed_ = worked;
+  begin(Phase::ending);
+}
+
+void Obedience::begin(Phase phase) {
+  phase_ = phase;
+  waited_ = {};
+}
+
+/// A node that was silent before the order is given its time too.
+bool Obedience::has_heard_all(const Scene& scene, const std::set<NodeName>& silent) {
+  asked_.insert(scene.origin.nodes.begin(), scene.origin.nodes.end());
+  for (const Seat& seat : scene.own().holding.known.seats) asked_.insert(seat.node);
+  for (const Seat& seat : order_.backup.seats) asked_.insert(seat.node);
+  for (const auto& [node, report] : scene.reports) {
+    const Roster& entered = report.holding.entered;
+    if (!is_later(entered, scene.own().holding.known)) continue;
+    for (const Seat& seat : entered.seats) asked_.insert(seat.node);
+  }
+  const bool may_pass_over = phase_ != Phase::asking || waited_ >= patience;
+  return std::ranges::all_of(asked_, [&](const NodeName& node) {
+    return scene.reports.contains(node) || (may_pass_over && silent.contains(node));
+  });
+}
+
+/// An order that another node only passes on may have ended a moment ago, so it is waited out.
+bool Obedience::is_alone(const Scene& scene) const {
+  bool alone = true;
+  for (const auto& [node, report] : scene.reports) {
+    for (const auto& [giver, id] : report.orders) {
+      if (giver == scene.self) continue;
+      alone = false;
+      if ((giver == node && id < order_.id) || waited_ > 2 * patience)
+        fail("another order is under way on {}", giver);
+    }
+  }
+  return alone;
+}
+
+Obedience::Step Obedience::ask(const Scene& scene) {
+  check(order_, scene);
+  check_silence(order_, scene, scene.own().state == State::serving);
+  if (!order_.is_wanted()) fail("the order's command has ended");
+  replaced_ = scene.own().holding.known;
+  begin(Phase::closing);
+  return Step::close;
+}
+
+Obedience::Step Obedience::end(const Scene& scene) {
+  const Roster& known = scene.own().holding.known;
+  if (known.marks != replaced_.marks || known.position.generation != replaced_.position.generation)
+    fail("the records have been restarted meanwhile");
+  for (const auto& [node, report] : scene.reports) {
+    if (report.state == State::idle || report.state == State::apart) continue;
+    // Nobody needs the others' copies, and their members can acknowledge nothing.
+    const bool is_harmless = order_.seed == Seed::backup && node != scene.self &&
+                             report.state == State::opening && (is_closed_ || waited_ > patience);
+    if (is_harmless) continue;
+    if (node != scene.self && waited_ > ending_limit)
+      fail("{} has not read its copy of the records yet: try again, or stop that node", node);
+    return Step::end_members;
+  }
+  check(order_, scene);
+  check_silence(order_, scene, is_closed_);
+  if (!order_.is_wanted()) fail("the order's command has ended");
+  if (!is_awaited(scene) && waited_ < ending_limit) return Step::be_awaited;
+  begin(Phase::founding);
+  return Step::found;
+}
+
+}  // namespace adhex::etcd

@@ -1,0 +1,332 @@
+// Forks of the records and the operator's orders, one story each, on the model of etcd.
+#include <gmock/gmock.h>
+#include <spdlog/spdlog.h>
+
+#include "model_cluster.hpp"
+
+namespace adhex::etcd::test {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::HasSubstr;
+using testing::IsEmpty;
+using testing::Not;
+
+MATCHER_P(Has, writes, "") { return std::ranges::includes(arg, writes); }
+
+class Lines : public testing::Test {
+ protected:
+  using Indices = std::initializer_list<int>;
+  using Outcome = std::shared_ptr<std::optional<std::string>>;
+
+  void begin(int size, int keepers = 3, int listed = 0) {
+    spdlog::set_level(spdlog::level::off);
+    cluster.emplace(1, size, keepers, listed);
+    ASSERT_TRUE(cluster->takes_a_write());
+    pass(10s);
+  }
+  /// Returns the first machine's disk from its time alone.
+  ModelDisk grow_from_one() {
+    begin(3, 1, 1);
+    ModelDisk alone = node(0).disk;
+    start({1, 2});
+    pass(20s);
+    EXPECT_EQ(cluster->keepers().size(), 3U);
+    return alone;
+  }
+
+  ModelNode& node(int index) { return cluster->nodes[index]; }
+  std::string warning(int index) { return node(index).guard->health().warning; }
+  void pass(Duration span) { cluster->world.run_for(span); }
+  void kill(Indices indices) {
+    for (const int index : indices) ModelCluster::kill(node(index));
+  }
+  void start(Indices indices) {
+    for (const int index : indices) cluster->start(node(index));
+  }
+  void empty(Indices indices) {
+    kill(indices);
+    for (const int index : indices) node(index).disk = {};
+  }
+  void cut_off(const std::set<NodeName>& nodes) {
+    cluster->world.network.mute = cluster->world.network.deaf = nodes;
+  }
+  /// What a write that is acknowledged from now on shows.
+  std::vector<int> served() {
+    EXPECT_TRUE(cluster->takes_a_write());
+    return cluster->contents().writes;
+  }
+
+  /// The outcome is empty text if it is carried out, and else the refusal.
+  Outcome give(int index, const std::optional<Contents>& backup) {
+    const auto outcome = std::make_shared<std::optional<std::string>>();
+    const auto obeyed = [outcome](const auto& failure) {
+      *outcome = failure ? failure->what() : "";
+    };
+    node(index).replica->backup = backup.value_or(Contents{});
+    const Override order{.seed = backup ? Seed::backup : Seed::doubtful_copy,
+                         .backup = node(index).replica->backup.roster,
+                         .id = cluster->world.random.next()};
+    if (const auto refusal = node(index).guard->obey(order, obeyed)) obeyed(refusal);
+    return outcome;
+  }
+  std::string wait_for(const Outcome& outcome) {
+    cluster->world.run_until([&] { return outcome->has_value(); }, 100s);
+    return outcome->value_or("it has no answer");
+  }
+  /// Any write to the model may fail, and the operator then tries again.
+  std::string carry_out(int index, const std::optional<Contents>& backup) {
+    const std::string outcome = wait_for(give(index, backup));
+    if (!outcome.ends_with("could not be written to it")) return outcome;
+    pass(1s);
+    return carry_out(index, backup);
+  }
+  std::string restore(int index, const Contents& backup) { return carry_out(index, backup); }
+  std::string accept_loss(int index) { return carry_out(index, {}); }
+
+  std::optional<ModelCluster> cluster;
+};
+
+TEST_F(Lines, AFirstMachineThatStartsEmptyGivesWay) {
+  grow_from_one();
+  const std::vector<int> writes = served();
+  kill({1, 2});
+  empty({0});
+  start({0});
+  EXPECT_THAT(served(), Not(Has(writes)));
+  const Line alone = node(0).guard->line();
+  start({1});
+  EXPECT_FALSE(node(1).guard->follows(alone));
+  pass(10s);
+  EXPECT_FALSE(cluster->takes_a_write(10s));
+  start({2});
+  EXPECT_THAT(served(), Has(writes));
+  EXPECT_THAT(node(0).disk.aside, Not(IsEmpty()));
+}
+
+TEST_F(Lines, ADiskFromItsTimeAloneLosesHoweverOftenItRestarts) {
+  const ModelDisk alone = grow_from_one();
+  const std::vector<int> writes = served();
+  kill({0, 1, 2});
+  node(0).disk = alone;
+  for (int restart = 0; restart < 3; ++restart) {
+    kill({0});
+    start({0});
+    served();
+  }
+  start({1, 2});
+  EXPECT_FALSE(node(1).guard->follows(node(0).guard->line()));
+  pass(10s);
+  EXPECT_THAT(served(), Has(writes));
+}
+
+TEST_F(Lines, ASecondKeeperThatHadNoTimeToNoteItsVoteStillHasTheRecords) {
+  begin(2, 1, 1);
+  const ModelDisk alone = node(0).disk;
+  start({1});
+  pass(20s);
+  const std::vector<int> writes = served();
+  kill({0, 1});
+  node(0).disk = alone;
+  node(1).disk.known = alone.known;
+  start({0});
+  served();
+  start({1});
+  pass(20s);
+  EXPECT_THAT(served(), Has(writes));
+}
+
+TEST_F(Lines, ASleeperJoinsAClusterThatWasMadeAfresh) {
+  begin(4);
+  const Line old = node(0).guard->line();
+  node(3).host.pause();
+  empty({0, 1, 2});
+  start({0, 1, 2});
+  pass(10s);
+  node(3).host.resume();
+  pass(10s);
+  EXPECT_FALSE(node(0).guard->follows(old));
+  EXPECT_TRUE(node(3).guard->follows(node(0).guard->line()));
+  EXPECT_THAT(warning(0), IsEmpty());
+}
+
+TEST_F(Lines, TwoThatHaveBothSavedStayApartAndSaySo) {
+  begin(5, 1, 1);
+  start({1, 2});
+  pass(20s);
+  kill({1, 2});
+  empty({0});
+  start({0, 3, 4});
+  pass(20s);
+  const std::vector<int> writes = served();
+  const Marks first = node(1).disk.known.marks;
+  start({1, 2});
+  pass(30s);
+  EXPECT_THAT(served(), Has(writes));
+  EXPECT_EQ(node(1).disk.known.marks, first);
+  for (const int index : {0, 1}) EXPECT_THAT(warning(index), HasSubstr("have forked"));
+}
+
+TEST_F(Lines, AKeeperThatKnowsOfAnEarlierRestoreJoinsTheLaterOne) {
+  begin(3);
+  const Contents backup = cluster->contents();
+  ASSERT_EQ(restore(0, backup), "");
+  pass(20s);
+  kill({2});
+  empty({0, 1});
+  start({0, 1});
+  pass(5s);
+  ASSERT_EQ(restore(0, backup), "");
+  pass(20s);
+  const std::vector<int> writes = served();
+  kill({0, 1});
+  start({2, 0, 1});
+  pass(20s);
+  EXPECT_THAT(served(), Has(writes));
+  EXPECT_EQ(cluster->keepers().size(), 3U);
+  EXPECT_GT(node(2).disk.aside.back().roster.position.generation, setback_leap);
+}
+
+TEST_F(Lines, AKeeperThatARestoreReplacedServesNothing) {
+  begin(3, 2, 2);
+  const Contents backup = cluster->contents();
+  kill({0});
+  pass(5s);
+  EXPECT_THAT(restore(1, backup), HasSubstr("accept-loss"));
+  ASSERT_EQ(accept_loss(1), "");
+  ASSERT_EQ(restore(1, backup), "");
+  start({2});
+  pass(20s);
+  const std::vector<int> writes = served();
+  kill({1, 2});
+  start({0});
+  EXPECT_FALSE(cluster->takes_a_write(100s));
+  start({1, 2});
+  EXPECT_THAT(served(), Has(writes));
+}
+
+TEST_F(Lines, ANodeThatIsCutOffRestoresNothing) {
+  for (const int index : {0, 4}) {
+    begin(5);
+    cut_off({node(index).host.name()});
+    pass(6s);
+    EXPECT_THAT(restore(index, cluster->contents()), HasSubstr("accept-loss"));
+    cut_off({});
+    pass(20s);
+    EXPECT_EQ(cluster->wrong_answers, 0);
+  }
+}
+
+TEST_F(Lines, OfRestoresAtOnceOneIsCarriedOut) {
+  begin(3);
+  const Contents backup = cluster->contents();
+  const std::vector<Outcome> outcomes{give(0, backup), give(1, backup), give(2, backup)};
+  const auto worked = [&](const Outcome& outcome) { return wait_for(outcome).empty(); };
+  EXPECT_EQ(std::ranges::count_if(outcomes, worked), 1);
+  served();
+  cluster->wrong_answers = 0;
+  pass(20s);
+  EXPECT_EQ(cluster->wrong_answers, 0);
+}
+
+TEST_F(Lines, KeepersWaitForANodeThatIsCutOffAsItRestores) {
+  begin(4);
+  const Contents backup = cluster->contents();
+  kill({0, 1, 2});
+  pass(5s);
+  start({0, 1});
+  const Outcome outcome = give(3, backup);
+  ASSERT_TRUE(cluster->world.run_until([&] { return node(3).disk.entered.has("n3"); }, 20s));
+  cut_off({"n3"});
+  kill({0, 1});
+  start({0, 1, 2});
+  ASSERT_EQ(wait_for(outcome), "");
+  pass(20s);
+  EXPECT_FALSE(node(0).guard->is_keeper());
+}
+
+TEST_F(Lines, ANodeWithNoCopyAcceptsNoLossWhileAnyoneMayHaveOne) {
+  begin(5);
+  node(4).host.pause();
+  pass(4s);
+  const Outcome stalled = give(4, {});
+  node(4).host.resume();
+  EXPECT_THAT(wait_for(stalled), HasSubstr("being served"));
+  kill({2});
+  empty({0, 1});
+  start({0, 1});
+  pass(5s);
+  EXPECT_THAT(accept_loss(4), HasSubstr("no answer from n2"));
+  start({2});
+  EXPECT_THAT(accept_loss(4), HasSubstr("n2 has a newer copy"));
+  empty({2});
+  start({2});
+  pass(5s);
+  EXPECT_EQ(accept_loss(4), "");
+}
+
+TEST_F(Lines, AKeeperThatWasLeftBehindSendsTheOperatorToTheBetterCopy) {
+  begin(3);
+  cut_off({"n0"});
+  pass(4s);
+  const std::vector<int> writes = served();
+  kill({1, 2});
+  start({2});
+  cut_off({});
+  pass(8s);
+  EXPECT_THAT(warning(0), HasSubstr("on n2"));
+  EXPECT_THAT(accept_loss(0), HasSubstr("n2 has a newer copy"));
+  EXPECT_EQ(accept_loss(2), "");
+  EXPECT_THAT(served(), Has(writes));
+}
+
+TEST_F(Lines, AKeeperWhoseEtcdFailsHoldsUpNoRestart) {
+  for (const int failing : {0, 1, 2}) {
+    begin(3);
+    kill({0, 1, 2});
+    for (const int index : {0, 1, 2}) node(index).disk.member = cluster->contents();
+    ++node(failing).disk.member->roster.position.revision;  // It heard one more heartbeat.
+    start({0, 1, 2});
+    node(failing).replica->etcd_fails = true;
+    EXPECT_TRUE(cluster->takes_a_write(10s));
+    EXPECT_EQ(cluster->wrong_answers, 0);
+  }
+}
+
+TEST_F(Lines, AnOldFailureDoesNotHideThatTooMuchIsLost) {
+  begin(3);
+  node(2).replica->etcd_fails = true;
+  node(2).replica->crash();
+  pass(5s);
+  empty({0, 1});
+  start({0, 1});
+  pass(40s);
+  EXPECT_THAT(warning(2), HasSubstr("too much is lost"));
+}
+
+TEST_F(Lines, FourOfFiveRestartAfterAMinute) {
+  begin(5, 5);
+  kill({0, 1, 2, 3, 4});
+  start({0, 1, 2, 3});
+  EXPECT_FALSE(cluster->takes_a_write(55s));
+  EXPECT_TRUE(cluster->takes_a_write(15s));
+  start({4});
+  pass(20s);
+  EXPECT_EQ(cluster->keepers().size(), 5U);
+  EXPECT_THAT(node(4).disk.aside, Not(IsEmpty()));
+  EXPECT_EQ(cluster->wrong_answers, 0);
+}
+
+TEST_F(Lines, ButNotWithTwoEmptyDisksAmongThem) {
+  begin(5, 5);
+  kill({2, 3, 4});
+  empty({0, 1});
+  start({0, 1, 2, 3});
+  EXPECT_FALSE(cluster->takes_a_write(200s));
+  start({4});
+  EXPECT_TRUE(cluster->takes_a_write());
+  EXPECT_EQ(cluster->wrong_answers, 0);
+}
+
+}  // namespace
+}  // namespace adhex::etcd::test
