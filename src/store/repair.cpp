@@ -197,7 +197,7 @@ void Repair::start(const PieceId& id, Need need) {
   };
   bytes_under_way_ += bytes;
   under_way_[id];
-  if (entry.sound() && local_.counts()) return offer(id, done);
+  if (!keeps_all()) return offer(id, done);
   local_.read(id, [=, this](const std::optional<Copy>& copy) {
     if (copy) return offer(id, done);
     forget(id);  // Any other holder will offer it.
@@ -222,7 +222,8 @@ void Repair::offer(const PieceId& id, const Done& done) {
       note_lack(id, !has_second ? Need::second_copy : has_all ? Need::tidying : Need::third_copy);
     }
     if (result.error && !(has_second && has_all)) survey_within(retry_after);
-    if (!result.error && leaving) local_.remove(id);
+    // A drain does not wait for a third copy that no disk has room for.
+    if (leaving && (!result.error || (draining() && has_second && has_all))) local_.remove(id);
     done(result.moved || surplus);
   };
   replicator_.replicate({id, entry.worth, entry.size, surplus, host_.now() - entry.wanted_at},

@@ -54,6 +54,18 @@ TEST_F(Copies, TheLastIsTakenFromAFailingDiskThatCanStillReadIt) {
   EXPECT_EQ(cluster.holders(id).size(), 4U);
 }
 
+TEST_F(Copies, ADrainEndsThoughItsOwnDiskIsDeadAndAnotherIsFull) {
+  put(Worth::precious);
+  cluster.disk(cluster.preferred(id, 3)).capacity = 0;
+  cluster.disk(second).readable = cluster.disk(second).writable = false;
+  EXPECT_TRUE(cluster.get(second, id).bytes == bytes);
+  set_failing(second, true);
+  cluster.announce(second, Member::State::draining);
+  cluster.world.run_for(5s);
+  EXPECT_TRUE(cluster.stores[second]->drained());
+  EXPECT_EQ(cluster.holders(id), cluster.first(id, {0, 2}));
+}
+
 TEST_F(Copies, TheScrubLooksPastTheCache) {
   put(Worth::precious);
   damage_under_the_cache("n0");
