@@ -91,8 +91,11 @@ struct RunRecord {
   std::vector<NodeName> avoided;  ///< The nodes on which it has failed, the latest last.
   /// Seconds since it first missed a piece, unless it has saved something new since.
   std::optional<double> waited_for_holders;
+  /// What is shown as saved in place of later saves, while pieces that they took over may have one
+  /// copy.
+  std::optional<Position> shown;
   ADHEX_FIELDS(epoch, active, placement, shares, interruptions, seconds, unsound_in_a_row, unsound,
-               skipped, avoided, waited_for_holders)
+               skipped, avoided, waited_for_holders, shown)
 
   Epoch last_used() const { return std::max(epoch, skipped); }
 };

@@ -44,7 +44,7 @@ class Leader::Parts {
                    std::bind_front(&recovery::Standbys::expect_loss, &standbys_),
                    std::bind_front(&Epochs::lose_link, &epochs_)}),
         job_table_(host_, recorder, publisher_, [this] { changed(); }),
-        epochs_(host_, recorder, publisher_, members_, detector_, job_table_,
+        epochs_(host_, recorder, publisher_, members_, copy_watch_, detector_, job_table_,
                 !context.settings.computes),
         held_saves_(host_, context.services, job_table_, epochs_),
         placer_(detector_,

@@ -4,6 +4,7 @@
 
 #include "protocol/limits.hpp"
 #include "queues/queues.hpp"
+#include "saves/checkpoint_plan.hpp"
 
 namespace adhex::leader {
 
@@ -19,6 +20,12 @@ void warn_of_one_copy(const membership::MemberTable& members, std::vector<std::s
       members.single_machine()
           ? "the cluster has one machine, so nothing counts as saved"
           : "nothing counts as saved until the first machine's pieces have second copies");
+}
+
+std::optional<Position> shown_as_saved(const placement::LiveJob& live) {
+  const std::optional<Position> saved = live.saved_position();
+  const std::optional<Position>& shown = live.run.shown;
+  return saved && shown && saves::comes_before(*shown, *saved) ? shown : saved;
 }
 
 /// A node asks to join every 2 s.
@@ -106,7 +113,7 @@ void StatusBuilder::describe(const placement::LiveJob& live, JobStatus& status) 
   if (holds_nodes(live)) status.nodes = run.placement.nodes;
   if (run.seconds) status.seconds = *run.seconds + seconds(host_.now() - live.aged);
   if (live.progress) {
-    if (saves()) status.standing.saved = live.saved_position();
+    if (saves()) status.standing.saved = shown_as_saved(live);
     status.history = live.progress->history;
     status.recoveries = live.progress->recoveries;
   }

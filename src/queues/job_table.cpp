@@ -235,6 +235,11 @@ bool JobTable::save(LiveJob& live, const Progress& progress) {
   return true;
 }
 
+void JobTable::show_last_save(LiveJob& live) {
+  live.run.shown.reset();
+  recorder_.change({{run_record(live)}});
+}
+
 void JobTable::learn(LiveJob& live, const Awake& awake) {
   if (awake.shares.empty() || awake == live.demand.awake) return;
   live.demand = placement::demand_of(live.job, awake);

@@ -53,6 +53,8 @@ class JobTable {
   void wait_for_holders(placement::LiveJob& live);
   /// Takes what a run has found in place of the guess. It is not recorded.
   void learn(placement::LiveJob& live, const Awake& awake);
+  /// Its pieces are on two machines again.
+  void show_last_save(placement::LiveJob& live);
   void ask_to_stop(JobId id);
   // These three destroy the LiveJob.
   void finish(JobId id, const Outcome& outcome);

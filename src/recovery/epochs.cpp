@@ -27,12 +27,13 @@ constexpr int most_moves_when_stuck = 3;
 }  // namespace
 
 Epochs::Epochs(Host& host, control::Recorder& recorder, control::Publisher& publisher,
-               membership::MemberTable& members, membership::FailureDetector& detector,
-               queues::JobTable& job_table, bool temporary)
+               membership::MemberTable& members, const membership::CopyWatch& copy_watch,
+               membership::FailureDetector& detector, queues::JobTable& job_table, bool temporary)
     : host_(host),
       recorder_(recorder),
       publisher_(publisher),
       members_(members),
+      copy_watch_(copy_watch),
       detector_(detector),
       job_table_(job_table),
       temporary_(temporary) {
@@ -113,6 +114,7 @@ void Epochs::take(LiveJob& live, const control::Paused& paused) {
 
 void Epochs::tick() {
   for (auto& [id, live] : job_table_.live()) {
+    if (live.run.shown && copy_watch_.has_second_copies(id)) job_table_.show_last_save(live);
     const Duration silent = host_.now() - live.driver_heard;
     if (!live.run.active || silent < detector_.silence() / 3) continue;
     detector_.suspect_driver(live.run.placement.nodes.front(), silent);
@@ -217,6 +219,12 @@ void Epochs::take(LiveJob& live, const NodeName& from, const Progress& progress)
     live.troubles_in_a_row = live.moves_when_stuck = 0;
     if (live.progress && saves::comes_before(live.progress->position, progress.position))
       blame_hang(live);
+    // It is recorded all the same, or the job would never advance under steady faults.
+    if (copy_watch_.has_second_copies(live.id)) {
+      live.run.shown.reset();
+    } else if (!live.run.shown) {
+      live.run.shown = live.saved_position();
+    }
     if (!job_table_.save(live, progress)) return;
   } else {
     detector_.suspect(from, {});  // It may be unable to hear the answer.

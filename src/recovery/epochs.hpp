@@ -2,6 +2,7 @@
 // record a save or an outcome. Any fault ends it; the scheduler then begins the next.
 #pragma once
 
+#include "membership/copy_watch.hpp"
 #include "membership/failure_detector.hpp"
 #include "queues/job_table.hpp"
 
@@ -10,8 +11,8 @@ namespace adhex::recovery {
 class Epochs {
  public:
   Epochs(Host& host, control::Recorder& recorder, control::Publisher& publisher,
-         membership::MemberTable& members, membership::FailureDetector& detector,
-         queues::JobTable& job_table, bool temporary);
+         membership::MemberTable& members, const membership::CopyWatch& copy_watch,
+         membership::FailureDetector& detector, queues::JobTable& job_table, bool temporary);
 
   void begin(placement::LiveJob& live, Placement placement, std::vector<Share> shares);
   /// Asks the driver to end its epoch after its next save.
@@ -52,6 +53,7 @@ class Epochs {
   control::Recorder& recorder_;
   control::Publisher& publisher_;
   membership::MemberTable& members_;
+  const membership::CopyWatch& copy_watch_;
   membership::FailureDetector& detector_;
   queues::JobTable& job_table_;
   bool temporary_;

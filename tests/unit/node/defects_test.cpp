@@ -163,6 +163,32 @@ TEST(TwoHalves, ThatOnlyTheLeaderJoinsCostAJobOneEpoch) {
   EXPECT_EQ(cluster.wait(id).epoch, 2U);
 }
 
+TEST(Repair, ALaterSaveIsRecordedButShownOnlyOnceTheJobsPiecesAreOnTwoMachines) {
+  FakeCluster cluster({.nodes = 6});
+  const JobId id = cluster.submit(alice, job_taking(600, {6, 1, 1}));
+  const auto shown = [&] {
+    const Position saved = cluster.status(id).standing.saved.value();
+    return std::pair(saved.phase, saved.step);
+  };
+  cluster.world.run_for(5s);
+  cluster.stage.on_one_machine = {id};
+  cluster.kill("n5");
+  cluster.start_of(id, 2);
+  const auto last_on_two = shown();
+  cluster.world.run_for(20s);
+  EXPECT_EQ(shown(), last_on_two);
+
+  cluster.kill(cluster.leader());
+  EXPECT_GT(cluster.start_of(id, 3).assignment.progress.value().position.step, last_on_two.second);
+  cluster.world.run_for(5s);
+  EXPECT_EQ(shown(), last_on_two);
+
+  cluster.stage.save_every = 1h;
+  cluster.stage.on_one_machine = {id + 1};
+  cluster.world.run_for(3s);
+  EXPECT_GT(shown(), last_on_two);
+}
+
 TEST(Growth, NothingStartsOrCountsAsSavedUntilTheFirstMachineHasCaughtUp) {
   FakeCluster cluster({.nodes = 1, .keepers = 1});
   cluster.services("n0").copies = control::Copies::one;

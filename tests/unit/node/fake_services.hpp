@@ -27,10 +27,11 @@ struct Stage {
   std::map<NodeName, Wants> wants;
   std::set<Hash> missing_inputs;
   std::set<JobId> unsound;
-  std::set<NodeName> short_of_memory;                             ///< Jobs fail there.
-  std::set<NodeName> hanging;                                     ///< So do they there.
-  std::set<NodeName> without_memory;                              ///< The node's self-check fails.
-  Awake awake;                                                    ///< What every job finds.
+  std::vector<JobId> on_one_machine;   ///< Some piece of each of these is.
+  std::set<NodeName> short_of_memory;  ///< Jobs fail there.
+  std::set<NodeName> hanging;          ///< So do they there.
+  std::set<NodeName> without_memory;   ///< The node's self-check fails.
+  Awake awake;                         ///< What every job finds.
   store::Fetched::Status pieces = store::Fetched::Status::found;  ///< What each search finds.
   Lack lack = Lack::none;                                         ///< What each driver says.
   std::set<NodeName> stuck;                                       ///< Jobs stand still there.
@@ -60,7 +61,10 @@ class FakeServices final : public control::LocalServices {
     done(stage_.pieces);
   }
   void forget_jobs() override { ++times_forgotten; }
-  store::Shortfall shortfall() const override { return {view_ ? layout(view_->members) : 0}; }
+  store::Shortfall shortfall() const override {
+    return {view_ ? layout(view_->members) : 0, stage_.on_one_machine.size(),
+            stage_.on_one_machine};
+  }
   store::Holdings review() override { return held; }
   void collect(const store::Holdings& garbage) override { collected = garbage; }
 
