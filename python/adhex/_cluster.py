@@ -64,9 +64,10 @@ class Cluster:
 
     def submit(self, job: JobLike, *, queue: str = "", key: str = "") -> Future:
         """Returns once the job and its inputs are on the cluster. One `key` makes one job."""
-        return self._submit(
-            prepare(as_job(job), self._connection)[0], queue, key=key, tie=Tie(attended=False)
-        )
+        submission, inputs = prepare(as_job(job), self._connection)
+        future = self._submit(submission, queue, key=key, tie=Tie(attended=False))
+        future._inputs = inputs
+        return future
 
     def run(self, job: JobLike, *, queue: str | None = None) -> Result:
         """The job's result. The cluster keeps nothing of it, and it ends with this program.

@@ -2,6 +2,7 @@
 
 from collections.abc import Mapping, Sequence
 from contextlib import AbstractContextManager, nullcontext
+from types import MappingProxyType
 from typing import Any, TypeVar
 
 import numpy as np
@@ -11,7 +12,7 @@ from . import _core
 from ._arrays import Described, taken
 from ._cluster import Cluster
 from ._errors import BadInputError
-from ._job import Job, JobLike, as_job
+from ._job import Job, JobLike, as_job, turned_images
 from ._own_cluster import OWN_CLUSTER
 from ._result import Array, Result
 
@@ -26,6 +27,9 @@ _DOUBTS_OF_FIELDS = ("coarse-grid", "coarse-step", "units")
 class Function:
     """Each evaluation has a queue of its own, and leaves no result on the cluster."""
 
+    # The images that plain arrays may be indexed as. The grid is stated, so no others matter.
+    _turned: Mapping[str, Any] = MappingProxyType({})
+
     def __init__(self, job: JobLike, parameters: Sequence[str], cluster: Cluster | None) -> None:
         self.parameters = _with_components(parameters)
         given = as_job(job)
@@ -33,6 +37,7 @@ class Function:
         self._require_continued_fields()
         self._size = _for_settling(given).check()
         self._job = _settled(given, self._size)
+        self._turned = turned_images(given, self._size["turned"])
         self.grid_shape: tuple[int, ...] = tuple(self._size["shape"])
         self._accepted = list(_as_names(self._job.keys.get("accept") or ()))
         self._evaluated = False
@@ -54,9 +59,9 @@ class Function:
 
     def field(self, name: str, value: Any) -> Array:
         """A parameter's whole field, from a number or from an array in the grid's order."""
-        values = self._plain(name, value)
+        values, named = self._in_place(name, value)
         shape = (*self.grid_shape, len(FIBRE)) if name == "fibres" else self.grid_shape
-        if same_axes(values.shape, shape):
+        if not named and same_axes(values.shape, shape):
             return values.reshape(shape)
         try:
             return np.broadcast_to(values, shape)
@@ -68,13 +73,23 @@ class Function:
             raise BadInputError(f"{len(fields)} fields were given for {self.parameters}")
 
     def _plain(self, name: str, value: Any) -> Array:
+        """With named axes it is a whole field."""
+        values, named = self._in_place(name, value)
+        return self.field(name, value) if named else values
+
+    def _in_place(self, name: str, value: Any) -> tuple[Array, bool]:
+        """Its values, and whether their names have put its axes in the places of x, y and z."""
         given = taken(value, name)
         if isinstance(given, np.ndarray):
-            return given.astype(np.float64, copy=False)
-        if not isinstance(given, Described) or not _in_grid_order(given):
-            raise BadInputError(f"{name} must be an array whose axes are x, y and z, each rising")
-        factor = _core.in_unit(1.0, given.unit, self._job.unit_of(name))
-        return given.values.astype(np.float64) * factor
+            return given.astype(np.float64, copy=False), False
+        if not isinstance(given, Described):
+            raise BadInputError(f"{name} must be an array")
+        components = len(FIBRE) if name == "fibres" else 1
+        unit, grid = self._job.unit_of(name), self._size
+        try:
+            return given.read().field(unit, components, grid["spacing"], grid["origin"])
+        except BadInputError as error:
+            raise BadInputError(f"{name}: {error}") from None
 
     def _require_continued_fields(self) -> None:
         if not self._fit or self._fit.get("continue_from") is None:
@@ -99,6 +114,7 @@ class Function:
             job = job.replace(**{table: {name: on_grid(field)}})
         if self._evaluated:
             job = job.replace(accept={*self._accepted, *_DOUBTS_OF_FIELDS})
+        job.keep_replaced(self._turned)
         job.use = "misfit" if job.keys["kind"] == "fit" else "job"
         job.memo = self._memo
         return job
@@ -171,11 +187,6 @@ def _settled(job: Job, size: Mapping[str, Any]) -> Job:
         time={"dt": size["dt"], "steps": size["steps"], "duration": None},
         inputs={"hashes": size["hashes"]},
     )
-
-
-def _in_grid_order(given: Described) -> bool:
-    names = [name.lower() for name, _, _ in given.axes if name.lower() in {"x", "y", "z"}]
-    return names == sorted(names) and all(along == sorted(along) for _, along, _ in given.axes)
 
 
 def _as_names(names: str | Sequence[str]) -> Sequence[str]:

@@ -5,6 +5,7 @@ from pathlib import Path
 from typing import Any
 
 from . import _core
+from ._arrays import Input
 from ._job import StrPath
 from ._result import Result
 
@@ -12,8 +13,15 @@ from ._result import Result
 class Future:
     """A job on a cluster. It runs, and its result is kept, whatever becomes of this object."""
 
-    def __init__(self, connection: _core.Connection, sequence: int, seal: int = 0) -> None:
+    def __init__(
+        self,
+        connection: _core.Connection,
+        sequence: int,
+        seal: int = 0,
+        inputs: dict[str, Input] | None = None,
+    ) -> None:
         self._connection = connection
+        self._inputs = inputs or {}  # Those that were in memory, for its result.
         self._released = False
         self._seal = seal  # See JobSeal. A typed id gets it with the first answer.
         self.id = sequence
@@ -22,7 +30,7 @@ class Future:
         return f"<adhex.Future of job {self.id}>"
 
     def __reduce__(self) -> tuple[Any, ...]:
-        return _reconnected, (self._connection.file(), *self._ref)
+        return _reconnected, (self._connection.file(), *self._ref, self._inputs)
 
     @property
     def _ref(self) -> tuple[int, int]:
@@ -74,7 +82,7 @@ class Future:
 
     def rerun(self, *, queue: str = "") -> "Future":
         """Submits a finished job again, with the inputs that the cluster keeps."""
-        return Future(self._connection, *self._connection.rerun(self._ref, queue))
+        return Future(self._connection, *self._connection.rerun(self._ref, queue), self._inputs)
 
     def _wait(
         self,
@@ -91,8 +99,10 @@ class Future:
         self, *, preview: bool = False, paused: bool = False, even_if_doubted: bool = False
     ) -> Result:
         info, arrays = self._connection.fetch(self._ref, preview, paused, even_if_doubted)
-        return Result(json.loads(info), arrays)
+        return Result(json.loads(info), arrays, self._inputs)
 
 
-def _reconnected(file: StrPath, sequence: int, seal: int = 0) -> Future:
-    return Future(_core.Connection(Path(file)), sequence, seal)
+def _reconnected(
+    file: StrPath, sequence: int, seal: int = 0, inputs: dict[str, Input] | None = None
+) -> Future:
+    return Future(_core.Connection(Path(file)), sequence, seal, inputs)

@@ -2,7 +2,7 @@
 
 import json
 import re
-from collections.abc import Callable, Mapping, Set
+from collections.abc import Callable, Mapping, Sequence, Set
 from os import PathLike, fspath
 from pathlib import Path
 from typing import Any, Literal
@@ -51,14 +51,26 @@ class Job:
         """A job with other values: `job.replace(kind="forward", tissue={"sigma_t": 0.1})`.
 
         Tables are merged, anything else is replaced, and None removes a key.
-        An image that is replaced still places the grid, unless another one does.
+        An image that is replaced still places the grid and the plain arrays, unless a new image
+        takes the place of `grid.mask`.
         """
         job = Job(_merge(self.keys, changes), self.folder)
-        kept = _images(job.keys)
-        gone = {key: image for key, image in _images(self.keys).items() if key not in kept}
-        if gone and not {"shape", "spacing", "origin"} <= set(job.keys.get("grid") or ()):
-            job.keys = _merge(job.keys, {"inputs": {"replaced": gone}})
+        before, now, gone = _images(self.keys), _images(job.keys), _replaced_images(self.keys)
+        for key, image in before.items():
+            if not _is_same(now.get(key), image):
+                _keep_image(gone, key, image)
+        if "grid.mask" in now and not _is_same(now["grid.mask"], before.get("grid.mask")):
+            gone = {key: image for key, image in gone.items() if not key.startswith("grid.mask")}
+        given = changes.get("inputs", {})
+        if given is not None and "replaced" not in given:
+            job.keep_replaced(gone)
         return job
+
+    def keep_replaced(self, gone: Mapping[str, Any]) -> None:
+        """Sets `inputs.replaced`."""
+        others = {k: v for k, v in self.keys.pop("inputs", {}).items() if k != "replaced"}
+        if inputs := others | ({"replaced": dict(gone)} if gone else {}):
+            self.keys["inputs"] = inputs
 
     def check(self) -> dict[str, Any]:
         """Validates the job, and gives its size and needs as `adhex check --json` does."""
@@ -108,7 +120,19 @@ def prepare(
         return f"<{key}>"
 
     keys = json.dumps(map_values(job.keys, set_aside))
-    return _core.Submission(keys, job.folder, arrays, job.use, job.memo, connection), inputs
+    try:
+        return _core.Submission(keys, job.folder, arrays, job.use, job.memo, connection), inputs
+    finally:
+        _require_unchanged(inputs)
+
+
+def _require_unchanged(inputs: Mapping[str, Input]) -> None:
+    for name, given in inputs.items():
+        try:
+            if isinstance(given, Described):
+                given.require_unchanged()
+        except BadInputError as error:
+            raise BadInputError(f"{name.strip('<>')}: {error}") from None
 
 
 def map_values(value: Any, change: Callable[[Any, str], Any], key: str = "") -> Any:
@@ -132,13 +156,42 @@ def _merge(table: Mapping[str, Any], changes: Mapping[str, Any]) -> dict[str, An
     return {key: value for key, value in merged.items() if value is not None}
 
 
+def turned_images(job: Job, names: Sequence[str]) -> dict[str, Any]:
+    """Its images, also the replaced ones, that the engine knows by these names."""
+    found: dict[str, Any] = {}
+    for path, images in ("inputs.replaced.", _replaced_images(job.keys)), ("", _images(job.keys)):
+        for key, image in images.items():
+            if (image if isinstance(image, str) else f"<{path}{key}>") in names:
+                _keep_image(found, key, image)
+    return found
+
+
+def _replaced_images(keys: Mapping[str, Any]) -> dict[str, Any]:
+    return dict((keys.get("inputs") or {}).get("replaced") or {})
+
+
+def _keep_image(kept: dict[str, Any], key: str, image: Any) -> None:
+    """A key that has had several gets a prime for each later one."""
+    while key in kept and not _is_same(kept[key], image):
+        key += "'"
+    kept[key] = image
+
+
+def _is_same(image: Any, other: Any) -> bool:
+    return image is other or (isinstance(image, str) and image == other)
+
+
+def _has_place(given: Described) -> bool:
+    return bool(given.axes) or "spacing_mm" in (given.attributes or {})
+
+
 def _images(keys: Mapping[str, Any]) -> dict[str, Any]:
     """By key, the fields that may say where they are."""
     found = {}
 
     def look(value: Any, key: str) -> None:
         named = isinstance(value, str) and _IMAGE_FILE.search(value)
-        placed = isinstance(value, Described) and any(along for _, along, _ in value.axes)
+        placed = isinstance(value, Described) and _has_place(value)
         if (named or placed) and _FIELD_KEY.fullmatch(key):
             found[key] = value
 
@@ -158,10 +211,13 @@ def _is_short(given: Described) -> bool:
 
 def _plain_numbers(given: Described, job: Job, key: str) -> Any:
     """A number or a short list, as JSON has it."""
+    given.require_unchanged()
     values = given.values
+    if given.unit or given.attributes or given.axes:
+        name = key.rpartition(".")[2].partition("[")[0]
+        array = given.read()
+        converted = array.values(job.unit_of(name) if array.has_unit() else "")
+        values = values if np.array_equal(converted, values) else converted
     if not np.isfinite(values).all():
         raise BadInputError(f"{values} is not finite")
-    if given.unit:
-        name = key.rpartition(".")[2].partition("[")[0]
-        values = np.vectorize(_core.in_unit)(values, given.unit, job.unit_of(name))
     return values.tolist()

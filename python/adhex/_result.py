@@ -4,7 +4,6 @@ import json
 import logging
 from dataclasses import dataclass, field
 from pathlib import Path
-from tempfile import TemporaryDirectory
 from typing import Any
 
 import numpy as np
@@ -16,6 +15,7 @@ from ._errors import BadInputError
 from ._job import Job, StrPath, map_values
 
 Array = NDArray[np.float64]
+_log = logging.getLogger("adhex")
 
 
 @dataclass(frozen=True, eq=False)
@@ -29,35 +29,56 @@ class Result:
     @property
     def job(self) -> Job:
         """The job as it was settled, which gives this result again."""
-        return Job(self._keys_with(self.inputs))
+        keys = self._keys_with(self.inputs)
+        if lacking := self._lacking():
+            raise BadInputError(
+                f"{lacking[0]} was an array in another program's memory; `rerun` runs the job "
+                "again from the inputs that its cluster keeps"
+            )
+        return Job(keys)
 
     def save(self, folder: StrPath) -> None:
         """Writes result.json, job.json and the arrays, and the inputs that were in memory.
 
-        The folder must be new or empty. It appears whole or not at all.
+        The folder must be new or empty. A new one appears whole or not at all.
         """
         target = Path(folder).resolve()
-        _core.check_result_folder(target)
-        target.parent.mkdir(parents=True, exist_ok=True)
-        with TemporaryDirectory(prefix=".adhex-partial-", dir=target.parent) as holder:
-            draft = Path(holder, "result")
-            draft.mkdir()
+
+        def fill(draft: Path) -> None:
             for name, values in self.arrays.items():
                 np.save(draft / f"{name}.npy", values)
             _write_json(draft / "result.json", self.info)
             if self.info["keys"]:
                 _write_json(draft / "job.json", self._keys_with(self._save_inputs(draft, target)))
-            draft.rename(target)
+
+        _core.write_folder(target, fill)
 
     def _save_inputs(self, draft: Path, target: Path) -> dict[str, str]:
+        for name in self._lacking():
+            _log.warning("job.json needs a file in place of %s, which `adhex inputs` gives", name)
         files = {}
-        for name, given in self.inputs.items():
+        for name in self._in_memory().keys() & self.inputs.keys():
             (draft / "inputs").mkdir(exist_ok=True)
-            if file := given.save(draft / "inputs" / name.strip("<>")):
+            try:
+                file = self.inputs[name].save(draft / "inputs" / name.strip("<>"))
                 files[name] = file.replace(str(draft), str(target), 1)
-            else:
-                logging.getLogger("adhex").warning("job.json needs a file in place of %s", name)
+            except BadInputError as error:
+                _log.warning("job.json needs a file in place of %s: %s", name, error)
         return files
+
+    def _in_memory(self) -> dict[str, str]:
+        """The names that stand for arrays in the job's keys, each with its key."""
+        found = {}
+
+        def look(value: Any, key: str) -> None:
+            if value == f"<{key}>":
+                found[value] = key
+
+        map_values(self.info["keys"], look)
+        return found
+
+    def _lacking(self) -> list[str]:
+        return [name for name in self._in_memory() if name not in self.inputs]
 
     def _keys_with(self, arrays: dict[str, Any]) -> dict[str, Any]:
         if not self.info["keys"]:

@@ -1,12 +1,19 @@
 #include "core/inputs.hpp"
 
+#include <pybind11/numpy.h>
 #include <pybind11/stl.h>
 #include <pybind11/stl/filesystem.h>
 
 #include "core/gil.hpp"
+#include "formats/arrays/conventions.hpp"
+#include "formats/arrays/elements.hpp"
+#include "formats/arrays/hdf5_writer.hpp"
+#include "formats/arrays/labels.hpp"
 #include "formats/arrays/unit.hpp"
 #include "formats/blame.hpp"
+#include "formats/inputs/named_axes.hpp"
 #include "formats/inputs/volume.hpp"
+#include "formats/job/record.hpp"
 #include "formats/job/section.hpp"
 #include "formats/mapping.hpp"
 #include "model/equation.hpp"
@@ -16,7 +23,12 @@ namespace {
 
 namespace py = pybind11;
 
-using AxisParts = std::tuple<std::string, std::vector<double>, std::string>;
+// As in _metadata.py and _arrays.py.
+using AttributeParts = std::map<std::string, std::tuple<std::vector<double>, bool, std::string>>;
+using AxisParts = std::tuple<std::string, std::vector<double>, std::string,
+                             std::vector<std::string>, std::string, std::optional<AttributeParts>>;
+using MetadataParts = std::tuple<std::string, AttributeParts, std::vector<AxisParts>,
+                                 std::vector<AxisParts>, bool, std::optional<double>>;
 using Column = std::pair<std::string, decltype(formats::TableColumn::cells)>;
 
 /// Reads the NumPy array where it lies.
@@ -30,24 +42,78 @@ formats::ArrayView borrow(const py::buffer& array) {
           .strides = info->strides};
 }
 
-Input described(const py::buffer& values, const std::string& unit,
-                const std::vector<AxisParts>& axes, bool in_grid_order) {
-  formats::Description description{.unit = unit, .in_grid_order = in_grid_order};
-  for (const auto& [name, coordinates, own_unit] : axes) {
-    description.axes.push_back({name, coordinates, own_unit});
+formats::Attributes attributes_from(const AttributeParts& parts, const std::string& own_unit) {
+  formats::Attributes attributes;
+  for (const auto& [name, one] : parts) {
+    attributes[name] = {std::get<0>(one), std::get<1>(one), std::get<2>(one)};
   }
-  return {formats::make_array(borrow(values), std::move(description))};
+  if (!own_unit.empty()) attributes["units"] = {.text = own_unit};
+  return attributes;
+}
+
+std::vector<formats::StoredAxis> axes_from(const std::vector<AxisParts>& parts) {
+  std::vector<formats::StoredAxis> axes;
+  axes.reserve(parts.size());
+  for (const auto& [name, coordinates, unit, labels, scale, attributes] : parts) {
+    axes.push_back({name, scale, attributes_from(attributes.value_or(AttributeParts{}), unit),
+                    coordinates, labels});
+  }
+  return axes;
+}
+
+Input described(const py::buffer& values, const MetadataParts& parts, bool in_grid_order) {
+  const auto& [unit, attributes, axes, scalars, netcdf, fill] = parts;
+  const formats::Metadata metadata{.attributes = attributes_from(attributes, unit),
+                                   .axes = axes_from(axes),
+                                   .scalars = axes_from(scalars),
+                                   .kind = values.attr("dtype").attr("kind").cast<char>(),
+                                   .bytes = values.attr("itemsize").cast<int>(),
+                                   .netcdf = netcdf,
+                                   .fill = fill};
+  const auto array = std::make_shared<formats::Array>(formats::decoded(
+      *formats::make_array(borrow(values), {.in_grid_order = in_grid_order}), metadata));
+  return {.array = std::make_shared<formats::Array>(formats::by_labels(*array)),
+          .unlabelled = array};
 }
 
 Input placed(const py::buffer& values, const Point& spacing, const Point& origin) {
   return {formats::make_array(borrow(values)), Grid{.spacing = spacing, .origin = origin}};
 }
 
-Input table(std::vector<Column> given) {
+std::vector<formats::TableColumn> columns_of(std::vector<Column> given) {
   std::vector<formats::TableColumn> columns;
   columns.reserve(given.size());
   for (auto& [heading, cells] : given) columns.push_back({heading, std::move(cells)});
-  return {formats::make_table(columns)};
+  return columns;
+}
+
+Input table(std::vector<Column> given) {
+  return {formats::make_table(columns_of(std::move(given)))};
+}
+
+py::array to_numpy(const formats::Array& array, const std::string& unit) {
+  const auto change = formats::unit_change(array.description.unit, unit);
+  const std::vector<double> values = formats::all_values(formats::converted(array, change));
+  return py::array_t<double>(array.view.shape, values.data());
+}
+
+/// A function's field, and whether names have put its axes in their places. It is not resampled.
+std::pair<py::array, bool> as_field(const Input& input, const std::string& unit, int components,
+                                    const Point& spacing, const Point& origin) {
+  const auto& axes = input.array->description.axes;
+  const bool named = std::ranges::any_of(
+      axes, [](const formats::Axis& axis) { return formats::spatial_axis(axis.name).has_value(); });
+  const formats::Array field =
+      formats::with_axes_as_xyz(*input.array, components, {.spacing = spacing, .origin = origin});
+  for (int axis = 0; axis < 3 && field.affine; ++axis) {
+    const auto last = static_cast<double>(field.view.shape[axis] - 1);
+    const double first_off = (*field.affine)[axis][3] - origin[axis];
+    const double last_off = first_off + last * ((*field.affine)[axis][axis] - spacing[axis]);
+    if (last > 0 && std::max(std::abs(first_off), std::abs(last_off)) > 0.01 * spacing[axis]) {
+      bad_input("its coordinates along {} are not those of the grid's cells", "xyz"[axis]);
+    }
+  }
+  return {to_numpy(field, unit), named};
 }
 
 /// Not by way of JSON's text, which has no NaN.
@@ -110,11 +176,26 @@ void bind_inputs(py::module_& module) {
   py::class_<Input>(module, "Array")
       .def(py::init(&described))
       .def(py::init(&placed))
-      .def(py::init(&table));
+      .def(py::init(&table))
+      .def("has_unit", [](const Input& self) { return !self.array->description.unit.empty(); })
+      .def("values",
+           [](const Input& self, const std::string& unit) { return to_numpy(*self.array, unit); })
+      .def("field", as_field)
+      .def("write", [](const Input& self, const std::filesystem::path& path) {
+        formats::blaming(path, [&] { formats::write_hdf5(path, *self.unlabelled); });
+      });
+  module.attr("attribute_names") =
+      std::vector<std::string>(formats::attribute_names.begin(), formats::attribute_names.end());
+  module.def("hash_of", [](const py::buffer& values) {
+    return formats::hash_in_memory(borrow(values)).hex();
+  });
+  module.def("is_time_axis", formats::is_time_axis);
+  module.def("is_table_of_points", [](std::vector<Column> given) {
+    return formats::is_table_of_points(columns_of(std::move(given)));
+  });
   module.def("read_points", read_points);
   module.def("read_keys", read_keys);
   module.def("parameter_units", parameter_units);
-  module.def("in_unit", formats::in_unit);
 }
 
 }  // namespace adhex::python

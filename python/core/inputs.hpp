@@ -12,7 +12,8 @@ namespace adhex::python {
 
 struct Input {
   formats::ArrayPtr array;
-  std::optional<Grid> grid;  ///< Of an earlier result's field.
+  std::optional<Grid> grid;      ///< Of an earlier result's field.
+  formats::ArrayPtr unlabelled;  ///< As it was before its labels were applied, to save it.
 };
 
 void bind_inputs(pybind11::module_& module);

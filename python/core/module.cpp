@@ -42,11 +42,15 @@ formats::JobFile derived(formats::JobFile file, const std::string& use) {
   return use == "bounds" ? formats::within_bounds(std::move(file)) : file;
 }
 
+void write_folder(const std::filesystem::path& folder, const py::function& fill) {
+  formats::write_own_folder(folder, [&](const std::filesystem::path& draft) { fill(draft); });
+}
+
 /// For the cluster of `connection`, or if that is null, for any.
 Submission prepare(const std::string& json, const std::filesystem::path& folder,
                    const std::map<std::string, Input>& arrays, const std::string& use,
-                   std::shared_ptr<formats::Memo> memo, Connection* connection) {
-  formats::Arrays found{.folder = folder, .memo = std::move(memo)};
+                   formats::LatestMemo* memo, Connection* connection) {
+  formats::Arrays found{.folder = folder, .memo = memo != nullptr ? memo->get() : nullptr};
   for (const auto& [name, input] : arrays) {
     found.memory[name] = input.array;
     if (input.grid) found.grids[name] = *input.grid;
@@ -222,7 +226,7 @@ void bind(py::module_& module) {
   os::load_plugins();
   module.attr("version") = adhex::release_number();
   module.def("private_queue", client::private_queue);
-  py::class_<formats::Memo, std::shared_ptr<formats::Memo>>(module, "Memo").def(py::init());
+  py::class_<formats::LatestMemo>(module, "Memo").def(py::init());
   py::class_<Submission>(module, "Submission")
       .def(py::init(&prepare))
       .def("describe", [](const Submission& self) { return as_json(self.prepared()); });
@@ -231,6 +235,7 @@ void bind(py::module_& module) {
       .def("watch", &Interrupt::watch)
       .def("set", &Interrupt::set);
   module.def("check_result_folder", formats::check_result_folder);
+  module.def("write_folder", write_folder);
   module.def("raise_doubt", doubt);
   bind_inputs(module);
   bind_connection(module);

@@ -189,6 +189,7 @@ Json to_json(const formats::Prepared& prepared) {
           {"disk", needs.disk},
           {"core_seconds", needs.core_seconds},
           {"hashes", prepared.hashes},
+          {"turned", prepared.turned},
           {"speed_error", {{"along", share(error.along)}, {"across", share(error.across)}}},
           {"notes", prepared.notes}};
 }

@@ -64,6 +64,18 @@ std::pair<const Reader*, ArraySource> find_reader(const std::string& name) {
 
 }  // namespace
 
+std::optional<int> spatial_axis(const std::string& name) {
+  const std::string lower = lowercase(name);
+  return lower == "x" || lower == "y" || lower == "z" ? std::optional(lower[0] - 'x')
+                                                      : std::nullopt;
+}
+
+bool is_time_axis(const std::string& name) {
+  const std::string lower = lowercase(name);
+  return lower == "t" || lower == "time" || lower == "times" || lower == "step" ||
+         lower == "sample";
+}
+
 ArrayPtr make_array(ArrayView view, Description description) {
   const Dtype dtype(view.dtype);
   if (view.strides.empty()) view.strides = packed_strides(view.shape, dtype.size(), Order::c);

@@ -34,6 +34,17 @@ struct Axis {
   std::string name;
   std::vector<double> coordinates;  ///< One for each index, or none.
   std::string unit;                 ///< Of the coordinates.
+  std::vector<std::string> labels;  ///< In place of coordinates.
+};
+
+/// 0, 1 or 2 for the name x, y or z.
+std::optional<int> spatial_axis(const std::string& name);
+bool is_time_axis(const std::string& name);
+
+/// How an array with named axes was stored, before they were put in the order x, y, z and rising.
+struct Storage {
+  std::vector<int> order;  ///< Which of those each of its axes is, but for axes of one cell.
+  std::array<bool, 3> falling{};
 };
 
 /// What came with an array's numbers. The key that takes the array uses it, or refuses it.
@@ -41,6 +52,7 @@ struct Description {
   std::vector<Axis> axes;      ///< One for each axis, or none.
   std::string unit;            ///< Empty if none was given.
   bool in_grid_order = false;  ///< Whether adhex laid it out, with x, y and z rising.
+  std::vector<Axis> scalars;   ///< Coordinates that all of it shares, as a slice does.
 };
 
 /// The directions of a vector's three components. `itk` is most likely LPS, but does not say.
@@ -63,6 +75,7 @@ struct Array {
   std::function<double(double)> convert;
   double resolution = 0;  ///< The step between values, if they are stored as scaled integers.
   Description description;
+  Storage storage;
   VectorAxes vector_axes = VectorAxes::unstated;
   std::optional<Affine> turn;  ///< From a vector's components to the world's, if they differ.
   Gaps gaps;
@@ -72,7 +85,7 @@ struct Array {
   ArrayPtr trimmed;               ///< A table without its empty rows and columns, if it has any.
   std::string note;               ///< What its user should know about how it was read.
   std::vector<std::string> headings;   ///< One for each column of a matrix in a table, or none.
-  std::vector<std::string> row_names;  ///< One for each of a table's electrodes, or none.
+  std::vector<std::string> row_names;  ///< One for each electrode or row, or none.
 };
 
 /// Copies nothing. A dtype that is neither real nor boolean is bad input.
@@ -85,6 +98,8 @@ struct TableColumn {
 
 /// Reads a table in memory as its file would be read. Headings that count from 0 are none.
 ArrayPtr make_table(const std::vector<TableColumn>& columns);
+
+bool is_table_of_points(const std::vector<TableColumn>& columns);
 
 /// Copies no values.
 ArrayPtr transposed(Array array);

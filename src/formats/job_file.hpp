@@ -11,11 +11,10 @@
 #include <vector>
 
 #include "formats/array.hpp"
+#include "formats/memo.hpp"
 #include "protocol/job.hpp"
 
 namespace adhex::formats {
-
-class Memo;
 
 /// Where a job's arrays are found. A name is looked up in `memory` first, then in `folder`.
 struct Arrays {
@@ -28,6 +27,10 @@ struct Arrays {
   /// For each file that is no array, the hash of what the job takes from it.
   std::map<std::string, Hash> excerpts;
   std::shared_ptr<Memo> memo;  ///< Null unless the job is one of several evaluations.
+  std::shared_ptr<FileWatch> own_watch = std::make_shared<FileWatch>();
+
+  /// Of the files that have been opened.
+  FileWatch& watch() const { return memo ? memo->files() : *own_watch; }
 
   /// For what is read from this array. Arrays in memory differ from one evaluation to the next.
   Memo* memo_for(const std::string& name) const {
@@ -147,6 +150,7 @@ struct JobFile {
   GridSpec grid;
   TimeSpec time;
   std::string model;
+  std::map<std::string, std::string> model_versions;  ///< Those that the job was settled with.
   /// Each of the equation's parameters, but for the fibre's components if `fibres` is set.
   std::map<std::string, FieldSpec> parameters;
   std::optional<FieldSpec> fibres;  ///< An array of vectors.

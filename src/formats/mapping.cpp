@@ -14,6 +14,7 @@
 
 #include "base/descriptor.hpp"
 #include "base/fork.hpp"
+#include "formats/read_faults.hpp"
 
 namespace adhex::formats {
 namespace {
@@ -90,7 +91,10 @@ Bytes map_file(const std::filesystem::path& path) {
   if (!S_ISREG(status.st_mode)) bad_input("it is not an ordinary file");
   const auto size = static_cast<std::uint64_t>(status.st_size);
   const auto data = map(file, size, PROT_READ);
-  return {data, data.get(), size};
+  if (!data) return {data, data.get(), size};
+  // The second of a pair ends first.
+  const auto guarded = std::pair(data, guard_reads(data.get(), size));
+  return {std::make_shared<const decltype(guarded)>(guarded), data.get(), size};
 }
 
 Writable map_for_writing(const std::filesystem::path& path, std::uint64_t size) {

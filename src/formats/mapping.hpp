@@ -9,7 +9,8 @@
 
 namespace adhex::formats {
 
-/// A whole file, to read. One that cannot be read is bad input.
+/// A whole file, to read. One that cannot be opened is bad input. A part that can't be read later
+/// gives zeros: see FileWatch.
 Bytes map_file(const std::filesystem::path& path);
 
 /// Memory to write to. Its room on the disk is taken first: a full disk is an error here, where

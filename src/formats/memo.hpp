@@ -3,23 +3,21 @@
 #pragma once
 
 #include <any>
-#include <array>
 #include <cstdint>
-#include <filesystem>
 #include <map>
+#include <memory>
 #include <string>
 #include <vector>
 
 #include "base/fork.hpp"
+#include "formats/file_watch.hpp"
 
 namespace adhex::formats {
 
 class Memo {
  public:
-  /// To call before the file is read.
-  void watch(const std::filesystem::path& file);
-  /// Forgets everything if a watched file has been written, replaced or removed.
-  void refresh();
+  /// The files that its values come from.
+  FileWatch& files() { return files_; }
 
   /// make(), or what that gave earlier under this key. `memo` may be null.
   template <class Make, class T = std::invoke_result_t<Make>>
@@ -32,10 +30,6 @@ class Memo {
   }
 
  private:
-  /// Its device, inode, size, and the times of its last changes.
-  using Signature = std::array<std::int64_t, 5>;
-  static Signature signature_of(const std::filesystem::path& file);
-
   /// Only the fields' values are counted.
   static std::uint64_t bytes_of(const std::vector<double>& values) { return 8 * values.size(); }
   static std::uint64_t bytes_of(const auto& /*other*/) { return 0; }
@@ -45,9 +39,20 @@ class Memo {
   void keep(const std::string& key, std::any value);
 
   ForkSafeMutex mutex_;
-  std::map<std::filesystem::path, Signature> files_;
+  FileWatch files_;
   std::map<std::string, std::shared_ptr<const std::any>> values_;
   std::uint64_t bytes_ = 0;
+};
+
+/// A memo is never emptied, since a job that is still reading an old file would fill it again.
+class LatestMemo {
+ public:
+  /// A new one if a file of the last has changed.
+  std::shared_ptr<Memo> get();
+
+ private:
+  ForkSafeMutex mutex_;
+  std::shared_ptr<Memo> memo_ = std::make_shared<Memo>();
 };
 
 }  // namespace adhex::formats

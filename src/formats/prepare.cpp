@@ -245,7 +245,7 @@ class Preparation {
     if (stencil_) stencil_->doubt(notes);
     if (heart_ && job_.kind == JobKind::fit)
       job_.provenance.speed_curves = curves_ ? *curves_ : curves_for_result(file_, shelf_, problem);
-    return {job_, parameters_->stable_step(), notes, shelf_.names()};
+    return {job_, parameters_->stable_step(), notes, shelf_.names(), shelf_.turned_names()};
   }
 
   /// With conductivities for its velocities once they are tuned, and with its sources.
@@ -288,9 +288,9 @@ double step_for_velocities(const JobFile& file, int threads) {
 }  // namespace
 
 Prepared prepare(const JobFile& file, const PieceSink& sink, int threads, const Vet& vet) {
-  if (file.arrays.memo) file.arrays.memo->refresh();
-  const double dt = step_for_velocities(file, threads);
-  Prepared prepared = Preparation(file, sink, threads, dt).run(false, vet);
+  Prepared prepared = file.arrays.watch().guard([&] {
+    return Preparation(file, sink, threads, step_for_velocities(file, threads)).run(false, vet);
+  });
   validate(prepared.job);
   return prepared;
 }
@@ -302,7 +302,8 @@ void cut_again(const JobFile& file, const Job& prepared, const PieceSink& sink) 
 PreparedWhole prepare_whole(const JobFile& file) {
   std::map<std::string, Bytes> pieces;
   const PieceSink keep = [&](InputPiece piece) { pieces[piece.name] = std::move(piece.bytes); };
-  Prepared prepared = Preparation(file, keep, 0, step_for_velocities(file, 0)).run(true);
+  Prepared prepared = file.arrays.watch().guard(
+      [&] { return Preparation(file, keep, 0, step_for_velocities(file, 0)).run(true); });
   return {std::move(prepared), std::move(pieces)};
 }
 

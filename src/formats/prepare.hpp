@@ -33,7 +33,8 @@ struct Prepared {
   Job job;
   double stable_step = 0;          ///< The largest stable dt; for a fit, at its upper bounds.
   std::vector<std::string> notes;  ///< What the user should know: moved electrodes, doubtful units.
-  std::vector<std::string> arrays;            ///< The names of those that it was made from.
+  std::vector<std::string> arrays;  ///< The names of those that it was made from.
+  std::vector<std::string> turned;  ///< Of those, the ones that plain arrays may be indexed as.
   std::map<std::string, std::string> hashes;  ///< Of those, once record() has seen them.
 };
 

@@ -79,6 +79,13 @@ void check_result_folder(const fs::path& folder) {
   blaming(fmt::format("the result's folder {}", folder.string()), [&] { check_vacant(folder); });
 }
 
+void write_own_folder(const fs::path& folder, const std::function<void(const fs::path&)>& fill) {
+  check_result_folder(folder);
+  const Files files(folder, ArrayFormat::npy);
+  fill(files.path());
+  files.publish();
+}
+
 void write_result_folder(const fs::path& folder, const Result& result, ArrayFormat format,
                          int threads) {
   const Files files(folder, format);

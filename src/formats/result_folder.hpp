@@ -64,6 +64,10 @@ ArrayFormat parse_array_format(std::string_view name);
 /// a long run, so that the run is not wasted.
 void check_result_folder(const std::filesystem::path& folder);
 
+/// A result's folder whose files `fill` writes, into the draft that it is given.
+void write_own_folder(const std::filesystem::path& folder,
+                      const std::function<void(const std::filesystem::path&)>& fill);
+
 /// Never replaces anything. Throws Unwritable, or a refused Failure on a wrong digest. What only
 /// shows an input is left out if that input is lost.
 void write_result_folder(const std::filesystem::path& folder, const Result& result,

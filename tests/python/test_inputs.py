@@ -5,7 +5,6 @@ from pathlib import Path
 from typing import Any
 
 import adhex
-import h5py
 import numpy as np
 import pandas as pd
 import pint
@@ -86,13 +85,21 @@ def test_axes_and_units_are_used(local: adhex.Cluster) -> None:
         assert local.run(job.replace(**changes)).loss == pytest.approx(local.run(job).loss, 1e-12)
 
 
-def test_what_cannot_be_used_is_refused(tmp_path: Path) -> None:
-    with h5py.File(tmp_path / "packed.h5", "w") as file:
-        file["sigma"] = 10 * SIGMA_L
-        file["sigma"].attrs["scale_factor"] = 0.1
-        for bad in (SIGMA_L * UNITS.ms, 0.2 * UNITS.mm, file["sigma"], {0.2}):
-            with pytest.raises(adhex.BadInputError, match="sigma_l"):
-                adhex.Job(tiny_job()).replace(tissue={"sigma_l": bad}).check()
+class Variable:
+    """As the package netCDF4 has them."""
+
+    dimensions = ("z", "y", "x")
+
+    def __array__(self, dtype: Any = None, copy: Any = None) -> Any:
+        return SIGMA_L
+
+
+def test_what_cannot_be_used_is_refused() -> None:
+    packed_table = pd.DataFrame(SIGMA_L[..., 0])
+    packed_table.attrs["scale_factor"] = 0.1
+    for bad in (SIGMA_L * UNITS.ms, 0.2 * UNITS.mm, Variable(), packed_table, {0.2}):
+        with pytest.raises(adhex.BadInputError, match="sigma_l"):
+            adhex.Job(tiny_job()).replace(tissue={"sigma_l": bad}).check()
 
 
 def test_job_files_are_read_as_the_command_reads_them(job: Path) -> None:

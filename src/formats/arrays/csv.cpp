@@ -42,6 +42,25 @@ std::size_t size_of(const TableColumn& column) {
   return std::visit([](const auto& cells) { return cells.size(); }, column.cells);
 }
 
+Table table_of(const std::vector<TableColumn>& columns) {
+  if (columns.empty()) bad_input("it holds no row of numbers");
+  const std::size_t rows = size_of(columns.front());
+  Table table;
+  for (const TableColumn& column : columns) {
+    if (size_of(column) != rows) bad_input("its columns differ in length");
+    table.add_cell(trimmed(column.heading));
+  }
+  table.end_row(1);
+  for (std::size_t row = 0; row < rows; ++row) {
+    for (const TableColumn& column : columns) {
+      std::visit([&](const auto& cells) { table.add_cell(trimmed(fmt::to_string(cells[row]))); },
+                 column.cells);
+    }
+    table.end_row(row + 2);
+  }
+  return table;
+}
+
 }  // namespace
 
 Array parse_csv(std::string_view text) {
@@ -60,22 +79,12 @@ Array parse_csv(std::string_view text) {
 
 Array read_csv(const ArraySource& source) { return parse_csv(map_file(source.path).view()); }
 
+bool is_table_of_points(const std::vector<TableColumn>& columns) {
+  return points_in(table_of(columns)).has_value();
+}
+
 ArrayPtr make_table(const std::vector<TableColumn>& columns) {
-  if (columns.empty()) bad_input("it holds no row of numbers");
-  const std::size_t rows = size_of(columns.front());
-  Table table;
-  for (const TableColumn& column : columns) {
-    if (size_of(column) != rows) bad_input("its columns differ in length");
-    table.add_cell(trimmed(column.heading));
-  }
-  table.end_row(1);
-  for (std::size_t row = 0; row < rows; ++row) {
-    for (const TableColumn& column : columns) {
-      std::visit([&](const auto& cells) { table.add_cell(trimmed(fmt::to_string(cells[row]))); },
-                 column.cells);
-    }
-    table.end_row(row + 2);
-  }
+  const Table table = table_of(columns);
   auto points = points_in(table);
   return std::make_shared<Array>(points ? *std::move(points) : matrix_under_header(table));
 }

@@ -1,4 +1,4 @@
-// What a dataset's attributes say about its numbers, by the conventions of netCDF (CF) and xarray.
+// A dataset's attributes and dimension scales. conventions.hpp has what they mean.
 #pragma once
 
 #include <optional>

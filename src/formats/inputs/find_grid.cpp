@@ -3,7 +3,9 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <charconv>
 #include <cmath>
+#include <deque>
 
 #include "formats/blame.hpp"
 #include "formats/inputs/electrodes.hpp"
@@ -29,17 +31,67 @@ std::optional<FieldSpec> as_written(const FieldSpec& spec, const JobFile& file) 
   return guess && guess->array() && has_array(file.arrays, *guess->array()) ? guess : std::nullopt;
 }
 
-/// The job's own arrays come first, so a fit has the same grid whether or not it is continued.
+/// Orders the keys of fields as witnesses() takes them.
+auto place_of_key(const std::string& key) {
+  std::string name = key.substr(key.rfind('.') + 1);
+  for (const auto& [conductivity, velocity] : velocity_names) {
+    if (name == velocity) name = conductivity;
+  }
+  if (!key.starts_with("beat")) {
+    const int group = key == "grid.mask" ? 0 : name == "fibres" ? 2 : key == "fit.regions" ? 3 : 1;
+    return std::tuple(group, 0, 0, name);
+  }
+  int beat = 0;
+  if (key.starts_with("beat[")) std::from_chars(key.data() + 5, key.data() + key.size(), beat);
+  constexpr std::array in_beat{"region", "weights", "cotangent", "observed"};
+  return std::tuple(4, beat, static_cast<int>(std::ranges::find(in_beat, name) - in_beat.begin()),
+                    key);
+}
+
+/// The images that a derived job no longer has, in the order of their keys.
+std::deque<FieldSpec> replaced_images(const JobFile& file, ArrayShelf& shelf) {
+  std::deque<FieldSpec> images;
+  for (const FieldSpec& spec : file.grid.replaced) {
+    // A beat with no activation times has traces under the keys of maps.
+    const bool traces =
+        !file.beats.front().timed && spec.key.starts_with("beat") && !spec.key.ends_with("region");
+    if (traces) continue;
+    if (!has_array(file.arrays, *spec.array())) {
+      bad_input(
+          "{} has been replaced, but still places the grid and the plain arrays, and there is no "
+          "such file. Put it back, or remove inputs.replaced",
+          describe(spec));
+    }
+    if (shelf.get(spec)->affine) images.push_back(spec);
+  }
+  std::ranges::stable_sort(images, {},
+                           [](const FieldSpec& spec) { return place_of_key(spec.key); });
+  return images;
+}
+
+/// The job's own arrays come first, so a fit has the same grid whether or not it is continued. An
+/// image that has been replaced is heard in its key's place, so a derived job has the same too.
 std::vector<Witness> witnesses(const JobFile& file, ArrayShelf& shelf) {
   std::vector<Witness> found;
-  const auto hear = [&](const std::optional<FieldSpec>& spec, int components = 1) {
-    const ArrayPtr array = spec ? shelf.get(*spec) : nullptr;
+  const auto add = [&](const FieldSpec& spec, int components) {
+    const ArrayPtr array = shelf.get(spec);
     const auto shape = array ? Volume::own_shape(*array, components) : std::nullopt;
-    if (!spec || !shape || array->electrodes) return;
-    const bool earlier = file.fit.replaced.contains(*spec->array());
-    Witness& witness = found.emplace_back(Witness{describe(*spec), array, *shape, earlier});
+    if (!shape || array->electrodes) return;
+    const bool earlier = file.fit.replaced.contains(*spec.array());
+    Witness& witness = found.emplace_back(Witness{describe(spec), array, *shape, earlier});
     if (array->affine)
       blaming(witness.name, [&] { witness.frame.emplace(*array->affine, *shape); });
+  };
+  std::deque<FieldSpec> replaced = replaced_images(file, shelf);
+  const auto hear_replaced = [&](const auto& is_due) {
+    for (; !replaced.empty() && is_due(replaced.front().key); replaced.pop_front()) {
+      add(replaced.front(), replaced.front().key.ends_with("fibres") ? 3 : 1);
+    }
+  };
+  const auto hear = [&](const std::optional<FieldSpec>& spec, int components = 1) {
+    if (!spec) return;
+    hear_replaced([&](const auto& key) { return place_of_key(key) <= place_of_key(spec->key); });
+    add(*spec, components);
   };
   hear(file.grid.mask);
   for (const auto& [name, spec] : file.parameters) {
@@ -54,17 +106,9 @@ std::vector<Witness> witnesses(const JobFile& file, ArrayShelf& shelf) {
     const ArrayPtr observed = beat.observed ? shelf.get(*beat.observed) : nullptr;
     if (observed && !may_be_electrodes(*observed)) hear(beat.observed);
   }
-  const bool stated = file.grid.shape && file.grid.spacing && file.grid.origin;
-  for (const FieldSpec& spec : file.grid.replaced) {
-    // A beat with no activation times has traces under the keys of maps.
-    const bool traces =
-        !file.beats.front().timed && spec.key.starts_with("beat") && !spec.key.ends_with("region");
-    if (stated || traces || !has_array(file.arrays, *spec.array())) continue;
-    if (shelf.get(spec)->affine) hear(spec, spec.key.ends_with("fibres") ? 3 : 1);
-  }
+  hear_replaced([](const auto& /*key*/) { return true; });
   for (const auto& [name, guess] : file.fit.replaced) {
-    hear(FieldSpec{"fit.continue_from", name},
-         file.fibres && *file.fibres->array() == name ? 3 : 1);
+    add({"fit.continue_from", name}, file.fibres && *file.fibres->array() == name ? 3 : 1);
   }
   return found;
 }
@@ -120,6 +164,7 @@ Grid find_grid(const JobFile& file, ArrayShelf& shelf) {
   grid.shape = spec.shape ? *spec.shape : shape_from(heard.front(), grid, spec.origin.has_value());
   check_shape(grid.shape);
   if (!spec.origin) grid.origin = origin_from(heard, grid);
+  shelf.settle(grid);
   return grid;
 }
 

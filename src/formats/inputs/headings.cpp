@@ -3,10 +3,11 @@
 #include <algorithm>
 #include <map>
 #include <optional>
-#include <span>
+#include <sstream>
 
 #include "base/error.hpp"
-#include "formats/arrays/dtype.hpp"
+#include "formats/arrays/elements.hpp"
+#include "formats/inputs/named_axes.hpp"
 #include "formats/text.hpp"
 
 namespace adhex::formats {
@@ -53,30 +54,48 @@ std::optional<Places> numbered_places(const Words& headings) {
   return places_of(numbers, parts);
 }
 
-/// Only tables have headings, and their values are packed doubles.
 Array with_columns(const Array& table, const Places& places) {
-  const Shape& shape = table.view.shape;
-  const std::span all(static_cast<const double*>(table.view.data), shape[0] * shape[1]);
-  std::vector<double> values;
-  for (std::size_t row = 0; row < all.size(); row += places.size()) {
-    for (const std::size_t place : places) values.push_back(all[row + place]);
-  }
-  Array moved = table;
-  moved.view = packed_array(Bytes::adopt(std::move(values)), "<f8", shape, Order::c).view;
+  Array moved = picked(table, 1, places);
   moved.headings.clear();
   return moved;
+}
+
+/// The column of each name, if the headings are the names and a part that they all share, such as
+/// "V_" or " (mV)". A number after such a part may be a channel's, and not a name.
+std::optional<Places> places_of_names(const Words& names, const Words& headings) {
+  if (const auto places = places_of(names, headings)) return places;
+  if (names.size() != headings.size()) return std::nullopt;
+  const auto places = places_of(differing_parts(names), differing_parts(headings));
+  for (std::size_t i = 0; places && i < names.size(); ++i) {
+    const std::size_t at = lowercase(headings[(*places)[i]]).find(lowercase(names[i]));
+    if (at == std::string::npos || (at > 0 && parse_number(names[i]))) return std::nullopt;
+  }
+  return places;
+}
+
+/// The heading, and its words before any bracket.
+Words words_in(const std::string& heading) {
+  Words words{lowercase(heading)};
+  std::string rest = words.front().substr(0, heading.find_first_of("([", 1));
+  std::ranges::replace_if(
+      rest, [](char letter) { return letter == '_' || letter == ':'; }, ' ');
+  std::istringstream stream(rest);
+  for (std::string word; stream >> word;) words.push_back(word);
+  return words;
 }
 
 void refuse_misplaced_names(const Words& headings, const Words& names) {
   std::map<std::string, std::size_t> listed;
   for (std::size_t i = 0; i < names.size(); ++i) listed[lowercase(names[i])] = i;
   for (std::size_t i = 0; i < headings.size() && headings.size() == names.size(); ++i) {
-    const auto found = listed.find(lowercase(headings[i]));
-    if (found == listed.end() || found->first == lowercase(names[i])) continue;
+    const Words words = words_in(headings[i]);
+    const auto named =
+        std::ranges::find_if(words, [&](const std::string& word) { return listed.contains(word); });
+    if (named == words.end() || std::ranges::count(words, lowercase(names[i])) > 0) continue;
     bad_input(
         "column {} is headed \"{}\", which is receiver {}; head each column with the name of a "
         "different receiver, or remove the header",
-        i + 1, excerpt(headings[i]), found->second + 1);
+        i + 1, excerpt(headings[i]), listed.at(*named) + 1);
   }
 }
 
@@ -101,12 +120,18 @@ ArrayPtr in_order_of_axes(const ArrayPtr& array) {
 }
 
 ArrayPtr rows_by_name(const Array& array, const Words& names) {
+  if (!array.row_names.empty() && !array.electrodes) {
+    Array columns = *transposed(array);
+    columns.headings = std::exchange(columns.row_names, {});
+    return rows_by_name(columns, names);
+  }
   if (array.headings.empty()) return nullptr;
-  if (const auto places = places_of(names, array.headings)) {
+  if (const auto places = places_of_names(names, array.headings)) {
     return transposed(with_columns(array, *places));
   }
   refuse_misplaced_names(array.headings, names);
   refuse_shuffled_numbers(array.headings);
+  if (has_time_axis(array)) return transposed(array);
   if (array.view.shape[0] == array.view.shape[1] && array.headings.size() > 1) {
     bad_input(
         "it is square, so its headings may be receivers or times; give the table of receivers a "

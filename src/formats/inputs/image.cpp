@@ -6,9 +6,12 @@
 namespace adhex::formats {
 namespace {
 
-/// In voxels. It puts a point on the face between two voxels in the upper one, whatever rounding
-/// has done to it.
+/// In voxels. It puts a point on the face between two voxels in the one that lies higher in the
+/// world, whatever rounding has done to it.
 constexpr double voxel_slack = 1e-6;
+/// The same along an axis of the world, where whole layers of cells can lie on faces. It allows for
+/// an affine in single precision.
+constexpr double layer_slack = 1e-3;
 
 Point transformed(const Affine& m, const Point& p) {
   const auto row = [&](int i) {
@@ -42,6 +45,10 @@ ImageFrame::ImageFrame(const Affine& affine, const Index& shape)
       to_voxel_[i][3] -= to_voxel_[i][j] * affine[j][3];
     }
     if (!std::isfinite(to_voxel_[i][3])) bad_input("its affine cannot be inverted");
+    const Point edge{affine[0][i], affine[1][i], affine[2][i]};
+    const double longest = std::ranges::max(edge, {}, [](double part) { return std::abs(part); });
+    slack_[i] =
+        std::copysign(std::ranges::count(edge, 0.0) == 2 ? layer_slack : voxel_slack, longest);
   }
 }
 
@@ -109,9 +116,12 @@ std::optional<Index> Image::voxel_at(const Point& position) const {
   const Point place = frame_.voxel(position);
   Index voxel;
   for (int i = 0; i < 3; ++i) {
-    const double from_face = place[i] + (0.5 + voxel_slack);
-    if (!(from_face >= 0 && from_face < volume_.box().hi[i] + 2 * voxel_slack)) return std::nullopt;
-    voxel[i] = std::min(static_cast<int>(from_face), volume_.box().hi[i] - 1);
+    const double from_face = place[i] + 0.5;
+    const double slack = frame_.slack()[i];
+    const int count = volume_.box().hi[i];
+    if (!(from_face >= -std::abs(slack) && from_face < count + std::abs(slack)))
+      return std::nullopt;
+    voxel[i] = std::clamp(static_cast<int>(from_face + slack), 0, count - 1);
   }
   return voxel;
 }
@@ -133,13 +143,19 @@ std::optional<double> Image::read_nearest(const Point& position, double reach,
   for (double radius = std::ranges::min(frame_.spacing()) * 1.5;; radius *= 2) {
     radius = std::min(radius, reach);
     std::optional<double> best;
+    Point best_centre{};
     frame_.near(position, radius).for_each([&](Index voxel) {
-      const double squared = squared_distance(position, frame_.position(as_point(voxel)));
-      if (squared > radius * radius || (best && squared >= *best)) return;
+      const Point centre = frame_.position(as_point(voxel));
+      const double squared = squared_distance(position, centre);
+      if (squared > radius * radius) return;
+      // Of equally near voxels the lowest in the world wins, however the image is stored.
+      const bool tie = best && std::abs(squared - *best) <= layer_slack * *best;
+      if (tie ? centre >= best_centre : best && squared > *best) return;
       Point values{};
       volume_.read(voxel, values.data());
       if (!usable(values.data())) return;
       best = squared;
+      best_centre = centre;
       out = values;
     });
     if (best) return std::sqrt(*best);

@@ -26,8 +26,11 @@ class ImageFrame {
   bool coincides(const Grid& grid) const;
   /// The voxels that may have their centres within `reach` of a point.
   Box near(const Point& position, double reach) const;
+  /// For each of its axes, what to add to a place in voxels so that a tie goes up in the world.
+  const Point& slack() const { return slack_; }
 
  private:
+  Point slack_{};
   Affine to_world_;
   Affine to_voxel_{};
   Index shape_;

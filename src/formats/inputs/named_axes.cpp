@@ -4,6 +4,7 @@
 #include <cmath>
 #include <optional>
 
+#include "formats/arrays/elements.hpp"
 #include "formats/arrays/unit.hpp"
 #include "formats/blame.hpp"
 #include "formats/text.hpp"
@@ -54,9 +55,8 @@ std::optional<Slots> find_slots(const Array& array, int components) {
   Slots slots;
   std::vector<std::size_t> others;
   for (std::size_t own = 0; own < array.description.axes.size(); ++own) {
-    const std::string name = lowercase(array.description.axes[own].name);
-    if (name == "x" || name == "y" || name == "z") {
-      if (std::exchange(slots[name[0] - 'x'], own)) bad_input("it has two axes named {}", name);
+    if (const auto slot = spatial_axis(array.description.axes[own].name)) {
+      if (std::exchange(slots[*slot], own)) bad_input("it has two axes named {}", "xyz"[*slot]);
     } else if (shape[own] > 1) {
       others.push_back(own);
     }
@@ -71,7 +71,7 @@ std::optional<Slots> find_slots(const Array& array, int components) {
   for (const std::size_t own : others) {
     auto* free = std::find(slots.begin(), slots.begin() + 3, std::nullopt);
     const std::string& name = array.description.axes[own].name;
-    if (free == slots.begin() + 3 || lowercase(name) == "time") {
+    if (free == slots.begin() + 3 || is_time_axis(name)) {
       bad_input("its axis \"{}\" of {} is none of x, y and z", excerpt(name), shape[own]);
     }
     *free = own;
@@ -79,18 +79,13 @@ std::optional<Slots> find_slots(const Array& array, int components) {
   return slots;
 }
 
-void reverse_axis(ArrayView& view, int axis) {
-  view.data = static_cast<const char*>(view.data) + (view.shape[axis] - 1) * view.strides[axis];
-  view.strides[axis] = -view.strides[axis];
-}
-
 /// Rising, in mm. Nothing if the axis has no coordinates, or has indices.
-std::optional<Ticks> place_along(int slot, const Axis& axis, const GridSpec& grid,
-                                 ArrayView& view) {
-  if (std::ssize(axis.coordinates) != view.shape[slot]) return std::nullopt;
+std::optional<Ticks> place_along(int slot, const Axis& axis, const GridSpec& grid, Array& array) {
+  if (std::ssize(axis.coordinates) != array.view.shape[slot]) return std::nullopt;
   Ticks ticks = ticks_of(axis, "mm");
   if (ticks.step < 0) {
-    reverse_axis(view, slot);
+    reverse_axis(array.view, slot);
+    array.storage.falling[slot] = true;
     Axis rising = axis;
     std::ranges::reverse(rising.coordinates);
     ticks = ticks_of(rising, "mm");
@@ -125,10 +120,28 @@ Affine affine_from(const std::array<std::optional<Ticks>, 3>& places, const Shap
   return affine;
 }
 
-bool is_time(const Axis& axis) {
-  const std::string name = lowercase(axis.name);
-  return name == "t" || name == "time" || name == "times" || name == "step" || name == "sample";
+/// An axis of another name may stand for x, y or z, but as well count beats or frames.
+void refuse_foreign_axis(const Axis& axis, std::int64_t extent, int slot, const Index& shape) {
+  if (spatial_axis(axis.name) || !axis.unit.empty() || extent == shape[slot]) return;
+  bad_input("its axis \"{}\" of {} is none of x, y and z, and the grid has {} along {}",
+            excerpt(axis.name), extent, shape[slot], "xyz"[slot]);
 }
+
+/// Where an image with one layer lies, along an axis on which the grid has several.
+Ticks place_of_slice(int slot, const Axis& own, const std::vector<Axis>& scalars) {
+  if (!own.coordinates.empty()) return ticks_of(own, "mm");
+  for (const Axis& scalar : scalars) {
+    if (spatial_axis(scalar.name) == slot && !scalar.coordinates.empty()) {
+      return ticks_of(scalar, "mm");
+    }
+  }
+  bad_input(
+      "it has no coordinate along {}, where the grid has several cells; give it one, or give it a "
+      "value in each",
+      "xyz"[slot]);
+}
+
+bool is_time(const Axis& axis) { return is_time_axis(axis.name); }
 
 }  // namespace
 
@@ -145,9 +158,19 @@ Array with_axes_as_xyz(Array array, int components, const GridSpec& grid) {
     if (!own) continue;
     array.view.shape[slot] = given.shape[*own];
     array.view.strides[slot] = given.strides[*own];
-    if (slot < 3) places[slot] = place_along(slot, axes[*own], grid, array.view);
+    if (slot < 3) places[slot] = place_along(slot, axes[*own], grid, array);
+  }
+  for (std::size_t own = 0; own < axes.size(); ++own) {
+    const auto slot = std::ranges::find(*slots, own) - slots->begin();
+    if (slot < 3 && given.shape[own] > 1) array.storage.order.push_back(static_cast<int>(slot));
   }
   if (places[0] || places[1] || places[2]) {
+    for (int slot = 0; slot < 3 && grid.shape; ++slot) {
+      const auto own = (*slots)[slot];
+      if (own) refuse_foreign_axis(axes[*own], given.shape[*own], slot, *grid.shape);
+      if (places[slot] || array.view.shape[slot] > 1 || (*grid.shape)[slot] == 1) continue;
+      places[slot] = place_of_slice(slot, own ? axes[*own] : Axis{}, array.description.scalars);
+    }
     array.affine = affine_from(places, array.view.shape, grid);
   }
   return array;
@@ -170,7 +193,8 @@ ArrayPtr with_time_last(Array array, std::optional<double> step, std::string_vie
           ticks.first, ticks.step, key);
     }
   }
-  const bool time_first = axes.size() == 2 && axis == axes.begin();
+  // rows_by_name() turns one with headings.
+  const bool time_first = axes.size() == 2 && axis == axes.begin() && array.headings.empty();
   return time_first ? transposed(std::move(array)) : std::make_shared<Array>(std::move(array));
 }
 

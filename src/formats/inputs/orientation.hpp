@@ -1,5 +1,5 @@
-// A plain array has no affine. Beside an image whose voxels do not run along +x, +y and +z, it may
-// be indexed as the grid is, or as those voxels are, from which it was perhaps made.
+// A plain array has no affine. Beside an image whose voxels are not stored along +x, +y and +z, it
+// may be indexed as the grid is, or as those voxels are, from which it was perhaps made.
 #pragma once
 
 #include <string>
@@ -11,17 +11,24 @@
 
 namespace adhex::formats {
 
-struct NamedImage {
-  std::string name;
+/// Where a field has values. That tells what its empty cells can show.
+enum class Support : std::uint8_t { tissue, all_tissue, recorded, weighted, anywhere };
+
+struct NamedField {
+  std::string name;  ///< For messages.
   ArrayPtr array;
   int components = 1;
+  Support support = Support::anywhere;
 };
 
 Affine affine_of(const Grid& grid);
 
-/// The array, with an image's affine if its shape or the cells that it fills show that it was made
-/// from that image. If the two readings differ and nothing decides, it raises "orientation".
-ArrayPtr oriented(const ArrayPtr& array, int components, const Grid& grid,
-                  const std::vector<NamedImage>& images, const Reporter& reporter);
+/// Whether it is an image, or has named axes, and is stored otherwise than the grid is indexed.
+bool is_turned(const NamedField& field);
+
+/// The field, placed as one of the `turned` if its shape or the cells that it fills show that it
+/// was made from that one. If two readings differ and nothing decides, it raises "orientation".
+ArrayPtr oriented(const NamedField& field, const Grid& grid, const std::vector<NamedField>& turned,
+                  const Reporter& reporter);
 
 }  // namespace adhex::formats

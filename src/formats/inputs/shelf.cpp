@@ -5,17 +5,31 @@
 #include "formats/blame.hpp"
 #include "formats/inputs/fibre_axes.hpp"
 #include "formats/inputs/mask_values.hpp"
+#include "formats/inputs/named_axes.hpp"
 #include "formats/memo.hpp"
 #include "formats/text.hpp"
 
 namespace adhex::formats {
+namespace {
+
+Support support_of(const FieldSpec& spec, const Use& use) {
+  if (spec.key == "grid.mask") return Support::tissue;
+  if (use.kind == Use::times) return Support::recorded;
+  if (use.kind == Use::factors) return Support::weighted;
+  return use.kind == Use::mask ? Support::anywhere : Support::all_tissue;
+}
+
+}  // namespace
 
 ArrayPtr ArrayShelf::open(const FieldSpec& spec) {
   const std::string& name = *spec.array();
   if (open_.contains(name)) return open_.at(name);
   const Arrays& arrays = file_.arrays;
   const auto open_file = [&] {
-    if (arrays.memo) arrays.memo->watch(array_file_of(arrays.folder / name));
+    if (name.starts_with('<') && name.ends_with('>')) {
+      bad_input("it was an array in Python's memory. Put its file here, or use `adhex rerun`");
+    }
+    arrays.watch().add(array_file_of(arrays.folder / name));
     return open_array(arrays.folder / name);
   };
   Array array =
@@ -34,15 +48,55 @@ Reporter ArrayShelf::reporter_for(const FieldSpec& spec) {
   return {describe(spec), file_.accepted, notes_};
 }
 
+ArrayPtr ArrayShelf::read(const FieldSpec& spec, const Use& use, const Reporter& reporter) {
+  Array array = *open(spec);
+  return blaming(describe(spec), [&] {
+    if (use.is_field()) array = with_axes_as_xyz(std::move(array), use.components(), grid_);
+    return read_for(use, std::move(array), file_, reporter);
+  });
+}
+
 ArrayPtr ArrayShelf::get(const FieldSpec& spec) {
   if (spec.array() == nullptr) return nullptr;
   const Use use = use_of(spec, file_);
   ArrayPtr& array = read_[{*spec.array(), use}];
   if (array) return array;
-  const ArrayPtr given = open(spec);
-  array = blaming(describe(spec), [&] { return read_for(use, *given, file_, reporter_for(spec)); });
-  if (array->affine && use.is_field()) images_.push_back({describe(spec), array, use.components()});
+  array = read(spec, use, reporter_for(spec));
+  if (use.is_field()) fields_.push_back(spec);
   return array;
+}
+
+void ArrayShelf::settle(const Grid& grid) {
+  grid_.shape = grid.shape;
+  grid_.spacing = grid.spacing;
+  grid_.origin = grid.origin;
+  std::vector<std::string> said_before;
+  for (const FieldSpec& spec : fields_) {
+    if (open(spec)->description.axes.empty()) continue;
+    const Use use = use_of(spec, file_);
+    read_[{*spec.array(), use}] = read(spec, use, {describe(spec), file_.accepted, said_before});
+  }
+}
+
+NamedField ArrayShelf::named(const FieldSpec& spec) const {
+  const Use use = use_of(spec, file_);
+  return {describe(spec), read_.at({*spec.array(), use}), use.components(), support_of(spec, use)};
+}
+
+std::vector<NamedField> ArrayShelf::turned() const {
+  std::vector<NamedField> found;
+  for (const FieldSpec& spec : fields_) {
+    if (NamedField field = named(spec); is_turned(field)) found.push_back(std::move(field));
+  }
+  return found;
+}
+
+std::vector<std::string> ArrayShelf::turned_names() const {
+  std::vector<std::string> names;
+  for (const FieldSpec& spec : fields_) {
+    if (is_turned(named(spec))) names.push_back(*spec.array());
+  }
+  return names;
 }
 
 ArrayPtr ArrayShelf::get(const FieldSpec& spec, const Grid& grid) {
@@ -54,7 +108,7 @@ ArrayPtr ArrayShelf::get(const FieldSpec& spec, const Grid& grid) {
   const Reporter reporter = reporter_for(spec);
   const auto place = [&] {
     if (use.kind == Use::mask) weigh_mask_values(array, reporter);
-    array = oriented(array, use.components(), grid, images_, reporter);
+    array = oriented(named(spec), grid, turned(), reporter);
     return use.kind == Use::fibres ? along_world_axes(array, reporter) : array;
   };
   return placed = blaming(describe(spec), [&] {

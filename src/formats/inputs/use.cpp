@@ -73,7 +73,8 @@ void weigh_gaps(const Use& use, const Array& array, const JobFile& file, const R
 void weigh_square(const Array& array, const Reporter& reporter) {
   const Shape& shape = array.view.shape;
   if (shape.size() != 2 || shape[0] != shape[1] || shape[0] == 1) return;
-  if (array.description.in_grid_order || !array.headings.empty() || has_time_axis(array)) return;
+  if (array.description.in_grid_order || has_time_axis(array)) return;
+  if (!array.headings.empty() || !array.row_names.empty()) return;
   reporter.doubt({"orientation",
                   fmt::format("it has the shape {}, so a receiver may have a row, as is assumed, "
                               "or a column",
@@ -114,7 +115,6 @@ Use use_of(const FieldSpec& spec, const JobFile& file) {
 
 ArrayPtr read_for(const Use& use, Array array, const JobFile& file, const Reporter& reporter) {
   weigh_gaps(use, array, file, reporter);
-  if (use.is_field()) array = with_axes_as_xyz(std::move(array), use.components(), file.grid);
   if (use.is_field() && array.affine && !Volume::own_shape(array, use.components())) {
     bad_input("it has the shape {}, where (x, y, z{}) is needed", to_string(array.view.shape),
               use.kind == Use::fibres ? ", 3" : "");

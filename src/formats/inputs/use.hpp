@@ -35,6 +35,7 @@ struct Use {
 
 Use use_of(const FieldSpec& spec, const JobFile& file);
 
+/// A field's named axes must be in order by now.
 ArrayPtr read_for(const Use& use, Array array, const JobFile& file, const Reporter& reporter);
 
 }  // namespace adhex::formats

@@ -12,6 +12,7 @@
 #include "formats/limits.hpp"
 #include "formats/memo.hpp"
 #include "formats/parallel.hpp"
+#include "formats/text.hpp"
 #include "protocol/release.hpp"
 
 namespace adhex::formats {
@@ -49,7 +50,7 @@ Hash checksum_of_file(const fs::path& path) {
 
 Hash hash_of(const Arrays& arrays, const std::string& name) {
   if (arrays.excerpts.contains(name)) return arrays.excerpts.at(name);
-  if (arrays.memory.contains(name)) return checksum(memory_of(arrays.memory.at(name)->view));
+  if (arrays.memory.contains(name)) return hash_in_memory(arrays.memory.at(name)->view);
   return Memo::recall(arrays.memo.get(), "hash " + name,
                       [&] { return checksum_of_file(array_file_of(arrays.folder / name)); });
 }
@@ -70,6 +71,15 @@ std::map<std::string, std::string> checked_hashes(const Arrays& arrays, const Na
         names[i], hash, stated->second);
   }
   return hashes;
+}
+
+void require_stated_model(const JobFile& file, const model::Problem& problem) {
+  const auto stated = file.model_versions.find(file.model);
+  if (stated == file.model_versions.end() || stated->second == problem.model_version) return;
+  bad_input(
+      "the job was settled with version {} of {}, and this is version {}. Use that one, or remove "
+      "inputs.model_versions to make a new job of it",
+      excerpt(stated->second), file.model, problem.model_version);
 }
 
 void write_defaults(const JobFile& file, Json& keys) {
@@ -94,15 +104,22 @@ void write_layout(const model::Problem& problem, Json& keys) {
 
 }  // namespace
 
+Hash hash_in_memory(const ArrayView& view) { return checksum(memory_of(view)); }
+
 void read_inputs(const Entry& entry, JobFile& job) {
   Arrays& arrays = job.arrays;
-  const Section table = entry.section({"folder", "hashes", "replaced"});
+  const Section table = entry.section({"folder", "hashes", "model_versions", "replaced"});
   if (table["folder"]) arrays.folder /= table["folder"].text();
   for (const std::string& name : table["hashes"].names()) {
     arrays.hashes[name] = table["hashes"].peek(name).text();
   }
   for (const std::string& key : table["replaced"].names()) {
-    job.grid.replaced.push_back({key, table["replaced"].peek(key).array_name().value});
+    // A key that has had several images has a prime for each later one.
+    job.grid.replaced.push_back(
+        {key.substr(0, key.find('\'')), table["replaced"].peek(key).array_name().value});
+  }
+  for (const std::string& model : table["model_versions"].names()) {
+    job.model_versions[model] = table["model_versions"].peek(model).text();
   }
 }
 
@@ -115,12 +132,19 @@ bool has_array(const Arrays& arrays, const std::string& name) {
 void record(const JobFile& file, Prepared& prepared) {
   Names names = prepared.arrays;
   for (const auto& excerpt : file.arrays.excerpts) names.push_back(excerpt.first);
-  prepared.hashes = checked_hashes(file.arrays, names);
+  prepared.hashes = file.arrays.watch().guard([&] { return checked_hashes(file.arrays, names); });
+  require_stated_model(file, prepared.job.problem);
   Json keys = Json::parse(file.keys);
+  const Json replaced = keys.value(Json::json_pointer("/inputs/replaced"), Json::object());
   write_defaults(file, keys);
   write_layout(prepared.job.problem, keys);
   keys["inputs"] = {{"folder", fs::weakly_canonical(fs::current_path() / file.arrays.folder)},
-                    {"hashes", prepared.hashes}};
+                    {"hashes", prepared.hashes},
+                    {"model_versions", {{file.model, prepared.job.problem.model_version}}}};
+  for (const std::string& key : Entry(&replaced, "").names()) {
+    if (std::ranges::count(prepared.turned, replaced[key].get<std::string>()) == 0) continue;
+    keys["inputs"]["replaced"][key] = replaced[key];
+  }
   std::string text = keys.dump(-1, ' ', false, Json::error_handler_t::replace);
   if (text.size() <= most_recorded_bytes) prepared.job.provenance.keys = std::move(text);
   stamp(prepared.job);

@@ -14,6 +14,8 @@ namespace adhex::formats {
 
 class Entry;
 
+Hash hash_in_memory(const ArrayView& view);
+
 /// The table [inputs].
 void read_inputs(const Entry& entry, JobFile& job);
 

@@ -69,7 +69,8 @@ void Draft::write(const std::string& name, std::string_view text) const {
 }
 
 void Draft::publish(const fs::path& last) const {
-  for (const fs::directory_entry& file : fs::directory_iterator(path())) sync_to_disk(file);
+  for (const fs::directory_entry& file : fs::recursive_directory_iterator(path()))
+    sync_to_disk(file);
   if (fs::exists(target_)) return move_files_in(last);
   sync_to_disk(path());
   fs::rename(path(), target_);
@@ -93,7 +94,7 @@ void Draft::move_files_in(const fs::path& last) const {
     sync_to_disk(target_);
   } catch (...) {
     std::error_code ignored;
-    for (const fs::path& file : moved) fs::remove(file, ignored);
+    for (const fs::path& file : moved) fs::remove_all(file, ignored);
     throw;
   }
 }

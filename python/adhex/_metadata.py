@@ -1,0 +1,159 @@
+"""What describes a value of h5py, xarray, pandas or pint. The engine says what it means."""
+
+from collections.abc import Mapping, Sequence
+from typing import Any, NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from . import _core
+from ._errors import BadInputError
+
+# Each one's numbers, whether those are floats, and its text.
+Attributes = Mapping[str, tuple[list[float], bool, str]]
+_MOST_ENTRIES = 64
+_LIMITS = {"valid_range", "valid_min", "valid_max"}
+
+
+class Axis(NamedTuple):
+    """See formats::StoredAxis."""
+
+    name: str
+    coordinates: Sequence[float] = ()
+    unit: str = ""
+    labels: Sequence[str] = ()
+    scale: str = ""
+    attributes: Attributes | None = None
+
+
+def attributes_of(value: Any) -> Attributes:
+    """Those that have a meaning, of an xarray, a pandas object or an HDF5 dataset."""
+    found = _known_attributes(value)
+    encoding = getattr(value, "encoding", {}) if _has_named_axes(value) else {}
+    if {"scale_factor", "add_offset"} & {*encoding} and (limits := _LIMITS & {*found}):
+        raise BadInputError(
+            f"xarray has unpacked its values, but not its {min(limits)}; give the name of its "
+            'file, as in "file.nc:variable", or open that with mask_and_scale=False'
+        )
+    return found
+
+
+def _known_attributes(value: Any) -> Attributes:
+    given = getattr(value, "attrs", {})
+    return {name: _attribute(given[name]) for name in _core.attribute_names if name in given}
+
+
+def _attribute(given: Any) -> tuple[list[float], bool, str]:
+    entries = np.ravel(given) if isinstance(given, list | tuple | np.ndarray) else [given]
+    if all(isinstance(entry, int | float | np.number) for entry in entries[:_MOST_ENTRIES]):
+        numbers = np.asarray(entries[:_MOST_ENTRIES])
+        return numbers.astype(float).tolist(), numbers.dtype.kind == "f", ""
+    return [], False, text(entries[0])
+
+
+def own_unit(value: Any) -> str:
+    """That of a quantity, which counts for more than an attribute."""
+    quantity = _quantity(value)
+    return text(getattr(quantity, "units", None) or getattr(quantity, "unit", None) or "")
+
+
+def _quantity(value: Any) -> Any:
+    """What may have a unit: an xarray's data, a series' array, or else the value itself."""
+    if is_pandas(value):
+        return value.array.quantity if hasattr(value.array, "quantity") else np.asarray(value)
+    return value.data if _has_named_axes(value) else value
+
+
+def numbers(value: Any) -> NDArray[Any]:
+    quantity = _quantity(value)
+    plain = getattr(quantity, "magnitude", quantity)
+    array = np.asarray(plain)
+    if array.dtype.kind not in "biuf":
+        raise BadInputError(f"expected real numbers, not {array.dtype}")
+    # What lies under a mask must not be read as data. NaN says "not recorded".
+    return np.where(np.ma.getmaskarray(plain), np.nan, array) if np.ma.is_masked(plain) else array
+
+
+def axes_of(value: Any) -> list[Axis]:
+    if is_pandas(value):
+        axis = axis_of_index(value.index)
+        return [axis] if axis.name or axis.labels else []
+    if _has_named_axes(value):
+        coords = getattr(value, "coords", {})
+        return [
+            _axis(str(dim), coords[dim]) if dim in coords else Axis(str(dim)) for dim in value.dims
+        ]
+    if _is_h5py(value):
+        axes = [_axis_of_scale(dimension) for dimension in value.dims]
+        return axes if any(axis.name or axis.scale for axis in axes) else []
+    if hasattr(value, "dims") or hasattr(value, "dimensions"):
+        raise BadInputError(
+            f"the axes and attributes of a {type(value).__name__} can't be read; give an xarray, "
+            'or the name of its file, as in "file.nc:variable"'
+        )
+    return []
+
+
+def scalars_of(value: Any) -> list[Axis]:
+    """The coordinates that all of it shares."""
+    if _is_h5py(value):
+        names = _attribute(value.attrs.get("coordinates", ""))[2].split()
+        found = [value.parent[name] for name in names if name in value.parent]
+        return [_axis_of_dataset("", scalar) for scalar in found if scalar.size == 1]
+    coords = getattr(value, "coords", {}) if _has_named_axes(value) else {}
+    return [_axis(str(name), along) for name, along in coords.items() if along.ndim == 0]
+
+
+def fill_of(value: Any) -> tuple[bool, float | None]:
+    """Whether it is netCDF's, and what unwritten values read as if the writer chose that."""
+    if not _is_h5py(value):
+        return _has_named_axes(value) and "source" in getattr(value, "encoding", {}), None
+    netcdf = "_Netcdf4Coordinates" in value.attrs or "_NCProperties" in value.file.attrs
+    return netcdf, float(value.fillvalue)
+
+
+def axis_of_index(index: Any) -> Axis:
+    """An index of spans or dates is one of times, whatever its name."""
+    if index.nlevels > 1:
+        return Axis("")
+    axis = _axis("" if index.name is None else str(index.name), np.asarray(index))
+    return axis._replace(name="time") if index.dtype.kind in "mM" else axis
+
+
+def _axis(name: str, along: Any) -> Axis:
+    kind = along.dtype.kind
+    if kind in "OUST":
+        return Axis(name, labels=[text(label) for label in np.ravel(np.asarray(along))])
+    if kind in "mM":
+        times = np.ravel(np.asarray(along))
+        spans = times - times[:1] if kind == "M" else times
+        return Axis(name, (spans / np.timedelta64(1, "ms")).tolist(), "ms")
+    places = np.ravel(numbers(along)).astype(float).tolist()
+    return Axis(name, places, own_unit(along), attributes=_known_attributes(along))
+
+
+def _axis_of_scale(dimension: Any) -> Axis:
+    return _axis_of_dataset(dimension.label, dimension[0]) if dimension else Axis(dimension.label)
+
+
+def _axis_of_dataset(label: str, scale: Any) -> Axis:
+    """netCDF names a dimension by a dataset, which holds its coordinates if it was ever written."""
+    axis = _axis(label, scale) if scale.id.get_storage_size() else Axis(label)
+    return axis._replace(scale=scale.name.rpartition("/")[2], attributes=attributes_of(scale))
+
+
+def is_pandas(value: Any) -> bool:
+    return hasattr(value, "iloc")
+
+
+def _is_h5py(value: Any) -> bool:
+    return hasattr(value, "dims") and hasattr(value, "fillvalue") and hasattr(value, "id")
+
+
+def _has_named_axes(value: Any) -> bool:
+    """As an xarray has, and its Variable."""
+    return not is_pandas(value) and isinstance(getattr(value, "dims", None), tuple)
+
+
+def text(cell: Any) -> str:
+    return cell.decode() if isinstance(cell, bytes) else str(cell)

@@ -1,0 +1,50 @@
+// What attributes and axes say about an array's numbers, by the conventions of netCDF (CF), HDF5
+// and xarray. A file and a value in Python's memory each fill a Metadata, so they are read alike.
+#pragma once
+
+#include <array>
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "formats/array.hpp"
+
+namespace adhex::formats {
+
+/// Those that have a meaning here.
+inline constexpr std::array attribute_names{
+    "scale_factor", "add_offset", "_Unsigned", "_FillValue", "missing_value", "valid_range",
+    "valid_min",    "valid_max",  "units",     "unit",       "Units",         "Unit",
+    "UNITS",        "spacing_mm", "origin_mm", "NAME"};
+
+struct Attribute {
+  std::vector<double> numbers;
+  bool floats = false;  ///< Whether those are stored as floats.
+  std::string text;
+};
+
+using Attributes = std::map<std::string, Attribute>;
+
+struct StoredAxis {
+  std::string label;  ///< The name that the array gives it.
+  std::string scale;  ///< The name of the variable that holds its coordinates.
+  Attributes attributes;
+  std::vector<double> coordinates;
+  std::vector<std::string> labels;  ///< In place of coordinates.
+};
+
+struct Metadata {
+  Attributes attributes;
+  std::vector<StoredAxis> axes;     ///< One for each axis, or none.
+  std::vector<StoredAxis> scalars;  ///< Coordinates that all of the array shares.
+  char kind = 'f';                  ///< Of the stored numbers, as in numpy.dtype.kind.
+  int bytes = 8;
+  bool netcdf = false;         ///< Whether the default fill of the type marks a missing value.
+  std::optional<double> fill;  ///< What unwritten values read as, if the writer chose it.
+};
+
+/// With its marks for no value, its scale and offset, its unit, and its axes or geometry.
+Array decoded(Array array, const Metadata& metadata);
+
+}  // namespace adhex::formats

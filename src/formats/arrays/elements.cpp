@@ -1,0 +1,71 @@
+#include "formats/arrays/elements.hpp"
+
+#include <algorithm>
+
+#include "formats/arrays/dtype.hpp"
+#include "formats/mapping.hpp"
+
+namespace adhex::formats {
+namespace {
+
+/// Visits the address of each number, in C order.
+void for_each_address(const ArrayView& view, const std::function<void(const char*)>& visit) {
+  if (std::ranges::count(view.shape, 0) > 0) return;
+  Shape index(view.shape.size());
+  for (const char* at = static_cast<const char*>(view.data);;) {
+    visit(at);
+    std::size_t axis = index.size();
+    for (; axis > 0 && index[axis - 1] == view.shape[axis - 1] - 1; --axis) {
+      at -= std::exchange(index[axis - 1], 0) * view.strides[axis - 1];
+    }
+    if (axis == 0) return;
+    ++index[axis - 1];
+    at += view.strides[axis - 1];
+  }
+}
+
+}  // namespace
+
+void for_each_stored(const ArrayView& view, const std::function<void(double)>& visit) {
+  const Dtype dtype(view.dtype);
+  for_each_address(view, [&](const char* at) {
+    double stored = 0;
+    dtype.read(at, 0, 1, &stored, 1);
+    visit(stored);
+  });
+}
+
+std::vector<double> all_values(const Array& array) {
+  std::vector<double> values;
+  for_each_stored(array.view, [&](double stored) {
+    values.push_back(array.convert ? array.convert(stored) : stored);
+  });
+  return values;
+}
+
+Array picked(Array array, std::size_t axis, const std::vector<std::size_t>& places) {
+  ArrayView slice = array.view;
+  const std::int64_t size = Dtype(slice.dtype).size();
+  slice.shape[axis] = 1;
+  const std::uint64_t slice_bytes = packed_size(slice.shape, size);
+  const Writable room = make_scratch(slice_bytes * places.size());
+  char* next = room.data.get();
+  for (const std::size_t place : places) {
+    slice.data = static_cast<const char*>(array.view.data) +
+                 static_cast<std::int64_t>(place) * slice.strides[axis];
+    for_each_address(slice, [&](const char* at) { next = std::copy_n(at, size, next); });
+  }
+  array.view.owner = room.data;
+  array.view.data = room.data.get();
+  array.view.shape[axis] = std::ssize(places);
+  array.view.strides = packed_strides(slice.shape, size, Order::c);
+  array.view.strides[axis] = static_cast<std::int64_t>(slice_bytes);
+  return array;
+}
+
+void reverse_axis(ArrayView& view, std::size_t axis) {
+  view.data = static_cast<const char*>(view.data) + (view.shape[axis] - 1) * view.strides[axis];
+  view.strides[axis] = -view.strides[axis];
+}
+
+}  // namespace adhex::formats

@@ -1,0 +1,12 @@
+// Text along an axis, in place of coordinates. It counts as a table's headings do.
+#pragma once
+
+#include "formats/array.hpp"
+
+namespace adhex::formats {
+
+/// A vector's components come in the order x, y, z, and a matrix is read as a table whose columns
+/// or rows have those names.
+Array by_labels(Array array);
+
+}  // namespace adhex::formats
