@@ -1,0 +1,53 @@
+"""A machine turns slow as a gradient's beat is run again densely. The job must leave it. The
+control is dense from the start."""
+
+import os
+import signal
+import threading
+import time
+
+from cases.core.kit import CONTROL, note_of
+from cases.harness.cluster import cluster
+from cases.recovery.tools import job, now, result, verdict, wait
+
+with cluster(4, "2GiB") as c:
+    size = {"shape": (96, 96, 48), "blocks": (3, 1, 1)}
+    result(c, c.one("submit", job(c.root / "truth.toml", "forward", steps=2400, **size))["id"])
+    path = job(c.root / "job.toml", steps=16000, **size)
+    # The recording is the job's own map, 0.1 ms late. So near a fit, a long gradient is run again
+    # densely.
+    text = path.read_text().replace(
+        "10.0\noffset=0", f'"{next(c.root.glob("out-*"))}/activation_0.npy"\noffset=0.1'
+    )
+    path.write_text(text.replace("[time]", "[time]\ndense=true") if CONTROL else text)
+    id = c.one("submit", path)["id"]
+    if not CONTROL:  # The first forward pass; the rerun begins at step 0 again.
+        wait(c, id, lambda s: s["step"] > 8000, 120)
+    s = wait(c, id, lambda s: 1000 < s["step"] < 8000, 120)
+    assert s["phase"] == "forward" and s["step"] < 8000 and len(s["nodes"]) > 1, s
+    victim = next(n for n in reversed(s["nodes"]) if n != s["leader"])
+    pid, began, first = c.pids(victim)[0], now(), s
+    stop = threading.Event()
+
+    # It runs for 4% of the time, and is never silent for long enough to be marked down.
+    def stutter():
+        while not stop.is_set():
+            (
+                os.kill(pid, signal.SIGSTOP),
+                time.sleep(0.24),
+                os.kill(pid, signal.SIGCONT),
+                time.sleep(0.01),
+            )
+
+    thread = threading.Thread(target=stutter)
+    thread.start()
+    try:
+        s = wait(c, id, lambda s: s["epoch"] > first["epoch"] or s["phase"] != "forward", 60)
+        note = note_of(c, victim)
+    finally:
+        stop.set(), thread.join()
+    verdict(
+        s["epoch"] > first["epoch"] or s["phase"] != "forward",
+        f"after {now() - began:.0f} s it is in epoch {s['epoch']} on {s['nodes']}, and went from "
+        f"step {first['step']} to {s['phase']} {s['step']}. {victim} is slow. {note}",
+    )
