@@ -1,6 +1,7 @@
 #include "formats/memo.hpp"
 
 #include <mutex>
+#include <utility>
 
 namespace adhex::formats {
 namespace {

@@ -1,6 +1,7 @@
 #include "formats/arrays/elements.hpp"
 
 #include <algorithm>
+#include <utility>
 
 #include "formats/arrays/dtype.hpp"
 #include "formats/mapping.hpp"
