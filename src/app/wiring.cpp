@@ -123,6 +123,7 @@ void run_node(const os::ClusterConfig& cluster, os::HostSettings settings, std::
   const etcd::KeeperSettings place{.address = settings.address, .data = settings.data};
   os::RealHost host(cluster, std::move(settings));
   host.stop_on_signals();
+  host.end_process_after_stop(std::chrono::seconds(10));
   os::keep_to_folder(place.data);
   claim_data_folder(cluster, host.name(), place.data);
 

@@ -191,7 +191,8 @@ struct HealthReport {
   std::vector<NodeName> slow_links;  ///< Ghosts take far longer to these than to other peers.
   bool slow_disk = false;            ///< The sender's own.
   std::optional<Defect> defect;
-  ADHEX_FIELDS(slow_links, slow_disk, defect)
+  bool stalls = false;  ///< The sender stands still for most of the time.
+  ADHEX_FIELDS(slow_links, slow_disk, defect, stalls)
 };
 
 /// It climbs the tree to the leader, when it changes, and now and then.
@@ -211,9 +212,25 @@ struct InLine {
   ADHEX_FIELDS(line, message)
 };
 
-using Message = std::variant<Seek, LeaderId, Join, Challenge, Heartbeat, StateUpdate, Suspects,
-                             Probe, Assign, Order, Report, Recorded, JobNotice, Call, Answer,
-                             Review, Echo, HealthReport, Resume, Namesake, CopyReport, InLine>;
+/// See membership/reach_check.hpp.
+struct RollCall {
+  std::uint64_t round = 0;
+  bool is_answer = false;
+  Bytes padding;
+  ADHEX_FIELDS(round, is_answer, padding)
+};
+
+/// From a keeper to the leader: how many members it reaches, among them some that are marked down.
+struct Reach {
+  std::uint64_t term = 0;
+  std::uint32_t members = 0;
+  ADHEX_FIELDS(term, members)
+};
+
+using Message =
+    std::variant<Seek, LeaderId, Join, Challenge, Heartbeat, StateUpdate, Suspects, Probe, Assign,
+                 Order, Report, Recorded, JobNotice, Call, Answer, Review, Echo, HealthReport,
+                 Resume, Namesake, CopyReport, InLine, RollCall, Reach>;
 
 void send(Host& host, const NodeName& to, const Message& message);
 Message decode_message(const Bytes& bytes);

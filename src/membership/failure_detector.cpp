@@ -13,6 +13,8 @@ constexpr int least_probes = 5;
 constexpr int most_limits = 8;
 constexpr int ticks_per_silence = 15;
 constexpr Duration time_apart = 20s;
+/// After a late tick, answers may be waiting in the sockets.
+constexpr Duration time_to_read = 20ms;
 constexpr int most_strikes = 3;
 constexpr int limits_to_remember = 15;
 /// In a larger cluster, cuts are found only by the jobs that they stop.
@@ -120,11 +122,14 @@ void FailureDetector::receive(const control::Probe& probe) {
 }
 
 void FailureDetector::tick() {
-  if (host_.now() - std::exchange(last_tick_, host_.now()) > configured_silence_ / 3) {
+  const Duration gap = host_.now() - std::exchange(last_tick_, host_.now());
+  if (gap > silence_) {  // The answers may have gone with their connections.
     for (auto& [node, suspicion] : suspicions_)
       suspicion = {suspicion.silent_since, host_.now(), 0, suspicion.stopped_a_job};
   }
-  probe_nodes();
+  const bool late = gap > configured_silence_ / 3;
+  probe_nodes(!late);
+  if (late) host_.after(time_to_read, lifetime_.bind([this] { probe_nodes(true); }));
   for (auto state = links_.begin(); state != links_.end();) {
     state = probe_link(state->first, state->second) ? std::next(state) : links_.erase(state);
   }
@@ -145,7 +150,7 @@ bool FailureDetector::is_overdue(const NodeName& node, const Suspicion& suspicio
          (now - std::max(heard, suspicion.silent_since) > silence_ || asked > 2 * silence_);
 }
 
-void FailureDetector::probe_nodes() {
+void FailureDetector::probe_nodes(bool judges) {
   const Duration now = host_.now();
   std::map<NodeName, Duration> lost;
   for (auto& [node, suspicion] : suspicions_) {
@@ -154,7 +159,7 @@ void FailureDetector::probe_nodes() {
     const bool likely_lost = now - suspicion.opened > silence_ / 30 &&
                              now - std::max(heard, suspicion.silent_since) > silence_ / 3;
     if ((dead || likely_lost) && !std::exchange(suspicion.announced, true)) events_.doubted(node);
-    if (!members_.answers(node) || dead || is_overdue(node, suspicion)) {
+    if (!members_.answers(node) || dead || (judges && is_overdue(node, suspicion))) {
       lost[node] = now - suspicion.silent_since;
     } else {
       probe(node, suspicion);
@@ -258,6 +263,11 @@ bool FailureDetector::suspects(const NodeName& node) const {
            const auto& [link, state] = entry;
            return state.test && !state.cut && (link.first == node || link.second == node);
          });
+}
+
+bool FailureDetector::stalls(const NodeName& node) const {
+  const MemberEntry* member = members_.find(node);
+  return member != nullptr && member->health.stalls(host_.now());
 }
 
 std::vector<Link> FailureDetector::cuts() const {

@@ -48,6 +48,7 @@ class FailureDetector {
   void outlast(Duration pause);
 
   bool suspects(const NodeName& node) const;
+  bool stalls(const NodeName& node) const;
   /// Pairs that both answer the leader, but should not share a job.
   std::vector<Link> cuts() const;
   /// The limit in force, which grows while false suspicions repeat.
@@ -75,7 +76,7 @@ class FailureDetector {
     Duration until{};  ///< When a cut is tested again, or else when it is forgotten.
   };
   void tick();
-  void probe_nodes();
+  void probe_nodes(bool judges);
   void probe(const NodeName& node, Suspicion& suspicion);
   void clear(const NodeName& node);
   bool is_overdue(const NodeName& node, const Suspicion& suspicion) const;

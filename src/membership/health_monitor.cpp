@@ -95,8 +95,10 @@ void HealthMonitor::receive(const NodeName& from, const control::Echo& echo) {
 void HealthMonitor::tick() {
   disk_.tick(period);
   std::erase_if(peers_, [this](const auto& peer) { return now() - peer.second.used > peers_last; });
-  const control::HealthReport report{slow_links(), has_slow_disk(), self_check_.run()};
-  const bool amiss = !report.slow_links.empty() || report.slow_disk || report.defect;
+  const control::HealthReport report{slow_links(), has_slow_disk(), self_check_.run(),
+                                     stall_meter_.stalls()};
+  const bool amiss =
+      !report.slow_links.empty() || report.slow_disk || report.defect || report.stalls;
   if (std::exchange(was_amiss_, amiss) || amiss)
     control::send(host_, joiner_.leader().name, report);
 }

@@ -12,6 +12,7 @@
 
 #include "membership/forwarding_host.hpp"
 #include "membership/self_check.hpp"
+#include "membership/stall_meter.hpp"
 
 namespace adhex::membership {
 
@@ -53,6 +54,7 @@ class HealthMonitor final : public ForwardingHost {
   const Joiner& joiner_;
   MeteredDisk disk_;
   SelfCheck self_check_;
+  StallMeter stall_meter_{host_};
   bool was_amiss_ = false;
   std::map<NodeName, Peer> peers_;
   Lifetime lifetime_;

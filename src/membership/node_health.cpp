@@ -63,6 +63,7 @@ std::string NodeHealth::slowness(Duration now) const {
   std::vector<std::string> parts;
   if (threads_.holds(now))
     parts.push_back(fmt::format("runs at {:.0f}% of its speed", 100 * lately_));
+  if (stalls(now)) parts.emplace_back("stands still for most of the time");
   if (has_slow_link(now)) parts.emplace_back("has a slow link");
   if (has_slow_disk(now)) parts.emplace_back("has a slow disk");
   return fmt::to_string(fmt::join(parts, " and "));

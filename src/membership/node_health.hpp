@@ -27,6 +27,7 @@ class NodeHealth {
   /// It is not to blame for having only the `available` part of its threads' time.
   void measure(Duration now, double pace, double available);
   void blame_disk(Duration now) { disk_.confirm(now); }
+  void blame_stalls(Duration now) { stalls_.confirm(now); }
   /// The link holds the node's jobs to this pace.
   void blame_link(Duration now, double pace);
   void acquit_link_if_blamed_after(Duration time);
@@ -34,6 +35,7 @@ class NodeHealth {
   /// 1, unless the node's threads are far slower than its fellows', or its link holds it back.
   double pace(Duration now) const;
   bool has_slow_disk(Duration now) const { return disk_.holds(now); }
+  bool stalls(Duration now) const { return stalls_.holds(now); }
   bool is_link_blamed(Duration now) const { return link_.holds(now); }
   bool has_slow_link(Duration now) const { return is_link_blamed(now) && !threads_.holds(now); }
   /// What is slow, in words that can follow the node's name; empty if nothing is.
@@ -50,6 +52,7 @@ class NodeHealth {
   Finding threads_;
   Finding link_;
   Finding disk_;
+  Finding stalls_;
 };
 
 }  // namespace adhex::membership

@@ -26,6 +26,8 @@ Agent::Agent(Host& host, Records& records, control::NodeSettings settings,
               {[this] { follow_new_leader(); }, [this] { leave_line(); }}),
       monitor_(host_, settings_, records, joiner_),
       packet_check_(host_, records, tree_, [this] { admit_to_losing_packets(); }),
+      reach_check_(host_, records, tree_, settings_.silence,
+                   std::bind_front(&Agent::give_way, this)),
       copy_reporter_(host_, joiner_, tree_, services,
                      [this](const control::CopyReport& report) { pass_on(host_.name(), report); }),
       driver_link_(host_, settings_.silence / heartbeats_per_silence, joiner_, services),
@@ -54,6 +56,8 @@ void Agent::receive(const NodeName& from, const control::Message& message) {
                  [&](const control::Probe& probe) { pass_on(from, probe); },
                  [&](const control::Review& review) { pass_on(from, review); },
                  [&](const control::CopyReport& report) { pass_on(from, report); },
+                 [&](const control::RollCall& call) { reach_check_.receive(from, call); },
+                 [&](const control::Reach& reach) { reach_check_.receive(from, reach); },
                  [&](const control::Assign& assign) { driver_link_.receive(assign); },
                  [&](const control::Order& order) { driver_link_.receive(order); },
                  [&](const control::Resume& resume) { driver_link_.receive(resume); },
@@ -97,6 +101,10 @@ void Agent::admit_to_losing_packets() {
   } else if (records_.health().keepers.size() > 1) {
     step_down(leader_->term(), host_.name() + " loses long packets");
   }
+}
+
+void Agent::give_way(const NodeName& keeper) {
+  if (leader_) step_down(leader_->term(), keeper + " reaches more nodes than " + host_.name());
 }
 
 void Agent::pass_on(const NodeName& from, control::Review review) {

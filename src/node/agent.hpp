@@ -11,6 +11,7 @@
 #include "membership/joiner.hpp"
 #include "membership/line_host.hpp"
 #include "membership/packet_check.hpp"
+#include "membership/reach_check.hpp"
 #include "node/call_forwarder.hpp"
 #include "node/driver_link.hpp"
 
@@ -49,6 +50,7 @@ class Agent {
   void step_down(std::uint64_t term, const std::optional<std::string>& obstacle);
   void review();
   void admit_to_losing_packets();
+  void give_way(const NodeName& keeper);
 
   membership::LineHost host_;
   Records& records_;
@@ -59,6 +61,7 @@ class Agent {
   membership::Joiner joiner_;
   membership::HealthMonitor monitor_;
   membership::PacketCheck packet_check_;
+  membership::ReachCheck reach_check_;
   membership::CopyReporter copy_reporter_;
   DriverLink driver_link_;
   CallForwarder forwarder_;

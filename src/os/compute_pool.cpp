@@ -41,6 +41,7 @@ void ComputePool::add_thread(int number) {
 
 std::optional<ComputePool::Watch> ComputePool::Thread::exchange_watch(std::optional<Watch> next) {
   const std::lock_guard lock(mutex);
+  has_worked = true;
   return std::exchange(watch, std::move(next));
 }
 
@@ -52,8 +53,10 @@ std::optional<Duration> ComputePool::Thread::patience() const {
 std::vector<Callback> ComputePool::age(Duration elapsed) {
   const std::lock_guard lock(mutex_);
   std::vector<Callback> overdue;
+  bool any_works = false;
   for (Thread& thread : threads_) {
     const std::lock_guard own(thread.mutex);
+    if (std::exchange(thread.has_worked, false) || thread.watch) any_works = true;
     if (!thread.watch) continue;
     thread.watch->patience -= elapsed;
     if (thread.watch->patience > Duration()) continue;
@@ -65,7 +68,20 @@ std::vector<Callback> ComputePool::age(Duration elapsed) {
     thread.replaced = true;
     add_thread(thread.number);
   }
+  neglect_ = any_works || neediest() == nullptr ? Duration() : neglect_ + elapsed;
+  if (neglect_ > Task().patience()) give_up_waiting_tasks(overdue);
   return overdue;
+}
+
+void ComputePool::give_up_waiting_tasks(std::vector<Callback>& overdue) {
+  neglect_ = {};
+  for (auto& [id, group] : groups_) {
+    while (std::optional<Task> task = group.waiting.pop(0)) {
+      --unfinished_;
+      Callback& callback = overdue.emplace_back();
+      if (task->overdue) callback = [call = task->overdue, owner = task->owner] { call(); };
+    }
+  }
 }
 
 void ComputePool::add(Task task) {
@@ -192,8 +208,9 @@ Duration ComputePool::run_task(Thread& self, Task task, TaskQueues& waiting) {
   task.work();
   const auto spent = std::chrono::ceil<Duration>(Clock::now() + Pipeline::borrowed() - start);
   --unfinished_;  // Before its successor can be added.
+  Sequel sequel = task.then ? task.then(spent) : Sequel();
   self.exchange_watch(std::nullopt);
-  std::vector<Task> next = conclude(std::move(task), spent);
+  std::vector<Task> next = conclude(std::move(task), std::move(sequel), spent);
   if (next.empty()) return spent;
   unfinished_ += static_cast<int>(next.size());
   for (Task& follower : next) waiting.push(std::move(follower));
@@ -211,12 +228,11 @@ void ComputePool::wake(std::size_t threads) {
   for (std::size_t i = 0; i < threads; ++i) changed_.notify_one();
 }
 
-std::vector<Task> ComputePool::conclude(Task task, Duration spent) {
+std::vector<Task> ComputePool::conclude(Task task, Sequel sequel, Duration spent) {
   if (!task.then) {
     finished_(std::move(task), spent);
     return {};
   }
-  Sequel sequel = task.then(spent);
   if (sequel.done)
     finished_({.done = [done = std::move(sequel.done)](Duration) { done(); }}, spent);
   return std::move(sequel.tasks);

@@ -28,7 +28,8 @@ class ComputePool : private Pipeline::Helpers {
 
   void add(Task task);
   /// Counts `elapsed` against the running tasks. Replaces the threads of those whose patience that
-  /// ends, and returns their `overdue` callbacks.
+  /// ends, and returns their `overdue` callbacks. If no thread takes or runs a task for as long,
+  /// the waiting ones are overdue, and never run.
   std::vector<Callback> age(Duration elapsed);
   /// Waits for the running tasks. The waiting ones never run.
   void stop();
@@ -58,6 +59,7 @@ class ComputePool : private Pipeline::Helpers {
     std::atomic<bool> replaced = false;
     mutable std::mutex mutex;  ///< For `watch`. It is taken after the pool's.
     std::optional<Watch> watch;
+    bool has_worked = false;  ///< Since the last age(). It is guarded as `watch` is.
 
     std::optional<Watch> exchange_watch(std::optional<Watch> next);
     std::optional<Duration> patience() const;
@@ -73,8 +75,9 @@ class ComputePool : private Pipeline::Helpers {
   void withdraw(Pipeline& pipeline) override;
 
   void add_thread(int number);
+  void give_up_waiting_tasks(std::vector<Callback>& overdue);
   /// Returns the tasks that follow from it.
-  std::vector<Task> conclude(Task task, Duration spent);
+  std::vector<Task> conclude(Task task, Sequel sequel, Duration spent);
   void work(Thread& self);
   void serve(Thread& self, Group& group, std::unique_lock<std::mutex>& lock);
   Duration run_task(Thread& self, Task task, TaskQueues& waiting);
@@ -91,6 +94,7 @@ class ComputePool : private Pipeline::Helpers {
   std::list<Offer> offers_;  ///< The oldest first.
   int size_;
   Clock::time_point next_halving_;
+  Duration neglect_{};  ///< For which tasks have waited while no thread worked.
   bool stopping_ = false;
   int polling_ = 0;  ///< Idle threads that need no waking.
   std::list<Thread> threads_;

@@ -8,6 +8,7 @@
 
 #include <cstdlib>
 #include <random>
+#include <thread>
 
 #include "base/first_touch.hpp"
 #include "base/numerics.hpp"
@@ -31,6 +32,14 @@ constexpr std::chrono::seconds task_watch_period(1);
 /// Longer than the failure detector's, so that a link never loses messages over a silence that
 /// would otherwise have done no harm.
 Duration patience_with_peers(const ClusterConfig& cluster) { return cluster.silence * 3 / 2; }
+
+/// It logs nothing, since the log may be on the disk that hangs.
+void exit_after(Duration patience, int code) {
+  std::thread([=] {
+    std::this_thread::sleep_for(patience);
+    std::_Exit(code);
+  }).detach();
+}
 
 std::mt19937_64 seeded_generator() {
   std::random_device device;
@@ -104,6 +113,7 @@ struct RealHost::Parts {
   ComputePool pool;
   Handshakes handshakes{settings.limits.handshakes};
   Waitable listener{io};
+  std::optional<Duration> patience_after_stop;
   std::mt19937_64 generator = seeded_generator();
 };
 
@@ -119,7 +129,8 @@ RealHost::~RealHost() = default;
 
 void RealHost::run() {
   const FlushSubnormals flush;
-  const auto end_threads = [this] {
+  const auto end_threads = [this](int exit_code) {
+    if (parts_->patience_after_stop) exit_after(*parts_->patience_after_stop, exit_code);
     parts_->pool.stop();
     parts_->disk.stop();
   };
@@ -128,13 +139,15 @@ void RealHost::run() {
     parts_->watch_tasks();
     parts_->io.run();
   } catch (...) {
-    end_threads();
+    end_threads(EXIT_FAILURE);
     throw;
   }
-  end_threads();
+  end_threads(EXIT_SUCCESS);
 }
 
 void RealHost::stop() { parts_->io.stop(); }
+
+void RealHost::end_process_after_stop(Duration patience) { parts_->patience_after_stop = patience; }
 
 void RealHost::post(Callback callback) { asio::post(parts_->io, std::move(callback)); }
 

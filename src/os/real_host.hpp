@@ -39,6 +39,9 @@ class RealHost final : public Host {
   void post(Callback callback);
 
   void stop_on_signals();  ///< SIGTERM and SIGINT.
+  /// Nothing can stop a thread that hangs. So this has the process end, at the latest, this long
+  /// after the event loop has.
+  void end_process_after_stop(Duration patience);
   /// Calls `callback` once every writing end of `pipe` is closed.
   void when_closed(Descriptor pipe, Callback callback);
 

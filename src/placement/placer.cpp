@@ -48,7 +48,9 @@ std::optional<Plan> Placer::plan_on(const LiveJob& live, std::vector<Candidate> 
   if (live.run.epoch == 0 && is_small(live)) {
     std::erase_if(candidates, [&](const Candidate& node) { return detector_.suspects(node.name); });
   }
-  std::erase_if(candidates, [&](const Candidate& node) { return live.avoids(node.name); });
+  std::erase_if(candidates, [&](const Candidate& node) {
+    return live.avoids(node.name) || (!live.needs_stalling && detector_.stalls(node.name));
+  });
   const std::vector<membership::Link> cuts = detector_.cuts();
   const Placement& previous = live.run.placement;
   const control::Demand& demand = live.demand;

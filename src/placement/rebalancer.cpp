@@ -120,10 +120,12 @@ bool Rebalancer::rearrange(LiveJob& live, const std::vector<Candidate>& nodes) {
 
 void Rebalancer::look_at(LiveJob& live, const Occupancy& occupancy) {
   for (const NodeName& node : live.run.placement.nodes) {
-    if (members_.find(node)->record.draining &&
-        placer_.plan(live, occupancy, Occupancy::Scope::up)) {
-      moves_.after_save(live, node + " is being drained");
-      return;
+    const membership::MemberEntry& member = *members_.find(node);
+    const bool stalls = member.health.stalls(host_.now());
+    if (!member.record.draining && !stalls) continue;
+    if (placer_.plan(live, occupancy, Occupancy::Scope::up)) {
+      const std::string why = stalls ? member.health.slowness(host_.now()) : "is being drained";
+      return moves_.after_save(live, fmt::format("{} {}", node, why));
     }
   }
   const std::vector<Candidate> nodes = occupancy.candidates(live.job, Occupancy::Scope::up);

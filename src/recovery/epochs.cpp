@@ -51,6 +51,7 @@ void Epochs::begin(LiveJob& live, Placement placement, std::vector<Share> shares
   live.yield.reset();
   live.destination.reset();
   live.waits_for.reset();
+  live.needs_stalling = false;
   assign(live.id, live.run.epoch);
 }
 

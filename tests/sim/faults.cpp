@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "worker/router.hpp"
+
 namespace adhex::sim {
 
 using namespace std::chrono_literals;
@@ -22,6 +24,9 @@ const std::vector<Faults::Kind>& Faults::all_kinds() {
       {"failing disk", &Faults::fail_disk, Harm::local},
       {"no memory", &Faults::take_memory, Harm::local},
       {"lost long packets", &Faults::lose_long_packets, Harm::local},
+      {"stutter", &Faults::stutter, Harm::local},
+      {"lost ghosts", &Faults::lose_ghosts, Harm::local},
+      {"hung computation", &Faults::hang_computation, Harm::local},
       {"blackout", &Faults::black_out, Harm::wide},
       {"split", &Faults::split, Harm::wide},
       {"bad network", &Faults::spoil_network, Harm::wide},
@@ -125,6 +130,40 @@ Callback Faults::black_out(SimNode& /*node*/) {
 Callback Faults::pause(SimNode& node) {
   node.host.pause();
   return [&node] { node.host.resume(); };
+}
+
+Callback Faults::stutter(SimNode& node) {
+  const auto over = std::make_shared<bool>();
+  stall_until(over, node, 200ms + world_.random.up_to(600ms));
+  return [over] { *over = true; };
+}
+
+void Faults::stall_until(const std::shared_ptr<bool>& over, SimNode& node, Duration each) {
+  if (*over) return;
+  node.host.pause();
+  world_.after(each, [&node] { node.host.resume(); });
+  world_.after(each + 30ms + world_.random.up_to(300ms),
+               [=, this, &node] { stall_until(over, node, each); });
+}
+
+// As a firewall that resets long messages: the questions about them pass.
+Callback Faults::lose_ghosts(SimNode& node) {
+  const std::pair link(node.name(), choose_victim().name());
+  if (link.first == link.second) return [] {};
+  spdlog::info("no ghosts go from {} to {}", link.first, link.second);
+  lose_ghosts_.insert(link);
+  world_.network.tap = [this](const Message& message) {
+    return message.channel != Channel::ghosts ||
+           !lose_ghosts_.contains({message.from, message.to}) ||
+           std::holds_alternative<worker::Query>(worker::decode_ghosts(message.bytes).body);
+  };
+  return [this, link] { lose_ghosts_.erase(link); };
+}
+
+// Only once, since three in a row rightly get a job refused.
+Callback Faults::hang_computation(SimNode& node) {
+  if (!std::exchange(has_hung_, true)) node.host.tasks_to_hang = 1;
+  return [&node] { node.host.tasks_to_hang = 0; };
 }
 
 Callback Faults::slow_down(SimNode& node) {

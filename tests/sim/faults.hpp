@@ -42,6 +42,10 @@ class Faults {
   Callback cut_power(SimNode& node);
   Callback black_out(SimNode& node);
   Callback pause(SimNode& node);
+  Callback stutter(SimNode& node);
+  void stall_until(const std::shared_ptr<bool>& over, SimNode& node, Duration each);
+  Callback lose_ghosts(SimNode& node);
+  Callback hang_computation(SimNode& node);
   Callback slow_down(SimNode& node);
   Callback isolate(SimNode& node);
   Callback cut_link(SimNode& node);
@@ -69,6 +73,8 @@ class Faults {
   SimClient operator_{cluster_, audit_, {"root", true}};
   std::vector<Kind> kinds_;
   Duration mean_gap_{};
+  std::set<std::pair<NodeName, NodeName>> lose_ghosts_;
+  bool has_hung_ = false;
   bool healed_ = false;
   Duration healed_at_{};
   std::size_t count_ = 0;

@@ -99,6 +99,24 @@ TEST_F(OneThread, TurnsFromEndlessShortTasksToAnotherGroup) {
   pool.stop();
 }
 
+TEST(FrozenThread, LeavesNoTaskWaitingForEver) {
+  Inbox<bool> frozen;
+  Inbox<bool> thawed;
+  ComputePool pool(1, [&](const Task& /*task*/, Duration /*spent*/) {
+    frozen.put(true);
+    thawed.take();
+  });
+  pool.add({.work = [] {}});
+  frozen.take();
+  int overdue = 0;
+  pool.add({.work = [] { ADD_FAILURE(); }, .overdue = [&] { ++overdue; }});
+  EXPECT_TRUE(pool.age(Task().patience()).empty());  // It had worked until just now.
+  EXPECT_TRUE(pool.age(Task().patience() / 2).empty());
+  for (const Callback& callback : pool.age(Task().patience())) callback();
+  EXPECT_EQ(overdue, 1);
+  thawed.put(true);
+}
+
 TEST(TaskQueues, GiveAThreadItsOwnTasksBeforeItTakesFromTheLongestQueue) {
   TaskQueues queues(3);
   for (const auto& [thread, rank] : {std::pair{0, 9}, {1, 1}, {2, 3}, {2, 2}}) {
@@ -199,6 +217,23 @@ TEST(Helpers, AreReplacedWithATaskThatOutlastsThePatience) {
   running.take();
   EXPECT_EQ(pool.age(Task().patience()).size(), 2U);
   gate.count_down();
+}
+
+void stop_beside_an_endless_task(const std::filesystem::path& folder) {
+  RealHost host(test_cluster(),
+                {.name = "a", .data = folder, .listener = listen_on({"127.0.0.1", 0})});
+  host.end_process_after_stop(std::chrono::milliseconds(100));
+  host.compute({.work = [&] {
+    host.stop();
+    std::this_thread::sleep_for(hang);
+  }});
+  host.run();
+  std::_Exit(EXIT_FAILURE);
+}
+
+TEST(RealHostDeathTest, EndsItsProcessThoughATaskNeverDoes) {
+  const TemporaryFolder folder;
+  EXPECT_EXIT(stop_beside_an_endless_task(folder.path()), testing::ExitedWithCode(0), "");
 }
 
 TEST(RealHost, RunsTasksWithoutThreadsOfItsOwnAndFlushesSubnormals) {

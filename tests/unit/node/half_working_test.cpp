@@ -1,0 +1,90 @@
+// Leaders and machines that half work, and never heal.
+#include <gmock/gmock.h>
+
+#include "unit/node/fake_cluster.hpp"
+
+namespace adhex::node {
+namespace {
+
+using ::testing::Contains;
+using ::testing::HasSubstr;
+using ::testing::Not;
+
+class HalfWorking : public ::testing::Test, public FakeCluster {
+ protected:
+  HalfWorking() : FakeCluster({.nodes = 5}) {}
+
+  void stutter(const NodeName& node, Duration stands, Duration runs, Duration length) {
+    for (const Duration end = world.now() + length; world.now() < end;) {
+      world.host(node).pause();
+      world.run_for(stands);
+      world.host(node).resume();
+      world.run_for(runs);
+    }
+  }
+  void cut(const NodeName& a, const NodeName& b) { world.network.cuts.insert({{a, b}, {b, a}}); }
+  std::size_t down_for(const NodeName& node) {
+    return std::ranges::count(view(node).members, Member::State::down, &Member::state);
+  }
+  const std::vector<NodeName>& last_nodes(JobId id) {
+    return stage.starts[id].back().assignment.placement.nodes;
+  }
+};
+
+TEST_F(HalfWorking, AStutteringLeaderMarksDownAStalledNodeAndNoOther) {
+  const NodeName first = leader();
+  world.host("n4").pause();
+  stutter(first, 470ms, 250ms, 15s);
+  EXPECT_EQ(view(first).leader, first);
+  EXPECT_EQ(view(first).members.at(4).state, Member::State::down);
+  EXPECT_EQ(down_for(first), 1U);
+}
+
+TEST_F(HalfWorking, ALeaderGivesWayToAKeeperThatReachesMore) {
+  const NodeName first = leader();
+  cut(first, "n3");
+  cut(first, "n4");
+  world.run_for(40s);
+  EXPECT_NE(leader(), first);
+  EXPECT_EQ(down_for(leader()), 0U);
+}
+
+TEST_F(HalfWorking, AlsoForOneNodeThatStaysOutOfItsReach) {
+  cut(leader(), "n4");
+  world.run_for(1min);
+  EXPECT_EQ(down_for(leader()), 0U);
+}
+
+TEST_F(HalfWorking, KeepersThatReachAsManyDoNotTakeTurns) {
+  const NodeName first = leader();
+  const std::uint64_t term = view(first).term;
+  for (const char* keeper : {"n0", "n1", "n2"}) cut(keeper, keeper == first ? "n3" : "n4");
+  world.run_for(3min);
+  EXPECT_EQ(view("n0").term, term);
+}
+
+TEST_F(HalfWorking, AJobOnOneNodeLeavesItWhenItKeepsStalling) {
+  const JobId id = submit(alice, job_taking(100, {1, 1, 1}));
+  const NodeName node = start_of(id).assignment.placement.nodes[0];
+  stutter(node, 700ms, 30ms, 20s);
+  EXPECT_THAT(last_nodes(id), Not(Contains(node)));
+  EXPECT_THAT(ask(admin, jobs::GetCluster{}).nodes.at(node[1] - '0').note,
+              HasSubstr("stands still"));
+}
+
+TEST_F(HalfWorking, OneLongPauseIsNoReasonToAvoidANode) {
+  stutter("n4", 30s, 5s, 1s);
+  EXPECT_EQ(ask(admin, jobs::GetCluster{}).nodes.at(4).note, "");
+}
+
+TEST_F(HalfWorking, AJobThatNeedsAStallingNodeRunsOnIt) {
+  stutter("n4", 700ms, 30ms, 10s);
+  Job job = job_taking(40, {5, 1, 1});
+  job.resources.memory_per_node = footprint(job, job.problem.blocks[0]).least() * 3 / 2;
+  const JobId id = submit(alice, job);
+  EXPECT_THAT(start_of(id, 1, 2s).assignment.placement.nodes, Contains("n4"));
+  EXPECT_EQ(wait(id).epoch, 1U);
+}
+
+}  // namespace
+}  // namespace adhex::node
