@@ -243,7 +243,7 @@ auto calcium_handling(const auto& state, const auto& p, const auto& bulk_current
 
 struct TenTusscher {
   static constexpr CellSummary summary{
-      "ten-tusscher", "3", "ten Tusscher-Panfilov 2006 human epicardial cells", 0, 1, 0.02};
+      "ten-tusscher", "4", "ten Tusscher-Panfilov 2006 human epicardial cells", 0, 1, 0.02};
   static constexpr auto states = std::to_array<CellState>({{"v", -85.23},
                                                            {"m", 0.00172},
                                                            {"h", 0.7444},
