@@ -154,7 +154,9 @@ class Leader::Parts {
 
   void answer(control::Review review) {
     store::Holdings& garbage = review.holdings;
-    for (const ItemId& item : garbage.items) job_table_.forgotten().notice(item.job);
+    for (const ItemId& item : garbage.items) {
+      if (!job_table_.kept().contains(item.job)) job_table_.forgotten().notice(item.job);
+    }
     if (job_table_.forgotten().may_name_inputs()) garbage.inputs.clear();
     std::erase_if(garbage.items, [&](const ItemId& item) {
       return !queues::is_garbage(job_table_.notice(item.job), item);

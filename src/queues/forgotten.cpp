@@ -16,6 +16,12 @@ void Forgotten::load(const Record& record) {
     recorded_.skipped = static_cast<Epoch>(last_id() / ids_each) * epochs_each;
 }
 
+void Forgotten::infer_from(JobId last_id) {
+  const JobId number = last_id / ids_each;
+  if (number < least_leap) return;
+  recorded_ = {{{0, number * ids_each}}, {}, static_cast<Epoch>(number) * epochs_each};
+}
+
 /// Two setbacks that know nothing of each other can have one number, hence the random part.
 Record Forgotten::add(std::uint64_t number, JobId known) {
   const JobId offset = host_.random() % (ids_each * least_leap / 2);

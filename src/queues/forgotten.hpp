@@ -15,6 +15,8 @@ class Forgotten {
       : host_(host), recorder_(recorder), since_(host.now()) {}
 
   void load(const Record& record);
+  /// Call it first. Early releases kept no such record, but their ids show a setback.
+  void infer_from(JobId last_id);
   /// Returns the record of setback `number`, before which the last id was `known`. The nodes may
   /// have seen later ids and epochs, so those up to last_id() and skipped() are never used.
   Record add(std::uint64_t number, JobId known);

@@ -60,7 +60,7 @@ JobTable::JobTable(Host& host, control::Recorder& recorder, control::Publisher& 
 void JobTable::load(const Record& record) {
   const auto is = [&](const char* prefix) { return record.key.starts_with(prefix); };
   const JobId id = keys::id_in(record.key);
-  if (is(keys::count)) last_id_ = from_record<JobId>(record);
+  if (is(keys::count)) forgotten_.infer_from(last_id_ = from_record<JobId>(record));
   if (is(keys::job)) index(kept_[id] = from_record<JobRecord>(record));
   if (is(keys::forgotten)) forgotten_.load(record);
   const bool of_live_job = is(keys::progress) || is(keys::save) || is(keys::run) || is(keys::spec);
@@ -318,6 +318,7 @@ void JobTable::remove(JobId id) {
   const Token token{record.summary.user, record.token};
   Change change{{to_record(keys::of(keys::token, id), token)},
                 {keys::of(keys::job, id), keys::of(keys::result, id)}};
+  if (forgotten_.contains(id)) forgotten_.remove(id);
   forget_old_tokens(change);
   tokens_.erase(token);
   spend(token, id);
@@ -370,8 +371,8 @@ control::JobNotice JobTable::notice(JobId id) const {
     if (saved.epoch < fence) return {id, fence, fence - 1, all, live.saved_items(), 0, spared};
     return {id, fence, saved.epoch, saved.save, live.saved_items(), 0, spared};
   }
-  if (forgotten_.contains(id)) return {id, forgotten_.last_fence()};
   const auto record = kept_.find(id);
+  if (record == kept_.end() && forgotten_.contains(id)) return {id, forgotten_.last_fence()};
   if (record == kept_.end()) return {id, forgotten_.last_fence(), all, all, {}, 0, 0, true};
   const Epoch last = std::max(record->second.epoch, spared);
   return {id, last + 1, last, all, record->second.outputs, 0, spared, true};

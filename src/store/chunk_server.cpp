@@ -40,7 +40,7 @@ Read::Reply ChunkServer::next_chunk(Open& open, const Read& read) {
   if (!copy || read.chunk >= copy->chunks.size()) return {};
   open.used_at = host_.now();
   if (read.chunk + 1 == copy->chunks.size()) open.from_disk.reset();
-  return {copy->chunks.size(), copy->worth, copy->sum, copy->chunks[read.chunk]};
+  return {copy->chunks.size(), copy->worth, copy->sum, copy->chunks[read.chunk], copy->lifeless};
 }
 
 void ChunkServer::close_idle() {

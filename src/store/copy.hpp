@@ -21,7 +21,9 @@ struct Copy {
   Hash sum;
   /// At least one. They go from the network to the disk as they came, without being joined.
   std::vector<Bytes> chunks;
-  ADHEX_FIELDS(worth, sum, chunks)
+  /// It is from before there were lives. Its files name none, so that its release can read them.
+  bool lifeless = false;
+  ADHEX_FIELDS(worth, sum, chunks, lifeless)
 
   std::size_t size() const;
 

@@ -52,7 +52,7 @@ void Downloads::keep(Source& source, const Wanted& wanted, const Read::Reply& re
   }
   download.chunks[wanted.chunk] = reply.bytes;
   if (++download.received < download.chunks.size()) return;
-  const Copy copy{reply.worth, reply.sum, std::move(download.chunks)};
+  const Copy copy{reply.worth, reply.sum, std::move(download.chunks), reply.lifeless};
   const auto check = [copy, id = download.id] {
     return copy.is_sound_copy_of(id) ? std::optional(copy) : std::nullopt;
   };

@@ -155,7 +155,8 @@ std::optional<std::string> LocalCopies::refusal(std::uint64_t size, Worth worth)
 
 void LocalCopies::write(const PieceId& id, const Copy& copy, Stored done) {
   const Entry* held = find(id);
-  const FileName name = held != nullptr ? file_of(id, *held) : FileName{id, copy.worth, life_.id};
+  const std::uint64_t life = copy.lifeless && life_.inherited ? 0 : life_.id;
+  const FileName name = held != nullptr ? file_of(id, *held) : FileName{id, copy.worth, life};
   const std::uint64_t size = copy.size();
   if (auto reason = refusal(size, copy.worth)) return done(std::move(reason));
   if (planted("ack-before-sync")) {
@@ -226,6 +227,7 @@ void LocalCopies::end_read(const Reading& reading, std::optional<Copy> copy, Hea
     return read(reading.id, reading.afresh, reading.done);
   }
   if (copy) {
+    copy->lifeless = entry->life == 0;
     entry->health = Health::sound;
     entry->sound_at = host_.now();
   } else if (file != Health::sound) {

@@ -60,7 +60,8 @@ struct Read {
     Worth worth = Worth::recomputable;
     Hash sum;  ///< Of the whole piece.
     Bytes bytes;
-    ADHEX_FIELDS(chunks, worth, sum, bytes)
+    bool lifeless = false;  ///< See Copy.
+    ADHEX_FIELDS(chunks, worth, sum, bytes, lifeless)
   };
 };
 

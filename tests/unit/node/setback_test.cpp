@@ -111,5 +111,19 @@ TEST_F(Setbacks, TheEpochThatASetbackEndsIsNamed) {
   EXPECT_EQ(start_of(id, 2).assignment.interruptions.at(0).epoch, 1U);
 }
 
+TEST_F(Setbacks, OneOfAReleaseThatRecordedNoneFreesNothing) {
+  const JobId kept = wait(submit(alice, job_taking(0.1, {1, 1, 1}))).summary.id;
+  kill("n0");
+  records.table.commit({{}, {control::to_record(control::keys::count, JobId{102'000'001})}});
+  restart("n0");
+  world.run_for(10s);
+  const ItemId of_removed{102'000'001, 1, 1, "x"};
+  const ItemId of_kept{kept, 1, 9, "x"};
+  EXPECT_THAT(garbage_among({of_kept, {7, 1, 1, "x"}, of_removed}), ElementsAre(of_removed));
+  EXPECT_THAT(ask(admin, jobs::GetCluster{}).forgotten, ElementsAre(7));
+  ask(alice, jobs::ChangeJob{kept, Action::remove});
+  EXPECT_THAT(garbage_among({of_kept}), ElementsAre(of_kept));
+}
+
 }  // namespace
 }  // namespace adhex::node

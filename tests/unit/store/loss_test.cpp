@@ -148,6 +148,23 @@ TEST_F(APiece, PiecesThatNameNoLifeBelongOnlyToAnUpgradedCluster) {
   EXPECT_TRUE(cluster.get("n1", old).bytes == bytes);
 }
 
+TEST_F(APiece, NewCopiesOfAPieceThatNamesNoLifeNameNoneEither) {
+  const PieceId large = item_piece("n0", 2);
+  const PieceId small = item_piece("n0", 3);
+  enter({});
+  ASSERT_EQ(cluster.put(large, some_bytes(3 * chunk_size), Worth::precious), "");
+  ASSERT_EQ(cluster.put(small, bytes, Worth::precious), "");
+  cluster.world.run_for(5s);
+  enter({.id = 4, .inherited = true});
+  cluster.cut_power("n2");
+  cluster.disk("n2").files.clear();
+  cluster.start("n2");
+  cluster.world.run_for(60s);
+  for (const PieceId& old : {large, small}) {
+    EXPECT_TRUE(cluster.disk("n2").files.contains(FileName{old, Worth::precious}.text()));
+  }
+}
+
 TEST_F(APiece, AnEpochWhoseNumbersRecurHasPiecesOfItsOwn) {
   PieceId again = id;
   again.nonce = 0xabc;
