@@ -173,6 +173,12 @@ Callback Client::when_unreachable(Callback check_record) {
   };
 }
 
+void Client::change(const NodeName& node, jobs::ChangeNode::Action action) {
+  const std::vector<Member> members = link_.call(jobs::GetView{}).members;
+  const auto member = std::ranges::find(members, node, &Member::name);
+  link_.call(jobs::ChangeNode{node, action, member == members.end() ? 0 : member->changes});
+}
+
 formats::Result Client::attach_pieces(jobs::Result record, const jobs::GetResult& request) {
   const auto shared = std::make_shared<const jobs::Result>(std::move(record));
   const Callback check = when_unreachable([=, this] {

@@ -102,9 +102,7 @@ class Client {
   JobSummary change(JobRef job, jobs::ChangeJob::Action action) {
     return link_.call(jobs::ChangeJob{job.id, action, job.seal});
   }
-  void change(const NodeName& node, jobs::ChangeNode::Action action) {
-    link_.call(jobs::ChangeNode{node, action});
-  }
+  void change(const NodeName& node, jobs::ChangeNode::Action action);
 
   int streams() const { return link_.streams(); }
   /// For the calls from now on: see Patience::timeout.

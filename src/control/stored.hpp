@@ -45,7 +45,10 @@ struct NodeRecord {
   bool down = false;
   bool draining = false;
   bool left = false;
-  ADHEX_FIELDS(offer, slot, down, draining, left)
+  std::uint64_t changes = 0;  ///< See jobs::ChangeNode.
+  /// Whether the cluster had only ever had one machine when this was written. Not before format 4.
+  std::optional<bool> single_machine;
+  ADHEX_FIELDS(offer, slot, down, draining, left, changes, single_machine)
 };
 
 /// A user, and what made their submission unique.

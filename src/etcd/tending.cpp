@@ -33,6 +33,7 @@ std::vector<Seat> staying(const Roster& roster, const View& view) {
 
 /// Machines that are only down still count, so that an outage does not shrink the roster for good.
 std::size_t wanted(const Roster& roster, const View& view, const Origin& origin) {
+  if (view.single_machine) return 1;  // Though its nodes may still have two names for it.
   std::set<std::string> machines;
   for (const Seat& seat : staying(roster, view)) machines.insert(machine_of(view, seat.node));
   for (const Member& member : view.members) {

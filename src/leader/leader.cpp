@@ -28,7 +28,7 @@ class Leader::Parts {
                    [&tree = context.tree, self](const control::StateUpdate& news) {
                      tree.receive(self.name, news);
                    }),
-        members_(host_, recorder, publisher_, context.settings.single_machine,
+        members_(host_, recorder, publisher_, context.settings,
                  {std::bind_front(&Epochs::lose, &epochs_),
                   std::bind_front(&Epochs::welcome_back, &epochs_),
                   [this] {

@@ -21,6 +21,12 @@ const char* words_for(Absence absence) {
                                     : "its machine is off or cut off";
 }
 
+bool is_as_asked(const control::NodeRecord& record, jobs::ChangeNode::Action action) {
+  using Action = jobs::ChangeNode::Action;
+  if (action == Action::forget) return record.left;
+  return !record.left && record.draining == (action == Action::drain);
+}
+
 }  // namespace
 
 Member::State MemberEntry::state() const {
@@ -30,12 +36,12 @@ Member::State MemberEntry::state() const {
 }
 
 MemberTable::MemberTable(Host& host, control::Recorder& recorder, control::Publisher& publisher,
-                         bool made_with_one_machine, Events events)
+                         const control::NodeSettings& settings, Events events)
     : host_(host),
       recorder_(recorder),
       publisher_(publisher),
-      made_with_one_machine_(made_with_one_machine),
-      single_machine_(made_with_one_machine),
+      settings_(settings),
+      single_machine_(settings.single_machine),
       events_(std::move(events)) {}
 
 Member MemberTable::member(const NodeName& name, const MemberEntry& node) {
@@ -48,7 +54,8 @@ Member MemberTable::member(const NodeName& name, const MemberEntry& node) {
           node.slow_disk,
           node.slow_link,
           node.defect ? std::optional(node.defect->kind) : std::nullopt,
-          node.disk_fails()};
+          node.disk_fails(),
+          node.record.changes};
 }
 
 void MemberTable::load(const Record& record) {
@@ -56,12 +63,23 @@ void MemberTable::load(const Record& record) {
   const MemberEntry& node = nodes_[name] = {control::from_record<control::NodeRecord>(record)};
   host_.learn_address(name, node.record.offer.address);
   were_recorded_ = true;
-  count_machine(node);
+  const auto is_old_and_elsewhere = [&](const auto& other) {
+    const control::NodeRecord& theirs = other.second.record;
+    return !theirs.single_machine && theirs.offer.machine != node.record.offer.machine;
+  };
+  const std::optional<bool> single = node.record.single_machine;
+  if (single_machine_ && (single ? !*single : std::ranges::any_of(nodes_, is_old_and_elsewhere)))
+    set_several_machines();
   publisher_.tell(TreeNode{member(name, node), node.record.slot});
 }
 
-void MemberTable::store(const NodeName& name, const MemberEntry& node) {
-  recorder_.change({{control::to_record(control::keys::node + name, node.record)}});
+void MemberTable::write(const NodeName& name, control::NodeRecord& record) {
+  record.single_machine = single_machine_;
+  recorder_.change({{control::to_record(control::keys::node + name, record)}});
+}
+
+void MemberTable::store(const NodeName& name, MemberEntry& node) {
+  write(name, node.record);
   publisher_.tell(TreeNode{member(name, node), node.record.slot});
   events_.changed();
 }
@@ -99,7 +117,7 @@ void MemberTable::set_defect(const NodeName& name, const std::optional<Defect>& 
 }
 
 bool MemberTable::is_growing() const {
-  return made_with_one_machine_ && !single_machine_ &&
+  return settings_.single_machine && !single_machine_ &&
          std::ranges::any_of(nodes_, [](const auto& node) {
            return node.second.answers() && node.second.record.offer.copies == control::Copies::one;
          });
@@ -109,7 +127,7 @@ bool MemberTable::lacks_second_copies() const {
   const auto lacks = [](const auto& node) {
     return !node.second.record.left && node.second.record.offer.copies != control::Copies::two;
   };
-  return single_machine_ || (made_with_one_machine_ && std::ranges::any_of(nodes_, lacks));
+  return single_machine_ || (settings_.single_machine && std::ranges::any_of(nodes_, lacks));
 }
 
 void MemberTable::admit(const NodeName& name, Offer offer) {
@@ -127,28 +145,31 @@ void MemberTable::admit(const NodeName& name, Offer offer) {
   const bool same_process = !is_new && record.offer.incarnation == offer.incarnation;
   if (same_process && (record.left || !record.down)) {
     record.offer = offer;
-    recorder_.change({{control::to_record(control::keys::node + name, record)}});
-    return;
+    return write(name, record);
   }
   if (is_new) record.slot = static_cast<std::uint32_t>(nodes_.size() - 1);
   if (same_process && node.marked_down) events_.returned(name, host_.now() - *node.marked_down);
   if (!is_new && node.answers()) events_.lost(name, name + " was restarted", {});
   spdlog::info("{} joined, at {}", name, offer.address);
-  record = {offer, record.slot, false, record.draining && !record.left, false};
+  record = {offer, record.slot, false, record.draining && !record.left, false, record.changes};
   node.twin.reset();
-  const bool grew = count_machine(node);
+  const bool grew = single_machine_ && is_on_second_machine(offer);
+  if (grew) set_several_machines();
   store(name, node);
   if (grew) events_.grew();
 }
 
-bool MemberTable::count_machine(const MemberEntry& node) {
-  const auto is_elsewhere = [&](const auto& other) {
-    return other.second.record.offer.machine != node.record.offer.machine;
-  };
-  if (!single_machine_ || std::ranges::none_of(nodes_, is_elsewhere)) return false;
+/// A machine may have another name after a restart, so the records of other nodes prove nothing.
+bool MemberTable::is_on_second_machine(const Offer& offer) const {
+  if (settings_.computes) return offer.machine != settings_.machine;
+  return std::ranges::any_of(nodes_, [&](const auto& other) {
+    return other.second.record.offer.machine != offer.machine;
+  });
+}
+
+void MemberTable::set_several_machines() {
   single_machine_ = false;
   publisher_.set_several_machines();
-  return true;
 }
 
 void MemberTable::mark_down(const NodeName& name, Duration silent, Absence absence) {
@@ -167,6 +188,11 @@ void MemberTable::change(const jobs::ChangeNode& change) {
   using Action = jobs::ChangeNode::Action;
   if (!nodes_.contains(change.node)) bad_input("there is no node '{}'", change.node);
   MemberEntry& node = nodes_.at(change.node);
+  if (change.after.value_or(node.record.changes) != node.record.changes) {
+    if (is_as_asked(node.record, change.action)) return;
+    fail("another command has changed {} meanwhile; see `adhex status`, and ask again",
+         change.node);
+  }
   if (change.action != Action::forget) {
     if (node.record.left) bad_input("{} has left; start it again to have it join", change.node);
     node.record.draining = change.action == Action::drain;
@@ -179,6 +205,7 @@ void MemberTable::change(const jobs::ChangeNode& change) {
     events_.lost(change.node, change.node + " left", {});
     node.record.left = true;
   }
+  ++node.record.changes;
   store(change.node, node);
 }
 

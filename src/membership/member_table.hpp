@@ -4,6 +4,7 @@
 #include <functional>
 #include <map>
 
+#include "control/node_settings.hpp"
 #include "control/publisher.hpp"
 #include "membership/node_health.hpp"
 #include "protocol/job_calls.hpp"
@@ -43,7 +44,7 @@ class MemberTable {
     Callback grew;
   };
   MemberTable(Host& host, control::Recorder& recorder, control::Publisher& publisher,
-              bool made_with_one_machine, Events events);
+              const control::NodeSettings& settings, Events events);
 
   void load(const Record& record);
   void admit(const NodeName& name, control::Offer offer);
@@ -79,14 +80,15 @@ class MemberTable {
   static Member member(const NodeName& name, const MemberEntry& node);
 
  private:
-  void store(const NodeName& name, const MemberEntry& node);
-  /// Returns whether `node` is on the second machine that the cluster has had.
-  bool count_machine(const MemberEntry& node);
+  void write(const NodeName& name, control::NodeRecord& record);
+  void store(const NodeName& name, MemberEntry& node);
+  bool is_on_second_machine(const control::Offer& offer) const;
+  void set_several_machines();
 
   Host& host_;
   control::Recorder& recorder_;
   control::Publisher& publisher_;
-  bool made_with_one_machine_;
+  const control::NodeSettings& settings_;
   bool single_machine_;
   bool were_recorded_ = false;
   Events events_;

@@ -163,7 +163,9 @@ struct ChangeNode {
   };
   NodeName node;
   Action action = Action::drain;
-  ADHEX_FIELDS(node, action)
+  /// The node's `changes` that the caller saw. So a late copy of a call can't undo a later call.
+  std::optional<std::uint64_t> after;
+  ADHEX_FIELDS(node, action, after)
 };
 
 using Request = std::variant<GetView, Submit, Status, GetCluster, GetResult, ListResults, ChangeJob,

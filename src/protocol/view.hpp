@@ -40,8 +40,10 @@ struct Member {
   bool slow_disk = false;
   bool slow_link = false;
   std::optional<Defect::Kind> defect;
-  bool disk_fails = false;  ///< It still serves what it can read, but that counts for no copy.
-  ADHEX_FIELDS(name, address, machine, state, incarnation, slow_disk, slow_link, defect, disk_fails)
+  bool disk_fails = false;    ///< It still serves what it can read, but that counts for no copy.
+  std::uint64_t changes = 0;  ///< How often the operator has drained, resumed or forgotten it.
+  ADHEX_FIELDS(name, address, machine, state, incarnation, slow_disk, slow_link, defect, disk_fails,
+               changes)
 
   /// Whether copies belong on it.
   bool holds_copies() const { return state == State::up && !disk_fails; }

@@ -265,6 +265,20 @@ TEST_F(Calls, NothingIsSavedWhileTheRecordsHaveOneVoter) {
   EXPECT_TRUE(ask(alice, jobs::GetResult{id}).outcome.saved);
 }
 
+TEST_F(Calls, ALateCopyOfADrainDoesNotUndoAResume) {
+  using Change = jobs::ChangeNode;
+  const auto member = [&] { return ask(admin, jobs::GetView{}).members.at(3); };
+  const Change drain{"n3", Change::Action::drain, member().changes};
+  ask(admin, drain);
+  ask(admin, drain);
+  ask(admin, Change{"n3", Change::Action::resume, member().changes});
+  restart("n3");
+  restart(leader());
+  world.run_for(5s);
+  EXPECT_THAT(rejection(admin, drain), HasSubstr("meanwhile"));
+  EXPECT_EQ(member().state, Member::State::up);
+}
+
 TEST_F(Calls, ARecordOfANewerFormatIsRefusedByName) {
   wait(submit(alice, tiny_job));
   const std::string key = control::keys::of(control::keys::job, 1);
@@ -276,6 +290,28 @@ TEST_F(Calls, ARecordOfANewerFormatIsRefusedByName) {
       world.call_and_wait("n0", Service::jobs, alice, jobs::encode_request(jobs::Status{1}));
   EXPECT_FALSE(jobs::read_reply<jobs::Status>(answer.reply.value(), &reason));
   EXPECT_THAT(reason, HasSubstr("'" + key + "': it has format 5"));
+}
+
+TEST(OneMachine, StaysOneUnderANewNameAndRemembersASecond) {
+  FakeCluster cluster({.nodes = 1, .keepers = 1});
+  const auto is_single = [&] {
+    cluster.world.run_for(10s);
+    return cluster.ask(admin, jobs::GetView{2, 10s}).single_machine;
+  };
+  cluster.machines["n1"] = "n0";
+  cluster.add("n1");
+  EXPECT_TRUE(is_single());
+  cluster.kill("n1");
+  cluster.machines = {{"n0", "renamed"}, {"n1", "renamed"}};
+  for (const char* node : {"n0", "n0", "n1"}) {
+    cluster.restart(node);
+    EXPECT_TRUE(is_single());
+  }
+  cluster.add("n2");
+  EXPECT_FALSE(is_single());
+  cluster.kill("n2");
+  cluster.restart("n0");
+  EXPECT_FALSE(is_single());
 }
 
 TEST(OneMachine, TakesJobsUnsavedIfItWasMadeSoAndWaitsIfItHasShrunk) {

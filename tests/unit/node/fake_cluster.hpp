@@ -117,6 +117,7 @@ class FakeCluster {
   sim::World world;
   SharedTable records;
   Stage stage;
+  std::map<NodeName, std::string> machines;  ///< From a node's next start. By default, its name.
 
  private:
   struct Running {
@@ -133,7 +134,7 @@ class FakeCluster {
 
   void run_on(const NodeName& name) {
     control::NodeSettings settings{.address = name + ":1",
-                                   .machine = name,
+                                   .machine = machines.contains(name) ? machines.at(name) : name,
                                    .single_machine = layout_.nodes == 1,
                                    .expected_nodes = static_cast<std::uint32_t>(layout_.nodes),
                                    .memory = layout_.memory};
