@@ -140,6 +140,7 @@ void run_node(const os::ClusterConfig& cluster, os::HostSettings settings, std::
   spdlog::info("starting at {} on machine {}, with {} threads and {} MiB for jobs", place.address,
                node.machine, host.threads(), node.memory >> 20);
   etcd::Keeper keeper(host, cluster, place);
+  host.leave_free([&] { return keeper.bytes_to_leave_free(); });
   const node::Node logic(host, keeper, node);
   host.run();
   spdlog::info("stopping");

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "etcd/allowance.hpp"
 #include "etcd/guard.hpp"
 #include "etcd/orders.hpp"
 #include "etcd/real_replica.hpp"
@@ -17,6 +18,7 @@ constexpr std::size_t calling_threads = 4;
 /// For a call's wait in the queue and its first request together.
 constexpr Duration call_limit = 3s;
 constexpr Duration order_period = 500ms;
+constexpr Duration allowance_period = 250ms;
 
 Origin origin_of(const os::ClusterConfig& cluster) {
   Origin origin{
@@ -30,7 +32,11 @@ Origin origin_of(const os::ClusterConfig& cluster) {
 
 Folder prepared_folder(const KeeperSettings& settings) {
   Folder folder(settings.data);
-  os::write_file(folder.file("address"), settings.address);
+  try {
+    os::write_file(folder.file("address"), settings.address);
+  } catch (const Failure& failure) {
+    spdlog::warn("records: {}", failure.what());  // Its pieces and its copy may still be needed.
+  }
   std::filesystem::remove(folder.file("order"));  // An old disk may bring back an old order.
   return folder;
 }
@@ -45,7 +51,9 @@ struct Keeper::Parts {
         gateway(address, tls),
         replica(host, Server(folder, address), folder, tls, gateway, settings.scrub_period),
         guard(host, replica, {origin_of(cluster), settings.address, settings.patience}),
+        allowance(allowance_of(folder)),
         calls(host, calling_threads) {
+    lifetime.repeat(host, allowance_period, [this] { measure_allowance(); });
     lifetime.repeat(host, order_period, [this] { look_for_order(); });
   }
   ~Parts() { gateway.close(); }
@@ -65,6 +73,22 @@ struct Keeper::Parts {
           if (!result) spdlog::debug("records: a call failed: {}", failure);
           done(std::move(result));
         });
+  }
+
+  /// Each opening removes a member's folder, at any moment until it is over.
+  std::uint64_t bytes_to_leave_free() const {
+    return measured_after == replica.openings() ? allowance.unused : allowance.whole;
+  }
+
+  void measure_allowance() {
+    if (!guard.is_open() || std::exchange(is_measuring, true)) return;
+    calls.run([this] { return allowance_of(folder); },
+              [this, opening = replica.openings()](const auto& measured, const std::string&) {
+                is_measuring = false;
+                if (!measured) return;
+                allowance = *measured;
+                measured_after = opening;
+              });
   }
 
   using Order = std::shared_ptr<const TakenOrder>;
@@ -110,6 +134,9 @@ struct Keeper::Parts {
   Gateway gateway;
   RealReplica replica;
   Guard guard;
+  Allowance allowance;
+  int measured_after = 0;  ///< So many openings.
+  bool is_measuring = false;
   bool is_looking = false;  ///< For an order.
   Background calls;
   Lifetime lifetime;
@@ -119,6 +146,8 @@ Keeper::Keeper(os::RealHost& host, const os::ClusterConfig& cluster, KeeperSetti
     : parts_(std::make_unique<Parts>(host, cluster, settings)) {}
 
 Keeper::~Keeper() = default;
+
+std::uint64_t Keeper::bytes_to_leave_free() const { return parts_->bytes_to_leave_free(); }
 
 bool Keeper::is_keeper() const { return parts_->guard.is_keeper(); }
 

@@ -29,6 +29,9 @@ class Keeper final : public Records {
   Keeper(os::RealHost& host, const os::ClusterConfig& cluster, KeeperSettings settings);
   ~Keeper() override;
 
+  /// Of the disk's free bytes: see allowance.hpp.
+  std::uint64_t bytes_to_leave_free() const;
+
   bool is_keeper() const override;
   void load(const std::string& prefix,
             std::function<void(std::optional<std::vector<Record>>)> done) override;

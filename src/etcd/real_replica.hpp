@@ -32,6 +32,7 @@ class RealReplica final : public Replica {
   /// What the next seed() of a backup writes.
   void set_backup(std::shared_ptr<const Copy> backup) { backup_ = std::move(backup); }
 
+  int openings() const { return openings_; }
   /// Of the member that was started last.
   std::shared_ptr<Table> table() const { return table_; }
 

@@ -1,9 +1,11 @@
 #include "etcd/server.hpp"
 
 #include <fmt/ranges.h>
+#include <sys/mman.h>
 
 #include <charconv>
 
+#include "etcd/allowance.hpp"
 #include "etcd/space.hpp"
 #include "etcd/version.hpp"
 #include "os/files.hpp"
@@ -46,8 +48,11 @@ void rotate(const fs::path& log) {
   if (fs::exists(log) && fs::file_size(log) > largest_log) fs::rename(log, log.native() + ".old");
 }
 
-Version version_of(const fs::path& program, const fs::path& output) {
-  os::write_file(output, "");
+/// It prints to a file in memory, since the disk may be full.
+Version version_of(const fs::path& program) {
+  const Descriptor memory(::memfd_create("etcd-version", MFD_CLOEXEC));
+  if (!memory) os::fail_with_errno("ask for the version of", program.native());
+  const fs::path output = fmt::format("/proc/self/fd/{}", memory.get());
   os::Process process(
       {.program = program, .arguments = {"--version"}, .withheld_prefix = "ETCD_", .log = output});
   os::wait_until([&] { return process.exit_code().has_value(); }, 1min);
@@ -75,7 +80,7 @@ Server::Server(Folder folder, os::Address address)
     fail("a lasting cluster needs the program etcd, beside adhex or on PATH (Debian: etcd-server)");
   }
   program_ = *program;
-  version_flags_ = flags_for(version_of(program_, folder_.file("etcd-version")));
+  version_flags_ = flags_for(version_of(program_));
 }
 
 os::Command Server::command(const fs::path& data, const Tls& tls) const {
@@ -148,6 +153,7 @@ std::optional<Copy> Server::read_database_alone(const Folder::Leftover& leftover
                                                 const std::atomic<bool>& stopping) const {
   // Within the leftover, so that it goes with it.
   const fs::path alone = leftover.path / "alone";
+  drop_spare_log(leftover.path);
   fs::remove_all(alone);
   os::make_folders(alone / "member/snap");
   std::error_code error;
@@ -161,6 +167,7 @@ std::optional<Copy> Server::read_database_alone(const Folder::Leftover& leftover
 std::optional<Copy> Server::read(const Folder::Leftover& leftover,
                                  const std::vector<std::string>& flags,
                                  const std::atomic<bool>& stopping) const {
+  drop_spare_log(leftover.path);
   const Tls tls = make_tls(os::make_authority("adhex salvage"), address_);
   os::Command reader = command(leftover.path, tls);
   add_flags(reader, flags);
@@ -171,6 +178,7 @@ std::optional<Copy> Server::read(const Folder::Leftover& leftover,
   Gateway gateway(address_, tls);
   os::wait_until([&] { return stopping || process.exit_code() || has_leader(gateway); },
                  salvage_limit);
+  drop_spare_log(leftover.path);  // The reader has made another.
   if (const auto code = process.exit_code()) fail("{}", obituary(*code));
   return Table(gateway, leftover.generation).dump();
 }

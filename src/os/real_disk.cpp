@@ -190,7 +190,7 @@ void RealDisk::list(const std::string& folder, std::function<void(Listing)> done
 std::uint64_t RealDisk::free_bytes() const {
   std::error_code error;
   const fs::space_info space = fs::space(folder_, error);
-  return error ? 0 : space.available;
+  return error ? 0 : space.available - std::min(space.available, left_free_());
 }
 
 void RealDisk::stop() {

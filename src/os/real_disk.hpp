@@ -31,6 +31,7 @@ class RealDisk final : public Disk {
             std::function<void(std::optional<std::string> error)> done) override;
   void list(const std::string& folder, std::function<void(Listing)> done) override;
   std::uint64_t free_bytes() const override;
+  void leave_free(std::function<std::uint64_t()> bytes) { left_free_ = std::move(bytes); }
 
   /// Waits for the running operations. The others never run.
   void stop();
@@ -55,6 +56,7 @@ class RealDisk final : public Disk {
   asio::io_context& io_;
   std::filesystem::path folder_;
   Descriptor lock_;
+  std::function<std::uint64_t()> left_free_ = [] { return 0; };
   std::map<std::string, std::deque<Operation>> queues_;  ///< The first of each is running.
   std::map<std::string, std::uint64_t> removals_;  ///< The last of each name, until it succeeds.
   std::uint64_t removals_begun_ = 0;

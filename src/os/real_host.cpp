@@ -151,6 +151,10 @@ void RealHost::end_process_after_stop(Duration patience) { parts_->patience_afte
 
 void RealHost::post(Callback callback) { asio::post(parts_->io, std::move(callback)); }
 
+void RealHost::leave_free(std::function<std::uint64_t()> bytes) {
+  parts_->disk.leave_free(std::move(bytes));
+}
+
 void RealHost::stop_on_signals() {
   auto signals = std::make_shared<asio::signal_set>(parts_->io, SIGTERM, SIGINT);
   signals->async_wait([this, signals](std::error_code, int) { stop(); });

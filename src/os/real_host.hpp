@@ -38,6 +38,8 @@ class RealHost final : public Host {
   void stop();
   void post(Callback callback);
 
+  /// The disk does not count so many of its bytes as free.
+  void leave_free(std::function<std::uint64_t()> bytes);
   void stop_on_signals();  ///< SIGTERM and SIGINT.
   /// Nothing can stop a thread that hangs. So this has the process end, at the latest, this long
   /// after the event loop has.

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "base/planted.hpp"
+#include "etcd/allowance.hpp"
 #include "etcd/orders.hpp"
 #include "etcd/server.hpp"
 #include "real_cluster.hpp"
@@ -216,6 +217,21 @@ TEST(Keeper, TheMachinesOwnSettingsForEtcdDoNotApply) {
   }
   ::unsetenv("ETCD_WAL_DIR");
   // NOLINTEND(concurrency-mt-unsafe)
+}
+
+TEST(Keeper, ItClaimsTheRoomForANewMemberWhileItHasNone) {
+  RealCluster cluster(2);
+  const auto claimed = [&] {
+    return cluster.ask<std::uint64_t>(
+        0, [](Keeper& keeper, auto done) { done(keeper.bytes_to_leave_free()); });
+  };
+  for (const int index : {0, 1}) cluster.put(index, "a", "1");
+  EXPECT_TRUE(eventually([&] { return claimed() > 0; }));
+  const std::uint64_t beside_a_member = allowance_of(Folder(cluster.data(0))).unused;
+  for (const int index : {0, 1}) cluster.kill(index);
+  cluster.start(0);
+  EXPECT_TRUE(comes_to_warn(cluster, 0, "wait for n1"));
+  EXPECT_GT(claimed(), beside_a_member + 100'000'000);
 }
 
 TEST(Keeper, ALostKeeperIsReplacedAndNotWaitedFor) {

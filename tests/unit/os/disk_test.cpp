@@ -130,6 +130,14 @@ TEST_F(DataFolder, ARemovalThatFailsIsTriedAgainUnlessTheFileIsWrittenAnew) {
   EXPECT_TRUE(read("f"));
 }
 
+TEST_F(DataFolder, WhatIsLeftToOthersIsNotFree) {
+  node.on_host([](RealHost& host) {
+    EXPECT_GT(host.disk().free_bytes(), 0U);
+    host.leave_free([] { return UINT64_MAX; });
+    EXPECT_EQ(host.disk().free_bytes(), 0U);
+  });
+}
+
 TEST_F(DataFolder, TwoNodesCannotShareIt) {
   EXPECT_THAT(
       failure_of([&] { const RealHost second(cluster, {.name = "b", .data = node.folder()}); }),

@@ -1,0 +1,57 @@
+#include "etcd/allowance.hpp"
+
+#include <algorithm>
+
+#include "os/own_folder.hpp"
+
+namespace adhex::etcd {
+namespace {
+
+namespace fs = std::filesystem;
+
+/// etcd allocates each file of its log whole. It starts with two, and in time has up to four.
+constexpr std::uint64_t log_file_bytes = 64'000'000;
+constexpr std::uint64_t small_files_bytes = std::uint64_t{2} << 20;
+
+std::uint64_t bytes_in(const fs::path& file) {
+  std::error_code error;
+  const std::uint64_t size = fs::file_size(file, error);
+  return error ? 0 : size;
+}
+
+std::vector<fs::path> entries_in(const fs::path& folder) {
+  std::vector<fs::path> entries;
+  std::error_code error;
+  for (fs::directory_iterator entry(folder, error), end; entry != end; entry.increment(error)) {
+    entries.push_back(entry->path());
+  }
+  return entries;
+}
+
+}  // namespace
+
+Allowance allowance_of(const Folder& folder) {
+  std::uint64_t records = bytes_in(folder.file("copy"));
+  std::uint64_t held = 0;
+  for (const fs::path& member : entries_in(folder.file(""))) {
+    records = std::max(records, bytes_in(member / "member/snap/db"));
+    for (const fs::path& log : entries_in(member / "member/wal")) held += bytes_in(log);
+  }
+  if (records == 0 && held == 0) return {};
+  std::error_code ignored;
+  const std::uint64_t logs = std::clamp<std::uint64_t>(
+      fs::space(folder.file(""), ignored).capacity / 8, 2 * log_file_bytes, 4 * log_file_bytes);
+  // A new copy is written beside the old one, and a database may be copied to be read.
+  const std::uint64_t whole = logs + 2 * records + small_files_bytes;
+  return {whole, whole - std::min(held, logs)};
+}
+
+void drop_spare_log(const fs::path& member) {
+  os::exit_if_folder_is_lost();
+  for (const fs::path& file : entries_in(member / "member/wal")) {
+    std::error_code ignored;
+    if (file.extension() == ".tmp") fs::remove(file, ignored);
+  }
+}
+
+}  // namespace adhex::etcd

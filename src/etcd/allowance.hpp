@@ -1,0 +1,23 @@
+// The part of a node's disk that its pieces leave to the records, so that etcd can always start
+// again. Otherwise no result could be removed once results had filled the disks.
+#pragma once
+
+#include <cstdint>
+
+#include "etcd/folder.hpp"
+
+namespace adhex::etcd {
+
+struct Allowance {
+  std::uint64_t whole = 0;
+  std::uint64_t unused = 0;  ///< What the members' logs do not take just now.
+};
+
+/// Nothing for a node that has never kept the records. It blocks, and passes over disk errors.
+Allowance allowance_of(const Folder& folder);
+
+/// Removes the empty file that an ended member had ready for its log. On a full disk, that makes
+/// the room to read the rest.
+void drop_spare_log(const std::filesystem::path& member);
+
+}  // namespace adhex::etcd
