@@ -139,6 +139,7 @@ void run_node(const os::ClusterConfig& cluster, os::HostSettings settings, std::
   for (const os::ListedNode& other : cluster.nodes) node.seeds.emplace(other.name, other.address);
   spdlog::info("starting at {} on machine {}, with {} threads and {} MiB for jobs", place.address,
                node.machine, host.threads(), node.memory >> 20);
+  host.set_machine(node.machine);
   etcd::Keeper keeper(host, cluster, place);
   host.leave_free([&] { return keeper.bytes_to_leave_free(); });
   const node::Node logic(host, keeper, node);

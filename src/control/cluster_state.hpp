@@ -44,7 +44,8 @@ struct LeaderId {
   NodeName name;
   std::string address;
   Line line;  ///< Terms compare only within one.
-  ADHEX_FIELDS(term, name, address, line)
+  std::string machine;
+  ADHEX_FIELDS(term, name, address, line, machine)
 };
 
 /// All that changed in the leader's term after version `since`, up to `version`.

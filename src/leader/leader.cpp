@@ -96,7 +96,9 @@ class Leader::Parts {
                      if (members_.answers(host_.name()))
                        members_.note_twin(host_.name(), other.address);
                    },
-                   [&](const control::Probe& probe) { detector_.receive(probe); },
+                   [&](const control::Probe& probe) {
+                     if (from == without_twin_mark(from)) detector_.receive(probe);
+                   },
                    [&](const control::Report& report) {
                      if (members_.find(from) != nullptr) epochs_.receive(from, report);
                    },

@@ -7,10 +7,10 @@
 
 namespace adhex::membership {
 
-Election::Election(Host& host, Records& records, std::string address, Duration lease, Events events)
+Election::Election(Host& host, Records& records, Site site, Duration lease, Events events)
     : host_(host),
       records_(records),
-      address_(std::move(address)),
+      site_(std::move(site)),
       lease_(lease),
       events_(std::move(events)) {
   stand({});
@@ -75,7 +75,7 @@ bool Election::is_dead(const NodeName& holder) const {
 
 /// If the outcome is unknown, the next look finds this node's name, and claims again.
 void Election::claim(std::int64_t revision, const NodeName& previous) {
-  control::LeaderId self{0, host_.name(), address_, records_.line()};
+  control::LeaderId self{0, host_.name(), site_.address, records_.line(), site_.machine};
   Transaction transaction{{{control::keys::leader, revision}},
                           {control::to_record(control::keys::leader, control::Claim{self})}};
   records_.commit(std::move(transaction), lifetime_.bind([=, this](Committed committed) mutable {

@@ -23,7 +23,7 @@ class Election {
     /// own length.
     std::function<Duration()> silence;
   };
-  Election(Host& host, Records& records, std::string address, Duration lease, Events events);
+  Election(Host& host, Records& records, Site site, Duration lease, Events events);
 
   /// It stands from the start, and until it wins. This has it stand again after `delay`.
   void stand(Duration delay);
@@ -37,7 +37,7 @@ class Election {
 
   Host& host_;
   Records& records_;
-  std::string address_;
+  Site site_;
   Duration lease_;
   Events events_;
   std::int64_t seen_revision_ = 0;

@@ -24,8 +24,8 @@ class ForwardingHost : public Host {
   void learn_address(const NodeName& node, const std::string& address) override {
     host_.learn_address(node, address);
   }
-  void bind_name(const NodeName& node, const std::optional<std::string>& address) override {
-    host_.bind_name(node, address);
+  void bind_name(const NodeName& node, const std::optional<Site>& site) override {
+    host_.bind_name(node, site);
   }
   std::optional<Duration> last_heard(const NodeName& node) const override {
     return host_.last_heard(node);

@@ -44,7 +44,7 @@ void Joiner::hear_of(const control::LeaderId& leader) {
   leader_heard_ = host_.now();
   host_.learn_address(leader.name, leader.address);
   // Or a second process of that name could take its place here, until there is another leader.
-  host_.bind_name(leader.name, leader.address);
+  host_.bind_name(leader.name, Site{leader.address, leader.machine});
   joining_.restart(host_.now());
   if (settings_.computes && !admitted()) send(host_, leader_.name, control::Join{offer()});
   events_.new_leader();

@@ -86,8 +86,9 @@ void MemberTable::store(const NodeName& name, MemberEntry& node) {
 
 /// This node knows that it is no twin: the records may have an address that it had before.
 bool MemberTable::is_twin(const NodeName& name, const Offer& offer) const {
-  return name != host_.name() && answers(name) &&
-         nodes_.at(name).record.offer.address != offer.address;
+  if (name == host_.name() || !answers(name)) return false;
+  const Offer& present = nodes_.at(name).record.offer;
+  return Site{offer.address, offer.machine}.differs_from({present.address, present.machine});
 }
 
 void MemberTable::note_twin(const NodeName& name, const std::string& address) {

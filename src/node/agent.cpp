@@ -32,7 +32,7 @@ Agent::Agent(Host& host, Records& records, control::NodeSettings settings,
                      [this](const control::CopyReport& report) { pass_on(host_.name(), report); }),
       driver_link_(host_, settings_.silence / heartbeats_per_silence, joiner_, services),
       forwarder_(host_, joiner_, records),
-      election_(host_, records, settings_.address, settings_.silence,
+      election_(host_, records, {settings_.address, settings_.machine}, settings_.silence,
                 {std::bind_front(&Agent::lead, this), std::bind_front(&Agent::hear_of, this),
                  std::bind_front(&CallForwarder::set_obstacle, &forwarder_),
                  [this] { return tree_.state().silence(); }}) {
@@ -143,7 +143,9 @@ void Agent::review() {
 void Agent::take_news(const control::StateUpdate& news) {
   for (const control::TreeNode& node : news.nodes) {
     const Member& member = node.member;
-    host_.bind_name(member.name, node.answers() ? std::optional(member.address) : std::nullopt);
+    host_.bind_name(member.name, node.answers()
+                                     ? std::optional(Site{member.address, member.machine})
+                                     : std::nullopt);
     host_.learn_address(member.name, member.address);
   }
   // The cluster was made afresh while this node was paused or cut off, so job ids will recur.

@@ -18,6 +18,12 @@ constexpr std::size_t most_waiting = 4096;
 /// No Channel has this number.
 constexpr std::uint8_t address_stream = 255;
 
+Site site_in(std::string_view text) {
+  const std::size_t end = std::min(text.find('\n'), text.size());
+  return {std::string(text.substr(0, end)),
+          std::string(text.substr(std::min(end + 1, text.size())))};
+}
+
 std::optional<Address> resolved(const std::string& address) {
   try {
     const Address parsed = Address::parse(address);
@@ -38,7 +44,7 @@ Peers::Peers(asio::io_context& io, const TlsContext& tls, std::string address, D
     : io_(io),
       tls_(tls),
       name_(tls.holder().name),
-      address_(std::move(address)),
+      site_{std::move(address)},
       patience_(patience),
       resolvers_(2) {}
 
@@ -51,10 +57,10 @@ void Peers::learn_address(const NodeName& node, const std::string& address) {
   if (!peer.bound) peer.address = address;
 }
 
-void Peers::bind_name(const NodeName& node, const std::optional<std::string>& address) {
+void Peers::bind_name(const NodeName& node, const std::optional<Site>& site) {
   Peer& peer = peers_[node];
-  const bool is_back = !std::exchange(peer.bound, address.has_value()) && address;
-  peer.address = address.value_or(peer.address);
+  const bool is_back = !std::exchange(peer.bound, site) && site;
+  if (site) peer.address = site->address;
   peer.stand_in.reset();
   // A link that outlived an outage may be dead at its far end, or wait seconds to send again.
   const auto link = peer.link.lock();
@@ -69,8 +75,8 @@ void Peers::bind_name(const NodeName& node, const std::optional<std::string>& ad
 NodeName Peers::name_of(const End& end) const {
   const Peer& peer = peers_.at(end.node);
   const bool is_twin =
-      peer.bound && end.address && !end.address->empty() && end.address != peer.address;
-  return is_twin ? twin_name(end.node, *end.address) : end.node;
+      peer.bound && end.site && !end.site->address.empty() && end.site->differs_from(*peer.bound);
+  return is_twin ? twin_name(end.node, end.site->address) : end.node;
 }
 
 std::optional<Duration> Peers::last_heard(const NodeName& node) const {
@@ -100,6 +106,8 @@ void Peers::send(const NodeName& to, Channel channel, Bytes message) {
     return send(*peer.stand_in, channel, std::move(message));
   Message framed{{Kind::Type::message, static_cast<std::uint8_t>(channel)}, std::move(message)};
   if (const auto link = peer.link.lock()) {
+    // The address has led to a twin. Dialling again would too, so the node must call.
+    if (const auto end = peer.end.lock(); end && to == end->node && name_of(*end) != to) return;
     if (!link->send(std::move(framed))) spdlog::debug("dropped a message to {}: queue full", to);
   } else if (!peer.address.empty() && peer.waiting.size() < most_waiting) {
     peer.waiting.push_back(std::move(framed));
@@ -131,7 +139,7 @@ void Peers::connect(const NodeName& node, const std::optional<Address>& resolved
       const auto link =
           std::make_shared<Link>(io_, tls_, start_connecting(*resolved), Side::dialler, admit);
       link->start();
-      adopt(without_twin_mark(node), *link);
+      peer.end = greet(without_twin_mark(node), *link);
       peer.link = link;
     }
   } catch (const Failure& failure) {
@@ -144,7 +152,7 @@ void Peers::connect(const NodeName& node, const std::optional<Address>& resolved
   peer.waiting = {};
 }
 
-void Peers::adopt(const NodeName& node, Link& link) {
+std::shared_ptr<Peers::End> Peers::greet(const NodeName& node, Link& link) {
   peers_.try_emplace(node);
   const auto end = std::make_shared<End>(End{node});
   tune_connection(link.socket(), patience_);
@@ -152,20 +160,22 @@ void Peers::adopt(const NodeName& node, Link& link) {
       .deliver =
           [this, end, &link](const Message& message) {
             const bool is_address = message.kind.stream == address_stream;
-            if (is_address) end->address = std::string(message.bytes.view());
+            if (is_address) end->site = site_in(message.bytes.view());
             hear(end, link, !is_address);
             if (!is_address) receive(*end, Channel{message.kind.stream}, message.bytes);
           },
       .heard = [this, end, &link](std::uint64_t /*bytes*/) { hear(end, link, true); },
       .closed = [this, end, &link](const Failure& why) { lost(name_of(*end), link, why); },
   });
-  link.send({{Kind::Type::message, address_stream}, Bytes::copy(address_)});
+  link.send(
+      {{Kind::Type::message, address_stream}, Bytes::copy(site_.address + '\n' + site_.machine)});
+  return end;
 }
 
 /// A link is sent on only once it has carried something: the other end may yet find that it dialled
 /// the wrong node.
 void Peers::hear(const std::shared_ptr<End>& end, Link& link, bool speaks) {
-  if (!end->address) return;
+  if (!end->site) return;
   const NodeName name = name_of(*end);
   Peer& peer = peers_[name];
   peer.heard = monotonic_now();

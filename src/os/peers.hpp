@@ -1,7 +1,8 @@
 // This node's links to other nodes. A link is dialled when there is first something to send, and
 // either end sends on it. What was queued for a link is lost when it breaks.
 //
-// Each end first says where it listens, which tells apart two processes of one name.
+// Each end first says where it listens and on what machine, which tells apart two processes of one
+// name.
 #pragma once
 
 #include <asio/io_context.hpp>
@@ -22,27 +23,28 @@ class Peers {
   /// A link breaks once its bytes have gone unacknowledged for `patience`.
   Peers(asio::io_context& io, const TlsContext& tls, std::string address, Duration patience);
 
+  void set_machine(const std::string& machine) { site_.machine = machine; }
   void send(const NodeName& to, Channel channel, Bytes message);
   void listen(Channel channel, Host::Listener listener);
   void learn_address(const NodeName& node, const std::string& address);
-  void bind_name(const NodeName& node, const std::optional<std::string>& address);
+  void bind_name(const NodeName& node, const std::optional<Site>& site);
   std::optional<Duration> last_heard(const NodeName& node) const;
   Absence absence(const NodeName& node) const;
 
   /// Takes a link to `node`, to send on in place of any other: an older one may be to a dead
   /// process.
-  void adopt(const NodeName& node, Link& link);
+  void adopt(const NodeName& node, Link& link) { greet(node, link); }
 
  private:
   /// The far end of a link.
   struct End {
     NodeName node;
-    std::optional<std::string> address;  ///< Once it has told it, which may be empty.
-    NodeName known_as;                   ///< When it last sent something.
+    std::optional<Site> site;  ///< Once it has told it. Its address may be empty.
+    NodeName known_as;         ///< When it last sent something.
   };
   struct Peer {
     std::string address;
-    bool bound = false;  ///< To that address.
+    std::optional<Site> bound;
     std::weak_ptr<Link> link;
     std::weak_ptr<End> end;
     std::optional<NodeName> stand_in;  ///< The twin that has Channel::records while this is silent.
@@ -56,6 +58,7 @@ class Peers {
     std::string complaint;  ///< The last one logged.
   };
 
+  std::shared_ptr<End> greet(const NodeName& node, Link& link);
   void dial(const NodeName& node);
   void connect(const NodeName& node, const std::optional<Address>& resolved);
   NodeName name_of(const End& end) const;
@@ -67,7 +70,7 @@ class Peers {
   asio::io_context& io_;
   const TlsContext& tls_;
   NodeName name_;
-  std::string address_;
+  Site site_;
   Duration patience_;
   std::map<NodeName, Peer> peers_;
   std::map<Channel, Host::Listener> listeners_;

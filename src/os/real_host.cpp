@@ -155,6 +155,8 @@ void RealHost::leave_free(std::function<std::uint64_t()> bytes) {
   parts_->disk.leave_free(std::move(bytes));
 }
 
+void RealHost::set_machine(const std::string& machine) { parts_->peers.set_machine(machine); }
+
 void RealHost::stop_on_signals() {
   auto signals = std::make_shared<asio::signal_set>(parts_->io, SIGTERM, SIGINT);
   signals->async_wait([this, signals](std::error_code, int) { stop(); });
@@ -188,8 +190,8 @@ void RealHost::learn_address(const NodeName& node, const std::string& address) {
   parts_->peers.learn_address(node, address);
 }
 
-void RealHost::bind_name(const NodeName& node, const std::optional<std::string>& address) {
-  parts_->peers.bind_name(node, address);
+void RealHost::bind_name(const NodeName& node, const std::optional<Site>& site) {
+  parts_->peers.bind_name(node, site);
 }
 
 Absence RealHost::absence(const NodeName& node) const { return parts_->peers.absence(node); }

@@ -40,6 +40,8 @@ class RealHost final : public Host {
 
   /// The disk does not count so many of its bytes as free.
   void leave_free(std::function<std::uint64_t()> bytes);
+  /// Tells it to each node that it links to from now on.
+  void set_machine(const std::string& machine);
   void stop_on_signals();  ///< SIGTERM and SIGINT.
   /// Nothing can stop a thread that hangs. So this has the process end, at the latest, this long
   /// after the event loop has.
@@ -54,7 +56,7 @@ class RealHost final : public Host {
   void send(const NodeName& to, Channel channel, Bytes message) override;
   void listen(Channel channel, Listener listener) override;
   void learn_address(const NodeName& node, const std::string& address) override;
-  void bind_name(const NodeName& node, const std::optional<std::string>& address) override;
+  void bind_name(const NodeName& node, const std::optional<Site>& site) override;
   std::optional<Duration> last_heard(const NodeName& node) const override;
   Absence absence(const NodeName& node) const override;
   void serve(Service service, Handler handler) override;

@@ -34,6 +34,17 @@ inline NodeName without_twin_mark(const NodeName& name) {
   return name.substr(0, name.find(twin_mark));
 }
 
+/// Where a process says that it runs. Two machines can give one host name as their address.
+struct Site {
+  std::string address;
+  std::string machine;  ///< If it is known.
+
+  bool differs_from(const Site& other) const {
+    return address != other.address ||
+           (!machine.empty() && !other.machine.empty() && machine != other.machine);
+  }
+};
+
 /// Separate streams of messages between nodes. Only nodes can use them.
 enum class Channel : std::uint8_t { ghosts, work, driver, store, cluster, records };
 
@@ -144,9 +155,9 @@ class Host {
   virtual void listen(Channel channel, Listener listener) = 0;
   /// Tells where a node listens, as "host:port".
   virtual void learn_address(const NodeName& node, const std::string& address) = 0;
-  /// Gives the name to the process at `address`, or with nothing to any process. The messages of
+  /// Gives the name to the process at `site`, or with nothing to any process. The messages of
   /// another with that name then come from twin_name(), and answers reach it there.
-  virtual void bind_name(const NodeName& /*node*/, const std::optional<std::string>& /*address*/) {}
+  virtual void bind_name(const NodeName& /*node*/, const std::optional<Site>& /*site*/) {}
   /// When any part of a message last came from `node`.
   virtual std::optional<Duration> last_heard(const NodeName& node) const = 0;
   /// It is current only while something is being sent to the node, or if a link has just closed.

@@ -56,7 +56,7 @@ bool is_replaced_within_its_lease(Absence leader) {
       {{}, {control::to_record(control::keys::leader, control::Claim{{0, "last", "last:1"}})}},
       [](Committed) {});
   bool won = false;
-  const Election election(host, records, "next:1", 2s,
+  const Election election(host, records, {"next:1"}, 2s,
                           {.won = [&](const control::LeaderId&, const NodeName&) { won = true; },
                            .saw = [](const control::LeaderId&) {},
                            .silence = [] { return Duration(2s); }});

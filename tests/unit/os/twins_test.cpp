@@ -14,7 +14,7 @@ class Twins : public testing::Test {
     give_name_to(first);
   }
   void give_name_to(const TestNode& node) {
-    a.on_host([&](Host& host) { host.bind_name("b", node.address()); });
+    a.on_host([&](Host& host) { host.bind_name("b", Site{node.address()}); });
   }
   NodeName name_heard(TestNode& sender) {
     sender.send("a", "hello");
@@ -41,6 +41,15 @@ TEST_F(Twins, OnlyTheOneAtTheBoundAddressHasTheName) {
   expect_to_reach("b", second);
   EXPECT_EQ(name_heard(first), twin_name("b", first.address()));
   EXPECT_EQ(name_heard(second), "b");
+}
+
+TEST_F(Twins, OneOnAnotherMachineIsATwinThoughItGivesTheBoundAddress) {
+  first.on_host([](RealHost& host) { host.set_machine("old"); });
+  a.on_host([&](Host& host) { host.bind_name("b", Site{first.address(), "new"}); });
+  EXPECT_EQ(name_heard(first), twin_name("b", first.address()));
+  a.on_host([&](Host& host) { host.bind_name("b", Site{first.address(), "old"}); });
+  EXPECT_EQ(name_heard(first), "b");
+  expect_to_reach("b", first);
 }
 
 TEST_F(Twins, KeepersHearOneThatHasMovedWhileTheOtherIsSilent) {
