@@ -2,6 +2,7 @@
 
 #include <fmt/ranges.h>
 
+#include "base/hash.hpp"
 #include "base/planted.hpp"
 #include "etcd/lines.hpp"
 
@@ -169,12 +170,13 @@ Verdict judge(const Origin& origin, const Reports& reports, bool canvassed,
              : judge_first_start(origin, reports, canvassed);
 }
 
-Launch launch_of(const Verdict& verdict, const Reports& reports, std::int64_t next_generation) {
+Launch launch_of(const Verdict& verdict, const Origin& origin, const Reports& reports,
+                 std::int64_t next_generation) {
   const Life founder = reports.at(verdict.source).seat.life;
   const bool sets_back = !verdict.passed_over.empty();
   Roster roster{{next_generation + (sets_back ? setback_leap : 0)},
                 {},
-                life_to_continue(reports, founder),
+                life_to_continue(origin, reports, {founder}),
                 verdict.roster.marks};
   for (const NodeName& node : verdict.needed) {
     if (node != verdict.passed_over) roster.seats.push_back(reports.at(node).seat);
@@ -213,13 +215,15 @@ std::int64_t next_generation(const Reports& reports) {
   return highest + 1;
 }
 
-ClusterLife life_to_continue(const Reports& reports, std::uint64_t fresh) {
+ClusterLife life_to_continue(const Origin& origin, const Reports& reports, ClusterLife fresh) {
   const Report* best = best_copy(reports);
   if (best != nullptr && best->holding.copy->cluster_life.id != 0) {
     return best->holding.copy->cluster_life;
   }
   const ClusterLife known = latest_known(reports).cluster_life;
-  return known.id != 0 ? known : ClusterLife{fresh, std::ranges::any_of(reports, shows_history)};
+  if (known.id != 0) return known;
+  if (!fresh.inherited && std::ranges::none_of(reports, shows_history)) return fresh;
+  return {checksum(origin.cluster).low | 1, true};
 }
 
 std::string way_out(const NodeName& node) {

@@ -35,7 +35,8 @@ Verdict judge(const Origin& origin, const Reports& reports, bool canvassed,
               const std::set<NodeName>& long_silent);
 
 /// What the source of a verdict to found launches.
-Launch launch_of(const Verdict& verdict, const Reports& reports, std::int64_t next_generation);
+Launch launch_of(const Verdict& verdict, const Origin& origin, const Reports& reports,
+                 std::int64_t next_generation);
 
 /// The seats that a restart waits for. A learner is in no quorum, and a lone voter has every write.
 std::vector<Seat> holders(const Roster& roster);
@@ -46,8 +47,9 @@ const Report* best_copy(const Reports& reports);
 /// Above every generation that the reporting nodes have entered or heard of.
 std::int64_t next_generation(const Reports& reports);
 
-/// The life that a new generation continues. If no node knows of one, it gets the id `fresh`.
-ClusterLife life_to_continue(const Reports& reports, std::uint64_t fresh);
+/// The life that a new generation continues. If no node knows of one, it is `fresh`.
+/// But inherited records get one id each time, since going back to their release drops it.
+ClusterLife life_to_continue(const Origin& origin, const Reports& reports, ClusterLife fresh);
 
 /// What to tell an operator who can't bring the missing keepers or disks back.
 std::string way_out(const NodeName& node);

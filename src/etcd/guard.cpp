@@ -448,8 +448,8 @@ void Guard::consider_founding(const Reports& reports, Duration period) {
   const auto shows_an_order = [](const auto& one) { return !one.second.orders.empty(); };
   if (standoff_.holds_back() || std::ranges::any_of(reports, shows_an_order)) return;
 
-  const Launch launch =
-      launch_of(verdict, reports, next_generation(survey_.reports_of_all_lines()));
+  const Launch launch = launch_of(verdict, settings_.origin, reports,
+                                  next_generation(survey_.reports_of_all_lines()));
   if (!verdict.passed_over.empty()) {
     spdlog::warn("records: {} is passed over, as if its disk were lost", verdict.passed_over);
     life_.seed = Seed::doubtful_copy;

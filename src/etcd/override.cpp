@@ -93,7 +93,8 @@ Launch launch_of(const Override& order, const Scene& scene, std::int64_t next_ge
                 order.backup.cluster_life,
                 scene.own().holding.known.marks};
   if (roster.cluster_life.id == 0) {
-    roster.cluster_life = life_to_continue(scene.reports, self.life);
+    roster.cluster_life =
+        life_to_continue(scene.origin, scene.reports, {self.life, order.seed == Seed::backup});
     roster.cluster_life.inherited |= order.seed == Seed::backup;
   }
   const auto extend = [&](const Roster& other) {

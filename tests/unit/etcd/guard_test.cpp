@@ -107,6 +107,26 @@ TEST_F(GuardStory, ALoneKeepersOldDiskIsFoundOutByAWitness) {
   EXPECT_THAT(warning(0), HasSubstr("older than what was once served"));
 }
 
+TEST_F(GuardStory, RecordsThatNameNoLifeGetTheSameAtEachUpgrade) {
+  begin(3);
+  std::set<std::uint64_t> ids;
+  for (int upgrade = 0; upgrade < 2; ++upgrade) {
+    kill({0, 1, 2});
+    for (ModelNode& each : cluster->nodes) {
+      ModelDisk& disk = each.disk;
+      disk.entered.cluster_life = disk.known.cluster_life = {};
+      for (auto* held : {&disk.copy, &disk.member}) {
+        if (*held) (*held)->roster.cluster_life = {};
+      }
+    }
+    start({0, 1, 2});
+    ASSERT_TRUE(cluster->takes_a_write());
+    EXPECT_TRUE(cluster->roster().cluster_life.inherited);
+    ids.insert(cluster->roster().cluster_life.id);
+  }
+  EXPECT_EQ(ids.size(), 1U);
+}
+
 TEST_F(GuardStory, AnEmptyKeeperRejoinsTheSameGeneration) {
   begin(3);
   empty({0});
