@@ -107,17 +107,16 @@ Holding RealReplica::read_disk() {
   return holding;
 }
 
-/// What can't be read stays, in case the cause passes.
+/// What can't be read or copied stays, in case the cause passes.
 bool RealReplica::salvage(const Folder::Leftover& leftover, Holding& holding) {
-  std::optional<Copy> copy;
   try {
-    copy = server_.salvage(leftover, stopping_);
+    if (const auto copy = server_.salvage(leftover, stopping_))
+      folder_.keep_if_better(*copy, holding);
   } catch (const Failure& failure) {
     if (stopping_) throw;
     spdlog::warn("records: cannot read {}: {}", leftover.path.native(), failure.what());
     return false;
   }
-  if (copy) folder_.keep_if_better(*copy, holding);
   folder_.remove(leftover.path);
   return true;
 }
