@@ -54,4 +54,14 @@ void drop_spare_log(const fs::path& member) {
   }
 }
 
+/// etcd would take all the room that there is for that file, and needs it only once its log is
+/// full.
+void make_room_to_read(const fs::path& member) {
+  drop_spare_log(member);
+  std::error_code ignored;
+  if (fs::space(member, ignored).available < 2 * log_file_bytes) {
+    fs::create_directory(member / "member/wal/0.tmp", ignored);
+  }
+}
+
 }  // namespace adhex::etcd

@@ -19,5 +19,7 @@ Allowance allowance_of(const Folder& folder);
 /// Removes the empty file that an ended member had ready for its log. On a full disk, that makes
 /// the room to read the rest.
 void drop_spare_log(const std::filesystem::path& member);
+/// Does that, and on a disk that is short of room keeps the member's reader from making another.
+void make_room_to_read(const std::filesystem::path& member);
 
 }  // namespace adhex::etcd

@@ -167,7 +167,7 @@ std::optional<Copy> Server::read_database_alone(const Folder::Leftover& leftover
 std::optional<Copy> Server::read(const Folder::Leftover& leftover,
                                  const std::vector<std::string>& flags,
                                  const std::atomic<bool>& stopping) const {
-  drop_spare_log(leftover.path);
+  make_room_to_read(leftover.path);
   const Tls tls = make_tls(os::make_authority("adhex salvage"), address_);
   os::Command reader = command(leftover.path, tls);
   add_flags(reader, flags);

@@ -234,6 +234,18 @@ TEST(Keeper, ItClaimsTheRoomForANewMemberWhileItHasNone) {
   EXPECT_GT(claimed(), beside_a_member + 100'000'000);
 }
 
+TEST(Keeper, OneDiskThatTakesNoFileDoesNotStopARestart) {
+  RealCluster cluster(3);
+  for (const int index : {0, 1, 2}) cluster.put(index, "a", "1");
+  for (const int index : {0, 1, 2}) cluster.kill(index);
+  for (const char* name : {"address", "etcd-version", "copy", "entered", "known"}) {
+    fs::create_directory(
+        Folder(cluster.data(2)).file(fmt::format(".{}{}", name, os::unfinished_suffix)));
+  }
+  for (const int index : {0, 1, 2}) cluster.start(index);
+  EXPECT_EQ(cluster.contents(0), (Texts{{"a", "1"}}));
+}
+
 TEST(Keeper, ALostKeeperIsReplacedAndNotWaitedFor) {
   RealCluster cluster(4);
   cluster.put(0, "a", "1");
