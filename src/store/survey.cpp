@@ -10,6 +10,7 @@ constexpr std::size_t batch_size = 512;
 // An open batch is finished, so that repair advances however often the layout changes.
 void Survey::restart() {
   current_ = false;
+  unanswering_.clear();
   lap_.begin();
   if (!std::exchange(busy_, true)) return go_on();
   if (!batch_) return;
@@ -55,10 +56,13 @@ void Survey::ask_next() {
 }
 
 void Survey::ask(const NodeName& node, std::vector<PieceId> ids) {
+  // Or a cut link would cost every batch its seconds of silence.
+  if (unanswering_.contains(node) && peers_.is_silent(node)) return;
   batch_->awaited.insert(node);
   peers_.call(node, Ask{std::move(ids), false, ring_.view().life},
               [this, node, asked = std::weak_ptr(batch_)](const std::optional<Ask::Reply>& reply) {
                 if (asked.expired() || batch_->awaited.erase(node) == 0) return;
+                if (!reply) unanswering_.insert(node);
                 if (reply && reply->counts) {
                   for (const PieceId& id : reply->held) ++batch_->pieces[id].held;
                 }

@@ -57,6 +57,7 @@ class Survey {
   Events events_;
   Lap lap_;
   std::shared_ptr<Batch> batch_;
+  std::set<NodeName> unanswering_;  ///< Since the last restart.
   bool busy_ = false;
   bool current_ = false;
   Lifetime lifetime_;

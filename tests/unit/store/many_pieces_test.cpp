@@ -71,6 +71,15 @@ TEST(ManyPieces, AreAskedAboutAFewAtATimeHoweverOftenTheViewChanges) {
   EXPECT_LT(sent, 100'000U);
 }
 
+TEST(ManyPieces, AreSoonCountedThoughALinkIsCut) {
+  StoreCluster cluster("ab");
+  cluster.world.network.cuts = {{"n0", "n1"}, {"n1", "n0"}};
+  restart_with(cluster, items(5000));
+  cluster.world.run_for(5s);
+  EXPECT_EQ(cluster.stores["n0"]->shortfall().layout, layout(cluster.view.members));
+  EXPECT_EQ(cluster.stores["n0"]->shortfall().pieces, 5000U);
+}
+
 TEST(ManyPieces, AreAllRepairedThoughTheViewNeverRests) {
   StoreCluster cluster("ab");
   cluster.world.network.delay = 20ms;
