@@ -32,7 +32,10 @@ class Margins {
     lead_ = 30 * wider + across_tile;
     lag_ = 18 * std::sqrt(wider);
     slack_ = across_tile;
-    if (band_ && band_->peak) plateau_ = model::plateau_damping(problem_, *band_->peak);
+    if (band_ && band_->peak) {
+      const int periods = band::period_of(problem_.steps) + 1;
+      plateau_ = model::plateau_of(problem_, *band_->peak, periods).damping;
+    }
   }
 
   double lead() const { return lead_; }

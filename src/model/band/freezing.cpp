@@ -5,9 +5,10 @@
 #include "model/band/freezing.hpp"
 
 #include <algorithm>
+#include <cmath>
 
 #include "base/planted.hpp"
-#include "model/band/lone_cell.hpp"
+#include "model/tissue.hpp"
 
 namespace adhex::model {
 namespace {
@@ -16,6 +17,12 @@ namespace {
 constexpr double depth_lag = 8;
 /// A front may fall below its least speed where a cell is wider than this, in screening lengths.
 constexpr double coarsest_cell = 1.3;
+/// Periods between two looks at the voltages of the tiles that count as excited.
+constexpr int look_interval = 16;
+/// A voltage that is this many times as far from rest as the threshold has blown up.
+constexpr double farthest_voltage = 8;
+/// What an upstroke may still lack after the wait, as a share of its height.
+constexpr double upstroke_slack = 2e-4;
 
 using Strides = std::array<std::ptrdiff_t, directions>;
 
@@ -58,8 +65,15 @@ void spread_warnings(int period, const Strides& strides, TileTable& tiles) {
 }  // namespace
 
 Freezing::Freezing(const Problem& problem, const Cells& cells, const CellBand& band)
-    : problem_(problem), cells_(cells), band_(band) {
-  if (band.peak) plateau_ = plateau_damping(problem, *band.peak);
+    : problem_(problem),
+      cells_(cells),
+      band_(band),
+      rest_(equation_of(problem).info().states.front().initial),
+      threshold_(problem.parameters[threshold_parameter].uniform.value()),
+      wait_periods_(static_cast<int>(
+          std::min<double>(std::ceil(band.wait / time_between(0, 1)), problem.steps))) {
+  if (!band.peak) return;
+  plateau_ = plateau_of(problem, *band.peak, band::period_of(problem.steps) + 1 + wait_periods_);
 }
 
 void Freezing::set_parameters(const Fields& padded) {
@@ -83,21 +97,40 @@ void Freezing::start(const Beat& beat, TileTable& tiles) {
 double Freezing::damping(const TileRecord& tile) const {
   if (band_.least_speed) return *band_.least_speed * *band_.least_speed;
   const int age = band::period_of(problem_.steps) - tile.first_crossing;
-  return age < std::ssize(plateau_) ? plateau_[age] : 0;
+  return age < std::ssize(plateau_.damping) ? plateau_.damping[age] : 0;
 }
 
 double Freezing::time_between(int first, int last) const {
   return (last - first) * (band::period_steps * problem_.dt);
 }
 
-bool Freezing::may_freeze(const TileRecord& tile, int gap, int period) const {
+bool Freezing::may_freeze(Index at, const TileRecord& tile, int gap, int period,
+                          const Departure& departure) const {
   if (planted("tile-freezes-early")) return true;
-  return gap >= band_.lengths * parts_per_length && damping(tile) > 0 &&
-         tile.warned == band::never && time_between(tile.busy_until, period) >= band_.wait;
+  const double lengths = band_.lengths + (band_.least_speed ? depth_lag : 0);
+  return gap >= lengths * parts_per_length && damping(tile) > 0 && tile.warned == band::never &&
+         time_between(tile.busy_until, period) >= band_.wait &&
+         is_above(least_on_plateau(tile, period), at, departure);
+}
+
+/// Whether all its voltages are, and none has blown up.
+bool Freezing::is_above(double least, Index tile, const Departure& departure) const {
+  const double most = rest_ + farthest_voltage * (threshold_ - rest_);
+  const Box cells = band::cells_of(tile).intersect(cells_.owned());
+  return departure(cells, (least + most) / 2) <= (most - least) / 2;
+}
+
+/// A cell that was partly refractory has a lower plateau than a fresh one, and a shorter one. It
+/// may seem older than it is by a wait at most.
+double Freezing::least_on_plateau(const TileRecord& tile, int period) const {
+  if (!band_.peak || plateau_.voltage.empty()) return least_excited();
+  const std::size_t age = period - tile.first_crossing + wait_periods_;
+  return plateau_.voltage[std::min(age, plateau_.voltage.size() - 1)] -
+         upstroke_slack * (*band_.peak - rest_);
 }
 
 bool Freezing::is_outrun(int gap, double lengths_per_ms, int frozen, int period) const {
-  const double needed = band_.lengths - depth_lag + lengths_per_ms * time_between(frozen, period);
+  const double needed = band_.lengths + lengths_per_ms * time_between(frozen, period);
   return gap == deepest || gap >= needed * parts_per_length;
 }
 
@@ -112,7 +145,7 @@ void Freezing::decide_roughly(int period, TileTable& tiles) const {
   });
 }
 
-bool Freezing::decide(int period, TileTable& tiles) {
+bool Freezing::decide(int period, const Departure& departure, TileTable& tiles) {
   if (thicknesses_.empty()) return true;
   if (problem_.rough) {
     decide_roughly(period, tiles);
@@ -121,7 +154,7 @@ bool Freezing::decide(int period, TileTable& tiles) {
   const Strides strides = strides_in(tiles.around);
   if (band_.least_speed) spread_warnings(period, strides, tiles);
   std::vector<std::pair<TileRecord*, int>> depths;
-  bool outrun = true;
+  bool holds = true;
   tiles.owned.for_each([&](Index at) {
     TileRecord& tile = tiles[at];
     if (tile.cells == 0 || tile.uncrossed > 0) return;
@@ -132,13 +165,15 @@ bool Freezing::decide(int period, TileTable& tiles) {
     const auto [gap, depth] = relaxed(&tile, strides, *thickness);
     depths.emplace_back(&tile, depth);
     if (!life.awake(period)) {
-      outrun = outrun && is_outrun(gap, damping(tile) * thickness->discount, life.freezes, period);
-    } else if (may_freeze(tile, gap, period)) {
+      holds = holds && is_outrun(gap, damping(tile) * thickness->discount, life.freezes, period);
+    } else if (may_freeze(at, tile, gap, period, departure)) {
       life.freezes = period + 1;
+    } else if (period % look_interval == 0 && damping(tile) > 0 && tile.warned == band::never) {
+      holds = holds && is_above(least_excited(), at, departure);
     }
   });
   for (const auto& [tile, depth] : depths) tile->depth = depth;
-  return outrun;
+  return holds;
 }
 
 }  // namespace adhex::model

@@ -1,9 +1,12 @@
 // A tile freezes once its cells have all crossed, and enough excited tissue lies between it and any
-// cell that has not. That depth is relaxed from tile to tile, once a period.
+// cell that has not. That depth is relaxed from tile to tile, once a period. That a crossed
+// tile is excited is a premise, which its voltages are held to.
 #pragma once
 
 #include <optional>
 
+#include "model/band/lone_cell.hpp"
+#include "model/band/rule.hpp"
 #include "model/band/screening.hpp"
 #include "model/cell_model.hpp"
 
@@ -18,20 +21,27 @@ class Freezing {
   void start(const Beat& beat, TileTable& tiles);
 
   /// Freezes from the next period on the owned tiles that may. Returns false if a front has fallen
-  /// behind what spreads from a frozen one.
-  bool decide(int period, TileTable& tiles);
+  /// behind what spreads from a frozen one, or if a tile that counts as excited is not.
+  bool decide(int period, const Departure& departure, TileTable& tiles);
 
  private:
   double damping(const TileRecord& tile) const;
   double time_between(int first, int last) const;
   void decide_roughly(int period, TileTable& tiles) const;
-  bool may_freeze(const TileRecord& tile, int gap, int period) const;
+  bool may_freeze(Index at, const TileRecord& tile, int gap, int period,
+                  const Departure& departure) const;
+  bool is_above(double least, Index tile, const Departure& departure) const;
+  double least_excited() const { return (rest_ + threshold_) / 2; }
+  double least_on_plateau(const TileRecord& tile, int period) const;
   bool is_outrun(int gap, double lengths_per_ms, int frozen, int period) const;
 
   const Problem& problem_;
   const Cells& cells_;
   CellBand band_;
-  Values plateau_;                      ///< See plateau_damping().
+  double rest_;
+  double threshold_;
+  int wait_periods_;
+  Plateau plateau_;
   std::optional<Screening> screening_;  ///< Unless nothing ever freezes.
   /// For each owned tile, once it is needed. Empty in a beat in which nothing freezes.
   std::vector<std::optional<Thickness>> thicknesses_;

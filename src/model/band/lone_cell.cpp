@@ -46,20 +46,22 @@ std::span<const double> RestingCell::at(int period) {
   return state_;
 }
 
-Values plateau_damping(const Problem& problem, double peak) {
+Plateau plateau_of(const Problem& problem, double peak, int periods) {
   constexpr double weakest = 0.25;  // Of the damping at first.
   const LoneCell cell(problem);
   Values state = cell.initial_state();
   state[0] = peak;
   const double first = cell.damping(state);
-  Values rates;
-  for (double least = first;
-       least > weakest * first && std::ssize(rates) <= band::period_of(problem.steps);) {
-    rates.push_back(least);
+  Plateau plateau;
+  double lowest = peak;
+  for (double least = first; least > weakest * first && std::ssize(plateau.damping) < periods;) {
+    plateau.damping.push_back(least);
+    plateau.voltage.push_back(lowest);
     cell.run_period(state);
     least = std::min(least, cell.damping(state));
+    lowest = std::min(lowest, state[0]);
   }
-  return rates;
+  return plateau;
 }
 
 }  // namespace adhex::model

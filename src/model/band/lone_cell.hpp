@@ -44,8 +44,13 @@ class RestingCell {
   std::vector<Values> marks_;  ///< Earlier states, at even intervals.
 };
 
-/// The least damping so far in each period after a resting cell is set to `peak`, until the plateau
-/// nears its end, or the run does.
-Values plateau_damping(const Problem& problem, double peak);
+/// A resting cell that is set to `peak`, in each period until its plateau nears its end.
+struct Plateau {
+  Values damping;  ///< The least so far.
+  Values voltage;  ///< Likewise.
+};
+
+/// For at most this many periods.
+Plateau plateau_of(const Problem& problem, double peak, int periods);
 
 }  // namespace adhex::model

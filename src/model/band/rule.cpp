@@ -8,6 +8,7 @@
 #include "model/band/lone_cell.hpp"
 #include "model/band/premises.hpp"
 #include "model/band/waking.hpp"
+#include "model/tissue.hpp"
 
 namespace adhex::model {
 namespace {
@@ -76,6 +77,14 @@ struct BandRule::State {
 
   Calm calm(int period) { return {resting.at(period)[0], floor, period - last_stimulus}; }
 
+  /// Sleepers cross no threshold, so the cell that stands for them must keep far from it.
+  bool rests(int period) {
+    constexpr double farthest = 0.25;  // Of the way from its initial voltage.
+    const double initial = equation_of(problem).info().states.front().initial;
+    const double threshold = problem.parameters[threshold_parameter].uniform.value();
+    return resting.at(period)[0] - initial < farthest * (threshold - initial);
+  }
+
   const Problem& problem;
   const Cells& cells;
   double floor;
@@ -143,7 +152,7 @@ void BandRule::decide(int period, const Departure& departure) {
   State& s = *state_;
   if (!woke_in_time(period, s.calm(period), departure, s.cells, s.tiles)) s.holds = false;
   wake_those_due(period + 1, s.tiles);
-  if (!s.freezing.decide(period, s.tiles)) s.holds = false;
+  if (!s.freezing.decide(period, departure, s.tiles) || !s.rests(period)) s.holds = false;
 }
 
 bool BandRule::holds() const { return state_->holds; }

@@ -32,22 +32,23 @@ struct Ruled {
 
   /// One period, in which the cells before `reached` are this far from rest.
   void pass(int reached, double departure) {
-    const Departure probe = [&](const Box& box, double /*rest*/) {
-      return box.lo[0] < reached ? departure : 0;
+    const Departure probe = [&](const Box& box, double from) {
+      return std::abs((box.lo[0] < reached ? departure : 0) - from);
     };
     rule.observe(period, probe);
     rule.decide(period++, probe);
   }
 
-  /// The period in which the first tile freezes, if the first `count` cross at once.
-  int freezes_behind(int count) {
+  /// The period in which the first tile freezes, if the first `count` cross at once and then keep
+  /// this voltage.
+  int freezes_behind(int count, double voltage = 1) {
     for (int i = 0; i < 40; ++i) pass(320, 2e-14);
     std::vector<Sample> crossings;
     for (std::uint32_t cell = 0; std::cmp_less(cell, count * 64); ++cell) {
       crossings.push_back({.cell = cell, .step = period * band::period_steps - 1});
     }
     rule.note(crossings);
-    while (period < 400) pass(320, 1);
+    while (period < 400) pass(320, voltage);
     return life(0).freezes;
   }
 
@@ -96,6 +97,14 @@ TEST(BandRule, ATileFreezesOnlyFarFromAStalledFrontAndOnItsPlateau) {
   Problem long_run = strip();
   long_run.steps = 10000;
   EXPECT_EQ(Ruled(long_run).freezes_behind(40), band::never);
+}
+
+TEST(BandRule, ATileBelowItsPlateauStaysAwakeAndOneThatFellOrBlewUpFails) {
+  for (const auto [voltage, holds] : {std::pair{0.9, true}, {0.1, false}, {1e9, false}}) {
+    Ruled ruled(strip());
+    EXPECT_EQ(ruled.freezes_behind(40, voltage), band::never) << voltage;
+    EXPECT_EQ(ruled.rule.holds(), holds) << voltage;
+  }
 }
 
 TEST(BandRule, RefusesNewsThatGoesAgainstWhatItKnows) {

@@ -1,0 +1,44 @@
+"""Jobs in which a premise of sleeping fails. Each must end as its dense run does."""
+
+import numpy as np
+import pytest
+from test_sleeping import Run, command, dense, error, paced, strip, tusscher
+
+
+def assert_runs_densely(folder, job):
+    full = Run(folder, dense(job))
+    for run in Run(folder, job), Run(folder, job, "--reference"):
+        assert run.info["dense_reruns"] == 1
+        assert error(run.times, full.times) == 0
+
+
+@pytest.mark.parametrize("amplitude", [10, 50])
+def test_a_run_that_blew_up_has_no_result(amplitude, tmp_path):
+    job = strip(kind="forward", beat=paced(amplitude=amplitude))
+    job["grid"] = {"shape": [40, 30, 1], "spacing": 0.25}
+    job["time"] = {"duration": 100}
+    refusal = command("run", tmp_path, job, "--out", tmp_path / "out", "--threads", 1, code=3)
+    assert "blew up" in refusal["error"]
+
+
+def test_cells_that_fell_back_conduct_a_second_wave(tmp_path):
+    def box(length, start, duration, amplitude):
+        course = {"start": start, "duration": duration, "amplitude": amplitude}
+        return {"lo": [0, 0, 0], "hi": [length, 1, 0]} | course
+
+    rising = [box(40, 30 * i, 1250 - 30 * i, 0.014 / 40) for i in range(40)]
+    job = strip(kind="forward", model={"name": "aliev-panfilov", "epsilon": 0.0005})
+    job["grid"] = {"shape": [160, 2, 1], "spacing": 0.25}
+    job["time"] = {"duration": 1600}
+    job["beat"] = [{"stimulus": [*rising, box(30, 1246, 1, 0.45), box(3.5, 1380, 2, 0.5)]}]
+    assert_runs_densely(tmp_path, job)
+
+
+def test_cells_that_fire_by_themselves_have_times(tmp_path):
+    cells = {"g_k1": 2.49, "k_o": 8.04, "p_nak": 0, "g_bca": 0.00088, "k_naca": 1490}
+    job = tusscher() | {"kind": "forward"}
+    job["model"] |= cells | {"na_o": 208, "ca_o": 0.92}
+    job["grid"] = {"shape": [600, 1, 1], "spacing": 0.1}
+    job["time"] = {"duration": 45}
+    assert not np.isnan(Run(tmp_path, job).times).any()
+    assert_runs_densely(tmp_path, job)
