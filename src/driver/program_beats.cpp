@@ -132,6 +132,7 @@ bool Program::needs_dense_rerun(const Batch& batch, const sweep::Totals& measure
 Program::TeamOps Program::forward_ops(const Batch& batch, bool reverse) {
   sweep::Forward forward = saves_.begin_beat(point(), carried(reverse), reverse);
   forward.phases = phases_of(problem_);
+  forward.shown = assignment_.pause == Pause::wanted;
   TeamOps ops;
   for (int team = 0; team < plan_.teams(); ++team) {
     forward.saved_by = batch.follows(team);

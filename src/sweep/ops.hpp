@@ -73,7 +73,9 @@ struct Forward {
   bool dense = false;   ///< Whether every tile stays awake, though the problem sleeps.
   int phases = 0;       ///< For BandTotals::shares.
   bool coarse = false;  ///< Whether it is on the coarse grid, and saves nothing.
-  ADHEX_FIELDS(beat, from, shape, reversed, first_save, carried, saved_by, dense, phases, coarse)
+  bool shown = false;   ///< Whether its readouts are handed out before its Reverse.
+  ADHEX_FIELDS(beat, from, shape, reversed, first_save, carried, saved_by, dense, phases, coarse,
+               shown)
 };
 
 /// Sums: model::LossSum's for the times and for the traces, then the cells that never crossed, and

@@ -178,7 +178,7 @@ Routine Passes::first_sweep() {
     advance(&beat_.samples);
   }
   // A map of crossings would hide it. A gradient shows it by itself, and a fit then steps back.
-  if (!op_.reversed && !snapshots_.state_is_finite()) {
+  if ((!op_.reversed || op_.shown) && !snapshots_.state_is_finite()) {
     refuse(
         "the simulation blew up: some values are no longer finite. Try a smaller time.dt, or "
         "weaker stimuli");

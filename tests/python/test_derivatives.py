@@ -133,6 +133,20 @@ def test_jax_checks_the_gradient_of_a_stencil_models_traces(local: adhex.Cluster
         adhex.jax.activation_maps(job, ["speed"], local)
 
 
+def test_a_pass_that_pauses_returns_no_map_that_blew_up(local: adhex.Cluster) -> None:
+    pacing = {"center": [0, 0, 0], "radius": 1.5, "duration": 2, "amplitude": 10}
+    keys = {
+        "kind": "forward",
+        "grid": {"shape": [40, 30, 1], "spacing": 0.25},
+        "time": {"duration": 60, "dense": True},
+        "tissue": {"sigma_l": 0.3, "sigma_t": 0.2},
+        "beat": [{"stimulus": [pacing]}],
+    }
+    maps = adhex.jax.activation_maps(adhex.Job(keys), ["sigma_l"], local)
+    with pytest.raises(adhex.Error, match="blew up"):
+        jax.vjp(maps, 0.3)
+
+
 def test_pytorch_checks_the_gradient() -> None:
     """Debian's PyTorch has no CUDA libraries to download, and lives in the system's Python."""
     script = Path(__file__).with_name("torch_check.py")
