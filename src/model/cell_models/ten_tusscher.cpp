@@ -52,6 +52,20 @@ auto bernoulli(const auto& z) {
   return where(z2 < 0.01, fma(even, z2, fma(z, -0.5, 1)), z / (exp(z) - 1));
 }
 
+/// The published rates of h and j have one formula below -40 mV and another above. There the upper
+/// exceeds the lower by `gap`, and its slope by `kink`. A loss would be a staircase, and its
+/// gradient that of a tread. So two terms within 5 mV close both. Each has a mean of 0, which keeps
+/// a front's speed.
+auto joined(const auto& v, const auto& lower, const auto& upper, double gap, double kink) {
+  constexpr double reach = 5;
+  const auto from_below = clamp(1 + (v + 40) / reach, 0, 1);
+  const auto from_above = clamp(1 - (v + 40) / reach, 0, 1);
+  const auto bridge = [&](const auto& z, double jump) {
+    return z * z * (jump * (3 - z) / 4 + kink * reach * (z / 3 - 0.25));
+  };
+  return where(v < -40.0, lower + bridge(from_below, gap), upper + bridge(from_above, -gap));
+}
+
 /// The limit and the rate of m, of h and of j.
 auto sodium_gates(const auto& v) {
   const auto tau_m = sigmoid(v, -60, -5) * (0.1 * sigmoid(v, -35, 5) + 0.1 * sigmoid(v, 50, 200));
@@ -63,9 +77,10 @@ auto sodium_gates(const auto& v) {
                           0.02424 * exp(-0.01052 * v) * sigmoid(v, -40.14, -1 / 0.1378);
   const auto rate_j_high = 0.6 * exp(0.057 * v) * sigmoid(v, -32, -10);
   const auto available = square(sigmoid(v, -71.55, 7.43));
+  const auto rate_h = joined(v, rate_h_low, rate_h_high, 0.00490970425496023, -0.0713331170453403);
+  const auto rate_j = joined(v, rate_j_low, rate_j_high, 0.000371302079755421, 0.00132985899832239);
   return std::tuple_cat(std::tuple{square(sigmoid(v, -56.86, -9.03)), 1 / tau_m},
-                        std::tuple{available, where(v < -40.0, rate_h_low, rate_h_high)},
-                        std::tuple{available, where(v < -40.0, rate_j_low, rate_j_high)});
+                        std::tuple{available, rate_h}, std::tuple{available, rate_j});
 }
 
 /// Those of xr1, xr2, xs, r and s.
