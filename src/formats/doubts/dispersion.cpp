@@ -78,15 +78,15 @@ double step_error(const Wave& wave, double dt) {
   });
 }
 
-double grid_error(const Wave& wave, const Speeds& speeds, const Grid& grid,
-                  const std::vector<model::Tap>& taps, double scale) {
-  const double distance = wave.time / speeds.slowness();
+double grid_error(const Wave& wave, const Grid& grid, const std::vector<model::Tap>& taps,
+                  double scale) {
+  const double distance = wave.time / wave.speeds.slowness();
   return root_mean(wave.spectrum, [&](double omega) {
     const auto lag = [&](double speed) {
       const double k = felt_wavenumber(scale * omega / speed, wave.direction, grid, taps) / scale;
       return omega - speed * k;
     };
-    return loss_of(distance * speeds.along_path(lag));
+    return loss_of(distance * wave.speeds.along_path(lag));
   });
 }
 

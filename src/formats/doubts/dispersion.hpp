@@ -33,11 +33,12 @@ class Speeds {
   std::map<std::uint64_t, Bin> bins_;
 };
 
-/// One source's wave, which crosses the speeds in proportion to their cells.
+/// One source's wave, which crosses its speeds in proportion to their cells.
 struct Wave {
   Spectrum spectrum;  ///< At a receiver.
   Point direction;    ///< A unit vector.
   double time;        ///< ms, for which it travels.
+  Speeds speeds = {};
 };
 
 /// What a receiver far away gets of a source of this half-width.
@@ -46,8 +47,8 @@ Spectrum radiated(Spectrum spectrum, const Grid& grid, double half_width, double
 double step_error(const Wave& wave, double dt);
 
 /// On the grid of these `taps`, with its spacing multiplied by `scale`.
-double grid_error(const Wave& wave, const Speeds& speeds, const Grid& grid,
-                  const std::vector<model::Tap>& taps, double scale = 1);
+double grid_error(const Wave& wave, const Grid& grid, const std::vector<model::Tap>& taps,
+                  double scale = 1);
 
 /// The share that has fewer than four steps in a period.
 double undersampled(const Spectrum& spectrum, double dt);

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <tuple>
 
+#include "base/hash.hpp"
 #include "formats/inputs/wavelets.hpp"
 
 namespace adhex::formats {
@@ -12,6 +13,25 @@ using Form = model::Stimulus::Shape;
 
 /// Of a beat with more, only this many stimuli are paired with its receivers.
 constexpr std::size_t most_paired = 16;
+/// Of a job's pairs, about this many are sampled.
+constexpr std::size_t most_sampled = 1024;
+
+std::vector<Point> places_of(const std::vector<model::Receiver>& receivers, const Grid& grid) {
+  std::vector<Point> places;
+  for (const auto& [element, fraction] : receivers) {
+    Point& place = places.emplace_back(grid.position(element));
+    for (int axis = 0; axis < 3; ++axis) place[axis] += fraction[axis] * grid.spacing[axis];
+  }
+  return places;
+}
+
+std::size_t slowest_of(const std::vector<Point>& places, const SpeedMap& speeds) {
+  std::pair<double, std::size_t> slowest{INFINITY, 0};
+  for (std::size_t i = 0; i < places.size(); ++i) {
+    if (const double speed = speeds.at(places[i]); speed < slowest.first) slowest = {speed, i};
+  }
+  return slowest.second;
+}
 
 double half_width_of(const model::Stimulus& stimulus, const Grid& grid) {
   if (stimulus.shape != Form::box) return stimulus.radius;
@@ -85,32 +105,47 @@ std::pair<Point, Point> Pulses::corners(const StimulusSpec& spec) const {
   return corners;
 }
 
-void Pulses::lengthen_ways(const StimulusSpec& spec,
-                           const std::vector<model::Receiver>& receivers) {
-  const auto [lo, hi] = corners(spec);
-  for (const auto& [element, fraction] : receivers) {
-    Point way{};
-    for (int axis = 0; axis < 3; ++axis) {
-      if (grid_.thin(axis)) continue;
-      const double at = grid_.origin[axis] + (element[axis] + fraction[axis]) * grid_.spacing[axis];
-      way[axis] = std::max({lo[axis] - at, at - hi[axis], 0.0});
-    }
-    for (int axis = 0; axis < 3; ++axis) {
-      Point& longest = pulse_of_.at(&spec)->ways[axis];
-      if (way[axis] > longest[axis]) longest = way;
-    }
+Way Pulses::way_from(const std::pair<Point, Point>& corners, const Point& receiver) const {
+  Way way{receiver, receiver};
+  for (int axis = 0; axis < 3; ++axis) {
+    if (grid_.thin(axis)) continue;
+    way.from[axis] = std::min(std::max(receiver[axis], corners.first[axis]), corners.second[axis]);
   }
+  return way;
 }
 
-void Pulses::find_ways(const std::vector<model::Beat>& beats) {
+std::vector<const StimulusSpec*> Pulses::paired_stimuli(std::size_t beat) const {
+  const std::vector<StimulusSpec>& stimuli = file_.beats[beat].stimuli;
+  const std::size_t stride = (stimuli.size() + most_paired - 1) / most_paired;
+  std::vector<const StimulusSpec*> paired;
+  for (std::size_t i = 0; i < stimuli.size(); ++i) {
+    const auto pulse = pulse_of_.find(&stimuli[i]);
+    if (pulse != pulse_of_.end() && (i % stride == 0 || pulse->second->first == &stimuli[i]))
+      paired.push_back(&stimuli[i]);
+  }
+  return paired;
+}
+
+void Pulses::find_ways(const std::vector<model::Beat>& beats, const SpeedMap* speeds) {
+  std::size_t pairs = 0;
   for (std::size_t beat = 0; beat < beats.size(); ++beat) {
-    const std::vector<StimulusSpec>& stimuli = file_.beats[beat].stimuli;
-    const std::size_t stride = (stimuli.size() + most_paired - 1) / most_paired;
-    for (std::size_t i = 0; i < stimuli.size(); ++i) {
-      const auto pulse = pulse_of_.find(&stimuli[i]);
-      if (pulse == pulse_of_.end() || (i % stride != 0 && pulse->second->first != &stimuli[i]))
-        continue;
-      lengthen_ways(stimuli[i], beats[beat].receivers);
+    pairs += paired_stimuli(beat).size() * beats[beat].receivers.size();
+  }
+  const std::size_t one_in = pairs / most_sampled + 1;
+  for (std::size_t beat = 0; beat < beats.size(); ++beat) {
+    const std::vector<Point> receivers = places_of(beats[beat].receivers, grid_);
+    const std::size_t slowest = speeds != nullptr ? slowest_of(receivers, *speeds) : 0;
+    for (const StimulusSpec* spec : paired_stimuli(beat)) {
+      Pulse& pulse = *pulse_of_.at(spec);
+      const auto source = corners(*spec);
+      for (std::size_t i = 0; i < receivers.size(); ++i) {
+        const Way way = way_from(source, receivers[i]);
+        for (int axis = 0; axis < 3; ++axis) {
+          if (way.extent(axis) > pulse.longest[axis].extent(axis)) pulse.longest[axis] = way;
+        }
+        if (speeds != nullptr && (mix(--pairs) % one_in == 0 || i == slowest))
+          pulse.others.push_back(way);
+      }
     }
   }
 }

@@ -4,6 +4,7 @@
 #include <deque>
 #include <map>
 
+#include "formats/doubts/speed_map.hpp"
 #include "formats/inputs/cutting.hpp"
 #include "formats/inputs/spectrum.hpp"
 
@@ -16,7 +17,10 @@ struct Pulse {
   double start = INFINITY;       ///< The earliest.
   double half_width = INFINITY;  ///< mm, of the smallest.
   /// For each axis, the way from a source to a receiver that is longest along it.
-  std::array<Point, 3> ways{};
+  std::array<Way, 3> longest{};
+  /// Where the speed varies, a shorter way may be worse. These are those to each beat's receiver
+  /// in the slowest cell, and an even sample of all.
+  std::vector<Way> others;
 
   /// Whether it is not just on for a duration.
   bool oscillates() const { return first->frequency || first->wavelet; }
@@ -31,8 +35,8 @@ class Pulses {
 
   /// Finds where the regions lie.
   void cut(const Block& block);
-  /// Then, with the finished beats.
-  void find_ways(const std::vector<model::Beat>& beats);
+  /// Then, with the finished beats. `speeds` is null if they do not vary.
+  void find_ways(const std::vector<model::Beat>& beats, const SpeedMap* speeds);
 
   const std::deque<Pulse>& all() const { return pulses_; }
 
@@ -45,7 +49,8 @@ class Pulses {
 
   /// The corners of a box in which its waves start.
   std::pair<Point, Point> corners(const StimulusSpec& spec) const;
-  void lengthen_ways(const StimulusSpec& spec, const std::vector<model::Receiver>& receivers);
+  Way way_from(const std::pair<Point, Point>& corners, const Point& receiver) const;
+  std::vector<const StimulusSpec*> paired_stimuli(std::size_t beat) const;
 
   const JobFile& file_;
   const Grid& grid_;

@@ -35,14 +35,15 @@ StencilSurvey::StencilSurvey(const JobFile& file, ArrayShelf& shelf, const model
   if (speed.number() != nullptr) {
     speeds_.add(*speed.number());
   } else {
-    speed_.emplace(speed, shelf, problem.grid);
+    speed_.emplace(speed, file, shelf, problem.grid);
   }
 }
 
 void StencilSurvey::cut(const Block& block) {
   Speeds speeds;
   if (speed_) {
-    for (const double speed : speed_->read(block.cells, block.cells.owned())) speeds.add(speed);
+    for (const double speed : speed_->field().read(block.cells, block.cells.owned()))
+      speeds.add(speed);
   }
   if (!info_.wave_speed.empty()) pulses_.cut(block);
   const ThinWalls walls =
@@ -53,7 +54,7 @@ void StencilSurvey::cut(const Block& block) {
 }
 
 double StencilSurvey::grid_error_of(const Wave& wave, double scale) const {
-  return grid_error(wave, speeds_, problem_.grid, taps_, scale);
+  return grid_error(wave, problem_.grid, taps_, scale);
 }
 
 /// Echoes travel for the whole run. A step gains nothing by being far better than the grid.
@@ -62,7 +63,8 @@ double StencilSurvey::step_for_waves(const Pulse& pulse, double longest) const {
   const double duration = *file_.time.duration;
   Wave wave{radiated(pulse.spectrum(duration, 0), grid, pulse.half_width, speeds_.slowness()),
             {},
-            std::max(duration - pulse.start, 0.0)};
+            std::max(duration - pulse.start, 0.0),
+            speeds_};
   wave.direction[std::ranges::min(Index{0, 1, 2}, {}, [&](int axis) {
     return std::pair(grid.thin(axis), grid.spacing[axis]);
   })] = 1;
@@ -104,16 +106,49 @@ double StencilSurvey::accurate_step(double stable_step) const {
   return step;
 }
 
+std::optional<Wave> StencilSurvey::wave_along(const Way& way, double time) const {
+  const double length = way.length();
+  if (!(length > 0 && std::isfinite(length) && time > 0)) return std::nullopt;
+  Wave wave{};
+  if (speed_) wave.speeds = speed_->along(way, time);
+  if (wave.speeds.empty()) wave.speeds = speeds_;
+  for (int axis = 0; axis < 3; ++axis) wave.direction[axis] = way.extent(axis) / length;
+  wave.time = std::min(length * wave.speeds.slowness(), time);
+  return wave;
+}
+
+/// The leading term of the phase that it loses, for a stencil whose order is twice its radius.
+double StencilSurvey::coarseness(const Wave& wave) const {
+  const auto lag = [&](double speed) {
+    double sum = 0;
+    for (int axis = 0; axis < 3; ++axis) {
+      const double crossing = wave.direction[axis] * problem_.grid.spacing[axis] / speed;
+      double term = wave.direction[axis] * wave.direction[axis];
+      for (int i = 0; i < info_.radius; ++i) term *= crossing * crossing;
+      sum += term;
+    }
+    return sum;
+  };
+  return wave.time / wave.speeds.slowness() * wave.speeds.along_path(lag);
+}
+
 std::vector<Wave> StencilSurvey::arrivals(const Pulse& pulse) const {
   const double duration = problem_.dt * problem_.steps;
-  const Spectrum spectrum = radiated(pulse.spectrum(duration, problem_.dt), problem_.grid,
-                                     pulse.half_width, speeds_.slowness());
-  std::vector<Wave> waves;
-  for (Point way : pulse.ways) {
-    const double length = std::sqrt(squared_distance(way, {}));
-    if (length == 0 || pulse.start >= duration) continue;
-    for (double& part : way) part /= length;
-    waves.push_back({spectrum, way, std::min(length * speeds_.slowness(), duration - pulse.start)});
+  const auto waves_along = [&](std::span<const Way> ways) {
+    std::vector<Wave> waves;
+    for (const Way& way : ways) {
+      if (auto wave = wave_along(way, duration - pulse.start)) waves.push_back(std::move(*wave));
+    }
+    return waves;
+  };
+  std::vector<Wave> waves = waves_along(pulse.longest);
+  if (const std::vector<Wave> others = waves_along(pulse.others); !others.empty()) {
+    waves.push_back(std::ranges::max(others, {}, [&](const Wave& w) { return coarseness(w); }));
+    waves.push_back(std::ranges::max(others, {}, &Wave::time));
+  }
+  const Spectrum spectrum = pulse.spectrum(duration, problem_.dt);
+  for (Wave& wave : waves) {
+    wave.spectrum = radiated(spectrum, problem_.grid, pulse.half_width, wave.speeds.slowness());
   }
   return waves;
 }
@@ -150,7 +185,7 @@ void StencilSurvey::doubt_step(const std::string& key, const Wave& wave, Notes& 
 }
 
 void StencilSurvey::doubt_waves(Notes& notes) {
-  pulses_.find_ways(problem_.beats);
+  pulses_.find_ways(problem_.beats, speed_ ? &*speed_ : nullptr);
   struct Worst {
     double error = 0;
     const Pulse* pulse = nullptr;

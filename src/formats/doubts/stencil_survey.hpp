@@ -27,7 +27,11 @@ class StencilSurvey {
   double step_for_waves(const Pulse& pulse, double longest) const;
   double step_for_others(const Pulse& pulse, double longest) const;
   double grid_error_of(const Wave& wave, double scale = 1) const;
-  /// The first arrivals at the farthest receivers.
+  /// With no spectrum. Nothing if it goes nowhere.
+  std::optional<Wave> wave_along(const Way& way, double time) const;
+  /// It rises with grid_error_of() among the waves of one pulse, and costs far less.
+  double coarseness(const Wave& wave) const;
+  /// The first arrivals at the farthest receivers, and those that slow cells spoil most.
   std::vector<Wave> arrivals(const Pulse& pulse) const;
   void doubt_grid(const std::string& key, const Wave& wave, Notes& notes) const;
   void doubt_step(const std::string& key, const Wave& wave, Notes& notes) const;
@@ -41,8 +45,8 @@ class StencilSurvey {
   const model::EquationInfo& info_;
   std::vector<model::Tap> taps_;
   Pulses pulses_;
-  std::optional<Field> speed_;  ///< A wave equation's, if it varies.
-  std::mutex mutex_;            ///< Guards the two below.
+  std::optional<SpeedMap> speed_;  ///< A wave equation's, if it varies.
+  std::mutex mutex_;               ///< Guards the two below.
   Speeds speeds_;
   ThinWalls walls_;
 };
