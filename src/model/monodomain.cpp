@@ -64,8 +64,9 @@ StepLimit Monodomain::step_limit(const Problem& problem, const Cells& cells,
   Pages coefficients(tensor_members * rows.size());
   const Lists stored = link_lines(rows, Rates(rows, problem.dt));
   Elements(rows, stored).assemble(tissue_values(problem, cells, padded), coefficients.data());
-  // An element's stiffest mode varies along one direction, or at the corners is a chequerboard.
-  const auto largest = problem.quadrature == Quadrature::gauss ? largest_eigenvalue : largest_trace;
+  // An element's stiffest mode varies along one direction, or at the corners along two or three.
+  const auto largest =
+      problem.quadrature == Quadrature::gauss ? largest_eigenvalue : largest_nodal_eigenvalue;
   return {.diffusion = 4 * largest(coefficients.span()),
           .reaction = largest_stiffness(problem, cells, padded)};
 }

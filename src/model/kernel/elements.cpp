@@ -118,6 +118,19 @@ bool bounds_eigenvalues(double bound, const Tensor<double>& t) {
   return yy > 0 && bound - t.zz - t.xz * t.xz / xx - yz * yz / yy > 0;
 }
 
+/// `bound`, or the largest eigenvalue from above if that is more. Infinite for a NaN.
+double raised_to_eigenvalues(double bound, const Tensor<double>& tensor) {
+  constexpr double slack = 1e-12;
+  if (bounds_eigenvalues(bound, tensor)) return bound;
+  double above = (tensor.xx + tensor.yy + tensor.zz) * (1 + slack);
+  if (!(above < std::numeric_limits<double>::max())) return std::numeric_limits<double>::infinity();
+  for (double below = bound; above - below > slack * above;) {
+    const double middle = (below + above) / 2;
+    (bounds_eigenvalues(middle, tensor) ? above : below) = middle;
+  }
+  return std::max(bound, above);
+}
+
 }  // namespace
 
 Elements::Elements(const Rows& rows, const Lists& stored)
@@ -233,31 +246,21 @@ void Elements::scale(const Line& line, double* plane, double factor) const {
   }
 }
 
-double largest_trace(std::span<const double> coefficients) {
-  double largest = 0;
-  for (std::size_t offset = 0; offset < coefficients.size() / tensor_members; ++offset) {
-    const Tensor<double> tensor = scaled_diffusivity(coefficients, offset);
-    const double trace = tensor.xx + tensor.yy + tensor.zz;
-    if (std::isnan(trace)) return std::numeric_limits<double>::infinity();
-    largest = std::max(largest, trace);
-  }
-  return largest;
-}
-
 double largest_eigenvalue(std::span<const double> coefficients) {
-  constexpr double slack = 1e-12;
   double bound = std::numeric_limits<double>::min();
   for (std::size_t offset = 0; offset < coefficients.size() / tensor_members; ++offset) {
-    const Tensor<double> tensor = scaled_diffusivity(coefficients, offset);
-    if (bounds_eigenvalues(bound, tensor)) continue;
-    double above = (tensor.xx + tensor.yy + tensor.zz) * (1 + slack);
-    if (!(above < std::numeric_limits<double>::max()))
-      return std::numeric_limits<double>::infinity();
-    for (double below = bound; above - below > slack * above;) {
-      const double middle = (below + above) / 2;
-      (bounds_eigenvalues(middle, tensor) ? above : below) = middle;
-    }
-    bound = std::max(bound, above);
+    bound = raised_to_eigenvalues(bound, scaled_diffusivity(coefficients, offset));
+  }
+  return bound;
+}
+
+double largest_nodal_eigenvalue(std::span<const double> coefficients) {
+  double bound = std::numeric_limits<double>::min();
+  for (std::size_t offset = 0; offset < coefficients.size() / tensor_members; ++offset) {
+    const auto [xx, yy, zz, xy, xz, yz] = scaled_diffusivity(coefficients, offset);
+    // What fluxes() does to the mode of three axes, and to those of two.
+    bound = raised_to_eigenvalues(std::max(bound, xx + yy + zz),
+                                  {xx + yy, xx + zz, yy + zz, yz, xz, xy});
   }
   return bound;
 }

@@ -62,7 +62,7 @@ class Elements {
 /// The largest eigenvalue of any solid element's D[a][b] / (h_a h_b), from above and within
 /// rounding.
 double largest_eigenvalue(std::span<const double> coefficients);
-/// The largest trace of any of them. Infinite if one is NaN.
-double largest_trace(std::span<const double> coefficients);
+/// What takes its place with nodal quadrature: the trace, or up to 4/3 of it with oblique fibres.
+double largest_nodal_eigenvalue(std::span<const double> coefficients);
 
 }  // namespace adhex::model

@@ -42,6 +42,17 @@ TEST(StableStep, FollowsTheTraceWithNodalQuadrature) {
   EXPECT_NEAR(nodal({4, 1, 4}, {0, 1, 0}), limit(2 * 0.0875, 0.2), 1e-12);
 }
 
+TEST(StableStep, IsBelowTheTracesWithNodalQuadratureAndFibresOnADiagonal) {
+  Problem problem = TissueCase(0).problem;
+  problem.quadrature = Quadrature::nodal;
+  problem.grid = {{4, 4, 4}, {0.2, 0.2, 0.2}};
+  const Values tissue{0.3, 0.01, 1, -1, 1};
+  for (std::size_t i = 0; i < tissue.size(); ++i) problem.parameters[i].uniform = tissue[i];
+  const Cells cells(problem.grid, problem.grid.box(), 1, {});
+  EXPECT_NEAR(equation_of(problem).step_limit(problem, cells, {}).step(),
+              limit(2 * 0.01 + 4.0 / 3 * 0.29, 0.2), 1e-12);
+}
+
 TEST(StableStep, FindsTheWorstElementAndTheWorstCell) {
   TissueCase given(3);
   Problem problem = given.problem;
