@@ -217,5 +217,8 @@ class Program {
 
 /// The register with d loss / d readout.
 inline std::string pull_name(int beat) { return "pull_" + std::to_string(beat); }
+/// Those of `verify`: a tangent run's readouts, and an output of the dense run.
+inline std::string change_name(int beat) { return "change_" + std::to_string(beat); }
+inline std::string dense_name(const std::string& output) { return "dense_" + output; }
 
 }  // namespace adhex::driver

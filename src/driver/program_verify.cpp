@@ -36,9 +36,6 @@ double total(std::span<const ExactSum> sums) {
   return all.value();
 }
 
-std::string change_name(int beat) { return "change_" + std::to_string(beat); }
-std::string dense_name(const std::string& output) { return "dense_" + output; }
-
 /// From the totals of some Compares, as if their arrays were one: the two 2-norms, and the worse of
 /// the errors in that norm and in the largest entry.
 Check closeness(std::string name, const sweep::Totals& totals, double tolerance) {

@@ -82,7 +82,7 @@ class Preparation {
   }
 
  private:
-  bool is_heart_tissue() const { return file_.parameters.contains("sigma_l"); }
+  bool is_heart_tissue() const { return equation_of(job_.problem).scalar_cell() != nullptr; }
 
   Index own_blocks() const {
     const int radius = equation_of(job_.problem).info().radius;
@@ -203,6 +203,7 @@ class Preparation {
       if (regions) regions->cut(block);
       if (stencil_) stencil_->cut(block);
     });
+    parameters_->check_claims();
     if (const auto hint = hint_on_conductivity(parameters_->spread("sigma_l"))) {
       hints_.push_back(*hint);
     }

@@ -7,6 +7,7 @@
 #include "formats/report/report.hpp"
 #include "formats/result/assemble.hpp"
 #include "formats/result/draft.hpp"
+#include "formats/result/names.hpp"
 #include "formats/result/residuals.hpp"
 
 namespace adhex::formats {
@@ -56,7 +57,7 @@ class Files {
 /// A fit's residuals, and what it held out. They are left out if the beat's recording is lost.
 void write_points(const Files& files, Result& result, int beat, const Canvases& canvases,
                   int threads) {
-  const std::string held_out = fmt::format("held_out_{}", beat);
+  const std::string held_out = held_out_name(beat);
   try {
     if (const auto text = residuals_csv(result, beat, canvases, threads)) {
       files.write(fmt::format("residuals_{}.csv", beat), *text);

@@ -7,7 +7,6 @@
 
 #include "base/error.hpp"
 #include "model/stencil_model.hpp"
-#include "model/step_trial.hpp"
 
 namespace adhex::model {
 namespace {
@@ -77,6 +76,7 @@ void check_linear_at(const StepTrial& trial, const Place& place) {
     const Values there = trial.slopes(origin, s);
     for (std::size_t input = 0; input < trial.first_parameter(); ++input) {
       if (agree(there[input], here[input])) continue;
+      if (!std::isfinite(there[input]) && !std::isfinite(here[input])) continue;
       bad_input(
           "its summary says that it is linear, but the slope of the next {} by {} changes from "
           "{:.7g} to {:.7g} with the states, the stencil and the source; say false there",
@@ -89,6 +89,27 @@ void check_linear(const StepTrial& trial) {
   std::uint64_t seed = 0;
   for (const double size : {1.0, 1e-3, 1e3, 1e-6, 1e6, 1e12}) {
     for (int draw = 0; draw < 8; ++draw) check_linear_at(trial, trial.place_off_rest(size, ++seed));
+  }
+}
+
+/// Cells that no source has reached are left out, so their states must stay 0 whatever a
+/// differentiated parameter does.
+void check_homogeneous_at(const StepTrial& trial, const Place& rest, const Problem& problem) {
+  constexpr const char* cure = "remove that claim, or give time.dense = true";
+  const Values next = trial.step(rest);
+  for (std::size_t s = 0; s < trial.states(); ++s) {
+    if (std::abs(next[s]) > 0) {
+      bad_input("it says that it is homogeneous, but a step from rest gives {} = {:.4g}; {}",
+                trial.name(s), next[s], cure);
+    }
+    const Values slopes = trial.slopes(rest, s);
+    for (std::size_t p = 0; p < problem.parameters.size(); ++p) {
+      if (problem.parameters[p].differentiate &&
+          std::abs(slopes[trial.first_parameter() + p]) > 0) {
+        bad_input("it says that it is homogeneous, but at rest the next {} depends on {}; {}",
+                  trial.name(s), problem.parameters[p].name, cure);
+      }
+    }
   }
 }
 
@@ -149,18 +170,72 @@ void check_gates(const StepTrial& trial, const ScalarCell& cell) {
   }
 }
 
-}  // namespace
-
-void check_claims(const Equation& equation) {
-  const EquationInfo& info = equation.info();
-  const StepTrial trial(equation);
+void check_step(const Equation& equation, const StepTrial& trial) {
   check_slopes(trial);
   if (const ScalarCell* cell = equation.scalar_cell()) {
     if (cell->fastest_gate != nullptr) check_gates(trial, *cell);
-    return;
+  } else if (equation.scalar_stencil()->linear) {
+    check_linear(trial);
   }
+}
+
+/// A caller goes on to other values of what it differentiates. The sign stays.
+void widen(StepTrial::Range& range) {
+  constexpr double share = 0.1;
+  range = {range.least - share * std::abs(range.least),
+           range.most + share * (range.most == 0 ? 1 : std::abs(range.most))};
+}
+
+bool has_finite_slopes(const StepTrial& trial, const Place& place) {
+  for (std::size_t s = 0; s < trial.states(); ++s) {
+    const Values slopes = trial.slopes(place, s);
+    const auto by_states = std::span(slopes).first(trial.states());
+    if (!std::ranges::all_of(by_states, [](double x) { return std::isfinite(x); })) return false;
+  }
+  return true;
+}
+
+}  // namespace
+
+void check_claims(const Problem& problem, std::vector<StepTrial::Range> ranges) {
+  const Equation& equation = equation_of(problem);
+  std::vector<StepTrial::Range> wider = ranges;
+  for (std::size_t p = 0; p < wider.size(); ++p) {
+    if (problem.parameters[p].differentiate) widen(wider[p]);
+  }
+  const StepTrial given(equation, std::move(ranges));
+  const StepTrial moved(equation, std::move(wider));
+  for (const StepTrial* trial : {&given, &moved}) {
+    check_step(equation, *trial);
+    if (!equation.info().homogeneous || problem.dense) continue;
+    for (std::uint64_t seed = 0; seed < 64; ++seed) {
+      check_homogeneous_at(*trial, trial->resting_place(seed), problem);
+    }
+  }
+}
+
+bool bears_rewinding(const Equation& equation) {
+  constexpr double rounding = 1e-15;
+  const StepTrial trial(equation);
+  for (const Place& usual : trial.usual_places()) {
+    for (std::size_t gate = 1; gate < trial.states(); ++gate) {
+      Place place = usual;
+      for (const double edge : {0.0, 1.0, equation.info().states[gate].initial}) {
+        for (const double error : {-rounding, rounding}) {
+          place.inputs[gate] = edge + error * std::max(std::abs(edge), 1.0);
+          if (!has_finite_slopes(trial, place)) return false;
+        }
+      }
+    }
+  }
+  return true;
+}
+
+void check_claims(const Equation& equation) {
+  const EquationInfo& info = equation.info();
+  check_step(equation, StepTrial(equation));
+  if (equation.scalar_stencil() == nullptr) return;
   check_radius(*equation.scalar_stencil(), info.radius);
-  if (equation.scalar_stencil()->linear) check_linear(trial);
   if (!info.wave_speed.empty() &&
       std::ranges::count(info.parameters, info.wave_speed, &ParameterInfo::name) == 0) {
     bad_input("its summary names the speed {}, which is none of its parameters", info.wave_speed);

@@ -2,11 +2,18 @@
 // each claim, and a false one would give wrong values or gradients with no other sign.
 #pragma once
 
-#include "model/equation.hpp"
+#include "model/step_trial.hpp"
 
 namespace adhex::model {
 
 /// Throws a bad-input Failure if a slope, `linear`, the radius or fastest_gate() is shown wrong.
 void check_claims(const Equation& equation);
+
+/// The same for the values that a job gives the parameters, and for `homogeneous` too.
+void check_claims(const Problem& problem, std::vector<StepTrial::Range> ranges);
+
+/// A gate that is run backwards returns only to within its rounding, so one that was at the edge of
+/// its range may land beyond it. Whether a cell model's slopes are finite there.
+bool bears_rewinding(const Equation& equation);
 
 }  // namespace adhex::model

@@ -146,7 +146,8 @@ struct EquationInfo {
   ReadoutKind readout = ReadoutKind::activation;
   std::vector<StateInfo> states;
   std::vector<ParameterInfo> parameters;
-  std::string wave_speed;  ///< See StencilSummary.
+  std::string wave_speed;    ///< See StencilSummary.
+  bool homogeneous = false;  ///< See stencil_model.hpp.
 };
 
 /// Bytes that a Stepper holds.

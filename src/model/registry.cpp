@@ -38,11 +38,7 @@ std::vector<std::unique_ptr<Equation>>& installed() {
   return all;
 }
 
-/// A parameter's name is a key in a job file, and names registers, saved items and files.
 void check_names(const EquationInfo& info) {
-  const std::regex reserved(
-      "name|fibres|wall_reach|scale|mask|regions|continued|samples|adjoint|"
-      "(grad|guess|direction|activation|traces|observed|weights|region|pull|change)_.*");
   if (!std::regex_match(info.name, std::regex("[a-z][a-z0-9_-]{0,63}"))) {
     bad_input("a model's name has lower-case letters, digits, '-' and '_', unlike \"{}\"",
               info.name);
@@ -54,9 +50,7 @@ void check_names(const EquationInfo& info) {
     if (!std::regex_match(name, std::regex("[A-Za-z]\\w{0,63}"))) {
       bad_input("a parameter's name has letters, digits and '_', unlike \"{}\"", name);
     }
-    if (!seen.insert(name).second || std::regex_match(name, reserved)) {
-      bad_input("the name of the parameter {} is taken", name);
-    }
+    if (!seen.insert(name).second) bad_input("the name of the parameter {} is taken", name);
   }
 }
 
@@ -69,6 +63,12 @@ const Equation& install(CompiledModel model, std::string_view version) {
   std::unique_ptr<Equation> equation = make_equation(model);
   check_names(equation->info());
   check_claims(*equation);
+  auto* cell = std::get_if<CompiledCell>(&model);
+  if (cell != nullptr && cell->scalar.fastest_gate != nullptr && !bears_rewinding(*equation)) {
+    // Gates that count as fast are taped.
+    cell->scalar.fastest_gate = [](const double* /*parameters*/) -> double { return INFINITY; };
+    equation = make_equation(model);
+  }
   return *installed().emplace_back(std::move(equation));
 }
 

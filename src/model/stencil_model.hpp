@@ -68,6 +68,8 @@ enum StencilInput : std::uint8_t { stencil_input, source_input, stencil_inputs }
 
 template <class Model>
 struct Pointwise {
+  static_assert(Model::states.size() + Model::parameters.size() <= 64 - stencil_inputs,
+                "a stencil model has at most 62 states and parameters in all");
   static constexpr auto states = Model::states;
   static constexpr std::array<CellParameter, stencil_inputs + Model::parameters.size()>
       parameters{};

@@ -26,8 +26,11 @@ double stencil_step(const Equation& equation, const double* parameters) {
 
 }  // namespace
 
-StepTrial::StepTrial(const Equation& equation)
-    : equation_(equation), info_(equation.info()), parameters_(info_.parameters) {
+StepTrial::StepTrial(const Equation& equation, std::vector<Range> ranges)
+    : equation_(equation),
+      info_(equation.info()),
+      parameters_(info_.parameters),
+      ranges_(std::move(ranges)) {
   for (const StateInfo& state : info_.states) names_.push_back(state.name);
   if (const ScalarStencil* stencil = equation.scalar_stencil()) {
     names_.insert(names_.end(), {"stencil", "source"});
@@ -56,14 +59,18 @@ Values StepTrial::slopes(const Place& place, std::size_t state) const {
   return slopes;
 }
 
+double StepTrial::parameter_value(std::size_t parameter, std::uint64_t seed) const {
+  const double noise = seeded_uniform(seed, first_parameter() + parameter);
+  if (ranges_.empty()) return moved(parameters_[parameter].fallback.value_or(0), 0.1, noise);
+  const auto [least, most] = ranges_[ranges_.size() - parameters_.size() + parameter];
+  return std::lerp(least, most, std::clamp(0.5 + 2 * noise, 0.0, 1.0));
+}
+
 StepTrial::Place StepTrial::resting_place(std::uint64_t seed) const {
   Values inputs;
   for (const StateInfo& state : info_.states) inputs.push_back(state.initial);
   inputs.resize(first_parameter());
-  for (const ParameterInfo& parameter : parameters_) {
-    inputs.push_back(
-        moved(parameter.fallback.value_or(0), 0.1, seeded_uniform(seed, inputs.size())));
-  }
+  for (std::size_t p = 0; p < parameters_.size(); ++p) inputs.push_back(parameter_value(p, seed));
   const double* parameters = inputs.data() + first_parameter();
   const ScalarCell* cell = equation_.scalar_cell();
   const double stable =
@@ -99,7 +106,10 @@ void StepTrial::add_action_potential(double kick, std::uint64_t seed,
 std::vector<StepTrial::Place> StepTrial::usual_places() const {
   std::vector<Place> places;
   if (equation_.scalar_cell() != nullptr) {
-    for (const double kick : {0.1, 0.6, 1.3}) add_action_potential(kick, places.size(), places);
+    const bool varies = std::ranges::any_of(ranges_, [](Range r) { return r.least < r.most; });
+    for (int draw = 0; draw < (varies ? 8 : 1); ++draw) {
+      for (const double kick : {0.1, 0.6, 1.3}) add_action_potential(kick, places.size(), places);
+    }
     return places;
   }
   for (const double size : {0.01, 0.1, 1.0, 10.0}) {

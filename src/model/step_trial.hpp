@@ -17,7 +17,15 @@ class StepTrial {
     double dt;
   };
 
-  explicit StepTrial(const Equation& equation);
+  /// The values that one of the equation's parameters takes in a job.
+  struct Range {
+    double least;
+    double most;
+  };
+
+  /// With no `ranges`, the parameters are near their defaults, and none of them is 0. Otherwise
+  /// there is one for each of the equation's, and most places are at corners of them.
+  explicit StepTrial(const Equation& equation, std::vector<Range> ranges = {});
 
   std::size_t states() const { return info_.states.size(); }
   std::size_t first_parameter() const { return names_.size() - parameters_.size(); }
@@ -32,15 +40,16 @@ class StepTrial {
   std::vector<Place> usual_places() const;
   /// For a stencil model: about `size` from its rest.
   Place place_off_rest(double size, std::uint64_t seed) const;
+  Place resting_place(std::uint64_t seed) const;
 
  private:
-  /// At rest, with parameters near their defaults, and none of them 0.
-  Place resting_place(std::uint64_t seed) const;
+  double parameter_value(std::size_t parameter, std::uint64_t seed) const;
   void add_action_potential(double kick, std::uint64_t seed, std::vector<Place>& places) const;
 
   const Equation& equation_;
   const EquationInfo& info_;
   std::span<const ParameterInfo> parameters_;
+  std::vector<Range> ranges_;
   std::vector<std::string> names_;
   decltype(ScalarCell::step) step_;
   decltype(ScalarCell::reverse) reverse_;

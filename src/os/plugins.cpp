@@ -9,6 +9,7 @@
 
 #include "model/registry.hpp"
 #include "os/files.hpp"
+#include "os/plugin_names.hpp"
 #include "protocol/piece.hpp"
 
 namespace adhex::os {
@@ -42,8 +43,10 @@ const model::Equation& load_plugin(const std::filesystem::path& file) {
     if (exported<char>(library, "adhex_plugin_interface") != model::interface_hash()) {
       bad_input("it was built for another version of adhex; build it again");
     }
-    return model::install(*exported<model::CompiledModel>(library, "adhex_plugin_model"),
-                          content_hash(code).hex());
+    const model::Equation& equation = model::install(
+        *exported<model::CompiledModel>(library, "adhex_plugin_model"), content_hash(code).hex());
+    check_parameter_names(equation);
+    return equation;
   } catch (const Failure& failure) {
     throw Failure(failure.kind(),
                   fmt::format("cannot load the plug-in {}: {}", file.string(), failure.what()));

@@ -3,9 +3,13 @@
 #include <algorithm>
 #include <cmath>
 
+#include "formats/blame.hpp"
 #include "formats/inputs/fibre.hpp"
 #include "formats/inputs/layout.hpp"
+#include "formats/inputs/worst_fibres.hpp"
+#include "model/claims.hpp"
 #include "model/parameter_names.hpp"
+#include "model/registry.hpp"
 
 namespace adhex::formats {
 namespace {
@@ -26,26 +30,6 @@ fit::Unknown* mover_of(const std::string& parameter, fit::Settings& settings) {
 /// More conductivity never steadies a step. Of other parameters that is not known.
 bool worst_at_upper_bound(const fit::Unknown& unknown) {
   return model::is_conductivity(unknown.targets.front());
-}
-
-/// Turns each fibre so that the cell conducts best along the finest axis, and worst along the
-/// coarsest. No other fibres give any element a larger eigenvalue or trace.
-void turn_to_worst(const model::Problem& problem, Fields& fields) {
-  const Grid& grid = problem.grid;
-  const auto [finest, coarsest] = std::ranges::minmax(
-      Index{0, 1, 2}, {}, [&](int axis) { return std::pair(grid.thin(axis), grid.spacing[axis]); });
-  const auto value = [&](const model::Parameter& parameter, std::size_t i) {
-    return parameter.uniform ? *parameter.uniform : fields.at(parameter.name)[i];
-  };
-  const auto& along = *std::ranges::find(problem.parameters, "sigma_l", &model::Parameter::name);
-  const auto& across = *std::ranges::find(problem.parameters, "sigma_t", &model::Parameter::name);
-  for (int axis = 0; axis < 3; ++axis) {
-    Values& part = fields.at(fibre_names[axis]);
-    for (std::size_t i = 0; i < part.size(); ++i) {
-      const int worst = value(along, i) >= value(across, i) ? finest : coarsest;
-      part[i] = axis == worst ? 1 : 0;
-    }
-  }
 }
 
 std::string advice_on_images(const Field& field, double reach) {
@@ -187,7 +171,9 @@ Fields ParameterCutter::cut(const Block& block) {
 
 void ParameterCutter::find_stable_steps(const Cells& cells, const Fields& guess) {
   const auto tally = [&](unsigned corner, const Fields& fields) {
-    const model::StepLimit part = equation_of(job_.problem).step_limit(job_.problem, cells, fields);
+    model::StepLimit part = equation_of(job_.problem).step_limit(job_.problem, cells, fields);
+    if (mover_of(fibre_names[0], job_.fit) != nullptr)
+      part.add(limit_of_oblique_fibres(job_.problem, fields));
     const std::lock_guard lock(stable_mutex_);
     stable_[corner].add(part);
   };
@@ -267,6 +253,23 @@ Spread ParameterCutter::spread(const std::string& parameter) const {
     if (candidate.name == parameter && candidate.uniform) spread.add(*candidate.uniform);
   }
   return spread;
+}
+
+void ParameterCutter::check_claims() const {
+  const model::Problem& problem = job_.problem;
+  if (model::is_built_in(problem.model)) return;
+  std::vector<model::StepTrial::Range> ranges;
+  for (const model::Parameter& parameter : problem.parameters) {
+    Spread values = spread(parameter.name);
+    const fit::Unknown* unknown = mover_of(parameter.name, job_.fit);
+    if (unknown != nullptr && !unknown->is_factor()) {
+      for (const double bound : unknown->bounds) values.add(bound);
+    }
+    if (values.count == 0) values.add(0.0);  // A field of fibres, which no step sees.
+    ranges.push_back({values.least, values.most});
+  }
+  blaming(fmt::format("the model {} is unsound at this job's parameters", problem.model),
+          [&] { model::check_claims(problem, std::move(ranges)); });
 }
 
 Notes ParameterCutter::notes() const {

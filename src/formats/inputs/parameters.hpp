@@ -30,6 +30,8 @@ class ParameterCutter {
   double stable_step() const { return least_stable_step(0, 0); }
   /// Tells each of the fit's unknowns which way quickens a front.
   void orient_unknowns();
+  /// Refuses a plug-in whose claims fail at the job's values, or within the fit's bounds.
+  void check_claims() const;
   /// Empty for a name that the equation lacks.
   Spread spread(const std::string& parameter) const;
   Notes notes() const;

@@ -8,6 +8,7 @@
 
 #include "formats/arrays/hdf5.hpp"
 #include "formats/mapping.hpp"
+#include "formats/result/names.hpp"
 #include "formats/text.hpp"
 
 namespace adhex::formats {
@@ -187,7 +188,8 @@ void write_value_mask(const std::filesystem::path& folder, const std::string& na
                       const Frame& frame, const Canvas& canvas) {
   constexpr std::uint64_t part = 1 << 22;
   const std::string head = nifti_wrapping(frame, DT_UINT8).head;
-  const std::filesystem::path path = folder / ("has_" + name + extension(ArrayFormat::nifti));
+  const std::filesystem::path path =
+      folder / (value_mask_name(name) + extension(ArrayFormat::nifti));
   const Writable file = map_for_writing(path, head.size() + frame.size());
   char* const flags = std::ranges::copy(head, file.data.get()).out;
   bool complete = true;

@@ -103,6 +103,7 @@ ADHEX_INLINE void gather_group(const Reverse& reverse, std::ptrdiff_t along) {
 template <class Model>
 struct Compiled {
   static_assert(Model::summary.radius >= 1, "a stencil model's radius must be at least 1");
+  static_assert(sizeof(Pointwise<Model>) > 0);  // Its own assertion is to be the first error.
 
   static constexpr int states = Model::states.size();
   static constexpr int parameters = Model::parameters.size();
