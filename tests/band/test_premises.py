@@ -2,7 +2,7 @@
 
 import numpy as np
 import pytest
-from test_sleeping import Run, command, dense, error, paced, strip, tusscher
+from test_sleeping import Run, command, dense, error, near_dense, paced, strip, tusscher
 
 
 def assert_runs_densely(folder, job):
@@ -42,3 +42,15 @@ def test_cells_that_fire_by_themselves_have_times(tmp_path):
     job["time"] = {"duration": 45}
     assert not np.isnan(Run(tmp_path, job).times).any()
     assert_runs_densely(tmp_path, job)
+
+
+def test_a_short_stall_keeps_the_bound(tmp_path):
+    """The front waits for 5 ms at a step in the conductivity, and then goes on."""
+    np.save(tmp_path / "step.npy", np.repeat([0.02, 0.309], [81, 29]))
+    np.save(tmp_path / "last.npy", 1.0 * (np.arange(110) == 109))
+    job = tusscher(sigma_l="step.npy", sigma_t="step.npy") | {"accept": ["coarse-grid"]}
+    job["grid"] = {"shape": [110, 1, 1], "spacing": 0.1}
+    job["time"] = {"duration": 55}
+    stimulus = {"lo": [0, 0, 0], "hi": [1, 0, 0], "duration": 2, "amplitude": 45}
+    job["beat"] = [{"cotangent": "last.npy", "stimulus": [stimulus]}]
+    near_dense(tmp_path, job)

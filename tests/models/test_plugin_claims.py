@@ -26,7 +26,7 @@ def heat_job(model, time=None, **keys):
         "grid": {"shape": [40, 40, 1], "spacing": 1},
         "time": {"dt": 1e-3, "steps": 10} | (time or {}),
         "model": {"name": "heat"} | model,
-        "beat": [{"stimulus": [source], "receivers": [[5, 5, 0]], "cotangent": 1}],
+        "beat": [{"stimulus": [source], "receivers": [[5, 5, 0]], "cotangent": "ones.npy"}],
     } | keys
 
 
@@ -46,6 +46,7 @@ def test_claims_are_tried_at_a_jobs_own_values(tmp_path, monkeypatch):
     field = np.full((40, 40, 1), 200.0)
     field[30, 30] = 50
     np.save(tmp_path / "k.npy", field)
+    np.save(tmp_path / "ones.npy", np.ones((1, 10)))
     assert check(heat_job({}), 0) is None
     assert "a step from rest gives u" in check(heat_job({"loss": 1}), 2)
     assert "depends on loss" in check(heat_job({}, differentiate=["loss"]), 2)

@@ -100,7 +100,7 @@ TEST(BandRule, ATileFreezesOnlyFarFromAStalledFrontAndOnItsPlateau) {
 }
 
 TEST(BandRule, ATileBelowItsPlateauStaysAwakeAndOneThatFellOrBlewUpFails) {
-  for (const auto [voltage, holds] : {std::pair{0.9, true}, {0.1, false}, {1e9, false}}) {
+  for (const auto& [voltage, holds] : {std::pair{0.9, true}, {0.1, false}, {1e9, false}}) {
     Ruled ruled(strip());
     EXPECT_EQ(ruled.freezes_behind(40, voltage), band::never) << voltage;
     EXPECT_EQ(ruled.rule.holds(), holds) << voltage;
