@@ -181,22 +181,23 @@ void Scheduler::begin(LiveJob& live, Plan plan, const std::map<NodeName, std::ui
   pass.occupancy.add(live);
 }
 
-/// From the next pass on, if it fits with them and not without.
-bool Scheduler::takes_stalling_nodes(LiveJob& live) {
+/// Those that stall, or on which it was stuck: from the next pass on, if it fits only with them.
+bool Scheduler::takes_doubtful_nodes(LiveJob& live) {
   const auto stalls = [this](const auto& node) { return detector_.stalls(node.first); };
-  if (live.needs_stalling || std::ranges::none_of(members_.nodes(), stalls)) return false;
+  const bool any = !live.stuck_on.empty() || std::ranges::any_of(members_.nodes(), stalls);
+  if (live.needs_doubtful || !any) return false;
   const Occupancy idle(members_, host_.name());
   if (placer_.plan(live, idle, Scope::up)) return false;
-  live.needs_stalling = true;
-  live.needs_stalling = placer_.plan(live, idle, Scope::up).has_value();
-  if (live.needs_stalling) live.waits_for = "nodes";
-  return live.needs_stalling;
+  live.needs_doubtful = true;
+  live.needs_doubtful = placer_.plan(live, idle, Scope::up).has_value();
+  if (live.needs_doubtful) live.waits_for = "nodes";
+  return live.needs_doubtful;
 }
 
 /// Finds out why a job does not fit, and what would help.
 void Scheduler::hold(LiveJob& live, Pass& pass) {
   blocks_held_ += live.demand.blocks.size();
-  if (takes_stalling_nodes(live)) return;
+  if (takes_doubtful_nodes(live)) return;
   const bool all_known = members_.nodes().size() >= settings_.expected_nodes;
   const std::optional<std::string> never = placer_.never_fits(live, pass.occupancy);
   if (never && all_known && live.run.epoch == 0) refusals_[live.id] = *never;

@@ -39,7 +39,7 @@ class Scheduler {
   bool place(placement::LiveJob& live, std::optional<placement::Plan> plan, Pass& pass);
   void begin(placement::LiveJob& live, placement::Plan plan,
              const std::map<NodeName, std::uint64_t>& wanted, Pass& pass);
-  bool takes_stalling_nodes(placement::LiveJob& live);
+  bool takes_doubtful_nodes(placement::LiveJob& live);
   void hold(placement::LiveJob& live, Pass& pass);
   bool some_node_may_return();
   void make_room(const placement::LiveJob& live, const placement::Plan& plan,

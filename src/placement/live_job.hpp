@@ -31,8 +31,8 @@ struct LiveJob {
   Duration not_before{};  ///< For its next epoch.
   int troubles_in_a_row = 0;
   std::size_t needs_avoided = 0;    ///< It has turned out to need the first so many of those nodes.
-  bool needs_stalling = false;      ///< It does not fit without the nodes that stall.
-  int moves_when_stuck = 0;         ///< Since its last save.
+  bool needs_doubtful = false;      ///< It does not fit without those that stall or were stuck.
+  std::vector<NodeName> stuck_on;   ///< Since its last save.
   std::optional<NodeName> hung_on;  ///< Since its last save.
   NodeName lost_node;               ///< The last that it lost.
   std::optional<std::string> yield;      ///< Why it has been asked to give way, if it has.

@@ -49,7 +49,9 @@ std::optional<Plan> Placer::plan_on(const LiveJob& live, std::vector<Candidate> 
     std::erase_if(candidates, [&](const Candidate& node) { return detector_.suspects(node.name); });
   }
   std::erase_if(candidates, [&](const Candidate& node) {
-    return live.avoids(node.name) || (!live.needs_stalling && detector_.stalls(node.name));
+    const bool doubtful =
+        detector_.stalls(node.name) || std::ranges::count(live.stuck_on, node.name) > 0;
+    return live.avoids(node.name) || (doubtful && !live.needs_doubtful);
   });
   const std::vector<membership::Link> cuts = detector_.cuts();
   const Placement& previous = live.run.placement;

@@ -63,7 +63,8 @@ void JobTable::load(const Record& record) {
   if (is(keys::count)) forgotten_.infer_from(last_id_ = from_record<JobId>(record));
   if (is(keys::job)) index(kept_[id] = from_record<JobRecord>(record));
   if (is(keys::forgotten)) forgotten_.load(record);
-  const bool of_live_job = is(keys::progress) || is(keys::save) || is(keys::run) || is(keys::spec);
+  const bool of_live_job =
+      is(keys::progress) || is(keys::save) || is(keys::run) || is(keys::spec) || is(keys::reserve);
   if (of_live_job && !live_.contains(id))
     fail("the record '{}' is of no unfinished job", record.key);
   if (is(keys::progress)) live_.at(id).progress = live_.at(id).saves.load_whole(record);

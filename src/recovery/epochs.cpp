@@ -22,7 +22,7 @@ constexpr int most_unsound = 20;
 constexpr std::size_t most_nodes_excused = 16;
 constexpr std::size_t most_nodes_avoided = 64;
 /// If more nodes than this are stuck in turn, it is not they who are at fault.
-constexpr int most_moves_when_stuck = 3;
+constexpr std::size_t most_moves_when_stuck = 3;
 
 }  // namespace
 
@@ -51,7 +51,7 @@ void Epochs::begin(LiveJob& live, Placement placement, std::vector<Share> shares
   live.yield.reset();
   live.destination.reset();
   live.waits_for.reset();
-  live.needs_stalling = false;
+  live.needs_doubtful = false;
   assign(live.id, live.run.epoch);
 }
 
@@ -217,7 +217,8 @@ void Epochs::take(LiveJob& live, const NodeName& from, const Progress& progress)
                       live.progress->save >= progress.save;
   if (!repeat) {
     if (names_garbage(live, progress.manifest)) return;
-    live.troubles_in_a_row = live.moves_when_stuck = 0;
+    live.troubles_in_a_row = 0;
+    live.stuck_on.clear();
     if (live.progress && saves::comes_before(live.progress->position, progress.position))
       blame_hang(live);
     // It is recorded all the same, or the job would never advance under steady faults.
@@ -264,7 +265,7 @@ void Epochs::blame_hang(LiveJob& live) {
 void Epochs::leave_stuck_node(LiveJob& live) {
   const std::optional<NodeName> stuck = live.standing.stuck;
   if (!stuck || live.standing.lack == Lack::stranded) return;
-  if (live.moves_when_stuck >= most_moves_when_stuck) return;
+  if (live.stuck_on.size() >= most_moves_when_stuck) return;
   if (live.standing.lack != Lack::none && members_.count(Member::State::down) > 0) return;
   std::set<std::string> machines;
   for (const auto& [name, node] : members_.nodes()) {
@@ -272,8 +273,7 @@ void Epochs::leave_stuck_node(LiveJob& live) {
       machines.insert(node.record.offer.machine);
   }
   if (machines.size() < 2) return;
-  ++live.moves_when_stuck;
-  avoid(live, *stuck);
+  live.stuck_on.push_back(*stuck);
   interrupt(live, fmt::format("{} can't reach the disks that it needs", *stuck), {});
 }
 

@@ -147,6 +147,18 @@ TEST(SavedSteps, AJobDoesNothingMoreOnceItHasAskedToGoBack) {
   expect_same(rig, outcome_of(two_beats()));
 }
 
+TEST(SavedSteps, ANodeThatLongFailsToReadSaysThatItIsStuck) {
+  Rig rig(cut(two_beats()), 1);
+  rig.run([&] { return saved_at(rig, 1, Phase::reverse, 70); });
+  rig.lose("samples");
+  rig.missing_is = store::Fetched::Status::unreachable;
+  rig.assign();
+  rig.world.run_for(std::chrono::seconds(5));
+  EXPECT_FALSE(rig.standing().stuck);
+  rig.world.run_for(std::chrono::seconds(10));
+  EXPECT_EQ(rig.standing().stuck, "n0");
+}
+
 TEST(SavedSteps, TheWaitForHoldersGoesOnFromEarlierEpochs) {
   Rig rig(cut(two_beats()), 3);
   rig.run([&] { return saved_at(rig, 1, Phase::reverse, 70); });

@@ -87,6 +87,16 @@ TEST_F(Defects, AJobLeavesANodeThatCannotStoreItsResult) {
   EXPECT_EQ(wait(id, 1min).summary.state, JobState::done);
 }
 
+TEST_F(Defects, AJobThatWasStuckOnEveryNodeGetsThemAllBack) {
+  stage.stuck = {"n0", "n1", "n2", "n3", "n4", "n5"};
+  const JobId id = submit(alice, job_taking(600, {6, 1, 1}));
+  world.run_for(1min);
+  EXPECT_EQ(stage.starts[id].size(), 4U);
+  stage.stuck.clear();
+  world.run_for(2min);
+  EXPECT_EQ(last_nodes(id).size(), 6U);
+}
+
 TEST_F(Defects, NodesWithFullDisksGetBlocksOnlyIfThereIsNoOther) {
   services("n4").free_disk = 0;
   world.run_for(3s);
