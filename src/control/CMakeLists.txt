@@ -1,2 +1,3 @@
 pkg_check_modules(zstd REQUIRED IMPORTED_TARGET GLOBAL libzstd)
-adhex_layer(control adhex_store PkgConfig::zstd)
+find_package(nlohmann_json REQUIRED GLOBAL)
+adhex_layer(control adhex_store PkgConfig::zstd nlohmann_json::nlohmann_json)

@@ -1,5 +1,8 @@
 #include "control/stored.hpp"
 
+#include <nlohmann/json.hpp>
+
+#include <algorithm>
 #include <charconv>
 #include <tuple>
 
@@ -36,6 +39,25 @@ Hash checksum_of(Job job) {
     if (beat.recording && only_reports(*beat.recording)) beat.recording.reset();
   }
   return checksum(encode(job).view());
+}
+
+// The hash of an array in memory leaves out its strides, so the inputs are compared too.
+bool have_one_source(const Job& one, const Job& other) {
+  const auto keys_of = [](const Job& job) {
+    nlohmann::json keys = nlohmann::json::parse(job.provenance.keys, nullptr, false);
+    if (!keys.is_object() || !keys["inputs"].is_object()) return nlohmann::json();
+    keys.erase("accept");
+    keys["inputs"].erase("folder");
+    return keys;
+  };
+  const auto is_alike = [&](const auto& input) {
+    const auto found = other.inputs.find(input.first);
+    return found == other.inputs.end() || found->second == input.second;
+  };
+  const nlohmann::json keys = keys_of(one);
+  return !keys.is_null() && keys == keys_of(other) && one.kind == other.kind &&
+         one.label == other.label && one.resources.fields() == other.resources.fields() &&
+         std::ranges::all_of(one.inputs, is_alike);
 }
 
 template <class T>

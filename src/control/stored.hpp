@@ -138,6 +138,8 @@ JobId id_in(std::string_view key);
 }  // namespace keys
 
 Hash checksum_of(Job job);
+/// Whether one job file, with the same arrays, gave both. Two releases may prepare it differently.
+bool have_one_source(const Job& one, const Job& other);
 
 template <class T>
 Record to_record(std::string key, const T& value);

@@ -12,8 +12,10 @@ inline std::span<const ExactSum> sums_of(const sweep::Totals& measured, int team
   return std::span(measured.sums).subspan(team * sweep::Measure::sums, sweep::Measure::sums);
 }
 
+/// Offsets count from Beat::clock, but for that of a BeatOutcome.
 inline double given_offset(const model::Beat& beat) {
-  return beat.fit_offset || beat.observation == model::Observation::cotangent ? 0 : beat.offset;
+  if (beat.fit_offset || beat.observation == model::Observation::cotangent) return 0;
+  return beat.offset - beat.clock;
 }
 
 /// `sums` are those with the given_offset().

@@ -40,8 +40,8 @@ void Program::add_coarse_forward(const fit::Request& request, int beat, Ops& ops
     const BeatState& exact = beats_[beat];
     ops.insert(ops.end(),
                {sweep::OnGrid{false},
-                sweep::Anchor{beat, exact.outcome.offset, exact.weight > 0 ? exact.weight : 1,
-                              state_.set_aside[beat]},
+                sweep::Anchor{beat, exact.outcome.offset - problem_.beats[beat].clock,
+                              exact.weight > 0 ? exact.weight : 1, state_.set_aside[beat]},
                 sweep::OnGrid{true}});
   }
   for (const std::string& name : {model::observed_name(beat), model::weights_name(beat)}) {

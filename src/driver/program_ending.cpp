@@ -15,7 +15,7 @@ std::map<std::string, std::string> replacements(const model::Problem& problem,
                                                 const std::vector<sweep::Rerecord>& recordings) {
   std::map<std::string, std::string> by;
   for (const sweep::Rerecord& op : recordings) {
-    if (!op.into[0].empty()) by[model::observed_name(op.beat)] = op.into[0];
+    if (!op.into[0].empty()) by[model::recorded_name(problem.beats[op.beat], op.beat)] = op.into[0];
     if (!op.into[1].empty())
       by[model::observed_traces_name(problem.beats[op.beat], op.beat)] = op.into[1];
   }
@@ -118,7 +118,7 @@ sweep::Rerecord Program::rerecording(int beat, const std::string& draw) const {
   };
   return {.beat = beat,
           .seed = Digest::key(draw + name),
-          .offset = fitted.offset,
+          .offset = fitted.offset - given.clock,
           .gain = fitted.gain,
           .into = {named(given.of_times(), ".times"), named(given.of_traces(), ".traces")}};
 }

@@ -122,7 +122,8 @@ std::optional<std::string> Program::add_density(Ops& ops) const {
   for (int beat = 0; beat < std::ssize(problem_.beats); ++beat) {
     const saves::BeatState& fitted = beats_[beat];
     if (fitted.weight == 0) continue;
-    const sweep::Anchor exact{beat, fitted.outcome.offset, fitted.weight, state_.set_aside[beat]};
+    const sweep::Anchor exact{beat, fitted.outcome.offset - problem_.beats[beat].clock,
+                              fitted.weight, state_.set_aside[beat]};
     const sweep::Anchor coarse{beat, 0, 1 / (fit::coarse_response * fit::coarse_response)};
     ops.insert(ops.end(),
                {sweep::Weigh{probes().coarse ? coarse : exact, shares},

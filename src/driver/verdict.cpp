@@ -46,7 +46,7 @@ std::string unreached(const BeatOutcome& beat, const fit::Findings& /*found*/) {
 
 std::string many_suspects(const BeatOutcome& /*beat*/, const fit::Findings& found) {
   const auto suspects = static_cast<double>(found.suspects);
-  if (suspects <= most_suspects * (found.points + suspects)) return {};
+  if (suspects <= most_suspects * (found.fitted() + suspects)) return {};
   return fmt::format("{} recorded points disagree with their neighbours", found.suspects);
 }
 
@@ -84,7 +84,8 @@ std::string patterned_traces(const BeatOutcome& beat, const fit::Findings& found
 }
 
 std::string too_few(const fit::Findings& found, std::optional<double> noise) {
-  if (found.points == 0 || found.correlation || noise || !matters(found)) return {};
+  if (found.points == 0 || noise) return {};
+  if (found.fitted() >= fit::fewest_screened && (found.correlation || !matters(found))) return {};
   return fmt::format("there are too few points to tell a residual of {:.3g} ms from noise",
                      found.rms);
 }
@@ -153,7 +154,8 @@ std::string remarks(const Evidence& evidence) {
   if (std::ranges::any_of(evidence.beats, overfitted)) {
     text +=
         " The held-out residual is well above the fitted one, so the fields have detail that the "
-        "data do not support. Raise fit.smoothness, or fit regions.";
+        "data do not support, or lack some that only held-out points show. Raise fit.smoothness, "
+        "or fit regions, unless a few of those points hold most of it: they are not screened.";
   }
   return text;
 }

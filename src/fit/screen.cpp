@@ -12,9 +12,6 @@ namespace {
 using model::Residual;
 using Residuals = std::vector<Residual>;
 
-/// Among fewer, a point's neighbours are most of the others.
-constexpr std::size_t fewest_screened = 20;
-
 /// A clump of wrong annotations is found from its rim inwards, a layer in each round.
 constexpr int most_rounds = 6;
 
@@ -73,22 +70,15 @@ bool gathers(const model::Problem& problem, const model::Beat& beat) {
 
 std::size_t most_set_aside(const model::Problem& problem) { return 32768 / problem.beats.size(); }
 
-// A point that no front reached has no residual to compare. Held-out points are screened too, or
-// their score would be that of the wrong annotations, but they have no say in what is fitted.
+// A point that no front reached has no residual to compare. A held-out one that differs from its
+// neighbours may lie on a scar which the fit has missed, and its score must show that.
 void Screening::screen(Residuals points, bool rejects, const std::optional<Point>& spacing) {
-  std::erase_if(points, [](const Residual& point) { return point.weight == 0; });
+  std::erase_if(points, takes_no_part);
   if (!spacing) model::join_pixels(points);
   for (const Residual& point : points) {
-    if (!point.reached && !point.held_out) measure(point, std::nullopt);
+    if (!point.reached) measure(point, std::nullopt);
   }
   std::erase_if(points, [](const Residual& point) { return !point.reached; });
-  if (rejects && std::ranges::any_of(points, &Residual::held_out)) {
-    const Comparison all(points, true, spacing);
-    for (const auto& [point, oddness] : all.odd) {
-      if (point.held_out) suspect(point, oddness);
-    }
-  }
-  std::erase_if(points, [](const Residual& point) { return point.held_out; });
   const Comparison fitted(std::move(points), rejects, spacing);
   for (const auto& [point, oddness] : fitted.odd) suspect(point, oddness);
   for (std::size_t i = 0; i < fitted.kept.size(); ++i) measure(fitted.kept[i], fitted.around(i));
@@ -96,7 +86,8 @@ void Screening::screen(Residuals points, bool rejects, const std::optional<Point
   keep_oddest();
 }
 
-void Screening::gather(std::span<const Residual> points) {
+void Screening::gather(Residuals points) {
+  model::join_pixels(points);
   gathered_.insert(gathered_.end(), points.begin(), points.end());
 }
 
@@ -109,6 +100,7 @@ void Screening::measure(const Residual& point, std::optional<double> around) {
   const double weight = point.weight;
   const double r = point.value();
   const auto add = [&](Sum sum, double value) { sums_[sum].add(weight * value); };
+  sums_[count].add(1);
   add(w, 1);
   add(ww, weight);
   add(wr, r);
@@ -151,7 +143,7 @@ void Screening::keep_oddest() {
 
 void Screening::add(const Screening& other) {
   most_ = std::max(most_, other.most_);
-  gather(other.gathered_);
+  gathered_.insert(gathered_.end(), other.gathered_.begin(), other.gathered_.end());
   oddest_.insert(oddest_.end(), other.oddest_.begin(), other.oddest_.end());
   keep_oddest();
   suspects_ += other.suspects_;
@@ -171,7 +163,7 @@ Findings Screening::findings(double shift) const {
   const auto shifted = [&](Sum product, Sum left, Sum right, Sum weight) {
     return sum(product) + shift * (sum(left) + sum(right) + shift * sum(weight));
   };
-  Findings found{.set_aside = set_aside(), .suspects = suspects_};
+  Findings found{.set_aside = set_aside(), .suspects = suspects_, .count = sum(count)};
   if (sum(trace_square) > 0) found.trace_correlation = sum(trace_product) / sum(trace_square);
   if (sum(ww) == 0) return found;
   found.points = sum(w) * sum(w) / sum(ww);

@@ -5,7 +5,8 @@
 // noise, in which a residual says nothing of its neighbours'.
 //
 // A beat's few points are gathered and screened together. Where it has many, they lie so close
-// that each block screens its own.
+// that each block screens its own, unless it has too few. Points that are held out, or have no
+// weight, take no part.
 #pragma once
 
 #include <array>
@@ -20,6 +21,9 @@
 
 namespace adhex::fit {
 
+/// Among fewer, a point's neighbours are most of the others.
+inline constexpr std::size_t fewest_screened = 20;
+
 /// Whether a beat's points are screened together.
 bool gathers(const model::Problem& problem, const model::Beat& beat);
 
@@ -29,6 +33,10 @@ inline bool sets_aside(const model::Beat& beat) {
 
 /// The most points that a beat sets aside. Their list is part of each save.
 std::size_t most_set_aside(const model::Problem& problem);
+
+inline bool takes_no_part(const model::Residual& point) {
+  return point.weight == 0 || point.held_out;
+}
 
 /// What a beat's residuals look like.
 struct Findings {
@@ -46,7 +54,10 @@ struct Findings {
   /// Their deviation over the one that their mean size implies. It is 1 for normal noise, and more
   /// where a few points hold most of the residual.
   std::optional<double> unevenness;
-  ADHEX_FIELDS(set_aside, suspects, points, rms, spread, correlation, trace_correlation, unevenness)
+  double count = 0;  ///< Of the fitted points, whatever their weights. 0 in a save of 0.2.0.
+  ADHEX_FIELDS(set_aside, suspects, points, rms, spread, correlation, trace_correlation, unevenness,
+               count)
+  double fitted() const { return count > 0 ? count : points; }
   bool operator==(const Findings&) const = default;
 };
 
@@ -60,8 +71,8 @@ class Screening {
   /// `spacing` is as for nearest_neighbours().
   void screen(std::vector<model::Residual> points, bool rejects,
               const std::optional<Point>& spacing = {});
-  /// Keeps them for screen_gathered().
-  void gather(std::span<const model::Residual> points);
+  /// Keeps them for screen_gathered(), with each pixel's parts as one.
+  void gather(std::vector<model::Residual> points);
   void screen_gathered(bool rejects) { screen(std::exchange(gathered_, {}), rejects); }
   /// A trace's residual, and the one of the step before.
   void add_trace_step(double before, double now);
@@ -78,7 +89,7 @@ class Screening {
     std::uint64_t point = 0;
     ADHEX_FIELDS(oddness, point)
   };
-  /// With r a residual, m its neighbours' mean, and t a recorded time less the offset.
+  /// With r a residual, m its neighbours' mean, and t a recorded time.
   enum Sum : std::uint8_t {
     w,
     ww,
@@ -96,6 +107,7 @@ class Screening {
     size_square,
     trace_square,
     trace_product,
+    count,
     sums
   };
 

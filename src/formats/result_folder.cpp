@@ -63,8 +63,7 @@ void write_points(const Files& files, Result& result, int beat, const Canvases& 
       files.write(fmt::format("residuals_{}.csv", beat), *text);
     }
     if (!holds_out_of_map(result, beat)) return;
-    paint_held_out(result, beat, canvases, files.create(held_out, {result.job.problem.grid}),
-                   threads);
+    paint_held_out(result, beat, files.create(held_out, {result.job.problem.grid}), threads);
   } catch (const PieceLost& lost) {
     for (const fs::path& file : std::vector<fs::path>(fs::directory_iterator(files.path()), {})) {
       if (file.filename().string().starts_with(held_out + '.')) fs::remove(file);

@@ -161,6 +161,7 @@ CallHandler::Served CallHandler::serve(Open& open, const jobs::Submit& call) {
 }
 
 /// An older release's checksum covers more, so the job itself is compared too, where it is kept.
+/// That release may also have made another job of the same file.
 CallHandler::Served CallHandler::repeat(Open& open, const JobRecord& made) {
   const Job& sent = std::get<jobs::Submit>(open.request).job;
   if (made.checksum == checksum_of(sent)) return take(open, {});
@@ -168,7 +169,9 @@ CallHandler::Served CallHandler::repeat(Open& open, const JobRecord& made) {
     const bool earlier = stored.problem.upgraded || is_outdated(stored);
     if (earlier && layout_of(stored) != layout_of(sent))
       return jobs::Submitted{.earlier = layout_of(stored)};
-    return take(open, {}, checksum_of(stored) == checksum_of(sent));
+    return take(open, {},
+                checksum_of(stored) == checksum_of(sent) ||
+                    (earlier && control::have_one_source(stored, sent)));
   };
   const JobId id = made.summary.id;
   if (!has_ended(made.summary.state)) return compare(context_.job_table.live().at(id).job);

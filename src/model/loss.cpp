@@ -15,6 +15,32 @@ const Values& input(const Fields& inputs, const std::string& name) {
   return found->second;
 }
 
+std::vector<Centre> checked_electrodes(const Values& piece, const Cells& cells) {
+  std::vector<Centre> listed;
+  for (const Electrode& electrode : Bytes::adopt(piece).to_vector<Electrode>()) {
+    if (!cells.owned().contains(electrode.element) || !cells.element_active(electrode.element)) {
+      bad_input("electrode {} lies in no active element of its block", electrode.number + 1);
+    }
+    listed.push_back({electrode, static_cast<std::uint64_t>(electrode.number)});
+  }
+  return listed;
+}
+
+std::vector<Centre> checked_centres(const Values& piece, const Cells& cells) {
+  auto centres = Bytes::adopt(piece).to_vector<Centre>();
+  const auto is_read = [&](const auto& corner) {
+    return corner.second == 0 || cells.simulated(corner.first);
+  };
+  for (const auto& [at, pixel] : centres) {
+    if (pixel >= cells.grid().box().size() || !cells.owned().contains(at.element) ||
+        !cells.simulated(at.element) ||
+        !std::ranges::all_of(shares_of(cells.grid(), at.element, at.fraction), is_read)) {
+      bad_input("a pixel's centre lies outside the tissue of its block");
+    }
+  }
+  return centres;
+}
+
 }  // namespace
 
 /// One observation: a weighted mean of the times at one place, or at eight.
@@ -24,9 +50,9 @@ struct TimeLoss::Term {
   double observed;
   double weight;
   bool held_out;
-  std::uint64_t point = 0;               ///< As in a Residual.
-  const Electrode* electrode = nullptr;  ///< Null in a map.
-  std::uint64_t cell = 0;                ///< In a map, its global index.
+  std::uint64_t point = 0;         ///< As in a Residual.
+  const Centre* listed = nullptr;  ///< Null for a map's cell.
+  std::uint64_t cell = 0;          ///< That one's global index.
   double time = 0;
   bool reached = true;
 };
@@ -34,24 +60,20 @@ struct TimeLoss::Term {
 TimeLoss::TimeLoss(const Problem& problem, int beat, const Cells& cells, const Fields& inputs)
     : beat_(problem.beats[beat]), cells_(cells), end_time_(problem.dt * problem.steps) {
   if (beat_.of_times() == Observation::none) return;
-  const Values& observed = input(inputs, observed_name(beat));
-  if (!reads_ghosts()) {
-    observed_ = &observed;
-    if (beat_.weighted) weights_ = &input(inputs, weights_name(beat));
-    if (beat_.recording && beat_.recording->pixelated) pixels_ = &input(inputs, pixels_name(beat));
-    const auto outside = [&](double pixel) {
-      return !(pixel >= 0 && pixel < static_cast<double>(cells.grid().box().size()));
-    };
-    if (pixels_ != nullptr && std::ranges::any_of(*pixels_, outside)) {
-      bad_input("a pixel lies outside the grid");
-    }
+  const Values& observed = input(inputs, recorded_name(beat_, beat));
+  if (beat_.listed()) {
+    listed_ =
+        beat_.centred() ? checked_centres(observed, cells) : checked_electrodes(observed, cells);
     return;
   }
-  electrodes_ = Bytes::adopt(observed).to_vector<Electrode>();
-  for (const Electrode& electrode : electrodes_) {
-    if (!cells.owned().contains(electrode.element) || !cells.element_active(electrode.element)) {
-      bad_input("electrode {} lies in no active element of its block", electrode.number + 1);
-    }
+  observed_ = &observed;
+  if (beat_.weighted) weights_ = &input(inputs, weights_name(beat));
+  if (beat_.recording && beat_.recording->pixelated) pixels_ = &input(inputs, pixels_name(beat));
+  const auto outside = [&](double pixel) {
+    return !(pixel >= 0 && pixel < static_cast<double>(cells.grid().box().size()));
+  };
+  if (pixels_ != nullptr && std::ranges::any_of(*pixels_, outside)) {
+    bad_input("a pixel lies outside the grid");
   }
 }
 
@@ -61,7 +83,7 @@ std::uint64_t TimeLoss::pixel_at(const Index& cell, std::size_t place) const {
 }
 
 bool TimeLoss::is_set_aside(const Term& term) const {
-  return std::ranges::binary_search(set_aside_, term.point);
+  return !term.held_out && std::ranges::binary_search(set_aside_, term.point);
 }
 
 template <class Visit>
@@ -74,18 +96,20 @@ void TimeLoss::for_each_term(const Values& times, const Box& box, Visit visit) c
     }
     visit(term);
   };
-  for (const Electrode& electrode : electrodes_) {
+  for (const Centre& listed : listed_) {
+    const Electrode& electrode = listed.electrode;
     if (!box.contains(electrode.element)) continue;
     std::array<std::size_t, 8> places{};
     std::array<double, 8> shares{};
     const auto corners = shares_of(cells_.grid(), electrode.element, electrode.fraction);
     for (std::size_t i = 0; i < corners.size(); ++i) {
-      places[i] = cells_.padded_index(corners[i].first);
       shares[i] = corners[i].second;
+      places[i] = cells_.padded_index(shares[i] == 0 ? electrode.element : corners[i].first);
     }
-    interpolate({places, shares, electrode.observed, electrode.weight,
-                 is_held_out(beat_, cells_.grid(), electrode),
-                 static_cast<std::uint64_t>(electrode.number), &electrode});
+    const bool held_out = beat_.centred() ? is_held_out(beat_, cells_.grid(), listed.pixel)
+                                          : is_held_out(beat_, cells_.grid(), electrode);
+    interpolate({places, shares, electrode.observed - beat_.clock, electrode.weight, held_out,
+                 listed.pixel, &listed});
   }
   if (observed_ == nullptr) return;
   const double whole = 1;
@@ -99,7 +123,7 @@ void TimeLoss::for_each_term(const Values& times, const Box& box, Visit visit) c
     const std::uint64_t pixel = pixel_at(cell, i);
     interpolate({{&i, 1},
                  {&whole, 1},
-                 observed,
+                 observed - beat_.clock,
                  weights_ == nullptr ? 1 : (*weights_)[i],
                  is_held_out(beat_, cells_.grid(), pixel),
                  pixel,
@@ -114,20 +138,11 @@ std::vector<Residual> TimeLoss::residuals(const Values& times, double offset,
   if (beat_.observation == Observation::cotangent) return found;
   const Grid& grid = cells_.grid();
   for_each_term(times, box, [&](const Term& term) {
-    if (term.electrode == nullptr && term.weight == 0) return;
-    const Point position = term.electrode == nullptr ? grid.position(grid.box().cell(term.point))
-                                                     : position_of(grid, *term.electrode);
+    if (term.listed == nullptr && term.weight == 0) return;
+    const Point position = term.listed == nullptr ? grid.position(grid.box().cell(term.point))
+                                                  : position_of(grid, term.listed->electrode);
     found.push_back({term.point, position, term.weight, term.observed, term.time + offset,
                      term.held_out, term.reached});
-  });
-  return found;
-}
-
-std::vector<Index> TimeLoss::held_out_cells() const {
-  std::vector<Index> found;
-  cells_.for_each(cells_.owned(), [&](Index cell, std::size_t i) {
-    if (observed_ == nullptr || std::isnan((*observed_)[i])) return;
-    if (is_held_out(beat_, cells_.grid(), pixel_at(cell, i))) found.push_back(cell);
   });
   return found;
 }
@@ -163,14 +178,18 @@ Values TimeLoss::pull(const Values& times, double offset, double total_weight) c
 Values TimeLoss::rerecorded(const Values& times,
                             const std::function<double(const Recorded&)>& record) const {
   Values map = observed_ == nullptr ? Values() : *observed_;
-  std::vector<Electrode> electrodes = electrodes_;
+  std::vector<Centre> centres = listed_;
   for_each_term(times, cells_.owned(), [&](const Term& term) {
-    const bool listed = term.electrode != nullptr;
-    (listed ? electrodes[term.electrode - electrodes_.data()].observed : map[term.places[0]]) =
-        record(
-            {term.point, listed ? term.point : term.cell, term.weight, term.observed, term.time});
+    const bool listed = term.listed != nullptr;
+    (listed ? centres[term.listed - listed_.data()].electrode.observed : map[term.places[0]]) =
+        beat_.clock + record({term.point, listed ? term.point : term.cell, term.weight,
+                              term.observed, term.time});
   });
-  return reads_ghosts() ? Bytes::adopt(std::move(electrodes)).to_vector<double>() : map;
+  if (!beat_.listed()) return map;
+  if (beat_.centred()) return Bytes::adopt(std::move(centres)).to_vector<double>();
+  std::vector<Electrode> electrodes(centres.size());
+  std::ranges::transform(centres, electrodes.begin(), &Centre::electrode);
+  return Bytes::adopt(std::move(electrodes)).to_vector<double>();
 }
 
 TraceLoss::TraceLoss(const Problem& problem, int beat, const Cells& cells, const Fields& inputs)

@@ -13,7 +13,8 @@
 namespace adhex::model {
 
 /// The sums over one part's observations, with the residual r = value + offset - observed. A
-/// cotangent counts as the weight of a residual that is the value itself.
+/// cotangent counts as the weight of a residual that is the value itself. Here all offsets and
+/// recorded times count from Beat::clock.
 enum LossSum : std::size_t {
   sum_weight,
   sum_residual,  ///< w r
@@ -32,15 +33,14 @@ class TimeLoss {
   TimeLoss(const Problem& problem, int beat, const Cells& cells, const Fields& inputs);
 
   /// If so, times and pulls are padded vectors. If not, they are owned ones.
-  bool reads_ghosts() const { return beat_.of_times() == Observation::electrodes; }
+  bool reads_ghosts() const { return beat_.listed(); }
 
-  /// The sums and the pull leave these out from now on. They are sorted values of Residual::point.
+  /// The sums and the pull leave these out from now on, unless they are held out. They are sorted
+  /// values of Residual::point.
   void set_aside(std::vector<std::uint64_t> points) { set_aside_ = std::move(points); }
 
   /// Of the recorded points in `box`, those set aside included. Each pixel has its cells in it.
   std::vector<Residual> residuals(const Values& times, double offset, const Box& box) const;
-  /// Those of a map.
-  std::vector<Index> held_out_cells() const;
 
   /// Indexed by LossSum.
   std::vector<ExactSum> sums(const Values& times, double offset) const;
@@ -48,7 +48,7 @@ class TimeLoss {
   /// d loss / d time. `total_weight` is that of all blocks.
   Values pull(const Values& times, double offset, double total_weight) const;
 
-  /// A recorded time: an electrode's, or that of one cell of a map.
+  /// A recorded time: an electrode's, a Centre's, or that of one cell of a map.
   struct Recorded {
     std::uint64_t point;  ///< As in a Residual.
     std::uint64_t place;  ///< The same, but each cell of a pixel has its own.
@@ -56,7 +56,7 @@ class TimeLoss {
     double observed;
     double simulated;
   };
-  /// The input observed_name(), with record() in place of each recorded time, in a fixed order.
+  /// The input recorded_name(), with record() in place of each recorded time, in a fixed order.
   Values rerecorded(const Values& times,
                     const std::function<double(const Recorded&)>& record) const;
 
@@ -73,7 +73,7 @@ class TimeLoss {
   const Values* observed_ = nullptr;
   const Values* weights_ = nullptr;
   const Values* pixels_ = nullptr;
-  std::vector<Electrode> electrodes_;
+  std::vector<Centre> listed_;  ///< An electrode's `pixel` is its number.
   std::vector<std::uint64_t> set_aside_;
 };
 

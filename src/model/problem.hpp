@@ -40,8 +40,10 @@ struct Smooth {
   double edge = 0;   ///< mm. The weight falls over twice this.
   Point lo{};        ///< The window. It has no end along an axis by which no front enters.
   Point hi{};
-  bool found = false;  ///< Whether its place came from the recording.
-  ADHEX_FIELDS(start, duration, speed, edge, lo, hi, found)
+  bool found = false;          ///< Whether its place came from the recording.
+  std::optional<Point> given;  ///< The job file's centre, if a fit starts from another.
+  ADHEX_FIELDS(start, duration, speed, edge, lo, hi, found, given)
+  std::uint32_t unwritten_fields() const { return given ? 0 : 1; }
 };
 
 struct Stimulus {
@@ -94,6 +96,13 @@ struct Electrode {
   double weight;
 };
 
+/// A map's pixel as one electrode. Only the corners that have a share in it need be simulated, and
+/// the lowest always has one.
+struct Centre {
+  Electrode electrode;
+  std::uint64_t pixel;  ///< As in pixels_name().
+};
+
 /// A place whose value is read at each step. It belongs to a block as an Electrode does.
 struct Receiver {
   Index element{};
@@ -109,7 +118,11 @@ struct Recording {
   bool screened = false;   ///< Whether wrong annotations are set aside.
   std::uint32_t held_out_seed = 0;
   double held_out_patch = 0;  ///< mm. If not 0, whole cubes of this width are held out.
-  ADHEX_FIELDS(points, pixelated, screened, held_out_seed, held_out_patch)
+  /// Whether the loss reads centres_name(beat), and the map is only shown. If not, it compares
+  /// each cell with its pixel.
+  bool centred = false;
+  ADHEX_FIELDS(points, pixelated, screened, held_out_seed, held_out_patch, centred)
+  std::uint32_t unwritten_fields() const { return centred ? 0 : 1; }
 };
 
 struct Beat {
@@ -127,14 +140,22 @@ struct Beat {
   double gain = 1;          ///< The recorded traces over the simulated ones.
   bool fit_gain = false;    ///< If so, the gain is the one with the least misfit.
   std::optional<Recording> recording;
+  /// ms. The loss takes it off the recorded times, and its offsets count from it. Beside a time
+  /// stamp, a simulated time would lose most of its digits.
+  double clock = 0;
   ADHEX_FIELDS(stimuli, observation, weighted, offset, fit_offset, held_out, receivers,
-               trace_observation, trace_weight, gain, fit_gain, recording)
+               trace_observation, trace_weight, gain, fit_gain, recording, clock)
   /// A job that needs none of them keeps the checksum by which a stored key knows it.
   std::uint32_t unwritten_fields() const {
-    if (recording) return 0;
-    if (fit_gain || gain != 1) return 1;
-    return trace_observation ? 3 : 5;
+    if (clock != 0) return 0;
+    if (recording) return 1;
+    if (fit_gain || gain != 1) return 2;
+    return trace_observation ? 4 : 6;
   }
+
+  bool centred() const { return recording && recording->centred; }
+  /// Whether its recorded times are a list, and not a value for each cell.
+  bool listed() const { return centred() || of_times() == Observation::electrodes; }
 
   /// Whether it yields traces, and whether it yields activation times.
   bool traced() const { return !receivers.empty(); }
@@ -226,6 +247,12 @@ inline std::string observed_name(int beat) { return "observed_" + std::to_string
 inline std::string weights_name(int beat) { return "weights_" + std::to_string(beat); }
 /// For each cell, the global index of the cell at the centre of the map's pixel that it lies in.
 inline std::string pixels_name(int beat) { return "pixels_" + std::to_string(beat); }
+/// Each block's Centres, as they lie in memory.
+inline std::string centres_name(int beat) { return "centres_" + std::to_string(beat); }
+/// The input whose times the loss reads.
+inline std::string recorded_name(const Beat& beat, int number) {
+  return beat.centred() ? centres_name(number) : observed_name(number);
+}
 inline std::string activation_name(int beat) { return "activation_" + std::to_string(beat); }
 inline std::string traces_name(int beat) { return "traces_" + std::to_string(beat); }
 inline std::string observed_traces_name(const Beat& beat, int number) {

@@ -29,6 +29,15 @@ int segment_length(const model::Problem& problem) {
   return std::max(balanced, std::min(longest, share));
 }
 
+/// A block's share. It holds them as an input, in the loss, and in two made-up recordings.
+std::uint64_t memory_of_centres(const model::Problem& problem) {
+  std::uint64_t points = 0;
+  for (const model::Beat& beat : problem.beats) {
+    if (beat.recording && beat.recording->centred) points += beat.recording->points;
+  }
+  return 4 * sizeof(model::Centre) * points / problem.blocks.size();
+}
+
 /// Frequent saves make segments short, but don't earn a job more memory.
 std::uint64_t ample_memory(const Job& job, const Footprint& print) {
   const schedule::Segments segments = preferred_segments(job);
@@ -90,7 +99,8 @@ Footprint footprint(const Job& job, const model::BlockInfo& block) {
       problem.partition().box(block.id).size() * 2 + owned / 2 + 3 * ghosts;
   // Two exchanges' messages each way, and each way's history for predicting them.
   const std::uint64_t messages = 16 * ghosts * equation.info().states.size();
-  const std::uint64_t registers = longest * (inputs + outputs + 1) + owned * kept;
+  const std::uint64_t registers =
+      longest * (inputs + outputs + 1) + owned * kept + memory_of_centres(problem);
   Footprint print{{.fixed = kernel.forward + geometry + messages + registers + samples}};
   // A save is held until it is written, and so is a neighbour's that arrives here.
   std::uint64_t save = std::max({state + samples, longest * outputs, padded * inputs / 2});

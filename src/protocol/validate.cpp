@@ -140,6 +140,8 @@ void validate_beats(const Job& job, const model::EquationInfo& equation) {
     }
     validate_readout(job.problem, beat, equation.readout);
     if (beat.recording && beat.recording->pixelated) require_input(job, model::pixels_name(number));
+    if (beat.centred()) require_input(job, model::centres_name(number));
+    if (!std::isfinite(beat.clock)) bad_input("a beat's clock is not finite");
     if (beat.weighted) require_input(job, model::weights_name(number));
     ++number;
   }

@@ -37,7 +37,7 @@ BeatState beat_state(const model::Beat& beat, std::span<const ExactSum> sums, do
   state.trace_weight = traces.weight;
   BeatOutcome& outcome = state.outcome;
   outcome.misfit = times.outcome.misfit + beat.trace_weight * traces.outcome.misfit;
-  outcome.offset = offset;
+  outcome.offset = beat.clock + offset;
   outcome.unactivated = static_cast<std::uint64_t>(sums[2 * model::loss_sums].value());
   outcome.late = static_cast<std::uint64_t>(sums[2 * model::loss_sums + 1].value());
   if (beat.of_traces() == model::Observation::traces) outcome.trace_rms = traces.outcome.rms;

@@ -106,8 +106,8 @@ void Block::build(const Bytes& mask, const Hosts& hosts) {
 
 void Block::check_size(const std::string& input, const Values& values) const {
   for (int beat = 0; beat < std::ssize(problem_->beats); ++beat) {
-    const bool listed = problem_->beats[beat].observation == model::Observation::electrodes;
-    if (listed && input == model::observed_name(beat)) return;
+    const model::Beat& given = problem_->beats[beat];
+    if (given.listed() && input == model::recorded_name(given, beat)) return;
   }
   const std::size_t size = model::piece_size(*problem_, input, *cells_);
   if (values.size() != size) {

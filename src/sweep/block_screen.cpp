@@ -41,6 +41,11 @@ void note_conductivity(const model::Problem& problem, const Cells& cells, const 
   }
 }
 
+/// Those that no front reached can't be compared, but they bound what a block hands over.
+bool are_enough(const std::vector<model::Residual>& points) {
+  return points.size() >= fit::fewest_screened;
+}
+
 }  // namespace
 
 Routine Block::run(const SetAside& op) {
@@ -55,15 +60,21 @@ Routine Block::run(const Screen& op) {
   std::optional<Point> spacing;
   if (!time_loss_->reads_ghosts() && !(beat.recording && beat.recording->pixelated))
     spacing = problem_->grid.spacing;
+  const bool gathers = fit::gathers(*problem_, beat);
+  std::vector<model::Residual> pool;  // Of the tiles that are not screened alone.
   const Partition tiles = tiles_of(cells_->owned());
   tiles.blocks().for_each([&](Index place) {
     const Box tile = tiles.box_at(place).shifted(cells_->owned().lo);
     auto points = time_loss_->residuals(loss_times(), op.offset, tile);
+    std::erase_if(points, fit::takes_no_part);
     note_conductivity(*problem_, *cells_, registers_, points);
-    fit::gathers(*problem_, beat)
-        ? screening.gather(points)
-        : screening.screen(std::move(points), fit::sets_aside(beat), spacing);
+    if (!spacing) model::join_pixels(points);
+    if (!gathers && are_enough(points))
+      return screening.screen(std::move(points), fit::sets_aside(beat), spacing);
+    pool.insert(pool.end(), points.begin(), points.end());
   });
+  !gathers&& are_enough(pool) ? screening.screen(std::move(pool), fit::sets_aside(beat))
+                              : screening.gather(std::move(pool));
   trace_loss_->for_each_step(loss_traces(), op.gain, [&](double before, double now) {
     screening.add_trace_step(before, now);
   });

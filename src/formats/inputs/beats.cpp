@@ -7,6 +7,7 @@
 #include "fit/screen.hpp"
 #include "formats/blame.hpp"
 #include "formats/inputs/electrodes.hpp"
+#include "formats/inputs/pixel_centres.hpp"
 #include "formats/inputs/stimuli.hpp"
 #include "formats/inputs/wavelets.hpp"
 #include "model/sources.hpp"
@@ -67,11 +68,19 @@ bool has_times(const model::Beat& beat) {
   return beat.observation == Observation::map || beat.observation == Observation::electrodes;
 }
 
+/// The recorded time that is nearest to the run, if all are so far from it that digits are lost.
+double clock_of(const Spread& times, const model::Problem& problem) {
+  constexpr double far = 1000;  // ms
+  const double nearest = std::clamp(0.0, times.least, times.most);
+  return std::abs(nearest) > far + problem.dt * problem.steps ? std::round(nearest) : 0;
+}
+
 }  // namespace
 
 BeatCutter::BeatCutter(const JobFile& file, int number, ArrayShelf& shelf,
                        const model::Problem& problem, const std::optional<Field>& mask, int threads)
     : spec_(file.beats[number]),
+      mask_(mask),
       number_(number),
       beat_{.offset = spec_.offset, .fit_offset = spec_.fit_offset, .held_out = file.fit.held_out} {
   take_stimuli(shelf, problem.grid);
@@ -93,6 +102,8 @@ BeatCutter::BeatCutter(const JobFile& file, int number, ArrayShelf& shelf,
   if (file.kind != JobKind::fit) return;
   beat_.recording = file.fit.recording;
   beat_.recording->pixelated = has_times(beat_) && observed_ && observed_->resampled() != nullptr;
+  beat_.recording->centred =
+      has_times(beat_) && observed_ && has_wide_pixels(*observed_, problem.grid);
 }
 
 void BeatCutter::take_stimuli(ArrayShelf& shelf, const Grid& grid) {
@@ -172,7 +183,7 @@ void BeatCutter::cut_times(const Block& block, RecordedTimes& into) const {
     source.region ? paced.add_region(*source.region)
                   : paced.add_shape(with_slack(source.stimulus, block.cells.grid()));
   }
-  if (observed_) return into.cut_map(*observed_, weights_, paced, block);
+  if (observed_) return into.cut_map(*observed_, weights_, mask_, paced, block);
   const auto held = electrodes_.find(block.id);
   into.cut_electrodes(held == electrodes_.end() ? std::vector<model::Electrode>() : held->second,
                       paced, block);
@@ -280,6 +291,7 @@ model::Beat BeatCutter::finish(const model::Problem& problem, Notes& notes) cons
                                 spec.key, problem.steps, problem.dt));
   }
   if (has_times(beat)) finish_times(beat, notes);
+  if (has_times(beat)) beat.clock = clock_of(times(), problem);
   notes.insert(notes.end(), notes_.begin(), notes_.end());
   return beat;
 }

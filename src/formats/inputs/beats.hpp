@@ -16,6 +16,7 @@ namespace adhex::formats {
 class BeatCutter {
  public:
   /// Opens the beat's arrays, and places its electrodes. `problem` has its grid and partition.
+  /// `mask` must outlive it.
   BeatCutter(const JobFile& file, int number, ArrayShelf& shelf, const model::Problem& problem,
              const std::optional<Field>& mask, int threads);
 
@@ -76,6 +77,7 @@ class BeatCutter {
   void cut_cotangent(const Field& cotangent, const Block& block) const;
 
   const BeatSpec& spec_;
+  const std::optional<Field>& mask_;
   int number_;
   model::Beat beat_;
   std::deque<Source> sources_;

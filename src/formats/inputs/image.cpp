@@ -96,6 +96,14 @@ bool ImageFrame::coincides(const Grid& grid) const {
   return true;
 }
 
+Point ImageFrame::voxel_extent() const {
+  Point sides{};
+  for (int axis = 0; axis < 3; ++axis) {
+    for (int j = 0; j < 3; ++j) sides[axis] += std::abs(to_world_[axis][j]);
+  }
+  return sides;
+}
+
 Box ImageFrame::near(const Point& position, double reach) const {
   const Point centre = voxel(position);
   Box box;

@@ -24,6 +24,8 @@ class ImageFrame {
   Grid covering_grid(const Point& spacing) const;
   /// Whether the cells of `grid` are as far apart as the voxels, and at their centres.
   bool coincides(const Grid& grid) const;
+  /// The sides of the box around one voxel, in mm.
+  Point voxel_extent() const;
   /// The voxels that may have their centres within `reach` of a point.
   Box near(const Point& position, double reach) const;
   /// For each of its axes, what to add to a place in voxels so that a tie goes up in the world.

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "formats/inputs/electrodes.hpp"
+#include "formats/inputs/pixel_centres.hpp"
 
 namespace adhex::formats {
 namespace {
@@ -37,7 +38,8 @@ void RecordedTimes::add(Part& part) {
 }
 
 void RecordedTimes::cut_map(const Field& map, const std::optional<Field>& weights,
-                            const PacedCells& paced, const Block& block) {
+                            const std::optional<Field>& mask, const PacedCells& paced,
+                            const Block& block) {
   const Cells& cells = block.cells;
   const bool pixelated = beat_.recording && beat_.recording->pixelated;
   Values times = map.read(cells, cells.owned());
@@ -52,7 +54,7 @@ void RecordedTimes::cut_map(const Field& map, const std::optional<Field>& weight
       return;
     }
     if (weights) check_weight(*weights, cells, weight, i);
-    if (weights && weight[i] == 0) return;
+    if (beat_.centred() || (weights && weight[i] == 0)) return;
     const auto pixel =
         pixelated ? static_cast<std::uint64_t>(pixels[i]) : cells.grid().box().index(cell);
     const bool held_out = is_held_out(beat_, cells.grid(), pixel);
@@ -64,29 +66,48 @@ void RecordedTimes::cut_map(const Field& map, const std::optional<Field>& weight
       return TimedPoint{cells.grid().position(cell), times[i]};
     });
   });
-  add(part);
+  beat_.centred() ? cut_centres(centres_of(map, weights, mask, cells), paced, block) : add(part);
   block.emit(model::observed_name(number_), Bytes::adopt(std::move(times)));
   if (weights) block.emit(model::weights_name(number_), Bytes::adopt(std::move(weight)));
   if (pixelated) block.emit(model::pixels_name(number_), Bytes::adopt(std::move(pixels)));
 }
 
+bool RecordedTimes::count(const model::Electrode& electrode, std::uint64_t point, bool held_out,
+                          const PacedCells& paced, const Grid& grid, Part& part) const {
+  part.points.push_back(point);
+  if (paced.has(electrode)) {
+    part.paced.add(electrode.observed);
+    return false;
+  }
+  (held_out ? part.held_out : part.fitted).add(electrode.observed);
+  if (held_out) return true;
+  const TimedPoint timed{position_of(grid, electrode), electrode.observed};
+  if (beat_.recording) part.places.push_back(timed.position);
+  if (samples_) part.some.add(point, [&] { return timed; });
+  return true;
+}
+
+void RecordedTimes::cut_centres(std::vector<model::Centre> centres, const PacedCells& paced,
+                                const Block& block) {
+  const Grid& grid = block.cells.grid();
+  Part part;
+  std::erase_if(centres, [&](const model::Centre& centre) {
+    const bool held_out = is_held_out(beat_, grid, centre.pixel);
+    return !count(centre.electrode, centre.pixel, held_out, paced, grid, part);
+  });
+  add(part);
+  block.emit(model::centres_name(number_),
+             centres.empty() ? Bytes() : Bytes::adopt(std::move(centres)));
+}
+
 void RecordedTimes::cut_electrodes(std::vector<model::Electrode> electrodes,
                                    const PacedCells& paced, const Block& block) {
+  const Grid& grid = block.cells.grid();
   Part part;
   for (model::Electrode& electrode : electrodes) {
-    part.points.push_back(electrode.number);
     if (electrode.weight == 0) continue;
-    if (paced.has(electrode)) {
-      part.paced.add(electrode.observed);
-      electrode.weight = 0;
-    } else {
-      const bool held_out = is_held_out(beat_, block.cells.grid(), electrode);
-      (held_out ? part.held_out : part.fitted).add(electrode.observed);
-      if (held_out) continue;
-      const TimedPoint point{position_of(block.cells.grid(), electrode), electrode.observed};
-      if (beat_.recording) part.places.push_back(point.position);
-      if (samples_) part.some.add(electrode.number, [&] { return point; });
-    }
+    const bool held_out = is_held_out(beat_, grid, electrode);
+    if (!count(electrode, electrode.number, held_out, paced, grid, part)) electrode.weight = 0;
   }
   add(part);
   block.emit(model::observed_name(number_),

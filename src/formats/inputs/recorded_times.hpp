@@ -18,9 +18,9 @@ class RecordedTimes {
   RecordedTimes(const model::Beat& beat, int number, bool samples)
       : beat_(beat), number_(number), samples_(samples) {}
 
-  /// A paced cell's time is dropped, and a paced electrode loses its weight.
-  void cut_map(const Field& map, const std::optional<Field>& weights, const PacedCells& paced,
-               const Block& block);
+  /// A paced cell's time is dropped, and so is a paced Centre. A paced electrode loses its weight.
+  void cut_map(const Field& map, const std::optional<Field>& weights,
+               const std::optional<Field>& mask, const PacedCells& paced, const Block& block);
   void cut_electrodes(std::vector<model::Electrode> electrodes, const PacedCells& paced,
                       const Block& block);
 
@@ -28,7 +28,7 @@ class RecordedTimes {
   Spread fitted() const { return fitted_.total(); }
   std::uint64_t held_out() const { return held_out_.total().count; }
   std::uint64_t paced() const { return paced_.total().count; }
-  /// Electrodes or pixels. A pixel counts once for each block that it lies in.
+  /// The electrodes or pixels that have a weight.
   std::uint64_t points() const { return points_; }
   /// The usual distance between a fit's fitted cells or electrodes, in mm.
   double apart() const { return spacing_.median(); }
@@ -40,6 +40,10 @@ class RecordedTimes {
   using Sample = Sketch<TimedPoint, 16384>;
   struct Part;
   void add(Part& part);
+  /// Returns whether it is kept.
+  bool count(const model::Electrode& electrode, std::uint64_t point, bool held_out,
+             const PacedCells& paced, const Grid& grid, Part& part) const;
+  void cut_centres(std::vector<model::Centre> centres, const PacedCells& paced, const Block& block);
 
   const model::Beat& beat_;
   int number_;

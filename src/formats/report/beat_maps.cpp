@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <map>
 #include <numeric>
 
 #include "formats/parallel.hpp"
@@ -55,10 +56,18 @@ double interpolate(const Canvas& times, const model::Problem& problem,
     for (int axis = 0; axis < 3; ++axis) {
       weight *= corner[axis] == 1 ? electrode.fraction[axis] : 1 - electrode.fraction[axis];
     }
+    if (weight == 0) return;
     const double time = times[problem.grid.wrap(electrode.element + corner)];
     sum += weight * (std::isnan(time) ? problem.dt * problem.steps : time);
   });
   return sum;
+}
+
+void check_place(const Grid& grid, const model::Electrode& electrode) {
+  Index last = electrode.element;
+  for (int axis = 0; axis < 3; ++axis) last[axis] += electrode.fraction[axis] == 0 ? 0 : 1;
+  if (!grid.box().contains(electrode.element) || !grid.box().contains(grid.wrap(last)))
+    refuse("an electrode lies outside the grid, so the result is refused");
 }
 
 /// Those with a weight, in the user's order.
@@ -71,10 +80,7 @@ std::vector<model::Electrode> electrodes_of(const Result& result, int beat, int 
   std::vector<model::Electrode> found;
   for (const Bytes& piece : pieces) {
     for (const model::Electrode& electrode : piece.to_vector<model::Electrode>()) {
-      if (!grid.box().contains(electrode.element) ||
-          !grid.box().contains(grid.wrap(electrode.element + Index{1, 1, 1}))) {
-        refuse("an electrode lies outside the grid, so the result is refused");
-      }
+      check_place(grid, electrode);
       if (electrode.weight != 0) found.push_back(electrode);
     }
   }
@@ -129,12 +135,37 @@ Picture held_out_pixels(const Result& result, const Samples& samples, int beat,
   return held_out;
 }
 
+/// The simulated time at the centre of each sample's pixel, on the recording's clock.
+Picture at_centres(const Result& result, const Samples& samples, int beat, const Canvas& activation,
+                   int threads) {
+  const model::Problem& problem = result.job.problem;
+  Picture values = samples.of_input(model::pixels_name(beat), Samples::Reach::planes);
+  std::map<double, double> times;
+  for (const double pixel : values) {
+    if (!std::isnan(pixel)) times[pixel] = NAN;
+  }
+  parallel_for(problem.blocks.size(), threads, [&](std::size_t place) {
+    const Bytes piece = result.input(model::centres_name(beat), place);
+    for (const auto& [electrode, pixel] : piece.to_vector<model::Centre>()) {
+      const auto shown = times.find(static_cast<double>(pixel));
+      if (shown == times.end()) continue;
+      check_place(problem.grid, electrode);
+      shown->second = interpolate(activation, problem, electrode);
+    }
+  });
+  for (double& value : values) {
+    if (!std::isnan(value)) value = times[value] + result.outcome.beats[beat].offset;
+  }
+  return values;
+}
+
 void set_time_scale(Map& map, const Values& times) {
   map.scale = Scale::spanning(times, Palette::times);
   map.isochrone_step = round_step(map.scale.high - map.scale.low, most_isochrones);
 }
 
-Maps with_map(const Result& result, const Samples& samples, int beat, Map simulated) {
+Maps with_map(const Result& result, const Samples& samples, int beat, const Canvas& activation,
+              Map simulated, int threads) {
   Map recorded{"Recorded activation", "ms",
                samples.of_input(model::observed_name(beat), Samples::Reach::planes)};
   recorded.hatched = held_out_pixels(result, samples, beat, recorded.values);
@@ -145,7 +176,10 @@ Maps with_map(const Result& result, const Samples& samples, int beat, Map simula
   set_time_scale(recorded, both);
 
   Map residuals = residual_map();
-  std::ranges::transform(simulated.values, recorded.values, std::back_inserter(residuals.values),
+  const Picture compared = result.job.problem.beats[beat].centred()
+                               ? at_centres(result, samples, beat, activation, threads)
+                               : simulated.values;
+  std::ranges::transform(compared, recorded.values, std::back_inserter(residuals.values),
                          std::minus());
   residuals.scale = Scale::about_zero(residuals.values);
   return {simulated, recorded, residuals};
@@ -194,7 +228,8 @@ Maps time_maps(const Result& result, const Samples& samples, int beat, const Can
           .values = samples.of_output(activation),
           .on_surface = true};
   for (double& time : map.values) time += offset;
-  if (kind == model::Observation::map) return with_map(result, samples, beat, map);
+  if (kind == model::Observation::map)
+    return with_map(result, samples, beat, activation, map, threads);
   set_time_scale(map, map.values);
   if (kind != model::Observation::electrodes) return {map};
   return with_electrodes(result, beat, activation, map, threads);

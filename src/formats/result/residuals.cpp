@@ -26,13 +26,13 @@ const fit::Findings* findings_of(const Result& result, int beat) {
 }
 
 Fields recordings(const Result& result, int beat, std::uint32_t place, const Cells& cells) {
+  const model::Beat& given = result.job.problem.beats[beat];
+  const std::string recorded = model::recorded_name(given, beat);
+  if (given.listed()) return {{recorded, result.input(recorded, place).to_vector<double>()}};
   Fields inputs;
-  for (const std::string& name :
-       {model::observed_name(beat), model::weights_name(beat), model::pixels_name(beat)}) {
-    if (!result.job.inputs.contains(name)) continue;
-    const Bytes piece = result.input(name, place);
-    const bool listed = result.job.problem.beats[beat].observation == Observation::electrodes;
-    inputs[name] = listed ? piece.to_vector<double>() : owned_values(piece, cells, name);
+  for (const std::string& name : {recorded, model::weights_name(beat), model::pixels_name(beat)}) {
+    if (result.job.inputs.contains(name))
+      inputs[name] = owned_values(result.input(name, place), cells, name);
   }
   return inputs;
 }
@@ -79,10 +79,11 @@ std::optional<std::string> residuals_csv(const Result& result, int beat, const C
   const auto aside = [&](const Residual& point) {
     return std::ranges::binary_search(found->set_aside, point.point);
   };
+  const double clock = problem.beats[beat].clock;
   std::mutex mutex;
   std::vector<Residual> points;
   for_each_loss(result, beat, canvases, threads, [&](auto& cells, auto& loss, auto& times) {
-    auto own = loss.residuals(times, result.outcome.beats[beat].offset, cells.owned());
+    auto own = loss.residuals(times, result.outcome.beats[beat].offset - clock, cells.owned());
     std::erase_if(own, [&](const Residual& point) { return !all && !aside(point); });
     const std::lock_guard lock(mutex);
     points.insert(points.end(), own.begin(), own.end());
@@ -94,7 +95,7 @@ std::optional<std::string> residuals_csv(const Result& result, int beat, const C
   for (const Residual& point : points) {
     const double simulated = point.reached ? point.simulated : NAN;
     text += fmt::format("{},{:.10g},{},{},{},{},{}\n", name_of(point, problem, electrodes),
-                        fmt::join(point.position, ","), point.recorded, simulated,
+                        fmt::join(point.position, ","), clock + point.recorded, clock + simulated,
                         simulated - point.recorded, point.weight, role_of(point, aside(point)));
   }
   return text;
@@ -106,10 +107,22 @@ bool holds_out_of_map(const Result& result, int beat) {
          settings.observation == Observation::map;
 }
 
-void paint_held_out(const Result& result, int beat, const Canvases& canvases, const Canvas& canvas,
-                    int threads) {
-  for_each_loss(result, beat, canvases, threads, [&](auto& /*cells*/, auto& loss, auto& /*times*/) {
-    for (const Index& cell : loss.held_out_cells()) canvas[cell] = 1;
+void paint_held_out(const Result& result, int beat, const Canvas& canvas, int threads) {
+  const model::Problem& problem = result.job.problem;
+  parallel_for(problem.blocks.size(), threads, [&](std::size_t place) {
+    const Cells cells = result_cells(result, place);
+    const auto read = [&](const std::string& name) {
+      if (!result.job.inputs.contains(name)) return Values();
+      return owned_values(result.input(name, place), cells, name);
+    };
+    const Values times = read(model::observed_name(beat));
+    const Values pixels = read(model::pixels_name(beat));
+    cells.for_each(cells.owned(), [&](Index cell, std::size_t i) {
+      if (std::isnan(times[i])) return;
+      const std::uint64_t pixel =
+          pixels.empty() ? problem.grid.global_index(cell) : static_cast<std::uint64_t>(pixels[i]);
+      if (is_held_out(problem.beats[beat], problem.grid, pixel)) canvas[cell] = 1;
+    });
   });
 }
 

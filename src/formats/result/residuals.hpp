@@ -17,7 +17,6 @@ std::optional<std::string> residuals_csv(const Result& result, int beat, const C
 bool holds_out_of_map(const Result& result, int beat);
 
 /// Writes 1 at that map's held-out cells. The canvas must hold zeros.
-void paint_held_out(const Result& result, int beat, const Canvases& canvases, const Canvas& canvas,
-                    int threads);
+void paint_held_out(const Result& result, int beat, const Canvas& canvas, int threads);
 
 }  // namespace adhex::formats

@@ -51,7 +51,7 @@ void write_stored_inputs(const std::filesystem::path& folder, const Result& resu
   const Draft draft(folder);
   std::set<std::string> others;
   for (int beat = 0; beat < std::ssize(problem.beats); ++beat) {
-    others.insert(model::pixels_name(beat));
+    others.insert({model::pixels_name(beat), model::centres_name(beat)});
     if (problem.beats[beat].observation != model::Observation::electrodes) continue;
     const std::string name = model::observed_name(beat);
     others.insert(name);

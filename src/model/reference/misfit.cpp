@@ -45,9 +45,8 @@ std::vector<Reading> map_readings(const Problem& problem, int number, const Cell
   return readings;
 }
 
-Reading electrode_reading(const Beat& beat, const Cells& cells, const Electrode& electrode) {
-  Reading reading{
-      {}, electrode.observed, electrode.weight, is_held_out(beat, cells.grid(), electrode)};
+Reading electrode_reading(const Cells& cells, const Electrode& electrode, bool held_out) {
+  Reading reading{{}, electrode.observed, electrode.weight, held_out};
   element_corners.for_each([&](Index corner) {
     Index cell = electrode.element;
     double share = 1;
@@ -55,6 +54,7 @@ Reading electrode_reading(const Beat& beat, const Cells& cells, const Electrode&
       cell[axis] += corner[axis];
       share *= corner[axis] == 1 ? electrode.fraction[axis] : 1 - electrode.fraction[axis];
     }
+    if (share == 0) return;
     cell = cells.grid().wrap(cell);
     if (!cells.simulated(cell)) bad_input("electrode {} is outside the tissue", electrode.number);
     reading.shares.emplace_back(cells.owned_index(cell), share);
@@ -66,7 +66,18 @@ std::vector<Reading> electrode_readings(const Problem& problem, int beat, const 
                                         const ReferenceInputs& inputs) {
   std::vector<Reading> readings;
   for (const Electrode& electrode : inputs.at(observed_name(beat)).to_vector<Electrode>()) {
-    readings.push_back(electrode_reading(problem.beats[beat], cells, electrode));
+    const bool held_out = is_held_out(problem.beats[beat], problem.grid, electrode);
+    readings.push_back(electrode_reading(cells, electrode, held_out));
+  }
+  return readings;
+}
+
+std::vector<Reading> centre_readings(const Problem& problem, int beat, const Cells& cells,
+                                     const ReferenceInputs& inputs) {
+  std::vector<Reading> readings;
+  for (const auto& [electrode, pixel] : inputs.at(centres_name(beat)).to_vector<Centre>()) {
+    const bool held_out = is_held_out(problem.beats[beat], problem.grid, pixel);
+    readings.push_back(electrode_reading(cells, electrode, held_out));
   }
   return readings;
 }
@@ -84,6 +95,7 @@ double total(const std::vector<Reading>& readings, bool held_out, const auto& te
 Part least_squares(const Beat& beat, std::vector<Reading> readings, const Values& times,
                    double end) {
   for (Reading& reading : readings) {
+    reading.observed -= beat.clock;
     for (const auto& [cell, share] : reading.shares) reading.simulated += share * times[cell];
   }
   const auto one = [](const Reading& /*reading*/) { return 1.0; };
@@ -91,11 +103,11 @@ Part least_squares(const Beat& beat, std::vector<Reading> readings, const Values
   if (!(weight > 0)) bad_input("a beat has no observation with any weight");
   const double mean =
       total(readings, false, [](const Reading& r) { return r.residual(0); }) / weight;
-  const double offset = beat.fit_offset ? -mean : beat.offset;
+  const double offset = beat.fit_offset ? -mean : beat.offset - beat.clock;
   const auto squared = [&](const Reading& r) { return r.residual(offset) * r.residual(offset); };
   const double variance = total(readings, false, squared) / weight;
 
-  Part misfit{{variance / 2, offset, std::sqrt(variance)}, Values(times.size())};
+  Part misfit{{variance / 2, beat.clock + offset, std::sqrt(variance)}, Values(times.size())};
   const auto unreached = [&](const Reading& r) {
     const auto never = [&](const auto& part) {
       return part.second > 0 && times[part.first] == end;
@@ -164,6 +176,8 @@ Part of_times(const Problem& problem, int beat, const Cells& cells, const Refere
               const Values& times) {
   const Beat& settings = problem.beats[beat];
   const double end = problem.dt * problem.steps;
+  if (settings.centred())
+    return least_squares(settings, centre_readings(problem, beat, cells, inputs), times, end);
   switch (settings.of_times()) {
     case Observation::map:
       return least_squares(settings, map_readings(problem, beat, cells, inputs), times, end);
