@@ -6,6 +6,7 @@
 #include "base/routine.hpp"
 #include "driver/batch.hpp"
 #include "driver/coarse_plan.hpp"
+#include "fit/objective.hpp"
 #include "protocol/awake.hpp"
 #include "protocol/orders.hpp"
 #include "saves/job_state.hpp"
@@ -110,6 +111,7 @@ class Program {
   bool starts_with_gradient() const;
   Routine recall_kept();
   Routine iterate(bool restored);
+  void note_captures();
   /// Runs them on the first team, and settles the ledger.
   Routine add_up(Ops ops, Values& sums);
   static Values values_of(const std::vector<ExactSum>& sums);
@@ -120,6 +122,9 @@ class Program {
   saves::Ending& ending() { return state_.ending.value(); }
   const saves::Ending& ending() const { return state_.ending.value(); }
   Routine begin_ending();
+  Routine count_turned(double& cells);
+  /// Of the fitted fields, as they are.
+  Routine appraise(const fit::Objective& objective, const fit::Evaluated& at, double& loss);
   Routine end_fit(bool restored);
   /// Forgets the optimiser, and has `ops` drop what it kept.
   void end_search(Ops& ops);
@@ -141,13 +146,24 @@ class Program {
   Routine probe_exactly(bool restored);
   Routine probe_coarsely(Ops& ops);
   Routine add_probe(Ops& ops);
-  std::optional<std::string> add_density(Ops& ops) const;
+  bool is_heart() const;
+  /// Whether its regions and all else that it fits are more than its points.
+  bool has_too_few_points() const;
+  void add_density(Ops& ops) const;
+  Routine add_nearness(Ops& ops);
+  /// Multiplies every trust by a register, and drops that.
+  void add_trust_only_in(const std::string& name, Ops& ops) const;
+  void add_trust_only_if_activated(Ops& ops) const;
+
+  // In program_rims.cpp.
+  Routine check_rims();
 
   // In program_error_bars.cpp.
   /// Adds to the result's `outputs`.
   Routine find_error_bars(bool restored, sweep::Names& outputs);
   std::vector<fit::ErrorBar> error_bars();
   std::vector<sweep::Rerecord> member_recordings() const;
+  double member_noise(int beat) const;
   Routine measure_textures();
   Routine plant_member(bool restored);
   Routine fit_member(bool restored);

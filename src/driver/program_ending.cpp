@@ -6,6 +6,7 @@
 #include "fit/lbfgs.hpp"
 #include "fit/objective.hpp"
 #include "fit/registers.hpp"
+#include "fit/turn.hpp"
 
 namespace adhex::driver {
 namespace {
@@ -65,17 +66,50 @@ void Program::end_search(Ops& ops) {
   state_.optimiser = {};
 }
 
+/// Those whose fibres the search's last request turned, or more.
+Routine Program::count_turned(double& cells) {
+  const fit::Settings& settings = assignment_.job.fit;
+  std::optional<fit::Anisotropy> before = fit::fitted_anisotropy(settings);
+  if (!before || !settings.staged || std::ranges::min(problem_.grid.shape) > 1) co_return;
+  for (fit::Unknown* part : {&before->along, &before->across})
+    part->name = optimiser_->accepted(part->name);
+  Ops ops{fit::CountCrossed{*before, 1}};
+  Values sums;
+  co_await add_up(std::move(ops), sums);
+  cells = sums.front();
+}
+
+Routine Program::appraise(const fit::Objective& objective, const fit::Evaluated& at, double& loss) {
+  Ops ops;
+  for (const fit::Unknown& unknown : assignment_.job.fit.unknowns) {
+    if (!unknown.is_fibre())
+      ops.emplace_back(fit::TakeLevels{unknown, fit::level_name(unknown.name)});
+    ops.emplace_back(fit::Appraise{unknown, objective.term(unknown, at)});
+  }
+  Values sums;
+  co_await add_up(std::move(ops), sums);
+  loss = misfit();
+  for (std::size_t i = fit::Appraise::penalty; i < sums.size(); i += fit::Appraise::sums)
+    loss += sums[i];
+}
+
 Routine Program::begin_ending() {
+  const fit::Settings& settings = assignment_.job.fit;
   std::vector<BeatOutcome> beats;
   for (const saves::BeatState& beat : beats_) beats.push_back(beat.outcome);
-  const std::vector<fit::Iteration>& history = optimiser_->history();
-  saves::Ending ending{.history = history,
-                       .verdict = verdict({optimiser_->verdict(), optimiser_->converged(), beats,
-                                           assignment_.job.fit.noise,
-                                           history.empty() ? 0 : history.back().on_bound}),
-                       .beats = beats_,
-                       .has_moved = history.size() > 1 || optimiser_->converged(),
-                       .ended_early = fit::ended_early(history, optimiser_->converged())};
+  const std::vector<fit::Iteration> history = optimiser_->history();
+  const Evidence evidence{optimiser_->verdict(), optimiser_->converged(), beats, settings.noise,
+                          history.empty() ? 0 : history.back().on_bound};
+  saves::Ending ending{
+      .history = history,
+      .verdict = verdict(evidence),
+      .beats = beats_,
+      .ended_early = fit::ended_early(history, optimiser_->converged(), settings.iterations)};
+  if (!misses_the_recordings(evidence)) state_.at_guess.clear();
+  for (std::size_t beat = 0; beat < state_.at_guess.size(); ++beat)
+    ending.beats[beat].outcome.at_guess = state_.at_guess[beat];
+  double turned = 0;
+  if (!history.empty()) co_await count_turned(turned);
   Ops ops{fit::SumPlaces{}};
   end_search(ops);
   for (const std::string& name : fitted_registers())
@@ -83,7 +117,11 @@ Routine Program::begin_ending() {
   Values sums;
   co_await add_up(std::move(ops), sums);
   std::span<const double> rest = sums;
-  ending.radius = fit::Extent::take(rest).radius;
+  const fit::Extent extent = fit::Extent::take(rest);
+  ending.radius = extent.radius;
+  // A turn keeps a cell's tensor, but not the regulariser.
+  const fit::Objective objective(settings, sums[fit::SumPlaces::count], extent);
+  if (turned > 0) co_await appraise(objective, history.back().evaluated, ending.loss.emplace());
   state_.ending = std::move(ending);
 }
 
@@ -149,7 +187,8 @@ Routine Program::end_fit(bool restored) {
   beats_ = ending().beats;
   outcome_.history = ending().history;
   outcome_.verdict = ending().verdict;
-  outcome_.loss = outcome_.history.empty() ? misfit() : outcome_.history.back().loss;
+  outcome_.loss =
+      ending().loss.value_or(outcome_.history.empty() ? misfit() : outcome_.history.back().loss);
   co_await finish(std::move(outputs));
 }
 

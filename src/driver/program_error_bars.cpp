@@ -2,9 +2,19 @@
 //
 // The members run one after another, each as the fit itself did. While one searches, the job has an
 // optimiser again. Its truth's recordings are kept, and stand in for the job's.
+#include <algorithm>
+#include <cmath>
+
+#include "driver/freedom.hpp"
 #include "driver/program.hpp"
 
 namespace adhex::driver {
+namespace {
+
+/// Fewer residuals that the fit has left free say next to nothing of the noise.
+constexpr double least_freedom = 3;
+
+}  // namespace
 
 std::vector<fit::ErrorBar> Program::error_bars() {
   const fit::Settings& settings = assignment_.job.fit;
@@ -17,10 +27,28 @@ std::vector<fit::ErrorBar> Program::error_bars() {
   return bars;
 }
 
+/// Of a time of weight 1. A fit shrinks its residuals, and most of all at the points that count
+/// most, so they are pooled.
+double Program::member_noise(int beat) const {
+  const BeatState& fitted = ending().beats[beat];
+  const model::Beat& given = problem_.beats[beat];
+  const double points = fitted.outcome.findings.value_or(fit::Findings()).fitted();
+  // An earlier release's pixel is many residuals, with a weight each.
+  const bool by_cell = problem_.upgraded && given.recording && given.recording->pixelated;
+  if (points == 0 || by_cell) return 0;
+  const Freedom freedom = freedom_of(assignment_.job, ending().beats);
+  const double rms = fitted.outcome.rms;
+  const double noise = assignment_.job.fit.noise.value_or(
+      rms * std::sqrt(freedom.points / std::max(freedom.left(), 1.0)));
+  return std::max(noise, rms) * std::sqrt(fitted.weight / points);
+}
+
 std::vector<sweep::Rerecord> Program::member_recordings() const {
   std::vector<sweep::Rerecord> recordings;
-  for (int beat = 0; beat < std::ssize(problem_.beats); ++beat)
+  for (int beat = 0; beat < std::ssize(problem_.beats); ++beat) {
     recordings.push_back(rerecording(beat, fmt::format("member.{}", ending().members)));
+    recordings.back().noise = member_noise(beat);
+  }
   return recordings;
 }
 
@@ -85,9 +113,17 @@ Routine Program::find_error_bars(bool restored, sweep::Names& outputs) {
   if (ending().ended_early)
     ending().verdict +=
         " Its error bars are too narrow, since it was still gaining: give it more iterations.";
+  const double left = freedom_of(assignment_.job, ending().beats).left();
+  const bool guesses_noise = is_heart() && !assignment_.job.fit.noise;
+  const double widening = guesses_noise ? fit::widening_for(std::max(left, 1.0)) : 1;
+  if (guesses_noise && left < least_freedom) {
+    ending().verdict +=
+        " Its error bars may be far too narrow, since too few points are left to show the noise: "
+        "give fit.noise.";
+  }
   Ops ops;
   add_fitted(ops);
-  for (const fit::ErrorBar& bar : error_bars()) add_all(bar.write_ends(members), ops);
+  for (const fit::ErrorBar& bar : error_bars()) add_all(bar.write_ends(members, widening), ops);
   Values none;
   co_await add_up(std::move(ops), none);
   for (const fit::Unknown& unknown : assignment_.job.fit.unknowns) {

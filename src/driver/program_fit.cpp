@@ -68,6 +68,12 @@ Routine Program::add_up(Ops ops, Values& sums) {
   sums = values_of(totals.sums);
 }
 
+void Program::note_captures() {
+  state_.at_guess.clear();
+  for (const BeatState& beat : beats_)
+    state_.at_guess.push_back({beat.outcome.unactivated, beat.outcome.late});
+}
+
 /// Answers the optimiser's requests, up to the forward pass with its final fields.
 Routine Program::iterate(bool restored) {
   Ops ops;
@@ -90,6 +96,7 @@ Routine Program::iterate(bool restored) {
     } else {
       co_await evaluate(std::exchange(ops, {}), request.then == Then::evaluate);
       if (request.then == Then::finish) co_return;
+      if (iterations_done() == 0 && !state_.ending) note_captures();
       optimiser_->tell(pooled(beats_));
     }
   }

@@ -4,8 +4,11 @@
 #include <algorithm>
 #include <cmath>
 
+#include "driver/freedom.hpp"
 #include "driver/measures.hpp"
+#include "driver/moved_sites.hpp"
 #include "driver/program.hpp"
+#include "driver/verdict.hpp"
 #include "fit/coarse_grid.hpp"
 #include "fit/objective.hpp"
 #include "fit/smoother.hpp"
@@ -13,12 +16,14 @@
 namespace adhex::driver {
 namespace {
 
-/// A trace's noise is seldom white, so it counts for so many values, whatever its length.
-constexpr double values_in_trace = 8;
 /// No trace is taken to be more exact than this share of its size.
 constexpr double least_trace_noise = 0.02;
 
+/// A point between cells has a share in each, and so in the region beside its own.
+constexpr double least_points_in_region = 0.5;
+
 const std::string density_name = "trust.density";
+const std::string kept_name = "trust.kept";
 
 double points_of(const saves::BeatState& beat) {
   return beat.outcome.findings ? beat.outcome.findings->points : 0;
@@ -26,14 +31,11 @@ double points_of(const saves::BeatState& beat) {
 
 }  // namespace
 
-fit::Probes Program::probes() const {
-  const bool traced = std::ranges::any_of(problem_.beats, &model::Beat::traced);
-  return fit::probes_for(assignment_.job.fit, ending().history, traced);
-}
+fit::Probes Program::probes() const { return fit::probes_for(ending().history); }
 
 fit::Trust Program::trust() const {
   return {assignment_.job.fit, probes().coarse ? coarse_.value().problem.grid : problem_.grid,
-          ending().radius};
+          ending().radius, fit::probe_size(problem_)};
 }
 
 /// `total_weight` is that of the beat's times.
@@ -46,8 +48,9 @@ sweep::Rerecord Program::probing(int beat, double total_weight) const {
   const double trace_values = values_in_trace * static_cast<double>(given.receivers.size());
   const double for_traces = std::sqrt(trace_values * fitted.trace_weight) / trace_noise;
   sweep::Rerecord op = rerecording(beat, fmt::format("probe.{}", ending().probes));
-  op.sizes = {fit::probe_size * std::sqrt(points_of(fitted) * total_weight) / noise,
-              given.trace_weight > 0 ? fit::probe_size * for_traces / given.trace_weight : 0};
+  const double size = fit::probe_size(problem_);
+  op.sizes = {size * std::sqrt(points_of(fitted) * total_weight) / noise,
+              given.trace_weight > 0 ? size * for_traces / given.trace_weight : 0};
   return op;
 }
 
@@ -113,50 +116,121 @@ Routine Program::probe_coarsely(Ops& ops) {
   }
 }
 
-/// Returns the register, unless all tissue counts as near.
-std::optional<std::string> Program::add_density(Ops& ops) const {
-  if (assignment_.job.fit.regions > 0 || std::ranges::any_of(problem_.beats, &model::Beat::traced))
-    return std::nullopt;
+bool Program::is_heart() const {
+  return equation_of(problem_).info().readout != model::ReadoutKind::traces;
+}
+
+bool Program::has_too_few_points() const {
+  return is_heart() && assignment_.job.fit.regions > 0 &&
+         freedom_of(assignment_.job, ending().beats).left() < 0;
+}
+
+/// Writes the fitted points in each cell.
+void Program::add_density(Ops& ops) const {
   const std::string shares = density_name + ".beat";
   ops.emplace_back(fit::Combine{density_name});
   for (int beat = 0; beat < std::ssize(problem_.beats); ++beat) {
     const saves::BeatState& fitted = beats_[beat];
+    const model::Beat& given = problem_.beats[beat];
+    if (given.of_traces() == model::Observation::traces)
+      ops.emplace_back(sweep::CountReceivers{beat, density_name});
     if (fitted.weight == 0) continue;
-    const sweep::Anchor exact{beat, fitted.outcome.offset - problem_.beats[beat].clock,
-                              fitted.weight, state_.set_aside[beat]};
+    const sweep::Anchor exact{beat, fitted.outcome.offset - given.clock, fitted.weight,
+                              state_.set_aside[beat]};
     const sweep::Anchor coarse{beat, 0, 1 / (fit::coarse_response * fit::coarse_response)};
     ops.insert(ops.end(),
                {sweep::Weigh{probes().coarse ? coarse : exact, shares},
                 fit::Combine{density_name, {{1, density_name}, {points_of(fitted), shares}}},
                 fit::Drop{{shares}}});
   }
-  return density_name;
+}
+
+/// A wave is recorded at the edge of what it shows, so for a stencil model all tissue is near.
+Routine Program::add_nearness(Ops& ops) {
+  const int regions = assignment_.job.fit.regions;
+  if (!is_heart() || has_too_few_points()) {
+    ops.emplace_back(fit::Combine{fit::Trust::near_name, {}, is_heart() ? 0.0 : 1.0});
+    co_return;
+  }
+  add_density(ops);
+  if (regions == 0) {
+    fit::AnyOps spreading;
+    trust().add_nearness(density_name, spreading);
+    add_all(spreading, ops);
+    co_return;
+  }
+  ops.insert(ops.end(), {fit::SumRegions{density_name, regions}, fit::Drop{{density_name}}});
+  Values sums;
+  co_await add_up(std::exchange(ops, {}), sums);
+  fit::FillRegions fill{fit::Trust::near_name};
+  for (std::size_t i = 0; i < sums.size(); i += 2)
+    fill.values.push_back(sums[i] >= least_points_in_region ? 1 : 0);
+  ops.emplace_back(std::move(fill));
+}
+
+void Program::add_trust_only_in(const std::string& name, Ops& ops) const {
+  for (const std::string& trust : fit::trust_names(assignment_.job.fit))
+    ops.emplace_back(fit::Pair{trust, fit::Pair::product, trust, name});
+  ops.emplace_back(fit::Drop{{name}});
+}
+
+/// Blurs and the coarse grid carry trust on into other tissue. But a region has one value, and a
+/// trace shows tissue that stays below the threshold.
+void Program::add_trust_only_if_activated(Ops& ops) const {
+  const auto has_traces = [](const model::Beat& beat) {
+    return beat.of_traces() != model::Observation::none;
+  };
+  if (!is_heart() || assignment_.job.fit.regions > 0 ||
+      std::ranges::any_of(problem_.beats, has_traces)) {
+    return;
+  }
+  const std::string once = kept_name + ".beat";
+  ops.emplace_back(fit::Combine{kept_name});
+  for (int beat = 0; beat < std::ssize(problem_.beats); ++beat) {
+    ops.insert(ops.end(),
+               {sweep::Copy{model::activation_name(beat), once}, fit::Map{fit::Map::known, once},
+                fit::Combine{kept_name, {{1, kept_name}, {1, once}}}});
+  }
+  ops.insert(ops.end(), {fit::Drop{{once}}, fit::Map{fit::Map::positive, kept_name}});
+  add_trust_only_in(kept_name, ops);
 }
 
 Routine Program::find_trust(bool restored) {
   const fit::Probes planned = probes();
-  const sweep::Names names = fit::trust_names(assignment_.job.fit);
-  for (; ending().has_moved && !planned.coarse && ending().probes < planned.count; restored = false)
+  for (; !planned.coarse && ending().probes < planned.count; restored = false)
     co_await probe_exactly(restored);
   Ops ops;
   add_fitted(ops);
   beats_ = ending().beats;
-  if (ending().has_moved) {
-    if (planned.coarse) co_await probe_coarsely(ops);
-    fit::AnyOps rating;
-    trust().add_rating(planned.count, add_density(ops), rating);
-    add_all(rating, ops);
-    if (planned.coarse) ops.emplace_back(sweep::OnGrid{false});
-  }
-  for (const std::string& name : names) {
-    if (!ending().has_moved) {
-      ops.emplace_back(fit::Combine{name});
-    } else if (planned.coarse) {
+  if (planned.coarse) co_await probe_coarsely(ops);
+  co_await add_nearness(ops);
+  fit::AnyOps rating;
+  trust().add_rating(planned.count, rating);
+  add_all(rating, ops);
+  if (planned.coarse) {
+    ops.emplace_back(sweep::OnGrid{false});
+    for (const std::string& name : fit::trust_names(assignment_.job.fit))
       ops.insert(ops.end(), {sweep::Prolong{name}, fit::Map{fit::Map::share, name}});
-    }
+  }
+  add_trust_only_if_activated(ops);
+  const std::vector<fit::Iteration>& history = ending().history;
+  const std::string moved = history.empty() ? "" : moved_sites(problem_, history.back().sources);
+  if (!moved.empty()) {
+    ops.emplace_back(fit::Combine{kept_name});
+    add_trust_only_in(kept_name, ops);
   }
   Values none;
   co_await add_up(std::move(ops), none);
+  ending().verdict = with_fault(ending().verdict, moved);
+  if (has_too_few_points()) {
+    const Freedom freedom = freedom_of(assignment_.job, ending().beats);
+    ending().verdict = with_fault(
+        ending().verdict,
+        fmt::format("There are too few points: {:.0f}, for {:.0f} values of regions, clocks and "
+                    "sites. Record more, join regions, or give offsets and pin the sites.",
+                    freedom.points, freedom.unknowns));
+  }
+  co_await check_rims();
   ending().has_trust = true;
 }
 

@@ -6,6 +6,8 @@
 #include <cmath>
 #include <functional>
 
+#include "fit/search.hpp"
+
 namespace adhex::driver {
 namespace {
 
@@ -169,6 +171,25 @@ std::string verdict(const Evidence& evidence) {
           ? "Stopped: the loss has stopped falling, but the residuals do not look like noise."
           : evidence.reason;
   return reason + found + remarks(evidence);
+}
+
+bool misses_the_recordings(const Evidence& evidence) {
+  return std::ranges::any_of(evidence.beats, [&](const BeatOutcome& beat) {
+    const fit::Findings found = beat.findings.value_or(fit::Findings());
+    return !(unreached(beat, found) + too_large(found, evidence.noise) + patterned(beat, found) +
+             uneven(beat, found) + patterned_traces(beat, found))
+                .empty();
+  });
+}
+
+std::string with_fault(std::string verdict, const std::string& sentences) {
+  if (sentences.empty()) return verdict;
+  const std::string_view converged = fit::stopped_falling;
+  if (verdict.starts_with(converged)) {
+    verdict.replace(0, converged.size(),
+                    "Stopped: the loss has stopped falling, but the fields are in doubt.");
+  }
+  return verdict + " " + sentences;
 }
 
 }  // namespace adhex::driver

@@ -20,4 +20,10 @@ struct Evidence {
 
 std::string verdict(const Evidence& evidence);
 
+/// Whether a beat's residuals are too large, or have a shape, or no front reached them.
+bool misses_the_recordings(const Evidence& evidence);
+
+/// The `verdict` of a fit that fails one more check, of which `sentences` tell. They may be empty.
+std::string with_fault(std::string verdict, const std::string& sentences);
+
 }  // namespace adhex::driver

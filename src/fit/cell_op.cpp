@@ -20,6 +20,10 @@ double mapped(Map::Function function, double value) {
       return model::log(std::max(std::abs(value), 1e-6));
     case Map::saturation:
       return 1 - 1 / (1 + part);
+    case Map::positive:
+      return value > 0 ? 1 : 0;
+    case Map::known:
+      return std::isnan(value) ? 0 : 1;
     case Map::share:
       break;
   }
@@ -43,6 +47,7 @@ class CellBlock {
     const Values& left = read(op.left);
     const Values& right = read(op.right);
     write(op.into, [&](std::size_t i) {
+      if (op.function == Pair::quotient) return left[i] / right[i];
       return op.function == Pair::product ? left[i] * right[i] : std::min(left[i], right[i]);
     });
   }

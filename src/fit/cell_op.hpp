@@ -26,7 +26,7 @@ struct Combine {
 };
 
 struct Pair {
-  enum Function : std::uint8_t { product, least };
+  enum Function : std::uint8_t { product, least, quotient };
   std::string into;
   Function function = product;
   std::string left;
@@ -34,8 +34,8 @@ struct Pair {
   ADHEX_FIELDS(into, function, left, right)
 };
 
-/// Changes a register in place. A blur can undershoot, so all but the square and the logarithm take
-/// a negative value for 0.
+/// Changes a register in place. A blur can undershoot, so the root, the saturation and the share
+/// take a negative value for 0.
 struct Map {
   enum Function : std::uint8_t {
     square,
@@ -43,6 +43,8 @@ struct Map {
     log_size,    ///< Of the magnitude, which is taken to be a millionth or more.
     saturation,  ///< x / (1 + x)
     share,       ///< x, but at most 1.
+    positive,    ///< 1 above 0, and else 0.
+    known,       ///< 0 for NaN, and else 1.
   };
   Function function = square;
   std::string name;

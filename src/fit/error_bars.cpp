@@ -22,8 +22,10 @@ constexpr double unseen_gain = 1.3;
 
 const std::string scratch = "bar.scratch";
 
-/// Student's t at 95%, to first order. The blur of the squares makes a member count as about three.
-double quantile_for(int members) { return 1.645 + 1.524 / (3 * members); }
+/// The blur of the squares makes a member count as about three. Regions have none.
+double quantile_for(int members, const Settings& settings) {
+  return 1.645 * widening_for(settings.regions > 0 ? members : 3 * members);
+}
 
 /// Sums a register times another.
 SumRegions products(const std::string& name, const std::string& times) { return {name, 0, times}; }
@@ -47,9 +49,15 @@ void share_textures(std::span<Texture> textures) {
   }
 }
 
-bool ended_early(std::span<const Iteration> history, bool converged) {
+double widening_for(double degrees_of_freedom) {
+  const double inverse = 1 / degrees_of_freedom;
+  return 1 + inverse * (0.926 + inverse * (0.863 + inverse * 0.6));
+}
+
+bool ended_early(std::span<const Iteration> history, bool converged, int most_iterations) {
   constexpr double large_gain = 0.01;
-  if (converged || history.size() < 2) return !converged;
+  if (converged || std::ssize(history) <= most_iterations) return false;
+  if (history.size() < 2) return true;
   return history[history.size() - 2].loss > (1 + large_gain) * history.back().loss;
 }
 
@@ -133,19 +141,27 @@ AnyOps ErrorBar::add_error(int member) const {
 }
 
 // A fit carries the field on into unseen tissue, where a member's truth then agrees with it.
-AnyOps ErrorBar::write_ends(int members) const {
+AnyOps ErrorBar::write_ends(int members, double widening) const {
   const std::string level = level_name(unknown_.name);
   const double unseen = unseen_error();
-  AnyOps ops{Combine{solution_name, {{1.0 / members, squares_name(members)}}}};
+  AnyOps ops{Combine{solution_name, {{widening * widening / members, squares_name(members)}}}};
   if (settings_.regions == 0) add_blur(texture_.length / 2, grid_, ops);
-  ops.insert(ops.end(), {Combine{scratch, {{-2, trust_name_of(settings_, unknown_)}}, 1},
-                         Map{Map::share, scratch}, Map{Map::square, scratch},
+  const std::string trust = trust_name_of(settings_, unknown_);
+  // Regions that are only crossed share a delay in any way, and no member's detail shows that.
+  if (settings_.regions > 0) {
+    ops.insert(ops.end(), {Combine{scratch, {{1, trust}}, -0.5}, Map{Map::positive, scratch},
+                           Combine{scratch, {{-1, scratch}}, 1}});
+  } else {
+    ops.emplace_back(Combine{scratch, {{-2, trust}}, 1});
+  }
+  ops.insert(ops.end(), {Map{Map::share, scratch}, Map{Map::square, scratch},
                          Combine{solution_name, {{1, solution_name}, {unseen * unseen, scratch}}},
                          Map{Map::root, solution_name}, TakeLevels{unknown_, scratch}});
   for (const int side : {-1, 1}) {
-    ops.insert(ops.end(),
-               {Combine{level, {{1, scratch}, {side * quantile_for(members), solution_name}}},
-                Expand{unknown_}});
+    ops.insert(
+        ops.end(),
+        {Combine{level, {{1, scratch}, {side * quantile_for(members, settings_), solution_name}}},
+         Expand{unknown_}});
     for (const std::string& target : unknown_.targets)
       ops.emplace_back(Copy{target, side < 0 ? low_name(target) : high_name(target)});
   }

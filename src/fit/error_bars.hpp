@@ -1,6 +1,6 @@
 // Error bars, from an ensemble of fits whose truths are known.
 //
-// Each member plants the fitted fields, records them with the fit's own residuals at random signs,
+// Each member plants the fitted fields, records them with the recording's noise at random signs,
 // and fits that from the first guess. Its error has the noise's part and the regulariser's. But a
 // fitted field is smoother than the truth, and so easier to find again. So a member adds random
 // detail to it, in proportion to the detail that the fit has found.
@@ -30,7 +30,10 @@ struct Texture {
 void share_textures(std::span<Texture> textures);
 
 /// Whether a search ended while it still gained so much that its members' truths are too plain.
-bool ended_early(std::span<const Iteration> history, bool converged);
+bool ended_early(std::span<const Iteration> history, bool converged, int most_iterations);
+
+/// Student's t at 95% over the normal distribution's, for a deviation that so many numbers give.
+double widening_for(double degrees_of_freedom);
 
 /// The ops for one unknown that is no fibre. A take_ function takes the sums of the ops before it.
 class ErrorBar {
@@ -56,7 +59,8 @@ class ErrorBar {
   std::string squares_name(int members) const;
 
   /// Writes each target's low_name() and high_name(). It needs the fitted targets, and spoils them.
-  AnyOps write_ends(int members) const;
+  /// The members' errors are multiplied by `widening`.
+  AnyOps write_ends(int members, double widening) const;
 
  private:
   double unseen_error() const;

@@ -250,6 +250,7 @@ class Block {
   }
 
   Sums operator()(const Appraise& op) {
+    if (op.unknown.is_fibre()) return {regularise(op.term, cells_, take_padded(op)).value, {}};
     const auto on_bound = std::ranges::count_if(
         read(level_name(op.unknown.name)), std::bind_front(&Range::on_bound, Range(op.unknown)));
     return {regularise(op.term, cells_, take_padded(op)).value,
@@ -331,11 +332,13 @@ class Block {
 std::vector<std::string> reads_ghosts_of(const FieldOp& op) {
   if (std::holds_alternative<Sweep>(op)) return {solution_name};
   if (const auto* stiffen = std::get_if<Stiffen>(&op)) return level_names(stiffen->unknown);
-  if (const auto* appraise = std::get_if<Appraise>(&op)) return level_names(appraise->unknown);
+  const auto regularised = [](const Unknown& unknown) {
+    return unknown.is_fibre() ? unknown.targets : level_names(unknown);
+  };
+  if (const auto* appraise = std::get_if<Appraise>(&op)) return regularised(appraise->unknown);
   const auto* differentiate = std::get_if<Differentiate>(&op);
   if (differentiate == nullptr || differentiate->term.cell_weight <= 0) return {};
-  const Unknown& unknown = differentiate->unknown;
-  return unknown.is_fibre() ? unknown.targets : level_names(unknown);
+  return regularised(differentiate->unknown);
 }
 
 std::vector<ExactSum> apply(const FieldOp& op, const Cells& cells, Fields& registers,

@@ -230,7 +230,7 @@ struct Displace {
   ADHEX_FIELDS(unknown, by)
 };
 
-/// Sums the regulariser of an unknown that is no fibre, and its cells on a bound.
+/// Sums the regulariser of an unknown, and its cells on a bound. Of a fibre it reads the targets.
 struct Appraise {
   enum Sum : std::uint8_t { penalty, on_bound, sums };
   Unknown unknown;

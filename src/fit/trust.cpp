@@ -1,6 +1,7 @@
 #include "fit/trust.hpp"
 
 #include <algorithm>
+#include <cmath>
 
 #include "fit/smoother.hpp"
 #include "fit/sweeps.hpp"
@@ -19,8 +20,6 @@ constexpr double patch_share = 0.125;
 constexpr double point_worth = 2;
 
 constexpr int most_probes = 8;
-
-const std::string near = "trust.near";
 
 int paid_for(int gradients) { return std::min(gradients / 8, most_probes); }
 
@@ -47,8 +46,8 @@ std::vector<std::string> trust_names(const Settings& settings) {
   return names;
 }
 
-Probes probes_for(const Settings& settings, std::span<const Iteration> history, bool traced) {
-  if (history.empty()) return {};
+Probes probes_for(std::span<const Iteration> history) {
+  if (history.empty()) return {1};
   int runs = 0;
   for (const Iteration& iteration : history) {
     if (!iteration.has_gradient) runs = iteration.evaluations;
@@ -56,7 +55,13 @@ Probes probes_for(const Settings& settings, std::span<const Iteration> history, 
   const int exact = paid_for(history.back().evaluations - runs);
   const int coarse = paid_for(history.back().coarse_evaluations);
   if (exact < 2 && coarse > 0) return {coarse, true};
-  return {std::max(exact, traced || settings.regions > 0 ? 1 : 0)};
+  return {std::max(exact, 1)};
+}
+
+double probe_size(const model::Problem& problem) {
+  double size = 1e-6;
+  for (const model::Beat& beat : problem.beats) size = std::max(size, 1e-14 * std::abs(beat.clock));
+  return size;
 }
 
 void add_blur(double width, const Grid& grid, AnyOps& ops) {
@@ -65,9 +70,10 @@ void add_blur(double width, const Grid& grid, AnyOps& ops) {
   ops.insert(ops.end(), sweeps.begin(), sweeps.end());
 }
 
-Trust::Trust(const Settings& settings, const Grid& grid, double radius)
+Trust::Trust(const Settings& settings, const Grid& grid, double radius, double probe_size)
     : settings_(settings),
       grid_(grid),
+      probe_size_(probe_size),
       grain_(std::max(settings.grain, widest_spacing(grid))),
       patch_(std::max(grain_, patch_share * radius)),
       reach_(std::max(2 * settings.grain,
@@ -103,32 +109,31 @@ void Trust::add_slopes(const Unknown& unknown, int part, int probe, AnyOps& ops)
 void Trust::add_seen(const Unknown& unknown, int probes, AnyOps& ops) const {
   const bool whole = settings_.regions > 0;
   const double gathered = whole ? 1 : cells_in(grain_) * cells_in(patch_) * patch_ / grain_;
-  const double factor = contrast * contrast * gathered / (probe_size * probe_size * probes);
+  const double factor = contrast * contrast * gathered / (probe_size_ * probe_size_ * probes);
   const std::string squares = squares_name(unknown, probes);
   ops.insert(ops.end(), {Combine{solution_name, {{factor, squares}}}, Drop{{squares}},
                          Map{Map::saturation, solution_name}});
   if (!whole) add_blur(2 * grain_, grid_, ops);
 }
 
-void Trust::add_rating(int probes, const std::optional<std::string>& density, AnyOps& ops) const {
-  if (density) {
-    ops.insert(ops.end(), {Map{Map::share, *density},
-                           Combine{solution_name, {{point_worth * cells_in(reach_), *density}}},
-                           Drop{{*density}}});
-    add_blur(reach_, grid_, ops);
-    ops.insert(ops.end(), {Map{Map::saturation, solution_name}, Copy{solution_name, near}});
-  } else {
-    ops.emplace_back(Combine{near, {}, 1});
-  }
+void Trust::add_nearness(const std::string& density, AnyOps& ops) const {
+  ops.insert(ops.end(), {Map{Map::share, density},
+                         Combine{solution_name, {{point_worth * cells_in(reach_), density}}},
+                         Drop{{density}}});
+  add_blur(reach_, grid_, ops);
+  ops.insert(ops.end(), {Map{Map::saturation, solution_name}, Copy{solution_name, near_name}});
+}
+
+void Trust::add_rating(int probes, AnyOps& ops) const {
   ops.emplace_back(Combine{trust_name, {}, 1});
   for (const Unknown& unknown : settings_.unknowns) {
-    if (probes > 0) add_seen(unknown, probes, ops);
+    add_seen(unknown, probes, ops);
     const std::string own = trust_name_of(settings_, unknown);
     ops.insert(ops.end(),
-               {Combine{own, {{0.5, near}}, 0.5}, Pair{own, Pair::product, own, solution_name},
+               {Combine{own, {{0.5, near_name}}, 0.5}, Pair{own, Pair::product, own, solution_name},
                 Map{Map::share, own}, Pair{trust_name, Pair::least, trust_name, own}});
   }
-  ops.insert(ops.end(), {Drop{{near}}, drop_smoother()});
+  ops.insert(ops.end(), {Drop{{near_name}}, drop_smoother()});
 }
 
 }  // namespace adhex::fit

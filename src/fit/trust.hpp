@@ -11,6 +11,7 @@
 
 #include "fit/cell_op.hpp"
 #include "fit/optimiser.hpp"
+#include "model/problem.hpp"
 
 namespace adhex::fit {
 
@@ -27,18 +28,18 @@ struct Probes {
   bool coarse = false;  ///< Whether they run on the coarse grid.
 };
 
-/// As many as an eighth of the fit's own gradients pay for. With none, tissue counts as seen where
-/// it is near. That is no use if the fit has traces or regions, so it then gets one.
-Probes probes_for(const Settings& settings, std::span<const Iteration> history, bool traced);
+/// As many as an eighth of the fit's own gradients pay for, and one at least.
+Probes probes_for(std::span<const Iteration> history);
 
 /// A probe's residuals are so small that its gradient is this times that of the log-likelihood.
-inline constexpr double probe_size = 1e-6;
+/// They are not so small that a time stamp rounds them away.
+double probe_size(const model::Problem& problem);
 
 /// The ops that find it, on the grid that the probes run on.
 class Trust {
  public:
   /// `settings` must outlive it. `radius` is as in an Extent.
-  Trust(const Settings& settings, const Grid& grid, double radius);
+  Trust(const Settings& settings, const Grid& grid, double radius, double probe_size);
 
   /// An unknown has one part, and a fibre three. Writes the smoother's u from a probe's gradient.
   static AnyOp slopes(const Unknown& unknown, int part);
@@ -47,9 +48,12 @@ class Trust {
   /// The register that has an unknown's squares after so many probes.
   static std::string squares_name(const Unknown& unknown, int probes);
 
-  /// Writes trust_names(). The register `density` has the recorded points in each cell; without one
-  /// all tissue is near.
-  void add_rating(int probes, const std::optional<std::string>& density, AnyOps& ops) const;
+  /// The register that says how near each cell is to recorded points, from 0 to 1.
+  static constexpr const char* near_name = "trust.near";
+  /// Writes it from a register with the recorded points in each cell, and drops that.
+  void add_nearness(const std::string& density, AnyOps& ops) const;
+  /// Writes trust_names(), from the probes' squares and that.
+  void add_rating(int probes, AnyOps& ops) const;
 
  private:
   /// How many cells a Gaussian of this deviation covers.
@@ -58,6 +62,7 @@ class Trust {
 
   const Settings& settings_;
   Grid grid_;
+  double probe_size_;
   double grain_;  ///< mm: the deviation of the blur of the slopes.
   double patch_;  ///< mm: that of the patch whose change is to show.
   double reach_;  ///< mm: that over which a recorded point is near.

@@ -170,6 +170,16 @@ void lay_source_on_steps(const Problem& problem, Stimulus& source) {
   source.end_step = in_run(std::ceil(last / problem.dt));
 }
 
+// A front that came through a slab's face could give electrodes on it any times, whatever the
+// tissue; and a whole heart has no outside.
+bool has_edges(const Grid& grid, int axis, bool masked) {
+  if (grid.thin(axis) || grid.periodic[axis]) return false;
+  Point extent = grid.position(grid.shape - Index{1, 1, 1});
+  for (int other = 0; other < 3; ++other) extent[other] -= grid.origin[other];
+  const double thickness = std::ranges::min(extent);
+  return thickness == 0 || (!masked && extent[axis] >= 2 * thickness);
+}
+
 bool enters(const Stimulus& source) { return source.smooth && Beyond(source).distance().value > 0; }
 
 double reach_of(const Stimulus& source) {

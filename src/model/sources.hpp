@@ -32,6 +32,9 @@ bool has_sources(const Problem& problem);
 void place_sources(std::span<const double> numbers, Problem& problem);
 void lay_source_on_steps(const Problem& problem, Stimulus& source);
 
+/// Whether the tissue may go on beyond its ends along an axis, as at a sheet's or a slab's edges.
+bool has_edges(const Grid& grid, int axis, bool masked);
+
 /// Whether its centre lies beyond its window.
 bool enters(const Stimulus& source);
 

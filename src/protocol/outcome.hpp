@@ -106,6 +106,14 @@ struct Progress {
   ADHEX_FIELDS(epoch, save, position, manifest, history, preview, recoveries, state, holds_last)
 };
 
+/// How far a beat's fronts came. See BeatOutcome.
+struct Capture {
+  std::uint64_t unactivated = 0;
+  std::uint64_t late = 0;
+  ADHEX_FIELDS(unactivated, late)
+  bool operator==(const Capture&) const = default;
+};
+
 struct BeatOutcome {
   double misfit = 0;
   double offset = 0;
@@ -120,8 +128,10 @@ struct BeatOutcome {
   std::optional<fit::Findings> findings;  ///< In a fit.
   double computed_share = 1;  ///< Of the forward pass's cell-steps, those that were awake.
   bool ran_densely = false;   ///< Whether it was run again with every tile awake.
+  /// With the first guess. Set in a fit whose residuals do not look like noise.
+  std::optional<Capture> at_guess;
   ADHEX_FIELDS(misfit, offset, rms, held_out_rms, unactivated, late, trace_rms, held_out_trace_rms,
-               gain, unreached, findings, computed_share, ran_densely)
+               gain, unreached, findings, computed_share, ran_densely, at_guess)
 };
 
 /// One of `verify`'s tests.

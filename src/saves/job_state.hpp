@@ -43,15 +43,16 @@ struct Ending {
   std::vector<fit::Iteration> history;
   std::string verdict;
   std::vector<BeatState> beats;
-  bool has_moved = false;    ///< If not, its fields are only the guess.
+  bool unused = false;       ///< Holds its place in saves.
   bool ended_early = false;  ///< See fit::ended_early().
   double radius = 0;         ///< As in a fit::Extent.
   int probes = 0;            ///< Finished ones.
   bool has_trust = false;
   std::vector<fit::Texture> textures;  ///< For each unknown.
   int members = 0;                     ///< Finished ones.
-  ADHEX_FIELDS(history, verdict, beats, has_moved, ended_early, radius, probes, has_trust, textures,
-               members)
+  std::optional<double> loss;          ///< Of the fitted fields, if it is not the last iteration's.
+  ADHEX_FIELDS(history, verdict, beats, unused, ended_early, radius, probes, has_trust, textures,
+               members, loss)
 };
 
 struct JobState {
@@ -67,9 +68,10 @@ struct JobState {
   std::uint32_t dense_reruns = 0;
   bool has_large_checkpoints = false;  ///< They have outgrown a plan that counted on the band.
   Standing standing;  ///< Of the epoch that saved this. A leader that is lost takes its own along.
-  std::optional<Ending> ending;  ///< With one, `optimiser` is that of a member of the ensemble.
+  std::optional<Ending> ending;   ///< With one, `optimiser` is that of a member of the ensemble.
+  std::vector<Capture> at_guess;  ///< Of each beat of a fit.
   ADHEX_FIELDS(evaluations, receipt, optimiser, evaluation, earlier_effort, set_aside, segments,
-               depth, dense_reruns, has_large_checkpoints, standing, ending)
+               depth, dense_reruns, has_large_checkpoints, standing, ending, at_guess)
 };
 
 Bytes encode_state(const JobState& state);

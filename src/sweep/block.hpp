@@ -52,10 +52,13 @@ class Block {
   Routine run(const Seal& op);
   Routine run(const fit::FieldOp& op);
   Routine run(const fit::CellOp& op);
+  // In block_look.cpp.
+  Routine run(const Look& op);
   // In block_recordings.cpp.
   Routine run(const Rerecord& op);
   Routine run(const Substitute& op);
   Routine run(const Weigh& op);
+  Routine run(const CountReceivers& op);
   Routine rerecord_times(const Rerecord& op);
   void rerecord_traces(const Rerecord& op);
   /// A register, as the loss reads times.

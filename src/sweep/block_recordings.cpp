@@ -23,8 +23,11 @@ Routine Block::rerecord_times(const Rerecord& op) {
   if (!op.sizes) {
     co_await times_for(loss, fitted_name(name), times);
     loss.rerecorded(times, [&](const Recorded& at) {
-      return errors.emplace_back(fit::seeded_sign(op.seed, at.point) *
-                                 (at.simulated + op.offset - at.observed));
+      constexpr double most_by_noise = 4;  // A wrong annotation stays one, and so does a misfit.
+      const double residual = at.simulated + op.offset - at.observed;
+      const double noise = at.weight > 0 ? op.noise / std::sqrt(at.weight) : 0;
+      const double size = std::abs(residual) > most_by_noise * noise ? residual : noise;
+      return errors.emplace_back(fit::seeded_sign(op.seed, at.point) * size);
     });
   }
   co_await times_for(loss, name, times);
@@ -78,6 +81,25 @@ Routine Block::run(const Weigh& op) {
     co_await pull_on_cells(op.of, op.of.offset + later, pulls[later]);
   std::ranges::transform(pulls[1], pulls[0], pulls[1].begin(), std::minus());
   registers_[op.into] = std::move(pulls[1]);
+}
+
+Routine Block::run(const CountReceivers& op) {
+  const model::Beat& beat = problem_->beats[op.beat];
+  std::span<const double> recorded = get(model::observed_traces_name(beat, op.beat));
+  Values counts(cells_->padded_count());
+  for (const int number : model::receivers_in(beat, cells_->owned())) {
+    const auto trace = std::exchange(recorded, recorded.subspan(problem_->steps));
+    const auto is_missing = [](double value) { return std::isnan(value); };
+    if (is_held_out(beat, number) || std::ranges::all_of(trace.first(problem_->steps), is_missing))
+      continue;
+    const auto& [element, fraction] = beat.receivers[number];
+    for (const auto& [cell, share] : model::shares_of(problem_->grid, element, fraction)) {
+      if (cells_->simulated(cell)) counts[cells_->padded_index(cell)] += share;
+    }
+  }
+  ghosts_->set_beat(op.beat);
+  co_await ghosts_->scatter_add(op.into, counts);
+  put(op.into, cells_->unpad(counts), true);
 }
 
 }  // namespace adhex::sweep

@@ -235,6 +235,23 @@ struct Weigh {
   ADHEX_FIELDS(of, into)
 };
 
+/// Adds to a register each cell's share of a beat's receivers whose recorded traces are fitted.
+struct CountReceivers {
+  int beat = 0;
+  std::string into;
+  ADHEX_FIELDS(beat, into)
+};
+
+/// Writes in each cell the value of the one that lies so many cells on along an axis, or 0 if the
+/// tissue ends before that.
+struct Look {
+  std::string name;
+  std::string into;
+  int axis = 0;
+  int cells = 0;  ///< Negative to look back.
+  ADHEX_FIELDS(name, into, axis, cells)
+};
+
 /// Where a fit's result is put by.
 inline std::string fitted_name(const std::string& name) { return "fitted." + name; }
 
@@ -247,7 +264,9 @@ struct Rerecord {
   double gain = 1;
   std::array<std::string, 2> into;  ///< For the times and the traces. Empty for none.
   std::optional<std::array<double, 2>> sizes;
-  ADHEX_FIELDS(beat, seed, offset, gain, into, sizes)
+  /// Without `sizes`: the error of a time of weight 1, unless its residual is far greater.
+  double noise = 0;
+  ADHEX_FIELDS(beat, seed, offset, gain, into, sizes, noise)
 };
 
 /// Has copies of registers stand in for inputs, until the next Substitute or the epoch's end.
@@ -271,10 +290,11 @@ struct Plant {
   ADHEX_FIELDS(what, seed, one_factor)
 };
 
-using Op = std::variant<Load, Recall, Keep, Prepare, Forward, Measure, Pull, Reverse, Direct,
-                        Tangent, Dot, TestExchange, HandOut, HandIn, Settle, Seal, fit::FieldOp,
-                        SetAside, Screen, Copy, Compare, Coarsen, OnGrid, Prolong, Anchor, Plant,
-                        Replace, SurveyCoarse, fit::CellOp, Restrict, Weigh, Rerecord, Substitute>;
+using Op =
+    std::variant<Load, Recall, Keep, Prepare, Forward, Measure, Pull, Reverse, Direct, Tangent, Dot,
+                 TestExchange, HandOut, HandIn, Settle, Seal, fit::FieldOp, SetAside, Screen, Copy,
+                 Compare, Coarsen, OnGrid, Prolong, Anchor, Plant, Replace, SurveyCoarse,
+                 fit::CellOp, Restrict, Weigh, Rerecord, Substitute, CountReceivers, Look>;
 using Ops = std::vector<Op>;
 
 inline std::string direction_name(const std::string& parameter) { return "direction_" + parameter; }

@@ -1,5 +1,6 @@
 """A fit says where its data fix the field, and on request within what."""
 
+import re
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
@@ -58,19 +59,22 @@ def test_trust_is_high_where_recorded_half_on_the_way_and_none_beyond(fit: Keys)
     assert trust[32:].max() < 0.1
 
 
-def test_a_short_fit_takes_no_probe_and_one_that_has_not_moved_has_no_trust() -> None:
-    trust = arrays(fit_of(window(), iterations=2))["trust"]
-    assert trust[13:22].min() > 0.85
+@pytest.mark.parametrize("iterations", [0, 2])
+def test_a_short_fit_has_the_trust_of_its_data(iterations: int) -> None:
+    trust = arrays(fit_of(window(), iterations=iterations, noise=0.2))["trust"]
+    assert np.median(trust[13:22]) > 0.85
+    assert trust[13:22].min() > 0.6
     assert trust[32:].max() < 0.1
-    assert not arrays(fit_of(window(), iterations=0))["trust"].any()
 
 
-def test_a_field_that_no_front_feels_has_no_trust() -> None:
+@pytest.mark.parametrize("iterations", [3, 50])
+def test_a_field_that_no_front_feels_has_no_trust(iterations: int) -> None:
     """A plane front along the fibres says nothing of the conductivity across them."""
     plane = {"stimulus": [{"lo": [0, 0, 0], "hi": [1.5, 99, 9], "duration": 2, "amplitude": 0.5}]}
     times = activation(sheet(tissue=tissue(SIGMA), beat=[plane], **TABLES))
     bounds = {"sigma_l": [0.1, 1], "sigma_t": [0.1, 1]}
-    found = arrays(fit_of(times, plane, parameters=list(bounds), bounds=bounds, noise=0.2))
+    keys = {"parameters": list(bounds), "bounds": bounds, "noise": 0.2, "iterations": iterations}
+    found = arrays(fit_of(times, plane, **keys))
     assert np.median(found["trust_sigma_l"]) > 0.8
     assert np.median(found["trust_sigma_t"]) < 0.1
     least = np.minimum(found["trust_sigma_l"], found["trust_sigma_t"])
@@ -83,6 +87,71 @@ def test_a_region_has_one_trust_and_one_error_bar() -> None:
     for name in "trust", "sigma_l_low":
         assert all(np.ptp(found[name][labels == label]) == 0 for label in range(3))
     assert found["trust"][20, 0, 0] > 0.9 > 0.1 > found["trust"][35, 0, 0]
+
+
+def test_a_region_that_is_only_crossed_has_half_and_a_wide_interval() -> None:
+    labels = np.digitize(np.indices((36, 32, 1))[0], [12, 24])
+    times = planted(0)[1]
+    times[12:24] = np.nan
+    found = arrays(fit_of(times, regions=save(labels), error_bars=4))
+    before, crossed = (0, 0, 0), (18, 0, 0)
+    assert found["trust"][before] > 0.9
+    assert 0.4 < found["trust"][crossed] <= 0.5
+    width = np.log(found["sigma_l_high"] / found["sigma_l_low"])
+    assert width[crossed] > 0.35 > width[before]
+
+
+def test_a_receiver_counts_as_a_point_only_if_it_is_recorded() -> None:
+    receivers = {"receivers": [[2, 6, 0], [3, 12, 0]]}
+    plain = arrays(fit_of(window(), iterations=3))["trust"]
+    unrecorded = arrays(fit_of(window(), receivers, iterations=3))["trust"]
+    np.testing.assert_allclose(unrecorded, plain, atol=1e-6)
+    truth = sheet(tissue=tissue(SIGMA), beat=[{"stimulus": [pace()]} | receivers], **TABLES)
+    traces = np.load(run(truth) / "traces_0.npy")
+    traces[1] = np.nan
+    beat = receivers | {"observed_traces": save(traces)}
+    trust = arrays(fit_of(window(), beat, iterations=3))["trust"]
+    assert trust[4, 12, 0] > 0.55 > trust[6, 24, 0]
+
+
+def electrodes_of_quarters(*cells: tuple[int, int], **fit: Any) -> Keys:
+    """Four regions of uniform tissue, and exact times in these cells."""
+    x, y, _ = np.indices((36, 32, 1))
+    times = activation(sheet(tissue=tissue(SIGMA), **TABLES))
+    rows = np.array([[i / 2, j / 2, 0, times[i, j, 0]] for i, j in cells])
+    return fit_of(rows, regions=save((x > 17) + 2 * (y > 15)), pinned=True, **fit)
+
+
+def test_more_regions_than_points_fail_the_verdict_whatever_the_noise() -> None:
+    out = run(electrodes_of_quarters((12, 9), (30, 5), (30, 28), noise=0.2), "--threads=1")
+    assert "too few points: 3, for 4 values" in read_result(out)["verdict"]
+    assert np.load(out / "trust.npy").max() <= 0.5
+
+
+def test_error_bars_follow_the_given_noise_and_outlast_a_continuation() -> None:
+    cells = (12, 9), (6, 12), (30, 5), (5, 28), (30, 28), (24, 20)
+    first = run(electrodes_of_quarters(*cells, noise=0.2, error_bars=True), "--threads=1")
+    keys = {"noise": 0.2, "error_bars": True, "continue_from": str(first)}
+    again = run(electrodes_of_quarters(*cells, **keys), "--threads=1")
+    for out in first, again:
+        assert np.load(out / "trust.npy").min() > 0.9
+        width = np.log(np.load(out / "sigma_l_high.npy") / np.load(out / "sigma_l_low.npy"))
+        assert 0.05 < width.min() <= width.max() < 0.6
+        assert "narrow" not in read_result(out)["verdict"]
+    unknown = run(electrodes_of_quarters(*cells, error_bars=4), "--threads=1")
+    assert "too few points are left" in read_result(unknown)["verdict"]
+
+
+def test_tissue_that_no_beat_activates_has_no_trust_and_no_coarse_grid_joins_it() -> None:
+    mask, patch = np.ones((36, 32, 1), bool), np.s_[16:24, 14:22]
+    mask[15:25, 13:23] = False
+    mask[patch] = True
+    grid = GRID | {"mask": save(mask)}
+    job = fit_of(activation(sheet(tissue=tissue(SIGMA), **TABLES | {"grid": grid})), coarse=2)
+    out = run(job | {"grid": grid}, "--threads=1")
+    assert read_result(out)["history"][-1]["coarse_evaluations"] == 0
+    assert any("the mask parts" in note for note in read_result(out)["notes"])
+    assert not np.load(out / "trust.npy")[patch].any()
 
 
 def test_nine_in_ten_intervals_hold_the_truth() -> None:
@@ -160,3 +229,13 @@ def test_an_ensemble_outlasts_a_killed_node_and_a_stop_gives_the_fit(five: Lasti
     plain = run(job | {"fit": job["fit"] | {"error_bars": False}}, "--threads=1")
     assert stopped["digest"] == read_result(plain)["digest"]
     np.testing.assert_array_equal(np.load("preview/sigma_l.npy"), np.load(plain / "sigma_l.npy"))
+
+
+def test_the_report_summarises_each_field_by_its_own_trust() -> None:
+    plane = {"stimulus": [{"lo": [0, 0, 0], "hi": [1.5, 99, 9], "duration": 2, "amplitude": 0.5}]}
+    times = activation(sheet(tissue=tissue(SIGMA), beat=[plane], **TABLES))
+    bounds = {"sigma_l": [0.1, 1], "sigma_t": [0.1, 1]}
+    job = fit_of(times, plane, parameters=list(bounds), bounds=bounds, noise=0.2)
+    text = re.sub(r"<[^>]*>", " ", (run(job, "--threads=1") / "report.html").read_text())
+    along, across = (int(re.findall(rf"{name}, S/m[^%]*?(\d+)%", text)[0]) for name in bounds)
+    assert along > 90 > 10 > across

@@ -118,7 +118,7 @@ TEST_P(ErrorBars, NeitherNodesNorTeamsNorGoingOnFromEverySaveChangeABit) {
   Rig calm(fit, 1);
   calm.run();
   ASSERT_TRUE(calm.outcome) << calm.refusal.value_or("");
-  const fit::Probes probes = fit::probes_for(fit.job.fit, calm.outcome->history, false);
+  const fit::Probes probes = fit::probes_for(calm.outcome->history);
   ASSERT_GT(probes.count, 0);
   ASSERT_EQ(probes.coarse, GetParam());
   ASSERT_THAT(calm.outcome->outputs,

@@ -178,6 +178,6 @@ def test_what_is_only_the_guess_is_grey_and_is_left_out_of_the_table(browser: Ch
     cells = browser.find_elements("xpath", "//tr[td = 'Conduction velocity, m/s']/td")
     velocity = np.load(out / "velocity_l.npy")[..., 0]
     assert float(cells[1].text) == pytest.approx(np.median(velocity[trusted]), abs=0.002)
-    assert cells[4].text == f"{trusted.mean():.0%}; the rest is only the guess"
+    assert cells[4].text == f"{trusted.mean():.0%}; the rest is not trusted"
     width = np.load(out / "velocity_l_high.npy") - np.load(out / "velocity_l_low.npy")
     assert f"{width.max():.3g}" in Figure(browser, "Conduction velocity: the width").element.text

@@ -14,8 +14,7 @@ constexpr double spacing = 0.4;  // mm
 constexpr double dt = 0.2;       // ms
 
 constexpr std::string_view on_two_grids = "iterations = 5, coarse = 2";
-/// Trust takes a probe for each eight gradients, on the grid that they were on, and one for
-/// regions.
+/// Trust takes a probe for each eight gradients, on the grid that they were on, and one at least.
 constexpr std::array<std::string_view, 5> searches{
     "iterations = 2", "iterations = 8", on_two_grids, "iterations = 2, error_bars = 4",
     "iterations = 1, error_bars = 4, regions = 'halves'"};

@@ -42,6 +42,22 @@ std::optional<Doubt> doubt_capture(const Job& job, const BeatOutcome& outcome, s
                "Make them stronger, longer or wider, and check that they start within the run"};
 }
 
+/// A fit slows the tissue until every beat captures. That mends a guess that is too high, and hides
+/// a stimulus that is too weak.
+std::optional<Doubt> doubt_capture_at_guess(const Job& job, BeatOutcome outcome,
+                                            std::size_t number) {
+  if (!outcome.at_guess) return std::nullopt;
+  outcome.late = outcome.at_guess->late;
+  outcome.unactivated = outcome.at_guess->unactivated;
+  std::optional<Doubt> doubt = doubt_capture(job, outcome, number);
+  if (!doubt) return std::nullopt;
+  return Doubt{doubt->name,
+               fmt::format("with the first guess {}. The fit changed the tissue until they did, "
+                           "and its residuals do not look like noise",
+                           doubt->finding),
+               "Make them stronger, longer or wider, or start from slower tissue"};
+}
+
 /// Fronts that still travel at the end are sound, unless the cells ahead pull a fitted offset.
 std::optional<Doubt> doubt_reach(const Job& job, const BeatOutcome& outcome, std::size_t number) {
   const bool travelling = outcome.late > 0;
@@ -73,6 +89,7 @@ std::optional<Doubt> doubt_silence(const BeatOutcome& outcome, std::size_t numbe
 std::optional<Doubt> doubt_beat(const Job& job, const BeatOutcome& outcome, std::size_t number) {
   if (number < job.provenance.appraisal.paced_cells.size()) {
     if (auto doubt = doubt_capture(job, outcome, number)) return doubt;
+    if (auto doubt = doubt_capture_at_guess(job, outcome, number)) return doubt;
     if (auto doubt = doubt_reach(job, outcome, number)) return doubt;
   }
   return doubt_silence(outcome, number);

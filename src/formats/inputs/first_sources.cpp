@@ -35,16 +35,6 @@ double widest_spacing(const Grid& grid) {
   return widest > 0 ? widest : std::ranges::max(grid.spacing);
 }
 
-/// A front may enter a sheet or a slab by its edges. One that came through a slab's face could give
-/// electrodes on it any times, whatever the tissue; and a whole heart has no outside.
-bool is_open(const Grid& grid, int axis, bool masked) {
-  if (grid.thin(axis) || grid.periodic[axis]) return false;
-  Point extent = last_position(grid);
-  for (int other = 0; other < 3; ++other) extent[other] -= grid.origin[other];
-  const double thickness = std::ranges::min(extent);
-  return thickness == 0 || (!masked && extent[axis] >= 2 * thickness);
-}
-
 model::Smooth smooth_of(const StimulusSpec& spec, const Grid& grid, bool masked) {
   model::Smooth smooth{.start = spec.start,
                        .duration = spec.duration,
@@ -52,7 +42,7 @@ model::Smooth smooth_of(const StimulusSpec& spec, const Grid& grid, bool masked)
                        .edge = widest_spacing(grid),
                        .found = spec.found};
   for (int axis = 0; axis < 3; ++axis) {
-    const bool open = is_open(grid, axis, masked);
+    const bool open = model::has_edges(grid, axis, masked);
     smooth.lo[axis] = open ? grid.origin[axis] : -INFINITY;
     smooth.hi[axis] = open ? last_position(grid)[axis] : INFINITY;
   }
@@ -177,8 +167,9 @@ class Placer {
       if (const auto zero = known_zero()) spec.start = std::max(front->time - *zero, 0.0);
       spec.speed = 1 / front->slowness;
       spec.unpinned_by_default = false;
-      spec.stimulus.center = front->center;
+      const Point given = std::exchange(spec.stimulus.center, front->center);
       spec.stimulus.smooth = smooth_of(spec, problem_.grid, file_.grid.mask.has_value());
+      if (!spec.found) spec.stimulus.smooth->given = given;
       notes.push_back(fmt::format(
           "{}: the recorded front enters from outside the grid, so the fit starts from {} mm",
           spec.key, describe(front->center)));

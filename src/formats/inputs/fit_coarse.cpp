@@ -6,6 +6,7 @@
 #include <cmath>
 
 #include "fit/coarse_grid.hpp"
+#include "formats/inputs/coarse_cuts.hpp"
 
 namespace adhex::formats {
 namespace {
@@ -76,7 +77,18 @@ int stride_of(const JobFile& file, ArrayShelf& shelf, const std::optional<Field>
 
 void settle_coarse_grid(const JobFile& file, ArrayShelf& shelf, const std::optional<Field>& mask,
                         Job& job, Notes& notes) {
-  const int stride = stride_of(file, shelf, mask, job);
+  const int widest = stride_of(file, shelf, mask, job);
+  int stride = widest;
+  while (stride > 1 &&
+         closes_a_cut(job.problem.grid, fit::coarsening_of(job.problem, stride).stride, mask)) {
+    stride /= 2;
+  }
+  if (stride < widest) {
+    notes.push_back(
+        fmt::format("a grid that is {} times as coarse would join tissue that the mask parts, so "
+                    "the fit takes {}",
+                    2 * stride, stride == 1 ? "none" : "a finer one"));
+  }
   if (stride == 1) return;
   const fit::Coarsening coarsening = fit::coarsening_of(job.problem, stride);
   if (!file.fit.stride && !pays(job.problem, coarsening)) return;

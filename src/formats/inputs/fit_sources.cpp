@@ -98,13 +98,15 @@ void continue_sources(const JobFile& file, Job& job) {
   Values numbers = numbers_of(job.problem);
   auto next = numbers.begin();
   for (std::size_t beat = 0; beat < job.problem.beats.size(); ++beat) {
-    const std::vector<model::Stimulus>& stimuli = job.problem.beats[beat].stimuli;
+    std::vector<model::Stimulus>& stimuli = job.problem.beats[beat].stimuli;
     for (std::size_t i = 0; i < stimuli.size(); ++i) {
-      if (!stimuli[i].smooth) continue;
+      std::optional<model::Smooth>& smooth = stimuli[i].smooth;
+      if (!smooth) continue;
       const auto earlier = file.fit.continued_sources.find({beat, i});
       if (earlier != file.fit.continued_sources.end() &&
           is_same_site(earlier->second, stimuli[i], job.problem.grid)) {
         std::ranges::copy(earlier->second.numbers, next);
+        if (!smooth->found && !smooth->given) smooth->given = stimuli[i].center;
       }
       next += model::source_numbers;
     }

@@ -21,6 +21,14 @@ Index nearest_cell(const Grid& grid, const Point& position) {
   return cell;
 }
 
+Cells cells_of(const Grid& grid, const Box& box, const std::optional<Field>& mask) {
+  if (!mask) return {grid, box, 1, {}};
+  const Values tissue = mask->read(Cells::mask_box(grid, box, 1));
+  const double* next = tissue.data();
+  return {grid, box, 1,
+          Cells::pack_mask(grid, box, 1, [&](Index /*in C order*/) { return is_set(*next++); })};
+}
+
 PacedCells::PacedCells(const Cells& cells)
     : cells_(cells), box_(cells.owned().grown(one)), paced_(box_.size()) {}
 

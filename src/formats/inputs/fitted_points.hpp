@@ -1,6 +1,7 @@
 // Which recorded points a fit takes, and which of a map's cells are one point.
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "formats/inputs/cutting.hpp"
@@ -9,6 +10,9 @@
 namespace adhex::formats {
 
 Index nearest_cell(const Grid& grid, const Point& position);
+
+/// Those of any box of the grid.
+Cells cells_of(const Grid& grid, const Box& box, const std::optional<Field>& mask);
 
 /// The cells in and next to one block that a stimulus covers or touches. The stimulus decides their
 /// times, not the tissue, and a time jumps where its cell only just reaches the threshold.

@@ -32,12 +32,7 @@ Cells cells_around(const Box& owned, const Image& image, const std::optional<Fie
   Index reach;
   for (int axis = 0; axis < 3; ++axis)
     reach[axis] = static_cast<int>(std::min<double>(widths[axis], grid.shape[axis])) + 2;
-  const Box box = owned.grown(reach).intersect(grid.box());
-  if (!mask) return {grid, box, 1, {}};
-  const Values tissue = mask->read(Cells::mask_box(grid, box, 1));
-  const double* next = tissue.data();
-  return {grid, box, 1,
-          Cells::pack_mask(grid, box, 1, [&](Index /*in C order*/) { return is_set(*next++); })};
+  return cells_of(grid, owned.grown(reach).intersect(grid.box()), mask);
 }
 
 /// Sorted by pixel, and then in C order.

@@ -4,6 +4,7 @@
 #include <cmath>
 #include <numbers>
 
+#include "fit/trust.hpp"
 #include "formats/inputs/layout.hpp"
 #include "formats/job_file.hpp"
 #include "model/equation.hpp"
@@ -45,7 +46,7 @@ class FieldMaps {
       maps_.push_back({"∂ loss / ∂ " + info.name, "", gradient, Scale::about_zero(gradient)});
     }
     if (!trust_.empty()) {
-      maps_.push_back({.title = "Trust: 0 is only the guess, and 1 is fixed by the data",
+      maps_.push_back({.title = "Trust: 0 is not shown by the data, and 1 is fixed by them",
                        .values = trust_,
                        .scale = {0, 1},
                        .on_surface = true});
@@ -71,8 +72,8 @@ class FieldMaps {
   /// `map` has its title and unit. `parameter` is the one whose bounds hold it.
   void add_field(const std::string& name, Map map, const std::string& parameter) {
     map.values = picture(name);
-    map.trust = trust_;
-    map.scale = scale_of_trusted(map.values);
+    map.trust = trust_of(parameter);
+    map.scale = scale_of_trusted(map.values, map.trust);
     map.hatched = on_bound(parameter);
     map.hatching = "within 1% of a bound";
     map.on_surface = true;
@@ -85,21 +86,34 @@ class FieldMaps {
         {map.title + ": the width of its 90% interval", map.unit, width, Scale::spanning(width)});
   }
 
-  Scale scale_of_trusted(const Picture& values) const {
+  /// The one that moves it, or null.
+  const fit::Unknown* unknown_of(const std::string& parameter) const {
+    const std::vector<fit::Unknown>& unknowns = result_.job.fit.unknowns;
+    const auto unknown = std::ranges::find_if(unknowns, [&](const fit::Unknown& one) {
+      return std::ranges::count(one.targets, parameter) > 0;
+    });
+    return unknown == unknowns.end() ? nullptr : &*unknown;
+  }
+
+  Picture trust_of(const std::string& parameter) const {
+    const fit::Unknown* unknown = unknown_of(parameter);
+    if (unknown == nullptr) return trust_;
+    const std::string own = fit::trust_name_of(result_.job.fit, *unknown);
+    return canvases_.contains(own) ? picture(own) : trust_;
+  }
+
+  static Scale scale_of_trusted(const Picture& values, const Picture& trust) {
     Values trusted;
-    for (std::size_t i = 0; i < trust_.size(); ++i) {
-      if (trust_[i] >= least_trust) trusted.push_back(values[i]);
+    for (std::size_t i = 0; i < trust.size(); ++i) {
+      if (trust[i] >= least_trust) trusted.push_back(values[i]);
     }
     return Scale::spanning(trusted.empty() ? values : trusted);
   }
 
   /// A factor is the field over its first guess, so it is not known if that input is lost.
   Picture on_bound(const std::string& parameter) const {
-    const std::vector<fit::Unknown>& unknowns = result_.job.fit.unknowns;
-    const auto unknown = std::ranges::find_if(unknowns, [&](const fit::Unknown& one) {
-      return std::ranges::count(one.targets, parameter) > 0;
-    });
-    if (unknown == unknowns.end() || !canvases_.contains(parameter)) return {};
+    const fit::Unknown* unknown = unknown_of(parameter);
+    if (unknown == nullptr || !canvases_.contains(parameter)) return {};
     Picture values = picture(parameter);
     if (unknown->is_factor()) {
       if (!result_.job.inputs.contains(fit::guess_name(parameter))) return {};
@@ -137,7 +151,7 @@ class FieldMaps {
                      .unit = "degrees",
                      .values = angles,
                      .scale = Scale::about_zero(angles),
-                     .trust = trust_});
+                     .trust = trust_of(fibre_names[0])});
   }
 
   const Result& result_;

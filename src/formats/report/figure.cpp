@@ -246,7 +246,7 @@ std::string key_html(const Map& map) {
     html += entry(R"(<path stroke="#000" d="M2 14 16 4"/>)",
                   fmt::format("isochrones every {:g} ms", map.isochrone_step));
   }
-  if (!map.trust.empty()) html += entry(swatch(guess_colour), "only the guess");
+  if (!map.trust.empty()) html += entry(swatch(guess_colour), "not trusted");
   if (std::ranges::count(map.hatched, 1) > 0) {
     html += entry(swatch(map.scale.stops()[2]) + swatch("url(#hatch)"), map.hatching);
   }

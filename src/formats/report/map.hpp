@@ -10,7 +10,7 @@
 
 namespace adhex::formats {
 
-/// Below it, a field is only the guess.
+/// Below it, the data do not fix a field.
 inline constexpr double least_trust = 0.5;
 
 struct Mark {

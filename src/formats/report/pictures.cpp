@@ -84,7 +84,7 @@ class Painter {
     return html;
   }
 
-  /// Over the tissue that is more than the guess.
+  /// Over the tissue that is trusted.
   void summarise(const Map& map, const std::string& prefix) {
     Values values = samples_.spread(map.values);
     const Values trust = map.trust.empty() ? Values() : samples_.spread(map.trust);
@@ -102,7 +102,7 @@ class Painter {
          fmt::format("{:.3g}", quantile(values, 0)),
          fmt::format(
              "{:.0f}%{}", 100 * static_cast<double>(known) / static_cast<double>(values.size()),
-             std::cmp_less(known, values.size()) && !trust.empty() ? "; the rest is only the guess"
+             std::cmp_less(known, values.size()) && !trust.empty() ? "; the rest is not trusted"
                                                                    : "")});
   }
 

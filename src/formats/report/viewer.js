@@ -241,7 +241,7 @@ function describe(column, row) {
   const place = middle.map((mm, axis) => (mm + dot(seen, basis.map((one) => one[axis]))).toFixed(1));
   const value = Number.isNaN(shown[pixel]) ? "no value" : `${Number(shown[pixel].toPrecision(4))} ${layer.unit}`;
   const code = codes[owners[pixel]];
-  return `${value} at (${place.join(", ")}) mm${code & GUESSED ? ", only the guess" : ""}${code & HATCHED ? ", at a bound" : ""}`;
+  return `${value} at (${place.join(", ")}) mm${code & GUESSED ? ", not trusted" : ""}${code & HATCHED ? ", at a bound" : ""}`;
 }
 
 let grip = null;

@@ -67,6 +67,21 @@ TEST(Verdict, FewPointsNeedTheNoiseToBeGiven) {
   EXPECT_EQ(with_second(beat, 0.5), converged);
 }
 
+TEST(Verdict, AFitThroughAFewPointsNeedsItToo) {
+  const BeatOutcome beat{.findings = fit::Findings{.points = 3, .rms = 0, .count = 3}};
+  EXPECT_THAT(with_second(beat), stops_for("too few points"));
+  EXPECT_EQ(with_second(beat, 0.5), converged);
+}
+
+TEST(Verdict, SuspectsAreAShareOfThePointsWhateverTheirWeights) {
+  const BeatOutcome beat = changed([](auto& found) {
+    found.suspects = 15;
+    found.count = 485;
+    found.points = 60;
+  });
+  EXPECT_EQ(with_second(beat), converged);
+}
+
 TEST(Verdict, AFewWrongAnnotationsAreCountedAndManyAreAFault) {
   BeatOutcome beat{.findings = noise};
   beat.findings->set_aside = {3, 4};

@@ -4,6 +4,7 @@
 
 #include <cmath>
 
+#include "base/codec.hpp"
 #include "base/hash.hpp"
 #include "fit/neighbours.hpp"
 
@@ -140,9 +141,7 @@ TEST(Screening, LeavesUnreachedPointsAndIgnoresHeldOutOnes) {
   EXPECT_THAT(before.set_aside, IsEmpty());
   points[200].recorded += 20;
   const Findings after = screened(points);
-  EXPECT_THAT(after.set_aside, ElementsAre(200));
-  EXPECT_EQ(after.rms, before.rms);
-  EXPECT_EQ(after.correlation, before.correlation);
+  EXPECT_EQ(after, before);
 }
 
 TEST(Screening, AShiftGivesTheFindingsOfShiftedResiduals) {
@@ -152,6 +151,17 @@ TEST(Screening, AShiftGivesTheFindingsOfShiftedResiduals) {
   EXPECT_NEAR(shifted.rms, screened(points).rms, 1e-12);
   EXPECT_NEAR(shifted.correlation.value_or(0), screened(points).correlation.value_or(1), 1e-12);
   EXPECT_GT(shifted.correlation, 0.5);
+}
+
+TEST(Screening, HandsOverOneResidualForAPixelOfManyCells) {
+  const Residuals pixels = noisy_sheet();
+  Residuals cells;
+  for (int cell = 0; cell < 50; ++cell) cells.insert(cells.end(), pixels.begin(), pixels.end());
+  Screening of_pixels;
+  Screening of_cells;
+  of_pixels.gather(pixels);
+  of_cells.gather(cells);
+  EXPECT_EQ(encode(of_cells).size(), encode(of_pixels).size());
 }
 
 TEST(Screening, JoinsAPixelsPartsWhateverTheOrderOfTheBlocks) {

@@ -1,0 +1,81 @@
+#include "driver/moved_sites.hpp"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <cmath>
+
+#include "model/sources.hpp"
+
+namespace adhex::driver {
+namespace {
+
+class Site {
+ public:
+  Site(const model::Stimulus& source, const model::Smooth& smooth, std::span<const double> numbers)
+      : smooth_(smooth),
+        given_(smooth.given.value_or(source.center)),
+        fitted_{numbers[0], numbers[1], numbers[2]},
+        leeway_(2 * source.radius + smooth.edge) {}
+
+  bool has_strayed() const { return !smooth_.found && !suits(given_); }
+
+  std::string describe(const Grid& grid) const {
+    std::string text = fmt::format("from ({:.3g}) to ({:.3g}) mm", fmt::join(given_, ", "),
+                                   fmt::join(fitted_, ", "));
+    const Point last = grid.position(grid.shape - Index{1, 1, 1});
+    for (const std::string_view axes : {"x", "y", "z", "xy", "xz", "yz", "xyz"}) {
+      Point image = given_;
+      for (const char letter : axes) {
+        const int axis = letter - 'x';
+        image[axis] = grid.origin[axis] + last[axis] - image[axis];
+      }
+      if (suits(image))
+        return fmt::format("{}, as in a map that is mirrored in {}", text,
+                           fmt::join(axes, " and "));
+    }
+    return text;
+  }
+
+ private:
+  /// Beyond an edge by which a front enters, a centre gives little more than a direction.
+  bool suits(const Point& place) const {
+    double squared = 0;
+    for (int axis = 0; axis < 3; ++axis) {
+      const double lo = smooth_.lo[axis];
+      const double hi = smooth_.hi[axis];
+      if (fitted_[axis] < lo && place[axis] <= lo + leeway_) return true;
+      if (fitted_[axis] > hi && place[axis] >= hi - leeway_) return true;
+      const double gap = std::clamp(place[axis], lo, hi) - std::clamp(fitted_[axis], lo, hi);
+      squared += gap * gap;
+    }
+    return squared <= leeway_ * leeway_;
+  }
+
+  const model::Smooth& smooth_;
+  Point given_;
+  Point fitted_;
+  double leeway_;  ///< mm
+};
+
+}  // namespace
+
+std::string moved_sites(const model::Problem& problem, std::span<const double> sources) {
+  std::string first;
+  int count = 0;
+  for (std::size_t beat = 0; beat < problem.beats.size() && !sources.empty(); ++beat) {
+    for (const model::Stimulus& source : problem.beats[beat].stimuli) {
+      if (!source.smooth) continue;
+      const Site site(source, *source.smooth, sources);
+      sources = sources.subspan(model::source_numbers);
+      if (site.has_strayed() && count++ == 0)
+        first = fmt::format("In beat {}, a given site moved {}", beat, site.describe(problem.grid));
+    }
+  }
+  if (count == 0) return {};
+  return fmt::format(
+      "{}{}. So nothing has any trust: flip the map, or correct the stimulus's center.", first,
+      count > 1 ? fmt::format("; likewise {} more", count - 1) : "");
+}
+
+}  // namespace adhex::driver

@@ -1,0 +1,88 @@
+"""A fit that contradicts its job fails the verdict, and has no trust where it is in doubt."""
+
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+import pytest
+from harness import read_result
+from sheet import SHAPE, Array, Keys, activation, fitted, pace, refusal, run, save, scored, sheet
+
+MARGIN = 20
+
+
+@pytest.fixture(autouse=True)
+def in_own_folder(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.chdir(tmp_path)
+
+
+def noisy(times: Array) -> Array:
+    return times + np.random.default_rng(0).normal(0, 0.2, times.shape)
+
+
+def fit(times: Array, site: Keys, grid: Keys | None = None, **keys: Any) -> Any:
+    job = fitted(scored(noisy(times), {"stimulus": [site]}))
+    job["grid"] |= {"shape": times.shape, "blocks": [2, 2, 1]} | (grid or {})
+    job["fit"] |= keys
+    out = run(job, "--threads=1")
+    return read_result(out) | {"folder": str(out), "trust": np.load(out / "trust.npy")}
+
+
+def wider(site: Keys) -> Array:
+    """Of tissue that goes on beyond the high end of x."""
+    grid = {"shape": (SHAPE[0] + MARGIN, *SHAPE[1:]), "spacing": 0.25}
+    return activation(sheet(grid=grid, beat=[{"stimulus": [site]}]))
+
+
+@pytest.mark.parametrize("masked", [False, True])
+def test_a_slow_rim_at_a_cameras_edge_fails_until_the_map_has_a_margin(masked: bool) -> None:
+    site = pace((4, 5, 0))
+    times = wider(site)
+    times[SHAPE[0] :] = np.nan
+    mask = {"mask": save(np.isfinite(times))}
+    window = fit(times, site, mask) if masked else fit(times[: SHAPE[0]], site)
+    assert window["verdict"].startswith("Stopped")
+    assert "slow along its edge at high x, " in window["verdict"]
+    assert not window["trust"][SHAPE[0] - 14 : SHAPE[0]].any()
+    assert window["trust"][SHAPE[0] - 15].min() > 0.5
+    assert fit(times, site)["verdict"].startswith("Converged")
+
+
+def test_a_mirrored_map_fails_also_when_its_fit_is_continued() -> None:
+    site = pace((4, 5, 0))
+    times = activation(sheet(beat=[{"stimulus": [site]}]))
+    assert fit(times, site)["verdict"].startswith("Converged")
+    first = fit(times[::-1], site)
+    for result in first, fit(times[::-1], site, continue_from=first["folder"]):
+        assert result["verdict"].startswith("Stopped")
+        assert "mirrored in x" in result["verdict"]
+        assert not result["trust"].any()
+
+
+def test_a_site_at_the_edge_by_which_a_front_enters_contradicts_nothing() -> None:
+    times = wider(pace((1, 5, 0)))[MARGIN:]
+    result = fit(times, pace((0, 5, 0)), iterations=5)
+    assert result["beats"][0]["sources"][0]["center"][0] < -3.25
+    assert "site moved" not in result["verdict"]
+    assert "site moved" in fit(times, pace((5, 5, 0)), iterations=5)["verdict"]
+
+
+def test_a_beat_that_captures_only_in_slowed_tissue_is_doubted(doubting: None) -> None:
+    times = save(activation(sheet()))
+    beats = [{"stimulus": [pace(radius=radius)], "observed": times} for radius in (1.5, 0.3)]
+    job = fitted(sheet(beat=beats, tissue={"sigma_l": 0.14, "sigma_t": 0.14}))
+    job["fit"] |= {"bounds": {"scale": [0.4, 2]}, "regions": save(np.ones(SHAPE))}
+    assert "first guess the stimuli of beat 1" in refusal(job, "no-capture", "--threads=1")
+
+
+def test_the_loss_is_that_of_the_written_fields_after_fibres_were_turned() -> None:
+    sites = [{"stimulus": [pace((x, y, 0), pinned=True)]} for x, y in ((1, 1), (11, 1))]
+    beats = [site | {"observed": save(noisy(activation(sheet(beat=[site]))))} for site in sites]
+    bounds = {"sigma_l": [0.05, 0.4], "sigma_t": [0.05, 0.4]}
+    keys = {"parameters": [*bounds, "fibres"], "bounds": bounds, "iterations": 14}
+    job = sheet(kind="fit", beat=beats, tissue={"sigma_l": 0.25, "sigma_t": 0.15}, fit=keys)
+    out = run(job, "--threads=1")
+    first = read_result(out)
+    assert first["loss"] != first["history"][-1]["loss"]
+    again = run(job | {"fit": keys | {"continue_from": str(out), "iterations": 0}}, "--threads=1")
+    assert first["loss"] == pytest.approx(read_result(again)["history"][0]["loss"], rel=1e-4)
