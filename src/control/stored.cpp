@@ -10,6 +10,24 @@
 #include "model/registry.hpp"
 
 namespace adhex::control {
+namespace {
+
+/// What a job has recorded of its file, without what has no part in its result.
+struct Source {
+  nlohmann::json keys;
+  std::map<std::string, nlohmann::json> hashes;
+
+  explicit Source(const Job& job)
+      : keys(nlohmann::json::parse(job.provenance.keys, nullptr, false)) {
+    if (!keys.is_object()) return;
+    if (nlohmann::json& inputs = keys["inputs"]; inputs.is_object() && inputs["hashes"].is_object())
+      inputs["hashes"].get_to(hashes);
+    keys.erase("inputs");
+    keys.erase("accept");
+  }
+};
+
+}  // namespace
 
 std::string keys::of(std::string_view prefix, JobId id) {
   return fmt::format("{}{:012}", prefix, id);
@@ -41,21 +59,19 @@ Hash checksum_of(Job job) {
   return checksum(encode(job).view());
 }
 
-// The hash of an array in memory leaves out its strides, so the inputs are compared too.
+// `other` is the later, and may hash more files. The hash of an array in memory may leave out its
+// strides, so the inputs are compared too.
 bool have_one_source(const Job& one, const Job& other) {
-  const auto keys_of = [](const Job& job) {
-    nlohmann::json keys = nlohmann::json::parse(job.provenance.keys, nullptr, false);
-    if (!keys.is_object() || !keys["inputs"].is_object()) return nlohmann::json();
-    keys.erase("accept");
-    keys["inputs"].erase("folder");
-    return keys;
-  };
+  const Source before(one);
+  const Source now(other);
+  const bool one_model = model::is_built_in(one.problem.model) ||
+                         one.problem.model_version == other.problem.model_version;
   const auto is_alike = [&](const auto& input) {
     const auto found = other.inputs.find(input.first);
     return found == other.inputs.end() || found->second == input.second;
   };
-  const nlohmann::json keys = keys_of(one);
-  return !keys.is_null() && keys == keys_of(other) && one.kind == other.kind &&
+  return before.keys.is_object() && before.keys == now.keys &&
+         std::ranges::includes(now.hashes, before.hashes) && one_model && one.kind == other.kind &&
          one.label == other.label && one.resources.fields() == other.resources.fields() &&
          std::ranges::all_of(one.inputs, is_alike);
 }
