@@ -104,7 +104,7 @@ void add_records_commands(CLI::App& app) {
   const auto restorer = with_file(
       on_a_node(add_command(records, "restore", "Replace the records by a backup", restore)));
   restorer.command.add_flag("--assume-ours", restorer.options.assume_ours,
-                            "Take an older release's backup, which names no cluster");
+                            "Take a backup that names no cluster, or is from before a fresh start");
   on_a_node(add_command(records, "accept-loss",
                         "Go on from this node's copy, which may lack the latest changes",
                         accept_loss));

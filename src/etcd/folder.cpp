@@ -161,6 +161,15 @@ fs::path Folder::aside(const Roster& roster) const {
                           revision, line));
 }
 
+bool Folder::has_set_aside(const ClusterLife& life) const {
+  const std::string prefix = life.id == 0 ? "" : fmt::format("{:016x}-", life.id);
+  std::error_code none_there;
+  return std::any_of(fs::directory_iterator(file("set-aside"), none_there), {},
+                     [&](const fs::directory_entry& entry) {
+                       return entry.path().filename().native().starts_with(prefix);
+                     });
+}
+
 void Folder::set_own_copy_aside(const Roster& roster) const {
   if (fs::exists(aside(roster))) return;
   if (const auto copy = read_copy(own_file("copy"))) set_aside(*copy);

@@ -59,6 +59,8 @@ class Folder {
   /// The same for the node's copy, whose roster is given.
   void set_own_copy_aside(const Roster& roster) const;
   std::filesystem::path aside(const Roster& roster) const;
+  /// Of `life`, or of any if that is not known.
+  bool has_set_aside(const ClusterLife& life = {}) const;
   void write_roster(const std::string& name, const Roster& roster) const;
   /// A crash leaves all of `member` or nothing.
   void remove(const std::filesystem::path& member) const;

@@ -107,6 +107,7 @@ Guard::Guard(Host& host, Replica& replica, GuardSettings settings)
 RecordsHealth Guard::health() const {
   RecordsHealth health{nodes_of(without_learner(holding_.known.seats)), warning_,
                        lagged_at_ && host_.now() - *lagged_at_ < lag_remembered};
+  health.with_set_aside = with_set_aside_;
   health.lone = life_.launch.roster.voters() < 2;
   if (const auto keeper = first_awaited(); keeper && warning_.empty()) {
     health.warning = fmt::format("{} is becoming a keeper, and does not serve yet", *keeper);
@@ -261,6 +262,10 @@ void Guard::tick(Duration period) {
     watch(reports, period);
   }
   warning_ = warning(reports);
+  with_set_aside_.clear();
+  for (const auto& [node, report] : reports) {
+    if (report.has_set_aside) with_set_aside_.push_back(node);
+  }
   const Duration next = next_period();
   survey_.ask(whom_to_ask(reports), next);
   ticked_at_ = host_.now();
@@ -330,7 +335,8 @@ Report Guard::report() const {
              life_.damage,
              life_.learnt_at && host_.now() - *life_.learnt_at < short_silence,
              survey_.orders(),
-             failures_};
+             failures_,
+             life_.has_set_aside};
   if (obedience_) own.orders[host_.name()] = obedience_->order().id;
   return own;
 }
@@ -573,6 +579,7 @@ void Guard::inspected(const Standing& standing) {
   failures_ = 0;
   backoff_ = {};
   life_.damage = standing.damage;
+  life_.has_set_aside = standing.has_set_aside;
   adopt(*standing.roster);
   if (!standoff_.holds_back() && !(obedience_ && obedience_->has_closed())) tend(standing);
 }

@@ -62,6 +62,7 @@ class Guard {
     Seed seed = Seed::own_copy;
     bool has_served = false;
     bool has_failed = false;
+    bool has_set_aside = false;
     bool busy = false;      ///< A call to the replica is under way.
     Duration unserved{};    ///< Counted in ticks, so that a pause of this node adds nothing.
     Duration stalled{};     ///< The part of that for which all keepers have answered.
@@ -142,6 +143,7 @@ class Guard {
   std::string failure_;  ///< Of the disk or of etcd, until the records are served.
   int failures_ = 0;
   std::string warning_;
+  std::vector<NodeName> with_set_aside_;
   Duration backoff_{};
   std::optional<Duration> lagged_at_;
   Duration remembered_at_{};

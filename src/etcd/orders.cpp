@@ -11,6 +11,7 @@
 #include "os/files.hpp"
 #include "os/own_folder.hpp"
 #include "os/process.hpp"
+#include "store/copy.hpp"
 
 namespace adhex::etcd {
 namespace {
@@ -113,6 +114,18 @@ void give_order(const Folder& folder, Override order) {
   if (!answer->message.empty()) throw Failure(answer->kind, answer->message);
 }
 
+/// Such files show that the backup is this cluster's own, and that restoring it can bring them
+/// back.
+bool holds_data_of(const ClusterLife& life, const fs::path& data) {
+  const auto is_of_life = [&](const fs::directory_entry& file) {
+    const auto name = store::FileName::parse(file.path().lexically_relative(data).native());
+    return name && (name->life == life.id || (name->life == 0 && life.inherited));
+  };
+  std::error_code none_there;
+  const fs::directory_iterator pieces(data / store::pieces_folder, none_there);
+  return life.id != 0 && (Folder(data).has_set_aside(life) || std::any_of(pieces, {}, is_of_life));
+}
+
 /// The node's copy stays as it was until its new member has ended.
 Setback setback_in(const Folder& folder) {
   const Holding holding = folder.read();
@@ -153,7 +166,8 @@ Setback restore(const fs::path& data, const fs::path& backup, bool assume_ours) 
                       .backup = copy->roster,
                       .cluster = copy->cluster,
                       .assume_ours = assume_ours,
-                      .sum = checksum_of_copy(*copy)});
+                      .sum = checksum_of_copy(*copy),
+                      .holds_life = holds_data_of(copy->roster.cluster_life, data)});
   Setback setback = setback_in(folder);
   setback.after = std::move(*copy);
   return setback;

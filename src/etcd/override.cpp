@@ -21,7 +21,8 @@ void check_origin(const Override& order, const Origin& origin, const Roster& kno
   if (!order.cluster.empty() && order.cluster != origin.cluster) {
     bad_input("the backup is of cluster {}, and this is cluster {}", order.cluster, origin.cluster);
   }
-  if (!order.backup.belongs_to(known.cluster_life) && !(order.holds_life && order.assume_ours)) {
+  const bool goes_back = order.holds_life && order.assume_ours;
+  if (!order.backup.belongs_to(known.cluster_life) && !goes_back) {
     bad_input("the backup is of another cluster, or of this one before it was made afresh{}",
               order.holds_life ? ". This node still has files from then: to go back to those, "
                                  "and set the present records aside, give --assume-ours"

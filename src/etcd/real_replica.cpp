@@ -4,6 +4,7 @@
 
 #include <thread>
 
+#include "control/stored.hpp"
 #include "etcd/lines.hpp"
 #include "etcd/space.hpp"
 
@@ -182,6 +183,7 @@ Standing RealReplica::look(const std::shared_ptr<Table>& table) {
   tidy();
   scrub(table);
   standing.damage = damage_;
+  standing.has_set_aside = folder_.has_set_aside();
   return standing;
 }
 
@@ -229,11 +231,32 @@ Copy RealReplica::read_own_copy() const {
   return std::move(copy).value_or(Copy{});
 }
 
+/// Machines that were added since the backup may hold its jobs' pieces by now. A restore must work
+/// whatever has become of the records that it replaces.
+void RealReplica::keep_later_nodes(Copy& backup) const {
+  if (!reported_ || !reported_->belongs_to(backup.roster.cluster_life) ||
+      !is_later(*reported_, backup.roster))
+    return;
+  std::map<std::string, Bytes> nodes;
+  try {
+    for (const auto& [key, value] : read_own_copy().records) {
+      if (!key.starts_with(control::keys::node)) continue;
+      control::from_record<control::NodeRecord>({key, value});
+      nodes[key] = value;
+    }
+  } catch (const Failure& failure) {
+    return spdlog::warn("records: the nodes are set back too: {}", failure.what());
+  }
+  std::erase_if(backup.records, [&](const auto& record) { return nodes.contains(record.first); });
+  backup.records.insert(backup.records.end(), nodes.begin(), nodes.end());
+}
+
 void RealReplica::seed(Seed seed, std::function<void(bool)> done) {
   const auto work = [this, seed, table = table_, roster = launch_.roster,
                      opening = openings_.load(),
                      backup = seed == Seed::backup ? std::exchange(backup_, {}) : nullptr] {
     Copy first = seed == Seed::backup ? *backup : read_own_copy();
+    if (seed == Seed::backup) keep_later_nodes(first);
     const auto can_go_on = [&] {
       return stopping_ || openings_ != opening || process_->exit_code() || has_leader(gateway_);
     };

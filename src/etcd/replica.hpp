@@ -20,6 +20,7 @@ struct Standing {
   std::string damage;          ///< What the member has on disk, and could not read again.
   bool leads_in_vain = false;  ///< It is etcd's leader, and yet got nothing confirmed.
   std::int64_t learnt = 0;     ///< The revision that it has got to, if it is a learner.
+  bool has_set_aside = false;  ///< The node keeps records that have lost to these.
 };
 
 /// What a new generation begins with. Only `own_copy` is known to have every change.

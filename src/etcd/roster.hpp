@@ -121,7 +121,9 @@ struct Report {
   /// The ids of the operator's orders that it has lately been shown, by the node that obeys each.
   std::map<NodeName, std::uint64_t> orders;
   int failures = 0;  ///< Of its etcd, since that last served.
-  ADHEX_FIELDS(seat, state, founder, holding, warning, damage, keeps_up, orders, failures)
+  bool has_set_aside = false;
+  ADHEX_FIELDS(seat, state, founder, holding, warning, damage, keeps_up, orders, failures,
+               has_set_aside)
 
   bool runs_a_member() const {
     return state == State::waiting || state == State::seeding || state == State::serving;

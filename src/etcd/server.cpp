@@ -17,6 +17,7 @@ namespace fs = std::filesystem;
 using namespace std::chrono_literals;
 
 constexpr std::string_view scheme = "https://";
+constexpr const char* version_file = "etcd-version";
 constexpr std::uintmax_t largest_log = std::uintmax_t{8} << 20;
 constexpr Duration salvage_limit = 5min;
 
@@ -80,7 +81,13 @@ Server::Server(Folder folder, os::Address address)
     fail("a lasting cluster needs the program etcd, beside adhex or on PATH (Debian: etcd-server)");
   }
   program_ = *program;
-  version_flags_ = flags_for(version_of(program_));
+  version_ = version_of(program_);
+  for (const Folder::Leftover& leftover : folder_.members()) {
+    // Release 0.2.0 has noted it once for all its members.
+    const fs::path own = leftover.path / version_file;
+    const fs::path note = fs::exists(own) ? own : folder_.file(version_file);
+    if (fs::exists(note)) check_can_read(version_, os::read_file(note).view(), leftover.path);
+  }
 }
 
 os::Command Server::command(const fs::path& data, const Tls& tls) const {
@@ -91,7 +98,7 @@ os::Command Server::command(const fs::path& data, const Tls& tls) const {
                       .withheld_prefix = "ETCD_",
                       .log = folder_.file("etcd.log"),
                       .dies_with_parent = true};
-  add_flags(command, version_flags_);
+  add_flags(command, flags_for(version_));
   rotate(command.log);
   const auto add_file = [&](const std::string& flag, const std::string& text) {
     const std::string file = folder_.file(flag + ".pem");
@@ -111,7 +118,7 @@ os::Command Server::command(const fs::path& data, const Tls& tls) const {
 os::Command Server::member(const Seat& self, const Launch& launch, const Tls& tls) const {
   const std::int64_t generation = launch.roster.position.generation;
   const fs::path data = folder_.member(generation, self.life);
-  os::make_folders(data);
+  os::write_file(data / version_file, print_version(version_));
   std::vector<std::string> peers;
   for (const Seat& seat : launch.roster.seats) {
     peers.push_back(member_name(seat) + "=" + peer_url(seat));

@@ -6,6 +6,7 @@
 #include <string>
 
 #include "etcd/folder.hpp"
+#include "etcd/version.hpp"
 #include "os/process.hpp"
 
 namespace adhex::etcd {
@@ -43,7 +44,7 @@ class Server {
   Folder folder_;
   os::Address address_;
   std::filesystem::path program_;
-  std::vector<std::string> version_flags_;
+  Version version_;
 };
 
 }  // namespace adhex::etcd

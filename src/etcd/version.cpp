@@ -1,19 +1,43 @@
 #include "etcd/version.hpp"
 
+#include <optional>
 #include <regex>
 
 #include "base/error.hpp"
 
 namespace adhex::etcd {
+namespace {
 
-Version parse_version(std::string_view printed) {
+std::optional<Version> version_in(std::string_view printed) {
   const std::string text(printed.substr(0, 1000));
   std::smatch match;
   if (!std::regex_search(text, match,
-                         std::regex(R"(etcd Version: (\d{1,4})\.(\d{1,4})\.(\d{1,4}))"))) {
-    fail("`etcd --version` names no version: {:.200}", text);
-  }
-  const Version version{std::stoi(match[1]), std::stoi(match[2]), std::stoi(match[3])};
+                         std::regex(R"(etcd Version: (\d{1,4})\.(\d{1,4})\.(\d{1,4}))")))
+    return std::nullopt;
+  return Version{std::stoi(match[1]), std::stoi(match[2]), std::stoi(match[3])};
+}
+
+}  // namespace
+
+std::string print_version(Version version) {
+  return fmt::format("etcd Version: {}.{}.{}\n", version.major, version.minor, version.patch);
+}
+
+void check_can_read(Version version, std::string_view printed, const std::string& folder) {
+  const Version writer = version_in(printed).value_or(version);
+  if (Version{writer.major, writer.minor} <= version) return;
+  fail(
+      "{} is of etcd {}.{}, which is newer than this node's, {}.{}. Put that release beside adhex "
+      "or on "
+      "PATH. To move to the older one, take a backup with the newer, move every node's "
+      "`records/member-*` away, and restore it",
+      folder, writer.major, writer.minor, version.major, version.minor);
+}
+
+Version parse_version(std::string_view printed) {
+  const std::optional<Version> found = version_in(printed);
+  if (!found) fail("`etcd --version` names no version: {:.200}", printed);
+  const Version version = *found;
   // Earlier ones can't read the folder of a member that has known a learner: etcd's issue 12285.
   // The first three of 3.5 can skip a committed entry after a kill: its issue 13766.
   if (version < Version{3, 4, 14} || (version >= Version{3, 5} && version < Version{3, 5, 3})) {

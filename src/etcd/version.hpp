@@ -18,6 +18,13 @@ struct Version {
 /// From what `etcd --version` prints. Throws a Failure for a release that could lose records.
 Version parse_version(std::string_view printed);
 
+/// What `parse_version` reads.
+std::string print_version(Version version);
+
+/// etcd opens no folder of a later minor release. Throws a Failure that says so, if `folder` is
+/// one by what that release `printed`.
+void check_can_read(Version version, std::string_view printed, const std::string& folder);
+
 std::vector<std::string> flags_for(Version version);
 
 }  // namespace adhex::etcd

@@ -155,10 +155,14 @@ std::vector<NodeStatus> StatusBuilder::nodes(const User& user,
     if (!holds_nodes(live) || !may_use(user, job_table_.kept().at(id).summary.queue)) continue;
     for (const NodeName& node : live.run.placement.nodes) jobs[node].push_back(id);
   }
+  const std::vector<NodeName> with_set_aside = records_.health().with_set_aside;
   std::vector<NodeStatus> nodes;
   for (const auto& [name, node] : members_.nodes()) {
     nodes.push_back({membership::MemberTable::member(name, node), node.record.offer.capacity,
                      occupancy.of(name).reserved, jobs[name], note_on(node, host_.now())});
+    if (nodes.back().note.empty() && std::ranges::count(with_set_aside, name) > 0) {
+      nodes.back().note = "it keeps other records in records/set-aside, which can be restored";
+    }
   }
   return nodes;
 }

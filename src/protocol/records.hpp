@@ -49,7 +49,8 @@ struct RecordsHealth {
   std::string warning;   ///< For `adhex status`: what is at risk, or why nothing is served.
   bool lagging = false;  ///< This node's member has lately failed to serve while others did.
   bool lone = false;  ///< On a keeper: a write may be on only one disk, so nothing counts as saved.
-  ADHEX_FIELDS(keepers, warning, lagging, lone)
+  std::vector<NodeName> with_set_aside;  ///< Keepers that hold records which have lost to these.
+  ADHEX_FIELDS(keepers, warning, lagging, lone, with_set_aside)
 };
 
 /// Used on the event thread. Every call is answered, within a few seconds.

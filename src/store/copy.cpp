@@ -87,6 +87,22 @@ Hash checksum_of(const std::vector<Bytes>& chunks) {
   return {hash.high64, hash.low64};
 }
 
+/// All that a later format is sure to share with this one.
+struct LabelVersion {
+  std::uint32_t version = 0;
+  ADHEX_FIELDS(version)
+};
+
+/// Nothing unless it passes its checksum.
+std::optional<Bytes> label_in(const Bytes& file) {
+  if (file.size() < sizeof(Tail)) return std::nullopt;
+  const std::size_t label_end = file.size() - sizeof(Tail);
+  const Tail tail = file.slice(label_end, sizeof(Tail)).to_vector<Tail>().front();
+  if (tail.label_size > label_end) return std::nullopt;
+  const Bytes encoded = file.slice(label_end - tail.label_size, tail.label_size);
+  return checksum(encoded.view()).low == tail.label_sum ? std::optional(encoded) : std::nullopt;
+}
+
 }  // namespace
 
 std::size_t Copy::size() const {
@@ -162,18 +178,19 @@ std::vector<Bytes> to_file(const PieceId& id, const Copy& copy) {
 }
 
 std::optional<Copy> from_file(const PieceId& id, const Bytes& file) {
-  if (file.size() < sizeof(Tail)) return std::nullopt;
-  const std::size_t label_end = file.size() - sizeof(Tail);
-  const Tail tail = file.slice(label_end, sizeof(Tail)).to_vector<Tail>().front();
-  if (tail.label_size > label_end) return std::nullopt;
-  const std::size_t size = label_end - tail.label_size;
-  const Bytes encoded = file.slice(size, tail.label_size);
-  if (checksum(encoded.view()).low != tail.label_sum) return std::nullopt;
-  const auto label = decode<Label>(encoded);
+  const std::optional<Bytes> encoded = label_in(file);
+  if (!encoded || decode<LabelVersion>(*encoded).version != format_version) return std::nullopt;
+  const auto label = decode<Label>(*encoded);
+  const std::size_t size = file.size() - sizeof(Tail) - encoded->size();
   const Copy copy{label.worth, label.sum, cut_into_chunks(file.slice(0, size))};
-  if (label.version != format_version || label.id != id || !copy.is_sound_copy_of(id))
-    return std::nullopt;
+  if (label.id != id || !copy.is_sound_copy_of(id)) return std::nullopt;
   return copy;
+}
+
+std::optional<std::uint32_t> newer_format_of(const Bytes& file) {
+  const std::optional<Bytes> encoded = label_in(file);
+  const std::uint32_t version = encoded ? decode<LabelVersion>(*encoded).version : 0;
+  return version > format_version ? std::optional(version) : std::nullopt;
 }
 
 void process_bytes(Host& host, std::size_t size, Callback work, Callback done) {

@@ -50,6 +50,8 @@ struct FileName {
 std::vector<Bytes> to_file(const PieceId& id, const Copy& copy);
 /// Nothing unless `file` is a sound copy of the piece.
 std::optional<Copy> from_file(const PieceId& id, const Bytes& file);
+/// Nothing unless a later release has written the file.
+std::optional<std::uint32_t> newer_format_of(const Bytes& file);
 
 /// Runs `work`, which passes over `size` bytes, and later `done`. Unless the bytes are few, it
 /// keeps `work` off the event thread.

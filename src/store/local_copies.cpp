@@ -134,7 +134,7 @@ void LocalCopies::remove(const PieceId& id) {
   const auto removed = entries_.extract(id);
   if (!removed) return;
   bytes_ -= removed.mapped().size;
-  host_.disk().remove(file_of(removed.key(), removed.mapped()).text());
+  if (!newer_.contains(id)) host_.disk().remove(file_of(removed.key(), removed.mapped()).text());
   if (removed_) removed_(removed.key());
 }
 
@@ -158,6 +158,7 @@ void LocalCopies::write(const PieceId& id, const Copy& copy, Stored done) {
   const std::uint64_t life = copy.lifeless && life_.inherited ? 0 : life_.id;
   const FileName name = held != nullptr ? file_of(id, *held) : FileName{id, copy.worth, life};
   const std::uint64_t size = copy.size();
+  if (newer_.contains(id)) return done("it has that piece in a newer format");
   if (auto reason = refusal(size, copy.worth)) return done(std::move(reason));
   if (planted("ack-before-sync")) {
     add(name, size);
@@ -212,6 +213,13 @@ void LocalCopies::start_reads() {
 void LocalCopies::check(const Reading& reading, const Disk::Contents& file) {
   if (!file.bytes)
     return end_read(reading, {}, file.missing ? Health::missing : Health::unreadable);
+  if (const auto format = newer_format_of(*file.bytes)) {
+    if (newer_.insert(reading.id).second) {
+      spdlog::error("{} is of the newer format {}", file_of(reading.id, reading.entry).text(),
+                    *format);
+    }
+    return end_read(reading, {}, Health::unreadable);
+  }
   process(
       host_, file.bytes->size(),
       [id = reading.id, bytes = *file.bytes] { return from_file(id, bytes); },

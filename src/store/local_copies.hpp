@@ -119,6 +119,7 @@ class LocalCopies {
   std::uint64_t serials_ = 0;
   std::uint64_t bytes_ = 0;
   std::uint64_t most_bytes_ = UINT64_MAX;
+  std::set<PieceId> newer_;  ///< Files of a newer format, which stay as they are.
   std::set<PieceId> writing_;
   std::uint64_t bytes_writing_ = 0;
   std::uint64_t bytes_reading_ = 0;

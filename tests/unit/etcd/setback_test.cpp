@@ -1,8 +1,12 @@
 // What restoring, accepting a loss, moving keepers and making a cluster afresh keep, on real etcd.
 #include <gmock/gmock.h>
 
+#include "base/codec.hpp"
+#include "control/stored.hpp"
 #include "etcd/orders.hpp"
+#include "etcd/server.hpp"
 #include "real_cluster.hpp"
+#include "store/copy.hpp"
 
 namespace adhex::etcd::test {
 namespace {
@@ -39,6 +43,72 @@ TEST(Setback, ABackupOfAnotherClusterOrLifeIsRefused) {
   EXPECT_THAT([&] { restore(cluster.data(0), earlier, true); },
               ThrowsMessage<Failure>(HasSubstr("made afresh")));
   EXPECT_THAT(cluster.contents(0), testing::ElementsAre(Pair("a", "1")));
+}
+
+TEST(Setback, ANodeThatHasFilesOfAnEarlierLifeCanGoBackToIt) {
+  RealCluster cluster(1);
+  cluster.put(0, "a", "1");
+  const ClusterLife life = life_of(cluster, 0);
+  const fs::path earlier = backup_of(cluster, "earlier");
+  cluster.kill(0);
+  fs::remove_all(cluster.data(0));
+  os::write_file(cluster.data(0) / store::FileName{{.content = {1, 2}}, {}, life.id}.text(), "");
+  cluster.start(0);
+  cluster.put(0, "b", "2");
+  EXPECT_THAT([&] { restore(cluster.data(0), earlier); },
+              ThrowsMessage<Failure>(HasSubstr("give --assume-ours")));
+  const Setback setback = restore(cluster.data(0), earlier, true);
+  EXPECT_THAT(cluster.contents(0), Contains(Pair("a", "1")));
+  EXPECT_EQ(life_of(cluster, 0), life);
+  EXPECT_TRUE(eventually([&] { return !cluster.health(0).with_set_aside.empty(); }));
+  restore(cluster.data(0), setback.set_aside, true);
+  EXPECT_THAT(cluster.contents(0), Contains(Pair("b", "2")));
+}
+
+TEST(Setback, ARestoreKeepsTheNodesThatWereAddedSince) {
+  RealCluster cluster(1);
+  const auto put_node = [&](const std::string& name, bool left) {
+    const Record record =
+        control::to_record(control::keys::node + name, control::NodeRecord{.left = left});
+    cluster.put(0, record.key, std::string(record.value.view()));
+    return Pair(record.key, std::string(record.value.view()));
+  };
+  put_node("forgotten", false);
+  const fs::path backup = backup_of(cluster, "backup");
+  const auto forgotten = put_node("forgotten", true);
+  const auto added = put_node("added", false);
+  restore(cluster.data(0), backup);
+  EXPECT_THAT(cluster.contents(0), testing::AllOf(Contains(forgotten), Contains(added)));
+}
+
+TEST(Setback, ACopyOfANewerFormatStaysAndCountsAsDamageOnlyOnce) {
+  RealCluster cluster(3);
+  cluster.put(0, "a", "1");
+  const Bytes newer = encode(std::pair(2, std::string("anything")));
+  for (const int index : {0, 1}) {
+    for (const int any : {0, 1, 2}) cluster.contents(any);
+    for (const int any : {0, 1, 2}) cluster.kill(any);
+    os::write_file(Folder(cluster.data(index)).file("copy"), newer.view());
+    for (const int any : {0, 1, 2}) cluster.start(any);
+    EXPECT_THAT(cluster.contents(index), Contains(Pair("a", "1")));
+  }
+  EXPECT_EQ(os::read_file(Folder(cluster.data(0)).file("copy")).view(), newer.view());
+}
+
+TEST(Setback, TheFolderOfANewerEtcdIsRefusedAndKept) {
+  RealCluster cluster(1);
+  cluster.put(0, "a", "1");
+  cluster.kill(0);
+  const Folder folder(cluster.data(0));
+  const fs::path own = folder.members().at(0).path / "etcd-version";
+  ASSERT_TRUE(fs::exists(own));
+  for (const fs::path& note : {own, folder.file("etcd-version")}) {
+    os::write_file(note, "etcd Version: 3.99.1\nGit SHA: none\n");
+    EXPECT_THAT([&] { Server(folder, {}); }, ThrowsMessage<Failure>(HasSubstr("is of etcd 3.99")));
+    fs::remove(note);
+  }
+  cluster.start(0);
+  EXPECT_THAT(cluster.contents(0), Contains(Pair("a", "1")));
 }
 
 TEST(Setback, EveryAcknowledgedWriteIsEitherSetAsideOrServed) {

@@ -1,6 +1,7 @@
 // A copy counts only while its disk can give it.
 #include <gmock/gmock.h>
 
+#include "base/codec.hpp"
 #include "store_cluster.hpp"
 
 namespace adhex::store {
@@ -41,6 +42,19 @@ TEST_F(Copies, OnAFailingDiskAreMadeAgainAtOnceAndKept) {
   set_failing(second, false);
   cluster.world.run_for(5s);
   EXPECT_EQ(cluster.holders(id), cluster.first(id, {0, 1}));
+}
+
+TEST_F(Copies, OfANewerFormatStayAsTheyAre) {
+  put(Worth::precious);
+  const std::string name = cluster.file(second, id).value();
+  const Bytes label = encode(std::pair(2, std::string("anything")));
+  const std::vector<std::uint64_t> tail{label.size(), checksum(label.view()).low};
+  const Bytes newer = Bytes::copy(std::string(label.view()).append(Bytes::adopt(tail).view()));
+  cluster.disk(second).files[name] = newer;
+  EXPECT_EQ(cluster.get(second, id).bytes, bytes);
+  cluster.world.run_for(3min);
+  EXPECT_EQ(cluster.disk(second).files[name], newer);
+  EXPECT_EQ(cluster.holders(id).size(), 3U);
 }
 
 TEST_F(Copies, TheLastIsTakenFromAFailingDiskThatCanStillReadIt) {
