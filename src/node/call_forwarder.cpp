@@ -9,7 +9,7 @@ namespace {
 
 /// Long enough for a change of leader to pass unnoticed.
 constexpr Duration grace = 5s;
-/// The caller will do better at another node.
+/// The caller will do better at another node, or should hear why before it gives up.
 constexpr Duration grace_if_shut_out = 500ms;
 
 }  // namespace
@@ -31,10 +31,10 @@ void CallForwarder::ask(const User& user, const Bytes& request, Host::Reply repl
   }
   ++open_of_user_[user.name];
   const std::uint64_t id = host_.random();
-  open_.emplace(id,
-                Open{{id, user.name, user.is_operator, request},
-                     std::move(reply),
-                     host_.now() + patience + (joiner_.is_shut_out() ? grace_if_shut_out : grace)});
+  const bool is_shut_out = joiner_.is_shut_out() || leader_is_silent_;
+  open_.emplace(id, Open{{id, user.name, user.is_operator, request},
+                         std::move(reply),
+                         host_.now() + patience + (is_shut_out ? grace_if_shut_out : grace)});
   pursue(id);
 }
 
@@ -45,6 +45,7 @@ void CallForwarder::pursue(std::uint64_t id) {
   const bool stranded = joiner_.leader().term == 0 && host_.now() >= started_ + grace;
   if (stranded || host_.now() >= open->second.deadline) {
     receive({id, unavailable()});
+    leader_is_silent_ = true;
     return;
   }
   pass_on(open->second);
@@ -57,6 +58,7 @@ void CallForwarder::pass_on(Open& open) {
 }
 
 void CallForwarder::repeat_all() {
+  leader_is_silent_ = false;
   for (auto& [id, open] : open_) {
     open.sending.reset();
     pass_on(open);
@@ -64,6 +66,7 @@ void CallForwarder::repeat_all() {
 }
 
 void CallForwarder::receive(const control::Answer& answer) {
+  leader_is_silent_ = false;
   const auto closed = open_.extract(answer.id);
   if (closed.empty()) return;
   --open_of_user_[closed.mapped().call.user];

@@ -41,6 +41,7 @@ class CallForwarder {
   std::map<std::uint64_t, Open> open_;
   std::map<std::string, std::size_t> open_of_user_;
   std::string obstacle_;
+  bool leader_is_silent_ = false;  ///< A call has run out, and none has been answered since.
   Lifetime lifetime_;
 };
 

@@ -314,6 +314,14 @@ TEST(OneMachine, StaysOneUnderANewNameAndRemembersASecond) {
   EXPECT_FALSE(is_single());
 }
 
+TEST(Outage, ANodeThatHasWaitedInVainGivesItsReasonBeforeAShortTimeout) {
+  FakeCluster cluster;
+  cluster.records.shut_out = {"n0", "n1", "n2"};
+  EXPECT_FALSE(cluster.ask_once("n3", alice, jobs::GetView{}));
+  const Bytes request = jobs::encode_request(jobs::GetView{});
+  EXPECT_TRUE(cluster.world.call_and_wait("n3", Service::jobs, alice, request, 1s).reply);
+}
+
 TEST(OneMachine, TakesJobsUnsavedIfItWasMadeSoAndWaitsIfItHasShrunk) {
   const jobs::Submit call{"token", "", job_taking(0.1, {1, 1, 1})};
   FakeCluster single({.nodes = 1, .keepers = 1});
