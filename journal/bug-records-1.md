@@ -12,7 +12,7 @@ A keeper that knew of an earlier `restore` outranked a later one. A node that sl
 - A node follows the line of its `known`, which it reads before it hears anyone. It takes a rival's nodes for absent, and a rival's copy for a bad disk.
 - A lone voter that meets a rival asks its seats, and gives way unless that line is dead. Nodes of a dead line join one that serves, or that has a seat for them. Other rivals stay apart, and `status` warns.
 - Whatever loses is set aside. An unread folder of etcd stays.
-- Every message between nodes and leaders names its sender's line, and is dropped in another. A node that changes line forgets its leader, members and jobs.
+- Every message between nodes and leaders names its sender's line, and is dropped in another. A node that changes line forgets its leader, members and jobs, and joins as a new process, so that no epoch runs twice.
 - This is safe only because one voter saves nothing ([records-3](bug-records-3.md)), which also gives the replaced keeper of leads-6 a partner to wait for.
 
 **On the way.**

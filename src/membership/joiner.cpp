@@ -32,7 +32,9 @@ bool Joiner::moves_to(const Line& line) {
   return true;
 }
 
+/// It forgets its jobs, so to any leader it must be a process that has restarted.
 void Joiner::leave_line() {
+  incarnation_ = host_.random();
   leader_ = {};
   events_.left_line();
 }

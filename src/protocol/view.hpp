@@ -36,7 +36,7 @@ struct Member {
   std::string address;
   std::string machine;  ///< Nodes of one machine count as one copy.
   State state = State::down;
-  std::uint64_t incarnation = 0;  ///< New with each start of its process.
+  std::uint64_t incarnation = 0;  ///< New whenever its process starts, or forgets its jobs.
   bool slow_disk = false;
   bool slow_link = false;
   std::optional<Defect::Kind> defect;

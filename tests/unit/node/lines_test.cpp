@@ -56,6 +56,14 @@ TEST_F(Forked, ANodeThatChangesLineFollowsALeaderOfALowerTerm) {
   EXPECT_EQ(services("n3").times_forgotten, forgotten + 1);
 }
 
+TEST_F(Forked, NoEpochRunsTwiceOnNodesThatHaveForgottenIt) {
+  begin({{1}});
+  const JobId id = submit(alice, job_taking(60, {4, 1, 1}));
+  const Epoch first = start_of(id).assignment.epoch;
+  for (auto& [node, line] : records.lines) line = {{1, 5}};
+  EXPECT_GT(start_of(id, 2).assignment.epoch, first);
+}
+
 TEST_F(Forked, ASecondVoterDisturbsNeitherTheLeaderNorItsJobs) {
   begin({{1}, 5});
   const JobId id = submit(alice, job_taking(60, {4, 1, 1}));
