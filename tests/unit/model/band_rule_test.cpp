@@ -100,9 +100,10 @@ TEST(BandRule, ATileFreezesOnlyFarFromAStalledFrontAndOnItsPlateau) {
 }
 
 TEST(BandRule, ATileBelowItsPlateauStaysAwakeAndOneThatFellOrBlewUpFails) {
+  EXPECT_NE(Ruled(strip(), 48).freezes_behind(6), band::never);
   for (const auto& [voltage, holds] : {std::pair{0.9, true}, {0.1, false}, {1e9, false}}) {
-    Ruled ruled(strip());
-    EXPECT_EQ(ruled.freezes_behind(40, voltage), band::never) << voltage;
+    Ruled ruled(strip(), 48);  // All of it wakes with the stimulus.
+    EXPECT_EQ(ruled.freezes_behind(6, voltage), band::never) << voltage;
     EXPECT_EQ(ruled.rule.holds(), holds) << voltage;
   }
 }
