@@ -26,3 +26,5 @@ At first only keepers had to hear most seats. A cut-off node with no seat loses 
 **Tests.** `Lines` in `tests/unit/etcd`, and `ForkFaults`, which catches the planted bug `order-asks-nobody`.
 
 **Cost.** An order takes 5 s longer if a node is silent. With most keepers gone, `restore` needs `accept-loss` first, or empty nodes under their names.
+
+**Left.** `accept-loss` on a node that is merely cut off is the operator's word, and takes effect whenever that node or an image of its disk returns. What was confirmed meanwhile is set aside.

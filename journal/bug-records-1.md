@@ -29,4 +29,5 @@ A keeper that knew of an earlier `restore` outranked a later one. A node that sl
 **Cost.** Each control message is copied once more, and carries some dozens of bytes. A lone keeper's unsaved jobs may be set aside.
 
 **Left.** If the first machine starts alone and new machines join it before any old one answers, both lines may save. That can only be reported.
+A disk of a lost line that had two voters also stays apart, since it alone could restart that line.
 A disk from 0.2.0's time alone is told from the real records only once those have restarted under this release.

@@ -263,14 +263,23 @@ class Forks {
     end_faults();
     cluster_.world.run_for(40s);
     if (has_ordered_ && orders_ == Orders::all && anyone_warns("have forked")) return false;
-    for (ModelNode& node : cluster_.nodes) {
-      if (has_ordered_ && !may_spoil_ && !cluster_.takes_a_write(30s)) accept_loss(node);
+    // Any write to the model may fail, so the operator may have to go round again.
+    for (std::size_t turn = 0; has_ordered_ && !may_spoil_ && turn < 20; ++turn) {
+      if (cluster_.takes_a_write(30s)) break;
+      accept_loss(cluster_.nodes[turn % cluster_.nodes.size()]);
     }
     if (!cluster_.takes_a_write(200s)) ledger_.note("nothing is served");
     if (!cluster_.world.run_until([&] { return is_whole(); }, 200s)) ledger_.note("lines remain");
     cluster_.world.run_for(5s);
     ledger_.close_round();
+    // An order that nobody has heard of takes effect whenever its disk returns, and one of two
+    // voters of a lost line stays apart. Neither is a mere old disk.
+    const auto revives_a_line = [&](const ModelDisk& disk) {
+      return kin_of(disk.entered, cluster_.roster()) == Kin::later ||
+             (are_rivals(disk.known, cluster_.roster()) && disk.known.voters() == 2);
+    };
     for (auto& [node, disks] : std::exchange(new_disks_, {})) {
+      std::erase_if(disks, revives_a_line);
       old_disks_[node].insert(old_disks_[node].end(), disks.begin(), disks.end());
     }
     return ledger_.first_wrong.empty();
