@@ -87,6 +87,8 @@ class Table:
         headings, cells = zip(*self.columns, strict=True)
         if _tables.is_matrix(self.columns):
             return _matrix(self.columns, [Axis(""), Axis("column", labels=headings)]).save(stem)
+        if any(str(cell).lstrip().startswith("#") for cell in cells[0]):  # It is no remark.
+            headings, cells = ("", *headings), ([""] * len(cells[0]), *cells)
         with Path(f"{stem}.csv").open("w", encoding="utf-8", newline="") as file:
             csv.writer(file).writerows([headings, *zip(*cells, strict=True)])
         return f"{stem}.csv"

@@ -14,9 +14,11 @@ import numpy as np
 
 from . import _core, _mesh_job
 from ._errors import BadInputError
-from ._mesh_files import MM_PER_UNIT, Mesh, add_arrays, read_mesh, read_vertices, write_mesh
+from ._job import Job
+from ._mesh_files import MM_PER_UNIT, VOLUME, Mesh, add_arrays, read_mesh, read_vertices, write_mesh
 from ._mesh_grid import Grid, Mask, Sampler, on_grid, simulated, tissue_of, unbroken
 from ._mesh_job import STIMULUS, STIMULUS_RADIUS_MM, Beat
+from ._mesh_joins import find_fault
 from ._result import Array
 
 _SIZES_MM = (2.0, 500.0)
@@ -27,17 +29,56 @@ _MOST_NODES_LOST = 0.01
 _OUTPUTS = (".vtu", ".vtp", ".vtk", ".dat")
 
 
+class _TooCoarseError(Exception):
+    """What a spacing does to the mesh."""
+
+
 def to_grid(options: Namespace) -> None:
-    """Makes the case, whole or not at all."""
-    mesh = read_mesh(options.mesh, options.unit)
+    """Makes the case, whole or not at all. The default spacing shrinks until it keeps the mesh."""
+    whole = read_mesh(options.mesh, options.unit)
+    fibres = options.fibres or whole.fibres_name()
+    mesh = whole.body(fibres)[0]
     size = float(np.ptp(mesh.nodes, axis=0).max())
     if options.unit is None and not _SIZES_MM[0] <= size <= _SIZES_MM[1]:
         raise BadInputError(f"{options.mesh} would be {size:.3g} mm across; give its --unit")
-    beats = _beats(options, mesh)
-    fibres = options.fibres or mesh.fibres_name()
+    beats = _beats(options, whole)
     guess = _mesh_job.guess_tissue(beats, has_fibres=fibres is not None)
-    grid, tissue = _voxelise(mesh, options, _mesh_job.resolving_spacing(guess, options.thickness))
-    spacing, arrays = grid.spacing, _arrays(mesh, grid, tissue, options, fibres)
+    resolving = _mesh_job.resolving_spacing(guess, options.thickness)
+    defaults = [float(f"{resolving * share:.2g}") for share in _SHARES_OF_SPACING]
+    for spacing in [options.spacing] if options.spacing else defaults:
+        try:
+            with _new_folder(options.out) as folder:
+                report = _write_job(folder, mesh, spacing, options, fibres, beats, guess)
+                write_mesh(whole, folder / "mesh.vtu")
+            break
+        except _TooCoarseError as error:
+            fault = f"at {spacing:g} mm, {error}"
+    else:
+        raise BadInputError(f"{fault}; lower --spacing. If it is meant, give --accept thin-tissue")
+    print(*report, sep="\n")
+    print(f"fibres: {fibres or 'none, so the tissue is isotropic'}")
+    if bath := whole.bath(fibres).sum():
+        print(f"{bath} elements have a fibre of length 0, and are left out as bath")
+    if unused := sorted(set(whole.array_names()) - {fibres, options.regions}):
+        print(f"arrays not used: {', '.join(unused)}")
+    print(f"Next: adhex run {shlex.quote(str(options.out / 'job.toml'))} --out RESULT")
+    print(
+        f"Then: python -m adhex.mesh to-mesh {shlex.quote(str(options.out))} RESULT --out NAME.vtu"
+    )
+
+
+def _write_job(
+    folder: Path,
+    mesh: Mesh,
+    spacing: float,
+    options: Namespace,
+    fibres: str | None,
+    beats: list[Beat],
+    guess: dict[str, float],
+) -> list[str]:
+    """With its arrays. Returns what to tell of it."""
+    grid, tissue = _voxelise(mesh, options, spacing)
+    arrays = _arrays(mesh, grid, tissue, options, fibres)
     cells = simulated(arrays["mask"])
     if not cells.any():
         raise BadInputError(f"no tissue is two cells thick at {spacing:g} mm; lower --spacing")
@@ -55,42 +96,54 @@ def to_grid(options: Namespace) -> None:
         bounds = _mesh_job.scale_bounds(has_fibres=fibres is not None)
         job["fit"] = {"parameters": ["scale"], "bounds": {"scale": bounds}, "held_out": 0.2}
         job["fit"] |= {"regions": "regions.npy"} if options.regions else {}
-    with _new_folder(options.out) as folder:
-        for number, table in enumerate(options.electrodes):
-            job["beat"][number]["electrodes"] = name = f"electrodes_{number}_{table.name}"
-            shutil.copyfile(table, folder / name)
-        for name, values in arrays.items():
-            np.save(folder / f"{name}.npy", values)
-        write_mesh(mesh, folder / "mesh.vtu")
-        (folder / "job.toml").write_text(_mesh_job.as_toml(job), encoding="utf-8")
-        unit = next(name for name, mm in MM_PER_UNIT.items() if mm == mesh.mm_per_unit)
-        (folder / "mesh.json").write_text(
-            json.dumps({"unit": unit} | job["grid"]), encoding="utf-8"
+    for number, table in enumerate(options.electrodes):
+        job["beat"][number]["electrodes"] = name = f"electrodes_{number}_{table.name}"
+        shutil.copyfile(table, folder / name)
+    for name, values in arrays.items():
+        np.save(folder / f"{name}.npy", values)
+    (folder / "job.toml").write_text(_mesh_job.as_toml(job), encoding="utf-8")
+    unit = next(name for name, mm in MM_PER_UNIT.items() if mm == mesh.mm_per_unit)
+    case = {"unit": unit, "fibres": fibres} | job["grid"]
+    (folder / "mesh.json").write_text(json.dumps(case), encoding="utf-8")
+    if not _accepts_thin_tissue(options):
+        _ask_the_engine(job, folder)
+    report = [f"{cells.sum()} cells of {spacing:g} mm, {cells.sum() * spacing**3 / 1e3:.3g} ml"]
+    if bath := (tissue & ~arrays["mask"]).sum():
+        report.append(f"{bath} cells have a fibre of length 0, and are left out as bath")
+    return report
+
+
+def _accepts_thin_tissue(options: Namespace) -> bool:
+    return bool({"thin-tissue", "all"} & {*options.accept})
+
+
+def _voxelise(mesh: Mesh, options: Namespace, spacing: float) -> tuple[Grid, Mask]:
+    """A wall under two cells thick is not simulated, and a gap under one cell wide may close."""
+    grid = Grid.around(mesh.nodes, spacing, (options.thickness or 0) / 2)
+    tissue = tissue_of(mesh, grid, options.thickness)
+    if _accepts_thin_tissue(options):
+        return grid, tissue
+    cells = unbroken(tissue)
+    lost = Sampler(grid, cells, mesh.nodes).far.mean() if cells.any() else 1
+    if lost > _MOST_NODES_LOST:
+        raise _TooCoarseError(
+            f"{lost:.0%} of the mesh's nodes lie on walls under two cells thick, or beyond them"
         )
-    print(f"{cells.sum()} cells of {spacing:g} mm, {cells.sum() * spacing**3 / 1e3:.3g} ml")
-    print(f"fibres: {fibres or 'none, so the tissue is isotropic'}")
-    if unused := sorted(set(mesh.array_names()) - {fibres, options.regions}):
-        print(f"arrays not used: {', '.join(unused)}")
-    print(f"Next: adhex run {shlex.quote(str(options.out / 'job.toml'))} --out RESULT")
-    print(
-        f"Then: python -m adhex.mesh to-mesh {shlex.quote(str(options.out))} RESULT --out NAME.vtu"
-    )
+    if options.thickness is None and (fault := find_fault(mesh, grid, tissue)):
+        raise _TooCoarseError(fault)
+    return grid, tissue
 
 
-def _voxelise(mesh: Mesh, options: Namespace, resolving: float) -> tuple[Grid, Mask]:
-    """A wall under two cells thick is not simulated, so the default spacing shrinks to keep it."""
-    defaults = [float(f"{resolving * share:.2g}") for share in _SHARES_OF_SPACING]
-    for spacing in [options.spacing] if options.spacing else defaults:
-        grid = Grid.around(mesh.nodes, spacing, (options.thickness or 0) / 2)
-        tissue = tissue_of(mesh, grid, options.thickness)
-        cells = unbroken(tissue)
-        lost = Sampler(grid, cells, mesh.nodes).far.mean() if cells.any() else 1
-        if lost <= _MOST_NODES_LOST or {"thin-tissue", "all"} & {*options.accept}:
-            return grid, tissue
-    raise BadInputError(
-        f"at {spacing:g} mm, {lost:.0%} of the mesh's nodes lie on walls under two cells thick, "
-        "or beyond them; lower --spacing. If it is meant, give --accept thin-tissue"
-    )
+def _ask_the_engine(job: dict[str, Any], folder: Path) -> None:
+    """Of the mask alone. What else it may say of the job is cured in the job's file."""
+    keys = {key: job[key] for key in ("grid", "time")} | {"kind": "forward"}
+    keys["accept"] = sorted({*_core.doubt_names()} - {"all"})  # With that, none is looked for.
+    keys["tissue"] = {key: job["tissue"][key] for key in ("sigma_l", "sigma_t")}
+    keys["beat"] = [{"stimulus": beat["stimulus"]} for beat in job["beat"]]
+    for note in Job(keys, folder).check()["notes"]:
+        finding, doubted, _ = note.partition(" (accepted: thin-tissue)")
+        if doubted:
+            raise _TooCoarseError(finding)
 
 
 def _beats(options: Namespace, mesh: Mesh) -> list[Beat]:
@@ -122,9 +175,8 @@ def _arrays(
     for key, name, components in ("fibres", fibres, 3), ("regions", options.regions, 1):
         if name:
             arrays[key] = on_grid(mesh, name, components, grid, arrays["mask"])
-    if fibres and (bath := arrays["mask"] & ~arrays["fibres"].any(axis=-1)).any():
-        arrays["mask"] &= ~bath
-        print(f"{bath.sum()} cells have a fibre of length 0, and are left out as bath")
+    if fibres:
+        arrays["mask"] = tissue & arrays["fibres"].any(axis=-1)
     return arrays
 
 
@@ -169,11 +221,15 @@ def to_mesh(options: Namespace) -> None:
     cells = simulated(np.load(options.case / "mask.npy"))
     grid = Grid(np.array(case["origin"]), case["spacing"], cells.shape)
     fields = _fields(options.result, grid)
-    at_nodes = Sampler(grid, cells, mesh.nodes)
+    fibres = case.get("fibres", mesh.fibres_name())
+    at_nodes = Sampler(grid, cells, mesh.nodes, mesh.dimension == VOLUME and ~mesh.body(fibres)[1])
+    at_elements = Sampler(grid, cells, mesh.centres, mesh.bath(fibres)) if mesh.dimension else None
+    if fibres and "fibres" in fields:
+        _replace_fibres(mesh, fibres, fields["fibres"], at_nodes, at_elements)
     if out.suffix.lower() == ".dat":
         files = _for_carp(out, fields, at_nodes, "")
-        if mesh.dimension:
-            files |= _for_carp(out, fields, Sampler(grid, cells, mesh.centres), ".elem")
+        if at_elements:
+            files |= _for_carp(out, fields, at_elements, ".elem")
         _require_new(*files)
         for file, values in files.items():
             np.savetxt(file, values, "%.9g", header="1" * (file.suffix == ".lon"), comments="")
@@ -183,7 +239,17 @@ def to_mesh(options: Namespace) -> None:
         write_mesh(mesh, out)
     print(f"{', '.join(fields)} on {len(mesh.nodes)} nodes")
     if at_nodes.far.any():
-        print(f"{at_nodes.far.sum()} nodes are far from any simulated cell, and have no values")
+        print(f"{at_nodes.far.sum()} nodes lie outside the simulated tissue, and have no values")
+
+
+def _replace_fibres(
+    mesh: Mesh, name: str, fitted: Array, at_nodes: Sampler, at_elements: Sampler | None
+) -> None:
+    """Or `to-grid` would take the first guess from the mesh that is written."""
+    given, of_elements = mesh.array(name, 3)
+    sampler = at_elements if at_elements and of_elements else at_nodes
+    values = np.where(sampler.far[:, None], given, sampler.nearest(fitted))
+    add_arrays(mesh.data.GetCellData() if of_elements else mesh.data.GetPointData(), {name: values})
 
 
 def _read_json(file: Path) -> Any:

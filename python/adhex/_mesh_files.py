@@ -9,24 +9,19 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 from vtkmodules import vtkCommonDataModel as data_model
-from vtkmodules import vtkIOGeometry, vtkIOLegacy, vtkIOPLY, vtkIOXML
+from vtkmodules import vtkIOLegacy, vtkIOXML
 from vtkmodules.util.numpy_support import numpy_to_vtk, numpy_to_vtkIdTypeArray, vtk_to_numpy
-from vtkmodules.vtkCommonCore import vtkPoints
-from vtkmodules.vtkFiltersCore import vtkAppendFilter, vtkCellCenters
+from vtkmodules.vtkCommonCore import vtkIdList, vtkPoints
+from vtkmodules.vtkFiltersCore import vtkCellCenters, vtkExtractCells, vtkRemoveUnusedPoints
 from vtkmodules.vtkFiltersGeometry import vtkGeometryFilter
 
 from . import _core
 from ._errors import BadInputError, Error
+from ._mesh_vtk import READERS, read_whole
 from ._result import Array
 
+SURFACE, VOLUME = 2, 3
 MM_PER_UNIT = {"um": 1e-3, "mm": 1.0, "cm": 10.0, "m": 1e3}
-_READERS: dict[str, Any] = {
-    ".vtp": vtkIOXML.vtkXMLPolyDataReader,
-    ".vtu": vtkIOXML.vtkXMLUnstructuredGridReader,
-    ".vtk": vtkIOLegacy.vtkDataSetReader,
-    ".stl": vtkIOGeometry.vtkSTLReader,
-    ".ply": vtkIOPLY.vtkPLYReader,
-}
 _CARP = (".pts", ".elem", ".lon")
 _CARP_CELLS = {
     "Tt": (data_model.VTK_TETRA, 4),
@@ -34,6 +29,8 @@ _CARP_CELLS = {
     "Qd": (data_model.VTK_QUAD, 4),
     "Hx": (data_model.VTK_HEXAHEDRON, 8),
 }
+# Where VTK finds its corners in a hexahedron whose two faces are listed in opposite senses.
+_CARP_HEXAHEDRON = [5, 6, 7, 4, 3, 2, 1, 0]
 _TABLES = (".csv", ".tsv", ".txt")
 _FIBRES = re.compile(r"(fib(re|er)s?|f0|fib(re|er)[ _]?(orientation|direction)s?)", re.IGNORECASE)
 
@@ -57,12 +54,48 @@ class Mesh:
     @property
     def dimension(self) -> int:
         """3 for a volume, 2 for a surface, and 0 for points."""
-        kinds = data_model.vtkGenericCell()
-        dimensions = [0]
-        for kind in vtk_to_numpy(self.data.GetDistinctCellTypesArray()):
-            kinds.SetCellType(int(kind))
-            dimensions.append(kinds.GetCellDimension())
-        return max(dimensions)
+        return max(self._dimensions().values(), default=0)
+
+    @property
+    def corners(self) -> tuple[NDArray[Any], NDArray[Any]]:
+        """The number of the element and that of the node, for each corner of each element."""
+        cells = self.data.GetCells()
+        counts = np.diff(vtk_to_numpy(cells.GetOffsetsArray()))
+        return np.repeat(np.arange(len(counts)), counts), vtk_to_numpy(cells.GetConnectivityArray())
+
+    def bath(self, fibres: str | None) -> NDArray[np.bool_]:
+        """The elements with a fibre of length 0, as openCARP marks them."""
+        values, of_elements = self.array(fibres, 3) if fibres else (np.empty(0), False)
+        if not of_elements:
+            return np.zeros(self.data.GetNumberOfCells(), bool)
+        return np.asarray(~values.any(axis=1))
+
+    def body(self, fibres: str | None) -> "tuple[Mesh, NDArray[np.bool_]]":
+        """Its elements of the highest dimension, without a volume's bath, and which nodes they
+        have. Points and lines are taken whole."""
+        if self.dimension < SURFACE:
+            return self, np.ones(self.data.GetNumberOfPoints(), bool)
+        highest = [kind for kind, own in self._dimensions().items() if own == self.dimension]
+        kinds = map(self.data.GetCellType, range(self.data.GetNumberOfCells()))
+        kept = np.isin(np.fromiter(kinds, int), highest)
+        if self.dimension == VOLUME:
+            kept &= ~self.bath(fibres)
+        elif (sides := self.data.GetCellData().GetArray("BoundaryLabels")) is not None:
+            # SurfaceNets gives the labels on both sides of a face, with 0 for the outside.
+            outer = (vtk_to_numpy(sides).reshape(len(kept), -1) == 0).any(axis=1)
+            kept &= outer | ~outer.any()
+        if not kept.any():
+            raise BadInputError(f"all of the mesh is bath, since its {fibres} are all 0")
+        used, (elements, nodes) = np.zeros(self.data.GetNumberOfPoints(), bool), self.corners
+        used[nodes[kept[elements]]] = True
+        if kept.all() and used.all():
+            return self, used
+        numbers, extractor = vtkIdList(), vtkExtractCells()
+        for number in np.flatnonzero(kept).tolist():
+            numbers.InsertNextId(number)
+        extractor.SetCellList(numbers)
+        part = output_of(extractor, self.data)
+        return Mesh(output_of(vtkRemoveUnusedPoints(), part), self.mm_per_unit), used
 
     def array_names(self) -> list[str]:
         both = self.data.GetCellData(), self.data.GetPointData()
@@ -81,6 +114,14 @@ class Mesh:
             raise BadInputError(f"the mesh's {name} has {own} components, not {components}")
         return vtk_to_numpy(found), on_elements is not None
 
+    def _dimensions(self) -> dict[int, int]:
+        """For each kind of element that it has."""
+        cell, dimensions = data_model.vtkGenericCell(), {}
+        for kind in vtk_to_numpy(self.data.GetDistinctCellTypesArray()).tolist():
+            cell.SetCellType(kind)
+            dimensions[kind] = cell.GetCellDimension()
+        return dimensions
+
     def _in_mm(self, data: Any) -> Array:
         return np.asarray(vtk_to_numpy(data.GetPoints().GetData()).astype(float) * self.mm_per_unit)
 
@@ -94,17 +135,17 @@ def output_of(algorithm: Any, data: Any) -> Any:
 def read_mesh(file: Path, unit: str | None = None) -> Mesh:
     """openCARP's lengths are in micrometres by default, and all others in mm."""
     suffix = file.suffix.lower()
-    if suffix not in (known := [*_READERS, *_CARP, *_TABLES]):
+    if suffix not in (known := [*READERS, *_CARP, *_TABLES]):
         raise BadInputError(f"{file}: the name of a mesh ends in one of {' '.join(known)}")
     if not file.is_file():
         raise BadInputError(f"there is no file {file}")
     if suffix in _CARP:
         data = _read_carp(file)
     elif suffix in _TABLES:
-        points = np.array(_core.read_points(file))[:, :3]
-        data = _with_nodes(points[np.isfinite(points).all(axis=1)])
+        points = np.array(_core.read_points(Path(f"{file}:unit={unit}") if unit else file))[:, :3]
+        data = _with_nodes(points[np.isfinite(points).all(axis=1)] / MM_PER_UNIT[unit or "mm"])
     else:
-        data = _read_by_vtk(file)
+        data = read_whole(file)
     if data.GetNumberOfPoints() == 0:
         raise BadInputError(f"{file} holds no points")
     mesh = Mesh(data, MM_PER_UNIT[unit or ("um" if suffix in _CARP else "mm")])
@@ -120,20 +161,6 @@ def read_vertices(file: Path, mesh: Mesh) -> Array:
     return np.asarray(mesh.nodes[_checked_nodes(file, numbers, len(mesh.nodes))])
 
 
-def _read_by_vtk(file: Path) -> Any:
-    reader, errors = _READERS[file.suffix.lower()](), []
-    reader.AddObserver("ErrorEvent", lambda *_: errors.append(True))
-    reader.SetFileName(str(file))
-    if file.suffix.lower() == ".vtk":
-        reader.ReadAllScalarsOn()
-        reader.ReadAllVectorsOn()
-        reader.ReadAllFieldsOn()
-    reader.Update()
-    if errors or reader.GetErrorCode() or reader.GetOutput() is None:
-        raise BadInputError(f"{file} is damaged, or is not what its name says")
-    return output_of(vtkAppendFilter(), reader.GetOutput())
-
-
 def _with_nodes(points: Array) -> Any:
     data, nodes = data_model.vtkUnstructuredGrid(), vtkPoints()
     nodes.SetData(numpy_to_vtk(points, deep=True))
@@ -143,10 +170,13 @@ def _with_nodes(points: Array) -> Any:
 
 def _lines(file: Path) -> list[str]:
     try:
-        lines = file.read_text(encoding="utf-8-sig").splitlines()
+        text = file.read_text(encoding="utf-8-sig")
     except (OSError, ValueError) as error:
         raise BadInputError(f"cannot read {file}: {error}") from None
-    if not (lines := [line for line in lines if line.strip() and not line.startswith("#")]):
+    if text.rpartition("\n")[2].strip():
+        raise BadInputError(f"{file} may be cut off; if it is whole, end its last line")
+    lines = [line for line in text.splitlines() if line.strip() and not line.startswith("#")]
+    if not lines:
         raise BadInputError(f"{file} is empty")
     return lines
 
@@ -198,9 +228,19 @@ def _read_carp_elements(file: Path, data: Any) -> NDArray[np.int32]:
         tags.append(int(words[corners]) if words[corners:] else 0)
     cells = data_model.vtkCellArray()
     lists = np.array(starts), _checked_nodes(file, np.array(nodes), data.GetNumberOfPoints())
+    firsts = lists[0][:-1][np.equal(kinds, data_model.VTK_HEXAHEDRON)]
+    _untwist(lists[1], firsts[:, None] + np.arange(8), vtk_to_numpy(data.GetPoints().GetData()))
     cells.SetData(*(numpy_to_vtkIdTypeArray(numbers, deep=True) for numbers in lists))
     data.SetCells(numpy_to_vtk(np.array(kinds, np.uint8), deep=True), cells)
     return np.array(tags, np.int32)
+
+
+def _untwist(nodes: NDArray[Any], hexahedra: NDArray[Any], places: Array) -> None:
+    """openCARP lists the two faces in opposite senses. A converter may have kept VTK's order."""
+    at = places[nodes[hexahedra]]
+    lower, upper = (np.cross(at[:, i + 2] - at[:, i], at[:, i + 3] - at[:, i + 1]) for i in (0, 4))
+    opposite = hexahedra[(lower * upper).sum(axis=1) < 0]
+    nodes[opposite] = nodes[opposite[:, _CARP_HEXAHEDRON]]
 
 
 def add_arrays(on: Any, arrays: Mapping[str, NDArray[Any]]) -> None:

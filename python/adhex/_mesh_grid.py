@@ -1,7 +1,7 @@
 """Between a mesh and a regular grid: which cells are tissue, and values in both directions."""
 
 from dataclasses import dataclass
-from itertools import product
+from itertools import combinations, product
 from typing import Any
 
 import numpy as np
@@ -11,8 +11,8 @@ from vtkmodules.util.numpy_support import numpy_to_vtk, vtk_to_numpy
 from vtkmodules.vtkCommonDataModel import vtkImageData
 from vtkmodules.vtkFiltersCore import (
     vtkCleanPolyData,
-    vtkFeatureEdges,
     vtkImplicitPolyDataDistance,
+    vtkPolyDataConnectivityFilter,
     vtkProbeFilter,
     vtkTriangleFilter,
 )
@@ -20,13 +20,14 @@ from vtkmodules.vtkFiltersGeometry import vtkGeometryFilter
 from vtkmodules.vtkImagingStencil import vtkImageStencilToImage, vtkPolyDataToImageStencil
 
 from ._errors import BadInputError
-from ._mesh_files import Mesh, add_arrays, output_of
+from ._mesh_files import SURFACE, VOLUME, Mesh, add_arrays, output_of
 from ._result import Array
 
 Mask = NDArray[np.bool_]
-SURFACE, VOLUME = 2, 3
 _MOST_CELLS = 2**28
 _LEAST_REACH_MM = 2.0
+_MOST_SHELLS_COMPARED = 12
+_SLIGHT_OVERLAP = 0.02
 
 
 @dataclass(frozen=True)
@@ -57,7 +58,7 @@ def tissue_of(mesh: Mesh, grid: Grid, thickness: float | None) -> Mask:
     if mesh.dimension == VOLUME:
         if thickness is not None:
             raise BadInputError("--thickness is for a surface or points, and this is a volume")
-        return _elements_at(mesh, grid) >= 0
+        return elements_at(mesh, grid) >= 0
     if thickness is not None:
         return _wall(mesh, grid, thickness)
     if mesh.dimension != SURFACE:
@@ -70,7 +71,7 @@ def on_grid(mesh: Mesh, name: str, components: int, grid: Grid, tissue: Mask) ->
     since a label has no mean and a fibre no sign."""
     values, of_elements = mesh.array(name, components)
     if of_elements and mesh.dimension == VOLUME:
-        sources = _elements_at(mesh, grid)[tissue]
+        sources = elements_at(mesh, grid)[tissue]
     else:
         places = mesh.centres if of_elements else mesh.nodes
         sources = spatial.KDTree(places).query(grid.positions(tissue))[1]
@@ -99,9 +100,9 @@ def unbroken(tissue: Mask) -> Mask:
 class Sampler:
     """Reads a grid's fields at some places, from the simulated cells alone."""
 
-    def __init__(self, grid: Grid, cells: Mask, places: Array) -> None:
+    def __init__(self, grid: Grid, cells: Mask, places: Array, left_out: Any = False) -> None:
         distances, nearest = spatial.KDTree(grid.positions(cells)).query(places)
-        self.far: Mask = distances > max(_LEAST_REACH_MM, 2 * grid.spacing)
+        self.far: Mask = (distances > max(_LEAST_REACH_MM, 2 * grid.spacing)) | left_out
         self._nearest = np.flatnonzero(cells)[nearest]
         at = np.clip((places - grid.origin) / grid.spacing, 0, np.subtract(grid.shape, 1))
         corners = np.floor(at).astype(int) + np.array(list(product((0, 1), repeat=3)))[:, None]
@@ -118,7 +119,7 @@ class Sampler:
         corners = np.where(self._weights > 0, field.ravel()[self._corners], 0)
         with np.errstate(invalid="ignore"):
             values = (self._weights * corners).sum(axis=0) / self._weights.sum(axis=0)
-        return np.where(np.isnan(values), self.nearest(field), values)
+        return np.where(np.isnan(values) | self.far, self.nearest(field), values)
 
 
 def _image(mesh: Mesh, grid: Grid) -> Any:
@@ -133,7 +134,7 @@ def _values(array: Any, grid: Grid) -> NDArray[Any]:
     return np.ascontiguousarray(vtk_to_numpy(array).reshape(grid.shape, order="F"))
 
 
-def _elements_at(mesh: Mesh, grid: Grid) -> NDArray[Any]:
+def elements_at(mesh: Mesh, grid: Grid) -> NDArray[Any]:
     """The number of the element that holds each cell, or -1."""
     numbered = mesh.data.NewInstance()
     numbered.CopyStructure(mesh.data)
@@ -144,20 +145,60 @@ def _elements_at(mesh: Mesh, grid: Grid) -> NDArray[Any]:
     return np.asarray(_values(found, grid) - 1)
 
 
-def _triangles(mesh: Mesh) -> Any:
+def triangles_of(mesh: Mesh) -> Any:
     surface = output_of(vtkGeometryFilter(), mesh.data)
     return output_of(vtkTriangleFilter(), output_of(vtkCleanPolyData(), surface))
 
 
+def corners_of(triangles: Any) -> NDArray[Any]:
+    """The numbers of each triangle's nodes."""
+    return np.asarray(vtk_to_numpy(triangles.GetPolys().GetConnectivityArray()).reshape(-1, 3))
+
+
 def _enclosed(mesh: Mesh, grid: Grid) -> Mask:
-    surface, edges = _triangles(mesh), vtkFeatureEdges()
-    edges.ExtractAllEdgeTypesOff()
-    edges.BoundaryEdgesOn()
-    if open_edges := output_of(edges, surface).GetNumberOfCells():
+    """A cell is inside if a ray from it crosses an odd number of faces."""
+    surface = triangles_of(mesh)
+    corners = corners_of(surface).astype(np.int64)
+    low, high = np.sort([corners, np.roll(corners, 1, axis=1)], axis=0)
+    faces = np.unique(low * surface.GetNumberOfPoints() + high, return_counts=True)[1]
+    if open_edges := (faces == 1).sum():
         raise BadInputError(
             f"the surface is open along {open_edges} edges, so it encloses no tissue; close it, or "
             "give the --thickness in mm of a wall around it"
         )
+    if odd_edges := (faces % 2).sum():
+        raise BadInputError(
+            f"{odd_edges} edges of the surface are shared by three faces or more, so it has inner "
+            "walls or repeated faces, and no one inside; keep only its outer faces, each once"
+        )
+    _refuse_overlaps(mesh, surface, grid)
+    return _inside(mesh, surface, grid)
+
+
+def _refuse_overlaps(mesh: Mesh, surface: Any, grid: Grid) -> None:
+    """A shell within another is a cavity. One that is partly so may be that, or more tissue."""
+    shells = vtkPolyDataConnectivityFilter()
+    shells.SetExtractionModeToAllRegions()
+    output_of(shells, surface)
+    sizes = vtk_to_numpy(shells.GetRegionSizes())[: shells.GetNumberOfExtractedRegions()]
+    if len(sizes) == 1:
+        return
+    insides = []
+    for shell in np.argsort(-sizes)[:_MOST_SHELLS_COMPARED].tolist():
+        shells.SetExtractionModeToSpecifiedRegions()
+        shells.InitializeSpecifiedRegionList()
+        shells.AddSpecifiedRegion(shell)
+        insides.append(_inside(mesh, output_of(shells, surface), grid))
+    for one, other in combinations(insides, 2):
+        share = (one & other).sum() / max(min(one.sum(), other.sum()), 1)
+        if _SLIGHT_OVERLAP < share < 1 - _SLIGHT_OVERLAP:
+            raise BadInputError(
+                "two closed surfaces of the mesh cut through each other, so their overlap may be "
+                "tissue or a cavity; join them into one"
+            )
+
+
+def _inside(mesh: Mesh, surface: Any, grid: Grid) -> Mask:
     stencil, painter = vtkPolyDataToImageStencil(), vtkImageStencilToImage()
     stencil.SetInformationInput(_image(mesh, grid))
     painter.SetInsideValue(1)
@@ -168,7 +209,7 @@ def _enclosed(mesh: Mesh, grid: Grid) -> Mask:
 
 def _wall(mesh: Mesh, grid: Grid, thickness: float) -> Mask:
     places = grid.positions(np.ones(grid.shape, bool))
-    surface = _triangles(mesh) if mesh.dimension == SURFACE else None
+    surface = triangles_of(mesh) if mesh.dimension == SURFACE else None
     widest = 0 if surface is None else _longest_edge(surface) * mesh.mm_per_unit
     tree = spatial.KDTree(mesh.nodes)
     near = np.isfinite(tree.query(places, distance_upper_bound=thickness / 2 + widest)[0])
@@ -184,6 +225,5 @@ def _wall(mesh: Mesh, grid: Grid, thickness: float) -> Mask:
 
 
 def _longest_edge(triangles: Any) -> float:
-    numbers = vtk_to_numpy(triangles.GetPolys().GetConnectivityArray()).reshape(-1, 3)
-    corners = vtk_to_numpy(triangles.GetPoints().GetData())[numbers]
+    corners = vtk_to_numpy(triangles.GetPoints().GetData())[corners_of(triangles)]
     return float(np.linalg.norm(corners - np.roll(corners, 1, axis=1), axis=-1).max())

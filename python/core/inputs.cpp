@@ -11,8 +11,8 @@
 #include "formats/arrays/labels.hpp"
 #include "formats/arrays/unit.hpp"
 #include "formats/blame.hpp"
+#include "formats/inputs/electrodes.hpp"
 #include "formats/inputs/named_axes.hpp"
-#include "formats/inputs/volume.hpp"
 #include "formats/job/record.hpp"
 #include "formats/job/section.hpp"
 #include "formats/mapping.hpp"
@@ -141,23 +141,8 @@ py::object read_keys(const std::filesystem::path& path) {
   }));
 }
 
-/// Rows of x, y, z and time, which is NaN where there is none.
 std::vector<std::array<double, 4>> read_points(const std::filesystem::path& path) {
-  return formats::blaming(path, [&] {
-    const formats::ArrayPtr table = formats::open_array(path);
-    const formats::Shape& shape = table->view.shape;
-    if (shape.size() != 2 || shape[0] == 0 || shape[1] < 3 || shape[1] > 5) {
-      bad_input("it has the shape {}, and not rows of x, y, z and time", formats::to_string(shape));
-    }
-    const formats::Volume volume = formats::Volume::of(table, 1).value();
-    std::vector<std::array<double, 4>> points(shape[0], {0, 0, 0, NAN});
-    for (int row = 0; row < shape[0]; ++row) {
-      for (int i = 0; i < std::min<int>(shape[1], 4); ++i)
-        volume.read({row, i, 0}, &points[row][i]);
-      if (formats::is_missing_time(points[row][3])) points[row][3] = NAN;
-    }
-    return points;
-  });
+  return formats::blaming(path, [&] { return formats::timed_points(formats::open_array(path)); });
 }
 
 std::map<std::string, std::string> parameter_units(const std::optional<std::string>& model) {

@@ -237,6 +237,7 @@ void bind(py::module_& module) {
   module.def("check_result_folder", formats::check_result_folder);
   module.def("write_folder", write_folder);
   module.def("raise_doubt", doubt);
+  module.def("doubt_names", doubt_names);
   bind_inputs(module);
   bind_connection(module);
 }

@@ -105,9 +105,10 @@ Array converted(Array array, const std::function<double(double)>& next) {
   return array;
 }
 
-ArrayPtr open_array(const std::filesystem::path& path) {
+ArrayPtr open_array(const std::filesystem::path& path, std::uint64_t most_plain_values) {
   const auto [name, options] = split_options(path);
-  const auto [reader, source] = find_reader(name);
+  auto [reader, source] = find_reader(name);
+  source.most_plain_values = most_plain_values;
   if (!std::filesystem::is_regular_file(source.path)) {
     bad_input("there is no such file (looked for {})", absolute(source.path).string());
   }
@@ -126,6 +127,11 @@ bool is_missing_time(double time) {
 
 std::string pick_member(const ArraySource& source, const std::vector<std::string>& names) {
   if (names.empty()) bad_input("it holds no array");
+  const std::string& wanted = source.member.empty() ? names.front() : source.member;
+  if (std::ranges::count(names, wanted) > 1) {
+    bad_input("it holds several arrays named \"{}\"; save it anew with only the one that is meant",
+              excerpt(wanted));
+  }
   if (source.member.empty() && names.size() == 1) return names.front();
   if (std::ranges::find(names, source.member) != names.end()) return source.member;
   const std::string held = excerpt(fmt::to_string(fmt::join(names, ", ")), 300);

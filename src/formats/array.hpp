@@ -13,6 +13,8 @@
 #include <variant>
 #include <vector>
 
+#include "formats/arrays/unit.hpp"
+
 namespace adhex::formats {
 
 using Shape = std::vector<std::int64_t>;
@@ -60,9 +62,11 @@ enum class VectorAxes : std::uint8_t { unstated, itk, ras, lps, voxel };
 
 /// What reading left open. Whether that matters depends on the key that takes the array.
 struct Gaps {
-  std::string cut_off;     ///< Why a table's last number seems to be cut short.
-  std::string unwritten;   ///< Which part was never written, and reads as a number.
-  std::string unsure_row;  ///< Which line of a table may or may not be a row of values.
+  std::string cut_off;         ///< Why a table's last number seems to be cut short.
+  std::string unwritten;       ///< Which part was never written, and reads as a number.
+  std::string unsure_row;      ///< Which line of a table may or may not be a row of values.
+  bool numbered_rows = false;  ///< Whether a table's first column may number its rows.
+  std::string mixed_units;     ///< Two headings of a matrix that differ in their units.
 };
 
 struct Array;
@@ -74,6 +78,8 @@ struct Array {
   /// From a stored number to its value, if they differ. See converted().
   std::function<double(double)> convert;
   double resolution = 0;  ///< The step between values, if they are stored as scaled integers.
+  /// From the file's units: one for each column of electrodes, one for all values, or none.
+  std::vector<UnitChange> unit_changes;
   Description description;
   Storage storage;
   VectorAxes vector_axes = VectorAxes::unstated;
@@ -86,6 +92,7 @@ struct Array {
   std::string note;               ///< What its user should know about how it was read.
   std::vector<std::string> headings;   ///< One for each column of a matrix in a table, or none.
   std::vector<std::string> row_names;  ///< One for each electrode or row, or none.
+  std::size_t numbered_columns = 0;  ///< How many are headed 0, 1, 2, ..., as pandas does unasked.
 };
 
 /// Copies nothing. A dtype that is neither real nor boolean is bad input.
@@ -108,8 +115,10 @@ ArrayPtr transposed(Array array);
 Array converted(Array array, const std::function<double(double)>& next);
 
 /// Opens a file by its extension. "file.npz:name" picks one of a file's arrays, and options such as
-/// ":unit=s" may follow: see arrays/options.hpp.
-ArrayPtr open_array(const std::filesystem::path& path);
+/// ":unit=s" may follow: see arrays/options.hpp. HDF5 of more than `most_plain_values` is
+/// refused before it is unpacked, unless it is an image.
+ArrayPtr open_array(const std::filesystem::path& path,
+                    std::uint64_t most_plain_values = UINT64_MAX);
 
 /// The file that open_array() would open.
 std::filesystem::path array_file_of(const std::filesystem::path& path);

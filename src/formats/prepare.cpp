@@ -193,8 +193,9 @@ class Preparation {
     parameters_->bound_scale(blocks);
     std::optional<RegionCutter> regions;
     if (job_.kind == JobKind::fit && file_.fit.regions) {
-      job_.fit.regions =
-          regions.emplace(Field(*file_.fit.regions, shelf_, job_.problem.grid), blocks).count();
+      regions.emplace(Field(*file_.fit.regions, shelf_, job_.problem.grid), file_.wall_reach,
+                      blocks, shelf_.reporter_for(*file_.fit.regions));
+      job_.fit.regions = regions->count();
     }
     if (is_heart_tissue() && examines_)
       heart_.emplace(file_, job_.problem, beats_, mask_, threads_);

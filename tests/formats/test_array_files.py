@@ -174,18 +174,5 @@ def test_a_header_whose_values_lie_in_another_file_is_refused(tmp_path: Path, ma
     assert "NIfTI" in refusal(write_slab(tmp_path, observed="lat.nii"))
 
 
-def test_a_virtual_dataset_needs_its_sources(tmp_path: Path, clean: str) -> None:
-    layout = h5py.VirtualLayout(SIGMA.shape, float)
-    for x, plane in enumerate(ARRAYS["observed"]):
-        with h5py.File(tmp_path / f"{x}.h5", "w") as file:
-            file["plane"] = plane
-        layout[x] = h5py.VirtualSource(f"{x}.h5", "plane", plane.shape)
-    with h5py.File(tmp_path / "lat.h5", "w") as file:
-        file.create_virtual_dataset("lat", layout)
-    assert digest(write_slab(tmp_path, observed="lat.h5")) == clean
-    (tmp_path / "3.h5").unlink()
-    assert "3.h5" in refusal(write_slab(tmp_path, observed="lat.h5"))
-
-
 def test_a_missing_file_is_named(tmp_path: Path) -> None:
     assert "(gone.npy): there is no such file" in refusal(write_slab(tmp_path, mask="gone.npy"))

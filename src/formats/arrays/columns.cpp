@@ -41,6 +41,7 @@ std::map<std::string, Name> known_names() {
 struct Squashed {
   std::string text;
   std::size_t last_word = 0;
+  bool garbled = false;  ///< Whether its last letter follows what may have been a micro sign.
 };
 
 /// "Activation time (ms)" gives "activationtimems" and 14.
@@ -51,6 +52,7 @@ Squashed squashed(const std::string& heading) {
     const bool capital = std::isupper(c) != 0 && std::islower(before) != 0;
     if (c < 128 && std::isalnum(c) != 0) {
       if (before >= 128 || std::isalnum(before) == 0 || capital) out.last_word = out.text.size();
+      out.garbled = before >= 128 || before == '?';
       out.text += static_cast<char>(c);
     }
     before = c;
@@ -68,7 +70,7 @@ struct Meaning {
 std::optional<Meaning> understand(const std::string& heading) {
   static const std::map<std::string, Name> names = known_names();
   if (heading.size() > 100) return std::nullopt;
-  const auto [text, last_word] = squashed(heading);
+  const auto [text, last_word, garbled] = squashed(heading);
   for (std::size_t end = 1; end <= text.size(); ++end) {
     const auto name = names.find(text.substr(0, end));
     if (name == names.end()) continue;
@@ -86,6 +88,11 @@ std::optional<Meaning> understand(const std::string& heading) {
     if (unit.find_first_of("0123456789") != std::string::npos) continue;
     if (unit.starts_with("in") && last_word == end + 2) unit.erase(0, 2);
     const auto change = find_unit_change(unit, role == Role::time ? "ms" : "mm");
+    if (change && garbled && unit.size() == 1) {
+      bad_input(
+          R"(its header has an unreadable sign before "{0}": save it as UTF-8, or write "u{0}")",
+          unit);
+    }
     if (change) return Meaning{name->second, *change};
   }
   return std::nullopt;
@@ -138,11 +145,15 @@ std::vector<std::string> rejoined(const std::vector<std::string>& words) {
   return headings;
 }
 
-std::string unit_in_brackets(const std::string& heading) {
+std::string in_brackets(const std::string& heading) {
   const std::size_t open = heading.find_last_of("([");
   if (open == std::string::npos || heading.find_first_of(")]", open) != heading.size() - 1)
     return {};
-  const std::string unit = heading.substr(open + 1, heading.size() - open - 2);
+  return std::string(trimmed(heading.substr(open + 1, heading.size() - open - 2)));
+}
+
+std::string unit_in_brackets(const std::string& heading) {
+  const std::string unit = in_brackets(heading);
   return is_unit(unit) && unit != "1" ? unit : "";
 }
 

@@ -29,7 +29,10 @@ std::optional<std::size_t> column_called(std::initializer_list<const char*> word
 /// Joins the words of a header that was split at spaces, where they are one known heading.
 std::vector<std::string> rejoined(const std::vector<std::string>& words);
 
-/// "mV" from "V1 (mV)" or "V1 [mV]". Empty if its brackets hold no known unit.
+/// "mV" from "V1 (mV)" or "V1 [mV]".
+std::string in_brackets(const std::string& heading);
+
+/// The same, or empty if that is no known unit.
 std::string unit_in_brackets(const std::string& heading);
 
 }  // namespace adhex::formats

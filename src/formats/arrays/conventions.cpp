@@ -174,6 +174,7 @@ Array decoded(Array array, const Metadata& metadata) {
   const Packing packing(metadata.attributes);
   array = scaled(with_validity(std::move(array), metadata), packing.slope, packing.intercept,
                  metadata.kind != 'f');
+  array.resolution = number(metadata.attributes, "stored_step").value_or(array.resolution);
   Description& description = array.description;
   description.unit = unit_in(metadata.attributes);
   const Shape& shape = array.view.shape;

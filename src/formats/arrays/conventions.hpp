@@ -12,11 +12,11 @@
 
 namespace adhex::formats {
 
-/// Those that have a meaning here.
+/// Those that have a meaning here. The last is the scale of values that were unpacked before.
 inline constexpr std::array attribute_names{
     "scale_factor", "add_offset", "_Unsigned", "_FillValue", "missing_value", "valid_range",
     "valid_min",    "valid_max",  "units",     "unit",       "Units",         "Unit",
-    "UNITS",        "spacing_mm", "origin_mm", "NAME"};
+    "UNITS",        "spacing_mm", "origin_mm", "NAME",       "stored_step"};
 
 struct Attribute {
   std::vector<double> numbers;

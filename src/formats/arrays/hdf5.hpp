@@ -29,4 +29,7 @@ class Hdf5Id {
   hid_t id_;
 };
 
+/// Refuses a dataset whose values lie elsewhere: what is missing there reads as 0, with no error.
+void require_own_values(const Hdf5Id& dataset);
+
 }  // namespace adhex::formats

@@ -75,6 +75,7 @@ std::filesystem::path path_of(const Hdf5Id& object) {
 /// netCDF names a dimension by a dataset, which holds its coordinates if it was ever written. Only
 /// the first `extent` are read.
 StoredAxis stored_axis(const Hdf5Id& scale, std::int64_t extent) {
+  require_own_values(scale);
   StoredAxis axis{.scale = path_of(scale).filename(), .attributes = attributes_of(scale)};
   const Hdf5Id all(H5Dget_space(*scale));
   const int rank = H5Sget_simple_extent_ndims(*all);
@@ -108,7 +109,9 @@ std::vector<StoredAxis> axes_of(const Hdf5Id& dataset, const Shape& shape) {
       if (scales[i].len == 0) continue;
       const Hdf5Id scale(H5Rdereference2(*dataset, H5P_DEFAULT, H5R_OBJECT, scales[i].p));
       H5free_memory(scales[i].p);
-      if (scale) axes[i] = stored_axis(scale, shape[i]);
+      if (!scale)
+        bad_input("the coordinates of its axis {} are damaged, or of a newer HDF5", i + 1);
+      axes[i] = stored_axis(scale, shape[i]);
     }
   }
   const std::vector<std::string> labels = texts(dataset, "DIMENSION_LABELS");

@@ -101,6 +101,9 @@ void write_hdf5(const std::filesystem::path& path, const Array& array) {
   const Hdf5Id dataset(new_dataset(file, "values", H5T_NATIVE_DOUBLE, values.data(),
                                    Extents(array.view.shape.begin(), array.view.shape.end())));
   put_texts(dataset, "units", {description.unit});
+  if (array.resolution > 0) {
+    put_attribute(dataset, "stored_step", H5T_NATIVE_DOUBLE, &array.resolution, 1);
+  }
   if (!description.axes.empty()) put_axes(file, dataset, description.axes);
   if (array.affine) put_affine(dataset, *array.affine);
   std::vector<std::string> scalars;

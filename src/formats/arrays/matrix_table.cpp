@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <set>
+#include <utility>
 
 #include "formats/arrays/columns.hpp"
 #include "formats/arrays/table_kinds.hpp"
@@ -16,6 +17,7 @@ struct Body {
   const Table& table;
   std::size_t first_row = 0;
   std::size_t first_column = 0;
+  std::optional<Row> numeric_header;
 
   auto rows() const {
     return table.rows(first_row) | std::views::filter([](Row row) { return !row.is_remark(); }) |
@@ -49,6 +51,17 @@ bool counts_up(auto cells) {
   return count >= 3;
 }
 
+bool is_whole_number(std::string_view cell) {
+  return !cell.empty() && cell.find_first_not_of("0123456789") == std::string_view::npos;
+}
+
+bool are_different_whole_numbers(auto cells) {
+  std::set<std::string_view> seen;
+  return std::ranges::all_of(cells, [&](std::string_view cell) {
+    return is_whole_number(cell) && seen.insert(cell).second;
+  });
+}
+
 bool rows_are_numbered(const Body& body) {
   return counts_up(body.rows() | std::views::transform([](Row row) { return row[0]; }));
 }
@@ -58,7 +71,8 @@ void drop_numbering(Body& body) {
   const Row top = body.table[body.first_row];
   const Body rest{body.table, body.first_row + 1};
   if (top.size() > 1 && top[0].empty() && rows_are_numbered(rest) &&
-      (counts_up(top.part(1).cells()) || top[1] == "0")) {
+      (are_different_whole_numbers(top.part(1).cells()) || top[1] == "0")) {
+    body.numeric_header = top.part(1);
     ++body.first_row;
   } else if (body.first_row == 0 || !body.table[body.first_row - 1][0].empty() ||
              body.table[body.first_row - 1].size() != top.size() || !rows_are_numbered(body)) {
@@ -153,21 +167,59 @@ Array tight_matrix(const Body& body) {
   return matrix_of(std::move(values), top.size());
 }
 
-/// Takes the last title that tells each column from the others, as units do not, and a unit that
-/// all columns share.
+/// What all headings have in brackets is the unit, known or not. Brackets that differ are part of
+/// the names, unless one holds a unit and the names differ without them.
+void take_unit(const std::vector<std::string>& headings, Array& array) {
+  const std::string first = in_brackets(headings.front());
+  const auto other = std::ranges::find_if_not(headings, [&](const std::string& heading) {
+    const std::string unit = in_brackets(heading);
+    const auto change = unit.empty() ? std::nullopt : find_unit_change(unit, first);
+    return unit == first || (!first.empty() && change && (*change)(1) == 1);
+  });
+  if (other == headings.end()) {
+    if (!first.empty() && first != "-" && first != "1") array.description.unit = first;
+    return;
+  }
+  std::set<std::string> names;
+  std::size_t units = 0;
+  for (const std::string& heading : headings) {
+    names.insert(heading.substr(0, heading.find_last_of("([")));
+    units += !unit_in_brackets(heading).empty();
+  }
+  if (units == headings.size() || (units > 0 && names.size() > 1)) {
+    array.gaps.mixed_units =
+        fmt::format(R"("{}" and "{}")", excerpt(headings.front()), excerpt(*other));
+  }
+}
+
+/// Channels may be named by numbers.
+void take_numbers(const Row& header, Array& array) {
+  if (std::cmp_not_equal(header.size(), array.view.shape[1])) return;
+  const auto numbers = std::views::iota(std::size_t{0}, header.size());
+  if (std::ranges::all_of(numbers, [&](auto i) { return header[i] == std::to_string(i); })) {
+    array.numbered_columns = header.size();
+  } else if (header[0] != "0" || are_different_whole_numbers(header.cells())) {
+    array.headings = header.headings();
+  }
+}
+
+/// Takes the last title that tells each column from the others, as units do not, and the unit.
 Array headed(Array array, const Body& body) {
   for (const Row title : body.table.rows() | std::views::take(body.first_row)) {
     std::vector<std::string> headings = title.headings();
     std::erase(headings, std::string());
     if (body.table.spaced()) headings = rejoined(headings);
     if (std::ssize(headings) != array.view.shape[1] || names_in(title) == 0) continue;
-    std::set<std::string> units;
-    for (const std::string& heading : headings) units.insert(unit_in_brackets(heading));
-    if (units.size() == 1 && !units.contains("")) array.description.unit = *units.begin();
-    if (std::set(headings.begin(), headings.end()).size() == headings.size()) {
+    const bool row_of_units = !array.headings.empty() && std::ranges::all_of(headings, is_unit);
+    if (row_of_units) {
+      for (std::string& unit : headings) unit = fmt::format("({})", unit);
+    }
+    take_unit(headings, array);
+    if (!row_of_units && std::set(headings.begin(), headings.end()).size() == headings.size()) {
       array.headings = headings;
     }
   }
+  if (body.numeric_header) take_numbers(*body.numeric_header, array);
   return array;
 }
 
@@ -187,10 +239,6 @@ Array both_readings(const Body& body) {
   return whole;
 }
 
-bool is_whole_number(std::string_view cell) {
-  return !cell.empty() && cell.find_first_not_of("0123456789") == std::string_view::npos;
-}
-
 /// Python writes every digit of a float, and its 0 as "0.0". Spreadsheets do neither.
 bool is_python_float(const Row& row) {
   const std::string_view digits =
@@ -201,13 +249,24 @@ bool is_python_float(const Row& row) {
 /// Whether a first row of different whole numbers stands out from those after it.
 bool may_number_channels(const Body& body) {
   const Row top = body.table[body.first_row];
-  if (!std::ranges::all_of(top.cells(), is_whole_number)) return false;
+  if (!are_different_whole_numbers(top.cells())) return false;
   // A single trace often starts at 0, which is also how pandas heads a single column.
   if (top.size() == 1 && top[0] == "0") return std::ranges::any_of(body.rows(), is_python_float);
-  const std::vector<std::string> cells = top.headings();
-  if (std::set(cells.begin(), cells.end()).size() != top.size()) return false;
   return counts_up(top.cells()) ||
          std::ranges::none_of(body.table[body.first_row + 1].cells(), is_whole_number);
+}
+
+/// Whether a first column of different whole numbers counts up, or stands out from the next.
+bool may_number_rows(const Body& body) {
+  const Row top = body.table[body.first_row];
+  if (body.first_column > 0 || top.size() < 2) return false;
+  const auto column = [&](std::size_t i) {
+    return body.rows() | std::views::filter([](Row row) { return row.filled() > 1; }) |
+           std::views::transform([i](Row row) { return row[i]; });
+  };
+  if (!are_different_whole_numbers(column(0))) return false;
+  if (std::ranges::distance(column(0)) < 2) return is_python_float(top.part(1));
+  return counts_up(column(0)) || std::ranges::none_of(column(1), is_whole_number);
 }
 
 std::string find_unsure_row(const Body& body) {
@@ -260,16 +319,17 @@ Array matrix_in(const Table& table) {
   Array array = both_readings(body);
   array.unknown_headings = unknown;
   array.gaps.unsure_row = find_unsure_row(body);
+  array.gaps.numbered_rows = may_number_rows(body);
   return array;
 }
 
 Array matrix_under_header(const Table& table) {
   if (table.size() < 2) bad_input("it holds no row of numbers");
-  const Body body{table, 1};
+  Body body{table, 1};
+  if (names_in(table[0]) == 0) body.numeric_header = table[0];
   Array array = headed(whole_matrix(body), body);
   array.unknown_headings = names_in(table[0]) > 0 && table[0].size() >= 4;
-  // Channels may be named by numbers.
-  if (names_in(table[0]) == 0 && table[0][0] != "0") array.headings = table[0].headings();
+  array.gaps.numbered_rows = table[0].size() > 1 && rows_are_numbered(body);
   return array;
 }
 

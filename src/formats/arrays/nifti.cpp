@@ -3,9 +3,11 @@
 #include <nifti2_io.h>
 #include <zlib.h>
 
+#include <algorithm>
 #include <cmath>
 #include <map>
 #include <mutex>
+#include <span>
 
 #include "formats/arrays/dtype.hpp"
 #include "formats/arrays/readers.hpp"
@@ -17,13 +19,35 @@ namespace {
 using Image = std::unique_ptr<nifti_image, decltype(&nifti_image_free)>;
 using RawHeader = std::unique_ptr<void, decltype(&std::free)>;
 
-Image read_header(const std::filesystem::path& path) {
+using Sizes = std::array<double, 3>;
+
+/// libnifti2 trusts the number of axes, and puts 1 for an extent or a size that is not positive.
+template <class Header>
+Sizes checked_voxel_sizes(Header& header, void (*swap)(Header*)) {
+  if (header.sizeof_hdr != sizeof(Header)) swap(&header);
+  const std::span dim(header.dim);
+  if (dim[0] < 1 || dim[0] > 7 || std::ranges::min(dim.subspan(1, dim[0])) < 1) {
+    bad_input("it is damaged: its header gives no shape");
+  }
+  return {header.pixdim[1], header.pixdim[2], header.pixdim[3]};
+}
+
+/// As they are stored. Call it before libnifti2 interprets the header.
+Sizes read_voxel_sizes(const std::filesystem::path& path) {
   static std::once_flag quiet;
   std::call_once(quiet, nifti_set_debug_level, 0);
+  int version = 0;
+  const RawHeader header(nifti_read_header(path.c_str(), &version, 0), std::free);
+  if (!header) bad_input("it is cut off, or is not a NIfTI image");
+  return version == 2 ? checked_voxel_sizes(*static_cast<nifti_2_header*>(header.get()),
+                                            nifti_swap_as_nifti2)
+                      : checked_voxel_sizes(*static_cast<nifti_1_header*>(header.get()),
+                                            nifti_swap_as_nifti1);
+}
+
+Image read_header(const std::filesystem::path& path) {
   Image image(nifti_image_read(path.c_str(), 0), nifti_image_free);
-  if (!image || image->iname_offset < 0 || image->ndim < 1 || image->ndim > 7) {
-    bad_input("it is cut off, or is not a NIfTI image");
-  }
+  if (!image || image->iname_offset < 0) bad_input("it is cut off, or is not a NIfTI image");
   return image;
 }
 
@@ -63,7 +87,9 @@ Bytes inflate(const ArraySource& source, std::uint64_t size) {
   const Writable room = make_scratch(size);
   const std::size_t got = gzfread(room.data.get(), 1, size, file.get());
   // The checksum is compared only by a read that reaches past the end.
-  gzgetc(file.get());
+  std::vector<char> rest(std::size_t{1} << 16);
+  while (gzfread(rest.data(), 1, rest.size(), file.get()) > 0) {
+  }
   int error = Z_OK;
   gzerror(file.get(), &error);
   if (got != size || error != Z_OK) bad_input("it is cut off or damaged");
@@ -99,11 +125,20 @@ bool forms_disagree(const nifti_image& image) {
   return false;
 }
 
-void place_in_world(const nifti_image& image, Array& array) {
-  const bool unit_voxels = image.dx == 1 && image.dy == 1 && image.dz == 1;
-  if (image.sform_code <= 0 && image.qform_code <= 0 && unit_voxels) return;
-  array.affine =
-      in_millimetres(image.sform_code > 0 ? image.sto_xyz : image.qto_xyz, image.xyz_units);
+void place_in_world(const nifti_image& image, const Sizes& sizes, Array& array) {
+  const bool formless = image.sform_code <= 0 && image.qform_code <= 0;
+  if (formless && std::ranges::all_of(sizes, [](double size) { return size == 1 || size == 0; }))
+    return;
+  nifti_dmat44 matrix = image.sform_code > 0 ? image.sto_xyz : image.qto_xyz;
+  for (int axis = 0; axis < 3 && image.sform_code <= 0; ++axis) {
+    if ((formless ? std::abs(sizes[axis]) : sizes[axis]) > 0) continue;
+    if (axis < image.ndim && image.dim[axis + 1] > 1) {
+      bad_input("its voxel size pixdim[{}] is {}; make it positive, and put a flip in its affine",
+                axis + 1, sizes[axis]);
+    }
+    if (formless && matrix.m[axis][axis] == 0) matrix.m[axis][axis] = 1;
+  }
+  array.affine = in_millimetres(matrix, image.xyz_units);
   if (forms_disagree(image)) array.note = "its qform and sform disagree; the sform was used";
 }
 
@@ -124,6 +159,7 @@ VectorAxes vector_axes_of(const nifti_image& image) {
 }  // namespace
 
 Array read_nifti(const ArraySource& source) {
+  const Sizes sizes = read_voxel_sizes(source.path);
   const Image image = read_header(source.path);
   const Shape shape(image->dim + 1, image->dim + 1 + image->ndim);
   const std::string dtype = voxel_dtype(*image);
@@ -138,7 +174,7 @@ Array read_nifti(const ArraySource& source) {
     array = scaled(array, image->scl_slope, image->scl_inter, dtype[1] != 'f');
   }
   array.vector_axes = vector_axes_of(*image);
-  place_in_world(*image, array);
+  place_in_world(*image, sizes, array);
   return array;
 }
 

@@ -3,8 +3,11 @@
 #include <algorithm>
 #include <cmath>
 #include <ranges>
+#include <utility>
 
 #include "base/error.hpp"
+#include "formats/arrays/elements.hpp"
+#include "formats/arrays/table_kinds.hpp"
 #include "formats/text.hpp"
 
 namespace adhex::formats {
@@ -35,6 +38,29 @@ VectorAxes parse_axes(const std::string& text) {
   return axes->second;
 }
 
+/// In a table of points it is that of the positions or of the times, in place of their headings'.
+Array with_unit(Array array, const std::string& unit) {
+  array.gaps.mixed_units.clear();
+  if (!array.electrodes) {
+    array.description.unit = unit;
+    return array;
+  }
+  const std::size_t width = array.view.shape[1];
+  const bool of_times = width > 3 && is_unit(unit) && find_unit_change(unit, "ms");
+  const UnitChange stated = unit_change(unit, of_times ? "ms" : "mm");
+  std::vector<double> values = all_values(array);
+  for (std::size_t column = of_times ? 3 : 0; column < (of_times ? 4U : 3U); ++column) {
+    const UnitChange headed = std::exchange(array.unit_changes[column], stated);
+    if (headed(1) == stated(1)) continue;
+    for (std::size_t i = column; i < values.size(); i += width) {
+      values[i] = stated(values[i] * headed.over / headed.times);
+    }
+  }
+  array.view = matrix_of(std::move(values), width).view;
+  array.convert = nullptr;
+  return array;
+}
+
 }  // namespace
 
 NameAndOptions split_options(std::string text) {
@@ -60,11 +86,12 @@ Array with_options(Array array, const Options& options) {
   for (const auto& [key, value] : options) {
     if (key == "labels") array = with_labels(array, value);
     if (key == "axes") array.vector_axes = parse_axes(value);
-    if (key == "unit") array.description.unit = value;
+    if (key == "unit") array = with_unit(array, value);
     if (key == "above") {
       array = converted(array, [least = number_in(value, key)](double v) { return v > least; });
     }
   }
+  if (options.contains("labels") || options.contains("above")) array.resolution = 0;
   return array;
 }
 

@@ -3,9 +3,9 @@
 
 #include <algorithm>
 #include <cmath>
-#include <set>
 
 #include "formats/arrays/columns.hpp"
+#include "formats/arrays/point_rows.hpp"
 #include "formats/arrays/table_kinds.hpp"
 #include "formats/limits.hpp"
 #include "formats/text.hpp"
@@ -28,17 +28,6 @@ std::optional<Header> carto_header(const Table& table) {
   if (table.size() < 2 || !table[0][0].starts_with("VERSION_")) return std::nullopt;
   if (table[1][0] != "P" || table[1].size() < layout.size()) return std::nullopt;
   return Header{layout, 1, false};
-}
-
-/// Without remarks, repeated headers, and the totals that end a spreadsheet.
-auto rows_under(const Header& header, const Table& table) {
-  const auto is_point = [above = table[header.first_row - 1]](const Row& row) {
-    static const std::set<std::string> totals{"total", "totals",  "sum",
-                                              "mean",  "average", "median"};
-    return !row.blank() && !row.is_remark() && !totals.contains(lowercase(row[0])) &&
-           !std::ranges::equal(row.cells(), above.cells());
-  };
-  return table.rows(header.first_row) | std::views::filter(is_point);
 }
 
 /// Takes in a second row of the header that gives the units: "mm", "(s)".
@@ -71,13 +60,13 @@ std::optional<Header> find_header(const Table& table) {
 }
 
 /// A heading with the delimiter in it, or a cell too few, would shift the columns after it.
-void check_widths(const Table& table, const Header& header) {
+void check_widths(const Table& table, const Header& header, const std::vector<Row>& rows) {
   const auto& headings = header.headings;
   const auto last =
       std::ranges::find_if_not(headings.rbegin(), headings.rend(), &std::string::empty);
   const auto headed = static_cast<std::size_t>(headings.rend() - last);
   std::optional<Row> widest;
-  for (const Row row : rows_under(header, table)) {
+  for (const Row& row : rows) {
     if (row.filled() > headings.size()) {
       bad_input("line {} has more cells than the header; do commas mark its decimals?", row.line);
     }
@@ -96,22 +85,18 @@ void check_widths(const Table& table, const Header& header) {
 struct SideColumns {
   explicit SideColumns(const Words& headings)
       : name(column_called({"name", "label", "channel", "electrode", "receiver", "id"}, headings)),
-        valid(column_called({"valid", "utilized", "include", "included", "accepted"}, headings)),
-        beat(column_called({"beat", "map", "pacing", "pacingsite"}, headings)) {}
+        beat(column_called({"beat", "map", "pacing", "pacingsite"}, headings)) {
+    for (std::size_t i = 0; i < headings.size(); ++i) {
+      if (column_called({"valid", "utilized", "include", "included", "accepted"}, {headings[i]})) {
+        flags.push_back(i);
+      }
+    }
+  }
 
   std::optional<std::size_t> name;
-  std::optional<std::size_t> valid;
   std::optional<std::size_t> beat;
+  std::vector<std::size_t> flags;  ///< A point counts if all of them say so.
 };
-
-std::string_view cell_in(const Row& row, std::optional<std::size_t> column) {
-  return column && *column < row.size() ? row[*column] : "";
-}
-
-bool is_false(std::string_view cell) {
-  const std::string word = lowercase(cell);
-  return word == "false" || word == "no" || parse_number(cell) == 0.0;
-}
 
 /// Times of several beats at one place would be fitted as one beat's. Sequential mapping is sound:
 /// it has a beat for each point.
@@ -133,21 +118,23 @@ class BeatCheck {
 
 std::string note_on_unused(Words headings, const Columns& columns, const SideColumns& side) {
   for (const auto& column : columns) headings[column.second.place].clear();
-  const auto used = columns.contains(Role::time) ? side.valid : side.name;
-  if (used) headings[*used].clear();
+  if (columns.contains(Role::time)) {
+    for (const std::size_t flag : side.flags) headings[flag].clear();
+  } else if (side.name) {
+    headings[*side.name].clear();
+  }
   std::erase(headings, std::string());
   if (headings.empty()) return {};
   return "columns not used: " + excerpt(fmt::to_string(fmt::join(headings, ", ")), 200);
 }
 
-void read_point(const Row& row, const Columns& columns, bool valid, NumberReader& numbers,
-                std::vector<double>& values) {
-  if (values.size() == most_electrodes * columns.size()) {
-    bad_input("it is past the limit of {} electrodes", most_electrodes);
-  }
+void read_point(const Row& row, const Columns& columns, const SideColumns& side,
+                NumberReader& numbers, std::vector<double>& values) {
+  const auto allows = [&](std::size_t flag) { return is_flagged_true(row, flag); };
   for (const auto& [role, column] : columns) {
     const double value = numbers.read(row, column.place);
-    const bool no_time = role == Role::time && (is_missing_time(value) || !valid);
+    const bool no_time =
+        role == Role::time && (is_missing_time(value) || !std::ranges::all_of(side.flags, allows));
     values.push_back(no_time ? NAN : column.to_mm_or_ms(value));
   }
 }
@@ -159,15 +146,22 @@ std::optional<Array> points_in(const Table& table) {
   if (!header) return std::nullopt;
   const Columns columns = point_columns(header->headings);
   if (columns.empty()) bad_input("line {} has an unknown unit", table[header->first_row - 1].line);
-  if (header->complete) check_widths(table, *header);
-  const SideColumns side(header->headings);
+  SideColumns side(header->headings);
+  const std::vector<Row> rows = rows_of_points(table, header->first_row, columns, side.name);
+  if (header->complete) check_widths(table, *header, rows);
+  // A column that nobody filled in says nothing.
+  std::erase_if(side.flags, [&](std::size_t flag) {
+    return std::ranges::all_of(rows, [&](const Row& row) {
+      return std::isnan(cell_value(cell_in(row, flag)).value_or(0)) && cell_in(row, flag) != "-";
+    });
+  });
   NumberReader numbers;
   BeatCheck beats;
   std::vector<double> values;
   Words names;
-  for (const Row row : rows_under(*header, table)) {
+  for (const Row& row : rows) {
     const std::size_t at = values.size();
-    read_point(row, columns, !is_false(cell_in(row, side.valid)), numbers, values);
+    read_point(row, columns, side, numbers, values);
     if (columns.contains(Role::time) && !std::isnan(values[at + 3])) {
       beats.add(row, {values[at], values[at + 1], values[at + 2]}, cell_in(row, side.beat));
     }
@@ -175,6 +169,7 @@ std::optional<Array> points_in(const Table& table) {
   }
   Array array = matrix_of(std::move(values), columns.size());
   array.electrodes = true;
+  for (const auto& column : columns) array.unit_changes.push_back(column.second.to_mm_or_ms);
   array.row_names = std::move(names);
   array.note = note_on_unused(header->headings, columns, side);
   return array;

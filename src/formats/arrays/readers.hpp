@@ -16,6 +16,7 @@ namespace adhex::formats {
 struct ArraySource {
   std::filesystem::path path;
   std::string member;  ///< Empty if the user named none.
+  std::uint64_t most_plain_values = UINT64_MAX;
 };
 
 Array read_npy(const ArraySource& source);

@@ -44,29 +44,80 @@ bool holds_nothing(std::string_view line) {
   return trimmed(line).empty() || line.starts_with("sep=");
 }
 
+/// How many of the parts between `marks` are numbers. Quotes hold a part together.
+std::size_t numbers_between(std::string_view text, std::string_view marks) {
+  std::size_t numbers = 0;
+  std::string part;
+  bool quoted = false;
+  for (const char c : std::string(text) + marks.front()) {
+    if (c == '"') {
+      quoted = !quoted;
+    } else if (quoted || marks.find(c) == marks.npos) {
+      part += c;
+    } else {
+      const std::string_view cell = trimmed(part);
+      numbers += !cell.ends_with(',') && !std::isnan(cell_value(cell).value_or(NAN));
+      part.clear();
+    }
+  }
+  return numbers;
+}
+
+/// The mark that most lines have, unless that is only in titles, texts or decimals, and another
+/// gives rows of numbers.
 char choose_delimiter(std::string_view text) {
-  constexpr std::array marks{',', '|', '\t', ';'};
-  std::array<std::size_t, marks.size()> marked{};
+  constexpr std::string_view marks = " ,|\t;";
+  constexpr std::size_t lines_tried = 2 * most_title_rows;
+  constexpr std::size_t bytes_tried = 1000;
+  struct Lines {
+    std::size_t marked = 0;
+    std::size_t with_two_numbers = 0;
+    std::size_t with_three = 0;
+  };
+  std::array<Lines, marks.size()> lines{};
   std::size_t filled = 0;
   for_each_line(text, [&](std::string_view line) {
     if (holds_nothing(line) || line.starts_with("# ")) return;
     ++filled;
-    for (std::size_t i = 0; i < marks.size(); ++i) marked[i] += line.find(marks[i]) != line.npos;
+    for (std::size_t i = 0; i < marks.size(); ++i) {
+      lines[i].marked += line.find(marks[i]) != line.npos;
+      if (filled > lines_tried) continue;
+      const std::size_t numbers = numbers_between(line.substr(0, bytes_tried), marks.substr(i, 1));
+      lines[i].with_two_numbers += numbers >= 2;
+      lines[i].with_three += numbers >= 3;
+    }
   });
-  char best = ' ';
-  for (std::size_t i = 0; i < marks.size(); ++i) best = 2 * marked[i] > filled ? marks[i] : best;
-  return best;
+  std::size_t usual = 0;
+  for (std::size_t i = 1; i < marks.size(); ++i) usual = 2 * lines[i].marked > filled ? i : usual;
+  std::size_t best = 0;
+  for (std::size_t i = 1; i < marks.size(); ++i) {
+    best = lines[i].with_three >= lines[best].with_three ? i : best;
+  }
+  const bool better = lines[best].with_three > 2 * lines[usual].with_three &&
+                      2 * lines[best].with_three > lines[usual].with_two_numbers;
+  return marks[better ? best : usual];
 }
 
 struct Collector {
   Table& table;
+  char delimiter;
   std::size_t line = 0;
   std::size_t cells = 0;
-  std::string hash;  ///< NumPy starts its header with "# ", which is no column.
+  std::string hash;             ///< NumPy starts its header with "# ", which is no column.
+  std::size_t stray_quote = 0;  ///< The first line on which a quote closes over other cells.
 
+  /// Two ditto marks, or two signs for inches, make one cell of all that lies between them.
+  bool holds_other_cells(const std::string& cell) const {
+    if (delimiter != ' ' && trimmed(cell) == std::string_view(&delimiter, 1)) return true;
+    if (cell.find_first_of("\r\n") == std::string::npos) return false;
+    return numbers_between(replaced(cell, "\"", ""), std::string{delimiter, '\r', '\n'}) >= 3;
+  }
   static void on_cell(void* data, std::size_t size, void* self) {
     auto& collector = *static_cast<Collector*>(self);
     std::string cell = size == 0 ? "" : std::string(static_cast<const char*>(data), size);
+    if (collector.stray_quote == 0 && collector.holds_other_cells(cell)) {
+      collector.stray_quote = collector.line;
+    }
     cell = replaced(replaced(std::move(cell), no_break_space, " "), minus_sign, "-");
     collector.add(trimmed(cell));
   }
@@ -139,7 +190,8 @@ Table Table::split(std::string_view text) {
   const char delimiter = choose_delimiter(text);
   Table table;
   table.spaced_ = delimiter == ' ';
-  Collector collector{table};
+  table.has_remarks_ = true;
+  Collector collector{table, delimiter};
   csv_parser parser{};
   csv_init(&parser, CSV_STRICT_FINI);
   const std::unique_ptr<csv_parser, decltype(&csv_free)> closer(&parser, csv_free);
@@ -153,6 +205,13 @@ Table Table::split(std::string_view text) {
   });
   if (csv_fini(&parser, Collector::on_cell, Collector::on_row, &collector) != 0) {
     bad_input("it is cut off inside a quoted cell");
+  }
+  if (collector.stray_quote != 0) {
+    bad_input(
+        "a quoted cell that ends on line {} holds other cells or rows; remove ditto marks and "
+        "other "
+        "lone quotes",
+        collector.stray_quote);
   }
   return table;
 }

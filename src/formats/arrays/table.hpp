@@ -39,7 +39,7 @@ struct Row {
 
 class Table {
  public:
-  /// Splits at whichever of ; tab | , and spaces most lines have. No row is without cells.
+  /// Splits at one of ; tab | , and spaces. No row is without cells.
   static Table split(std::string_view text);
 
   void add_cell(std::string_view cell);
@@ -53,6 +53,8 @@ class Table {
   }
   /// Whether spaces set the cells apart, so that none can be empty or have two words.
   bool spaced() const { return spaced_; }
+  /// A table in memory has none.
+  bool has_remarks() const { return has_remarks_; }
 
  private:
   struct RowEnd {
@@ -64,6 +66,7 @@ class Table {
   std::vector<std::uint32_t> bounds_{0};
   std::vector<RowEnd> rows_{{0, 0}};
   bool spaced_ = false;
+  bool has_remarks_ = false;
 };
 
 /// A cell's number, with a decimal point or comma. The marks for a missing value give NaN, and

@@ -21,7 +21,7 @@ class Suspect {
 
   std::optional<Doubt> doubt() const {
     if (others_.size() < 4) return {};
-    const bool whole = value_ == std::floor(value_);
+    const bool whole = numbers().is_whole(value_);
     if (!is_far_out() && !(whole && (is_heaped() || is_out_of_place()))) return {};
     const double share = static_cast<double>(std::max<std::size_t>(marked_.size(), 1)) /
                          static_cast<double>(pacing_.arrivals.size());
@@ -35,6 +35,9 @@ class Suspect {
   }
 
  private:
+  const TimeNumbers& numbers() const { return pacing_.cutter.time_numbers(); }
+  bool is_minus_one() const { return value_ == -1 || numbers().is(value_, -1); }
+
   double gap() const { return std::max(times_.front() - value_, value_ - times_.back()); }
 
   /// A site that is paced late may have a time far from the others, but only within the run.
@@ -58,7 +61,7 @@ class Suspect {
   /// Paced cells may well share the first time, if that is not before their stimulus.
   bool is_heaped() const {
     if (value_ > times_.back()) return is_frequent();
-    return value_ == -1 && times_.front() >= 0 && gap() > 1 && is_frequent();
+    return is_minus_one() && times_.front() >= 0 && gap() > -value_ && is_frequent();
   }
 
   /// The share of the other times that lie between the value and the time nearest to `mark`.
@@ -79,7 +82,7 @@ class Suspect {
     const double misplaced = share_of(some, [&](const Arrival& mark) {
       return (!earliest || mark.distance > near) && jump_beside(mark) > (earliest ? 0.25 : 0.1);
     });
-    return misplaced > 0.3 && (value_ == 0 || value_ == -1 || is_frequent());
+    return misplaced > 0.3 && (numbers().is(value_, 0) || is_minus_one() || is_frequent());
   }
 
   double value_;
@@ -105,9 +108,16 @@ std::optional<Doubt> doubt_time_marks(const Pacing& pacing) {
                              pacing.cutter.observed_name(), all.most),
                  "Check that the file holds the times"};
   }
-  for (const double value : {all.most, all.least, 0.0, -1.0}) {
+  const TimeNumbers& numbers = pacing.cutter.time_numbers();
+  const auto as_read = [&](double mark) {
+    const auto found = std::ranges::find_if(
+        pacing.arrivals, [&](const Arrival& arrival) { return numbers.is(arrival.time, mark); });
+    return found == pacing.arrivals.end() ? mark : found->time;
+  };
+  for (const double value : {all.most, all.least, as_read(0), as_read(-1)}) {
     // Any other wild time is a wrong annotation, which a fit sets aside.
-    const bool round = value == std::floor(value) || is_all_nines(value);
+    const bool round =
+        numbers.is_whole(value) || is_all_nines(value) || is_all_nines(numbers.in_file(value));
     if (!round || value < all.least || value > all.most) continue;
     if (auto doubt = Suspect(value, pacing).doubt()) return doubt;
   }

@@ -96,6 +96,9 @@ BeatCutter::BeatCutter(const JobFile& file, int number, ArrayShelf& shelf,
     beat_.weighted = spec_.weights.has_value();
     if (spec_.weights) weights_.emplace(*spec_.weights, shelf, problem.grid);
   }
+  if (const auto& recorded = spec_.electrodes ? spec_.electrodes : spec_.observed) {
+    if (const ArrayPtr times = shelf.get(*recorded)) time_numbers_ = TimeNumbers::of(*times);
+  }
   if (file.kind == JobKind::verify && std::ranges::none_of(file.beats, is_scored)) {
     take_own_cotangent(shelf, problem.grid);
   }

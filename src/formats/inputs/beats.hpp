@@ -8,6 +8,7 @@
 #include "formats/inputs/cutting.hpp"
 #include "formats/inputs/electrodes.hpp"
 #include "formats/inputs/recorded_times.hpp"
+#include "formats/inputs/time_numbers.hpp"
 #include "formats/inputs/traces.hpp"
 #include "model/problem.hpp"
 
@@ -53,6 +54,7 @@ class BeatCutter {
     return sources_[stimulus].covered.total().count;
   }
   const std::string& observed_name() const { return observed_name_; }
+  const TimeNumbers& time_numbers() const { return time_numbers_; }
 
  private:
   struct Source {
@@ -88,6 +90,7 @@ class BeatCutter {
   Moves receiver_moves_;
   std::optional<TraceCutter> traces_;
   std::string observed_name_;
+  TimeNumbers time_numbers_;
   Notes notes_;
   RecordedTimes times_{beat_, number_, false};
 };

@@ -3,7 +3,9 @@
 #include <algorithm>
 #include <cmath>
 
+#include "formats/arrays/elements.hpp"
 #include "formats/arrays/unit.hpp"
+#include "formats/inputs/headings.hpp"
 #include "formats/limits.hpp"
 #include "formats/parallel.hpp"
 
@@ -138,15 +140,9 @@ void check(const Recording& recording) {
 }
 
 /// Without a header, nothing else would show that each column is one place to the right.
-void refuse_unsure_columns(const Array& table, const Values& values, std::size_t width) {
-  if (const std::string& unit = table.description.unit; !unit.empty()) {
-    const auto change = find_unit_change(unit, "ms");
-    if (!change || (*change)(1) != 1) {
-      bad_input("it has the one unit {} for positions and times; give each column a heading", unit);
-    }
-  }
+void refuse_row_numbers(const Values& values, std::size_t width) {
   const std::size_t rows = values.size() / width;
-  bool numbered = width == 5 && rows >= 5 && (values[0] == 0 || values[0] == 1);
+  bool numbered = rows >= 5 && values[0] == std::floor(values[0]);
   bool on_a_line = true;
   for (std::size_t row = 0; row < rows && numbered; ++row) {
     numbered = values[row * width] == values[0] + static_cast<double>(row);
@@ -158,6 +154,16 @@ void refuse_unsure_columns(const Array& table, const Values& values, std::size_t
         "its first column may number the rows; remove it, or add a header such as "
         "x,y,z,lat,weight");
   }
+}
+
+void refuse_unsure_columns(const Array& table, const Values& values, std::size_t width) {
+  if (const std::string& unit = table.description.unit; !unit.empty()) {
+    const auto change = find_unit_change(unit, "ms");
+    if (!change || (*change)(1) != 1) {
+      bad_input("it has the one unit {} for positions and times; give each column a heading", unit);
+    }
+  }
+  if (width == 5) refuse_row_numbers(values, width);
 }
 
 std::vector<Recording> recordings(const ArrayPtr& listed) {
@@ -207,6 +213,32 @@ std::string note_on_moves(std::string_view what, Values moves, const auto& numbe
 bool may_be_electrodes(const Array& array) {
   const Shape& shape = (array.trimmed ? *array.trimmed : array).view.shape;
   return !array.affine && shape.size() == 2 && (shape[1] == 4 || shape[1] == 5);
+}
+
+std::vector<std::array<double, 4>> timed_points(const ArrayPtr& listed) {
+  const ArrayPtr table = in_order_of_axes(listed->trimmed ? listed->trimmed : listed);
+  const Shape& shape = table->view.shape;
+  if (shape.size() != 2 || shape[1] < 3 || shape[1] > 5) {
+    bad_input("it has the shape {}, and not rows of x, y, z and time", to_string(shape));
+  }
+  if (listed->unknown_headings || !table->headings.empty() || !listed->gaps.mixed_units.empty()) {
+    bad_input("its header does not say which column is which; call them x, y, z and lat");
+  }
+  if (!listed->gaps.cut_off.empty()) {
+    bad_input("it seems to be cut off: {}; if it is whole, end its last line",
+              listed->gaps.cut_off);
+  }
+  const Values values = all_values(*table);
+  const std::size_t width = shape[1];
+  if (!table->electrodes && width > 3) refuse_row_numbers(values, width);
+  const UnitChange to_mm = unit_change(listed->description.unit, "mm");
+  std::vector<std::array<double, 4>> points;
+  for (std::size_t i = 0; i < values.size(); i += width) {
+    const bool timed = width > 3 && !is_missing_time(values[i + 3]);
+    points.push_back({to_mm(values[i]), to_mm(values[i + 1]), to_mm(values[i + 2]),
+                      timed ? values[i + 3] : NAN});
+  }
+  return points;
 }
 
 PlacedElectrodes place_electrodes(const ArrayPtr& table, const Grid& grid,

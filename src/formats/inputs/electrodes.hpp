@@ -13,6 +13,9 @@ namespace adhex::formats {
 /// Whether it has the form of a list of x, y, z, time and perhaps weight.
 bool may_be_electrodes(const Array& array);
 
+/// A table's rows of x, y, z and time, which is NaN where there is none.
+std::vector<std::array<double, 4>> timed_points(const ArrayPtr& listed);
+
 /// Where the user put some points, and how far each was moved onto the tissue.
 struct Moves {
   std::vector<Point> given;

@@ -119,6 +119,10 @@ Index shape_from(const Witness& witness, const Grid& grid, bool origin_given) {
               witness.name, to_string(witness.array->view.shape),
               to_string(witness.array->trimmed->view.shape));
   }
+  if (witness.array->gaps.numbered_rows) {
+    bad_input("{}: its first column may number the rows; remove it, or give grid.shape",
+              witness.name);
+  }
   if (!witness.frame) return witness.shape;
   Grid cover = witness.frame->covering_grid(grid.spacing);
   for (int axis = 0; origin_given && axis < 3; ++axis) {

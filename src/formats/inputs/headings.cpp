@@ -110,6 +110,19 @@ void refuse_shuffled_numbers(const Words& headings) {
       excerpt(headings[*later]), excerpt(headings[*(later - 1)]));
 }
 
+/// pandas heads columns 0, 1, 2 where they have no names, so these need not be the receivers'.
+void refuse_default_numbers(std::size_t columns, const Words& names) {
+  if (columns != names.size()) return;
+  Words numbers;
+  for (std::size_t i = 0; i < columns; ++i) numbers.push_back(std::to_string(i));
+  const auto places = places_of(names, numbers);
+  if (!places || std::ranges::is_sorted(*places)) return;
+  bad_input(
+      "its columns are headed 0, 1, ..., which may be their places or the receivers' names, and "
+      "those come in another order; sort the receivers by name, or call them \"ch0\", \"ch1\", ... "
+      "in both tables");
+}
+
 }  // namespace
 
 ArrayPtr in_order_of_axes(const ArrayPtr& array) {
@@ -125,6 +138,7 @@ ArrayPtr rows_by_name(const Array& array, const Words& names) {
     columns.headings = std::exchange(columns.row_names, {});
     return rows_by_name(columns, names);
   }
+  refuse_default_numbers(array.numbered_columns, names);
   if (array.headings.empty()) return nullptr;
   if (const auto places = places_of_names(names, array.headings)) {
     return transposed(with_columns(array, *places));

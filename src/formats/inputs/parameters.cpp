@@ -6,6 +6,7 @@
 #include "formats/blame.hpp"
 #include "formats/inputs/fibre.hpp"
 #include "formats/inputs/layout.hpp"
+#include "formats/inputs/walls.hpp"
 #include "formats/inputs/worst_fibres.hpp"
 #include "model/claims.hpp"
 #include "model/parameter_names.hpp"
@@ -17,9 +18,6 @@ namespace {
 /// A fitted value at a bound has been through exp(log(bound)), and may be a first guess again.
 constexpr double bound_slack = 1e-9;
 
-bool is_number(const double* value) { return !std::isnan(*value); }
-bool is_direction(const double* f) { return unit_fibre({f[0], f[1], f[2]}).has_value(); }
-
 fit::Unknown* mover_of(const std::string& parameter, fit::Settings& settings) {
   for (fit::Unknown& unknown : settings.unknowns) {
     if (std::ranges::count(unknown.targets, parameter) != 0) return &unknown;
@@ -30,14 +28,6 @@ fit::Unknown* mover_of(const std::string& parameter, fit::Settings& settings) {
 /// More conductivity never steadies a step. Of other parameters that is not known.
 bool worst_at_upper_bound(const fit::Unknown& unknown) {
   return model::is_conductivity(unknown.targets.front());
-}
-
-std::string advice_on_images(const Field& field, double reach) {
-  if (field.resampled() == nullptr) return {};
-  return fmt::format(
-      " (the image is resampled: a cell outside it or in a {} voxel takes the "
-      "nearest other voxel within wall_reach = {} mm)",
-      field.components() == 1 ? "NaN" : "zero or NaN", reach);
 }
 
 }  // namespace
@@ -67,28 +57,10 @@ ParameterCutter::ParameterCutter(const JobFile& file, ArrayShelf& shelf, Job& jo
   }
 }
 
-void ParameterCutter::borrow_at_walls(Source& source, const Cells& cells, Values& values) const {
-  const int components = source.field.components();
-  const auto usable = components == 1 ? is_number : is_direction;
-  Spread borrowed;
-  cells.for_each(cells.padded(), [&](Index cell, std::size_t i) {
-    if (usable(&values[i * components])) return;
-    Point found{};
-    const auto distance = source.field.resampled()->read_nearest(cells.grid().position(cell),
-                                                                 file_.wall_reach, usable, found);
-    if (!distance) {
-      reject_value(source.field, cells, cells.padded(), i,
-                   "has no value" + advice_on_images(source.field, file_.wall_reach));
-    }
-    std::copy_n(found.begin(), components, &values[i * components]);
-    if (cells.owned().contains(cell)) borrowed.add(*distance);
-  });
-  source.borrowed.add(borrowed);
-}
-
 Values ParameterCutter::read(Source& source, const Cells& cells) const {
   Values values = source.field.read(cells, cells.padded());
-  if (source.field.resampled() != nullptr) borrow_at_walls(source, cells, values);
+  source.borrowed.add(
+      borrow_at_walls(source.field, cells, cells.padded(), file_.wall_reach, values));
   return values;
 }
 
@@ -277,9 +249,7 @@ Notes ParameterCutter::notes() const {
   for (const Source& source : sources_) {
     const Spread borrowed = source.borrowed.total();
     if (borrowed.count == 0) continue;
-    notes.push_back(fmt::format(
-        "{}: {} cells had no value in their own voxel and took the nearest, at most {:.3g} mm away",
-        source.field.name(), borrowed.count, borrowed.most));
+    notes.push_back(source.field.name() + ": " + note_on_borrowing(borrowed));
   }
   return notes;
 }

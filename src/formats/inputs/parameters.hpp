@@ -54,7 +54,6 @@ class ParameterCutter {
   };
 
   Values read(Source& source, const Cells& cells) const;
-  void borrow_at_walls(Source& source, const Cells& cells, Values& values) const;
   /// As the user gave that parameter.
   std::string describe_value(const std::string& parameter, double value) const;
   const std::string& bounds_key(const std::string& parameter) const;

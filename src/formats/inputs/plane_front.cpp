@@ -125,7 +125,7 @@ double PlaneFront::top_conductivity() const {
 // drawn on from there.
 std::optional<SpeedCurve> PlaneFront::curve() const {
   constexpr double ratio = 1.2;
-  if (!(top_conductivity() > 0)) return std::nullopt;
+  if (!(top_conductivity() > 0) || std::isinf(top_conductivity())) return std::nullopt;
   SpeedCurve curve;
   auto& [roots, speeds] = curve;
   double root = std::sqrt(top_conductivity());

@@ -6,6 +6,7 @@
 #include "formats/inputs/fibre_axes.hpp"
 #include "formats/inputs/mask_values.hpp"
 #include "formats/inputs/named_axes.hpp"
+#include "formats/limits.hpp"
 #include "formats/memo.hpp"
 #include "formats/text.hpp"
 
@@ -19,6 +20,13 @@ Support support_of(const FieldSpec& spec, const Use& use) {
   return use.kind == Use::mask ? Support::anywhere : Support::all_tissue;
 }
 
+std::uint64_t most_plain_values(const FieldSpec& spec, const JobFile& file) {
+  if (!file.grid.shape || !use_of(spec, file).is_field()) return most_array_values;
+  const Index& shape = *file.grid.shape;
+  const double values = std::max(3.0 * shape[0] * shape[1] * shape[2], 5.0 * most_electrodes);
+  return static_cast<std::uint64_t>(std::min<double>(values, most_array_values));
+}
+
 }  // namespace
 
 ArrayPtr ArrayShelf::open(const FieldSpec& spec) {
@@ -30,7 +38,7 @@ ArrayPtr ArrayShelf::open(const FieldSpec& spec) {
       bad_input("it was an array in Python's memory. Put its file here, or use `adhex rerun`");
     }
     arrays.watch().add(array_file_of(arrays.folder / name));
-    return open_array(arrays.folder / name);
+    return open_array(arrays.folder / name, most_plain_values(spec, file_));
   };
   Array array =
       arrays.memory.contains(name) ? *arrays.memory.at(name) : blaming(describe(spec), [&] {

@@ -16,7 +16,18 @@ namespace {
 
 Array in_unit(Array array, const std::string& wanted) {
   const UnitChange change = unit_change(array.description.unit, wanted);
-  return change.times == change.over ? array : converted(std::move(array), change);
+  if (change.times == change.over) return array;
+  array.unit_changes = {change};
+  return converted(std::move(array), change);
+}
+
+/// Among scaled integers, 0 may lie between two, and is then what the nearest stands for. It means
+/// "none" in fibres and weights, and is no value of most parameters.
+Array with_zeros(Array array) {
+  const double zero = 0.51 * array.resolution;
+  if (zero == 0) return array;
+  return converted(std::move(array),
+                   [zero](double value) { return std::abs(value) < zero ? 0 : value; });
 }
 
 /// A mark for "no time" is known before the unit changes, and even if scaling has moved it.
@@ -59,6 +70,16 @@ void weigh_gaps(const Use& use, const Array& array, const JobFile& file, const R
   } else if (!gaps.unwritten.empty()) {
     reporter.doubt(
         {"incomplete-file", gaps.unwritten, "Write all of it, or give it a fill value of NaN"});
+  }
+  if (!gaps.mixed_units.empty()) {
+    bad_input(
+        "its headings {} differ in their units; give a map or traces one unit and no column of "
+        "times, and call the columns of points x, y, z and lat",
+        gaps.mixed_units);
+  }
+  if (gaps.numbered_rows && use.kind > Use::positions) {
+    reporter.doubt({"table-rows", "its first column may number the rows",
+                    "Remove that column, or write its values with decimals"});
   }
   // Elsewhere the number of rows is checked.
   const bool timed_by_rows =
@@ -126,7 +147,11 @@ ArrayPtr read_for(const Use& use, Array array, const JobFile& file, const Report
       array = as_labels(std::move(array));
       break;
     case Use::parameter:
-      array = as_parameter(std::move(array), use);
+      array = as_parameter(with_zeros(std::move(array)), use);
+      break;
+    case Use::fibres:
+    case Use::factors:
+      array = with_zeros(std::move(array));
       break;
     case Use::times:
       array = as_times(std::move(array));
@@ -141,8 +166,6 @@ ArrayPtr read_for(const Use& use, Array array, const JobFile& file, const Report
       return with_time_last(std::move(array), interval, "wavelet_interval");
     case Use::trace_factors:
       return with_time_last(std::move(array), interval, "time.dt");
-    default:
-      break;
   }
   return std::make_shared<Array>(std::move(array));
 }

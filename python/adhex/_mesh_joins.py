@@ -1,0 +1,151 @@
+"""Whether a grid joins what its mesh keeps apart, or parts what it joins.
+
+The mesh becomes a graph, in which each cell has a vertex. Two vertices are at least as far apart as
+their distances from any third differ. So a few searches from far-flung vertices show the elements
+of the grid whose corners have only a long way between them in the mesh.
+"""
+
+from dataclasses import dataclass
+from itertools import product
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+from scipy import ndimage, sparse
+from scipy.sparse import csgraph
+from vtkmodules.util.numpy_support import vtk_to_numpy
+
+from ._mesh_files import VOLUME, Mesh
+from ._mesh_grid import Grid, Mask, corners_of, elements_at, triangles_of
+from ._result import Array
+
+_DETOUR_MM = 4.0  # A shorter way round a gap is a rough wall.
+_SEARCHES = 10
+_LEAST_PART = 8  # A piece of fewer cells is a speck.
+_LEAST_SHARE_CUT_OFF = 0.01
+_TRIANGLES_AT_ONCE = 2000
+_NO_WIDTH = 1e-3  # In cells, between the faces of two parts that touch.
+
+
+@dataclass(frozen=True)
+class _Ways:
+    graph: Any  # With lengths in mm.
+    vertices: NDArray[Any]  # For each cell of tissue.
+    slack: Array  # For each vertex, how far it may be from its cells.
+
+
+def find_fault(mesh: Mesh, grid: Grid, tissue: Mask) -> str:
+    """What is wrong with the grid of a volume or a closed surface, or ""."""
+    ways = (_through_elements if mesh.dimension == VOLUME else _through_cells)(mesh, grid, tissue)
+    if ways is None:
+        return ""
+    active = np.ones(np.subtract(grid.shape, 1), bool)
+    windows = list(product((slice(-1), slice(1, None)), repeat=3))
+    for window in windows:
+        active &= tissue[window]
+    corners = np.array([ways.vertices[window][active] for window in windows])
+    pieces = csgraph.connected_components(ways.graph, directed=False)[1]
+    sizes = np.bincount(pieces[ways.vertices[tissue]], minlength=pieces.max() + 1)
+    active[active] = counted = (sizes[pieces[corners]] >= _LEAST_PART).all(axis=0)
+    if not active.any():
+        return ""
+    corners = corners[:, counted]
+    apart = np.where(np.ptp(pieces[corners], axis=0) > 0, np.inf, _spread(ways.graph, corners))
+    excess = apart - 2 * ways.slack[corners].max(axis=0) - 3 * grid.spacing
+    if excess.max() > _DETOUR_MM:
+        place = grid.positions(active)[excess.argmax()].round(1).tolist()
+        return f"the grid closes a gap that the mesh has at {place} mm"
+    parts = ndimage.label(active, np.ones((3, 3, 3)))[0][active]
+    _, first, counts = np.unique(parts, return_index=True, return_counts=True)
+    large = pieces[corners[0, first[counts > _LEAST_SHARE_CUT_OFF * len(parts)]]]
+    if len(set(large)) < len(large):
+        return "the grid loses a bridge that is under two cells thick"
+    return ""
+
+
+def _spread(graph: Any, corners: NDArray[Any]) -> Array:
+    """For each column of vertices, a distance that some two of them are at least apart."""
+    spread, unseen = np.zeros(corners.shape[1]), np.full(corners.shape[1], np.inf)
+    for _ in range(_SEARCHES):
+        start = corners[0, unseen.argmax()]
+        distances = csgraph.dijkstra(graph, directed=False, indices=start)[corners]
+        with np.errstate(invalid="ignore"):
+            spread = np.fmax(spread, np.ptp(distances, axis=0))
+        unseen = np.minimum(unseen, distances[0])
+    return spread
+
+
+def _graph(ends: Any, lengths: Array, vertices: int) -> Any:
+    return sparse.csr_matrix((lengths, ends), shape=(vertices, vertices))
+
+
+def _through_elements(mesh: Mesh, grid: Grid, _tissue: Mask) -> _Ways:
+    """From each element's centre to its nodes. Nodes at one place are one if they are of different
+    pieces, as a partitioned mesh has them, and are otherwise the two sides of a cut."""
+    (elements, nodes), centres, places = mesh.corners, mesh.centres, mesh.nodes
+    lengths = np.linalg.norm(centres[elements] - places[nodes], axis=1)
+    count = len(centres) + len(places)
+    graph = _graph((elements, len(centres) + nodes), lengths, count)
+    number, pieces = csgraph.connected_components(graph, directed=False)
+    if number > 1:
+        _, first, same = np.unique(places.round(4), axis=0, return_index=True, return_inverse=True)
+        twins = len(centres) + np.array([np.arange(len(places)), first[same.ravel()]])
+        twins = twins[:, pieces[twins[0]] != pieces[twins[1]]]
+        graph += _graph(tuple(twins), np.full(twins.shape[1], 1e-9), count)
+    slack = np.zeros(count)
+    np.maximum.at(slack, elements, lengths)
+    return _Ways(graph, elements_at(mesh, grid), slack)
+
+
+def _through_cells(mesh: Mesh, grid: Grid, tissue: Mask) -> _Ways | None:
+    """From each cell to its neighbours, but not across a gap. None if no gap lies between any."""
+    surface = triangles_of(mesh)
+    places = vtk_to_numpy(surface.GetPoints().GetData()).astype(float) * mesh.mm_per_unit
+    triangles = ((places - grid.origin) / grid.spacing)[corners_of(surface)]
+    vertices = np.cumsum(tissue).reshape(grid.shape) - 1
+    links, cuts = [], 0
+    for axis in range(3):
+        order = np.roll(range(3), -axis)
+        inside, numbers = tissue.transpose(order), vertices.transpose(order)
+        both = inside[:-1] & inside[1:]
+        cut = both & _gaps(triangles[..., order], both.shape)
+        cuts += cut.sum()
+        links.append([numbers[:-1][both & ~cut], numbers[1:][both & ~cut]])
+    if cuts == 0:
+        return None
+    ends, count = np.concatenate(links, axis=1), int(tissue.sum())
+    graph = _graph(tuple(ends), np.full(ends.shape[1], grid.spacing), count)
+    return _Ways(graph, vertices, np.zeros(count))
+
+
+def _gaps(triangles: Array, shape: tuple[int, ...]) -> Mask:
+    """The links along the first axis that cross the surface at two places. All is in cells."""
+    found = [
+        _crossings(triangles[start : start + _TRIANGLES_AT_ONCE])
+        for start in range(0, len(triangles), _TRIANGLES_AT_ONCE)
+    ]
+    places = np.concatenate(found)
+    places = places[((places >= 0) & (places < shape)).all(axis=1)]
+    links = np.ravel_multi_index(tuple(places.astype(int).T), shape)
+    order = np.lexsort((places[:, 0], links))
+    twice = (np.diff(links[order]) == 0) & (np.diff(places[order, 0]) > _NO_WIDTH)
+    gaps = np.zeros(shape, bool)
+    gaps.flat[links[order][1:][twice]] = True
+    return gaps
+
+
+def _crossings(triangles: Array) -> Array:
+    """Where the lines of cells along the first axis meet them."""
+    low = np.ceil(triangles[..., 1:].min(axis=1)).astype(int)
+    extents = np.floor(triangles[..., 1:].max(axis=1)).astype(int) - low + 1
+    counts = extents.prod(axis=1)
+    owners = np.repeat(np.arange(len(triangles)), counts)
+    steps = np.arange(len(owners)) - (counts.cumsum() - counts)[owners]
+    lines = low[owners] + np.column_stack(np.divmod(steps, extents[owners, 1]))
+    y, z = np.moveaxis(triangles[owners, :, 1:] - lines[:, None], -1, 0)
+    areas = np.roll(y, 1, 1) * np.roll(z, 2, 1) - np.roll(y, 2, 1) * np.roll(z, 1, 1)
+    with np.errstate(all="ignore"):
+        weights = areas / areas.sum(axis=1, keepdims=True)
+        hit = (weights >= 0).all(axis=1) & np.isfinite(weights).all(axis=1)
+    along = (weights[hit] * triangles[owners[hit], :, 0]).sum(axis=1)
+    return np.column_stack([along, lines[hit]])

@@ -1,0 +1,133 @@
+#include "formats/arrays/point_rows.hpp"
+
+#include <algorithm>
+#include <cctype>
+#include <cmath>
+#include <set>
+#include <sstream>
+
+#include "base/error.hpp"
+#include "formats/limits.hpp"
+#include "formats/text.hpp"
+
+namespace adhex::formats {
+namespace {
+
+using WordSet = std::set<std::string, std::less<>>;
+
+enum class Summary : std::uint8_t { no, perhaps, surely };
+
+/// By whole words, since "Summit" is a place in the heart.
+Summary as_summary(std::string_view label) {
+  static const WordSet sure{"total", "totals", "subtotal",  "sum",   "mean",   "average",   "avg",
+                            "stdev", "stddev", "deviation", "summe", "gesamt", "mittelwert"};
+  static const WordSet unsure{"median", "sd",      "std",     "sem",   "min",
+                              "max",    "minimum", "maximum", "count", "variance"};
+  static const WordSet fillers{"grand", "standard", "overall", "dev", "error"};
+  if (label.size() > 100 || parse_number(label)) return Summary::no;
+  std::string text = lowercase(label);
+  std::ranges::replace_if(
+      text, [](unsigned char c) { return c < 128 && std::isalnum(c) == 0; }, ' ');
+  bool has_sure = false;
+  bool has_unsure = false;
+  bool has_other = false;
+  std::istringstream words(text);
+  for (std::string word; words >> word;) {
+    has_sure |= sure.contains(word);
+    has_unsure |= unsure.contains(word);
+    has_other |= !sure.contains(word) && !unsure.contains(word) && !fillers.contains(word);
+  }
+  if (has_sure) return has_other ? Summary::perhaps : Summary::surely;
+  const bool numbered = text.find_first_of("0123456789") != std::string::npos;
+  return has_unsure && !numbered ? Summary::perhaps : Summary::no;
+}
+
+bool has_position(const Row& row, const Columns& columns) {
+  return std::ranges::all_of(std::array{Role::x, Role::y, Role::z}, [&](Role role) {
+    return !std::isnan(cell_value(cell_in(row, columns.at(role).place)).value_or(NAN));
+  });
+}
+
+/// Its label is its first cell that is filled, or its name.
+bool is_summary(const Row& row, const Columns& columns, std::optional<std::size_t> name_column,
+                bool after_summary) {
+  const auto cells = row.cells();
+  std::string_view label = *std::ranges::find_if_not(cells, &std::string_view::empty);
+  if (as_summary(label) == Summary::no) label = cell_in(row, name_column);
+  const Summary summary = as_summary(label);
+  if (summary != Summary::perhaps) return summary == Summary::surely;
+  if (after_summary || !has_position(row, columns)) return true;
+  bad_input("line {}: \"{}\" may name a point or sum up the others; remove that line, or rename it",
+            row.line, excerpt(label));
+}
+
+std::string without_digits(std::string_view name) {
+  std::string rest(name);
+  std::erase_if(rest, [](unsigned char c) { return std::isdigit(c) != 0; });
+  return rest;
+}
+
+/// A row that starts with '#' may be a point that was struck out, or one whose name starts so.
+class Remarks {
+ public:
+  Remarks(const Table& table, std::size_t first_row, const Columns& columns) : columns_(columns) {
+    first_is_number_ =
+        std::ranges::any_of(columns, [](const auto& column) { return column.second.place == 0; });
+    if (std::ranges::none_of(table.rows(first_row), &Row::is_remark)) return;
+    for (const Row row : table.rows(first_row)) {
+      if (!row.is_remark() && has_position(row, columns) && as_summary(row[0]) == Summary::no) {
+        plain_names_.insert(without_digits(row[0]));
+      }
+    }
+  }
+
+  bool contain(const Row& row) const {
+    if (!row.is_remark()) return false;
+    if (first_is_number_ || !has_position(row, columns_)) return true;
+    if (plain_names_.empty()) return false;
+    const std::string_view name = row[0].substr(1);
+    if (name.starts_with(' ') || plain_names_.contains(without_digits(name))) return true;
+    bad_input("line {}: \"{}\" may name a point or start a remark; rename it, or remove that line",
+              row.line, excerpt(row[0]));
+  }
+
+ private:
+  const Columns& columns_;
+  bool first_is_number_ = false;
+  WordSet plain_names_;
+};
+
+}  // namespace
+
+std::vector<Row> rows_of_points(const Table& table, std::size_t first_row, const Columns& columns,
+                                std::optional<std::size_t> name_column) {
+  const Row above = table[first_row - 1];
+  const Remarks remarks(table, first_row, columns);
+  std::vector<Row> rows;
+  bool summary = false;
+  for (const Row row : table.rows(first_row)) {
+    if (row.blank() || std::ranges::equal(row.cells(), above.cells())) continue;
+    if (table.has_remarks() && remarks.contain(row)) continue;
+    summary = is_summary(row, columns, name_column, summary);
+    if (summary) continue;
+    if (std::ssize(rows) == most_electrodes) {
+      bad_input("it is past the limit of {} electrodes", most_electrodes);
+    }
+    rows.push_back(row);
+  }
+  return rows;
+}
+
+bool is_flagged_true(const Row& row, std::size_t column) {
+  static const WordSet yes{"true",     "t",        "yes",  "y",  "on",   "ok", "valid",
+                           "accepted", "included", "wahr", "ja", "vrai", "oui"};
+  static const WordSet no{"false",    "f",        "no",     "n",    "off",  "invalid",
+                          "rejected", "excluded", "falsch", "nein", "faux", "non"};
+  const std::string_view cell = cell_in(row, column);
+  if (yes.contains(lowercase(cell)) || cell_value(cell) == 1.0) return true;
+  if (no.contains(lowercase(cell)) || cell_value(cell) == 0.0) return false;
+  bad_input("line {}, column {}: \"{}\" does not say whether the point is valid; write 1 or 0",
+            row.line, column + 1, excerpt(cell));
+}
+
+}  // namespace adhex::formats

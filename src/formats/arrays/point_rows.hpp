@@ -1,0 +1,24 @@
+// Which rows of a table of points count: remarks and summaries do not, nor rows that are flagged.
+// A row that may or may not count is refused.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "formats/arrays/columns.hpp"
+#include "formats/arrays/table.hpp"
+
+namespace adhex::formats {
+
+/// Those from `first_row` on, without blank ones, remarks, repeated headers and summaries.
+std::vector<Row> rows_of_points(const Table& table, std::size_t first_row, const Columns& columns,
+                                std::optional<std::size_t> name_column);
+
+/// By a column such as "valid".
+bool is_flagged_true(const Row& row, std::size_t column);
+
+inline std::string_view cell_in(const Row& row, std::optional<std::size_t> column) {
+  return column && *column < row.size() ? row[*column] : "";
+}
+
+}  // namespace adhex::formats
