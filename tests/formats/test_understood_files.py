@@ -11,7 +11,7 @@ import nibabel as nib
 import numpy as np
 import pytest
 import scipy.io
-from harness import adhex, adhex_json
+from harness import adhex, adhex_json, start
 from slab import MASK, SIGMA, TIMES, affine, digest, doubt, refusal, write_slab
 
 PACE = {"radius": 1.5, "duration": 2, "amplitude": 0.5}
@@ -183,3 +183,24 @@ def test_regions_of_wider_voxels_reach_the_walls(tmp_path: Path) -> None:
     assert any("fit.regions" in note and "took the nearest" in note for note in notes)
     assert "label 0" in doubt(job(inside * (1 + right)), "mask-values")
     assert not doubt(job(inside * right), "mask-values")
+
+
+@pytest.mark.parametrize("name", ["a.npy", "a.npz", "a.nii", "a.nii.gz", "a.h5", "a.mat", "z.mat"])
+def test_a_cut_off_array_gives_the_clean_result_or_is_refused(tmp_path: Path, name: str) -> None:
+    file = tmp_path / name
+    if name == "a.h5":
+        with h5py.File(file, "w") as opened:
+            opened.create_dataset("sigma", data=SIGMA, compression="gzip")
+    elif name.endswith("mat"):
+        scipy.io.savemat(file, {"sigma": SIGMA}, do_compression=name == "z.mat")
+    elif "nii" in name:
+        nib.save(nib.Nifti2Image(SIGMA, affine()), file)
+    else:
+        (np.save if name == "a.npy" else np.savez)(file, SIGMA)
+    job, whole = write_slab(tmp_path, sigma_l=name), file.read_bytes()
+    clean = digest(job)
+    for length in (*np.random.default_rng(list(name.encode())).integers(len(whole), size=6), -1):
+        file.write_bytes(whole[:length])
+        process = start("run", job, "--reference", "--json", "--out", tmp_path / f"cut{length}")
+        out = process.communicate()[0]
+        assert process.returncode == 2 or json.loads(out)["digest"] == clean, length

@@ -146,10 +146,15 @@ std::vector<std::string> rejoined(const std::vector<std::string>& words) {
 }
 
 std::string in_brackets(const std::string& heading) {
-  const std::size_t open = heading.find_last_of("([");
-  if (open == std::string::npos || heading.find_first_of(")]", open) != heading.size() - 1)
-    return {};
-  return std::string(trimmed(heading.substr(open + 1, heading.size() - open - 2)));
+  int depth = 0;
+  for (std::size_t i = heading.size(); i-- > 0;) {
+    if (heading[i] == ')' || heading[i] == ']') ++depth;
+    if (depth == 0) break;
+    if ((heading[i] == '(' || heading[i] == '[') && --depth == 0) {
+      return std::string(trimmed(heading.substr(i + 1, heading.size() - i - 2)));
+    }
+  }
+  return {};
 }
 
 std::string unit_in_brackets(const std::string& heading) {

@@ -209,7 +209,15 @@ Array headed(Array array, const Body& body) {
     std::vector<std::string> headings = title.headings();
     std::erase(headings, std::string());
     if (body.table.spaced()) headings = rejoined(headings);
-    if (std::ssize(headings) != array.view.shape[1] || names_in(title) == 0) continue;
+    if (names_in(title) == 0) continue;
+    if (std::ssize(headings) != array.view.shape[1]) {
+      // Some columns may be empty, or have no heading.
+      const auto has_unit = [](const std::string& text) { return !unit_in_brackets(text).empty(); };
+      if (2 * std::ranges::count_if(headings, has_unit) > std::max(array.view.shape[1], 2L)) {
+        take_unit(headings, array);
+      }
+      continue;
+    }
     const bool row_of_units = !array.headings.empty() && std::ranges::all_of(headings, is_unit);
     if (row_of_units) {
       for (std::string& unit : headings) unit = fmt::format("({})", unit);
@@ -235,6 +243,8 @@ Array both_readings(const Body& body) {
                    static_cast<std::int64_t>(width)};
   if (tight.view.shape == full && !empty_lines_are_cells(body)) return tight;
   Array whole = headed(whole_matrix(body), body);
+  if (whole.description.unit.empty()) whole.description.unit = tight.description.unit;
+  if (whole.gaps.mixed_units.empty()) whole.gaps.mixed_units = tight.gaps.mixed_units;
   if (whole.view.shape != tight.view.shape) whole.trimmed = std::make_shared<Array>(tight);
   return whole;
 }
