@@ -10,6 +10,8 @@ For a job that had ended, everything but its outputs was garbage, whatever the e
 **Fix.** The record of the forgotten jobs keeps the highest skipped epoch, which older records imply. Of an earlier job, notices and reviews free only the items of a sweep up to that epoch,
 until the job is removed. A notice about an ended job reaches no further than its last epoch, or the skipped one.
 
+A forgotten job that had no arrays yet went unnoticed, so its inputs were freed after ten minutes. A restore now tells the leader which jobs the replaced copy had, and they count as forgotten until they are removed.
+
 **Tests.** `Setbacks` in `tests/unit/node/setback_test.cpp`.
 
 **Cost.** After a setback, each earlier job may keep one more fit's state or result until it is removed. Notices and that record have new fields.

@@ -94,6 +94,18 @@ T from_record(const Record& record) {
   }
 }
 
+Bytes setback_over(const std::vector<std::pair<std::string, Bytes>>& replaced) {
+  ForgottenRecord setback;
+  for (const auto& [key, value] : replaced) {
+    if (key.starts_with(keys::spec) || key.starts_with(keys::result)) {
+      setback.naming.insert(keys::id_in(key));
+    } else if (key == keys::forgotten) {
+      setback.naming.merge(from_record<ForgottenRecord>({key, value}).naming);
+    }
+  }
+  return to_record({}, setback).value;
+}
+
 #define ADHEX_STORED(T)                             \
   template Record to_record(std::string, const T&); \
   template T from_record<T>(const Record&)

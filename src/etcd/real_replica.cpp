@@ -251,6 +251,16 @@ void RealReplica::keep_later_nodes(Copy& backup) const {
   backup.records.insert(backup.records.end(), nodes.begin(), nodes.end());
 }
 
+/// A restore must work though what it replaces can't be read.
+Bytes RealReplica::describe_replaced() const {
+  try {
+    return control::setback_over(read_own_copy().records);
+  } catch (const Failure& failure) {
+    spdlog::warn("records: the forgotten jobs can't be listed: {}", failure.what());
+    return {};
+  }
+}
+
 void RealReplica::seed(Seed seed, std::function<void(bool)> done) {
   const auto work = [this, seed, table = table_, roster = launch_.roster,
                      opening = openings_.load(),
@@ -264,7 +274,7 @@ void RealReplica::seed(Seed seed, std::function<void(bool)> done) {
     if (openings_ != opening) fail("its member has been given up");
     if (seed != Seed::own_copy) {
       first.records.emplace_back(setback_prefix + std::to_string(roster.position.generation),
-                                 Bytes());
+                                 seed == Seed::backup ? describe_replaced() : Bytes());
     }
     table->seed(first, roster);
     return true;

@@ -41,6 +41,7 @@ class RealReplica final : public Replica {
   bool salvage(const Folder::Leftover& leftover, Holding& holding);
   Copy read_own_copy() const;
   void keep_later_nodes(Copy& backup) const;
+  Bytes describe_replaced() const;
   Standing look(const std::shared_ptr<Table>& table);
   struct Listed {
     std::string id;

@@ -40,7 +40,7 @@ struct Committed {
   std::int64_t revision = 0;  ///< Of the puts, if done.
 };
 
-/// Records that an operator has set back, to a backup or by accepting a loss, come with an empty
+/// Records that an operator has set back, to a backup or by accepting a loss, come with a
 /// record of this prefix and a number. It is at least 100 above that of any earlier one.
 inline constexpr const char* setback_prefix = "state/setback/";
 

@@ -12,6 +12,7 @@ constexpr Epoch least_leap = 100;
 
 void Forgotten::load(const Record& record) {
   recorded_ = control::from_record<control::ForgottenRecord>(record);
+  noticed_ = recorded_.naming;
   if (recorded_.skipped == 0)
     recorded_.skipped = static_cast<Epoch>(last_id() / ids_each) * epochs_each;
 }
@@ -23,10 +24,16 @@ void Forgotten::infer_from(JobId last_id) {
 }
 
 /// Two setbacks that know nothing of each other can have one number, hence the random part.
-Record Forgotten::add(std::uint64_t number, JobId known) {
+Record Forgotten::add(const Record& setback, JobId known) {
+  const JobId number = control::keys::id_in(setback.key);
   const JobId offset = host_.random() % (ids_each * least_leap / 2);
   recorded_.ranges.emplace_back(known, std::max(known, number * ids_each + offset));
   recorded_.skipped = std::max(recorded_.skipped, static_cast<Epoch>(number) * epochs_each);
+  if (!setback.value.empty()) {
+    for (const JobId id : control::from_record<control::ForgottenRecord>(setback).naming) {
+      if (id > known && contains(id)) noticed_.insert(*recorded_.naming.insert(id).first);
+    }
+  }
   return control::to_record(control::keys::forgotten, recorded_);
 }
 
@@ -39,6 +46,7 @@ bool Forgotten::contains(JobId id) const {
 
 void Forgotten::remove(JobId id) {
   recorded_.removed.insert(id);
+  recorded_.naming.erase(id);
   noticed_.erase(id);
   recorder_.change({{control::to_record(control::keys::forgotten, recorded_)}});
 }

@@ -17,9 +17,9 @@ class Forgotten {
   void load(const Record& record);
   /// Call it first. Early releases kept no such record, but their ids show a setback.
   void infer_from(JobId last_id);
-  /// Returns the record of setback `number`, before which the last id was `known`. The nodes may
+  /// Returns the record of a setback, before which the last id was `known`. The nodes may
   /// have seen later ids and epochs, so those up to last_id() and skipped() are never used.
-  Record add(std::uint64_t number, JobId known);
+  Record add(const Record& setback, JobId known);
   JobId last_id() const { return recorded_.ranges.empty() ? 0 : recorded_.ranges.back().second; }
   /// 0 for a job that came after the last setback.
   Epoch skipped(JobId id) const { return id <= last_id() ? recorded_.skipped : 0; }
@@ -30,7 +30,7 @@ class Forgotten {
 
   /// A node has been found to hold arrays of this job, which may be any job.
   void notice(JobId id);
-  /// The forgotten jobs of which this leader has noticed arrays.
+  /// The forgotten jobs that the replaced records had, or of which this leader has noticed arrays.
   const std::set<JobId>& noticed() const { return noticed_; }
   /// Nothing says which inputs those jobs name, so meanwhile none is freed.
   bool may_name_inputs() const;

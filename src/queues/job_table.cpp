@@ -76,7 +76,7 @@ void JobTable::load(const Record& record) {
 }
 
 void JobTable::skip_forgotten(const Record& setback) {
-  Record forgotten = forgotten_.add(keys::id_in(setback.key), last_id_);
+  Record forgotten = forgotten_.add(setback, last_id_);
   last_id_ = forgotten_.last_id();
   for (auto& [id, live] : live_) {
     live.run.skipped = std::max(live.run.skipped, forgotten_.skipped(id));

@@ -19,9 +19,14 @@ class Setbacks : public ::testing::Test, public FakeCluster {
   void restore(const control::RecordTable& earlier) {
     kill("n0");
     Transaction back{.puts = earlier.load("")};
-    for (const Record& record : records.table.load("")) back.erases.push_back(record.key);
+    std::vector<std::pair<std::string, Bytes>> replaced;
+    for (const Record& record : records.table.load("")) {
+      back.erases.push_back(record.key);
+      replaced.emplace_back(record.key, record.value);
+    }
     records.table.commit({.erases = std::exchange(back.erases, {})});
-    back.puts.push_back({setback_prefix + std::to_string(number_ += 101)});
+    back.puts.push_back(
+        {setback_prefix + std::to_string(number_ += 101), control::setback_over(replaced)});
     records.table.commit(back);
     restart("n0");
     world.run_for(10s);
@@ -123,6 +128,22 @@ TEST_F(Setbacks, OneOfAReleaseThatRecordedNoneFreesNothing) {
   EXPECT_THAT(ask(admin, jobs::GetCluster{}).forgotten, ElementsAre(7));
   ask(alice, jobs::ChangeJob{kept, Action::remove});
   EXPECT_THAT(garbage_among({of_kept}), ElementsAre(of_kept));
+}
+
+TEST_F(Setbacks, AForgottenJobThatHasNoArraysKeepsItsInputsUntilItIsRemoved) {
+  const control::RecordTable empty = backup();
+  const JobId id = start_long_job();
+  restore(empty);
+  restore(empty);
+  restart("n0");
+  FakeServices& node = services("n3");
+  node.held = {1, {}, {Hash{1, 1}}};
+  world.run_for(11min);
+  EXPECT_TRUE(node.collected.inputs.empty());
+  EXPECT_THAT(ask(admin, jobs::GetCluster{}).forgotten, ElementsAre(id));
+  ask(admin, jobs::ChangeJob{id, Action::remove});
+  world.run_for(5s);
+  EXPECT_THAT(node.collected.inputs, ElementsAre(Hash{1, 1}));
 }
 
 }  // namespace
