@@ -91,16 +91,26 @@ void Pager::go_past(const std::string& last_key, std::size_t bytes) {
   }
   const std::size_t most = std::min(8 * limit_, largest_page);
   limit_ = std::clamp<std::size_t>(limit_ * page_bytes / bytes, 1, most);
+  end_short_of_large();
 }
 
 void Pager::go_on() {
   from_ = std::exchange(to_, end_);
   limit_ = first_page;
+  end_short_of_large();
+}
+
+void Pager::end_short_of_large() {
+  std::size_t bytes = 0;
+  auto next = large_.lower_bound(from_);
+  for (; next != large_.end() && bytes < page_bytes; ++next) bytes += next->second;
+  if (next != large_.end()) to_ = std::min(to_, next->first);
 }
 
 bool Pager::shrink(const Failure& failure) {
-  const bool too_large =
-      std::string_view(failure.what()).find("larger than max") != std::string::npos;
+  const std::string_view message = failure.what();
+  const bool too_large = message.find("larger than max") != std::string::npos ||
+                         (limit_ > first_page && message.find("Timeout") != std::string::npos);
   if (!too_large || limit_ == 1) return false;
   limit_ = (limit_ + 3) / 4;
   return true;

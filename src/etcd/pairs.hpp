@@ -5,6 +5,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -50,6 +51,8 @@ class Pager {
 
   bool done() const { return from_ == end_; }
   Json request() const;
+  /// The sizes of the large records, by key. Later pages end before they hold too much of those.
+  void expect(std::map<std::string, std::size_t> large) { large_ = std::move(large); }
   /// After a full page.
   void go_past(const std::string& last_key, std::size_t bytes);
   /// After the last page of a folder, or of all.
@@ -58,6 +61,9 @@ class Pager {
   bool shrink(const Failure& failure);
 
  private:
+  void end_short_of_large();
+
+  std::map<std::string, std::size_t> large_;
   std::string from_;
   std::string end_;
   std::string to_;

@@ -39,6 +39,13 @@ Json put(const std::string& key, std::string_view value) {
   return operations;
 }
 
+/// What the list says of a record.
+struct Listing {
+  std::uint64_t seal = 0;
+  std::size_t bytes = 0;
+  ADHEX_FIELDS(seal, bytes)
+};
+
 std::uint64_t listed_seal(const Record& record) {
   return record.key == unlisted_key ? 0 : seal_of(record.key, record.value.view());
 }
@@ -54,7 +61,8 @@ std::uint64_t add_listed(Json& operations, const Record& record) {
   add_put(operations, record.key, record.value.view());
   const std::uint64_t seal = listed_seal(record);
   if (record.key != unlisted_key)
-    add_put(operations, seals_prefix + record.key, encode(seal).view());
+    add_put(operations, seals_prefix + record.key,
+            encode(Listing{seal, record.value.size()}).view());
   return seal;
 }
 
@@ -152,9 +160,12 @@ Table::Digest Table::digest_without(const std::vector<std::string>& keys) {
   if (!list_checked_) check_list(number_at(reply.at("header"), "revision"));
   Digest digest;
   Joiner joiner([&](const Record& record) {
-    const auto number = decode<std::uint64_t>(record.value);
-    if (record.key == digest_key) digest.version = record.revision;
-    digest.sum += record.key == digest_key ? number : -number;
+    if (record.key != digest_key) {
+      digest.sum -= decode<Listing>(record.value).seal;
+    } else {
+      digest.sum += decode<std::uint64_t>(record.value);
+      digest.version = record.revision;
+    }
   });
   for (const Json& response : reply.at("responses")) {
     for (const Json& pair : response.at("response_range").value("kvs", Json::array()))
@@ -174,8 +185,19 @@ std::optional<std::uint64_t> Table::digest_at(std::int64_t revision) {
 std::uint64_t Table::listed_sum(const std::string& prefix, std::int64_t revision) {
   std::uint64_t sum = 0;
   walk(seals_prefix + prefix, revision, bulk_timeout,
-       [&](const Record& seal) { sum += decode<std::uint64_t>(seal.value); });
+       [&](const Record& seal) { sum += decode<Listing>(seal.value).seal; });
   return sum;
+}
+
+std::map<std::string, std::size_t> Table::large_records(const std::string& prefix,
+                                                        std::int64_t revision) {
+  constexpr std::size_t least_bytes = 4096;
+  std::map<std::string, std::size_t> sizes;
+  walk(seals_prefix + prefix, revision, bulk_timeout, [&](const Record& listed) {
+    const std::size_t bytes = decode<Listing>(listed.value).bytes;
+    if (bytes >= least_bytes) sizes[listed.key.substr(seals_prefix.size())] = bytes;
+  });
+  return sizes;
 }
 
 /// A member reads its database into an index only as it joins, so what it shows then, it shows for
@@ -301,8 +323,12 @@ Json Table::walk(const std::string& prefix, std::int64_t revision, Duration time
       if (pager.shrink(failure)) continue;
       throw;
     }
-    if (header.is_null()) header = page.at("header");
-    if (revision <= 0) revision = number_at(header, "revision");
+    if (revision <= 0) revision = number_at(page.at("header"), "revision");
+    if (header.is_null()) {
+      header = page.at("header");
+      if (page.value("more", false) && prefix.starts_with(records_prefix))
+        pager.expect(large_records(prefix, revision));
+    }
     std::size_t bytes = 1;
     for (const Json& pair : page["kvs"]) bytes += joiner.add(pair);
     page.value("more", false) ? pager.go_past(bytes_at(page["kvs"].back(), "key"), bytes)

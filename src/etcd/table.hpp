@@ -77,6 +77,8 @@ class Table {
   Digest digest_without(const std::vector<std::string>& keys);
   std::optional<std::uint64_t> digest_at(std::int64_t revision);
   std::uint64_t listed_sum(const std::string& prefix, std::int64_t revision);
+  std::map<std::string, std::size_t> large_records(const std::string& prefix,
+                                                   std::int64_t revision);
   void check_list(std::int64_t revision);
   void check_against_list(const std::string& prefix, const Range& range);
   void require_sound(bool sound);

@@ -2,8 +2,10 @@
 #include <gmock/gmock.h>
 
 #include "base/planted.hpp"
+#include "control/stored.hpp"
 #include "etcd/allowance.hpp"
 #include "etcd/orders.hpp"
+#include "etcd/pairs.hpp"
 #include "etcd/server.hpp"
 #include "real_cluster.hpp"
 
@@ -295,11 +297,38 @@ TEST(Keeper, ABackupIsRestoredWholeOrRefused) {
   restore(cluster.data(1), file);
   cluster.send_view();
   const auto restored = testing::ElementsAre(
-      testing::Pair("a", "1"), testing::Pair(testing::StartsWith(setback_prefix), ""));
+      testing::Pair("a", "1"), testing::Pair(testing::StartsWith(setback_prefix),
+                                             std::string(control::setback_over({}).view())));
   for (const int index : {1, 0, 2}) {
     EXPECT_TRUE(eventually([&] { return testing::Value(cluster.contents(index), restored); }));
   }
   EXPECT_GT(cluster.put(2, "c", "3"), revision);
+}
+
+TEST(Keeper, APageAfterSmallRecordsEndsShortOfManyLargeOnes) {
+  Pager pager("r/");
+  pager.expect({{"r/5", 1 << 20}, {"r/6", 1 << 20}, {"r/7", 7 << 20}, {"r/8", 7 << 20}});
+  pager.go_past("r/1", 100);
+  EXPECT_EQ(bytes_at(pager.request(), "range_end"), "r/7");
+  pager.go_on();
+  EXPECT_EQ(bytes_at(pager.request(), "key"), "r/7");
+  EXPECT_EQ(bytes_at(pager.request(), "range_end"), "r/8");
+  pager.go_on();
+  pager.go_on();
+  EXPECT_TRUE(pager.done());
+}
+
+TEST(Keeper, PagesMissNoLargeRecordAmongSmallOnes) {
+  RealCluster cluster(1);
+  Texts expected;
+  for (int index = 100; index < 140; ++index) {
+    const std::string key = fmt::format("r/{}", index);
+    const std::size_t bytes = index > 120 && index % 4 == 0 ? 4 << 20 : 1;
+    cluster.put(0, key, expected[key] = std::string(bytes, 'x'));
+  }
+  cluster.kill(0);
+  cluster.start(0);
+  EXPECT_TRUE(cluster.contents(0) == expected);
 }
 
 }  // namespace
