@@ -22,8 +22,9 @@ using fit::Pair;
 
 constexpr double rim_width = 0.5;  // mm
 constexpr double further_in = 3;   // mm
-/// Of the median ratio between the two.
+/// Of the median ratio between the two. Uneven tissue often has one edge that is a little slow.
 constexpr double least_rim_ratio = 0.9;
+constexpr double least_lone_ratio = 0.84;
 /// Along less of an edge, one scar would decide.
 constexpr double least_recorded_share = 0.25;
 
@@ -59,7 +60,7 @@ void add_narrowing(sweep::Ops& ops) {
 }
 
 /// Counts the rim's cells that have tissue further in, those of them that have recordings around
-/// them, and those of these that are slow.
+/// them, those of these that are slow, and those that are so even for a lone edge.
 sweep::Ops comparison(const Edge& edge, const fit::Settings& settings,
                       const fit::Unknown& unknown) {
   const std::string& target = unknown.targets.front();
@@ -76,15 +77,19 @@ sweep::Ops comparison(const Edge& edge, const fit::Settings& settings,
   add_narrowing(ops);
   ops.emplace_back(Combine{mark_name, {{1, fit::trust_name_of(settings, unknown)}}, -0.5});
   add_narrowing(ops);
-  ops.emplace_back(Combine{mark_name, {{least_rim_ratio, inner_name}, {-1, speed_name}}});
-  add_narrowing(ops);
+  for (const double ratio : {least_rim_ratio, least_lone_ratio}) {
+    ops.emplace_back(Combine{mark_name, {{ratio, inner_name}, {-1, speed_name}}});
+    add_narrowing(ops);
+  }
   ops.emplace_back(fit::Drop{{rim_name, speed_name, inner_name, mark_name}});
   return ops;
 }
 
-bool is_slow(const Values& sums) {
+/// Below how many of the two ratios its median lies.
+int slowness_of(const Values& sums) {
   const double recorded = sums[2];
-  return recorded >= least_recorded_share * sums[0] && 2 * sums[4] > recorded;
+  if (recorded < least_recorded_share * sums[0]) return 0;
+  return (2 * sums[4] > recorded ? 1 : 0) + (2 * sums[6] > recorded ? 1 : 0);
 }
 
 std::vector<Edge> edges_of(const Job& job) {
@@ -104,20 +109,22 @@ Routine Program::check_rims() {
   if (!is_heart() || settings.regions > 0) co_return;
   Ops withdrawal;
   std::vector<std::string> slow;
+  int slowness = 0;
   for (const Edge& edge : edges_of(assignment_.job)) {
-    bool found = false;
+    int own = 0;
     for (const fit::Unknown& unknown : settings.unknowns) {
-      if (found || quickening(unknown) == 0) continue;
+      if (quickening(unknown) == 0) continue;
       Values sums;
       co_await add_up(comparison(edge, settings, unknown), sums);
-      found = is_slow(sums);
+      own = std::max(own, slowness_of(sums));
     }
-    if (!found) continue;
+    if (own == 0) continue;
+    slowness += own;
     slow.push_back(fmt::format("{} {}", edge.side < 0 ? "low" : "high", "xyz"[edge.axis]));
     edge.add_beyond(edge.cells_in(rim_width) + edge.cells_in(further_in), mark_name, withdrawal);
     add_trust_only_in(mark_name, withdrawal);
   }
-  if (slow.empty()) co_return;
+  if (slowness < 2) co_return;
   Values none;
   co_await add_up(std::move(withdrawal), none);
   ending().verdict = with_fault(

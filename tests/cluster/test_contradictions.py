@@ -86,3 +86,15 @@ def test_the_loss_is_that_of_the_written_fields_after_fibres_were_turned() -> No
     assert first["loss"] != first["history"][-1]["loss"]
     again = run(job | {"fit": keys | {"continue_from": str(out), "iterations": 0}}, "--threads=1")
     assert first["loss"] == pytest.approx(read_result(again)["history"][0]["loss"], rel=1e-4)
+
+
+def test_one_edge_that_is_a_little_slow_contradicts_nothing() -> None:
+    sigma = save(np.where(np.indices(SHAPE)[0] < 8, 0.87 * 0.2, 0.2))
+    site = pace((8, 5, 0))
+    times = activation(
+        sheet(beat=[{"stimulus": [site]}], tissue={"sigma_l": sigma, "sigma_t": sigma})
+    )
+    result = fit(times, site)
+    field = np.load(f"{result['folder']}/sigma_l.npy")
+    assert np.median(field[0] / field[12]) < 0.9
+    assert result["verdict"].startswith("Converged")
