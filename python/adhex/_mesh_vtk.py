@@ -63,6 +63,9 @@ def read_whole(file: Path) -> Any:
 def _has_its_length(suffix: str, data: mmap.mmap) -> bool:
     start, end = data[:1024], data[-1024:]
     if suffix == ".vtk":
+        # Old writers end on POINT_DATA with no arrays, but none on CELL_DATA.
+        if re.search(rb"CELL_DATA[\s\d]*\Z", end):
+            return False
         return not re.search(rb"^ascii\s*$", start, re.I | re.M) or end[-1:].isspace()
     if suffix == ".stl":
         if b"\0" not in start and start.lstrip().lower().startswith(b"solid"):

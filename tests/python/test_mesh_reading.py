@@ -95,6 +95,13 @@ def test_a_cut_off_mesh_gives_the_clean_case_or_is_refused(name, binary):
         assert code == 2 or (code == 0 and arrays(str(share)) == arrays("clean")), share
 
 
+def test_a_mesh_that_ends_where_its_arrays_begin_is_refused():
+    nodes, cubes = block(4, 4, 3)
+    file = Path(write("m.vtk", grid_of(nodes, cubes, fiber=np.ones((len(cubes), 3)))))
+    file.write_bytes(file.read_bytes().partition(b"FIELD")[0])
+    assert to_grid("m.vtk") == 2
+
+
 @pytest.mark.parametrize("name", ["m.vtu", "m.stl"])
 @pytest.mark.parametrize("seed", range(4))
 def test_a_slab_with_a_slit_keeps_its_volume_and_its_connections(name, seed, capsys):
