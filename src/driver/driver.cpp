@@ -257,19 +257,29 @@ void Driver::handle(const Fault& fault) {
 }
 
 /// A piece that seems lost may be on a disk that is not mounted yet. So a lasting cluster never
-/// gives up one that it can't compute again.
+/// gives up one that it can't compute again, unless its records are older than its disks.
 void Driver::wait_for_piece(const Fault& fault) {
   if (!missing_since_) missing_since_ = host_.now();
   lack_ = Lack::awaited;
   const bool lost = fault.kind == Fault::Kind::lost;
   const double waited = seconds(host_.now() - *missing_since_);
   if (waited < seconds(assignment_.silence)) return;
-  const bool precious = fault.item.empty() || work_->saves.is_precious(fault.item);
-  if (precious && lost && !assignment_.temporary) lack_ = Lack::stranded;
-  if (recording_ || (precious && !(lost && assignment_.temporary))) return;
-  if (!lost && assignment_.waited_for_holders + waited < seconds_to_wait_for_holders()) return;
-  if (fault.item.empty()) refuse("{}; submit the job again", fault.message);
-  end_with(work_->saves.fallback(fault.item), fault.message);
+  const bool is_input = fault.item.empty();
+  double patience = lost ? 0 : seconds_to_wait_for_holders();
+  if (is_input || work_->saves.is_precious(fault.item)) {
+    if (!lost) return;
+    if (!assignment_.temporary && !assignment_.set_back) {
+      lack_ = Lack::stranded;
+      return;
+    }
+    // Restored records may not know the holders until they join. A refusal is for good.
+    if (!assignment_.temporary) patience = (is_input ? 2 : 1) * seconds(least_wait_for_holders);
+  }
+  if (recording_ || assignment_.waited_for_holders + waited < patience) return;
+  if (is_input) refuse("{}; submit the job again", fault.message);
+  Progress progress = work_->saves.fallback(fault.item);
+  progress.holds_last = progress.holds_last || !assignment_.temporary;
+  end_with(std::move(progress), fault.message);
 }
 
 void Driver::end_with(Progress progress, const std::string& cause) {

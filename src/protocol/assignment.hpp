@@ -47,8 +47,10 @@ struct Assignment {
   Pause pause = Pause::none;
   bool temporary = false;         ///< The cluster's nodes and disks never come back.
   double waited_for_holders = 0;  ///< Seconds, in earlier epochs.
+  /// The records were set back since `progress`, so what that needs may rightly have been freed.
+  bool set_back = false;
   ADHEX_FIELDS(id, epoch, job, placement, shares, progress, interruptions, seconds_so_far,
-               single_machine, silence, pause, temporary, waited_for_holders)
+               single_machine, silence, pause, temporary, waited_for_holders, set_back)
 };
 
 /// Why a driver can't go on in its epoch.

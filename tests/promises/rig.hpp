@@ -46,6 +46,7 @@ class Rig : driver::Leadership, store::Pieces {
   std::size_t most_troubles = 3;
   Pause pause = Pause::none;  ///< For the next assign().
   bool temporary = false;
+  bool set_back = false;
   double waited_for_holders = 0;
   Duration recording_takes = std::chrono::microseconds(100);  ///< Until the driver hears of it.
   store::Fetched::Status missing_is = store::Fetched::Status::lost;

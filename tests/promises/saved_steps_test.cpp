@@ -194,6 +194,20 @@ TEST(SavedSteps, OnlyATemporaryClusterGivesUpAFitsIterations) {
   }
 }
 
+TEST(SavedSteps, AFitWhoseStateWasFreedBeforeASetbackBeginsAgain) {
+  const Scene scene{
+      .grid = {{12, 8, 6}, {0.25, 0.27, 0.23}}, .blocks = {2, 2, 1}, .kind = JobKind::fit};
+  Rig rig(cut(scene), 2);
+  rig.run([&] { return rig.progress && rig.progress->history.size() == 2; });
+  rig.lose(rig.progress->preview.at(0).item);
+  rig.set_back = true;
+  rig.assign();
+  rig.run([&] { return rig.progress->history.empty(); });
+  EXPECT_TRUE(rig.progress->holds_last);
+  rig.run();
+  expect_same(rig, outcome_of(scene));
+}
+
 TEST(SavedSteps, ASilentNodeIsNamedAndNeverHangsTheJob) {
   Rig rig(cut(two_beats()), 4);
   rig.most_troubles = 1;
