@@ -28,7 +28,8 @@ Routine Program::run() {
   } else if (kind == JobKind::verify) {
     co_await verify();
   } else {
-    co_await evaluate(Ops(), kind == JobKind::gradient);
+    Routine run = kind == JobKind::gradient ? evaluate_within_bound() : evaluate(Ops(), false);
+    co_await run;
     outcome_.loss = misfit();
     if (kind == JobKind::gradient) co_await sum_source_gradient(outcome_.source_gradient);
     sweep::Names outputs = readout_names(problem_.beats.size());
@@ -170,9 +171,9 @@ void Program::plan_evaluation(bool reverse) {
 double Program::fraction_done(std::uint64_t cell_steps) const {
   const auto done = static_cast<double>(cell_steps);
   if (assignment_.job.kind == JobKind::verify) {
-    // Two gradients, the tangent run, and the Taylor test's two forward runs.
-    const std::uint64_t beat =
-        2 * plan_.cell_steps(false, true) + 3 * plan_.cell_steps(false, false);
+    // Two gradients, the tangent run, and the Taylor test's two forward runs for each variable.
+    const std::uint64_t beat = 2 * plan_.cell_steps(false, true) +
+                               (1 + 2 * variables().size()) * plan_.cell_steps(false, false);
     return done / static_cast<double>(beat * problem_.beats.size());
   }
   const double left =

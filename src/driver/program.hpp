@@ -7,6 +7,7 @@
 #include "driver/batch.hpp"
 #include "driver/coarse_plan.hpp"
 #include "fit/objective.hpp"
+#include "model/band/premises.hpp"
 #include "protocol/awake.hpp"
 #include "protocol/orders.hpp"
 #include "saves/job_state.hpp"
@@ -93,13 +94,20 @@ class Program {
 
   // In program_beats.cpp.
   /// One forward or gradient evaluation, after `ops`. Leaves its beats in beats_.
-  Routine evaluate(Ops ops, bool reverse, double shift = 0);
-  Routine prepare(Ops first_ops, bool reverse, double shift);
+  /// `shift` and `shifted` are as in a Prepare.
+  Routine evaluate(Ops ops, bool reverse, double shift = 0, sweep::Names shifted = {});
+  Routine prepare(Ops first_ops, bool reverse, sweep::Prepare op);
   Routine run_batch(bool reverse);
   bool needs_dense_rerun(const Batch& batch, const sweep::Totals& measured, bool reverse);
   TeamOps forward_ops(const Batch& batch, bool reverse);
   Ops closing_ops(const Batch& batch, int team, const sweep::Totals& measured, bool reverse) const;
   Ops hand_in(const Batch& batch, bool reverse) const;
+
+  // In program_bound.cpp.
+  /// An evaluation whose gradient is handed out, so that it must be within its bound of the dense
+  /// run's. If sleeping may have moved it further, all beats run again densely.
+  Routine evaluate_within_bound();
+  Routine gauge_rounding(model::Rounding& rounding);
 
   // In program_pause.cpp.
   Routine pause(sweep::Totals& measured);
@@ -205,9 +213,11 @@ class Program {
   };
   std::map<std::string, Compared> compared_outputs(bool observed) const;
   Routine direct_sources(bool observed);
-  Routine verify_tangent(bool observed, double& slope);
+  /// Gives each variable's gradient times its direction.
+  Routine verify_tangent(bool observed, Values& slopes);
   Routine verify_transpose();
-  Routine verify_taylor(double loss, double slope);
+  Routine verify_taylor(double loss, Values slopes);
+  Routine compare_differences(sweep::Names moved, double slope, double noise, Check& check);
   void append_dots_with_direction(Ops& ops) const;
 
   const Assignment& assignment_;

@@ -19,18 +19,19 @@ void append(sweep::Ops& ops, const sweep::Ops& more) {
 
 }  // namespace
 
-Routine Program::evaluate(Ops ops, bool reverse, double shift) {
+Routine Program::evaluate(Ops ops, bool reverse, double shift, sweep::Names shifted) {
   planned_ = std::exchange(planned_before_, std::nullopt).value_or(planned_);
   plan_evaluation(reverse);
   position_ = {state_.evaluations, batch().first, Phase::forward};
-  co_await prepare(std::move(ops), reverse, shift);
+  sweep::Prepare op{state_.evaluations, shift, std::move(shifted)};
+  co_await prepare(std::move(ops), reverse, std::move(op));
   while (state_.evaluation.beats.size() < problem_.beats.size()) co_await run_batch(reverse);
   state_.receipt.add(state_.evaluation.receipt);
   beats_ = std::exchange(state_.evaluation, {}).beats;
   ++state_.evaluations;
 }
 
-Routine Program::prepare(Ops first_ops, bool reverse, double shift) {
+Routine Program::prepare(Ops first_ops, bool reverse, sweep::Prepare op) {
   first_ops.emplace_back(sweep::Recall{carried(reverse)});
   TeamOps ops = for_first_team(std::move(first_ops));
   const bool hands_out = assignment_.job.kind == JobKind::fit && plan_.teams() > 1;
@@ -38,7 +39,7 @@ Routine Program::prepare(Ops first_ops, bool reverse, double shift) {
     for (const std::string& name : variables()) {
       if (hands_out) ops[team].emplace_back(sweep::HandOut{name});
     }
-    ops[team].emplace_back(sweep::Prepare{state_.evaluations, shift});
+    ops[team].emplace_back(op);
     ops[team].emplace_back(sweep::Settle{team == 0});
   }
   sweep::Totals totals;
@@ -63,7 +64,7 @@ Routine Program::run_batch(bool reverse) {
   const std::vector<sweep::BandTotals> bands = measured.bands;
   for (int team = 0; team < now.beats; ++team) bands_[now.first + team] = bands[team];
   awake_ = awake_in_bands();
-  if (assignment_.pause == Pause::wanted) co_await pause(measured);
+  if (assignment_.pause == Pause::wanted && !state_.repeats_densely) co_await pause(measured);
   std::vector<Screened> screened(now.beats);
   const bool is_fit = assignment_.job.kind == JobKind::fit;
   if (is_fit ? optimiser_ != nullptr : std::ranges::any_of(problem_.beats, fit::sets_aside)) {

@@ -52,14 +52,18 @@ Check closeness(std::string name, const sweep::Totals& totals, double tolerance)
   return {std::move(name), norms[0], norms[1], error, tolerance, error <= tolerance};
 }
 
-/// Near a perfect fit, a time's last bit is more than 1e-12 of the loss and of its gradient.
-double near_a_fit(const model::Problem& problem, double loss) {
-  if (std::ranges::count(problem.beats, model::Observation::cotangent, &model::Beat::observation) >
-      0) {
-    return promised;
+/// How far rounding may move the loss. `slope` is its rate of change as all variables move uphill.
+double noise_of(const model::Problem& problem, double loss, double slope) {
+  double noise = 1e-14 * std::abs(loss) + 1e-13 * std::abs(slope);
+  const auto is_recorded = [](const model::Beat& beat) {
+    return beat.observation != model::Observation::cotangent;
+  };
+  if (std::ranges::all_of(problem.beats, is_recorded)) {
+    // A residual has the last bits of its time, or of a trace whose size is 1.
+    const double size = problem.beats.front().timed() ? problem.dt * problem.steps : 0;
+    noise += 1e-15 * std::sqrt(2 * std::abs(loss)) * std::max(size, 10.0);
   }
-  const double residual = std::sqrt(2 * loss / static_cast<double>(problem.beats.size()));
-  return std::clamp(promised * model::least_residual / residual, promised, 1.0);
+  return noise;
 }
 
 }  // namespace
@@ -69,15 +73,16 @@ Routine Program::verify() {
   co_await verify_exchange(false);
   const bool observed = std::ranges::any_of(problem_.beats, &model::Beat::observed);
   if (problem_.sleeps) co_await keep_dense_run(observed);
-  co_await evaluate(Ops(), observed);
+  Routine run = observed ? evaluate_within_bound() : evaluate(Ops(), false);
+  co_await run;
   if (problem_.sleeps) co_await verify_band(observed);
   const std::vector<BeatState> beats = beats_;
   outcome_.loss = misfit();
-  double slope = 0;
+  Values slopes;
   co_await direct_sources(observed);
-  co_await verify_tangent(observed, slope);
+  co_await verify_tangent(observed, slopes);
   co_await verify_transpose();
-  if (observed) co_await verify_taylor(outcome_.loss, slope);
+  if (observed) co_await verify_taylor(outcome_.loss, slopes);
   beats_ = beats;
   outcome_.digest.add(Digest::key("loss"), 0, outcome_.loss);
 }
@@ -96,8 +101,7 @@ std::map<std::string, Program::Compared> Program::compared_outputs(bool observed
   std::map<std::string, Compared> outputs{
       {"activation times", {readout_names(problem_.beats.size()), false}}};
   for (const std::string& name : observed ? variables() : sweep::Names()) {
-    const std::string key = model::is_fibre(name) ? "fibres" : name;
-    outputs["gradient by " + key].names.push_back(model::gradient_name(name));
+    outputs["gradient by " + model::array_of(name)].names.push_back(model::gradient_name(name));
   }
   return outputs;
 }
@@ -116,7 +120,7 @@ Routine Program::keep_dense_run(bool observed) {
 }
 
 Routine Program::verify_band(bool observed) {
-  const double tolerance = near_a_fit(problem_, misfit());
+  const double tolerance = model::dense_bound(problem_, misfit());
   const auto outputs = compared_outputs(observed);
   for (const auto& [check, compared] : outputs) {
     Ops ops;
@@ -154,7 +158,7 @@ void Program::append_dots_with_direction(Ops& ops) const {
   }
 }
 
-Routine Program::verify_tangent(bool observed, double& slope) {
+Routine Program::verify_tangent(bool observed, Values& slopes) {
   const int beats = static_cast<int>(problem_.beats.size());
   Ops ops{sweep::Direct{}};
   for (int beat = 0; beat < beats; ++beat) {
@@ -167,7 +171,8 @@ Routine Program::verify_tangent(bool observed, double& slope) {
   co_await stage(std::move(ops), totals);
   if (!observed) co_return;
   const std::span<const ExactSum> sums = totals.sums;
-  slope = total(sums.subspan(beats));
+  for (const ExactSum& sum : sums.subspan(beats)) slopes.push_back(sum.value());
+  const double slope = total(sums.subspan(beats));
   outcome_.checks.push_back(of_derivatives(agreement("gradient times direction = tangent run",
                                                      slope, total(sums.first(beats)), promised)));
 }
@@ -194,21 +199,48 @@ Routine Program::verify_transpose() {
                                total(sums.subspan(beats)), promised)));
 }
 
-/// With a right gradient the remainder falls with the square of the step, and with a wrong one
-/// only in proportion. The loss has slight kinks, so a remainder that is already tiny passes too.
-Routine Program::verify_taylor(double loss, double slope) {
-  constexpr double coarse = 1e-4;
-  constexpr double fine = 1e-6;
-  co_await evaluate(Ops(), false, coarse);
-  const double coarse_remainder = std::abs(misfit() - loss - coarse * slope);
-  co_await evaluate(Ops(), false, fine);
-  const double allowed =
-      std::max({1e-3 * coarse_remainder, 1e-5 * fine * std::abs(slope), 1e-14 * std::abs(loss)});
-  const double difference = (misfit() - loss) / fine;
-  const double size = std::max({std::abs(slope), std::abs(difference), 1e-300});
-  outcome_.checks.push_back(
-      of_derivatives(agreement("Taylor: finite difference = gradient times direction", difference,
-                               slope, allowed / fine / size)));
+/// A kink of the loss spoils the difference of one step, and a wrong gradient those of all. So
+/// `check` is the first that agrees, or else the closest.
+Routine Program::compare_differences(sweep::Names moved, double slope, double noise, Check& check) {
+  constexpr double share = 1e-5;
+  static constexpr std::array factors{1.0, 0.1, 10.0, 0.3, 3.0, 0.01};
+  const double usual =
+      slope == 0 ? 1e-6 : std::clamp(noise / (share * std::abs(slope)), 1e-6, 1e-4);
+  for (const double factor : factors) {
+    const double step = factor * usual;
+    co_await evaluate(Ops(), false, step, moved);
+    const double above = misfit();
+    co_await evaluate(Ops(), false, -step, moved);
+    const double difference = (above - misfit()) / (2 * step);
+    const double size = std::max({std::abs(slope), std::abs(difference), 1e-300});
+    Check found = agreement({}, difference, slope, std::max(share, noise / step / size));
+    if (factor == factors.front() || found.passed || found.error < check.error)
+      check = std::move(found);
+    if (check.passed) break;
+  }
+}
+
+/// Each array moves by itself, or one with a small share of the slope would go unseen. The check
+/// is of the first that fails, or else of the one with the largest slope.
+Routine Program::verify_taylor(double loss, Values slopes) {
+  std::map<std::string, std::pair<sweep::Names, double>> arrays;
+  double all = 0;
+  auto slope = slopes.begin();
+  for (const std::string& name : variables()) {
+    auto& [names, sum] = arrays[model::array_of(name)];
+    names.push_back(name);
+    sum += *slope;
+    all += *slope++;
+  }
+  std::optional<Check> told;
+  for (const auto& [array, part] : arrays) {
+    Check check;
+    co_await compare_differences(part.first, part.second, noise_of(problem_, loss, all), check);
+    check.name = "Taylor: finite difference = gradient times direction, by " + array;
+    if (!told || !check.passed || std::abs(check.right) > std::abs(told->right)) told = check;
+    if (!check.passed) break;
+  }
+  if (told) outcome_.checks.push_back(of_derivatives(*told));
 }
 
 }  // namespace adhex::driver

@@ -2,6 +2,7 @@
 // names, since a plug-in may have a "sigma_noise" or a "fibre_length".
 #pragma once
 
+#include <string>
 #include <string_view>
 
 namespace adhex::model {
@@ -11,6 +12,10 @@ constexpr bool is_conductivity(std::string_view parameter) {
 }
 constexpr bool is_fibre(std::string_view parameter) {
   return parameter == "fibre_x" || parameter == "fibre_y" || parameter == "fibre_z";
+}
+/// A fibre's components count as one array.
+inline std::string array_of(const std::string& parameter) {
+  return is_fibre(parameter) ? "fibres" : parameter;
 }
 
 }  // namespace adhex::model

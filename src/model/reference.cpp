@@ -5,6 +5,7 @@
 
 #include "base/numerics.hpp"
 #include "model/band/premises.hpp"
+#include "model/parameter_names.hpp"
 #include "model/reference/misfit.hpp"
 #include "model/reference/recorder.hpp"
 #include "model/reference/sleep.hpp"
@@ -134,21 +135,12 @@ class BeatRun {
   std::uint64_t cell_steps_ = 0;
 };
 
-}  // namespace
-
-ReferenceResult run_reference(const Problem& problem, const ReferenceInputs& inputs,
-                              ReferencePass pass) {
-  ADHEX_CHECK(problem.partition().blocks().size() == 1);
-  const FlushSubnormals flush;
+ReferenceResult run_cardiac(const Problem& problem, const Cells& cells,
+                            const ReferenceInputs& inputs, ReferencePass pass, bool dense) {
   const Equation& equation = equation_of(problem);
-  const Cells cells(problem.grid, problem.grid.box(), equation.info().radius * problem.round_steps,
-                    inputs.contains(mask_name) ? inputs.at(mask_name) : Bytes{});
-  if (equation.scalar_stencil() != nullptr) {
-    return reference::run_stencil(problem, equation, cells, inputs, pass);
-  }
   Simulation simulation(problem, equation, cells, inputs);
   std::optional<reference::Sleep> sleep;
-  if (problem.sleeps) sleep.emplace(problem, cells, inputs);
+  if (!dense && problem.sleeps) sleep.emplace(problem, cells, inputs);
   ReferenceResult result;
   for (int beat = 0; beat < std::ssize(problem.beats); ++beat) {
     reference::Recorder recorder(problem, problem.beats[beat], cells, equation.info());
@@ -157,7 +149,7 @@ ReferenceResult run_reference(const Problem& problem, const ReferenceInputs& inp
       return reference::beat_misfit(problem, beat, cells, inputs,
                                     run.times(problem.dt * problem.steps), recorder.traces());
     };
-    const bool held = run.forward(beat, pass, sleep ? &*sleep : nullptr) &&
+    const bool held = !dense && run.forward(beat, pass, sleep ? &*sleep : nullptr) &&
                       !(pass == ReferencePass::gradient &&
                         is_too_near_a_fit(problem, problem.beats[beat], misfit().summary.rms));
     if (!held) run.forward(beat, pass, nullptr);
@@ -174,6 +166,59 @@ ReferenceResult run_reference(const Problem& problem, const ReferenceInputs& inp
     if (problem.beats[beat].traced()) result.outputs[traces_name(beat)] = recorder.traces();
   }
   if (pass == ReferencePass::gradient) result.outputs.merge(simulation.gradients());
+  return result;
+}
+
+Rounding rounding_of(const Problem& problem, const Cells& cells, const ReferenceInputs& inputs,
+                     const Fields& outputs) {
+  Rounding rounding;
+  for (int beat = 0; beat < std::ssize(problem.beats); ++beat) {
+    if (!problem.beats[beat].observed()) continue;
+    const Values& times = outputs.at(activation_name(beat));
+    if (problem.beats[beat].observation != Observation::cotangent) {
+      double latest = 0;
+      for (const double time : times) latest = std::fmax(latest, time);
+      rounding.squared_latest += latest * latest;
+      continue;
+    }
+    const Values cotangent = reference::input_field(inputs, observed_name(beat), cells);
+    for (std::size_t i = 0; i < times.size(); ++i) {
+      rounding.weighted_times += std::fmax(std::abs(cotangent[i] * times[i]), 0.0);
+    }
+  }
+  const Values table = reference::parameters_by_cell(problem, cells, inputs);
+  const std::size_t width = problem.parameters.size();
+  for (std::size_t p = 0; p < width; ++p) {
+    const std::string& name = problem.parameters[p].name;
+    if (!problem.parameters[p].differentiate) continue;
+    const Values& gradient = outputs.at(gradient_name(name));
+    for (std::size_t i = 0; i < gradient.size(); ++i) {
+      rounding.gradients[array_of(name)] +=
+          std::abs(gradient[i] * (is_fibre(name) ? 1 : table[i * width + p]));
+    }
+  }
+  return rounding;
+}
+
+}  // namespace
+
+ReferenceResult run_reference(const Problem& problem, const ReferenceInputs& inputs,
+                              ReferencePass pass) {
+  ADHEX_CHECK(problem.partition().blocks().size() == 1);
+  const FlushSubnormals flush;
+  const Equation& equation = equation_of(problem);
+  const Cells cells(problem.grid, problem.grid.box(), equation.info().radius * problem.round_steps,
+                    inputs.contains(mask_name) ? inputs.at(mask_name) : Bytes{});
+  if (equation.scalar_stencil() != nullptr) {
+    return reference::run_stencil(problem, equation, cells, inputs, pass);
+  }
+  ReferenceResult result = run_cardiac(problem, cells, inputs, pass, false);
+  const bool slept = std::ranges::any_of(
+      result.beats, [](const ReferenceBeat& beat) { return beat.computed_share < 1; });
+  if (slept && pass == ReferencePass::gradient &&
+      may_pass_bound(problem, result.loss, rounding_of(problem, cells, inputs, result.outputs))) {
+    result = run_cardiac(problem, cells, inputs, pass, true);
+  }
   return result;
 }
 

@@ -70,8 +70,11 @@ struct JobState {
   Standing standing;  ///< Of the epoch that saved this. A leader that is lost takes its own along.
   std::optional<Ending> ending;   ///< With one, `optimiser` is that of a member of the ensemble.
   std::vector<Capture> at_guess;  ///< Of each beat of a fit.
+  /// The job's gradient was too small for its beats to sleep, and is being computed again.
+  bool repeats_densely = false;
   ADHEX_FIELDS(evaluations, receipt, optimiser, evaluation, earlier_effort, set_aside, segments,
-               depth, dense_reruns, has_large_checkpoints, standing, ending, at_guess)
+               depth, dense_reruns, has_large_checkpoints, standing, ending, at_guess,
+               repeats_densely)
 };
 
 Bytes encode_state(const JobState& state);

@@ -32,6 +32,8 @@ class SaveTracker {
   /// Orders the saving of registers within a beat, for a client to read. No record names them, and
   /// none frees them before the beat has ended. A later keep() does not write them again.
   sweep::Keep show(const sweep::Names& registers);
+  /// They are about to be computed again.
+  void forget_shown() { shown_.clear(); }
   bool shown() const { return is_complete(shown_); }
   Manifest shown_manifest() const { return manifest_of(shown_); }
 

@@ -191,15 +191,19 @@ Values Block::shifted(const std::string& name, double shift) const {
 Routine Block::run(const Prepare& op) {
   ghosts_->set_evaluation(op.evaluation);
   ghosts_->set_beat(0);
+  const auto shifts = [&](const std::string& name) {
+    return std::ranges::count(op.shifted, name) != 0;
+  };
   Fields padded;
   for (const model::Parameter& parameter : problem_->parameters) {
     if (parameter.uniform) continue;
     Values moved;
-    if (op.shift != 0 && parameter.differentiate) moved = shifted(parameter.name, op.shift);
+    if (shifts(parameter.name)) moved = shifted(parameter.name, op.shift);
     co_await pad(parameter.name, moved.empty() ? get(parameter.name) : moved, padded);
   }
   if (registers_.contains(model::sources_name))
-    model::place_sources(shifted(model::sources_name, op.shift), *own_problem_);
+    model::place_sources(shifted(model::sources_name, shifts(model::sources_name) ? op.shift : 0),
+                         *own_problem_);
   for (const model::Beat& beat : problem_->beats) {
     for (const model::Stimulus& stimulus : beat.stimuli) {
       if (stimulus.shape != model::Stimulus::Shape::region) continue;

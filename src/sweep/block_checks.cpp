@@ -1,4 +1,4 @@
-// The ops that only `verify` uses.
+// The ops that check a result. Most are for `verify` alone.
 #include <cmath>
 
 #include "model/parameter_names.hpp"
@@ -89,6 +89,22 @@ Routine Block::run(const Compare& op) {
   }
   totals_.sums.insert(totals_.sums.end(), squares.begin(), squares.end());
   totals_.maxima.insert(totals_.maxima.end(), largest.begin(), largest.end());
+  co_return;
+}
+
+Routine Block::run(const Gauge& op) {
+  const Values& values = get(op.name);
+  const Values* factors = op.by.empty() ? nullptr : &get(op.by);
+  ExactSum sum;
+  double largest = 0;
+  for (std::size_t i = 0; i < values.size(); ++i) {
+    const double term = std::abs(values[i] * (factors != nullptr ? (*factors)[i] : 1));
+    if (!std::isfinite(term)) continue;
+    sum.add(term);
+    largest = std::max(largest, term);
+  }
+  totals_.sums.push_back(sum);
+  totals_.maxima.push_back(largest);
   co_return;
 }
 

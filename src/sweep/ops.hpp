@@ -52,12 +52,13 @@ struct Keep {
   ADHEX_FIELDS(save, registers)
 };
 
-/// Fills the parameters' ghosts, and gives them to the kernel. Each differentiated parameter is
-/// first moved by `shift` times its direction.
+/// Fills the parameters' ghosts, and gives them to the kernel. Those in `shifted`, where the
+/// sources may be too, are first moved by `shift` times their direction.
 struct Prepare {
   int evaluation = 0;
   double shift = 0;
-  ADHEX_FIELDS(evaluation, shift)
+  Names shifted;
+  ADHEX_FIELDS(evaluation, shift, shifted)
 };
 
 /// A beat's forward pass, or what a save has left of it. Writes its readout's registers.
@@ -290,11 +291,19 @@ struct Plant {
   ADHEX_FIELDS(what, seed, one_factor)
 };
 
+/// Sum: of a register's magnitudes, times those of `by` if it names one. Maximum: the largest of
+/// these terms. One that is not finite counts as 0.
+struct Gauge {
+  std::string name;
+  std::string by;
+  ADHEX_FIELDS(name, by)
+};
+
 using Op =
     std::variant<Load, Recall, Keep, Prepare, Forward, Measure, Pull, Reverse, Direct, Tangent, Dot,
                  TestExchange, HandOut, HandIn, Settle, Seal, fit::FieldOp, SetAside, Screen, Copy,
                  Compare, Coarsen, OnGrid, Prolong, Anchor, Plant, Replace, SurveyCoarse,
-                 fit::CellOp, Restrict, Weigh, Rerecord, Substitute, CountReceivers, Look>;
+                 fit::CellOp, Restrict, Weigh, Rerecord, Substitute, CountReceivers, Look, Gauge>;
 using Ops = std::vector<Op>;
 
 inline std::string direction_name(const std::string& parameter) { return "direction_" + parameter; }

@@ -90,11 +90,14 @@ def check_heart(model: str, seed: int, tmp_path: Path, quadrature: str) -> None:
     other = Run(tmp_path, heart.job | whole)
     if other.info["dense_reruns"] == run.info["dense_reruns"]:
         assert (other.share, error(other.times, run.times)) == (run.share, 0)
-    else:  # Only a gradient is run again for a small residual.
-        assert run.info["beats"][0]["rms"] < heart.steps * heart.dt / 1200
+    else:  # Only a gradient is run again for being small.
+        assert (run.share, error(truth.times, run.times)) == (1, 0)
+        assert error(other.times, truth.times) <= 1e-12
 
     # The reference takes long over ten Tusscher's derivatives.
     reference = Run(tmp_path, heart.job if model == "ten-tusscher" else job, "--reference")
+    if model == "ten-tusscher":
+        run = other
     assert reference.share == run.share
     assert reference.info["dense_reruns"] == run.info["dense_reruns"]
     for name, values in reference.arrays.items():
@@ -140,7 +143,7 @@ def tusscher(**tissue: Any) -> Keys:
             grid={"spacing": 0.25},
             time={"dt": 0.05, "steps": 4000},
         ),
-        tusscher(),
+        tusscher() | {"differentiate": ["sigma_l"]},
     ],
     ids=list(CELLS),
 )
@@ -195,13 +198,13 @@ def test_a_beat_runs_again_if_its_front_stalls_near_frozen_tiles(tmp_path: Path)
 
 @pytest.mark.parametrize(
     ("duration", "noise", "offset", "reruns"),
-    [(110, 0.01, 0, 0), (300, 0.01, 0, 1), (300, 0.2, "fit", 1), (300, 0.3, 0, 0), (300, 0, 0, 0)],
+    [(110, 0.01, 0, 1), (300, 0.01, 0, 1), (300, 0.2, "fit", 1), (300, 3, 0, 0), (300, 0, 0, 0)],
 )
 def test_a_long_run_s_gradient_is_dense_near_a_perfect_fit(
     duration: float, noise: float, offset: object, reruns: int, tmp_path: Path
 ) -> None:
     job = strip(grid={"shape": [320, 4, 1]}, model={"name": "aliev-panfilov"})
-    job["time"] = {"dt": 0.04, "duration": duration}
+    job |= {"time": {"dt": 0.04, "duration": duration}, "differentiate": ["sigma_l"]}
     times = Run(tmp_path, job | {"kind": "forward"}).times
     signs = np.random.default_rng(0).choice([-1, 1], times.shape)
     np.save(tmp_path / "times.npy", times + noise * signs + 50 * (offset == "fit"))
@@ -230,7 +233,8 @@ def test_a_later_stimulus_may_fire_cells_that_are_near_the_floor(tmp_path: Path)
     job["beat"] = paced({"cotangent": "middle.npy"}, radius=1)
     first = job["beat"][0]["stimulus"][0]
     job["beat"][0]["stimulus"].append(first | {"center": [18, 0, 0], "radius": 3, "start": 10})
-    assert near_dense(tmp_path, job).share < 0.8
+    near_dense(tmp_path, job)
+    assert near_dense(tmp_path, job | {"kind": "forward"}).share < 0.8
 
 
 @pytest.mark.parametrize("cells", [8, 12, 15])

@@ -172,6 +172,31 @@ TEST(Band, AMessageWithAnotherMaskIsNeverApplied) {
   }
 }
 
+TEST(Band, ASmallGradientIsComputedAgainDenselyThoughNodesCrash) {
+  Scene scene = bar({5, 2, 1});
+  scene.steps = 400;
+  scene.beats = 2;
+  const PlantBug plant("gradient-is-small");
+  const Outcome first = outcome_of(scene);
+  EXPECT_EQ(first.dense_reruns, 2U);
+  EXPECT_EQ(first.computed_share(), 1);
+  for (const int teams : {1, 2}) {
+    Rig rig(cut(scene), 4);
+    rig.teams = teams;
+    bool went_on_in_rerun = false;
+    for (Epoch epoch = 1; !rig.outcome && !rig.refusal; ++epoch) {
+      went_on_in_rerun |= rig.progress && rig.progress->position.evaluation == 1;
+      rig.assign();
+      rig.run([&] { return rig.progress && rig.progress->epoch == epoch; });
+    }
+    ASSERT_TRUE(rig.outcome) << rig.refusal.value_or("");
+    EXPECT_TRUE(went_on_in_rerun);
+    EXPECT_EQ(rig.outcome->digest, first.digest);
+    EXPECT_EQ(rig.outcome->receipt, first.receipt);
+    EXPECT_EQ(rig.outcome->dense_reruns, 2U);
+  }
+}
+
 TEST(Band, ABeatWhosePremiseFailsIsRunAgainDenselyThoughNodesCrash) {
   Scene scene = bar({5, 2, 1});
   scene.steps = 400;

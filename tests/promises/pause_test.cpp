@@ -1,6 +1,7 @@
 // A gradient that pauses for its cotangent has the bits of one that knew it from the start.
 #include <gtest/gtest.h>
 
+#include "base/planted.hpp"
 #include "promises/rig.hpp"
 
 namespace adhex::testing {
@@ -24,6 +25,30 @@ CutJob unseeded(const Scene& scene) {
     cut_job.pieces[content] = zeros;
   }
   return cut_job;
+}
+
+TEST(Pause, AGradientThatIsComputedAgainDenselyPausesOnceAndOutlivesACrash) {
+  const Scene scene{.grid = {{96, 16, 1}, {0.25, 0.25, 0.25}},
+                    .blocks = {3, 1, 1},
+                    .resources = {.save_every = 40},
+                    .sleeps = true};
+  const PlantBug plant("gradient-is-small");
+  Rig alone(seeded(scene), 3);
+  alone.run();
+  Rig rig(unseeded(scene), 3);
+  rig.pause = Pause::wanted;
+  rig.run([&] { return rig.shown.has_value(); });
+  rig.job = alone.job;
+  rig.pause = Pause::over;
+  rig.resume(cotangents_of(rig.job));
+  rig.run([&] { return rig.progress && rig.progress->position.evaluation == 1; });
+  ASSERT_FALSE(rig.outcome);
+  rig.restart(1);
+  rig.assign();
+  rig.run();
+  ASSERT_TRUE(rig.outcome) << rig.refusal.value_or("");
+  EXPECT_EQ(rig.outcome->dense_reruns, 1U);
+  EXPECT_EQ(rig.outcome->digest, alone.outcome.value().digest);
 }
 
 class Pausing : public ::testing::TestWithParam<int> {

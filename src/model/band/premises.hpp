@@ -1,7 +1,9 @@
 // Which problems may sleep, as far as that can be told from outside their tiles.
 #pragma once
 
+#include <map>
 #include <optional>
+#include <string>
 
 #include "model/cell_model.hpp"
 #include "model/problem.hpp"
@@ -21,7 +23,21 @@ bool may_sleep(const Problem& problem);
 /// could move the gradient of a beat with this RMS residual, in ms, by more than its bound.
 bool is_too_near_a_fit(const Problem& problem, const Beat& beat, double residual);
 
-/// ms. Below this residual, the bound against a dense run widens in proportion.
-inline constexpr double least_residual = 0.1;
+/// On the relative difference of a loss or a gradient from the dense run's. Near a perfect fit a
+/// time's last bit is more than 1e-12 of them, so it widens.
+double dense_bound(const Problem& problem, double loss);
+
+/// What tells how far the times' last bits may move a gradient.
+struct Rounding {
+  /// The square of the latest activation time, added over the beats with recordings.
+  double squared_latest = 0;
+  /// The sum of |cotangent * time| over the other beats' cells.
+  double weighted_times = 0;
+  /// The sum of |parameter * gradient| over the cells, by array_of(). A fibre's factor is 1.
+  std::map<std::string, double> gradients;
+};
+
+/// Whether a gradient is so small beside its terms that sleeping may have moved it past its bound.
+bool may_pass_bound(const Problem& problem, double loss, const Rounding& rounding);
 
 }  // namespace adhex::model

@@ -1,0 +1,38 @@
+"""A gradient that is small beside its terms is computed again densely, and others are not."""
+
+import numpy as np
+import pytest
+from test_sleeping import Run, dense, error, strip
+
+
+def recorded(folder, times):
+    np.save(folder / "times.npy", times)
+    return {"observed": "times.npy"}
+
+
+def well_fitted(folder, times):
+    """The points that no front reaches make the residual large, and have no derivative."""
+    noise = np.random.default_rng(0).normal(0, 1e-4, times.shape)
+    return recorded(folder, np.where(np.isnan(times), 150, times + noise))
+
+
+def far_off(folder, times):
+    return recorded(folder, np.where(np.isnan(times), 150, 1.1 * times))
+
+
+def cancelling(folder, times):
+    cotangent = np.zeros(times.shape)
+    cotangent[79:82, 5, 0] = 1, -2, 1
+    np.save(folder / "cotangent.npy", cotangent)
+    return {"cotangent": "cotangent.npy"}
+
+
+@pytest.mark.parametrize(("score", "reruns"), [(well_fitted, 2), (cancelling, 2), (far_off, 0)])
+def test_all_beats_run_again_if_the_gradient_is_small(score, reruns, tmp_path):
+    job = strip(tissue={"fibres": [1, 0, 0] if score is cancelling else [3, 1, 0]})
+    times = Run(tmp_path, job | {"kind": "forward"}).times
+    job["beat"] = 2 * [{"stimulus": job["beat"][0]["stimulus"]} | score(tmp_path, times)]
+    run, reference = Run(tmp_path, job), Run(tmp_path, job, "--reference")
+    assert run.info["dense_reruns"] == reference.info["dense_reruns"] == reruns
+    for name, values in Run(tmp_path, dense(job)).arrays.items():
+        assert error(run.arrays[name], values) <= (0 if reruns else 1e-12), name
