@@ -152,9 +152,9 @@ Tally Exchange::apply(const Routes& link, const Occasion& occasion, const Bytes&
     if (route.part_count() == 0) continue;
     double* field = payload.arrays[s].values;
     const std::uint64_t key = salt(occasion, link.direction, s);
-    applied.add(transposed(occasion.pass)
-                    ? route.add(field, next, key, is_exposed(link.direction), payload.tiles)
-                    : route.write(field, next, key, payload.tiles));
+    applied.add(transposed(occasion.pass) ? route.add(field, next, key, is_exposed(link.direction),
+                                                      payload.tiles, payload.arrays[s].errors)
+                                          : route.write(field, next, key, payload.tiles));
     next += route.size(payload.tiles);
   }
   return applied;

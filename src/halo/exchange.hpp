@@ -43,6 +43,8 @@ struct Array {
   double* values;
   /// If not, its ghosts are filled only to the shallow depth.
   bool deep = true;
+  /// If there is one, an array of the same layout that takes a scatter-add's rounding errors.
+  double* errors = nullptr;
 };
 
 /// What one exchange copies.

@@ -8,6 +8,7 @@
 #include "base/hash.hpp"
 #include "base/pipeline.hpp"
 #include "base/planted.hpp"
+#include "base/two_sum.hpp"
 
 namespace adhex::halo {
 namespace {
@@ -203,9 +204,13 @@ Tally Route::take(double* field, double* values, std::uint64_t salt,
 }
 
 Tally Route::add(double* field, const double* values, std::uint64_t salt, bool exposed,
-                 const Selection& selection) const {
-  const auto add_one = [](double& cell, double value, auto note) {
-    cell += value;
+                 const Selection& selection, double* errors) const {
+  const auto add_one = [=](double& cell, double value, auto note) {
+    if (errors == nullptr) {
+      cell += value;
+    } else {
+      add_keeping_error(cell, errors[&cell - field], value);
+    }
     note(value);
   };
   if (!exposed) {

@@ -79,8 +79,9 @@ class Route {
   Tally take(double* field, double* values, std::uint64_t salt,
              const Selection& selection = {}) const;
   /// field += values: the transpose of read(). Tests can plant a bug in it where `exposed`.
+  /// What the additions round away goes to `errors`, if it is given.
   Tally add(double* field, const double* values, std::uint64_t salt, bool exposed,
-            const Selection& selection = {}) const;
+            const Selection& selection = {}, double* errors = nullptr) const;
 
  private:
   struct Run {

@@ -148,6 +148,11 @@ struct EquationInfo {
   std::vector<ParameterInfo> parameters;
   std::string wave_speed;    ///< See StencilSummary.
   bool homogeneous = false;  ///< See stencil_model.hpp.
+  /// Whether the adjoint has a second field for each state, after all first ones. It holds the
+  /// first's rounding errors, and whatever adds to that must keep its own there.
+  bool wide_adjoint = false;
+
+  int adjoint_fields() const { return static_cast<int>(states.size()) * (wide_adjoint ? 2 : 1); }
 };
 
 /// Bytes that a Stepper holds.

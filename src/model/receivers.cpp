@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "base/error.hpp"
+#include "base/two_sum.hpp"
 #include "model/interpolation.hpp"
 #include "model/readout.hpp"
 
@@ -69,10 +70,14 @@ void Receivers::read(Round round, const Values& noted, std::vector<Sample>& samp
   }
 }
 
-void Receivers::add(int stage, std::span<const Sample> seeds, Ranks ranks, double* adjoint) const {
+void Receivers::add(int stage, std::span<const Sample> seeds, Ranks ranks, double* adjoint,
+                    double* errors) const {
   for (const auto& [place, share, number, receiver] : corners_in(ranks)) {
     const double seed = seeds[stage * count() + receiver].before;
-    adjoint[place.offset] += share * seed * place.adjoint_scale;
+    const double term = share * seed * place.adjoint_scale;
+    double dropped = 0;
+    add_keeping_error(adjoint[place.offset], errors != nullptr ? errors[place.offset] : dropped,
+                      term);
   }
 }
 

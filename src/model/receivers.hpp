@@ -41,7 +41,9 @@ class Receivers {
   /// `rest` where it is not simulated.
   void read(Round round, const Values& noted, std::vector<Sample>& samples, double rest = 0) const;
   /// The transpose of the two. `seeds` has one for each sample that read() gave.
-  void add(int stage, std::span<const Sample> seeds, Ranks ranks, double* adjoint) const;
+  /// A wide adjoint has `errors`.
+  void add(int stage, std::span<const Sample> seeds, Ranks ranks, double* adjoint,
+           double* errors = nullptr) const;
 
  private:
   struct Corner {

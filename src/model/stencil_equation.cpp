@@ -35,7 +35,8 @@ StencilEquation::StencilEquation(const CompiledStencil& model)
             .longest_step = model.summary.longest_step,
             .readout = ReadoutKind::traces,
             .wave_speed = std::string(model.summary.wave_speed),
-            .homogeneous = model.kernels[0]->homogeneous} {
+            .homogeneous = model.kernels[0]->homogeneous,
+            .wide_adjoint = true} {
   for (const CellState& state : model.states) {
     info_.states.push_back({std::string(state.name), info_.states.empty(), state.initial});
   }

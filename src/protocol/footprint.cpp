@@ -98,7 +98,9 @@ Footprint footprint(const Job& job, const model::BlockInfo& block) {
   const std::uint64_t geometry =
       problem.partition().box(block.id).size() * 2 + owned / 2 + 3 * ghosts;
   // Two exchanges' messages each way, and each way's history for predicting them.
-  const std::uint64_t messages = 16 * ghosts * equation.info().states.size();
+  const std::uint64_t sent_fields = job.kind == JobKind::forward ? equation.info().states.size()
+                                                                 : equation.info().adjoint_fields();
+  const std::uint64_t messages = 16 * ghosts * sent_fields;
   const std::uint64_t registers =
       longest * (inputs + outputs + 1) + owned * kept + memory_of_centres(problem);
   Footprint print{{.fixed = kernel.forward + geometry + messages + registers + samples}};
@@ -107,7 +109,8 @@ Footprint footprint(const Job& job, const model::BlockInfo& block) {
   print.disk_of_inputs = longest * inputs;
   print.disk_of_steps = 2 * state;
   if (job.kind != JobKind::forward) {
-    const std::uint64_t reverse_save = state + padded * wanted + kernel.accumulators;
+    const std::uint64_t reverse_save =
+        owned * equation.info().adjoint_fields() + padded * wanted + kernel.accumulators;
     print.fixed += kernel.reverse + padded * wanted + samples;
     print.per_slot = state;
     print.per_taped_round = kernel.taped_round;

@@ -86,6 +86,12 @@ void Ghosts::begin(Pass pass, int round) {
   };
   add(pass == Pass::reverse ? Vector::adjoint : Vector::state);
   if (pass == Pass::tangent) add(Vector::tangent);
+  const int states = static_cast<int>(equation_.states.size());
+  for (int field = states; pass == Pass::reverse && field < equation_.adjoint_fields(); ++field) {
+    halo::Array& first = payload.arrays[field - states];
+    first.errors = stepper_.values(Vector::adjoint, field);
+    payload.arrays.push_back({first.errors, first.deep});
+  }
   begin(of_stepper_, {.pass = pass, .step = step}, std::move(payload));
 }
 

@@ -16,6 +16,7 @@ Snapshots::Snapshots(const model::Problem& problem, const Cells& cells, int fiel
       stepper_(stepper),
       band_(band),
       fields_(fields),
+      adjoint_fields_(equation_of(problem).info().adjoint_fields()),
       route_(
           cells, cells.owned(), [&](Index cell) { return stepper.offset(cell); }, problem.sleeps),
       strides_(problem.sleeps ? Strides() : Strides::of(cells.owned())) {}
@@ -39,21 +40,23 @@ void Snapshots::check(int round) {
 }
 
 Snapshots::Copy Snapshots::read(Vector vector, const halo::Selection& tiles) {
+  const int fields = fields_of(vector);
   const std::size_t size = route_.size(tiles);
-  const auto [room, values] = Bytes::allocate<double>(size * fields_);
+  const auto [room, values] = Bytes::allocate<double>(size * fields);
   std::uint64_t hash = 0;
-  for (int f = 0; f < fields_; ++f) {
+  for (int f = 0; f < fields; ++f) {
     hash += route_.read(stepper_.values(vector, f), values + f * size, mix(f), tiles).hash;
   }
-  return {room, {values, size * fields_}, hash};
+  return {room, {values, size * fields}, hash};
 }
 
 std::uint64_t Snapshots::write(Vector vector, const halo::Selection& tiles, const Bytes& from) {
+  const int fields = fields_of(vector);
   const std::size_t size = route_.size(tiles);
-  const auto [room, values] = Bytes::allocate<double>(size * fields_);
-  decode_field(from, {values, size * fields_}, strides_);
+  const auto [room, values] = Bytes::allocate<double>(size * fields);
+  decode_field(from, {values, size * fields}, strides_);
   std::uint64_t hash = 0;
-  for (int f = 0; f < fields_; ++f) {
+  for (int f = 0; f < fields; ++f) {
     hash += route_.write(stepper_.values(vector, f), values + f * size, mix(f), tiles).hash;
   }
   return hash;

@@ -46,6 +46,9 @@ class Snapshots {
   halo::Selection adjoint_at(int round) const {
     return band_.awake_at(round * problem_.round_steps - 1);
   }
+  int fields_of(model::Vector vector) const {
+    return vector == model::Vector::adjoint ? adjoint_fields_ : fields_;
+  }
   std::uint64_t hash(int round);
   Copy read(model::Vector vector, const halo::Selection& tiles);
   std::uint64_t write(model::Vector vector, const halo::Selection& tiles, const Bytes& from);
@@ -55,6 +58,7 @@ class Snapshots {
   model::Stepper& stepper_;
   const Band& band_;
   int fields_;
+  int adjoint_fields_;
   halo::Route route_;
   Strides strides_;
   StateHashes hashes_;

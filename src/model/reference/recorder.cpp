@@ -29,11 +29,15 @@ void Recorder::read(int step, const State& state) {
   }
 }
 
-void Recorder::seed(int step, const Values& by_trace, State& adjoint) const {
+template <class Number>
+void Recorder::seed(int step, const Values& by_trace, std::vector<Number>& adjoint) const {
   for (std::size_t r = 0; r < receivers_.size(); ++r) {
     for (const auto& [at, share] : receivers_[r])
       adjoint[at] += share * by_trace[r * steps_ + step];
   }
 }
+
+template void Recorder::seed(int, const Values&, Values&) const;
+template void Recorder::seed(int, const Values&, std::vector<long double>&) const;
 
 }  // namespace adhex::model::reference

@@ -16,7 +16,8 @@ class Recorder {
   /// Reads the state before `step`.
   void read(int step, const State& state);
   /// Adds the loss's derivative by that state, from its derivative by the traces.
-  void seed(int step, const Values& by_trace, State& adjoint) const;
+  template <class Number>
+  void seed(int step, const Values& by_trace, std::vector<Number>& adjoint) const;
 
   const Values& traces() const { return traces_; }
 

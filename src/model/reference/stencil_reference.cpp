@@ -10,6 +10,9 @@
 namespace adhex::model::reference {
 namespace {
 
+/// A gradient's terms may cancel, so the adjoint has more bits than the state.
+using Adjoint = std::vector<long double>;
+
 class StencilRun {
  public:
   StencilRun(const Problem& problem, const Equation& equation, const Cells& cells,
@@ -40,7 +43,7 @@ class StencilRun {
   }
 
   void reverse(const Values& by_trace) {
-    State adjoint(checkpoints_[0].size());
+    Adjoint adjoint(checkpoints_[0].size());
     for (; !checkpoints_.empty(); checkpoints_.pop_back()) {
       const int first = static_cast<int>(checkpoints_.size() - 1) * segment_;
       const int last = std::min(first + segment_, problem_.steps) - 1;
@@ -53,7 +56,9 @@ class StencilRun {
     }
   }
 
-  Fields gradients() const { return gradient_fields(problem_, gradient_); }
+  Fields gradients() const {
+    return gradient_fields(problem_, {gradient_.begin(), gradient_.end()});
+  }
 
  private:
   std::size_t first_state(Index cell) const {
@@ -103,19 +108,30 @@ class StencilRun {
     return next;
   }
 
-  void reverse(const State& state, int step, State& adjoint) {
-    State scattered(adjoint.size());
+  void reverse(const State& state, int step, Adjoint& adjoint) {
+    const std::size_t states = info_.states.size();
+    Adjoint earlier(adjoint.size());
+    Values by_state;
     Values by_input;
     for_each_cell(state, step, [&](std::size_t i, const Terms& terms, const double* inputs) {
-      const std::size_t own = i * info_.states.size();
-      by_input.assign(stencil_inputs + width_, 0);
-      model_.reverse(&state[own], inputs, problem_.dt, &adjoint[own], by_input.data());
-      for (const auto& [at, weight] : terms) scattered[at] += weight * by_input[stencil_input];
-      for (std::size_t p = 0; p < width_; ++p) {
-        gradient_[i * width_ + p] += by_input[stencil_inputs + p];
+      const std::size_t own = i * states;
+      long double by_stencil = 0;
+      // The slopes of each next state in turn.
+      for (std::size_t next = 0; next < states; ++next) {
+        by_state.assign(states, 0);
+        by_state[next] = 1;
+        by_input.assign(stencil_inputs + width_, 0);
+        model_.reverse(&state[own], inputs, problem_.dt, by_state.data(), by_input.data());
+        const long double weight = adjoint[own + next];
+        for (std::size_t s = 0; s < states; ++s) earlier[own + s] += weight * by_state[s];
+        by_stencil += weight * by_input[stencil_input];
+        for (std::size_t p = 0; p < width_; ++p) {
+          gradient_[i * width_ + p] += weight * by_input[stencil_inputs + p];
+        }
       }
+      for (const auto& [at, weight] : terms) earlier[at] += weight * by_stencil;
     });
-    std::ranges::transform(adjoint, scattered, adjoint.begin(), std::plus());
+    adjoint = std::move(earlier);
   }
 
   const Problem& problem_;
@@ -126,7 +142,7 @@ class StencilRun {
   std::vector<Tap> taps_;
   std::size_t width_;
   Values parameters_;
-  Values gradient_;
+  std::vector<long double> gradient_;
   int segment_;
   std::vector<Source> sources_;
   std::optional<Recorder> recorder_;

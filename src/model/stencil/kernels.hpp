@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/two_sum.hpp"
 #include "model/kernel/prefetch.hpp"
 #include "model/stencil/stretch.hpp"
 #include "model/stencil_model.hpp"
@@ -90,20 +91,59 @@ ADHEX_INLINE bool works_at(const Reverse::Part& part, std::ptrdiff_t along) {
   return part.cells.begin <= i && i < part.cells.end && is_awake(part.moment, i);
 }
 
+/// An adjoint and its rounding error.
+struct Wide {
+  Lanes value{};
+  Lanes error{};
+
+  ADHEX_INLINE void add_product(Lanes factor, const Wide& other) {
+    const Lanes product = factor * other.value;
+    error += fused(factor, other.error, fused(factor, other.value, -product));
+    add_keeping_error(value, error, product);
+  }
+};
+
 ADHEX_INLINE void gather_group(const Reverse& reverse, std::ptrdiff_t along) {
   const std::ptrdiff_t i = reverse.gather.start + along;
   const Live live(reverse.gather.live, i);
-  const Group sums = sums_at(reverse.taps, reverse.window + along);
   double* adjoint = reverse.adjoints[0] + i;
-  for_each_vector([&](int place) {
-    store(adjoint + place, live(place, load(adjoint + place) + sums.at(place)));
+  double* error = reverse.errors[0] + i;
+  Wide sums[group_vectors];
+  unroll<group_vectors>([&](auto v) {
+    sums[v] = {load(adjoint + v * lane_count), load(error + v * lane_count)};
   });
+  for (std::size_t tap = 0; tap < reverse.taps.count; ++tap) {
+    const double* values = reverse.window + along + reverse.taps.distances[tap];
+    const Lanes weight = widen<Lanes>(reverse.taps.weights[tap]);
+    unroll<group_vectors>([&](auto v) {
+      const double* at = values + v * lane_count;
+      sums[v].add_product(weight, {load_unaligned(at), load_unaligned(at + reverse.to_errors)});
+    });
+  }
+  unroll<group_vectors>([&](auto v) {
+    constexpr int place = v * lane_count;
+    store(adjoint + place, live(place, sums[v].value));
+    store(error + place, live(place, sums[v].error));
+  });
+}
+
+/// As pull_back(), for wide adjoints.
+template <int number, class... Outputs>
+ADHEX_INLINE Wide pull_back_wide(const std::tuple<Outputs...>& outputs, const Wide* adjoints) {
+  Wide sum;
+  unroll<sizeof...(Outputs)>([&](auto i) {
+    if constexpr (depends_on<std::tuple_element_t<i, std::tuple<Outputs...>>, number>) {
+      sum.add_product(derivative<number, Lanes>(std::get<i>(outputs)), adjoints[i]);
+    }
+  });
+  return sum;
 }
 
 template <class Model>
 struct Compiled {
   static_assert(Model::summary.radius >= 1, "a stencil model's radius must be at least 1");
-  static_assert(sizeof(Pointwise<Model>) > 0);  // Its own assertion is to be the first error.
+  // Pointwise's own assertion is to be the first error.
+  static_assert(std::is_empty_v<Pointwise<Model>>);
 
   static constexpr int states = Model::states.size();
   static constexpr int parameters = Model::parameters.size();
@@ -251,11 +291,13 @@ struct Compiled {
     for_each_taped(reverse.tape.wanted, [&](auto p, auto s) {
       double* sums = reverse.gradients[p] + i;
       const double* adjoint = reverse.adjoints[s] + i;
+      const double* error = reverse.errors[s] + i;
       fetch_ahead(sums);
       fetch_ahead(slopes);
       for_each_vector([&](int place) {
         const Lanes slope = live(place, load(slopes + place));
-        store(sums + place, fused(load(adjoint + place), slope, load(sums + place)));
+        const Lanes whole = load(adjoint + place) + load(error + place);
+        store(sums + place, fused(whole, slope, load(sums + place)));
       });
       slopes += group;
     });
@@ -275,12 +317,19 @@ struct Compiled {
         return n < taped_inputs ? load(tape + n * group + place) : Lanes{};
       };
       auto next = step_with_partials(input_at, reverse.dt);  // If const, GCC 12 keeps it in memory.
-      Lanes adjoint[states];
-      unroll<states>([&](auto s) { adjoint[s] = load(places.outputs[s] + place); });
+      Wide adjoint[states];
       unroll<states>([&](auto s) {
-        store(places.outputs[s] + place, live(place, pull_back<s>(next, +adjoint)));
+        adjoint[s] = {load(places.outputs[s] + place), load(reverse.errors[s] + i + place)};
       });
-      store(window + place, live(place, pull_back<states + stencil_input>(next, +adjoint)));
+      const auto put = [&](const Wide& wide, double* values, double* errors) {
+        store(values + place, live(place, wide.value));
+        store(errors + place, live(place, wide.error));
+      };
+      unroll<states>([&](auto s) {
+        put(pull_back_wide<s>(next, +adjoint), places.outputs[s], reverse.errors[s] + i);
+      });
+      put(pull_back_wide<states + stencil_input>(next, +adjoint), window,
+          window + reverse.to_errors);
     });
   }
 
@@ -292,7 +341,10 @@ struct Compiled {
       if (works_at(reverse.pointwise, along)) {
         reverse_group(reverse, reverse.pointwise.start + along, window);
       } else {
-        for_each_vector([&](int place) { store(window + place, Lanes{}); });
+        for_each_vector([&](int place) {
+          store(window + place, Lanes{});
+          store(window + reverse.to_errors + place, Lanes{});
+        });
       }
       if (works_at(reverse.gather, along)) gather_group(reverse, along);
     }

@@ -84,7 +84,8 @@ StepperMemory StencilStepper::memory(const EquationInfo& info, const Kernels& ke
                      array * (problem.round_steps + 1) / 64 + layout.size() / group * sizeof(Life) +
                      problem.steps * sizeof(std::int64_t) +
                      Receivers::bytes(problem, block, info.radius),
-          .reverse = array * (states + wanted) + Windows::bytes(layout, problem.round_steps),
+          .reverse = array * (info.adjoint_fields() + wanted) +
+                     Windows::bytes(layout, problem.round_steps),
           .tangent = array * (states + wanted + 1),
           .taped_round = std::max<std::uint64_t>(tape, 1) * sizeof(double),
           .accumulators = block.padded * wanted * sizeof(double)};
@@ -104,7 +105,7 @@ void StencilStepper::clear(Vector vector) {
   Arrays& arrays = of(vector);
   for (double* field : arrays.fields) fill({field, layout_.size()}, 0);
   if (!arrays.fields.empty()) return;
-  arrays.fields.resize(info_.states.size());
+  arrays.fields.resize(vector == Vector::adjoint ? info_.adjoint_fields() : info_.states.size());
   for (double*& field : arrays.fields) field = add_array(arrays.pages);
   if (vector != Vector::adjoint) arrays.next = add_array(arrays.pages);
 }

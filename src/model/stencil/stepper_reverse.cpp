@@ -26,11 +26,13 @@ Reverse StencilStepper::reverse_at(int step, std::size_t slot, const Windows& wi
           .gather = part(visit.stage + 1, visit.plane - layout_.plane_reach(),
                          visit.line.shifted(-layout_.reach()), step - 1),
           .window = windows.at(visit),
+          .to_errors = windows.to_errors(),
           .count = visit.line.size(),
           .taps = {windows.distances(visit), weights_.data(), weights_.size()},
           .dt = problem_.dt,
           .parameters = of(Vector::state).parameters[visit.plane].data(),
           .adjoints = of(Vector::adjoint).fields.data(),
+          .errors = of(Vector::adjoint).fields.data() + info_.states.size(),
           .gradients = gradients_.data(),
           .tape = tape_at(slot, visit.stage, pointwise.cells)};
 }
@@ -45,7 +47,7 @@ void StencilStepper::reverse(Round round, std::size_t tape_slot, std::span<const
     kernels_.reverse(reverse);
     windows.leave_seam(visit);
     const auto [begin, end] = reverse.gather.cells;
-    receivers_.add(stage, seeds, {begin, end}, reverse.adjoints[0]);
+    receivers_.add(stage, seeds, {begin, end}, reverse.adjoints[0], reverse.errors[0]);
   });
 }
 

@@ -81,6 +81,9 @@ struct Stretch {
 
 /// A step's transpose has two parts. The pointwise one gives the adjoint of each cell's stencil
 /// sum, and the gather adds that to the first state's with the taps mirrored.
+///
+/// An adjoint may be large and slow beside a fast wave, so that a gradient's terms cancel. So each
+/// is two doubles, a value and its rounding error.
 struct Reverse {
   struct Part {
     std::ptrdiff_t start;  ///< The offset at which it is while the window is at its start.
@@ -90,12 +93,14 @@ struct Reverse {
   };
   Part pointwise;
   Part gather;
-  double* window;  ///< Gets `count` values of the pointwise part, and 0 beyond its cells.
+  double* window;            ///< Gets `count` values of the pointwise part, and 0 beyond its cells.
+  std::ptrdiff_t to_errors;  ///< From a value in a window to its error.
   std::ptrdiff_t count;
   Taps taps;  ///< From a place in the window, to values that are there by then.
   double dt;
   const Line* parameters;
   double* const* adjoints;   ///< For each state.
+  double* const* errors;     ///< Theirs.
   double* const* gradients;  ///< For each parameter.
   Tape tape;
 };

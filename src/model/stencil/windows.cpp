@@ -23,32 +23,39 @@ Windows::Windows(const Layout& layout, const Wavefront& wavefront, std::span<con
 }
 
 std::size_t Windows::seams(const Layout& layout, int stages) {
-  return layout.planes() * stages * 2 * layout.reach();
+  return layout.planes() * stages * 2 * (2 * layout.reach());
 }
 
 std::uint64_t Windows::bytes(const Layout& layout, int stages) {
   const std::ptrdiff_t pitch =
       2 * layout.reach() + Wavefront::longest_tile(layout, stages) + 2 * page;
-  return (seams(layout, stages) + stages * (2 * layout.plane_reach() + 1) * pitch) * sizeof(double);
+  return (seams(layout, stages) + 2 * stages * (2 * layout.plane_reach() + 1) * pitch) *
+         sizeof(double);
 }
 
 double* Windows::at(const Visit& visit) const {
-  double* rings = scratch(Scratch::windows, wavefront_.stages() * ring_ * pitch_);
+  double* rings = scratch(Scratch::windows, 2 * to_errors());
   return rings + (visit.stage * ring_ + visit.plane % ring_) * pitch_ + seam_;
 }
 
 double* Windows::seam(const Visit& visit) const {
-  return seams_ + (visit.plane * wavefront_.stages() + visit.stage) * seam_;
+  return seams_ + (visit.plane * wavefront_.stages() + visit.stage) * 2 * seam_;
 }
 
 void Windows::take_seam(const Visit& visit) const {
-  double* before = at(visit) - seam_;
-  visit.tile == 0 ? std::fill_n(before, seam_, 0) : std::copy_n(seam(visit), seam_, before);
+  for (const int part : {0, 1}) {
+    double* before = at(visit) + part * to_errors() - seam_;
+    visit.tile == 0 ? std::fill_n(before, seam_, 0)
+                    : std::copy_n(seam(visit) + part * seam_, seam_, before);
+  }
 }
 
 void Windows::leave_seam(const Visit& visit) const {
   if (visit.tile + 1 == wavefront_.tiles()) return;
-  std::copy_n(at(visit) + wavefront_.tile_length() - seam_, seam_, seam(visit));
+  for (const int part : {0, 1}) {
+    const double* end = at(visit) + part * to_errors() + wavefront_.tile_length();
+    std::copy_n(end - seam_, seam_, seam(visit) + part * seam_);
+  }
 }
 
 }  // namespace adhex::model::stencil

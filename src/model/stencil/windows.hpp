@@ -2,6 +2,7 @@
 //
 // On the thread that has a tile, each stage has a ring with a window for each plane that taps read.
 // Before a window lie the last two reaches of the tile before, its seam, which that tile has left.
+// The values' rounding errors have rings and seams of their own.
 #pragma once
 
 #include <vector>
@@ -22,6 +23,7 @@ class Windows {
   static std::uint64_t bytes(const Layout& layout, int stages);
 
   double* at(const Visit& visit) const;
+  std::ptrdiff_t to_errors() const { return wavefront_.stages() * ring_ * pitch_; }
   /// From a place in at(), to the mirrored taps of the cell that is gathered meanwhile.
   const std::ptrdiff_t* distances(const Visit& visit) const {
     return distances_[visit.plane % ring_].data();

@@ -1,0 +1,23 @@
+"""A trace's sum has a large, slow adjoint beside a fast wave, so its gradient's terms cancel."""
+
+import numpy as np
+import pytest
+from model_jobs import assert_matches_reference, save
+
+CELLS, STEPS = 300, 12000
+
+
+@pytest.mark.parametrize("blocks", [1, 3])
+def test_the_gradient_of_a_traces_sum_matches_the_reference(blocks, tmp_path):
+    speed = 1500 + 30 * np.sin(np.arange(CELLS) * 2 * np.pi / 100).reshape(CELLS, 1, 1)
+    source = {"center": [150, 0, 0], "radius": 0.1, "frequency": 150, "amplitude": 1}
+    ones = save(tmp_path, "ones", np.ones((1, STEPS)))
+    job = {
+        "kind": "gradient",
+        "differentiate": ["speed"],
+        "grid": {"shape": [CELLS, 1, 1], "spacing": 1, "blocks": [blocks, 1, 1]},
+        "time": {"dt": 3e-5, "steps": STEPS},
+        "model": {"name": "acoustic", "speed": save(tmp_path, "speed", speed)},
+        "beat": [{"stimulus": [source], "receivers": [[180, 0, 0]], "cotangent": ones}],
+    }
+    assert_matches_reference(tmp_path, job)
