@@ -158,7 +158,8 @@ bool Guard::follows(const Line& line) const {
 void Guard::face_rivals() {
   const std::set<NodeName> silent = survey_.silent_for(rival_patience);
   std::erase_if(strangers_, [&](const NodeName& node) { return silent.contains(node); });
-  standoff_ = settle(host_.name(), survey_.reports_of_all_lines(), strangers_, silent);
+  standoff_ =
+      settle(host_.name(), settings_.origin, survey_.reports_of_all_lines(), strangers_, silent);
   if (standoff_.kind != Standoff::Kind::gives_way || life_.state == State::opening) return;
   const std::string keepers = fmt::format("{}", fmt::join(nodes_of(standoff_.rival.seats), ", "));
   if (life_.state != State::idle) return end_life("other records are kept by " + keepers);
@@ -221,6 +222,7 @@ std::set<NodeName> Guard::whom_to_ask(const Reports& reports) {
   std::set<NodeName> nodes = life_.verdict.needed;
   nodes.insert(standoff_.asked.begin(), standoff_.asked.end());
   if (obedience_) nodes.insert(obedience_->asked().begin(), obedience_->asked().end());
+  if (life_.verdict.kind == Verdict::Kind::lost) nodes.merge(survey_.askers());
   const auto add_one_of = [&](const std::vector<NodeName>& some) {
     if (!some.empty()) nodes.insert(some[host_.random() % some.size()]);
   };

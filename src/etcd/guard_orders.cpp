@@ -12,6 +12,7 @@ std::optional<Failure> Guard::obey(Override order, Obeyed obeyed) {
   }
   survey_.introduce(order.backup);
   obedience_.emplace(std::move(order));
+  obedience_->ask_too(survey_.askers());
   obeyed_ = std::move(obeyed);
   survey_.forget();
   tick_after({}, {});

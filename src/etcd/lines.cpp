@@ -40,10 +40,20 @@ bool is_lone_voter(const Report& own) {
          });
 }
 
-/// Of two lone lines, one must stay.
-bool beats_lone(const Roster& rival, const Roster& lone) {
-  const auto rank = [](const Roster& one) {
-    return std::tuple(one.marks.size(), one.marks, one.cluster_life.id);
+/// Whether the node has a keeper's copy of `line`, and stays with it even if that is dead. It does
+/// if `rival` may be the work of one empty disk, with neither an order nor a witness.
+bool holds_out(const Report& report, const Roster& line, const Roster& rival,
+               const Origin& origin) {
+  const auto& copy = report.holding.copy;
+  return origin.keepers.size() == 1 && rival.position.generation < setback_leap &&
+         line.voters() > 1 && line.has(report.seat.node) && copy && !are_rivals(*copy, line);
+}
+
+/// Of two lone lines, one must stay. Only the first keeper can have started one by itself.
+bool beats_lone(const Roster& rival, const Roster& lone, const Origin& origin) {
+  const auto rank = [&](const Roster& one) {
+    return std::tuple(one.marks.size(), !one.has(origin.keepers.front()), one.marks,
+                      one.cluster_life.id);
   };
   return rival.voters() > 1 || rank(rival) > rank(lone);
 }
@@ -127,8 +137,8 @@ Reports seen_from(const Roster& line, Reports reports) {
   return reports;
 }
 
-Standoff settle(const NodeName& self, const Reports& reports, const std::set<NodeName>& strangers,
-                const std::set<NodeName>& silent) {
+Standoff settle(const NodeName& self, const Origin& origin, const Reports& reports,
+                const std::set<NodeName>& strangers, const std::set<NodeName>& silent) {
   using enum Standoff::Kind;
   const Report& own = reports.at(self);
   const Roster& line = own.holding.known;
@@ -148,12 +158,23 @@ Standoff settle(const NodeName& self, const Reports& reports, const std::set<Nod
     standoff.kind = is_lone ? asking : none;
     return standoff;
   }
-  const bool is_free = is_dead(line, reports) || planted("follow-whoever-serves");
+  const bool is_free = is_dead(line, reports);
   for (const Roster& rival : rivals) {
-    if (is_dead(rival, reports)) continue;
+    if (is_dead(rival, reports)) {
+      const auto stays = [&](const auto& one) {
+        return holds_out(one.second, rival, line, origin) &&
+               are_rivals(one.second.holding.known, line);
+      };
+      if (std::ranges::any_of(reports, stays)) standoff = {apart, rival, standoff.asked};
+      continue;
+    }
     // A rival can't restart without the nodes that have its seats.
-    const bool joins = is_free && (serves(rival, reports) || rival.has(self));
-    standoff.kind = joins || (is_lone && beats_lone(rival, line)) ? gives_way : apart;
+    const bool joins = is_free && !holds_out(own, line, rival, origin) &&
+                       (serves(rival, reports) || rival.has(self));
+    standoff.kind = joins || (planted("follow-whoever-serves") && serves(rival, reports)) ||
+                            (is_lone && beats_lone(rival, line, origin))
+                        ? gives_way
+                        : apart;
     standoff.rival = rival;
     if (standoff.kind == gives_way) break;
   }

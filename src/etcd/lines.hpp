@@ -60,7 +60,7 @@ struct Standoff {
 
 /// `reports` are as they came. `strangers` have named a rival as their `known`, and the `silent`
 /// have been asked for long enough.
-Standoff settle(const NodeName& self, const Reports& reports, const std::set<NodeName>& strangers,
-                const std::set<NodeName>& silent);
+Standoff settle(const NodeName& self, const Origin& origin, const Reports& reports,
+                const std::set<NodeName>& strangers, const std::set<NodeName>& silent);
 
 }  // namespace adhex::etcd

@@ -111,7 +111,6 @@ Obedience::Step Obedience::end(const Scene& scene) {
   }
   check(order_, scene);
   check_silence(order_, scene, is_closed_);
-  if (!order_.is_wanted()) fail("the order's command has ended");
   if (!is_awaited(scene) && waited_ < ending_limit) return Step::be_awaited;
   begin(Phase::founding);
   return Step::found;

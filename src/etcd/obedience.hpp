@@ -29,6 +29,7 @@ class Obedience {
   /// Throws a Failure if the order is refused. The reports must be answers to questions that
   /// showed it.
   Step advance(const Scene& scene, const std::set<NodeName>& silent, Duration period);
+  void ask_too(const std::set<NodeName>& nodes) { asked_.insert(nodes.begin(), nodes.end()); }
   /// `worked`: the old generation acknowledges nothing more.
   void closed(bool worked);
 

@@ -101,6 +101,14 @@ std::map<NodeName, std::uint64_t> Survey::orders() const {
   return orders;
 }
 
+std::set<NodeName> Survey::askers() const {
+  std::set<NodeName> nodes;
+  for (const auto& [node, at] : asked_at_) {
+    if (host_.now() - at <= freshness) nodes.insert(node);
+  }
+  return nodes;
+}
+
 std::set<NodeName> Survey::silent_for(Duration span) const {
   std::set<NodeName> nodes;
   for (const auto& [node, silence] : silence_) {
@@ -141,6 +149,7 @@ void Survey::receive(const NodeName& from, const Bytes& bytes) {
   const auto on_question = [&](const Question& question) {
     heard_from(from, question.address);
     hooks_.heard_of(from, question.known);
+    asked_at_[from] = host_.now();
     shown_.erase(from);
     if (question.order) shown_[from] = {host_.now(), *question.order};
     host_.send(from, Channel::records,

@@ -36,6 +36,8 @@ class Survey {
   Reports reports_of_all_lines() const;
   /// Those that other nodes' latest questions have shown.
   std::map<NodeName, std::uint64_t> orders() const;
+  /// Those that have lately asked this node. A former keeper is in no roster, and has a copy.
+  std::set<NodeName> askers() const;
   /// Those that have left questions unanswered for this long.
   std::set<NodeName> silent_for(Duration span) const;
 
@@ -64,6 +66,7 @@ class Survey {
   std::uint64_t round_;
   std::map<NodeName, Heard> heard_;
   std::map<NodeName, Shown> shown_;
+  std::map<NodeName, Duration> asked_at_;
   std::map<NodeName, Duration> silence_;
   std::set<NodeName> addressed_;
   std::map<NodeName, std::vector<std::string>> suggested_;

@@ -155,6 +155,7 @@ class Forks {
     }
     outlast_late_messages();
     ledger_.forget_all();
+    began_afresh_ = true;
     old_disks_.clear();
     for (ModelNode& node : cluster_.nodes) cluster_.start(node);
     cluster_.world.run_for(20s);
@@ -262,7 +263,10 @@ class Forks {
   bool heal() {
     end_faults();
     cluster_.world.run_for(40s);
-    if (has_ordered_ && orders_ == Orders::all && anyone_warns("have forked")) return false;
+    const bool may_fork =
+        listed_ == 1 ? has_ordered_ || began_afresh_ : has_ordered_ && orders_ == Orders::all;
+    began_afresh_ = false;
+    if (may_fork && anyone_warns("have forked")) return false;
     // Any write to the model may fail, so the operator may have to go round again.
     for (std::size_t turn = 0; has_ordered_ && !may_spoil_ && turn < 20; ++turn) {
       if (cluster_.takes_a_write(30s)) break;
@@ -293,6 +297,7 @@ class Forks {
   Ledger ledger_;
   bool may_spoil_ = false;
   bool has_ordered_ = false;
+  bool began_afresh_ = false;
   std::vector<Contents> backups_;
   std::map<ModelNode*, std::vector<ModelDisk>> old_disks_;
   std::map<ModelNode*, std::vector<ModelDisk>> new_disks_;  ///< Of this round.

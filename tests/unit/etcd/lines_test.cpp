@@ -167,6 +167,58 @@ TEST_F(Lines, TwoThatHaveBothSavedStayApartAndSaySo) {
   for (const int index : {0, 1}) EXPECT_THAT(warning(index), HasSubstr("have forked"));
 }
 
+TEST_F(Lines, TheLastSoundKeeperDoesNotJoinWhatOneEmptyDiskHasStarted) {
+  grow_from_one();
+  const Marks marks = node(2).disk.known.marks;
+  kill({2});
+  empty({0, 1});
+  start({0, 1});
+  pass(10s);
+  start({2});
+  pass(20s);
+  EXPECT_EQ(node(2).disk.known.marks, marks);
+  for (const int index : {0, 2}) EXPECT_THAT(warning(index), HasSubstr("have forked"));
+}
+
+TEST(LoneLines, OneThatHasMovedOnBeatsTheFirstKeepersWithAsManyMarks) {
+  const auto alone = [](const NodeName& node, Life mark) {
+    const Seat seat{node, "", mark, mark};
+    const Roster roster{{1, 1}, {seat}, {mark}, {mark}};
+    return Report{seat, Report::State::serving, mark, {.known = roster, .disk = mark}};
+  };
+  for (const Life mark : {1, 9}) {
+    const Reports reports{{"n0", alone("n0", mark)}, {"n1", alone("n1", 5)}};
+    EXPECT_EQ(settle("n0", {.keepers = {"n0"}}, reports, {}, {}).kind, Standoff::Kind::gives_way);
+    EXPECT_EQ(settle("n1", {.keepers = {"n0"}}, reports, {}, {}).kind, Standoff::Kind::apart);
+  }
+}
+
+TEST_F(Lines, AFormerKeeperThatIsNotListedIsAskedForItsCopy) {
+  begin(2, 1, 1);
+  start({1});
+  pass(20s);
+  node(1).state = Member::State::draining;
+  pass(60s);
+  empty({0});
+  pass(5s);
+  node(0).disk.known = node(1).disk.known;
+  start({0});
+  pass(10s);
+  EXPECT_THAT(warning(0), HasSubstr("on n1"));
+  EXPECT_THAT(accept_loss(0), HasSubstr("n1 has a newer copy"));
+}
+
+TEST_F(Lines, AnOrderThatHasClosedTheRecordsIsCarriedThrough) {
+  begin(3);
+  kill({2});
+  node(0).replica->backup = cluster->contents();
+  const auto still_serves = [this] { return node(0).guard->is_keeper(); };
+  ASSERT_FALSE(node(0).guard->obey(
+      {.seed = Seed::backup, .backup = cluster->roster(), .is_wanted = still_serves}));
+  pass(20s);
+  EXPECT_TRUE(cluster->takes_a_write());
+}
+
 TEST_F(Lines, AKeeperThatKnowsOfAnEarlierRestoreJoinsTheLaterOne) {
   begin(3);
   const Contents backup = cluster->contents();
