@@ -17,6 +17,7 @@ from ._errors import BadInputError
 from ._metadata import Attributes, Axis
 
 _UNFITTED = ("activation_", "traces_", "grad_")
+_LOST = "lost"
 _CHANGED = "its values have changed since the job took them, as when a mapped file is saved again"
 
 
@@ -43,13 +44,19 @@ class Described:
         return np.array(self.values, dtype) if copy else np.asarray(self.values, dtype)
 
     def __getstate__(self) -> dict[str, Any]:
-        self.require_unchanged()
+        """Values that have changed are left out, and the hash then refuses each use."""
+        try:
+            self.require_unchanged()
+        except BadInputError:
+            return self.__dict__ | {"values": np.zeros(0), "hash": _LOST}
         return self.__dict__ | {"hash": ""}
 
     def __setstate__(self, state: dict[str, Any]) -> None:
         self.__dict__.update(state, axes=[Axis(*axis) for axis in state["axes"]])
 
     def read(self) -> _core.Array:
+        if self.hash == _LOST:
+            raise BadInputError(_CHANGED)
         _require_whole(self.values)
         metadata = self.unit, self.attributes or {}, self.axes, self.scalars, *self.fill
         return _core.Array(self.values, metadata, self.in_grid_order)
@@ -63,7 +70,7 @@ class Described:
 
     def save(self, stem: Path) -> str:
         """Its name in a job file."""
-        _require_whole(self.values)
+        self.require_unchanged()
         if self.axes or self.attributes or self.scalars or any(self.fill):
             self.read().write(Path(name := f"{stem}.h5"))
         else:

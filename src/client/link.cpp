@@ -41,11 +41,31 @@ bool Link::attempt(Errand& errand, const std::vector<std::string>& addresses) {
   for (const os::Miss& miss : missed) routes_.failed(miss.address);
   const Trouble trouble = address ? ask(errand, *address) : explain(errand, missed);
   if (!trouble) return true;
-  if (address) routes_.failed(*address);
+  if (address) {
+    routes_.failed(*address);
+    if (ask_the_outrun(errand, missed)) return true;
+  }
   // A full node has no room for a fresh connection.
   if (!address && missed.front().kind != os::Miss::Kind::full) errand.note_silence();
   check_contact(errand.retry, *trouble);
   errand.retry.after(*trouble);
+  return false;
+}
+
+/// A near node that can't help wins every race against far ones that could. So once an outage has
+/// outlasted an election, those that it outran get a race of their own.
+bool Link::ask_the_outrun(Errand& errand, const std::vector<os::Miss>& missed) {
+  constexpr Duration election = 3s;
+  constexpr Duration far_greeting = 2s;
+  std::vector<std::string> outrun;
+  for (const os::Miss& miss : missed) {
+    if (miss.kind == os::Miss::Kind::silent) outrun.push_back(miss.address);
+  }
+  if (outrun.empty() || errand.retry.elapsed() < election) return false;
+  const std::optional<std::string> address = caller_.reach(outrun, far_greeting, true).address;
+  if (!address) return false;
+  if (!ask(errand, *address)) return true;
+  routes_.failed(*address);
   return false;
 }
 

@@ -59,6 +59,7 @@ class Link {
   void call_pieces(const PieceId& near, const PieceRequest& request, const Accept& accept);
   /// Returns whether the errand is done. If not, it has paused for the next try.
   bool attempt(Errand& errand, const std::vector<std::string>& addresses);
+  bool ask_the_outrun(Errand& errand, const std::vector<os::Miss>& missed);
   Trouble ask(Errand& errand, const std::string& address);
   /// Why no node greeted. It throws if none ever will.
   std::string explain(const Errand& errand, const std::vector<os::Miss>& missed) const;

@@ -126,8 +126,11 @@ void edit_file(const fs::path& file, const std::function<std::string()>& new_tex
   const Bytes text = Bytes::copy(new_text());
   replace_file(real, std::span(&text, 1), [&](const fs::path& draft) {
     const Descriptor made = open_file(draft, O_RDONLY | O_NOFOLLOW);
-    if (::fchown(made.get(), old.st_uid, old.st_gid) != 0 ||
-        ::fchmod(made.get(), old.st_mode & ACCESSPERMS) != 0) {
+    // An owner need not be in the file's group, which matters only if it has rights of its own.
+    const bool group_matters = (old.st_mode & S_IRWXG) >> 3 != (old.st_mode & S_IRWXO);
+    const bool owned = ::fchown(made.get(), old.st_uid, old.st_gid) == 0 ||
+                       (!group_matters && ::fchown(made.get(), old.st_uid, -1) == 0);
+    if (!owned || ::fchmod(made.get(), old.st_mode & ACCESSPERMS) != 0) {
       fail_with_errno("keep the owner of", real.native());
     }
     sync(made, draft);

@@ -1,11 +1,12 @@
 """Commands read their arguments as people mean them, and edit the cluster's file safely."""
 
 import os
+import subprocess
 import tomllib
 from pathlib import Path
 
 import pytest
-from harness import LastingCluster, adhex, adhex_json, finish, start
+from harness import PROGRAM, LastingCluster, adhex, adhex_json, finish, start
 
 
 def test_a_number_with_leading_zeros_is_decimal(shared_cluster: LastingCluster) -> None:
@@ -43,3 +44,14 @@ def test_revocations_at_once_and_through_a_link_all_reach_the_file(tmp_path: Pat
         finish(process)
     assert set(tomllib.loads(file.read_text())["revoked_users"]) == names
     assert (file.stat().st_uid, file.stat().st_mode) == (before.st_uid, before.st_mode)
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can give a file away")
+def test_the_files_owner_revokes_though_its_group_is_anothers(tmp_path: Path) -> None:
+    adhex("cluster", "init", "--hosts", "127.0.0.1", "--dir", tmp_path)
+    os.chown(tmp_path / "cluster.toml", -1, 65534)
+    as_owner = ["setpriv", "--bounding-set=-chown", "--inh-caps=-chown", PROGRAM]
+    subprocess.run(
+        [*as_owner, "user", "revoke", "ana", "--cluster", tmp_path / "cluster.toml"], check=True
+    )
+    assert tomllib.loads((tmp_path / "cluster.toml").read_text())["revoked_users"] == ["ana"]

@@ -275,8 +275,9 @@ def test_a_mapped_array_that_changes_is_refused(
     result = local.run(cube(tissue={"sigma_l": np.load(tmp_path / "sigma.npy", mmap_mode="r")}))
     assert local.run(pickle.loads(pickle.dumps(result.job))).digest == result.digest
     np.save(tmp_path / "sigma.npy", new)
-    with pytest.raises(adhex.BadInputError, match=r"sigma_l.*changed"):
-        local.run(result.job)
+    for kept in result, pickle.loads(pickle.dumps(result)):
+        with pytest.raises(adhex.BadInputError, match=r"sigma_l.*changed"):
+            local.run(kept.job)
     result.save(tmp_path / "saved")
     assert "memory" in adhex_json("check", tmp_path / "saved/job.json", code=2)["error"]
 
