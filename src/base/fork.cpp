@@ -3,7 +3,6 @@
 #include <pthread.h>
 #include <unistd.h>
 
-#include <memory>
 #include <set>
 #include <shared_mutex>
 
@@ -11,10 +10,13 @@ namespace adhex {
 namespace {
 
 /// It favours readers, so a thread that holds it may wait for another that takes it.
-std::shared_mutex& fork_gate() {
-  static constinit std::shared_mutex gate;
+std::shared_mutex*& gate_in_use() {
+  static constinit std::shared_mutex first;
+  static constinit auto* gate = &first;  // NOLINT(*-avoid-non-const-global-variables)
   return gate;
 }
+
+std::shared_mutex& fork_gate() { return *gate_in_use(); }
 
 int& gate_depth() {
   thread_local int depth = 0;
@@ -49,7 +51,8 @@ void after_fork_in_child() {
   for (const int number : numbers) ::close(number);
   numbers.clear();
   --gate_depth();
-  std::construct_at(&fork_gate());  // Its holder is known by a thread id, which has changed.
+  // The old one stays locked: its holder is known by a thread id, which has changed.
+  gate_in_use() = new std::shared_mutex;
 }
 
 [[maybe_unused]] const int fork_handlers =
