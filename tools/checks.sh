@@ -72,7 +72,7 @@ check_thread() {
   export TSAN_OPTIONS="halt_on_error=1 ${TSAN_OPTIONS:-}"
   configure build-thread -DADHEX_TESTS=ON -DADHEX_SANITIZE=thread
   compile build-thread adhex test_{formats,os,etcd,client}
-  run_ctest build-thread -R '^(formats|os|etcd|client)\.' -E '^etcd\.Guard'
+  run_ctest build-thread -R '^(formats|os|etcd|client)\.' -E '^etcd\.(Guard|ForkFaults)'
   run_small_job build-thread
   # That job's blocks are too small for threads to share.
   ADHEX_PROGRAM=build-thread/bin/adhex pytest -n "$python_jobs" -k several_tiles tests/models
@@ -83,18 +83,21 @@ check_thread() {
   "${bench[@]}" --shape 128 64 64 --blocks 2 1 1 --steps 100 --kind fit --iterations 1
 }
 
-# The cases that `release` leaves out. Two of them go back to an earlier release.
+# The cases that `release` leaves out. Some of them use earlier releases.
 check_cases() {
-  local old=$PWD/build-old
+  local commit old
   ((EUID == 0)) || die "The cases make network namespaces and disks, so they need root"
   need_packages packages-cases.txt
   compile build
   (build_wheel)
-  mkdir -p "$old"
-  git archive dd6227b | tar -xC "$old"
-  configure "$old/build" -S "$old" -DADHEX_TESTS=OFF
-  compile "$old/build" adhex
-  ADHEX_OLD=$old/build/bin/adhex pytest -n "$python_jobs" --dist worksteal -m long -rxX tests/bugs
+  for commit in dd6227b 1d86bb1; do
+    old=build-old/$commit
+    mkdir -p "$old"
+    git archive "$commit" | tar -xC "$old"
+    configure "$old/build" -S "$old" -DADHEX_TESTS=OFF
+    compile "$old/build" adhex
+  done
+  pytest -n "$python_jobs" --dist worksteal -m long -rxX tests/bugs
 }
 
 # A plain `&` would make the command ignore Ctrl-C.

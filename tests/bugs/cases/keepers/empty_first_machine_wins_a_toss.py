@@ -1,4 +1,4 @@
-"""Under an earlier release (ADHEX_OLD; tried with commit 1d86bb1) a cluster grows from one machine
+"""Under commit 1d86bb1 a cluster grows from one machine
 to two, saves a result, and drains the first, so the second is its only keeper. It is upgraded. The
 first machine is then replaced by an empty one, which boots before the second. It must give way.
 Chance decides, so this is tried five times. `control` boots the second first."""
@@ -10,7 +10,7 @@ from cases.harness.hosts import lab, until
 from cases.operator.ops import CONTROL, NEW, begin, old_program, stop, use
 from cases.records.keepers import conclude, finish, grow, missing, settle, start
 
-OLD = old_program()
+OLD = old_program("1d86bb1")
 with lab(1) as c:
     use(OLD)
     start(c)

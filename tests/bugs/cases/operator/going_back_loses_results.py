@@ -1,4 +1,4 @@
-"""A cluster of commit dd6227b (ADHEX_OLD) has three results, and is backed up and upgraded. Its
+"""A cluster of commit dd6227b has three results, and is backed up and upgraded. Its
 machines are then replaced, one at a time, each once the last has all its copies again. The
 operator goes back as operating.md says, and later upgrades once more. The three results are in
 the backup, so both releases must give them. `control` restarts the machines and does not replace

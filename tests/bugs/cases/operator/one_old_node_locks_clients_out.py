@@ -1,4 +1,4 @@
-"""One of five machines is off during an upgrade from commit dd6227b (ADHEX_OLD), and boots later
+"""One of five machines is off during an upgrade from commit dd6227b, and boots later
 with the old program. The other four serve. Commands must still work, as they do while it is off.
 `control` leaves it off."""
 

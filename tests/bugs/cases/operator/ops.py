@@ -25,10 +25,12 @@ def use(program):
     hosts.ADHEX = program
 
 
-def old_program():
-    if not os.environ.get("ADHEX_OLD"):
-        sys.exit("set ADHEX_OLD to the program of commit dd6227b")
-    return os.environ["ADHEX_OLD"]
+def old_program(commit="dd6227b"):
+    """`./run test cases` builds it."""
+    program = os.path.abspath(f"build-old/{commit}/build/bin/adhex")
+    if not os.path.exists(program):
+        sys.exit(f"there is no {program}")
+    return program
 
 
 def stop(c, *nodes):
