@@ -2,7 +2,7 @@
 
 import re
 from collections.abc import Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import Any
 
@@ -41,6 +41,7 @@ class Mesh:
 
     data: Any
     mm_per_unit: float
+    structured: bool = False  # Then its elements can't share the nodes of a seam.
 
     @property
     def nodes(self) -> Array:
@@ -95,7 +96,7 @@ class Mesh:
             numbers.InsertNextId(number)
         extractor.SetCellList(numbers)
         part = output_of(extractor, self.data)
-        return Mesh(output_of(vtkRemoveUnusedPoints(), part), self.mm_per_unit), used
+        return replace(self, data=output_of(vtkRemoveUnusedPoints(), part)), used
 
     def array_names(self) -> list[str]:
         both = self.data.GetCellData(), self.data.GetPointData()
@@ -139,16 +140,17 @@ def read_mesh(file: Path, unit: str | None = None) -> Mesh:
         raise BadInputError(f"{file}: the name of a mesh ends in one of {' '.join(known)}")
     if not file.is_file():
         raise BadInputError(f"there is no file {file}")
+    structured = False
     if suffix in _CARP:
         data = _read_carp(file)
     elif suffix in _TABLES:
         points = np.array(_core.read_points(Path(f"{file}:unit={unit}") if unit else file))[:, :3]
         data = _with_nodes(points[np.isfinite(points).all(axis=1)] / MM_PER_UNIT[unit or "mm"])
     else:
-        data = read_whole(file)
+        data, structured = read_whole(file)
     if data.GetNumberOfPoints() == 0:
         raise BadInputError(f"{file} holds no points")
-    mesh = Mesh(data, MM_PER_UNIT[unit or ("um" if suffix in _CARP else "mm")])
+    mesh = Mesh(data, MM_PER_UNIT[unit or ("um" if suffix in _CARP else "mm")], structured)
     if not np.isfinite(mesh.nodes).all():
         raise BadInputError(f"{file} has a node whose position is not finite")
     return mesh

@@ -81,16 +81,17 @@ def _graph(ends: Any, lengths: Array, vertices: int) -> Any:
 
 def _through_elements(mesh: Mesh, grid: Grid, _tissue: Mask) -> _Ways:
     """From each element's centre to its nodes. Nodes at one place are one if they are of different
-    pieces, as a partitioned mesh has them, and are otherwise the two sides of a cut."""
+    pieces, as a partitioned mesh has them, or of a structured grid. Otherwise they are the two
+    sides of a cut."""
     (elements, nodes), centres, places = mesh.corners, mesh.centres, mesh.nodes
     lengths = np.linalg.norm(centres[elements] - places[nodes], axis=1)
     count = len(centres) + len(places)
     graph = _graph((elements, len(centres) + nodes), lengths, count)
     number, pieces = csgraph.connected_components(graph, directed=False)
-    if number > 1:
+    if number > 1 or mesh.structured:
         _, first, same = np.unique(places.round(4), axis=0, return_index=True, return_inverse=True)
         twins = len(centres) + np.array([np.arange(len(places)), first[same.ravel()]])
-        twins = twins[:, pieces[twins[0]] != pieces[twins[1]]]
+        twins = twins[:, mesh.structured | (pieces[twins[0]] != pieces[twins[1]])]
         graph += _graph(tuple(twins), np.full(twins.shape[1], 1e-9), count)
     slack = np.zeros(count)
     np.maximum.at(slack, elements, lengths)

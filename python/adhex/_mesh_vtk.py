@@ -38,8 +38,8 @@ _STL_HEADER, _STL_TRIANGLE = 84, 50
 _READING = "reading"
 
 
-def read_whole(file: Path) -> Any:
-    """As a vtkUnstructuredGrid."""
+def read_whole(file: Path) -> tuple[Any, bool]:
+    """As a vtkUnstructuredGrid, and whether the file has a structured grid."""
     damaged = f"{file} is cut off or damaged, or is not what its name says"
     if file.stat().st_size == 0:
         raise BadInputError(damaged)
@@ -112,7 +112,7 @@ def _is_whole_ply(data: mmap.mmap) -> bool:
     return at <= len(data)
 
 
-def _read(file: Path) -> Any:
+def _read(file: Path) -> tuple[Any, bool]:
     reader, joiner = READERS[file.suffix.lower()](), vtkAppendFilter()
     reader.SetFileName(str(file))
     if file.suffix.lower() == ".vtk":
@@ -125,7 +125,7 @@ def _read(file: Path) -> Any:
         raise BadInputError(f"{file} is damaged, or is not what its name says")
     joiner.SetInputData(reader.GetOutput())
     joiner.Update()
-    return joiner.GetOutput()
+    return joiner.GetOutput(), bool(reader.GetOutput().IsA("vtkStructuredGrid"))
 
 
 def _reads_cleanly(file: Path) -> bool:

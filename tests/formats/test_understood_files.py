@@ -204,3 +204,12 @@ def test_a_cut_off_array_gives_the_clean_result_or_is_refused(tmp_path: Path, na
         process = start("run", job, "--reference", "--json", "--out", tmp_path / f"cut{length}")
         out = process.communicate()[0]
         assert process.returncode == 2 or json.loads(out)["digest"] == clean, length
+
+
+def test_a_packed_parameter_is_0_only_if_its_range_has_0(tmp_path: Path) -> None:
+    for dtype, scar, code in ("i2", 1e-6, 0), ("u1", 5e-4, 0), ("i2", 0, 2), ("u1", 0, 2):
+        sigma = np.full((24, 16, 1), 0.3)
+        sigma[15:18, 4:7] = scar
+        tissue = {"sigma_t": save_image(tmp_path / "s.nii", sigma, 0.25, dtype)}
+        job = write_job(tmp_path, {"shape": sigma.shape, "spacing": 0.25}, tissue, accept=["all"])
+        assert ("has 0" in adhex("check", job, code=code).stderr) == bool(code)

@@ -23,6 +23,11 @@ def named(*names, after=""):
     return f"name,x,y,z,lat\n{rows}{after}"
 
 
+def tagged(*tags, names=("E1", "E2", "E3")):
+    rows = "".join(f"{','.join(row)}\n" for row in zip(tags, names, ROWS, strict=True))
+    return f"signal,name,x,y,z,lat\n{rows}"
+
+
 def with_option(job, option):
     job.write_text(job.read_text().replace("lat.csv", f"lat.csv:{option}"))
     return job
@@ -39,6 +44,11 @@ def test_each_form_gives_the_clean_electrodes(tmp_path: Path) -> None:
         named(*"ABC", after=f"Mean,{WRONG}\nSD,{WRONG}\n"),
         named(*"ABC", after="Median,,,,9\n"),
         named("Summit", "SD1", "Maxwell"),
+        tagged("avg", "single", "avg") + f"Mean,,{WRONG}\n",
+        tagged("avg", "avg", "single", names="123"),
+        tagged(*["Max dV/dt"] * 3),
+        named("SD", "SD", "SD").replace("name", "patient"),
+        "x,y,z,lat,note\n" + "".join(f'{row},"RF\n30,45,60"\n' for row in ROWS),
         named("#1", "#2", "#3"),
         named("E1", "E2", "E3", after=f"#E4,{WRONG}\n# apex,{WRONG}\n"),
         "x,y,z,lat,tags\n" + "".join(f'{row},"scar; paced"\n' for row in ROWS),
@@ -55,6 +65,8 @@ def test_each_form_gives_the_clean_electrodes(tmp_path: Path) -> None:
         *((flagged("1", no), "line 2, column 5") for no in ("", "-1", "maybe", "NaN")),
         (named("A", "Median", "C"), 'line 3: "Median" may name a point'),
         (named(*"ABC", after=f"Mean LAT,{WRONG}\n"), "sum up the others"),
+        (named("avg", "single", "avg").replace("name", "signal"), "sum up the others"),
+        (tagged("single", "single", "avg", names="ABC"), "sum up the others"),
         (named("A", "#2", "C"), "start a remark"),
         ('x,y,z,lat,note\n1,1,0,2,"\n1,0,0,3,good\n0,1,0,4,"\n0,0,0,1,good\n', "ditto"),
         ('a,b,x,y,z,lat,c\nA,B,1,1,0,2,0\n",",1,0,0,3,0\n', "ditto"),
@@ -81,7 +93,12 @@ def test_a_micro_sign_in_another_encoding_is_refused(tmp_path: Path) -> None:
 
 def test_brackets_that_name_columns_are_no_units(tmp_path: Path) -> None:
     clean = digest(write_sheet(tmp_path, MAP))
-    for header in ("row (A),row (B),row (C)", "a (left),b (middle),c", "a (ms),b (msec),c [ms]"):
+    for header in (
+        "row (A),row (B),row (C)",
+        "a (left),b (middle),c",
+        "a (ms),b (msec),c [ms]",
+        "His (d),His (m),RV (d)",
+    ):
         assert digest(write_sheet(tmp_path, f"{header}\n{MAP}")) == clean, header
 
 
@@ -119,3 +136,19 @@ def test_channels_may_be_named_by_numbers(tmp_path: Path) -> None:
     assert loss(job("1,0", "01", RECORDED[::-1])) == expected
     assert loss(job("0,7", "70", RECORDED[::-1])) == expected
     assert "receivers' names" in json.dumps(adhex_json("check", job("0,1", "10", RECORDED), code=2))
+
+
+def test_numbers_within_catheters_are_no_ids(tmp_path: Path) -> None:
+    def job(header):
+        receivers = "id,x,y,z\n1,1,0.5,0\n2,2,0.5,0\n3,3,0.5,0\n"
+        values = table(RECORDED[[0, 1, 0]].T)
+        return write_job(tmp_path, f"{header}\n{values}", EVERY_HALF_MS, receivers)
+
+    assert loss(job("His 1,CS 1,CS 2")) == loss(job("a,b,c"))
+    assert "which is receiver 2" in refusal(job("His 2,CS 1,RV 3"))
+
+
+def test_a_title_does_not_outvote_rows_of_missing_values(tmp_path: Path) -> None:
+    text, shape = "nan,nan,nan\n" * 210 + MAP, "shape = [216, 3, 1]"
+    clean = digest(write_sheet(tmp_path, text, shape))
+    assert digest(write_sheet(tmp_path, f"Recorded 2024 05 12\n{text}", shape)) == clean

@@ -223,3 +223,14 @@ def test_the_job_that_is_made_has_no_thin_tissue(capsys):
     assert "cells are lost" in capsys.readouterr().err
     assert main([*words.split(), "4"]) == 0
     assert Job.load("case/job.toml").check()["cells"] > 0
+
+
+def test_the_seam_of_a_structured_grid_is_no_gap():
+    angles = np.linspace(0, 2 * np.pi, 41)
+    z, angle, radius = np.meshgrid(np.arange(4.0), angles, np.arange(5.0, 9), indexing="ij")
+    nodes = np.stack([radius * np.cos(angle) - 5, radius * np.sin(angle), z], axis=-1)
+    ring, points = vtk.vtkStructuredGrid(), vtk.vtkPoints()
+    points.SetData(numpy_to_vtk(nodes.reshape(-1, 3), deep=True))
+    ring.SetDimensions(4, 41, 4)
+    ring.SetPoints(points)
+    assert to_grid(write("ring.vtk", ring)) == 0

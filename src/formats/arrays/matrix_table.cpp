@@ -167,6 +167,27 @@ Array tight_matrix(const Body& body) {
   return matrix_of(std::move(values), top.size());
 }
 
+std::string before_brackets(const std::string& heading) {
+  return heading.substr(0, heading.find_last_of("(["));
+}
+
+/// Beside "His (d)", the letter of "His (m)" is no unit.
+std::set<std::string> naming_letters(const std::vector<std::string>& headings) {
+  std::set<std::string> names;
+  for (const std::string& heading : headings) {
+    if (!in_brackets(heading).empty() && unit_in_brackets(heading).empty()) {
+      names.insert(before_brackets(heading));
+    }
+  }
+  std::set<std::string> letters;
+  for (const std::string& heading : headings) {
+    if (in_brackets(heading).size() == 1 && names.contains(before_brackets(heading))) {
+      letters.insert(in_brackets(heading));
+    }
+  }
+  return letters;
+}
+
 /// What all headings have in brackets is the unit, known or not. Brackets that differ are part of
 /// the names, unless one holds a unit and the names differ without them.
 void take_unit(const std::vector<std::string>& headings, Array& array) {
@@ -182,9 +203,10 @@ void take_unit(const std::vector<std::string>& headings, Array& array) {
   }
   std::set<std::string> names;
   std::size_t units = 0;
+  const std::set<std::string> letters = naming_letters(headings);
   for (const std::string& heading : headings) {
-    names.insert(heading.substr(0, heading.find_last_of("([")));
-    units += !unit_in_brackets(heading).empty();
+    names.insert(before_brackets(heading));
+    units += !unit_in_brackets(heading).empty() && !letters.contains(in_brackets(heading));
   }
   if (units == headings.size() || (units > 0 && names.size() > 1)) {
     array.gaps.mixed_units =

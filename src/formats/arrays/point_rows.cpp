@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cctype>
 #include <cmath>
+#include <map>
 #include <set>
 #include <sstream>
 
@@ -48,24 +49,73 @@ bool has_position(const Row& row, const Columns& columns) {
   });
 }
 
-/// Its label is its first cell that is filled, or its name.
-bool is_summary(const Row& row, const Columns& columns, std::optional<std::size_t> name_column,
-                bool after_summary) {
-  const auto cells = row.cells();
-  std::string_view label = *std::ranges::find_if_not(cells, &std::string_view::empty);
-  if (as_summary(label) == Summary::no) label = cell_in(row, name_column);
-  const Summary summary = as_summary(label);
-  if (summary != Summary::perhaps) return summary == Summary::surely;
-  if (after_summary || !has_position(row, columns)) return true;
-  bad_input("line {}: \"{}\" may name a point or sum up the others; remove that line, or rename it",
-            row.line, excerpt(label));
-}
-
 std::string without_digits(std::string_view name) {
   std::string rest(name);
   std::erase_if(rest, [](unsigned char c) { return std::isdigit(c) != 0; });
   return rest;
 }
+
+/// A word such as "avg" may start a row that sums up others, or be a point's tag.
+class Summaries {
+ public:
+  Summaries(const Table& table, std::size_t first_row, const Columns& columns,
+            std::optional<std::size_t> name_column)
+      : columns_(columns), name_column_(name_column) {
+    std::string_view last;
+    for (const Row row : table.rows(first_row)) {
+      if (row.blank() || !has_position(row, columns)) continue;
+      const std::string_view label = label_of(row);
+      if (as_summary(label) != Summary::no) {
+        ++labels_[label].rows;
+        labels_[label].runs |= label == last;
+      } else {
+        plain_names_.insert(without_digits(cell_in(row, name_column)));
+      }
+      last = label;
+    }
+  }
+
+  bool contain(const Row& row, bool after_summary) const {
+    const std::string_view label = label_of(row);
+    const Summary summary = as_summary(label);
+    if (summary == Summary::no) return false;
+    if (!has_position(row, columns_)) return true;
+    const auto [rows, runs] = labels_.at(label);
+    if (runs && plain_names_.empty()) return false;  // There is nothing to sum up.
+    const std::string_view name = cell_in(row, name_column_);
+    const std::optional<double> number = cell_value(name);
+    // The mean of ids is seldom whole.
+    const bool named =
+        as_summary(name) == Summary::no && (!number || *number == std::floor(*number));
+    if (named) {
+      const bool like_others = plain_names_.contains(without_digits(name));
+      if (runs ? like_others || summary == Summary::perhaps : like_others && !number) return false;
+    } else if (rows == 1 && (summary == Summary::surely || after_summary)) {
+      return true;
+    }
+    bad_input(
+        "line {}: \"{}\" may name a point or sum up the others; remove that line, or rename it",
+        row.line, excerpt(label));
+  }
+
+ private:
+  struct Label {
+    std::size_t rows = 0;
+    bool runs = false;  ///< Whether two rows in succession have it.
+  };
+
+  /// Its first cell that is filled, or its name.
+  std::string_view label_of(const Row& row) const {
+    const auto cells = row.cells();
+    const std::string_view first = *std::ranges::find_if_not(cells, &std::string_view::empty);
+    return as_summary(first) == Summary::no ? cell_in(row, name_column_) : first;
+  }
+
+  const Columns& columns_;
+  std::optional<std::size_t> name_column_;
+  std::map<std::string_view, Label> labels_;  ///< Of rows with a position.
+  WordSet plain_names_;
+};
 
 /// A row that starts with '#' may be a point that was struck out, or one whose name starts so.
 class Remarks {
@@ -103,12 +153,13 @@ std::vector<Row> rows_of_points(const Table& table, std::size_t first_row, const
                                 std::optional<std::size_t> name_column) {
   const Row above = table[first_row - 1];
   const Remarks remarks(table, first_row, columns);
+  const Summaries summaries(table, first_row, columns, name_column);
   std::vector<Row> rows;
   bool summary = false;
   for (const Row row : table.rows(first_row)) {
     if (row.blank() || std::ranges::equal(row.cells(), above.cells())) continue;
     if (table.has_remarks() && remarks.contain(row)) continue;
-    summary = is_summary(row, columns, name_column, summary);
+    summary = summaries.contain(row, summary);
     if (summary) continue;
     if (std::ssize(rows) == most_electrodes) {
       bad_input("it is past the limit of {} electrodes", most_electrodes);

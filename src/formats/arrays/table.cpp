@@ -76,13 +76,18 @@ char choose_delimiter(std::string_view text) {
   };
   std::array<Lines, marks.size()> lines{};
   std::size_t filled = 0;
+  std::size_t tried = 0;
   for_each_line(text, [&](std::string_view line) {
     if (holds_nothing(line) || line.starts_with("# ")) return;
     ++filled;
+    // A map may start with any number of missing values.
+    const std::size_t digit = tried > lines_tried ? line.npos : line.find_first_of("0123456789");
+    tried += digit != line.npos;
     for (std::size_t i = 0; i < marks.size(); ++i) {
       lines[i].marked += line.find(marks[i]) != line.npos;
-      if (filled > lines_tried) continue;
-      const std::size_t numbers = numbers_between(line.substr(0, bytes_tried), marks.substr(i, 1));
+      if (digit == line.npos) continue;
+      const std::size_t numbers =
+          numbers_between(line.substr(0, digit + bytes_tried), marks.substr(i, 1));
       lines[i].with_two_numbers += numbers >= 2;
       lines[i].with_three += numbers >= 3;
     }
@@ -94,7 +99,8 @@ char choose_delimiter(std::string_view text) {
     best = lines[i].with_three >= lines[best].with_three ? i : best;
   }
   const bool better = lines[best].with_three > 2 * lines[usual].with_three &&
-                      2 * lines[best].with_three > lines[usual].with_two_numbers;
+                      2 * lines[best].with_three > lines[usual].with_two_numbers &&
+                      filled - lines[best].marked <= std::max(most_title_rows, filled / 2);
   return marks[better ? best : usual];
 }
 
@@ -105,19 +111,28 @@ struct Collector {
   std::size_t cells = 0;
   std::string hash;             ///< NumPy starts its header with "# ", which is no column.
   std::size_t stray_quote = 0;  ///< The first line on which a quote closes over other cells.
+  std::size_t last_width = 0;
+  std::optional<std::size_t> enclosed;  ///< Delimiters in the row's cells of lines of numbers.
 
   /// Two ditto marks, or two signs for inches, make one cell of all that lies between them.
-  bool holds_other_cells(const std::string& cell) const {
-    if (delimiter != ' ' && trimmed(cell) == std::string_view(&delimiter, 1)) return true;
-    if (cell.find_first_of("\r\n") == std::string::npos) return false;
-    return numbers_between(replaced(cell, "\"", ""), std::string{delimiter, '\r', '\n'}) >= 3;
+  void weigh_quotes(const std::string& cell) {
+    if (delimiter != ' ' && trimmed(cell) == std::string_view(&delimiter, 1)) stray_quote = line;
+    if (cell.find_first_of("\r\n") == std::string::npos) return;
+    if (numbers_between(replaced(cell, "\"", ""), std::string{delimiter, '\r', '\n'}) < 3) return;
+    enclosed = enclosed.value_or(0) + std::ranges::count(cell, delimiter);
+  }
+  /// Unlike a note, such a cell has a whole row's delimiters, or changes the width of its row.
+  void weigh_row() {
+    if (stray_quote == 0 && enclosed && (cells != last_width || *enclosed + 1 >= cells)) {
+      stray_quote = line;
+    }
+    enclosed.reset();
+    last_width = cells;
   }
   static void on_cell(void* data, std::size_t size, void* self) {
     auto& collector = *static_cast<Collector*>(self);
     std::string cell = size == 0 ? "" : std::string(static_cast<const char*>(data), size);
-    if (collector.stray_quote == 0 && collector.holds_other_cells(cell)) {
-      collector.stray_quote = collector.line;
-    }
+    if (collector.stray_quote == 0) collector.weigh_quotes(cell);
     cell = replaced(replaced(std::move(cell), no_break_space, " "), minus_sign, "-");
     collector.add(trimmed(cell));
   }
@@ -135,6 +150,7 @@ struct Collector {
     const std::string hash = std::exchange(collector.hash, {});
     if (collector.cells == 0) collector.table.add_cell(hash);
     collector.table.end_row(collector.line);
+    collector.weigh_row();
     collector.cells = 0;
   }
 };

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 #include <optional>
+#include <set>
 #include <sstream>
 
 #include "base/error.hpp"
@@ -84,11 +85,28 @@ Words words_in(const std::string& heading) {
   return words;
 }
 
+/// Whether numbers start again, as in "CS 1", "CS 2", "His 1", and so are not the receivers'.
+bool numbered_in_groups(const Words& headings) {
+  std::map<std::string, std::set<std::string>> holders;
+  for (const std::string& heading : headings) {
+    for (const std::string& word : words_in(heading)) {
+      if (parse_number(word)) holders[word].insert(heading);
+    }
+  }
+  return std::ranges::any_of(holders, [&](const auto& entry) {
+    return entry.second.size() > 1 && entry.second.size() < headings.size();
+  });
+}
+
 void refuse_misplaced_names(const Words& headings, const Words& names) {
   std::map<std::string, std::size_t> listed;
   for (std::size_t i = 0; i < names.size(); ++i) listed[lowercase(names[i])] = i;
+  const bool groups = numbered_in_groups(headings);
   for (std::size_t i = 0; i < headings.size() && headings.size() == names.size(); ++i) {
-    const Words words = words_in(headings[i]);
+    Words words = words_in(headings[i]);
+    if (groups && !parse_number(headings[i])) {
+      std::erase_if(words, [](const std::string& word) { return parse_number(word).has_value(); });
+    }
     const auto named =
         std::ranges::find_if(words, [&](const std::string& word) { return listed.contains(word); });
     if (named == words.end() || std::ranges::count(words, lowercase(names[i])) > 0) continue;

@@ -4,6 +4,7 @@
 #include <cmath>
 #include <map>
 
+#include "formats/arrays/elements.hpp"
 #include "formats/arrays/options.hpp"
 #include "formats/arrays/unit.hpp"
 #include "formats/inputs/headings.hpp"
@@ -28,6 +29,20 @@ Array with_zeros(Array array) {
   if (zero == 0) return array;
   return converted(std::move(array),
                    [zero](double value) { return std::abs(value) < zero ? 0 : value; });
+}
+
+/// The same, unless all values are above 0 by more than a scale in single precision may err.
+Array with_zeros_in_range(Array array) {
+  if (array.resolution == 0) return array;
+  double least = INFINITY;
+  double most = 0;
+  for_each_stored(array.view, [&](double stored) {
+    const double value = array.convert ? array.convert(stored) : stored;
+    least = std::fmin(least, value);
+    most = std::fmax(most, value);
+  });
+  if (least > 2e-7 * most) return array;
+  return with_zeros(std::move(array));
 }
 
 /// A mark for "no time" is known before the unit changes, and even if scaling has moved it.
@@ -147,11 +162,13 @@ ArrayPtr read_for(const Use& use, Array array, const JobFile& file, const Report
       array = as_labels(std::move(array));
       break;
     case Use::parameter:
-      array = as_parameter(with_zeros(std::move(array)), use);
+      array = as_parameter(with_zeros_in_range(std::move(array)), use);
       break;
     case Use::fibres:
-    case Use::factors:
       array = with_zeros(std::move(array));
+      break;
+    case Use::factors:
+      array = with_zeros_in_range(std::move(array));
       break;
     case Use::times:
       array = as_times(std::move(array));
