@@ -27,6 +27,10 @@ bool is_as_asked(const control::NodeRecord& record, jobs::ChangeNode::Action act
   return !record.left && record.draining == (action == Action::drain);
 }
 
+bool may_hold_single_copies(const control::NodeRecord& record) {
+  return record.offer.copies != control::Copies::two;
+}
+
 }  // namespace
 
 Member::State MemberEntry::state() const {
@@ -126,7 +130,7 @@ bool MemberTable::is_growing() const {
 
 bool MemberTable::lacks_second_copies() const {
   const auto lacks = [](const auto& node) {
-    return !node.second.record.left && node.second.record.offer.copies != control::Copies::two;
+    return !node.second.record.left && may_hold_single_copies(node.second.record);
   };
   return single_machine_ || (settings_.single_machine && std::ranges::any_of(nodes_, lacks));
 }
@@ -141,7 +145,7 @@ void MemberTable::admit(const NodeName& name, Offer offer) {
   control::NodeRecord& record = node.record;
   node.challenges = 0;
   // A new process must look before it knows, but the time of one machine does not come back.
-  if (!is_new && !single_machine_ && record.offer.copies == control::Copies::two)
+  if (!is_new && !single_machine_ && !may_hold_single_copies(record))
     offer.copies = control::Copies::two;
   const bool same_process = !is_new && record.offer.incarnation == offer.incarnation;
   if (same_process && (record.left || !record.down)) {
@@ -156,6 +160,15 @@ void MemberTable::admit(const NodeName& name, Offer offer) {
   node.twin.reset();
   const bool grew = single_machine_ && is_on_second_machine(offer);
   if (grew) set_several_machines();
+  // A newcomer has no piece from that time, unless it is a node of the first machine, renamed.
+  const auto may_be_its_old_name = [&](const auto& other) {
+    const control::NodeRecord& theirs = other.second.record;
+    return other.first != name && theirs.offer.machine == offer.machine &&
+           may_hold_single_copies(theirs);
+  };
+  if (is_new && !single_machine_ && name != host_.name() &&
+      std::ranges::none_of(nodes_, may_be_its_old_name))
+    record.offer.copies = control::Copies::two;
   store(name, node);
   if (grew) events_.grew();
 }

@@ -217,5 +217,44 @@ TEST(Growth, NothingStartsOrCountsAsSavedUntilTheFirstMachineHasCaughtUp) {
   EXPECT_TRUE(cluster.status(id).standing.saved);
 }
 
+class Newcomer : public ::testing::Test, public FakeCluster {
+ protected:
+  Newcomer() : FakeCluster({.nodes = 1, .keepers = 1}) {}
+
+  void join_without_a_survey(const NodeName& name) {
+    add(name);
+    services(name).copies = control::Copies::second_due;
+    world.run_for(2s);
+  }
+  bool saves() {
+    return !::testing::Value(ask(admin, jobs::GetCluster{}).warnings,
+                             Contains(HasSubstr("nothing counts as saved")));
+  }
+};
+
+TEST_F(Newcomer, UnsavesNothingThoughItsSurveyNeverEnds) {
+  for (const NodeName name : {"n1", "n2"}) {
+    join_without_a_survey(name);
+    EXPECT_TRUE(saves());
+  }
+  kill("n2");
+  world.run_for(20s);
+  EXPECT_TRUE(saves());
+}
+
+TEST_F(Newcomer, OnTheFirstMachineIsWaitedForWhileThatCatchesUp) {
+  services("n0").copies = control::Copies::second_due;
+  world.run_for(1s);
+  join_without_a_survey("n1");
+  machines["n2"] = "n0";
+  join_without_a_survey("n2");
+  services("n0").copies = control::Copies::two;
+  world.run_for(2s);
+  EXPECT_FALSE(saves());
+  services("n2").copies = control::Copies::two;
+  world.run_for(2s);
+  EXPECT_TRUE(saves());
+}
+
 }  // namespace
 }  // namespace adhex::node
