@@ -94,7 +94,9 @@ void NodeStore::Parts::serve(const NodeName& from, const Offer& offer,
     return respond(Offer::Reply{"a second machine has joined"});
   const bool had = local.find(offer.id) != nullptr;
   holder.take(from, offer, [=, this, size = offer.size, worth = offer.worth](const auto& error) {
-    respond(Offer::Reply{error, had, error && local.refusal(size, worth)});
+    // A disk that has bytes left may be out of inodes, or over a quota.
+    const bool full = error && (error->ends_with(Disk::is_full) || local.refusal(size, worth));
+    respond(Offer::Reply{error, had, full});
   });
 }
 

@@ -80,6 +80,17 @@ TEST_F(Copies, ADrainEndsThoughItsOwnDiskIsDeadAndAnotherIsFull) {
   EXPECT_EQ(cluster.holders(id), cluster.first(id, {0, 2}));
 }
 
+TEST_F(Copies, ADrainEndsThoughADiskIsFoundFullOnlyByWriting) {
+  ASSERT_EQ(cluster.put(id, some_bytes(8), Worth::precious), "");
+  cluster.world.run_for(5s);
+  cluster.disk(cluster.preferred(id, 3)).capacity = 16;  // For the piece, but not for its file.
+  cluster.announce(second, Member::State::draining);
+  cluster.world.run_for(5s);
+  EXPECT_TRUE(cluster.stores[second]->drained());
+  EXPECT_EQ(cluster.holders(id), cluster.first(id, {0, 2}));
+  EXPECT_EQ(shortfall().pieces, 0U);
+}
+
 TEST_F(Copies, TheScrubLooksPastTheCache) {
   put(Worth::precious);
   damage_under_the_cache("n0");
