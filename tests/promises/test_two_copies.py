@@ -93,7 +93,7 @@ def test_a_cluster_that_has_shrunk_to_one_machine_waits(job: Path, tmp_path: Pat
         cluster.run("cluster", "resume", "n1")
         submit = start("submit", job, "--cluster", cluster.file)
         assert submit.stderr is not None
-        assert submit.stderr.readline().startswith("waiting: ")
+        assert "only one machine is up, and saving takes two" in submit.stderr.readline()
         assert not cluster.json("status")["jobs"]
         cluster.restart("n1")
         assert cluster.result(finish(submit).stdout.split()[0], tmp_path / "out")["saved"]
