@@ -97,7 +97,9 @@ class Table:
         if any(str(cell).lstrip().startswith("#") for cell in cells[0]):  # It is no remark.
             headings, cells = ("", *headings), ([""] * len(cells[0]), *cells)
         with Path(f"{stem}.csv").open("w", encoding="utf-8", newline="") as file:
-            csv.writer(file).writerows([headings, *zip(*cells, strict=True)])
+            if headings != tuple(map(str, range(len(headings)))):
+                csv.writer(file).writerow(headings)
+            csv.writer(file).writerows(map(_as_read, row) for row in zip(*cells, strict=True))
         return f"{stem}.csv"
 
 
@@ -158,6 +160,11 @@ def _described(value: Any) -> NDArray[Any] | Described | Table:
     )
     says_more = found.unit or axes or found.attributes or found.scalars or any(found.fill)
     return found if says_more or found.hash else values
+
+
+def _as_read(cell: float | str) -> str:
+    """A whole number may be a name, and the engine reads it with no ".0"."""
+    return cell if isinstance(cell, str) else repr(cell).removesuffix(".0")
 
 
 def _matrix(

@@ -57,10 +57,17 @@ class Job:
         job = Job(_merge(self.keys, changes), self.folder)
         before, now, gone = _images(self.keys), _images(job.keys), _replaced_images(self.keys)
         for key, image in before.items():
-            if not _is_same(now.get(key), image):
+            if not _is_same(now.get(key), image) and _may_be_sound(image, self):
                 _keep_image(gone, key, image)
         if "grid.mask" in now and not _is_same(now["grid.mask"], before.get("grid.mask")):
-            gone = {key: image for key, image in gone.items() if not key.startswith("grid.mask")}
+            # Others may still turn the plain arrays that stay.
+            stays = any(
+                _is_same(_fields(self.keys).get(key), field)
+                for key, field in _fields(job.keys).items()
+            )
+            gone = {
+                k: image for k, image in gone.items() if stays and not k.startswith("grid.mask")
+            }
         given = changes.get("inputs", {})
         if given is not None and "replaced" not in given:
             job.keep_replaced(gone)
@@ -172,13 +179,44 @@ def _replaced_images(keys: Mapping[str, Any]) -> dict[str, Any]:
 
 def _keep_image(kept: dict[str, Any], key: str, image: Any) -> None:
     """A key that has had several gets a prime for each later one."""
-    while key in kept and not _is_same(kept[key], image):
+    while key in kept and not _lies_alike(kept[key], image):
         key += "'"
-    kept[key] = image
+    kept.setdefault(key, image)
 
 
 def _is_same(image: Any, other: Any) -> bool:
     return image is other or (isinstance(image, str) and image == other)
+
+
+def _lies_alike(image: Any, other: Any) -> bool:
+    if isinstance(image, Described) and isinstance(other, Described) and image.axes:
+        return (image.values.shape, image.axes) == (other.values.shape, other.axes)
+    return _is_same(image, other)
+
+
+def _may_be_sound(image: Any, job: Job) -> bool:
+    """One that never was has placed nothing, and `replace` must be able to mend it."""
+    if isinstance(image, str):
+        found = _IMAGE_FILE.search(image)
+        settled = image in (job.keys.get("inputs") or {}).get("hashes", ())
+        return settled or (found is not None and (job.folder / image[: found.end(1)]).exists())
+    try:
+        image.read()
+    except BadInputError:
+        return bool(image.hash)
+    return True
+
+
+def _fields(keys: Mapping[str, Any]) -> dict[str, Any]:
+    """By key, those that are no numbers."""
+    found = {}
+
+    def look(value: Any, key: str) -> None:
+        if _FIELD_KEY.fullmatch(key) and key != "model.name" and not isinstance(value, int | float):
+            found[key] = value
+
+    map_values(keys, look)
+    return found
 
 
 def _has_place(given: Described) -> bool:
@@ -187,16 +225,12 @@ def _has_place(given: Described) -> bool:
 
 def _images(keys: Mapping[str, Any]) -> dict[str, Any]:
     """By key, the fields that may say where they are."""
-    found = {}
-
-    def look(value: Any, key: str) -> None:
-        named = isinstance(value, str) and _IMAGE_FILE.search(value)
-        placed = isinstance(value, Described) and _has_place(value)
-        if (named or placed) and _FIELD_KEY.fullmatch(key):
-            found[key] = value
-
-    map_values(keys, look)
-    return found
+    return {
+        key: value
+        for key, value in _fields(keys).items()
+        if (isinstance(value, str) and _IMAGE_FILE.search(value))
+        or (isinstance(value, Described) and _has_place(value))
+    }
 
 
 def _own_value(value: Any, key: str) -> Any:

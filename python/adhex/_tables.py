@@ -40,8 +40,14 @@ def axes_of_frame(frame: Any, columns: list[Column]) -> list[Axis]:
     if not (down.name or down.labels or across.name):
         return []
     has_units = any(heading != str(name) for (heading, _), name in zip(columns, frame, strict=True))
-    is_place = across.name.lower() in {"x", "y", "z"} or down.name.lower() in {"x", "y", "z"}
-    if is_place or _core.is_time_axis(across.name) or (down.labels and not has_units):
+    meanings = _core.axis_meaning(down.name), _core.axis_meaning(across.name)
+    if down.name and not meanings[0] and not set(np.diff(down.coordinates)) <= {1}:
+        raise BadInputError(
+            f'its index "{down.name}" may place or order its rows; name it "time", "x", "y" or '
+            '"id", or drop it'
+        )
+    rows_are_receivers = down.labels or meanings[0] == "ids"
+    if "place" in meanings or meanings[1] == "time" or (rows_are_receivers and not has_units):
         return [down, across]
     return [down, Axis(across.name, labels=[heading for heading, _ in columns])]
 

@@ -174,7 +174,7 @@ void bind_inputs(py::module_& module) {
   module.def("hash_of", [](const py::buffer& values) {
     return formats::hash_in_memory(borrow(values)).hex();
   });
-  module.def("is_time_axis", formats::is_time_axis);
+  module.def("axis_meaning", formats::axis_meaning);
   module.def("is_table_of_points", [](std::vector<Column> given) {
     return formats::is_table_of_points(columns_of(std::move(given)));
   });

@@ -5,6 +5,7 @@
 
 #include "formats/arrays/elements.hpp"
 #include "formats/arrays/readers.hpp"
+#include "formats/arrays/unit.hpp"
 #include "formats/text.hpp"
 
 namespace adhex::formats {
@@ -132,18 +133,56 @@ Array with_validity(Array array, const Metadata& metadata) {
   return converted(std::move(array), valid);
 }
 
-/// The first of its names that means something here, or else its first.
-std::string name_of(const StoredAxis& axis) {
-  const std::array names{axis.label, axis.scale, text_in(axis.attributes, "NAME")};
-  for (const std::string& name : names) {
-    if (spatial_axis(name) || is_time_axis(name)) return name;
+/// Whether it is one of the names that a table gives its column of receivers' names.
+bool is_axis_of_ids(const std::string& name) {
+  constexpr std::array names{"id", "name", "channel", "receiver", "electrode"};
+  return std::ranges::count(names, lowercase(name)) > 0;
+}
+
+/// With its unit apart, if it is like "Time (ms)" or "y_mm". Nothing unless it has a meaning here.
+std::optional<Axis> understood(const std::string& name) {
+  const std::size_t end = std::min(name.find_first_of(" _(["), name.size());
+  Axis axis{.name = name.substr(0, end), .unit = name.substr(end)};
+  std::erase_if(axis.unit, [](char letter) {
+    return std::string_view(" _()[]").find(letter) != std::string_view::npos;
+  });
+  const bool known =
+      spatial_axis(axis.name) || is_time_axis(axis.name) || is_axis_of_ids(axis.name);
+  return known && (axis.unit.empty() || is_unit(axis.unit)) ? std::optional(axis) : std::nullopt;
+}
+
+/// By the first of its names that means something here, or else by its first.
+Axis named_axis(const StoredAxis& stored) {
+  for (const std::string& name : {stored.label, stored.scale, text_in(stored.attributes, "NAME")}) {
+    if (const auto axis = understood(name)) return *axis;
   }
-  return axis.label.empty() ? axis.scale : axis.label;
+  return {.name = stored.label.empty() ? stored.scale : stored.label};
+}
+
+/// Whole numbers along an axis of receivers are their names, unless they only count from 0.
+void take_ids_as_labels(Axis& axis) {
+  std::vector<std::string> labels;
+  bool counts = true;
+  for (const double id : axis.coordinates) {
+    if (!is_axis_of_ids(axis.name) || id != std::floor(id)) return;
+    counts = counts && id == static_cast<double>(labels.size());
+    labels.push_back(fmt::to_string(id));
+  }
+  if (counts) return;
+  axis.labels = std::move(labels);
+  axis.coordinates.clear();
 }
 
 /// Along an unlimited axis, an array may end before the coordinates do.
 Axis axis_from(const StoredAxis& stored, std::int64_t extent) {
-  Axis axis{.name = name_of(stored), .unit = unit_in(stored.attributes), .labels = stored.labels};
+  Axis axis = named_axis(stored);
+  if (std::string unit = unit_in(stored.attributes); !unit.empty()) axis.unit = std::move(unit);
+  axis.labels = stored.labels;
+  if (spatial_axis(axis.name) && std::ssize(stored.coordinates) == extent + 1) {
+    bad_input(
+        "its axis {} of {} has {} coordinates, which may be its pixels' edges; give their centres",
+        axis.name, extent, extent + 1);
+  }
   axis.coordinates = stored.coordinates;
   std::ranges::transform(axis.coordinates, axis.coordinates.begin(), Packing(stored.attributes));
   const auto cut = [&](auto& list) {
@@ -155,6 +194,7 @@ Axis axis_from(const StoredAxis& stored, std::int64_t extent) {
   };
   cut(axis.coordinates);
   cut(axis.labels);
+  take_ids_as_labels(axis);
   return axis;
 }
 
@@ -169,6 +209,12 @@ std::optional<Affine> stated_affine(const Attributes& attributes) {
 }
 
 }  // namespace
+
+std::string axis_meaning(const std::string& name) {
+  const std::optional<Axis> axis = understood(name);
+  if (!axis) return {};
+  return spatial_axis(axis->name) ? "place" : is_time_axis(axis->name) ? "time" : "ids";
+}
 
 Array decoded(Array array, const Metadata& metadata) {
   const Packing packing(metadata.attributes);

@@ -44,6 +44,9 @@ struct Metadata {
   std::optional<double> fill;  ///< What unwritten values read as, if the writer chose it.
 };
 
+/// "place", "time", "ids" or nothing, by an axis's name.
+std::string axis_meaning(const std::string& name);
+
 /// With its marks for no value, its scale and offset, its unit, and its axes or geometry.
 Array decoded(Array array, const Metadata& metadata);
 

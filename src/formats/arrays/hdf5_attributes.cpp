@@ -73,7 +73,7 @@ std::filesystem::path path_of(const Hdf5Id& object) {
 }
 
 /// netCDF names a dimension by a dataset, which holds its coordinates if it was ever written. Only
-/// the first `extent` are read.
+/// enough are read to tell whether there are `extent`, one more, or many.
 StoredAxis stored_axis(const Hdf5Id& scale, std::int64_t extent) {
   require_own_values(scale);
   StoredAxis axis{.scale = path_of(scale).filename(), .attributes = attributes_of(scale)};
@@ -83,15 +83,15 @@ StoredAxis stored_axis(const Hdf5Id& scale, std::int64_t extent) {
   // A column or a row of a matrix will do, if it is whole.
   if (H5Dget_storage_size(*scale) == 0 || held <= 0 || (rank > 1 && held != extent)) return axis;
   const hsize_t first = 0;
-  const hsize_t count = std::min<hssize_t>(held, extent);
+  const hsize_t count = std::min<hssize_t>(held, extent + 2);
   if (rank == 1) H5Sselect_hyperslab(*all, H5S_SELECT_SET, &first, nullptr, &count, nullptr);
   const Hdf5Id wanted(H5Screate_simple(1, &count, nullptr));
   const auto read = [&](hid_t type, void* to) {
     return H5Dread(*scale, type, *wanted, *all, H5P_DEFAULT, to);
   };
   const Hdf5Id type(H5Dget_type(*scale));
-  axis.labels =
-      strings_by(type, std::min<hssize_t>(held, extent), [&](void* to) { return read(*type, to); });
+  axis.labels = strings_by(type, std::min<hssize_t>(held, extent + 2),
+                           [&](void* to) { return read(*type, to); });
   axis.coordinates.resize(count);
   if (read(H5T_NATIVE_DOUBLE, axis.coordinates.data()) < 0) axis.coordinates.clear();
   return axis;

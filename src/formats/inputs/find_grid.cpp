@@ -62,7 +62,13 @@ std::deque<FieldSpec> replaced_images(const JobFile& file, ArrayShelf& shelf) {
           "such file. Put it back, or remove inputs.replaced",
           describe(spec));
     }
-    if (shelf.get(spec)->affine) images.push_back(spec);
+    try {
+      if (shelf.get(spec)->affine) images.push_back(spec);
+    } catch (const Failure& failure) {
+      // One that no job has run with has placed nothing, and was replaced to mend the job.
+      const bool settled = file.arrays.hashes.contains(*spec.array());
+      if (failure.kind() != FailureKind::bad_input || settled) throw;
+    }
   }
   std::ranges::stable_sort(images, {},
                            [](const FieldSpec& spec) { return place_of_key(spec.key); });

@@ -1,6 +1,7 @@
 #include "formats/inputs/shelf.hpp"
 
 #include <algorithm>
+#include <numeric>
 
 #include "formats/blame.hpp"
 #include "formats/inputs/fibre_axes.hpp"
@@ -20,10 +21,19 @@ Support support_of(const FieldSpec& spec, const Use& use) {
   return use.kind == Use::mask ? Support::anywhere : Support::all_tissue;
 }
 
-std::uint64_t most_plain_values(const FieldSpec& spec, const JobFile& file) {
+/// It may have the grid's shape, or that of a turned image.
+std::uint64_t most_plain_values(const FieldSpec& spec, const JobFile& file,
+                                const std::vector<NamedField>& turned) {
   if (!file.grid.shape || !use_of(spec, file).is_field()) return most_array_values;
   const Index& shape = *file.grid.shape;
-  const double values = std::max(3.0 * shape[0] * shape[1] * shape[2], 5.0 * most_electrodes);
+  double values = std::max(3.0 * shape[0] * shape[1] * shape[2], 5.0 * most_electrodes);
+  for (const NamedField& image : turned) {
+    const Shape& own = image.array->view.shape;
+    values =
+        std::max(values, std::accumulate(own.begin(), own.end(), 3.0, [](double all, auto extent) {
+                   return all * static_cast<double>(extent);
+                 }));
+  }
   return static_cast<std::uint64_t>(std::min<double>(values, most_array_values));
 }
 
@@ -38,7 +48,7 @@ ArrayPtr ArrayShelf::open(const FieldSpec& spec) {
       bad_input("it was an array in Python's memory. Put its file here, or use `adhex rerun`");
     }
     arrays.watch().add(array_file_of(arrays.folder / name));
-    return open_array(arrays.folder / name, most_plain_values(spec, file_));
+    return open_array(arrays.folder / name, most_plain_values(spec, file_, turned()));
   };
   Array array =
       arrays.memory.contains(name) ? *arrays.memory.at(name) : blaming(describe(spec), [&] {
@@ -82,7 +92,12 @@ void ArrayShelf::settle(const Grid& grid) {
   for (const FieldSpec& spec : fields_) {
     if (open(spec)->description.axes.empty()) continue;
     const Use use = use_of(spec, file_);
-    read_[{*spec.array(), use}] = read(spec, use, {describe(spec), file_.accepted, said_before});
+    try {
+      read_[{*spec.array(), use}] = read(spec, use, {describe(spec), file_.accepted, said_before});
+    } catch (const Failure&) {
+      // An array that has been replaced in memory need not suit the grid.
+      if (!spec.array()->starts_with("<inputs.replaced")) throw;
+    }
   }
 }
 
