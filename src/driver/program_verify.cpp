@@ -204,8 +204,9 @@ Routine Program::verify_transpose() {
 Routine Program::compare_differences(sweep::Names moved, double slope, double noise, Check& check) {
   constexpr double share = 1e-5;
   static constexpr std::array factors{1.0, 0.1, 10.0, 0.3, 3.0, 0.01};
-  const double usual =
-      slope == 0 ? 1e-6 : std::clamp(noise / (share * std::abs(slope)), 1e-6, 1e-4);
+  // A loss that has overflowed must fail the check, and not make the step NaN.
+  const double wanted = noise / (share * std::abs(slope));
+  const double usual = slope == 0 || std::isnan(wanted) ? 1e-6 : std::clamp(wanted, 1e-6, 1e-4);
   for (const double factor : factors) {
     const double step = factor * usual;
     co_await evaluate(Ops(), false, step, moved);
