@@ -1,0 +1,61 @@
+# What was run against the fixes of 0.2.0's bugs
+
+All testers are models that had not written the code. The machine had 32 cores and a load of 60 to 190 throughout.
+
+## The cases, brought into `tests/bugs`
+All 243 were run on 1d86bb1 in their new form. 236 failed, as they should; two of them only after a slip of the adaptation was mended.
+
+| the other seven | why |
+|---|---|
+| `late_ctrl_c_destroys_a_finished_fit`, `leader_loss_misreports_the_recovery`, `interrupted_restore_runs_later`, `faults_hold_a_coarse_fit` | They held by chance, and are marked `racy` |
+| `old_submit_brings_a_job_back`, `inputs_are_never_freed` | They need over the 600 s that they were given |
+| `pip_command_in_a_folder_with_a_space` | There was no wheel |
+
+The fixes were checked with the long cases' first form. `./run test cases` has not yet run as a whole.
+`leads/job_finishes_beside_a_fallback` gives no verdict since second copies are made at once, and needs a new setup.
+
+## Testers
+
+| part | on | finds |
+|---|---|---|
+| the record against the promises, with delayed and reordered packets | 1d86bb1 | judge-1 to -6 |
+| the exchange, saves and recovery | 1d86bb1 | engine-1 |
+| clients and connectors | 1d86bb1 | callers-1 to -10 |
+| the fixes of the client | 936d40a | delivery-1 to -3, all caused by a fix |
+| the fixes of the records | b65abb0 | keepers-1 to -4, the first caused by a fix |
+| the fixes of faults and copies | 77508ae | faults-1 to -4, the third caused by a fix |
+| the fixes of the readers | 7bc1c1b | readers-1 to -9, all caused by a fix |
+| the fixes of fits and models | 7bc1c1b | premises-1 to -7; -1, -6 and -7 were caused or made worse by a fix |
+| the late fixes of the records | 79e00cb | from keepers-5 on |
+
+No tester has tried the fixes of readers-1 to -9, faults-3 and -4, or delivery-3. Several other fixes were only read.
+premises-1, -6 and -7 are open. Their fixes stay, since fits-3 and lab-10 were worse.
+
+## The promises under faults
+
+| on | seed | load | broken |
+|---|---|---|---|
+| 1d86bb1, links with 1 +- 1 ms of delay | 7101 | 141 jobs, 24 faults | 14, from judge-6, audit-2, audit-5, access-6, promises-3 and probably promises-9. One move redid 2% more than its bound, untraced |
+| 2f95400 | 9101 | 233 jobs, 55 faults, 324 recoveries | 5, from the three causes below. 95 held, and 5 had no case. All 431 comparisons of bits held |
+
+- A preview's fibres were crossed once: audit-6, which is open.
+- Five jobs left a node that "can't reach the disks that it needs". That cause is new with network-4's fix, and the checker does not know it. Whether each had a fault behind it was not traced.
+- Of 843 shown steps, one had no pieces on the disks when it was first shown, just after its node's disk had hung. Probably it is recovery-9's fix, which shows an older step while a later save has freed its pieces. It has no case yet.
+
+## Tests that were changed
+Testers read the changes to old tests. These are looser than before, and should be made strict again:
+
+- The simulator's audit skips its checks for a return to a held save, and lets a held step be shown as saved.
+- In `band/test_sleeping.py`, four of six random hearts now run densely, for two. Two tests no longer differentiate `sigma_t`, and nothing bounds the reruns.
+- `cluster/test_trust.py` asks for a least trust of 0.6, for 0.85.
+- Two tests of sources compare only the last iteration's.
+
+The guard's new model of forks was changed three times by its author after it failed: its operator tries again, two kinds of old disk are no longer drawn, and some reported forks pass.
+With orders it failed 3 of 20,000 runs, and seed 4857 still fails: see keepers-5. Without orders it passed 10,000 seeds. The simulator passed some 2,000 seeds on successive builds, not 10,000.
+
+## Full runs of the checks
+- The first, on 5620966, was ended early. It found a wrong new unit test, and a lock that the thread sanitizer took for held after a fork.
+- The second found that `verify` called a job blown up if its loss overflowed: the step of its differences had become NaN.
+
+## Not yet measured
+What the fixes cost the main job, and the real ventricles with a node killed in the reverse pass. The manual's figures are of 0.2.0.
