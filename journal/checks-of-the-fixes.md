@@ -26,7 +26,7 @@ The fixes were checked with the long cases' first form. `./run test cases` has n
 | the fixes of faults and copies | 77508ae | faults-1 to -4, the third caused by a fix |
 | the fixes of the readers | 7bc1c1b | readers-1 to -9, all caused by a fix |
 | the fixes of fits and models | 7bc1c1b | premises-1 to -7; -1, -6 and -7 were caused or made worse by a fix |
-| the late fixes of the records | 79e00cb | from keepers-5 on |
+| the late fixes of the records | 79e00cb | keepers-5 to -8, the last caused by a fix |
 
 No tester has tried the fixes of readers-1 to -9, faults-3 and -4, or delivery-3. Several other fixes were only read.
 premises-1, -6 and -7 are open. Their fixes stay, since fits-3 and lab-10 were worse.
@@ -51,6 +51,7 @@ Testers read the changes to old tests. These are looser than before, and should 
 - Two tests of sources compare only the last iteration's.
 
 The guard's new model of forks was changed three times by its author after it failed: its operator tries again, two kinds of old disk are no longer drawn, and some reported forks pass.
+A tester found that this excuses more than the manual: with one listed keeper, any fork after an order skips the last check for lost writes.
 With orders it failed 3 of 20,000 runs, and seed 4857 still fails: see keepers-5. Without orders it passed 10,000 seeds. The simulator passed some 2,000 seeds on successive builds, not 10,000.
 
 ## Full runs of the checks

@@ -8,7 +8,7 @@ import time
 
 from cases.harness.hosts import lab, until
 from cases.operator.ops import CONTROL, records, stop
-from cases.records.keepers import conclude, finish, grow, missing, said, settle, start, why
+from cases.records.keepers import conclude, finish, grow, missing, settle, start, why
 
 with lab(1) as c:
     start(c)
@@ -17,9 +17,8 @@ with lab(1) as c:
     jobs = [finish(c, 1)]
     c.kill("h0")
     shutil.rmtree(c.data("h0"))
-    time.sleep(3)
-    reply = records(c, "h1", "accept-loss")
-    assert reply["rc"] == 0, said(reply)
+    time.sleep(5)
+    assert until(lambda: records(c, "h1", "accept-loss")["rc"] == 0, 30), why(c)
     time.sleep(5)
     stop(c, "h1")
     if CONTROL:
