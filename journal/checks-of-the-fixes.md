@@ -57,6 +57,7 @@ With orders it failed 3 of 20,000 runs, and seed 4857 still fails: see keepers-5
 ## Full runs of the checks
 - The first, on 5620966, was ended early. It found a wrong new unit test, and a lock that the thread sanitizer took for held after a fork.
 - The second found that `verify` called a job blown up if its loss overflowed: the step of its differences had become NaN.
+- The third, the first with no `PYTHONPATH` set, found that the child which reads a mesh did not find the package where only `sys.path` had it.
 
 ## Not yet measured
 What the fixes cost the main job, and the real ventricles with a node killed in the reverse pass. The manual's figures are of 0.2.0.

@@ -5,6 +5,7 @@ what it declares, and a child process, which runs this module, reads it first.
 """
 
 import mmap
+import os
 import re
 import subprocess
 import sys
@@ -48,6 +49,8 @@ def read_whole(file: Path) -> tuple[Any, bool]:
             raise BadInputError(f"{damaged}; if it is whole text, end its last line")
     child = subprocess.run(
         [sys.executable, "-m", __name__, file.absolute()],
+        # The program may have found this package by a path that it added itself.
+        env=os.environ | {"PYTHONPATH": os.pathsep.join(sys.path)},
         capture_output=True,
         text=True,
         errors="replace",
