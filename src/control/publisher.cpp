@@ -12,6 +12,13 @@ Publisher::Publisher(Host& host, Recorder& recorder, StateUpdate head,
       publish_(std::move(publish)),
       trigger_(host, [this] { flush(); }) {}
 
+void Publisher::open() {
+  recorder_.then([this] {
+    is_open_ = true;
+    flush_soon();
+  });
+}
+
 void Publisher::tell(const TreeNode& tree_node) {
   slots_ = std::max(slots_, tree_node.slot + 1);
   recorder_.then([this, tree_node] {
@@ -46,7 +53,7 @@ void Publisher::flush_soon() {
 }
 
 void Publisher::flush() {
-  if (!std::exchange(changed_, false)) return;
+  if (!is_open_ || !std::exchange(changed_, false)) return;
   head_.since = head_.version++;
   StateUpdate update = head_;
   for (auto& [name, tree_node] : std::exchange(nodes_, {})) {

@@ -14,6 +14,8 @@ class Publisher {
   Publisher(Host& host, Recorder& recorder, StateUpdate head,
             std::function<void(const StateUpdate&)> publish);
 
+  /// Nothing is published before this, since the first update must have all members.
+  void open();
   /// Each is published once all changes so far are recorded.
   void tell(const TreeNode& tree_node);
   void tell(const JobNotice& notice);
@@ -35,6 +37,7 @@ class Publisher {
   std::function<void(const StateUpdate&)> publish_;
   std::map<NodeName, TreeNode> nodes_;
   std::map<JobId, JobNotice> notices_;
+  bool is_open_ = false;
   bool changed_ = false;
   std::uint32_t slots_ = 0;
   Trigger trigger_;

@@ -8,6 +8,7 @@
 
 #include "base/codec.hpp"
 #include "model/registry.hpp"
+#include "protocol/work_meter.hpp"
 
 namespace adhex::control {
 namespace {
@@ -78,11 +79,14 @@ bool have_one_source(const Job& one, const Job& other) {
 
 template <class T>
 Record to_record(std::string key, const T& value) {
-  return {std::move(key), encode(std::tuple(record_format, encode(value)))};
+  Record record{std::move(key), encode(std::tuple(record_format, encode(value)))};
+  count_coding(record.value);
+  return record;
 }
 
 template <class T>
 T from_record(const Record& record) {
+  count_coding(record.value);
   try {
     const auto [format, payload] = decode<std::tuple<std::uint32_t, Bytes>>(record.value);
     if (format > record_format) {

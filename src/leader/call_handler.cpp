@@ -6,6 +6,7 @@
 #include "protocol/footprint.hpp"
 #include "protocol/limits.hpp"
 #include "protocol/upgrade.hpp"
+#include "protocol/work_meter.hpp"
 #include "queues/queues.hpp"
 
 namespace adhex::leader {
@@ -16,9 +17,14 @@ using control::ResultRecord;
 
 namespace {
 
+constexpr Duration longest_unread = 2s;
+
 std::vector<Hash> inputs_of(const Job& job) {
   std::set<Hash> contents;
-  for (const auto& [name, pieces] : job.inputs) contents.insert(pieces.begin(), pieces.end());
+  for (const auto& [name, pieces] : job.inputs) {
+    count_work(pieces.size() * 200ns);
+    contents.insert(pieces.begin(), pieces.end());
+  }
   return {contents.begin(), contents.end()};
 }
 
@@ -35,34 +41,62 @@ jobs::Layout layout_of(const Job& job) {
 }  // namespace
 
 CallHandler::CallHandler(Parts parts)
-    : context_(parts), attendance_(parts.host, parts.job_table), wake_(parts.host, [this] {
-        for (auto next = open_.begin(); next != open_.end();) attempt(Ticket(next++->first));
+    : context_(parts),
+      attendance_(parts.host, parts.job_table),
+      backlog_(parts.host),
+      wake_(parts.host, [this] {
+        for (const auto& [ticket, open] : open_) attempt(ticket);
       }) {}
 
+/// A call that has waited long is dropped, or a busy leader would answer only callers who have
+/// given up. Its node repeats it while the caller waits.
 void CallHandler::receive(const NodeName& from, const control::Call& call) {
   const Ticket ticket{from, call.id};
-  if (open_.contains(ticket)) return;
-  jobs::Request request = jobs::decode_request(call.request);
-  const User user{call.user, call.is_operator};
-  if (auto* submit = std::get_if<jobs::Submit>(&request)) submit->job.owner = user.owner();
-  const Duration patience = jobs::patience_of(request);
-  open_[ticket] = {ticket, user, std::move(request), patience > Duration{}};
-  attempt(ticket);
-  if (patience == Duration{}) return;
-  context_.host.after(patience, lifetime_.bind([this, ticket] {
+  if (open_.contains(ticket) || !unread_.insert(ticket).second) return;
+  const auto step = [this, ticket, call, came = context_.host.now()] {
+    unread_.erase(ticket);
+    if (context_.host.now() - came < longest_unread) read(ticket, call);
+  };
+  backlog_.add(step, call.user);
+}
+
+void CallHandler::read(const Ticket& ticket, const control::Call& call) {
+  Open& open = open_[ticket] = {ticket, {call.user, call.is_operator}};
+  attempt_now(ticket, [&](Open& /*open*/) {
+    count_coding(call.request);
+    open.request = jobs::decode_request(call.request);
+    if (auto* submit = std::get_if<jobs::Submit>(&open.request))
+      submit->job.owner = open.user.owner();
+    open.patient = jobs::patience_of(open.request) > Duration{};
+    return serve(open);
+  });
+  if (!open.patient) return;
+  context_.host.after(jobs::patience_of(open.request), lifetime_.bind([this, ticket] {
     if (open_.contains(ticket)) open_.at(ticket).patient = false;
     attempt(ticket);
   }));
 }
 
-void CallHandler::attempt(const Ticket& ticket) {
-  attempt(ticket, [this](Open& open) -> Served {
-    if (open.busy) return std::nullopt;
-    return std::visit([&](const auto& call) { return serve(open, call); }, open.request);
-  });
+CallHandler::Served CallHandler::serve(Open& open) {
+  open.due = false;
+  if (open.busy) return std::nullopt;
+  return std::visit([&](const auto& call) { return serve(open, call); }, open.request);
 }
 
-void CallHandler::attempt(const Ticket& ticket, const std::function<Served(Open&)>& step) {
+void CallHandler::attempt(const Ticket& ticket) {
+  const auto open = open_.find(ticket);
+  if (open == open_.end() || open->second.busy || std::exchange(open->second.due, true)) return;
+  attempt(ticket, [this](Open& open) { return serve(open); });
+}
+
+void CallHandler::attempt(const Ticket& ticket, Step step) {
+  const auto open = open_.find(ticket);
+  if (open == open_.end()) return;
+  backlog_.add([this, ticket, step = std::move(step)] { attempt_now(ticket, step); },
+               open->second.user.name);
+}
+
+void CallHandler::attempt_now(const Ticket& ticket, const Step& step) {
   const auto open = open_.find(ticket);
   if (open == open_.end()) return;
   Served reply;
@@ -73,7 +107,10 @@ void CallHandler::attempt(const Ticket& ticket, const std::function<Served(Open&
   }
   if (!reply) return;
   open->second.busy = true;
-  context_.recorder.then([this, ticket, bytes = jobs::encode_reply(*reply)] {
+  const Bytes bytes = jobs::encode_reply(*reply);
+  count_coding(bytes);
+  count_work(50us);  // To send it.
+  context_.recorder.then([this, ticket, bytes] {
     open_.erase(ticket);
     send(context_.host, ticket.first, control::Answer{ticket.second, bytes});
   });
@@ -118,7 +155,7 @@ CallHandler::Served CallHandler::load_result(Open& open, JobId id,
   open.busy = true;
   auto loaded = [this, ticket = open.ticket, make_reply = std::move(make_reply)](
                     const std::optional<std::vector<Record>>& found) {
-    attempt(ticket, [&](Open& /*open*/) -> Served {
+    attempt(ticket, [found, make_reply](Open& /*open*/) -> Served {
       if (!found || found->empty()) return jobs::Unavailable{"the result's record is out of reach"};
       return make_reply(control::from_record<ResultRecord>(found->front()));
     });
@@ -155,7 +192,8 @@ CallHandler::Served CallHandler::serve(Open& open, const jobs::Submit& call) {
   context_.services.find_inputs(
       call.job.owner, inputs_of(call.job),
       lifetime_.bind([this, ticket = open.ticket](std::vector<Hash> missing) {
-        attempt(ticket, [&](Open& open) { return take(open, std::move(missing)); });
+        attempt(ticket,
+                [this, missing = std::move(missing)](Open& open) { return take(open, missing); });
       }));
   return std::nullopt;
 }

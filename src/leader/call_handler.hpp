@@ -1,9 +1,12 @@
 // Answers clients' calls on the leader. Every reply, even "no such job", waits until the state
 // that it was read from is recorded and this node is known to have led after the call came.
+// Calls are served in slices, and users take turns.
 #pragma once
 
 #include <map>
+#include <set>
 
+#include "control/backlog.hpp"
 #include "control/local_services.hpp"
 #include "control/node_settings.hpp"
 #include "leader/status_builder.hpp"
@@ -46,12 +49,17 @@ class CallHandler {
     jobs::Request request;
     bool patient = false;  ///< Whether it may still wait for a change.
     bool busy = false;     ///< Whether something that it started will answer it.
+    bool due = false;      ///< Whether a look at it is in the backlog.
     bool looked = false;   ///< Whether the job's arrays have been looked for.
   };
   /// Nothing: the call waits, or is busy.
   using Served = std::optional<jobs::Reply>;
+  using Step = std::function<Served(Open&)>;
 
-  void attempt(const Ticket& ticket, const std::function<Served(Open&)>& step);
+  void read(const Ticket& ticket, const control::Call& call);
+  void attempt_now(const Ticket& ticket, const Step& step);
+  /// These two wait in the backlog.
+  void attempt(const Ticket& ticket, Step step);
   void attempt(const Ticket& ticket);
   JobSeal seal_of(const control::JobRecord& record) const;
   const control::JobRecord& readable(const User& user, JobId id, JobSeal seal) const;
@@ -62,6 +70,7 @@ class CallHandler {
   const control::JobRecord* resume(const User& user, const jobs::Submit& call);
   jobs::Reply take(const Open& open, std::vector<Hash> missing, bool same_job = false);
 
+  Served serve(Open& open);
   Served serve(Open& open, const jobs::GetView& call);
   Served serve(Open& open, const jobs::Submit& call);
   Served serve(Open& open, const jobs::Status& call);
@@ -73,7 +82,9 @@ class CallHandler {
 
   Parts context_;
   queues::Attendance attendance_;
+  std::set<Ticket> unread_;
   std::map<Ticket, Open> open_;
+  control::Backlog backlog_;
   control::Trigger wake_;
   Lifetime lifetime_;
 };

@@ -16,18 +16,25 @@ namespace adhex::leader {
 namespace keys = control::keys;
 using recovery::Epochs;
 
+namespace {
+
+constexpr std::size_t most_early = 4096;
+/// By then its sender has repeated it, or has given up.
+constexpr Duration early_lasts = 2s;
+
+}  // namespace
+
 class Leader::Parts {
  public:
-  Parts(const Context& context, const control::LeaderId& self, control::Recorder& recorder)
+  /// `job_table` is loaded.
+  Parts(const Context& context, const control::LeaderId& self, control::Recorder& recorder,
+        control::Publisher& publisher, queues::JobTable& job_table)
       : host_(context.host),
         recorder_(recorder),
         state_(context.tree.state()),
         founded_(context.records.line().life),
-        publisher_(host_, recorder,
-                   {self, 0, 0, context.settings.single_machine, context.settings.silence},
-                   [&tree = context.tree, self](const control::StateUpdate& news) {
-                     tree.receive(self.name, news);
-                   }),
+        publisher_(publisher),
+        job_table_(job_table),
         members_(host_, recorder, publisher_, context.settings,
                  {std::bind_front(&Epochs::lose, &epochs_),
                   std::bind_front(&Epochs::welcome_back, &epochs_),
@@ -43,7 +50,6 @@ class Leader::Parts {
                   {[this] { scheduler_.reconsider(); },
                    std::bind_front(&recovery::Standbys::expect_loss, &standbys_),
                    std::bind_front(&Epochs::lose_link, &epochs_)}),
-        job_table_(host_, recorder, publisher_, [this] { changed(); }),
         epochs_(host_, recorder, publisher_, members_, copy_watch_, detector_, job_table_,
                 !context.settings.computes),
         held_saves_(host_, context.services, job_table_, epochs_),
@@ -54,7 +60,7 @@ class Leader::Parts {
                     {std::bind_front(&Epochs::yield, &epochs_),
                      std::bind_front(&Epochs::move_now, &epochs_)},
                     placer_),
-        standbys_(host_, members_, job_table_.live(), placer_),
+        standbys_(host_, members_, job_table_, placer_),
         named_inputs_(host_, context.records, recorder, job_table_),
         lost_results_(host_, context.records, context.services, job_table_),
         status_builder_(host_, context.records, members_, copy_watch_, detector_, job_table_,
@@ -64,21 +70,21 @@ class Leader::Parts {
                 lost_results_}) {}
 
   /// The nodes are taken to be as recorded, until the tree or a driver says otherwise.
-  void open(const std::vector<Record>& records, const NodeName& previous) {
-    publisher_.set_life(life_of(records));
+  void open(const std::vector<Record>& records, bool inherited, const NodeName& previous) {
+    publisher_.set_life(life_of(records, inherited));
     for (const Record& record : records) {
-      record.key.starts_with(keys::node) ? members_.load(record) : job_table_.load(record);
+      if (record.key.starts_with(keys::node)) members_.load(record);
     }
-    for (const Record& record : records) {
-      if (record.key.starts_with(setback_prefix)) job_table_.skip_forgotten(record);
-    }
-    job_table_.upgrade_jobs();
     detector_.inherit(state_.silence());
+    publisher_.open();
     const std::optional<Duration> heard = host_.last_heard(previous);
     const Duration silent = heard ? host_.now() - *heard : detector_.silence();
     detector_.suspect(previous, silent);
     // Jobs' times went on while nobody led. Drivers that are left will give them exactly.
-    for (auto& [id, live] : job_table_.live()) live.aged -= std::min(silent, detector_.silence());
+    for (placement::LiveJob& live : job_table_.started()) {
+      live.aged -= std::min(silent, detector_.silence());
+      live.driver_heard = host_.now();
+    }
     lost_results_.look_at_all_soon();
     changed();
   }
@@ -111,20 +117,20 @@ class Leader::Parts {
                message);
   }
 
- private:
-  /// The first leader records it, and draws it if the records came without one.
-  ClusterLife life_of(const std::vector<Record>& records) {
-    const auto found = std::ranges::find(records, keys::life, &Record::key);
-    if (found != records.end()) return control::from_record<ClusterLife>(*found);
-    const ClusterLife life =
-        founded_.id != 0 ? founded_ : ClusterLife{host_.random() | 1, !records.empty()};
-    recorder_.change({{control::to_record(keys::life, life)}});
-    return life;
-  }
-
   void changed() {
     scheduler_.reconsider();
     calls_.wake();
+  }
+
+ private:
+  /// The first leader records it, and draws it if the records came without one.
+  ClusterLife life_of(const std::vector<Record>& records, bool inherited) {
+    const auto found = std::ranges::find(records, keys::life, &Record::key);
+    if (found != records.end()) return control::from_record<ClusterLife>(*found);
+    const ClusterLife life =
+        founded_.id != 0 ? founded_ : ClusterLife{host_.random() | 1, inherited};
+    recorder_.change({{control::to_record(keys::life, life)}});
+    return life;
   }
 
   /// An epoch that began on one machine saves nothing. A fit loses at most an iteration by
@@ -177,11 +183,11 @@ class Leader::Parts {
   control::Recorder& recorder_;
   const control::ClusterState& state_;
   ClusterLife founded_;
-  control::Publisher publisher_;
+  control::Publisher& publisher_;
+  queues::JobTable& job_table_;
   membership::MemberTable members_;
   membership::CopyWatch copy_watch_;
   membership::FailureDetector detector_;
-  queues::JobTable job_table_;
   Epochs epochs_;
   recovery::HeldSaves held_saves_;
   placement::Placer placer_;
@@ -201,7 +207,16 @@ Leader::Leader(Context context, const control::LeaderId& self, NodeName previous
       previous_(std::move(previous)),
       ended_(std::move(ended)),
       recorder_(context_.host, context_.records, self, context_.settings.silence,
-                [this] { ended_({}); }) {
+                [this] { ended_({}); }),
+      publisher_(
+          context_.host, recorder_,
+          {self, 0, 0, context_.settings.single_machine, context_.settings.silence},
+          [this](const control::StateUpdate& news) { context_.tree.receive(self_.name, news); }),
+      job_table_(context_.host, recorder_, publisher_,
+                 [this] {
+                   if (parts_) parts_->changed();
+                 }),
+      opening_(context_.host) {
   load();
 }
 
@@ -210,39 +225,68 @@ Leader::~Leader() = default;
 void Leader::load() {
   context_.records.load(keys::state,
                         lifetime_.bind([this](std::optional<std::vector<Record>> found) {
-                          found ? start_serving(*found)
+                          found ? read(std::move(*found))
                                 : context_.host.after(50ms, lifetime_.bind([this] { load(); }));
                         }));
 }
 
-void Leader::start_serving(const std::vector<Record>& records) {
-  parts_ = std::make_unique<Parts>(context_, self_, recorder_);
-  try {
-    parts_->open(records, previous_);
-  } catch (const Failure& failure) {
-    recorder_.forget();
-    parts_.reset();
-    ended_(failure.what());
-    return;
+/// Nothing is changed until all records have been read, and no part acts before all jobs are in.
+void Leader::read(std::vector<Record> records) {
+  record_count_ = records.size();
+  for (Record& record : records) {
+    open_by([this, record = std::move(record)] {
+      if (record.key.starts_with(keys::node)) {
+        control::from_record<control::NodeRecord>(record);
+      } else if (record.key == keys::life) {
+        control::from_record<ClusterLife>(record);
+      } else {
+        return job_table_.load(record);
+      }
+      cluster_records_.push_back(record);
+    });
   }
-  spdlog::info("{} leads in term {}, with {} records", self_.name, self_.term, records.size());
-  for (const auto& [from, message] : std::exchange(early_, {})) {
+  open_by([this] {
+    for (const auto& [id, live] : job_table_.live())
+      open_by([this, id = id] { job_table_.adopt(id); });
+    open_by([this] { start_serving(); });
+  });
+}
+
+void Leader::open_by(Callback step) {
+  opening_.add([this, step = std::move(step)] {
     try {
-      receive(from, message);
+      step();
     } catch (const Failure& failure) {
-      spdlog::warn("dropped a message from {}: {}", from, failure.what());
+      opening_.clear();
+      recorder_.forget();
+      parts_.reset();
+      ended_(failure.what());
     }
+  });
+}
+
+void Leader::start_serving() {
+  job_table_.finish_loading();
+  parts_ = std::make_unique<Parts>(context_, self_, recorder_, publisher_, job_table_);
+  parts_->open(cluster_records_, record_count_ > 0, previous_);
+  spdlog::info("{} leads in term {}, with {} records", self_.name, self_.term, record_count_);
+  for (Early& early : std::exchange(early_, {})) {
+    opening_.add([this, early = std::move(early)] {
+      try {
+        if (context_.host.now() - early.came < early_lasts) receive(early.from, early.message);
+      } catch (const Failure& failure) {
+        spdlog::warn("dropped a message from {}: {}", early.from, failure.what());
+      }
+    });
   }
 }
 
-/// What comes before the records are loaded is kept, so that nobody has to wait for a repeat.
+/// What comes shortly before the records are loaded is kept, so that nobody has to wait for a
+/// repeat.
 void Leader::receive(const NodeName& from, const control::Message& message) {
-  constexpr std::size_t most_early = 4096;
-  if (parts_) {
-    parts_->receive(from, message);
-  } else if (early_.size() < most_early) {
-    early_.emplace_back(from, message);
-  }
+  if (parts_) return parts_->receive(from, message);
+  if (early_.size() == most_early) early_.pop_front();
+  early_.push_back({context_.host.now(), from, message});
 }
 
 }  // namespace adhex::leader

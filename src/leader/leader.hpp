@@ -2,13 +2,16 @@
 // nodes and clients until it is deposed.
 #pragma once
 
+#include <deque>
 #include <functional>
 #include <memory>
 
+#include "control/backlog.hpp"
 #include "control/local_services.hpp"
 #include "control/node_settings.hpp"
 #include "control/recorder.hpp"
 #include "membership/heartbeat_tree.hpp"
+#include "queues/job_table.hpp"
 
 namespace adhex::leader {
 
@@ -34,16 +37,29 @@ class Leader {
 
  private:
   class Parts;
+  struct Early {
+    Duration came;
+    NodeName from;
+    control::Message message;
+  };
   void load();
-  void start_serving(const std::vector<Record>& records);
+  void read(std::vector<Record> records);
+  /// If the step fails, so does the term.
+  void open_by(Callback step);
+  void start_serving();
 
   Context context_;
   control::LeaderId self_;
   NodeName previous_;
   std::function<void(const std::optional<std::string>&)> ended_;
   control::Recorder recorder_;
+  control::Publisher publisher_;
+  queues::JobTable job_table_;
+  std::size_t record_count_ = 0;
+  std::vector<Record> cluster_records_;  ///< Those that are of no job.
   std::unique_ptr<Parts> parts_;
-  std::vector<std::pair<NodeName, control::Message>> early_;
+  std::deque<Early> early_;
+  control::Backlog opening_;
   Lifetime lifetime_;
 };
 

@@ -29,19 +29,21 @@ constexpr double tolerated_slack = 0.05;
 constexpr Duration gathering_time = 5s;
 /// A cluster that lives for one job does not get back a node whose process has ended.
 constexpr Duration passing_absence = 60s;
+/// For an operator who has started the nodes without their plug-ins.
+constexpr Duration time_to_bring_a_model = 30s;
 /// No job is made to give up memory that others will free sooner than this.
 constexpr double worth_waiting_seconds = 20;
 
 /// How long a job of so many seconds can be expected to wait for memory.
 double patience(double seconds) { return std::max(worth_waiting_seconds, 2 * seconds); }
 
-bool is_free(const LiveJob& small, const queues::JobTable& job_table) {
+bool is_free(const LiveJob& small, const Occupancy& occupancy) {
   int jobs = 1;
   double core_seconds = small.demand.core_seconds;
-  for (const auto& [id, other] : job_table.live()) {
-    if (other.user != small.user || !holds_nodes(other) || !is_small(other)) continue;
+  for (const auto& [id, other] : occupancy.jobs()) {
+    if (other->user != small.user || !is_small(*other)) continue;
     ++jobs;
-    core_seconds += other.demand.core_seconds;
+    core_seconds += other->demand.core_seconds;
   }
   return jobs <= free_small_jobs && core_seconds <= free_core_seconds;
 }
@@ -71,23 +73,75 @@ bool Scheduler::gathering() const {
          host_.now() - began_ < gathering_time;
 }
 
+void Scheduler::reconsider() {
+  wanted_again_ = true;
+  if (!busy_) trigger_.pull((members_.nodes().size() + blocks_held_) * 20us);
+}
+
 void Scheduler::run() {
-  blocks_held_ = 0;
+  const auto next = [this] {
+    busy_ = false;
+    if (pass_) return run();
+    if (wanted_again_) reconsider();
+  };
+  const Slice turn;
+  busy_ = true;
+  go_on();
+  turn.is_over() ? host_.after(turn.rest(), lifetime_.bind(next)) : next();
+}
+
+void Scheduler::go_on() {
+  if (!pass_) {
+    blocks_held_ = 0;
+    wanted_again_ = false;
+  }
   const auto waits = [](const auto& live) { return !live.second.run.active; };
   if (!job_table_.live().contains(wanted_by_) || job_table_.live().at(wanted_by_).run.active)
     wanted_.clear();
-  if (std::ranges::none_of(job_table_.live(), waits) || gathering()) return;
-  Pass pass{Occupancy(members_, job_table_.live(), host_.name())};
-  pass.fair = fair_share(job_table_.live(), pass.occupancy);
-  for (auto& [id, live] : job_table_.live()) {
-    live.wants_memory = false;
-    if (!std::exchange(live.wants_nodes, false)) live.wants_nodes_since = host_.now();
-    if (live.run.epoch > 0 && !live.run.active) resume(live, pass);
+  if (std::ranges::none_of(job_table_.live(), waits) || gathering()) return pass_.reset();
+  Occupancy occupancy(members_, job_table_.live(), host_.name());
+  if (pass_) {
+    pass_->occupancy = std::move(occupancy);
+  } else {
+    const double fair = fair_share(job_table_.live(), occupancy);
+    pass_ = {std::move(occupancy), fair};
   }
-  admit(pass);
+  const Slice slice;
+  if (resume_all(*pass_, slice) && admit_all(*pass_, slice)) pass_.reset();
   for (const auto& [id, reason] : std::exchange(refusals_, {})) {
     job_table_.drop(id, JobState::refused, reason);
   }
+}
+
+/// Every slice begins with these, so that no recovery waits for a long line of new jobs. Like
+/// admit_all(), it returns false if the slice ended first.
+bool Scheduler::resume_all(Pass& pass, const Slice& slice) {
+  for (LiveJob& live : job_table_.started()) {
+    if (live.run.active || pass.held.contains(live.id)) continue;
+    if (slice.is_over()) return false;
+    forget_wants(live);
+    resume(live, pass);
+  }
+  return true;
+}
+
+bool Scheduler::admit_all(Pass& pass, const Slice& slice) {
+  if (!pass.line) {
+    const std::vector<JobId> line = waiting_line(job_table_.live(), pass.occupancy);
+    pass.line.emplace(line.begin(), line.end());
+  }
+  for (std::deque<JobId>& line = *pass.line; !line.empty(); line.pop_front()) {
+    if (slice.is_over()) return false;
+    count_work(500ns);
+    const auto live = job_table_.live().find(line.front());
+    if (live != job_table_.live().end()) admit_in_lane(live->second, pass);
+  }
+  return true;
+}
+
+void Scheduler::forget_wants(LiveJob& live) {
+  live.wants_memory = false;
+  if (!std::exchange(live.wants_nodes, false)) live.wants_nodes_since = host_.now();
 }
 
 /// A job waits for the verdict on its nodes, or it might be given to a second one that has died.
@@ -98,7 +152,9 @@ void Scheduler::resume(LiveJob& live, Pass& pass) {
   }
   if (holds_nodes(live)) pass.occupancy.subtract(live);
   avoid_all_it_can(live);
-  if (!place(live, placer_.next(live, pass.occupancy, pass.fair), pass)) hold(live, pass);
+  if (place(live, placer_.next(live, pass.occupancy, pass.fair), pass)) return;
+  hold(live, pass);
+  pass.held.insert(live.id);
 }
 
 /// If the job does not fit without the nodes on which it has failed, it takes the earliest back.
@@ -114,30 +170,50 @@ void Scheduler::avoid_all_it_can(LiveJob& live) {
   while (!fits_with(taken_back)) ++taken_back;
 }
 
-/// Once one of a user's jobs has to wait, so do their later ones of its size.
-void Scheduler::admit(Pass& pass) {
-  std::map<std::pair<std::string, bool>, JobId> first_to_wait;
-  for (const JobId id : waiting_line(job_table_.live(), pass.occupancy)) {
-    LiveJob& live = job_table_.live().at(id);
-    const std::pair lane(live.user, is_small(live));
-    if (first_to_wait.contains(lane)) {
-      live.waits_for = fmt::format("job {} to start", first_to_wait.at(lane));
-    } else if (!is_due(live, pass)) {
-      if (fill_gaps(live, pass)) continue;
-      live.waits_for = fmt::format("its turn: {} holds a fair share of the threads", live.user);
-    } else if (!may_pass(live, pass)) {
-      live.waits_for = fmt::format("job {}, which waits for memory", pass.blocked->first);
-    } else if (auto plan = placer_.best(live, pass.occupancy, pass.fair); !plan) {
-      hold(live, pass);
-    } else if (!holds_out(live, *plan, pass)) {
-      place(live, std::move(plan), pass);
-    }
-    if (!live.run.active) first_to_wait.emplace(lane, id);
+/// Once one of a user's jobs has to wait, so do their later ones of its size, unless it waits for
+/// more nodes. Thousands may do that for days, so a pass gives those behind the first only a
+/// slice, and they are planned again in a tenth of the leader's time.
+void Scheduler::admit_in_lane(LiveJob& live, Pass& pass) {
+  const Lane lane(live.user, is_small(live));
+  const auto stop_at = [&](JobId id) { pass.stopped[lane] = fmt::format("job {} to start", id); };
+  const bool is_behind = pass.passed_over.contains(lane);
+  if (is_behind && live.wants_nodes && host_.now() < live.wants_nodes_until) return;
+  if (is_behind && pass.work_behind_those >= Slice::length && !pass.stopped.contains(lane)) {
+    wanted_again_ = true;
+    if (live.wants_nodes) return;
+    stop_at(pass.passed_over.at(lane));
+  }
+  forget_wants(live);
+  if (const auto stopped = pass.stopped.find(lane); stopped != pass.stopped.end()) {
+    live.waits_for = stopped->second;
+    return;
+  }
+  const Slice planning;
+  admit(live, pass);
+  if (live.run.active || refusals_.contains(live.id)) return;
+  if (!live.wants_nodes) return stop_at(live.id);
+  pass.passed_over.emplace(lane, live.id);
+  if (!is_behind) return;
+  pass.work_behind_those += planning.work();
+  last_recheck_ = std::max(last_recheck_, host_.now() + 1s) + 10 * planning.work();
+  live.wants_nodes_until = last_recheck_;
+}
+
+void Scheduler::admit(LiveJob& live, Pass& pass) {
+  if (!is_due(live, pass)) {
+    if (fill_gaps(live, pass)) return;
+    live.waits_for = fmt::format("its turn: {} holds a fair share of the threads", live.user);
+  } else if (!may_pass(live, pass)) {
+    live.waits_for = fmt::format("job {}, which waits for memory", pass.blocked->first);
+  } else if (auto plan = placer_.best(live, pass.occupancy, pass.fair); !plan) {
+    hold(live, pass);
+  } else if (!holds_out(live, *plan, pass)) {
+    place(live, std::move(plan), pass);
   }
 }
 
 bool Scheduler::is_due(const LiveJob& live, const Pass& pass) const {
-  if (is_small(live) && is_free(live, job_table_)) return true;
+  if (is_small(live) && is_free(live, pass.occupancy)) return true;
   const double idle = pass.occupancy.idle_threads();
   const double room = std::max(pass.fair - pass.occupancy.holdings()[live.user], idle);
   return room >= std::min<double>(live.demand.blocks.size(), pass.fair) / 2 ||
@@ -179,6 +255,8 @@ void Scheduler::begin(LiveJob& live, Plan plan, const std::map<NodeName, std::ui
   std::vector<Share> shares = pass.occupancy.shares(live, plan, wanted);
   epochs_.begin(live, std::move(plan.placement), std::move(shares));
   pass.occupancy.add(live);
+  live.lacks_model_since.reset();
+  count_work(job_table_.kept().at(live.id).bytes * 10ns);  // For its assignment.
 }
 
 /// Those that stall, or on which it was stuck: from the next pass on, if it fits only with them.
@@ -200,11 +278,8 @@ void Scheduler::hold(LiveJob& live, Pass& pass) {
   if (takes_doubtful_nodes(live)) return;
   const bool all_known = members_.nodes().size() >= settings_.expected_nodes;
   const std::optional<std::string> never = placer_.never_fits(live, pass.occupancy);
-  if (never && all_known && live.run.epoch == 0) refusals_[live.id] = *never;
-  double longest = 0;
-  for (const auto& [id, other] : job_table_.live()) {
-    if (other.run.active && !is_small(other)) longest = std::max(longest, other.seconds_left());
-  }
+  const bool hopeless = live.run.epoch == 0 || has_lost_its_model(live, pass);
+  if (never && all_known && hopeless) refusals_[live.id] = *never;
   if (never || !placer_.plan(live, Occupancy(members_, host_.name()), Scope::up)) {
     live.waits_for = never ? "more nodes, since " + *never
                            : "nodes: too few are up and can reach each other to hold its blocks";
@@ -219,10 +294,25 @@ void Scheduler::hold(LiveJob& live, Pass& pass) {
   live.waits_for = "memory that other jobs hold";
   live.wants_memory = true;
   if (pass.blocked) return;
+  double longest = 0;
+  for (const LiveJob& other : job_table_.started()) {
+    if (other.run.active && !is_small(other)) longest = std::max(longest, other.seconds_left());
+  }
   pass.blocked = {live.id, longest};
   if (const auto plan = placer_.plan(live, pass.occupancy.squeezed(), Scope::up)) {
     make_room(live, *plan, pass.occupancy);
   }
+}
+
+/// A started job that lacks memory waits, since a machine may be added. But a model's version that
+/// no member has, up or down, has been replaced.
+bool Scheduler::has_lost_its_model(LiveJob& live, const Pass& pass) {
+  if (!pass.occupancy.candidates(live.job, Scope::empty).empty()) {
+    live.lacks_model_since.reset();
+    return false;
+  }
+  if (!live.lacks_model_since) live.lacks_model_since = host_.now();
+  return host_.now() - *live.lacks_model_since > time_to_bring_a_model;
 }
 
 /// Only a machine that is being called shows whether the process has ended.
@@ -283,7 +373,7 @@ bool Scheduler::holds_out(LiveJob& live, const Plan& plan, Pass& pass) {
 bool Scheduler::squeeze(const LiveJob& live, const Plan& plan,
                         const std::map<NodeName, std::uint64_t>& kept, double longest) {
   bool any = false;
-  for (auto& [id, other] : job_table_.live()) {
+  for (LiveJob& other : job_table_.started()) {
     const control::RunRecord& run = other.run;
     if (!holds_nodes(other) || (!other.can_yield() && !other.yield)) continue;
     if (other.seconds_left() < worth_waiting_seconds || other.seconds_left() > longest) continue;

@@ -1,12 +1,14 @@
 // Decides when each job gets nodes. It runs whenever something has changed. journal/sharing.md has
-// the rules.
+// the rules. A pass over the waiting jobs takes as many slices as it needs.
 #pragma once
 
+#include <deque>
 #include <map>
 #include <set>
 
 #include "control/node_settings.hpp"
 #include "placement/placer.hpp"
+#include "protocol/work_meter.hpp"
 #include "recovery/epochs.hpp"
 
 namespace adhex::leader {
@@ -18,21 +20,33 @@ class Scheduler {
             queues::JobTable& job_table, recovery::Epochs& epochs, const placement::Placer& placer);
 
   /// Passes are spaced by what they cost: the nodes, and the blocks that were planned in vain.
-  void reconsider() { trigger_.pull((members_.nodes().size() + blocks_held_) * 20us); }
+  void reconsider();
 
  private:
+  /// A user, and whether the job is small.
+  using Lane = std::pair<std::string, bool>;
   /// What one pass has found so far.
   struct Pass {
-    placement::Occupancy occupancy;
+    placement::Occupancy occupancy;  ///< It is made anew for each slice.
     double fair = 0;
     /// If a job waits for memory: which, and in how many seconds it should have it.
     std::optional<std::pair<JobId, double>> blocked;
+    std::set<JobId> held;                   ///< The started jobs that it has found no place for.
+    std::optional<std::deque<JobId>> line;  ///< The new jobs that it has yet to look at.
+    std::map<Lane, std::string> stopped;    ///< What each lane's later jobs wait for.
+    std::map<Lane, JobId> passed_over;      ///< Each lane's first job that wants more nodes.
+    Duration work_behind_those{};
   };
   void run();
+  void go_on();
+  bool resume_all(Pass& pass, const Slice& slice);
+  bool admit_all(Pass& pass, const Slice& slice);
+  void forget_wants(placement::LiveJob& live);
   bool gathering() const;
   void resume(placement::LiveJob& live, Pass& pass);
   void avoid_all_it_can(placement::LiveJob& live);
-  void admit(Pass& pass);
+  void admit_in_lane(placement::LiveJob& live, Pass& pass);
+  void admit(placement::LiveJob& live, Pass& pass);
   bool is_due(const placement::LiveJob& live, const Pass& pass) const;
   bool may_pass(const placement::LiveJob& live, const Pass& pass) const;
   bool fill_gaps(placement::LiveJob& live, Pass& pass);
@@ -41,6 +55,7 @@ class Scheduler {
              const std::map<NodeName, std::uint64_t>& wanted, Pass& pass);
   bool takes_doubtful_nodes(placement::LiveJob& live);
   void hold(placement::LiveJob& live, Pass& pass);
+  bool has_lost_its_model(placement::LiveJob& live, const Pass& pass);
   bool some_node_may_return();
   void make_room(const placement::LiveJob& live, const placement::Plan& plan,
                  const placement::Occupancy& occupancy);
@@ -56,6 +71,10 @@ class Scheduler {
   recovery::Epochs& epochs_;
   const placement::Placer& placer_;
   Duration began_;
+  std::optional<Pass> pass_;
+  bool busy_ = false;          ///< With a slice, or the rest after one.
+  bool wanted_again_ = false;  ///< Something has changed since the last pass began.
+  Duration last_recheck_{};    ///< The latest `wants_nodes_until`.
   std::size_t blocks_held_ = 0;
   /// The memory that the first job to wait for some needs on each node, and that job.
   std::map<NodeName, std::uint64_t> wanted_;

@@ -1,8 +1,10 @@
 #include "leader/status_builder.hpp"
 
 #include <algorithm>
+#include <limits>
 
 #include "protocol/limits.hpp"
+#include "protocol/work_meter.hpp"
 #include "queues/queues.hpp"
 #include "saves/checkpoint_plan.hpp"
 
@@ -26,6 +28,11 @@ std::optional<Position> shown_as_saved(const placement::LiveJob& live) {
   const std::optional<Position> saved = live.saved_position();
   const std::optional<Position>& shown = live.run.shown;
   return saved && shown && saves::comes_before(*shown, *saved) ? shown : saved;
+}
+
+/// Those before it are released.
+std::set<JobId>::const_iterator first_unreleased(const queues::JobTable::Queue& queue) {
+  return queue.live.empty() ? queue.kept.end() : queue.kept.find(*queue.live.begin());
 }
 
 /// A node asks to join every 2 s.
@@ -74,36 +81,46 @@ JobSummary StatusBuilder::summary(const JobRecord& record) const {
   return summary;
 }
 
-JobStatus StatusBuilder::job(const JobRecord& record) const {
-  if (record.summary.state != JobState::queued) return job(record, {});
-  return job(record, forecast(job_table_.live(),
-                              placement::Occupancy(members_, job_table_.live(), host_.name())));
+StatusBuilder::Common StatusBuilder::common() const {
+  Common common{host_.now(), {}, too_few_machines(), saves()};
+  warn_of_one_copy(members_, common.warnings);
+  return common;
 }
 
-JobStatus StatusBuilder::job(const JobRecord& record,
-                             const std::map<JobId, placement::Forecast>& forecasts) const {
+/// A forecast is of all waiting jobs, so it serves for twenty times as long as it took.
+const placement::Forecast& StatusBuilder::forecast_of(JobId id, Duration now) const {
+  if (now > forecasts_until_ || !forecasts_.contains(id)) {
+    const Slice slice;
+    forecasts_ = forecast(job_table_.live(),
+                          placement::Occupancy(members_, job_table_.live(), host_.name()));
+    forecasts_until_ = host_.now() + 20 * slice.work();
+  }
+  return forecasts_.at(id);
+}
+
+JobStatus StatusBuilder::job(const JobRecord& record) const { return job(record, common()); }
+
+JobStatus StatusBuilder::job(const JobRecord& record, const Common& common) const {
+  count_work(2us);
   const JobId id = record.summary.id;
   JobStatus status{summary(record), job_table_.released(record.summary),
                    job_table_.release_waits_for(record.summary), record.steps, record.beats};
   status.leader = host_.name();
   status.abandoned = record.abandoned;
-  warn_of_one_copy(members_, status.warnings);
+  status.warnings = common.warnings;
   if (const auto live = job_table_.live().find(id); live != job_table_.live().end()) {
-    describe(live->second, status);
+    describe(live->second, common, status);
   } else {
     status.epoch = record.epoch;
     status.standing.position = record.position;
     status.standing.fraction_done = record.summary.state == JobState::done ? 1 : 0;
     status.seconds = record.seconds;
   }
-  if (const auto forecast = forecasts.find(id); forecast != forecasts.end()) {
-    status.place_in_line = forecast->second.place;
-    status.expected_start = forecast->second.start;
-  }
   return status;
 }
 
-void StatusBuilder::describe(const placement::LiveJob& live, JobStatus& status) const {
+void StatusBuilder::describe(const placement::LiveJob& live, const Common& common,
+                             JobStatus& status) const {
   const control::RunRecord& run = live.run;
   status.epoch = run.epoch;
   status.standing = live.standing;
@@ -113,7 +130,7 @@ void StatusBuilder::describe(const placement::LiveJob& live, JobStatus& status) 
   if (holds_nodes(live)) status.nodes = run.placement.nodes;
   if (run.seconds) status.seconds = *run.seconds + seconds(host_.now() - live.aged);
   if (live.progress) {
-    if (saves()) status.standing.saved = shown_as_saved(live);
+    if (common.saves) status.standing.saved = shown_as_saved(live);
     status.history = live.progress->history;
     status.recoveries = live.progress->recoveries;
   }
@@ -122,26 +139,35 @@ void StatusBuilder::describe(const placement::LiveJob& live, JobStatus& status) 
                                  live.progress ? live.progress->position : Position{}});
   }
   if (!live.standing.note.empty()) status.warnings.push_back(live.standing.note);
-  if (const auto few = too_few_machines()) status.warnings.push_back(*few);
+  if (common.too_few_machines) status.warnings.push_back(*common.too_few_machines);
+  if (run.epoch > 0) return;
+  const placement::Forecast& forecast = forecast_of(live.id, common.now);
+  status.place_in_line = forecast.place;
+  status.expected_start = forecast.start;
 }
 
 ClusterStatus StatusBuilder::cluster(const User& user) const {
   const placement::Occupancy occupancy(members_, job_table_.live(), host_.name());
   ClusterStatus status{host_.name(), detector_.stamp().term, members_.single_machine(),
                        records_.health().keepers, nodes(user, occupancy)};
+  std::vector<JobId> shown;
+  std::set<JobId> last_released;
   for (const auto& [name, jobs] : job_table_.queues()) {
-    if (may_use(user, name)) status.queues.push_back(queue(name, jobs));
+    if (!may_use(user, name)) continue;
+    status.queues.push_back(queue(name, jobs));
+    auto id = first_unreleased(jobs);
+    shown.insert(shown.end(), id, jobs.kept.end());
+    while (id != jobs.kept.begin()) {
+      last_released.insert(*--id);
+      if (last_released.size() <= released_jobs_shown) continue;
+      if (last_released.extract(last_released.begin()).value() == *id) break;
+    }
   }
-  const std::map<JobId, placement::Forecast> forecasts = forecast(job_table_.live(), occupancy);
-  std::size_t released = 0;
-  for (auto at = job_table_.kept().rbegin(); at != job_table_.kept().rend(); ++at) {
-    const JobRecord& record = at->second;
-    if (!may_use(user, record.summary.queue)) continue;
-    if (job_table_.released(record.summary) && ++released > released_jobs_shown) continue;
-    status.jobs.push_back(job(record, forecasts));
-  }
-  std::ranges::sort(status.jobs, {},
-                    [](const JobStatus& job) { return std::pair(job.released, job.summary.id); });
+  std::ranges::sort(shown);
+  shown.insert(shown.end(), last_released.begin(), last_released.end());
+  const Common shared = common();
+  status.jobs.reserve(shown.size());
+  for (const JobId id : shown) status.jobs.push_back(job(job_table_.kept().at(id), shared));
   status.warnings = warnings();
   const std::set<JobId>& forgotten = job_table_.forgotten().noticed();
   if (user.is_operator) status.forgotten.assign(forgotten.begin(), forgotten.end());
@@ -151,9 +177,9 @@ ClusterStatus StatusBuilder::cluster(const User& user) const {
 std::vector<NodeStatus> StatusBuilder::nodes(const User& user,
                                              const placement::Occupancy& occupancy) const {
   std::map<NodeName, std::vector<JobId>> jobs;
-  for (const auto& [id, live] : job_table_.live()) {
-    if (!holds_nodes(live) || !may_use(user, job_table_.kept().at(id).summary.queue)) continue;
-    for (const NodeName& node : live.run.placement.nodes) jobs[node].push_back(id);
+  for (const auto& [id, live] : occupancy.jobs()) {
+    if (!may_use(user, job_table_.kept().at(id).summary.queue)) continue;
+    for (const NodeName& node : live->run.placement.nodes) jobs[node].push_back(id);
   }
   const std::vector<NodeName> with_set_aside = records_.health().with_set_aside;
   std::vector<NodeStatus> nodes;
@@ -167,17 +193,13 @@ std::vector<NodeStatus> StatusBuilder::nodes(const User& user,
   return nodes;
 }
 
-QueueStatus StatusBuilder::queue(const std::string& name,
-                                 const queues::JobTable::Queue& queue) const {
+QueueStatus StatusBuilder::queue(const std::string& name, const Queue& queue) const {
   QueueStatus status{name};
-  for (const JobId id : queue.kept) {
-    const JobSummary& job = job_table_.kept().at(id).summary;
-    if (has_ended(job.state)) {
-      ++(job_table_.released(job) ? status.released : status.held);
-    } else {
-      ++(job.state == JobState::queued ? status.queued : status.running);
-    }
+  for (auto id = first_unreleased(queue); id != queue.kept.end(); ++id) {
+    const JobState state = job_table_.kept().at(*id).summary.state;
+    ++(has_ended(state) ? status.held : state == JobState::queued ? status.queued : status.running);
   }
+  status.released = static_cast<std::uint32_t>(queue.kept.size() - queue.live.size()) - status.held;
   return status;
 }
 
@@ -212,34 +234,36 @@ bool StatusBuilder::saves() const {
 
 jobs::Released StatusBuilder::released(const User& user, const std::optional<std::string>& queue,
                                        JobId after) const {
-  jobs::Released list;
-  const auto add = [&](const JobRecord& record, std::optional<JobId> waits_for) {
-    if (!has_ended(record.summary.state)) return;
-    if (!waits_for) return list.jobs.push_back(summary(record));
-    ++list.held;
-    list.held_behind = *waits_for;
-  };
-  const auto has_room = [&] { return list.jobs.size() < limits::results_per_reply; };
+  std::vector<const Queue*> queues;
   if (!queue) {
-    const auto first_live = std::ranges::find_if(job_table_.live(), [&](const auto& live) {
-      return may_use(user, job_table_.kept().at(live.first).summary.queue);
-    });
-    std::optional<JobId> waits_for;
-    for (auto at = job_table_.kept().upper_bound(after);
-         at != job_table_.kept().end() && has_room(); ++at) {
-      if (first_live != job_table_.live().end() && at->first > first_live->first) {
-        waits_for = first_live->first;
-      }
-      if (may_use(user, at->second.summary.queue)) add(at->second, waits_for);
+    for (const auto& [name, jobs] : job_table_.queues()) {
+      if (may_use(user, name)) queues.push_back(&jobs);
     }
-  } else if (const auto found = job_table_.queues().find(*queue);
-             found != job_table_.queues().end()) {
-    const std::set<JobId>& kept = found->second.kept;
-    for (auto id = kept.upper_bound(after); id != kept.end() && has_room(); ++id) {
-      const JobRecord& record = job_table_.kept().at(*id);
-      add(record, job_table_.release_waits_for(record.summary));
+  } else if (job_table_.queues().contains(*queue)) {
+    queues.push_back(&job_table_.queues().at(*queue));
+  }
+  JobId first_live = std::numeric_limits<JobId>::max();
+  for (const Queue* jobs : queues) first_live = std::min(first_live, jobs->first_live());
+  std::set<JobId> first;
+  for (const Queue* jobs : queues) {
+    for (auto id = jobs->kept.upper_bound(after); id != jobs->kept.end() && *id < first_live;
+         ++id) {
+      count_work(100ns);
+      if (!jobs->live.contains(*id)) first.insert(*id);
+      if (first.size() <= limits::results_per_reply) continue;
+      if (first.extract(*first.rbegin()).value() == *id) break;
     }
   }
+  jobs::Released list;
+  for (const JobId id : first) list.jobs.push_back(summary(job_table_.kept().at(id)));
+  if (first.size() == limits::results_per_reply) return list;
+  const auto later = [from = std::max(after, first_live)](const std::set<JobId>& ids) {
+    const auto count = std::distance(ids.upper_bound(from), ids.end());
+    count_work(count * 50ns);
+    return count;
+  };
+  for (const Queue* jobs : queues) list.held += later(jobs->kept) - later(jobs->live);
+  if (list.held > 0) list.held_behind = first_live;
   return list;
 }
 

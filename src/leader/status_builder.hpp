@@ -28,11 +28,20 @@ class StatusBuilder {
   bool saves() const;
 
  private:
-  JobStatus job(const control::JobRecord& record,
-                const std::map<JobId, placement::Forecast>& forecasts) const;
-  void describe(const placement::LiveJob& live, JobStatus& status) const;
+  using Queue = queues::JobTable::Queue;
+  /// What is the same for all jobs of a reply.
+  struct Common {
+    Duration now{};
+    std::vector<std::string> warnings;
+    std::optional<std::string> too_few_machines;
+    bool saves = false;
+  };
+  Common common() const;
+  JobStatus job(const control::JobRecord& record, const Common& common) const;
+  void describe(const placement::LiveJob& live, const Common& common, JobStatus& status) const;
+  const placement::Forecast& forecast_of(JobId id, Duration now) const;
   std::vector<NodeStatus> nodes(const User& user, const placement::Occupancy& occupancy) const;
-  QueueStatus queue(const std::string& name, const queues::JobTable::Queue& queue) const;
+  QueueStatus queue(const std::string& name, const Queue& queue) const;
   std::vector<std::string> warnings() const;
 
   Host& host_;
@@ -42,6 +51,8 @@ class StatusBuilder {
   const membership::FailureDetector& detector_;
   const queues::JobTable& job_table_;
   const queues::LostResults& lost_results_;
+  mutable std::map<JobId, placement::Forecast> forecasts_;
+  mutable Duration forecasts_until_{};
 };
 
 }  // namespace adhex::leader

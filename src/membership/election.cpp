@@ -6,6 +6,15 @@
 #include <utility>
 
 namespace adhex::membership {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration short_term = 30s;
+constexpr Duration long_term = 1min;
+constexpr Duration longest_grown_lease = 30s;
+
+}  // namespace
 
 Election::Election(Host& host, Records& records, Site site, Duration lease, Events events)
     : host_(host),
@@ -46,6 +55,7 @@ void Election::consider(const std::vector<Record>& found) {
   const Record& record = found.front();
   const control::LeaderId holder = control::from_record<control::Claim>(record).leader;
   if (std::exchange(seen_revision_, record.revision) != record.revision) seen_since_ = host_.now();
+  note_term(holder.name, holder.term != 0 ? holder.term : record.revision);
   const Duration left = end_of_lease(holder.name) - host_.now();
   if (holder.name == host_.name() || left <= Duration{}) {
     claim(record.revision, holder.name);
@@ -55,14 +65,31 @@ void Election::consider(const std::vector<Record>& found) {
   stand(std::min(left, lease_ / 6));
 }
 
+/// Only the claim's first write has no term in it, and the term is that write's revision.
+void Election::note_term(const NodeName& holder, std::uint64_t term) {
+  if (term_ && seen_since_ - term_->began >= long_term) short_terms_ = 0;
+  if (term_ && term_->number == term) return;
+  if (term_ && host_.now() - term_->began < short_term + lease()) {
+    const NodeName& last = term_->holder;
+    if (last == host_.name() || host_.absence(last) == Absence::paused) ++short_terms_;
+  }
+  term_ = {holder, term, host_.now()};
+}
+
+/// Two short terms may be chance. Each further one doubles it.
+Duration Election::lease() const {
+  const Duration usual = std::clamp(events_.silence(), lease_, 3 * lease_);
+  const Duration grown = usual * (1 << std::clamp(short_terms_ - 2, 0, 10));
+  return std::max(usual, std::min(grown, longest_grown_lease));
+}
+
 /// A leader that is silent as well gets half the time. Taking over in vain costs little, since jobs
 /// go on, but nothing starts while there is no leader.
 Duration Election::end_of_lease(const NodeName& holder) const {
   if (is_dead(holder)) return seen_since_;  // The present could be later than the caller's.
-  const Duration lease = std::clamp(events_.silence(), lease_, 3 * lease_);
-  const Duration full = seen_since_ + lease;
+  const Duration full = seen_since_ + lease();
   const std::optional<Duration> heard = host_.last_heard(holder);
-  return heard ? std::min(full, std::max(seen_since_, *heard) + lease / 2) : full;
+  return heard ? std::min(full, std::max(seen_since_, *heard) + lease() / 2) : full;
 }
 
 /// A firewall can refuse connections too. So a node that has claimed again since this one replaced
@@ -85,6 +112,7 @@ void Election::claim(std::int64_t revision, const NodeName& previous) {
     }
     replaced_[previous] = host_.now();
     self.term = static_cast<std::uint64_t>(committed.revision);
+    note_term(self.name, self.term);
     events_.won(self, previous);
   }));
 }

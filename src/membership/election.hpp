@@ -2,6 +2,10 @@
 // and several times a lease. Another keeper takes over, by compare-and-swap, once the claim has
 // not changed for a lease, or sooner if the leader is silent or dead. Clocks decide only when: a
 // deposed leader's transactions fail whatever its clock says.
+//
+// A step that outlasts the lease would depose every leader that tries it. So the lease grows while
+// short terms keep ending with their leaders alive. No other thread renews the claim, or a leader
+// that hangs would stay for ever.
 #pragma once
 
 #include <functional>
@@ -31,6 +35,8 @@ class Election {
  private:
   void look();
   void consider(const std::vector<Record>& found);
+  void note_term(const NodeName& holder, std::uint64_t term);
+  Duration lease() const;
   Duration end_of_lease(const NodeName& holder) const;
   bool is_dead(const NodeName& holder) const;
   void claim(std::int64_t revision, const NodeName& previous);
@@ -42,6 +48,13 @@ class Election {
   Events events_;
   std::int64_t seen_revision_ = 0;
   Duration seen_since_{};
+  struct Term {
+    NodeName holder;
+    std::uint64_t number = 0;
+    Duration began{};  ///< When this node first knew of it.
+  };
+  std::optional<Term> term_;
+  int short_terms_ = 0;                    ///< Since the last long one.
   std::map<NodeName, Duration> replaced_;  ///< When this node last took over from each.
   Lifetime lifetime_;
 };

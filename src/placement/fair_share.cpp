@@ -7,6 +7,7 @@
 namespace adhex::placement {
 
 double fair_share(const LiveJobs& live_jobs, const Occupancy& occupancy) {
+  count_walk(live_jobs);
   std::set<std::string_view> users;
   for (const auto& [id, live] : live_jobs) users.insert(live.user);
   return occupancy.threads() / std::max<double>(users.size(), 1);
@@ -22,6 +23,7 @@ std::vector<JobId> waiting_line(const LiveJobs& live_jobs, const Occupancy& occu
     turns.emplace_back(holding, id);
     holding += std::min<double>(live.demand.blocks.size(), threads);
   }
+  count_walk(live_jobs, 3);
   std::ranges::sort(turns);
   std::vector<JobId> line;
   line.reserve(turns.size());
@@ -34,6 +36,7 @@ std::map<JobId, Forecast> forecast(const LiveJobs& live_jobs, const Occupancy& o
   for (const auto& [id, live] : live_jobs) {
     if (live.run.active) ends.push(live.seconds_left());
   }
+  count_walk(live_jobs, 4);
   if (ends.empty()) ends.push(0);
   const double threads = std::max(occupancy.threads() / static_cast<double>(ends.size()), 1.0);
   std::map<JobId, Forecast> forecasts;

@@ -6,6 +6,7 @@
 #include "model/equation.hpp"
 #include "protocol/cost_model.hpp"
 #include "protocol/recomputation.hpp"
+#include "protocol/work_meter.hpp"
 
 namespace adhex::placement {
 
@@ -69,6 +70,7 @@ Demand demand_of(const Job& job, Awake awake) {
                 .awake = std::move(awake),
                 .segments = preferred_segments(job),
                 .save_every = save_every_rounds(job)};
+  count_work(problem.blocks.size() * std::chrono::microseconds(5));
   Weight total;
   for (const model::BlockInfo& block : problem.blocks) {
     const double share = demand.awake.mean(demand.blocks.size(), problem.blocks.size());
@@ -96,6 +98,8 @@ Demand with_teams(const Demand& demand, int teams) {
   }
   const auto axis = std::ranges::max_element(extent) - extent.begin();
   const double part = 1.0 * demand.turns(std::max(teams, 1)) / demand.beats;
+  const std::size_t cost = 500 + 50 * demand.blocks.size() + 3 * demand.awake.shares.size();
+  count_work(std::chrono::nanoseconds(std::max(teams, 1) * cost));
   Demand all = demand;
   all.blocks.clear();
   all.corners.clear();

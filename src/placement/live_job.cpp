@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "placement/planner.hpp"
+#include "protocol/work_meter.hpp"
 
 namespace adhex::placement {
 
@@ -50,6 +51,10 @@ std::optional<Outcome> LiveJob::preview() const {
                  .outputs = progress->preview,
                  .recoveries = progress->recoveries,
                  .history = progress->history};
+}
+
+void count_walk(const LiveJobs& live_jobs, int times) {
+  count_work(std::chrono::nanoseconds(100 * live_jobs.size() * times));
 }
 
 }  // namespace adhex::placement

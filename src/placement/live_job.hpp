@@ -42,6 +42,8 @@ struct LiveJob {
   bool wants_memory = false;             ///< Whether it waits for that.
   bool wants_nodes = false;              ///< Whether too few are up to hold it.
   Duration wants_nodes_since{};
+  Duration wants_nodes_until{};  ///< Behind another such job, it is not planned again before this.
+  std::optional<Duration> lacks_model_since;  ///< No member has had its version since then.
 
   /// Brings the times in `run` up to `now`.
   void age(Duration now);
@@ -58,5 +60,8 @@ struct LiveJob {
 };
 
 using LiveJobs = std::map<JobId, LiveJob>;
+
+/// Counts the work of looking at each job so many times.
+void count_walk(const LiveJobs& live_jobs, int times = 1);
 
 }  // namespace adhex::placement

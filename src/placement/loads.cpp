@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "protocol/cost_model.hpp"
+#include "protocol/work_meter.hpp"
 
 namespace adhex::placement {
 namespace {
@@ -47,6 +48,7 @@ Loads::Loads(const control::Demand& demand, std::span<const Candidate> nodes,
       alone_(awake_.size()),
       load_(nodes.size() * phases_),
       held_(nodes.size()) {
+  count_work(std::chrono::nanoseconds(node_of.size() * (2000 + 50 * phases_)));
   std::ranges::transform(demand.awake.shares, awake_.begin(), [](int x) { return x / 255.0; });
   if (nodes.size() > 1) find_links();
   for (std::uint32_t block = 0; block < node_of.size(); ++block) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include "protocol/work_meter.hpp"
 
 namespace adhex::placement {
 namespace {
@@ -55,11 +56,13 @@ Occupancy::Occupancy(const membership::MemberTable& members, NodeName leader)
     uses_.emplace_hint(uses_.end(), name, Use{&node, speed, straggles, measured});
   }
   level_speeds();
+  count_work(uses_.size() * 500ns);
 }
 
 Occupancy::Occupancy(const membership::MemberTable& members, const LiveJobs& live_jobs,
                      const NodeName& leader)
     : Occupancy(members, leader) {
+  count_walk(live_jobs);
   for (const auto& [id, live] : live_jobs) {
     if (holds_nodes(live)) add(live);
   }
@@ -79,6 +82,8 @@ void Occupancy::level_speeds() {
 }
 
 void Occupancy::count(const LiveJob& live, int sign) {
+  jobs_[live.id] = &live;
+  if (sign < 0) jobs_.erase(live.id);
   const Placement& placement = live.run.placement;
   std::vector<int> blocks(placement.nodes.size());
   for (const std::uint32_t node : placement.node_of_block) ++blocks[node];
@@ -104,6 +109,7 @@ Occupancy Occupancy::squeezed() const {
 }
 
 std::vector<Candidate> Occupancy::candidates(const Job& job, Scope scope) const {
+  count_work(uses_.size() * 500ns);
   std::vector<Candidate> candidates;
   for (const auto& [name, use] : uses_) {
     const auto [threads, memory, disk, speed] = use.capacity();
@@ -228,6 +234,7 @@ std::set<NodeName> Occupancy::idle_nodes() const {
 std::map<std::string, double> Occupancy::holdings() const {
   std::map<std::string, double> holdings;
   for (const auto& [name, use] : uses_) {
+    count_work((1 + use.jobs.size()) * 50ns);
     for (const auto& [id, job_use] : use.jobs)
       holdings[job_use.live->user] += job_use.busy * use.pace();
   }

@@ -42,6 +42,8 @@ class Occupancy {
   std::vector<Share> shares(const LiveJob& live, const Plan& plan,
                             const std::map<NodeName, std::uint64_t>& wanted) const;
 
+  /// Those that it counts.
+  const std::map<JobId, const LiveJob*>& jobs() const { return jobs_; }
   double threads() const;
   double idle_threads() const;
   double slack_threads() const;
@@ -87,6 +89,7 @@ class Occupancy {
 
   NodeName leader_;
   std::map<NodeName, Use> uses_;
+  std::map<JobId, const LiveJob*> jobs_;
 };
 
 /// Whether the job's placement still reserves memory and threads.

@@ -11,6 +11,7 @@
 
 #include "placement/bisection.hpp"
 #include "protocol/cost_model.hpp"
+#include "protocol/work_meter.hpp"
 
 namespace adhex::placement {
 
@@ -99,6 +100,7 @@ class Deal {
 Deal Deal::greedy(std::size_t nodes) const {
   Deal deal = *this;
   const std::vector<std::uint32_t> blocks = undealt();
+  count_work(std::chrono::nanoseconds(150 * (node_of_.size() + nodes)));
   if (blocks.empty()) return deal;
   const Weight& typical = demand_->blocks[blocks[blocks.size() / 2]];
   using Entry = std::tuple<double, double, std::uint32_t>;

@@ -6,11 +6,13 @@
 #include "placement/fair_share.hpp"
 #include "placement/search.hpp"
 #include "protocol/cost_model.hpp"
+#include "protocol/work_meter.hpp"
 
 namespace adhex::placement {
 namespace {
 
 constexpr std::size_t looks_per_tick = 8;
+constexpr Duration least_pause = 500ms;
 
 /// A straggler from which `plan` takes blocks, if there is one.
 std::optional<NodeName> relieved_by(const Plan& plan, const LiveJob& live,
@@ -48,13 +50,13 @@ Rebalancer::Rebalancer(Host& host, const membership::MemberTable& members, LiveJ
       live_jobs_(live_jobs),
       moves_(std::move(moves)),
       placer_(placer) {
-  tick();
+  host.after(least_pause, lifetime_.bind([this] { tick(); }));
 }
 
 /// Planning takes time in step with the blocks, and must stay a small part of the leader's.
 void Rebalancer::tick() {
   follow_jobs();
-  const Duration pause = std::max<Duration>(500ms, look_around() * 200us);
+  const Duration pause = std::max<Duration>(least_pause, look_around() * 200us);
   host_.after(pause, lifetime_.bind([this] { tick(); }));
 }
 
@@ -70,26 +72,31 @@ void Rebalancer::follow_jobs() {
 /// Small jobs are neither moved nor counted: they are over before a move would be.
 int Rebalancer::look_around() {
   std::vector<LiveJob*> movable;
+  memory_is_wanted_ = false;
+  count_walk(live_jobs_, 3);
   for (auto& [id, live] : live_jobs_) {
     if (live.can_yield() && !is_small(live)) movable.push_back(&live);
+    memory_is_wanted_ |= live.wants_memory;
   }
   if (movable.empty()) return 0;
   Occupancy occupancy(members_, host_.name());
   for (const auto& [id, live] : live_jobs_) {
     if (holds_nodes(live) && !is_small(live)) occupancy.add(live);
   }
+  const double fair = fair_share(live_jobs_, occupancy);
   const auto next = std::ranges::upper_bound(movable, last_looked_at_, {}, &LiveJob::id);
   std::rotate(movable.begin(), next, movable.end());
   movable.resize(std::min(movable.size(), looks_per_tick));
   int blocks = 0;
+  const Slice slice;
   for (LiveJob* live : movable) {
     blocks += static_cast<int>(live->demand.blocks.size());
     occupancy.subtract(*live);
-    look_at(*live, occupancy);
+    look_at(*live, occupancy, fair);
     occupancy.add(*live);
     last_looked_at_ = live->id;
     // Two jobs that moved at once would both go for the same nodes.
-    if (live->yield) break;
+    if (live->yield || slice.is_over()) break;
   }
   return blocks;
 }
@@ -101,8 +108,7 @@ double Rebalancer::gain_by_memory(const LiveJob& live, const Plan& plan,
   const control::Demand& demand = live.demand;
   const double factor = slowdown(demand, weights_of(demand, live.run.placement), live.run.shares) /
                         slowdown(demand, plan.weights, occupancy.shares(live, plan, {}));
-  const auto wants = [](const auto& other) { return other.second.wants_memory; };
-  return std::ranges::any_of(live_jobs_, wants) ? std::min(factor, 1.0) : factor;
+  return memory_is_wanted_ ? std::min(factor, 1.0) : factor;
 }
 
 bool Rebalancer::rearrange(LiveJob& live, const std::vector<Candidate>& nodes) {
@@ -118,7 +124,7 @@ bool Rebalancer::rearrange(LiveJob& live, const std::vector<Candidate>& nodes) {
   return true;
 }
 
-void Rebalancer::look_at(LiveJob& live, const Occupancy& occupancy) {
+void Rebalancer::look_at(LiveJob& live, const Occupancy& occupancy, double fair) {
   for (const NodeName& node : live.run.placement.nodes) {
     const membership::MemberEntry& member = *members_.find(node);
     const bool stalls = member.health.stalls(host_.now());
@@ -130,8 +136,7 @@ void Rebalancer::look_at(LiveJob& live, const Occupancy& occupancy) {
   }
   const std::vector<Candidate> nodes = occupancy.candidates(live.job, Occupancy::Scope::up);
   if (rearrange(live, nodes)) return;
-  const std::optional<Plan> plan =
-      placer_.better(live, occupancy, fair_share(live_jobs_, occupancy));
+  const std::optional<Plan> plan = placer_.better(live, occupancy, fair);
   if (!plan) {
     policies_.at(live.id).advises({});
     return;

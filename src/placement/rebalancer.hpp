@@ -28,7 +28,7 @@ class Rebalancer {
   /// Looks at the next few jobs, and returns how many blocks they have.
   int look_around();
   double gain_by_memory(const LiveJob& live, const Plan& plan, const Occupancy& occupancy) const;
-  void look_at(LiveJob& live, const Occupancy& occupancy);
+  void look_at(LiveJob& live, const Occupancy& occupancy, double fair);
   bool rearrange(LiveJob& live, const std::vector<Candidate>& nodes);
 
   Host& host_;
@@ -37,6 +37,7 @@ class Rebalancer {
   Moves moves_;
   const Placer& placer_;
   std::map<JobId, MovePolicy> policies_;
+  bool memory_is_wanted_ = false;  ///< By a job that waits.
   JobId last_looked_at_ = 0;
   Lifetime lifetime_;
 };

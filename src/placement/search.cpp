@@ -6,6 +6,7 @@
 #include <random>
 
 #include "protocol/cost_model.hpp"
+#include "protocol/work_meter.hpp"
 
 namespace adhex::placement {
 
@@ -52,6 +53,7 @@ class Search {
   }
 
   const Loads& run(int tries) {
+    count_work(std::chrono::nanoseconds(std::llround(1e9 * seconds_per_try(demand_) * tries)));
     for (; tries > 0; --tries) try_one();
     return loads_;
   }

@@ -9,6 +9,7 @@
 #include "model/band/lone_cell.hpp"
 #include "model/band/premises.hpp"
 #include "model/larchmont.hpp"
+#include "protocol/work_meter.hpp"
 
 namespace adhex {
 namespace {
@@ -46,7 +47,7 @@ class Margins {
     if (band_->least_speed) return std::max(lag_, band_->wait) + slack_;
     const double period = band::period_steps * problem_.dt;
     const double age = std::max(problem_.steps * problem_.dt - arrival, 0.0) / period;
-    if (age >= static_cast<double>(plateau_.size())) return INFINITY;
+    if (!(age < static_cast<double>(plateau_.size()))) return INFINITY;
     const double damping = plateau_[static_cast<std::size_t>(age)];
     if (damping <= 0) return INFINITY;
     constexpr double usual_age = 50;
@@ -133,6 +134,9 @@ Awake guess_awake(const Job& job) {
   const int phases = phases_of(problem);
   const int side = std::min(static_cast<int>(std::cbrt(most_rays / rays)), 4);
   if (phases == 0 || side == 0) return {};
+  const std::size_t samples = problem.blocks.size() * problem.beats.size();
+  const std::size_t cost = 30 * static_cast<std::size_t>(rays) + 60 * samples;
+  count_work(std::chrono::nanoseconds(cost * side * side * side));
   const Margins margins(job, speed);
   Awake awake{phases};
   for (const model::BlockInfo& block : problem.blocks) {

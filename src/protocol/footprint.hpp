@@ -54,5 +54,7 @@ double estimated_seconds(const Job& job, const model::BlockInfo& block);
 /// Throws a bad-input Failure, naming the cause, unless nodes can safely run `job`. This holds a
 /// job from any client to the stated limits.
 void validate(const Job& job);
+/// The part of that which needs no model, and which every release's sound jobs pass.
+void validate_numbers(const Job& job);
 
 }  // namespace adhex

@@ -7,6 +7,7 @@
 #include <span>
 
 #include "protocol/in_openssl.hpp"
+#include "protocol/work_meter.hpp"
 #include "sweep/item.hpp"
 
 namespace adhex {
@@ -37,6 +38,7 @@ bool ItemId::is_spared(Epoch spared) const {
 
 PieceId input_piece(const std::string& owner, const Hash& content) {
   if (owner.empty()) return {.content = content};
+  count_work(std::chrono::microseconds(1));
   // Partly inverted, so that it is not the content_hash() of any bytes that a user could send.
   const Hash both = content_hash(Bytes::copy(content.hex() + owner));
   return {.content = {~both.high, both.low}};

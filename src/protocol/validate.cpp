@@ -11,6 +11,7 @@
 #include "model/sources.hpp"
 #include "protocol/footprint.hpp"
 #include "protocol/limits.hpp"
+#include "protocol/work_meter.hpp"
 
 namespace adhex {
 namespace {
@@ -25,6 +26,34 @@ void within(std::string_view what, Number value, Limit least, Limit most) {
 void positive(std::string_view what, double value) {
   if (!(value > 0 && std::isfinite(value)))
     bad_input("{} is {}, but must be positive", what, value);
+}
+
+bool is_finite(double number) { return std::isfinite(number); }
+bool is_number(double number) { return !std::isnan(number); }
+
+/// Whether every real number in `value`, at any depth, passes `test`.
+template <class T>
+bool all_numbers(const T& value, bool (*test)(double)) {
+  const auto passes = [test](const auto& part) { return all_numbers(part, test); };
+  if constexpr (std::is_floating_point_v<T>) {
+    return test(value);
+  } else if constexpr (std::is_same_v<T, model::Smooth>) {  // Its window may have no end.
+    return all_numbers(std::array{value.lo, value.hi}, is_number) && passes(value.given) &&
+           passes(std::array{value.start, value.duration, value.speed, value.edge});
+  } else if constexpr (requires { value.fields(); }) {
+    return std::apply([&](const auto&... parts) { return (passes(parts) && ...); }, value.fields());
+  } else if constexpr (requires { value.has_value(); }) {
+    return !value || passes(*value);
+  } else if constexpr (std::ranges::range<T>) {
+    return std::all_of(value.begin(), value.end(), passes);
+  } else {
+    static_assert(std::is_integral_v<T> || std::is_enum_v<T>);
+    return true;
+  }
+}
+
+void finite(std::string_view what, const auto& value) {
+  if (!all_numbers(value, is_finite)) bad_input("{} has a number that is not finite", what);
 }
 
 void require_input(const Job& job, const std::string& name) {
@@ -141,7 +170,6 @@ void validate_beats(const Job& job, const model::EquationInfo& equation) {
     validate_readout(job.problem, beat, equation.readout);
     if (beat.recording && beat.recording->pixelated) require_input(job, model::pixels_name(number));
     if (beat.centred()) require_input(job, model::centres_name(number));
-    if (!std::isfinite(beat.clock)) bad_input("a beat's clock is not finite");
     if (beat.weighted) require_input(job, model::weights_name(number));
     ++number;
   }
@@ -161,8 +189,6 @@ void validate_sources(const Job& job, model::ReadoutKind readout) {
       positive("a source's speed", source.smooth->speed);
     }
   }
-  const auto is_finite = [](double number) { return std::isfinite(number); };
-  if (!std::ranges::all_of(numbers, is_finite)) bad_input("a source's place or time is not finite");
   if (job.kind != JobKind::fit) return;
   if (!std::ranges::equal(job.fit.sources, numbers, {}, &fit::SourceRange::first))
     bad_input("the fit's sources are not those of its beats");
@@ -180,7 +206,9 @@ void validate_size(const Job& job) {
   }
   within("the number of the wavelets' values", wavelet_values, std::size_t{0},
          model::Repeats::most_bytes / sizeof(double));
-  const std::size_t bytes = encode(job).size();
+  const Bytes encoded = encode(job);
+  count_coding(encoded);
+  const std::size_t bytes = encoded.size();
   if (bytes <= limits::job_bytes) return;
   const std::size_t of_inputs = encode(job.inputs).size() + encode(job.problem.blocks).size();
   bad_input("the job takes {} bytes without its arrays, and the limit is {}; {}", bytes,
@@ -237,6 +265,22 @@ void validate_fit(const Job& job) {
 
 }  // namespace
 
+void validate_numbers(const Job& job) {
+  const model::Problem& problem = job.problem;
+  const Grid& grid = problem.grid;
+  finite("the grid", grid);
+  for (int axis = 0; axis < 3; ++axis)
+    finite("the grid's far end", grid.origin[axis] + grid.spacing[axis] * grid.shape[axis]);
+  finite("the time of the run", problem.dt * problem.steps);
+  for (const model::Parameter& parameter : problem.parameters) finite("a parameter", parameter);
+  for (const model::Beat& beat : problem.beats) {
+    finite("a stimulus", beat.stimuli);
+    finite("a beat", beat);
+  }
+  finite("a fit's weight", std::array{job.fit.weight, job.fit.fibre_weight});
+  if (!all_numbers(job.fit, is_number)) bad_input("a fit's settings have a NaN");
+}
+
 void validate(const Job& job) {
   if (job.numerics != numerics_version) {
     bad_input("the job was made for numerics version {}, and this is version {}", job.numerics,
@@ -252,6 +296,7 @@ void validate(const Job& job) {
   within("the length of the job's name", job.label.size(), std::size_t{0}, limits::name_length);
   within("save_every", job.resources.save_every.value_or(0), 0, limits::steps);
   validate_grid(job.problem);
+  validate_numbers(job);
   validate_blocks(job.problem, equation);
   within("the number of inputs", job.inputs.size(), std::size_t{0}, limits::inputs);
   for (const auto& [name, pieces] : job.inputs) {

@@ -1,6 +1,7 @@
 #include "queues/attendance.hpp"
 
 #include <algorithm>
+#include "protocol/work_meter.hpp"
 
 namespace adhex::queues {
 namespace {
@@ -30,13 +31,17 @@ void Attendance::tick() {
   std::erase_if(absent_, [&](const auto& entry) { return !jobs.contains(entry.first); });
   const bool others_wait =
       std::ranges::any_of(jobs, [](const auto& entry) { return !entry.second.run.active; });
+  count_walk(jobs, 2);
   std::vector<JobId> abandoned;
   for (const auto& [id, live] : jobs) {
     if (!job_table_.kept().at(id).attended) continue;
     const Duration absent = absent_[id] += period;
     if (seconds(absent) > grace(live, absent, others_wait)) abandoned.push_back(id);
   }
-  for (const JobId id : abandoned) job_table_.abandon(id);
+  const Slice slice;
+  for (const JobId id : abandoned) {
+    if (!slice.is_over()) job_table_.abandon(id);
+  }
 }
 
 }  // namespace adhex::queues

@@ -9,6 +9,7 @@
 #include "base/planted.hpp"
 #include "base/sizes.hpp"
 #include "protocol/limits.hpp"
+#include "protocol/work_meter.hpp"
 
 namespace adhex::queues {
 
@@ -63,6 +64,7 @@ void JobTable::load(const Record& record) {
   if (is(keys::count)) forgotten_.infer_from(last_id_ = from_record<JobId>(record));
   if (is(keys::job)) index(kept_[id] = from_record<JobRecord>(record));
   if (is(keys::forgotten)) forgotten_.load(record);
+  if (is(setback_prefix)) load_setback(record);
   const bool of_live_job =
       is(keys::progress) || is(keys::save) || is(keys::run) || is(keys::spec) || is(keys::reserve);
   if (of_live_job && !live_.contains(id))
@@ -71,22 +73,30 @@ void JobTable::load(const Record& record) {
   if (is(keys::save)) live_.at(id).progress = live_.at(id).saves.load_difference(record);
   if (is(keys::reserve)) live_.at(id).held = from_record<Progress>(record);
   if (is(keys::run)) live_.at(id).run = from_record<control::RunRecord>(record);
+  if (is(keys::run) && live_.at(id).run.epoch > 0) started_.insert(id);
   if (is(keys::token)) spend(from_record<Token>(record), id);
   if (is(keys::spec)) specify(live_.at(id), from_record<SpecRecord>(record));
 }
 
-void JobTable::skip_forgotten(const Record& setback) {
+/// Nodes still hold the pieces and the fences of what was forgotten, and may still run it, so no id
+/// or epoch of it is used again.
+void JobTable::load_setback(const Record& setback) {
   Record forgotten = forgotten_.add(setback, last_id_);
   last_id_ = forgotten_.last_id();
-  for (auto& [id, live] : live_) {
-    live.run.skipped = std::max(live.run.skipped, forgotten_.skipped(id));
-    if (live.run.active) {
-      end_epoch(live, {"the records were set back", live.standing});
-    } else {
-      recorder_.change({{run_record(live)}});
-    }
-  }
-  recorder_.change({{to_record(keys::count, last_id_), std::move(forgotten)}, {setback.key}});
+  if (!setback_) setback_.emplace();
+  setback_->puts = {to_record(keys::count, last_id_), std::move(forgotten)};
+  setback_->erases.push_back(setback.key);
+}
+
+void JobTable::finish_loading() {
+  if (const auto change = std::exchange(setback_, std::nullopt)) recorder_.change(*change);
+}
+
+std::vector<std::reference_wrapper<LiveJob>> JobTable::started() {
+  std::vector<std::reference_wrapper<LiveJob>> jobs;
+  jobs.reserve(started_.size());
+  for (const JobId id : started_) jobs.emplace_back(live_.at(id));
+  return jobs;
 }
 
 void JobTable::index(const JobRecord& record) {
@@ -188,6 +198,7 @@ Record JobTable::run_record(LiveJob& live) {
 void JobTable::begin_epoch(LiveJob& live, Placement placement, std::vector<Share> shares) {
   live.run.epoch = live.run.last_used() + 1;
   live.run.active = true;
+  started_.insert(live.id);
   live.run.placement = std::move(placement);
   live.run.placement.nonce = host_.random();
   live.run.shares = std::move(shares);
@@ -299,6 +310,8 @@ void JobTable::end(JobRecord& record, JobState state, std::optional<Record> resu
   bytes_ -= std::exchange(record.bytes, result ? result->value.size() : 0);
   bytes_ += record.bytes;
   queues_.at(record.summary.queue).live.erase(id);
+  started_.erase(id);
+  count_work(50us);
   Change change{{to_record(keys::of(keys::job, id), record)},
                 {keys::of(keys::spec, id), keys::of(keys::run, id)}};
   release_held(live_.at(id), change);
@@ -348,10 +361,14 @@ void JobTable::forget_old_tokens(Change& change) {
   }
 }
 
-std::optional<JobId> JobTable::release_waits_for(const JobSummary& job) const {
-  const std::set<JobId>& live = queues_.at(job.queue).live;
-  if (live.empty() || *live.begin() >= job.id || planted("release-out-of-order")) return {};
+JobId JobTable::Queue::first_live() const {
+  if (live.empty() || planted("release-out-of-order")) return std::numeric_limits<JobId>::max();
   return *live.begin();
+}
+
+std::optional<JobId> JobTable::release_waits_for(const JobSummary& job) const {
+  const JobId first = queues_.at(job.queue).first_live();
+  return first < job.id ? std::optional(first) : std::nullopt;
 }
 
 bool JobTable::released(const JobSummary& job) const {

@@ -22,16 +22,13 @@ class JobTable {
   JobTable(Host& host, control::Recorder& recorder, control::Publisher& publisher,
            Callback changed);
 
-  /// Takes the records in the order of their keys, and ignores those of others.
+  /// Takes the records in the order of their keys, and ignores those of others. It changes none.
   void load(const Record& record);
-
-  /// Acts on the record of a setback, once all others are loaded. Nodes still hold the pieces and
-  /// the fences of what was forgotten, and may still run it, so no id or epoch of it is used again.
-  void skip_forgotten(const Record& setback);
-
-  /// Once all records are loaded: has each unfinished job of an earlier release begin its
-  /// evaluation again in this one's arithmetic, or refuses it.
-  void upgrade_jobs();
+  /// Once all records are loaded, for each unfinished job. One of an earlier release begins its
+  /// evaluation again in this one's arithmetic. One that nodes can't safely run is refused.
+  void adopt(JobId id);
+  /// Once all are adopted.
+  void finish_loading();
 
   /// The job that this user's token made, if it is kept.
   const control::JobRecord* find(const std::string& user, const std::string& token) const;
@@ -68,6 +65,8 @@ class JobTable {
   const std::map<JobId, control::JobRecord>& kept() const { return kept_; }
   placement::LiveJobs& live() { return live_; }
   const placement::LiveJobs& live() const { return live_; }
+  /// The live jobs that have had nodes. They are few, however long the queues are.
+  std::vector<std::reference_wrapper<placement::LiveJob>> started();
   Forgotten& forgotten() { return forgotten_; }
   const Forgotten& forgotten() const { return forgotten_; }
   JobId last_id() const { return last_id_; }
@@ -77,6 +76,9 @@ class JobTable {
   struct Queue {
     std::set<JobId> kept;
     std::set<JobId> live;
+
+    /// All later jobs wait for it. With none, it is the highest id that there can be.
+    JobId first_live() const;
   };
   const std::map<std::string, Queue>& queues() const { return queues_; }
   /// The first job before this one in its queue that has not ended.
@@ -87,6 +89,7 @@ class JobTable {
   control::JobNotice notice(JobId id) const;
 
  private:
+  void load_setback(const Record& setback);
   void index(const control::JobRecord& record);
   static void specify(placement::LiveJob& live, control::SpecRecord spec);
   void check_room(const std::string& user, std::size_t bytes) const;
@@ -101,6 +104,7 @@ class JobTable {
   static void release_held(placement::LiveJob& live, control::Change& change);
 
   // In job_table_upgrade.cpp.
+  void skip_forgotten(placement::LiveJob& live);
   void drop_evaluation(placement::LiveJob& live);
   void upgrade(placement::LiveJob& live);
 
@@ -111,12 +115,14 @@ class JobTable {
   JobId last_id_ = 0;
   std::map<JobId, control::JobRecord> kept_;
   placement::LiveJobs live_;
+  std::set<JobId> started_;
   std::map<std::string, Queue> queues_;
   std::map<control::Token, JobId> tokens_;
   /// The tokens of removed jobs, oldest first, against a late copy of their submission.
   std::deque<std::tuple<Duration, control::Token, JobId>> spent_tokens_;
   std::map<control::Token, JobId> last_removed_;
   Forgotten forgotten_;
+  std::optional<control::Change> setback_;  ///< What records it, once all jobs are adopted.
   placement::AwakeHistory awake_history_;
   std::uint64_t bytes_ = 0;
   std::size_t gone_ = 0;

@@ -1,4 +1,5 @@
-// The unfinished jobs of an earlier release. See protocol/upgrade.hpp.
+// The unfinished jobs of an earlier leader, which may be of an earlier release. See
+// protocol/upgrade.hpp.
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
@@ -6,6 +7,7 @@
 
 #include "base/sizes.hpp"
 #include "protocol/upgrade.hpp"
+#include "protocol/work_meter.hpp"
 #include "queues/job_table.hpp"
 #include "saves/save_tracker.hpp"
 
@@ -19,19 +21,26 @@ const char* const cause = "adhex was upgraded";
 
 }  // namespace
 
-void JobTable::upgrade_jobs() {
-  std::vector<JobId> outdated;
-  for (const auto& [id, live] : live_) {
-    if (is_outdated(live.job)) outdated.push_back(id);
+void JobTable::adopt(JobId id) {
+  placement::LiveJob& live = live_.at(id);
+  count_work(std::chrono::nanoseconds(2 * kept_.at(id).bytes));
+  if (setback_) skip_forgotten(live);
+  const bool outdated = is_outdated(live.job);
+  if (outdated && live.progress) drop_evaluation(live);
+  try {
+    validate_numbers(live.job);
+    if (outdated) upgrade(live);
+  } catch (const Failure& failure) {
+    drop(id, JobState::refused, failure.what());
   }
-  for (const JobId id : outdated) {
-    placement::LiveJob& live = live_.at(id);
-    if (live.progress) drop_evaluation(live);
-    try {
-      upgrade(live);
-    } catch (const Failure& failure) {
-      drop(id, JobState::refused, failure.what());
-    }
+}
+
+void JobTable::skip_forgotten(placement::LiveJob& live) {
+  live.run.skipped = std::max(live.run.skipped, forgotten_.skipped(live.id));
+  if (live.run.active) {
+    end_epoch(live, {"the records were set back", live.standing});
+  } else {
+    recorder_.change({{run_record(live)}});
   }
 }
 

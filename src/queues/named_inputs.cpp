@@ -5,39 +5,63 @@
 #include <algorithm>
 #include <utility>
 
-namespace adhex::queues {
-namespace {
+#include "protocol/work_meter.hpp"
 
-void add_inputs(const Job& job, std::set<Hash>& contents) {
-  for (const auto& [key, content] : input_keys(job)) contents.insert(key);
+namespace adhex::queues {
+
+void NamedInputs::Keys::insert(const Hash& key) {
+  count_work(300ns);
+  std::vector<std::uint64_t>& keys = sorted_[key.high % buckets];
+  const auto place = std::ranges::lower_bound(keys, key.low);
+  if (place == keys.end() || *place != key.low) keys.insert(place, key.low);
 }
 
-}  // namespace
+bool NamedInputs::Keys::contains(const Hash& key) const {
+  const auto keys = sorted_.find(key.high % buckets);
+  return keys != sorted_.end() && std::ranges::binary_search(keys->second, key.low);
+}
 
 NamedInputs::NamedInputs(Host& host, Records& records, control::Recorder& recorder,
                          const JobTable& job_table)
-    : host_(host), records_(records), recorder_(recorder), job_table_(job_table) {}
+    : host_(host), records_(records), recorder_(recorder), job_table_(job_table), backlog_(host) {}
 
 void NamedInputs::add(const Job& job) {
-  if (named_) add_inputs(job, *named_);
-  if (counting_) add_inputs(job, *counting_);
+  if (!named_ && !counting_) return;
+  ++unhashed_;
+  hash(job, [this] { --unhashed_; });
+}
+
+void NamedInputs::hash(const Job& job, Callback then) {
+  for (const auto& [name, contents] : job.inputs) {
+    backlog_.add([this, owner = job.owner, contents = contents] {
+      for (const Hash& content : contents) {
+        const Hash key = input_piece(owner, content).content;
+        if (named_) named_->insert(key);
+        if (counting_) counting_->insert(key);
+      }
+    });
+  }
+  backlog_.add(std::move(then));
 }
 
 bool NamedInputs::is_unnamed(const Hash& content) {
   const std::size_t gone = job_table_.gone();
   if (!counting_ && gone_at_count_ != gone && recounting_.due(host_.now())) {
     gone_at_count_ = gone;
-    begin();
+    counting_.emplace();
+    last_to_read_ = job_table_.last_id();
+    count_live_after(0);
   }
-  return named_ && !named_->contains(content);
+  return named_ && unhashed_ == 0 && !named_->contains(content);
 }
 
-/// The results of jobs that have just ended may not be in the records yet, so it waits for them.
-void NamedInputs::begin() {
-  counting_.emplace();
-  for (const auto& [id, live] : job_table_.live()) add_inputs(live.job, *counting_);
-  last_to_read_ = job_table_.last_id();
-  recorder_.then([this] { read_from(0); });
+/// The live jobs come first, so one that ends before its turn is among the results. Those may not
+/// be in the records yet, so it waits for them.
+void NamedInputs::count_live_after(JobId last) {
+  const auto next = job_table_.live().upper_bound(last);
+  if (next == job_table_.live().end() || next->first > last_to_read_)
+    return recorder_.then([this] { read_from(0); });
+  hash(next->second.job, [this, id = next->first] { count_live_after(id); });
 }
 
 /// Ten ids share all but the last digit of their keys.
@@ -51,20 +75,24 @@ void NamedInputs::read_from(JobId first) {
   std::string prefix = control::keys::of(control::keys::result, page);
   prefix.pop_back();
   records_.load(prefix, lifetime_.bind([this, page](std::optional<std::vector<Record>> found) {
-    const JobId next = found && count(*found) ? page + 10 : page;
-    host_.after(next == page ? 5s : 20ms, lifetime_.bind([this, next] { read_from(next); }));
+    found ? count(std::move(*found), page) : read_later(page, 5s);
   }));
 }
 
+void NamedInputs::read_later(JobId first, Duration delay) {
+  host_.after(delay, lifetime_.bind([this, first] { read_from(first); }));
+}
+
 /// A record that can't be read may name any input, so the count never gets past it.
-bool NamedInputs::count(const std::vector<Record>& results) {
+void NamedInputs::count(std::vector<Record> results, JobId page) {
+  if (results.empty()) return read_later(page + 10, 20ms);
   try {
-    for (const Record& result : results)
-      add_inputs(control::from_record<control::ResultRecord>(result).job, *counting_);
-    return true;
+    const auto result = control::from_record<control::ResultRecord>(results.back());
+    results.pop_back();
+    hash(result.job, [this, results, page] { count(results, page); });
   } catch (const Failure& failure) {
     spdlog::error("no input will be freed: {}", failure.what());
-    return false;
+    read_later(page, 5s);
   }
 }
 

@@ -1,10 +1,14 @@
 // Which inputs some kept job names. The leader holds no ended job in memory, so it reads their
-// records in the background, a few at a time: once, and again after jobs have gone.
+// records in the background, a few at a time: once, and again after jobs have gone. All hashing is
+// done in slices.
 #pragma once
 
+#include <cstdint>
+#include <map>
 #include <optional>
-#include <set>
+#include <vector>
 
+#include "control/backlog.hpp"
 #include "queues/job_table.hpp"
 
 namespace adhex::queues {
@@ -19,19 +23,34 @@ class NamedInputs {
   bool is_unnamed(const Hash& content);
 
  private:
-  void begin();
+  /// Millions of keys in few allocations. It keeps only part of each, and so may keep garbage.
+  class Keys {
+   public:
+    void insert(const Hash& key);
+    bool contains(const Hash& key) const;
+
+   private:
+    static constexpr std::uint64_t buckets = 1 << 14;
+    std::map<std::uint64_t, std::vector<std::uint64_t>> sorted_;
+  };
+
+  void hash(const Job& job, Callback then);
+  void count_live_after(JobId last);
   void read_from(JobId first);
-  bool count(const std::vector<Record>& results);
+  void read_later(JobId first, Duration delay);
+  void count(std::vector<Record> results, JobId page);
 
   Host& host_;
   Records& records_;
   control::Recorder& recorder_;
   const JobTable& job_table_;
-  std::optional<std::set<Hash>> named_;
-  std::optional<std::set<Hash>> counting_;
+  std::optional<Keys> named_;
+  std::optional<Keys> counting_;
+  std::size_t unhashed_ = 0;  ///< New jobs whose inputs are not in `named_` yet.
   JobId last_to_read_ = 0;
   std::optional<std::size_t> gone_at_count_;
   control::Backoff recounting_{1min, 10min};
+  control::Backlog backlog_;
   Lifetime lifetime_;
 };
 

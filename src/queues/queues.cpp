@@ -3,14 +3,15 @@
 #include <algorithm>
 
 #include "protocol/limits.hpp"
+#include "protocol/work_meter.hpp"
 
 namespace adhex::queues {
 
 bool may_use(const User& user, std::string_view queue) {
   const std::string_view owners = queue.substr(0, queue.find('/'));
-  const bool is_owner =
-      fmt::format("+{}+", owners).find('+' + user.name + '+') != std::string::npos;
-  return user.is_operator || owners == "shared" || is_owner;
+  count_work(std::chrono::nanoseconds(200));
+  return user.is_operator || owners == "shared" ||
+         fmt::format("+{}+", owners).find('+' + user.name + '+') != std::string::npos;
 }
 
 std::string resolve_queue(const User& user, const std::string& asked) {

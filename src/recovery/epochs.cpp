@@ -115,17 +115,17 @@ void Epochs::take(LiveJob& live, const control::Paused& paused) {
 }
 
 void Epochs::tick() {
-  for (auto& [id, live] : job_table_.live()) {
-    if (live.run.shown && copy_watch_.has_second_copies(id)) job_table_.show_last_save(live);
+  for (LiveJob& live : job_table_.started()) {
+    if (live.run.shown && copy_watch_.has_second_copies(live.id)) job_table_.show_last_save(live);
     const Duration silent = host_.now() - live.driver_heard;
     if (!live.run.active || silent < detector_.silence() / 3) continue;
     detector_.suspect_driver(live.run.placement.nodes.front(), silent);
-    if (live.assigning.due(host_.now())) assign(id, live.run.epoch);
+    if (live.assigning.due(host_.now())) assign(live.id, live.run.epoch);
   }
 }
 
 void Epochs::lose(const NodeName& node, const std::string& cause, Duration ago) {
-  for (auto& [id, live] : job_table_.live()) {
+  for (LiveJob& live : job_table_.started()) {
     const std::vector<NodeName>& nodes = live.run.placement.nodes;
     if (!live.run.active || std::ranges::find(nodes, node) == nodes.end()) continue;
     // Nodes often fail together. The next epoch begins once each of the others has answered.
@@ -138,7 +138,7 @@ void Epochs::lose(const NodeName& node, const std::string& cause, Duration ago) 
 }
 
 void Epochs::lose_link(const membership::Link& link) {
-  for (auto& [id, live] : job_table_.live()) {
+  for (LiveJob& live : job_table_.started()) {
     const auto has = [&nodes = live.run.placement.nodes](const NodeName& node) {
       return std::ranges::count(nodes, node) > 0;
     };
@@ -150,10 +150,10 @@ void Epochs::lose_link(const membership::Link& link) {
 
 void Epochs::welcome_back(const NodeName& node, Duration marked_down_ago) {
   detector_.reconsider(marked_down_ago);
-  const bool starves = std::ranges::any_of(job_table_.live(), [&](const auto& entry) {
+  const bool starves = std::ranges::any_of(job_table_.started(), [&](const LiveJob& live) {
     // Nodes that were lost together are one fault.
-    const auto& faults = entry.second.run.interruptions;
-    return entry.second.lost_node == node && faults.size() > 1 &&
+    const auto& faults = live.run.interruptions;
+    return live.lost_node == node && faults.size() > 1 &&
            faults.front().seconds_ago - faults.back().seconds_ago >
                1.5 * seconds(detector_.least_silence());
   });

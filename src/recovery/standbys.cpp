@@ -5,6 +5,7 @@
 
 #include "placement/search.hpp"
 #include "protocol/orders.hpp"
+#include "protocol/work_meter.hpp"
 
 namespace adhex::recovery {
 
@@ -15,6 +16,7 @@ namespace {
 
 /// A stall of many nodes must not have the leader plan for each.
 constexpr Duration between_preloads = 1s;
+constexpr Duration least_pause = 1s;
 
 bool places_on(const Placement& placement, const NodeName& node) {
   return std::ranges::count(placement.nodes, node) > 0;
@@ -28,17 +30,17 @@ KeepWarm memory_for(const LiveJob& live, const control::Weight& weight) {
 
 }  // namespace
 
-Standbys::Standbys(Host& host, const membership::MemberTable& members,
-                   const placement::LiveJobs& live_jobs, const placement::Placer& placer)
-    : host_(host), members_(members), live_jobs_(live_jobs), placer_(placer) {
-  tick();
+Standbys::Standbys(Host& host, const membership::MemberTable& members, queues::JobTable& job_table,
+                   const placement::Placer& placer)
+    : host_(host), members_(members), job_table_(job_table), placer_(placer) {
+  host.after(least_pause, lifetime_.bind([this] { tick(); }));
 }
 
 /// Planning takes time in step with the blocks, and must stay a small part of the leader's.
 void Standbys::tick() {
   std::erase_if(preloaded_at_,
                 [this](const auto& of) { return host_.now() - of.second >= between_preloads; });
-  const Duration pause = std::max<Duration>(1s, static_cast<int>(warm_spares()) * 2ms);
+  const Duration pause = std::max<Duration>(least_pause, static_cast<int>(warm_spares()) * 2ms);
   host_.after(pause, lifetime_.bind([this] { tick(); }));
 }
 
@@ -55,7 +57,7 @@ std::size_t Standbys::warm_spares() {
   const LiveJob* largest = nullptr;
   NodeName fullest;
   std::uint64_t most = 0;
-  for (const auto& [id, live] : live_jobs_) {
+  for (const LiveJob& live : job_table_.started()) {
     if (!live.run.active || is_small(live)) continue;
     const std::vector<control::Weight> weights =
         placement::weights_of(live.demand, live.run.placement);
@@ -67,7 +69,7 @@ std::size_t Standbys::warm_spares() {
     }
   }
   if (largest == nullptr) return 0;
-  placement::Occupancy occupancy(members_, live_jobs_, host_.name());
+  placement::Occupancy occupancy(members_, job_table_.live(), host_.name());
   const auto is_spare = [&](const NodeName& node) { return occupancy.of(node).jobs.empty(); };
   if (std::ranges::none_of(occupancy.idle_nodes(), is_spare)) return 0;
   const Plan plan = plan_without(fullest, *largest, occupancy).value_or(Plan());
@@ -80,14 +82,28 @@ std::size_t Standbys::warm_spares() {
 }
 
 void Standbys::expect_loss(const NodeName& node) {
-  std::optional<placement::Occupancy> occupancy;
-  for (const auto& [id, live] : live_jobs_) {
+  for (const LiveJob& live : job_table_.started()) {
     if (!live.run.active || !places_on(live.run.placement, node)) continue;
-    if (!preloaded_at_.try_emplace(id, host_.now()).second) continue;
-    if (!occupancy) occupancy.emplace(members_, live_jobs_, host_.name());
-    if (auto plan = plan_without(node, live, *occupancy))
+    if (preloaded_at_.try_emplace(live.id, host_.now()).second) to_preload_[live.id] = node;
+  }
+  if (!resting_) preload_some();
+}
+
+void Standbys::preload_some() {
+  resting_ = !to_preload_.empty();
+  if (!resting_) return;
+  const placement::LiveJobs& live_jobs = job_table_.live();
+  placement::Occupancy occupancy(members_, live_jobs, host_.name());
+  const Slice slice;
+  while (!to_preload_.empty() && !slice.is_over()) {
+    const auto next = to_preload_.extract(to_preload_.begin());
+    const auto found = live_jobs.find(next.key());
+    if (found == live_jobs.end() || !found->second.run.active) continue;
+    const LiveJob& live = found->second;
+    if (auto plan = plan_without(next.mapped(), live, occupancy))
       preload(live, refined(live.demand, std::move(*plan), live.run.placement).placement);
   }
+  host_.after(slice.rest(), lifetime_.bind([this] { preload_some(); }));
 }
 
 void Standbys::preload(const LiveJob& live, const Placement& next) {
@@ -104,11 +120,12 @@ void Standbys::preload(const LiveJob& live, const Placement& next) {
   }
   const Manifest saved = live.progress ? live.progress->manifest : Manifest();
   for (auto& [heir, gain] : gains) {
-    host_.send(heir, Channel::work,
-               encode_work(Preload{live.id,
-                                   live.run.epoch + 1,
-                                   {job_as_run(live.job), std::move(gain), saved},
-                                   load_op(live.job)}));
+    Bytes message = encode_work(Preload{live.id,
+                                        live.run.epoch + 1,
+                                        {job_as_run(live.job), std::move(gain), saved},
+                                        load_op(live.job)});
+    count_coding(message);
+    host_.send(heir, Channel::work, std::move(message));
   }
 }
 

@@ -24,6 +24,23 @@ void expect_refused(const Job& job, const std::string& reason) {
 
 TEST(MalformedJobs, TheSoundOneIsTaken) { EXPECT_NO_THROW(validate(sound_fit())); }
 
+TEST(MalformedJobs, NoNumberOfTheProblemMayBeInfiniteOrNaN) {
+  for (const double bad : {NAN, INFINITY, -INFINITY}) {
+    Job job = sound_fit();
+    model::Beat& beat = job.problem.beats[1];
+    model::Stimulus& stimulus = beat.stimuli.emplace_back();
+    for (double* number :
+         {&job.problem.grid.origin[0], &stimulus.center[1], &stimulus.radius, &stimulus.lo[2],
+          &stimulus.hi[0], &stimulus.amplitude, &beat.offset, &beat.held_out, &beat.clock,
+          &job.problem.parameters.back().uniform.emplace(1), &job.fit.weight.emplace(1)}) {
+      EXPECT_NO_THROW(validate(job));
+      const double sound = std::exchange(*number, bad);
+      expect_refused(job, "not finite");
+      *number = sound;
+    }
+  }
+}
+
 TEST(MalformedJobs, AnUnknownsNameCannotReachAFilesName) {
   for (const char* name : {"a/b", "a-b", "", "sigma_l"}) {
     Job job = sound_fit();

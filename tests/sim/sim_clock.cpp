@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "protocol/work_meter.hpp"
+
 namespace adhex::sim {
 
 void Clock::at(Duration time, Callback event) {
@@ -26,7 +28,9 @@ void Clock::run_next() {
   ++events_;
   note(now_.count());
   actor = {};
+  const Slice turn;
   event();
+  longest_turn_ = std::max(longest_turn_, turn.work());
 }
 
 void Clock::run_for(Duration span) {

@@ -47,6 +47,8 @@ class Clock {
   bool run_until(const std::function<bool()>& done, Duration limit);
 
   std::uint64_t events() const { return events_; }
+  /// The most work that one event has counted: see protocol/work_meter.hpp.
+  Duration longest_turn() const { return longest_turn_; }
   /// A hash of the times of all events so far and of all that was noted, to compare two runs by.
   std::uint64_t trace() const { return trace_; }
   void note(std::uint64_t fact) { trace_ = mix(trace_ + fact); }
@@ -66,6 +68,7 @@ class Clock {
   std::uint64_t added_ = 0;
   std::uint64_t events_ = 0;
   std::uint64_t trace_ = 0;
+  Duration longest_turn_{};
   std::vector<Entry> heap_;
   std::vector<Callback> slots_;  ///< Apart from the heap, which then moves only plain numbers.
   std::vector<std::size_t> free_slots_;

@@ -18,6 +18,8 @@ using Action = jobs::ChangeJob::Action;
 constexpr int many_machines = 27;
 constexpr Duration time_to_finish = 10min;
 constexpr Duration time_to_tidy = 5min;
+/// Of counted work. A silent leader is deposed after twice this.
+constexpr Duration longest_turn = 500ms;
 /// Neighbouring seeds share their jobs, so that few undisturbed runs are needed.
 constexpr std::uint64_t seeds_sharing_jobs = 100;
 constexpr std::uint64_t shared_jobs = 12;
@@ -201,6 +203,8 @@ class Story {
     }
     audit_.expect(plan_.trial != Trial::loss || audit_.fallbacks() == 0,
                   "one fault sent a job back behind its last saved step");
+    audit_.expect(world_.longest_turn() < longest_turn, "one turn of an event loop took {} s",
+                  seconds(world_.longest_turn()));
     audit_.expect(world_.rejections.empty(), "a message was rejected: {}",
                   fmt::join(world_.rejections, "; "));
   }

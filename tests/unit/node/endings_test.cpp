@@ -42,6 +42,30 @@ class Endings : public ::testing::Test, public FakeCluster {
   JobId id = 0;
 };
 
+TEST_F(Endings, AStartedJobIsRefusedOnceNoMemberHasItsModel) {
+  record(save_of(7));
+  kill("n3");
+  stage.other_models = {"n0", "n1", "n2", "n3"};
+  for (const char* node : {"n0", "n1", "n2"}) restart(node);
+  EXPECT_EQ(wait(id, 2min).summary.state, JobState::running) << "n3 may return with it";
+  restart("n3");
+  EXPECT_THAT(wait(id, 1min).summary.reason, HasSubstr("no node has the model"));
+  EXPECT_EQ(preview().history.size(), 8U);
+}
+
+TEST_F(Endings, AStoredJobThatWouldCrashNodesIsRefusedAndNeverAssigned) {
+  record(save_of(7));
+  for (int node = 0; node < 4; ++node) kill(name(node));
+  const Record stored = records.table.load(control::keys::spec).at(0);
+  auto spec = control::from_record<control::SpecRecord>(stored);
+  spec.job.problem.grid.origin[0] = NAN;
+  records.table.commit({.puts = {control::to_record(stored.key, spec)}});
+  for (int node = 0; node < 4; ++node) restart(name(node));
+  EXPECT_THAT(wait(id, 10s).summary.reason, HasSubstr("not finite"));
+  EXPECT_EQ(stage.starts[id].size(), 1U);
+  EXPECT_EQ(preview().history.size(), 8U);
+}
+
 TEST_F(Endings, ARefusedFitKeepsItsLastFieldsAndNoCheckpoint) {
   const Progress save = save_of(7);
   record(save);

@@ -40,7 +40,8 @@ void FakeServices::describe(control::Offer& offer) const {
   offer.capacity.free_disk = free_disk;
   offer.copies = copies;
   for (const model::Equation* equation : model::equations()) {
-    offer.equations[equation->info().name] = equation->info().version;
+    offer.equations[equation->info().name] =
+        stage_.other_models.contains(host_.name()) ? "other" : equation->info().version;
   }
   const auto is_draining = [this](const Member& member) {
     return member.state == Member::State::draining && member.name == host_.name();

@@ -31,6 +31,7 @@ struct Stage {
   std::set<NodeName> short_of_memory;  ///< Jobs fail there.
   std::set<NodeName> hanging;          ///< So do they there.
   std::set<NodeName> without_memory;   ///< The node's self-check fails.
+  std::set<NodeName> other_models;     ///< They start with other versions.
   Awake awake;                         ///< What every job finds.
   store::Fetched::Status pieces = store::Fetched::Status::found;  ///< What each search finds.
   Lack lack = Lack::none;                                         ///< What each driver says.

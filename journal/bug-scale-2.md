@@ -1,0 +1,20 @@
+# scale-2: with long queues or many kept jobs, no new leader lasted
+
+**Found** by a model, in a review of large and long-lived clusters.
+
+**How it showed.** With thousands of jobs, each new leader stalled for seconds and was deposed. Waiting clients alone did it too.
+
+**Cause.** A leader decoded all records in one turn, and then served every call that had come meanwhile. Each `status` walked all kept jobs, and each call for a queued job forecast all of them.
+
+**Fix.** Loading and calls go through a `Backlog`, in [slices](bug-scale-1.md).
+
+- The parts that act on jobs are made only once all are loaded, and nothing is published until then. The first try crashed, since two parts looked at the jobs as they were made, before the members were in.
+- Users take turns, and a call that has waited for 2 s is dropped; its node repeats it while the caller waits.
+- `status` and `results` walk only the caller's queues, and `status` only their unreleased jobs.
+- One forecast serves for twenty times as long as it took.
+
+**Left.** The operator's `status` lists every unreleased job in one reply, which takes 0.2 s for 40,000.
+
+**Test.** `Crowds.ANewLeaderAnswersNothingFromHalfALoad`, `Crowds.ThousandsOfWaitersShareOneForecast`, and the cases `new_leader_with_long_queues` and `waiters_depose_the_leader`.
+
+**Cost.** Loading takes half as long again. With 40,000 waiting jobs, a place in line may be a second old.
