@@ -6,7 +6,7 @@
 
 **Cause.** The times' deviation came from their raw squares.
 
-**Fix.** Where all recorded times lie a second or more from the run, a beat gets a `clock`: the nearest of them. The loss takes it off first, which is exact, and offsets count from it. Other jobs keep their bits. Trust's probes are stored as recorded times, so they grow with the clock.
+**Fix.** Where all recorded times lie a second or more from the run, a beat gets a `clock`: the nearest of them, and since premises-3 their median. The loss takes it off first, which is exact, and offsets count from it. Other jobs keep their bits. Trust's probes are stored as recorded times, so they grow with the clock.
 
 **Test.** `test_a_time_stamp_changes_only_the_offset`, and the case `clock_since_1970`.
 

@@ -6,7 +6,7 @@
 
 **Cause.** A gate that is run backwards returns only to within its rounding, and so may land just below 0.
 
-**Fix.** Loading a plug-in moves each gate by a rounding error round 0, 1 and its initial value. If a slope is then not finite, its gates are taped. Deciding later would overrun the planned memory.
+**Fix.** Loading a plug-in moves each gate by a rounding error round 0, 1 and its initial value. If a slope is then not finite, its gates are taped. premises-4 moved this to a job's preparing.
 
 **Test.** `test_gates_are_taped_if_rounding_would_take_them_out_of_range`, and the case `true_fastest_gate_spoils_the_gradient`.
 

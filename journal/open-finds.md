@@ -2,53 +2,6 @@
 
 Models found and traced them, working as testers. Each entry moves to `bug-ID.md` with its fix.
 
-## premises-1: Pixels that are no whole number of cells wide make false stripes, and fail a sound fit's verdict
-Case `uneven_pixels_make_stripes`. fits-3 is only partly fixed, and **the fix made some widths worse**.
-Uniform tissue, cells of 0.25 mm, each pixel has the true time at its centre, noise 0.05 ms:
-
-| pixel | now | 1d86bb1 | the same points as electrodes |
-|---|---|---|---|
-| 0.26 mm | 0.79 to 1.38 of the truth, 16% of cells over 10% off, trust 0.97 | 0.83 to 1.42 | 1.00, Converged |
-| 0.40 mm | right, but the verdict fails for a pattern | right, **Converged** | Converged |
-| 0.52 mm | **0.92 to 1.20**, 13% over 10% off | 0.99 to 1.07 | 0.99 to 1.00, Converged |
-
-0.255, 0.28, 0.3 and 0.8 mm fail the verdict too; 0.5 mm holds. So the verdict does warn, but blames the model, sites or fibres.
-Cause: `centre_of` (formats/inputs/pixel_centres.cpp) puts a pixel at the mean of its *cells*, up to half a cell from its
-centre, which the image's affine gives. The error is a moire, and the fit takes it for tissue. fitting.md does say "centre of its simulated cells", but not this cost.
-
-## premises-2: A slab with a mask still gets the false slow rim, trusted and "Converged"
-Case `masked_slab_has_a_false_rim`. lab-10 is only partly fixed; not caused by the fix. A window of 44 x 44 x 3 cells with a mask that takes out one
-corner (a mask of all ones does it too): 43% of the tissue is over 20% off, down to 0.28 of the truth, with trust over 0.5, and "Converged". With no mask the verdict fails, as it should.
-fitting.md, Maps: "Otherwise the fit makes a slow rim, and fails the verdict."
-Cause: `edges_of` (driver/program_rims.cpp) reuses `has_edges`, which is the rule for entering fronts, and is false for any masked grid of over one layer, even where the tissue touches the grid's sides.
-
-## premises-3: One early wrong annotation among time stamps undoes the clock, and spoils the weight
-Case `one_early_time_undoes_the_clock`. fits-14 is only partly fixed; the same at 1d86bb1. 150 electrodes with stamps of 1.7e12 ms; one or two rows lack the stamp. No doubt is raised, and they are
-set aside. With one, the weight is 0.059 for 0.341 and uniform tissue comes out at 0.59 to 1.66 (the verdict fails, but for a slow rim); with two it is 1,460 for 0.343, which flattens any scar, and "Converged".
-Rows that are stamped 3e9 ms or more early do it too. fitting.md: points that are set aside are not in the loss, and `spread` is that of the fitted times.
-Cause: `clock_of` (formats/inputs/beats.cpp) takes the time nearest to 0, outliers included, and `Screening::findings` still takes `spread` from raw squares.
-
-## premises-4: A true `fastest_gate` still turns a gradient into NaN, at a job's own parameters
-Case `rewinding_is_tried_only_at_the_defaults`. models-4 is only partly fixed; the same at 1d86bb1. The gate enters as `pow(w + basal, 1.5)`, with a default of 0.01, and the job sets `basal = 0`.
-`--reference` has a gradient; the job is refused with "the computation overflowed" (promise 1, B10).
-Cause: `bears_rewinding` (model/claims.cpp) runs only at load, near the defaults. The new `check_claims(problem, ranges)` does not try it.
-
-## premises-5: A false rim that is handed back as the first guess is trusted and "Converged"
-Case `rim_in_the_guess_is_trusted`. Not caused by the fix. A window's fit fails for its rim; the same map, fitted with those fields as the guess, writes the same rim: 38% of the tissue over 20% off, trusted, "Converged".
-`continue_from` holds. journal/bug-lab-10.md admits it ("a factor is compared"), but the manual's check is of "the conductivity", and names no such exception. Minor.
-
-## premises-6: One true scar at a wall is taken for a false rim: a right fit fails its verdict, and the scar's trust is 0
-Case `one_scar_is_taken_for_a_rim`. **Caused by the fix of lab-10.** A sheet of 20 x 12 mm with true walls has one scar of radius 2.5 mm, which touches a quarter of an edge. The map covers 7 mm around it,
-as a lab would map a scar. The fit finds it (0.100 S/m for 0.1). At 1d86bb1: "Converged", trust 0.99. Now: "the fields are in doubt", trust 0.00, and the advice to widen the grid. With a map of the whole sheet it holds.
-Also 4 of 27 random sheets with two scars and 20 to 400 electrodes got the rim's fault; the two of them that were run at 1d86bb1 were "Converged" (in one the slow shares of the two blamed edges were 38% and 15%).
-This is more than the journal's cost ("that slow along most of an edge"), and breaks the comment "Along less of an edge, one scar would decide".
-Cause: `slowness_of` (driver/program_rims.cpp) takes the median over the *recorded* part of an edge, which may be a quarter of it. So an eighth of one edge decides, and the whole edge loses 3.5 mm of trust.
-
-## premises-7: A fit to an image that ran is now refused for its centres' size, though `check` passes it
-Case `centres_pass_a_blocks_limit` (5 GB, minutes). **Caused by the fix of fits-3.** An image of 18 MB with pixels of 0.26 mm, 2,200 x 2,200 cells of 0.25 mm in one block: it ran at 1d86bb1. Now `check` exits with 0 and `run` with 2:
-"an input's piece may have at most 268435456 bytes, not 286286400: use more blocks". The cure that it names works. Minor; default blocks reach this only on huge grids. D96: input past a limit is refused at once.
-Cause: `centres_N` has 64 bytes for each pixel, and its size is tested only at upload. In a 200^3 job, `check`'s `disk` grew by 64 MB for about 300 MB of centres.
-
 ## keepers-5: A line with one voter and saved results gives way to empty records
 Cases, in `keepers/`:
 

@@ -196,6 +196,9 @@ class Program {
   /// Sets the batch's wrong annotations aside, and measures it again without them.
   Routine screen(const Batch& batch, int tick, sweep::Totals& measured,
                  std::vector<Screened>& screened);
+  /// Raises `largest_shift` to the most by which setting points aside has moved an offset.
+  Routine screen_once(const Batch& batch, int tick, sweep::Totals& measured,
+                      std::vector<Screened>& screened, double& largest_shift);
   /// Once the last evaluation has become an iteration.
   void accept_screening();
 

@@ -9,7 +9,6 @@
 #include "driver/program.hpp"
 #include "driver/verdict.hpp"
 #include "model/parameter_names.hpp"
-#include "model/sources.hpp"
 
 namespace adhex::driver {
 namespace {
@@ -25,8 +24,13 @@ constexpr double further_in = 3;   // mm
 /// Of the median ratio between the two. Uneven tissue often has one edge that is a little slow.
 constexpr double least_rim_ratio = 0.9;
 constexpr double least_lone_ratio = 0.84;
-/// Along less of an edge, one scar would decide.
+/// Of an edge, which a rim needs to be recorded and to be slow. A long edge needs no more than
+/// `enough_length`: one scar that touches it is shallower than `further_in` for less.
 constexpr double least_recorded_share = 0.25;
+constexpr double least_slow_share = 1.0 / 3;
+constexpr double enough_length = 10;  // mm
+/// Tissue that fills so much of its grid has the grid's shape.
+constexpr double least_filled_share = 0.9;
 
 const std::string rim_name = "rim.cells";
 const std::string speed_name = "rim.speed";
@@ -37,6 +41,7 @@ struct Edge {
   int axis;
   int side;  ///< -1 or 1
   double spacing;
+  double length = 0;  ///< mm
 
   int cells_in(double width) const {
     return std::max(static_cast<int>(std::lround(width / spacing)), 1);
@@ -44,6 +49,11 @@ struct Edge {
   /// Writes 1 in the cells that are so many or more from it, and 0 in the others.
   void add_beyond(int cells, const std::string& into, sweep::Ops& ops) const {
     ops.insert(ops.end(), {Combine{into, {}, 1}, sweep::Look{into, into, axis, side * cells}});
+  }
+  /// The other way round.
+  void add_within(int cells, const std::string& into, sweep::Ops& ops) const {
+    add_beyond(cells, into, ops);
+    ops.emplace_back(Combine{into, {{-1, into}}, 1});
   }
 };
 
@@ -59,23 +69,19 @@ void add_narrowing(sweep::Ops& ops) {
               fit::SumRegions{rim_name}});
 }
 
-/// Counts the rim's cells that have tissue further in, those of them that have recordings around
-/// them, those of these that are slow, and those that are so even for a lone edge.
-sweep::Ops comparison(const Edge& edge, const fit::Settings& settings,
-                      const fit::Unknown& unknown) {
-  const std::string& target = unknown.targets.front();
+/// Counts the rim's cells that have tissue further in, those of them whose trust is over
+/// `least_trust`, those of these that are slow, and those that are so even for a lone edge.
+sweep::Ops comparison(const Edge& edge, const fit::Settings& settings, const fit::Unknown& unknown,
+                      double least_trust) {
   sweep::Ops ops{Combine{speed_name, {}, 1}};
   ops.emplace_back(Pair{speed_name, quickening(unknown) > 0 ? Pair::product : Pair::quotient,
-                        speed_name, target});
-  if (unknown.is_factor())
-    ops.emplace_back(Pair{speed_name, Pair::quotient, speed_name, fit::guess_name(target)});
-  edge.add_beyond(edge.cells_in(rim_width), rim_name, ops);
-  ops.insert(ops.end(), {Combine{rim_name, {{-1, rim_name}}, 1},
-                         sweep::Look{speed_name, inner_name, edge.axis,
+                        speed_name, unknown.targets.front()});
+  edge.add_within(edge.cells_in(rim_width), rim_name, ops);
+  ops.insert(ops.end(), {sweep::Look{speed_name, inner_name, edge.axis,
                                      -edge.side * edge.cells_in(further_in)},
                          Combine{mark_name, {{1, inner_name}}}});
   add_narrowing(ops);
-  ops.emplace_back(Combine{mark_name, {{1, fit::trust_name_of(settings, unknown)}}, -0.5});
+  ops.emplace_back(Combine{mark_name, {{1, fit::trust_name_of(settings, unknown)}}, -least_trust});
   add_narrowing(ops);
   for (const double ratio : {least_rim_ratio, least_lone_ratio}) {
     ops.emplace_back(Combine{mark_name, {{ratio, inner_name}, {-1, speed_name}}});
@@ -85,19 +91,51 @@ sweep::Ops comparison(const Edge& edge, const fit::Settings& settings,
   return ops;
 }
 
-/// Below how many of the two ratios its median lies.
-int slowness_of(const Values& sums) {
-  const double recorded = sums[2];
-  if (recorded < least_recorded_share * sums[0]) return 0;
-  return (2 * sums[4] > recorded ? 1 : 0) + (2 * sums[6] > recorded ? 1 : 0);
+/// By how many of the two ratios it is a rim: most of its recorded cells are slow, and enough of
+/// all. Both lists are the sums of comparison().
+int slowness_of(const Edge& edge, const Values& recorded, const Values& all) {
+  const auto is_enough = [&](double cells, double share) {
+    return cells >= all[0] * std::min(share, enough_length / edge.length);
+  };
+  const auto is_rim = [&](std::size_t slow) {
+    return 2 * recorded[slow] > recorded[2] && is_enough(all[slow], least_slow_share);
+  };
+  if (!is_enough(recorded[2], least_recorded_share)) return 0;
+  return (is_rim(4) ? 1 : 0) + (is_rim(6) ? 1 : 0);
 }
 
-std::vector<Edge> edges_of(const Job& job) {
-  const Grid& grid = job.problem.grid;
+/// For each axis, counts the cells with which the tissue begins, and all cells.
+sweep::Ops counting_of_walls(const Grid& grid) {
+  sweep::Ops ops;
+  for (int axis = 0; axis < 3; ++axis) {
+    if (grid.thin(axis) || grid.periodic[axis]) {
+      ops.emplace_back(Combine{rim_name, {}, 1.0 / grid.shape[axis]});
+    } else {
+      Edge{axis, -1, grid.spacing[axis]}.add_within(1, rim_name, ops);
+    }
+    ops.emplace_back(fit::SumRegions{rim_name});
+  }
+  ops.emplace_back(fit::Drop{{rim_name}});
+  return ops;
+}
+
+/// Those of a sheet, a strip or a slab, whatever its mask. A whole heart has none: it is about as
+/// thick along two axes, or all three. `walls` are the sums of counting_of_walls().
+std::vector<Edge> edges_of(const Grid& grid, const Values& walls) {
+  const double cells = walls[1];
+  Point extent;  // The mean length of the tissue's stretches along each axis.
+  for (std::size_t axis = 0; axis < 3; ++axis)
+    extent[axis] = (cells / walls[2 * axis] - 1) * grid.spacing[axis];
+  const auto is_long = [&](double length) {
+    return length > 0 && length >= (2 - 1e-9) * std::ranges::min(extent);
+  };
+  const bool is_box = cells >= least_filled_share * static_cast<double>(grid.box().size());
+  const bool is_flat = std::ranges::min(extent) == 0 || std::ranges::count_if(extent, is_long) == 2;
   std::vector<Edge> edges;
   for (int axis = 0; axis < 3; ++axis) {
-    if (!model::has_edges(grid, axis, job.inputs.contains(model::mask_name))) continue;
-    for (const int side : {-1, 1}) edges.push_back({axis, side, grid.spacing[axis]});
+    if (!(is_box || is_flat) || !is_long(extent[axis]) || grid.periodic[axis]) continue;
+    const double length = std::max(extent[(axis + 1) % 3], extent[(axis + 2) % 3]);
+    for (const int side : {-1, 1}) edges.push_back({axis, side, grid.spacing[axis], length});
   }
   return edges;
 }
@@ -107,16 +145,20 @@ std::vector<Edge> edges_of(const Job& job) {
 Routine Program::check_rims() {
   const fit::Settings& settings = assignment_.job.fit;
   if (!is_heart() || settings.regions > 0) co_return;
+  Values walls;
+  co_await add_up(counting_of_walls(problem_.grid), walls);
   Ops withdrawal;
   std::vector<std::string> slow;
   int slowness = 0;
-  for (const Edge& edge : edges_of(assignment_.job)) {
+  for (const Edge& edge : edges_of(problem_.grid, walls)) {
     int own = 0;
     for (const fit::Unknown& unknown : settings.unknowns) {
       if (quickening(unknown) == 0) continue;
-      Values sums;
-      co_await add_up(comparison(edge, settings, unknown), sums);
-      own = std::max(own, slowness_of(sums));
+      Values recorded;
+      Values all;
+      co_await add_up(comparison(edge, settings, unknown, 0.5), recorded);
+      co_await add_up(comparison(edge, settings, unknown, -1), all);
+      own = std::max(own, slowness_of(edge, recorded, all));
     }
     if (own == 0) continue;
     slowness += own;

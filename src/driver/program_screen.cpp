@@ -4,12 +4,16 @@
 // repeats it finds the same. A trial is also measured without those of the last accepted iteration,
 // since only then can their misfits be compared.
 #include <algorithm>
+#include <cmath>
 
 #include "driver/measures.hpp"
 #include "driver/program.hpp"
 
 namespace adhex::driver {
 namespace {
+
+/// ms. Residuals that were all further off than this have lost the digits of their spread.
+constexpr double far_shift = 1000;
 
 /// `sums` were taken with an offset that may not be the best one for the points that they count.
 double least_misfit(const model::Beat& beat, std::span<const ExactSum> sums) {
@@ -21,8 +25,17 @@ double least_misfit(const model::Beat& beat, std::span<const ExactSum> sums) {
 
 }  // namespace
 
+// A wildly wrong annotation drags the offset along until it is set aside.
 Routine Program::screen(const Batch& batch, int tick, sweep::Totals& measured,
                         std::vector<Screened>& screened) {
+  double largest_shift = 0;
+  co_await screen_once(batch, tick, measured, screened, largest_shift);
+  if (largest_shift > far_shift)
+    co_await screen_once(batch, tick, measured, screened, largest_shift);
+}
+
+Routine Program::screen_once(const Batch& batch, int tick, sweep::Totals& measured,
+                             std::vector<Screened>& screened, double& largest_shift) {
   const auto beat_of = [&](int team) { return batch.first + batch.follows(team); };
   state_.set_aside.resize(problem_.beats.size());
   Values offsets;
@@ -53,6 +66,8 @@ Routine Program::screen(const Batch& batch, int tick, sweep::Totals& measured,
   for (int team = 0; team < batch.beats; ++team) {
     const model::Beat& beat = problem_.beats[beat_of(team)];
     const double shift = final_offset(beat, sums_of(measured, team)) - offsets[team];
+    largest_shift = std::max(largest_shift, std::abs(shift));
+    screened[team].misfit_as_before.reset();
     const fit::Findings& found =
         screened[team].findings.emplace(before.screenings[team].findings(shift));
     if (found.set_aside == state_.set_aside[beat_of(team)]) continue;

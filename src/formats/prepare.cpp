@@ -24,6 +24,7 @@
 #include "formats/parallel.hpp"
 #include "protocol/footprint.hpp"
 #include "protocol/piece.hpp"
+#include "protocol/piece_calls.hpp"
 
 namespace adhex::formats {
 namespace {
@@ -145,6 +146,10 @@ class Preparation {
   }
 
   void emit(const std::string& name, std::uint32_t block, Bytes bytes) {
+    if (bytes.size() > largest_input_piece) {
+      bad_input("a block's piece of {} may have at most {} bytes, not {}: use more blocks", name,
+                largest_input_piece, bytes.size());
+    }
     const Hash content = content_hash(bytes);
     {
       const std::lock_guard lock(mutex_);

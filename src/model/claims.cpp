@@ -214,9 +214,11 @@ void check_claims(const Problem& problem, std::vector<StepTrial::Range> ranges) 
   }
 }
 
-bool bears_rewinding(const Equation& equation) {
+bool bears_rewinding(const Equation& equation, std::vector<StepTrial::Range> ranges) {
   constexpr double rounding = 1e-15;
-  const StepTrial trial(equation);
+  const ScalarCell* cell = equation.scalar_cell();
+  if (cell == nullptr || cell->fastest_gate == nullptr) return true;
+  const StepTrial trial(equation, std::move(ranges));
   for (const Place& usual : trial.usual_places()) {
     for (std::size_t gate = 1; gate < trial.states(); ++gate) {
       Place place = usual;

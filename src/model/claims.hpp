@@ -13,7 +13,7 @@ void check_claims(const Equation& equation);
 void check_claims(const Problem& problem, std::vector<StepTrial::Range> ranges);
 
 /// A gate that is run backwards returns only to within its rounding, so one that was at the edge of
-/// its range may land beyond it. Whether a cell model's slopes are finite there.
-bool bears_rewinding(const Equation& equation);
+/// its range may land beyond it. Whether the slopes are finite there, or no gate is rewindable.
+bool bears_rewinding(const Equation& equation, std::vector<StepTrial::Range> ranges);
 
 }  // namespace adhex::model

@@ -73,6 +73,7 @@ StepLimit Monodomain::step_limit(const Problem& problem, const Cells& cells,
 
 // Running a gate backwards magnifies its rounding errors by about exp(rate * time).
 bool Monodomain::suits_uniform_kernels(const Problem& problem) const {
+  if (problem.tapes_gates) return false;
   Values values;
   for (const Parameter& parameter : std::span(problem.parameters).subspan(first_cell_parameter)) {
     if (!parameter.uniform || parameter.differentiate) return false;

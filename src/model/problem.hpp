@@ -218,12 +218,14 @@ struct Problem {
   /// Whether a stencil model computes even the cells outside its cones: see stencil/cones.hpp.
   bool dense = false;
   Quadrature quadrature = Quadrature::gauss;  ///< Of a cardiac model.
+  bool tapes_gates = false;  ///< Whether rewindable gates are taped all the same: see claims.hpp.
   ADHEX_FIELDS(grid, block_counts, round_steps, dt, steps, model, model_version, parameters, beats,
-               blocks, repeats, sleeps, upgraded, dense, quadrature)
+               blocks, repeats, sleeps, upgraded, dense, quadrature, tapes_gates)
   std::uint32_t unwritten_fields() const {
-    if (quadrature != Quadrature::gauss) return 0;
-    if (dense) return 1;
-    return upgraded ? 2 : sleeps ? 3 : repeats ? 4 : 5;
+    if (tapes_gates) return 0;
+    if (quadrature != Quadrature::gauss) return 1;
+    if (dense) return 2;
+    return upgraded ? 3 : sleeps ? 4 : repeats ? 5 : 6;
   }
 
   /// Whether tiles sleep by a far looser rule, which moves the times a little. Only a fit's coarse

@@ -63,12 +63,6 @@ const Equation& install(CompiledModel model, std::string_view version) {
   std::unique_ptr<Equation> equation = make_equation(model);
   check_names(equation->info());
   check_claims(*equation);
-  auto* cell = std::get_if<CompiledCell>(&model);
-  if (cell != nullptr && cell->scalar.fastest_gate != nullptr && !bears_rewinding(*equation)) {
-    // Gates that count as fast are taped.
-    cell->scalar.fastest_gate = [](const double* /*parameters*/) -> double { return INFINITY; };
-    equation = make_equation(model);
-  }
   return *installed().emplace_back(std::move(equation));
 }
 

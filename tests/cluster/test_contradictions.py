@@ -48,6 +48,37 @@ def test_a_slow_rim_at_a_cameras_edge_fails_until_the_map_has_a_margin(masked: b
     assert fit(times, site)["verdict"].startswith("Converged")
 
 
+def test_a_slab_has_its_rim_doubted_whatever_its_mask() -> None:
+    site = pace((4, 5, 0))
+    grid = {"shape": (SHAPE[0] + MARGIN, SHAPE[1], 3), "spacing": 0.25}
+    times = activation(sheet(grid=grid, beat=[{"stimulus": [site]}]))
+    times[SHAPE[0] :] = np.nan
+    window = fit(times, site, {"mask": save(np.isfinite(times))})
+    assert "slow along its edge at high x, " in window["verdict"]
+    assert not window["trust"][SHAPE[0] - 14 : SHAPE[0]].any()
+
+
+def test_a_rim_in_the_first_guess_is_still_doubted() -> None:
+    site = pace((4, 5, 0))
+    times = wider(site)[: SHAPE[0]]
+    folder = Path(fit(times, site)["folder"])
+    job = fitted(scored(noisy(times), {"stimulus": [site]}))
+    job["tissue"] = {name: str(folder / f"{name}.npy") for name in job["tissue"]}
+    assert "slow along its edge at high x, " in read_result(run(job, "--threads=1"))["verdict"]
+
+
+def test_one_scar_at_a_wall_is_no_rim() -> None:
+    site, shape = pace((3, 6, 0)), (80, 40, 1)
+    x, y, _ = 0.25 * np.indices(shape)
+    scar = np.hypot(x - 12, y) <= 2.5
+    tissue = dict.fromkeys(("sigma_l", "sigma_t"), save(np.where(scar, 0.08, 0.2)))
+    grid = {"shape": shape, "spacing": 0.25}
+    times = activation(sheet(grid=grid, tissue=tissue, beat=[{"stimulus": [site]}]))
+    result = fit(np.where(np.abs(x - 12) <= 3.5, times, np.nan), site)
+    assert "rim" not in result["verdict"]
+    assert np.median(result["trust"][scar]) > 0.5
+
+
 def test_a_mirrored_map_fails_also_when_its_fit_is_continued() -> None:
     site = pace((4, 5, 0))
     times = activation(sheet(beat=[{"stimulus": [site]}]))

@@ -8,6 +8,7 @@ import nibabel
 import numpy as np
 import pytest
 from harness import read_result
+from scipy.ndimage import map_coordinates
 from sheet import SHAPE, SPACING, Array, Keys, activation, electrodes, fitted, run, save, scored
 from sheet import sheet as forward
 
@@ -55,6 +56,26 @@ def test_a_wide_pixel_is_an_electrode_at_its_centre() -> None:
     assert shown["beats"][0]["rms"] == pytest.approx(np.sqrt(np.mean(residuals**2)))
 
 
+@pytest.mark.parametrize("width", [0.11, 0.24, 0.26, 0.4, 0.52])
+@pytest.mark.parametrize("blocks", [[1, 1, 1], [5, 3, 1]])
+def test_a_pixel_of_any_width_lies_at_its_own_centre(width: float, blocks: list[int]) -> None:
+    first = (width - SPACING) / 2
+    shape = [int(np.ceil(cells * SPACING / width)) for cells in SHAPE[:2]]
+    places = (np.indices(shape) * width + first) / SPACING
+    pixels = map_coordinates(activation(forward())[..., 0], places, order=1, mode="nearest")
+    affine = np.diag([width, width, SPACING, 1])
+    affine[:2, 3] = first
+    nibabel.Nifti1Image(pixels[..., None], affine).to_filename("camera.nii")  # type: ignore[no-untyped-call]
+    rows = fit("camera.nii", {"blocks": blocks}, **PLAIN)["rows"]
+    inner = [row for row in rows if 1 < float(row["x"]) < 11 and 1 < float(row["y"]) < 9]
+    numbers = (np.array([[row["x"], row["y"]] for row in inner], float) - first) / width
+    assert len(inner) > 250
+    np.testing.assert_allclose(numbers, np.round(numbers), atol=0.01)
+    np.testing.assert_allclose(
+        [float(row["recorded"]) for row in inner], pixels[tuple(np.round(numbers).astype(int).T)]
+    )
+
+
 def test_a_masked_pixel_lies_in_its_own_tissue_however_the_grid_is_cut() -> None:
     mask = np.ones(SHAPE, bool)
     mask[26:30, 18:22] = mask[44:, 32:] = False
@@ -66,7 +87,7 @@ def test_a_masked_pixel_lies_in_its_own_tissue_however_the_grid_is_cut() -> None
     assert cut["misfit"] == pytest.approx(whole["misfit"], rel=1e-9)
     places = {(float(row["x"]) / SPACING, float(row["y"]) / SPACING) for row in cut["rows"]}
     assert len(places) == 27  # Three lie at the stimulus.
-    assert {(25, 19), (41.5, 35.5), (35.5, 19.5)} <= places
+    assert {(25, 19.5), (41.5, 35.5), (35.5, 19.5)} <= places
 
 
 def test_a_wrong_annotation_is_found_in_sparse_blocks_and_among_weightless_rows() -> None:
@@ -109,6 +130,21 @@ def test_a_time_stamp_changes_only_the_offset() -> None:
     for name in "sigma_l", "trust":
         np.testing.assert_allclose(stamped[name], plain[name], rtol=1e-3)
     assert float(stamped["rows"][0]["recorded"]) == 1.7e12 + float(plain["rows"][0]["recorded"])
+
+
+@pytest.mark.parametrize(("clock", "error"), [(1.7e12, -1.7e12), (0, -(2.0**31)), (0, 1.7e12)])
+def test_a_wildly_wrong_annotation_does_what_any_other_does(clock: float, error: float) -> None:
+    def with_error(clock: float, error: float) -> Any:
+        rows = electrodes(on_a_clock(clock), every=4)
+        rows[33, 3] += error
+        job = fitted(scored(rows)) | {"accept": ["all"]}
+        job["fit"] |= {"iterations": 3}
+        return read_result(run(job, "--threads=1"))
+
+    mild, wild = with_error(0, 30), with_error(clock, error)
+    assert wild["beats"][0]["set_aside"] == mild["beats"][0]["set_aside"] == [34]
+    assert wild["history"][-1]["weight"] == pytest.approx(mild["history"][-1]["weight"], rel=1e-3)
+    assert wild["loss"] == pytest.approx(mild["loss"], rel=1e-3)
 
 
 @pytest.mark.parametrize("how", ["--threads=1", "--reference"])

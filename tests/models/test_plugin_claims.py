@@ -54,15 +54,16 @@ def test_claims_are_tried_at_a_jobs_own_values(tmp_path, monkeypatch):
     assert "says that it is linear" in check(heat_job({"k": "k.npy"}), 2)
 
 
-def test_gates_are_taped_if_rounding_would_take_them_out_of_range(tmp_path, monkeypatch):
-    install(GATED, tmp_path, monkeypatch)
+@pytest.mark.parametrize("basal", ["", " + (gain - 2) * (gain - 2)"])
+def test_gates_are_taped_if_rounding_would_take_them_out_of_range(basal, tmp_path, monkeypatch):
+    install(GATED.replace("pow(w,", f"pow(w{basal},"), tmp_path, monkeypatch)
     stimulus = {"lo": [-1, -1, -1], "hi": [1.5, 2, 1], "duration": 2, "amplitude": 0.5}
     job = {
         "kind": "gradient",
         "differentiate": ["sigma_l"],
         "grid": {"shape": [40, 4, 1], "spacing": 0.25},
         "time": {"dt": 0.025, "steps": 800},
-        "model": {"name": "fitzhugh"},
+        "model": {"name": "fitzhugh"} | ({"gain": 2} if basal else {}),
         "tissue": {"sigma_l": 0.3, "sigma_t": 0.2},
         "beat": [{"cotangent": 1, "stimulus": [stimulus]}],
     }

@@ -68,11 +68,11 @@ bool has_times(const model::Beat& beat) {
   return beat.observation == Observation::map || beat.observation == Observation::electrodes;
 }
 
-/// The recorded time that is nearest to the run, if all are so far from it that digits are lost.
-double clock_of(const Spread& times, const model::Problem& problem) {
+/// The usual recorded time, if that is so far from the run that digits are lost.
+double clock_of(const RecordedTimes& times, const model::Problem& problem) {
   constexpr double far = 1000;  // ms
-  const double nearest = std::clamp(0.0, times.least, times.most);
-  return std::abs(nearest) > far + problem.dt * problem.steps ? std::round(nearest) : 0;
+  const double usual = times.usual();
+  return std::abs(usual) > far + problem.dt * problem.steps ? std::round(usual) : 0;
 }
 
 }  // namespace
@@ -106,7 +106,7 @@ BeatCutter::BeatCutter(const JobFile& file, int number, ArrayShelf& shelf,
   beat_.recording = file.fit.recording;
   beat_.recording->pixelated = has_times(beat_) && observed_ && observed_->resampled() != nullptr;
   beat_.recording->centred =
-      has_times(beat_) && observed_ && has_wide_pixels(*observed_, problem.grid);
+      has_times(beat_) && observed_ && has_own_centres(*observed_, problem.grid);
 }
 
 void BeatCutter::take_stimuli(ArrayShelf& shelf, const Grid& grid) {
@@ -294,7 +294,7 @@ model::Beat BeatCutter::finish(const model::Problem& problem, Notes& notes) cons
                                 spec.key, problem.steps, problem.dt));
   }
   if (has_times(beat)) finish_times(beat, notes);
-  if (has_times(beat)) beat.clock = clock_of(times(), problem);
+  if (has_times(beat)) beat.clock = clock_of(times_, problem);
   notes.insert(notes.end(), notes_.begin(), notes_.end());
   return beat;
 }

@@ -20,8 +20,6 @@ Point transformed(const Affine& m, const Point& p) {
   return {row(0), row(1), row(2)};
 }
 
-Point as_point(const Index& cell) { return {1.0 * cell[0], 1.0 * cell[1], 1.0 * cell[2]}; }
-
 double cofactor(const Affine& m, int row, int column) {
   const auto at = [&](int down, int right) { return m[(row + down) % 3][(column + right) % 3]; };
   return at(1, 1) * at(2, 2) - at(1, 2) * at(2, 1);

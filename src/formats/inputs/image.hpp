@@ -62,6 +62,8 @@ class Image {
   ImageFrame frame_;
 };
 
+inline Point as_point(const Index& cell) { return {1.0 * cell[0], 1.0 * cell[1], 1.0 * cell[2]}; }
+
 double squared_distance(const Point& a, const Point& b);
 
 }  // namespace adhex::formats

@@ -227,8 +227,8 @@ Spread ParameterCutter::spread(const std::string& parameter) const {
   return spread;
 }
 
-void ParameterCutter::check_claims() const {
-  const model::Problem& problem = job_.problem;
+void ParameterCutter::check_claims() {
+  model::Problem& problem = job_.problem;
   if (model::is_built_in(problem.model)) return;
   std::vector<model::StepTrial::Range> ranges;
   for (const model::Parameter& parameter : problem.parameters) {
@@ -241,7 +241,8 @@ void ParameterCutter::check_claims() const {
     ranges.push_back({values.least, values.most});
   }
   blaming(fmt::format("the model {} is unsound at this job's parameters", problem.model),
-          [&] { model::check_claims(problem, std::move(ranges)); });
+          [&] { model::check_claims(problem, ranges); });
+  problem.tapes_gates = !model::bears_rewinding(model::equation_of(problem), std::move(ranges));
 }
 
 Notes ParameterCutter::notes() const {

@@ -1,5 +1,5 @@
-// A pixel that is wider than the cells has one time, and a front takes a while to cross it. So a
-// fit takes it as one electrode: at the centre of its simulated cells, or at the nearest of them.
+// A pixel has one time, and a front takes a while to cross it. So unless the cells lie at pixels'
+// centres, a fit takes each as one electrode: at the centre of the tissue that it covers.
 #pragma once
 
 #include <optional>
@@ -10,7 +10,8 @@
 
 namespace adhex::formats {
 
-bool has_wide_pixels(const Field& map, const Grid& grid);
+/// Whether some cell is not at the centre of its pixel.
+bool has_own_centres(const Field& map, const Grid& grid);
 
 /// Those that the block of `cells` owns, by pixel. No value depends on how the grid is cut. A
 /// pixel's weight is the mean of its cells'.

@@ -24,6 +24,7 @@ struct RecordedTimes::Part {
   std::vector<std::uint64_t> points;
   std::vector<Point> places;  ///< Of those that a fit fits.
   Sample some;
+  FewTimes few;
 };
 
 void RecordedTimes::add(Part& part) {
@@ -35,6 +36,7 @@ void RecordedTimes::add(Part& part) {
   points_ += std::unique(part.points.begin(), part.points.end()) - part.points.begin();
   const std::lock_guard lock(mutex_);
   some_.add(part.some);
+  few_.add(part.few);
 }
 
 void RecordedTimes::cut_map(const Field& map, const std::optional<Field>& weights,
@@ -61,7 +63,9 @@ void RecordedTimes::cut_map(const Field& map, const std::optional<Field>& weight
     (held_out ? part.held_out : part.fitted).add(times[i]);
     if (beat_.recording && !held_out) part.places.push_back(cells.grid().position(cell));
     if (beat_.recording) part.points.push_back(pixel);
-    if (!samples_ || held_out) return;
+    if (held_out) return;
+    part.few.add(cells.grid().box().index(cell), [&] { return times[i]; });
+    if (!samples_) return;
     part.some.add(cells.grid().box().index(cell), [&] {
       return TimedPoint{cells.grid().position(cell), times[i]};
     });
@@ -83,6 +87,7 @@ bool RecordedTimes::count(const model::Electrode& electrode, std::uint64_t point
   if (held_out) return true;
   const TimedPoint timed{position_of(grid, electrode), electrode.observed};
   if (beat_.recording) part.places.push_back(timed.position);
+  part.few.add(point, [&] { return electrode.observed; });
   if (samples_) part.some.add(point, [&] { return timed; });
   return true;
 }

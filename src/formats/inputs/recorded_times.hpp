@@ -26,6 +26,8 @@ class RecordedTimes {
 
   /// Those that count in the loss.
   Spread fitted() const { return fitted_.total(); }
+  /// The median of a sample of them, which wrong annotations hardly move. There must be one.
+  double usual() const { return median(few_.items()); }
   std::uint64_t held_out() const { return held_out_.total().count; }
   std::uint64_t paced() const { return paced_.total().count; }
   /// The electrodes or pixels that have a weight.
@@ -38,6 +40,7 @@ class RecordedTimes {
 
  private:
   using Sample = Sketch<TimedPoint, 16384>;
+  using FewTimes = Sketch<double, 255>;
   struct Part;
   void add(Part& part);
   /// Returns whether it is kept.
@@ -52,8 +55,9 @@ class RecordedTimes {
   Tally held_out_;
   Tally paced_;
   PointSpacing spacing_;
-  std::mutex mutex_;  ///< Guards some_.
+  std::mutex mutex_;  ///< Guards the next two.
   Sample some_;
+  FewTimes few_;
   std::atomic<std::uint64_t> points_ = 0;
 };
 
