@@ -36,7 +36,7 @@ class Described:
     axes: list[Axis] = field(default_factory=list, repr=False)
     in_grid_order: bool = False
     attributes: Attributes | None = None
-    scalars: tuple[Axis, ...] = ()
+    others: tuple[Axis, ...] = ()
     fill: tuple[bool, float | None] = (False, None)
     hash: str = ""  # Of values that were not copied, and that others can change.
 
@@ -58,7 +58,7 @@ class Described:
         if self.hash == _LOST:
             raise BadInputError(_CHANGED)
         _require_whole(self.values)
-        metadata = self.unit, self.attributes or {}, self.axes, self.scalars, *self.fill
+        metadata = self.unit, self.attributes or {}, self.axes, self.others, *self.fill
         return _core.Array(self.values, metadata, self.in_grid_order)
 
     def for_engine(self, name: str) -> dict[str, _core.Array]:
@@ -71,7 +71,7 @@ class Described:
     def save(self, stem: Path) -> str:
         """Its name in a job file."""
         self.require_unchanged()
-        if self.axes or self.attributes or self.scalars or any(self.fill):
+        if self.axes or self.attributes or self.others or any(self.fill):
             self.read().write(Path(name := f"{stem}.h5"))
         else:
             np.save(f"{stem}.npy", self.values)
@@ -154,11 +154,11 @@ def _described(value: Any) -> NDArray[Any] | Described | Table:
         _metadata.own_unit(value),
         axes,
         attributes=_metadata.attributes_of(value),
-        scalars=tuple(_metadata.scalars_of(value)),
+        others=tuple(_metadata.others_of(value)),
         fill=_metadata.fill_of(value),
         hash="" if isinstance(_owner(values), bytes | None) else _hash_of(values),
     )
-    says_more = found.unit or axes or found.attributes or found.scalars or any(found.fill)
+    says_more = found.unit or axes or found.attributes or found.others or any(found.fill)
     return found if says_more or found.hash else values
 
 

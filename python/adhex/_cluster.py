@@ -125,7 +125,10 @@ class Cluster:
         """Waits for the last of `jobs`, and adds one whenever there is none that will finish."""
         if not jobs:
             jobs.append(self._submit(submission, queue))
-        while jobs[-1]._wait(source=submission):
+        while (state := jobs[-1]._wait(source=submission, or_paused=True)) != "released":
+            if state == "paused":  # The records have gone back to before its cotangent.
+                jobs[-1] = self._submit(submission, queue, tie=Tie(resumes=jobs[-1]._ref))
+                continue
             number = jobs[-1].id
             _log.warning("job %d was cancelled while this program was away, and runs again", number)
             if _ending.end(jobs[-1], lacks=keep_result) is not False and keep_result:

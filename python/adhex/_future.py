@@ -2,7 +2,7 @@
 
 import json
 from pathlib import Path
-from typing import Any
+from typing import Any, Literal
 
 from . import _core
 from ._arrays import Input
@@ -90,10 +90,10 @@ class Future:
         source: _core.Submission | None = None,
         *,
         or_paused: bool = False,
-    ) -> bool:
-        """Whether the job was cancelled because nobody had waited for it."""
-        abandoned, self._seal = self._connection.wait(self._ref, timeout, source, or_paused)
-        return abandoned
+    ) -> Literal["released", "abandoned", "paused"]:
+        """A job is abandoned if it was cancelled because nobody had waited for it."""
+        abandoned, paused, self._seal = self._connection.wait(self._ref, timeout, source, or_paused)
+        return "abandoned" if abandoned else "paused" if paused else "released"
 
     def _fetch(
         self, *, preview: bool = False, paused: bool = False, even_if_doubted: bool = False

@@ -54,7 +54,8 @@ class Job:
         An image that is replaced still places the grid and the plain arrays, unless a new image
         takes the place of `grid.mask`.
         """
-        job = Job(_merge(self.keys, changes), self.folder)
+        merged = _merge(self.keys, changes)
+        job = Job(merged, self.folder)
         before, now, gone = _images(self.keys), _images(job.keys), _replaced_images(self.keys)
         for key, image in before.items():
             if not _is_same(now.get(key), image) and _may_be_sound(image, self):
@@ -63,7 +64,7 @@ class Job:
             # Others may still turn the plain arrays that stay.
             stays = any(
                 _is_same(_fields(self.keys).get(key), field)
-                for key, field in _fields(job.keys).items()
+                for key, field in _fields(merged).items()
             )
             gone = {
                 k: image for k, image in gone.items() if stays and not k.startswith("grid.mask")
@@ -190,7 +191,8 @@ def _is_same(image: Any, other: Any) -> bool:
 
 def _lies_alike(image: Any, other: Any) -> bool:
     if isinstance(image, Described) and isinstance(other, Described) and image.axes:
-        return (image.values.shape, image.axes) == (other.values.shape, other.axes)
+        places = [(one.values.shape, one.axes, one.others) for one in (image, other)]
+        return places[0] == places[1]
     return _is_same(image, other)
 
 

@@ -11,6 +11,7 @@ from tempfile import TemporaryDirectory
 from typing import Any
 
 import numpy as np
+from scipy import ndimage, spatial
 
 from . import _core, _mesh_job
 from ._errors import BadInputError
@@ -183,7 +184,7 @@ def _arrays(
 def _beat_keys(
     number: int, beat: Beat, grid: Grid, cells: Mask, arrays: dict[str, Any]
 ) -> dict[str, Any]:
-    """Adds the beat's region to `arrays`, if it is paced at several nodes."""
+    """Adds the beat's region to `arrays`, if it is paced at several nodes or beside a gap."""
     places = grid.positions(cells)
     distances = beat.distances(places)
     if distances.min() > _FARTHEST_SITE_MM:
@@ -191,13 +192,29 @@ def _beat_keys(
             f"beat {number} starts {distances.min():.3g} mm from the tissue; sites and electrodes "
             "are in mm, in the mesh's frame"
         )
+    site, reach = None, max(_DEPTH_OF_VERTICES_MM, 2 * grid.spacing)
     if len(beat.paced) == 1:
-        radius = max(STIMULUS_RADIUS_MM, 3 * grid.spacing)
-        center = beat.paced[0] if distances.min() <= grid.spacing else places[distances.argmin()]
-        return {"stimulus": [{"center": center.round(6).tolist(), "radius": radius} | STIMULUS]}
+        site = beat.paced[0] if distances.min() <= grid.spacing else places[distances.argmin()]
+        beat, reach = Beat(site[None]), max(STIMULUS_RADIUS_MM, 3 * grid.spacing)
+        distances = beat.distances(places)
+    near = distances <= reach
+    paced = near & _joined_to(beat, places, cells, distances <= 1.5 * reach)
+    if site is not None and paced[near].all():
+        return {"stimulus": [{"center": site.round(6).tolist(), "radius": reach} | STIMULUS]}
+    if site is not None:
+        print(f"beat {number} starts beside a gap, so its site is a region, which no fit moves")
     region = arrays[f"stimulus_{number}"] = np.zeros(grid.shape, bool)
-    region[cells] = distances <= max(_DEPTH_OF_VERTICES_MM, 2 * grid.spacing)
+    region[cells] = paced
     return {"stimulus": [{"region": f"stimulus_{number}.npy"} | STIMULUS]}
+
+
+def _joined_to(beat: Beat, places: Array, cells: Mask, near: Mask) -> Mask:
+    """For each cell, whether `near` ones lead to it from one at which the beat starts."""
+    around = np.zeros(cells.shape, bool)
+    around[cells] = near
+    parts = ndimage.label(around, np.ones((3, 3, 3)))[0][cells]
+    starts = spatial.KDTree(places[near]).query(beat.paced)[1] if near.any() else []
+    return np.isin(parts, parts[near][starts])
 
 
 @contextmanager

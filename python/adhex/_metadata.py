@@ -24,6 +24,7 @@ class Axis(NamedTuple):
     labels: Sequence[str] = ()
     scale: str = ""
     attributes: Attributes | None = None
+    along: int | None = None
 
 
 def attributes_of(value: Any) -> Attributes:
@@ -94,14 +95,28 @@ def axes_of(value: Any) -> list[Axis]:
     return []
 
 
-def scalars_of(value: Any) -> list[Axis]:
-    """The coordinates that all of it shares."""
+def others_of(value: Any) -> list[Axis]:
+    """The coordinates that all of it shares, and further ones with known names along its axes."""
     if _is_h5py(value):
         names = _attribute(value.attrs.get("coordinates", ""))[2].split()
-        found = [value.parent[name] for name in names if name in value.parent]
-        return [_axis_of_dataset("", scalar) for scalar in found if scalar.size == 1]
+        found = {name: value.parent[name] for name in names if name in value.parent}
+        dims = [_scale_of(dimension) for dimension in value.dims]
+        return [_axis_of_dataset("", one) for one in found.values() if one.size == 1] + [
+            _axis_of_dataset("", one)._replace(along=dims.index(scale))
+            for name, one in found.items()
+            if one.ndim == 1 and one.size > 1 and _core.axis_meaning(name)
+            if (scale := _scale_of(one.dims[0])) and scale in dims
+        ]
     coords = getattr(value, "coords", {}) if _has_named_axes(value) else {}
-    return [_axis(str(name), along) for name, along in coords.items() if along.ndim == 0]
+    return [_axis(str(name), one) for name, one in coords.items() if one.ndim == 0] + [
+        _axis(str(name), one)._replace(along=value.dims.index(one.dims[0]))
+        for name, one in coords.items()
+        if one.ndim == 1 and name not in value.dims and _core.axis_meaning(str(name))
+    ]
+
+
+def _scale_of(dimension: Any) -> str:
+    return str(dimension[0].name) if dimension else ""
 
 
 def fill_of(value: Any) -> tuple[bool, float | None]:
@@ -115,6 +130,16 @@ def fill_of(value: Any) -> tuple[bool, float | None]:
 def axis_of_index(index: Any) -> Axis:
     """An index of spans or dates is one of times, whatever its name."""
     if index.nlevels > 1:
+        levels = [index.get_level_values(number) for number in range(index.nlevels)]
+        varying = [level for level in levels if level.nunique() > 1] or levels[-1:]
+        if len(varying) == 1:
+            return axis_of_index(varying[0])
+        for level in varying:
+            if _core.axis_meaning(str(level.name)) == "ids" and level.is_unique:
+                return axis_of_index(level)
+        for level in varying:
+            if _core.axis_meaning(str(level.name)) in {"place", "time"}:
+                raise BadInputError(f'its "{level.name}" is one of several levels; keep only one')
         return Axis("")
     axis = _axis("" if index.name is None else str(index.name), np.asarray(index))
     return axis._replace(name="time") if index.dtype.kind in "mM" else axis

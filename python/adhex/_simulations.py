@@ -200,8 +200,12 @@ class Simulation(Function, ABC):
         self._evaluated = True
         return result
 
-    def _resume_beat(self, beat: int, fields: Array, job: PausedJob, cotangent: Array) -> Result:
+    def _end_beat(
+        self, beat: int, fields: Array, job: PausedJob | None, cotangent: Array
+    ) -> Result:
         seeded = self._gradient_job(fields, beat=[self._seeded(beat, cotangent)])
+        if job is None:
+            return self._run(seeded)
         with self._running() as cluster:
             return job.resume(cluster, seeded)
 
@@ -212,13 +216,11 @@ class Simulation(Function, ABC):
             # A loss that skips cells with no time still sends NaN back to them.
             no_value = np.isnan(self._simulate(fields)) if one.no_value is None else one.no_value
             cotangent = np.where(no_value, 0, cotangent)
-        if one.jobs:
-            return [
-                partial(self._for_beat, beat, self._resume_beat, fields, job, cotangent)
-                for beat, job in sorted(one.jobs.items())
-            ]
-        beats = [self._seeded(beat, cotangent) for beat in range(len(self._beats))]
-        return [partial(self._run, self._gradient_job(fields, beat=beats))]
+        # Always a job for each beat, since each job decides on its own dense rerun.
+        return [
+            partial(self._for_beat, beat, self._end_beat, fields, one.jobs.get(beat), cotangent)
+            for beat in range(len(self._beats))
+        ]
 
     def _beats_without(self, *keys: str) -> list[Beat]:
         given = self._job.keys["beat"]

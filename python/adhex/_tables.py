@@ -12,7 +12,7 @@ Column = tuple[str, list[float] | list[str]]
 
 
 def columns_of(value: Any) -> list[Column]:
-    """None for what is no table. A named index counts as columns only in a table of points."""
+    """None for what is no table. Only a table of points has its index among its columns."""
     if not is_pandas(value):
         names = getattr(getattr(value, "dtype", None), "names", None) or getattr(
             value, "column_names", getattr(value, "columns", ())
@@ -21,9 +21,12 @@ def columns_of(value: Any) -> list[Column]:
     if value.ndim == 1:
         return []
     own = [_column(*column) for column in value.items()]
-    if not any(value.index.names):
+    if any(value.index.names):
+        with_index = [_column(*column) for column in value.reset_index().items()]
+    elif value.index.nlevels == 1 and value.index.dtype.kind in "OUST":
+        with_index = [_column("", value.index), *own]
+    else:
         return own
-    with_index = [_column(*column) for column in value.reset_index().items()]
     return with_index if _core.is_table_of_points(with_index) else own
 
 
@@ -37,6 +40,9 @@ def axes_of_frame(frame: Any, columns: list[Column]) -> list[Axis]:
     down, across = axis_of_index(frame.index), axis_of_index(frame.columns)
     if not down.name and frame.index.dtype.kind == "f" and len(frame) > len(columns):
         down = down._replace(name="time")
+    numbered = frame.index.dtype.kind in "iu" and list(down.coordinates) != [*range(len(frame))]
+    if not down.name and numbered and len(frame) < len(columns):
+        down = down._replace(name="id")
     if not (down.name or down.labels or across.name):
         return []
     has_units = any(heading != str(name) for (heading, _), name in zip(columns, frame, strict=True))

@@ -5,6 +5,7 @@
 #include <pybind11/stl/filesystem.h>
 
 #include "core/gil.hpp"
+#include "formats/arrays/axis_names.hpp"
 #include "formats/arrays/conventions.hpp"
 #include "formats/arrays/elements.hpp"
 #include "formats/arrays/hdf5_writer.hpp"
@@ -25,8 +26,9 @@ namespace py = pybind11;
 
 // As in _metadata.py and _arrays.py.
 using AttributeParts = std::map<std::string, std::tuple<std::vector<double>, bool, std::string>>;
-using AxisParts = std::tuple<std::string, std::vector<double>, std::string,
-                             std::vector<std::string>, std::string, std::optional<AttributeParts>>;
+using AxisParts =
+    std::tuple<std::string, std::vector<double>, std::string, std::vector<std::string>, std::string,
+               std::optional<AttributeParts>, std::optional<int>>;
 using MetadataParts = std::tuple<std::string, AttributeParts, std::vector<AxisParts>,
                                  std::vector<AxisParts>, bool, std::optional<double>>;
 using Column = std::pair<std::string, decltype(formats::TableColumn::cells)>;
@@ -54,18 +56,18 @@ formats::Attributes attributes_from(const AttributeParts& parts, const std::stri
 std::vector<formats::StoredAxis> axes_from(const std::vector<AxisParts>& parts) {
   std::vector<formats::StoredAxis> axes;
   axes.reserve(parts.size());
-  for (const auto& [name, coordinates, unit, labels, scale, attributes] : parts) {
+  for (const auto& [name, coordinates, unit, labels, scale, attributes, along] : parts) {
     axes.push_back({name, scale, attributes_from(attributes.value_or(AttributeParts{}), unit),
-                    coordinates, labels});
+                    coordinates, labels, along});
   }
   return axes;
 }
 
 Input described(const py::buffer& values, const MetadataParts& parts, bool in_grid_order) {
-  const auto& [unit, attributes, axes, scalars, netcdf, fill] = parts;
+  const auto& [unit, attributes, axes, others, netcdf, fill] = parts;
   const formats::Metadata metadata{.attributes = attributes_from(attributes, unit),
                                    .axes = axes_from(axes),
-                                   .scalars = axes_from(scalars),
+                                   .others = axes_from(others),
                                    .kind = values.attr("dtype").attr("kind").cast<char>(),
                                    .bytes = values.attr("itemsize").cast<int>(),
                                    .netcdf = netcdf,

@@ -154,12 +154,13 @@ auto results(Connection& connection, const std::optional<std::string>& queue) {
   return found;
 }
 
-/// Returns whether the job was cancelled because nobody had waited for it, and its seal.
-std::pair<bool, JobSeal> wait(Connection& connection, Ref job, std::optional<double> timeout,
-                              const Submission* source, bool or_paused) {
+/// Returns whether the job was cancelled because nobody had waited for it, whether it is paused,
+/// and its seal.
+std::tuple<bool, bool, JobSeal> wait(Connection& connection, Ref job, std::optional<double> timeout,
+                                     const Submission* source, bool or_paused) {
   const JobStatus status = connection.call(
       [&](Client& client) { return client.wait(job_of(job), {}, source, or_paused); }, timeout);
-  return {status.abandoned, status.seal};
+  return {status.abandoned, status.paused, status.seal};
 }
 
 void attend(Connection& connection, Ref job) {

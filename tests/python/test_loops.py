@@ -22,6 +22,7 @@ import pytest
 from adhex._pause import PausedJob
 from adhex._simulations import ActivationMaps, _Pass
 from harness import LastingCluster, wait_until, write_job
+from harness import adhex as run_adhex
 from tiny import SHAPE, SIGMA_L, tiny_job
 
 jax.config.update("jax_enable_x64", True)
@@ -65,6 +66,35 @@ def test_a_backward_pass_needs_no_pause(local: adhex.Cluster) -> None:
     _, backward = jax.vjp(maps, SIGMA_L)
     assert unfinished(local) == [], "beats whose pause has failed don't try again at once"
     np.testing.assert_array_equal(backward(COTANGENT)[0], engines_gradient(local))
+
+
+def test_a_backward_pass_without_a_pause_is_still_a_job_for_each_beat(local: adhex.Cluster) -> None:
+    """Each job decides on its own dense rerun, so one job for all could give other bits."""
+    _, backward = jax.vjp(adhex.jax.activation_maps(tiny_job(), ["sigma_l"], local), SIGMA_L)
+    backward(COTANGENT)
+    before = last_id(local)
+    backward(COTANGENT)
+    assert last_id(local) - before == len(COTANGENT) + 1
+
+
+def test_a_cotangent_is_sent_again_after_a_restore(
+    cluster: LastingCluster, monkeypatch: pytest.MonkeyPatch, tmp_path: Path
+) -> None:
+    with adhex.Cluster(cluster.file) as lab:
+        one_beat = tiny_job() | {"beat": tiny_job()["beat"][:1]}
+        maps = adhex.jax.activation_maps(one_beat, ["sigma_l"], lab)
+        right = jax.vjp(maps, SIGMA_L)[1](COTANGENT[:1])[0]
+        _, backward = jax.vjp(maps, SIGMA_L)
+        data = ["--cluster", cluster.file, "--data", cluster.data(lab.status()["leader"])]
+        run_adhex("records", "backup", tmp_path / "records.bak", *data)
+        collect = lab._collect
+
+        def restore_and_collect(*arguments: Any, **options: Any) -> adhex.Result:
+            run_adhex("records", "restore", tmp_path / "records.bak", *data)
+            return collect(*arguments, **options)
+
+        monkeypatch.setattr(lab, "_collect", restore_and_collect)
+        np.testing.assert_array_equal(backward(COTANGENT[:1])[0], right)
 
 
 def test_a_paused_gradient_has_no_preview(local: adhex.Cluster) -> None:

@@ -18,6 +18,7 @@ PLACES = 0.25 * np.arange(6)
 # Multiples of 1/64, which every packing and unit below gives back exactly.
 SIGMA = np.random.default_rng(0).integers(8, 20, CUBE) / 64
 PACE = {"center": [0, 0, 0], "radius": 0.8, "duration": 2, "amplitude": 1}
+LEVELS = ["catheter", "electrode name"]
 RECEIVERS = pd.DataFrame(
     {"name": ["apex", "base", "septum"], "x": [0.5, 1, 1.25], "y": [1, 0.25, 1.25], "z": 0.5}
 )
@@ -131,6 +132,9 @@ def test_traces_go_to_their_receivers_in_every_form(local: adhex.Cluster, tmp_pa
         pd.DataFrame(traces[order], index=names),
         pd.DataFrame(traces[order].T, pd.to_timedelta(clock, "ms"), [f"V_{n} (mV)" for n in names]),
         pd.DataFrame(traces).rename_axis("receiver"),
+        pd.DataFrame(traces[order], pd.MultiIndex.from_arrays([[1, 1, 2], names], names=LEVELS)),
+        xr.DataArray(traces[order], {"name": ("n", names), "t": ("k", clock)}, ["n", "k"]),
+        xr.DataArray(traces, {"elapsed": clock}, ["n", "elapsed"]),
         pd.DataFrame(traces.T, columns=[0.25, 0.5, 0.75]),
         pd.DataFrame(traces.T, columns=[1, 2, 3]),
     ]
@@ -140,9 +144,35 @@ def test_traces_go_to_their_receivers_in_every_form(local: adhex.Cluster, tmp_pa
         assert saved_digest(result, tmp_path / f"saved-{number}") == result.digest, number
     early = pd.DataFrame(traces.T, pd.to_timedelta(clock - 2, "ms"))
     misplaced = pd.DataFrame(traces[order].T, columns=["septum 1", "apex 22", "base_3"])
-    for form, cause in (early, "start at 0"), (misplaced, "which is receiver 3"):
+    late = xr.DataArray(traces, {"elapsed": clock + 2}, ["n", "elapsed"])
+    mixed = pd.DataFrame(traces, ["a (mV)", "b (V)", "c (mV)"])
+    for form, cause in [
+        (early, "start at 0"),
+        (misplaced, "which is receiver 3"),
+        (late, "may hold its times"),
+        (mixed, "differ in their units"),
+    ]:
         with pytest.raises(adhex.BadInputError, match=cause):
             tracing(form).check()
+
+
+def test_coordinates_along_an_axis_place_it(local: adhex.Cluster, tmp_path: Path) -> None:
+    coords = {"y": ("row", PLACES[::-1]), "pos_x (um)": ("col", 1000 * PLACES), "z": PLACES}
+    turned = xr.DataArray(SIGMA.transpose(1, 0, 2)[::-1], coords, ["row", "col", "z"])
+    with h5py.File(tmp_path / "field.nc", "w") as file:  # As netCDF lays it out.
+        file["sigma"] = turned.data
+        file["sigma"].attrs["coordinates"] = "y x_um"
+        file["y"], file["x_um"], file["z"] = PLACES[::-1], 1000 * PLACES, PLACES
+        for axis, (name, follower) in enumerate([("row", "y"), ("col", "x_um"), ("z", None)]):
+            scale = file.require_dataset(name, 6, float)
+            scale.make_scale(name)
+            file["sigma"].dims[axis].attach_scale(scale)
+            if follower:
+                file[follower].dims[0].attach_scale(scale)
+    right = local.run(cube()).digest
+    with h5py.File(tmp_path / "field.nc") as file:
+        for form in turned, f"{file.filename}:sigma", file["sigma"]:
+            assert local.run(cube(tissue={"sigma_l": form})).digest == right
 
 
 def test_a_files_labels_are_headings(local: adhex.Cluster, tmp_path: Path) -> None:

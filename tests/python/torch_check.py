@@ -47,6 +47,8 @@ with adhex.Cluster(nodes=2, threads=1) as cluster:
         work()
         return int(cluster.run(tiny_job()).info["sequence"] - before - 1)
 
+    # The checks above have let pauses lapse, after which a function seldom pauses.
+    maps = adhex.torch.activation_maps(tiny_job(), cluster=cluster)
     assert jobs_for(lambda: times(sigma).backward()) == len(tiny_job()["beat"])
     assert jobs_for(lambda: times(sigma.detach())) == 1
     assert torch.equal(pickle.loads(pickle.dumps(by_chi))(140)[0], right)

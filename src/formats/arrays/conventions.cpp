@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "formats/arrays/axis_names.hpp"
 #include "formats/arrays/elements.hpp"
 #include "formats/arrays/readers.hpp"
 #include "formats/arrays/unit.hpp"
@@ -133,42 +134,22 @@ Array with_validity(Array array, const Metadata& metadata) {
   return converted(std::move(array), valid);
 }
 
-/// Whether it is one of the names that a table gives its column of receivers' names.
-bool is_axis_of_ids(const std::string& name) {
-  constexpr std::array names{"id", "name", "channel", "receiver", "electrode"};
-  return std::ranges::count(names, lowercase(name)) > 0;
-}
-
-/// With its unit apart, if it is like "Time (ms)" or "y_mm". Nothing unless it has a meaning here.
-std::optional<Axis> understood(const std::string& name) {
-  const std::size_t end = std::min(name.find_first_of(" _(["), name.size());
-  Axis axis{.name = name.substr(0, end), .unit = name.substr(end)};
-  std::erase_if(axis.unit, [](char letter) {
-    return std::string_view(" _()[]").find(letter) != std::string_view::npos;
-  });
-  const bool known =
-      spatial_axis(axis.name) || is_time_axis(axis.name) || is_axis_of_ids(axis.name);
-  return known && (axis.unit.empty() || is_unit(axis.unit)) ? std::optional(axis) : std::nullopt;
-}
-
 /// By the first of its names that means something here, or else by its first.
 Axis named_axis(const StoredAxis& stored) {
   for (const std::string& name : {stored.label, stored.scale, text_in(stored.attributes, "NAME")}) {
-    if (const auto axis = understood(name)) return *axis;
+    if (const auto axis = understood_axis(name)) return *axis;
   }
   return {.name = stored.label.empty() ? stored.scale : stored.label};
 }
 
 /// Whole numbers along an axis of receivers are their names, unless they only count from 0.
 void take_ids_as_labels(Axis& axis) {
+  if (axis.coordinates.empty() || counts_from(0, axis.coordinates)) return;
   std::vector<std::string> labels;
-  bool counts = true;
   for (const double id : axis.coordinates) {
     if (!is_axis_of_ids(axis.name) || id != std::floor(id)) return;
-    counts = counts && id == static_cast<double>(labels.size());
     labels.push_back(fmt::to_string(id));
   }
-  if (counts) return;
   axis.labels = std::move(labels);
   axis.coordinates.clear();
 }
@@ -198,6 +179,28 @@ Axis axis_from(const StoredAxis& stored, std::int64_t extent) {
   return axis;
 }
 
+/// Other coordinates along an axis stand for its own, if those say nothing: "y(row)", or
+/// "name(channel)". Several places are those of a list of points.
+const StoredAxis& telling_axis(const Metadata& metadata, int number) {
+  const StoredAxis& own = metadata.axes[number];
+  const std::string own_name = named_axis(own).name;
+  const std::string meaning = axis_meaning(own_name);
+  const bool counts = own.coordinates.empty() || counts_from(0, own.coordinates);
+  if (!meaning.empty() && !(counts && own.labels.empty())) return own;
+  for (const char* wanted : {"ids", "time", "place"}) {
+    if (!meaning.empty() && meaning != wanted) continue;
+    std::vector<const StoredAxis*> found;
+    for (const StoredAxis& other : metadata.others) {
+      if (other.along == number && axis_meaning(named_axis(other).name) == wanted)
+        found.push_back(&other);
+    }
+    const auto text = std::ranges::find_if(found, [](auto* one) { return !one->labels.empty(); });
+    if (text != found.end()) return own.labels.empty() ? **text : own;
+    if (found.size() == 1 && own.labels.empty()) return *found.front();
+  }
+  return own;
+}
+
 /// That of adhex's own results.
 std::optional<Affine> stated_affine(const Attributes& attributes) {
   const Numbers spacing = numbers(attributes, "spacing_mm");
@@ -210,12 +213,6 @@ std::optional<Affine> stated_affine(const Attributes& attributes) {
 
 }  // namespace
 
-std::string axis_meaning(const std::string& name) {
-  const std::optional<Axis> axis = understood(name);
-  if (!axis) return {};
-  return spatial_axis(axis->name) ? "place" : is_time_axis(axis->name) ? "time" : "ids";
-}
-
 Array decoded(Array array, const Metadata& metadata) {
   const Packing packing(metadata.attributes);
   array = scaled(with_validity(std::move(array), metadata), packing.slope, packing.intercept,
@@ -227,11 +224,11 @@ Array decoded(Array array, const Metadata& metadata) {
   if (!metadata.axes.empty() && metadata.axes.size() != shape.size()) {
     bad_input("an array needs a name for each axis, or for none");
   }
-  for (std::size_t i = 0; i < metadata.axes.size(); ++i) {
-    description.axes.push_back(axis_from(metadata.axes[i], shape[i]));
+  for (int i = 0; i < std::ssize(metadata.axes); ++i) {
+    description.axes.push_back(axis_from(telling_axis(metadata, i), shape[i]));
   }
-  for (const StoredAxis& scalar : metadata.scalars) {
-    description.scalars.push_back(axis_from(scalar, 1));
+  for (const StoredAxis& other : metadata.others) {
+    if (!other.along) description.scalars.push_back(axis_from(other, 1));
   }
   if (shape.size() >= 3) array.affine = stated_affine(metadata.attributes);
   return array;

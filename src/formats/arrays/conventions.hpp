@@ -32,20 +32,18 @@ struct StoredAxis {
   Attributes attributes;
   std::vector<double> coordinates;
   std::vector<std::string> labels;  ///< In place of coordinates.
+  std::optional<int> along;         ///< For one of Metadata::others, the axis that it follows.
 };
 
 struct Metadata {
   Attributes attributes;
-  std::vector<StoredAxis> axes;     ///< One for each axis, or none.
-  std::vector<StoredAxis> scalars;  ///< Coordinates that all of the array shares.
-  char kind = 'f';                  ///< Of the stored numbers, as in numpy.dtype.kind.
+  std::vector<StoredAxis> axes;    ///< One for each axis, or none.
+  std::vector<StoredAxis> others;  ///< Further coordinates: along an axis, or of the whole.
+  char kind = 'f';                 ///< Of the stored numbers, as in numpy.dtype.kind.
   int bytes = 8;
   bool netcdf = false;         ///< Whether the default fill of the type marks a missing value.
   std::optional<double> fill;  ///< What unwritten values read as, if the writer chose it.
 };
-
-/// "place", "time", "ids" or nothing, by an axis's name.
-std::string axis_meaning(const std::string& name);
 
 /// With its marks for no value, its scale and offset, its unit, and its axes or geometry.
 Array decoded(Array array, const Metadata& metadata);

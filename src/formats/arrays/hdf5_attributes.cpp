@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/error.hpp"
+#include "formats/arrays/axis_names.hpp"
 #include "formats/arrays/conventions.hpp"
 #include "formats/arrays/labels.hpp"
 
@@ -120,9 +121,20 @@ std::vector<StoredAxis> axes_of(const Hdf5Id& dataset, const Shape& shape) {
   return std::ranges::all_of(axes, unnamed) ? std::vector<StoredAxis>() : axes;
 }
 
-/// Of the datasets beside it that its attribute "coordinates" lists, those with one number.
-std::vector<StoredAxis> scalars_of(const Hdf5Id& dataset) {
-  std::vector<StoredAxis> scalars;
+/// The axis that a dataset of one dimension shares with `axes`.
+std::optional<int> axis_followed(const Hdf5Id& dataset, const std::vector<StoredAxis>& axes) {
+  if (H5Sget_simple_extent_ndims(*Hdf5Id(H5Dget_space(*dataset))) != 1) return std::nullopt;
+  const std::vector<StoredAxis> own = axes_of(dataset, {1});
+  if (own.empty() || own.front().scale.empty()) return std::nullopt;
+  const auto same = std::ranges::find(axes, own.front().scale, &StoredAxis::scale);
+  return same == axes.end() ? std::nullopt : std::optional<int>(same - axes.begin());
+}
+
+/// Of the datasets beside it that its attribute "coordinates" lists, those with one number, and
+/// those with a known name along one of its axes.
+std::vector<StoredAxis> others_of(const Hdf5Id& dataset, const std::vector<StoredAxis>& axes,
+                                  const Shape& shape) {
+  std::vector<StoredAxis> others;
   std::istringstream names(text_attribute(dataset, "coordinates"));
   for (std::string name; names >> name;) {
     const std::filesystem::path path = path_of(dataset).parent_path() / name;
@@ -131,12 +143,16 @@ std::vector<StoredAxis> scalars_of(const Hdf5Id& dataset) {
         H5Lget_info(*dataset, path.c_str(), &link, H5P_DEFAULT) < 0 || link.type != H5L_TYPE_HARD) {
       continue;
     }
-    const Hdf5Id scalar(H5Dopen2(*dataset, path.c_str(), H5P_DEFAULT));
-    if (scalar && H5Sget_simple_extent_npoints(*Hdf5Id(H5Dget_space(*scalar))) == 1) {
-      scalars.push_back(stored_axis(scalar, 1));
+    const Hdf5Id other(H5Dopen2(*dataset, path.c_str(), H5P_DEFAULT));
+    if (!other) continue;
+    if (H5Sget_simple_extent_npoints(*Hdf5Id(H5Dget_space(*other))) == 1) {
+      others.push_back(stored_axis(other, 1));
+    } else if (const auto axis =
+                   understood_axis(name) ? axis_followed(other, axes) : std::nullopt) {
+      others.emplace_back(stored_axis(other, shape[*axis])).along = axis;
     }
   }
-  return scalars;
+  return others;
 }
 
 bool is_netcdf(const Hdf5Id& dataset) {
@@ -164,9 +180,10 @@ std::optional<double> chosen_fill(const Hdf5Id& dataset) {
 Array with_attributes(Array array, const Hdf5Id& dataset) {
   const Hdf5Id type(H5Dget_type(*dataset));
   const char whole = H5Tget_sign(*type) == H5T_SGN_NONE ? 'u' : 'i';
+  const std::vector<StoredAxis> axes = axes_of(dataset, array.view.shape);
   const Metadata metadata{.attributes = attributes_of(dataset),
-                          .axes = axes_of(dataset, array.view.shape),
-                          .scalars = scalars_of(dataset),
+                          .axes = axes,
+                          .others = others_of(dataset, axes, array.view.shape),
                           .kind = H5Tget_class(*type) == H5T_FLOAT ? 'f' : whole,
                           .bytes = static_cast<int>(H5Tget_size(*type)),
                           .netcdf = is_netcdf(dataset),

@@ -188,32 +188,6 @@ std::set<std::string> naming_letters(const std::vector<std::string>& headings) {
   return letters;
 }
 
-/// What all headings have in brackets is the unit, known or not. Brackets that differ are part of
-/// the names, unless one holds a unit and the names differ without them.
-void take_unit(const std::vector<std::string>& headings, Array& array) {
-  const std::string first = in_brackets(headings.front());
-  const auto other = std::ranges::find_if_not(headings, [&](const std::string& heading) {
-    const std::string unit = in_brackets(heading);
-    const auto change = unit.empty() ? std::nullopt : find_unit_change(unit, first);
-    return unit == first || (!first.empty() && change && (*change)(1) == 1);
-  });
-  if (other == headings.end()) {
-    if (!first.empty() && first != "-" && first != "1") array.description.unit = first;
-    return;
-  }
-  std::set<std::string> names;
-  std::size_t units = 0;
-  const std::set<std::string> letters = naming_letters(headings);
-  for (const std::string& heading : headings) {
-    names.insert(before_brackets(heading));
-    units += !unit_in_brackets(heading).empty() && !letters.contains(in_brackets(heading));
-  }
-  if (units == headings.size() || (units > 0 && names.size() > 1)) {
-    array.gaps.mixed_units =
-        fmt::format(R"("{}" and "{}")", excerpt(headings.front()), excerpt(*other));
-  }
-}
-
 /// Channels may be named by numbers.
 void take_numbers(const Row& header, Array& array) {
   if (std::cmp_not_equal(header.size(), array.view.shape[1])) return;
@@ -338,6 +312,30 @@ bool has_unknown_headings(const Row& header, const Table& table) {
 }
 
 }  // namespace
+
+void take_unit(const std::vector<std::string>& headings, Array& array) {
+  const std::string first = in_brackets(headings.front());
+  const auto other = std::ranges::find_if_not(headings, [&](const std::string& heading) {
+    const std::string unit = in_brackets(heading);
+    const auto change = unit.empty() ? std::nullopt : find_unit_change(unit, first);
+    return unit == first || (!first.empty() && change && (*change)(1) == 1);
+  });
+  if (other == headings.end()) {
+    if (!first.empty() && first != "-" && first != "1") array.description.unit = first;
+    return;
+  }
+  std::set<std::string> names;
+  std::size_t units = 0;
+  const std::set<std::string> letters = naming_letters(headings);
+  for (const std::string& heading : headings) {
+    names.insert(before_brackets(heading));
+    units += !unit_in_brackets(heading).empty() && !letters.contains(in_brackets(heading));
+  }
+  if (units == headings.size() || (units > 0 && names.size() > 1)) {
+    array.gaps.mixed_units =
+        fmt::format(R"("{}" and "{}")", excerpt(headings.front()), excerpt(*other));
+  }
+}
 
 Array matrix_in(const Table& table) {
   Body body{table};

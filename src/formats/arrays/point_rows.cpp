@@ -55,12 +55,54 @@ std::string without_digits(std::string_view name) {
   return rest;
 }
 
+/// "CS12" and "CS3" are alike, and "CS" is not.
+std::string pattern_of(std::string_view name) {
+  const std::string rest = without_digits(name);
+  return rest.size() < name.size() ? rest + '0' : rest;
+}
+
+/// The sums of a table's columns.
+class Totals {
+ public:
+  explicit Totals(const Columns& columns) : columns_(columns) {}
+
+  void add(const Row& row) {
+    for (const auto& [role, column] : columns_) {
+      const double value = cell_value(cell_in(row, column.place)).value_or(NAN);
+      if (std::isnan(value)) continue;
+      Total& total = totals_[column.place];
+      total = {total.sum + value, total.size + std::abs(value), total.count + 1};
+    }
+  }
+
+  /// Whether its numbers are those, or the means, to within their rounding.
+  bool are_in(const Row& row) const {
+    const auto match = [&](bool means) {
+      return std::ranges::all_of(totals_, [&](const auto& entry) {
+        const auto& [sum, size, count] = entry.second;
+        const double value = cell_value(cell_in(row, entry.first)).value_or(NAN);
+        return std::abs(value * (means ? count : 1) - sum) <= 0.005 * size;
+      });
+    };
+    return !totals_.empty() && (match(false) || match(true));
+  }
+
+ private:
+  struct Total {
+    double sum = 0;
+    double size = 0;
+    double count = 0;
+  };
+  const Columns& columns_;
+  std::map<std::size_t, Total> totals_;
+};
+
 /// A word such as "avg" may start a row that sums up others, or be a point's tag.
 class Summaries {
  public:
   Summaries(const Table& table, std::size_t first_row, const Columns& columns,
             std::optional<std::size_t> name_column)
-      : columns_(columns), name_column_(name_column) {
+      : columns_(columns), name_column_(name_column), totals_(columns) {
     std::string_view last;
     for (const Row row : table.rows(first_row)) {
       if (row.blank() || !has_position(row, columns)) continue;
@@ -69,7 +111,9 @@ class Summaries {
         ++labels_[label].rows;
         labels_[label].runs |= label == last;
       } else {
-        plain_names_.insert(without_digits(cell_in(row, name_column)));
+        plain_names_.insert(cell_in(row, name_column));
+        patterns_.insert(pattern_of(cell_in(row, name_column)));
+        totals_.add(row);
       }
       last = label;
     }
@@ -87,8 +131,11 @@ class Summaries {
     // The mean of ids is seldom whole.
     const bool named =
         as_summary(name) == Summary::no && (!number || *number == std::floor(*number));
+    if (rows == 1 && summary == Summary::surely && totals_.are_in(row)) return true;
     if (named) {
-      const bool like_others = plain_names_.contains(without_digits(name));
+      // The least and the greatest name repeat a point's.
+      const bool like_others =
+          patterns_.contains(pattern_of(name)) && (rows > 1 || !plain_names_.contains(name));
       if (runs ? like_others || summary == Summary::perhaps : like_others && !number) return false;
     } else if (rows == 1 && (summary == Summary::surely || after_summary)) {
       return true;
@@ -114,7 +161,9 @@ class Summaries {
   const Columns& columns_;
   std::optional<std::size_t> name_column_;
   std::map<std::string_view, Label> labels_;  ///< Of rows with a position.
-  WordSet plain_names_;
+  std::set<std::string_view> plain_names_;
+  WordSet patterns_;
+  Totals totals_;
 };
 
 /// A row that starts with '#' may be a point that was struck out, or one whose name starts so.

@@ -116,6 +116,13 @@ class BeatCheck {
   std::map<std::array<double, 3>, std::string_view> beats_;
 };
 
+/// As pandas writes an index of names that has none itself.
+bool starts_with_names(const Words& headings, const std::vector<Row>& rows) {
+  const bool unheaded = headings.front().empty() || headings.front() == "Unnamed: 0";
+  return unheaded &&
+         std::ranges::none_of(rows, [](const Row& row) { return cell_value(row[0]).has_value(); });
+}
+
 std::string note_on_unused(Words headings, const Columns& columns, const SideColumns& side) {
   for (const auto& column : columns) headings[column.second.place].clear();
   if (columns.contains(Role::time)) {
@@ -149,6 +156,7 @@ std::optional<Array> points_in(const Table& table) {
   SideColumns side(header->headings);
   const std::vector<Row> rows = rows_of_points(table, header->first_row, columns, side.name);
   if (header->complete) check_widths(table, *header, rows);
+  if (!side.name && header->complete && starts_with_names(header->headings, rows)) side.name = 0;
   // A column that nobody filled in says nothing.
   std::erase_if(side.flags, [&](std::size_t flag) {
     return std::ranges::all_of(rows, [&](const Row& row) {

@@ -17,6 +17,10 @@ Array matrix_in(const Table& table);
 /// For a table whose first row is known to be its only header.
 Array matrix_under_header(const Table& table);
 
+/// What all headings have in brackets is the unit, known or not. Brackets that differ are part of
+/// the names, unless one holds a unit and the names differ without them.
+void take_unit(const std::vector<std::string>& headings, Array& array);
+
 inline Array matrix_of(std::vector<double> values, std::size_t width) {
   if (values.empty()) bad_input("it holds no row of numbers");
   const Shape shape{static_cast<std::int64_t>(values.size() / width),

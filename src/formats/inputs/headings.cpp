@@ -7,6 +7,7 @@
 #include <sstream>
 
 #include "base/error.hpp"
+#include "formats/arrays/axis_names.hpp"
 #include "formats/arrays/elements.hpp"
 #include "formats/inputs/named_axes.hpp"
 #include "formats/text.hpp"
@@ -136,7 +137,7 @@ void refuse_default_numbers(std::size_t columns, const Words& names) {
   const auto places = places_of(names, numbers);
   if (!places || std::ranges::is_sorted(*places)) return;
   bad_input(
-      "its columns are headed 0, 1, ..., which may be their places or the receivers' names, and "
+      "its traces are headed 0, 1, ..., which may be their places or the receivers' names, and "
       "those come in another order; sort the receivers by name, or call them \"ch0\", \"ch1\", ... "
       "in both tables");
 }
@@ -157,6 +158,10 @@ ArrayPtr rows_by_name(const Array& array, const Words& names) {
     return rows_by_name(columns, names);
   }
   refuse_default_numbers(array.numbered_columns, names);
+  for (const Axis& axis : array.description.axes) {
+    if (is_axis_of_ids(axis.name) && counts_from(0, axis.coordinates))
+      refuse_default_numbers(axis.coordinates.size(), names);
+  }
   if (array.headings.empty()) return nullptr;
   if (const auto places = places_of_names(names, array.headings)) {
     return transposed(with_columns(array, *places));

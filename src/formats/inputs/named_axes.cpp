@@ -4,6 +4,7 @@
 #include <cmath>
 #include <optional>
 
+#include "formats/arrays/axis_names.hpp"
 #include "formats/arrays/elements.hpp"
 #include "formats/arrays/unit.hpp"
 #include "formats/blame.hpp"
@@ -143,6 +144,30 @@ Ticks place_of_slice(int slot, const Axis& own, const std::vector<Axis>& scalars
 
 bool is_time(const Axis& axis) { return is_time_axis(axis.name); }
 
+/// Where no axis is called time, the longest that has no names most likely is.
+void refuse_unknown_clock(const Array& array, std::optional<double> step) {
+  const Axis* longest = nullptr;
+  std::int64_t extent = 0;
+  for (std::size_t i = 0; i < array.description.axes.size(); ++i) {
+    const Axis& axis = array.description.axes[i];
+    if (!axis.labels.empty() || !axis_meaning(axis.name).empty()) continue;
+    if (array.view.shape[i] >= extent) {
+      longest = &axis;
+      extent = array.view.shape[i];
+    }
+  }
+  if (longest == nullptr || longest->coordinates.size() < 2) return;
+  const std::vector<double>& places = longest->coordinates;
+  const double last = step.value_or(0) * static_cast<double>(places.size() - 1);
+  const bool in_ms_or_s = agree(places.back(), last) || agree(1000 * places.back(), last);
+  const bool plain = longest->unit.empty() && (counts_from(0, places) || counts_from(1, places));
+  if (plain || (places.front() == 0 && (in_ms_or_s || !step))) return;
+  bad_input(
+      "its axis \"{}\" runs from {} to {}, and may hold its times; name it \"time\", or drop its "
+      "coordinates",
+      excerpt(longest->name), places.front(), places.back());
+}
+
 }  // namespace
 
 Array with_axes_as_xyz(Array array, int components, const GridSpec& grid) {
@@ -183,6 +208,7 @@ bool has_time_axis(const Array& array) {
 ArrayPtr with_time_last(Array array, std::optional<double> step, std::string_view key) {
   const std::vector<Axis>& axes = array.description.axes;
   const auto axis = std::ranges::find_if(axes, is_time);
+  if (axis == axes.end()) refuse_unknown_clock(array, step);
   if (axis != axes.end() && axis->coordinates.size() > 1) {
     const Ticks ticks = ticks_of(*axis, "ms");
     const bool same = step && agree(ticks.step, *step) && std::abs(ticks.first) < 0.01 * *step;

@@ -3,29 +3,66 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <map>
 #include <set>
 
+#include "formats/inputs/time_step.hpp"
 #include "formats/job/record.hpp"
+#include "formats/limits.hpp"
 #include "formats/result/assemble.hpp"
 #include "formats/result/draft.hpp"
+#include "model/readout.hpp"
 
 namespace adhex::formats {
 namespace {
 
-std::string electrodes_csv(const Result& result, const std::string& name) {
+/// In the order of the user's rows. One that had no time keeps its place, which decides whether the
+/// later ones are held out.
+std::string electrodes_csv(const Result& result, int beat) {
   const model::Problem& problem = result.job.problem;
-  std::vector<model::Electrode> all;
+  const bool centred = problem.beats[beat].centred();
+  std::map<std::uint64_t, model::Electrode> all;
   for (std::uint32_t place = 0; place < problem.blocks.size(); ++place) {
-    std::ranges::copy(result.input(name, place).to_vector<model::Electrode>(),
-                      std::back_inserter(all));
+    const Bytes piece = result.input(model::recorded_name(problem.beats[beat], beat), place);
+    if (centred) {
+      for (const auto& [one, pixel] : piece.to_vector<model::Centre>()) all[pixel] = one;
+    } else {
+      for (const model::Electrode& one : piece.to_vector<model::Electrode>()) all[one.number] = one;
+    }
   }
-  std::ranges::sort(all, {}, &model::Electrode::number);
   std::string text = "x,y,z,lat,weight\n";
-  for (const model::Electrode& one : all) {
-    text += fmt::format("{},{},{}\n", fmt::join(model::position_of(problem.grid, one), ","),
-                        one.observed, one.weight);
+  std::uint64_t rows = 0;
+  for (const auto& [number, one] : all) {
+    const auto place = fmt::to_string(fmt::join(model::position_of(problem.grid, one), ","));
+    for (; !centred && rows < std::min<std::uint64_t>(number, most_electrodes); ++rows)
+      text += place + ",NaN,0\n";
+    text += fmt::format("{},{},{}\n", place, one.observed, one.weight);
+    ++rows;
   }
   return text;
+}
+
+/// With a column for each `interval`, as the job's keys say, and not for each step.
+void write_recording(const Draft& draft, const Result& result, int beat, double interval,
+                     ArrayFormat format) {
+  const model::Problem& problem = result.job.problem;
+  const model::Beat& own = problem.beats[beat];
+  const std::string name = model::observed_traces_name(own, beat);
+  const int stride = steps_between_values(interval, problem.dt);
+  const Index shape{static_cast<int>(own.receivers.size()), (problem.steps - 1) / stride + 1, 1};
+  const Canvas canvas = create_array_file(
+      draft.path(), name, {{.shape = shape, .spacing = {1, interval, 1}}, 2}, format);
+  for (std::uint32_t place = 0; place < problem.blocks.size(); ++place) {
+    const auto receivers = model::receivers_in(own, result_cells(result, place).owned());
+    if (receivers.empty()) continue;
+    const Values rows = result.input(name, place).to_vector<double>();
+    if (rows.size() != receivers.size() * problem.steps) refuse("a piece of {} is cut off", name);
+    for (std::size_t row = 0; row < receivers.size(); ++row) {
+      for (int column = 0; column < shape[1]; ++column)
+        canvas[{receivers[row], column, 0}] =
+            rows[row * problem.steps + std::size_t{1} * column * stride];
+    }
+  }
 }
 
 /// `result`, with its inputs but `others` in place of its outputs, so that they assemble alike.
@@ -49,13 +86,19 @@ void write_stored_inputs(const std::filesystem::path& folder, const Result& resu
                          ArrayFormat format, int threads) {
   const model::Problem& problem = result.job.problem;
   const Draft draft(folder);
+  const nlohmann::json keys = recorded_keys(result.job);
+  const nlohmann::json::json_pointer interval("/time/trace_interval");
   std::set<std::string> others;
   for (int beat = 0; beat < std::ssize(problem.beats); ++beat) {
+    const model::Beat& own = problem.beats[beat];
     others.insert({model::pixels_name(beat), model::centres_name(beat)});
-    if (problem.beats[beat].observation != model::Observation::electrodes) continue;
-    const std::string name = model::observed_name(beat);
-    others.insert(name);
-    draft.write(name + ".csv", electrodes_csv(result, name));
+    if (own.of_traces() == model::Observation::traces && keys.contains(interval)) {
+      others.insert(model::observed_traces_name(own, beat));
+      write_recording(draft, result, beat, keys[interval], format);
+    }
+    if (!own.listed()) continue;
+    others.insert({model::observed_name(beat), model::weights_name(beat)});
+    draft.write(model::observed_name(beat) + ".csv", electrodes_csv(result, beat));
   }
   const Result shown = with_inputs_as_outputs(result, others);
   Canvases canvases;
@@ -65,7 +108,7 @@ void write_stored_inputs(const std::filesystem::path& folder, const Result& resu
   }
   assemble(shown, canvases, threads);
   canvases.clear();
-  draft.write("keys.json", recorded_keys(result.job).dump(2) + '\n');
+  draft.write("keys.json", keys.dump(2) + '\n');
   draft.publish("keys.json");
 }
 

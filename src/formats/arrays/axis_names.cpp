@@ -1,0 +1,85 @@
+#include "formats/arrays/axis_names.hpp"
+
+#include <algorithm>
+#include <sstream>
+
+#include "formats/arrays/columns.hpp"
+#include "formats/text.hpp"
+
+namespace adhex::formats {
+namespace {
+
+using Words = std::vector<std::string>;
+
+bool is_among(const std::string& word, std::initializer_list<const char*> words) {
+  return std::ranges::count(words, lowercase(word)) > 0;
+}
+
+Words words_of(std::string name) {
+  std::ranges::replace_if(
+      name,
+      [](char letter) { return std::string_view("_/,()[]").find(letter) != std::string::npos; },
+      ' ');
+  std::istringstream stream(name);
+  Words words;
+  for (std::string word; stream >> word;) words.push_back(word);
+  return words;
+}
+
+bool is_unit_of(const std::string& word, const char* unit) {
+  return is_unit(word) && find_unit_change(word, unit).has_value();
+}
+
+/// One in brackets counts even if it is not known, so that it is refused.
+std::string unit_of(const std::string& name, const Words& words) {
+  const std::string unit = in_brackets(name);
+  if (is_among(unit, {"px", "pixel", "pixels", "voxel", "voxels", "cell", "cells", "index",
+                      "sample", "samples", "step", "steps", "frame", "frames"})) {
+    return {};
+  }
+  if (!unit.empty()) return unit;
+  return is_unit_of(words.back(), "mm") || is_unit_of(words.back(), "ms") ? words.back() : "";
+}
+
+}  // namespace
+
+bool is_axis_of_ids(const std::string& name) {
+  return is_among(name, {"id", "name", "channel", "receiver", "electrode"});
+}
+
+std::optional<Axis> understood_axis(const std::string& name) {
+  const Words words = name.size() > 100 ? Words() : words_of(name);
+  if (words.empty()) return std::nullopt;
+  const auto only_ids = [](const std::string& word) {
+    return is_axis_of_ids(word) || is_among(word, {"number", "no", "nr"});
+  };
+  if (is_axis_of_ids(words.front()) && std::ranges::all_of(words, only_ids)) {
+    return Axis{.name = words.front()};
+  }
+  Words known;
+  for (const std::string& word : words) {
+    if (spatial_axis(word) || is_among(word, {"t", "time", "times"})) known.push_back(word);
+    if (is_among(word, {"timestamp"})) known.emplace_back("time");
+  }
+  const std::string unit = unit_of(name, words);
+  // These two also begin other names, such as "sample id".
+  const bool lone = words.size() == 1 || (words.size() == 2 && !unit.empty());
+  if (known.empty() && lone && is_time_axis(words.front())) known = {words.front()};
+  if (known.empty() && words.size() == 1 && is_unit_of(unit, "ms") && unit.size() > 1)
+    known = {"time"};
+  if (known.size() != 1) return std::nullopt;
+  return Axis{.name = known.front(), .unit = unit};
+}
+
+std::string axis_meaning(const std::string& name) {
+  const std::optional<Axis> axis = understood_axis(name);
+  if (!axis) return {};
+  return spatial_axis(axis->name) ? "place" : is_time_axis(axis->name) ? "time" : "ids";
+}
+
+bool counts_from(double first, const std::vector<double>& coordinates) {
+  return !coordinates.empty() &&
+         std::ranges::all_of(coordinates, [&](double value) { return value == first++; });
+}
+
+}  // namespace adhex::formats
