@@ -141,7 +141,8 @@ void run_node(const os::ClusterConfig& cluster, os::HostSettings settings, std::
                node.machine, host.threads(), node.memory >> 20);
   host.set_machine(node.machine);
   etcd::Keeper keeper(host, cluster, place);
-  host.leave_free([&] { return keeper.bytes_to_leave_free(); });
+  host.leave_free([&] { return keeper.bytes_to_leave_free(); },
+                  [&] { return keeper.bytes_for_records(); });
   const node::Node logic(host, keeper, node);
   host.run();
   spdlog::info("stopping");

@@ -13,6 +13,7 @@
 #include "base/bytes.hpp"
 #include "base/error.hpp"
 #include "base/fields.hpp"
+#include "base/shared_list.hpp"
 
 namespace adhex::codec_detail {
 
@@ -140,6 +141,24 @@ MSGPACK_API_VERSION_NAMESPACE(MSGPACK_DEFAULT_API_NS) {
       if (in.type != type::ARRAY || in.via.array.size != 2) throw type_error();
       const msgpack::object* parts = in.via.array.ptr;
       adhex::codec_detail::convert_alternative(parts[0].as<std::size_t>(), parts[1], value);
+      return in;
+    }
+  };
+
+  template <class T>
+  struct pack<adhex::SharedList<T>> {
+    template <class Stream>
+    packer<Stream>& operator()(packer<Stream>& out, const adhex::SharedList<T>& list) const {
+      out.pack_array(checked_get_container_size(list.size()));
+      for (const T& value : list) out.pack(value);
+      return out;
+    }
+  };
+
+  template <class T>
+  struct convert<adhex::SharedList<T>> {
+    const msgpack::object& operator()(const msgpack::object& in, adhex::SharedList<T>& list) const {
+      list = in.as<std::vector<T>>();
       return in;
     }
   };

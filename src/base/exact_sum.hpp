@@ -42,6 +42,7 @@ class ExactSum {
   double value() const;
 
  private:
+  friend class PackedSums;
   void carry();
 
   std::array<std::int64_t, 68> digits_{};

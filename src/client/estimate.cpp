@@ -32,12 +32,11 @@ double ample_core_seconds(const Job& job) {
 /// For a node that has every `nodes`-th block.
 double slowdown_on(const Job& job, std::size_t nodes, const Capacity& node) {
   if (job.kind == JobKind::forward) return 1;
-  const std::vector<model::BlockInfo>& blocks = job.problem.blocks;
+  const std::vector<Footprint> blocks = footprints(job);
   Footprint needs;
   std::uint64_t count = 0;
-  for (std::size_t block = 0; block < blocks.size(); block += nodes, ++count) {
-    needs += footprint(job, blocks[block]);
-  }
+  for (std::size_t block = 0; block < blocks.size(); block += nodes, ++count)
+    needs += blocks[block];
   const std::uint64_t memory =
       std::min({node.memory, needs.ample, job.resources.memory_per_node.value_or(node.memory)});
   return slowdown(preferred_segments(job), save_every_rounds(job),
@@ -48,14 +47,15 @@ double slowdown_on(const Job& job, std::size_t nodes, const Capacity& node) {
 
 Estimate estimate(const Job& job) {
   Estimate total;
-  for (const model::BlockInfo& block : job.problem.blocks) {
-    const Footprint bytes = footprint(job, block);
-    total.cells += block.cells;
-    total.least_memory += bytes.least();
-    total.ample_memory += bytes.ample;
-    total.largest_block = std::max(total.largest_block, bytes.least());
-    total.disk += bytes.disk;
+  Footprint all;
+  for (const Footprint& block : footprints(job)) {
+    all += block;
+    total.largest_block = std::max(total.largest_block, block.least());
   }
+  for (const model::BlockInfo& block : job.problem.blocks) total.cells += block.cells;
+  total.least_memory = all.least();
+  total.ample_memory = all.ample;
+  total.disk = all.disk;
   total.core_seconds = ample_core_seconds(job);
   if (const auto& limit = job.resources.memory_per_node) {
     total.core_seconds *= slowdown_on(

@@ -6,6 +6,7 @@
 
 #include "protocol/awake.hpp"
 #include "protocol/footprint.hpp"
+#include "protocol/lasting_bytes.hpp"
 #include "protocol/piece.hpp"
 
 namespace adhex::control {
@@ -13,7 +14,7 @@ namespace adhex::control {
 struct Weight : MemoryNeeds {
   double seconds = 0;  ///< Of one core, for one evaluation, if it is always awake.
   std::uint64_t cells = 0;
-  ADHEX_FIELDS(seconds, fixed, ample, cells, per_slot, per_taped_round)
+  ADHEX_FIELDS(seconds, fixed, ample, cells, per_slot, per_taped_round, shared)
 
   void operator+=(const Weight& other) {
     MemoryNeeds::operator+=(other);
@@ -37,8 +38,9 @@ struct Demand {
   int ghost_depth = 0;
   schedule::Segments segments;  ///< With ample memory.
   int save_every = 0;           ///< In rounds.
+  LastingBytes lasting;
   ADHEX_FIELDS(blocks, corners, block_shape, exchange_seconds, core_seconds, beats, awake,
-               message_seconds, ghost_seconds, ghost_depth, segments, save_every)
+               message_seconds, ghost_seconds, ghost_depth, segments, save_every, lasting)
 
   /// How many beats each of `teams` runs.
   int turns(int teams) const { return (beats + teams - 1) / teams; }

@@ -49,6 +49,7 @@ Hash checksum_of(Job job) {
   job.accepted.clear();
   job.notes.clear();
   job.owner.clear();
+  job.lists.clear();
   // Nor is it another job for what a release decides.
   job.numerics = 0;
   job.problem.upgraded = false;

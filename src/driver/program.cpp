@@ -61,11 +61,22 @@ Routine Program::stage(Ops ops, sweep::Totals& totals, int first_tick) {
 }
 
 Routine Program::stage(TeamOps ops, sweep::Totals& totals, int first_tick) {
+  sweep::PackedTotals packed;
+  co_await dispatch(std::move(ops), packed, first_tick);
+  totals = {packed.sums.unpacked(),       packed.receipt,          packed.digest,
+            std::move(packed.screenings), std::move(packed.bands), std::move(packed.maxima),
+            packed.coarse_sums.unpacked()};
+}
+
+/// The sums begin with the coarse grid's.
+Routine Program::dispatch(TeamOps ops, sweep::PackedTotals& totals, int first_tick) {
   Dispatch dispatch;
   dispatch.stage = {++stages_, std::move(ops), first_tick};
   co_await port_.ask(&dispatch);
   totals = std::move(dispatch.totals);
-  totals.sums.insert(totals.sums.begin(), totals.coarse_sums.begin(), totals.coarse_sums.end());
+  PackedSums sums = totals.coarse_sums;
+  sums.append(totals.sums);
+  totals.sums = std::move(sums);
   if (!totals.receipt.balanced()) {
     throw halo::Unsound(fmt::format("the ledgers disagree: {} expected, {} sent and {} applied",
                                     totals.receipt.expected, totals.receipt.sent,

@@ -23,7 +23,7 @@ using saves::SaveTracker;
 /// Run `stage` on every block, and answer with the totals.
 struct Dispatch {
   Stage stage;
-  sweep::Totals totals;
+  sweep::PackedTotals totals;
 };
 /// Answer once SaveTracker::kept().
 struct AwaitKept {};
@@ -71,6 +71,7 @@ class Program {
   Routine stage(TeamOps ops, sweep::Totals& totals, int first_tick = 0);
   /// For the first team alone.
   Routine stage(Ops ops, sweep::Totals& totals, int first_tick = 0);
+  Routine dispatch(TeamOps ops, sweep::PackedTotals& totals, int first_tick);
   TeamOps for_first_team(Ops ops) const;
   Routine load();
   Routine finish(sweep::Names outputs);

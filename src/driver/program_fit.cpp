@@ -62,10 +62,11 @@ Values Program::values_of(const std::vector<ExactSum>& sums) {
 
 Routine Program::add_up(Ops ops, Values& sums) {
   ops.emplace_back(sweep::Settle{});
-  sweep::Totals totals;
-  co_await stage(std::move(ops), totals);
+  TeamOps all = for_first_team(std::move(ops));
+  sweep::PackedTotals totals;
+  co_await dispatch(std::move(all), totals, 0);
   state_.receipt.add(totals.receipt);
-  sums = values_of(totals.sums);
+  sums = totals.sums.values();
 }
 
 void Program::note_captures() {

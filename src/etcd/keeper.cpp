@@ -149,6 +149,8 @@ Keeper::~Keeper() = default;
 
 std::uint64_t Keeper::bytes_to_leave_free() const { return parts_->bytes_to_leave_free(); }
 
+std::uint64_t Keeper::bytes_for_records() const { return parts_->allowance.whole; }
+
 bool Keeper::is_keeper() const { return parts_->guard.is_keeper(); }
 
 void Keeper::load(const std::string& prefix,

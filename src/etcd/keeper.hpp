@@ -31,6 +31,8 @@ class Keeper final : public Records {
 
   /// Of the disk's free bytes: see allowance.hpp.
   std::uint64_t bytes_to_leave_free() const;
+  /// Of the whole disk.
+  std::uint64_t bytes_for_records() const;
 
   bool is_keeper() const override;
   void load(const std::string& prefix,

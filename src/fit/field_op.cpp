@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <functional>
+#include <numeric>
 
 #include "base/numerics.hpp"
 #include "fit/fibre.hpp"
@@ -86,15 +87,21 @@ class Block {
     return sums;
   }
 
-  Sums operator()(const SumRegions& op) {
+  /// One region after the other, since thousands of sums would take more memory than the block.
+  PackedSums operator()(const SumRegions& op) {
     const Values& values = read(op.name);
     const Values* factors = op.times ? &read(*op.times) : nullptr;
-    const Values* labels = op.regions > 0 ? &read(regions_name) : nullptr;
-    Sums sums(2 * static_cast<std::size_t>(std::max(op.regions, 1)));
-    for (std::size_t i = 0; i < count_; ++i) {
-      const std::size_t r = labels == nullptr ? 0 : region((*labels)[i], op.regions);
-      sums[2 * r].add(factors == nullptr ? values[i] : values[i] * (*factors)[i]);
-      sums[2 * r + 1].add(1.0);
+    const auto [cells, ends] = by_region(op.regions);
+    PackedSums sums;
+    std::uint32_t first = 0;
+    for (const std::uint32_t end : ends) {
+      ExactSum sum;
+      for (const std::uint32_t i : std::span(cells).subspan(first, end - first)) {
+        sum.add(factors == nullptr ? values[i] : values[i] * (*factors)[i]);
+      }
+      sums.push_back(sum);
+      sums.push_back(ExactSum(end - first));
+      first = end;
     }
     return sums;
   }
@@ -258,6 +265,21 @@ class Block {
   }
 
  private:
+  /// The cells in the order of their regions, and where each region's end. No regions are one.
+  std::array<std::vector<std::uint32_t>, 2> by_region(int regions) const {
+    std::vector<std::uint32_t> cells(count_);
+    if (regions <= 0) {
+      std::iota(cells.begin(), cells.end(), 0);
+      return {std::move(cells), {static_cast<std::uint32_t>(count_)}};
+    }
+    const Values& labels = read(regions_name);
+    std::vector<std::uint32_t> next(regions);
+    for (const double label : labels) ++next[region(label, regions)];
+    std::exclusive_scan(next.begin(), next.end(), next.begin(), 0U);
+    for (std::uint32_t i = 0; i < count_; ++i) cells[next[region(labels[i], regions)]++] = i;
+    return {std::move(cells), std::move(next)};
+  }
+
   /// A component's levels at the start of the fit.
   Values first_levels(const Unknown& unknown, const std::string& component) const {
     const Range range(unknown);
@@ -341,10 +363,10 @@ std::vector<std::string> reads_ghosts_of(const FieldOp& op) {
   return regularised(differentiate->unknown);
 }
 
-std::vector<ExactSum> apply(const FieldOp& op, const Cells& cells, Fields& registers,
-                            Fields padded) {
+PackedSums apply(const FieldOp& op, const Cells& cells, Fields& registers, Fields padded) {
   const FlushSubnormals flush;
-  return std::visit(Block(cells, registers, padded), op);
+  Block block(cells, registers, padded);
+  return std::visit([&](const auto& known) { return PackedSums(block(known)); }, op);
 }
 
 }  // namespace adhex::fit

@@ -9,7 +9,7 @@
 #include <variant>
 #include <vector>
 
-#include "base/exact_sum.hpp"
+#include "base/packed_sums.hpp"
 #include "fit/regulariser.hpp"
 #include "fit/settings.hpp"
 #include "grid/cells.hpp"
@@ -262,7 +262,6 @@ std::vector<std::string> reads_ghosts_of(const FieldOp& op);
 
 /// Does the op on one block, and returns that block's share of its sums. `padded` has the registers
 /// that reads_ghosts_of() names, with their first layer of ghosts filled.
-std::vector<ExactSum> apply(const FieldOp& op, const Cells& cells, Fields& registers,
-                            Fields padded);
+PackedSums apply(const FieldOp& op, const Cells& cells, Fields& registers, Fields padded);
 
 }  // namespace adhex::fit

@@ -154,6 +154,7 @@ class Preparation {
     {
       const std::lock_guard lock(mutex_);
       job_.inputs.try_emplace(name, masks_.size()).first->second[block] = content;
+      sizes_.try_emplace(name, masks_.size()).first->second[block] = bytes.size();
       if (job_.inputs.size() > limits::inputs) {
         bad_input("the job has more fields than the limit of {}", limits::inputs);
       }
@@ -226,6 +227,19 @@ class Preparation {
     });
   }
 
+  void measure_lists() {
+    for (int number = 0; number < std::ssize(job_.problem.beats); ++number) {
+      const model::Beat& beat = job_.problem.beats[number];
+      if (!beat.listed()) continue;
+      job_.lists.resize(masks_.size());
+      auto sizes = job_.lists.begin();
+      for (const std::uint64_t size : sizes_.at(model::recorded_name(beat, number))) {
+        *sizes = {sizes->all + size, std::max(sizes->longest, size)};
+        ++sizes;
+      }
+    }
+  }
+
   double accurate_step() const {
     const double longest = equation_of(job_.problem).info().longest_step;
     if (!stencil_ || file_.time.dt || file_.time.steps) return longest;
@@ -247,6 +261,7 @@ class Preparation {
     if (file_.kind == JobKind::fit) settle_fit(file_, beats_, job_, notes);
     settle_sources(file_, beats_, job_);
     if (file_.kind == JobKind::fit) settle_coarse_grid(file_, shelf_, mask_, job_, notes);
+    measure_lists();
     hints_.clear();
     if (heart_) job_.provenance.appraisal = appraise_heart(file_, job_, beats_, *heart_, notes);
     if (stencil_) stencil_->doubt(notes);
@@ -262,7 +277,8 @@ class Preparation {
   bool examines_ = true;
   ArrayShelf shelf_;
   Job job_;
-  std::mutex mutex_;  ///< Guards job_.inputs.
+  std::map<std::string, std::vector<std::uint64_t>> sizes_;  ///< Of the pieces of job_.inputs.
+  std::mutex mutex_;                                         ///< Guards those two.
   std::optional<Field> mask_;
   std::vector<Bytes> masks_;
   std::optional<ParameterCutter> parameters_;

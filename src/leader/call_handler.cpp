@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "placement/placer.hpp"
 #include "protocol/footprint.hpp"
 #include "protocol/limits.hpp"
 #include "protocol/upgrade.hpp"
@@ -187,6 +188,7 @@ CallHandler::Served CallHandler::serve(Open& open, const jobs::Submit& call) {
     return repeat(open, *made);
   validate(call.job);
   if (const auto few = context_.status_builder.too_few_machines()) return jobs::Unavailable{*few};
+  if (call.tie.resumes == 0) check_fits(call.job);
   if (call.job.inputs.empty()) return take(open, {});
   open.busy = true;
   context_.services.find_inputs(
@@ -196,6 +198,17 @@ CallHandler::Served CallHandler::serve(Open& open, const jobs::Submit& call) {
                 [this, missing = std::move(missing)](Open& open) { return take(open, missing); });
       }));
   return std::nullopt;
+}
+
+/// Nodes that are down count. The scheduler judges a job that comes before all nodes have, and one
+/// whose model no node has.
+void CallHandler::check_fits(const Job& job) const {
+  const membership::MemberTable& members = context_.members;
+  if (members.nodes().size() < context_.settings.expected_nodes || members.is_growing()) return;
+  const placement::Occupancy idle(members, context_.host.name());
+  if (idle.candidates(job, placement::Occupancy::Scope::empty).empty()) return;
+  if (const auto never = never_fits(job, placement::demand_of(job, {}), idle))
+    bad_input("the job can't run, since {}", *never);
 }
 
 /// An older release's checksum covers more, so the job itself is compared too, where it is kept.

@@ -66,6 +66,7 @@ class CallHandler {
   const placement::LiveJob* paused(JobId id) const;
   Served load_result(Open& open, JobId id,
                      std::function<jobs::Reply(control::ResultRecord)> make_reply);
+  void check_fits(const Job& job) const;
   Served repeat(Open& open, const control::JobRecord& made);
   const control::JobRecord* resume(const User& user, const jobs::Submit& call);
   jobs::Reply take(const Open& open, std::vector<Hash> missing, bool same_job = false);

@@ -4,9 +4,11 @@
 #include <cmath>
 #include <utility>
 
+#include "placement/disk_room.hpp"
 #include "placement/fair_share.hpp"
 #include "placement/search.hpp"
 #include "placement/shortage.hpp"
+#include "protocol/cost_model.hpp"
 
 namespace adhex::leader {
 
@@ -31,6 +33,8 @@ constexpr Duration gathering_time = 5s;
 constexpr Duration passing_absence = 60s;
 /// For an operator who has started the nodes without their plug-ins.
 constexpr Duration time_to_bring_a_model = 30s;
+/// Long enough for a node to restart.
+constexpr Duration time_to_return = 30s;
 /// No job is made to give up memory that others will free sooner than this.
 constexpr double worth_waiting_seconds = 20;
 
@@ -152,9 +156,33 @@ void Scheduler::resume(LiveJob& live, Pass& pass) {
   }
   if (holds_nodes(live)) pass.occupancy.subtract(live);
   avoid_all_it_can(live);
-  if (place(live, placer_.next(live, pass.occupancy, pass.fair), pass)) return;
-  hold(live, pass);
-  pass.held.insert(live.id);
+  std::optional<Plan> plan = placer_.next(live, pass.occupancy, pass.fair);
+  if (!plan) {
+    hold(live, pass);
+  } else if (!awaits_lost_node(live, *plan, pass)) {
+    place(live, std::move(plan), pass);
+  }
+  if (!live.run.active) pass.held.insert(live.id);
+}
+
+/// If the others would recompute far more, it keeps what it has for a while. Otherwise this notes
+/// whether it is to move as soon as it can have more memory: until such a move has been in vain.
+bool Scheduler::awaits_lost_node(LiveJob& live, const Plan& plan, Pass& pass) {
+  const double factor = cramping(plan, live, pass.occupancy);
+  const bool cramps = factor > cost::worth_waiting_for_a_node;
+  const auto is_down = [this](const NodeName& node) {
+    return members_.find(node)->state() == Member::State::down;
+  };
+  live.age(host_.now());
+  const auto& faults = live.run.interruptions;
+  if (cramps && settings_.computes && std::ranges::any_of(live.run.placement.nodes, is_down) &&
+      !faults.empty() && faults.back().seconds_ago < seconds(time_to_return)) {
+    if (holds_nodes(live)) pass.occupancy.add(live);
+    return true;
+  }
+  live.cramped =
+      live.yield ? live.cramped && factor * cost::worth_waiting < 1 : live.cramped || cramps;
+  return false;
 }
 
 /// If the job does not fit without the nodes on which it has failed, it takes the earliest back.
@@ -188,6 +216,7 @@ void Scheduler::admit_in_lane(LiveJob& live, Pass& pass) {
     live.waits_for = stopped->second;
     return;
   }
+  if (awaits_disks(live, pass)) return;
   const Slice planning;
   admit(live, pass);
   if (live.run.active || refusals_.contains(live.id)) return;
@@ -210,6 +239,28 @@ void Scheduler::admit(LiveJob& live, Pass& pass) {
   } else if (!holds_out(live, *plan, pass)) {
     place(live, std::move(plan), pass);
   }
+}
+
+/// It holds back only its own queue, whose later results could not be removed before its own. The
+/// disks of a temporary cluster get no more room.
+bool Scheduler::awaits_disks(LiveJob& live, Pass& pass) {
+  const std::string& queue = job_table_.kept().at(live.id).summary.queue;
+  if (const auto first = pass.short_of_disks.find(queue);
+      first != pass.short_of_disks.end() && first->second < live.id) {
+    live.waits_for = fmt::format("job {}, which waits for room on the disks", first->second);
+    return true;
+  }
+  const std::optional<std::string> lack = lacks_disks(live, pass.occupancy);
+  if (!lack) return false;
+  const std::optional<std::string> never = outgrows_disks(live.demand, pass.occupancy);
+  if (never && members_.nodes().size() >= settings_.expected_nodes) {
+    refusals_[live.id] = *never;
+    return true;
+  }
+  if (!settings_.computes) return false;
+  live.waits_for = lack;
+  pass.short_of_disks[queue] = live.id;
+  return true;
 }
 
 bool Scheduler::is_due(const LiveJob& live, const Pass& pass) const {
@@ -277,7 +328,7 @@ void Scheduler::hold(LiveJob& live, Pass& pass) {
   blocks_held_ += live.demand.blocks.size();
   if (takes_doubtful_nodes(live)) return;
   const bool all_known = members_.nodes().size() >= settings_.expected_nodes;
-  const std::optional<std::string> never = placer_.never_fits(live, pass.occupancy);
+  const std::optional<std::string> never = never_fits(live.job, live.demand, pass.occupancy);
   const bool hopeless = live.run.epoch == 0 || has_lost_its_model(live, pass);
   if (never && all_known && hopeless) refusals_[live.id] = *never;
   if (never || !placer_.plan(live, Occupancy(members_, host_.name()), Scope::up)) {

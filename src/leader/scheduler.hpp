@@ -36,6 +36,7 @@ class Scheduler {
     std::map<Lane, std::string> stopped;    ///< What each lane's later jobs wait for.
     std::map<Lane, JobId> passed_over;      ///< Each lane's first job that wants more nodes.
     Duration work_behind_those{};
+    std::map<std::string, JobId> short_of_disks;  ///< The first job of each queue that is.
   };
   void run();
   void go_on();
@@ -44,9 +45,11 @@ class Scheduler {
   void forget_wants(placement::LiveJob& live);
   bool gathering() const;
   void resume(placement::LiveJob& live, Pass& pass);
+  bool awaits_lost_node(placement::LiveJob& live, const placement::Plan& plan, Pass& pass);
   void avoid_all_it_can(placement::LiveJob& live);
   void admit_in_lane(placement::LiveJob& live, Pass& pass);
   void admit(placement::LiveJob& live, Pass& pass);
+  bool awaits_disks(placement::LiveJob& live, Pass& pass);
   bool is_due(const placement::LiveJob& live, const Pass& pass) const;
   bool may_pass(const placement::LiveJob& live, const Pass& pass) const;
   bool fill_gaps(placement::LiveJob& live, Pass& pass);

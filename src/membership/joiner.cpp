@@ -89,8 +89,13 @@ control::Offer Joiner::offer() const {
 /// Every offer is a write to the records, so only a large change is worth one.
 bool Joiner::offer_changed() const {
   const control::Offer now = offer();
-  const auto [less, more] = std::minmax(now.capacity.free_disk, offered_.capacity.free_disk);
-  const bool worth_repeating = now.drained || less < more - more / 4;
+  const auto differs = [&](std::uint64_t Capacity::*bytes, std::uint64_t part) {
+    const auto [less, more] = std::minmax(now.capacity.*bytes, offered_.capacity.*bytes);
+    return less < more - more / part;
+  };
+  if (differs(&Capacity::disk, Capacity::precision)) return true;
+  const bool worth_repeating = now.drained || differs(&Capacity::free_disk, 4) ||
+                               differs(&Capacity::room, Capacity::precision);
   return now.drained != offered_.drained || now.keeper != offered_.keeper ||
          now.copies != offered_.copies || (worth_repeating && host_.now() - offered_at_ > 10s);
 }

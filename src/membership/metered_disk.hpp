@@ -26,6 +26,7 @@ class MeteredDisk final : public Disk {
   /// The self-check's verdict.
   void set_fails(bool fails) { fails_ = fails; }
   std::uint64_t free_bytes() const override { return host_.disk().free_bytes(); }
+  std::uint64_t size() const override { return host_.disk().size(); }
 
   /// Call it regularly. Time is counted in these calls, so a pause of the node is not the disk's.
   void tick(Duration period);

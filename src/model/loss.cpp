@@ -15,9 +15,17 @@ const Values& input(const Fields& inputs, const std::string& name) {
   return found->second;
 }
 
+/// Those that lie in `piece`, which is not copied for that.
+template <class Listed>
+std::vector<Listed> points_in(const Values& piece) {
+  return Bytes(nullptr, piece.data(), piece.size() * sizeof(double)).to_vector<Listed>();
+}
+
 std::vector<Centre> checked_electrodes(const Values& piece, const Cells& cells) {
+  const auto electrodes = points_in<Electrode>(piece);
   std::vector<Centre> listed;
-  for (const Electrode& electrode : Bytes::adopt(piece).to_vector<Electrode>()) {
+  listed.reserve(electrodes.size());
+  for (const Electrode& electrode : electrodes) {
     if (!cells.owned().contains(electrode.element) || !cells.element_active(electrode.element)) {
       bad_input("electrode {} lies in no active element of its block", electrode.number + 1);
     }
@@ -27,7 +35,7 @@ std::vector<Centre> checked_electrodes(const Values& piece, const Cells& cells) 
 }
 
 std::vector<Centre> checked_centres(const Values& piece, const Cells& cells) {
-  auto centres = Bytes::adopt(piece).to_vector<Centre>();
+  auto centres = points_in<Centre>(piece);
   const auto is_read = [&](const auto& corner) {
     return corner.second == 0 || cells.simulated(corner.first);
   };

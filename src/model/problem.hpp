@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "band/tiles.hpp"
+#include "base/shared_list.hpp"
 
 namespace adhex::model {
 
@@ -58,7 +59,7 @@ struct Stimulus {
   int end_step = 0;
   double amplitude = 0;
   /// If not empty, a factor for each step that it is on. Only stencil models take one.
-  std::vector<double> wavelet;
+  SharedList<double> wavelet;
   std::optional<Ricker> ricker;  ///< In place of `wavelet`.
   std::optional<Smooth> smooth;  ///< Only cardiac models take one.
   ADHEX_FIELDS(shape, center, radius, lo, hi, region, first_step, end_step, amplitude, wavelet,
@@ -133,7 +134,7 @@ struct Beat {
   bool fit_offset = false;
   /// The share of the observations that the loss leaves out: see is_held_out().
   double held_out = 0;
-  std::vector<Receiver> receivers;
+  SharedList<Receiver> receivers;
   /// Set if the beat has receivers beside its activation times, which `observation` is then about.
   std::optional<Observation> trace_observation;
   double trace_weight = 1;  ///< What the traces' misfit is multiplied by.
@@ -233,7 +234,7 @@ struct Problem {
   bool rough = false;
 
   /// For the codec. A problem with many receivers or long wavelets is written with each distinct
-  /// list only once. Nothing for any other.
+  /// list only once, and is read with that list shared. Nothing for any other.
   std::optional<Problem> folded() const;
   void unfold();
 

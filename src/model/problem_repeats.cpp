@@ -13,14 +13,14 @@ constexpr std::size_t least_folded_bytes = std::size_t{1} << 20;
 
 std::size_t bytes_of(const auto& list) { return list.size() * sizeof(list[0]); }
 
-std::vector<std::vector<Receiver>*> receivers_of(Problem& problem) {
-  std::vector<std::vector<Receiver>*> lists;
+std::vector<SharedList<Receiver>*> receivers_of(Problem& problem) {
+  std::vector<SharedList<Receiver>*> lists;
   for (Beat& beat : problem.beats) lists.push_back(&beat.receivers);
   return lists;
 }
 
-std::vector<std::vector<double>*> wavelets_of(Problem& problem) {
-  std::vector<std::vector<double>*> lists;
+std::vector<SharedList<double>*> wavelets_of(Problem& problem) {
+  std::vector<SharedList<double>*> lists;
   for (Beat& beat : problem.beats) {
     for (Stimulus& stimulus : beat.stimuli) lists.push_back(&stimulus.wavelet);
   }
@@ -32,7 +32,7 @@ std::vector<std::uint32_t> fold(const auto& lists, const auto& first_equal) {
   std::vector<std::uint32_t> firsts;
   for (std::uint32_t place = 0; place < lists.size(); ++place) firsts.push_back(first_equal(place));
   for (std::uint32_t place = 0; place < lists.size(); ++place) {
-    if (firsts[place] != place) lists[place]->clear();
+    if (firsts[place] != place) *lists[place] = {};
   }
   return firsts;
 }
@@ -69,10 +69,12 @@ std::optional<Problem> Problem::folded() const {
   };
   const auto wavelets = wavelets_of(copy);
   std::map<std::string_view, std::uint32_t> seen;
+  std::map<const double*, std::uint32_t> shared;
   const auto same_wavelet = [&](std::uint32_t place) {
-    const std::vector<double>& values = *wavelets[place];
+    const SharedList<double>& values = *wavelets[place];
+    if (shared.contains(values.data())) return shared.at(values.data());
     const std::string_view bits(reinterpret_cast<const char*>(values.data()), bytes_of(values));
-    return seen.try_emplace(bits, place).first->second;
+    return shared[values.data()] = seen.try_emplace(bits, place).first->second;
   };
   copy.repeats = {fold(receivers, same_receivers), fold(wavelets, same_wavelet)};
   return copy;

@@ -92,16 +92,6 @@ std::vector<std::string> readout_names(const Problem& problem, int beat) {
   return names;
 }
 
-std::uint64_t readout_size(const Problem& problem, const BlockInfo& block) {
-  const Box owned = problem.partition().box(block.id);
-  std::uint64_t most = 0;
-  for (const Beat& beat : problem.beats) {
-    const std::uint64_t times = beat.timed() ? block.cells : 0;
-    most = std::max(most, times + receivers_in(beat, owned).size() * problem.steps);
-  }
-  return most;
-}
-
 const Beat* traced_beat(const Problem& problem, std::string_view array) {
   for (int beat = 0; beat < std::ssize(problem.beats); ++beat) {
     if (!problem.beats[beat].traced()) continue;

@@ -53,9 +53,6 @@ class Readout {
 /// activation_name(), traces_name() or both.
 std::vector<std::string> readout_names(const Problem& problem, int beat);
 
-/// The most values, and so samples, that the block has of any beat's readout.
-std::uint64_t readout_size(const Problem& problem, const BlockInfo& block);
-
 /// The beat whose receivers are the rows of this input or output, or null if it lies on the grid.
 /// Such an array has a column for each step, and a block's piece holds the rows of receivers_in().
 const Beat* traced_beat(const Problem& problem, std::string_view array);

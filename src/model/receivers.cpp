@@ -33,16 +33,8 @@ Receivers::Receivers(const Beat& beat, const Cells& cells, int radius,
   std::ranges::stable_sort(corners_, {}, &Corner::rank);
 }
 
-std::uint64_t Receivers::bytes(const Problem& problem, const BlockInfo& block, int radius) {
-  std::uint64_t most = 0;
-  for (const Beat& beat : problem.beats) {
-    std::uint64_t corners = 0;
-    for (const int number : receivers_in(beat, problem.partition().box(block.id))) {
-      corners += count_shares(beat.receivers[number], radius);
-    }
-    most = std::max(most, corners);
-  }
-  return most * (sizeof(Corner) + 2 * sizeof(double) * problem.round_steps);
+std::uint64_t Receivers::bytes(const Receiver& receiver, int radius, int round_steps) {
+  return count_shares(receiver, radius) * (sizeof(Corner) + 2 * sizeof(double) * round_steps);
 }
 
 std::span<const Receivers::Corner> Receivers::corners_in(Ranks ranks) const {

@@ -30,8 +30,8 @@ class Receivers {
   Receivers(const Beat& beat, const Cells& cells, int radius,
             const std::function<Place(Index)>& locate);
 
-  /// What the block's receivers hold in the beat where that is most, with two vectors' notes.
-  static std::uint64_t bytes(const Problem& problem, const BlockInfo& block, int radius);
+  /// What one of them holds, with two vectors' notes.
+  static std::uint64_t bytes(const Receiver& receiver, int radius, int round_steps);
 
   std::size_t count() const { return readings_.size(); }
 

@@ -31,6 +31,8 @@ class Node::Parts final : public control::LocalServices {
       offer.equations[equation->info().name] = equation->info().version;
     }
     offer.capacity.free_disk = store_.room();
+    offer.capacity.disk = store_.most_room();
+    offer.capacity.room = store_.room_for_results();
     if (made_with_one_machine_ && store_.lacks_second_copies())
       offer.copies = control::Copies::second_due;
     const View& view = agent_.view();

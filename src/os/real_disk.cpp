@@ -193,6 +193,13 @@ std::uint64_t RealDisk::free_bytes() const {
   return error ? 0 : space.available - std::min(space.available, left_free_());
 }
 
+std::uint64_t RealDisk::size() const {
+  std::error_code error;
+  const fs::space_info space = fs::space(folder_, error);
+  if (error || space.capacity == 0) return 0;
+  return space.capacity - std::min(space.capacity - 1, for_records_());
+}
+
 void RealDisk::stop() {
   retry_.cancel();
   writers_.stop();

@@ -31,7 +31,12 @@ class RealDisk final : public Disk {
             std::function<void(std::optional<std::string> error)> done) override;
   void list(const std::string& folder, std::function<void(Listing)> done) override;
   std::uint64_t free_bytes() const override;
-  void leave_free(std::function<std::uint64_t()> bytes) { left_free_ = std::move(bytes); }
+  std::uint64_t size() const override;
+  /// `bytes` says how much the records may yet take, and `whole` how much in all.
+  void leave_free(std::function<std::uint64_t()> bytes, std::function<std::uint64_t()> whole) {
+    left_free_ = std::move(bytes);
+    for_records_ = std::move(whole);
+  }
 
   /// Waits for the running operations. The others never run.
   void stop();
@@ -57,6 +62,7 @@ class RealDisk final : public Disk {
   std::filesystem::path folder_;
   Descriptor lock_;
   std::function<std::uint64_t()> left_free_ = [] { return 0; };
+  std::function<std::uint64_t()> for_records_ = [] { return 0; };
   std::map<std::string, std::deque<Operation>> queues_;  ///< The first of each is running.
   std::map<std::string, std::uint64_t> removals_;  ///< The last of each name, until it succeeds.
   std::uint64_t removals_begun_ = 0;

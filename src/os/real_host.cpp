@@ -151,8 +151,9 @@ void RealHost::end_process_after_stop(Duration patience) { parts_->patience_afte
 
 void RealHost::post(Callback callback) { asio::post(parts_->io, std::move(callback)); }
 
-void RealHost::leave_free(std::function<std::uint64_t()> bytes) {
-  parts_->disk.leave_free(std::move(bytes));
+void RealHost::leave_free(std::function<std::uint64_t()> bytes,
+                          std::function<std::uint64_t()> whole) {
+  parts_->disk.leave_free(std::move(bytes), std::move(whole));
 }
 
 void RealHost::set_machine(const std::string& machine) { parts_->peers.set_machine(machine); }

@@ -39,7 +39,7 @@ class RealHost final : public Host {
   void post(Callback callback);
 
   /// The disk does not count so many of its bytes as free.
-  void leave_free(std::function<std::uint64_t()> bytes);
+  void leave_free(std::function<std::uint64_t()> bytes, std::function<std::uint64_t()> whole);
   /// Tells it to each node that it links to from now on.
   void set_machine(const std::string& machine);
   void stop_on_signals();  ///< SIGTERM and SIGINT.

@@ -13,7 +13,10 @@ constexpr std::size_t most_entries = 128;
 Hash likeness_of(const std::string& user, const Job& job) {
   const model::Problem& problem = job.problem;
   std::vector<std::vector<model::Stimulus>> stimuli;
-  for (const model::Beat& beat : problem.beats) stimuli.push_back(beat.stimuli);
+  for (const model::Beat& beat : problem.beats) {
+    // A model with wavelets has no fronts, and here each repeat would be encoded.
+    for (model::Stimulus& stimulus : stimuli.emplace_back(beat.stimuli)) stimulus.wavelet = {};
+  }
   return checksum(encode(std::tie(user, problem.model, problem.grid, problem.block_counts,
                                   problem.blocks, problem.steps, problem.sleeps, stimuli))
                       .view());

@@ -71,12 +71,17 @@ Demand demand_of(const Job& job, Awake awake) {
                 .segments = preferred_segments(job),
                 .save_every = save_every_rounds(job)};
   count_work(problem.blocks.size() * std::chrono::microseconds(5));
+  for (const model::Beat& beat : problem.beats) {
+    count_work(std::chrono::nanoseconds(1000 * beat.stimuli.size() + 50 * beat.receivers.size()));
+  }
+  demand.lasting = lasting_bytes(job);
+  const std::vector<Footprint> prints = footprints(job);
   Weight total;
   for (const model::BlockInfo& block : problem.blocks) {
     const double share = demand.awake.mean(demand.blocks.size(), problem.blocks.size());
     demand.core_seconds += estimated_seconds(job, block) * share * evaluations(job);
     total += demand.blocks.emplace_back(
-        Weight{footprint(job, block), estimated_seconds(job, block), block.cells});
+        Weight{prints[demand.blocks.size()], estimated_seconds(job, block), block.cells});
     demand.corners.push_back(problem.partition().box(block.id).lo);
   }
   if (nearly_equal(problem.blocks)) {

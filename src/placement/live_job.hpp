@@ -39,6 +39,7 @@ struct LiveJob {
   std::optional<Placement> destination;  ///< Where it is to go then, if that is settled.
   std::optional<std::string> waits_for;  ///< What for, if it has to wait for nodes.
   std::optional<Outcome> paused;         ///< What it shows, while it waits for its cotangents.
+  bool cramped = false;                  ///< A fault has left it with far less memory than it had.
   bool wants_memory = false;             ///< Whether it waits for that.
   bool wants_nodes = false;              ///< Whether too few are up to hold it.
   Duration wants_nodes_since{};

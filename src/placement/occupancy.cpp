@@ -112,7 +112,8 @@ std::vector<Candidate> Occupancy::candidates(const Job& job, Scope scope) const 
   count_work(uses_.size() * 500ns);
   std::vector<Candidate> candidates;
   for (const auto& [name, use] : uses_) {
-    const auto [threads, memory, disk, speed] = use.capacity();
+    const int threads = use.capacity().threads;
+    const std::uint64_t memory = use.capacity().memory;
     // What an earlier release recorded of a node holds until that node is back from its upgrade.
     const bool awaited = scope == Scope::empty && use.node->record.offer.numerics < job.numerics &&
                          use.node->record.offer.equations.contains(job.problem.model);

@@ -82,6 +82,7 @@ class Occupancy {
     bool sound() const { return up() && !node->has(Defect::Kind::disk); }
   };
   const Use& of(const NodeName& node) const { return uses_.at(node); }
+  const std::map<NodeName, Use>& uses() const { return uses_; }
 
  private:
   void count(const LiveJob& live, int sign);

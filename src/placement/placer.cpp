@@ -3,26 +3,17 @@
 #include <algorithm>
 
 #include "base/sizes.hpp"
+#include "placement/cuts.hpp"
+#include "placement/disk_room.hpp"
 #include "placement/teams.hpp"
+#include "protocol/cost_model.hpp"
 
 namespace adhex::placement {
 namespace {
 
-/// The node of the placement that is in the most cuts within it, if there is a cut.
-std::optional<NodeName> most_cut(const Placement& placement,
-                                 const std::vector<membership::Link>& cuts) {
-  const auto placed = [&](const NodeName& node) {
-    return std::ranges::find(placement.nodes, node) != placement.nodes.end();
-  };
-  std::map<NodeName, int> counts;
-  for (const auto& [a, b] : cuts) {
-    if (!placed(a) || !placed(b)) continue;
-    ++counts[a];
-    ++counts[b];
-  }
-  if (counts.empty()) return std::nullopt;
-  return std::ranges::max_element(counts, {}, [](const auto& count) { return count.second; })
-      ->first;
+/// An evaluation's time with the memory that the plan would get.
+double price_of(const Plan& plan, const LiveJob& live, const Occupancy& others) {
+  return plan.seconds * slowdown(live.demand, plan.weights, others.shares(live, plan, {}));
 }
 
 /// The job's own nodes that are up, and `others`.
@@ -36,6 +27,12 @@ std::vector<Candidate> own_and(const std::set<NodeName>& others, const LiveJob& 
 }
 
 }  // namespace
+
+double cramping(const Plan& plan, const LiveJob& live, const Occupancy& others) {
+  const control::Demand& demand = live.demand;
+  const double before = slowdown(demand, weights_of(demand, live.run.placement), live.run.shares);
+  return slowdown(demand, plan.weights, others.shares(live, plan, {})) / before;
+}
 
 std::optional<Plan> Placer::plan(const LiveJob& live, const Occupancy& occupancy,
                                  Occupancy::Scope scope) const {
@@ -53,18 +50,15 @@ std::optional<Plan> Placer::plan_on(const LiveJob& live, std::vector<Candidate> 
         detector_.stalls(node.name) || std::ranges::count(live.stuck_on, node.name) > 0;
     return live.avoids(node.name) || (doubtful && !live.needs_doubtful);
   });
-  const std::vector<membership::Link> cuts = detector_.cuts();
   const Placement& previous = live.run.placement;
   const control::Demand& demand = live.demand;
-  while (true) {
-    std::optional<Plan> plan = aim == Aim::speed
-                                   ? plan_teams(live, demand, candidates, spread_)
-                                   : mend_plan(as_placed(demand, previous), candidates, previous);
-    const std::optional<NodeName> unwanted = plan ? most_cut(plan->placement, cuts) : std::nullopt;
-    if (plan) plan->weights = weights_of(live.demand, plan->placement);
-    if (!unwanted) return plan;
-    std::erase_if(candidates, [&](const Candidate& node) { return node.name == *unwanted; });
-  }
+  std::optional<Plan> plan =
+      plan_around(detector_.cuts(), std::move(candidates), [&](const auto& nodes) {
+        return aim == Aim::speed ? plan_teams(live, demand, nodes, spread_)
+                                 : mend_plan(as_placed(demand, previous), nodes, previous);
+      });
+  if (plan) plan->weights = weights_of(demand, plan->placement);
+  return plan;
 }
 
 std::optional<Plan> Placer::best(const LiveJob& live, const Occupancy& occupancy,
@@ -102,10 +96,18 @@ std::optional<Plan> Placer::in_gaps(const LiveJob& live, const Occupancy& occupa
 }
 
 std::optional<Plan> Placer::mend(const LiveJob& live, const Occupancy& others) const {
-  const std::optional<Plan> plan =
+  const std::vector<Candidate> all = others.candidates(live.job, Occupancy::Scope::up);
+  std::optional<Plan> plan =
       plan_on(live, own_and(others.idle_nodes(), live, others), Aim::least_change);
-  return plan ? plan
-              : plan_on(live, others.candidates(live.job, Occupancy::Scope::up), Aim::least_change);
+  if (!plan) plan = plan_on(live, all, Aim::least_change);
+  if (!plan || cramping(*plan, live, others) < cost::worth_waiting) return plan;
+  for (const Aim aim : {Aim::least_change, Aim::speed}) {
+    std::optional<Plan> other = plan_on(live, all, aim);
+    if (other &&
+        price_of(*other, live, others) * cost::worth_waiting < price_of(*plan, live, others))
+      plan = std::move(other);
+  }
+  return plan;
 }
 
 std::optional<Plan> Placer::without(const NodeName& lost, const LiveJob& live,
@@ -145,26 +147,27 @@ std::optional<Plan> Placer::better(const LiveJob& live, const Occupancy& others,
   return plan_on(live, std::move(nodes));
 }
 
-std::optional<std::string> Placer::never_fits(const LiveJob& live,
-                                              const Occupancy& occupancy) const {
-  const std::vector<Candidate> nodes = occupancy.candidates(live.job, Occupancy::Scope::empty);
+std::optional<std::string> never_fits(const Job& job, const control::Demand& demand,
+                                      const Occupancy& occupancy) {
+  const std::vector<Candidate> nodes = occupancy.candidates(job, Occupancy::Scope::empty);
   if (nodes.empty()) {
     return fmt::format("no node has the model '{}' in version '{}' with numerics version {}",
-                       live.job.problem.model, live.job.problem.model_version, live.job.numerics);
+                       job.problem.model, job.problem.model_version, job.numerics);
   }
-  if (make_plan(live.demand, nodes, {}, Spread::all)) return std::nullopt;
   control::Weight total;
-  for (const control::Weight& block : live.demand.blocks) total += block;
+  for (const control::Weight& block : demand.blocks) total += block;
+  const std::uint64_t largest = std::ranges::max(nodes, {}, &Candidate::memory).memory;
+  if (total.least() <= largest || make_plan(demand, nodes, {}, Spread::all))
+    return outgrows_disks(demand, occupancy);
   std::uint64_t memory = 0;
   for (const Candidate& node : nodes) memory += node.memory;
   return fmt::format(
       "it does not fit in memory: its {} blocks need {} in all and up to {} each, and the {} nodes "
       "offer {} in all and up to {} each{}",
-      live.demand.blocks.size(), format_bytes(total.least()),
-      format_bytes(std::ranges::max(live.demand.blocks, {}, &control::Weight::least).least()),
-      nodes.size(), format_bytes(memory),
-      format_bytes(std::ranges::max(nodes, {}, &Candidate::memory).memory),
-      live.job.resources.memory_per_node ? " within memory_per_node" : "");
+      demand.blocks.size(), format_bytes(total.least()),
+      format_bytes(std::ranges::max(demand.blocks, {}, &control::Weight::least).least()),
+      nodes.size(), format_bytes(memory), format_bytes(largest),
+      job.resources.memory_per_node ? " within memory_per_node" : "");
 }
 
 }  // namespace adhex::placement

@@ -9,6 +9,13 @@
 
 namespace adhex::placement {
 
+/// Why the job could not run even if it had the cluster to itself, if it could not.
+std::optional<std::string> never_fits(const Job& job, const control::Demand& demand,
+                                      const Occupancy& occupancy);
+
+/// The factor by which a job that has run would compute more by `plan`, for its memory.
+double cramping(const Plan& plan, const LiveJob& live, const Occupancy& others);
+
 class Placer {
  public:
   Placer(const membership::FailureDetector& detector, Spread spread)
@@ -24,15 +31,14 @@ class Placer {
   std::optional<Plan> in_gaps(const LiveJob& live, const Occupancy& occupancy,
                               double entitled) const;
   /// For a job whose epoch has ended. After a fault its surviving nodes keep their blocks, if the
-  /// lost ones fit anywhere. A job that was asked to give way goes to the better() place.
+  /// lost ones fit anywhere with room to work. A job that was asked to give way goes to the
+  /// better() place.
   std::optional<Plan> next(const LiveJob& live, const Occupancy& others, double fair) const;
   /// What next() would most likely give, if `lost` went down.
   std::optional<Plan> without(const NodeName& lost, const LiveJob& live,
                               const Occupancy& others) const;
   /// Where a running job would do best. `fair` is a user's fair share of threads.
   std::optional<Plan> better(const LiveJob& live, const Occupancy& others, double fair) const;
-  /// Why the job could not run even if it had the cluster to itself, if it could not.
-  std::optional<std::string> never_fits(const LiveJob& live, const Occupancy& occupancy) const;
 
  private:
   enum class Aim : std::uint8_t { speed, least_change };

@@ -1,6 +1,7 @@
 #include "placement/planner.hpp"
 
 #include <algorithm>
+#include <cmath>
 #include <limits>
 #include <map>
 #include <numeric>
@@ -22,8 +23,19 @@ namespace {
 
 constexpr double never = std::numeric_limits<double>::infinity();
 
-double handicap(const Weight& weight, std::uint64_t memory) {
-  return weight.ample > memory ? cost::short_of_memory : 1;
+/// About what slowdown() would give, at far less cost. Half of what is spare goes to the tape. With
+/// s slots, n segments are each computed about (s! n)^(1/s) - (s + 1) / 2 times.
+double handicap(const Demand& demand, const Weight& weight, std::uint64_t memory) {
+  if (weight.ample <= memory) return 1;
+  if (weight.per_slot == 0 || weight.per_taped_round == 0) return cost::short_of_memory;
+  const std::uint64_t spare = memory - weight.least();
+  const std::uint64_t tape = std::min<std::uint64_t>(spare / 2 / weight.per_taped_round + 1,
+                                                     std::max(demand.segments.length, 1));
+  const std::uint64_t slots = (spare - (tape - 1) * weight.per_taped_round) / weight.per_slot + 1;
+  const auto s = static_cast<double>(std::min<std::uint64_t>(slots, 64));
+  const double segments = demand.segments.rounds / static_cast<double>(tape);
+  const double times = std::pow(std::tgamma(s + 1) * segments, 1 / s) - (s + 1) / 2;
+  return std::max(cost::short_of_memory, 1 + (times - 1) / cost::gradient_in_forward_passes);
 }
 
 /// Blocks on candidates, some perhaps nowhere yet.
@@ -53,7 +65,7 @@ class Deal {
     more += weights_[node];
     if (more.least() > candidate.memory) return never;
     return std::max(more.seconds / candidate.threads, longest) / candidate.speed *
-           handicap(more, candidate.memory);
+           handicap(*demand_, more, candidate.memory);
   }
 
   double seconds() const {

@@ -143,6 +143,10 @@ void Rebalancer::look_at(LiveJob& live, const Occupancy& occupancy, double fair)
   }
   const double quicker = seconds_of(live.demand, nodes, live.run.placement) / plan->seconds;
   const double roomier = gain_by_memory(live, *plan, occupancy);
+  // It may get nowhere as it is, so the policy would never see it make progress.
+  if (live.cramped && std::min(roomier, quicker * roomier) > cost::worth_waiting) {
+    return moves_.after_save(live, "it gets more memory");
+  }
   double gain = 1 - 1 / (quicker * roomier);
   const std::optional<NodeName> slow = relieved_by(*plan, live, occupancy);
   if (slow) gain = std::min(gain, idle_share(live));

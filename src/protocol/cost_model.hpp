@@ -16,7 +16,7 @@ inline constexpr double per_cell_and_pass = 1.5e-7;
 /// A gradient's: forward, recomputation and reverse. They take as long as so many forward ones.
 inline constexpr double passes = 3;
 inline constexpr double gradient_in_forward_passes = 4;
-/// A guess at the factor that recomputing more than once costs. It only has to favour room.
+/// The least factor that recomputing more than once is taken to cost.
 inline constexpr double short_of_memory = 1.2;
 /// A thread without a block helps with another's. Four make a block about twice as quick.
 inline constexpr double helper_worth = 1.0 / 3;
@@ -46,6 +46,8 @@ inline constexpr double worth_another_plan = 1.03;
 inline constexpr double tolerated_lag = 1.1;
 /// The ends of running jobs are rough guesses.
 inline constexpr double worth_waiting = 1.2;
+/// A job whose survivors would compute this much more waits a while for the node that it has lost.
+inline constexpr double worth_waiting_for_a_node = 2;
 /// More teams cost memory, and fewer give up the saved steps of the others.
 inline constexpr double worth_other_teams = 1.25;
 /// As a part of a running job's time. Less is within the error of the estimates.

@@ -4,7 +4,9 @@
 #include <bit>
 #include <cmath>
 
-#include "model/readout.hpp"
+#include "model/beat_memory.hpp"
+#include "model/equation.hpp"
+#include "model/sources.hpp"
 #include "protocol/cost_model.hpp"
 
 namespace adhex {
@@ -29,21 +31,139 @@ int segment_length(const model::Problem& problem) {
   return std::max(balanced, std::min(longest, share));
 }
 
-/// A block's share. It holds them as an input, in the loss, and in two made-up recordings.
-std::uint64_t memory_of_centres(const model::Problem& problem) {
-  std::uint64_t points = 0;
+/// Its plan's links, each with its routes, and with the messages and the predictors of each lane.
+/// Deep ghosts around small blocks make thousands.
+std::uint64_t memory_of_links(const Job& job, const model::BlockInfo& block, std::uint64_t fields) {
+  constexpr std::uint64_t of_routes = 1024;
+  constexpr std::uint64_t of_lane = 1152;
+  constexpr std::uint64_t of_predictors = 256;
+  const model::Problem& problem = job.problem;
+  const Partition partition = problem.partition();
+  const int depth = equation_of(problem).info().radius * problem.round_steps;
+  const Box padded = problem.grid.pad(partition.box(block.id), depth);
+  const Index one{1, 1, 1};
+  std::uint64_t places =
+      Box{partition.place_of(padded.lo), partition.place_of(padded.hi - one) + one}.size();
+  if (problem.grid.periodic == std::array<bool, 3>{})
+    places = std::min<std::uint64_t>(places, problem.blocks.size());
+  const std::uint64_t lanes = job.kind == JobKind::forward ? 1 : 2;
+  return (places - 1) * (of_routes + lanes * (of_lane + fields * of_predictors));
+}
+
+/// The beats' lists are inputs, and are held twice while they load. The loss has one beat's, also
+/// twice for a moment. A fit has two made-up recordings of each, and screens one beat's points.
+std::uint64_t memory_of_lists(const Job& job, const ListSizes& lists) {
+  return job.kind == JobKind::fit ? 4 * lists.all + 6 * lists.longest
+                                  : 2 * lists.all + 3 * lists.longest;
+}
+
+/// Without its receivers and wavelets, which copies share.
+std::uint64_t memory_of_copy(const model::Problem& problem) {
+  std::uint64_t bytes = problem.blocks.size() * sizeof(model::BlockInfo);
   for (const model::Beat& beat : problem.beats) {
-    if (beat.recording && beat.recording->centred) points += beat.recording->points;
+    bytes += sizeof beat + beat.stimuli.size() * sizeof(model::Stimulus);
   }
-  return 4 * sizeof(model::Centre) * points / problem.blocks.size();
+  return bytes;
+}
+
+/// A node's driver and its worker each have the job, also encoded, and decoding takes more.
+std::uint64_t memory_of_job(const Job& job) {
+  constexpr std::uint64_t copies = 6;
+  const std::optional<model::Problem> folded = job.problem.folded();
+  std::uint64_t bytes =
+      memory_of_copy(job.problem) + job.inputs.size() * job.problem.blocks.size() * sizeof(Hash);
+  for (const model::Beat& beat : folded ? folded->beats : job.problem.beats) {
+    bytes += beat.receivers.size() * sizeof(model::Receiver);
+    for (const model::Stimulus& stimulus : beat.stimuli) bytes += stimulus.wavelet.size() * word;
+  }
+  return copies * bytes;
+}
+
+/// A node adds up its blocks' and its children's, and reports them. See base/packed_sums.hpp.
+std::uint64_t memory_of_region_sums(const Job& job) {
+  constexpr std::uint64_t copies = 16;
+  constexpr std::uint64_t of_two_sums = 32;
+  std::uint64_t lists = 0;
+  for (const fit::Unknown& unknown : job.fit.unknowns) lists += unknown.is_fibre() ? 9 : 1;
+  return copies * lists * job.fit.regions * of_two_sums;
+}
+
+/// A state has a hash at each fold and at each segment's start, and a save has two copies of them.
+/// With little memory each round is a segment, but a run of millions would then never end.
+std::uint64_t memory_of_hashes(const schedule::Segments& preferred) {
+  constexpr int most_short_segments = 1 << 16;
+  const int segments = std::max(preferred.count(0, preferred.rounds), most_short_segments);
+  const std::uint64_t hashes =
+      std::min(preferred.rounds, segments + preferred.rounds / schedule::fold_rounds);
+  return 4 * hashes * (sizeof(int) + sizeof(std::uint64_t));
+}
+
+/// A fit's sources count as wide as they may become, where they start.
+model::Problem with_widest_sources(const Job& job) {
+  model::Problem problem = job.problem;
+  if (job.kind != JobKind::fit || job.fit.sources.empty()) return problem;
+  Values numbers = numbers_of(problem);
+  for (std::size_t i = model::source_radius; i < numbers.size(); i += model::source_numbers) {
+    numbers[i] = job.fit.sources[i].bounds[1];
+  }
+  place_sources(numbers, problem);
+  return problem;
 }
 
 /// Frequent saves make segments short, but don't earn a job more memory.
-std::uint64_t ample_memory(const Job& job, const Footprint& print) {
-  const schedule::Segments segments = preferred_segments(job);
-  const int most = 2 * (segments.rounds / segment_length(job.problem) + 1);
-  const int slots = std::clamp(segments.count(0, segments.rounds) - 1, 1, most);
-  return print.fixed + slots * print.per_slot + segments.length * print.per_taped_round;
+int ample_slots(const Job& job, const schedule::Segments& preferred) {
+  const int most = 2 * (preferred.rounds / segment_length(job.problem) + 1);
+  return std::clamp(preferred.count(0, preferred.rounds) - 1, 1, most);
+}
+
+/// What follows from the block's cells and ghosts, and the values of its `readout`.
+Footprint footprint_of_cells(const Job& job, const model::BlockInfo& block, std::uint64_t readout) {
+  const model::Problem& problem = job.problem;
+  const model::Equation& equation = equation_of(problem);
+  const model::StepperMemory kernel = equation.memory(problem, block);
+  const std::uint64_t owned = block.cells * word;
+  const std::uint64_t padded = block.padded * word;
+  const std::uint64_t ghosts = padded - owned;
+  const std::uint64_t state = owned * equation.info().states.size();
+  const std::uint64_t samples = readout * sizeof(model::Sample);
+  const std::uint64_t longest = std::max(owned, readout * word);
+  const std::uint64_t wanted =
+      std::ranges::count(problem.parameters, true, &model::Parameter::differentiate);
+  const std::uint64_t inputs = job.larchmont_seed ? 6 : job.inputs.size();
+  // A fit puts its readouts by, and has two copies of other recordings. Its ensemble also needs
+  // room beside the optimiser's, for the fields, their trust, truths, errors and ends.
+  const std::uint64_t for_ending = (job.kind == JobKind::fit ? 3 * problem.beats.size() : 0) +
+                                   (job.fit.members > 0 ? 6 * wanted + 1 : 0);
+  const std::uint64_t outputs = problem.beats.size() + wanted + for_ending;
+  const std::uint64_t kept = job.kind == JobKind::fit ? fit::most_registers(job.fit) : 0;
+
+  const std::uint64_t geometry =
+      problem.partition().box(block.id).size() * 2 + owned / 2 + 3 * ghosts;
+  // Two exchanges' messages each way, and each way's history for predicting them.
+  const std::uint64_t sent_fields = job.kind == JobKind::forward ? equation.info().states.size()
+                                                                 : equation.info().adjoint_fields();
+  const std::uint64_t messages = 16 * ghosts * sent_fields;
+  const std::uint64_t registers = longest * (inputs + outputs + 1) + owned * kept;
+  Footprint print{{.fixed = kernel.forward + geometry + messages + registers + samples}};
+  // A save is held until it is written, and so is a neighbour's that arrives here.
+  std::uint64_t save = std::max({state + samples, longest * outputs, padded * inputs / 2});
+  print.disk_of_inputs = longest * inputs;
+  print.disk_of_steps = 2 * state;
+  if (job.kind != JobKind::forward) {
+    const std::uint64_t reverse_save =
+        owned * equation.info().adjoint_fields() + padded * wanted + kernel.accumulators;
+    print.fixed += kernel.reverse + padded * wanted + samples;
+    print.per_slot = state;
+    print.per_taped_round = kernel.taped_round;
+    print.disk_of_steps = 2 * reverse_save;
+    save = std::max(save, reverse_save);
+  }
+  if (job.kind == JobKind::verify) print.fixed += kernel.tangent + longest * (2 * wanted + 2);
+  print.disk =
+      print.disk_of_inputs + longest * outputs + owned * kept + 2 * samples + print.disk_of_steps;
+  print.save = save;
+  print.fixed += 2 * save + memory_of_links(job, block, sent_fields) + (std::uint64_t{64} << 10);
+  return print;
 }
 
 }  // namespace
@@ -74,56 +194,29 @@ schedule::Segments preferred_segments(const Job& job) {
                                  segment_length(job.problem));
 }
 
-Footprint footprint(const Job& job, const model::BlockInfo& block) {
+std::vector<Footprint> footprints(const Job& job) {
   const model::Problem& problem = job.problem;
-  const model::Equation& equation = equation_of(problem);
-  const model::StepperMemory kernel = equation.memory(problem, block);
-  const std::uint64_t owned = block.cells * word;
-  const std::uint64_t padded = block.padded * word;
-  const std::uint64_t ghosts = padded - owned;
-  const std::uint64_t state = owned * equation.info().states.size();
-  const std::uint64_t readout = model::readout_size(problem, block);
-  const std::uint64_t samples = readout * sizeof(model::Sample);
-  const std::uint64_t longest = std::max(owned, readout * word);
-  const std::uint64_t wanted =
-      std::ranges::count(problem.parameters, true, &model::Parameter::differentiate);
-  const std::uint64_t inputs = job.larchmont_seed ? 6 : job.inputs.size();
-  // A fit puts its readouts by, and has two copies of other recordings. Its ensemble also needs
-  // room beside the optimiser's, for the fields, their trust, truths, errors and ends.
-  const std::uint64_t for_ending = (job.kind == JobKind::fit ? 3 * problem.beats.size() : 0) +
-                                   (job.fit.members > 0 ? 6 * wanted + 1 : 0);
-  const std::uint64_t outputs = problem.beats.size() + wanted + for_ending;
-  const std::uint64_t kept = job.kind == JobKind::fit ? fit::most_registers(job.fit) : 0;
-
-  const std::uint64_t geometry =
-      problem.partition().box(block.id).size() * 2 + owned / 2 + 3 * ghosts;
-  // Two exchanges' messages each way, and each way's history for predicting them.
-  const std::uint64_t sent_fields = job.kind == JobKind::forward ? equation.info().states.size()
-                                                                 : equation.info().adjoint_fields();
-  const std::uint64_t messages = 16 * ghosts * sent_fields;
-  const std::uint64_t registers =
-      longest * (inputs + outputs + 1) + owned * kept + memory_of_centres(problem);
-  Footprint print{{.fixed = kernel.forward + geometry + messages + registers + samples}};
-  // A save is held until it is written, and so is a neighbour's that arrives here.
-  std::uint64_t save = std::max({state + samples, longest * outputs, padded * inputs / 2});
-  print.disk_of_inputs = longest * inputs;
-  print.disk_of_steps = 2 * state;
-  if (job.kind != JobKind::forward) {
-    const std::uint64_t reverse_save =
-        owned * equation.info().adjoint_fields() + padded * wanted + kernel.accumulators;
-    print.fixed += kernel.reverse + padded * wanted + samples;
-    print.per_slot = state;
-    print.per_taped_round = kernel.taped_round;
-    print.disk_of_steps = 2 * reverse_save;
-    save = std::max(save, reverse_save);
+  const bool reversed = job.kind != JobKind::forward;
+  const schedule::Segments preferred = preferred_segments(job);
+  const int slots = ample_slots(job, preferred);
+  const std::uint64_t shared = memory_of_job(job) + memory_of_region_sums(job);
+  // A block has a problem of its own to move sources in, and another for a coarse grid.
+  const std::uint64_t copies = (has_sources(problem) ? 1 : 0) + (job.fit.coarse ? 1 : 0);
+  const std::uint64_t own =
+      copies * memory_of_copy(problem) + (reversed ? memory_of_hashes(preferred) : 0);
+  const std::vector<model::BeatMemory> beats = beat_memory(with_widest_sources(job), reversed);
+  std::vector<Footprint> prints;
+  for (std::size_t i = 0; i < problem.blocks.size(); ++i) {
+    Footprint& print =
+        prints.emplace_back(footprint_of_cells(job, problem.blocks[i], beats[i].readout));
+    const ListSizes lists = i < job.lists.size() ? job.lists[i] : ListSizes();
+    print.shared = shared;
+    print.fixed += shared + own + beats[i].bytes + memory_of_lists(job, lists);
+    print.ample = print.fixed + slots * print.per_slot + preferred.length * print.per_taped_round;
+    print.disk += lists.all;
+    print.disk_of_inputs += lists.all;
   }
-  if (job.kind == JobKind::verify) print.fixed += kernel.tangent + longest * (2 * wanted + 2);
-  print.disk =
-      print.disk_of_inputs + longest * outputs + owned * kept + 2 * samples + print.disk_of_steps;
-  print.save = save;
-  print.fixed += 2 * save + (std::uint64_t{64} << 10);
-  print.ample = ample_memory(job, print);
-  return print;
+  return prints;
 }
 
 double estimated_seconds(const Job& job, const model::BlockInfo& block) {

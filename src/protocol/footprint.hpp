@@ -1,7 +1,9 @@
 // What a job costs, for planning before it runs.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
+#include <vector>
 
 #include "protocol/job.hpp"
 #include "schedule/segments.hpp"
@@ -15,14 +17,18 @@ struct MemoryNeeds {
   std::uint64_t per_taped_round = 0;
   /// With this much it has the preferred segments, and recomputes each at most once.
   std::uint64_t ample = 0;
+  /// The part of `fixed`, and so of `ample`, that a node holds only once for all its blocks.
+  std::uint64_t shared = 0;
 
   /// The least with which it runs at all.
   std::uint64_t least() const { return fixed + per_slot + per_taped_round; }
   void operator+=(const MemoryNeeds& other) {
-    fixed += other.fixed;
+    const std::uint64_t twice = std::min(shared, other.shared);
+    shared += other.shared - twice;
+    fixed += other.fixed - twice;
     per_slot += other.per_slot;
     per_taped_round += other.per_taped_round;
-    ample += other.ample;
+    ample += other.ample - twice;
   }
 };
 
@@ -37,7 +43,8 @@ struct Footprint : MemoryNeeds {
   void operator+=(const Footprint& block);
 };
 
-Footprint footprint(const Job& job, const model::BlockInfo& block);
+/// For each block.
+std::vector<Footprint> footprints(const Job& job);
 
 /// What a block's coded checkpoints are expected to take at most, on average over a beat, as a
 /// share of `per_slot`. It is 1 unless each tile sleeps through much of the run.

@@ -123,6 +123,8 @@ class Disk {
   using Listing = std::optional<std::vector<Entry>>;
   virtual void list(const std::string& folder, std::function<void(Listing)> done) = 0;
   virtual std::uint64_t free_bytes() const = 0;
+  /// What would be free if it held nothing but the cluster's records; 0 if that is not known.
+  virtual std::uint64_t size() const = 0;
   /// Whether it has been found to fail or to hang.
   virtual bool fails() const { return false; }
 

@@ -41,6 +41,13 @@ struct Provenance {
   ADHEX_FIELDS(release, date, keys, appraisal, speed_curves)
 };
 
+/// The bytes of a block's lists of electrodes or pixels' centres, which its cells say nothing of.
+struct ListSizes {
+  std::uint64_t all = 0;
+  std::uint64_t longest = 0;  ///< Of one beat.
+  ADHEX_FIELDS(all, longest)
+};
+
 struct Job {
   JobKind kind = JobKind::gradient;
   model::Problem problem;
@@ -58,13 +65,16 @@ struct Job {
   Provenance provenance;
   /// Whose pieces its inputs are (see input_piece()). The leader sets it; empty for the operator.
   std::string owner;
+  /// For each block, to plan its memory. Empty if it has no lists, or is from an earlier release.
+  std::vector<ListSizes> lists;
   ADHEX_FIELDS(kind, problem, fit, resources, inputs, larchmont_seed, label, numerics, notes,
-               accepted, provenance, owner)
+               accepted, provenance, owner, lists)
   /// A job that accepts nothing keeps the checksum by which a stored key knows it.
   std::uint32_t unwritten_fields() const {
-    if (!owner.empty()) return 0;
-    if (!provenance.release.empty()) return 1;
-    return accepted.empty() ? 3 : 2;
+    if (!lists.empty()) return 0;
+    if (!owner.empty()) return 1;
+    if (!provenance.release.empty()) return 2;
+    return accepted.empty() ? 4 : 3;
   }
 };
 

@@ -70,7 +70,12 @@ struct Capacity {
   std::uint64_t memory = 0;  ///< For jobs.
   std::uint64_t free_disk = 0;
   double speed = 1;  ///< Of one thread; 1 is the core that estimated_seconds() has in mind.
-  ADHEX_FIELDS(threads, memory, free_disk, speed)
+  /// The bytes of inputs and results that its disk holds when it is empty, or 0 if that is not
+  /// known; and those that it has room for now, give or take a `precision`-th.
+  std::uint64_t disk = 0;
+  std::uint64_t room = 0;
+  static constexpr std::uint64_t precision = 32;
+  ADHEX_FIELDS(threads, memory, free_disk, speed, disk, room)
 };
 
 struct NodeStatus {

@@ -102,7 +102,7 @@ struct Report {
   Epoch epoch = 0;
   std::uint32_t stage = 0;  ///< The latest that all of them have begun.
   bool done = false;
-  sweep::Totals totals;  ///< If done.
+  sweep::PackedTotals totals;  ///< If done.
   int slowest_tick = 0;
   int fastest_tick = 0;
   std::vector<std::uint32_t> saves;  ///< Sorted: those whose every piece is on two machines.

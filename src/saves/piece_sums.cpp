@@ -11,6 +11,9 @@ constexpr std::size_t most_blocks_with_long_sums = 1024;
 constexpr std::size_t most_sum_bytes = 3 * limits::mebibyte;
 /// The chunks of both passes, the samples and the adjoint.
 constexpr std::size_t most_items_of_passes = 40;
+/// Its times and its traces. A fit's ensemble also keeps both as fitted, and as made-up recordings.
+constexpr std::size_t items_of_beat = 2;
+constexpr std::size_t most_items_of_fitted_beat = 6;
 /// The optimiser's vectors.
 constexpr std::size_t most_items_of_fitted_field = 32;
 
@@ -20,9 +23,11 @@ std::uint8_t sum_length(const Assignment& assignment, int depth) {
   const model::Problem& problem = assignment.job.problem;
   const std::size_t fields =
       std::ranges::count(problem.parameters, true, &model::Parameter::differentiate);
+  const bool fits = assignment.job.kind == JobKind::fit;
   const std::size_t items =
-      depth + most_items_of_passes + 2 * problem.beats.size() +
-      fields * (assignment.job.kind == JobKind::fit ? most_items_of_fitted_field : 1);
+      depth + most_items_of_passes +
+      problem.beats.size() * (fits ? most_items_of_fitted_beat : items_of_beat) +
+      fields * (fits ? most_items_of_fitted_field : 1);
   const std::size_t blocks = assignment.placement.node_of_block.size();
   const std::size_t wanted = longest_short_sum / (blocks <= most_blocks_with_long_sums ? 1 : 2);
   return static_cast<std::uint8_t>(std::min(wanted, most_sum_bytes / (blocks * items)));

@@ -74,11 +74,12 @@ Room room_of(const Assignment& assignment, bool saves, double size) {
   const Job& job = assignment.job;
   const Placement& placement = assignment.placement;
   std::vector<Load> loads(placement.nodes.size());
+  const std::vector<Footprint> prints = footprints(job);
   Footprint largest;
   for (std::size_t i = 0; i < placement.node_of_block.size(); ++i) {
-    const model::BlockInfo& info = job.problem.blocks[sweep::original_of(job.problem, i)];
-    const Footprint block = footprint(job, info);
-    loads[placement.node_of_block[i]].cells += info.cells;
+    const std::size_t original = sweep::original_of(job.problem, i);
+    const Footprint& block = prints[original];
+    loads[placement.node_of_block[i]].cells += job.problem.blocks[original].cells;
     loads[placement.node_of_block[i]].add(block);
     if (block.least() > largest.least()) largest = block;
   }

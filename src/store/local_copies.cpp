@@ -147,6 +147,11 @@ std::uint64_t LocalCopies::room(Worth worth) const {
   return free - std::min(free, bytes_writing_ + reserve(worth, free + bytes_));
 }
 
+std::uint64_t LocalCopies::most_room() const {
+  const std::uint64_t size = std::min(host_.disk().size(), most_bytes_);
+  return size - reserve(Worth::precious, size);
+}
+
 std::optional<std::string> LocalCopies::refusal(std::uint64_t size, Worth worth) const {
   if (size < room(worth)) return std::nullopt;
   return fmt::format("its disk is full ({} free, and {} of pieces)", format_bytes(free_bytes()),

@@ -66,6 +66,8 @@ class LocalCopies {
   void limit_to(std::uint64_t bytes) { most_bytes_ = bytes; }
   /// Checkpoints leave room for precious pieces, and those leave room for the cluster's records.
   std::uint64_t room(Worth worth) const;
+  /// The room for precious pieces if the disk were empty; 0 if that is not known.
+  std::uint64_t most_room() const;
   std::optional<std::string> refusal(std::uint64_t size, Worth worth) const;
 
   /// Replaces any copy that is listed. The piece must not be being written. A copy that was in

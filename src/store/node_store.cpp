@@ -213,6 +213,10 @@ bool NodeStore::lacks_second_copies() const { return !parts_->repair.has_seen_se
 
 std::uint64_t NodeStore::room() const { return parts_->local.room(Worth::recomputable); }
 
+std::uint64_t NodeStore::room_for_results() const { return parts_->local.room(Worth::precious); }
+
+std::uint64_t NodeStore::most_room() const { return parts_->local.most_room(); }
+
 std::uint64_t NodeStore::damaged() const { return parts_->damaged; }
 
 }  // namespace adhex::store

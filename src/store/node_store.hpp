@@ -78,6 +78,9 @@ class NodeStore final : public Pieces {
   bool lacks_second_copies() const;
   /// The bytes of checkpoints that it would still take.
   std::uint64_t room() const;
+  /// The same for inputs and results, and that if the disk were empty.
+  std::uint64_t room_for_results() const;
+  std::uint64_t most_room() const;
   /// How many copies have been found damaged, unreadable or missing since the node started.
   std::uint64_t damaged() const;
 

@@ -60,8 +60,7 @@ Routine Block::run_all(std::shared_ptr<const std::vector<Op>> ops) {
     Routine routine = std::visit([block](const auto& known) { return block->run(known); }, op);
     co_await routine;
     if (block == this) continue;
-    const Totals coarse = std::exchange(block->totals_, {});
-    totals_.coarse_sums.insert(totals_.coarse_sums.end(), coarse.sums.begin(), coarse.sums.end());
+    totals_.coarse_sums.append(block->take_totals().sums);
   }
 }
 
@@ -74,10 +73,6 @@ const Values& Block::get(const std::string& name) const {
 void Block::put(const std::string& name, Values values, bool adds) {
   if (adds) std::ranges::transform(get(name), values, values.begin(), std::plus());
   registers_[name] = std::move(values);
-}
-
-void Block::add_sums(const std::vector<ExactSum>& sums) {
-  totals_.sums.insert(totals_.sums.end(), sums.begin(), sums.end());
 }
 
 Routine Block::pad(std::string name, const Values& owned, Fields& padded) {
@@ -241,7 +236,7 @@ const Values& Block::loss_traces() const {
 
 Routine Block::run(const Measure& op) {
   const model::Stragglers stragglers = readout_->stragglers(passes_->samples());
-  totals_.sums.resize(context_.team.number * Measure::sums);
+  totals_.sums.pad_to(context_.team.number * Measure::sums);
   add_sums(time_loss_->sums(loss_times(), op.offset));
   add_sums(trace_loss_->sums(loss_traces(), op.gain));
   add_count(stragglers.never);
@@ -315,7 +310,7 @@ Routine Block::run(const fit::FieldOp& op) {
     Values& values = padded[name] = cells_->pad(get(name));
     co_await ghosts_->fill_nearest(name, values);
   }
-  add_sums(fit::apply(op, *cells_, registers_, std::move(padded)));
+  totals_.sums.append(fit::apply(op, *cells_, registers_, std::move(padded)));
 }
 
 }  // namespace adhex::sweep

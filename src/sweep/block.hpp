@@ -5,6 +5,7 @@
 #include <memory>
 #include <optional>
 #include <set>
+#include <utility>
 
 #include "fit/transfer.hpp"
 #include "model/loss.hpp"
@@ -35,7 +36,7 @@ class Block {
   void reset();
 
   Context& context() { return context_; }
-  const Totals& totals() const { return totals_; }
+  PackedTotals take_totals() { return std::exchange(totals_, {}); }
 
  private:
   Routine run_all(std::shared_ptr<const std::vector<Op>> ops);
@@ -110,8 +111,10 @@ class Block {
   const Values& get(const std::string& name) const;
   void put(const std::string& name, Values values, bool adds);
   Routine pad(std::string name, const Values& owned, Fields& padded);
-  void add_sums(const std::vector<ExactSum>& sums);
-  void add_count(std::size_t count) { totals_.sums.emplace_back(static_cast<double>(count)); }
+  void add_sums(std::span<const ExactSum> sums) { totals_.sums.append(PackedSums(sums)); }
+  void add_count(std::size_t count) {
+    totals_.sums.push_back(ExactSum(static_cast<double>(count)));
+  }
   /// The last Forward's, as its losses read them. Each is empty if the beat yields none.
   const Values& loss_times() const;
   const Values& loss_traces() const;
@@ -125,7 +128,7 @@ class Block {
   std::unique_ptr<Context> own_context_;  ///< A coarse block has none.
   Context& context_;
   TeamChain team_chain_;
-  Totals totals_;
+  PackedTotals totals_;
   Fields registers_;
   std::set<std::string, std::less<>> inputs_;
   Fields substituted_;  ///< The inputs that other registers stand in for.

@@ -87,7 +87,7 @@ Routine Block::run(const Compare& op) {
       largest[part] = std::max(largest[part], std::abs(values[part]));
     }
   }
-  totals_.sums.insert(totals_.sums.end(), squares.begin(), squares.end());
+  add_sums(squares);
   totals_.maxima.insert(totals_.maxima.end(), largest.begin(), largest.end());
   co_return;
 }

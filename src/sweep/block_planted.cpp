@@ -22,11 +22,12 @@ Routine Block::run(const Plant& op) {
     }
     const Values& recorded = get(Plant::recorded_name);
     for (const Values* values : {&get(name), &get(fit::guess_name(name))}) {
-      ExactSum& squares = totals_.sums.emplace_back();
+      ExactSum squares;
       for (std::size_t i = 0; i < truth.size(); ++i) {
         const double error = (*values)[i] - truth[i];
         if (!std::isnan(recorded[i])) squares.add(error * error);
       }
+      totals_.sums.push_back(squares);
     }
   }
 }

@@ -325,24 +325,26 @@ struct BandTotals {
   }
 };
 
-/// What a list of ops hands back. It is added up over the blocks, in any order.
-struct Totals {
-  std::vector<ExactSum> sums;
+/// What a list of ops hands back. It is added up over the blocks, in any order. Its sums stay
+/// packed until they reach the driver, since a fit by regions has up to 100,000.
+template <class Sums>
+struct TotalsOf {
+  Sums sums;
   Receipt receipt;
   Digest digest;
   std::vector<fit::Screening> screenings;  ///< Of each team, after a Screen.
   std::vector<BandTotals> bands;           ///< Of each team, after a Forward.
   std::vector<double> maxima;              ///< None is negative.
-  std::vector<ExactSum> coarse_sums;       ///< Of the coarse grid's ops.
+  Sums coarse_sums;                        ///< Of the coarse grid's ops.
   ADHEX_FIELDS(sums, receipt, digest, screenings, bands, maxima, coarse_sums)
 
-  void add(const Totals& other) {
+  void add(const TotalsOf& other) {
     const auto add_each = [](auto& own, const auto& others) {
       own.resize(std::max(own.size(), others.size()));
       for (std::size_t i = 0; i < others.size(); ++i) own[i].add(others[i]);
     };
-    add_each(sums, other.sums);
-    add_each(coarse_sums, other.coarse_sums);
+    sums.add(other.sums);
+    coarse_sums.add(other.coarse_sums);
     add_each(screenings, other.screenings);
     add_each(bands, other.bands);
     maxima.resize(std::max(maxima.size(), other.maxima.size()));
@@ -352,5 +354,7 @@ struct Totals {
     digest.add(other.digest);
   }
 };
+using PackedTotals = TotalsOf<PackedSums>;
+using Totals = TotalsOf<std::vector<ExactSum>>;
 
 }  // namespace adhex::sweep

@@ -136,7 +136,7 @@ void LocalBlocks::stopped(std::size_t index, const BlockTasks::Stop& stop) {
 }
 
 void LocalBlocks::finish(std::size_t index) {
-  totals_.add(slots_->at(index)->block->totals());
+  totals_.add(slots_->at(index)->block->take_totals());
   if (--unfinished_ == 0) changed_();
 }
 

@@ -73,7 +73,7 @@ class LocalBlocks {
   std::shared_ptr<const std::vector<sweep::Ops>> ops_;  ///< For each team.
   std::size_t unfinished_ = 0;
   sweep::SavePlan save_plan_;
-  sweep::Totals totals_;
+  sweep::PackedTotals totals_;
   std::optional<Fault> fault_;
 
   Duration began_;

@@ -23,6 +23,8 @@ constexpr Duration memory_kept = std::chrono::seconds(60);
 constexpr Duration idle_after = std::chrono::seconds(2);
 /// Longer than any message can be on its way.
 constexpr Duration fence_kept = std::chrono::hours(1);
+/// By how much an order may come before an earlier notice of the leader's.
+constexpr Duration overtaking = std::chrono::seconds(1);
 constexpr std::size_t most_epochs_kept = 16;
 
 }  // namespace
@@ -54,10 +56,13 @@ class Worker::Jobs {
     if (ended.blocks.empty()) ended.when = host_.now();
     if (epoch_worker == epochs_.end() || epoch_worker->second->epoch() >= epoch) return;
     ended.when = host_.now();
-    ended.blocks = epoch_worker->second->local().blocks();
+    // The next job's first order may overtake the leader's word that this one has made way.
+    const bool replaced = last_begun_.job != job && host_.now() - last_begun_.when < overtaking;
+    if (!replaced) ended.blocks = epoch_worker->second->local().blocks();
     if (ended.work.size() == most_epochs_kept) ended.work.erase(ended.work.begin());
     ended.work.push_back(epoch_worker->second->local().work());
     epochs_.erase(epoch_worker);
+    if (replaced) release_memory();
   }
 
   void release(JobId job) {
@@ -112,14 +117,26 @@ class Worker::Jobs {
       spdlog::info("job {} begins epoch {} here, with {} blocks kept and {} preloaded", order.job,
                    order.epoch, kept, blocks.size() - kept);
     }
+    last_begun_ = {order.job, host_.now()};
+    for (const auto& [job, expected] : std::exchange(preloads_, {})) drop_for_another(job);
     make_way_for(order.job, setup);
     pieces_.request_first(order.job, setup);
     epochs_[order.job] = std::make_unique<EpochWorker>(host_, pieces_, parent, order,
                                                        std::move(setup), blocks, ended.work);
   }
 
-  /// Another job would not fit the holes that the last one left, and must not pay for them.
+  void drop_for_another(JobId job) {
+    if (!epochs_.contains(job)) pieces_.drop(job);
+    last_sizes_ = {};
+    warm_.reset();
+  }
+
+  /// The leader takes the memory of a job that has no epoch here for free. Nor would another job
+  /// fit the holes that the last one left, and it must not pay for them.
   void make_way_for(JobId job, const Setup& setup) {
+    for (auto& [other, ended] : ended_) {
+      if (other != job && !std::exchange(ended.blocks, {}).empty()) drop_for_another(other);
+    }
     const model::Problem& problem = setup.job.problem;
     const Hash sizes = checksum(
         encode(std::tuple(setup.job.kind, problem.model, problem.steps, problem.blocks)).view());
@@ -189,6 +206,10 @@ class Worker::Jobs {
   std::map<JobId, Expected> preloads_;
   std::optional<WarmMemory> warm_;
   JobId warm_job_ = 0;
+  struct Begun {
+    JobId job = 0;
+    Duration when{};
+  } last_begun_;
   Hash last_sizes_;
   std::optional<Duration> last_busy_;
   Lifetime lifetime_;

@@ -144,7 +144,7 @@ TEST(ExactGradient, OneDigestForAnyMemoryAndAStimulusAcrossCheckpoints) {
   const Outcome clean = outcome_of(scene);
   const CutJob job = cut(scene);
   MemoryNeeds all;
-  for (const auto& block : job.job.problem.blocks) all += footprint(job.job, block);
+  for (const Footprint& block : footprints(job.job)) all += block;
   std::uint64_t work = ~0ULL;
   for (const int spare : {0, 2, 9, 60}) {
     Rig rig(job, 1);

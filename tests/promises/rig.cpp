@@ -77,9 +77,7 @@ void Rig::run(const std::function<bool()>& until) {
 }
 
 Footprint Rig::largest_footprint() const {
-  return footprint(job, std::ranges::max(job.problem.blocks, {}, [&](const auto& block) {
-                     return footprint(job, block).least();
-                   }));
+  return std::ranges::max(footprints(job), {}, &Footprint::least);
 }
 
 Standing Rig::standing() const { return drivers_->running().at(0).standing; }

@@ -26,6 +26,7 @@ class SimDisk final : public Disk {
             std::function<void(std::optional<std::string>)> done) override;
   void list(const std::string& folder, std::function<void(Listing)> done) override;
   std::uint64_t free_bytes() const override;
+  std::uint64_t size() const override { return whole; }
 
   /// The process dies. Some of what it had asked for still happens.
   void lose_process();
@@ -48,8 +49,9 @@ class SimDisk final : public Disk {
   Files unsynced;
   static constexpr std::uint64_t usual_capacity = std::uint64_t{8} << 30;
   static constexpr Duration usual_latency{200};
-  std::uint64_t capacity = usual_capacity;
-  Duration latency = usual_latency;  ///< A write takes up to ten times as long.
+  std::uint64_t whole = usual_capacity;
+  std::uint64_t capacity = usual_capacity;  ///< What other programs leave of the whole.
+  Duration latency = usual_latency;         ///< A write takes up to ten times as long.
   double bytes_per_second = 800e6;
   bool readable = true;  ///< If not, reads and listings fail, and no file is harmed.
   bool writable = true;

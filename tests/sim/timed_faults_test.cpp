@@ -152,8 +152,9 @@ TEST(TimedFaults, WhenBothHoldersStayAwayTheJobFallsBack) {
 
 /// Three machines lack the memory for the job, so it is in no epoch until two more have come.
 TEST(TimedFaults, TimeWithoutWorkDoesNotLengthenTheWaitForHolders) {
-  Random random(1);
-  Scene scene(1, tight_memory(Scene::workload().job, machines, random));
+  Footprint all;
+  for (const Footprint& block : footprints(Scene::workload().job)) all += block;
+  Scene scene(1, all.least() / 4);  // Only all five machines hold it.
   scene.run_to(Pass::reverse, 8);
   for (const char* name : {"n3", "n4"}) scene.cluster.cut_power(scene.node(name));
   scene.world.run_for(20min);

@@ -147,11 +147,11 @@ Workload wide_workload(std::uint64_t seed, int side) {
 std::uint64_t tight_memory(const Job& job, std::size_t nodes, Random& random) {
   std::uint64_t block_memory = 0;
   const std::uint64_t slots = random.below(4);
-  for (const model::BlockInfo& block : job.problem.blocks) {
-    const Footprint needs = footprint(job, block);
-    block_memory = std::max(block_memory, needs.least() + slots * needs.per_slot);
+  const std::vector<Footprint> blocks = footprints(job);
+  for (const Footprint& needs : blocks) {
+    block_memory = std::max(block_memory, needs.least() - needs.shared + slots * needs.per_slot);
   }
-  return block_memory * ((job.problem.blocks.size() + nodes - 1) / nodes);
+  return blocks.front().shared + block_memory * ((blocks.size() + nodes - 1) / nodes);
 }
 
 Resources random_resources(const Job& job, std::size_t nodes, Random& random) {

@@ -16,7 +16,7 @@ constexpr std::size_t most_paired = 16;
 /// Of a job's pairs, about this many are sampled.
 constexpr std::size_t most_sampled = 1024;
 
-std::vector<Point> places_of(const std::vector<model::Receiver>& receivers, const Grid& grid) {
+std::vector<Point> places_of(const SharedList<model::Receiver>& receivers, const Grid& grid) {
   std::vector<Point> places;
   for (const auto& [element, fraction] : receivers) {
     Point& place = places.emplace_back(grid.position(element));

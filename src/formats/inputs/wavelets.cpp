@@ -34,9 +34,11 @@ void resample(const StimulusSpec& spec, const Values& values, const model::Probl
   while (step < problem.steps && place_of(step) <= 1e-6 - 1) ++step;
   stimulus.first_step = step;
   const double end = static_cast<double>(values.size()) - 1e-6;
+  std::vector<double> factors;
   for (; step < problem.steps && place_of(step) < end; ++step) {
-    stimulus.wavelet.push_back(sample_at(values, place_of(step), radius));
+    factors.push_back(sample_at(values, place_of(step), radius));
   }
+  stimulus.wavelet = std::move(factors);
   stimulus.end_step = step;
 }
 

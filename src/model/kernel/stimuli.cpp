@@ -19,6 +19,7 @@ Stimuli::Cover Stimuli::cover(const Box& box, const auto& covers) const {
     }
     ++cover.back().z.end;
   });
+  cover.shrink_to_fit();
   return cover;
 }
 
@@ -29,8 +30,8 @@ void Stimuli::set_regions(const Fields& padded) {
       if (stimulus.shape != Stimulus::Shape::region || regions_.contains(stimulus.region)) continue;
       const auto region = padded.find(stimulus.region);
       ADHEX_CHECK(region != padded.end() && region->second.size() == rows_.cells().padded_count());
-      regions_[stimulus.region] = cover(
-          rows_.cells().padded(), [&](Index, std::size_t i) { return region->second[i] != 0; });
+      regions_[stimulus.region] = std::make_shared<const Cover>(cover(
+          rows_.cells().padded(), [&](Index, std::size_t i) { return region->second[i] != 0; }));
     }
   }
 }
@@ -56,11 +57,12 @@ void Stimuli::start(int beat) {
     const auto covers = [&](Index cell, std::size_t) {
       return stimulus.covers(problem_.grid.position(cell));
     };
-    Cover cells = stimulus.smooth ? cover_of_source(stimulus)
-                  : stimulus.shape == Stimulus::Shape::region
-                      ? regions_.at(stimulus.region)
-                      : cover(stimulus.bounds(problem_.grid, padded), covers);
-    if (!cells.empty()) covers_.push_back({&stimulus, std::move(cells), number});
+    auto cells = stimulus.shape == Stimulus::Shape::region
+                     ? regions_.at(stimulus.region)
+                     : std::make_shared<const Cover>(
+                           stimulus.smooth ? cover_of_source(stimulus)
+                                           : cover(stimulus.bounds(problem_.grid, padded), covers));
+    if (!cells->empty()) covers_.push_back({&stimulus, std::move(cells), number});
     if (stimulus.smooth) number += source_numbers;
   }
 }
@@ -69,7 +71,7 @@ std::span<const Stimuli::Stretch> Stimuli::within(const Covered& covered, const 
                                                   int step) {
   if (step < covered.stimulus->first_step || step >= covered.stimulus->end_step) return {};
   const auto from = [&](int row) {
-    return std::ranges::lower_bound(covered.cells, std::pair{slice.x, row}, {},
+    return std::ranges::lower_bound(*covered.cells, std::pair{slice.x, row}, {},
                                     [](const Stretch& s) {
                                       return std::pair{s.x, s.y};
                                     });
@@ -80,7 +82,7 @@ std::span<const Stimuli::Stretch> Stimuli::within(const Covered& covered, const 
 /// Both rows begin at z = 0. `changes` may be null.
 void Stimuli::add_source(const Covered& covered, const Stretch& stretch, int step, double* forcing,
                          double* changes) const {
-  const Paced* paced = &paced_[stretch.paced];
+  auto paced = paced_.begin() + static_cast<std::ptrdiff_t>(stretch.paced);
   for (int z = stretch.z.begin; z < stretch.z.end; ++z, ++paced) {
     const Course course = course_at(*covered.stimulus, paced->onset, step, problem_.dt);
     forcing[z] += paced->weight * course.amplitude;
@@ -134,7 +136,7 @@ Values Stimuli::gradient(const Rates& rates) const {
   std::vector<ExactSum> total(first_number(problem_, static_cast<int>(problem_.beats.size())));
   for (const Covered& covered : covers_) {
     if (!covered.stimulus->smooth) continue;
-    for (const Stretch& stretch : covered.cells) {
+    for (const Stretch& stretch : *covered.cells) {
       std::size_t i = stretch.paced;
       for (int z = stretch.z.begin; z < stretch.z.end; ++z, ++i) {
         const double rate = rates[rows_.offset({stretch.x, stretch.y, z})];

@@ -5,7 +5,9 @@
 // chains the sums to the source's numbers. A cell's sums do not depend on the order of the slices.
 #pragma once
 
+#include <deque>
 #include <map>
+#include <memory>
 #include <span>
 #include <string>
 #include <vector>
@@ -20,6 +22,9 @@ namespace adhex::model {
 class Stimuli {
  public:
   Stimuli(const Problem& problem, const Rows& rows) : problem_(problem), rows_(rows) {}
+
+  /// The bytes for each stretch of a row that a stimulus covers.
+  static constexpr std::size_t stretch_bytes() { return sizeof(Stretch); }
 
   /// Takes the region of each beat's stimuli from `padded`.
   void set_regions(const Fields& padded);
@@ -51,8 +56,8 @@ class Stimuli {
 
   struct Covered {
     const Stimulus* stimulus;
-    Cover cells;
-    std::size_t first_number = 0;  ///< Of a source.
+    std::shared_ptr<const Cover> cells;  ///< A region's stimuli share theirs.
+    std::size_t first_number = 0;        ///< Of a source.
   };
 
   Cover cover(const Box& box, const auto& covers) const;
@@ -63,9 +68,9 @@ class Stimuli {
 
   const Problem& problem_;
   const Rows& rows_;
-  std::map<std::string, Cover> regions_;
+  std::map<std::string, std::shared_ptr<const Cover>> regions_;
   std::vector<Covered> covers_;
-  std::vector<Paced> paced_;
+  std::deque<Paced> paced_;  ///< It may be large, and a vector would hold it twice while it grows.
   Values sums_;  ///< For each of paced_: the adjoint times the amplitude, and times its slope.
   Values direction_;
 };

@@ -1,5 +1,9 @@
 #include "model/stencil/probes.hpp"
 
+#include <algorithm>
+#include <utility>
+
+#include "base/error.hpp"
 #include "model/stencil/source_shares.hpp"
 
 namespace adhex::model::stencil {
@@ -15,24 +19,41 @@ Sources::Sources(const Problem& problem, const Cells& cells, const Layout& layou
 
 Sources::Cover Sources::cover(const Stimulus& stimulus, const Fields& padded) const {
   Cover cover;
+  const auto add = [&](std::ptrdiff_t offset, double share) {
+    ADHEX_CHECK(std::in_range<std::uint32_t>(offset));
+    if (cover.empty() || cover.back().offset + cover.back().count != offset ||
+        cover.back().share != share ||
+        layout_.plane_of(cover.back().offset) != layout_.plane_of(offset)) {
+      cover.push_back({static_cast<std::uint32_t>(offset), 0, share});
+    }
+    ++cover.back().count;
+  };
   if (stimulus.shape == Stimulus::Shape::region) {
     const Values& region = padded.at(stimulus.region);
     layout_.for_each(cells_, [&](std::ptrdiff_t offset, std::size_t i) {
-      if (region[i] != 0) cover.emplace_back(offset, 1);
+      if (region[i] != 0) add(offset, 1);
     });
-    return cover;
+  } else {
+    for (const auto& [cell, share] :
+         source_shares(stimulus, problem_.grid, radius_, cells_.padded())) {
+      if (cells_.simulated(cell)) add(layout_.offset(cell), share);
+    }
   }
-  for (const auto& [cell, share] :
-       source_shares(stimulus, problem_.grid, radius_, cells_.padded())) {
-    if (cells_.simulated(cell)) cover.emplace_back(layout_.offset(cell), share);
-  }
+  cover.shrink_to_fit();
   return cover;
 }
 
 void Sources::locate(const Fields& padded) {
-  if (!covers_.empty()) return;
+  if (std::exchange(located_, true)) return;
+  std::map<std::string, std::shared_ptr<const Cover>> regions;
   for (const Beat& beat : problem_.beats) {
-    for (const Stimulus& stimulus : beat.stimuli) covers_[&stimulus] = cover(stimulus, padded);
+    for (const Stimulus& stimulus : beat.stimuli) {
+      const bool is_region = stimulus.shape == Stimulus::Shape::region;
+      std::shared_ptr<const Cover> cells = is_region ? regions[stimulus.region] : nullptr;
+      if (!cells) cells = std::make_shared<const Cover>(cover(stimulus, padded));
+      if (is_region) regions[stimulus.region] = cells;
+      if (!cells->empty()) covers_[&stimulus] = std::move(cells);
+    }
   }
 }
 
@@ -42,14 +63,15 @@ void Sources::set_round(int beat, Round round) {
 
 void Sources::set_step(int beat, int step, Stage& stage) const {
   for (const Cover* cover : std::exchange(stage.applied, {})) {
-    for (const auto& [offset, share] : *cover) stage.sums.data()[offset] = 0;
+    for (const Run& run : *cover) std::fill_n(stage.sums.data() + run.offset, run.count, 0);
   }
   stage.is_on.assign(layout_.planes(), false);
   for (const Stimulus& stimulus : problem_.beats[beat].stimuli) {
     const double amplitude = stimulus.amplitude_at(step);
-    if (amplitude == 0) continue;
-    for (const auto& [offset, share] : *stage.applied.emplace_back(&covers_.at(&stimulus))) {
-      stage.sums.data()[offset] += share * amplitude;
+    const auto cover = amplitude == 0 ? covers_.end() : covers_.find(&stimulus);
+    if (cover == covers_.end()) continue;
+    for (const auto& [offset, count, share] : *stage.applied.emplace_back(cover->second.get())) {
+      for (double& sum : stage.sums.span().subspan(offset, count)) sum += share * amplitude;
       stage.is_on[layout_.plane_of(offset)] = true;
     }
   }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <memory>
 #include <vector>
 
 #include "base/pages.hpp"
@@ -14,6 +15,9 @@ class Sources {
  public:
   Sources(const Problem& problem, const Cells& cells, const Layout& layout, int radius);
 
+  /// The bytes for each run of cells in which a stimulus has one strength.
+  static constexpr std::size_t run_bytes() { return sizeof(Run); }
+
   /// Finds the cells of every beat's stimuli. `padded` has their regions.
   void locate(const Fields& padded);
   void set_round(int beat, Round round);
@@ -24,8 +28,13 @@ class Sources {
   }
 
  private:
-  /// Offsets, each with its share of the amplitude.
-  using Cover = std::vector<std::pair<std::ptrdiff_t, double>>;
+  /// Consecutive offsets in one plane, with the share of the amplitude that each has.
+  struct Run {
+    std::uint32_t offset;
+    std::uint32_t count;
+    double share;
+  };
+  using Cover = std::vector<Run>;
   struct Stage {
     Pages sums;
     std::vector<const Cover*> applied;
@@ -39,7 +48,9 @@ class Sources {
   const Cells& cells_;
   const Layout& layout_;
   int radius_;
-  std::map<const Stimulus*, Cover> covers_;
+  bool located_ = false;
+  /// Of the stimuli that have cells here. Those of one region share theirs.
+  std::map<const Stimulus*, std::shared_ptr<const Cover>> covers_;
   std::vector<Stage> stages_;
 };
 

@@ -133,6 +133,7 @@ class Placement {
   std::vector<CellShare> listed(const Values& shares) const {
     std::vector<CellShare> list;
     if (shares.empty()) return list;
+    list.reserve(axes_[0].cells().size() * axes_[1].cells().size() * axes_[2].cells().size());
     for (const auto& [x, i] : axes_[0].cells()) {
       for (const auto& [y, j] : axes_[1].cells()) {
         for (const auto& [z, k] : axes_[2].cells()) {

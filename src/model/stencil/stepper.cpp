@@ -82,8 +82,7 @@ StepperMemory StencilStepper::memory(const EquationInfo& info, const Kernels& ke
   // Beside the states: the next value of the first, and each step's sources and bits.
   return {.forward = array * (states + fields + 1 + problem.round_steps) +
                      array * (problem.round_steps + 1) / 64 + layout.size() / group * sizeof(Life) +
-                     problem.steps * sizeof(std::int64_t) +
-                     Receivers::bytes(problem, block, info.radius),
+                     problem.steps * sizeof(std::int64_t),
           .reverse = array * (info.adjoint_fields() + wanted) +
                      Windows::bytes(layout, problem.round_steps),
           .tangent = array * (states + wanted + 1),

@@ -52,7 +52,7 @@ class Rig {
       for (auto& [cells, registers] : blocks_) {
         Fields padded;
         for (const auto& [name, whole] : before) padded[name] = part(whole, cells, cells.padded());
-        const auto sums = apply(op, cells, registers, padded);
+        const auto sums = apply(op, cells, registers, padded).unpacked();
         total.resize(sums.size());
         for (std::size_t i = 0; i < sums.size(); ++i) total[i].add(sums[i]);
         peak_ = std::max(peak_, registers.size());

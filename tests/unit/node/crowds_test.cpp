@@ -22,9 +22,9 @@ class Crowds : public ::testing::Test, public FakeCluster {
 
   /// It fits only on all the nodes.
   static Job needing_all(Job job) {
-    std::uint64_t least = 0;
-    for (const control::Weight& block : placement::demand_of(job).blocks) least += block.least();
-    job.resources.memory_per_node = least * 10 / 151;
+    Footprint all;
+    for (const Footprint& block : footprints(job)) all += block;
+    job.resources.memory_per_node = all.shared + (all.least() - all.shared) * 10 / 151;
     return job;
   }
 

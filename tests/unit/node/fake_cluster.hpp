@@ -117,7 +117,8 @@ class FakeCluster {
   sim::World world;
   SharedTable records;
   Stage stage;
-  std::map<NodeName, std::string> machines;  ///< From a node's next start. By default, its name.
+  std::map<NodeName, std::string> machines;    ///< From a node's next start. By default, its name.
+  std::map<NodeName, std::uint64_t> memories;  ///< The same. By default, the layout's.
 
  private:
   struct Running {
@@ -138,6 +139,7 @@ class FakeCluster {
                                    .single_machine = layout_.nodes == 1,
                                    .expected_nodes = static_cast<std::uint32_t>(layout_.nodes),
                                    .memory = layout_.memory};
+    if (memories.contains(name)) settings.memory = memories.at(name);
     settings.computes = name != "leader";
     settings.has_memory = [this, name] { return !stage.without_memory.contains(name); };
     for (const NodeName& keeper : records.keepers) settings.seeds[keeper] = keeper + ":1";

@@ -80,7 +80,7 @@ TEST_F(HalfWorking, OneLongPauseIsNoReasonToAvoidANode) {
 TEST_F(HalfWorking, AJobThatNeedsAStallingNodeRunsOnIt) {
   stutter("n4", 700ms, 30ms, 10s);
   Job job = job_taking(40, {5, 1, 1});
-  job.resources.memory_per_node = footprint(job, job.problem.blocks[0]).least() * 3 / 2;
+  job.resources.memory_per_node = footprints(job)[0].least() * 3 / 2;
   const JobId id = submit(alice, job);
   EXPECT_THAT(start_of(id, 1, 2s).assignment.placement.nodes, Contains("n4"));
   EXPECT_EQ(wait(id).epoch, 1U);

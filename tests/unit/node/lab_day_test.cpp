@@ -94,7 +94,7 @@ class LabDay : public FakeCluster {
     }
     if (arrivals_.chance(0.01)) {
       Job bad = job_taking(1, {1, 1, 1});
-      bad.resources.memory_per_node = 1;
+      bad.problem.model_version = "of no node";
       offer(light, bad);
     }
   }

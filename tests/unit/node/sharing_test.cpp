@@ -176,8 +176,9 @@ TEST(Sharing, AJobThatCanNeverFitIsRefusedWithTheNumbersAndOneThatLostANodeWaits
   EXPECT_EQ(cluster.wait(id).summary.state, JobState::done);
 
   job.resources.memory_per_node = 1 << 20;
-  EXPECT_THAT(cluster.wait(cluster.submit(alice, job)).summary.reason,
-              HasSubstr("4.0 MiB in all and up to 1.0 MiB each within memory_per_node"));
+  EXPECT_THAT([&] { cluster.submit(alice, job); },
+              ::testing::ThrowsMessage<Failure>(
+                  HasSubstr("4.0 MiB in all and up to 1.0 MiB each within memory_per_node")));
 }
 
 TEST(Scale, NoNodesTrafficGrowsWithTheClusterAndADeepNodeIsStillMissed) {

@@ -133,7 +133,9 @@ TEST_F(DataFolder, ARemovalThatFailsIsTriedAgainUnlessTheFileIsWrittenAnew) {
 TEST_F(DataFolder, WhatIsLeftToOthersIsNotFree) {
   node.on_host([](RealHost& host) {
     EXPECT_GT(host.disk().free_bytes(), 0U);
-    host.leave_free([] { return UINT64_MAX; });
+    const std::uint64_t size = host.disk().size();
+    host.leave_free([] { return UINT64_MAX; }, [] { return 1000; });
+    EXPECT_EQ(host.disk().size(), size - 1000);
     EXPECT_EQ(host.disk().free_bytes(), 0U);
   });
 }

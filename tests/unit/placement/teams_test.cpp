@@ -49,8 +49,9 @@ TEST(Teams, LeaveHalfOfTheMemory) {
   const LiveJob live = with_beats(2);
   control::Weight team;
   for (const control::Weight& block : live.demand.blocks) team += block;
-  EXPECT_EQ(place(live, nodes_of(1, 8, 4 * team.least())).teams(blocks), 2);
-  EXPECT_EQ(place(live, nodes_of(1, 8, 4 * team.least() - 1)).teams(blocks), 1);
+  const std::uint64_t of_two = 2 * team.least() - team.shared;
+  EXPECT_EQ(place(live, nodes_of(1, 8, 2 * of_two)).teams(blocks), 2);
+  EXPECT_EQ(place(live, nodes_of(1, 8, 2 * of_two - 1)).teams(blocks), 1);
 }
 
 TEST(Teams, StayUnlessTheyNoLongerFit) {

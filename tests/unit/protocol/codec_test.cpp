@@ -35,6 +35,22 @@ TEST(Codec, ABeatOfTimesAloneIsWrittenAsInTheFirstRelease) {
   EXPECT_EQ(decode<model::Beat>(encode(beat)).trace_weight, 3);
 }
 
+TEST(Codec, RepeatedListsAreWrittenAsEverAndReadIntoOneMemory) {
+  const std::vector<double> wavelet(10'000, 0.5);
+  const std::vector<model::Receiver> receivers(100);
+  EXPECT_EQ(encode(SharedList(wavelet)), encode(wavelet));
+  EXPECT_EQ(encode(SharedList(receivers)), encode(receivers));
+  model::Problem problem;
+  for (int beat = 0; beat < 20; ++beat) {
+    problem.beats.push_back({.stimuli = {{.wavelet = wavelet}, {}}, .receivers = receivers});
+  }
+  const auto read = decode<model::Problem>(encode(problem));
+  EXPECT_EQ(read.beats.back().stimuli[0].wavelet, wavelet);
+  EXPECT_EQ(read.beats.back().stimuli[0].wavelet.data(), read.beats[0].stimuli[0].wavelet.data());
+  EXPECT_EQ(read.beats.back().receivers.data(), read.beats[0].receivers.data());
+  EXPECT_EQ(encode(read), encode(problem));
+}
+
 TEST(Codec, RoundTripsVariants) {
   using Message = std::variant<Empty, ExactSum>;
   EXPECT_EQ(decode<Message>(encode(Message(Empty{}))).index(), 0U);

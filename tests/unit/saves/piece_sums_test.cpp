@@ -22,6 +22,13 @@ TEST(PieceSums, AreShortenedOnlyWhereARecordWouldGrowLarge) {
   }
 }
 
+TEST(PieceSums, LeaveRoomForSixItemsOfEachBeatOfAFit) {
+  Assignment assignment{.job = {.kind = JobKind::fit}};
+  assignment.job.problem.beats.resize(limits::beats);
+  assignment.placement.node_of_block.resize(4096);
+  EXPECT_LE(sum_length(assignment, 1) * limits::beats * 6 * 4096, 3 * limits::mebibyte);
+}
+
 TEST(PieceSums, AnOlderReportTakesNoneAway) {
   const ItemId item{1, 1, 5, "samples"};
   PieceSums sums;

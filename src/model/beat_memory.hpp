@@ -1,0 +1,19 @@
+// What the beats' stimuli and receivers make each block hold. It takes one pass over them.
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "model/problem.hpp"
+
+namespace adhex::model {
+
+struct BeatMemory {
+  std::uint64_t bytes = 0;
+  std::uint64_t readout = 0;  ///< The most values, and so samples, of any beat's readout.
+};
+
+/// For each block. Its sources have an adjoint if the problem is `reversed`.
+std::vector<BeatMemory> beat_memory(const Problem& problem, bool reversed);
+
+}  // namespace adhex::model

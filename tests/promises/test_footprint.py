@@ -1,0 +1,92 @@
+"""The least memory that `check` states holds for jobs that bring far more than their cells."""
+
+import json
+import re
+from pathlib import Path
+
+import numpy as np
+import pytest
+from harness import adhex_json, lasting_cluster
+
+MIB = 2**20
+TISSUE = {"tissue": {"sigma_l": 0.3, "sigma_t": 0.1}}
+SPHERE = {"center": [1, 1, 1], "radius": 1.2, "duration": 2, "amplitude": 0.5}
+
+
+def heart(kind, shape, blocks, steps, beats, **more):
+    grid = {"shape": shape, "spacing": 0.25, "blocks": blocks}
+    time = {"dt": 0.025, "steps": steps} | more.pop("time", {})
+    return {"kind": kind, "grid": grid, "time": time, "beat": beats} | TISSUE | more
+
+
+def tiny_blocks(folder):
+    beat = {"stimulus": [SPHERE], "observed": 1.0}
+    return heart("gradient", [6, 6, 6], [6, 6, 6], 16, [beat], time={"round_steps": 8})
+
+
+def wide_sources(folder):
+    sources = [SPHERE | {"radius": 20, "amplitude": 0.005, "pinned": False}] * 50
+    return heart("gradient", [32, 32, 32], [2, 1, 1], 8, [{"stimulus": sources, "observed": 1.0}])
+
+
+def wide_waves(folder):
+    shots = [
+        {
+            "receivers": [[3, 3, 3]],
+            "stimulus": [
+                {"lo": [1 + n / 64] * 3, "hi": [7, 7, 7], "amplitude": 1, "frequency": 100}
+                for n in range(40)
+            ],
+        }
+    ] * 10
+    grid = {"shape": [32, 32, 32], "spacing": 0.25}
+    return {"kind": "forward", "model": {"name": "acoustic"}, "grid": grid, "beat": shots} | {
+        "time": {"dt": 4e-5, "steps": 4}
+    }
+
+
+def surveys(folder):
+    np.save(folder / "chirp.npy", np.sin(1e-3 * np.arange(4000)))
+    element = {"center": [1, 1, 0], "radius": 0.1, "amplitude": 1, "wavelet": "chirp.npy"}
+    shots = [{"receivers": [[3, 3, 0]], "stimulus": [element] * 256}] * 8
+    grid = {"shape": [16, 16, 1], "spacing": 0.25}
+    return {"kind": "forward", "model": {"name": "acoustic"}, "grid": grid, "beat": shots} | {
+        "time": {"dt": 4e-5, "steps": 4000}
+    }
+
+
+def electrodes(folder, kind="gradient", beats=4, **more):
+    places = np.random.default_rng(0).uniform(0, 3.75, (200_000, 3))
+    np.save(folder / "points.npy", np.column_stack([places, np.linalg.norm(places - 1, axis=1)]))
+    beat = {"stimulus": [SPHERE], "observed": "points.npy"}
+    return heart(kind, [16, 16, 16], [2, 1, 1], 400, [beat] * beats, **more)
+
+
+def fitted_electrodes(folder):
+    fit = {"parameters": ["sigma_l"], "bounds": {"sigma_l": [0.05, 0.4]}, "iterations": 1}
+    return electrodes(folder, "fit", 1, fit=fit | {"pinned": True})
+
+
+def regions(folder):
+    np.save(folder / "regions.npy", np.arange(32 * 32 * 4, dtype=np.int32).reshape(32, 32, 4))
+    fit = {"parameters": ["sigma_l", "fibres"], "bounds": {"sigma_l": [0.05, 0.4]}}
+    fit |= {"iterations": 1, "regions": "regions.npy", "pinned": True}
+    beat = {"stimulus": [SPHERE], "observed": 2.0}
+    return heart("fit", [32, 32, 4], [4, 2, 1], 100, [beat], fit=fit)
+
+
+@pytest.mark.parametrize(
+    "make",
+    [tiny_blocks, wide_sources, wide_waves, surveys, electrodes, fitted_electrodes, regions],
+)
+def test_a_node_keeps_near_the_least(tmp_path, make):
+    path, job = tmp_path / "job.json", make(tmp_path) | {"accept": ["all"]}
+    path.write_text(json.dumps(job))
+    limit = adhex_json("check", path)["least_memory"] + 8 * MIB
+    path.write_text(json.dumps(job | {"resources": {"memory_per_node": limit}}))
+    with lasting_cluster(tmp_path / "cluster", nodes=1, threads=2) as cluster:
+        cluster.result(cluster.submit(path), tmp_path / "out")
+        status = Path(f"/proc/{cluster.pid(cluster.nodes[0])}/status").read_text()
+    peak = 1024 * int(re.findall(r"VmHWM:\s+(\d+)", status)[0])
+    assert peak <= limit + 40 * MIB
+    assert peak > limit / 4 or make is wide_waves
