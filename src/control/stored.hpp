@@ -97,8 +97,9 @@ struct RunRecord {
   /// What is shown as saved in place of later saves, while pieces that they took over may have one
   /// copy.
   std::optional<Position> shown;
+  Epoch upgraded_after = 0;  ///< Up to this epoch it may have needed less.
   ADHEX_FIELDS(epoch, active, placement, shares, interruptions, seconds, unsound_in_a_row, unsound,
-               skipped, avoided, waited_for_holders, shown)
+               skipped, avoided, waited_for_holders, shown, upgraded_after)
 
   Epoch last_used() const { return std::max(epoch, skipped); }
 };

@@ -329,7 +329,7 @@ void Scheduler::hold(LiveJob& live, Pass& pass) {
   if (takes_doubtful_nodes(live)) return;
   const bool all_known = members_.nodes().size() >= settings_.expected_nodes;
   const std::optional<std::string> never = never_fits(live.job, live.demand, pass.occupancy);
-  const bool hopeless = live.run.epoch == 0 || has_lost_its_model(live, pass);
+  const bool hopeless = has_never_fitted(live) || has_lost_its_model(live, pass);
   if (never && all_known && hopeless) refusals_[live.id] = *never;
   if (never || !placer_.plan(live, Occupancy(members_, host_.name()), Scope::up)) {
     live.waits_for = never ? "more nodes, since " + *never
@@ -353,6 +353,12 @@ void Scheduler::hold(LiveJob& live, Pass& pass) {
   if (const auto plan = placer_.plan(live, pass.occupancy.squeezed(), Scope::up)) {
     make_room(live, *plan, pass.occupancy);
   }
+}
+
+/// As it is now. After an upgrade the nodes get the time to come back with more memory.
+bool Scheduler::has_never_fitted(const LiveJob& live) const {
+  return live.run.epoch == live.run.upgraded_after &&
+         (!live.job.problem.upgraded || host_.now() - live.wants_nodes_since > time_to_return);
 }
 
 /// A started job that lacks memory waits, since a machine may be added. But a model's version that

@@ -163,7 +163,7 @@ std::optional<std::string> never_fits(const Job& job, const control::Demand& dem
   for (const Candidate& node : nodes) memory += node.memory;
   return fmt::format(
       "it does not fit in memory: its {} blocks need {} in all and up to {} each, and the {} nodes "
-      "offer {} in all and up to {} each{}",
+      "offer {} in all and up to {} each{}. Give it more memory or more machines",
       demand.blocks.size(), format_bytes(total.least()),
       format_bytes(std::ranges::max(demand.blocks, {}, &control::Weight::least).least()),
       nodes.size(), format_bytes(memory), format_bytes(largest),

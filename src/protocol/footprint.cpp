@@ -31,9 +31,14 @@ int segment_length(const model::Problem& problem) {
   return std::max(balanced, std::min(longest, share));
 }
 
+std::uint64_t sent_fields(const Job& job) {
+  const model::EquationInfo& equation = equation_of(job.problem).info();
+  return job.kind == JobKind::forward ? equation.states.size() : equation.adjoint_fields();
+}
+
 /// Its plan's links, each with its routes, and with the messages and the predictors of each lane.
 /// Deep ghosts around small blocks make thousands.
-std::uint64_t memory_of_links(const Job& job, const model::BlockInfo& block, std::uint64_t fields) {
+std::uint64_t memory_of_links(const Job& job, const model::BlockInfo& block) {
   constexpr std::uint64_t of_routes = 1024;
   constexpr std::uint64_t of_lane = 1152;
   constexpr std::uint64_t of_predictors = 256;
@@ -47,7 +52,7 @@ std::uint64_t memory_of_links(const Job& job, const model::BlockInfo& block, std
   if (problem.grid.periodic == std::array<bool, 3>{})
     places = std::min<std::uint64_t>(places, problem.blocks.size());
   const std::uint64_t lanes = job.kind == JobKind::forward ? 1 : 2;
-  return (places - 1) * (of_routes + lanes * (of_lane + fields * of_predictors));
+  return (places - 1) * (of_routes + lanes * (of_lane + sent_fields(job) * of_predictors));
 }
 
 /// The beats' lists are inputs, and are held twice while they load. The loss has one beat's, also
@@ -140,9 +145,7 @@ Footprint footprint_of_cells(const Job& job, const model::BlockInfo& block, std:
   const std::uint64_t geometry =
       problem.partition().box(block.id).size() * 2 + owned / 2 + 3 * ghosts;
   // Two exchanges' messages each way, and each way's history for predicting them.
-  const std::uint64_t sent_fields = job.kind == JobKind::forward ? equation.info().states.size()
-                                                                 : equation.info().adjoint_fields();
-  const std::uint64_t messages = 16 * ghosts * sent_fields;
+  const std::uint64_t messages = 16 * ghosts * sent_fields(job);
   const std::uint64_t registers = longest * (inputs + outputs + 1) + owned * kept;
   Footprint print{{.fixed = kernel.forward + geometry + messages + registers + samples}};
   // A save is held until it is written, and so is a neighbour's that arrives here.
@@ -162,8 +165,14 @@ Footprint footprint_of_cells(const Job& job, const model::BlockInfo& block, std:
   print.disk =
       print.disk_of_inputs + longest * outputs + owned * kept + 2 * samples + print.disk_of_steps;
   print.save = save;
-  print.fixed += 2 * save + memory_of_links(job, block, sent_fields) + (std::uint64_t{64} << 10);
+  print.fixed += 2 * save + (std::uint64_t{64} << 10);
   return print;
+}
+
+/// An earlier release planned only for cells, and its job must still fit where it ran. So the rest
+/// counts only beyond what a machine has above its `--memory`, or a node may take above its limit.
+std::uint64_t forgiven(const model::Problem& problem, const Footprint& of_cells) {
+  return problem.upgraded ? std::max(of_cells.fixed / 4, process_bytes / problem.blocks.size()) : 0;
 }
 
 }  // namespace
@@ -199,7 +208,8 @@ std::vector<Footprint> footprints(const Job& job) {
   const bool reversed = job.kind != JobKind::forward;
   const schedule::Segments preferred = preferred_segments(job);
   const int slots = ample_slots(job, preferred);
-  const std::uint64_t shared = memory_of_job(job) + memory_of_region_sums(job);
+  const std::uint64_t shared =
+      problem.upgraded ? 0 : memory_of_job(job) + memory_of_region_sums(job);
   // A block has a problem of its own to move sources in, and another for a coarse grid.
   const std::uint64_t copies = (has_sources(problem) ? 1 : 0) + (job.fit.coarse ? 1 : 0);
   const std::uint64_t own =
@@ -210,8 +220,10 @@ std::vector<Footprint> footprints(const Job& job) {
     Footprint& print =
         prints.emplace_back(footprint_of_cells(job, problem.blocks[i], beats[i].readout));
     const ListSizes lists = i < job.lists.size() ? job.lists[i] : ListSizes();
+    const std::uint64_t brought = own + beats[i].bytes + memory_of_links(job, problem.blocks[i]) +
+                                  memory_of_lists(job, lists);
     print.shared = shared;
-    print.fixed += shared + own + beats[i].bytes + memory_of_lists(job, lists);
+    print.fixed += shared + brought - std::min(brought, forgiven(problem, print));
     print.ample = print.fixed + slots * print.per_slot + preferred.length * print.per_taped_round;
     print.disk += lists.all;
     print.disk_of_inputs += lists.all;

@@ -10,6 +10,9 @@
 
 namespace adhex {
 
+/// What a node takes beside its blocks: the process itself, with its buffers.
+inline constexpr std::uint64_t process_bytes = std::uint64_t{40} << 20;
+
 /// The bytes that a block holds, or several.
 struct MemoryNeeds {
   std::uint64_t fixed = 0;

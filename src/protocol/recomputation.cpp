@@ -11,11 +11,11 @@ namespace adhex {
 /// so that a small limit still leaves room for checkpoints.
 schedule::Budget budget_of(const Job& job, const Footprint& needs, std::uint64_t memory,
                            std::uint64_t at_once) {
-  constexpr std::uint64_t process = std::uint64_t{40} << 20;
   if (const auto& limit = job.resources.memory_per_node; limit && *limit >= needs.least()) {
     const std::uint64_t copies = needs.save * at_once;
     const std::uint64_t spare = *limit - needs.least();
-    memory = std::min(memory, *limit - std::min(process, spare / 2) - std::min(copies, spare / 3));
+    memory =
+        std::min(memory, *limit - std::min(process_bytes, spare / 2) - std::min(copies, spare / 3));
   }
   return {memory - std::min(memory, needs.fixed), needs.per_slot, needs.per_taped_round};
 }

@@ -64,7 +64,8 @@ void JobTable::upgrade(placement::LiveJob& live) {
   }
   spdlog::info("job {} goes on with numerics {}", live.id, spec.job.numerics);
   if (live.run.active) end_epoch(live, {.cause = cause, .standing = live.standing});
-  recorder_.change({{control::to_record(keys::of(keys::spec, live.id), spec)}});
+  live.run.upgraded_after = live.run.epoch;
+  recorder_.change({{control::to_record(keys::of(keys::spec, live.id), spec), run_record(live)}});
   specify(live, std::move(spec));
 }
 

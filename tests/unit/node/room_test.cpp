@@ -71,6 +71,58 @@ TEST(Memory, IsNotAskedOfAJobThatItsKeyHasMade) {
   EXPECT_EQ(cluster.ask(alice, call).id, id);
 }
 
+/// A fit runs, and a small job is behind it. Then its record becomes an earlier release's.
+class Upgraded : public ::testing::Test, public FakeCluster {
+ protected:
+  Upgraded() : FakeCluster({.nodes = 2, .keepers = 1, .memory = least_of(fit())}) {}
+
+  static Job fit() { return as_fit(job_taking(20, {2, 1, 1}), 3); }
+
+  void upgrade_to_a_need_of(std::uint64_t times) {
+    start_of(submit(alice, fit()));
+    world.run_for(30s);
+    submit(alice, job_taking(1, {1, 1, 1}));
+    for (const char* node : {"n0", "n1"}) kill(node);
+    const Record record = records.table.load(control::keys::of(control::keys::spec, 1)).front();
+    auto spec = control::from_record<control::SpecRecord>(record);
+    --spec.job.numerics;
+    for (model::BlockInfo& block : spec.job.problem.blocks) block.stored *= times;
+    records.table.commit({.puts = {control::to_record(record.key, spec)}});
+    for (const char* node : {"n0", "n1"}) restart(node);
+  }
+};
+
+TEST_F(Upgraded, AJobThatNoLongerFitsIsRefusedAndHoldsUpNoQueue) {
+  upgrade_to_a_need_of(20);
+  world.run_for(10s);
+  restart("n0");
+  EXPECT_TRUE(wait(2, 50s).released);
+  EXPECT_THAT(status(1).summary.reason, HasSubstr("does not fit in memory"));
+}
+
+TEST_F(Upgraded, AJobGoesOnIfANodeComesWithMoreMemoryAndThenWaitsForThatNode) {
+  upgrade_to_a_need_of(20);
+  world.run_for(15s);
+  memories["n1"] = 40 * least_of(fit());
+  restart("n1");
+  start_of(1, 2);
+  memories.clear();
+  restart("n1");
+  world.run_for(2min);
+  EXPECT_THAT(status(1).waits_for, HasSubstr("more nodes"));
+}
+
+TEST(Memory, OfAnEarlierReleasesJobGrowsOnlyIfItsCellsAreTheLeastOfIt) {
+  const auto growth = [](Job job) {
+    job.problem.upgraded = true;
+    const std::uint64_t without = least_of(job);
+    job.problem.beats[0].stimuli.assign(job.problem.steps, {.radius = 1e9});
+    return least_of(job) - without;
+  };
+  EXPECT_EQ(growth(job_of({4, 4, 4}, {64, 64, 64}, 10)), 0U);
+  EXPECT_GT(growth(job_of({4, 4, 4}, {64, 64, 64}, 4000)), 1000 * mebibyte);
+}
+
 TEST(Disks, ThatCannotHoldTwoCopiesEvenEmptyRefuseAJob) {
   FakeCluster cluster({.nodes = 4});
   set_disks(cluster, {40, 40, 40, 40}, {0, 0, 0, 0});
