@@ -55,10 +55,12 @@ class Submission:
         folder: PathLike[str],
         arrays: Mapping[str, Array],
         use: str,
+        tuned_along: bool,
         memo: Memo | None,
         connection: Connection | None,
         /,
     ) -> None: ...
+    def parameter(self, name: str, /) -> Any: ...
     def describe(self) -> str: ...
 
 class Connection:

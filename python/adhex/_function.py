@@ -15,6 +15,7 @@ from ._errors import BadInputError
 from ._job import Job, JobLike, as_job, turned_images
 from ._own_cluster import OWN_CLUSTER
 from ._result import Array, Result
+from ._velocities import with_conductivities
 
 T = TypeVar("T")
 Fields = Array  # One for each parameter, along the first axis.
@@ -29,6 +30,7 @@ class Function:
 
     # The images that plain arrays may be indexed as. The grid is stated, so no others matter.
     _turned: Mapping[str, Any] = MappingProxyType({})
+    _tuned_along = False
 
     def __init__(self, job: JobLike, parameters: Sequence[str], cluster: Cluster | None) -> None:
         self.parameters = _with_components(parameters)
@@ -36,7 +38,9 @@ class Function:
         self._fit = dict(given.keys.get("fit") or {}) if given.keys.get("kind") == "fit" else None
         self._require_continued_fields()
         self._size = _for_settling(given).check()
-        self._job = _settled(given, self._size)
+        settled = _settled(given, self._size)
+        self._job = with_conductivities(settled, _for_settling(given), self.parameters)
+        self._tuned_along = self._job.tuned_along
         self._turned = turned_images(given, self._size["turned"])
         self.grid_shape: tuple[int, ...] = tuple(self._size["shape"])
         self._accepted = list(_as_names(self._job.keys.get("accept") or ()))
@@ -116,7 +120,7 @@ class Function:
             job = job.replace(accept={*self._accepted, *_DOUBTS_OF_FIELDS})
         job.keep_replaced(self._turned)
         job.use = "misfit" if job.keys["kind"] == "fit" else "job"
-        job.memo = self._memo
+        job.memo, job.tuned_along = self._memo, self._tuned_along
         return job
 
     def _gradient_job(self, fields: Fields, **changes: Any) -> Job:

@@ -37,6 +37,8 @@ class Job:
     use: Literal["job", "misfit", "bounds"] = "job"
     # And this, so that their evaluations read a file once.
     memo: _core.Memo | None = None
+    # And this, if their sigma_l stands for the job's velocity_l, whose units are not in doubt.
+    tuned_along = False
 
     def __init__(self, keys: Mapping[str, Any], folder: StrPath = ".") -> None:
         self.keys: dict[str, Any] = map_values(keys, _own_value)
@@ -129,7 +131,10 @@ def prepare(
 
     keys = json.dumps(map_values(job.keys, set_aside))
     try:
-        return _core.Submission(keys, job.folder, arrays, job.use, job.memo, connection), inputs
+        made = _core.Submission(
+            keys, job.folder, arrays, job.use, job.tuned_along, job.memo, connection
+        )
+        return made, inputs
     finally:
         _require_unchanged(inputs)
 

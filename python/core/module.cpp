@@ -49,20 +49,38 @@ void write_folder(const std::filesystem::path& folder, const py::function& fill)
 /// For the cluster of `connection`, or if that is null, for any.
 Submission prepare(const std::string& json, const std::filesystem::path& folder,
                    const std::map<std::string, Input>& arrays, const std::string& use,
-                   formats::LatestMemo* memo, Connection* connection) {
+                   bool tuned_along, formats::LatestMemo* memo, Connection* connection) {
   formats::Arrays found{.folder = folder, .memo = memo != nullptr ? memo->get() : nullptr};
   for (const auto& [name, input] : arrays) {
     found.memory[name] = input.array;
     if (input.grid) found.grids[name] = *input.grid;
   }
   const auto parse = [&] {
-    return derived(formats::parse_job(json, formats::Syntax::json, found), use);
+    formats::JobFile file = formats::parse_job(json, formats::Syntax::json, found);
+    file.tuned_along = tuned_along;
+    return derived(std::move(file), use);
   };
   if (connection != nullptr) return connection->call([&](Client& c) { return c.prepare(parse()); });
   std::atomic<bool> interrupt = false;
   return interruptibly(interrupt, {}, 0, [&] {
     return Submission(parse(), {.interrupted = [&] { return interrupt.load(); }});
   });
+}
+
+/// As the nodes would get it: a number, or an array with NaN outside the tissue.
+py::object parameter_of(const Submission& submission, const std::string& name) {
+  const model::Problem& problem = submission.job().problem;
+  for (const model::Parameter& parameter : problem.parameters) {
+    if (parameter.name == name && parameter.uniform) return py::float_(*parameter.uniform);
+  }
+  const py::buffer array = py::module_::import("numpy").attr("full")(problem.grid.shape, NAN);
+  const py::buffer_info info = array.request(true);
+  std::atomic<bool> interrupt = false;
+  interruptibly(interrupt, {}, 0, [&] {
+    submission.read_field(name,
+                          {static_cast<double*>(info.ptr), static_cast<std::size_t>(info.size)});
+  });
+  return array;
 }
 
 /// Makes a NumPy array in `arrays` for each output, and returns their memory.
@@ -230,6 +248,7 @@ void bind(py::module_& module) {
   py::class_<formats::LatestMemo>(module, "Memo").def(py::init());
   py::class_<Submission>(module, "Submission")
       .def(py::init(&prepare))
+      .def("parameter", parameter_of)
       .def("describe", [](const Submission& self) { return as_json(self.prepared()); });
   py::class_<Interrupt>(module, "Interrupt")
       .def(py::init())

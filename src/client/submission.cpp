@@ -1,7 +1,10 @@
 #include "client/submission.hpp"
 
+#include <cmath>
 #include <mutex>
 
+#include "formats/inputs/layout.hpp"
+#include "formats/inputs/velocities.hpp"
 #include "formats/job/record.hpp"
 #include "model/equation.hpp"
 #include "protocol/footprint.hpp"
@@ -38,7 +41,13 @@ Job Submission::job_cut_as(const jobs::Layout& layout) const {
   file.time.round_steps = file.time.round_steps.value_or(layout.round_steps);
   const bool has_band = model::equation_of(job().problem).scalar_cell() != nullptr;
   file.time.dense = file.time.dense || (has_band && !layout.sleeps);
-  return formats::prepare(file, {}).job;
+  // The step that velocities get depends a little on their tuning.
+  const bool near = std::abs(layout.dt / job().problem.dt - 1) < 0.1;
+  if (near && formats::has_velocities(file) && !file.time.dt && !file.time.steps)
+    file.time.dt = layout.dt;
+  formats::Prepared prepared = formats::prepare(file, {});
+  formats::record(file, prepared);
+  return prepared.job;
 }
 
 void Submission::supply(std::set<Hash> wanted, const Take& take) const {
@@ -59,6 +68,30 @@ void Submission::supply(std::set<Hash> wanted, const Take& take) const {
     take(piece.content, piece.bytes);
   });
   if (!wanted.empty()) bad_input("an input array changed while the job was being submitted");
+}
+
+void Submission::read_field(const std::string& parameter, std::span<double> field) const {
+  const auto& inputs = job().inputs;
+  const std::vector<Hash>& values =
+      inputs.at(inputs.contains(parameter) ? parameter : fit::guess_name(parameter));
+  const bool masked = inputs.contains(model::mask_name);
+  std::set<Hash> wanted(values.begin(), values.end());
+  if (masked) wanted.insert(inputs.at(model::mask_name).begin(), inputs.at(model::mask_name).end());
+  std::mutex mutex;
+  std::map<Hash, Bytes> pieces;
+  supply(std::move(wanted), [&](const Hash& content, const Bytes& bytes) {
+    const std::scoped_lock lock(mutex);
+    pieces[content] = bytes;
+  });
+  const model::Problem& problem = job().problem;
+  for (std::size_t place = 0; place < values.size(); ++place) {
+    const Bytes mask = masked ? pieces.at(inputs.at(model::mask_name)[place]) : Bytes();
+    const Cells cells = formats::block_cells(problem, problem.blocks[place].id, mask);
+    const Values piece = pieces.at(values[place]).to_vector<double>();
+    cells.for_each(cells.owned(), [&](Index cell, std::size_t i) {
+      field[problem.grid.box().index(cell)] = piece[i];
+    });
+  }
 }
 
 }  // namespace adhex::client

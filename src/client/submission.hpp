@@ -7,6 +7,7 @@
 #include <map>
 #include <optional>
 #include <set>
+#include <span>
 
 #include "client/retry.hpp"
 #include "formats/prepare.hpp"
@@ -34,6 +35,10 @@ class Submission {
   using Take = std::function<void(const Hash& content, const Bytes& bytes)>;
   /// Hands over each wanted piece once. Throws if the user's arrays have changed meanwhile.
   void supply(std::set<Hash> wanted, const Take& take) const;
+
+  /// A parameter that is not uniform, or a fit's first guess of it, in C order on the whole grid.
+  /// Cells outside the tissue are left as they are.
+  void read_field(const std::string& parameter, std::span<double> field) const;
 
  private:
   std::optional<formats::JobFile> file_;

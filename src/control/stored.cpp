@@ -26,6 +26,18 @@ struct Source {
     keys.erase("inputs");
     keys.erase("accept");
   }
+
+  /// Whether the release works this input out from a velocity that is a number or a file.
+  bool tunes(const std::string& input) const {
+    for (const auto& [conductivity, velocity] : velocity_names) {
+      if (input != conductivity && input != fit::guess_name(conductivity)) continue;
+      for (const char* table : {"model", "tissue"}) {
+        const nlohmann::json::json_pointer key(fmt::format("/{}/{}", table, velocity));
+        if (keys.contains(key)) return !keys[key].dump().starts_with("\"<");
+      }
+    }
+    return false;
+  }
 };
 
 }  // namespace
@@ -70,7 +82,8 @@ bool have_one_source(const Job& one, const Job& other) {
                          one.problem.model_version == other.problem.model_version;
   const auto is_alike = [&](const auto& input) {
     const auto found = other.inputs.find(input.first);
-    return found == other.inputs.end() || found->second == input.second;
+    return found == other.inputs.end() || found->second == input.second ||
+           before.tunes(input.first);
   };
   return before.keys.is_object() && before.keys == now.keys &&
          std::ranges::includes(now.hashes, before.hashes) && one_model && one.kind == other.kind &&

@@ -38,6 +38,8 @@ struct Arrays {
   }
 };
 
+struct PairedTuning;
+
 /// A number, or the name of an array.
 struct FieldSpec {
   std::string key;  ///< For messages: "tissue.sigma_l".
@@ -45,9 +47,17 @@ struct FieldSpec {
   bool is_velocity = false;  ///< Whether it stands for a conductivity, and was given in m/s.
   /// Once such a one has been tuned. A number is then in S/m, and an array is read through this.
   std::shared_ptr<const SpeedCurve> tuning;
+  /// Set if that curve holds only for typical cells, since the front feels both conductivities.
+  std::shared_ptr<const PairedTuning> pair;
 
   const double* number() const { return std::get_if<double>(&value); }
   const std::string* array() const { return std::get_if<std::string>(&value); }
+};
+
+/// Along the fibres, then across them.
+struct PairedTuning {
+  std::array<FieldSpec, 2> fields;
+  std::array<SpeedTable, 2> tables;
 };
 
 struct StimulusSpec {
@@ -124,7 +134,8 @@ struct FitSpec {
   /// Bounds on the targets of "scale", where it has none itself. Its own then follow from these.
   std::map<std::string, std::array<double, 2>> target_bounds;
   std::set<std::string> velocity_bounds;  ///< The conductivities whose bounds were given in m/s.
-  std::optional<FieldSpec> continued;     ///< See fit::continued_name.
+  std::map<std::string, std::array<double, 2>> bounds_in_metres;  ///< Those, once they are tuned.
+  std::optional<FieldSpec> continued;                             ///< See fit::continued_name.
   /// For the name of each array of an earlier result, the first guess that it replaces, if any.
   std::map<std::string, std::optional<FieldSpec>> replaced;
   /// The sources of the fit that it continues, by beat and stimulus.
@@ -154,6 +165,7 @@ struct JobFile {
   /// Each of the equation's parameters, but for the fibre's components if `fibres` is set.
   std::map<std::string, FieldSpec> parameters;
   std::optional<FieldSpec> fibres;  ///< An array of vectors.
+  bool tuned_along = false;         ///< Whether sigma_l has been worked out from a velocity.
   double wall_reach = 2;            ///< mm: how far a wall cell may look for a value in an image.
   std::vector<std::string> differentiate;
   std::vector<BeatSpec> beats;

@@ -115,7 +115,7 @@ class Preparation {
   void open_parameters() {
     if (file_.grid.mask) mask_.emplace(*file_.grid.mask, shelf_, job_.problem.grid);
     if (has_velocities(file_)) {
-      curves_ = tune_conductivities(file_, shelf_, job_.problem, tuning_notes_);
+      tuning_ = tune_conductivities(file_, shelf_, job_.problem, threads_);
       if (!file_.time.steps) file_.time.dt = job_.problem.dt;
     }
     if (file_.kind == JobKind::fit) job_.fit = file_.fit.settings;
@@ -124,6 +124,7 @@ class Preparation {
 
   void open_fields() {
     open_parameters();
+    if (tuning_) tuning_->judge(job_.accepted);
     if (!file_.time.dense && !has_receivers()) sleep_if_sound(job_.problem, own_blocks());
     for (int beat = 0; beat < std::ssize(file_.beats); ++beat) {
       make_sources(file_.beats[beat], job_.problem.grid, mask_.has_value());
@@ -211,7 +212,7 @@ class Preparation {
       if (stencil_) stencil_->cut(block);
     });
     parameters_->check_claims();
-    if (const auto hint = hint_on_conductivity(parameters_->spread("sigma_l"))) {
+    if (const auto hint = hint_on_conductivity(file_, parameters_->spread("sigma_l"))) {
       hints_.push_back(*hint);
     }
     if (!mask_) return;
@@ -251,7 +252,7 @@ class Preparation {
     settle_time(file_, parameters_->stable_step(), accurate_step(), problem);
     parameters_->orient_unknowns();
     Notes notes = shelf_.notes();
-    std::ranges::copy(tuning_notes_, std::back_inserter(notes));
+    if (tuning_) std::ranges::copy(tuning_->notes, std::back_inserter(notes));
     std::ranges::copy(parameters_->notes(), std::back_inserter(notes));
     std::ranges::copy(site_notes_, std::back_inserter(notes));
     cut_traces(notes);
@@ -265,8 +266,10 @@ class Preparation {
     hints_.clear();
     if (heart_) job_.provenance.appraisal = appraise_heart(file_, job_, beats_, *heart_, notes);
     if (stencil_) stencil_->doubt(notes);
-    if (heart_ && job_.kind == JobKind::fit)
-      job_.provenance.speed_curves = curves_ ? *curves_ : curves_for_result(file_, shelf_, problem);
+    if (heart_ && job_.kind == JobKind::fit) {
+      job_.provenance.speed_tables =
+          tuning_ ? tuning_->tables : tables_for_result(file_, shelf_, problem, threads_);
+    }
     return {job_, parameters_->stable_step(), notes, shelf_.names(), shelf_.turned_names()};
   }
 
@@ -285,8 +288,7 @@ class Preparation {
   std::list<BeatCutter> beats_;
   std::optional<StencilSurvey> stencil_;
   std::optional<Survey> heart_;
-  std::optional<SpeedCurves> curves_;
-  Notes tuning_notes_;
+  std::optional<Tuning> tuning_;
   Notes site_notes_;
   Notes hints_;  ///< On units, for a job that is refused for another cause.
 };

@@ -36,7 +36,7 @@ jobs::Result preview_of(const JobSummary& summary, const placement::LiveJob& liv
 }
 
 jobs::Layout layout_of(const Job& job) {
-  return {job.problem.block_counts, job.problem.round_steps, job.problem.sleeps};
+  return {job.problem.block_counts, job.problem.round_steps, job.problem.sleeps, job.problem.dt};
 }
 
 }  // namespace

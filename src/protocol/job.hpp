@@ -37,8 +37,9 @@ struct Provenance {
   /// JSON: a job file that makes this job again. See formats/job/record.hpp.
   std::string keys;
   Appraisal appraisal;
-  SpeedCurves speed_curves;  ///< Of a fit whose result gives velocities.
-  ADHEX_FIELDS(release, date, keys, appraisal, speed_curves)
+  SpeedCurves speed_curves;  ///< What a fit that 0.2.0 stored has in place of tables.
+  SpeedTables speed_tables;  ///< Of a fit, for each velocity that its result gives.
+  ADHEX_FIELDS(release, date, keys, appraisal, speed_curves, speed_tables)
 };
 
 /// The bytes of a block's lists of electrodes or pixels' centres, which its cells say nothing of.

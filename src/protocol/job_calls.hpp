@@ -39,7 +39,8 @@ struct Layout {
   Index block_counts{};
   int round_steps = 0;
   bool sleeps = false;
-  ADHEX_FIELDS(block_counts, round_steps, sleeps)
+  double dt = 0;
+  ADHEX_FIELDS(block_counts, round_steps, sleeps, dt)
   bool operator==(const Layout&) const = default;
 };
 

@@ -5,7 +5,7 @@ from typing import Any
 import numpy as np
 import pytest
 from harness import adhex, read_result
-from sheet import Array, Keys, activation, check, run, save, sheet, write
+from sheet import Array, Keys, activation, check, pace, refusal, run, save, sheet, write
 
 TEN_TUSSCHER = {"name": "ten-tusscher"}
 
@@ -144,3 +144,169 @@ def test_bad_velocities_are_named() -> None:
     fit: Keys = {"parameters": ["velocity_l"], "bounds": {"velocity_l": [0.1, 0.45]}}
     assert "0.5 m/s, which is outside fit.bounds.velocity_l" in message(strip_fit(good, fit))
     assert "fit.bounds.velocity_l" in message(strip_fit(good, fit | {"bounds": {}}))
+
+
+def diagonal_speed(tissue: Keys, across: bool) -> float:
+    """Of a front that runs along the diagonal of a sheet whose fibres lie at 45 degrees."""
+    x, y, _ = np.indices((150, 150, 1)) * 0.4
+    band = {"region": save((x + y <= 56) & (x + y >= 52)), "duration": 2, "amplitude": 0.5}
+    job = sheet(
+        grid={"shape": x.shape, "spacing": 0.4},
+        time={"duration": 60 if across else 25, "dt": 0.05},
+        tissue=tissue | {"fibres": [1, -1 if across else 1, 0]},
+        beat=[{"stimulus": [band]}],
+        accept=["all"],
+    )
+    times = np.diagonal(activation(job)[:, :, 0])
+    return float(7 * 0.4 * np.sqrt(2) / (times[86] - times[79]))
+
+
+def oblique(tissue: Keys, fit: Keys | None = None) -> Keys:
+    """A small sheet of that tissue, or a fit of it to fronts of 0.6 and 0.2 m/s."""
+    keys = {"grid": {"shape": (24, 24, 1), "spacing": 0.4}, "time": {"duration": 70, "dt": 0.05}}
+    job = sheet(tissue=tissue | {"fibres": [1, 1, 0]}, accept=["all"], **keys)
+    if fit is None:
+        return job
+    times = activation(oblique({"velocity_l": 0.6, "velocity_t": 0.2}))
+    return job | {"kind": "fit", "fit": fit, "beat": [job["beat"][0] | {"observed": save(times)}]}
+
+
+def medians(job: Keys, *names: str) -> Keys:
+    out = run(job, "--threads=1")
+    return {name: float(np.median(np.load(out / f"{name}.npy"))) for name in names}
+
+
+@pytest.mark.parametrize("fitted", [("sigma_l", "sigma_t"), ("sigma_l",)])
+def test_a_fit_gives_the_speeds_of_the_pair_that_it_ends_with(fitted: tuple[str, ...]) -> None:
+    """It starts from isotropic tissue. A velocity that it does not fit changes too."""
+    bounds = {name: [0.03, 0.7] for name in fitted}
+    fit = {"parameters": fitted, "bounds": bounds, "iterations": 12}
+    job = oblique({"sigma_l": 0.1, "velocity_t": 0.2}, fit)
+    found = medians(job, *fitted, "velocity_l", "velocity_t")
+    notes = " ".join(check(job)["notes"]).split()
+    pair = {"sigma_t": float(notes[notes.index("sigma_t") + 2])} | {n: found[n] for n in fitted}
+    assert pair["sigma_l"] > 3 * pair["sigma_t"]
+    assert found["velocity_l"] == pytest.approx(diagonal_speed(pair, across=False), rel=0.01)
+    assert found["velocity_t"] == pytest.approx(diagonal_speed(pair, across=True), rel=0.01)
+
+
+def test_each_cell_of_a_field_is_tuned_for_its_own_pair() -> None:
+    x, y, _ = np.indices((150, 150, 1)) * 0.4
+    along = save(np.where(abs(x + y - 63) < 14, 0.6, 0.25))
+    tissue = {"velocity_l": along, "velocity_t": 0.2}
+    assert diagonal_speed(tissue, across=True) == pytest.approx(0.2, rel=0.01)
+
+
+def test_a_velocity_that_oblique_fibres_rule_out_is_refused() -> None:
+    job = oblique({"velocity_l": 0.6, "velocity_t": 0.04}) | {"accept": []}
+    assert "as slow as tissue.velocity_t" in refusal(job, "coarse-grid")
+
+
+def cable(model: Keys, tissue: Keys, start: float = 0, length: float = 60, **tables: Any) -> Keys:
+    face = {"lo": [0, 0, 0], "hi": [1.5, 1, 1], "duration": 2, "amplitude": 50, "start": start}
+    grid = {"shape": (round(length / 0.25), 1, 1), "spacing": 0.25}
+    time = {"duration": start + 2 * length}
+    keys = {"grid": grid, "time": time, "model": TEN_TUSSCHER | model, "tissue": tissue}
+    return sheet(beat=[{"stimulus": [face]}], **keys | tables)
+
+
+ISOTROPIC = {"velocity_l": 0.6, "velocity_t": 0.6}
+
+
+@pytest.mark.parametrize(("model", "start"), [({}, 0), ({}, 200), ({"k_o": 7}, 500)])
+def test_a_velocity_holds_whenever_the_front_runs(model: Keys, start: float) -> None:
+    times = activation(cable(model, ISOTROPIC, start)).ravel()
+    for first in 20, 200:
+        assert 5 / (times[first + 20] - times[first]) == pytest.approx(0.6, rel=0.01)
+
+
+def test_cells_that_are_far_from_rest_have_no_velocity() -> None:
+    message = adhex("check", write(cable({"k_o": 8}, ISOTROPIC)), code=2).stderr
+    assert "do not start at rest" in message
+    assert "S/m" in message
+    job = cable({"k_o": 8}, {"sigma_l": 0.17, "sigma_t": 0.17}, length=15)
+    job["beat"][0]["observed"] = save(activation(job))
+    fit = {"parameters": ["sigma_l"], "bounds": {"sigma_l": [0.1, 0.2]}, "iterations": 0}
+    out = run(job | {"kind": "fit", "fit": fit}, "--threads=1")
+    assert "velocity_l" not in read_result(out)["outputs"]
+
+
+def test_default_cells_keep_their_velocities_in_a_long_run() -> None:
+    layers = save(np.repeat([0.073, 0.294], 120).reshape(-1, 1, 1))
+    check(cable({}, ISOTROPIC, time={"duration": 1000}, length=600))
+    check(cable({"g_to": layers}, ISOTROPIC))
+
+
+@pytest.mark.parametrize(("name", "usual", "odd"), [("tau_close", 150, 10), ("v_gate", 0, 0.2)])
+def test_one_cell_of_a_field_can_set_the_speed(name: str, usual: float, odd: float) -> None:
+    field = np.full((96, 4, 1), float(usual))
+    field[1, 1] = odd
+    job = strip({"velocity_l": 0.5, "velocity_t": 0.3, name: save(field)})
+    assert "S/m" in adhex("check", write(job), code=2).stderr
+
+
+def test_so_can_the_bound_of_a_fitted_parameter() -> None:
+    for least, written in (10, False), (100, True):
+        bounds = {"sigma_l": [0.05, 0.7], "tau_close": [least, 200]}
+        fit = {"parameters": list(bounds), "bounds": bounds, "iterations": 0}
+        out = run(strip_fit({"sigma_l": 0.25, "sigma_t": 0.2}, fit), "--threads=1")
+        assert ("velocity_l" in read_result(out)["outputs"]) == written
+
+
+def test_one_conductivity_cannot_serve_two_spacings() -> None:
+    def slab(slices: int, spacing: float, **tissue: float) -> Keys:
+        grid = {"shape": (8, 40, slices), "spacing": [0.25, 0.25, spacing]}
+        return sheet(grid=grid, tissue={"velocity_l": 0.7} | tissue)
+
+    assert "S/m" in refusal(slab(12, 0.5, velocity_t=0.25), "coarse-grid")
+    check(slab(12, 0.25, velocity_t=0.25))
+    check(slab(4, 0.5, velocity_t=0.25))
+    job = slab(12, 0.5, sigma_t=0.11)
+    job["beat"][0]["observed"] = save(activation(job))
+    fit = {"parameters": ["scale"], "bounds": {"scale": [0.9, 1]}, "iterations": 0}
+    outputs = read_result(run(job | {"kind": "fit", "fit": fit}, "--threads=1"))["outputs"]
+    assert "velocity_l" in outputs
+    assert "velocity_t" not in outputs
+
+
+def test_no_gradient_is_taken_by_what_the_tuning_would_undo() -> None:
+    job = strip_fit({"velocity_l": 0.5, "velocity_t": 0.3}, {}) | {"kind": "gradient"}
+    check(job | {"differentiate": ["sigma_l", "sigma_t"]})
+    message = adhex("check", write(job | {"differentiate": ["tau_out"]}), code=2).stderr
+    assert "the gradient by tau_out holds the conductivities fixed" in message
+
+
+def test_a_fit_goes_on_within_its_bounds_on_a_finer_grid() -> None:
+    fit = {"parameters": ["velocity_l"], "bounds": {"velocity_l": [0.35, 0.45]}, "iterations": 12}
+    job = strip_fit({"velocity_l": 0.4, "velocity_t": 0.3}, fit)
+    times = np.load(job["beat"][0]["observed"])[10:, 0, 0]
+    rows = np.column_stack([0.25 * np.arange(10, 96), 0 * times, 0 * times, times])
+    job["beat"][0]["observed"] = save(rows)
+    finer = {"shape": (191, 7, 1), "spacing": 0.125}
+    fit |= {"continue_from": str(run(job, "--threads=1")), "iterations": 0}
+    out = run(job | {"grid": finer, "fit": fit}, "--threads=1")
+    assert np.load(out / "velocity_l.npy").max() == pytest.approx(0.45, rel=1e-9)
+    assert any("start on a bound" in note for note in read_result(out)["notes"])
+
+
+def test_velocities_raise_no_doubt_on_the_units_of_conductivities() -> None:
+    grid = {"shape": (48, 40, 1), "spacing": 0.5}
+    beat = [{"stimulus": [pace(radius=4)]}]
+    check(sheet(grid=grid, beat=beat, tissue={"velocity_l": 1.2, "velocity_t": 0.5}))
+    refusal(sheet(grid=grid, beat=beat, tissue={"sigma_l": 2.3, "sigma_t": 0.4}), "units")
+    uneven = {"shape": (48, 20, 1), "spacing": [0.1, 0.6, 0.1]}
+    check(sheet(grid=uneven, beat=beat, tissue={"velocity_l": 0.25, "velocity_t": 0.25}))
+    assert "swapped" in refusal(sheet(tissue={"velocity_l": 0.3, "velocity_t": 0.6}), "units")
+
+
+def test_a_short_step_has_a_velocity() -> None:
+    edge = {"lo": [0, 0, 0], "hi": [6, 0, 0], "duration": 4, "amplitude": 0.5}
+    job = sheet(
+        grid={"shape": (120, 1, 1), "spacing": 0.5},
+        time={"duration": 85, "dt": 0.001},
+        model={"name": "aliev-panfilov"},
+        tissue=ISOTROPIC,
+        beat=[{"stimulus": [edge]}],
+    )
+    times = np.load(run(job, "--threads=1") / "activation_0.npy").ravel()
+    assert 12 / (times[90] - times[66]) == pytest.approx(0.6, rel=0.01)

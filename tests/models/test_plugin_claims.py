@@ -76,6 +76,24 @@ def test_a_name_that_the_engine_uses_is_refused(name, tmp_path):
     assert f"{name} is taken" in build(source, tmp_path / "models", code=2)["error"]
 
 
+def test_a_parameter_that_is_named_like_a_conductivity_has_no_velocity(tmp_path, monkeypatch):
+    install(SOURCES["fitzhugh"].replace('{"tau"', '{"sigma_leak"'), tmp_path, monkeypatch)
+    stimulus = {"lo": [-1, -1, -1], "hi": [1.5, 2, 1], "duration": 2, "amplitude": 0.5}
+    np.save(tmp_path / "times.npy", np.indices((40, 4, 1))[0] / 2)
+    bounds = {"sigma_l": [0.2, 0.4], "sigma_leak": [79, 81]}
+    job = {
+        "kind": "fit",
+        "grid": {"shape": [40, 4, 1], "spacing": 0.25},
+        "time": {"duration": 30},
+        "model": {"name": "fitzhugh"},
+        "tissue": {"sigma_l": 0.3, "sigma_t": 0.2},
+        "beat": [{"observed": "times.npy", "stimulus": [stimulus]}],
+        "fit": {"parameters": list(bounds), "bounds": bounds, "iterations": 0},
+    }
+    adhex_json("run", write(tmp_path, "fit", job), "--out", tmp_path / "out", "--threads=1")
+    assert [file.name for file in (tmp_path / "out").glob("velocity*")] == ["velocity_l.npy"]
+
+
 def test_a_stencil_model_with_too_many_parameters_is_told_the_limit(tmp_path):
     more = "".join(f'CellParameter{{"p{i}", "1", 1, positive, ""}}, ' for i in range(60))
     source = SOURCES["heat"].replace("parameters{", "parameters{" + more)

@@ -163,3 +163,32 @@ def test_unreached_cells_are_told_of_or_left_out(
     np.testing.assert_array_equal(np.isnan(holed(0.2)), ~reached)
     slope = jax.grad(lambda sigma: jnp.nansum(holed(sigma) ** 2))(0.2)
     assert slope == jax.grad(lambda sigma: jnp.sum(filled(sigma) ** 2))(0.2) != 0
+
+
+@pytest.mark.parametrize(("name", "x"), [("sigma_l", 0.3), ("tau_out", 6.0)])
+@pytest.mark.parametrize("across", [0.2, np.linspace(0.18, 0.22, 36).reshape(SHAPE)])
+def test_velocities_are_tuned_once(
+    local: adhex.Cluster, name: str, x: float, across: float | Array
+) -> None:
+    tissue = {"velocity_l": 0.42, "velocity_t": across, "fibres": [1, 0.5, 0]}
+    mask = np.ones(SHAPE)
+    mask[0, 0] = 0
+    job = adhex.Job(tiny_job(tissue=tissue)).replace(grid={"mask": mask})
+    objective = adhex.value_and_grad(job, [name], local)
+    loss, (slope,) = objective([x])
+    difference = objective([x * (1 + 1e-5)])[0] - objective([x * (1 - 1e-5)])[0]
+    assert slope == pytest.approx(difference / (2e-5 * x), rel=1e-3)
+    assert name == "sigma_l" or loss == local.run(job).loss
+
+
+@pytest.mark.usefixtures("doubting")
+def test_a_function_has_the_doubts_of_its_velocities(local: adhex.Cluster) -> None:
+    def maps(grid: dict, tissue: dict) -> Array:
+        job = sheet(grid=grid, tissue=tissue, beat=[{"stimulus": [pace(radius=4)]}])
+        return adhex.jax.activation_maps(job, ["tau_close"], local)(150.0)
+
+    fast = maps({"shape": (48, 40, 1), "spacing": 0.5}, {"velocity_l": 1.2, "velocity_t": 0.5})
+    assert np.isfinite(fast).all()
+    slab = {"shape": (8, 40, 12), "spacing": [0.25, 0.25, 0.5]}
+    with pytest.raises(adhex.BadInputError, match="coarse-grid"):
+        maps(slab, {"velocity_l": 0.7, "velocity_t": 0.25})

@@ -28,7 +28,7 @@ class Examination {
       raise(doubt_scales(job_.problem, file_.time, tissue_));
       raise(doubt_threshold(tissue_));
     }
-    raise(doubt_anisotropy(job_, survey_.tissue()));
+    raise(doubt_anisotropy(file_, job_, survey_.tissue()));
     examine_gates();
     for (const Pacing& beat : beats_) {
       raise(doubt_radius(beat));
@@ -37,7 +37,7 @@ class Examination {
       raise(doubt_voltage(beat));
     }
     if (tissue_.conducts()) {
-      raise_if_all(doubt_conductivity);
+      if (gives_conductivity(file_)) raise_if_all(doubt_conductivity);
       raise_if_all(doubt_lengths);
     }
     examine_thin_things();

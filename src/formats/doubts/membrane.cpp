@@ -8,8 +8,9 @@
 namespace adhex::formats {
 namespace {
 
-/// No experiment takes more steps.
+/// No experiment takes more steps, but one that must run to its end.
 constexpr int most_steps = 50'000;
+constexpr int most_steps_to_end = 4'000'000;
 
 // The foot of a front decays over D / speed, and passes in that length squared over D.
 constexpr double cable_feet = 24;
@@ -114,20 +115,62 @@ double Membrane::fine_step(double spacing) const {
   return std::min(0.2 * spacing * spacing, 0.1 / stiffness_);
 }
 
+/// At times that grow threefold, and where the voltage is lowest and highest.
+std::vector<Values> Membrane::idle_states(double first, double last, double dt) const {
+  constexpr double usual_steps = 200'000;
+  dt = std::max(dt, std::min({info_.longest_step, 1 / stiffness_, last / usual_steps}));
+  const auto step_at = [&](double time) {
+    return static_cast<int>(std::clamp<double>(time / dt, 0, most_steps_to_end));
+  };
+  Values state = rest_;
+  cell_.step(state.data(), parameters_.data(), dt);
+  if (state == rest_) return {rest_};
+  state = rest_;
+  for (int step = 0; step < step_at(first); ++step)
+    cell_.step(state.data(), parameters_.data(), dt);
+  std::vector<Values> states(3, state);
+  double next = std::max(3 * first, 10.0);
+  for (int step = step_at(first); step < step_at(last) && std::isfinite(state.front()); ++step) {
+    cell_.step(state.data(), parameters_.data(), dt);
+    if (state.front() < states[1].front()) states[1] = state;
+    if (state.front() > states[2].front()) states[2] = state;
+    if (step * dt < next) continue;
+    states.push_back(state);
+    next *= 3;
+  }
+  states.push_back(state);
+  std::vector<Values> distinct;
+  for (const Values& one : states) {
+    if (std::ranges::count(distinct, one) == 0) distinct.push_back(one);
+  }
+  return distinct;
+}
+
+/// The error of a short step is in proportion to it, so two longer ones tell it.
+double Membrane::front_speed(double foot, const Cable& cable, double dt) const {
+  const double shortest = std::min(foot * foot / 400, 0.05 / stiffness_);
+  const double speed = cable_speed(foot, cable, std::max(dt, shortest), most_steps_to_end);
+  if (dt >= shortest || speed == 0) return speed;
+  const double doubled = cable_speed(foot, cable, 2 * shortest, most_steps_to_end);
+  return doubled == 0 ? speed : speed + (speed - doubled) * (1 - dt / shortest);
+}
+
 /// Holds the first fifth above the threshold for a while, and times the front in the second half.
-double Membrane::cable_speed(double foot, double spacing, double dt,
-                             const Values& couplings) const {
+double Membrane::cable_speed(double foot, const Cable& cable, double dt, int steps) const {
+  const double spacing = cable.spacing;
+  const Values& couplings = cable.couplings;
   const auto reach = static_cast<int>(couplings.size());
   const int count = static_cast<int>(std::max(cable_feet * foot / spacing, 12.0 + 8 * reach));
   const int start = count / 2;
   const int finish = count * 5 / 6;
   const double patience = 20 * foot * foot + 8 * foot * spacing * reach;
-  std::vector<Values> cells(count, rest_);
+  std::vector<Values> cells(count, cable.start.empty() ? rest_ : cable.start);
   Values voltage(count);
   Values crossed;
-  for (int step = 0; step < most_steps; ++step) {
+  for (int step = 0; step < steps; ++step) {
     for (int i = 0; i < count; ++i) {
       voltage[i] = cells[i].front();
+      if (!std::isfinite(voltage[i])) return 0;
       cell_.step(cells[i].data(), parameters_.data(), dt);
     }
     for (int i = 0; i < reach; ++i)
@@ -138,9 +181,13 @@ double Membrane::cable_speed(double foot, double spacing, double dt,
     for (auto i = crossed.size(); cells[i].front() >= threshold_; ++i) {
       const double part = (threshold_ - voltage[i]) / (cells[i].front() - voltage[i]);
       crossed.push_back(dt * (step + std::clamp(part, 0.0, 1.0)));
-      if (std::cmp_equal(i, finish))
-        return (finish - start) * spacing / (crossed[i] - crossed[start]);
+      if (std::cmp_not_equal(i, finish)) continue;
+      // Cells that fire by themselves cross all at once.
+      const double time = crossed[i] - crossed[start];
+      return time > 0 ? (finish - start) * spacing / time : 0;
     }
+    const double quiet = (9 * rest() + threshold_) / 10;
+    if (passages > 4 && std::ranges::all_of(voltage, [&](double v) { return v < quiet; })) break;
     if (step * dt > (crossed.empty() ? 0 : crossed.back()) + patience) break;
   }
   return 0;
@@ -152,7 +199,9 @@ std::optional<double> Membrane::converged_speed() const {
   double foot = 2 / std::sqrt(stiffness_);
   for (int attempt = 0; attempt < 4 && std::isnormal(foot * foot); ++attempt) {
     const double spacing = foot / fine_cells_per_foot;
-    const double speed = cable_speed(foot, spacing, fine_step(spacing));
+    // A front with this foot could not arrive in time.
+    if (attempt > 0 && cable_feet / 2 * foot * foot > most_steps * fine_step(spacing)) break;
+    const double speed = cable_speed(foot, {spacing}, fine_step(spacing), most_steps);
     if (std::abs(speed * foot - 1) < 0.3) return speed;
     foot = speed > 0 ? 1 / speed : 3 * foot;
   }
@@ -165,7 +214,7 @@ double Membrane::speed_error(double converged, double spacing, double dt) const 
   const double fine = foot / fine_cells_per_foot;
   spacing = std::max(spacing, fine);
   dt = std::min(std::max(dt, fine_step(fine)), 2 / (4 / (spacing * spacing) + stiffness_));
-  return cable_speed(foot, spacing, dt) / converged - 1;
+  return cable_speed(foot, {spacing}, dt, most_steps) / converged - 1;
 }
 
 }  // namespace adhex::formats

@@ -6,6 +6,7 @@
 
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "model/cell_model.hpp"
 #include "model/equation.hpp"
@@ -42,9 +43,18 @@ class Membrane {
   /// The speed on a grid over the `converged` one, less 1. It is -1 where the front stops.
   double speed_error(double converged, double spacing, double dt) const;
 
-  /// 0 where the front stops. `foot` is 1 over the converged speed. Cells that are i + 1 apart pull
-  /// each other at the rate couplings[i] / spacing^2.
-  double cable_speed(double foot, double spacing, double dt, const Values& couplings = {1}) const;
+  /// Some states of a cell that nothing stimulates, from the time `first` to `last`. A model's
+  /// initial state need not be its rest.
+  std::vector<Values> idle_states(double first, double last, double dt) const;
+
+  /// Cells that are i + 1 apart pull each other at the rate couplings[i] / spacing^2.
+  struct Cable {
+    double spacing;
+    Values couplings{1};
+    Values start;  ///< Each cell's state; if empty, the initial one.
+  };
+  /// 0 where the front stops. `foot` is 1 over the converged speed. `dt` may be ever so short.
+  double front_speed(double foot, const Cable& cable, double dt) const;
 
   /// 1/ms: the cells' part of the limit on the step.
   double stiffness() const { return stiffness_; }
@@ -53,6 +63,7 @@ class Membrane {
   Values excited() const;
   std::optional<Instability> instability_at(const Values& state, double dt) const;
   double fine_step(double spacing) const;
+  double cable_speed(double foot, const Cable& cable, double dt, int steps) const;
 
   const model::EquationInfo& info_;
   const model::ScalarCell& cell_;

@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "formats/inputs/distances.hpp"
+#include "formats/inputs/velocities.hpp"
 #include "model/tissue.hpp"
 
 namespace adhex::formats {
@@ -162,6 +163,10 @@ double room_to_uncross(const Job& job, const Values& cell) {
 
 }  // namespace
 
+bool gives_conductivity(const JobFile& file) {
+  return !file.tuned_along && !first_guess(file, file.parameters.at("sigma_l")).is_velocity;
+}
+
 Notes hints_on_units(const Grid& grid, const TimeSpec& time) {
   Notes hints;
   const double spacing = widest_spacing(grid);
@@ -176,8 +181,8 @@ Notes hints_on_units(const Grid& grid, const TimeSpec& time) {
   return hints;
 }
 
-std::optional<std::string> hint_on_conductivity(const Spread& sigma_l) {
-  if (sigma_l.most < 1) return std::nullopt;
+std::optional<std::string> hint_on_conductivity(const JobFile& file, const Spread& sigma_l) {
+  if (sigma_l.most < 1 || !gives_conductivity(file)) return std::nullopt;
   return fmt::format("sigma_l is in S/m, but values up to {:.3g} look like {}", sigma_l.most,
                      sigma_l.most < 30 ? "mS/cm (divide by 10)" : "mS/m (divide by 1000)");
 }
@@ -210,8 +215,16 @@ std::optional<Doubt> doubt_threshold(const TypicalTissue& tissue) {
                "Give a threshold between the two, or leave it out"};
 }
 
-std::optional<Doubt> doubt_anisotropy(const Job& job, const std::vector<Values>& sample) {
-  const auto ratio_of = [](const Values& cell) { return cell[at_sigma_t] / cell[at_sigma_l]; };
+std::optional<Doubt> doubt_anisotropy(const JobFile& file, const Job& job,
+                                      const std::vector<Values>& sample) {
+  // Equal velocities need unequal conductivities where the spacings differ.
+  const auto along = file.parameters.at("sigma_l").tuning;
+  const auto across = file.parameters.at("sigma_t").tuning;
+  const auto ratio_of = [&](const Values& cell) {
+    if (!along || !across) return cell[at_sigma_t] / cell[at_sigma_l];
+    const double speeds = across->speed(cell[at_sigma_t]) / along->speed(cell[at_sigma_l]);
+    return std::isfinite(speeds) ? speeds * speeds : 1;
+  };
   const Values typical = quantile(sample, 0.5, ratio_of);
   const double ratio = ratio_of(typical);
   // Fields that were fitted have a ratio for each cell, which noise may take above 1. So may the
@@ -221,6 +234,13 @@ std::optional<Doubt> doubt_anisotropy(const Job& job, const std::vector<Values>&
                       }) > 0.5;
   if (!chosen && job.problem.parameters[at_fibre].uniform == 1) return std::nullopt;
   if (ratio < (chosen ? 1.2 : 2) * room_to_uncross(job, typical)) return std::nullopt;
+  if (along && across) {
+    return Doubt{
+        "units",
+        fmt::format("velocity_t is typically {:.2g} times velocity_l: the two look swapped",
+                    std::sqrt(ratio)),
+        "Give velocity_l the larger, and `fibres` along the fast direction"};
+  }
   return Doubt{"units",
                fmt::format("sigma_t is typically {:.3g} and sigma_l {:.3g}, so a front would be "
                            "{:.2g} times as fast across the fibres as along them: the two look "

@@ -18,6 +18,12 @@ namespace {
 /// A fitted value at a bound has been through exp(log(bound)), and may be a first guess again.
 constexpr double bound_slack = 1e-9;
 
+bool is_within(double value, const std::array<double, 2>& bounds) {
+  const auto [lower, upper] = bounds;
+  return value >= lower - bound_slack * std::abs(lower) &&
+         value <= upper + bound_slack * std::abs(upper);
+}
+
 fit::Unknown* mover_of(const std::string& parameter, fit::Settings& settings) {
   for (fit::Unknown& unknown : settings.unknowns) {
     if (std::ranges::count(unknown.targets, parameter) != 0) return &unknown;
@@ -29,6 +35,9 @@ fit::Unknown* mover_of(const std::string& parameter, fit::Settings& settings) {
 bool worst_at_upper_bound(const fit::Unknown& unknown) {
   return model::is_conductivity(unknown.targets.front());
 }
+
+/// A conductivity's place in a PairedTuning.
+int way_of(const model::ParameterInfo& info) { return info.name == "sigma_l" ? 0 : 1; }
 
 }  // namespace
 
@@ -46,11 +55,13 @@ ParameterCutter::ParameterCutter(const JobFile& file, ArrayShelf& shelf, Job& jo
     problem.parameters.push_back({info.name, std::nullopt, wanted || unknown != nullptr});
     const auto spec = file.parameters.find(info.name);
     if (spec == file.parameters.end()) continue;
-    if (spec->second.number() != nullptr && unknown == nullptr) {
+    const auto& pair = spec->second.pair;
+    if (spec->second.number() != nullptr && unknown == nullptr && !pair) {
       problem.parameters.back().uniform = *spec->second.number();
     } else {
       sources_.emplace_back(Field(spec->second, shelf, problem.grid), &info, unknown);
     }
+    if (pair) sources_.back().partner.emplace(pair->fields[1 - way_of(info)], shelf, problem.grid);
     if (file.fit.continued && unknown != nullptr && unknown->is_factor() && !continued_) {
       continued_.emplace(Field(*file.fit.continued, shelf, problem.grid), &info, unknown);
     }
@@ -73,11 +84,65 @@ const std::string& ParameterCutter::bounds_key(const std::string& parameter) con
   return file_.fit.velocity_bounds.contains(parameter) ? velocity_names.at(parameter) : parameter;
 }
 
+std::string ParameterCutter::describe_bounds(const Source& source) const {
+  const std::string& name = source.info->name;
+  const auto [lower, upper] = source.unknown->bounds;
+  const auto given = file_.fit.bounds_in_metres.find(name);
+  if (given == file_.fit.bounds_in_metres.end()) {
+    return fmt::format("fit.bounds.{} = [{}, {}]{}", name, lower, upper,
+                       file_.parameters.at(name).tuning ? " in S/m" : "");
+  }
+  return fmt::format("fit.bounds.{} = [{}, {}], or {:.4g} to {:.4g} S/m", bounds_key(name),
+                     given->second[0], given->second[1], lower, upper);
+}
+
+/// Fields are read through the typical cell's curve. This takes that back, and uses each one's own.
+void ParameterCutter::tune_each_cell(const Source& source, const Cells& cells,
+                                     Values& values) const {
+  const PairedTuning& pair = *file_.parameters.at(source.info->name).pair;
+  const int way = way_of(*source.info);
+  Values others = source.partner->read(cells, cells.padded());
+  borrow_at_walls(*source.partner, cells, cells.padded(), file_.wall_reach, others);
+  const auto given = [&](int which, double value) {
+    const auto& curve = pair.fields[which].tuning;
+    return curve ? Conduction{curve->speed(value), true} : Conduction{value};
+  };
+  std::array<double, 3> last{};
+  for (std::size_t i = 0; i < values.size(); ++i) {
+    if (values[i] != last[0] || others[i] != last[1]) {
+      std::array<Conduction, 2> both;
+      both[way] = given(way, values[i]);
+      both[1 - way] = given(1 - way, others[i]);
+      const bool sound = std::ranges::all_of(
+          both, [](const Conduction& one) { return one.value > 0 && std::isfinite(one.value); });
+      last = {values[i], others[i], sound ? conductivities_for(both, pair.tables)[way] : values[i]};
+    }
+    values[i] = last[2];
+  }
+}
+
+/// On another grid or at another step, bounds in m/s are other conductivities than they were.
+void ParameterCutter::clamp_continued(Source& source, Values& values) const {
+  const std::string& name = source.info->name;
+  const std::string* array = file_.parameters.at(name).array();
+  if (array == nullptr || !file_.fit.replaced.contains(*array)) return;
+  if (!file_.fit.velocity_bounds.contains(name) || source.unknown->is_factor()) return;
+  const auto [lower, upper] = source.unknown->bounds;
+  Spread clamped;
+  for (double& value : values) {
+    if (!(value > 0) || std::isinf(value) || is_within(value, source.unknown->bounds)) continue;
+    clamped.add(value);
+    value = std::clamp(value, lower, upper);
+  }
+  source.clamped.add(clamped);
+}
+
 Values ParameterCutter::read_scalar(Source& source, const Cells& cells) const {
   Values values = read(source, cells);
+  if (source.partner) tune_each_cell(source, cells, values);
+  clamp_continued(source, values);
   const model::Sign sign = source.info->sign;
   const bool bounded = checks_bounds_ && source.unknown != nullptr && !source.unknown->is_factor();
-  const auto [lower, upper] = bounded ? source.unknown->bounds : std::array<double, 2>{};
   const auto reject = [&](std::size_t i, const std::string& rule) {
     reject_value(source.field, cells, cells.padded(), i,
                  fmt::format("has {}, {}", describe_value(source.info->name, values[i]), rule));
@@ -92,12 +157,8 @@ Values ParameterCutter::read_scalar(Source& source, const Cells& cells) const {
                                 ? "; to block a front, cut those cells out of the mask"
                                 : advice_on_images(source.field, file_.wall_reach)));
     }
-    if (bounded && (value < lower - bound_slack * std::abs(lower) ||
-                    value > upper + bound_slack * std::abs(upper))) {
-      const std::string& name = source.info->name;
-      reject(i, fmt::format("which is outside fit.bounds.{} = [{}, {}]", bounds_key(name),
-                            describe_value(name, lower), describe_value(name, upper)));
-    }
+    if (bounded && !is_within(value, source.unknown->bounds))
+      reject(i, "which is outside " + describe_bounds(source));
     spread.add(value);
   }
   source.values.add(spread);
@@ -202,6 +263,7 @@ void ParameterCutter::bound_scale(const ForEachBlock& for_each_block) {
     const auto own = file_.fit.target_bounds.find(source.info->name);
     if (own != file_.fit.target_bounds.end()) {
       Source survey(source.field, source.info, source.unknown);
+      if (source.partner) survey.partner.emplace(*source.partner);
       for_each_block([&](const Block& block) { read_scalar(survey, block.cells); });
       lower = std::max(lower, own->second[0] / survey.values.total().least);
       upper = std::min(upper, own->second[1] / survey.values.total().most);
@@ -248,6 +310,12 @@ void ParameterCutter::check_claims() {
 Notes ParameterCutter::notes() const {
   Notes notes;
   for (const Source& source : sources_) {
+    if (source.clamped.total().count > 0) {
+      notes.push_back(
+          fmt::format("{}: some cells start on a bound, since on this grid and at this step they "
+                      "lie outside {}",
+                      source.field.name(), describe_bounds(source)));
+    }
     const Spread borrowed = source.borrowed.total();
     if (borrowed.count == 0) continue;
     notes.push_back(source.field.name() + ": " + note_on_borrowing(borrowed));

@@ -51,12 +51,17 @@ class ParameterCutter {
     const model::ParameterInfo* info;  ///< Null for the fibre.
     fit::Unknown* unknown;
     Tally values;
-    Tally borrowed;  ///< How far wall cells looked for a value.
+    Tally borrowed;                ///< How far wall cells looked for a value.
+    Tally clamped;                 ///< An earlier fit's values that lay outside this one's bounds.
+    std::optional<Field> partner;  ///< The other conductivity, for a FieldSpec::pair.
   };
 
   Values read(Source& source, const Cells& cells) const;
   /// As the user gave that parameter.
   std::string describe_value(const std::string& parameter, double value) const;
+  std::string describe_bounds(const Source& source) const;
+  void tune_each_cell(const Source& source, const Cells& cells, Values& values) const;
+  void clamp_continued(Source& source, Values& values) const;
   const std::string& bounds_key(const std::string& parameter) const;
   Values read_scalar(Source& source, const Cells& cells) const;
   void cut_fibres(Source& source, const Block& block, Fields& padded) const;

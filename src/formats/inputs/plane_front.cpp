@@ -79,6 +79,12 @@ Values pull_rates(model::Problem problem, const Values& tissue, const Index& dir
 
 }  // namespace
 
+Point heading_of(Course course, const Point& fibre, const Grid& grid) {
+  if (course == Course::along_fibre) return fibre;
+  const Point first = widest_across(fibre, grid);
+  return course == Course::across_fibre ? first : fit::cross(fibre, first);
+}
+
 PlaneFront::PlaneFront(const model::Problem& problem, Values tissue, Course course,
                        double converged)
     : membrane_(equation_of(problem), tissue),
@@ -87,8 +93,7 @@ PlaneFront::PlaneFront(const model::Problem& problem, Values tissue, Course cour
       capacity_(tissue[at_chi] * tissue[at_cm]) {
   const bool along = course == Course::along_fibre;
   const Point fibre = normalised({tissue[at_fibre], tissue[at_fibre + 1], tissue[at_fibre + 2]});
-  const Index direction =
-      nearest_direction(along ? fibre : widest_across(fibre, problem.grid), problem.grid);
+  const Index direction = nearest_direction(heading_of(course, fibre, problem.grid), problem.grid);
   const Point normal = normal_of(direction, problem.grid);
   std::ranges::copy(along ? normal : fit::across(normalised(normal), fibre), &tissue[at_fibre]);
   gap_ = 1 / std::sqrt(dot(normal, normal));
@@ -102,9 +107,9 @@ bool PlaneFront::is_like(const PlaneFront& other) const {
   return gap_ == other.gap_ && std::ranges::equal(couplings_, other.couplings_, near);
 }
 
-double PlaneFront::speed(double conductivity) const {
+double PlaneFront::speed(double conductivity, const Values& start) const {
   const double root = std::sqrt(conductivity / capacity_);
-  return root * membrane_.cable_speed(1 / converged_, gap_ / root, dt_, couplings_);
+  return root * membrane_.front_speed(1 / converged_, {gap_ / root, couplings_, start}, dt_);
 }
 
 double PlaneFront::top_conductivity() const {
@@ -121,26 +126,12 @@ double PlaneFront::top_conductivity() const {
   return capacity_ * std::min(2 / dt_ - membrane_.stiffness(), 4 * fine * fine) / stiffest;
 }
 
-// Fronts that the grid slows by half take long to run, and stop soon after. So the curve is only
-// drawn on from there.
-std::optional<SpeedCurve> PlaneFront::curve() const {
-  constexpr double ratio = 1.2;
-  if (!(top_conductivity() > 0) || std::isinf(top_conductivity())) return std::nullopt;
-  SpeedCurve curve;
-  auto& [roots, speeds] = curve;
-  double root = std::sqrt(top_conductivity());
-  for (bool resolved = true; resolved; root /= ratio) {
-    const double found = speed(root * root);
-    if (found == 0 || (!speeds.empty() && found >= speeds.front())) break;
-    roots.insert(roots.begin(), root);
-    speeds.insert(speeds.begin(), found);
-    resolved = found > converged_ * root / std::sqrt(capacity_) / 2;
-  }
-  if (roots.size() < 2) return std::nullopt;
-  const double at_rest = roots[0] - speeds[0] * (roots[1] - roots[0]) / (speeds[1] - speeds[0]);
-  roots.insert(roots.begin(), std::max(at_rest, roots[0] / 2));
-  speeds.insert(speeds.begin(), 0);
-  return curve;
+double PlaneFront::coarse_conductivity() const {
+  return capacity_ * (gap_ * converged_) * (gap_ * converged_);
+}
+
+double PlaneFront::converged_speed(double conductivity) const {
+  return converged_ * std::sqrt(conductivity / capacity_);
 }
 
 }  // namespace adhex::formats

@@ -5,34 +5,38 @@
 // the reference, so they are those of whatever element the job has.
 #pragma once
 
-#include <optional>
-
 #include "formats/doubts/membrane.hpp"
-#include "protocol/speed_curve.hpp"
 
 namespace adhex::formats {
 
-enum class Course : std::uint8_t { along_fibre, across_fibre };
+/// `aside` is the second direction across the fibre.
+enum class Course : std::uint8_t { along_fibre, across_fibre, aside };
+
+/// A unit vector. Of those across a unit `fibre`, the first is one in which the grid has most room.
+Point heading_of(Course course, const Point& fibre, const Grid& grid);
 
 class PlaneFront {
  public:
-  /// `problem` has its grid, model and dt. `tissue` has a value for each of its parameters.
-  /// `converged` is its cells' Membrane::converged_speed().
+  /// `problem` has its grid, model and dt. `tissue` has a value for each of its parameters, and of
+  /// its conductivities only the ratio counts. `converged` is Membrane::converged_speed().
   PlaneFront(const model::Problem& problem, Values tissue, Course course, double converged);
 
   /// Whether the same cells have the same curve in both.
   bool is_like(const PlaneFront& other) const;
 
   /// In m/s, with both conductivities scaled so that the course's has this value. 0 if it stops.
-  double speed(double conductivity) const;
+  /// It runs into cells in the state `start`, by default the initial one.
+  double speed(double conductivity, const Values& start = {}) const;
 
-  /// Nothing if the front stops at every stable conductivity.
-  std::optional<SpeedCurve> curve() const;
+  /// The same on a fine grid.
+  double converged_speed(double conductivity) const;
 
- private:
   /// The largest that is stable, or at which the grid no longer matters.
   double top_conductivity() const;
+  /// The one at which the front's foot is as long as a cell. Fronts of a lower one may take long.
+  double coarse_conductivity() const;
 
+ private:
   Membrane membrane_;
   double converged_;
   double dt_;

@@ -21,6 +21,14 @@ double floor_to_digits(double value, double least_digits) {
   return std::floor(value * scale) / scale;
 }
 
+double choose_step(const TimeSpec& time, double stable_step, double accurate_step) {
+  const double longest = floor_to_digits(std::min(chosen_share * stable_step, accurate_step), 10);
+  if (!time.trace_interval) return longest;
+  return *time.trace_interval / std::ceil(*time.trace_interval / longest * (1 - 1e-12));
+}
+
+}  // namespace
+
 int steps_in(double duration, double dt) {
   const double steps = std::ceil(duration / dt * (1 - 1e-12));
   if (!(steps <= limits::steps)) {
@@ -29,14 +37,6 @@ int steps_in(double duration, double dt) {
   }
   return std::max(static_cast<int>(steps), 1);
 }
-
-double choose_step(const TimeSpec& time, double stable_step, double accurate_step) {
-  const double longest = floor_to_digits(std::min(chosen_share * stable_step, accurate_step), 10);
-  if (!time.trace_interval) return longest;
-  return *time.trace_interval / std::ceil(*time.trace_interval / longest * (1 - 1e-12));
-}
-
-}  // namespace
 
 int steps_between_values(double trace_interval, double dt) {
   const double steps = std::nearbyint(trace_interval / dt);

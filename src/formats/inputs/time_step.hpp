@@ -10,6 +10,9 @@ namespace adhex::formats {
 void settle_time(const JobFile& file, double stable_step, double accurate_step,
                  model::Problem& problem);
 
+/// Rounded up. Bad input past the limit.
+int steps_in(double duration, double dt);
+
 /// Bad input unless it is a whole number.
 int steps_between_values(double trace_interval, double dt);
 

@@ -1,5 +1,6 @@
 // Conduction velocities in place of conductivities. A velocity is that of a plane front on the
-// job's own grid and at its step, along or across a typical fibre.
+// job's own grid and at its step, along or across a typical fibre. It is timed under all the job's
+// conditions, and tuned to the middle of their speeds. Where those lie far apart there is none.
 #pragma once
 
 #include "formats/inputs/cutting.hpp"
@@ -10,13 +11,26 @@ namespace adhex::formats {
 /// Whether it gives a field or a bound in m/s.
 bool has_velocities(const JobFile& file);
 
-/// Turns the file's velocities into conductivities, and returns the curves by which it did.
-/// `problem` has its grid, model and dt.
-SpeedCurves tune_conductivities(JobFile& file, ArrayShelf& shelf, const model::Problem& problem,
-                                Notes& notes);
+/// The field that the file gives, where an earlier fit's has taken its place as `spec`.
+FieldSpec first_guess(const JobFile& file, const FieldSpec& spec);
 
-/// For a fit that has no velocities: the curves by which its result gives them, if it can.
-SpeedCurves curves_for_result(const JobFile& file, ArrayShelf& shelf,
-                              const model::Problem& problem);
+struct Tuning {
+  SpeedTables tables;  ///< For each velocity that a fit's result gives.
+  Notes notes;
+  std::string refusal;  ///< Why its velocities can't hold, or empty.
+  std::optional<Doubt> doubt;
+
+  /// Throws the refusal, and raises the doubt. Neither counts at a step that is only tried.
+  void judge(const Accepted& accepted);
+};
+
+/// Turns the file's velocities into conductivities. `problem` has its grid, partition, model and
+/// dt.
+Tuning tune_conductivities(JobFile& file, ArrayShelf& shelf, const model::Problem& problem,
+                           int threads);
+
+/// For a fit that has no velocities: the tables by which its result gives them, if it can.
+SpeedTables tables_for_result(const JobFile& file, ArrayShelf& shelf, const model::Problem& problem,
+                              int threads);
 
 }  // namespace adhex::formats

@@ -10,33 +10,11 @@
 #include "formats/job_file.hpp"
 #include "formats/mapping.hpp"
 #include "formats/parallel.hpp"
+#include "formats/result/result_velocities.hpp"
 #include "model/readout.hpp"
 
 namespace adhex::formats {
 namespace {
-
-/// A fitted conductivity, or an end of its error bar, in m/s. The client works it out.
-struct Velocity {
-  std::string name;
-  std::string conductivity;  ///< The output that it comes from.
-  const SpeedCurve* curve;
-};
-
-std::vector<Velocity> velocities_of(const Result& result) {
-  std::vector<Velocity> found;
-  const SpeedCurves& curves = result.job.provenance.speed_curves;
-  for (const Output& output : result.outcome.outputs) {
-    for (const model::Parameter& parameter : result.job.problem.parameters) {
-      const std::string& name = parameter.name;
-      if (!parameter.differentiate || !velocity_names.contains(name) || !curves.contains(name))
-        continue;
-      if (output.name.starts_with(name))
-        found.push_back({velocity_names.at(name) + output.name.substr(name.size()), output.name,
-                         &curves.at(name)});
-    }
-  }
-  return found;
-}
 
 double value_outside_tissue(const Result& result, const std::string& output) {
   if (std::ranges::count(velocities_of(result), output, &Velocity::name) > 0) return NAN;
@@ -95,16 +73,19 @@ Digest assemble_block(const Result& result, const Canvases& canvases, BlockId id
   const Cells cells = result_cells(result, place);
   Digest digest;
   const std::vector<Velocity> velocities = velocities_of(result);
+  std::map<std::string, Values> conductivities;
   for (const auto& [name, canvas] : canvases) {
     if (std::ranges::count(velocities, name, &Velocity::name) > 0) continue;
     Values values =
         values_of(result.output(name, place), model::piece_size(problem, name, cells), name);
     paint(canvas, problem, name, cells, values);
     digest.add(model::digest_of(problem, name, cells, values));
-    const auto velocity = std::ranges::find(velocities, name, &Velocity::conductivity);
-    if (velocity == velocities.end() || !canvases.contains(velocity->name)) continue;
-    for (double& value : values) value = velocity->curve->speed(value);
-    paint(canvases.at(velocity->name), problem, name, cells, values);
+    if (is_for_velocities(velocities, name)) conductivities[name] = std::move(values);
+  }
+  for (const Velocity& velocity : velocities) {
+    if (!canvases.contains(velocity.name)) continue;
+    paint(canvases.at(velocity.name), problem, velocity.output, cells,
+          speeds_of(velocity, result, place, cells, conductivities));
   }
   return digest;
 }
@@ -142,9 +123,8 @@ std::vector<ResultArray> arrays_of(const Result& result) {
     }
   }
   for (const Velocity& velocity : velocities_of(result)) {
-    arrays.push_back({velocity.name,
-                      {velocity.name},
-                      model::array_shape(result.job.problem, velocity.conductivity)});
+    arrays.push_back(
+        {velocity.name, {velocity.name}, model::array_shape(result.job.problem, velocity.output)});
   }
   return arrays;
 }

@@ -23,5 +23,19 @@ TEST(Stored, JobsOfOneFileAndArraysHaveOneSourceHoweverTheyWerePrepared) {
   EXPECT_FALSE(have_one_source(stored, sent));
 }
 
+TEST(Stored, VelocitiesMayHaveBeenTunedOtherwise) {
+  const auto alike = [](const std::string& velocity, const std::string& input) {
+    Job stored{.inputs = {{input, {Hash{1, 2}}}}};
+    stored.provenance.keys = fmt::format(R"({{"tissue": {{"velocity_l": {}}}}})", velocity);
+    Job sent = stored;
+    sent.inputs[input] = {Hash{3, 4}};
+    return have_one_source(stored, sent);
+  };
+  EXPECT_TRUE(alike("0.6", "guess_sigma_l"));
+  EXPECT_TRUE(alike(R"("a.npy")", "sigma_l"));
+  EXPECT_FALSE(alike("0.6", "sigma_t"));
+  EXPECT_FALSE(alike(R"("<tissue.velocity_l>")", "sigma_l"));
+}
+
 }  // namespace
 }  // namespace adhex::control

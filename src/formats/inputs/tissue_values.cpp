@@ -1,0 +1,90 @@
+#include "formats/inputs/tissue_values.hpp"
+
+#include <algorithm>
+#include <cmath>
+
+#include "formats/doubts/sketch.hpp"
+#include "formats/inputs/fibre.hpp"
+#include "formats/inputs/layout.hpp"
+#include "formats/inputs/walls.hpp"
+#include "formats/parallel.hpp"
+
+namespace adhex::formats {
+
+TissueValues::TissueValues(const JobFile& file, ArrayShelf& shelf, const model::Problem& problem,
+                           int threads)
+    : shelf_(shelf), problem_(problem), wall_reach_(file.wall_reach), threads_(threads) {
+  const Grid& grid = problem.grid;
+  if (file.grid.mask) mask_.emplace(*file.grid.mask, shelf, grid);
+  const int widest = std::max(grid.shape[0], grid.shape[1]);
+  for (int rows = 16; cells_.empty() && rows < 16 * widest; rows *= 4) find_cells(rows);
+}
+
+/// Along so many rows for each of the first two axes.
+void TissueValues::find_cells(int rows) {
+  const Grid& grid = problem_.grid;
+  const Index& shape = grid.shape;
+  const Index counts{std::min(rows, shape[0]), std::min(rows, shape[1]), 1};
+  Sketch<Box, 256> sketch;
+  Box{{}, counts}.for_each([&](Index first) {
+    for (int axis = 0; axis < 2; ++axis)
+      first[axis] = static_cast<int>((first[axis] + 0.5) * shape[axis] / counts[axis]);
+    const Box row{first, first + Index{1, 1, shape[2]}};
+    const Values tissue = mask_ ? mask_->read(row) : Values(row.size(), 1);
+    row.for_each([&](Index cell) {
+      if (!is_set(tissue[cell[2]])) return;
+      sketch.add(grid.box().index(cell), [&] { return Box{cell, cell + Index{1, 1, 1}}; });
+    });
+  });
+  cells_ = sketch.items();
+}
+
+Spread TissueValues::extremes(const FieldSpec& spec, model::Sign sign) const {
+  if (const double* number = spec.number()) return {1, *number, *number};
+  const Field field(spec, shelf_, problem_.grid);
+  Tally all;
+  parallel_for(problem_.partition().blocks().size(), threads_, [&](std::size_t id) {
+    const Bytes bits = mask_ ? cut_mask(problem_, id, *mask_) : Bytes();
+    if (mask_ && bits.empty()) return;
+    const Cells cells = block_cells(problem_, id, bits);
+    Values values = field.read(cells, cells.owned());
+    borrow_at_walls(field, cells, cells.owned(), wall_reach_, values);
+    Spread part;
+    for (const double value : values) {
+      if (std::isfinite(value) && allows(sign, value)) part.add(value);
+    }
+    all.add(part);
+  });
+  return all.total();
+}
+
+double TissueValues::typical(const FieldSpec& spec) const {
+  if (spec.number() != nullptr) return *spec.number();
+  const Field field(spec, shelf_, problem_.grid);
+  Values values = values_of(cells_, [&](const Box& cell) { return field.read(cell).front(); });
+  std::erase_if(values, [](double value) { return !std::isfinite(value); });
+  return values.empty() ? 1 : median(std::move(values));
+}
+
+std::vector<Point> TissueValues::fibres(const FieldSpec& spec) const {
+  const Field field(spec, shelf_, problem_.grid, 3);
+  std::vector<Point> fibres;
+  for (const Box& cell : cells_) {
+    const Values f = field.read(cell);
+    if (const auto fibre = unit_fibre({f[0], f[1], f[2]})) fibres.push_back(*fibre);
+  }
+  return fibres;
+}
+
+double TissueValues::room_along(const Point& direction) const {
+  double room = INFINITY;
+  for (int axis = 0; axis < 3; ++axis) {
+    Spread places;
+    for (const Box& cell : cells_) places.add(cell.lo[axis]);
+    const double length = (places.most - places.least) * problem_.grid.spacing[axis];
+    if (std::abs(direction[axis]) > 1e-6) room = std::min(room, length / std::abs(direction[axis]));
+  }
+  return room;
+}
+
+}  // namespace adhex::formats
