@@ -6,7 +6,7 @@
 
 **Cause.** The adjoint is large and slow and the wave is fast, so the sum over the steps cancels, and shows the adjoint's own rounding. The reviewer found that compensated sums alone don't help.
 
-**Fix.** A stencil model's adjoint is two doubles, a value and its rounding error. The pointwise part, the gather, the receivers' seeds and the scatter-add each keep what they round away, and messages and saves carry both. The reference has an adjoint of `long double`, in its own loops and its own order. The forward pass and the cardiac models are unchanged.
+**Fix.** A stencil model's adjoint is two doubles, a value and its rounding error. The pointwise part, the gather, the receivers' seeds and the scatter-add each keep what they round away, and messages and saves carry both. The reference has a wider adjoint too (see values-12), in its own loops and its own order. The forward pass and the cardiac models are unchanged.
 
 The case's gradient is now 3.5e-14 from the reference's, and four blocks are as near to one. No precision covers a gradient that is 0 but for rounding.
 

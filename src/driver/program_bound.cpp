@@ -4,6 +4,7 @@
 #include "base/planted.hpp"
 #include "driver/program.hpp"
 #include "model/parameter_names.hpp"
+#include "model/sources.hpp"
 
 namespace adhex::driver {
 
@@ -55,6 +56,9 @@ Routine Program::gauge_rounding(model::Rounding& rounding) {
     if (differentiate)
       rounding.gradients[model::array_of(name)] += factor * totals.sums[next++].value();
   }
+  Values by_sources;
+  co_await sum_source_gradient(by_sources);
+  for (const double slope : by_sources) rounding.gradients[model::sources_name] += std::abs(slope);
 }
 
 }  // namespace adhex::driver

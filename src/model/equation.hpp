@@ -100,7 +100,8 @@ class Stepper {
   virtual void reverse(Round round, std::size_t tape_slot, std::span<const Sample> seeds) = 0;
 
   /// Adds the accumulators' part of each differentiated parameter's gradient to its padded vector,
-  /// which is filed under the parameter's name, and zeroes them.
+  /// which is filed under the parameter's name, and zeroes them. With a wide adjoint they keep
+  /// what the addition rounds away.
   virtual void fold(Fields& padded_gradient) = 0;
 
   /// The accumulators between two folds, in a layout that no vector width changes.

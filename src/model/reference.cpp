@@ -170,8 +170,11 @@ ReferenceResult run_cardiac(const Problem& problem, const Cells& cells,
 }
 
 Rounding rounding_of(const Problem& problem, const Cells& cells, const ReferenceInputs& inputs,
-                     const Fields& outputs) {
+                     const ReferenceResult& result) {
+  const Fields& outputs = result.outputs;
   Rounding rounding;
+  for (const double slope : result.source_gradient)
+    rounding.gradients[sources_name] += std::abs(slope);
   for (int beat = 0; beat < std::ssize(problem.beats); ++beat) {
     if (!problem.beats[beat].observed()) continue;
     const Values& times = outputs.at(activation_name(beat));
@@ -216,7 +219,7 @@ ReferenceResult run_reference(const Problem& problem, const ReferenceInputs& inp
   const bool slept = std::ranges::any_of(
       result.beats, [](const ReferenceBeat& beat) { return beat.computed_share < 1; });
   if (slept && pass == ReferencePass::gradient &&
-      may_pass_bound(problem, result.loss, rounding_of(problem, cells, inputs, result.outputs))) {
+      may_pass_bound(problem, result.loss, rounding_of(problem, cells, inputs, result))) {
     result = run_cardiac(problem, cells, inputs, pass, true);
   }
   return result;

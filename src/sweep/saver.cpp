@@ -23,7 +23,7 @@ struct AdjointPiece {
   halo::Ledger ledger;
   Bytes adjoint;
   GradientParts::Coded gradient;    ///< Of the tiles that are in no chunk.
-  Bytes accumulators;               ///< Empty just after a fold.
+  Bytes accumulators;               ///< Empty if a fold has just left them 0.
   std::uint64_t gradient_hash = 0;  ///< Of all tiles.
   Bytes source_sums;
   ADHEX_FIELDS(numerics, ledger, adjoint, gradient, accumulators, gradient_hash, source_sums)
@@ -141,7 +141,9 @@ Bytes Saver::adjoint_piece(int round) {
   piece.gradient_hash = GradientParts::hash(beat_.gradient);
   const std::span<double> sums = stepper_.source_sums();
   piece.source_sums = Bytes::adopt(Values(sums.begin(), sums.end()));
-  if (round % schedule::fold_rounds != 0 && !planted("save-forgets-accumulators")) {
+  const bool folded =
+      round % schedule::fold_rounds == 0 && !equation_of(problem_).info().wide_adjoint;
+  if (!folded && !planted("save-forgets-accumulators")) {
     piece.accumulators = Bytes::adopt(stepper_.accumulators());
   }
   return encode(piece);

@@ -36,3 +36,17 @@ def test_all_beats_run_again_if_the_gradient_is_small(score, reruns, tmp_path):
     assert run.info["dense_reruns"] == reference.info["dense_reruns"] == reruns
     for name, values in Run(tmp_path, dense(job)).arrays.items():
         assert error(run.arrays[name], values) <= (0 if reruns else 1e-12), name
+
+
+def test_so_they_do_if_only_a_sources_gradient_is_small(tmp_path):
+    job = strip(time={"steps": 2000}, tissue={"fibres": [1, 0, 0], "sigma_t": 0.2})
+    job["grid"]["blocks"] = [1, 1, 1]
+    site = {"center": [1, 0.4, 0], "radius": 1.5, "duration": 2, "amplitude": 0.5, "pinned": False}
+    between = np.zeros(job["grid"]["shape"])
+    between[[130, 170], 4, 0] = -1, 1
+    np.save(tmp_path / "between.npy", between)
+    job["beat"] = [{"stimulus": [site], "cotangent": "between.npy"}]
+    run, reference = Run(tmp_path, job), Run(tmp_path, job, "--reference")
+    assert run.info["dense_reruns"] == reference.info["dense_reruns"] == 1
+    sources = [one.info["beats"][0]["sources"] for one in (run, Run(tmp_path, dense(job)))]
+    assert sources[0] == sources[1]

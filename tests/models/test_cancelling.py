@@ -21,3 +21,20 @@ def test_the_gradient_of_a_traces_sum_matches_the_reference(blocks, tmp_path):
         "beat": [{"stimulus": [source], "receivers": [[180, 0, 0]], "cotangent": ones}],
     }
     assert_matches_reference(tmp_path, job)
+
+
+@pytest.mark.parametrize("blocks", [1, 2])
+def test_so_does_that_on_a_ring_whose_adjoint_grows_without_end(blocks, tmp_path):
+    speed = 1500 * np.random.default_rng(0).uniform(0.9, 1, (40, 1, 1))
+    source = {"center": [8, 0, 0], "radius": 0.2, "frequency": 150, "amplitude": 1}
+    ones = save(tmp_path, "ones", np.ones((1, 50000)))
+    grid = {"shape": speed.shape, "spacing": 1, "periodic": [True, False, False]}
+    job = {
+        "kind": "gradient",
+        "differentiate": ["speed", "damping"],
+        "grid": grid | {"blocks": [blocks, 1, 1]},
+        "time": {"dt": 1e-4, "steps": 50000},
+        "model": {"name": "acoustic", "speed": save(tmp_path, "speed", speed)},
+        "beat": [{"stimulus": [source], "receivers": [[17.3, 0, 0]], "cotangent": ones}],
+    }
+    assert_matches_reference(tmp_path, job)

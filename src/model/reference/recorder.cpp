@@ -38,6 +38,6 @@ void Recorder::seed(int step, const Values& by_trace, std::vector<Number>& adjoi
 }
 
 template void Recorder::seed(int, const Values&, Values&) const;
-template void Recorder::seed(int, const Values&, std::vector<long double>&) const;
+template void Recorder::seed(int, const Values&, std::vector<Quad>&) const;
 
 }  // namespace adhex::model::reference

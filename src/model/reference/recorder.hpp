@@ -5,6 +5,9 @@
 
 namespace adhex::model::reference {
 
+/// 113 bits, for sums that cancel.
+using Quad = __float128;
+
 /// A weighted sum of places in a State: a cell's stencil, or a receiver.
 using Terms = std::vector<std::pair<std::size_t, double>>;
 

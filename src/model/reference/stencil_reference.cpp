@@ -11,7 +11,7 @@ namespace adhex::model::reference {
 namespace {
 
 /// A gradient's terms may cancel, so the adjoint has more bits than the state.
-using Adjoint = std::vector<long double>;
+using Adjoint = std::vector<Quad>;
 
 class StencilRun {
  public:
@@ -115,14 +115,14 @@ class StencilRun {
     Values by_input;
     for_each_cell(state, step, [&](std::size_t i, const Terms& terms, const double* inputs) {
       const std::size_t own = i * states;
-      long double by_stencil = 0;
+      Quad by_stencil = 0;
       // The slopes of each next state in turn.
       for (std::size_t next = 0; next < states; ++next) {
         by_state.assign(states, 0);
         by_state[next] = 1;
         by_input.assign(stencil_inputs + width_, 0);
         model_.reverse(&state[own], inputs, problem_.dt, by_state.data(), by_input.data());
-        const long double weight = adjoint[own + next];
+        const Quad weight = adjoint[own + next];
         for (std::size_t s = 0; s < states; ++s) earlier[own + s] += weight * by_state[s];
         by_stencil += weight * by_input[stencil_input];
         for (std::size_t p = 0; p < width_; ++p) {
@@ -142,7 +142,7 @@ class StencilRun {
   std::vector<Tap> taps_;
   std::size_t width_;
   Values parameters_;
-  std::vector<long double> gradient_;
+  std::vector<Quad> gradient_;
   int segment_;
   std::vector<Source> sources_;
   std::optional<Recorder> recorder_;

@@ -91,7 +91,7 @@ ADHEX_INLINE bool works_at(const Reverse::Part& part, std::ptrdiff_t along) {
   return part.cells.begin <= i && i < part.cells.end && is_awake(part.moment, i);
 }
 
-/// An adjoint and its rounding error.
+/// An adjoint or a gradient, and its rounding error.
 struct Wide {
   Lanes value{};
   Lanes error{};
@@ -290,14 +290,18 @@ struct Compiled {
                                       const double* slopes, const Live& live) {
     for_each_taped(reverse.tape.wanted, [&](auto p, auto s) {
       double* sums = reverse.gradients[p] + i;
+      double* sum_errors = reverse.gradient_errors[p] + i;
       const double* adjoint = reverse.adjoints[s] + i;
       const double* error = reverse.errors[s] + i;
       fetch_ahead(sums);
+      fetch_ahead(sum_errors);
       fetch_ahead(slopes);
       for_each_vector([&](int place) {
         const Lanes slope = live(place, load(slopes + place));
-        const Lanes whole = load(adjoint + place) + load(error + place);
-        store(sums + place, fused(whole, slope, load(sums + place)));
+        Wide sum{load(sums + place), load(sum_errors + place)};
+        sum.add_product(slope, {load(adjoint + place), load(error + place)});
+        store(sums + place, sum.value);
+        store(sum_errors + place, sum.error);
       });
       slopes += group;
     });

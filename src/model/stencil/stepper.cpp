@@ -83,11 +83,11 @@ StepperMemory StencilStepper::memory(const EquationInfo& info, const Kernels& ke
   return {.forward = array * (states + fields + 1 + problem.round_steps) +
                      array * (problem.round_steps + 1) / 64 + layout.size() / group * sizeof(Life) +
                      problem.steps * sizeof(std::int64_t),
-          .reverse = array * (info.adjoint_fields() + wanted) +
+          .reverse = array * (info.adjoint_fields() + 2 * wanted) +
                      Windows::bytes(layout, problem.round_steps),
           .tangent = array * (states + wanted + 1),
           .taped_round = std::max<std::uint64_t>(tape, 1) * sizeof(double),
-          .accumulators = block.padded * wanted * sizeof(double)};
+          .accumulators = 2 * block.padded * wanted * sizeof(double)};
 }
 
 Lines StencilStepper::Arrays::before(int stage, std::ptrdiff_t plane) const {

@@ -97,7 +97,8 @@ class StencilStepper final : public Stepper {
   Receivers receivers_;
   std::array<Arrays, 3> arrays_;
   Pages tape_;
-  std::vector<double*> gradients_;  ///< The accumulators: null unless a parameter is wanted.
+  std::vector<double*> gradients_;        ///< The accumulators: null unless a parameter is wanted.
+  std::vector<double*> gradient_errors_;  ///< Their rounding errors, and those of the folds.
   Pages seams_;
   std::size_t arrays_made_ = 0;
 };

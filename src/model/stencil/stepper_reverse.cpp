@@ -2,6 +2,8 @@
 // both across the planes and within them, so the values between the two never leave a small window.
 #include "model/stencil/stepper.hpp"
 
+#include "base/two_sum.hpp"
+
 namespace adhex::model::stencil {
 
 void StencilStepper::start_adjoint() {
@@ -9,8 +11,10 @@ void StencilStepper::start_adjoint() {
   std::vector<Pages>& pages = of(Vector::adjoint).parameter_pages;
   pages.clear();
   gradients_.clear();
+  gradient_errors_.clear();
   for (const Parameter& p : problem_.parameters) {
     gradients_.push_back(p.differentiate ? add_array(pages) : nullptr);
+    gradient_errors_.push_back(p.differentiate ? add_array(pages) : nullptr);
   }
   if (seams_.size() == 0) seams_ = Pages(Windows::seams(layout_, problem_.round_steps));
 }
@@ -34,6 +38,7 @@ Reverse StencilStepper::reverse_at(int step, std::size_t slot, const Windows& wi
           .adjoints = of(Vector::adjoint).fields.data(),
           .errors = of(Vector::adjoint).fields.data() + info_.states.size(),
           .gradients = gradients_.data(),
+          .gradient_errors = gradient_errors_.data(),
           .tape = tape_at(slot, visit.stage, pointwise.cells)};
 }
 
@@ -56,7 +61,11 @@ void StencilStepper::fold(Fields& padded_gradient) {
     if (!problem_.parameters[p].differentiate) continue;
     Values& gradient = padded_gradient.at(problem_.parameters[p].name);
     double* sums = gradients_[p];
-    layout_.for_each(cells_, [&](auto at, auto i) { gradient[i] += std::exchange(sums[at], 0); });
+    double* errors = gradient_errors_[p];
+    layout_.for_each(cells_, [&](auto at, auto i) {
+      add_keeping_error(gradient[i], errors[at], std::exchange(sums[at], 0));
+      add_keeping_error(gradient[i], errors[at], std::exchange(errors[at], 0));
+    });
   }
 }
 
@@ -64,19 +73,19 @@ Values StencilStepper::accumulators() const {
   Values all;
   for (std::size_t p = 0; p < problem_.parameters.size(); ++p) {
     if (!problem_.parameters[p].differentiate) continue;
-    const double* sums = gradients_[p];
-    layout_.for_each(cells_, [&](auto at, auto /*i*/) { all.push_back(sums[at]); });
+    for (const double* sums : {gradients_[p], gradient_errors_[p]})
+      layout_.for_each(cells_, [&](auto at, auto /*i*/) { all.push_back(sums[at]); });
   }
   return all;
 }
 
 void StencilStepper::set_accumulators(const Values& values) {
-  ADHEX_CHECK(values.size() == std::popcount(wanted_) * cells_.padded_count());
+  ADHEX_CHECK(values.size() == 2 * cells_.padded_count() * std::popcount(wanted_));
   const double* next = values.data();
   for (std::size_t p = 0; p < problem_.parameters.size(); ++p) {
     if (!problem_.parameters[p].differentiate) continue;
-    double* sums = gradients_[p];
-    layout_.for_each(cells_, [&](auto at, auto /*i*/) { sums[at] = *next++; });
+    for (double* sums : {gradients_[p], gradient_errors_[p]})
+      layout_.for_each(cells_, [&](auto at, auto /*i*/) { sums[at] = *next++; });
   }
 }
 

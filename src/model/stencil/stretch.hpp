@@ -102,6 +102,7 @@ struct Reverse {
   double* const* adjoints;   ///< For each state.
   double* const* errors;     ///< Theirs.
   double* const* gradients;  ///< For each parameter.
+  double* const* gradient_errors;
   Tape tape;
 };
 
