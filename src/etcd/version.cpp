@@ -20,11 +20,15 @@ std::optional<Version> version_in(std::string_view printed) {
 }  // namespace
 
 std::string print_version(Version version) {
-  return fmt::format("etcd Version: {}.{}.{}\n", version.major, version.minor, version.patch);
+  const std::string line =
+      fmt::format("etcd Version: {}.{}.{}\n", version.major, version.minor, version.patch);
+  return line + line;
 }
 
 void check_can_read(Version version, std::string_view printed, const std::string& folder) {
-  const Version writer = version_in(printed).value_or(version);
+  const Version first = version_in(printed).value_or(version);
+  const Version writer =
+      std::min(first, version_in(printed.substr(printed.size() / 2)).value_or(first));
   if (Version{writer.major, writer.minor} <= version) return;
   fail(
       "{} is of etcd {}.{}, which is newer than this node's, {}.{}. Put that release beside adhex "

@@ -18,7 +18,7 @@ struct Version {
 /// From what `etcd --version` prints. Throws a Failure for a release that could lose records.
 Version parse_version(std::string_view printed);
 
-/// What `parse_version` reads.
+/// What `parse_version` reads. It says it twice, so that no damage makes a release seem later.
 std::string print_version(Version version);
 
 /// etcd opens no folder of a later minor release. Throws a Failure that says so, if `folder` is

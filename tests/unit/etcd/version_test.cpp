@@ -25,6 +25,16 @@ TEST(Version, EachReleaseGetsFlagsThatItKnows) {
   }
 }
 
+TEST(Version, NoFlippedBitMakesAFolderSeemNewer) {
+  const std::string note = print_version({3, 4, 23});
+  for (std::size_t bit = 0; bit < 8 * note.size(); ++bit) {
+    std::string damaged = note;
+    damaged[bit / 8] = static_cast<char>(damaged[bit / 8] ^ (1 << bit % 8));
+    EXPECT_NO_THROW(check_can_read({3, 4, 23}, damaged, "it")) << damaged;
+  }
+  EXPECT_THROW(check_can_read({3, 4, 23}, print_version({3, 5, 9}), "it"), Failure);
+}
+
 TEST(Version, AnOlderEtcdOrAnotherProgramIsRefused) {
   for (const char* release : {"3.3.25", "3.4.13", "3.5.0", "3.5.2"}) {
     EXPECT_THAT([&] { flags_of(release); }, ThrowsMessage<Failure>(HasSubstr("3.4.14 or later")));
