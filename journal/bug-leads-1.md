@@ -12,4 +12,4 @@
 
 **Cost.** If no copy ever returns, the job keeps its nodes' memory and its place in its queue until it is cancelled, and those who wait for it go on waiting. Its status says so. Releasing it would be wrong: a release is never taken back, and clients remove a job that is released as refused.
 
-The first fix stranded a fit for good after `records restore`, since the backup named a state that had rightly been freed. Two other models found that with `test_its_backup_is_restored`. So a job that has saved nothing since a setback waits 30 s for a lost state, and then begins again and holds its old save. It waits 60 s for a lost input, and is then refused. `SavedSteps.AFitWhoseStateWasFreedBeforeASetbackBeginsAgain` shows the first.
+The first fix stranded a fit for good after `records restore`, since the backup named a state that had rightly been freed. Two other models found that with `test_its_backup_is_restored`. So a job that has saved nothing since a setback waits 30 s for a lost state, and then begins again and holds its old save. It waited 60 s for a lost input, and was then refused, which caused [keepers-7](bug-keepers-7.md). `SavedSteps.AFitWhoseStateWasFreedBeforeASetbackBeginsAgain` shows the first.

@@ -112,16 +112,30 @@ T from_record(const Record& record) {
   }
 }
 
-Bytes setback_over(const std::vector<std::pair<std::string, Bytes>>& replaced) {
+Bytes setback_over(const std::vector<std::pair<std::string, Bytes>>& replaced,
+                   const std::vector<std::pair<std::string, Bytes>>& restored) {
+  ForgottenRecord forgotten;
+  JobId last_id = 0;
   ForgottenRecord setback;
   for (const auto& [key, value] : replaced) {
-    if (key.starts_with(keys::spec) || key.starts_with(keys::result)) {
+    if (key.starts_with(keys::spec) || key.starts_with(keys::result))
       setback.naming.insert(keys::id_in(key));
-    } else if (key == keys::forgotten) {
-      setback.naming.merge(from_record<ForgottenRecord>({key, value}).naming);
-    }
+    if (key == keys::forgotten) forgotten = from_record<ForgottenRecord>({key, value});
+    if (key == keys::count) last_id = from_record<JobId>({key, value});
+  }
+  setback.naming.merge(forgotten.naming);
+  for (const auto& [key, value] : restored) {
+    if (!key.starts_with(keys::spec)) continue;
+    const JobId id = keys::id_in(key);
+    if (id <= last_id && !setback.naming.contains(id) && !forgotten.contains(id))
+      setback.removed.insert(id);
   }
   return to_record({}, setback).value;
+}
+
+bool ForgottenRecord::contains(JobId id) const {
+  const auto holds = [id](const auto& range) { return id > range.first && id <= range.second; };
+  return std::ranges::any_of(ranges, holds) && !removed.contains(id);
 }
 
 #define ADHEX_STORED(T)                             \

@@ -11,7 +11,7 @@
 //   state/reserve/ID    Progress    the save that a job has gone back behind, until it passes it
 //   state/run/ID        RunRecord   until the job ends
 //   state/save/N/ID     Bytes       the Nth difference from that Progress; see saves.hpp
-//   state/setback/N     ForgottenRecord with only `naming`, or nothing; see protocol/records.hpp
+//   state/setback/N     ForgottenRecord with `naming` and `removed`; see protocol/records.hpp
 //   state/spec/ID       SpecRecord  until the job ends
 //   state/token/ID      Token       for some minutes after the job was removed
 //   result/ID           ResultRecord
@@ -106,10 +106,13 @@ struct RunRecord {
 
 struct ForgottenRecord {
   std::vector<std::pair<JobId, JobId>> ranges;  ///< Each from after its first id up to its second.
+  /// Those of them that were removed since, and jobs that a setback has brought back from removal.
   std::set<JobId> removed;
   Epoch skipped = 0;       ///< No epoch before the last setback was higher. It is 0 until format 4.
   std::set<JobId> naming;  ///< Those of them that are known to name inputs.
   ADHEX_FIELDS(ranges, removed, skipped, naming)
+
+  bool contains(JobId id) const;
 };
 
 struct ResultRecord {
@@ -144,7 +147,9 @@ Hash checksum_of(Job job);
 bool have_one_source(const Job& one, const Job& other);
 
 /// The value of a setback that replaces these records. Throws a Failure if it can't read them.
-Bytes setback_over(const std::vector<std::pair<std::string, Bytes>>& replaced);
+/// Give the records that are `restored` only if those are of the same life, and earlier.
+Bytes setback_over(const std::vector<std::pair<std::string, Bytes>>& replaced,
+                   const std::vector<std::pair<std::string, Bytes>>& restored = {});
 
 template <class T>
 Record to_record(std::string key, const T& value);

@@ -257,7 +257,8 @@ void Driver::handle(const Fault& fault) {
 }
 
 /// A piece that seems lost may be on a disk that is not mounted yet. So a lasting cluster never
-/// gives up one that it can't compute again, unless its records are older than its disks.
+/// gives up one that it can't compute again, unless it may rightly have been freed before a
+/// setback.
 void Driver::wait_for_piece(const Fault& fault) {
   if (!missing_since_) missing_since_ = host_.now();
   lack_ = Lack::awaited;
@@ -268,7 +269,7 @@ void Driver::wait_for_piece(const Fault& fault) {
   double patience = lost ? 0 : seconds_to_wait_for_holders();
   if (is_input || work_->saves.is_precious(fault.item)) {
     if (!lost) return;
-    if (!assignment_.temporary && !assignment_.set_back) {
+    if (!assignment_.temporary && !(is_input ? assignment_.was_removed : assignment_.set_back)) {
       lack_ = Lack::stranded;
       return;
     }

@@ -49,8 +49,9 @@ struct Assignment {
   double waited_for_holders = 0;  ///< Seconds, in earlier epochs.
   /// The records were set back since `progress`, so what that needs may rightly have been freed.
   bool set_back = false;
+  bool was_removed = false;  ///< In records that were set back. So may its inputs have been.
   ADHEX_FIELDS(id, epoch, job, placement, shares, progress, interruptions, seconds_so_far,
-               single_machine, silence, pause, temporary, waited_for_holders, set_back)
+               single_machine, silence, pause, temporary, waited_for_holders, set_back, was_removed)
 };
 
 /// Why a driver can't go on in its epoch.

@@ -30,7 +30,9 @@ Record Forgotten::add(const Record& setback, JobId known) {
   recorded_.ranges.emplace_back(known, std::max(known, number * ids_each + offset));
   recorded_.skipped = std::max(recorded_.skipped, static_cast<Epoch>(number) * epochs_each);
   if (!setback.value.empty()) {
-    for (const JobId id : control::from_record<control::ForgottenRecord>(setback).naming) {
+    auto replaced = control::from_record<control::ForgottenRecord>(setback);
+    recorded_.removed.merge(replaced.removed);
+    for (const JobId id : replaced.naming) {
       if (id > known && contains(id)) noticed_.insert(*recorded_.naming.insert(id).first);
     }
   }
@@ -38,11 +40,6 @@ Record Forgotten::add(const Record& setback, JobId known) {
 }
 
 Epoch Forgotten::last_fence() const { return recorded_.skipped + least_leap * epochs_each; }
-
-bool Forgotten::contains(JobId id) const {
-  const auto holds = [id](const auto& range) { return id > range.first && id <= range.second; };
-  return std::ranges::any_of(recorded_.ranges, holds) && !recorded_.removed.contains(id);
-}
 
 void Forgotten::remove(JobId id) {
   recorded_.removed.insert(id);

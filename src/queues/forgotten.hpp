@@ -25,7 +25,9 @@ class Forgotten {
   Epoch skipped(JobId id) const { return id <= last_id() ? recorded_.skipped : 0; }
   /// Ends every epoch of these records, and none that follows another setback.
   Epoch last_fence() const;
-  bool contains(JobId id) const;
+  bool contains(JobId id) const { return recorded_.contains(id); }
+  /// Whether a setback is known to have brought this job back after its inputs were given up.
+  bool was_removed(JobId id) const { return recorded_.removed.contains(id); }
   void remove(JobId id);
 
   /// A node has been found to hold arrays of this job, which may be any job.

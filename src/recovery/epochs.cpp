@@ -69,11 +69,12 @@ void Epochs::assign(JobId id, Epoch epoch) {
     const bool set_back = run.skipped >= (live.progress ? live.progress->epoch : 1);
     publisher_.flush();
     send(host_, driver,
-         control::Assign{members_.find(driver)->record.offer.incarnation,
-                         {id, epoch, live.job, run.placement, run.shares, live.progress,
-                          run.interruptions, run.seconds.value_or(0), members_.single_machine(),
-                          detector_.silence(), job_table_.kept().at(id).pause, temporary_,
-                          run.waited_for_holders.value_or(0), set_back}});
+         control::Assign{
+             members_.find(driver)->record.offer.incarnation,
+             {id, epoch, live.job, run.placement, run.shares, live.progress, run.interruptions,
+              run.seconds.value_or(0), members_.single_machine(), detector_.silence(),
+              job_table_.kept().at(id).pause, temporary_, run.waited_for_holders.value_or(0),
+              set_back, job_table_.forgotten().was_removed(id)}});
     send_order(live);
   });
 }

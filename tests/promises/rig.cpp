@@ -47,6 +47,7 @@ void Rig::assign(std::vector<std::uint32_t> node_of_block) {
   assignment.pause = pause;
   assignment.temporary = temporary;
   assignment.set_back = set_back;
+  assignment.was_removed = was_removed;
   assignment.waited_for_holders = waited_for_holders;
   for (std::uint32_t node = 0; node < nodes_.size(); ++node) {
     if (std::ranges::count(node_of_block, node) > 0)

@@ -31,6 +31,9 @@ class Rig : driver::Leadership, store::Pieces {
   Values output(const std::string& name) const;
   /// Loses every copy of the recorded item of this name, for one of the team's blocks.
   void lose(const std::string& item, int team = 0);
+  void lose_an_input() {
+    lost_.insert(pieces_.extract({.content = job.inputs.begin()->second[1]}));
+  }
   /// Brings back all that was lost, whether or not it has been freed since.
   void find_again() { pieces_.merge(lost_); }
   /// Puts `bytes` in the place of that piece.
@@ -47,6 +50,7 @@ class Rig : driver::Leadership, store::Pieces {
   Pause pause = Pause::none;  ///< For the next assign().
   bool temporary = false;
   bool set_back = false;
+  bool was_removed = false;
   double waited_for_holders = 0;
   Duration recording_takes = std::chrono::microseconds(100);  ///< Until the driver hears of it.
   store::Fetched::Status missing_is = store::Fetched::Status::lost;

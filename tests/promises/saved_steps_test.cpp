@@ -208,6 +208,22 @@ TEST(SavedSteps, AFitWhoseStateWasFreedBeforeASetbackBeginsAgain) {
   expect_same(rig, outcome_of(scene));
 }
 
+TEST(SavedSteps, AfterASetbackOnlyAJobThatHadBeenRemovedGivesUpAnInput) {
+  for (const bool was_removed : {false, true}) {
+    Rig rig(cut(two_beats()), 2);
+    rig.set_back = true;
+    rig.was_removed = was_removed;
+    rig.lose_an_input();
+    const Duration began = rig.world.now();
+    rig.run([&] { return rig.world.now() - began > std::chrono::minutes(5); });
+    ASSERT_EQ(rig.refusal.has_value(), was_removed);
+    if (was_removed) continue;
+    rig.find_again();
+    rig.run();
+    expect_same(rig, outcome_of(two_beats()));
+  }
+}
+
 TEST(SavedSteps, ASilentNodeIsNamedAndNeverHangsTheJob) {
   Rig rig(cut(two_beats()), 4);
   rig.most_troubles = 1;

@@ -19,14 +19,16 @@ class Setbacks : public ::testing::Test, public FakeCluster {
   void restore(const control::RecordTable& earlier) {
     kill("n0");
     Transaction back{.puts = earlier.load("")};
+    std::vector<std::pair<std::string, Bytes>> restored;
+    for (const Record& record : back.puts) restored.emplace_back(record.key, record.value);
     std::vector<std::pair<std::string, Bytes>> replaced;
     for (const Record& record : records.table.load("")) {
       back.erases.push_back(record.key);
       replaced.emplace_back(record.key, record.value);
     }
     records.table.commit({.erases = std::exchange(back.erases, {})});
-    back.puts.push_back(
-        {setback_prefix + std::to_string(number_ += 101), control::setback_over(replaced)});
+    back.puts.push_back({setback_prefix + std::to_string(number_ += 101),
+                         control::setback_over(replaced, restored)});
     records.table.commit(back);
     restart("n0");
     world.run_for(10s);
@@ -108,6 +110,18 @@ TEST_F(Setbacks, AJobThatWasForgottenOrRemovedIsFencedBelowTheNextSetback) {
   restore(running);
   EXPECT_LE(fence, status(id).epoch);
   expect_to_run(id);
+}
+
+TEST_F(Setbacks, OnlyAJobThatHadBeenRemovedMayHaveLostItsInputs) {
+  const JobId id = start_long_job();
+  const auto was_removed = [&] { return stage.starts[id].back().assignment.was_removed; };
+  const control::RecordTable running = backup();
+  restore(running);
+  EXPECT_FALSE(was_removed());
+  ask(alice, jobs::ChangeJob{id, Action::cancel});
+  ask(alice, jobs::ChangeJob{id, Action::remove});
+  restore(running);
+  EXPECT_TRUE(was_removed());
 }
 
 TEST_F(Setbacks, TheEpochThatASetbackEndsIsNamed) {
