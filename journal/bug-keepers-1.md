@@ -11,5 +11,4 @@
 
 **Cost.** If a cluster with one listed keeper is made afresh, an old keeper's `records` must be moved away by hand.
 
-**Left.** A line that has one voter still joins or gives way to empty records that have two, or once its only keeper's disk is lost. Its copy is set aside, and `status` has only a note.
-An order's other late refusals can still leave the records waiting for a keeper that is off.
+**Left.** One voter, and later refusals: see [keepers-5](bug-keepers-5.md).

@@ -52,7 +52,7 @@ Testers read the changes to old tests. These are looser than before, and should 
 
 The guard's new model of forks was changed three times by its author after it failed: its operator tries again, two kinds of old disk are no longer drawn, and some reported forks pass.
 A tester found that this excuses more than the manual: with one listed keeper, any fork after an order skips the last check for lost writes.
-With orders it failed 3 of 20,000 runs, and seed 4857 still fails: see keepers-5. Without orders it passed 10,000 seeds. The simulator passed some 2,000 seeds on successive builds, not 10,000.
+With orders it failed 3 of 20,000 runs, and seed 4857 went on failing. [keepers-5](bug-keepers-5.md) has made it strict. Without orders it passed 10,000 seeds. The simulator passed some 2,000 seeds on successive builds, not 10,000.
 
 ## Full runs of the checks
 - The first, on 5620966, was ended early. It found a wrong new unit test, and a lock that the thread sanitizer took for held after a fork.

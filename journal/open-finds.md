@@ -2,36 +2,6 @@
 
 Models found and traced them, working as testers. Each entry moves to `bug-ID.md` with its fix.
 
-## keepers-5: A line with one voter and saved results gives way to empty records
-Cases, in `keepers/`:
-
-- `lone_keeper_gives_way_to_empty_records`: `accept-loss` on h1, then a new h0 and h2 while h1 is off. No race. (One more run gave `accept-loss` too early and had no verdict; the case now retries. The control ran before that edit.)
-- `one_disk_lost_after_a_restore_empties_the_records`: the power fails as `restore` returns, and h0 boots first, empty. h1 and h2 both leave their sound copies. The cut must come before the second voter, about 1.5 s.
-- `drained_second_machine_joins_empty_records`: two machines, h1 drains, h0's disk is lost and it boots first. No `records` command, and no race. It is keepers-3 with a power cut.
-
-A saved result gives "there is no job 1". `status` warns of no fork or loss. Old copies are set aside; the first two cases showed the node's note of that.
-**Promise.** B10, D35; operating.md: the first machine "gives way as soon as it meets a node that knows better", and forks "stay apart" with a warning.
-**Cause.** lines.cpp: `beats_lone` yields to any rival with two voters; `holds_out` needs `line.voters() > 1` and a seat. This is the "Left" of bug-keepers-1.md, not caused by that fix, and not in the manual.
-In the third case h1 also loses its seat at once, though the manual says "The last two keepers must stay up" and that a drainer stays until its successor serves "if there is one".
-
-## keepers-6: In a cluster that was ever restored, a restart ends a fork in favour of the empty side
-Case `keepers/restart_ends_a_fork_for_the_empty_side`. No race. A hole in the fix of keepers-2.
-The last keeper holds out and `status` warns of the fork. The two empty machines are merely restarted. The keeper then joins them, the warning goes, and the saved job is unknown. Its copy is set aside.
-**Promise.** operating.md: "They stay apart ... So does a keeper whose fellows' disks are all lost"; B10.
-**Cause.** `holds_out` takes `rival.position.generation >= setback_leap` as proof of an order. But `consider_founding` uses `next_generation(reports_of_all_lines())`, so the empty line went from generation 1 to 103 on hearing of the real one's 102. Any earlier `accept-loss` should do the same (not run).
-
-## keepers-7: After a restore on a keeper with no copy, a sound job is refused for good while added machines are off
-Case `keepers/restore_on_an_empty_keeper_refuses_a_sound_job`. Caused by 774b9e9, which reopens operator-7. No race, but some input must have moved wholly to the added machines.
-They boot 80 s late, with sound disks. The job is refused and released: "no copy is left of a piece of observed_0". At 15 s it gives its bits.
-**Promise.** D22, "never refused for a silent node"; bug-operator-7.md says that in this very event it "goes on". The manual's new "whose input has gone is refused after 60 s" does not fit: the input has not gone.
-**Cause.** `keep_later_nodes` reads only this node's copy, though h2 had a sound one; `Driver::wait_for_piece` then refuses after 60 s as `set_back` is true.
-
-## keepers-8: One flipped bit in one keeper's `etcd-version` stops the restart of the cluster
-Case `keepers/flipped_etcd_version_stops_the_cluster`. Caused by the fix of operator-15/reports-12 (5872631). Always fails, but needs damage in one of few bytes.
-"3.4" reads "3.5", that node exits, and after a power cut the others wait for it. Its message says to install etcd 3.5, or to move every node's members away.
-**Promise.** D45: three keepers restart unattended with one damaged disk.
-**Cause.** The note has no checksum (server.cpp, `check_can_read`). The same journal page rejects this for `copy`.
-
 ## faults-1: A leader whose disk can't be listed takes no job, and keeps the lead
 Case: `leader_with_a_bad_disk_takes_no_job`. Not caused by a fix: 1d86bb1 fails too. It always fails once that node leads (3 of 3); the control, with the same disk on another node, holds.
 
@@ -67,15 +37,6 @@ It grows by 15 MiB a job, in a straight line (4.1 GiB after 263 jobs in another 
 - Cause: each `result` and `status` loads the whole result record from etcd, with no cache or merging (`CallHandler::load_result`, `LostResults::look`), on the keeper's four FIFO threads (`src/etcd/keeper.cpp:16`).
   The leader's renewal waits in that same queue, past its lease of 2 s. Clients give up after 1 s and ask again (`src/client/link.cpp:64`), and all calls are repeated at each new leader.
 - Fix: give commits a thread of their own; merge and bound loads.
-
-## judge-2: One keeper with a slow link keeps the whole cluster from restarting
-`one_slow_link_stops_the_restart.py`. New; not records-6 or known-6, since all disks and etcds are sound. Always fails (2 of 2) if the slow keeper has the best copy, which the script arranges by killing it last; ties go to the first name.
-The control, with a quick link, is back in 5 s.
-100 results with records of 90 kB. One keeper's link falls to 10 Mbit/s, and the cluster serves on. After all nodes are killed and started, nothing is served: the same founder failed 9 and 10 times in 100 s, with no progress.
-`status` says only "no keeper is known to serve the records". By reading, any records with 4 MiB in 1,000 keys do it. The same failure was logged with 25+-25 ms of delay on all links.
-- Cause: `Table::seed` (`src/etcd/table.cpp:18`, `:112`) writes batches of 4 MiB. It allows 30 s, but etcd ends each request after about 6 s: "etcdserver: request timed out". One failure ends the whole generation
-  (`Guard::seed_if_all_entered`), and the next has the same founder (`src/etcd/founding.cpp:92`) and the same batches.
-- Fix: small batches, repeated on a timeout (the puts are idempotent); name the failure in `status`.
 
 ## engine-1: A job never leaves a slow machine while a beat is run again densely
 Case: `engine/slow_machine_is_kept_through_a_dense_rerun` (95 s). It always fails (2 of 2), and is no race. The control holds (2 of 2).

@@ -119,13 +119,19 @@ std::optional<std::string> doubt(const Roster& roster, const Reports& reports) {
 }
 
 Verdict judge_restart(const Origin& origin, const Reports& reports, bool canvassed,
-                      const std::set<NodeName>& long_silent) {
+                      const std::set<NodeName>& long_silent, const std::set<NodeName>& strays) {
   const Report* best = best_copy(reports);
   Roster roster = latest_known(reports);
   if (best != nullptr && !is_later(roster, *best->holding.copy)) roster = *best->holding.copy;
   Verdict verdict{.source = best != nullptr ? source_among(reports, *best) : origin.keepers.front(),
                   .needed = needed_by(roster, reports),
                   .roster = roster};
+
+  // A stray has answered from another disk, so it hides no more than an empty one would.
+  const auto is_stray = [&](const Seat& seat) { return strays.contains(seat.node); };
+  const auto stray = std::ranges::find_if(roster.seats, is_stray);
+  if (stray != roster.seats.end() && roster.voters() >= (stray->votes() ? 3U : 2U))
+    verdict.needed.erase(stray->node);
 
   const auto missing = absent(verdict.needed, reports);
   if (planted("found-on-a-majority") && 2 * missing.size() < verdict.needed.size()) {
@@ -163,10 +169,10 @@ Verdict judge_restart(const Origin& origin, const Reports& reports, bool canvass
 }  // namespace
 
 Verdict judge(const Origin& origin, const Reports& reports, bool canvassed,
-              const std::set<NodeName>& long_silent) {
+              const std::set<NodeName>& long_silent, const std::set<NodeName>& strays) {
   if (anyone_is(Report::State::serving, reports)) return {.kind = Verdict::Kind::served};
   return std::ranges::any_of(reports, shows_history)
-             ? judge_restart(origin, reports, canvassed, long_silent)
+             ? judge_restart(origin, reports, canvassed, long_silent, strays)
              : judge_first_start(origin, reports, canvassed);
 }
 
@@ -177,7 +183,8 @@ Launch launch_of(const Verdict& verdict, const Origin& origin, const Reports& re
   Roster roster{{next_generation + (sets_back ? setback_leap : 0)},
                 {},
                 life_to_continue(origin, reports, {founder}),
-                verdict.roster.marks};
+                verdict.roster.marks,
+                verdict.roster.past};
   for (const NodeName& node : verdict.needed) {
     if (node != verdict.passed_over) roster.seats.push_back(reports.at(node).seat);
   }
@@ -185,6 +192,9 @@ Launch launch_of(const Verdict& verdict, const Origin& origin, const Reports& re
   const bool is_unmarked = roster.marks.empty();
   if (is_unmarked) roster.marks = latest_known(reports).marks;
   if (is_unmarked || grows || sets_back) roster.marks.push_back(founder);
+  // An older release saved with one voter too.
+  if (is_unmarked && !verdict.roster.seats.empty()) roster.past.saved_in = {roster.cluster_life.id};
+  roster.note_saving();
   return {std::move(roster), founder, true};
 }
 

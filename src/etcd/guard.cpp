@@ -147,7 +147,7 @@ std::optional<NodeName> Guard::first_awaited() const {
 
 Line Guard::line() const {
   const Roster& roster = life_.launch.roster;
-  return {roster.marks, roster.lone_voter(), roster.cluster_life};
+  return {roster.marks, roster.growth(), roster.cluster_life};
 }
 
 bool Guard::follows(const Line& line) const {
@@ -164,7 +164,7 @@ void Guard::face_rivals() {
   const std::string keepers = fmt::format("{}", fmt::join(nodes_of(standoff_.rival.seats), ", "));
   if (life_.state != State::idle) return end_life("other records are kept by " + keepers);
   spdlog::warn("records: this node leaves the records that it knew, for those kept by {}", keepers);
-  holding_.known = standoff_.rival;
+  holding_.known = after_giving_way(holding_.known, standoff_.rival);
   replica_.remember(holding_.known);
   strangers_.clear();
   view_ = {};
@@ -310,14 +310,19 @@ void Guard::hear_of(const NodeName& from, const Roster& known) {
 }
 
 void Guard::learn(const Roster& known) {
-  if (are_rivals(known, holding_.known) || !is_later(known, holding_.known)) return;
-  const Roster before = std::exchange(holding_.known, known);
-  if (known.cluster_life.id == 0) holding_.known.cluster_life = before.cluster_life;
+  if (are_rivals(known, holding_.known)) return;
+  const Roster before = holding_.known;
+  if (is_later(known, before)) holding_.known = known;
+  if (holding_.known.cluster_life.id == 0) holding_.known.cluster_life = before.cluster_life;
+  for (const Roster* either : {&before, &known})
+    holding_.known.outlived.insert(either->outlived.begin(), either->outlived.end());
+  if (holding_.known.outlived != before.outlived) replica_.remember(holding_.known);
+  if (!is_later(known, before)) return;
   const bool changed = known.seats != before.seats || known.marks != before.marks;
   if (changed) survey_.introduce(known);
   if (changed || host_.now() - remembered_at_ >= remember_period) {
     remembered_at_ = host_.now();
-    replica_.remember(known);
+    replica_.remember(holding_.known);
   }
   if (is_keeper() && known.marks != before.marks) tick_after({}, {});  // Its member may be over.
 }
@@ -351,6 +356,7 @@ void Guard::opened(Holding holding) {
   if (are_rivals(heard, holding_.known)) holding_.known = {};
   learn(heard);
   if (holding_.known.seats.empty() && holding_.copy) learn(*holding_.copy);
+  learn(Roster(line_of(holding_)));
   survey_.introduce(holding_.copy.value_or(Roster{}));
   survey_.introduce(holding_.entered);
   survey_.introduce(holding_.known);
@@ -361,7 +367,7 @@ void Guard::consider_founding(const Reports& reports, Duration period) {
   if (anyone_is(State::serving, reports) && !holding_.known.has(host_.name())) failure_.clear();
   if (!is_concerned()) return;
   life_.verdict = judge(settings_.origin, reports, life_.canvassed >= canvass_time,
-                        survey_.silent_for(restart_patience));
+                        survey_.silent_for(restart_patience), standoff_.strays);
   const Verdict& verdict = life_.verdict;
   if (verdict.kind == Verdict::Kind::canvass) life_.canvassed += period;
   if (verdict.kind == Verdict::Kind::served) life_.canvassed = {};
@@ -515,8 +521,11 @@ void Guard::seed_if_all_entered() {
   if (!std::ranges::all_of(launch.roster.seats, has_entered)) return;
   life_.state = State::seeding;
   replica_.seed(life_.seed, in_this_life([this](bool worked) {
-                  failures_ += worked ? 0 : 1;
-                  if (!worked) return end_life("the records could not be written to it");
+                  if (!worked) {
+                    ++failures_;
+                    failure_ = "its etcd has started, but the records could not be written to it";
+                    return end_life(failure_);
+                  }
                   life_.state = State::waiting;
                   life_.launch.founding = false;
                 }));

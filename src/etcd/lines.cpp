@@ -40,13 +40,51 @@ bool is_lone_voter(const Report& own) {
          });
 }
 
-/// Whether the node has a keeper's copy of `line`, and stays with it even if that is dead. It does
-/// if `rival` may be the work of one empty disk, with neither an order nor a witness.
-bool holds_out(const Report& report, const Roster& line, const Roster& rival,
-               const Origin& origin) {
-  const auto& copy = report.holding.copy;
-  return origin.keepers.size() == 1 && rival.position.generation < setback_leap &&
-         line.voters() > 1 && line.has(report.seat.node) && copy && !are_rivals(*copy, line);
+bool has_mark(const Roster& line, std::uint64_t mark) {
+  return std::ranges::count(line.marks, mark) > 0;
+}
+
+/// But for what an order has dropped. Rosters without marks are rivals only of other lives.
+bool has_all_saves_of(const Roster& line, const Roster& other) {
+  return !line.marks.empty() && std::ranges::all_of(line.past.saved_in, [&](std::uint64_t mark) {
+    return has_mark(other, mark) || mark == other.cluster_life.id;
+  });
+}
+
+bool overrules(const Roster& rival, const Roster& line) {
+  return rival.past.order != 0 && !has_mark(line, rival.past.order) &&
+         !line.outlived.contains(rival.past.order) &&
+         may_be_one_life(rival.cluster_life, line.cluster_life);
+}
+
+bool has_outlived(const Roster& line, const Roster& rival) {
+  return !rival.marks.empty() && line.outlived.contains(rival.marks.back());
+}
+
+/// Whether even a node that has the records of `line` may leave it, once it is dead or lone.
+bool may_yield(const Roster& line, const Roster& rival, bool is_dead) {
+  if (planted("forget-what-was-saved")) return true;
+  return !has_outlived(line, rival) &&
+         (has_all_saves_of(line, rival) || (is_dead && overrules(rival, line)));
+}
+
+/// Whether a node may have records of `line`: a silent keeper, or one that answers and follows it.
+bool is_held(const Roster& line, const Reports& reports) {
+  const auto is_silent = [&](const Seat& seat) { return !reports.contains(seat.node); };
+  return std::ranges::any_of(line.seats, is_silent) ||
+         std::ranges::any_of(reports, [&](const auto& one) {
+           const Holding& holding = one.second.holding;
+           if (holding.known.seats.empty() || are_rivals(holding.known, line)) return false;
+           return one.second.state != State::idle || holding.damaged ||
+                  (holding.copy && !are_rivals(*holding.copy, line));
+         });
+}
+
+/// Once nobody has its records, only the memory of their loss is left. That stops a lone line,
+/// which one empty or old disk may have begun, but none that saves already.
+bool may_leave(const Roster& line, const Roster& rival, const Reports& reports) {
+  const bool dead = is_dead(line, reports);
+  return may_yield(line, rival, dead) || (dead && rival.voters() > 1 && !is_held(line, reports));
 }
 
 /// Of two lone lines, one must stay. Only the first keeper can have started one by itself.
@@ -75,6 +113,35 @@ std::vector<Roster> rivals_of(const Roster& line, const Reports& reports) {
   return rivals;
 }
 
+/// All seats of both lines have answered, or are silent.
+Standoff::Kind face(const Roster& rival, const Report& own, const Origin& origin,
+                    const Reports& reports) {
+  using enum Standoff::Kind;
+  const Roster& line = own.holding.known;
+  if (planted("follow-whoever-serves") && serves(rival, reports)) return gives_way;
+  if (has_outlived(rival, line) && !has_outlived(line, rival)) return gives_way;
+  const bool is_free = is_dead(line, reports);
+  const bool is_lone = is_lone_voter(own);
+  const bool may_go = may_leave(line, rival, reports);
+  const bool rival_may_go = may_leave(rival, line, reports);
+  if (is_dead(rival, reports)) {
+    if (rival_may_go) return none;
+    return may_go && (is_free || is_lone) ? gives_way : apart;
+  }
+  // A rival can't restart without the nodes that have its seats.
+  const bool joins = is_free && (serves(rival, reports) || rival.has(own.seat.node));
+  const bool loses = is_lone && (!rival_may_go || beats_lone(rival, line, origin));
+  return may_go && (joins || loses) ? gives_way : apart;
+}
+
+bool is_stray(const Report& report, const Roster& line, const Reports& reports) {
+  const Roster& known = report.holding.known;
+  if (!are_rivals(known, line) || (known.voters() > 1 && serves(known, reports))) return false;
+  const bool is_about_to_yield =
+      (is_lone_voter(report) || is_dead(known, reports)) && may_leave(known, line, reports);
+  return !is_about_to_yield;
+}
+
 }  // namespace
 
 Kin kin_of(const Roster& one, const Roster& other) {
@@ -97,6 +164,11 @@ bool is_set_back(const Roster& winner, const Roster& loser) {
 bool must_make_way(const Roster& copy, const Roster& entered) {
   const Kin kin = kin_of(copy, entered);
   return kin == Kin::rival || kin == Kin::later;
+}
+
+bool has_left_its_copy(const Holding& holding) {
+  return holding.copy && are_rivals(*holding.copy, holding.known) &&
+         std::ranges::count(holding.known.seats, holding.disk, &Seat::disk) == 0;
 }
 
 bool is_better_copy(const Roster& one, const Roster& other, const Roster& known) {
@@ -129,12 +201,20 @@ Reports seen_from(const Roster& line, Reports reports) {
     }
     if (are_rivals(holding.entered, line)) holding.entered = {};
     if (holding.copy && are_rivals(*holding.copy, line)) {
-      holding.copy.reset();
-      holding.has_records = false;
+      holding.forget_copy();
       holding.damaged = true;
     }
   }
   return reports;
+}
+
+/// A node with no records may leave a line that others must stay with, so its going proves nothing.
+Roster after_giving_way(const Roster& line, Roster rival) {
+  if (line.past.saved_in.empty() || !may_yield(line, rival, true)) return rival;
+  for (const std::uint64_t mark : line.marks) {
+    if (!has_mark(rival, mark)) rival.outlived.insert(mark);
+  }
+  return rival;
 }
 
 Standoff settle(const NodeName& self, const Origin& origin, const Reports& reports,
@@ -150,33 +230,22 @@ Standoff settle(const NodeName& self, const Origin& origin, const Reports& repor
   for (const Roster& rival : rivals) {
     for (const Seat& seat : rival.seats) standoff.asked.insert(seat.node);
   }
-  const bool is_lone = is_lone_voter(own);
   const auto is_heard = [&](const NodeName& node) {
     return reports.contains(node) || silent.contains(node);
   };
   if (!std::ranges::all_of(standoff.asked, is_heard)) {
-    standoff.kind = is_lone ? asking : none;
+    standoff.kind = is_lone_voter(own) ? asking : none;
     return standoff;
   }
-  const bool is_free = is_dead(line, reports);
+  for (const auto& [node, report] : reports) {
+    if (is_stray(report, line, reports)) standoff.strays.insert(node);
+  }
   for (const Roster& rival : rivals) {
-    if (is_dead(rival, reports)) {
-      const auto stays = [&](const auto& one) {
-        return holds_out(one.second, rival, line, origin) &&
-               are_rivals(one.second.holding.known, line);
-      };
-      if (std::ranges::any_of(reports, stays)) standoff = {apart, rival, standoff.asked};
-      continue;
-    }
-    // A rival can't restart without the nodes that have its seats.
-    const bool joins = is_free && !holds_out(own, line, rival, origin) &&
-                       (serves(rival, reports) || rival.has(self));
-    standoff.kind = joins || (planted("follow-whoever-serves") && serves(rival, reports)) ||
-                            (is_lone && beats_lone(rival, line, origin))
-                        ? gives_way
-                        : apart;
+    const Standoff::Kind kind = face(rival, own, origin, reports);
+    if (kind == none) continue;
+    standoff.kind = kind;
     standoff.rival = rival;
-    if (standoff.kind == gives_way) break;
+    if (kind == gives_way) break;
   }
   return standoff;
 }

@@ -1,9 +1,10 @@
 // How rosters compare when the records have forked (protocol/line.hpp), and which of two rival
 // lines gives way.
 //
-// A node follows one line: that of its `known`. A line with two voters may have confirmed what no
-// other has, so its nodes leave it only once it is dead, and can never restart. A lone voter
-// confirms nothing as saved, and may have started from an old or empty disk, so it gives way.
+// A node follows one line: that of its `known`. Only a line that can save nothing more is left: one
+// that is dead, and can never restart, or that of a lone voter. And while a node may have its
+// records, it is left only for a line that has all it has ever saved, or, if it is dead, for one
+// that an operator has since ordered in the same cluster life. Other rivals stay apart.
 #pragma once
 
 #include <set>
@@ -28,6 +29,11 @@ bool is_set_back(const Roster& winner, const Roster& loser);
 /// Whether a copy must go once it is set aside, since it could outrank what `entered` will hold.
 bool must_make_way(const Roster& copy, const Roster& entered);
 
+/// Whether its copy must go once it is set aside, since it is of a line that the node has left. It
+/// would count as damage when the node gets a seat. It stays only to show that a seat's disk is
+/// old.
+bool has_left_its_copy(const Holding& holding);
+
 /// Whether a node that follows `known` keeps the copy `one` in place of `other`.
 bool is_better_copy(const Roster& one, const Roster& other, const Roster& known);
 
@@ -49,14 +55,19 @@ struct Standoff {
     none,
     asking,  ///< A lone voter can't tell yet, so it neither restarts nor recruits.
     gives_way,
-    apart,  ///< The rival is alive too.
+    apart,  ///< Neither may give way.
   };
   Kind kind = Kind::none;
   Roster rival;
   std::set<NodeName> asked;
+  /// They stay with a rival that saves nothing at present. A restart does not wait for them.
+  std::set<NodeName> strays;
 
   bool holds_back() const { return kind == Kind::asking || kind == Kind::gives_way; }
 };
+
+/// The `known` of a node that leaves `line` for `rival`.
+Roster after_giving_way(const Roster& line, Roster rival);
 
 /// `reports` are as they came. `strangers` have named a rival as their `known`, and the `silent`
 /// have been asked for long enough.

@@ -72,15 +72,18 @@ bool Obedience::has_heard_all(const Scene& scene, const std::set<NodeName>& sile
   });
 }
 
-/// An order that another node only passes on may have ended a moment ago, so it is waited out.
+/// An order that another node only passes on may have ended a moment ago, so it is waited out. One
+/// that has closed the records outwaits those that have not, which may yet be refused.
 bool Obedience::is_alone(const Scene& scene) const {
   bool alone = true;
   for (const auto& [node, report] : scene.reports) {
     for (const auto& [giver, id] : report.orders) {
       if (giver == scene.self) continue;
       alone = false;
-      if ((giver == node && id < order_.id) || waited_ > 2 * patience)
-        fail("another order is under way on {}", giver);
+      const bool yields = giver == node && id < order_.id;
+      const bool is_over = has_closed() ? waited_ > (yields ? 3 * patience : ending_limit)
+                                        : yields || waited_ > 2 * patience;
+      if (is_over) fail("another order is under way on {}", giver);
     }
   }
   return alone;
@@ -102,15 +105,20 @@ Obedience::Step Obedience::end(const Scene& scene) {
   for (const auto& [node, report] : scene.reports) {
     if (report.state == State::idle || report.state == State::apart) continue;
     // Nobody needs the others' copies, and their members can acknowledge nothing.
-    const bool is_harmless = order_.seed == Seed::backup && node != scene.self &&
-                             report.state == State::opening && (is_closed_ || waited_ > patience);
+    const bool is_slow = waited_ > patience;
+    const bool is_harmless =
+        order_.seed == Seed::backup && node != scene.self &&
+        (report.state == State::opening ? is_closed_ || is_slow : is_closed_ && is_slow);
     if (is_harmless) continue;
     if (node != scene.self && waited_ > ending_limit)
       fail("{} has not read its copy of the records yet: try again, or stop that node", node);
     return Step::end_members;
   }
-  check(order_, scene);
-  check_silence(order_, scene, is_closed_);
+  // To refuse now would leave the closed records waiting for any keeper that is off.
+  if (!is_closed_) {
+    check(order_, scene);
+    check_silence(order_, scene, false);
+  }
   if (!is_awaited(scene) && waited_ < ending_limit) return Step::be_awaited;
   begin(Phase::founding);
   return Step::found;

@@ -108,6 +108,12 @@ Launch launch_of(const Override& order, const Scene& scene, std::int64_t next_ge
   // If the backup is ahead of all that was heard, its line may be served where nobody was asked.
   if (scene.own().holding.known.seats.empty()) extend(order.backup);
   roster.marks.push_back(self.life);
+  roster.past = {{roster.cluster_life.id}, self.life};
+  for (const Roster* source : {&order.backup, &scene.own().holding.known}) {
+    std::ranges::copy_if(
+        source->past.saved_in, std::back_inserter(roster.past.saved_in),
+        [&](auto mark) { return std::ranges::count(roster.past.saved_in, mark) == 0; });
+  }
   return {std::move(roster), self.life, true};
 }
 

@@ -102,6 +102,10 @@ Holding RealReplica::read_disk() {
   entered_ = holding.entered;
   try {
     set_copy_aside_for(holding.known);
+    if (has_left_its_copy(holding)) {
+      remove_own_copy();
+      holding.forget_copy();
+    }
   } catch (const Failure& failure) {
     spdlog::warn("records: cannot set a copy aside yet: {}", failure.what());
   }
@@ -134,8 +138,13 @@ void RealReplica::make_way_for(const Roster& roster) {
   }
   if (!reported_ || !is_set_back(roster, *reported_)) return;
   folder_.set_own_copy_aside(*reported_);
-  if (!must_make_way(*reported_, roster)) return;
-  std::filesystem::remove(folder_.own_file("copy"));
+  if (must_make_way(*reported_, roster)) remove_own_copy();
+}
+
+void RealReplica::remove_own_copy() {
+  std::error_code error;
+  std::filesystem::remove(folder_.own_file("copy"), error);
+  if (error) fail("cannot remove the copy of the records: {}", error.message());
   reported_.reset();
 }
 
@@ -231,12 +240,15 @@ Copy RealReplica::read_own_copy() const {
   return std::move(copy).value_or(Copy{});
 }
 
+bool RealReplica::has_copy_after(const Copy& backup) const {
+  return reported_ && reported_->belongs_to(backup.roster.cluster_life) &&
+         is_later(*reported_, backup.roster);
+}
+
 /// Machines that were added since the backup may hold its jobs' pieces by now. A restore must work
 /// whatever has become of the records that it replaces.
 void RealReplica::keep_later_nodes(Copy& backup) const {
-  if (!reported_ || !reported_->belongs_to(backup.roster.cluster_life) ||
-      !is_later(*reported_, backup.roster))
-    return;
+  if (!has_copy_after(backup)) return;
   std::map<std::string, Bytes> nodes;
   try {
     for (const auto& [key, value] : read_own_copy().records) {
@@ -252,9 +264,11 @@ void RealReplica::keep_later_nodes(Copy& backup) const {
 }
 
 /// A restore must work though what it replaces can't be read.
-Bytes RealReplica::describe_replaced() const {
+Bytes RealReplica::describe_replaced(const Copy& backup) const {
   try {
-    return control::setback_over(read_own_copy().records);
+    const Copy replaced = read_own_copy();
+    return has_copy_after(backup) ? control::setback_over(replaced.records, backup.records)
+                                  : control::setback_over(replaced.records);
   } catch (const Failure& failure) {
     spdlog::warn("records: the forgotten jobs can't be listed: {}", failure.what());
     return {};
@@ -274,9 +288,10 @@ void RealReplica::seed(Seed seed, std::function<void(bool)> done) {
     if (openings_ != opening) fail("its member has been given up");
     if (seed != Seed::own_copy) {
       first.records.emplace_back(setback_prefix + std::to_string(roster.position.generation),
-                                 seed == Seed::backup ? describe_replaced() : Bytes());
+                                 seed == Seed::backup ? describe_replaced(*backup) : Bytes());
     }
-    table->seed(first, roster);
+    table->seed(first, roster,
+                [&] { return stopping_ || openings_ != opening || process_->exit_code(); });
     return true;
   };
   background_.run(work, tell_outcome("seed the new generation", std::move(done)));

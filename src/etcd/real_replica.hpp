@@ -40,8 +40,9 @@ class RealReplica final : public Replica {
   Holding read_disk();
   bool salvage(const Folder::Leftover& leftover, Holding& holding);
   Copy read_own_copy() const;
+  bool has_copy_after(const Copy& backup) const;
   void keep_later_nodes(Copy& backup) const;
-  Bytes describe_replaced() const;
+  Bytes describe_replaced(const Copy& backup) const;
   Standing look(const std::shared_ptr<Table>& table);
   struct Listed {
     std::string id;
@@ -53,6 +54,7 @@ class RealReplica final : public Replica {
   void rescue_lone_member(Table& table);
   void copy_from(Table& table) const;
   void make_way_for(const Roster& roster);
+  void remove_own_copy();
   void set_copy_aside_for(const Roster& roster);
   void scrub(const std::shared_ptr<Table>& table);
 

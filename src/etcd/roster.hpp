@@ -6,10 +6,12 @@
 #include <cstdint>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
 #include "base/fields.hpp"
+#include "base/hash.hpp"
 #include "protocol/host.hpp"
 #include "protocol/line.hpp"
 #include "protocol/view.hpp"
@@ -49,6 +51,15 @@ struct Position {
 /// jobs and epochs are numbered above those that only unreachable nodes have seen.
 inline constexpr std::int64_t setback_leap = 100;
 
+/// What is at stake in a line, should it meet a rival.
+struct Past {
+  /// The marks of the lines in which its records were last saved. A cluster life's id stands in
+  /// where those are not known. None if it began empty, and has never had two voters.
+  Marks saved_in;
+  std::uint64_t order = 0;  ///< The last of its marks that an operator's order has added.
+  ADHEX_FIELDS(saved_in, order)
+};
+
 /// Who may vote, as of a position. It is stored among the records, and a life gets its seat before
 /// it may start, so the roster always covers the members that can acknowledge a write.
 struct Roster {
@@ -56,7 +67,10 @@ struct Roster {
   std::vector<Seat> seats;
   ClusterLife cluster_life;
   Marks marks;  ///< Compare rosters by lines.hpp, never by their positions alone.
-  ADHEX_FIELDS(position, seats, cluster_life, marks)
+  Past past;
+  /// Only in `known`: marks of the rivals that have given way. An old disk may bring one back.
+  std::set<std::uint64_t> outlived;
+  ADHEX_FIELDS(position, seats, cluster_life, marks, past, outlived)
 
   /// Anything may belong to a cluster whose life is not known.
   bool belongs_to(const ClusterLife& ours) const {
@@ -66,17 +80,24 @@ struct Roster {
   bool has(const NodeName& node) const { return std::ranges::count(seats, node, &Seat::node) > 0; }
   std::size_t voters() const { return std::ranges::count_if(seats, &Seat::votes); }
 
-  /// 0 unless there is exactly one.
-  Life lone_voter() const {
-    return voters() == 1 ? std::ranges::find_if(seats, &Seat::votes)->life : 0;
+  /// The mark that a second voter will add; 0 unless there is exactly one. No mark comes twice.
+  std::uint64_t growth() const {
+    if (voters() != 1) return 0;
+    return mix(std::ranges::find_if(seats, &Seat::votes)->life + marks.size());
   }
 
   /// With other seats. A lone voter's old disk can restart by itself, so a second vote begins a
   /// later line, which that voter's life marks.
   Roster reseated(std::vector<Seat> others) const {
-    Roster next{position, std::move(others), cluster_life, marks};
-    if (voters() == 1 && next.voters() > 1) next.marks.push_back(lone_voter());
+    Roster next{position, std::move(others), cluster_life, marks, past};
+    if (voters() == 1 && next.voters() > 1) next.marks.push_back(growth());
+    next.note_saving();
     return next;
+  }
+
+  /// Two voters may save at any moment.
+  void note_saving() {
+    if (voters() > 1 && !marks.empty()) past.saved_in = {marks.back()};
   }
 };
 
@@ -92,6 +113,11 @@ struct Holding {
   /// Equal for copies that differ only in the leader's claim, which needs no keeping.
   std::uint64_t content = 0;
   ADHEX_FIELDS(copy, has_records, damaged, entered, known, disk, content)
+
+  void forget_copy() {
+    copy.reset();
+    has_records = false;
+  }
 };
 
 /// Tells the lives in `roster` to start their members.

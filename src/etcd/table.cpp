@@ -1,5 +1,7 @@
 #include "etcd/table.hpp"
 
+#include <thread>
+
 #include "base/codec.hpp"
 #include "base/planted.hpp"
 #include "control/stored.hpp"
@@ -20,9 +22,13 @@ const std::string digest_key = "digest";
 /// The leader writes it several times a second, and its past values do no harm.
 const std::string unlisted_key = records_prefix + control::keys::leader;
 const std::string confirmation_key = "confirmation";
+/// Its version counts the batches of the seed.
+const std::string batches_key = "batches";
 
 constexpr Duration bulk_timeout = 30s;
-constexpr std::size_t batch_bytes = std::size_t{4} << 20;
+/// etcd gives a request about 6 s, and its heartbeats wait behind it on a slow link.
+constexpr std::size_t batch_bytes = std::size_t{128} << 10;
+constexpr Duration batch_limit = 60s;
 constexpr std::size_t largest_batch = 2000;
 constexpr int revision_bits = 36;
 /// In place of a revision: whatever this member has. After an election, etcd 3.4 can hold up all
@@ -67,7 +73,7 @@ std::uint64_t add_listed(Json& operations, const Record& record) {
 }
 
 void add_roster(Json& operations, const Roster& roster) {
-  add_listed(operations, {marks_key, encode(roster.marks)});
+  add_listed(operations, {marks_key, encode(std::pair(roster.marks, roster.past))});
   add_listed(operations, {roster_key, encode(roster.seats)});
 }
 
@@ -241,12 +247,13 @@ VersionedRoster Table::set_roster(Roster roster, std::int64_t version) {
   return {std::move(roster), revision};
 }
 
-void Table::seed(const Copy& copy, const Roster& roster) {
+void Table::seed(const Copy& copy, const Roster& roster, const std::function<bool()>& is_given_up) {
   Json batch = Json::array();
   std::size_t bytes = 0;
   std::uint64_t digest = 0;
+  int batches = 0;
   const auto flush = [&] {
-    gateway_.call("kv/txn", {{"success", std::exchange(batch, Json::array())}}, bulk_timeout);
+    write_batch(std::exchange(batch, Json::array()), batches++, is_given_up);
     bytes = 0;
   };
   for (const auto& [key, value] : copy.records) {
@@ -259,6 +266,30 @@ void Table::seed(const Copy& copy, const Roster& roster) {
   add_put(batch, generation_key(generation_), "");
   add_roster(batch, roster);
   flush();
+}
+
+/// A batch that has timed out may still be on its way. So it is sent again only once a small write
+/// has overtaken it, and whichever copy comes second does nothing.
+void Table::write_batch(Json operations, int number, const std::function<bool()>& is_given_up) {
+  const Json is_next = {{"key", to_base64(batches_key)},
+                        {"target", "VERSION"},
+                        {"result", "EQUAL"},
+                        {"version", std::to_string(number)}};
+  add_put(operations, batches_key, "");
+  const Json batch = {{"compare", Json::array({is_next})}, {"success", std::move(operations)}};
+  const Json probe = {{"compare", Json::array({is_next})}, {"success", put(confirmation_key, "")}};
+  const auto deadline = std::chrono::steady_clock::now() + batch_limit;
+  for (bool is_due = true;;) {
+    try {
+      const Json reply = gateway_.call("kv/txn", is_due ? batch : probe, bulk_timeout);
+      if (is_due || !succeeded(reply)) return;
+      is_due = true;
+    } catch (const Failure&) {
+      if (is_given_up() || std::chrono::steady_clock::now() > deadline) throw;
+      is_due = false;
+      std::this_thread::sleep_for(100ms);
+    }
+  }
 }
 
 void Table::close() {
@@ -345,7 +376,7 @@ std::optional<VersionedRoster> Table::roster_in(const Range& range) const {
   Roster roster{{generation_, number_at(range.header, "revision")},
                 decode<std::vector<Seat>>(record.value)};
   if (const Record& last = range.records.back(); last.key == marks_key) {
-    roster.marks = decode<Marks>(last.value);
+    std::tie(roster.marks, roster.past) = decode<std::pair<Marks, Past>>(last.value);
   }
   return VersionedRoster{std::move(roster), record.revision};
 }

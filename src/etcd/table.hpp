@@ -51,7 +51,8 @@ class Table {
   /// Writes its seats and marks. Fails if the roster is no longer at `version`.
   VersionedRoster set_roster(Roster roster, std::int64_t version);
 
-  void seed(const Copy& copy, const Roster& roster);
+  /// Keeps trying for as long as it gets on, however slowly.
+  void seed(const Copy& copy, const Roster& roster, const std::function<bool()>& is_given_up);
   /// No later call to this generation is acknowledged, by any member. dump() still works.
   void close();
   /// Nothing if the generation was never seeded.
@@ -87,6 +88,7 @@ class Table {
             const std::function<void(Record)>& each);
   std::vector<Record> records_in(Range range) const;
   std::optional<VersionedRoster> roster_in(const Range& range) const;
+  void write_batch(Json operations, int number, const std::function<bool()>& is_given_up);
   Json transact(Json conditions, Json operations, Duration timeout);
   void confirm(Json header, Duration timeout);
   void catch_up();

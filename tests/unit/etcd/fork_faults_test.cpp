@@ -4,10 +4,8 @@
 #include <gtest/gtest.h>
 #include <spdlog/spdlog.h>
 
-#include <cstdlib>
-
 #include "base/planted.hpp"
-#include "model_cluster.hpp"
+#include "ledger.hpp"
 #include "sim/sim_log.hpp"
 
 namespace adhex::etcd::test {
@@ -16,70 +14,6 @@ namespace {
 using namespace std::chrono_literals;
 
 enum class Orders : std::uint8_t { none, restores, all };
-
-/// Holds the records to what was acknowledged with two voters.
-class Ledger {
- public:
-  explicit Ledger(ModelCluster& cluster) : cluster_(cluster) {
-    cluster.on_answer = std::bind_front(&Ledger::answered, this);
-  }
-
-  /// An order may set aside what was acknowledged before it ended.
-  void order_began() { ++open_orders_; }
-  void order_ended(bool may_have_set_back) {
-    --open_orders_;
-    if (may_have_set_back) risked_.merge(due_);
-  }
-
-  /// Call it once all is healed.
-  void close_round() {
-    if (open_orders_ > 0) risked_.merge(due_);
-    open_orders_ = 0;
-    const std::vector<int>& served = cluster_.contents().writes;
-    std::set<int> aside;
-    for (const ModelNode& node : cluster_.nodes) {
-      for (const Contents& copy : node.disk.aside)
-        aside.insert(copy.writes.begin(), copy.writes.end());
-    }
-    if (!std::ranges::includes(served, due_)) note("a write is lost");
-    for (const int write : std::exchange(risked_, {})) {
-      if (std::ranges::binary_search(served, write)) {
-        due_.insert(write);
-      } else if (!aside.contains(write)) {
-        note("a write is neither served nor set aside");
-      }
-    }
-  }
-
-  void forget_all() { due_.clear(); }
-  void note(const std::string& wrong) {
-    if (first_wrong.empty()) first_wrong = wrong;
-  }
-
-  std::string first_wrong;
-
- private:
-  void answered(const ModelNode& keeper, const Contents& held) {
-    const bool is_whole = open_orders_ > 0 || std::ranges::includes(held.writes, due_);
-    if (held.roster.voters() > 1) {
-      if (!is_whole) note("two voters have answered without a write");
-      due_.insert(held.writes.back());
-    } else if (!is_whole) {
-      for (const ModelNode& node : cluster_.nodes) {
-        const bool knows_better = node.disk.known.voters() > 1 &&
-                                  is_set_back(held.roster, node.disk.known) &&
-                                  kin_of(held.roster, node.disk.known) != Kin::later;
-        if (knows_better && node.guard && node.guard->follows(keeper.guard->line()))
-          note("a node obeys a line that has lost");
-      }
-    }
-  }
-
-  ModelCluster& cluster_;
-  std::set<int> due_;
-  std::set<int> risked_;
-  int open_orders_ = 0;
-};
 
 /// Each round spoils at most one disk, amid any number of other faults, and then heals.
 class Forks {
@@ -105,7 +39,6 @@ class Forks {
     if (goes_on && seed_ % 7 == 0 && cluster_.nodes.size() > 3) goes_on = start_afresh();
     for (int round = 0; goes_on && round < 3; ++round) {
       may_spoil_ = true;
-      has_ordered_ = false;
       backups_.push_back(cluster_.contents());
       for (int count = 0; count < 20; ++count) {
         strike();
@@ -119,6 +52,7 @@ class Forks {
  private:
   bool grow() {
     cluster_.takes_a_write();
+    life_ = cluster_.roster().cluster_life;
     for (ModelNode& node : cluster_.nodes) {
       cluster_.start(node);
       for (int count = 0; count < 3; ++count) {
@@ -132,9 +66,10 @@ class Forks {
   /// As if all so far had run on a release without them.
   bool drop_the_marks() {
     const auto drop = [](ModelDisk& disk) {
-      disk.known.marks = disk.entered.marks = {};
-      if (disk.copy) disk.copy->roster.marks = {};
-      if (disk.member) disk.member->roster.marks = {};
+      for (Roster* roster : {&disk.known, &disk.entered, disk.copy ? &disk.copy->roster : nullptr,
+                             disk.member ? &disk.member->roster : nullptr}) {
+        if (roster != nullptr) *roster = {roster->position, roster->seats, roster->cluster_life};
+      }
     };
     for (ModelNode& node : cluster_.nodes) {
       ModelCluster::kill(node);
@@ -155,10 +90,11 @@ class Forks {
     }
     outlast_late_messages();
     ledger_.forget_all();
-    began_afresh_ = true;
-    old_disks_.clear();
+    former_life_ = life_;
     for (ModelNode& node : cluster_.nodes) cluster_.start(node);
     cluster_.world.run_for(20s);
+    cluster_.takes_a_write();
+    life_ = cluster_.roster().cluster_life;
     return heal();
   }
 
@@ -195,7 +131,6 @@ class Forks {
     }
   }
 
-  /// An order begins with one voter, so its node's disk is the only one for a while.
   void spoil() {
     if (!std::exchange(may_spoil_, false)) return;
     ModelNode& node =
@@ -212,28 +147,13 @@ class Forks {
   void order(ModelNode& node) {
     if (orders_ == Orders::none || !node.guard || node.host.paused() || !node.guard->is_open())
       return;
-    if (orders_ == Orders::all && random_.chance(0.5)) return accept_loss(node);
     const Contents& backup = random_.one_of(backups_);
-    const Override restore{.seed = Seed::backup, .backup = backup.roster, .id = random_.next()};
-    const auto ended = [this](const std::optional<Failure>& failure) {
-      spdlog::info("the restore ends: {}", failure ? failure->what() : "done");
-      // One that fails as it founds may have been seeded, and take effect later.
-      if (!failure || !std::string(failure->what()).starts_with("the records were not"))
-        ledger_.order_ended(!failure);
+    Override order{.seed = Seed::backup, .backup = backup.roster, .id = random_.next()};
+    if (orders_ == Orders::all && random_.chance(0.5)) order = {.id = order.id};
+    const auto ended = [](const std::optional<Failure>& failure) {
+      spdlog::info("the order ends: {}", failure ? failure->what() : "done");
     };
-    if (node.guard->obey(restore, ended)) return;
-    node.replica->backup = backup;
-    ordered();
-  }
-
-  /// The operator may be wrong that the others are gone, so it risks all until the round is over.
-  void accept_loss(ModelNode& node) {
-    if (!node.guard->obey({.id = random_.next()})) ordered();
-  }
-
-  void ordered() {
-    ledger_.order_began();
-    has_ordered_ = true;
+    if (!node.guard->obey(order, ended)) node.replica->backup = backup;
   }
 
   void end_faults() {
@@ -246,10 +166,12 @@ class Forks {
     }
   }
 
-  bool anyone_warns(std::string_view text) const {
-    return std::ranges::any_of(cluster_.nodes, [&](const ModelNode& node) {
+  const ModelNode* first_to_warn(std::string_view text) const {
+    const auto warns = [&](const ModelNode& node) {
       return node.guard->health().warning.find(text) != std::string::npos;
-    });
+    };
+    const auto found = std::ranges::find_if(cluster_.nodes, warns);
+    return found == cluster_.nodes.end() ? nullptr : &*found;
   }
 
   bool is_whole() const {
@@ -259,33 +181,76 @@ class Forks {
            });
   }
 
-  /// Only an order can leave the records on one disk, or on both sides of a cut.
+  /// Of the present life, the line that most nodes follow.
+  Roster wanted_line() const {
+    const auto weight = [&](const ModelNode& node) {
+      const Roster& line = node.disk.known;
+      const auto follows = [&](const ModelNode& any) { return !are_rivals(any.disk.known, line); };
+      return std::pair(line.cluster_life == life_, std::ranges::count_if(cluster_.nodes, follows));
+    };
+    return std::ranges::max_element(cluster_.nodes, {}, weight)->disk.known;
+  }
+
+  /// As the warning says. No machine is new here, so the manual leaves two causes: records from
+  /// before a fresh start, and `accept-loss` while keepers were merely away.
+  void end_the_fork() {
+    const Roster wanted = wanted_line();
+    std::vector<ModelNode*> unwanted;
+    for (ModelNode& node : cluster_.nodes) {
+      const Roster& line = node.disk.known;
+      if (!are_rivals(line, wanted)) continue;
+      if (line.cluster_life != former_life_ && !ledger_.has_rashly_left(line.marks, wanted.marks) &&
+          !ledger_.has_rashly_left(wanted.marks, line.marks))
+        ledger_.note("the records have forked");
+      unwanted.push_back(&node);
+    }
+    if (unwanted.empty()) ledger_.note("a fork is warned of that has ended");
+    for (ModelNode* node : unwanted) {
+      spdlog::info("the records of {} are moved away", node->host.name());
+      ModelCluster::kill(*node);
+      ledger_.move_away(std::exchange(node->disk, {}), wanted.marks);
+    }
+    outlast_late_messages();
+    for (ModelNode* node : unwanted) {
+      cluster_.start(*node);
+      cluster_.world.run_for(20s);
+    }
+  }
+
+  /// On the node that the warning names. The order fails if the model fails its write.
+  void accept_the_loss(const ModelNode& warner) {
+    const std::string warning = warner.guard->health().warning;
+    ModelNode& node = cluster_.nodes.at(warning.back() - '0');
+    spdlog::info("the operator reads: {}", warning);
+    const auto ended = [this, &node](const std::optional<Failure>& failure) {
+      spdlog::info("the order ends: {}", failure ? failure->what() : "done");
+      if (!failure || std::string_view(failure->what()).ends_with("could not be written to it"))
+        return ledger_.vouch_for(node.disk.entered.marks.back());
+      ledger_.note("the advice is refused");
+    };
+    if (const auto refusal = node.guard->obey({.id = random_.next()}, ended)) ended(refusal);
+  }
+
+  /// The operator does only what `status` says. It may say that too much is lost only if a disk was
+  /// lost while it had the one vote, or the operator has emptied some.
   bool heal() {
     end_faults();
     cluster_.world.run_for(40s);
-    const bool may_fork =
-        listed_ == 1 ? has_ordered_ || began_afresh_ : has_ordered_ && orders_ == Orders::all;
-    began_afresh_ = false;
-    if (may_fork && anyone_warns("have forked")) return false;
-    // Any write to the model may fail, so the operator may have to go round again.
-    for (std::size_t turn = 0; has_ordered_ && !may_spoil_ && turn < 20; ++turn) {
-      if (cluster_.takes_a_write(30s)) break;
-      accept_loss(cluster_.nodes[turn % cluster_.nodes.size()]);
+    const bool has_forked = first_to_warn("have forked") != nullptr;
+    if (has_forked) end_the_fork();
+    while (const ModelNode* warner = first_to_warn("too much is lost")) {
+      if (!has_forked && (may_spoil_ || warner->disk.known.voters() > 1))
+        ledger_.note("too much is said to be lost");
+      if (!ledger_.first_wrong.empty() || ++losses_accepted_ > 10) break;
+      accept_the_loss(*warner);
+      cluster_.world.run_for(30s);
     }
     if (!cluster_.takes_a_write(200s)) ledger_.note("nothing is served");
     if (!cluster_.world.run_until([&] { return is_whole(); }, 200s)) ledger_.note("lines remain");
     cluster_.world.run_for(5s);
     ledger_.close_round();
-    // An order that nobody has heard of takes effect whenever its disk returns, and one of two
-    // voters of a lost line stays apart. Neither is a mere old disk.
-    const auto revives_a_line = [&](const ModelDisk& disk) {
-      return kin_of(disk.entered, cluster_.roster()) == Kin::later ||
-             (are_rivals(disk.known, cluster_.roster()) && disk.known.voters() == 2);
-    };
-    for (auto& [node, disks] : std::exchange(new_disks_, {})) {
-      std::erase_if(disks, revives_a_line);
+    for (auto& [node, disks] : std::exchange(new_disks_, {}))
       old_disks_[node].insert(old_disks_[node].end(), disks.begin(), disks.end());
-    }
     return ledger_.first_wrong.empty();
   }
 
@@ -296,23 +261,17 @@ class Forks {
   sim::Random& random_;
   Ledger ledger_;
   bool may_spoil_ = false;
-  bool has_ordered_ = false;
-  bool began_afresh_ = false;
+  int losses_accepted_ = 0;
+  ClusterLife life_;
+  std::optional<ClusterLife> former_life_;
   std::vector<Contents> backups_;
   std::map<ModelNode*, std::vector<ModelDisk>> old_disks_;
   std::map<ModelNode*, std::vector<ModelDisk>> new_disks_;  ///< Of this round.
 };
 
-std::uint64_t from_environment(const char* name, std::uint64_t otherwise) {
-  const char* wanted = std::getenv(name);
-  return wanted != nullptr ? std::stoull(wanted) : otherwise;
-}
-
 void expect_all_seeds_to_hold(Orders orders) {
-  const std::uint64_t first = from_environment("ADHEX_GUARD_FIRST_SEED", 0);
-  const std::uint64_t count = from_environment("ADHEX_GUARD_SEEDS", 40);
-  spdlog::set_level(count == 1 ? spdlog::level::info : spdlog::level::off);
-  for (std::uint64_t seed = first; seed < first + count; ++seed) {
+  spdlog::set_level(seeds(40).size() == 1 ? spdlog::level::info : spdlog::level::off);
+  for (const std::uint64_t seed : seeds(40)) {
     EXPECT_EQ(Forks(seed, orders).run(), "") << "seed " << seed;
   }
 }
@@ -342,6 +301,10 @@ TEST(ForkFaults, PositionsAreNotEnough) {
 
 TEST(ForkFaults, ALineThatCanRestartMustNotGiveWay) {
   EXPECT_TRUE(some_seed_catches("follow-whoever-serves", Orders::none));
+}
+
+TEST(ForkFaults, OneVoterMayHaveSavedWrites) {
+  EXPECT_TRUE(some_seed_catches("forget-what-was-saved", Orders::restores));
 }
 
 TEST(ForkFaults, AnOrderMustAsk) {

@@ -3,8 +3,6 @@
 #include <gtest/gtest.h>
 #include <spdlog/spdlog.h>
 
-#include <cstdlib>
-
 #include "base/planted.hpp"
 #include "model_cluster.hpp"
 
@@ -111,11 +109,6 @@ Ending run(std::uint64_t seed, int bad_disks) {
   return Faults(seed, bad_disks).run();
 }
 
-std::uint64_t seeds() {
-  const char* wanted = std::getenv("ADHEX_GUARD_SEEDS");
-  return wanted != nullptr ? std::stoull(wanted) : 60;
-}
-
 bool some_seed_catches(std::string_view bug, int bad_disks) {
   const PlantBug plant(bug);
   for (std::uint64_t seed = 0; seed < 2000; ++seed) {
@@ -125,7 +118,7 @@ bool some_seed_catches(std::string_view bug, int bad_disks) {
 }
 
 TEST(GuardFaults, OneOldOrEmptyDiskCostsNothing) {
-  for (std::uint64_t seed = 0; seed < seeds(); ++seed) {
+  for (const std::uint64_t seed : seeds(60)) {
     const Ending ending = run(seed, 1);
     EXPECT_TRUE(ending.right) << "seed " << seed;
     EXPECT_TRUE(ending.served) << "seed " << seed;
@@ -133,7 +126,7 @@ TEST(GuardFaults, OneOldOrEmptyDiskCostsNothing) {
 }
 
 TEST(GuardFaults, TwoEmptyDisksNeverGiveAWrongAnswer) {
-  for (std::uint64_t seed = 0; seed < seeds(); ++seed) {
+  for (const std::uint64_t seed : seeds(60)) {
     EXPECT_TRUE(run(seed, 2).right) << "seed " << seed;
   }
 }

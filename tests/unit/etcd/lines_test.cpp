@@ -180,6 +180,103 @@ TEST_F(Lines, TheLastSoundKeeperDoesNotJoinWhatOneEmptyDiskHasStarted) {
   for (const int index : {0, 2}) EXPECT_THAT(warning(index), HasSubstr("have forked"));
 }
 
+TEST_F(Lines, NorOnceTheyRestartAboveAnEarlierRestore) {
+  grow_from_one();
+  ASSERT_EQ(restore(0, cluster->contents()), "");
+  pass(20s);
+  const Marks marks = node(2).disk.known.marks;
+  kill({2});
+  empty({0, 1});
+  start({0, 1});
+  pass(10s);
+  start({2});
+  pass(20s);
+  kill({0, 1});
+  start({0, 1});
+  pass(20s);
+  EXPECT_EQ(node(2).disk.known.marks, marks);
+  EXPECT_THAT(warning(2), HasSubstr("have forked"));
+}
+
+TEST_F(Lines, NorOneThatWasAddedToThreeListedOnes) {
+  begin(4, 3, 3);
+  start({3});
+  node(0).state = Member::State::draining;
+  pass(30s);
+  const Marks marks = node(3).disk.known.marks;
+  ASSERT_TRUE(node(3).serves());
+  kill({3});
+  empty({0, 1, 2});
+  node(0).state = Member::State::up;
+  start({0, 1, 2});
+  pass(10s);
+  start({3});
+  pass(20s);
+  EXPECT_EQ(node(3).disk.known.marks, marks);
+  for (const int index : {0, 3}) EXPECT_THAT(warning(index), HasSubstr("have forked"));
+}
+
+TEST_F(Lines, KeepersThatStartedOnWrongFoldersMayGetTheirOwnBackInTurn) {
+  begin(3);
+  const std::vector<int> writes = served();
+  kill({0, 1, 2});
+  std::vector<ModelDisk> own;
+  for (ModelNode& each : cluster->nodes) own.push_back(std::exchange(each.disk, {}));
+  start({0, 1, 2});
+  for (const int index : {0, 1, 2}) {
+    pass(20s);
+    kill({index});
+    node(index).disk = own[index];
+    start({index});
+  }
+  pass(20s);
+  EXPECT_THAT(served(), Has(writes));
+  EXPECT_THAT(warning(0), IsEmpty());
+}
+
+TEST_F(Lines, ALoneKeeperWithSavedWritesStaysApartFromTwoEmptyOnes) {
+  begin(3, 1, 1);
+  start({1});
+  pass(20s);
+  const std::vector<int> writes = served();
+  empty({0});
+  pass(5s);
+  ASSERT_EQ(accept_loss(1), "");
+  kill({1});
+  start({0, 2});
+  pass(20s);
+  start({1});
+  pass(20s);
+  for (const int index : {0, 1}) EXPECT_THAT(warning(index), HasSubstr("have forked"));
+  empty({0, 2});
+  EXPECT_THAT(served(), Has(writes));
+}
+
+TEST_F(Lines, TheLossOfTheOneVoterAfterARestoreOrADrainIsNamed) {
+  for (const bool restores : {false, true}) {
+    begin(2, 1, 1);
+    start({1});
+    pass(20s);
+    const std::vector<int> writes = served();
+    if (restores) {
+      ASSERT_EQ(restore(0, cluster->contents()), "");
+    } else {
+      node(1).state = Member::State::draining;
+    }
+    const auto knows = [&] { return node(1).disk.known.voters() == 1; };
+    ASSERT_TRUE(cluster->world.run_until(knows, 60s));
+    kill({1});
+    empty({0});
+    start({0});
+    served();
+    start({1});
+    pass(20s);
+    EXPECT_THAT(warning(0), testing::AllOf(HasSubstr("too much is lost"), HasSubstr("on n1")));
+    ASSERT_EQ(accept_loss(1), "");
+    EXPECT_THAT(served(), Has(writes));
+  }
+}
+
 TEST(LoneLines, OneThatHasMovedOnBeatsTheFirstKeepersWithAsManyMarks) {
   const auto alone = [](const NodeName& node, Life mark) {
     const Seat seat{node, "", mark, mark};
@@ -216,6 +313,18 @@ TEST_F(Lines, AnOrderThatHasClosedTheRecordsIsCarriedThrough) {
   ASSERT_FALSE(node(0).guard->obey(
       {.seed = Seed::backup, .backup = cluster->roster(), .is_wanted = still_serves}));
   pass(20s);
+  EXPECT_TRUE(cluster->takes_a_write());
+}
+
+TEST_F(Lines, NorIsItEndedByOneThatIsThenRefused) {
+  begin(3);
+  kill({2});
+  node(0).replica->backup = cluster->contents();
+  ASSERT_FALSE(node(0).guard->obey({.seed = Seed::backup, .backup = cluster->roster(), .id = 2}));
+  ASSERT_TRUE(cluster->world.run_until([&] { return !node(1).guard->is_keeper(); }, 20s));
+  const auto never = [] { return false; };
+  ASSERT_FALSE(node(1).guard->obey(
+      {.seed = Seed::backup, .backup = cluster->roster(), .id = 1, .is_wanted = never}));
   EXPECT_TRUE(cluster->takes_a_write());
 }
 

@@ -3,13 +3,26 @@
 
 #include <fmt/format.h>
 
+#include <cstdlib>
 #include <deque>
+#include <numeric>
 #include <string>
 
 #include "etcd/guard.hpp"
 #include "model_replica.hpp"
 
 namespace adhex::etcd::test {
+
+/// So many from 0, unless ADHEX_GUARD_SEEDS or ADHEX_GUARD_FIRST_SEED says otherwise.
+inline std::vector<std::uint64_t> seeds(std::uint64_t count) {
+  const auto number = [](const char* name, std::uint64_t otherwise) -> std::uint64_t {
+    const char* wanted = std::getenv(name);
+    return wanted != nullptr ? std::stoull(wanted) : otherwise;
+  };
+  std::vector<std::uint64_t> all(number("ADHEX_GUARD_SEEDS", count));
+  std::iota(all.begin(), all.end(), number("ADHEX_GUARD_FIRST_SEED", 0));
+  return all;
+}
 
 struct ModelNode {
   sim::SimHost& host;
@@ -65,6 +78,8 @@ class ModelCluster {
   std::int64_t generation() const { return acknowledged_.roster.position.generation; }
   const Roster& roster() const { return acknowledged_.roster; }
   const Contents& contents() const { return acknowledged_; }
+
+  const ModelEtcd& etcd() const { return etcd_; }
 
   /// As when `leader` has just admitted a node.
   void announce(const NodeName& leader) { send_view(leader); }

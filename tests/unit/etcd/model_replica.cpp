@@ -54,6 +54,10 @@ void ModelReplica::open(std::function<void(std::optional<Holding>, std::string)>
     if (disk_.copy) holding.copy = disk_.copy->roster;
     holding.has_records = disk_.copy && !disk_.copy->writes.empty();
     holding.content = disk_.copy ? disk_.copy->writes.size() : 0;
+    if (has_left_its_copy(holding)) {
+      disk_.copy.reset();
+      holding.forget_copy();
+    }
     done(holding, "");
   });
 }
@@ -74,6 +78,7 @@ void ModelReplica::start(const Seat& self, const Launch& launch) {
     generation_->contents.roster.position = launch.roster.position;
     generation_->contents.roster.cluster_life = launch.roster.cluster_life;
     generation_->contents.roster.marks = launch.roster.marks;
+    generation_->contents.roster.past = launch.roster.past;
     for (const Seat& seat : launch.roster.seats) generation_->members.insert(seat.life);
   });
 }
@@ -150,6 +155,7 @@ void ModelReplica::seed(Seed seed, std::function<void(bool)> done) {
       all.contents.writes =
           (seed == Seed::backup ? backup : disk_.copy.value_or(Contents{})).writes;
       all.contents.roster.seats = launch_.roster.seats;
+      if (seed != Seed::own_copy) all.setback = {seed, all.contents.writes, world_.now()};
     }));
   });
 }

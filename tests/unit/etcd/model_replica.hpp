@@ -31,6 +31,12 @@ struct ModelDisk {
 
 class ModelReplica;
 
+struct ModelSetback {
+  Seed seed = Seed::backup;
+  std::vector<int> writes;  ///< That it was seeded with.
+  Duration at{};
+};
+
 struct ModelGeneration {
   Contents contents;
   std::set<Life> members;  ///< Those that vote.
@@ -39,6 +45,7 @@ struct ModelGeneration {
   std::map<Life, ModelReplica*> running;
   Life stuck_leader = 0;  ///< While it runs, nothing is committed.
   bool closed = false;
+  std::optional<ModelSetback> setback;
 };
 
 /// By founder.

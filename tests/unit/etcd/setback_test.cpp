@@ -157,7 +157,7 @@ TEST(Setback, AcceptingALossKeepsWhatCouldNotBeRead) {
   EXPECT_THAT(cluster.contents(0), Contains(Pair("a", "1")));
 }
 
-TEST(Setback, ADiskOfAnEarlierLifeCountsAsEmptyHoweverAdvancedItIs) {
+TEST(Setback, ADiskOfAnEarlierLifeStaysApartAndHoldsUpNoRestart) {
   RealCluster cluster(3);
   cluster.put(0, "old", "1");
   restore(cluster.data(0), backup_of(cluster, "backup"));
@@ -175,9 +175,18 @@ TEST(Setback, ADiskOfAnEarlierLifeCountsAsEmptyHoweverAdvancedItIs) {
   fs::rename(image, cluster.data(0));
   cluster.start(0);
   cluster.send_view(life);
-  EXPECT_TRUE(eventually([&] { return cluster.contents(0).contains("new"); }));
+  for (const int index : {0, 1})
+    EXPECT_TRUE(eventually(
+        [&] { return cluster.health(index).warning.starts_with("the records have forked"); }));
   for (const int index : {0, 1, 2}) cluster.kill(index);
   for (const int index : {0, 1, 2}) cluster.start(index);
+  EXPECT_THAT(cluster.contents(1), testing::ElementsAre(Pair("new", "2")));
+  EXPECT_THAT(cluster.contents(0), Contains(Pair("old", "1")));
+
+  cluster.kill(0);
+  fs::remove_all(cluster.data(0));
+  cluster.start(0);
+  cluster.send_view(life);
   EXPECT_THAT(cluster.contents(0), testing::ElementsAre(Pair("new", "2")));
 }
 

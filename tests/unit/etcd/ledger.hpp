@@ -1,0 +1,130 @@
+// Holds the records of a ModelCluster to what they have acknowledged with two voters. By
+// docs/operating.md such a write may go only if:
+//
+//   - a later `restore` had a backup without it, or
+//   - `accept-loss` was given while keepers were merely away, on a node without it.
+//
+// It must then be set aside.
+#pragma once
+
+#include "model_cluster.hpp"
+
+namespace adhex::etcd::test {
+
+class Ledger {
+ public:
+  explicit Ledger(ModelCluster& cluster) : cluster_(cluster) {
+    cluster.on_answer = std::bind_front(&Ledger::answered, this);
+  }
+
+  /// The `accept-loss` with this mark was given with all nodes up, so it may drop nothing.
+  void vouch_for(std::uint64_t mark) { vouched_.insert(mark); }
+
+  /// Whether `line` has gone on by an `accept-loss` that `other` was away for.
+  bool has_rashly_left(const Marks& line, const Marks& other) const {
+    return std::ranges::any_of(
+        line, [&](std::uint64_t mark) { return is_rash(mark) && !has(other, mark); });
+  }
+
+  /// The operator ends a fork in favour of `wanted`, and moves this disk's records away.
+  void move_away(const ModelDisk& disk, const Marks& wanted) {
+    note_aside(disk);
+    for (const auto* held : {&disk.copy, &disk.member}) {
+      if (*held) aside_.insert((*held)->writes.begin(), (*held)->writes.end());
+    }
+    for (Saved& write : due_) write.is_unwanted |= kin_of(write.line, wanted) == Kin::rival;
+  }
+
+  /// Call it once all is healed.
+  void close_round() {
+    for (const ModelNode& node : cluster_.nodes) note_aside(node.disk);
+    const Contents& served = cluster_.contents();
+    for (const Saved* write : lacked_by(served)) {
+      if (!write->is_unwanted && !is_dropped(*write, served.roster.marks)) note("a write is lost");
+      if (!aside_.contains(write->value)) note("a write is neither served nor set aside");
+    }
+    std::erase_if(due_, [&](const Saved& write) {
+      return !std::ranges::binary_search(served.writes, write.value);
+    });
+    aside_.clear();
+  }
+
+  void forget_all() { due_.clear(); }
+  void note(const std::string& wrong) {
+    if (first_wrong.empty()) first_wrong = wrong;
+  }
+
+  std::string first_wrong;
+
+ private:
+  struct Saved {
+    int value;
+    Marks line;
+    Duration at;
+    bool is_unwanted = false;
+  };
+
+  static bool has(const Marks& line, std::uint64_t mark) {
+    return std::ranges::count(line, mark) > 0;
+  }
+
+  const ModelSetback* order_of(std::uint64_t mark) const {
+    const auto found = cluster_.etcd().find(mark);
+    return found != cluster_.etcd().end() && found->second.setback ? &*found->second.setback
+                                                                   : nullptr;
+  }
+
+  bool is_rash(std::uint64_t mark) const {
+    const ModelSetback* order = order_of(mark);
+    return order != nullptr && order->seed != Seed::backup && !vouched_.contains(mark);
+  }
+
+  bool is_dropped(const Saved& write, const Marks& line) const {
+    return std::ranges::any_of(line, [&](std::uint64_t mark) {
+      const ModelSetback* order = order_of(mark);
+      return order != nullptr && !has(write.line, mark) &&
+             !std::ranges::binary_search(order->writes, write.value) &&
+             (is_rash(mark) || (order->seed == Seed::backup && write.at <= order->at));
+    });
+  }
+
+  std::vector<const Saved*> lacked_by(const Contents& held) const {
+    std::vector<const Saved*> lacked;
+    auto next = held.writes.begin();
+    for (const Saved& write : due_) {
+      while (next != held.writes.end() && *next < write.value) ++next;
+      if (next == held.writes.end() || *next != write.value) lacked.push_back(&write);
+    }
+    return lacked;
+  }
+
+  void note_aside(const ModelDisk& disk) {
+    for (const Contents& copy : disk.aside) aside_.insert(copy.writes.begin(), copy.writes.end());
+  }
+
+  void answered(const ModelNode& keeper, const Contents& held) {
+    const Marks& line = held.roster.marks;
+    const bool is_whole = std::ranges::all_of(lacked_by(held), [&](const Saved* write) {
+      return write->is_unwanted || is_dropped(*write, line) || has_rashly_left(write->line, line);
+    });
+    if (held.roster.voters() > 1) {
+      if (!is_whole) note("two voters have answered without a write");
+      due_.push_back({held.writes.back(), line, cluster_.world.now()});
+    } else if (!is_whole) {
+      for (const ModelNode& node : cluster_.nodes) {
+        const bool knows_better = node.disk.known.voters() > 1 &&
+                                  is_set_back(held.roster, node.disk.known) &&
+                                  kin_of(held.roster, node.disk.known) != Kin::later;
+        if (knows_better && node.guard && node.guard->follows(keeper.guard->line()))
+          note("a node obeys a line that has lost");
+      }
+    }
+  }
+
+  ModelCluster& cluster_;
+  std::vector<Saved> due_;  ///< By value.
+  std::set<int> aside_;
+  std::set<std::uint64_t> vouched_;
+};
+
+}  // namespace adhex::etcd::test
