@@ -11,3 +11,5 @@
 **Test.** `test_a_field_that_no_front_feels_has_no_trust`, `test_a_short_fit_has_the_trust_of_its_data`, `test_error_bars_follow_the_given_noise_and_outlast_a_continuation`, and the cases `trust_without_a_probe` and `continued_fit_loses_its_trust`.
 
 **Cost.** One more gradient in a fit that took under 8.
+
+**The short fit's test** asked for a least trust of 0.85, which was nearness alone. A measured trust does not reach that at the window's edge: a converged fit has 0.78, and 0.84 with eight probes. A short one has 0.66 with its one probe.

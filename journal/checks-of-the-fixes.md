@@ -47,8 +47,6 @@ Testers read the changes to old tests. These are looser than before, and should 
 
 - The simulator's audit skips its checks for a return to a held save, and lets a held step be shown as saved.
 - In `band/test_sleeping.py`, four of six random hearts now run densely, for two. Two tests no longer differentiate `sigma_t`, and nothing bounds the reruns.
-- `cluster/test_trust.py` asks for a least trust of 0.6, for 0.85.
-- Two tests of sources compare only the last iteration's.
 
 The guard's new model of forks was changed three times by its author after it failed: its operator tries again, two kinds of old disk are no longer drawn, and some reported forks pass.
 A tester found that this excuses more than the manual: with one listed keeper, any fork after an order skips the last check for lost writes.

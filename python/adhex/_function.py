@@ -1,5 +1,6 @@
 """A job that is settled once, and then evaluated with other values of its parameters."""
 
+import json
 from collections.abc import Mapping, Sequence
 from contextlib import AbstractContextManager, nullcontext
 from types import MappingProxyType
@@ -12,7 +13,7 @@ from . import _core
 from ._arrays import Described, taken
 from ._cluster import Cluster
 from ._errors import BadInputError
-from ._job import Job, JobLike, as_job, turned_images
+from ._job import Job, JobLike, as_job, prepare, turned_images
 from ._own_cluster import OWN_CLUSTER
 from ._result import Array, Result
 from ._velocities import with_conductivities
@@ -36,8 +37,9 @@ class Function:
         self.parameters = _with_components(parameters)
         given = as_job(job)
         self._fit = dict(given.keys.get("fit") or {}) if given.keys.get("kind") == "fit" else None
-        self._require_continued_fields()
-        self._size = _for_settling(given).check()
+        checked = prepare(_for_settling(given))[0]
+        self._require_continued_fields(json.loads(checked.continuation())["continued_fields"])
+        self._size: dict[str, Any] = json.loads(checked.describe())
         settled = _settled(given, self._size)
         self._job = with_conductivities(settled, _for_settling(given), self.parameters)
         self._tuned_along = self._job.tuned_along
@@ -95,17 +97,17 @@ class Function:
         except BadInputError as error:
             raise BadInputError(f"{name}: {error}") from None
 
-    def _require_continued_fields(self) -> None:
+    def _require_continued_fields(self, unfitted: Sequence[str]) -> None:
         if not self._fit or self._fit.get("continue_from") is None:
             return
-        fitted = _with_components(self._fit.get("parameters", ()))
+        fitted = _with_components([*_as_names(self._fit.get("parameters", ())), *unfitted])
         moved = {
             part for name in fitted for part in (CONDUCTIVITIES if name == "scale" else [name])
         }
         if others := sorted(moved - set(self.parameters)):
             raise BadInputError(
                 f"fit.continue_from gives {others}, which a function would take from the first "
-                "guess; give those fields in the job, and remove continue_from"
+                "guess; give those fields in the job, and leave them out of fit.parameters"
             )
 
     def _running(self) -> AbstractContextManager[Cluster]:

@@ -9,8 +9,9 @@ from numpy.typing import ArrayLike
 
 from ._cluster import Cluster
 from ._errors import BadInputError
+from ._fitted_sites import FittedSites
 from ._function import CONDUCTIVITIES, FIBRE, Function, same_axes
-from ._job import JobLike
+from ._job import JobLike, as_job
 from ._result import Array
 
 _BEYOND_THE_MISFIT = ("smoothness", "fibre_smoothness", "regulariser", "noise")
@@ -28,8 +29,11 @@ class Objective(Function):
     """
 
     def __init__(self, job: JobLike, parameters: Sequence[str], cluster: Cluster | None) -> None:
+        job = as_job(job)
         super().__init__(job, parameters, cluster)
         self._loss = {} if self._fit is None else _misfit_keys(self._fit)
+        if self._fit is not None:
+            FittedSites(job).require_known()
         if self._fit is not None and self._fit.get("smoothness") is None:
             logging.getLogger("adhex").warning(_ONLY_THE_MISFIT)
 
@@ -103,7 +107,7 @@ def _misfit_keys(fit: dict[str, Any]) -> dict[str, Any]:
             f"fit.{asked[0]} is given, but a function has no regulariser; use "
             f'job.replace(fit={{"{asked[0]}": None}}), and add a term of your own'
         )
-    return {"kind": "fit", "fit": fit | {"continue_from": None, "regions": None}}
+    return {"kind": "fit", "fit": fit | {"regions": None}}
 
 
 def value_and_grad(

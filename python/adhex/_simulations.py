@@ -17,8 +17,9 @@ from numpy.typing import NDArray
 from . import _core
 from ._cluster import Cluster
 from ._errors import BadInputError, Error
+from ._fitted_sites import FittedSites
 from ._function import Function, on_grid
-from ._job import JobLike
+from ._job import JobLike, as_job
 from ._pause import Backoff, PausedJob
 from ._result import Array, Result
 from ._side_by_side import MOST_AT_ONCE, side_by_side
@@ -98,7 +99,10 @@ class Simulation(Function, ABC):
     """
 
     def __init__(self, job: JobLike, parameters: Sequence[str], cluster: Cluster | None) -> None:
+        job = as_job(job)
         super().__init__(job, parameters, cluster)
+        if self._fit is not None and self._fit.get("continue_from") is not None:
+            self._job = FittedSites(job).put_into(self._job)
         self._beats = self._simulated_beats()
         self._passes = _Passes(max(MOST_AT_ONCE // len(self._beats), 1))
         self._backoff = Backoff()

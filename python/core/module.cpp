@@ -12,6 +12,8 @@
 #include "formats/doubts/doubts.hpp"
 #include "formats/job/derived.hpp"
 #include "formats/memo.hpp"
+#include "formats/result/names.hpp"
+#include "formats/result/sources.hpp"
 #include "os/log.hpp"
 #include "os/plugins.hpp"
 #include "os/process.hpp"
@@ -38,8 +40,16 @@ std::string as_json(const T& value) {
 
 /// What Python's functions derive from a job.
 formats::JobFile derived(formats::JobFile file, const std::string& use) {
-  if (use == "misfit") return formats::misfit_of(std::move(file));
   return use == "bounds" ? formats::within_bounds(std::move(file)) : file;
+}
+
+/// The job's sources, as a result has them, and what it takes from the fit that it continues.
+std::string continuation(const Submission& submission) {
+  const formats::Prepared& prepared = submission.prepared();
+  return nlohmann::ordered_json{{"sources", formats::sources_json({.job = prepared.job})},
+                                {"continued_sources", prepared.continued_sources},
+                                {"continued_fields", prepared.continued_fields}}
+      .dump();
 }
 
 void write_folder(const std::filesystem::path& folder, const py::function& fill) {
@@ -56,7 +66,7 @@ Submission prepare(const std::string& json, const std::filesystem::path& folder,
     if (input.grid) found.grids[name] = *input.grid;
   }
   const auto parse = [&] {
-    formats::JobFile file = formats::parse_job(json, formats::Syntax::json, found);
+    formats::JobFile file = formats::parse_job(json, formats::Syntax::json, found, use == "misfit");
     file.tuned_along = tuned_along;
     return derived(std::move(file), use);
   };
@@ -104,12 +114,15 @@ py::tuple fetch(Connection& connection, Ref job, bool preview, bool paused, bool
       .preview = preview, .even_if_doubted = even_if_doubted, .paused = paused};
   py::dict arrays;
   std::string json;
+  std::set<int> unlisted;
   connection.call([&](Client& client) {
     client.with_result(job_of(job), download, [&](formats::Result& result) {
       formats::assemble_outputs(result, allocate(result, arrays), client.streams());
       json = formats::result_json(result);
+      unlisted = result.unlisted;
     });
   });
+  for (const int beat : unlisted) arrays.attr("pop")(formats::held_out_name(beat));
   return py::make_tuple(json, arrays);
 }
 
@@ -249,7 +262,8 @@ void bind(py::module_& module) {
   py::class_<Submission>(module, "Submission")
       .def(py::init(&prepare))
       .def("parameter", parameter_of)
-      .def("describe", [](const Submission& self) { return as_json(self.prepared()); });
+      .def("describe", [](const Submission& self) { return as_json(self.prepared()); })
+      .def("continuation", continuation);
   py::class_<Interrupt>(module, "Interrupt")
       .def(py::init())
       .def("watch", &Interrupt::watch)

@@ -66,6 +66,10 @@ class Display {
     for (const Recovery& recovery : status.recoveries) {
       if (recovery.seconds > 0) once(describe(recovery));
     }
+    if (!status.history.empty() && start_ != status.history.back().inside) {
+      start_ = status.history.back().inside;
+      if (std::exchange(rows_, 0) > 0) note("a search from another start does better:");
+    }
     for (; rows_ < status.history.size(); ++rows_) {
       once(iteration_heading());
       note(iteration_row(status.history[rows_]));
@@ -86,6 +90,7 @@ class Display {
   StatusLine line_;
   std::set<std::string> said_;
   std::size_t rows_ = 0;
+  std::set<int> start_;  ///< Of the search that the rows are of.
   client::Clock::time_point next_line_ = client::Clock::now() + 1s;
 };
 

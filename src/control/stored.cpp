@@ -73,11 +73,18 @@ Hash checksum_of(Job job) {
   return checksum(encode(job).view());
 }
 
-// `other` is the later, and may hash more files. The hash of an array in memory may leave out its
-// strides, so the inputs are compared too.
+// `other` is the later. It may hash more files, and state that its sites are pinned. The hash of an
+// array in memory may leave out its strides, so the inputs are compared too. But of the same files,
+// a fit may now leave out other points, and take more fields from the one that it continues.
 bool have_one_source(const Job& one, const Job& other) {
   const Source before(one);
-  const Source now(other);
+  Source now(other);
+  const nlohmann::json::json_pointer pinned("/fit/pinned");
+  if (!before.keys.contains(pinned) && now.keys.contains(pinned) && now.keys[pinned] == true &&
+      one.fit.sources.size() == other.fit.sources.size())
+    now.keys["fit"].erase("pinned");
+  const bool of_files = std::ranges::none_of(
+      now.hashes, [](const auto& hash) { return hash.first.starts_with('<'); });
   const bool one_model = model::is_built_in(one.problem.model) ||
                          one.problem.model_version == other.problem.model_version;
   const auto is_alike = [&](const auto& input) {
@@ -88,7 +95,7 @@ bool have_one_source(const Job& one, const Job& other) {
   return before.keys.is_object() && before.keys == now.keys &&
          std::ranges::includes(now.hashes, before.hashes) && one_model && one.kind == other.kind &&
          one.label == other.label && one.resources.fields() == other.resources.fields() &&
-         std::ranges::all_of(one.inputs, is_alike);
+         ((of_files && one.kind == JobKind::fit) || std::ranges::all_of(one.inputs, is_alike));
 }
 
 template <class T>

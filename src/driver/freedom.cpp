@@ -6,17 +6,17 @@
 
 namespace adhex::driver {
 
-Freedom freedom_of(const Job& job, std::span<const saves::BeatState> beats) {
-  const fit::Settings& settings = job.fit;
+Freedom freedom_of(const model::Problem& problem, const fit::Settings& settings,
+                   std::span<const saves::BeatState> beats) {
   Freedom freedom;
   for (std::size_t number = 0; number < beats.size(); ++number) {
-    const model::Beat& beat = job.problem.beats[number];
+    const model::Beat& beat = problem.beats[number];
     freedom.points += beats[number].outcome.findings.value_or(fit::Findings()).fitted();
     if (beat.of_traces() == model::Observation::traces)
       freedom.points += values_in_trace * static_cast<double>(beat.receivers.size());
     if (beat.fit_offset) ++freedom.unknowns;
   }
-  const bool sheet = std::ranges::min(job.problem.grid.shape) == 1;
+  const bool sheet = std::ranges::min(problem.grid.shape) == 1;
   for (const fit::Unknown& unknown : settings.unknowns)
     freedom.unknowns += std::max(settings.regions, 1) * (unknown.is_fibre() && !sheet ? 2 : 1);
   // A source's speed changes nothing within the grid.

@@ -20,6 +20,7 @@ struct Freedom {
   double left() const { return points - unknowns; }
 };
 
-Freedom freedom_of(const Job& job, std::span<const saves::BeatState> beats);
+Freedom freedom_of(const model::Problem& problem, const fit::Settings& settings,
+                   std::span<const saves::BeatState> beats);
 
 }  // namespace adhex::driver

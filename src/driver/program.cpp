@@ -148,11 +148,16 @@ Progress Program::point() const {
   Progress point{.position = {state_.evaluations, static_cast<int>(state_.evaluation.beats.size())},
                  .state = saves::encode_state(state_)};
   if (!optimiser_ && !state_.ending) return point;
-  point.history = state_.ending ? ending().history : optimiser_->history();
+  const bool lagging = !state_.ending && lags();
+  point.history = state_.ending ? ending().history
+                  : lagging     ? state_.contest.value().best.history
+                                : search_history();
+  const auto register_of = [&](const std::string& name) {
+    if (!lagging) return state_.ending ? sweep::fitted_name(name) : optimiser_->accepted(name);
+    return fit::tried_name(name, fit::best_of(assignment_.job.fit, state_.contest.value().tried));
+  };
   for (const std::string& name : differentiated()) {
-    if (point.history.empty()) break;
-    point.preview.push_back(
-        {name, state_.ending ? sweep::fitted_name(name) : optimiser_->accepted(name)});
+    if (!point.history.empty()) point.preview.push_back({name, register_of(name)});
   }
   return point;
 }
@@ -192,9 +197,12 @@ double Program::fraction_done(std::uint64_t cell_steps) const {
   const int evaluations =
       assignment_.job.kind == JobKind::fit ? assignment_.job.fit.iterations + 1 : 1;
   const double of_search = (iterations_done() + 1 - left) / evaluations;
-  const double searches = assignment_.job.fit.members + 1;
-  if (!state_.ending) return of_search / searches;
-  return (ending().members + 1 + (optimiser_ ? std::min(of_search, 1.0) : 0)) / searches;
+  const auto starts =
+      static_cast<double>(std::min<std::size_t>(assignment_.job.fit.inside.size(), 2) + 1);
+  const double searches = assignment_.job.fit.members + starts;
+  const auto tried = static_cast<double>(state_.contest ? state_.contest->tried.size() : 0);
+  if (!state_.ending) return (tried + of_search) / searches;
+  return (ending().members + starts + (optimiser_ ? std::min(of_search, 1.0) : 0)) / searches;
 }
 
 Digest Program::digest_of(const sweep::Totals& sealed, const Outcome& outcome) {

@@ -127,6 +127,19 @@ class Program {
   Routine commit(Ops& ops);
   bool is_saved(const fit::Request& request) const;
 
+  // In program_starts.cpp.
+  /// Of the search that is under way, or else of the one that has won.
+  fit::InsideBeats start() const;
+  fit::Settings started_settings() const;
+  /// For each input, the one that stands in for it in that start.
+  std::map<std::string, std::string> stand_ins() const;
+  std::vector<fit::Iteration> search_history() const;
+  /// Whether a search that has finished is better than the one under way is so far.
+  bool lags() const;
+  sweep::Names kept_in_contest() const;
+  /// Takes the Ending of a search. Then it has either the next one's optimiser, or the best Ending.
+  Routine weigh_start();
+
   // In program_ending.cpp.
   saves::Ending& ending() { return state_.ending.value(); }
   const saves::Ending& ending() const { return state_.ending.value(); }

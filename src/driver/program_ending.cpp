@@ -97,7 +97,7 @@ Routine Program::begin_ending() {
   const fit::Settings& settings = assignment_.job.fit;
   std::vector<BeatOutcome> beats;
   for (const saves::BeatState& beat : beats_) beats.push_back(beat.outcome);
-  const std::vector<fit::Iteration> history = optimiser_->history();
+  const std::vector<fit::Iteration> history = search_history();
   const Evidence evidence{optimiser_->verdict(), optimiser_->converged(), beats, settings.noise,
                           history.empty() ? 0 : history.back().on_bound};
   saves::Ending ending{
@@ -161,12 +161,15 @@ sweep::Rerecord Program::rerecording(int beat, const std::string& draw) const {
           .into = {named(given.of_times(), ".times"), named(given.of_traces(), ".traces")}};
 }
 
-/// After the first team's `ops`, has every team take these recordings, or with none the job's own.
+/// After the first team's `ops`, has every team take these recordings, or with none the start's
+/// own.
 Routine Program::substitute(Ops ops, std::vector<sweep::Rerecord> recordings) {
-  const sweep::Substitute op{replacements(problem_, recordings)};
+  const std::map<std::string, std::string> made_up = replacements(problem_, recordings);
+  sweep::Substitute op{made_up};
+  op.by.merge(stand_ins());
   TeamOps all = for_first_team(std::move(ops));
   for (Ops& own : all) {
-    for (const auto& [input, name] : op.by) own.emplace_back(sweep::HandOut{name});
+    for (const auto& [input, name] : made_up) own.emplace_back(sweep::HandOut{name});
     own.emplace_back(op);
   }
   sweep::Totals totals;

@@ -36,7 +36,7 @@ double Program::member_noise(int beat) const {
   // An earlier release's pixel is many residuals, with a weight each.
   const bool by_cell = problem_.upgraded && given.recording && given.recording->pixelated;
   if (points == 0 || by_cell) return 0;
-  const Freedom freedom = freedom_of(assignment_.job, ending().beats);
+  const Freedom freedom = freedom_of(problem_, started_settings(), ending().beats);
   const double rms = fitted.outcome.rms;
   const double noise = assignment_.job.fit.noise.value_or(
       rms * std::sqrt(freedom.points / std::max(freedom.left(), 1.0)));
@@ -84,7 +84,7 @@ Routine Program::plant_member(bool restored) {
 
 Routine Program::fit_member(bool restored) {
   const std::vector<sweep::Rerecord> recordings = member_recordings();
-  optimiser_ = fit::make_optimiser(assignment_.job.fit, state_.optimiser);
+  optimiser_ = fit::make_optimiser(started_settings(), state_.optimiser);
   co_await substitute(Ops(), recordings);
   co_await iterate(restored);
   Ops ops;
@@ -113,7 +113,7 @@ Routine Program::find_error_bars(bool restored, sweep::Names& outputs) {
   if (ending().ended_early)
     ending().verdict +=
         " Its error bars are too narrow, since it was still gaining: give it more iterations.";
-  const double left = freedom_of(assignment_.job, ending().beats).left();
+  const double left = freedom_of(problem_, started_settings(), ending().beats).left();
   const bool guesses_noise = is_heart() && !assignment_.job.fit.noise;
   const double widening = guesses_noise ? fit::widening_for(std::max(left, 1.0)) : 1;
   if (guesses_noise && left < least_freedom) {

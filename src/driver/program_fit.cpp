@@ -17,14 +17,14 @@ bool Program::starts_with_gradient() const {
   const fit::Settings& settings = assignment_.job.fit;
   if (state_.ending && state_.optimiser.empty()) return !ending().has_trust;
   if (state_.optimiser.empty()) return !settings.coarse && !settings.planted;
-  const Then then = fit::make_optimiser(settings, state_.optimiser)->ask().then;
+  const Then then = fit::make_optimiser(started_settings(), state_.optimiser)->ask().then;
   return settings.coarse ? then == Then::evaluate : then != Then::finish;
 }
 
 /// Saves the optimiser in the background, once its last save has been recorded.
 Routine Program::commit(Ops& ops) {
   co_await await_kept();
-  sweep::Names kept = state_.ending ? kept_in_ending() : sweep::Names();
+  sweep::Names kept = state_.ending ? kept_in_ending() : kept_in_contest();
   if (optimiser_) {
     state_.optimiser = optimiser_->state();
     std::ranges::copy(optimiser_->kept(), std::back_inserter(kept));
@@ -107,11 +107,13 @@ Routine Program::fit() {
   const bool ended = state_.ending.has_value();
   const bool restored = ended || !state_.optimiser.empty();
   if (assignment_.job.fit.planted && !restored) co_await record_planted();
-  if (!ended) optimiser_ = fit::make_optimiser(assignment_.job.fit, state_.optimiser);
+  if (!ended) optimiser_ = fit::make_optimiser(started_settings(), state_.optimiser);
   if (restored) co_await recall_kept();
-  if (!ended) {
-    co_await iterate(restored);
+  if (!start().empty()) co_await substitute(Ops(), {});
+  for (bool resumes = restored; !state_.ending; resumes = false) {
+    co_await iterate(resumes);
     co_await begin_ending();
+    if (!assignment_.job.fit.inside.empty()) co_await weigh_start();
   }
   co_await end_fit(ended);
 }

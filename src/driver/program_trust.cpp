@@ -122,7 +122,7 @@ bool Program::is_heart() const {
 
 bool Program::has_too_few_points() const {
   return is_heart() && assignment_.job.fit.regions > 0 &&
-         freedom_of(assignment_.job, ending().beats).left() < 0;
+         freedom_of(problem_, started_settings(), ending().beats).left() < 0;
 }
 
 /// Writes the fitted points in each cell.
@@ -223,7 +223,7 @@ Routine Program::find_trust(bool restored) {
   co_await add_up(std::move(ops), none);
   ending().verdict = with_fault(ending().verdict, moved);
   if (has_too_few_points()) {
-    const Freedom freedom = freedom_of(assignment_.job, ending().beats);
+    const Freedom freedom = freedom_of(problem_, started_settings(), ending().beats);
     ending().verdict = with_fault(
         ending().verdict,
         fmt::format("There are too few points: {:.0f}, for {:.0f} values of regions, clocks and "

@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -48,8 +49,11 @@ struct Iteration {
   bool has_gradient = true;    ///< If not, only a forward run judged it.
   /// Their numbers: see model/sources.hpp. In a history, only the last row has them.
   Values sources;
+  std::set<int>
+      inside;  ///< The InsideBeats of its search (see starts.hpp), also only in the last row.
   ADHEX_FIELDS(number, evaluations, loss, evaluated, gradient_norm, step, weight, on_bound,
-               coarse_evaluations, has_gradient, sources)
+               coarse_evaluations, has_gradient, sources, inside)
+  std::uint32_t unwritten_fields() const { return inside.empty() ? 1 : 0; }
 };
 
 /// A history is in every save's record, which has no room for the sources of every row.

@@ -59,6 +59,15 @@ struct SourceRange {
   ADHEX_FIELDS(first, bounds, unit, longest)
 };
 
+/// Another way for a beat to start, whose front may enter from outside. See starts.hpp.
+struct InsideStart {
+  int beat = 0;
+  std::uint32_t first_number = 0;    ///< The place of the beat's in Settings::sources.
+  std::vector<SourceRange> sources;  ///< In place of those.
+  bool goes_first = true;            ///< Whether it is tried before the other.
+  ADHEX_FIELDS(beat, first_number, sources, goes_first)
+};
+
 struct Settings {
   std::vector<Unknown> unknowns;
   int iterations = 50;
@@ -83,16 +92,18 @@ struct Settings {
   std::vector<SourceRange> sources;  ///< For each number of each source: see model/sources.hpp.
   int members = 0;   ///< Of the ensemble that gives error bars, if any. See error_bars.hpp.
   double grain = 0;  ///< What `blur` would be, whether or not the fit has one. See trust.hpp.
+  std::vector<InsideStart> inside;  ///< In the beats' order.
   ADHEX_FIELDS(unknowns, iterations, regulariser, weight, regions, fibre_weight, staged, automatic,
-               timed_beats, blur, noise, coarse, planted, sources, members, grain)
+               timed_beats, blur, noise, coarse, planted, sources, members, grain, inside)
   /// Whether the recordings are dense enough to show more than the coarse grid holds.
   bool shows_finer_detail() const { return coarse && blur < coarse->spacing; }
   /// As for a Beat.
   std::uint32_t unwritten_fields() const {
-    if (members > 0 || grain > 0) return 0;
-    if (!sources.empty()) return 2;
-    if (coarse || planted) return 3;
-    return staged || noise ? 5 : (fibre_weight ? 10 : 11);
+    if (!inside.empty()) return 0;
+    if (members > 0 || grain > 0) return 1;
+    if (!sources.empty()) return 3;
+    if (coarse || planted) return 4;
+    return staged || noise ? 6 : (fibre_weight ? 11 : 12);
   }
 };
 

@@ -76,7 +76,7 @@ Resources read_resources(const Entry& entry) {
 
 }  // namespace
 
-JobFile parse_job(std::string_view text, Syntax syntax, Arrays arrays) {
+JobFile parse_job(std::string_view text, Syntax syntax, Arrays arrays, bool misfit_only) {
   const Json document = parse_document(text, syntax);
   const Section root = Entry(&document, "")
                            .section({"kind", "name", "accept", "grid", "time", "model", "tissue",
@@ -94,7 +94,9 @@ JobFile parse_job(std::string_view text, Syntax syntax, Arrays arrays) {
   job.time = read_time(root["time"]);
   read_model(root, job);
   read_beats(root, job);
+  job.fit.misfit_only = misfit_only;
   read_fit(root, job);
+  if (misfit_only) job.fit.settings = {};
   job.resources = read_resources(root["resources"]);
   return job;
 }

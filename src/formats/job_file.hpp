@@ -79,6 +79,8 @@ struct StimulusSpec {
 struct BeatSpec {
   std::string key;
   std::vector<StimulusSpec> stimuli;
+  /// If any of those has been moved out of the grid, all as they were before.
+  std::vector<StimulusSpec> inside;
   bool finds_sites = false;             ///< Whether more are to be found in the recording.
   std::optional<std::size_t> sites;     ///< How many there are in all, if the user knows.
   std::optional<FieldSpec> observed;    ///< A map, or electrodes.
@@ -121,15 +123,21 @@ struct TimeSpec {
   bool dense = false;                    ///< Whether every cell is computed at every step.
 };
 
+/// The numbers of a beat and of one of its stimuli.
+using SourcePlace = std::pair<std::size_t, std::size_t>;
+
 /// A source of the result that a fit continues from.
 struct EarlierSource {
   Values numbers;  ///< As model::SourceNumbers, perhaps without the speed.
   Point first_center{};
-  bool given_alike = false;  ///< Both jobs give this stimulus the same centre.
+  bool given_alike = false;                 ///< Both jobs give this stimulus the same centre.
+  std::optional<model::Entrance> entrance;  ///< If its front was fitted as one that enters.
+  bool found = false;
+  double amplitude = 0;
 };
 
 struct FitSpec {
-  bool misfit_only = false;  ///< See misfit_of().
+  bool misfit_only = false;  ///< See parse_job().
   fit::Settings settings;
   /// Bounds on the targets of "scale", where it has none itself. Its own then follow from these.
   std::map<std::string, std::array<double, 2>> target_bounds;
@@ -138,10 +146,13 @@ struct FitSpec {
   std::optional<FieldSpec> continued;                             ///< See fit::continued_name.
   /// For the name of each array of an earlier result, the first guess that it replaces, if any.
   std::map<std::string, std::optional<FieldSpec>> replaced;
-  /// The sources of the fit that it continues, by beat and stimulus.
-  std::map<std::pair<std::size_t, std::size_t>, EarlierSource> continued_sources;
-  bool pinned = false;     ///< The default for its stimuli.
-  bool quadratic = false;  ///< Whether the file names the regulariser "smoothness".
+  std::map<SourcePlace, EarlierSource> continued_sources;  ///< Of the fit that it continues.
+  /// Fields that the earlier fit moved and this one does not: those that it takes from there, and
+  /// those for which it keeps its own.
+  std::vector<std::string> unfitted;
+  std::vector<std::string> kept;
+  std::string pinned_as_in;  ///< If not empty, its sites are pinned though it does not say so.
+  bool quadratic = false;    ///< Whether the file names the regulariser "smoothness".
   /// Whether it continues a fit from before weights came from the data, on that fit's objective.
   bool first_defaults = false;
   /// The coarse grid's stride: 1 for none. Without one, the widest that pays.
@@ -181,7 +192,9 @@ Syntax syntax_of(const std::filesystem::path& path);
 
 /// Both throw a bad-input Failure that names the key and the cause.
 JobFile read_job_file(const std::filesystem::path& path);
-JobFile parse_job(std::string_view text, Syntax syntax, Arrays arrays);
+/// With `misfit_only`, a fit becomes a gradient job whose loss is its misfit: its beats are settled
+/// as the fit's are, it has no unknowns, and it takes only the sources from `continue_from`.
+JobFile parse_job(std::string_view text, Syntax syntax, Arrays arrays, bool misfit_only = false);
 
 /// "2GiB", "500 MB" or "1048576" as bytes; nothing if it is no size.
 std::optional<std::uint64_t> parse_bytes(std::string_view text);

@@ -5,6 +5,7 @@
 #include <list>
 
 #include "base/numerics.hpp"
+#include "fit/starts.hpp"
 #include "formats/doubts/heart.hpp"
 #include "formats/doubts/stencil_survey.hpp"
 #include "formats/doubts/units.hpp"
@@ -14,6 +15,7 @@
 #include "formats/inputs/fit_coarse.hpp"
 #include "formats/inputs/fit_defaults.hpp"
 #include "formats/inputs/fit_sources.hpp"
+#include "formats/inputs/inside_starts.hpp"
 #include "formats/inputs/layout.hpp"
 #include "formats/inputs/parameters.hpp"
 #include "formats/inputs/regions.hpp"
@@ -180,17 +182,19 @@ class Preparation {
       block.emit(name, pieces[name] = std::move(piece));
     };
     for (BeatCutter& beat : beats_) beat.cut({block.id, block.cells, keep});
+    cut_inside_starts(file_, beats_, block);
     if (heart_) heart_->add(block.cells, padded, pieces);
   }
 
   void start_sources(const ForEachBlock& blocks) {
-    auto spec = file_.beats.begin();
+    std::size_t number = 0;
     for (BeatCutter& beat : beats_) {
-      if (has_sources_to_place(file_, *spec)) {
-        place_sources(*spec, beat.sample_times(blocks), file_, shelf_, job_.problem, site_notes_);
+      if (has_sources_to_place(file_, file_.beats[number])) {
+        place_sources(file_, number, beat.sample_times(blocks), shelf_, job_.problem, site_notes_);
+        drop_idle_inside_start(file_.beats[number], blocks);
         beat.take_stimuli(shelf_, job_.problem.grid);
       }
-      ++spec;
+      ++number;
     }
   }
 
@@ -233,10 +237,13 @@ class Preparation {
       const model::Beat& beat = job_.problem.beats[number];
       if (!beat.listed()) continue;
       job_.lists.resize(masks_.size());
-      auto sizes = job_.lists.begin();
-      for (const std::uint64_t size : sizes_.at(model::recorded_name(beat, number))) {
-        *sizes = {sizes->all + size, std::max(sizes->longest, size)};
-        ++sizes;
+      const std::string recorded = model::recorded_name(beat, number);
+      for (const std::string& name : {recorded, fit::inside_name(recorded)}) {
+        auto sizes = job_.lists.begin();
+        for (const std::uint64_t size : sizes_[name]) {
+          *sizes = {sizes->all + size, std::max(sizes->longest, size)};
+          ++sizes;
+        }
       }
     }
   }
@@ -260,7 +267,7 @@ class Preparation {
       problem.beats.push_back(beat.finish(problem, notes));
     }
     if (file_.kind == JobKind::fit) settle_fit(file_, beats_, job_, notes);
-    settle_sources(file_, beats_, job_);
+    const std::set<SourcePlace> continued = settle_sources(file_, beats_, job_);
     if (file_.kind == JobKind::fit) settle_coarse_grid(file_, shelf_, mask_, job_, notes);
     measure_lists();
     hints_.clear();
@@ -270,7 +277,8 @@ class Preparation {
       job_.provenance.speed_tables =
           tuning_ ? tuning_->tables : tables_for_result(file_, shelf_, problem, threads_);
     }
-    return {job_, parameters_->stable_step(), notes, shelf_.names(), shelf_.turned_names()};
+    return {job_,      parameters_->stable_step(), notes, shelf_.names(), shelf_.turned_names(), {},
+            continued, file_.fit.unfitted};
   }
 
   /// With conductivities for its velocities once they are tuned, and with its sources.

@@ -36,6 +36,9 @@ struct Prepared {
   std::vector<std::string> arrays;  ///< The names of those that it was made from.
   std::vector<std::string> turned;  ///< Of those, the ones that plain arrays may be indexed as.
   std::map<std::string, std::string> hashes;  ///< Of those, once record() has seen them.
+  /// What it takes from the fit that it continues: sources, and the fields that it does not fit.
+  std::set<SourcePlace> continued_sources;
+  std::vector<std::string> continued_fields;
 };
 
 /// Throws a bad-input Failure that names the key or file, the cause and a cell. `sink` may be

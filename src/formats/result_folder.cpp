@@ -68,8 +68,7 @@ void write_points(const Files& files, Result& result, int beat, const Canvases& 
     for (const fs::path& file : std::vector<fs::path>(fs::directory_iterator(files.path()), {})) {
       if (file.filename().string().starts_with(held_out + '.')) fs::remove(file);
     }
-    result.notes.push_back(
-        fmt::format("the points of beat {} are not listed: {}", beat, lost.what()));
+    note_lost_points(result, beat, lost);
   }
 }
 
@@ -90,7 +89,7 @@ void write_result_folder(const fs::path& folder, const Result& result, ArrayForm
                          int threads) {
   const Files files(folder, format);
   Canvases canvases;
-  for (const ResultArray& array : arrays_of(result)) {
+  for (const ResultArray& array : assembled_arrays(result)) {
     add_canvases(array, files.create(file_stem(array), frame_of(result.job.problem, array)),
                  canvases);
   }

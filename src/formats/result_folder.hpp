@@ -5,6 +5,7 @@
 #include <filesystem>
 #include <functional>
 #include <map>
+#include <set>
 #include <span>
 #include <string>
 #include <string_view>
@@ -45,9 +46,11 @@ struct Result {
   std::vector<std::string> notes;  ///< Prepared::notes, where they are known.
   /// A running fit's fields: Outcome::outputs and history are set, and there is no digest to check.
   bool preview = false;
+  std::set<int> unlisted;  ///< The beats whose recorded points were found to be lost.
 };
 
 /// One of a result's files: an output, or the three components of fitted fibres as its last axis.
+/// One that shows which points were held out has no outputs, and no part in the digest.
 struct ResultArray {
   std::string name;
   std::vector<std::string> outputs;
@@ -81,8 +84,8 @@ std::string_view name_of(Phase phase);
 std::string result_json(const Result& result);
 
 /// Writes each of arrays_of() to the memory under its name, in C order. It checks the digest as
-/// write_result_folder() does.
-void assemble_outputs(const Result& result, const std::map<std::string, std::span<double>>& arrays,
+/// write_result_folder() does, and likewise leaves out what shows a lost input.
+void assemble_outputs(Result& result, const std::map<std::string, std::span<double>>& arrays,
                       int threads = 0);
 
 }  // namespace adhex::formats

@@ -33,6 +33,14 @@ struct Ricker {
   double at(int step) const;
 };
 
+/// The sphere from which a fit first had a front enter. It leaves out the points that this paces.
+struct Entrance {
+  Point center{};
+  double radius = 0;
+  Point site{};  ///< The given or found centre, whose place it takes.
+  ADHEX_FIELDS(center, radius, site)
+};
+
 /// What makes a sphere a source: see sources.hpp.
 struct Smooth {
   double start = 0;  ///< ms
@@ -43,8 +51,9 @@ struct Smooth {
   Point hi{};
   bool found = false;          ///< Whether its place came from the recording.
   std::optional<Point> given;  ///< The job file's centre, if a fit starts from another.
-  ADHEX_FIELDS(start, duration, speed, edge, lo, hi, found, given)
-  std::uint32_t unwritten_fields() const { return given ? 0 : 1; }
+  std::optional<Entrance> entrance;
+  ADHEX_FIELDS(start, duration, speed, edge, lo, hi, found, given, entrance)
+  std::uint32_t unwritten_fields() const { return entrance ? 0 : given ? 1 : 2; }
 };
 
 struct Stimulus {

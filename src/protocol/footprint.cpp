@@ -139,7 +139,9 @@ Footprint footprint_of_cells(const Job& job, const model::BlockInfo& block, std:
   // room beside the optimiser's, for the fields, their trust, truths, errors and ends.
   const std::uint64_t for_ending = (job.kind == JobKind::fit ? 3 * problem.beats.size() : 0) +
                                    (job.fit.members > 0 ? 6 * wanted + 1 : 0);
-  const std::uint64_t outputs = problem.beats.size() + wanted + for_ending;
+  // With several starts it keeps the best one's fields, and copies of the stand-ins for inputs.
+  const std::uint64_t for_starts = job.fit.inside.empty() ? 0 : wanted + 3 * job.fit.inside.size();
+  const std::uint64_t outputs = problem.beats.size() + wanted + for_ending + for_starts;
   const std::uint64_t kept = job.kind == JobKind::fit ? fit::most_registers(job.fit) : 0;
 
   const std::uint64_t geometry =

@@ -5,6 +5,7 @@
 #include "base/codec.hpp"
 #include "fit/coarse_grid.hpp"
 #include "fit/error_bars.hpp"
+#include "fit/starts.hpp"
 #include "model/band/premises.hpp"
 #include "model/equation.hpp"
 #include "model/larchmont.hpp"
@@ -175,6 +176,32 @@ void validate_beats(const Job& job, const model::EquationInfo& equation) {
   }
 }
 
+void validate_ranges(const std::vector<fit::SourceRange>& ranges) {
+  for (const fit::SourceRange& range : ranges) {
+    positive("the unit of a source's number", range.unit);
+    if (!(range.bounds[0] <= range.first && range.first <= range.bounds[1] && range.longest >= 0 &&
+          std::isfinite(range.first)))
+      bad_input("a source's number lies outside its bounds");
+  }
+}
+
+void validate_inside_starts(const Job& job) {
+  const model::Problem& problem = job.problem;
+  int least = 0;
+  for (const fit::InsideStart& inside : job.fit.inside) {
+    within("the beat of a second start", inside.beat, least,
+           static_cast<int>(problem.beats.size()) - 1);
+    least = inside.beat + 1;
+    if (inside.first_number != first_number(problem, inside.beat) ||
+        inside.first_number + inside.sources.size() != first_number(problem, least))
+      bad_input("a second start's sources are not those of its beat");
+    validate_ranges(inside.sources);
+    for (const std::string& input : fit::inputs_of_start(inside.beat)) {
+      if (job.inputs.contains(input)) require_input(job, fit::inside_name(input));
+    }
+  }
+}
+
 void validate_sources(const Job& job, model::ReadoutKind readout) {
   const Values numbers = numbers_of(job.problem);
   within("the number of stimuli that are not pinned", numbers.size() / model::source_numbers,
@@ -192,11 +219,8 @@ void validate_sources(const Job& job, model::ReadoutKind readout) {
   if (job.kind != JobKind::fit) return;
   if (!std::ranges::equal(job.fit.sources, numbers, {}, &fit::SourceRange::first))
     bad_input("the fit's sources are not those of its beats");
-  for (const fit::SourceRange& range : job.fit.sources) {
-    positive("the unit of a source's number", range.unit);
-    if (!(range.bounds[0] <= range.first && range.first <= range.bounds[1] && range.longest >= 0))
-      bad_input("a source's number lies outside its bounds");
-  }
+  validate_ranges(job.fit.sources);
+  validate_inside_starts(job);
 }
 
 void validate_size(const Job& job) {

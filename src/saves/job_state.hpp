@@ -7,6 +7,7 @@
 
 #include "base/exact_sum.hpp"
 #include "fit/error_bars.hpp"
+#include "fit/starts.hpp"
 #include "model/problem.hpp"
 #include "protocol/outcome.hpp"
 #include "schedule/segments.hpp"
@@ -55,6 +56,14 @@ struct Ending {
                members, loss)
 };
 
+/// A fit that searches from several starts, until it has an Ending. See fit/starts.hpp.
+struct Contest {
+  std::vector<fit::Tried> tried;
+  Ending best;  ///< Of those. Its registers have their fit::tried_name().
+  std::vector<std::vector<std::uint64_t>> set_aside;  ///< Of the same, as in a JobState.
+  ADHEX_FIELDS(tried, best, set_aside)
+};
+
 struct JobState {
   int evaluations = 0;     ///< Finished ones.
   sweep::Receipt receipt;  ///< Theirs.
@@ -72,9 +81,10 @@ struct JobState {
   std::vector<Capture> at_guess;  ///< Of each beat of a fit.
   /// The job's gradient was too small for its beats to sleep, and is being computed again.
   bool repeats_densely = false;
+  std::optional<Contest> contest;  ///< From the end of its first search.
   ADHEX_FIELDS(evaluations, receipt, optimiser, evaluation, earlier_effort, set_aside, segments,
                depth, dense_reruns, has_large_checkpoints, standing, ending, at_guess,
-               repeats_densely)
+               repeats_densely, contest)
 };
 
 Bytes encode_state(const JobState& state);

@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "fit/registers.hpp"
+#include "fit/starts.hpp"
 #include "model/larchmont.hpp"
 #include "model/sources.hpp"
 
@@ -102,7 +103,8 @@ void Block::build(const Bytes& mask, const Hosts& hosts) {
 void Block::check_size(const std::string& input, const Values& values) const {
   for (int beat = 0; beat < std::ssize(problem_->beats); ++beat) {
     const model::Beat& given = problem_->beats[beat];
-    if (given.listed() && input == model::recorded_name(given, beat)) return;
+    const std::string recorded = model::recorded_name(given, beat);
+    if (given.listed() && (input == recorded || input == fit::inside_name(recorded))) return;
   }
   const std::size_t size = model::piece_size(*problem_, input, *cells_);
   if (values.size() != size) {

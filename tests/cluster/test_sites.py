@@ -110,7 +110,7 @@ def test_a_front_enters_from_outside_and_a_forward_job_repeats_it(beat: Keys) ->
     (source,) = sources(result)
     assert result["error"] < 0.15
     assert miss(source, (-3, -2, 0)) < 1
-    assert any("enters from outside" in note for note in result["notes"])
+    assert any("may enter from outside" in note for note in result["notes"])
 
     field = str(result["folder"] / "sigma_l.npy")
     forward = sheet(
@@ -127,10 +127,12 @@ def test_unknown_anisotropy_neither_hides_nor_feigns_a_front_from_outside(
     site: tuple[float, ...], window: int
 ) -> None:
     truth = sheet(beat=[{"stimulus": [pace(site)]}], tissue={"sigma_l": 0.4, "sigma_t": 0.14})
-    job = fit_to(activation(truth)[window:], {}, iterations=0)
+    job = fit_to(activation(truth)[window:], {}, iterations=10)
     bounds = {"sigma_l": [0.05, 0.5], "sigma_t": [0.05, 0.5]}
     job["fit"] |= {"parameters": list(bounds), "bounds": bounds}
-    assert (sources(run(job))[0]["speed"] is not None) == (window > 0)
+    result = run(job)
+    assert ("may enter from outside" in str(result["notes"])) == (window > 0)
+    assert ("entrance" in sources(result)[0]) == (window > 0)
 
 
 @pytest.mark.parametrize("window", [0, 16])

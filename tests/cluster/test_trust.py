@@ -63,7 +63,7 @@ def test_trust_is_high_where_recorded_half_on_the_way_and_none_beyond(fit: Keys)
 def test_a_short_fit_has_the_trust_of_its_data(iterations: int) -> None:
     trust = arrays(fit_of(window(), iterations=iterations, noise=0.2))["trust"]
     assert np.median(trust[13:22]) > 0.85
-    assert trust[13:22].min() > 0.6
+    assert trust[13:22].min() > 0.65
     assert trust[32:].max() < 0.1
 
 

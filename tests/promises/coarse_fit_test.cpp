@@ -7,6 +7,7 @@
 #include "fit/trust.hpp"
 #include "model/sources.hpp"
 #include "promises/rig.hpp"
+#include "promises/sources_seen.hpp"
 
 namespace adhex::testing {
 namespace {
@@ -144,24 +145,28 @@ TEST_P(ErrorBars, NeitherNodesNorTeamsNorGoingOnFromEverySaveChangeABit) {
 INSTANTIATE_TEST_SUITE_P(OnEitherGrid, ErrorBars, ::testing::Bool());
 
 TEST(CoarseFit, ItsSourcesSurviveGoingOnFromEverySave) {
+  SourcesSeen calm_sources;
   Rig calm(coarse_fit(3, true), 1);
-  calm.run();
+  calm.run([&] {
+    if (calm.progress) calm_sources(*calm.progress);
+    return false;
+  });
   const Outcome& expected = calm.outcome.value();
   ASSERT_FALSE(expected.history[1].has_gradient);
-  Rig passed(coarse_fit(3, true), 1);
-  passed.run([&] { return passed.progress && passed.progress->history.size() == 2; });
-  const Values first = numbers_of(passed.job.problem);
-  ASSERT_EQ(passed.progress.value().history.at(1).sources.size(), first.size());
-  EXPECT_NE(passed.progress->history[1].sources, first);
-  EXPECT_TRUE(passed.progress->history[0].sources.empty());
+  ASSERT_EQ(calm_sources.by_iteration.size(), expected.history.size());
+  EXPECT_EQ(calm_sources.by_iteration.at(0), numbers_of(calm.job.problem));
+  EXPECT_NE(calm_sources.by_iteration.at(1), calm_sources.by_iteration.at(0));
 
+  SourcesSeen sources;
   Rig rig(coarse_fit(3, true), 3);
   for (Epoch epoch = 1; !rig.outcome && !rig.refusal; ++epoch) {
     rig.teams = 1 + static_cast<int>(epoch % 2);
     if (epoch % 3 == 0) rig.restart(epoch % 2);
     rig.assign();
     rig.run([&] { return rig.progress && rig.progress->epoch == epoch; });
+    if (rig.progress) sources(*rig.progress);
   }
+  EXPECT_EQ(sources.by_iteration, calm_sources.by_iteration);
   EXPECT_EQ(rig.outcome.value().digest, expected.digest);
 }
 

@@ -5,7 +5,10 @@
 
 #include "base/codec.hpp"
 #include "base/planted.hpp"
+#include "fit/lbfgs.hpp"
+#include "fit/starts.hpp"
 #include "promises/rig.hpp"
+#include "promises/sources_seen.hpp"
 
 namespace adhex::testing {
 namespace {
@@ -50,14 +53,15 @@ Outcome undisturbed(JobKind kind) {
 }
 
 /// Goes on from every save, on other nodes and in other teams.
-Outcome disturbed(JobKind kind) {
+Outcome disturbed(const CutJob& job, const std::function<void(const Progress&)>& see = {}) {
   sim::Random random(2);
-  Rig rig(with_sources(kind), 3);
+  Rig rig(job, 3);
   for (Epoch epoch = 1; !rig.outcome && !rig.refusal; ++epoch) {
     rig.teams = random.between(1, 2);
     if (epoch % 3 == 0) rig.restart(random.between(0, 2));
     rig.assign();
     rig.run([&] { return rig.progress && rig.progress->epoch == epoch; });
+    if (see && rig.progress) see(*rig.progress);
   }
   EXPECT_TRUE(rig.troubles.empty());
   EXPECT_GT(rig.outcome.value().recoveries.size(), 15U);
@@ -68,23 +72,100 @@ TEST(Sources, TheirGradientSurvivesACrashAfterEverySave) {
   const Outcome calm = undisturbed(JobKind::gradient);
   ASSERT_EQ(calm.source_gradient.size(), 3U * model::source_numbers);
   EXPECT_EQ(std::ranges::count(calm.source_gradient, 0.0), 2);  // The speed counts only outside.
-  const Outcome crashed = disturbed(JobKind::gradient);
+  const Outcome crashed = disturbed(with_sources(JobKind::gradient));
   EXPECT_EQ(crashed.source_gradient, calm.source_gradient);
   EXPECT_EQ(crashed.digest, calm.digest);
 
   const PlantBug plant("restore-forgets-sources");
-  EXPECT_NE(disturbed(JobKind::gradient).digest, calm.digest);
+  EXPECT_NE(disturbed(with_sources(JobKind::gradient)).digest, calm.digest);
 }
 
 TEST(Sources, TheirFitSurvivesACrashAfterEverySave) {
-  const Outcome calm = undisturbed(JobKind::fit);
+  SourcesSeen calm_sources;
+  Rig rig(with_sources(JobKind::fit), 1);
+  rig.run([&] {
+    if (rig.progress) calm_sources(*rig.progress);
+    return false;
+  });
+  const Outcome& calm = rig.outcome.value();
   ASSERT_EQ(calm.history.size(), 4U);
-  const Values first = numbers_of(with_sources(JobKind::fit).job.problem);
+  const Values first = numbers_of(rig.job.problem);
   ASSERT_EQ(calm.history.back().sources.size(), first.size());
   EXPECT_NE(calm.history.back().sources, first);
-  const Outcome crashed = disturbed(JobKind::fit);
+  SourcesSeen sources;
+  const Outcome crashed = disturbed(with_sources(JobKind::fit), std::ref(sources));
+  ASSERT_EQ(calm_sources.by_iteration.size(), 4U);
+  EXPECT_EQ(calm_sources.by_iteration.at(0), first);
+  EXPECT_EQ(sources.by_iteration, calm_sources.by_iteration);
   EXPECT_EQ(encode(crashed.history).view(), encode(calm.history).view());
   EXPECT_EQ(crashed.digest, calm.digest);
+}
+
+/// Both beats with sources have a second start. There, the recording of the beats in `better` is
+/// the job's own, and in the first start it is spoilt; for the others it is the other way round.
+CutJob with_starts(const fit::InsideBeats& better) {
+  CutJob cut = with_sources(JobKind::fit);
+  Job& job = cut.job;
+  job.fit.iterations = 1;
+  for (const int beat : {0, 2}) {
+    const auto first = static_cast<std::uint32_t>(first_number(job.problem, beat));
+    const auto ranges = std::span(job.fit.sources).first(first_number(job.problem, beat + 1));
+    job.fit.inside.push_back({beat, first, {ranges.begin() + first, ranges.end()}});
+    job.fit.inside.back().sources.front().first += 0.1;
+    for (const std::string& name : fit::inputs_of_start(beat)) {
+      if (job.inputs.contains(name)) job.inputs[fit::inside_name(name)] = job.inputs[name];
+    }
+    const std::string name = model::observed_name(beat);
+    for (Hash& content : job.inputs.at(better.contains(beat) ? name : fit::inside_name(name))) {
+      Values times = cut.pieces.at(content).to_vector<double>();
+      for (std::size_t i = 0; i < times.size(); i += 2) times[i] += 30;
+      const Bytes piece = Bytes::adopt(std::move(times));
+      cut.pieces[content = content_hash(piece)] = piece;
+    }
+  }
+  validate(job);
+  return cut;
+}
+
+class Starts : public ::testing::TestWithParam<fit::InsideBeats> {};
+
+TEST_P(Starts, TheBestGivesTheBitsOfAFitFromItAloneThroughACrashAfterEverySave) {
+  CutJob alone = with_starts(GetParam());
+  Job& job = alone.job;
+  job.fit = fit::started_from(job.fit, GetParam());
+  job.fit.inside.clear();
+  place_sources(fit::first_sources(job.fit), job.problem);
+  for (const int beat : GetParam()) {
+    const std::string name = model::observed_name(beat);
+    job.inputs[name] = job.inputs.at(fit::inside_name(name));
+  }
+  Rig calm(alone, 1);
+  calm.run();
+
+  double least = INFINITY;
+  const Outcome crashed = disturbed(with_starts(GetParam()), [&](const Progress& saved) {
+    if (saved.history.empty()) return;
+    EXPECT_LE(saved.history.back().loss, std::exchange(least, saved.history.back().loss));
+    for (const Output& field : saved.preview) EXPECT_NE(saved.manifest.find(field.item), nullptr);
+  });
+  EXPECT_EQ(crashed.history.back().inside, GetParam());
+  EXPECT_EQ(crashed.digest, calm.outcome.value().digest);
+}
+
+INSTANTIATE_TEST_SUITE_P(Sources, Starts,
+                         ::testing::Values(fit::InsideBeats{0, 2}, fit::InsideBeats{},
+                                           fit::InsideBeats{2}));
+
+TEST(Sources, AFitThatIsStoppedBetweenItsStartsKeepsTheBestAndSaysSo) {
+  for (const int evaluation : {1, 3}) {
+    Rig rig(with_starts({0, 2}), 2);
+    rig.run([&] { return rig.progress && rig.progress->position.evaluation == evaluation; });
+    rig.stop_fit();
+    rig.run();
+    EXPECT_EQ(rig.outcome.value().history.back().inside, (fit::InsideBeats{0, 2}));
+    EXPECT_NE(rig.outcome->verdict.find("before it knew whether a front enters"),
+              std::string::npos);
+  }
 }
 
 TEST(Sources, ASaveHasThoseOfItsLastIterationOnly) {

@@ -122,7 +122,7 @@ def test_a_fits_function_sets_wrong_annotations_aside(local: adhex.Cluster) -> N
     def job(observed: Array) -> adhex.Job:
         beats = [{"stimulus": [pace()], "observed": observed}] * 2
         fit = {"parameters": ["sigma_l"], "bounds": {"sigma_l": [0.05, 0.4]}, "iterations": 0}
-        return adhex.Job(sheet(kind="fit", beat=beats, fit=fit))
+        return adhex.Job(sheet(kind="fit", beat=beats, fit=fit | {"pinned": True}))
 
     loss, slope = adhex.value_and_grad(job(wrong), ["sigma_l"], local)([0.21])
     without = adhex.value_and_grad(job(missing), ["sigma_l"], local)([0.21])

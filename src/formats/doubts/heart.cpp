@@ -109,8 +109,9 @@ class Examination {
     raise(doubt_weak_stimulus(beat));
     if (survey_.is_divided()) raise(doubt_cut_off_tissue(beat));
     raise(doubt_repeated_activation(beat));
-    const std::optional<Doubt> backward = doubt_direction(beat);
-    raise(backward ? backward : doubt_mirror_image(beat));
+    const Pacing given = beat.as_given();
+    const std::optional<Doubt> backward = doubt_direction(given);
+    raise(backward ? backward : doubt_mirror_image(given));
     raise(doubt_clock(beat));
     raise(doubt_short_run(beat));
   }

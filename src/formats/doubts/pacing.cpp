@@ -3,6 +3,8 @@
 #include <cmath>
 #include <span>
 
+#include "model/sources.hpp"
+
 namespace adhex::formats {
 namespace {
 
@@ -114,6 +116,22 @@ Pacing::Pacing(const model::Problem& problem, int number, const BeatSpec& spec,
   if (sites.empty() || !tissue.conducts() || one_number) return;
   for (const RecordedTime& time : found.times.items()) arrivals.push_back(arrival_of(time, *this));
   for (const RecordedTime& time : paced) at_sites.push_back(arrival_of(time, *this));
+}
+
+Pacing Pacing::as_given() const {
+  Pacing given = *this;
+  for (Site& site : given.sites) {
+    const std::optional<model::Smooth>& smooth = site.stimulus.smooth;
+    if (!smooth || !smooth->given) continue;
+    site.stimulus.center = *smooth->given;
+    if (smooth->entrance) site.cells = {site.stimulus.center};
+    const std::vector<StimulusSpec>& written = spec.inside.empty() ? spec.stimuli : spec.inside;
+    model::Stimulus timed = std::ranges::find(written, site.key, &StimulusSpec::key)->stimulus;
+    lay_source_on_steps(problem, timed);
+    site.start = timed.first_step * problem.dt;
+  }
+  for (Arrival& arrival : given.arrivals) arrival = arrival_of(arrival, given);
+  return given;
 }
 
 std::vector<Arrival> Pacing::in_sight(const std::vector<Arrival>& some, std::size_t most) const {

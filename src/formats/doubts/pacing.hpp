@@ -31,6 +31,9 @@ struct Pacing {
   Pacing(const model::Problem& problem, int number, const BeatSpec& spec, const BeatCutter& cutter,
          const Survey& survey, const TypicalTissue& tissue);
 
+  /// With each site where the job file has it, though a fit may start from elsewhere.
+  Pacing as_given() const;
+
   /// ms on the simulation's clock. It means nothing if the offset is fitted.
   double simulated(const RecordedTime& recorded) const { return recorded.time - beat.offset; }
 

@@ -58,10 +58,24 @@ class Suspect {
     return marked_.size() > 4 * most;
   }
 
-  /// Paced cells may well share the first time, if that is not before their stimulus.
+  /// Paced cells may well share the first time, if that is not before their stimulus, nor long
+  /// before the next.
   bool is_heaped() const {
     if (value_ > times_.back()) return is_frequent();
-    return is_minus_one() && times_.front() >= 0 && gap() > -value_ && is_frequent();
+    if (value_ > times_.front() || !is_frequent()) return false;
+    return (is_minus_one() && times_.front() >= 0 && gap() > -value_) || gap() > longest_lead();
+  }
+
+  /// ms by which the marked points could truly be ahead of all others: twice the time for which a
+  /// site is paced, and in which its front rises and gets from them to the next.
+  double longest_lead() const {
+    const Arrival& next = *std::ranges::min_element(others_, {}, &Arrival::time);
+    const double way = std::ranges::min(values_of(marked_, [&](const Arrival& mark) {
+      return distance_between(mark.position, next.position, pacing_.problem.grid);
+    }));
+    const StimulusSpec& paced =
+        *std::ranges::max_element(pacing_.spec.stimuli, {}, &StimulusSpec::duration);
+    return 2 * (paced.duration + pacing_.tissue.upstroke() + way / pacing_.tissue.slowest());
   }
 
   /// The share of the other times that lie between the value and the time nearest to `mark`.

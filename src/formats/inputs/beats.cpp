@@ -68,6 +68,11 @@ bool has_times(const model::Beat& beat) {
   return beat.observation == Observation::map || beat.observation == Observation::electrodes;
 }
 
+/// A found site is no electrode, and its size is fitted to the points round it.
+bool decides_times(const model::Beat& beat, const model::Stimulus& stimulus, bool may_enter) {
+  return fit::sets_aside(beat) && (may_enter || !stimulus.smooth || !stimulus.smooth->found);
+}
+
 /// The usual recorded time, if that is so far from the run that digits are lost.
 double clock_of(const RecordedTimes& times, const model::Problem& problem) {
   constexpr double far = 1000;  // ms
@@ -180,12 +185,25 @@ void BeatCutter::take_electrodes(const FieldSpec& spec, ArrayShelf& shelf,
 void BeatCutter::cut_times(const Block& block, RecordedTimes& into) const {
   PacedCells paced(block.cells);
   for (const Source& source : sources_) {
-    if (!fit::sets_aside(beat_)) break;
-    // A found site is no electrode, and its size is fitted to the points round it.
-    if (source.stimulus.smooth && source.stimulus.smooth->found && !source.may_enter) continue;
+    if (!decides_times(beat_, source.stimulus, source.may_enter)) continue;
     source.region ? paced.add_region(*source.region)
                   : paced.add_shape(with_slack(source.stimulus, block.cells.grid()));
   }
+  cut_times(block, paced, into);
+}
+
+void BeatCutter::cut_times_paced_by(const std::vector<StimulusSpec>& spheres,
+                                    const Block& block) const {
+  PacedCells paced(block.cells);
+  for (const StimulusSpec& spec : spheres) {
+    if (decides_times(beat_, spec.stimulus, spec.speed.has_value()))
+      paced.add_shape(with_slack(spec.stimulus, block.cells.grid()));
+  }
+  RecordedTimes uncounted(beat_, number_, false);
+  cut_times(block, paced, uncounted);
+}
+
+void BeatCutter::cut_times(const Block& block, const PacedCells& paced, RecordedTimes& into) const {
   if (observed_) return into.cut_map(*observed_, weights_, mask_, paced, block);
   const auto held = electrodes_.find(block.id);
   into.cut_electrodes(held == electrodes_.end() ? std::vector<model::Electrode>() : held->second,

@@ -27,6 +27,8 @@ class BeatCutter {
   void take_stimuli(ArrayShelf& shelf, const Grid& grid);
 
   void cut(const Block& block);
+  /// The recorded times alone, as they would be with these spheres for its stimuli.
+  void cut_times_paced_by(const std::vector<StimulusSpec>& spheres, const Block& block) const;
 
   /// Once all blocks are cut and the time step is known: the beat, if it is sound as a whole.
   model::Beat finish(const model::Problem& problem, Notes& notes) const;
@@ -73,6 +75,7 @@ class BeatCutter {
   /// For `verify`, which needs some loss to test.
   void take_own_cotangent(ArrayShelf& shelf, const Grid& grid);
   void cut_times(const Block& block, RecordedTimes& into) const;
+  void cut_times(const Block& block, const PacedCells& paced, RecordedTimes& into) const;
   model::Stimulus settled(const StimulusSpec& spec, const Source& source,
                           const model::Problem& problem) const;
   void finish_times(model::Beat& beat, Notes& notes) const;

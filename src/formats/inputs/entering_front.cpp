@@ -134,7 +134,7 @@ class Cones {
     for (const TimedPoint& point : points_) {
       const Row row = row_of(point, tip);
       for (int i = 0; i <= terms; ++i) {
-        for (int j = 0; j <= terms; ++j) products[i][j] += row[i] * row[j];
+        for (int j = 0; j <= terms; ++j) products[i][j] += point.weight * row[i] * row[j];
       }
     }
     for (int pivot = 0; pivot < used_terms; ++pivot) {

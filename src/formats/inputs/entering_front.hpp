@@ -2,7 +2,7 @@
 //
 // A fit can't find that out by small steps: a source that has just left the window explains such a
 // front worse than one on its edge. So cones are fitted to the times first, with their tips
-// anywhere.
+// anywhere. That is only a guess: see fit/starts.hpp.
 #pragma once
 
 #include <optional>

@@ -21,13 +21,14 @@ constexpr double first_deviations = 2;
 
 using Links = std::vector<std::vector<std::uint32_t>>;
 
-/// Of the times from their neighbours' means, as the deviation of normal noise.
+/// Of the times from their neighbours' means, as the deviation of normal noise at a weight of 1.
 double noise_of(const std::vector<TimedPoint>& points, const std::vector<fit::Neighbours>& near) {
   Values sizes;
   for (std::size_t i = 0; i < points.size(); ++i) {
     double sum = 0;
     for (const std::uint32_t j : near[i]) sum += points[j].time;
-    sizes.push_back(std::abs(points[i].time - sum / fit::neighbour_count));
+    sizes.push_back(std::sqrt(points[i].weight) *
+                    std::abs(points[i].time - sum / fit::neighbour_count));
   }
   return 1.4 * median(std::move(sizes));
 }
@@ -60,7 +61,7 @@ class Patches {
     const Patch ended = std::move(patches_[junior]);
     const double now = points_[later].time;
     if (ended.has_begun()) found_.push_back({site_of(ended), now - ended.begins});
-    if (now > kept.begins + first_deviations * noise_) return;
+    if (now > kept.begins + first_deviations * noise_at(points_[later])) return;
     kept.first.insert(kept.first.end(), ended.first.begin(), ended.first.end());
     if (!kept.has_begun() && kept.first.size() >= least_points) kept.begins = now;
   }
@@ -74,8 +75,9 @@ class Patches {
     std::ranges::stable_sort(left, {}, [](const Earliest& one) { return one.at.time; });
     const double span = robust_span(values_of(points_, &TimedPoint::time));
     for (Earliest& one : found_)
-      one.distinct = one.lead > std::max(least_deviations * noise_, least_share * span);
-    std::ranges::stable_sort(found_, std::greater(), &Earliest::lead);
+      one.distinct = one.lead > std::max(least_deviations * noise_at(one.at), least_share * span);
+    std::ranges::stable_sort(found_, std::greater(),
+                             [](const Earliest& one) { return std::pair(one.distinct, one.lead); });
     left.front().distinct = true;
     found_.insert(found_.begin(), left.front());
     const auto doubtful = std::ranges::find(found_, false, &Earliest::distinct);
@@ -89,6 +91,8 @@ class Patches {
     double begins = INFINITY;
     bool has_begun() const { return std::isfinite(begins); }
   };
+
+  double noise_at(const TimedPoint& point) const { return noise_ / std::sqrt(point.weight); }
 
   std::uint32_t root(std::uint32_t point) {
     while (parents_[point] != point) point = parents_[point] = parents_[parents_[point]];
@@ -105,7 +109,8 @@ class Patches {
           median(values_of(patch.first, [&](auto i) { return points_[i].position[axis]; }));
     }
     const auto way = [&](auto i) { return distance(points_[i].position, middle); };
-    return {points_[std::ranges::min(patch.first, {}, way)].position, patch.begins};
+    return {points_[std::ranges::min(patch.first, {}, way)].position, patch.begins,
+            median(values_of(patch.first, [&](auto i) { return points_[i].weight; }))};
   }
 
   const std::vector<TimedPoint>& points_;

@@ -10,6 +10,7 @@ namespace adhex::formats {
 struct TimedPoint {
   Point position{};
   double time = 0;
+  double weight = 1;  ///< Its noise goes as this to the power -1/2.
 };
 
 struct Earliest {
@@ -20,7 +21,7 @@ struct Earliest {
 };
 
 /// The first of all comes first, and the others by their lead. One or two wrongly early points make
-/// none. `points` is not empty.
+/// none. `points` is not empty, and their weights' mean is about 1.
 std::vector<Earliest> find_earliest(const std::vector<TimedPoint>& points);
 
 }  // namespace adhex::formats

@@ -107,6 +107,17 @@ std::vector<std::vector<TimedPoint>> shares_of(const BeatSpec& beat,
   return shares;
 }
 
+/// Makes the weights' mean 1, and drops the points that all together have next to no say in the
+/// loss. They could hold any times.
+void keep_telling(std::vector<TimedPoint>& points) {
+  constexpr double least_weight = 0.01;
+  double mean = 0;
+  for (const TimedPoint& point : points) mean += point.weight;
+  mean /= static_cast<double>(points.size());
+  for (TimedPoint& point : points) point.weight /= mean;
+  std::erase_if(points, [](const TimedPoint& point) { return point.weight < least_weight; });
+}
+
 /// The charge of a sphere over that of the source which takes its place.
 double charge_ratio(const model::Stimulus& source, const Grid& grid) {
   const Index middle = nearest_cell(grid, source.center);
@@ -130,9 +141,31 @@ double charge_ratio(const model::Stimulus& source, const Grid& grid) {
 
 class Placer {
  public:
-  Placer(BeatSpec& beat, const std::vector<TimedPoint>& points, const JobFile& file,
-         ArrayShelf& shelf, const model::Problem& problem)
-      : beat_(beat), points_(points), file_(file), shelf_(shelf), problem_(problem) {}
+  Placer(JobFile& file, std::size_t beat, const std::vector<TimedPoint>& points, ArrayShelf& shelf,
+         const model::Problem& problem)
+      : number_(beat),
+        beat_(file.beats[beat]),
+        points_(points),
+        file_(file),
+        shelf_(shelf),
+        problem_(problem) {}
+
+  /// Without a look at the tissue or the recording.
+  void add_sites_found_earlier() {
+    while (const EarlierSource* earlier = earlier_source(beat_.stimuli.size())) {
+      if (!earlier->found) break;
+      const Values& numbers = earlier->numbers;
+      const Point site =
+          earlier->entrance ? earlier->entrance->site : Point{numbers[0], numbers[1], numbers[2]};
+      beat_.stimuli.push_back(found_source(site, numbers[model::source_start],
+                                           numbers[model::source_radius], earlier->amplitude));
+    }
+    if (!beat_.stimuli.empty() && !file_.fit.continued_sources.empty()) return;
+    bad_input(
+        "{}: a function finds no sites. Run the fit, and give its result as fit.continue_from; or "
+        "give stimuli, and fit.pinned = true",
+        beat_.key);
+  }
 
   void add_found_sites(Notes& notes) {
     std::vector<Earliest> sites = find_earliest(points_);
@@ -156,27 +189,67 @@ class Placer {
   void let_fronts_enter(Notes& notes) {
     const double slowness = apparent_slowness(beat_, points_);
     auto shares = shares_of(beat_, points_, slowness);
+    for (StimulusSpec& spec : beat_.stimuli) {
+      if (!spec.pinned && !spec.speed) spec.stimulus.smooth.value().speed = 1 / slowness;
+    }
+    const std::vector<StimulusSpec> inside = beat_.stimuli;
     for (std::size_t i = 0; i < shares.size(); ++i) {
       StimulusSpec& spec = beat_.stimuli[i];
       if (spec.pinned || spec.speed) continue;
-      spec.stimulus.smooth.value().speed = 1 / slowness;
-      const auto front =
-          entering_front(spec.stimulus, std::move(shares[i]), front_shape(spec.stimulus.center),
-                         diagonal_of(problem_.grid));
-      if (!front) continue;
-      if (const auto zero = known_zero()) spec.start = std::max(front->time - *zero, 0.0);
-      spec.speed = 1 / front->slowness;
-      spec.unpinned_by_default = false;
-      const Point given = std::exchange(spec.stimulus.center, front->center);
-      spec.stimulus.smooth = smooth_of(spec, problem_.grid, file_.grid.mask.has_value());
-      if (!spec.found) spec.stimulus.smooth->given = given;
+      if (!enter_as_earlier(spec, earlier_source(i))) enter_by_cone(spec, std::move(shares[i]));
+      if (!spec.speed || file_.fit.misfit_only) continue;
+      beat_.inside = inside;
       notes.push_back(fmt::format(
-          "{}: the recorded front enters from outside the grid, so the fit starts from {} mm",
-          spec.key, describe(front->center)));
+          "{}: the recorded front may enter from outside the grid, so the fit also starts from {} "
+          "mm, and keeps the better result",
+          spec.key, describe(spec.stimulus.center)));
     }
   }
 
  private:
+  const EarlierSource* earlier_source(std::size_t stimulus) const {
+    const auto found = file_.fit.continued_sources.find({number_, stimulus});
+    return found == file_.fit.continued_sources.end() ? nullptr : &found->second;
+  }
+
+  /// The earlier fit's entrance leaves out the same points, which a new cone might not.
+  bool enter_as_earlier(StimulusSpec& spec, const EarlierSource* earlier) const {
+    if (earlier == nullptr || !earlier->entrance || earlier->numbers.size() <= model::source_speed)
+      return false;
+    const model::Entrance& entrance = *earlier->entrance;
+    if (!earlier->given_alike &&
+        distance(spec.stimulus.center, entrance.site) > 2 * spec.stimulus.radius)
+      return false;
+    if (spec.found) spec.stimulus.radius = entrance.radius;
+    // 0.2.0 raised no entering front's amplitude.
+    if (earlier->amplitude == spec.stimulus.amplitude) spec.unpinned_by_default = false;
+    spec.start = earlier->numbers[model::source_start];
+    enter(spec, entrance.center, earlier->numbers[model::source_speed]);
+    return true;
+  }
+
+  /// The cone depends on the tissue, so a function of the tissue would have a wrong gradient.
+  void enter_by_cone(StimulusSpec& spec, std::vector<TimedPoint> points) const {
+    if (file_.fit.misfit_only) return;
+    const auto front =
+        entering_front(spec.stimulus, std::move(points), front_shape(spec.stimulus.center),
+                       diagonal_of(problem_.grid));
+    if (!front) return;
+    if (const auto zero = known_zero()) spec.start = std::max(front->time - *zero, 0.0);
+    enter(spec, front->center, 1 / front->slowness);
+  }
+
+  /// Both starts have one amplitude, which is no number of a source.
+  void enter(StimulusSpec& spec, const Point& center, double speed) const {
+    if (std::exchange(spec.unpinned_by_default, false)) keep_charge(spec.stimulus, problem_.grid);
+    spec.speed = speed;
+    const Point site = std::exchange(spec.stimulus.center, center);
+    model::Smooth& smooth =
+        spec.stimulus.smooth.emplace(smooth_of(spec, problem_.grid, file_.grid.mask.has_value()));
+    smooth.entrance = {center, spec.stimulus.radius, site};
+    if (!spec.found) smooth.given = site;
+  }
+
   /// The time that a site which starts with the run would have in the recording.
   std::optional<double> known_zero() const {
     if (!beat_.offset_given || beat_.fit_offset) return std::nullopt;
@@ -204,13 +277,17 @@ class Placer {
     const double spread = diffusivity > 0 ? std::sqrt(diffusivity * time) : 0;
     const double radius = std::max(found_radius * spread, 2 * widest_spacing(problem_.grid));
     const double rest = equation_of(problem_).info().states.front().initial;
-    StimulusSpec spec{
-        .key = fmt::format("{}'s site near {} mm", beat_.key, describe(position)),
-        .stimulus = {.center = position, .radius = radius, .amplitude = value("threshold") - rest},
-        .start = start,
-        .duration = found_duration,
-        .pinned = false,
-        .found = true};
+    return found_source(position, start, radius, value("threshold") - rest);
+  }
+
+  StimulusSpec found_source(const Point& position, double start, double radius,
+                            double amplitude) const {
+    StimulusSpec spec{.key = fmt::format("{}'s site near {} mm", beat_.key, describe(position)),
+                      .stimulus = {.center = position, .radius = radius, .amplitude = amplitude},
+                      .start = start,
+                      .duration = found_duration,
+                      .pinned = false,
+                      .found = true};
     spec.stimulus.smooth = smooth_of(spec, problem_.grid, file_.grid.mask.has_value());
     return spec;
   }
@@ -237,6 +314,7 @@ class Placer {
     return shape;
   }
 
+  std::size_t number_;
   BeatSpec& beat_;
   const std::vector<TimedPoint>& points_;
   const JobFile& file_;
@@ -257,25 +335,22 @@ void keep_charge(model::Stimulus& source, const Grid& grid) {
   source.amplitude *= std::max(charge_ratio(source, grid), 1.0);
 }
 
-// Where they start depends on the tissue, so a function of the tissue would have a wrong gradient.
 bool has_sources_to_place(const JobFile& file, const BeatSpec& beat) {
-  if (file.fit.misfit_only && beat.finds_sites) {
-    bad_input("{}: a function finds no sites. Run the fit, and give its sources as stimuli",
-              beat.key);
-  }
-  const bool moves = file.kind == JobKind::fit && !file.fit.misfit_only &&
-                     (beat.observed || beat.electrodes) &&
+  const bool moves = file.kind == JobKind::fit && (beat.observed || beat.electrodes) &&
                      !std::ranges::all_of(beat.stimuli, &StimulusSpec::pinned);
   return moves || beat.finds_sites;
 }
 
-void place_sources(BeatSpec& beat, const std::vector<TimedPoint>& points, const JobFile& file,
+void place_sources(JobFile& file, std::size_t beat, std::vector<TimedPoint> points,
                    ArrayShelf& shelf, const model::Problem& problem, Notes& notes) {
-  if (points.empty() && beat.finds_sites)
-    bad_input("{} has no recorded time in the tissue to find its sites from", beat.key);
+  const BeatSpec& spec = file.beats[beat];
+  if (points.empty() && spec.finds_sites)
+    bad_input("{} has no recorded time in the tissue to find its sites from", spec.key);
   if (points.empty()) return;
-  Placer placer(beat, points, file, shelf, problem);
-  if (beat.finds_sites) placer.add_found_sites(notes);
+  keep_telling(points);
+  Placer placer(file, beat, points, shelf, problem);
+  if (spec.finds_sites)
+    file.fit.misfit_only ? placer.add_sites_found_earlier() : placer.add_found_sites(notes);
   placer.let_fronts_enter(notes);
 }
 

@@ -13,8 +13,8 @@ void make_sources(BeatSpec& beat, const Grid& grid, bool masked);
 bool has_sources_to_place(const JobFile& file, const BeatSpec& beat);
 
 /// Adds the recording's sites that no given stimulus stands for, if the beat asks for that, and
-/// moves out of the grid each source whose front enters. `points` sample the beat's fitted times.
-void place_sources(BeatSpec& beat, const std::vector<TimedPoint>& points, const JobFile& file,
+/// moves out of the grid each source whose front may enter. `points` sample its fitted times.
+void place_sources(JobFile& file, std::size_t beat, std::vector<TimedPoint> points,
                    ArrayShelf& shelf, const model::Problem& problem, Notes& notes);
 
 /// A sphere of a few cells may lose a quarter of its charge as it becomes a source, and then not

@@ -1,5 +1,6 @@
 #include "formats/inputs/fit_sources.hpp"
 
+#include "fit/lbfgs.hpp"
 #include "formats/inputs/distances.hpp"
 #include "model/sources.hpp"
 
@@ -93,45 +94,88 @@ bool is_same_site(const EarlierSource& earlier, const model::Stimulus& source, c
          distance(source.center, earlier.first_center) <= leeway;
 }
 
-/// The bounds, and the recorded points that count, stay those of the first fit.
-void continue_sources(const JobFile& file, Job& job) {
-  Values numbers = numbers_of(job.problem);
-  auto next = numbers.begin();
-  for (std::size_t beat = 0; beat < job.problem.beats.size(); ++beat) {
-    std::vector<model::Stimulus>& stimuli = job.problem.beats[beat].stimuli;
-    for (std::size_t i = 0; i < stimuli.size(); ++i) {
-      std::optional<model::Smooth>& smooth = stimuli[i].smooth;
-      if (!smooth) continue;
-      const auto earlier = file.fit.continued_sources.find({beat, i});
-      if (earlier != file.fit.continued_sources.end() &&
-          is_same_site(earlier->second, stimuli[i], job.problem.grid)) {
-        std::ranges::copy(earlier->second.numbers, next);
-        if (!smooth->found && !smooth->given) smooth->given = stimuli[i].center;
-      }
-      next += model::source_numbers;
+/// The earlier fit's source that this one goes on from, if any.
+const EarlierSource* earlier_of(const JobFile& file, const SourcePlace& place,
+                                const model::Stimulus& source, const Grid& grid) {
+  const auto found = file.fit.continued_sources.find(place);
+  if (found == file.fit.continued_sources.end()) return nullptr;
+  const EarlierSource& earlier = found->second;
+  if (const auto& entrance = source.smooth.value().entrance) {
+    if (earlier.entrance && earlier.entrance->center == entrance->center) return &earlier;
+    if (!earlier.entrance && !file.beats[place.first].inside.empty()) return nullptr;
+  }
+  return is_same_site(earlier, source, grid) ? &earlier : nullptr;
+}
+
+std::vector<fit::SourceRange> ranges_of(const model::Problem& problem, const model::Beat& beat,
+                                        const model::Stimulus& source, const Spread& times,
+                                        const EarlierSource* earlier) {
+  auto ranges = Ranges(problem, beat, source, times.most - times.least).all();
+  // The bounds, and the recorded points that count, stay those of the first fit.
+  for (std::size_t i = 0; earlier != nullptr && i < earlier->numbers.size(); ++i)
+    ranges[i].first = std::clamp(earlier->numbers[i], ranges[i].bounds[0], ranges[i].bounds[1]);
+  return {ranges.begin(), ranges.end()};
+}
+
+/// Returns whether any of the beat's fronts goes on entering, as in an earlier fit.
+bool add_ranges(const JobFile& file, std::size_t number, const Spread& times, Job& job,
+                std::set<SourcePlace>& continued) {
+  model::Beat& beat = job.problem.beats[number];
+  bool still_enters = false;
+  for (std::size_t i = 0; i < beat.stimuli.size(); ++i) {
+    model::Stimulus& source = beat.stimuli[i];
+    if (!source.smooth) continue;
+    const EarlierSource* earlier = earlier_of(file, {number, i}, source, job.problem.grid);
+    std::ranges::copy(ranges_of(job.problem, beat, source, times, earlier),
+                      std::back_inserter(job.fit.sources));
+    if (earlier == nullptr) continue;
+    continued.insert({number, i});
+    still_enters = still_enters || source.smooth->entrance;
+    if (!source.smooth->found && !source.smooth->given) source.smooth->given = source.center;
+  }
+  return still_enters;
+}
+
+/// The sources that were not moved out have the same ranges in both starts.
+fit::InsideStart inside_start(const JobFile& file, std::size_t number, const Spread& times,
+                              const Job& job) {
+  const model::Beat& beat = job.problem.beats[number];
+  const auto first =
+      static_cast<std::uint32_t>(first_number(job.problem, static_cast<int>(number)));
+  fit::InsideStart start{
+      static_cast<int>(number), first, {job.fit.sources.begin() + first, job.fit.sources.end()}};
+  auto next = start.sources.begin();
+  for (std::size_t i = 0; i < beat.stimuli.size(); ++i) {
+    if (!beat.stimuli[i].smooth) continue;
+    if (beat.stimuli[i].smooth.value().entrance) {
+      const model::Stimulus& source = file.beats[number].inside[i].stimulus;
+      const EarlierSource* earlier = earlier_of(file, {number, i}, source, job.problem.grid);
+      if (earlier != nullptr && earlier->entrance) earlier = nullptr;
+      std::ranges::copy(ranges_of(job.problem, beat, source, times, earlier), next);
     }
+    next += model::source_numbers;
   }
-  for (std::size_t i = 0; i < job.fit.sources.size(); ++i) {
-    fit::SourceRange& range = job.fit.sources[i];
-    numbers[i] = range.first = std::clamp(numbers[i], range.bounds[0], range.bounds[1]);
-  }
-  place_sources(numbers, job.problem);
+  return start;
 }
 
 }  // namespace
 
-void settle_sources(const JobFile& file, const std::list<BeatCutter>& beats, Job& job) {
-  if (job.kind != JobKind::fit) return;
-  auto cutter = beats.begin();
-  for (const model::Beat& beat : job.problem.beats) {
-    const Spread times = (cutter++)->times();
-    for (const model::Stimulus& source : beat.stimuli) {
-      if (!source.smooth) continue;
-      const Ranges ranges(job.problem, beat, source, times.most - times.least);
-      std::ranges::copy(ranges.all(), std::back_inserter(job.fit.sources));
+std::set<SourcePlace> settle_sources(const JobFile& file, const std::list<BeatCutter>& beats,
+                                     Job& job) {
+  std::set<SourcePlace> continued;
+  if (file.kind != JobKind::fit) return continued;
+  std::size_t number = 0;
+  for (const BeatCutter& cutter : beats) {
+    const bool still_enters = add_ranges(file, number, cutter.times(), job, continued);
+    if (!file.beats[number].inside.empty()) {
+      job.fit.inside.push_back(inside_start(file, number, cutter.times(), job));
+      job.fit.inside.back().goes_first = !still_enters;
     }
+    ++number;
   }
-  continue_sources(file, job);
+  place_sources(fit::first_sources(job.fit), job.problem);
+  if (file.fit.misfit_only) job.fit.sources.clear();
+  return continued;
 }
 
 }  // namespace adhex::formats

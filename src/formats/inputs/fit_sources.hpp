@@ -7,7 +7,8 @@
 
 namespace adhex::formats {
 
-/// Once a fit has its beats and its clocks.
-void settle_sources(const JobFile& file, const std::list<BeatCutter>& beats, Job& job);
+/// Once a fit has its beats and its clocks. Returns the sources that go on from an earlier fit.
+std::set<SourcePlace> settle_sources(const JobFile& file, const std::list<BeatCutter>& beats,
+                                     Job& job);
 
 }  // namespace adhex::formats

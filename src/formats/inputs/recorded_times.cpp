@@ -67,7 +67,7 @@ void RecordedTimes::cut_map(const Field& map, const std::optional<Field>& weight
     part.few.add(cells.grid().box().index(cell), [&] { return times[i]; });
     if (!samples_) return;
     part.some.add(cells.grid().box().index(cell), [&] {
-      return TimedPoint{cells.grid().position(cell), times[i]};
+      return TimedPoint{cells.grid().position(cell), times[i], weights ? weight[i] : 1};
     });
   });
   beat_.centred() ? cut_centres(centres_of(map, weights, mask, cells), paced, block) : add(part);
@@ -85,7 +85,7 @@ bool RecordedTimes::count(const model::Electrode& electrode, std::uint64_t point
   }
   (held_out ? part.held_out : part.fitted).add(electrode.observed);
   if (held_out) return true;
-  const TimedPoint timed{position_of(grid, electrode), electrode.observed};
+  const TimedPoint timed{position_of(grid, electrode), electrode.observed, electrode.weight};
   if (beat_.recording) part.places.push_back(timed.position);
   part.few.add(point, [&] { return electrode.observed; });
   if (samples_) part.some.add(point, [&] { return timed; });

@@ -1,10 +1,14 @@
 // fit.continue_from: the fields of an earlier result, on the grid that its result.json states.
 #include "formats/blame.hpp"
+#include "formats/inputs/distances.hpp"
+#include "formats/inputs/fitted_points.hpp"
+#include "formats/job/earlier_fields.hpp"
 #include "formats/job/record.hpp"
 #include "formats/job/sections.hpp"
 #include "formats/limits.hpp"
 #include "formats/mapping.hpp"
-#include "formats/result/array_file.hpp"
+#include "formats/result_folder.hpp"
+#include "model/sources.hpp"
 
 namespace adhex::formats {
 namespace {
@@ -65,11 +69,29 @@ bool is_given_alike(const Json& result, const JobFile& job, std::size_t beat, st
          result[center] == Json(job.beats[beat].stimuli[number].stimulus.center);
 }
 
-/// Where the earlier fit moved no site, its objective has them pinned.
+/// 0.2.0 states none, but its fit of a front that entered began at that sphere.
+std::optional<model::Entrance> entrance_of(const Entry& source, const EarlierSource& earlier,
+                                           const Grid& grid) {
+  if (const Entry stated = source.peek("entrance")) {
+    return model::Entrance{stated.peek("center").point(), stated.peek("radius").positive(),
+                           stated.peek("site").point()};
+  }
+  const double radius = earlier.numbers[model::source_radius];
+  const Point nearest = grid.position(nearest_cell(grid, earlier.first_center));
+  if (earlier.numbers.size() <= model::source_speed ||
+      distance(earlier.first_center, nearest) <= radius / 2)
+    return std::nullopt;
+  return model::Entrance{earlier.first_center, radius, nearest};
+}
+
 void take_sources(const Entry& folder, const Json& result, JobFile& job) {
   FitSpec& fit = job.fit;
   if (!result.contains(Json::json_pointer("/beats/0"))) return;
+  Grid grid = earlier_grid(folder, result);
   blaming(folder.key() + ": result.json", [&] {
+    const auto counts = Entry(&result, "").peek("job").peek("shape").three();
+    for (int axis = 0; axis < 3; ++axis)
+      grid.shape[axis] = counts[axis].whole(1, limits::cells_per_axis);
     std::size_t beat = 0;
     for (const Entry& one : Entry(&result, "").peek("beats").list(limits::beats)) {
       for (const Entry& source : one.peek("sources").list(limits::sources)) {
@@ -82,57 +104,63 @@ void take_sources(const Entry& folder, const Json& result, JobFile& job) {
         numbers = {x, y, z, source.peek("start").number(), source.peek("radius").number()};
         if (const Entry speed = source.peek("speed"); speed && speed.is_number())
           numbers.push_back(speed.positive());
+        earlier.found = source.peek("found").boolean();
+        earlier.amplitude = source.peek("amplitude").number();
+        earlier.entrance = entrance_of(source, earlier, grid);
       }
       ++beat;
     }
   });
-  if (fit.continued_sources.empty()) fit.pinned = true;
 }
 
-/// Not of the whole result.json, whose dates and times differ when its job is run again.
-Hash hash_of_taken(const Grid& grid, const FitSpec& fit) {
-  Json taken = {grid.spacing, grid.origin, fit.first_defaults, fit.pinned};
+/// Not of the whole result.json, whose dates and times differ when its job is run again. Settled
+/// jobs have stored it, so its form stays.
+Hash hash_of_taken(const Grid& grid, const Json& result, const FitSpec& fit) {
+  const bool had_no_sources =
+      result.contains(Json::json_pointer("/beats/0")) && fit.continued_sources.empty();
+  Json taken = {grid.spacing, grid.origin, fit.first_defaults,
+                had_no_sources || (fit.quadratic && !fit.settings.weight)};
   for (const auto& [place, source] : fit.continued_sources) {
     taken.push_back({place, source.first_center, source.given_alike, source.numbers});
   }
   return checksum(taken.dump());
 }
 
-FieldSpec earlier_field(const Entry& folder, const std::string& parameter, const Arrays& arrays) {
-  const std::string stem = std::filesystem::path(folder.text()) / parameter;
-  for (const ArrayFormat format : {ArrayFormat::npy, ArrayFormat::nifti, ArrayFormat::hdf5}) {
-    const std::string name = stem + extension(format);
-    if (has_array(arrays, name)) return {folder.key(), name};
-  }
-  bad_input("{}: there is no {}.npy, .nii or .h5", folder.key(), stem);
-}
-
 }  // namespace
 
 void continue_from(const Entry& folder, JobFile& job) {
   const std::optional<Json> result = earlier_result(folder, job.arrays);
-  job.fit.first_defaults = result && has_first_defaults(*result) && !job.fit.settings.noise;
+  std::optional<Grid> grid;
   if (result) {
+    if (has_first_defaults(*result)) job.fit.pinned_as_in = "the fit that it continues";
+    job.fit.first_defaults = has_first_defaults(*result) && !job.fit.settings.noise;
     take_sources(folder, *result, job);
-    job.arrays.excerpts[result_name(folder)] =
-        hash_of_taken(earlier_grid(folder, *result), job.fit);
+    grid = earlier_grid(folder, *result);
+    job.arrays.excerpts[result_name(folder)] = hash_of_taken(*grid, *result, job.fit);
   }
+  if (job.fit.misfit_only) return;
   const auto take = [&](const std::string& parameter, const std::optional<FieldSpec>& guess) {
     const FieldSpec field = earlier_field(folder, parameter, job.arrays);
-    if (result) job.arrays.grids[*field.array()] = earlier_grid(folder, *result);
+    if (grid) job.arrays.grids[*field.array()] = *grid;
     job.fit.replaced[*field.array()] = guess;
     return field;
   };
+  Names fields = result ? other_fields_to_take(folder, *result, job) : Names();
+  job.fit.unfitted = fields;
   for (const fit::Unknown& unknown : job.fit.settings.unknowns) {
+    // A factor keeps the first guess that it multiplies, or its bounds and regulariser would move.
     if (unknown.is_factor()) {
-      // A factor keeps the first guess that it multiplies, or its bounds and regulariser would
-      // move.
       job.fit.continued = take(unknown.targets.front(), std::nullopt);
-    } else if (unknown.is_fibre()) {
-      job.fibres = take(unknown.name, job.fibres);
-      for (const std::string& name : fibre_names) job.parameters.erase(name);
     } else {
-      job.parameters[unknown.name] = take(unknown.name, job.parameters[unknown.name]);
+      fields.push_back(unknown.name);
+    }
+  }
+  for (const std::string& name : fields) {
+    if (name == fit::fibres_name) {
+      job.fibres = take(name, job.fibres);
+      for (const std::string& part : fibre_names) job.parameters.erase(part);
+    } else {
+      job.parameters[name] = take(name, job.parameters[name]);
     }
   }
 }

@@ -4,12 +4,6 @@
 
 namespace adhex::formats {
 
-JobFile misfit_of(JobFile fit) {
-  fit.fit.misfit_only = true;
-  fit.fit.settings = {};
-  return fit;
-}
-
 JobFile within_bounds(JobFile job) {
   const Json document = Json::parse(job.keys);
   job.kind = JobKind::fit;

@@ -1,13 +1,9 @@
-// The jobs that a function of a job needs, and that no job file can state.
+// A job that a function of a job needs, and that no job file can state.
 #pragma once
 
 #include "formats/job_file.hpp"
 
 namespace adhex::formats {
-
-/// A gradient job whose loss is the fit's misfit: its beats are settled as the fit's are, and it
-/// has no unknowns.
-JobFile misfit_of(JobFile fit);
 
 /// A job of any kind with the unknowns of its [fit], so that its step suits their bounds. It needs
 /// no recording, and is only for checking.

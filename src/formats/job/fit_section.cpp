@@ -12,12 +12,8 @@ namespace {
 
 const Names scaled{"sigma_l", "sigma_t"};
 
-/// A fibre's components move only together.
 Names fittable(const JobFile& job) {
-  Names names = varying_parameters(job);
-  const auto components = std::erase_if(
-      names, [](const std::string& name) { return std::ranges::count(fibre_names, name); });
-  if (components > 0) names.emplace_back(fit::fibres_name);
+  Names names = varying_fields(job);
   if (job.parameters.contains(scaled[0]) && job.parameters.contains(scaled[1])) {
     names.emplace_back(fit::scale_name);
     for (const std::string& name : scaled) names.push_back(velocity_names.at(name));
@@ -108,7 +104,7 @@ void read_points(const Section& table, FitSpec& fit) {
 }
 
 /// The spheres that pace a beat with recorded times, unless the job would have too many sources.
-void unpin_sites(JobFile& job) {
+std::vector<StimulusSpec*> movable_sites(JobFile& job) {
   std::vector<StimulusSpec*> sites;
   std::size_t others = 0;
   for (BeatSpec& beat : job.beats) {
@@ -119,7 +115,18 @@ void unpin_sites(JobFile& job) {
       if (spec.pinned_given && !spec.pinned) ++others;
     }
   }
-  if (sites.size() + others > limits::sources) return;
+  if (sites.size() + others > limits::sources) sites.clear();
+  return sites;
+}
+
+/// Only a fit that goes on as in 0.1.0 pins its sites unasked.
+void read_pinned(const Section& table, JobFile& job) {
+  FitSpec& fit = job.fit;
+  if (fit.quadratic && !fit.settings.weight && table["screen"] && !fit.recording.screened)
+    fit.pinned_as_in = R"(0.1.0, which regulariser = "smoothness" and screen = false stand for)";
+  const std::vector<StimulusSpec*> sites = movable_sites(job);
+  if (table["pinned"] || sites.empty()) fit.pinned_as_in.clear();
+  if (table["pinned"] ? table["pinned"].boolean() : !fit.pinned_as_in.empty()) return;
   for (StimulusSpec* spec : sites) {
     spec->pinned = false;
     spec->unpinned_by_default = true;
@@ -161,13 +168,11 @@ void read_fit(const Section& root, JobFile& job) {
     settings.regulariser = fit::Regulariser::total_variation;
   }
   job.fit.quadratic = table["regulariser"] && settings.regulariser == fit::Regulariser::smoothness;
-  job.fit.pinned = job.fit.quadratic && !settings.weight;
   if (table["noise"]) settings.noise = table["noise"].positive();
   if (table["regions"]) job.fit.regions = table["regions"].array_name();
   if (table["continue_from"]) continue_from(table["continue_from"], job);
   read_points(table, job.fit);
-  if (table["pinned"]) job.fit.pinned = table["pinned"].boolean();
-  if (!job.fit.pinned) unpin_sites(job);
+  read_pinned(table, job);
   if (table["error_bars"]) settings.members = read_members(table["error_bars"], settings);
   if (table["coarse"]) job.fit.stride = read_stride(table["coarse"]);
 }

@@ -91,6 +91,13 @@ Names varying_parameters(const JobFile& job) {
   return names;
 }
 
+Names varying_fields(const JobFile& job) {
+  Names names = varying_parameters(job);
+  if (std::erase_if(names, [](const std::string& name) { return contains(fibre_names, name); }) > 0)
+    names.emplace_back(fit::fibres_name);
+  return names;
+}
+
 void read_model(const Section& root, JobFile& job) {
   const model::EquationInfo& equation = choose_equation(root["model"].peek("name"));
   job.model = equation.name;

@@ -48,13 +48,6 @@ Hash checksum_of_file(const fs::path& path) {
   return {hash.high64, hash.low64};
 }
 
-Hash hash_of(const Arrays& arrays, const std::string& name) {
-  if (arrays.excerpts.contains(name)) return arrays.excerpts.at(name);
-  if (arrays.memory.contains(name)) return hash_in_memory(arrays.memory.at(name)->view);
-  return Memo::recall(arrays.memo.get(), "hash " + name,
-                      [&] { return checksum_of_file(array_file_of(arrays.folder / name)); });
-}
-
 std::map<std::string, std::string> checked_hashes(const Arrays& arrays, const Names& names) {
   std::vector<Hash> found(names.size());
   parallel_for(names.size(), 0, [&](std::size_t i) { found[i] = hash_of(arrays, names[i]); });
@@ -90,6 +83,7 @@ void write_defaults(const JobFile& file, Json& keys) {
     if (given || spec.number() == nullptr || std::ranges::count(fibre_names, name) > 0) continue;
     keys["model"][name] = *spec.number();
   }
+  if (!file.fit.pinned_as_in.empty()) keys["fit"]["pinned"] = true;
   if (!file.accepted.empty()) keys["accept"] = file.accepted;
 }
 
@@ -105,6 +99,13 @@ void write_layout(const model::Problem& problem, Json& keys) {
 }  // namespace
 
 Hash hash_in_memory(const ArrayView& view) { return checksum(memory_of(view)); }
+
+Hash hash_of(const Arrays& arrays, const std::string& name) {
+  if (arrays.excerpts.contains(name)) return arrays.excerpts.at(name);
+  if (arrays.memory.contains(name)) return hash_in_memory(arrays.memory.at(name)->view);
+  return Memo::recall(arrays.memo.get(), "hash " + name,
+                      [&] { return checksum_of_file(array_file_of(arrays.folder / name)); });
+}
 
 void read_inputs(const Entry& entry, JobFile& job) {
   Arrays& arrays = job.arrays;

@@ -15,6 +15,8 @@ namespace adhex::formats {
 class Entry;
 
 Hash hash_in_memory(const ArrayView& view);
+/// As `inputs.hashes` has it.
+Hash hash_of(const Arrays& arrays, const std::string& name);
 
 /// The table [inputs].
 void read_inputs(const Entry& entry, JobFile& job);

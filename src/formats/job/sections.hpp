@@ -15,5 +15,7 @@ void continue_from(const Entry& folder, JobFile& job);
 
 /// The parameters of the job's equation that may be fields.
 Names varying_parameters(const JobFile& job);
+/// The same with "fibres" in place of its components, which move only together.
+Names varying_fields(const JobFile& job);
 
 }  // namespace adhex::formats

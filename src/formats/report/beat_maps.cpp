@@ -75,7 +75,7 @@ std::vector<model::Electrode> electrodes_of(const Result& result, int beat, int 
   const Grid& grid = result.job.problem.grid;
   std::vector<Bytes> pieces(result.job.problem.blocks.size());
   parallel_for(pieces.size(), threads, [&](std::size_t place) {
-    pieces[place] = result.input(model::observed_name(beat), place);
+    pieces[place] = result.input(fitted_input(result, beat, model::observed_name(beat)), place);
   });
   std::vector<model::Electrode> found;
   for (const Bytes& piece : pieces) {
@@ -145,7 +145,7 @@ Picture at_centres(const Result& result, const Samples& samples, int beat, const
     if (!std::isnan(pixel)) times[pixel] = NAN;
   }
   parallel_for(problem.blocks.size(), threads, [&](std::size_t place) {
-    const Bytes piece = result.input(model::centres_name(beat), place);
+    const Bytes piece = result.input(fitted_input(result, beat, model::centres_name(beat)), place);
     for (const auto& [electrode, pixel] : piece.to_vector<model::Centre>()) {
       const auto shown = times.find(static_cast<double>(pixel));
       if (shown == times.end()) continue;
@@ -167,7 +167,8 @@ void set_time_scale(Map& map, const Values& times) {
 Maps with_map(const Result& result, const Samples& samples, int beat, const Canvas& activation,
               Map simulated, int threads) {
   Map recorded{"Recorded activation", "ms",
-               samples.of_input(model::observed_name(beat), Samples::Reach::planes)};
+               samples.of_input(fitted_input(result, beat, model::observed_name(beat)),
+                                Samples::Reach::planes)};
   recorded.hatched = held_out_pixels(result, samples, beat, recorded.values);
   recorded.hatching = "held out";
   Values both = simulated.values;

@@ -6,10 +6,13 @@
 #include <numeric>
 
 #include "fit/error_bars.hpp"
+#include "fit/turn.hpp"
 #include "formats/inputs/layout.hpp"
 #include "formats/job_file.hpp"
 #include "formats/mapping.hpp"
 #include "formats/parallel.hpp"
+#include "formats/result/names.hpp"
+#include "formats/result/residuals.hpp"
 #include "formats/result/result_velocities.hpp"
 #include "model/readout.hpp"
 
@@ -58,6 +61,21 @@ void paint(const Canvas& canvas, const model::Problem& problem, const std::strin
   });
 }
 
+/// The fields whose crossed fibres a fit turns as it ends, turned likewise. None but in a preview.
+Fields turned_fields(const Result& result, const Canvases& canvases, std::uint32_t place,
+                     const Cells& cells) {
+  const std::optional<fit::Anisotropy> of = fit::fitted_anisotropy(result.job.fit);
+  if (!result.preview || !result.job.fit.staged || !of || !canvases.contains(of->along.name))
+    return {};
+  Fields fields;
+  for (const fit::Unknown& unknown : {of->fibre, of->along, of->across}) {
+    for (const std::string& name : unknown.targets)
+      fields[name] = owned_values(result.output(name, place), cells, name);
+  }
+  fit::turn_targets(*of, cells.grid(), fields);
+  return fields;
+}
+
 Digest assemble_block(const Result& result, const Canvases& canvases, BlockId id) {
   const model::Problem& problem = result.job.problem;
   const Box box = problem.partition().box(id);
@@ -74,10 +92,13 @@ Digest assemble_block(const Result& result, const Canvases& canvases, BlockId id
   Digest digest;
   const std::vector<Velocity> velocities = velocities_of(result);
   std::map<std::string, Values> conductivities;
+  Fields turned = turned_fields(result, canvases, place, cells);
   for (const auto& [name, canvas] : canvases) {
     if (std::ranges::count(velocities, name, &Velocity::name) > 0) continue;
     Values values =
-        values_of(result.output(name, place), model::piece_size(problem, name, cells), name);
+        turned.contains(name)
+            ? std::move(turned[name])
+            : values_of(result.output(name, place), model::piece_size(problem, name, cells), name);
     paint(canvas, problem, name, cells, values);
     digest.add(model::digest_of(problem, name, cells, values));
     if (is_for_velocities(velocities, name)) conductivities[name] = std::move(values);
@@ -107,7 +128,7 @@ std::vector<BlockId> painting_order(const Partition& partition, const Canvases& 
 
 }  // namespace
 
-std::vector<ResultArray> arrays_of(const Result& result) {
+std::vector<ResultArray> assembled_arrays(const Result& result) {
   const std::vector<Output>& outputs = result.outcome.outputs;
   const bool has_fibres = std::ranges::all_of(fibre_names, [&](const std::string& name) {
     return std::ranges::count(outputs, name, &Output::name) > 0;
@@ -125,6 +146,16 @@ std::vector<ResultArray> arrays_of(const Result& result) {
   for (const Velocity& velocity : velocities_of(result)) {
     arrays.push_back(
         {velocity.name, {velocity.name}, model::array_shape(result.job.problem, velocity.output)});
+  }
+  return arrays;
+}
+
+std::vector<ResultArray> arrays_of(const Result& result) {
+  std::vector<ResultArray> arrays = assembled_arrays(result);
+  const Index& shape = result.job.problem.grid.shape;
+  for (int beat = 0; beat < std::ssize(result.outcome.beats); ++beat) {
+    if (holds_out_of_map(result, beat))
+      arrays.push_back({held_out_name(beat), {}, {shape.begin(), shape.end()}});
   }
   return arrays;
 }
@@ -175,23 +206,34 @@ void assemble(const Result& result, const Canvases& canvases, int threads) {
 
 void write_value_masks(const std::filesystem::path& folder, const Result& result,
                        const Canvases& canvases) {
-  for (const ResultArray& array : arrays_of(result)) {
+  for (const ResultArray& array : assembled_arrays(result)) {
     const std::string& output = array.outputs.front();
     if (!std::isnan(value_outside_tissue(result, output))) continue;
     write_value_mask(folder, array.name, frame_of(result.job.problem, array), canvases.at(output));
   }
 }
 
-void assemble_outputs(const Result& result, const std::map<std::string, std::span<double>>& arrays,
+void assemble_outputs(Result& result, const std::map<std::string, std::span<double>>& arrays,
                       int threads) {
   Canvases canvases;
-  for (const ResultArray& array : arrays_of(result)) {
+  for (const ResultArray& array : assembled_arrays(result)) {
     const std::span<double> memory = arrays.at(array.name);
     const Frame frame = frame_of(result.job.problem, array);
     ADHEX_CHECK(memory.size() == frame.size());
     add_canvases(array, Canvas::in_c_order(memory.data(), frame), canvases);
   }
   assemble(result, canvases, threads);
+  for (int beat = 0; beat < std::ssize(result.outcome.beats); ++beat) {
+    if (!holds_out_of_map(result, beat)) continue;
+    const std::span<double> memory = arrays.at(held_out_name(beat));
+    std::ranges::fill(memory, 0);
+    try {
+      paint_held_out(result, beat, Canvas::in_c_order(memory.data(), {result.job.problem.grid}),
+                     threads);
+    } catch (const PieceLost& lost) {
+      note_lost_points(result, beat, lost);
+    }
+  }
 }
 
 }  // namespace adhex::formats

@@ -11,6 +11,9 @@ namespace adhex::formats {
 
 using Canvases = std::map<std::string, Canvas>;
 
+/// Those of arrays_of() that are made of outputs.
+std::vector<ResultArray> assembled_arrays(const Result& result);
+
 /// The array's name. It comes from the cluster, so one that can't be a file's is refused.
 const std::string& file_stem(const ResultArray& array);
 

@@ -134,9 +134,14 @@ Json beats_json(const Result& result) {
   const model::Problem& problem = result.job.problem;
   Json list = json_of(result.outcome.beats);
   const Json sources = sources_json(result);
-  for (std::size_t i = 0; i < list.size(); ++i) {
+  // Of its beats, a fit's preview knows only the sources.
+  while (!result.outcome.history.empty() && list.size() < sources.size())
+    list.push_back(Json::object());
+  for (std::size_t i = 0; i < std::min(list.size(), sources.size()); ++i) {
+    if (!sources[i].empty()) list[i]["sources"] = sources[i];
+  }
+  for (std::size_t i = 0; i < result.outcome.beats.size(); ++i) {
     const BeatOutcome& beat = result.outcome.beats[i];
-    if (i < sources.size() && !sources[i].empty()) list[i]["sources"] = sources[i];
     if (!beat.findings) continue;
     list[i]["unreached"] = beat.unreached;
     list[i]["correlation"] = json_of(beat.findings->correlation);

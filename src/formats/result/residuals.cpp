@@ -8,6 +8,7 @@
 
 #include "formats/limits.hpp"
 #include "formats/parallel.hpp"
+#include "formats/result/sources.hpp"
 #include "model/loss.hpp"
 
 namespace adhex::formats {
@@ -17,7 +18,7 @@ using model::Observation;
 using model::Residual;
 
 const fit::Findings* findings_of(const Result& result, int beat) {
-  if (beat >= std::ssize(result.outcome.beats)) return nullptr;
+  if (beat >= std::ssize(result.outcome.beats) || result.unlisted.contains(beat)) return nullptr;
   // A benchmark's recording is made on the nodes, and stays there.
   if (!result.job.inputs.contains(model::observed_name(beat))) return nullptr;
   const Observation kind = result.job.problem.beats[beat].of_times();
@@ -28,11 +29,13 @@ const fit::Findings* findings_of(const Result& result, int beat) {
 Fields recordings(const Result& result, int beat, std::uint32_t place, const Cells& cells) {
   const model::Beat& given = result.job.problem.beats[beat];
   const std::string recorded = model::recorded_name(given, beat);
-  if (given.listed()) return {{recorded, result.input(recorded, place).to_vector<double>()}};
+  const auto piece = [&](const std::string& name) {
+    return result.input(fitted_input(result, beat, name), place);
+  };
+  if (given.listed()) return {{recorded, piece(recorded).to_vector<double>()}};
   Fields inputs;
   for (const std::string& name : {recorded, model::weights_name(beat), model::pixels_name(beat)}) {
-    if (result.job.inputs.contains(name))
-      inputs[name] = owned_values(result.input(name, place), cells, name);
+    if (result.job.inputs.contains(name)) inputs[name] = owned_values(piece(name), cells, name);
   }
   return inputs;
 }
@@ -107,13 +110,19 @@ bool holds_out_of_map(const Result& result, int beat) {
          settings.observation == Observation::map;
 }
 
+void note_lost_points(Result& result, int beat, const PieceLost& lost) {
+  result.unlisted.insert(beat);
+  result.notes.push_back(
+      fmt::format("the points of beat {} are not listed: {}", beat, lost.what()));
+}
+
 void paint_held_out(const Result& result, int beat, const Canvas& canvas, int threads) {
   const model::Problem& problem = result.job.problem;
   parallel_for(problem.blocks.size(), threads, [&](std::size_t place) {
     const Cells cells = result_cells(result, place);
     const auto read = [&](const std::string& name) {
       if (!result.job.inputs.contains(name)) return Values();
-      return owned_values(result.input(name, place), cells, name);
+      return owned_values(result.input(fitted_input(result, beat, name), place), cells, name);
     };
     const Values times = read(model::observed_name(beat));
     const Values pixels = read(model::pixels_name(beat));

@@ -16,6 +16,8 @@ std::optional<std::string> residuals_csv(const Result& result, int beat, const C
 /// Whether the beat is a fit's, and has a map of which a part was held out.
 bool holds_out_of_map(const Result& result, int beat);
 
+void note_lost_points(Result& result, int beat, const PieceLost& lost);
+
 /// Writes 1 at that map's held-out cells. The canvas must hold zeros.
 void paint_held_out(const Result& result, int beat, const Canvas& canvas, int threads);
 

@@ -3,9 +3,11 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <cmath>
 #include <map>
 #include <set>
 
+#include "fit/starts.hpp"
 #include "formats/inputs/time_step.hpp"
 #include "formats/job/record.hpp"
 #include "formats/limits.hpp"
@@ -16,18 +18,32 @@
 namespace adhex::formats {
 namespace {
 
+/// An input's piece, and that of its stand-in if it has one. Each leaves out other points.
+std::vector<Bytes> pieces_of(const Result& result, const std::string& name, std::uint32_t place) {
+  std::vector<Bytes> pieces{result.input(name, place)};
+  if (result.job.inputs.contains(fit::inside_name(name)))
+    pieces.push_back(result.input(fit::inside_name(name), place));
+  return pieces;
+}
+
 /// In the order of the user's rows. One that had no time keeps its place, which decides whether the
 /// later ones are held out.
 std::string electrodes_csv(const Result& result, int beat) {
   const model::Problem& problem = result.job.problem;
   const bool centred = problem.beats[beat].centred();
   std::map<std::uint64_t, model::Electrode> all;
+  const auto add = [&](std::uint64_t number, const model::Electrode& one) {
+    if (one.weight >= all[number].weight) all[number] = one;
+  };
+  const std::string name = model::recorded_name(problem.beats[beat], beat);
   for (std::uint32_t place = 0; place < problem.blocks.size(); ++place) {
-    const Bytes piece = result.input(model::recorded_name(problem.beats[beat], beat), place);
-    if (centred) {
-      for (const auto& [one, pixel] : piece.to_vector<model::Centre>()) all[pixel] = one;
-    } else {
-      for (const model::Electrode& one : piece.to_vector<model::Electrode>()) all[one.number] = one;
+    for (const Bytes& piece : pieces_of(result, name, place)) {
+      if (centred) {
+        for (const auto& [one, pixel] : piece.to_vector<model::Centre>()) add(pixel, one);
+      } else {
+        for (const model::Electrode& one : piece.to_vector<model::Electrode>())
+          add(one.number, one);
+      }
     }
   }
   std::string text = "x,y,z,lat,weight\n";
@@ -74,8 +90,14 @@ Result with_inputs_as_outputs(const Result& result, const std::set<std::string>&
     if (!others.contains(name)) shown.outcome.outputs.push_back({.name = name});
   }
   shown.output = [&result](const std::string& name, std::uint32_t place) {
-    if (name != model::mask_name) return result.input(name, place);
-    return Bytes::adopt(Values(result.job.problem.blocks[place].cells, 1));
+    if (name == model::mask_name)
+      return Bytes::adopt(Values(result.job.problem.blocks[place].cells, 1));
+    const std::vector<Bytes> pieces = pieces_of(result, name, place);
+    if (pieces.size() == 1 || pieces[0].size() != pieces[1].size()) return pieces.front();
+    Values values = pieces[0].to_vector<double>();
+    std::ranges::transform(values, pieces[1].to_vector<double>(), values.begin(),
+                           [](double one, double other) { return std::fmax(one, other); });
+    return Bytes::adopt(std::move(values));
   };
   return shown;
 }
@@ -92,6 +114,8 @@ void write_stored_inputs(const std::filesystem::path& folder, const Result& resu
   for (int beat = 0; beat < std::ssize(problem.beats); ++beat) {
     const model::Beat& own = problem.beats[beat];
     others.insert({model::pixels_name(beat), model::centres_name(beat)});
+    for (const std::string& name : fit::inputs_of_start(beat))
+      others.insert(fit::inside_name(name));
     if (own.of_traces() == model::Observation::traces && keys.contains(interval)) {
       others.insert(model::observed_traces_name(own, beat));
       write_recording(draft, result, beat, keys[interval], format);
@@ -102,7 +126,7 @@ void write_stored_inputs(const std::filesystem::path& folder, const Result& resu
   }
   const Result shown = with_inputs_as_outputs(result, others);
   Canvases canvases;
-  for (const ResultArray& array : arrays_of(shown)) {
+  for (const ResultArray& array : assembled_arrays(shown)) {
     const Frame frame = frame_of(problem, array);
     add_canvases(array, create_array_file(draft.path(), file_stem(array), frame, format), canvases);
   }

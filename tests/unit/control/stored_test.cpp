@@ -37,5 +37,20 @@ TEST(Stored, VelocitiesMayHaveBeenTunedOtherwise) {
   EXPECT_FALSE(alike(R"("<tissue.velocity_l>")", "sigma_l"));
 }
 
+TEST(Stored, AFitOfTheSameFilesMayLeaveOutOtherPointsAndStateThatItIsPinned) {
+  const auto fit = [](const std::string& keys, const std::string& array, std::uint64_t observed) {
+    Job job{.kind = JobKind::fit, .inputs = {{"observed_0", {Hash{observed, 2}}}}};
+    job.provenance.keys =
+        fmt::format(R"({{"fit": {{{}}}, "inputs": {{"hashes": {{"{}": "1"}}}}}})", keys, array);
+    return job;
+  };
+  EXPECT_TRUE(have_one_source(fit("", "a.npy", 1), fit("", "a.npy", 2)));
+  EXPECT_FALSE(have_one_source(fit("", "<a>", 1), fit("", "<a>", 2)));
+  Job stored = fit("", "a.npy", 1);
+  EXPECT_TRUE(have_one_source(stored, fit(R"("pinned": true)", "a.npy", 1)));
+  stored.fit.sources.resize(6);
+  EXPECT_FALSE(have_one_source(stored, fit(R"("pinned": true)", "a.npy", 1)));
+}
+
 }  // namespace
 }  // namespace adhex::control

@@ -74,6 +74,30 @@ TEST_F(ResultFolder, EachFormatReadsBack) {
   }
 }
 
+TEST(Preview, HasItsCrossedFibresTurnedAsAFitThatEndsThereWould) {
+  const Cut inputs = cut(job_text(R"({"kind": "fit", "accept": "all",
+      "grid": {"shape": [12, 10, 1]},
+      "fit": {"parameters": ["sigma_l", "sigma_t", "fibres"],
+              "bounds": {"sigma_l": [0.05, 0.4], "sigma_t": [0.05, 0.4]}}})",
+                                  R"({"stimulus": [{"center": [0, 0, 0], "radius": 1,
+                                      "duration": 1, "amplitude": 0.5}]})"));
+  const std::map<std::string, double> crossed{
+      {"sigma_l", 0.1}, {"sigma_t", 0.3}, {"fibre_x", 1}, {"fibre_y", 0}, {"fibre_z", 0}};
+  Result preview{.job = inputs.job, .preview = true};
+  preview.job.provenance = {};  // It then has no velocities.
+  for (const auto& [name, value] : crossed) preview.outcome.outputs.push_back({name});
+  preview.output = [&](const std::string& name, auto block) {
+    return Bytes::adopt(Values(inputs.job.problem.blocks[block].cells, crossed.at(name)));
+  };
+  Values along(120);
+  Values across(120);
+  Values fibres(360);
+  assemble_outputs(preview, {{"sigma_l", along}, {"sigma_t", across}, {"fibres", fibres}});
+  EXPECT_EQ(along, Values(120, 0.3));
+  EXPECT_EQ(across, Values(120, 0.1));
+  EXPECT_THAT(Values(fibres.end() - 3, fibres.end()), ::testing::ElementsAre(0, 1, 0));
+}
+
 TEST_F(ResultFolder, AssemblesInMemory) {
   Values times(Box{{}, small_shape}.size(), 1);
   Values gradient = times;

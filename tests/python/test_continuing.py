@@ -1,0 +1,184 @@
+"""What goes on from a fit takes all that it fitted, or refuses."""
+
+import json
+from pathlib import Path
+from typing import Any
+
+import adhex
+import numpy as np
+import pytest
+from adhex._simulations import ActivationMaps
+from harness import wait_until
+from sheet import pace, sheet
+
+SHAPE = (36, 32, 1)
+GUESS = {"sigma_l": 0.2, "sigma_t": 0.15, "fibres": [1, 0, 0]}
+BOUNDS = {"scale": [0.1, 2], "sigma_l": [0.05, 0.5], "sigma_t": [0.05, 0.5]}
+ALL = ("sigma_l", "sigma_t", "fibres")
+
+
+def heart(*sites: tuple[float, ...], **tissue: Any) -> adhex.Job:
+    return adhex.Job(
+        sheet(
+            grid={"shape": SHAPE, "spacing": 0.25},
+            time={"dt": 0.04, "steps": 1200},
+            tissue=tissue,
+            beat=[{"stimulus": [pace(site)]} for site in sites],
+        )
+    )
+
+
+def fit_of(truth: adhex.Job, local: adhex.Cluster, **tissue: Any) -> adhex.Job:
+    found, random = local.run(truth), np.random.default_rng(0)
+    beats = [
+        beat | {"observed": random.normal(found.activation(number), 0.05)}
+        for number, beat in enumerate(truth.keys["beat"])
+    ]
+    return freeing(truth.replace(kind="fit", beat=beats, tissue=tissue), "scale", iterations=6)
+
+
+def freeing(job: adhex.Job, *names: str, **keys: Any) -> adhex.Job:
+    bounds = {name: BOUNDS[name] for name in names if name in BOUNDS}
+    job = job.replace(fit={"bounds": None})
+    return job.replace(fit={"parameters": names, "bounds": bounds} | keys)
+
+
+def told(job: adhex.Job, *stimuli: Any) -> adhex.Job:
+    return job.replace(beat=[job.keys["beat"][0] | {"stimulus": list(stimuli)}])
+
+
+@pytest.fixture
+def oblique(local: adhex.Cluster) -> adhex.Job:
+    truth = heart((2, 2, 0), (7, 2, 0), sigma_l=0.3, sigma_t=0.12, fibres=[1, 0.6, 0])
+    return freeing(fit_of(truth, local, **GUESS), *ALL, pinned=True)
+
+
+@pytest.fixture
+def misplaced(local: adhex.Cluster) -> adhex.Job:
+    truth = heart((3, 3, 0), sigma_l=0.3, sigma_t=0.3)
+    return told(fit_of(truth, local, sigma_l=0.25, sigma_t=0.25), pace((4.2, 3, 0)))
+
+
+def test_fields_that_are_not_fitted_again_are_taken(local: adhex.Cluster, oblique: Any) -> None:
+    first = local.run(oblique)
+
+    def again(*names: str, earlier: Any = first, **tissue: Any) -> adhex.Result:
+        job = freeing(oblique, *names, continue_from=earlier, iterations=0)
+        return local.run(job.replace(tissue=tissue))
+
+    for names in ALL[:2], ALL[1:], ALL[2:]:
+        assert again(*names).info["misfit"] == pytest.approx(first.info["misfit"], rel=1e-3)
+    changed = again(*ALL[:2], fibres=[0, 1, 0])
+    assert changed.info["misfit"] > 10 * first.info["misfit"]
+    assert "keeps the job's own fibres" in str(changed.info["notes"])
+
+    with pytest.raises(adhex.BadInputError, match="would lose their ratio"):
+        again("scale", "fibres")
+    fields = {name: first[name] for name in ALL[:2]}
+    assert again("scale", **fields).info["misfit"] == pytest.approx(first.info["misfit"], rel=1e-3)
+
+    second = again("fibres")
+    with pytest.raises(adhex.BadInputError, match="that fit took sigma_l from"):
+        again("fibres", earlier=second)
+    third = again("fibres", earlier=second, **fields)
+    assert third.info["misfit"] == pytest.approx(first.info["misfit"], rel=1e-3)
+    with pytest.raises(adhex.BadInputError, match="fibre_x"):
+        adhex.value_and_grad(freeing(oblique, *ALL[:2], continue_from=first))
+
+
+@pytest.mark.parametrize("before", ["memory", "file"])
+def test_a_guess_is_known_again_in_memory_and_in_a_file(
+    local: adhex.Cluster, oblique: Any, tmp_path: Path, before: str
+) -> None:
+    guess, file = np.full(SHAPE, 0.15), tmp_path / "guess.npy"
+    np.save(file, guess)
+    first = local.run(oblique.replace(tissue={"sigma_t": file if before == "file" else guess}))
+    first.save(tmp_path / "first")
+    job = freeing(oblique, "sigma_l", continue_from=tmp_path / "first")
+
+    def is_taken(now: Any) -> bool:
+        return "takes that fit's sigma_t" in str(job.replace(tissue={"sigma_t": now}).check())
+
+    assert is_taken(guess)
+    assert is_taken(file)
+    assert not is_taken(0.9 * guess)
+    np.save(file, 0.9 * guess)
+    assert not is_taken(file)
+
+    (tmp_path / "first/result.json").write_text(json.dumps(first.info | {"keys": None}))
+    with pytest.raises(adhex.BadInputError, match="there is no telling"):
+        is_taken(guess)
+    job.replace(tissue={name: first[name] for name in ALL[1:]}).check()
+
+
+def test_only_a_fit_as_in_the_first_release_is_pinned_unasked(
+    local: adhex.Cluster, misplaced: Any, tmp_path: Path
+) -> None:
+    def run(**keys: Any) -> adhex.Result:
+        return local.run(misplaced.replace(fit={"iterations": 1} | keys))
+
+    pinned = run(pinned=True)
+    assert not pinned.sources()
+    assert run(continue_from=pinned).sources()
+    assert run(regulariser="smoothness").sources()
+
+    pinned.save(tmp_path / "old")
+    rows = [{k: v for k, v in row.items() if k != "weight"} for row in pinned.info["history"]]
+    (tmp_path / "old/result.json").write_text(json.dumps(pinned.info | {"history": rows}))
+    for keys in {"regulariser": "smoothness", "screen": False}, {"continue_from": tmp_path / "old"}:
+        result = run(**keys)
+        assert not result.sources()
+        assert "the sites are pinned" in str(result.info["notes"])
+        assert result.job.keys["fit"]["pinned"] is True
+        assert local.run(result.job).digest == result.digest
+        assert run(**keys, pinned=False).sources()
+
+
+def test_a_preview_has_the_sites_of_a_fit_that_ends_there(
+    local: adhex.Cluster, oblique: Any
+) -> None:
+    job = oblique.replace(fit={"pinned": None})
+    future = local.submit(job.replace(fit={"iterations": 2, "error_bars": 200}))
+    wait_until(lambda: len(future.status()["history"]) == 3)
+    preview = future.preview()
+    future.stop()
+    result = future.result()
+    assert preview.sources(1) == result.sources(1)
+    assert preview.sources(1)[0]["center"] != preview.sources(1)[0]["first_center"]
+    again = local.run(job.replace(fit={"iterations": 0, "continue_from": preview}))
+    assert again.info["misfit"] == pytest.approx(preview.info["misfit"], rel=1e-3)
+
+
+@pytest.mark.parametrize("site", ["given", "found", "entering", "found entering"])
+def test_a_function_takes_the_sites_of_the_fit_that_it_continues(
+    local: adhex.Cluster, misplaced: Any, site: str
+) -> None:
+    job = misplaced.replace(fit={"smoothness": 0})
+    if "entering" in site:
+        wider = heart((-4, -2, 0), sigma_l=0.3, sigma_t=0.3)
+        wider = wider.replace(grid={"shape": (60, 48, 1), "origin": (-6, -4, 0)})
+        window = local.run(wider).activation()[24:, 16:]
+        job = job.replace(beat=[{"observed": window, "stimulus": [pace()]}])
+    job = told(job) if "found" in site else job
+    with pytest.raises(adhex.BadInputError, match="pinned"):
+        adhex.value_and_grad(job, cluster=local)
+
+    found = local.run(job)
+    assert ("entrance" in found.sources()[0]) == ("entering" in site)
+    job, fields = job.replace(fit={"continue_from": found}), [found[name] for name in ALL[:2]]
+    loss, _ = adhex.value_and_grad(job, cluster=local)(np.stack(fields))
+    assert loss == pytest.approx(found.info["misfit"], rel=1e-9)
+    maps = ActivationMaps(job, ALL[:2], local, None).forward(np.stack(fields))
+    np.testing.assert_allclose(maps[0], found.activation(), rtol=1e-9)
+
+
+def test_what_a_map_held_out_is_an_output(
+    local: adhex.Cluster, misplaced: Any, tmp_path: Path
+) -> None:
+    future = local.submit(misplaced.replace(fit={"held_out": 0.2, "iterations": 0}))
+    result = future.result()
+    assert set(result.info["outputs"]) == set(result.arrays)
+    assert result["held_out_0"].mean() == pytest.approx(0.2, abs=0.06)
+    future.write(tmp_path / "fit")
+    np.testing.assert_array_equal(np.load(tmp_path / "fit/held_out_0.npy"), result["held_out_0"])
+    assert "held_out_0" in json.loads((tmp_path / "fit/result.json").read_text())["outputs"]
