@@ -11,10 +11,10 @@
 - The parts that act on jobs are made only once all are loaded, and nothing is published until then. The first try crashed, since two parts looked at the jobs as they were made, before the members were in.
 - Users take turns, and a call that has waited for 2 s is dropped; its node repeats it while the caller waits.
 - `status` and `results` walk only the caller's queues, and `status` only their unreleased jobs.
-- One forecast serves for twenty times as long as it took.
+- One forecast serves for fifty times as long as it took.
 
 **Left.** The operator's `status` lists every unreleased job in one reply, which takes 0.2 s for 40,000.
 
 **Test.** `Crowds.ANewLeaderAnswersNothingFromHalfALoad`, `Crowds.ThousandsOfWaitersShareOneForecast`, and the cases `new_leader_with_long_queues` and `waiters_depose_the_leader`.
 
-**Cost.** Loading takes half as long again. With 40,000 waiting jobs, a place in line may be a second old.
+**Cost.** Loading takes half as long again. With 40,000 waiting jobs, a place in line may be two seconds old.

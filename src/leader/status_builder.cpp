@@ -87,13 +87,13 @@ StatusBuilder::Common StatusBuilder::common() const {
   return common;
 }
 
-/// A forecast is of all waiting jobs, so it serves for twenty times as long as it took.
+/// A forecast is of all waiting jobs, so it serves for fifty times as long as it took.
 const placement::Forecast& StatusBuilder::forecast_of(JobId id, Duration now) const {
   if (now > forecasts_until_ || !forecasts_.contains(id)) {
     const Slice slice;
     forecasts_ = forecast(job_table_.live(),
                           placement::Occupancy(members_, job_table_.live(), host_.name()));
-    forecasts_until_ = host_.now() + 20 * slice.work();
+    forecasts_until_ = host_.now() + 50 * slice.work();
   }
   return forecasts_.at(id);
 }

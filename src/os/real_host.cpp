@@ -27,6 +27,7 @@ using Waitable = asio::posix::stream_descriptor;
 constexpr std::chrono::seconds patience_with_clients(60);
 constexpr std::chrono::milliseconds pause_after_failed_accept(100);
 constexpr std::chrono::milliseconds pause_for_handshakes(5);
+constexpr int greetings_at_once = 4;
 constexpr std::chrono::seconds task_watch_period(1);
 
 /// Longer than the failure detector's, so that a link never loses messages over a silence that
@@ -80,16 +81,22 @@ struct RealHost::Parts {
     after(task_watch_period, [this] { watch_tasks(); });
   }
 
+  /// A handshake takes milliseconds, so a crowd of callers is let in a few at a time, between other
+  /// events. Those that have given up meanwhile cost none.
   void accept() {
     pollfd waiting{.fd = listener.native_handle(), .events = POLLIN};
-    while (::poll(&waiting, 1, 0) > 0) {
+    for (int greeted = 0; ::poll(&waiting, 1, 0) > 0;) {
+      if (greeted == greetings_at_once) return after({}, [this] { accept(); });
       if (!handshakes.make_room()) return after(pause_for_handshakes, [this] { accept(); });
       Descriptor socket{::accept4(waiting.fd, nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC)};
       if (!socket) {
         spdlog::warn("cannot accept a connection: {}", std::generic_category().message(errno));
         return after(pause_after_failed_accept, [this] { accept(); });
       }
+      pollfd closed{.fd = socket.get(), .events = POLLRDHUP};
+      if (::poll(&closed, 1, 0) > 0) continue;
       greet(std::move(socket));
+      ++greeted;
     }
     listener.async_wait(Waitable::wait_read, [this](std::error_code) { accept(); });
   }
