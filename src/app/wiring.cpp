@@ -11,6 +11,7 @@
 #include "control/memory_records.hpp"
 #include "etcd/keeper.hpp"
 #include "node/node.hpp"
+#include "os/crash_note.hpp"
 #include "os/machine.hpp"
 #include "os/machine_name.hpp"
 #include "os/own_folder.hpp"
@@ -129,6 +130,10 @@ void run_node(const os::ClusterConfig& cluster, os::HostSettings settings, std::
 
   control::NodeSettings node =
       node_settings(cluster, host.name(), place.address, share_out(memory, place.data));
+  if (const auto job = os::keep_crash_note(place.data / "crash")) {
+    spdlog::error("the last process of this node crashed in the code of job {}", *job);
+    node.crash = {*job, host.random()};
+  }
   std::optional<os::MachineName> machine;
   if (!cluster.rehearsal) {
     node.machine =

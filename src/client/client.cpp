@@ -98,17 +98,23 @@ Accepted Client::submit(const Submission& submission, const std::string& queue,
   check_fits(submission.job(), {});
   jobs::Submit request{key.empty() ? random_key() : key, queue, submission.job(), {}, tie};
   if (!key.empty()) request.after = 0;
-  link_.refresh_view();  // It also finds a node that answers, sooner than the long call would.
-  Accepted accepted{link_.call(request)};
+  // It also finds a node that answers, sooner than the long call would.
+  request.since = link_.refresh_view().last_job;
+  const auto send = [&] {
+    jobs::Submitted reply = link_.call(request);
+    for (; reply.since; reply = link_.call(request)) request.since = reply.since;
+    return reply;
+  };
+  Accepted accepted{send()};
   if (accepted.earlier) {
     request.job = submission.job_cut_as(*accepted.earlier);
-    accepted = {link_.call(request)};
+    accepted = {send()};
     if (accepted.id == 0) bad_input("the key was used for another job");
   }
   for (Retry retry(link_.patience()); accepted.id == 0;) {
     if (accepted.removed != 0) request.after = accepted.removed;
     accepted.uploaded_bytes += upload(link_, submission, accepted.missing);
-    static_cast<jobs::Submitted&>(accepted) = link_.call(request);
+    static_cast<jobs::Submitted&>(accepted) = send();
     if (accepted.id == 0) retry.after("the machines that took the job's inputs are silent");
   }
   return accepted;

@@ -128,7 +128,11 @@ void Link::call_pieces(const PieceId& near, const PieceRequest& request, const A
   }
 }
 
-void Link::refresh_view() { routes_.learn(call(jobs::GetView{})); }
+View Link::refresh_view() {
+  View view = call(jobs::GetView{});
+  routes_.learn(view);
+  return view;
+}
 
 void Link::put_input(const Hash& content, const Bytes& bytes) {
   using Status = PutInput::Reply::Status;

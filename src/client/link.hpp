@@ -33,7 +33,7 @@ class Link {
   }
 
   /// Learns where pieces belong now.
-  void refresh_view();
+  View refresh_view();
 
   /// Returns once the input is on two machines.
   void put_input(const Hash& content, const Bytes& bytes);

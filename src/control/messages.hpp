@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "control/cluster_state.hpp"
+#include "control/node_settings.hpp"
 #include "protocol/assignment.hpp"
 #include "protocol/awake.hpp"
 #include "protocol/job_status.hpp"
@@ -49,8 +50,9 @@ struct Offer {
   bool drained = false;                          ///< It has handed everything on.
   bool keeper = false;
   Copies copies = Copies::two;
+  std::optional<Crash> crash;
   ADHEX_FIELDS(address, machine, incarnation, capacity, numerics, equations, drained, keeper,
-               copies)
+               copies, crash)
 };
 
 /// A moment on a leader's clock. A message that repeats it was sent later.

@@ -8,9 +8,18 @@
 #include <optional>
 #include <string>
 
+#include "base/fields.hpp"
 #include "protocol/host.hpp"
 
 namespace adhex::control {
+
+/// Of the node's last process, in a job's own code.
+struct Crash {
+  std::uint64_t job = 0;
+  std::uint64_t nonce = 0;  ///< Tells it from the node's other crashes.
+  ADHEX_FIELDS(job, nonce)
+  bool operator==(const Crash&) const = default;
+};
 
 struct NodeSettings {
   std::string address;  ///< Where others reach this node, as "host:port".
@@ -32,6 +41,7 @@ struct NodeSettings {
   Duration silence = std::chrono::milliseconds(1500);
   /// Whether the system gives this process more memory.
   std::function<bool()> has_memory = [] { return true; };
+  std::optional<Crash> crash;
 };
 
 }  // namespace adhex::control

@@ -98,8 +98,9 @@ struct RunRecord {
   /// copy.
   std::optional<Position> shown;
   Epoch upgraded_after = 0;  ///< Up to this epoch it may have needed less.
+  std::vector<NodeName> crashed_on;  ///< In its own code, since it last got further.
   ADHEX_FIELDS(epoch, active, placement, shares, interruptions, seconds, unsound_in_a_row, unsound,
-               skipped, avoided, waited_for_holders, shown, upgraded_after)
+               skipped, avoided, waited_for_holders, shown, upgraded_after, crashed_on)
 
   Epoch last_used() const { return std::max(epoch, skipped); }
 };

@@ -174,7 +174,11 @@ CallHandler::Served CallHandler::serve(Open& open, const jobs::GetView& call) {
   open.busy = true;
   context_.recorder.then([this, ticket = open.ticket] {
     context_.publisher.flush();
-    attempt(ticket, [this](Open& /*open*/) { return context_.state.view(); });
+    attempt(ticket, [this](Open& /*open*/) {
+      View view = context_.state.view();
+      view.last_job = context_.job_table.last_id();
+      return view;
+    });
   });
   return std::nullopt;
 }
@@ -258,6 +262,8 @@ jobs::Reply CallHandler::take(const Open& open, std::vector<Hash> missing, bool 
         bad_input("the key was used for job {}, which has just been removed", removed);
       return jobs::Submitted{.removed = removed};
     }
+    if (call.since && !context_.job_table.knows_tokens_after(*call.since))
+      return jobs::Submitted{.since = context_.job_table.last_id()};
     if (!missing.empty()) return jobs::Submitted{.missing = std::move(missing)};
     record = resume(open.user, call);
     if (record == nullptr)

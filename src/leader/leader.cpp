@@ -153,7 +153,10 @@ class Leader::Parts {
     if (join.life != 0 && join.life != state_.life().id) {
       send(host_, from, state_.since(0, 0));
     } else if (detector_.is_fresh(join.stamp)) {
+      const membership::MemberEntry* known = members_.find(name);
+      const bool crash_is_news = known != nullptr && known->record.offer.crash != join.offer.crash;
       members_.admit(name, join.offer);
+      if (crash_is_news && join.offer.crash) epochs_.note_crash(name, join.offer.crash->job);
     } else {
       members_.note_challenge(name);
       send(host_, from, control::Challenge{detector_.stamp(), control::padding()});

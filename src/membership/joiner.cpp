@@ -81,6 +81,7 @@ control::Offer Joiner::offer() const {
       incarnation_,
       {.threads = host_.threads(), .memory = settings_.memory, .speed = settings_.speed}};
   services_.describe(offer);
+  offer.crash = settings_.crash;
   offer.keeper = records_.is_keeper();
   offer.drained = offer.drained && !offer.keeper;
   return offer;

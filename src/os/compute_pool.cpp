@@ -9,6 +9,7 @@
 #include "base/first_touch.hpp"
 #include "base/numerics.hpp"
 #include "base/polling.hpp"
+#include "os/crash_note.hpp"
 
 namespace adhex::os {
 namespace {
@@ -136,7 +137,7 @@ void ComputePool::offer(Pipeline& pipeline) {
   lock_by_polling(lock);
   const auto owner = std::ranges::find(threads_, std::this_thread::get_id(), &Thread::id);
   owner->shared = true;
-  offers_.push_back({&pipeline, &*owner});
+  offers_.push_back({&pipeline, &*owner, InJob::current()});
   int untaken = 0;
   for (const Offer& offer : offers_) untaken += offer.pipeline->untaken();
   const int wanted = std::min({pipeline.untaken(), untaken - polling_, size_ - unfinished_});
@@ -205,6 +206,7 @@ void ComputePool::serve(Thread& self, Group& group, std::unique_lock<std::mutex>
 Duration ComputePool::run_task(Thread& self, Task task, TaskQueues& waiting) {
   self.exchange_watch(Watch{task.patience(), std::move(task.overdue), &task.owner});
   const auto start = Clock::now() + Pipeline::borrowed();
+  const InJob in_job(task.group);
   task.work();
   const auto spent = std::chrono::ceil<Duration>(Clock::now() + Pipeline::borrowed() - start);
   --unfinished_;  // Before its successor can be added.
@@ -250,6 +252,7 @@ void ComputePool::help(Thread& self, std::unique_lock<std::mutex>& lock) {
   // A stage that follows an endless one is endless too. The owner's task reports it.
   if (const auto patience = offer.owner->patience()) self.exchange_watch(Watch{*patience, [] {}});
   lock.unlock();
+  const InJob in_job(offer.group);
   offer.pipeline->run_stage(*stage);
   self.exchange_watch(std::nullopt);
   lock_by_polling(lock);

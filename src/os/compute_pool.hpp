@@ -68,6 +68,7 @@ class ComputePool : private Pipeline::Helpers {
   struct Offer {
     Pipeline* pipeline;
     const Thread* owner;
+    std::uint64_t group;
   };
 
   int available() override;

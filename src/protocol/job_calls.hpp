@@ -45,7 +45,7 @@ struct Layout {
 };
 
 struct Submitted {
-  JobId id = 0;  ///< 0 if inputs are missing, or `removed` or `earlier` is set.
+  JobId id = 0;  ///< 0 if inputs are missing, or `removed`, `earlier` or `since` is set.
   std::string queue;
   bool saved = false;  ///< False in a cluster that has only ever had one machine.
   /// Inputs that the cluster does not have. Upload them and submit again, with the same token.
@@ -57,7 +57,9 @@ struct Submitted {
   /// cut alike can be compared with it.
   std::optional<Layout> earlier;
   JobSeal seal = 0;
-  ADHEX_FIELDS(id, queue, saved, missing, removed, earlier, seal)
+  /// Set if the call is too old to tell from a late copy. Repeat it with this as its `since`.
+  std::optional<JobId> since;
+  ADHEX_FIELDS(id, queue, saved, missing, removed, earlier, seal, since)
 };
 
 /// How a job is tied to the program that submits it.
@@ -82,7 +84,10 @@ struct Submit {
   /// back.
   std::optional<JobId> after;
   Tie tie;
-  ADHEX_FIELDS(token, queue, job, after, tie)
+  /// The cluster's last job before the first try. A removed job's token is forgotten after a while,
+  /// and a copy of its submission may be later still.
+  std::optional<JobId> since;
+  ADHEX_FIELDS(token, queue, job, after, tie, since)
 };
 
 /// Answered as soon as the job is released, or else after `patience`. With any, it attends the job.

@@ -71,8 +71,9 @@ struct View {
   std::vector<Member> members;  ///< Sorted by name.
   /// The cluster has only ever had one machine, so nothing can count as saved.
   bool single_machine = false;
-  ClusterLife life;  ///< Recorded before any view shows it.
-  ADHEX_FIELDS(term, version, leader, members, single_machine, life)
+  ClusterLife life;            ///< Recorded before any view shows it.
+  std::uint64_t last_job = 0;  ///< Only in the reply to GetView.
+  ADHEX_FIELDS(term, version, leader, members, single_machine, life, last_job)
 };
 
 }  // namespace adhex

@@ -7,7 +7,6 @@
 #include <utility>
 
 #include "base/planted.hpp"
-#include "base/sizes.hpp"
 #include "protocol/limits.hpp"
 #include "protocol/work_meter.hpp"
 
@@ -103,7 +102,7 @@ void JobTable::index(const JobRecord& record) {
   const JobSummary& summary = record.summary;
   tokens_[{summary.user, record.token}] = summary.id;
   queues_[summary.queue].kept.insert(summary.id);
-  bytes_ += record.bytes;
+  room_.add(record);
   if (has_ended(summary.state)) return;
   queues_[summary.queue].live.insert(summary.id);
   LiveJob& live = live_[summary.id] = {summary.id, summary.user};
@@ -128,20 +127,13 @@ JobId JobTable::removed_with(const Token& token) const {
   return removed == last_removed_.end() || planted("submit-retry-duplicates") ? 0 : removed->second;
 }
 
-void JobTable::check_room(const std::string& user, std::size_t bytes) const {
-  if (bytes > limits::job_bytes) {
-    bad_input("the job takes {} bytes without its arrays, and the limit is {}; use fewer blocks",
-              bytes, limits::job_bytes);
+bool JobTable::knows_tokens_after(JobId id) const {
+  if (id > last_id_) return false;
+  while (++id <= last_id_) {
+    count_work(200ns);
+    if (!kept_.contains(id) && !spent_ids_.contains(id)) return false;
   }
-  const std::size_t unfinished =
-      std::ranges::count_if(live_, [&](const auto& live) { return live.second.user == user; });
-  if (unfinished >= limits::unfinished_jobs_per_user) {
-    fail("{} has {} unfinished jobs, which is the limit", user, unfinished);
-  }
-  if (kept_.size() >= limits::kept_jobs || bytes_ + bytes > limits::kept_bytes) {
-    fail("the cluster's records are full, with {} jobs in {}; remove some results", kept_.size(),
-         format_bytes(bytes_));
-  }
+  return true;
 }
 
 const JobRecord& JobTable::add(const std::string& user, const std::string& token,
@@ -150,7 +142,7 @@ const JobRecord& JobTable::add(const std::string& user, const std::string& token
   const JobId id = last_id_ + 1;
   SpecRecord specified{job, placement::demand_of(job, awake_history_.expect(user, job))};
   Record spec = to_record(keys::of(keys::spec, id), specified);
-  check_room(user, spec.value.size());
+  room_.check(user, spec.value.size());
   last_id_ = id;
   const JobRecord& record = kept_[id] = {{id, queue, user, job.label, job.kind},
                                          token,
@@ -252,6 +244,11 @@ void JobTable::show_last_save(LiveJob& live) {
   recorder_.change({{run_record(live)}});
 }
 
+void JobTable::note_crash(LiveJob& live, const NodeName& node) {
+  live.run.crashed_on.push_back(node);
+  recorder_.change({{run_record(live)}});
+}
+
 void JobTable::learn(LiveJob& live, const Awake& awake) {
   if (awake.shares.empty() || awake == live.demand.awake) return;
   live.demand = placement::demand_of(live.job, awake);
@@ -304,11 +301,12 @@ void JobTable::end(JobRecord& record, JobState state, std::optional<Record> resu
   const JobId id = record.summary.id;
   spdlog::info("job {} is {}{}{}", id, name_of(state), record.summary.reason.empty() ? "" : ": ",
                record.summary.reason);
+  room_.subtract(record);
   record.summary.state = state;
   record.epoch = live_.at(id).run.last_used();
   record.position = live_.at(id).standing.position;
-  bytes_ -= std::exchange(record.bytes, result ? result->value.size() : 0);
-  bytes_ += record.bytes;
+  record.bytes = result ? result->value.size() : 0;
+  room_.add(record);
   queues_.at(record.summary.queue).live.erase(id);
   started_.erase(id);
   count_work(50us);
@@ -328,7 +326,7 @@ void JobTable::remove(JobId id) {
   Queue& queue = queues_.at(record.summary.queue);
   queue.kept.erase(id);
   if (queue.kept.empty()) queues_.erase(record.summary.queue);
-  bytes_ -= record.bytes;
+  room_.subtract(record);
   const Token token{record.summary.user, record.token};
   Change change{{to_record(keys::of(keys::token, id), token)},
                 {keys::of(keys::job, id), keys::of(keys::result, id)}};
@@ -347,6 +345,7 @@ void JobTable::remove_forgotten(JobId id) {
 
 void JobTable::spend(const Token& token, JobId id) {
   last_removed_[token] = id;
+  spent_ids_.insert(id);
   spent_tokens_.emplace_back(host_.now(), token, id);
 }
 
@@ -357,6 +356,7 @@ void JobTable::forget_old_tokens(Change& change) {
     const auto& [removed_at, token, id] = spent_tokens_.front();
     if (host_.now() - removed_at <= latest_copy) return;
     if (removed_with(token) == id) last_removed_.erase(token);
+    spent_ids_.erase(id);
     change.erases.push_back(keys::of(keys::token, id));
   }
 }

@@ -14,6 +14,7 @@
 #include "placement/live_job.hpp"
 #include "protocol/job_calls.hpp"
 #include "queues/forgotten.hpp"
+#include "queues/room.hpp"
 
 namespace adhex::queues {
 
@@ -34,6 +35,8 @@ class JobTable {
   const control::JobRecord* find(const std::string& user, const std::string& token) const;
   /// The last job that `token` made, if that was removed lately, and else 0.
   JobId removed_with(const control::Token& token) const;
+  /// Whether those two would tell of any token that has made a job after this one.
+  bool knows_tokens_after(JobId id) const;
   /// Throws a Failure if a limit leaves no room for it.
   const control::JobRecord& add(const std::string& user, const std::string& token,
                                 const std::string& queue, const Job& job, const jobs::Tie& tie);
@@ -52,6 +55,7 @@ class JobTable {
   void learn(placement::LiveJob& live, const Awake& awake);
   /// Its pieces are on two machines again.
   void show_last_save(placement::LiveJob& live);
+  void note_crash(placement::LiveJob& live, const NodeName& node);
   void ask_to_stop(JobId id);
   // These three destroy the LiveJob.
   void finish(JobId id, const Outcome& outcome);
@@ -92,7 +96,6 @@ class JobTable {
   void load_setback(const Record& setback);
   void index(const control::JobRecord& record);
   static void specify(placement::LiveJob& live, control::SpecRecord spec);
-  void check_room(const std::string& user, std::size_t bytes) const;
   bool refuse_if_too_large(JobId id, const Record& record);
   void spend(const control::Token& token, JobId id);
   void forget_old_tokens(control::Change& change);
@@ -121,10 +124,11 @@ class JobTable {
   /// The tokens of removed jobs, oldest first, against a late copy of their submission.
   std::deque<std::tuple<Duration, control::Token, JobId>> spent_tokens_;
   std::map<control::Token, JobId> last_removed_;
+  std::set<JobId> spent_ids_;
   Forgotten forgotten_;
   std::optional<control::Change> setback_;  ///< What records it, once all jobs are adopted.
   placement::AwakeHistory awake_history_;
-  std::uint64_t bytes_ = 0;
+  Room room_;
   std::size_t gone_ = 0;
 };
 

@@ -161,6 +161,29 @@ void Epochs::welcome_back(const NodeName& node, Duration marked_down_ago) {
   if (starves) detector_.outlast(marked_down_ago + detector_.silence());
 }
 
+/// The node is blamed first, and is avoided. Nodes of one machine may crash together for one cause.
+void Epochs::note_crash(const NodeName& node, JobId job) {
+  spdlog::error("{} crashed in the code of job {}", node, job);
+  if (!job_table_.live().contains(job)) return;
+  LiveJob& live = job_table_.live().at(job);
+  avoid(live, node);
+  job_table_.note_crash(live, node);
+  const std::vector<NodeName>& nodes = live.run.crashed_on;
+  std::map<std::string, std::ptrdiff_t> of_machine;
+  for (const NodeName& crashed : nodes) {
+    std::ptrdiff_t& most = of_machine[members_.find(crashed)->record.offer.machine];
+    most = std::max(most, std::ranges::count(nodes, crashed));
+  }
+  std::ptrdiff_t crashes = 0;
+  for (const auto& [machine, count] : of_machine) crashes += count;
+  if (crashes < most_unsound_in_a_row) return;
+  job_table_.drop(
+      job, JobState::refused,
+      fmt::format("its computation crashed the nodes {}. If its model is a plug-in, try "
+                  "that with `adhex run --reference`",
+                  fmt::join(nodes, ", ")));
+}
+
 void Epochs::interrupt(LiveJob& live, const std::string& cause, Duration ago) {
   spdlog::warn("job {} ends epoch {}: {}", live.id, live.run.epoch, cause);
   job_table_.end_epoch(live,
@@ -221,8 +244,10 @@ void Epochs::take(LiveJob& live, const NodeName& from, const Progress& progress)
     if (names_garbage(live, progress.manifest)) return;
     live.troubles_in_a_row = 0;
     live.stuck_on.clear();
-    if (live.progress && saves::comes_before(live.progress->position, progress.position))
+    if (live.progress && saves::comes_before(live.progress->position, progress.position)) {
       blame_hang(live);
+      if (!live.held) live.run.crashed_on.clear();
+    }
     // It is recorded all the same, or the job would never advance under steady faults.
     if (copy_watch_.has_second_copies(live.id)) {
       live.run.shown.reset();

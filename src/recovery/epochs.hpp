@@ -32,6 +32,8 @@ class Epochs {
   /// A node that was marked down was only paused. If a job has saved nothing between two faults,
   /// such pauses are waited out for a while.
   void welcome_back(const NodeName& node, Duration marked_down_ago);
+  /// The job's own code has ended the node's last process.
+  void note_crash(const NodeName& node, JobId job);
   void receive(const NodeName& from, const control::Report& report);
 
  private:

@@ -131,6 +131,25 @@ TEST_F(Calls, ATokenMakesOneJobForEachUserAcrossLeaders) {
   EXPECT_GT(ask(alice, call).id, 2U);
 }
 
+TEST_F(Calls, NorDoesACopyThatComesAfterItsTokenIsForgotten) {
+  jobs::Submit call{
+      .token = "token", .job = tiny_job, .since = ask(alice, jobs::GetView{}).last_job};
+  const auto finish_and_remove = [&](JobId id) {
+    ask(alice, jobs::ChangeJob{wait(id).summary.id, Action::remove});
+  };
+  finish_and_remove(ask(alice, call).id);
+  world.run_for(11min);
+  finish_and_remove(submit(alice, tiny_job));
+  kill(leader());
+  const jobs::Submitted late = ask(alice, call);
+  EXPECT_EQ(late.id, 0U);
+  EXPECT_THAT(ask(admin, jobs::GetCluster{}).jobs, IsEmpty());
+
+  call.since = late.since;  // Only a caller that is still there can do this.
+  finish_and_remove(submit(alice, tiny_job));
+  EXPECT_EQ(ask(alice, call).id, 4U);
+}
+
 TEST_F(Calls, ALateCopyOfASubmissionDoesNotBringARemovedJobBack) {
   const jobs::Submit call{"token", "", tiny_job};
   ask(alice, jobs::ChangeJob{wait(ask(alice, call).id).summary.id, Action::remove});

@@ -39,8 +39,46 @@ class Endings : public ::testing::Test, public FakeCluster {
     world.run_for(1s);
   }
 
+  void crash(const NodeName& node) {
+    crashes[node] = id;
+    restart(node);
+    world.run_for(5s);
+  }
+
   JobId id = 0;
 };
+
+TEST_F(Endings, AJobIsRefusedOnceItHasCrashedThreeMachinesAndNeverForKills) {
+  record(save_of(7));
+  for (int round = 0; round < 8; ++round) {
+    restart(name(round % 4));
+    world.run_for(5s);
+  }
+  crash("n3");
+  EXPECT_THAT(status(id).nodes, Not(Contains("n3")));
+  world.host("n3").pause();  // It then joins again, with the same note.
+  world.run_for(20s);
+  world.host("n3").resume();
+  const NodeName first_leader = leader();
+  crash(first_leader);
+  EXPECT_EQ(status(id).summary.state, JobState::running);
+  crash(first_leader == "n0" ? "n1" : "n0");
+  EXPECT_THAT(status(id).summary.reason, HasSubstr("crashed the nodes n3, "));
+  EXPECT_EQ(preview().history.size(), 8U);
+}
+
+TEST_F(Endings, CrashesAreForgottenOnceTheJobGetsFurther) {
+  record(save_of(1));
+  for (int step = 1; step <= 4; ++step) {
+    crash("n3");
+    Progress further = save_of(1);
+    further.save += step;
+    further.manifest = {};
+    further.position = {.phase = Phase::forward, .step = step};
+    record(further);
+  }
+  EXPECT_EQ(status(id).summary.state, JobState::running);
+}
 
 TEST_F(Endings, AStartedJobIsRefusedOnceNoMemberHasItsModel) {
   record(save_of(7));

@@ -119,6 +119,7 @@ class FakeCluster {
   Stage stage;
   std::map<NodeName, std::string> machines;    ///< From a node's next start. By default, its name.
   std::map<NodeName, std::uint64_t> memories;  ///< The same. By default, the layout's.
+  std::map<NodeName, JobId> crashes;           ///< The note that a node finds at its next start.
 
  private:
   struct Running {
@@ -140,6 +141,8 @@ class FakeCluster {
                                    .expected_nodes = static_cast<std::uint32_t>(layout_.nodes),
                                    .memory = layout_.memory};
     if (memories.contains(name)) settings.memory = memories.at(name);
+    if (const auto crash = crashes.extract(name))
+      settings.crash = {crash.mapped(), world.random.next()};
     settings.computes = name != "leader";
     settings.has_memory = [this, name] { return !stage.without_memory.contains(name); };
     for (const NodeName& keeper : records.keepers) settings.seeds[keeper] = keeper + ":1";

@@ -1,0 +1,79 @@
+#include "os/crash_note.hpp"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <array>
+#include <climits>
+#include <csignal>
+#include <fstream>
+#include <vector>
+
+namespace adhex::os {
+namespace {
+
+constexpr unsigned seconds_to_write_a_note = 3;
+
+thread_local volatile std::uint64_t job_of_thread = 0;
+std::array<char, PATH_MAX> note_file{};
+std::array<struct sigaction, NSIG> earlier_actions{};
+
+/// For the handler of a thread whose own stack has overflowed. A sanitizer brings its own.
+class SpareStack {
+ public:
+  SpareStack() {
+    stack_t stack{};
+    if (::sigaltstack(nullptr, &stack) != 0 || (stack.ss_flags & SS_DISABLE) == 0) return;
+    memory_.resize(SIGSTKSZ);
+    stack = {.ss_sp = memory_.data(), .ss_size = memory_.size()};
+    ::sigaltstack(&stack, nullptr);
+  }
+  ~SpareStack() {
+    const stack_t none{.ss_flags = SS_DISABLE};
+    if (!memory_.empty()) ::sigaltstack(&none, nullptr);
+  }
+
+ private:
+  std::vector<char> memory_;
+};
+
+void on_crash(int number, siginfo_t* info, void* /*context*/) {
+  const bool is_fault = info->si_code > 0;
+  const std::uint64_t job = job_of_thread;
+  if (job != 0 && (is_fault || info->si_pid == ::getpid())) {
+    ::alarm(seconds_to_write_a_note);  // The disk may hang.
+    const int file = ::open(note_file.data(), O_WRONLY | O_CREAT | O_CLOEXEC, S_IRUSR | S_IWUSR);
+    [[maybe_unused]] const auto written = ::write(file, &job, sizeof job);
+    ::alarm(0);
+  }
+  ::sigaction(number, &earlier_actions[number], nullptr);
+  if (!is_fault) ::raise(number);  // A fault recurs by itself.
+}
+
+}  // namespace
+
+std::optional<std::uint64_t> keep_crash_note(const std::filesystem::path& file) {
+  std::uint64_t job = 0;
+  std::ifstream(file, std::ios::binary).read(reinterpret_cast<char*>(&job), sizeof job);
+  std::error_code error;
+  const bool removed = std::filesystem::remove(file, error);
+  file.string().copy(note_file.data(), note_file.size() - 1);
+  struct sigaction action {};
+  action.sa_sigaction = on_crash;
+  action.sa_flags = SA_SIGINFO | SA_ONSTACK;
+  for (const int number : {SIGSEGV, SIGBUS, SIGFPE, SIGILL, SIGABRT})
+    ::sigaction(number, &action, &earlier_actions[number]);
+  // One that stays would be counted at every start.
+  return removed && job != 0 ? std::optional(job) : std::nullopt;
+}
+
+InJob::InJob(std::uint64_t job) {
+  thread_local const SpareStack stack;
+  job_of_thread = job;
+}
+
+InJob::~InJob() { job_of_thread = 0; }
+
+std::uint64_t InJob::current() { return job_of_thread; }
+
+}  // namespace adhex::os

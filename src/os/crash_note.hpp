@@ -1,0 +1,26 @@
+// A process that crashes in a job's code leaves a note that names the job, for its next start. A
+// signal from another process leaves none, nor does a power cut.
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <optional>
+
+namespace adhex::os {
+
+/// Returns the job that the last process's note names, and removes that note. Call it once.
+std::optional<std::uint64_t> keep_crash_note(const std::filesystem::path& file);
+
+/// While it lives, a crash of this thread is put down to `job`, unless that is 0.
+class InJob {
+ public:
+  explicit InJob(std::uint64_t job);
+  ~InJob();
+  InJob(const InJob&) = delete;
+  InJob& operator=(const InJob&) = delete;
+
+  /// That of this thread, or 0.
+  static std::uint64_t current();
+};
+
+}  // namespace adhex::os
