@@ -31,6 +31,18 @@
 namespace adhex::formats {
 namespace {
 
+bool is_region(const std::string& input) { return input.starts_with("region_"); }
+
+std::uint64_t count_runs(const Bytes& region) {
+  std::uint64_t runs = 0;
+  double before = 0;
+  for (const double value : region.to_vector<double>()) {
+    if (value != 0 && before == 0) ++runs;
+    before = value;
+  }
+  return runs;
+}
+
 /// Cheap checks come first: every array is opened and its shape checked before any is read.
 class Preparation {
  public:
@@ -154,10 +166,11 @@ class Preparation {
                 largest_input_piece, bytes.size());
     }
     const Hash content = content_hash(bytes);
+    const std::uint64_t size = is_region(name) ? count_runs(bytes) : bytes.size();
     {
       const std::lock_guard lock(mutex_);
       job_.inputs.try_emplace(name, masks_.size()).first->second[block] = content;
-      sizes_.try_emplace(name, masks_.size()).first->second[block] = bytes.size();
+      sizes_.try_emplace(name, masks_.size()).first->second[block] = size;
       if (job_.inputs.size() > limits::inputs) {
         bad_input("the job has more fields than the limit of {}", limits::inputs);
       }
@@ -246,6 +259,12 @@ class Preparation {
         }
       }
     }
+    for (const auto& [name, runs] : sizes_) {
+      if (!is_region(name)) continue;
+      job_.lists.resize(masks_.size());
+      for (std::size_t block = 0; block < runs.size(); ++block)
+        job_.lists[block].runs += runs[block];
+    }
   }
 
   double accurate_step() const {
@@ -288,8 +307,9 @@ class Preparation {
   bool examines_ = true;
   ArrayShelf shelf_;
   Job job_;
-  std::map<std::string, std::vector<std::uint64_t>> sizes_;  ///< Of the pieces of job_.inputs.
-  std::mutex mutex_;                                         ///< Guards those two.
+  /// Of the pieces of job_.inputs: a region's runs, or else the bytes.
+  std::map<std::string, std::vector<std::uint64_t>> sizes_;
+  std::mutex mutex_;  ///< Guards those two.
   std::optional<Field> mask_;
   std::vector<Bytes> masks_;
   std::optional<ParameterCutter> parameters_;

@@ -16,6 +16,8 @@ namespace {
 constexpr std::uint64_t bytes_of_entry = 192;
 /// A region, or tissue with holes, may cross a row more than once.
 constexpr std::uint64_t runs_in_row = 2;
+static_assert(std::max(Stimuli::stretch_bytes(), stencil::Sources::run_bytes()) <=
+              most_bytes_of_run);
 
 /// A box around the cells between two points, and `more` cells beyond them. It may lie across a
 /// periodic seam.

@@ -8,6 +8,9 @@
 
 namespace adhex::model {
 
+/// For each run of a region's cells. Beyond two in each row, beat_memory() can't know of them.
+inline constexpr std::uint64_t most_bytes_of_run = 24;
+
 struct BeatMemory {
   std::uint64_t bytes = 0;
   std::uint64_t readout = 0;  ///< The most values, and so samples, of any beat's readout.

@@ -57,9 +57,12 @@ std::uint64_t memory_of_links(const Job& job, const model::BlockInfo& block) {
 
 /// The beats' lists are inputs, and are held twice while they load. The loss has one beat's, also
 /// twice for a moment. A fit has two made-up recordings of each, and screens one beat's points.
-std::uint64_t memory_of_lists(const Job& job, const ListSizes& lists) {
-  return job.kind == JobKind::fit ? 4 * lists.all + 6 * lists.longest
-                                  : 2 * lists.all + 3 * lists.longest;
+/// The ghosts are taken to have as many of the regions' runs as the cells.
+std::uint64_t memory_of_lists(const Job& job, const model::BlockInfo& block,
+                              const ListSizes& lists) {
+  const std::uint64_t points = job.kind == JobKind::fit ? 4 * lists.all + 6 * lists.longest
+                                                        : 2 * lists.all + 3 * lists.longest;
+  return points + model::most_bytes_of_run * lists.runs * block.padded / block.cells;
 }
 
 /// Without its receivers and wavelets, which copies share.
@@ -223,7 +226,7 @@ std::vector<Footprint> footprints(const Job& job) {
         prints.emplace_back(footprint_of_cells(job, problem.blocks[i], beats[i].readout));
     const ListSizes lists = i < job.lists.size() ? job.lists[i] : ListSizes();
     const std::uint64_t brought = own + beats[i].bytes + memory_of_links(job, problem.blocks[i]) +
-                                  memory_of_lists(job, lists);
+                                  memory_of_lists(job, problem.blocks[i], lists);
     print.shared = shared;
     print.fixed += shared + brought - std::min(brought, forgiven(problem, print));
     print.ample = print.fixed + slots * print.per_slot + preferred.length * print.per_taped_round;

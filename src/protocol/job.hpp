@@ -42,11 +42,12 @@ struct Provenance {
   ADHEX_FIELDS(release, date, keys, appraisal, speed_curves, speed_tables)
 };
 
-/// The bytes of a block's lists of electrodes or pixels' centres, which its cells say nothing of.
+/// A block's lists, which its cells say nothing of.
 struct ListSizes {
-  std::uint64_t all = 0;
+  std::uint64_t all = 0;      ///< The bytes of its electrodes and pixels' centres.
   std::uint64_t longest = 0;  ///< Of one beat.
-  ADHEX_FIELDS(all, longest)
+  std::uint64_t runs = 0;     ///< Of consecutive cells, in all the stimuli's regions.
+  ADHEX_FIELDS(all, longest, runs)
 };
 
 struct Job {

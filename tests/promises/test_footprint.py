@@ -29,6 +29,12 @@ def wide_sources(folder):
     return heart("gradient", [32, 32, 32], [2, 1, 1], 8, [{"stimulus": sources, "observed": 1.0}])
 
 
+def speckled_regions(folder):
+    np.save(folder / "region.npy", np.indices((32, 32, 32)).sum(0) % 2)
+    stimuli = [{"region": "region.npy", "duration": 2, "amplitude": 0.001}] * 200
+    return heart("gradient", [32, 32, 32], [2, 1, 1], 8, [{"stimulus": stimuli, "observed": 1.0}])
+
+
 def wide_waves(folder):
     shots = [
         {
@@ -77,7 +83,16 @@ def regions(folder):
 
 @pytest.mark.parametrize(
     "make",
-    [tiny_blocks, wide_sources, wide_waves, surveys, electrodes, fitted_electrodes, regions],
+    [
+        tiny_blocks,
+        wide_sources,
+        speckled_regions,
+        wide_waves,
+        surveys,
+        electrodes,
+        fitted_electrodes,
+        regions,
+    ],
 )
 def test_a_node_keeps_near_the_least(tmp_path, make):
     path, job = tmp_path / "job.json", make(tmp_path) | {"accept": ["all"]}
