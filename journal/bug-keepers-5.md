@@ -22,6 +22,8 @@ While any node may have a line's records, it is left only for a line that descen
 - Giving way whenever the rival has a seat of this node's name would have kept an old test as it was. It also drops the real records when three nodes get their right folders back in turn.
 - Draining to one keeper stays. The leaver's copy has all that was saved, and `status` now sends `accept-loss` there.
 - The strict model found two more holes: a node with no copy gave an empty first machine its second vote, and a rival's copy that was long set aside counted as a second bad disk.
+- In its first 10,000 seeds with restores, `status` once named a node on which `accept-loss` was refused, for a copy that lacked only a heartbeat. Such copies now count as equal.
+- Another seed forked after a restore on an old disk, while the only other node that knew of the second vote was off. Nothing was lost, and no node can tell which side is later. The manual and the model now allow that fork.
 
 **Kin.** An order that has closed the records is no longer refused for a slow node, or for another order that has only begun to ask.
 `Table::load` can't meet an unseeded member, since a node passes calls on only once its member has served.
@@ -32,3 +34,5 @@ While any node may have a line's records, it is left only for a line that descen
 **Cost.** A former keeper that sleeps through a fresh start must have its `records` moved away by hand.
 
 **Left.** An order whose own node fails after it has closed the records leaves them waiting for all keepers, or for the order to be given again.
+By reading: if that node fails in the moment before anyone has heard of its new line, is replaced by an empty one, and its disk returns later, the order takes effect then. What was saved in between is set aside.
+No seed has drawn this. The cure to try is for keepers to note the order's mark before it founds, and for a restart that passes it to add a mark of its own.

@@ -58,11 +58,7 @@ NodeName source_among(const Reports& reports, const Report& best) {
   };
   const Report* source = &best;
   for (const auto& [node, report] : reports) {
-    const auto& copy = report.holding.copy;
-    const bool is_equal = copy && copy->position.generation == roster.position.generation &&
-                          copy->marks == roster.marks && copy->seats == roster.seats &&
-                          report.holding.content == best.holding.content;
-    if (is_equal && cost(report) < cost(*source)) source = &report;
+    if (have_equal_copies(report, best) && cost(report) < cost(*source)) source = &report;
   }
   return source->seat.node;
 }
@@ -212,6 +208,14 @@ const Report* best_copy(const Reports& reports) {
     if (copy && (best == nullptr || is_later(*copy, *best->holding.copy))) best = &report;
   }
   return best;
+}
+
+bool have_equal_copies(const Report& one, const Report& other) {
+  const auto& ours = one.holding.copy;
+  const auto& theirs = other.holding.copy;
+  return ours && theirs && ours->position.generation == theirs->position.generation &&
+         ours->marks == theirs->marks && ours->seats == theirs->seats &&
+         one.holding.content == other.holding.content;
 }
 
 std::int64_t next_generation(const Reports& reports) {

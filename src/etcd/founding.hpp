@@ -45,6 +45,9 @@ std::vector<Seat> holders(const Roster& roster);
 /// The report with the most advanced copy, the first by name among equals; null if none has one.
 const Report* best_copy(const Reports& reports);
 
+/// Whether they differ only in what needs no keeping.
+bool have_equal_copies(const Report& one, const Report& other);
+
 /// Above every generation that the reporting nodes have entered or heard of.
 std::int64_t next_generation(const Reports& reports);
 

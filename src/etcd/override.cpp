@@ -44,7 +44,7 @@ void check_loss(const Scene& scene) {
   const Report* best = best_copy(scene.reports);
   const auto& copy = scene.own().holding.copy;
   if (scene.own().state == State::idle && best != nullptr &&
-      (!copy || is_later(*best->holding.copy, *copy))) {
+      !have_equal_copies(scene.own(), *best) && (!copy || is_later(*best->holding.copy, *copy))) {
     fail("{} has a newer copy of the records: run this there", best->seat.node);
   }
 }

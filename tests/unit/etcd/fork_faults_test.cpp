@@ -191,17 +191,27 @@ class Forks {
     return std::ranges::max_element(cluster_.nodes, {}, weight)->disk.known;
   }
 
-  /// As the warning says. No machine is new here, so the manual leaves two causes: records from
-  /// before a fresh start, and `accept-loss` while keepers were merely away.
+  /// No machine is new here, so the manual leaves two causes: records from before a fresh start,
+  /// and an order while keepers were merely away. A restore hears most keepers that it knows of, so
+  /// it needs a bad disk too, and both sides must have had two voters.
+  bool may_fork(const Roster& unwanted, const Roster& wanted) const {
+    const auto has_left = [&](const Marks& one, const Marks& other) {
+      return ledger_.has_rashly_left(one, other) ||
+             (!may_spoil_ && ledger_.was_ordered_since(one, other) &&
+              ledger_.has_grown_since(one, other) && ledger_.has_grown_since(other, one));
+    };
+    return unwanted.cluster_life == former_life_ || has_left(unwanted.marks, wanted.marks) ||
+           has_left(wanted.marks, unwanted.marks);
+  }
+
+  /// As the warning says.
   void end_the_fork() {
     const Roster wanted = wanted_line();
     std::vector<ModelNode*> unwanted;
     for (ModelNode& node : cluster_.nodes) {
       const Roster& line = node.disk.known;
       if (!are_rivals(line, wanted)) continue;
-      if (line.cluster_life != former_life_ && !ledger_.has_rashly_left(line.marks, wanted.marks) &&
-          !ledger_.has_rashly_left(wanted.marks, line.marks))
-        ledger_.note("the records have forked");
+      if (!may_fork(line, wanted)) ledger_.note("the records have forked");
       unwanted.push_back(&node);
     }
     if (unwanted.empty()) ledger_.note("a fork is warned of that has ended");

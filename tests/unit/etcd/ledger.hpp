@@ -26,6 +26,17 @@ class Ledger {
         line, [&](std::uint64_t mark) { return is_rash(mark) && !has(other, mark); });
   }
 
+  /// Whether `line` has had two voters since it left `other`.
+  bool has_grown_since(const Marks& line, const Marks& other) const {
+    return std::ranges::any_of(
+        line, [&](std::uint64_t mark) { return order_of(mark) == nullptr && !has(other, mark); });
+  }
+
+  bool was_ordered_since(const Marks& line, const Marks& other) const {
+    return std::ranges::any_of(
+        line, [&](std::uint64_t mark) { return order_of(mark) != nullptr && !has(other, mark); });
+  }
+
   /// The operator ends a fork in favour of `wanted`, and moves this disk's records away.
   void move_away(const ModelDisk& disk, const Marks& wanted) {
     note_aside(disk);

@@ -441,6 +441,17 @@ TEST_F(Lines, AKeeperThatWasLeftBehindSendsTheOperatorToTheBetterCopy) {
   EXPECT_THAT(served(), Has(writes));
 }
 
+TEST_F(Lines, ALossMayBeAcceptedOnACopyThatLacksOnlyAHeartbeat) {
+  begin(5, 5);
+  kill({3, 4});
+  empty({0, 1, 2});
+  for (const int index : {3, 4}) node(index).disk.member = cluster->contents();
+  ++node(4).disk.member->roster.position.revision;
+  start({0, 1, 2, 3, 4});
+  pass(10s);
+  EXPECT_EQ(accept_loss(3), "");
+}
+
 TEST_F(Lines, AKeeperWhoseEtcdFailsHoldsUpNoRestart) {
   for (const int failing : {0, 1, 2}) {
     begin(3);
