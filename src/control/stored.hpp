@@ -70,8 +70,12 @@ struct JobRecord {
   bool attended = false;
   bool abandoned = false;
   Pause pause = Pause::none;
+  bool keeps_job = false;  ///< It has no outcome, and yet a ResultRecord.
   ADHEX_FIELDS(summary, token, steps, beats, bytes, stop, outputs, epoch, position, seconds,
-               checksum, attended, abandoned, pause)
+               checksum, attended, abandoned, pause, keeps_job)
+
+  bool has_outcome() const { return summary.state == JobState::done || !outputs.empty(); }
+  bool has_result_record() const { return has_outcome() || keeps_job; }
 };
 
 /// With the demand in it, a leader can place a job whose model it lacks itself.
@@ -110,7 +114,7 @@ struct ForgottenRecord {
   /// Those of them that were removed since, and jobs that a setback has brought back from removal.
   std::set<JobId> removed;
   Epoch skipped = 0;       ///< No epoch before the last setback was higher. It is 0 until format 4.
-  std::set<JobId> naming;  ///< Those of them that are known to name inputs.
+  std::set<JobId> naming;  ///< Jobs that named inputs of which these records know nothing.
   ADHEX_FIELDS(ranges, removed, skipped, naming)
 
   bool contains(JobId id) const;

@@ -230,7 +230,7 @@ CallHandler::Served CallHandler::repeat(Open& open, const JobRecord& made) {
   };
   const JobId id = made.summary.id;
   if (!has_ended(made.summary.state)) return compare(context_.job_table.live().at(id).job);
-  if (made.outputs.empty() && made.summary.state != JobState::done) return take(open, {});
+  if (!made.has_result_record()) return take(open, {});
   return load_result(open, id, [=](const ResultRecord& result) { return compare(result.job); });
 }
 
@@ -296,7 +296,7 @@ CallHandler::Served CallHandler::serve(Open& open, const jobs::Status& call) {
   }
   JobStatus status = context_.status_builder.job(record);
   status.seal = seal_of(record);
-  status.has_outcome = record.summary.state == JobState::done || !record.outputs.empty();
+  status.has_outcome = record.has_outcome();
   const bool has_story = record.summary.kind == JobKind::fit || record.epoch > 1;
   if (!status.has_outcome || !has_story) return status;
   return load_result(open, call.id, [status](ResultRecord result) mutable {

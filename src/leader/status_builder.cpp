@@ -169,8 +169,9 @@ ClusterStatus StatusBuilder::cluster(const User& user) const {
   status.jobs.reserve(shown.size());
   for (const JobId id : shown) status.jobs.push_back(job(job_table_.kept().at(id), shared));
   status.warnings = warnings();
-  const std::set<JobId>& forgotten = job_table_.forgotten().noticed();
-  if (user.is_operator) status.forgotten.assign(forgotten.begin(), forgotten.end());
+  for (const JobId id : job_table_.forgotten().noticed()) {
+    if (user.is_operator && !job_table_.live().contains(id)) status.forgotten.push_back(id);
+  }
   return status;
 }
 

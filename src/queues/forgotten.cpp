@@ -24,7 +24,7 @@ void Forgotten::infer_from(JobId last_id) {
 }
 
 /// Two setbacks that know nothing of each other can have one number, hence the random part.
-Record Forgotten::add(const Record& setback, JobId known) {
+Record Forgotten::add(const Record& setback, JobId known, const std::set<JobId>& incomplete) {
   const JobId number = control::keys::id_in(setback.key);
   const JobId offset = host_.random() % (ids_each * least_leap / 2);
   recorded_.ranges.emplace_back(known, std::max(known, number * ids_each + offset));
@@ -33,7 +33,8 @@ Record Forgotten::add(const Record& setback, JobId known) {
     auto replaced = control::from_record<control::ForgottenRecord>(setback);
     recorded_.removed.merge(replaced.removed);
     for (const JobId id : replaced.naming) {
-      if (id > known && contains(id)) noticed_.insert(*recorded_.naming.insert(id).first);
+      if (id > known ? contains(id) : incomplete.contains(id))
+        noticed_.insert(*recorded_.naming.insert(id).first);
     }
   }
   return control::to_record(control::keys::forgotten, recorded_);
@@ -44,6 +45,12 @@ Epoch Forgotten::last_fence() const { return recorded_.skipped + least_leap * ep
 void Forgotten::remove(JobId id) {
   recorded_.removed.insert(id);
   recorded_.naming.erase(id);
+  noticed_.erase(id);
+  recorder_.change({{control::to_record(control::keys::forgotten, recorded_)}});
+}
+
+void Forgotten::give_up_inputs(JobId id) {
+  if (recorded_.naming.erase(id) == 0) return;
   noticed_.erase(id);
   recorder_.change({{control::to_record(control::keys::forgotten, recorded_)}});
 }

@@ -19,7 +19,8 @@ class Forgotten {
   void infer_from(JobId last_id);
   /// Returns the record of a setback, before which the last id was `known`. The nodes may
   /// have seen later ids and epochs, so those up to last_id() and skipped() are never used.
-  Record add(const Record& setback, JobId known);
+  /// Of the `incomplete` jobs these records may lack some inputs: a cotangent, or all.
+  Record add(const Record& setback, JobId known, const std::set<JobId>& incomplete);
   JobId last_id() const { return recorded_.ranges.empty() ? 0 : recorded_.ranges.back().second; }
   /// 0 for a job that came after the last setback.
   Epoch skipped(JobId id) const { return id <= last_id() ? recorded_.skipped : 0; }
@@ -29,10 +30,13 @@ class Forgotten {
   /// Whether a setback is known to have brought this job back after its inputs were given up.
   bool was_removed(JobId id) const { return recorded_.removed.contains(id); }
   void remove(JobId id);
+  /// An incomplete job holds back no input any more.
+  void give_up_inputs(JobId id);
 
   /// A node has been found to hold arrays of this job, which may be any job.
   void notice(JobId id);
-  /// The forgotten jobs that the replaced records had, or of which this leader has noticed arrays.
+  /// The forgotten and incomplete jobs that the replaced records had, and the forgotten ones of
+  /// which this leader has noticed arrays.
   const std::set<JobId>& noticed() const { return noticed_; }
   /// Nothing says which inputs those jobs name, so meanwhile none is freed.
   bool may_name_inputs() const;

@@ -8,6 +8,7 @@
 
 #include "base/planted.hpp"
 #include "protocol/limits.hpp"
+#include "protocol/upgrade.hpp"
 #include "protocol/work_meter.hpp"
 
 namespace adhex::queues {
@@ -80,7 +81,12 @@ void JobTable::load(const Record& record) {
 /// Nodes still hold the pieces and the fences of what was forgotten, and may still run it, so no id
 /// or epoch of it is used again.
 void JobTable::load_setback(const Record& setback) {
-  Record forgotten = forgotten_.add(setback, last_id_);
+  std::set<JobId> incomplete;
+  for (const auto& [id, record] : kept_) {
+    const bool is_recorded = live_.contains(id) || record.has_result_record();
+    if (!is_recorded || record.pause == Pause::wanted) incomplete.insert(id);
+  }
+  Record forgotten = forgotten_.add(setback, last_id_, incomplete);
   last_id_ = forgotten_.last_id();
   if (!setback_) setback_.emplace();
   setback_->puts = {to_record(keys::count, last_id_), std::move(forgotten)};
@@ -179,6 +185,7 @@ bool JobTable::resume(LiveJob& live, const Job& job) {
   record.checksum = checksum_of(job);
   recorder_.change({{to_record(keys::of(keys::job, live.id), record),
                      to_record(keys::of(keys::spec, live.id), SpecRecord{job, live.demand})}});
+  forgotten_.give_up_inputs(live.id);  // Its caller has sent the same cotangent again.
   return true;
 }
 
@@ -282,7 +289,12 @@ void JobTable::drop(JobId id, JobState state, const std::string& reason) {
   if (!result || result->value.size() > largest_record) {
     ++gone_;
     record.summary.reason = reason;
-    return end(record, state, std::nullopt);
+    // Records that were set back may have its result, which needs its inputs. And the key of an
+    // earlier release's job can be judged only by the job itself.
+    record.keeps_job =
+        forgotten_.skipped(id) > 0 || live.job.problem.upgraded || is_outdated(live.job);
+    return end(record, state,
+               record.keeps_job ? std::optional(result_record(live, {})) : std::nullopt);
   }
   record.summary.reason = fmt::format(
       "{}. To go on from iteration {}, give continue_from the folder of `adhex result {} "
@@ -330,7 +342,7 @@ void JobTable::remove(JobId id) {
   const Token token{record.summary.user, record.token};
   Change change{{to_record(keys::of(keys::token, id), token)},
                 {keys::of(keys::job, id), keys::of(keys::result, id)}};
-  if (forgotten_.contains(id)) forgotten_.remove(id);
+  forgotten_.contains(id) ? forgotten_.remove(id) : forgotten_.give_up_inputs(id);
   forget_old_tokens(change);
   tokens_.erase(token);
   spend(token, id);

@@ -112,6 +112,23 @@ TEST_F(Upgraded, AJobGoesOnIfANodeComesWithMoreMemoryAndThenWaitsForThatNode) {
   EXPECT_THAT(status(1).waits_for, HasSubstr("more nodes"));
 }
 
+TEST_F(Upgraded, AJobThatIsCancelledIsStillGivenByItsKey) {
+  jobs::Submit call{"key", "", job_taking(1000, {2, 1, 1})};
+  call.job.provenance = {.release = "0.2.0", .keys = "{}"};
+  const JobId id = ask(alice, call).id;
+  kill("n0");
+  const Record record = records.table.load(control::keys::of(control::keys::spec, id)).front();
+  auto spec = control::from_record<control::SpecRecord>(record);
+  --spec.job.numerics;
+  records.table.commit({.puts = {control::to_record(record.key, spec)}});
+  restart("n0");
+  ++call.job.problem.steps;  // This release makes another job of the same file.
+  ask(alice, jobs::ChangeJob{id, jobs::ChangeJob::Action::cancel});
+  EXPECT_EQ(ask(alice, call).id, id);
+  call.job.provenance.keys = R"({"kind": "other"})";
+  EXPECT_THROW(ask(alice, call), Failure);
+}
+
 TEST(Memory, OfAnEarlierReleasesJobGrowsOnlyIfItsCellsAreTheLeastOfIt) {
   const auto growth = [](Job job) {
     job.problem.upgraded = true;

@@ -49,6 +49,25 @@ class Setbacks : public ::testing::Test, public FakeCluster {
     return id;
   }
 
+  /// Runs a job with one input until its driver has started.
+  JobId start_with_input() {
+    Job job = job_taking(1000, {4, 1, 1});
+    job.inputs["x"].assign(4, input_);
+    const JobId id = submit(alice, job);
+    start_of(id);
+    return id;
+  }
+
+  /// Under a new leader, which has had time for everything.
+  bool frees_input() {
+    restart("n0");
+    FakeServices& node = services("n3");
+    node.collected = {};
+    node.held = {1, {}, {input_piece(alice.owner(), input_).content}};
+    world.run_for(11min);
+    return !node.collected.inputs.empty();
+  }
+
   void expect_to_run(JobId id) {
     const double before = stage.core_seconds;
     world.run_for(5s);
@@ -57,6 +76,7 @@ class Setbacks : public ::testing::Test, public FakeCluster {
   }
 
  private:
+  const Hash input_{1, 1};
   int number_ = 0;
 };
 
@@ -158,6 +178,37 @@ TEST_F(Setbacks, AForgottenJobThatHasNoArraysKeepsItsInputsUntilItIsRemoved) {
   ask(admin, jobs::ChangeJob{id, Action::remove});
   world.run_for(5s);
   EXPECT_THAT(node.collected.inputs, ElementsAre(Hash{1, 1}));
+}
+
+TEST_F(Setbacks, AJobThatIsCancelledAfterOneKeepsItsInputsUntilItIsRemoved) {
+  const JobId id = start_with_input();
+  restore(backup());
+  ask(alice, jobs::ChangeJob{id, Action::cancel});
+  EXPECT_FALSE(frees_input());
+  EXPECT_FALSE(status(id).has_outcome);
+  EXPECT_THROW(ask(alice, jobs::GetResult{id, true}), Failure);
+  ask(alice, jobs::ChangeJob{id, Action::remove});
+  EXPECT_TRUE(frees_input());
+}
+
+TEST_F(Setbacks, AJobThatIsCancelledOnlyInTheBackupKeepsItsInputsUntilItIsRemoved) {
+  const JobId id = start_with_input();
+  const control::RecordTable running = backup();
+  ask(alice, jobs::ChangeJob{id, Action::cancel});
+  const control::RecordTable cancelled = backup();
+  restore(running);
+  restore(cancelled);
+  restore(cancelled);
+  EXPECT_FALSE(frees_input());
+  EXPECT_THAT(ask(admin, jobs::GetCluster{}).forgotten, ElementsAre(id));
+  ask(alice, jobs::ChangeJob{id, Action::remove});
+  EXPECT_TRUE(frees_input());
+}
+
+TEST_F(Setbacks, AJobThatWasCancelledBeforeOneKeepsNoInput) {
+  ask(alice, jobs::ChangeJob{start_with_input(), Action::cancel});
+  restore(backup());
+  EXPECT_TRUE(frees_input());
 }
 
 }  // namespace
