@@ -108,9 +108,15 @@ def test_a_restore_lists_what_it_forgets_and_can_be_undone(
     restored = cluster.json("records", "restore", tmp_path / "backup", *node)
     assert [entry["id"] for entry in restored["forgotten"]] == [kept, removed]
     wait_until(lambda: cluster.json("status")["forgotten"] == [kept, removed])
-    pieces = len(list(cluster.data("n0").glob("pieces-*/**/*")))
+
+    def pieces_of(id: int) -> list[Path]:
+        folders = [cluster.data(name) for name in ("n0", "n1", "n2")]
+        return [file for data in folders for file in data.glob(f"pieces-*/precious-{id}-*")]
+
+    assert pieces_of(removed)
     cluster.run("remove", removed)
-    wait_until(lambda: len(list(cluster.data("n0").glob("pieces-*/**/*"))) < pieces)
+    wait_until(lambda: not pieces_of(removed))
+    assert pieces_of(kept)
     assert cluster.json("status")["forgotten"] == [kept]
 
     cluster.run("records", "restore", restored["set_aside"], *node)
