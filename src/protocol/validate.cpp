@@ -46,6 +46,7 @@ bool all_numbers(const T& value, bool (*test)(double)) {
   } else if constexpr (requires { value.has_value(); }) {
     return !value || passes(*value);
   } else if constexpr (std::ranges::range<T>) {
+    count_work(std::size(value) * std::chrono::nanoseconds(2));
     return std::all_of(value.begin(), value.end(), passes);
   } else {
     static_assert(std::is_integral_v<T> || std::is_enum_v<T>);

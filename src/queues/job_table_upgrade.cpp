@@ -7,7 +7,6 @@
 
 #include "base/sizes.hpp"
 #include "protocol/upgrade.hpp"
-#include "protocol/work_meter.hpp"
 #include "queues/job_table.hpp"
 #include "saves/save_tracker.hpp"
 
@@ -23,7 +22,6 @@ const char* const cause = "adhex was upgraded";
 
 void JobTable::adopt(JobId id) {
   placement::LiveJob& live = live_.at(id);
-  count_work(std::chrono::nanoseconds(2 * kept_.at(id).bytes));
   if (setback_) skip_forgotten(live);
   const bool outdated = is_outdated(live.job);
   if (outdated && live.progress) drop_evaluation(live);
