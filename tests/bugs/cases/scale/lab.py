@@ -16,8 +16,8 @@ def users(c, count):
 
 
 def sheet(file, more=""):
-    """A gradient in 512 blocks whose tiles sleep, as Larchmont's do. It needs 162 MiB, and a few
-    minutes of one core."""
+    """A gradient in 512 blocks whose tiles sleep, as Larchmont's do. It needs a few minutes of
+    one core."""
     file.write_text(
         'kind="gradient"\n[grid]\nshape=[512,256,1]\nspacing=0.25\nblocks=[32,16,1]\n[time]\n'
         "dt=0.05\nsteps=16000\n"

@@ -10,7 +10,8 @@ with cluster(16, "4GiB") as c:
     files = users(c, 2 if CONTROL else 40)
     c.kill(*c.nodes[10:])
     assert until(lambda: count(c, "nodes", "down") == 6, 60)
-    job = sheet(c.root / "job.toml", '[resources]\nmemory_per_node="16MiB"\n')
+    least = c.one("check", sheet(c.root / "job.toml"))["least_memory"]
+    job = sheet(c.root / "job.toml", f"[resources]\nmemory_per_node={least * 99 // 1000}\n")
     for process in [c.start("submit", job, "--cluster", file) for file in files]:
         assert process.wait(100) == 0
     leaders = logged(c, "leads in term")
