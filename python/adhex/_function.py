@@ -16,7 +16,7 @@ from ._errors import BadInputError
 from ._job import Job, JobLike, as_job, prepare, turned_images
 from ._own_cluster import OWN_CLUSTER
 from ._result import Array, Result
-from ._velocities import with_conductivities
+from ._velocities import CONDUCTIVITY_OF, with_conductivities
 
 T = TypeVar("T")
 Fields = Array  # One for each parameter, along the first axis.
@@ -102,7 +102,9 @@ class Function:
             return
         fitted = _with_components([*_as_names(self._fit.get("parameters", ())), *unfitted])
         moved = {
-            part for name in fitted for part in (CONDUCTIVITIES if name == "scale" else [name])
+            CONDUCTIVITY_OF.get(part, part)
+            for name in fitted
+            for part in (CONDUCTIVITIES if name == "scale" else [name])
         }
         if others := sorted(moved - set(self.parameters)):
             raise BadInputError(

@@ -9,7 +9,7 @@ from . import _core
 from ._arrays import Described
 from ._job import Job, prepare
 
-_CONDUCTIVITY_OF = {"velocity_l": "sigma_l", "velocity_t": "sigma_t"}
+CONDUCTIVITY_OF = {"velocity_l": "sigma_l", "velocity_t": "sigma_t"}
 
 
 def with_conductivities(job: Job, settling: Job, parameters: Sequence[str]) -> Job:
@@ -18,11 +18,11 @@ def with_conductivities(job: Job, settling: Job, parameters: Sequence[str]) -> J
         name: table
         for table in ("model", "tissue")
         for name in job.keys.get(table) or {}
-        if name in _CONDUCTIVITY_OF
+        if name in CONDUCTIVITY_OF
     }
     if tables.keys() & set(parameters):
         return job
-    held = [name for name in tables if _CONDUCTIVITY_OF[name] not in parameters]
+    held = [name for name in tables if CONDUCTIVITY_OF[name] not in parameters]
     accepted = job.keys.get("accept") or []
     accept = [accepted] if isinstance(accepted, str) else list(accepted)
     # No evaluation could tell that one sigma_t gives two speeds.
@@ -37,10 +37,10 @@ def with_conductivities(job: Job, settling: Job, parameters: Sequence[str]) -> J
     for name, table in tables.items():
         keys: dict[str, Any] = {name: None}
         if tuned is not None and name in held:
-            value = tuned.parameter(_CONDUCTIVITY_OF[name])
+            value = tuned.parameter(CONDUCTIVITY_OF[name])
             if isinstance(value, np.ndarray):
                 value = Described(value, in_grid_order=True)
-            keys[_CONDUCTIVITY_OF[name]] = value
+            keys[CONDUCTIVITY_OF[name]] = value
         job = job.replace(**{table: keys})
     job.tuned_along = "velocity_l" in held
     return job

@@ -172,6 +172,18 @@ def test_a_function_takes_the_sites_of_the_fit_that_it_continues(
     np.testing.assert_allclose(maps[0], found.activation(), rtol=1e-9)
 
 
+def test_a_function_goes_on_from_a_fit_of_velocities(local: adhex.Cluster, misplaced: Any) -> None:
+    bounds = {"velocity_l": [0.3, 0.55], "velocity_t": [0.3, 0.55]}
+    job = misplaced.replace(tissue=None, fit=None).replace(
+        tissue=dict.fromkeys(bounds, 0.4),
+        fit={"parameters": list(bounds), "bounds": bounds, "iterations": 2, "smoothness": 0},
+    )
+    found = local.run(job)
+    misfit = adhex.value_and_grad(job.replace(fit={"continue_from": found}), cluster=local)
+    loss, _ = misfit(np.stack([found[name] for name in ALL[:2]]))
+    assert loss == pytest.approx(found.info["misfit"], rel=1e-9)
+
+
 def test_what_a_map_held_out_is_an_output(
     local: adhex.Cluster, misplaced: Any, tmp_path: Path
 ) -> None:
