@@ -11,6 +11,7 @@ import random
 import shlex
 import shutil
 import tempfile
+import threading
 import time
 from collections.abc import Iterable
 from concurrent.futures import Future, ThreadPoolExecutor
@@ -32,7 +33,7 @@ from catalogue import (
     write_job,
 )
 from history import is_submitted, unended
-from recorder import OPERATOR, PYTHON, Call, Client, Recorder, describe_result
+from recorder import OPERATOR, PYTHON, Call, Client, Deadline, Recorder, describe_result
 
 OPEN_JOBS_PER_USER = 6
 # docs/python.md: a job is cancelled once nobody has waited for it for so long.
@@ -115,7 +116,7 @@ class Errand:
         if self.key and self.happens(0.4):
             self.submit_once(kill_after=self.chance.uniform(0.01, 0.2))
         call = self.submit_once()
-        while call["code"] == 1 and self.key and time.monotonic() < self.client.deadline:
+        while call["code"] == 1 and self.key and not self.client.deadline.has_passed():
             time.sleep(1)
             call = self.submit_once()
         return call["lines"][0]["id"] if call["code"] == 0 else None
@@ -246,7 +247,7 @@ def follow(load: Load, lines: Iterable[str]) -> None:
 
 def take_stock(load: Load) -> None:
     """With the faults over, lists every job and fetches every result."""
-    while time.monotonic() < load.users[0].deadline:
+    while not load.operator.deadline.has_passed():
         if not unended(load.operator.call("status")):
             break
         time.sleep(0.5)
@@ -255,6 +256,17 @@ def take_stock(load: Load) -> None:
     jobs = [line["id"] for line in listing["lines"] if is_submitted(line)]
     with ThreadPoolExecutor(4) as pool:
         list(pool.map(lambda job: load.download(load.operator, job, final=True), jobs))
+
+
+def wait_while_jobs_advance(operator: Client, patience: float, over: threading.Event) -> None:
+    """A busy machine is slow, but only a job that gets further than ever before puts off the end."""
+    furthest: dict[str, tuple[float, ...]] = {}
+    while not over.wait(5):
+        for job in unended(operator.call("status")):
+            now = (job.get("saved_evaluation") or 0, job.get("fraction_done") or 0)
+            if now > furthest.get(job["id"], (0, 0)):
+                furthest[job["id"]] = now
+                operator.deadline.at = max(operator.deadline.at, time.monotonic() + patience)
 
 
 def run(load: Load, seed: int) -> None:
@@ -285,20 +297,26 @@ def main(command_line: list[str] | None = None) -> None:
         "--users", type=Path, nargs="+", required=True, help="two or more NAME.toml"
     )
     parser.add_argument("--seconds", type=float, required=True, help="how long to start new jobs")
-    parser.add_argument("--patience", type=float, default=300, help="how long to wait after that")
+    parser.add_argument("--patience", type=float, default=300, help="how long to wait for progress")
     parser.add_argument("--sizes", nargs="+", choices=SIZES, default=list(SIZES))
     parser.add_argument("--callers", type=int, default=0, help="programs that import adhex")
     parser.add_argument("--seed", type=int, required=True)
     parser.add_argument("--record", type=Path, required=True)
     options = parser.parse_args(command_line)
     ends = time.monotonic() + options.seconds
-    deadline = ends + options.patience
-    operator = Client(options.program, OPERATOR, options.cluster, deadline + options.patience)
+    deadline = Deadline(ends + options.patience)
+    operator = Client(options.program, OPERATOR, options.cluster, deadline, options.patience)
     users = [Client(options.program, file.stem, file, deadline) for file in options.users]
-    with tempfile.TemporaryDirectory() as scratch:
+    over = threading.Event()
+    with tempfile.TemporaryDirectory() as scratch, ThreadPoolExecutor(1) as pool:
         recorder = Recorder(options.record)
         load = Load(recorder, operator, users, options.sizes, Path(scratch), ends, options.callers)
-        run(load, options.seed)
+        waiting = pool.submit(wait_while_jobs_advance, operator, options.patience, over)
+        try:
+            run(load, options.seed)
+        finally:
+            over.set()
+        waiting.result()
 
 
 if __name__ == "__main__":

@@ -52,14 +52,25 @@ def describe_result(folder: Path) -> dict[str, Any] | None:
     }
 
 
+@dataclass
+class Deadline:
+    """On the monotonic clock. It may be put off."""
+
+    at: float
+
+    def has_passed(self, grace: float = 0) -> bool:
+        return time.monotonic() > self.at + grace
+
+
 @dataclass(frozen=True)
 class Client:
-    """One user's program and credentials. No call outlasts `deadline`."""
+    """One user's program and credentials. No call outlasts `deadline` by more than `grace`."""
 
     program: list[str]
     user: str
     cluster: Path
-    deadline: float
+    deadline: Deadline
+    grace: float = 0
 
     def start(self, verb: str, *arguments: object) -> "subprocess.Popen[str]":
         command = [*self.program, verb, *map(str, arguments), "--json", f"--cluster={self.cluster}"]
@@ -68,11 +79,13 @@ class Client:
     def call(self, verb: str, *arguments: object, kill_after: float | None = None) -> Call:
         began = time.monotonic()
         process = self.start(verb, *arguments)
-        try:
-            out, err = process.communicate(timeout=kill_after or max(self.deadline - began, 1))
-        except subprocess.TimeoutExpired:
-            process.kill()
-            out, err = process.communicate()
+        while True:
+            try:
+                out, err = process.communicate(timeout=kill_after or 1)
+                break
+            except subprocess.TimeoutExpired:
+                if kill_after or self.deadline.has_passed(self.grace):
+                    process.kill()
         whole_lines = out.split("\n")[:-1]
         return {
             "user": self.user,

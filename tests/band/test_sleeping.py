@@ -93,6 +93,9 @@ def check_heart(model: str, seed: int, tmp_path: Path, quadrature: str) -> None:
     else:  # Only a gradient is run again for being small.
         assert (run.share, error(truth.times, run.times)) == (1, 0)
         assert error(other.times, truth.times) <= 1e-12
+        # The sum of the times has no small gradient, so the sleeping reverse pass is still tried.
+        summed = {"beat": [beat | {"cotangent": 1} for beat in heart.job["beat"]]}
+        assert near_dense(tmp_path, job | summed).share == other.share
 
     # The reference takes long over ten Tusscher's derivatives.
     reference = Run(tmp_path, heart.job if model == "ten-tusscher" else job, "--reference")
@@ -143,7 +146,7 @@ def tusscher(**tissue: Any) -> Keys:
             grid={"spacing": 0.25},
             time={"dt": 0.05, "steps": 4000},
         ),
-        tusscher() | {"differentiate": ["sigma_l"]},
+        tusscher(fibres=[3, 1, 0]),
     ],
     ids=list(CELLS),
 )
