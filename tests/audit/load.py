@@ -259,7 +259,7 @@ def take_stock(load: Load) -> None:
 
 
 def wait_while_jobs_advance(operator: Client, patience: float, over: threading.Event) -> None:
-    """A busy machine is slow, but only a job that gets further than ever before puts off the end."""
+    """A busy machine is slow. Only a job that gets further than ever before puts off the end."""
     furthest: dict[str, tuple[float, ...]] = {}
     while not over.wait(5):
         for job in unended(operator.call("status")):
