@@ -6,7 +6,7 @@
 
 **Cause.** A save takes over earlier checkpoints as complete. Repair began after 3 s, and was paced.
 
-**Fix.** Nodes survey at once after a change, and make the checkpoints' second copies first and unpaced. Their reports ([operator-12](bug-operator-12.md)) name the jobs that have a piece on one machine. Such a job goes on recording, but `status` keeps its earlier step until all reports clear it. That step is in the job's record, so a new leader shows it too. Inputs are not counted as a job's pieces here: they have three copies, and `status` warns of them.
+**Fix.** Nodes survey at once after a change, and make the checkpoints' second copies first and unpaced. Their reports ([operator-12](bug-operator-12.md)) name the jobs that have a piece on one machine. Such a job goes on recording, but `status` keeps its earlier step until all reports clear it. That step is in the job's record, so a new leader shows it too. Inputs are not counted as a job's pieces here: they have three copies, and `status` warns of them. [A later fix](bug-ledger-1.md) replaced the reports by lookups.
 
 **Test.** `Repair.ALaterSaveIsRecordedButShownOnlyOnceTheJobsPiecesAreOnTwoMachines`, `Copies.ThatLackAreReportedFromTheChangeUntilTheyAreMade`, and the case `saved_step_has_one_copy`.
 

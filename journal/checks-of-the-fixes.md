@@ -40,12 +40,11 @@ premises-1, -6 and -7 are open. Their fixes stay, since fits-3 and lab-10 were w
 
 - A preview's fibres were crossed once: audit-6, which is open.
 - Five jobs left a node that "can't reach the disks that it needs". That cause is new with network-4's fix, and the checker does not know it. Whether each had a fault behind it was not traced.
-- Of 843 shown steps, one had no pieces on the disks when it was first shown, just after its node's disk had hung. Probably it is recovery-9's fix, which shows an older step while a later save has freed its pieces. It has no case yet.
+- Of 843 shown steps, one had no pieces on the disks when it was first shown, just after its node's disk had hung. Probably it is recovery-9's fix, which shows an older step while a later save has freed its pieces. So it was: see [ledger-5](bug-ledger-1.md).
 
 ## Tests that were changed
 Testers read the changes to old tests. These are looser than before, and should be made strict again:
 
-- The simulator's audit skips its checks for a return to a held save, and lets a held step be shown as saved.
 - In `band/test_sleeping.py`, four of six random hearts now run densely, for two. Two tests no longer differentiate `sigma_t`, and nothing bounds the reruns.
 
 The guard's new model of forks was changed three times by its author after it failed: its operator tries again, two kinds of old disk are no longer drawn, and some reported forks pass.

@@ -2,18 +2,6 @@
 
 Models found and traced them, working as testers. Each entry moves to `bug-ID.md` with its fix.
 
-## faults-1: A leader whose disk can't be listed takes no job, and keeps the lead
-Case: `leader_with_a_bad_disk_takes_no_job`. Not caused by a fix: 1d86bb1 fails too. It always fails once that node leads (3 of 3); the control, with the same disk on another node, holds.
-
-- **Seen.** After a power cut, one of three machines comes back with a folder of pieces that gives EIO when listed. `status` works and calls it `defective`. It leads, and `submit` of a job with an array still says "the leader does not answer" after 90 s. The other two machines are sound.
-- **Cause.** `NodeStore::find_inputs` goes through `Parts::later` (`src/store/node_store.cpp:43`), which waits for the node's own listing, although it only asks peers. A disk defect does not make a leader give way. `find_lost` waits in the same place, so by the code such a leader also finds no lost result and no held save.
-
-## faults-2: A job stays for ever on a node whose disk can't be listed
-Case: `job_waits_on_a_disk_that_is_not_listed`. Not caused by a fix: 1d86bb1 stands still too (there the disk is not named, so I replaced the case's wait for that by 15 s). It always fails (3 of 3; a first version of the case passed once, as it took its baseline before the cut). The control, where every read, write and sync fails but the listing works, holds (3 of 3).
-
-- **Seen.** A gradient runs on four nodes, and the power is cut. One comes back with such a disk, and is `defective`. The job resumes on the same four, and is `running` with no note and no new save for 120 s. The three sound nodes have room for it.
-- **Cause.** `get` and `put` wait in the same `later`, and never answer. So `SaveIo::failing_since_` is never set, and the node never says that it is stuck. A node with a disk defect keeps its blocks. Letting the store use its peers without a listing should cure faults-1 too.
-
 ## judge-1: On slow or delayed links, one job with a large record takes the whole cluster down while it is being submitted
 `large_job_on_slow_links_stops_the_cluster.py`. New. Always fails (10 Mbit/s: 2 of 2; delay and reordering, argument `delay`: 2 of 2). The controls, with a small record on the same links, hold. Three sound nodes with 10 Mbit/s links (tbf), one `submit` of a job with the allowed 450,000 wavelet values. The bytes need 7 s. In 150 s it was never confirmed,
 sound keepers gave up their etcd 36 times, 27 of 29 calls of `status` got no answer, and the message advises `accept-loss`. The same with 25+-25 ms of delay on each link and four such jobs.

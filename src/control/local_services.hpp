@@ -28,6 +28,7 @@ class LocalServices {
   virtual void start(const Assignment& assignment) = 0;
   virtual void end(JobId job) = 0;
   virtual void stop_fit(JobId job) = 0;
+  virtual void rewrite_maps(JobId job) = 0;
   virtual void yield(JobId job, const std::string& cause) = 0;
   virtual std::vector<RunningJob> running() const = 0;
 
@@ -36,6 +37,8 @@ class LocalServices {
                            std::function<void(std::vector<Hash> missing)> done) = 0;
   virtual void find_lost(std::vector<PieceId> pieces,
                          std::function<void(store::Fetched::Status)> done) = 0;
+  virtual void count_copies(std::vector<PieceId> pieces, bool thorough,
+                            std::function<void(std::size_t fewest)> done) = 0;
   virtual store::Shortfall shortfall() const = 0;
   virtual store::Holdings review() = 0;
   virtual void collect(const store::Holdings& garbage) = 0;

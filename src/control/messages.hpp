@@ -114,7 +114,8 @@ struct Order {
   Epoch epoch = 0;
   bool stop = false;
   std::optional<std::string> yield;  ///< Why it should give way after its next save, if it should.
-  ADHEX_FIELDS(job, epoch, stop, yield)
+  bool rewrite = false;  ///< A disk may have been lost in this epoch, with what it wrote early.
+  ADHEX_FIELDS(job, epoch, stop, yield, rewrite)
 };
 
 struct NoCall {

@@ -85,6 +85,12 @@ struct SpecRecord {
   ADHEX_FIELDS(job, demand)
 };
 
+struct ShownSave {
+  std::optional<Position> position;  ///< With none, no step is shown as saved.
+  std::vector<ItemId> items;         ///< They are not freed.
+  ADHEX_FIELDS(position, items)
+};
+
 struct RunRecord {
   Epoch epoch = 0;
   bool active = false;  ///< Whether `epoch` may still record.
@@ -98,9 +104,8 @@ struct RunRecord {
   std::vector<NodeName> avoided;  ///< The nodes on which it has failed, the latest last.
   /// Seconds since it first missed a piece, unless it has saved something new since.
   std::optional<double> waited_for_holders;
-  /// What is shown as saved in place of later saves, while pieces that they took over may have one
-  /// copy.
-  std::optional<Position> shown;
+  /// In place of its furthest save, until that is known to be on two machines.
+  std::optional<ShownSave> shown;
   Epoch upgraded_after = 0;  ///< Up to this epoch it may have needed less.
   std::vector<NodeName> crashed_on;  ///< In its own code, since it last got further.
   ADHEX_FIELDS(epoch, active, placement, shares, interruptions, seconds, unsound_in_a_row, unsound,

@@ -18,6 +18,7 @@ class Driver {
   Epoch epoch() const { return assignment_.epoch; }
   void hear(const NodeName& from, Report report);
   void stop_fit();
+  void rewrite_maps() { rewrites_maps_ = true; }
   void yield(const std::string& cause);
   /// Has the workers stop. They keep their blocks for a while, in case a new epoch follows.
   void leave();
@@ -76,6 +77,7 @@ class Driver {
   bool ending_ = false;  ///< With the record that has been asked for.
   bool ended_ = false;
   bool stops_fit_ = false;
+  bool rewrites_maps_ = false;
   Lack lack_ = Lack::none;
   std::optional<std::string> yielding_;
   Duration yield_by_{};

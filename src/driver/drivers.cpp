@@ -50,6 +50,10 @@ void Drivers::stop_fit(JobId job) {
   if (Driver* driver = jobs_->find(job)) driver->stop_fit();
 }
 
+void Drivers::rewrite_maps(JobId job) {
+  if (Driver* driver = jobs_->find(job)) driver->rewrite_maps();
+}
+
 void Drivers::yield(JobId job, const std::string& cause) {
   if (Driver* driver = jobs_->find(job)) driver->yield(cause);
 }

@@ -49,6 +49,8 @@ class Drivers {
   void end(JobId job);
   /// Ends a fit at its last finished iteration. Repeat it after each start().
   void stop_fit(JobId job);
+  /// Has the result's maps written with the rest of it, even if they were written early.
+  void rewrite_maps(JobId job);
   /// Has the driver report a Trouble with this cause right after its next save, so that the job
   /// can be moved with little loss.
   void yield(JobId job, const std::string& cause);

@@ -40,6 +40,7 @@ class Leader::Parts {
                   std::bind_front(&Epochs::welcome_back, &epochs_),
                   [this] {
                     copy_watch_.members_changed();
+                    second_copies_.members_changed();
                     lost_results_.look_at_all_soon();
                     changed();
                   },
@@ -50,7 +51,9 @@ class Leader::Parts {
                   {[this] { scheduler_.reconsider(); },
                    std::bind_front(&recovery::Standbys::expect_loss, &standbys_),
                    std::bind_front(&Epochs::lose_link, &epochs_)}),
-        epochs_(host_, recorder, publisher_, members_, copy_watch_, detector_, job_table_,
+        second_copies_(host_, context.services, members_,
+                       std::bind_front(&Epochs::show_if_copied, &epochs_)),
+        epochs_(host_, recorder, publisher_, members_, second_copies_, detector_, job_table_,
                 !context.settings.computes),
         held_saves_(host_, context.services, job_table_, epochs_),
         placer_(detector_,
@@ -75,6 +78,7 @@ class Leader::Parts {
     for (const Record& record : records) {
       if (record.key.starts_with(keys::node)) members_.load(record);
     }
+    second_copies_.members_changed();
     detector_.inherit(state_.silence());
     publisher_.open();
     const std::optional<Duration> heard = host_.last_heard(previous);
@@ -191,6 +195,7 @@ class Leader::Parts {
   membership::MemberTable members_;
   membership::CopyWatch copy_watch_;
   membership::FailureDetector detector_;
+  recovery::SecondCopies second_copies_;
   Epochs epochs_;
   recovery::HeldSaves held_saves_;
   placement::Placer placer_;

@@ -6,7 +6,6 @@
 #include "protocol/limits.hpp"
 #include "protocol/work_meter.hpp"
 #include "queues/queues.hpp"
-#include "saves/checkpoint_plan.hpp"
 
 namespace adhex::leader {
 
@@ -22,12 +21,6 @@ void warn_of_one_copy(const membership::MemberTable& members, std::vector<std::s
       members.single_machine()
           ? "the cluster has one machine, so nothing counts as saved"
           : "nothing counts as saved until the first machine's pieces have second copies");
-}
-
-std::optional<Position> shown_as_saved(const placement::LiveJob& live) {
-  const std::optional<Position> saved = live.saved_position();
-  const std::optional<Position>& shown = live.run.shown;
-  return saved && shown && saves::comes_before(*shown, *saved) ? shown : saved;
 }
 
 /// Those before it are released.
@@ -130,7 +123,7 @@ void StatusBuilder::describe(const placement::LiveJob& live, const Common& commo
   if (holds_nodes(live)) status.nodes = run.placement.nodes;
   if (run.seconds) status.seconds = *run.seconds + seconds(host_.now() - live.aged);
   if (live.progress) {
-    if (common.saves) status.standing.saved = shown_as_saved(live);
+    if (common.saves) status.standing.saved = live.saved_position();
     status.history = live.progress->history;
     status.recoveries = live.progress->recoveries;
   }
@@ -139,6 +132,10 @@ void StatusBuilder::describe(const placement::LiveJob& live, const Common& commo
                                  live.progress ? live.progress->position : Position{}});
   }
   if (!live.standing.note.empty()) status.warnings.push_back(live.standing.note);
+  if (live.lacks_copies) {
+    status.warnings.emplace_back(
+        "a piece that it needs is not on two machines, so nothing later is shown as saved");
+  }
   if (common.too_few_machines) status.warnings.push_back(*common.too_few_machines);
   if (run.epoch > 0) return;
   const placement::Forecast& forecast = forecast_of(live.id, common.now);

@@ -9,7 +9,7 @@ namespace {
 
 /// All but the count, which changes with every copy that is made.
 auto gist(const store::Shortfall& shortfall) {
-  return std::tuple(shortfall.layout, shortfall.pieces > 0, shortfall.jobs, shortfall.jobs_below);
+  return std::pair(shortfall.layout, shortfall.pieces > 0);
 }
 
 }  // namespace
@@ -68,10 +68,7 @@ const CopyWatch::Summary& CopyWatch::summary() const {
       if (!member.disk_fails) summary.counting.push_back(member.name);
       continue;
     }
-    const store::Shortfall& shortfall = report->second.shortfall;
-    summary.pieces += shortfall.pieces;
-    summary.jobs.insert(shortfall.jobs.begin(), shortfall.jobs.end());
-    summary.jobs_below = std::max(summary.jobs_below, shortfall.jobs_below);
+    summary.pieces += report->second.shortfall.pieces;
   }
   return summary;
 }
@@ -84,11 +81,6 @@ std::optional<std::string> CopyWatch::warning() const {
           ? fmt::format("up to {} pieces lack copies", now.pieces)
           : fmt::format("the nodes have changed, and {} is still counting copies", now.counting[0]);
   return cause + ": take no machine or disk away until this warning has gone";
-}
-
-bool CopyWatch::has_second_copies(JobId job) const {
-  const Summary& now = summary();
-  return now.counting.empty() && job >= now.jobs_below && !now.jobs.contains(job);
 }
 
 }  // namespace adhex::membership

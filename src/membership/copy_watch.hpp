@@ -45,15 +45,11 @@ class CopyWatch {
 
   /// Why no further disk should be taken away just now, if that is so.
   std::optional<std::string> warning() const;
-  /// Whether all that the job has stored is known to be on two machines.
-  bool has_second_copies(JobId job) const;
 
  private:
   struct Summary {
     std::vector<NodeName> counting;
     std::uint64_t pieces = 0;
-    std::set<JobId> jobs;
-    JobId jobs_below = 0;
   };
   const Summary& summary() const;
 

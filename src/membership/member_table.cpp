@@ -163,7 +163,7 @@ void MemberTable::admit(const NodeName& name, Offer offer) {
   // A newcomer has no piece from that time, unless it is a node of the first machine, renamed.
   const auto may_be_its_old_name = [&](const auto& other) {
     const control::NodeRecord& theirs = other.second.record;
-    return other.first != name && theirs.offer.machine == offer.machine &&
+    return other.first != name && !theirs.left && theirs.offer.machine == offer.machine &&
            may_hold_single_copies(theirs);
   };
   if (is_new && !single_machine_ && name != host_.name() &&

@@ -14,6 +14,7 @@ constexpr double memory_seconds = 4;
 constexpr double seconds_until_late = 1.5;
 constexpr double seconds_until_hung = 10;
 constexpr double least_bytes_per_second = 25e6;
+constexpr const char* file_hangs = "one of its files hangs";
 
 bool exceeds(Duration stalled, double limit, double bytes) {
   return seconds(stalled) > limit + bytes / least_bytes_per_second;
@@ -23,9 +24,11 @@ bool exceeds(Duration stalled, double limit, double bytes) {
 
 void MeteredDisk::write(const std::string& name, std::vector<Bytes> parts, Written done) {
   if (writes_hang()) return host_.after({}, [done] { done("writes hang"); });
+  if (is_stuck(name)) return host_.after({}, [done] { done(file_hangs); });
   double bytes = bytes_per_write;
   for (const Bytes& part : parts) bytes += static_cast<double>(part.size());
-  host_.disk().write(name, std::move(parts), time_write(bytes, std::move(done)));
+  host_.disk().write(name, std::move(parts),
+                     lifetime_.bind(writes_.watch(name, time_write(bytes, std::move(done)))));
 }
 
 void MeteredDisk::sync(const std::string& folder, Written done) {
@@ -53,24 +56,28 @@ MeteredDisk::Written MeteredDisk::time_write(double bytes, Written done) {
 }
 
 void MeteredDisk::list(const std::string& folder, std::function<void(Listing)> done) {
+  account();
+  listing_stalled_.emplace();
   host_.disk().list(folder, lifetime_.bind([this, done = std::move(done)](Listing files) {
+    listing_stalled_.reset();
     last_listing_failed_ = !files;
     done(std::move(files));
   }));
 }
 
 void MeteredDisk::read(const std::string& name, std::function<void(Contents)> done) {
-  if (reads_hang()) return host_.after({}, [done] { done({}); });
+  if (reads_hang() || is_stuck(name)) return host_.after({}, [done] { done({}); });
   account();
   readers_[++reads_begun_] = std::move(done);
-  host_.disk().read(name, lifetime_.bind([this, number = reads_begun_](Contents contents) {
+  const auto ended = [this, number = reads_begun_](Contents contents) {
     account();
     ++reads_ended_;
     reads_stalled_ = {};
     last_read_failed_ = !contents.bytes && !contents.missing;
     if (contents.bytes) largest_file_ = std::max<double>(largest_file_, contents.bytes->size());
     if (const auto reader = readers_.extract(number)) reader.mapped()(std::move(contents));
-  }));
+  };
+  host_.disk().read(name, lifetime_.bind(reads_.watch(name, ended)));
 }
 
 bool MeteredDisk::writes_hang() const {
@@ -81,6 +88,12 @@ bool MeteredDisk::reads_hang() const {
   return exceeds(reads_stalled_, seconds_until_hung, 8 * largest_file_);
 }
 
+/// One that only takes long is no better while it lasts: the node can neither give nor take a
+/// piece.
+bool MeteredDisk::listing_hangs() const {
+  return listing_stalled_ && exceeds(*listing_stalled_, seconds_until_hung, 0);
+}
+
 bool MeteredDisk::reads_are_late() const {
   return exceeds(reads_stalled_, seconds_until_late, largest_file_);
 }
@@ -88,6 +101,10 @@ bool MeteredDisk::reads_are_late() const {
 void MeteredDisk::tick(Duration period) {
   period_ = period;
   account();
+  const auto limit = std::chrono::duration_cast<Duration>(std::chrono::duration<double>(
+      seconds_until_hung + 8 * largest_file_ / least_bytes_per_second));
+  reads_.pass(period, limit, {});
+  writes_.pass(period, limit, file_hangs);
   if (!reads_hang()) return;
   for (const auto& [number, reader] : std::exchange(readers_, {})) reader({});
 }
@@ -95,6 +112,7 @@ void MeteredDisk::tick(Duration period) {
 void MeteredDisk::account() {
   const Duration passed = std::min(host_.now() - std::exchange(accounted_, host_.now()), period_);
   if (reads_ended_ < reads_begun_) reads_stalled_ += passed;
+  if (listing_stalled_) *listing_stalled_ += passed;
   if (unwritten_ == 0) return;
   writes_stalled_ += passed;
   const double kept = memory_seconds / (memory_seconds + seconds(passed));

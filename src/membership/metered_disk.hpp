@@ -3,7 +3,7 @@
 
 #include <map>
 
-#include "protocol/host.hpp"
+#include "membership/stragglers.hpp"
 
 namespace adhex::membership {
 
@@ -12,12 +12,12 @@ class MeteredDisk final : public Disk {
   using Written = std::function<void(std::optional<std::string>)>;
   explicit MeteredDisk(Host& host) : host_(host) {}
 
-  /// While writes hang, it fails at once.
+  /// While writes hang, or this file does, it fails at once.
   void write(const std::string& name, std::vector<Bytes> parts, Written done) override;
-  /// It fails once reads hang.
+  /// It fails once reads hang, or this file does.
   void read(const std::string& name, std::function<void(Contents)> done) override;
   void evict(const std::string& name) override {
-    if (!reads_hang()) host_.disk().evict(name);
+    if (!reads_hang() && !is_stuck(name)) host_.disk().evict(name);
   }
   void remove(const std::string& name) override { host_.disk().remove(name); }
   void sync(const std::string& folder, Written done) override;
@@ -37,7 +37,7 @@ class MeteredDisk final : public Disk {
   Duration backlog() const { return backlog_; }
   bool is_writing() const { return unwritten_ > 0; }
   bool reads_are_late() const;
-  bool hangs() const { return writes_hang() || reads_hang(); }
+  bool hangs() const { return writes_hang() || reads_hang() || listing_hangs(); }
   /// That of the last write, if it failed.
   const std::optional<std::string>& error() const { return error_; }
   bool last_read_failed() const { return last_read_failed_; }
@@ -46,8 +46,12 @@ class MeteredDisk final : public Disk {
  private:
   Written time_write(double bytes, Written done);
   void account();
+  bool is_stuck(const std::string& name) const {
+    return reads_.is_stuck(name) || writes_.is_stuck(name);
+  }
   bool writes_hang() const;
   bool reads_hang() const;
+  bool listing_hangs() const;
 
   Host& host_;
   double unwritten_ = 0;  ///< Bytes, each write's sync counted as some more.
@@ -64,9 +68,12 @@ class MeteredDisk final : public Disk {
   // For how long some have been under way, and none has ended.
   Duration writes_stalled_{};
   Duration reads_stalled_{};
+  std::optional<Duration> listing_stalled_;
   std::uint64_t reads_begun_ = 0;
   std::uint64_t reads_ended_ = 0;
   std::map<std::uint64_t, std::function<void(Contents)>> readers_;  ///< Not yet answered.
+  Stragglers<Contents> reads_;
+  Stragglers<std::optional<std::string>> writes_;
   Lifetime lifetime_;
 };
 

@@ -59,6 +59,7 @@ class Node::Parts final : public control::LocalServices {
   void start(const Assignment& assignment) override { drivers_->start(assignment); }
   void end(JobId job) override { drivers_->end(job); }
   void stop_fit(JobId job) override { drivers_->stop_fit(job); }
+  void rewrite_maps(JobId job) override { drivers_->rewrite_maps(job); }
   void yield(JobId job, const std::string& cause) override { drivers_->yield(job, cause); }
   std::vector<RunningJob> running() const override { return drivers_->running(); }
 
@@ -69,6 +70,10 @@ class Node::Parts final : public control::LocalServices {
   void find_lost(std::vector<PieceId> pieces,
                  std::function<void(store::Fetched::Status)> done) override {
     store_.find_lost(std::move(pieces), std::move(done));
+  }
+  void count_copies(std::vector<PieceId> pieces, bool thorough,
+                    std::function<void(std::size_t)> done) override {
+    store_.count_copies(std::move(pieces), thorough, std::move(done));
   }
   store::Shortfall shortfall() const override { return store_.shortfall(); }
   store::Holdings review() override { return store_.review(); }

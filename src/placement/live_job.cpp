@@ -1,6 +1,7 @@
 #include "placement/live_job.hpp"
 
 #include <algorithm>
+#include <set>
 #include <span>
 #include <utility>
 
@@ -33,12 +34,22 @@ bool LiveJob::avoids(const NodeName& node) const {
 std::vector<ItemId> LiveJob::saved_items() const {
   std::vector<ItemId> items = progress ? progress->manifest.items : std::vector<ItemId>();
   if (held) items.insert(items.end(), held->manifest.items.begin(), held->manifest.items.end());
+  if (!run.shown) return items;
+  const std::set<ItemId> named(items.begin(), items.end());
+  std::ranges::copy_if(run.shown->items, std::back_inserter(items),
+                       [&](const ItemId& item) { return !named.contains(item); });
   return items;
 }
 
+const Progress* LiveJob::furthest_save() const {
+  if (held) return &*held;
+  return progress ? &*progress : nullptr;
+}
+
 std::optional<Position> LiveJob::saved_position() const {
-  if (held) return held->position;
-  return progress ? std::optional(progress->position) : std::nullopt;
+  if (run.shown) return run.shown->position;
+  const Progress* save = furthest_save();
+  return save == nullptr ? std::nullopt : std::optional(save->position);
 }
 
 std::optional<Outcome> LiveJob::preview() const {

@@ -39,6 +39,8 @@ struct LiveJob {
   std::optional<Placement> destination;  ///< Where it is to go then, if that is settled.
   std::optional<std::string> waits_for;  ///< What for, if it has to wait for nodes.
   std::optional<Outcome> paused;         ///< What it shows, while it waits for its cotangents.
+  std::optional<Outcome> outcome;        ///< While that is not known to be on two machines.
+  bool lacks_copies = false;             ///< That, or its furthest save, has waited for them.
   bool cramped = false;                  ///< A fault has left it with far less memory than it had.
   bool wants_memory = false;             ///< Whether it waits for that.
   bool wants_nodes = false;              ///< Whether too few are up to hold it.
@@ -50,9 +52,11 @@ struct LiveJob {
   void age(Duration now);
   double seconds_left() const;
   bool avoids(const NodeName& node) const;
-  /// Those of `progress` and of `held`.
+  /// Those of `progress`, of `held`, and of the save that is shown.
   std::vector<ItemId> saved_items() const;
-  /// The furthest that is recorded.
+  /// That is recorded. It may be null.
+  const Progress* furthest_save() const;
+  /// The last that was known to be on two machines.
   std::optional<Position> saved_position() const;
   /// A fit's last saved iteration, if it has one.
   std::optional<Outcome> preview() const;

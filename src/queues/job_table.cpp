@@ -10,6 +10,7 @@
 #include "protocol/limits.hpp"
 #include "protocol/upgrade.hpp"
 #include "protocol/work_meter.hpp"
+#include "saves/checkpoint_plan.hpp"
 
 namespace adhex::queues {
 
@@ -35,6 +36,14 @@ bool shorten(std::vector<Row>& rows) {
   if (std::ssize(rows) <= 2 * end) return false;
   rows.erase(rows.begin() + end, rows.end() - end);
   return true;
+}
+
+/// What stays shown while `next` is not. A job that gives up a save no longer shows that.
+control::ShownSave shown_beside(const LiveJob& live, const Progress& next) {
+  const std::optional<Position> shown = live.saved_position();
+  if (!shown || saves::comes_before(next.position, *shown)) return {};
+  if (live.run.shown) return *live.run.shown;
+  return {shown, live.furthest_save()->manifest.items};
 }
 
 /// An outcome that is too large gives up the middle of its story, and keeps its arrays.
@@ -212,6 +221,7 @@ void JobTable::end_epoch(LiveJob& live, Interruption interruption) {
   live.age(host_.now());
   live.run.active = false;
   live.paused.reset();
+  live.outcome.reset();
   auto& interruptions = live.run.interruptions;
   if (interruptions.size() == most_interruptions) interruptions.pop_back();
   interruption.epoch = live.run.epoch;
@@ -229,11 +239,13 @@ bool JobTable::refuse_if_too_large(JobId id, const Record& record) {
   return true;
 }
 
-bool JobTable::save(LiveJob& live, const Progress& progress) {
+bool JobTable::save(LiveJob& live, const Progress& progress, bool copied) {
   const Record saved = to_record(keys::of(keys::progress, live.id), progress);
   if (refuse_if_too_large(live.id, saved)) return false;
   Change change;
+  const control::ShownSave shown = shown_beside(live, progress);
   hold_or_release(live, progress, change);
+  if (!live.held) live.run.shown = copied ? std::nullopt : std::optional(shown);
   live.progress = progress;
   live.saved_at = host_.now();
   live.run.interruptions.clear();
@@ -248,7 +260,9 @@ bool JobTable::save(LiveJob& live, const Progress& progress) {
 
 void JobTable::show_last_save(LiveJob& live) {
   live.run.shown.reset();
+  live.lacks_copies = false;
   recorder_.change({{run_record(live)}});
+  publisher_.tell(notice(live.id));
 }
 
 void JobTable::note_crash(LiveJob& live, const NodeName& node) {

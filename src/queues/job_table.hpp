@@ -46,7 +46,8 @@ class JobTable {
   void begin_epoch(placement::LiveJob& live, Placement placement, std::vector<Share> shares);
   void end_epoch(placement::LiveJob& live, Interruption interruption);
   /// Returns false if the save is too large to record, in which case the job has been refused.
-  bool save(placement::LiveJob& live, const Progress& progress);
+  /// Unless it is known to be `copied` to two machines, the one before it stays the one shown.
+  bool save(placement::LiveJob& live, const Progress& progress, bool copied);
   /// Makes the held save the one to go on from. No epoch may be active.
   void return_to_held(placement::LiveJob& live);
   /// Begins the recorded count of seconds, unless it has begun.

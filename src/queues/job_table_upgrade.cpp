@@ -45,7 +45,8 @@ void JobTable::skip_forgotten(placement::LiveJob& live) {
 /// This is recorded before the new job is, so no leader finds that beside the old arithmetic.
 void JobTable::drop_evaluation(placement::LiveJob& live) {
   live.progress = saves::before_evaluation(*live.progress);
-  control::Change change;
+  if (live.run.shown) live.run.shown.emplace();
+  control::Change change{{run_record(live)}};
   release_held(live, change);
   live.saves.record(control::to_record(keys::of(keys::progress, live.id), *live.progress), change);
   recorder_.change(std::move(change));

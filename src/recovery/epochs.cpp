@@ -23,17 +23,21 @@ constexpr std::size_t most_nodes_excused = 16;
 constexpr std::size_t most_nodes_avoided = 64;
 /// If more nodes than this are stuck in turn, it is not they who are at fault.
 constexpr std::size_t most_moves_when_stuck = 3;
+// How long a result waits for a piece that is on no sound disk. One that fails may still give it,
+// and a member that is down may only be restarting.
+constexpr Duration wait_for_failing_disks = 3s;
+constexpr Duration wait_for_members_down = 30s;
 
 }  // namespace
 
 Epochs::Epochs(Host& host, control::Recorder& recorder, control::Publisher& publisher,
-               membership::MemberTable& members, const membership::CopyWatch& copy_watch,
+               membership::MemberTable& members, SecondCopies& second_copies,
                membership::FailureDetector& detector, queues::JobTable& job_table, bool temporary)
     : host_(host),
       recorder_(recorder),
       publisher_(publisher),
       members_(members),
-      copy_watch_(copy_watch),
+      second_copies_(second_copies),
       detector_(detector),
       job_table_(job_table),
       temporary_(temporary) {
@@ -52,6 +56,7 @@ void Epochs::begin(LiveJob& live, Placement placement, std::vector<Share> shares
   live.destination.reset();
   live.waits_for.reset();
   live.needs_doubtful = false;
+  second_copies_.begin_epoch(live);
   assign(live.id, live.run.epoch);
 }
 
@@ -97,8 +102,8 @@ void Epochs::return_to_held(LiveJob& live) {
 
 void Epochs::send_order(const LiveJob& live) {
   const control::Order order{live.id, live.run.epoch, job_table_.kept().at(live.id).stop,
-                             live.yield};
-  if (!live.run.active || (!order.stop && !order.yield)) return;
+                             live.yield, second_copies_.is_disturbed(live)};
+  if (!live.run.active || (!order.stop && !order.yield && !order.rewrite)) return;
   recorder_.then(
       [this, order, driver = live.run.placement.nodes.front()] { send(host_, driver, order); });
 }
@@ -116,8 +121,9 @@ void Epochs::take(LiveJob& live, const control::Paused& paused) {
 }
 
 void Epochs::tick() {
+  second_copies_.keep_only(job_table_.live());
+  for (const LiveJob& live : job_table_.started()) show_if_copied(live.id);
   for (LiveJob& live : job_table_.started()) {
-    if (live.run.shown && copy_watch_.has_second_copies(live.id)) job_table_.show_last_save(live);
     const Duration silent = host_.now() - live.driver_heard;
     if (!live.run.active || silent < detector_.silence() / 3) continue;
     detector_.suspect_driver(live.run.placement.nodes.front(), silent);
@@ -249,12 +255,9 @@ void Epochs::take(LiveJob& live, const NodeName& from, const Progress& progress)
       if (!live.held) live.run.crashed_on.clear();
     }
     // It is recorded all the same, or the job would never advance under steady faults.
-    if (copy_watch_.has_second_copies(live.id)) {
-      live.run.shown.reset();
-    } else if (!live.run.shown) {
-      live.run.shown = live.saved_position();
-    }
-    if (!job_table_.save(live, progress)) return;
+    const bool copied = second_copies_.are_known(live, progress.manifest);
+    if (members_.single_machine()) live.run.shown.emplace();
+    if (!job_table_.save(live, progress, copied)) return;
   } else {
     detector_.suspect(from, {});  // It may be unable to hear the answer.
   }
@@ -265,8 +268,38 @@ void Epochs::take(LiveJob& live, const NodeName& from, const Progress& progress)
 }
 
 void Epochs::take(LiveJob& live, const Outcome& outcome) {
-  if (names_garbage(live, outcome.manifest)) return;
+  if (live.outcome || names_garbage(live, outcome.manifest)) return;
   blame_hang(live);
+  live.outcome = outcome;
+  second_copies_.look_anew(live.id);
+  show_if_copied(live.id);
+}
+
+void Epochs::show_if_copied(JobId id) {
+  const auto found = job_table_.live().find(id);
+  if (found == job_table_.live().end()) return;
+  LiveJob& live = found->second;
+  live.lacks_copies = (live.outcome || live.run.shown) && second_copies_.lack(id);
+  if (live.outcome) return finish_if_copied(live);
+  const Progress* save = live.furthest_save();
+  if (live.run.shown && save != nullptr && second_copies_.are_known(live, save->manifest))
+    job_table_.show_last_save(live);
+}
+
+/// Repair can copy a piece that one disk has. If none has it, only another epoch can make an array
+/// again, and nothing can make an input.
+void Epochs::finish_if_copied(LiveJob& live) {
+  const bool is_ready =
+      !live.outcome.value().saved || second_copies_.are_known(live, live.outcome->manifest);
+  if (!is_ready) {
+    const std::optional<SecondCopies::Lack> lack = second_copies_.lack(live.id);
+    const Duration patience =
+        members_.count(Member::State::down) > 0 ? wait_for_members_down : wait_for_failing_disks;
+    if (!lack || !lack->none_since || host_.now() - *lack->none_since < patience) return;
+    if (!lack->of_input) return interrupt(live, "no machine has a piece of its result", {});
+  }
+  Outcome outcome = std::exchange(live.outcome, std::nullopt).value();
+  outcome.saved = outcome.saved && is_ready;
   job_table_.finish(live.id, outcome);
 }
 

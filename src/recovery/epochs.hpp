@@ -2,16 +2,16 @@
 // record a save or an outcome. Any fault ends it; the scheduler then begins the next.
 #pragma once
 
-#include "membership/copy_watch.hpp"
 #include "membership/failure_detector.hpp"
 #include "queues/job_table.hpp"
+#include "recovery/second_copies.hpp"
 
 namespace adhex::recovery {
 
 class Epochs {
  public:
   Epochs(Host& host, control::Recorder& recorder, control::Publisher& publisher,
-         membership::MemberTable& members, const membership::CopyWatch& copy_watch,
+         membership::MemberTable& members, SecondCopies& second_copies,
          membership::FailureDetector& detector, queues::JobTable& job_table, bool temporary);
 
   void begin(placement::LiveJob& live, Placement placement, std::vector<Share> shares);
@@ -35,6 +35,8 @@ class Epochs {
   /// The job's own code has ended the node's last process.
   void note_crash(const NodeName& node, JobId job);
   void receive(const NodeName& from, const control::Report& report);
+  /// Shows the job's result, or its furthest save, if that has waited for copies and now has them.
+  void show_if_copied(JobId id);
 
  private:
   void tick();
@@ -45,6 +47,7 @@ class Epochs {
   void take(placement::LiveJob& live, const Trouble& trouble);
   void take(placement::LiveJob& live, const control::Paused& paused);
   void take(placement::LiveJob& live, const Outcome& outcome);
+  void finish_if_copied(placement::LiveJob& live);
   bool names_garbage(placement::LiveJob& live, const Manifest& manifest);
   bool is_refused_for(placement::LiveJob& live, const Trouble& trouble);
   bool avoid(placement::LiveJob& live, const NodeName& node);
@@ -55,7 +58,7 @@ class Epochs {
   control::Recorder& recorder_;
   control::Publisher& publisher_;
   membership::MemberTable& members_;
-  const membership::CopyWatch& copy_watch_;
+  SecondCopies& second_copies_;
   membership::FailureDetector& detector_;
   queues::JobTable& job_table_;
   bool temporary_;

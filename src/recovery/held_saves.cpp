@@ -1,7 +1,5 @@
 #include "recovery/held_saves.hpp"
 
-#include "sweep/item.hpp"
-
 namespace adhex::recovery {
 namespace {
 
@@ -9,18 +7,6 @@ constexpr Duration between_looks = 2s;
 /// Each return gives up the work since the job went back, so holders that come and go must not
 /// draw it to one save for ever.
 constexpr int most_returns = 3;
-
-/// Each team saves its own pass.
-std::vector<PieceId> pieces_of(const Manifest& manifest, const ItemId& item, const Job& job) {
-  const std::size_t blocks = sweep::Item::named(item.name).is_of_sweep()
-                                 ? manifest.placements.at(item.epoch).node_of_block.size()
-                                 : job.problem.blocks.size();
-  std::vector<PieceId> pieces;
-  pieces.reserve(blocks);
-  for (std::uint32_t block = 0; block < blocks; ++block)
-    pieces.push_back(manifest.piece(item, block));
-  return pieces;
-}
 
 }  // namespace
 

@@ -94,7 +94,7 @@ Manifest SaveTracker::manifest_of(const Items& items) const {
 
 sweep::Keep SaveTracker::keep(const sweep::Names& registers, std::optional<Progress> point) {
   sweep::Keep op{next_++};
-  kept_.merge(shown_);
+  doubts_shown_ ? shown_.clear() : kept_.merge(shown_);
   Items kept;
   for (const std::string& name : registers) {
     const bool known = kept_.contains(name);

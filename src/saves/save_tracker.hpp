@@ -34,6 +34,8 @@ class SaveTracker {
   sweep::Keep show(const sweep::Names& registers);
   /// They are about to be computed again.
   void forget_shown() { shown_.clear(); }
+  /// Their pieces may have been lost, so keep() does write them again.
+  void doubt_shown() { doubts_shown_ = true; }
   bool shown() const { return is_complete(shown_); }
   Manifest shown_manifest() const { return manifest_of(shown_); }
 
@@ -99,6 +101,7 @@ class SaveTracker {
 
   Items kept_;
   Items shown_;
+  bool doubts_shown_ = false;
   std::optional<Progress> commit_;
   std::optional<Beat> beat_;
   Items carried_;

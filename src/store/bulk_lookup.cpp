@@ -60,11 +60,12 @@ class Round : public std::enable_shared_from_this<Round> {
     }
     if (ids.empty()) return;
     ++unanswered_;
-    lookup_->peers.call(list->node,
-                        Ask{std::move(ids), lookup_->for_job, lookup_->ring.view().life},
-                        [self = shared_from_this(), list](const std::optional<Ask::Reply>& reply) {
-                          self->take(list, reply);
-                        });
+    lookup_->peers.call(
+        list->node,
+        Ask{.ids = std::move(ids), .for_job = lookup_->for_job, .life = lookup_->ring.view().life},
+        [self = shared_from_this(), list](const std::optional<Ask::Reply>& reply) {
+          self->take(list, reply);
+        });
   }
 
   void take(const std::shared_ptr<List>& list, const std::optional<Ask::Reply>& reply) {
@@ -105,7 +106,8 @@ void ask_everyone(const std::shared_ptr<Lookup>& lookup, Callback done) {
   for (const auto& [id, machines] : lookup->lacking) ids->push_back(id);
   std::map<const Member*, Round::Ids> questions;
   for (const Member& member : lookup->ring.view().members) {
-    if (member.holds_copies() && !lookup->peers.is_silent(member.name)) questions[&member] = ids;
+    const bool counts = member.holds_copies() || member.state == Member::State::draining;
+    if (counts && !lookup->peers.is_silent(member.name)) questions[&member] = ids;
   }
   std::make_shared<Round>(lookup, std::move(done))->begin(questions);
 }
@@ -131,6 +133,43 @@ void search_in_turn(Finder& finder, const std::shared_ptr<Lookup>& call,
   finder.find(id, [&finder, call, done](Fetched::Status status, const Copy& /*copy*/) {
     if (status == Fetched::Status::found) return search_in_turn(finder, call, done);
     done(status);
+  });
+}
+
+/// Tells the machines that have the only copies.
+void hurry_second_copies(const Lookup& lookup) {
+  std::map<std::string, std::vector<PieceId>> lists;
+  for (const auto& [id, machines] : lookup.lacking) {
+    for (const std::string& machine : machines) lists[machine].push_back(id);
+  }
+  const View& view = lookup.ring.view();
+  for (const Member& member : view.members) {
+    const auto list = lists.find(member.machine);
+    if (list == lists.end() || !lookup.ring.answers(member.name)) continue;
+    lookup.peers.call(member.name, Ask{.ids = list->second, .life = view.life, .hurry = true},
+                      [](const auto& /*reply*/) {});
+  }
+}
+
+std::size_t fewest_copies(const Lookup& lookup) {
+  std::size_t fewest = lookup.needed;
+  for (const auto& [id, machines] : lookup.lacking) fewest = std::min(fewest, machines.size());
+  return fewest;
+}
+
+/// Asks every member about a few pieces at a time, and stops at the first that lack copies.
+void count_everywhere(const std::shared_ptr<Lookup>& all,
+                      const std::function<void(std::size_t)>& done) {
+  if (all->lacking.empty()) return done(all->needed);
+  const auto few = std::make_shared<Lookup>(Lookup{all->peers, all->ring, all->needed});
+  while (!all->lacking.empty() && few->lacking.size() < most_ids_asked)
+    few->lacking.insert(all->lacking.extract(all->lacking.begin()));
+  ask_everyone(few, [=] {
+    if (few->lacking.empty()) return count_everywhere(all, done);
+    const std::size_t fewest = fewest_copies(*few);
+    all->lacking.merge(few->lacking);
+    hurry_second_copies(*all);
+    done(fewest);
   });
 }
 
@@ -181,6 +220,20 @@ void find_lost_pieces(Peers& peers, const Ring& ring, Finder& finder,
   ask_holders(
       lookup, [&](const PieceId& id) { return ring.holders(id, likely_holders); },
       [&finder, lookup, done = std::move(done)] { search_in_turn(finder, lookup, done); });
+}
+
+void count_fewest_copies(Peers& peers, const Ring& ring, const std::vector<PieceId>& pieces,
+                         bool thorough, std::function<void(std::size_t)> done) {
+  const auto lookup = std::make_shared<Lookup>(Lookup{peers, ring, 2});
+  for (const PieceId& id : pieces) lookup->lacking[id];
+  const auto near = [&](const PieceId& id) {
+    std::vector<const Member*> members = ring.holders(id, likely_holders + 1);
+    std::erase_if(members, [&](const Member* member) { return peers.is_silent(member->name); });
+    return members;
+  };
+  ask_holders(lookup, near, [=, done = std::move(done)] {
+    thorough ? count_everywhere(lookup, done) : done(fewest_copies(*lookup));
+  });
 }
 
 }  // namespace adhex::store

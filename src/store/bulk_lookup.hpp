@@ -35,4 +35,8 @@ void find_lost_pieces(Peers& peers, const Ring& ring, Finder& finder,
                       const std::vector<PieceId>& pieces,
                       std::function<void(Fetched::Status)> done);
 
+/// See NodeStore::count_copies().
+void count_fewest_copies(Peers& peers, const Ring& ring, const std::vector<PieceId>& pieces,
+                         bool thorough, std::function<void(std::size_t fewest)> done);
+
 }  // namespace adhex::store

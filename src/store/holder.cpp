@@ -17,6 +17,7 @@ bool is_trusted(const LocalCopies::Entry& entry, Duration now) {
 
 void Holder::answer(const Ask& ask, std::function<void(Ask::Reply)> done) {
   if (ask.life.id != local_.life().id) return done({.unsure = true});
+  if (!local_.listed()) return done({.unsure = true, .counts = false});
   const auto reply = std::make_shared<Ask::Reply>();
   const auto unfinished = std::make_shared<std::size_t>(1);
   const auto finish_one = [=, this] {
@@ -44,6 +45,7 @@ void Holder::answer(const Ask& ask, std::function<void(Ask::Reply)> done) {
 
 void Holder::take(const NodeName& from, const Offer& offer, Stored done) {
   if (offer.life.id != local_.life().id) return done("it is in another life of the cluster");
+  if (!local_.listed()) return done("its pieces can't be listed");
   if (!local_.counts()) return done(disk_fails);
   std::vector<Arrival>& waiting = arriving_[offer.id];
   waiting.push_back({from, offer, std::move(done)});

@@ -16,6 +16,8 @@ using limits::mebibyte;
 constexpr std::uint64_t most_bytes_reading = 128 * mebibyte;
 constexpr Duration try_again_after = std::chrono::seconds(1);
 constexpr Duration longest_wait_for_sync = std::chrono::seconds(2);
+constexpr Duration wait_for_listing = std::chrono::seconds(5);
+constexpr Duration wait_for_repeated_listing = std::chrono::milliseconds(100);
 constexpr int files_sorted_at_once = 4096;
 /// A file may be away for a moment, as while an operator moves a folder.
 constexpr Duration missing_until_gone = std::chrono::seconds(10);
@@ -50,18 +52,33 @@ void LocalCopies::sync_names(const Callback& tried) {
 }
 
 void LocalCopies::list() {
+  listing_ = Listing::awaited;
   host_.disk().list(pieces_folder, lifetime_.bind([this](Disk::Listing files) {
     take_listing(std::move(files));
+  }));
+  const Duration patience = failed_listings_ == 0 ? wait_for_listing : wait_for_repeated_listing;
+  host_.after(patience, lifetime_.bind([this, failed = failed_listings_] {
+    if (listing_ == Listing::awaited && failed == failed_listings_) stop_waiting(Listing::late);
   }));
 }
 
 void LocalCopies::take_listing(Disk::Listing files) {
   if (!files) {
-    spdlog::warn("cannot list {}, so this node serves no piece yet", pieces_folder);
-    return host_.after(try_again_after, lifetime_.bind([this] { list(); }));
+    if (++failed_listings_ == 1)
+      spdlog::warn("cannot list {}, so this node serves no piece yet", pieces_folder);
+    host_.after(try_again_after, lifetime_.bind([this, failed = failed_listings_] {
+      if (listing_ == Listing::failed && failed == failed_listings_) list();
+    }));
+    return stop_waiting(Listing::failed);
   }
+  listing_ = Listing::given;
   unparsed_ = std::move(*files);
   sort_out();
+}
+
+void LocalCopies::stop_waiting(Listing why) {
+  listing_ = why;
+  for (const Callback& callback : std::exchange(waiting_briefly_, {})) callback();
 }
 
 void LocalCopies::enter(const ClusterLife& life) {
@@ -95,6 +112,8 @@ void LocalCopies::sort_out() {
   listed_ = true;
   for (Callback& callback : std::exchange(waiting_for_listing_, {}))
     when_listed(std::move(callback));
+  for (Callback& callback : std::exchange(waiting_briefly_, {}))
+    when_listed_or_late(std::move(callback));
 }
 
 void LocalCopies::warn_of_other_lives() const {
@@ -114,6 +133,12 @@ bool LocalCopies::is_ours(const FileName& name) const {
 void LocalCopies::when_listed(Callback callback) {
   if (listed_) return callback();
   waiting_for_listing_.push_back(std::move(callback));
+}
+
+void LocalCopies::when_listed_or_late(Callback callback) {
+  if (listed_ || listing_ == Listing::late) return callback();
+  waiting_briefly_.push_back(std::move(callback));
+  if (listing_ == Listing::failed) list();
 }
 
 LocalCopies::Entry* LocalCopies::find(const PieceId& id) {

@@ -56,6 +56,8 @@ class LocalCopies {
   /// Runs `callback` once the disk has been listed, which is now except at the start, and for a
   /// moment after enter().
   void when_listed(Callback callback);
+  /// The same, but it waits for only one try of the listing, and not for long.
+  void when_listed_or_late(Callback callback);
   bool listed() const { return listed_; }
   void enter(const ClusterLife& life);
   const ClusterLife& life() const { return life_; }
@@ -88,6 +90,7 @@ class LocalCopies {
     bool afresh = false;
     bool again = false;  ///< The last read failed its checksum.
   };
+  enum class Listing : std::uint8_t { awaited, late, failed, given };
   struct File {
     FileName name;
     std::uint64_t size;
@@ -95,6 +98,7 @@ class LocalCopies {
   std::uint64_t free_bytes() const;
   void sync_names(const Callback& tried);
   void list();
+  void stop_waiting(Listing why);
   void take_listing(Disk::Listing files);
   void sort_out();
   void warn_of_other_lives() const;
@@ -111,10 +115,13 @@ class LocalCopies {
   std::function<void(const PieceId&)> removed_;
   bool names_synced_ = false;
   bool listed_ = false;
+  Listing listing_ = Listing::awaited;
+  std::uint64_t failed_listings_ = 0;
   // Still to be sorted out.
   std::vector<Disk::Entry> unparsed_;
   std::vector<File> unsorted_;
   std::vector<Callback> waiting_for_listing_;
+  std::vector<Callback> waiting_briefly_;
   ClusterLife life_;
   Entries entries_;
   std::vector<File> of_other_lives_;

@@ -37,10 +37,12 @@ struct NodeStore::Parts {
   void replace_damaged(const PieceId& id);
   void obtain(const PieceId& id, const Callback& done);
 
-  /// Runs `callback` outside the present call, and once the store knows what it holds.
+  /// Runs `callback` outside the present call, and once the store knows what it holds. A store
+  /// whose disk does not tell still uses the others.
   void later(Callback callback) {
-    host.after(
-        {}, lifetime.bind([this, callback = std::move(callback)] { local.when_listed(callback); }));
+    host.after({}, lifetime.bind([this, callback = std::move(callback)] {
+      local.when_listed_or_late(callback);
+    }));
   }
 
   Host& host;
@@ -69,7 +71,7 @@ void NodeStore::Parts::receive(const NodeName& from, const Request& request,
     if (local.life().id == 0) local.enter(call.life);
   };
   std::visit(Overloaded{learn, [](const Read& /*read*/) {}}, request);
-  local.when_listed(
+  local.when_listed_or_late(
       [=, this] { std::visit([&](const auto& call) { serve(from, call, respond); }, request); });
 }
 
@@ -79,16 +81,18 @@ void NodeStore::Parts::serve(const NodeName& /*from*/, const Ask& ask,
     reply.view = {ring.view().term, ring.view().version};
     respond(std::move(reply));
   });
-  if (ask.life.id != local.life().id) return;
+  if (ask.life.id != local.life().id || !local.listed()) return;
   for (const PieceId& id : ask.ids) {
     if (ask.obtain && local.find(id) == nullptr) obtain(id, [] {});
     if (ask.top_up) repair.top_up(id);
+    if (ask.hurry) repair.hurry(id);
   }
 }
 
 void NodeStore::Parts::serve(const NodeName& from, const Offer& offer,
                              const Peers::Respond& respond) {
   if (repair.draining()) return respond(Offer::Reply{"it is draining"});
+  if (offer.in_all > 0) return repair.stand_in(offer, respond);
   // This node's search for single copies may be over.
   if (offer.alone && ring.view().term != 0 && !ring.view().single_machine)
     return respond(Offer::Reply{"a second machine has joined"});
@@ -115,7 +119,7 @@ void NodeStore::Parts::replicate(const PieceId& id, const Copy& copy, const Stor
     const std::optional<std::string>& error = result.error;
     if (!error && needed < copies_needed(ring.view())) return replicate(id, copy, done);
     if (!error && copy.worth == Worth::precious) top_up(id, result.holders.front().name);
-    done(error);
+    done(error && result.lacks_room ? fmt::format("{}. So {}", *error, lacks_room) : error);
   });
 }
 
@@ -177,6 +181,13 @@ void NodeStore::find_inputs(const std::string& owner, const std::vector<Hash>& c
 void NodeStore::find_lost(std::vector<PieceId> pieces, std::function<void(Fetched::Status)> done) {
   parts_->later([this, pieces = std::move(pieces), done = std::move(done)] {
     find_lost_pieces(parts_->peers, parts_->ring, parts_->finder, pieces, done);
+  });
+}
+
+void NodeStore::count_copies(std::vector<PieceId> pieces, bool thorough,
+                             std::function<void(std::size_t)> done) {
+  parts_->later([this, pieces = std::move(pieces), thorough, done = std::move(done)] {
+    count_fewest_copies(parts_->peers, parts_->ring, pieces, thorough, done);
   });
 }
 

@@ -54,6 +54,12 @@ class NodeStore final : public Pieces {
   /// where they belong.
   void find_lost(std::vector<PieceId> pieces, std::function<void(Fetched::Status)> done);
 
+  /// Gives 2 if sound disks of two machines list each of these. Otherwise it gives the machines of
+  /// one that lacks copies, 0 or 1. Only if `thorough` does it ask every member, and have the lack
+  /// made up for at once.
+  void count_copies(std::vector<PieceId> pieces, bool thorough,
+                    std::function<void(std::size_t fewest)> done);
+
   /// Takes the disk to have room for no more than `bytes` of pieces.
   void limit_to(std::uint64_t bytes);
 

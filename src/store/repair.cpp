@@ -18,7 +18,6 @@ constexpr std::uint64_t paced_bytes_per_second = 16 << 20;
 /// For its pace, a smaller piece counts as this large: it still takes two syncs.
 constexpr std::uint64_t least_paced_bytes = 32 << 10;
 constexpr Duration least_rest = std::chrono::milliseconds(2);
-constexpr std::size_t most_jobs_named = 64;
 
 }  // namespace
 
@@ -26,6 +25,7 @@ Repair::Repair(Host& host, LocalCopies& local, Peers& peers, Replicator& replica
                const Ring& ring, Callback changed)
     : host_(host),
       local_(local),
+      peers_(peers),
       replicator_(replicator),
       ring_(ring),
       changed_(std::move(changed)),
@@ -66,14 +66,7 @@ void Repair::follow_ring() {
 bool Repair::is_current() const { return checkpoints_.is_current() && precious_.is_current(); }
 
 Shortfall Repair::shortfall() const {
-  Shortfall shortfall{is_current() ? layout_ : 0, lack_second_.size() + lack_third_.size()};
-  auto after = lack_second_.lower_bound({.content = {0, 1}});  // The inputs come last.
-  while (after != lack_second_.begin() && shortfall.jobs.size() < most_jobs_named) {
-    shortfall.jobs.push_back(std::prev(after)->item.job);
-    after = lack_second_.lower_bound({.item = {.job = shortfall.jobs.back()}});
-  }
-  if (after != lack_second_.begin()) shortfall.jobs_below = shortfall.jobs.back();
-  return shortfall;
+  return {is_current() ? layout_ : 0, lack_second_.size() + lack_third_.size()};
 }
 
 void Repair::survey_within(Duration delay) {
@@ -135,6 +128,12 @@ void Repair::top_up(const PieceId& id) {
     enqueue(id, Need::third_copy);
     start_tasks();
   }));
+}
+
+void Repair::hurry(const PieceId& id) {
+  if (local_.find(id) == nullptr || under_way_.contains(id)) return;
+  enqueue(id, Need::checkpoint_copy);
+  start_tasks();
 }
 
 void Repair::enqueue(const PieceId& id, Need need) {
@@ -200,7 +199,8 @@ void Repair::start(const PieceId& id, Need need) {
   if (!keeps_all()) return offer(id, done);
   local_.read(id, [=, this](const std::optional<Copy>& copy) {
     if (copy) return offer(id, done);
-    forget(id);  // Any other holder will offer it.
+    // Any other holder will offer it. Only a survey can tell whether there was one.
+    lack_second_.contains(id) ? survey_within(retry_after) : forget(id);
     done(false);
   });
 }
@@ -216,7 +216,8 @@ void Repair::offer(const PieceId& id, const Done& done) {
   const auto ended = [=, this, changes = changes_](const Replicator::Result& result) {
     LocalCopies::Entry* now = local_.find(id);
     const bool leaving = now != nullptr && std::exchange(now->leaving, false);
-    const bool has_second = enough && result.holders.size() >= copies_needed(ring_.view());
+    const bool has_second =
+        enough && (result.vouched || result.holders.size() >= copies_needed(ring_.view()));
     const bool has_all = !result.error || result.lacks_room;
     if (now != nullptr && changes == changes_) {  // Or else the new survey judges.
       note_lack(id, !has_second ? Need::second_copy : has_all ? Need::tidying : Need::third_copy);
@@ -226,8 +227,42 @@ void Repair::offer(const PieceId& id, const Done& done) {
     if (leaving && (!result.error || (draining() && has_second && has_all))) local_.remove(id);
     done(result.moved || surplus);
   };
-  replicator_.replicate({id, entry.worth, entry.size, surplus, host_.now() - entry.wanted_at},
-                        holders.size(), ended);
+  const Offer offer{id, entry.worth, entry.size, surplus, host_.now() - entry.wanted_at};
+  const std::size_t wanted = holders.size();
+  replicator_.replicate(offer, wanted, [=, this](const Replicator::Result& result) {
+    if (!result.met_silence) return ended(result);
+    Offer request = offer;
+    request.life = ring_.view().life;
+    request.in_all = wanted;
+    delegate(request, result, 0, ended);
+  });
+}
+
+/// One cut link must not hold a drain or a warning. So the members that did confirm are asked in
+/// turn to get the others' word, and their own, as this node would have.
+void Repair::delegate(const Offer& offer, Replicator::Result result, std::size_t holder,
+                      const Replicator::Done& done) {
+  if (holder < result.holders.size() && result.holders[holder].name == host_.name()) ++holder;
+  if (holder == result.holders.size()) return done(result);
+  const NodeName name = result.holders[holder].name;
+  peers_.call(name, offer, [=, this](const std::optional<Offer::Reply>& reply) mutable {
+    if (!reply || (reply->error && !reply->full)) return delegate(offer, result, holder + 1, done);
+    result.error = reply->error;
+    result.lacks_room = reply->full;
+    result.moved = result.moved || !reply->had;
+    result.vouched = true;
+    done(result);
+  });
+}
+
+void Repair::stand_in(const Offer& offer, const std::function<void(Offer::Reply)>& respond) {
+  if (offer.life.id != local_.life().id || local_.find(offer.id) == nullptr)
+    return respond({"it has dropped the piece"});
+  Offer own = offer;
+  own.in_all = 0;
+  replicator_.replicate(own, offer.in_all, [respond](const Replicator::Result& result) {
+    respond({result.error, !result.moved, result.lacks_room && result.holders.size() >= 2});
+  });
 }
 
 }  // namespace adhex::store

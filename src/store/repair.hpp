@@ -26,6 +26,10 @@ class Repair {
   void follow_ring();
   /// Makes the third copy of a precious piece that was just put, unless it is soon garbage.
   void top_up(const PieceId& id);
+  /// A job waits for the piece's second copy, so that goes first.
+  void hurry(const PieceId& id);
+  /// Serves an offer that has `in_all`.
+  void stand_in(const Offer& offer, const std::function<void(Offer::Reply)>& respond);
   /// The piece is no longer held here.
   void forget(const PieceId& id);
 
@@ -56,9 +60,12 @@ class Repair {
   void start_tasks();
   void start(const PieceId& id, Need need);
   void offer(const PieceId& id, const Done& done);
+  void delegate(const Offer& offer, Replicator::Result result, std::size_t holder,
+                const Replicator::Done& done);
 
   Host& host_;
   LocalCopies& local_;
+  Peers& peers_;
   Replicator& replicator_;
   const Ring& ring_;
   Callback changed_;

@@ -55,7 +55,13 @@ void Replicator::advance(const std::shared_ptr<Attempt>& attempt) {
   while (copies + attempt->awaited.size() < attempt->copies) {
     const Member* member = next_candidate(*attempt);
     if (member == nullptr) break;
-    make_offer(attempt, *member);
+    if (copies + attempt->awaited.size() < 2 || !peers_.is_silent(member->name)) {
+      make_offer(attempt, *member);
+      continue;
+    }
+    attempt->tried.insert(member->name);  // A third copy is not worth the wait.
+    ++attempt->silences;
+    attempt->refusals.push_back(fmt::format("{}: it does not answer", member->name));
   }
   if (copies >= attempt->copies)
     return std::exchange(attempt->done, {})({std::nullopt, attempt->confirmed, attempt->moved});
@@ -65,8 +71,9 @@ void Replicator::advance(const std::shared_ptr<Attempt>& attempt) {
   }
   const bool lacks_room =
       attempt->lacks_room > 0 && attempt->lacks_room == attempt->refusals.size();
-  std::exchange(attempt->done, {})({shortage(copies, attempt->copies, attempt->refusals),
-                                    attempt->confirmed, attempt->moved, lacks_room});
+  std::exchange(attempt->done,
+                {})({shortage(copies, attempt->copies, attempt->refusals), attempt->confirmed,
+                     attempt->moved, lacks_room, attempt->silences > 0});
 }
 
 /// A member that has been lost since it confirmed counts no more: the survey after that loss may

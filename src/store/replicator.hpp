@@ -25,8 +25,11 @@ class Replicator {
   struct Result {
     std::optional<std::string> error;
     std::vector<Member> holders;
-    bool moved = false;       ///< Some member had to fetch the piece.
-    bool lacks_room = false;  ///< It failed, but only at members whose disks are full or fail.
+    bool moved = false;        ///< Some member had to fetch the piece.
+    bool lacks_room = false;   ///< It failed, but only at members whose disks are full or fail.
+    bool met_silence = false;  ///< It failed, and some member did not answer.
+    bool vouched =
+        false;  ///< One of the `holders` has found a second, which this node can't reach.
   };
   using Done = std::function<void(const Result&)>;
   /// This node must hold the piece, or else enclose it and, if it exceeds a chunk, pin it.

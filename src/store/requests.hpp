@@ -19,7 +19,8 @@ struct Ask {
   ClusterLife life;
   bool obtain = false;  ///< I can't reach their holders, so try to get copies for me.
   bool top_up = false;  ///< I have put them, and hold none, so see to their third copies.
-  ADHEX_FIELDS(ids, for_job, life, obtain, top_up)
+  bool hurry = false;   ///< A job waits for their second copies.
+  ADHEX_FIELDS(ids, for_job, life, obtain, top_up, hurry)
   struct Reply {
     std::vector<PieceId> held;
     std::pair<std::uint64_t, std::uint64_t> view;  ///< The term and version of my view.
@@ -41,7 +42,10 @@ struct Offer {
   std::optional<Hash> sum;  ///< Given by its maker. A copy with other content is then replaced.
   ClusterLife life;
   bool alone = false;  ///< I know of no second machine, so this may stay the only copy.
-  ADHEX_FIELDS(id, worth, size, check, idle, enclosed, sum, life, alone)
+  /// If not 0: you hold it, and I can't reach all its other holders. Reply once so many machines
+  /// have confirmed it to you.
+  std::size_t in_all = 0;
+  ADHEX_FIELDS(id, worth, size, check, idle, enclosed, sum, life, alone, in_all)
   struct Reply {
     std::optional<std::string> error;
     bool had = false;   ///< I held it already.

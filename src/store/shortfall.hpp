@@ -2,9 +2,8 @@
 #pragma once
 
 #include <cstdint>
-#include <vector>
 
-#include "protocol/job.hpp"
+#include "base/fields.hpp"
 
 namespace adhex::store {
 
@@ -13,10 +12,7 @@ struct Shortfall {
   std::uint64_t layout = 0;
   /// Those that lack a second copy, or a third for which a sound machine has room.
   std::uint64_t pieces = 0;
-  /// The latest jobs of which a piece lacks its second copy.
-  std::vector<JobId> jobs;
-  JobId jobs_below = 0;  ///< Any of these may have one too.
-  ADHEX_FIELDS(layout, pieces, jobs, jobs_below)
+  ADHEX_FIELDS(layout, pieces)
 };
 
 }  // namespace adhex::store

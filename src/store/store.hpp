@@ -4,6 +4,7 @@
 #include <functional>
 #include <optional>
 #include <string>
+#include <string_view>
 
 #include "protocol/piece.hpp"
 
@@ -26,6 +27,9 @@ struct Fetched {
 
 class Pieces {
  public:
+  /// Ends the reason of a put() that would fail on any node, since the disks are full or fail.
+  static constexpr std::string_view lacks_room = "too few disks have room";
+
   virtual ~Pieces() = default;
 
   /// `done` gets nothing once the piece is synced on two machines (on one, in a cluster that has

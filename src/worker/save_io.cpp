@@ -88,7 +88,7 @@ void SaveIo::save(std::size_t block, sweep::Save save) {
 }
 
 void SaveIo::put(std::size_t block, const sweep::Save::Piece& piece, store::Worth worth,
-                 std::function<void(bool)> done) {
+                 std::function<void(const std::optional<std::string>&)> done) {
   store::take_checksum(host_, piece.bytes, lifetime_.bind([=, this](const Hash& sum) {
     const PieceId id = setup_.placement.piece({job_, epoch_, piece.number, piece.name},
                                               static_cast<std::uint32_t>(block),
@@ -96,7 +96,7 @@ void SaveIo::put(std::size_t block, const sweep::Save::Piece& piece, store::Wort
     const auto stored = [=, this, size = piece.bytes.size()](const auto& error) {
       note_ = error.value_or("");
       if (!error) note_written(id, size);
-      done(!error);
+      done(error);
     };
     pieces_.put(id, piece.bytes, sum, worth, lifetime_.bind(stored));
   }));
@@ -110,9 +110,14 @@ void SaveIo::note_written(const PieceId& id, std::size_t size) {
 }
 
 void SaveIo::put_precious(std::size_t block, const sweep::Save::Piece& piece) {
-  put(block, piece, store::Worth::precious, [=, this](bool written) {
-    if (!written) {
-      if (!failing_since_) failing_since_ = host_.now();
+  put(block, piece, store::Worth::precious, [=, this](const auto& error) {
+    if (error) {
+      // Another node would find no more room.
+      if (!error->ends_with(store::Pieces::lacks_room)) {
+        if (!failing_since_) failing_since_ = host_.now();
+      } else if (missing_.empty()) {
+        failing_since_.reset();
+      }
       return host_.after(retry_delay, lifetime_.bind([=, this] { put_precious(block, piece); }));
     }
     failing_since_.reset();
@@ -122,18 +127,20 @@ void SaveIo::put_precious(std::size_t block, const sweep::Save::Piece& piece) {
 }
 
 void SaveIo::write_next(std::size_t block) {
-  put(block, writers_.at(block).left.front(), store::Worth::recomputable, [=, this](bool written) {
-    Writer& writer = writers_.at(block);
-    writer.written += written ? 1 : 0;
-    written ? writer.left.pop_front() : writer.left.clear();
-    if (!writer.left.empty()) return write_next(block);
-    Saving& saving = saving_.at(writer.save);
-    --saving.pending;
-    saving.failed = saving.failed || !written;
-    save_seconds_ = seconds(host_.now() - saving.since);
-    settle(writer.save);
-    if (writer.flushed) std::exchange(writer.flushed, {})();
-  });
+  put(block, writers_.at(block).left.front(), store::Worth::recomputable,
+      [=, this](const auto& error) {
+        const bool written = !error;
+        Writer& writer = writers_.at(block);
+        writer.written += written ? 1 : 0;
+        written ? writer.left.pop_front() : writer.left.clear();
+        if (!writer.left.empty()) return write_next(block);
+        Saving& saving = saving_.at(writer.save);
+        --saving.pending;
+        saving.failed = saving.failed || !written;
+        save_seconds_ = seconds(host_.now() - saving.since);
+        settle(writer.save);
+        if (writer.flushed) std::exchange(writer.flushed, {})();
+      });
 }
 
 void SaveIo::settle(std::uint32_t save) {

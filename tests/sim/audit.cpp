@@ -30,6 +30,8 @@ bool is_before(const Position& a, const Position& b) {
   return order(a) < order(b);
 }
 
+bool is_same(const Position& a, const Position& b) { return !is_before(a, b) && !is_before(b, a); }
+
 /// A Position does not count them, though dozens may lie between two evaluations. The end of the
 /// search comes after them all.
 int coarse_evaluations(const Job& job, const Progress& save) {
@@ -89,8 +91,8 @@ void Audit::committed(const Transaction& transaction) {
     check_saved(inputs_of(jobs_[id].job), "a submission");
   });
   for_each(keys::reserve, [&](JobId id, const Record& put) {
-    jobs_[id].held = from_record<Progress>(put);
-    jobs_[id].holds = true;
+    const Progress& held = jobs_[id].held.emplace(from_record<Progress>(put));
+    jobs_[id].saves.push_back({held.position, held.manifest});
   });
   for_each(keys::progress,
            [&](JobId id, auto& put) { check_save(id, recorded_[id].load_whole(put)); });
@@ -104,7 +106,14 @@ void Audit::committed(const Transaction& transaction) {
            [&](JobId id, auto& put) { check_run(id, from_record<control::RunRecord>(put)); });
   for (const std::string& key : transaction.erases) {
     if (key.starts_with(keys::job)) jobs_[keys::id_in(key)].removed = true;
-    if (key.starts_with(keys::reserve)) jobs_[keys::id_in(key)].holds = false;
+    if (key.starts_with(keys::reserve)) jobs_[keys::id_in(key)].held.reset();
+  }
+  for_each(keys::run, [&](JobId id, auto& /*put*/) { check_shown(id); });
+  for (const Record& put : transaction.puts) {
+    if (!put.key.starts_with(keys::node)) continue;
+    const NodeName name = put.key.substr(std::string_view(keys::node).size());
+    recorded_down_.erase(name);
+    if (from_record<control::NodeRecord>(put).down) recorded_down_.insert(name);
   }
 }
 
@@ -129,6 +138,8 @@ void Audit::check_job(const control::JobRecord& record) {
 void Audit::check_run(JobId id, const control::RunRecord& run) {
   const control::RunRecord last = std::exchange(jobs_[id].run, run);
   expect(run.epoch >= last.epoch, "job {} went back to epoch {}", id, run.epoch);
+  const std::optional<Epoch> left = std::exchange(jobs_[id].left_epoch, std::nullopt);
+  expect(left != run.epoch || !run.active, "job {} took an old save under a running epoch", id);
   if (run.epoch == last.epoch) return;
   work_.begin_epoch({id, run.epoch, jobs_[id].job, run.placement, run.shares, jobs_[id].last_save});
   const std::size_t blocks = jobs_[id].job.problem.blocks.size();
@@ -141,10 +152,12 @@ void Audit::check_save(JobId id, const Progress& progress) {
   const Position& at = progress.position;
   spdlog::debug("job {} saved {}.{}: evaluation {}, beat {}, phase {}, step {}", id, progress.epoch,
                 progress.save, at.evaluation, at.beat, static_cast<int>(at.phase), at.step);
-  if (is_a_return(id, progress)) return;
-  expect(progress.epoch == history.run.epoch && history.run.active,
+  const bool returns = is_a_return(id, progress);
+  expect(returns || (progress.epoch == history.run.epoch && history.run.active),
          "job {} recorded a save of epoch {}, which had ended", id, progress.epoch);
   check_saved(pieces_of(progress.manifest, history.job), "a save");
+  history.saves.push_back({at, progress.manifest});
+  if (returns) return;
   if (!history.furthest_saved || is_before(*history.furthest_saved, at)) {
     history.furthest_saved = at;
     history.furthest_epoch = progress.epoch;
@@ -157,25 +170,46 @@ void Audit::check_save(JobId id, const Progress& progress) {
   }
   if (const auto last = std::exchange(history.last_save, progress);
       last && gives_up(history.job, progress, *last)) {
-    expect(history.holds || !progress.holds_last, "job {} went back, and held no save", id);
+    expect(history.held || !progress.holds_last, "job {} went back, and held no save", id);
     ++fallbacks_;
     work_.fall_back(id, progress.epoch);
   }
-  history.saves.emplace_back(cluster_.world().now(), at);
   ++saves_;
 }
 
-/// To the save that was held, which was checked when it was first recorded.
+/// To the save that is held. If it was held and given back in one transaction, it is the last.
 bool Audit::is_a_return(JobId id, const Progress& progress) {
   History& history = jobs_[id];
   const auto is_it = [&](const std::optional<Progress>& save) {
     return save && save->epoch == progress.epoch && save->save == progress.save;
   };
   if (!is_it(history.held) && !is_it(history.last_save)) return false;
+  if (is_it(history.held)) work_.fall_back(id, history.run.epoch);
   history.last_save = progress;
-  history.saves.emplace_back(cluster_.world().now(), progress.position);
-  work_.fall_back(id, history.run.epoch);
+  history.left_epoch = history.run.epoch;
   return true;
+}
+
+/// A step that is shown stays on the disks. A new one must be there without the nodes that were
+/// known to be lost.
+void Audit::check_shown(JobId id) {
+  History& history = jobs_[id];
+  const std::optional<Progress>& furthest = history.held ? history.held : history.last_save;
+  control::ShownSave named;
+  if (furthest) named = {furthest->position, furthest->manifest.items};
+  named = history.run.shown.value_or(named);
+  const Save* before = history.shown.empty() ? nullptr : history.shown.back().second;
+  const Save* save = nullptr;
+  if (named.position) {
+    const auto is_it = [&](const Save& one) {
+      return is_same(one.position, *named.position) && one.manifest.items == named.items;
+    };
+    const auto found = std::find_if(history.saves.rbegin(), history.saves.rend(), is_it);
+    if (found == history.saves.rend()) return expect(false, "job {} shows no recorded save", id);
+    save = before != nullptr && is_it(*before) ? before : &*found;
+    check_saved(pieces_of(save->manifest, history.job), "a shown step", save != before);
+  }
+  if (save != before) history.shown.emplace_back(cluster_.world().now(), save);
 }
 
 // On slow cores, the rounds between two multiples of `save_every` may take any time. Those of one
@@ -186,8 +220,9 @@ void Audit::saw_round(JobId id, Epoch epoch) {
     last_advance_ = cluster_.world().now();
 }
 
-void Audit::check_saved(const std::vector<PieceId>& pieces, const std::string& what) {
-  Copies held = copies(false);
+void Audit::check_saved(const std::vector<PieceId>& pieces, const std::string& what,
+                        bool without_the_lost) {
+  Copies held = copies(false, without_the_lost);
   for (const PieceId& id : pieces) {
     if (excused_.contains(id)) held[id].insert(excused_[id].begin(), excused_[id].end());
     expect(held[id].size() >= (cluster_.single_machine() ? 1U : 2U),
@@ -196,9 +231,10 @@ void Audit::check_saved(const std::vector<PieceId>& pieces, const std::string& w
   }
 }
 
-Audit::Copies Audit::copies(bool sound_only) {
+Audit::Copies Audit::copies(bool sound_only, bool without_the_lost) {
   Copies held;
   for (SimNode& node : cluster_.nodes()) {
+    if (without_the_lost && !node.node && recorded_down_.contains(node.name())) continue;
     for (const auto& [name, file] : node.host.disk().files) {
       const PieceId id = store::FileName::parse(name).value().id;
       std::set<std::string>& machines = held[id];
@@ -219,13 +255,16 @@ void Audit::saw_status(const JobStatus& status, Duration asked) {
   if (status.released) check_released(status.summary);
   const std::optional<Position>& saved = status.standing.saved;
   const History& history = jobs_[id];
-  bool covered = !saved || has_ended(history.record.summary.state) ||
-                 (history.holds && !is_before(history.held->position, *saved));
-  for (auto save = history.saves.rbegin(); !covered && save != history.saves.rend(); ++save) {
-    covered = !is_before(save->second, *saved);
-    if (save->first < asked) break;
+  if (!saved || has_ended(history.record.summary.state)) return;
+  bool covered = false;
+  for (auto shown = history.shown.rbegin(); !covered && shown != history.shown.rend(); ++shown) {
+    covered = shown->second != nullptr && !is_before(shown->second->position, *saved);
+    if (shown->first < asked) break;
   }
   expect(covered, "job {} was reported as saved beyond what was recorded", id);
+  const Save* present = covered ? history.shown.back().second : nullptr;
+  if (present != nullptr && is_same(present->position, *saved))
+    check_saved(pieces_of(present->manifest, history.job), "a shown step");
 }
 
 void Audit::check_released(const JobSummary& job) {

@@ -50,17 +50,23 @@ class Audit {
   const WorkAudit::Counts& resumptions() const { return work_.counts(); }
 
  private:
+  struct Save {
+    Position position;
+    Manifest manifest;
+  };
   struct History {
     control::JobRecord record;
     Job job;
     control::RunRecord run;
-    std::vector<std::pair<Duration, Position>> saves;  ///< When each was recorded.
+    std::deque<Save> saves;
+    /// From when the records had each as the one to show. Null stands for none.
+    std::vector<std::pair<Duration, const Save*>> shown;
+    std::optional<Epoch> left_epoch;  ///< For its held save, in the present transaction.
     std::optional<Position> furthest_saved;
     Epoch furthest_epoch = 1;         ///< That saved it.
     int most_coarse_evaluations = 0;  ///< That any save had finished.
     std::optional<Progress> last_save;
-    std::optional<Progress> held;  ///< The last that was.
-    bool holds = false;
+    std::optional<Progress> held;
     Manifest result;
     bool removed = false;
   };
@@ -71,10 +77,12 @@ class Audit {
   void check_run(JobId id, const control::RunRecord& run);
   void check_save(JobId id, const Progress& progress);
   bool is_a_return(JobId id, const Progress& progress);
+  void check_shown(JobId id);
   void saw_round(JobId id, Epoch epoch);
-  void check_saved(const std::vector<PieceId>& pieces, const std::string& what);
+  void check_saved(const std::vector<PieceId>& pieces, const std::string& what,
+                   bool without_the_lost = false);
   void check_released(const JobSummary& job);
-  Copies copies(bool sound_only);
+  Copies copies(bool sound_only, bool without_the_lost = false);
   std::set<PieceId> kept_pieces() const;
 
   SimCluster& cluster_;
@@ -83,6 +91,7 @@ class Audit {
   std::map<std::string, JobId> tokens_;
   std::map<JobId, control::RecordedSaves> recorded_;
   Copies excused_;
+  std::set<NodeName> recorded_down_;
   std::size_t saves_ = 0;
   Duration last_advance_{};
   std::size_t fallbacks_ = 0;

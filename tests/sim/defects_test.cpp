@@ -231,6 +231,20 @@ TEST_F(OneMachine, IsWarnedOfUntilASecondHasCopiesOfItsResults) {
   }
 }
 
+TEST_F(OneMachine, WhoseDiskCannotReadIsWarnedOfUntilItCan) {
+  SimDisk& first = world.host("n0").disk();
+  first.readable = false;
+  world.run_for(1min);
+  ASSERT_THAT(note(), HasSubstr("fails"));
+  for (int more = 0; more < 2; ++more) cluster.start(cluster.add_machine());
+  world.run_for(1min);
+  EXPECT_THAT(status().warnings, Contains(HasSubstr("nothing counts as saved")));
+  EXPECT_THAT(status().warnings, Contains(HasSubstr("lack copies")));
+  first.readable = true;
+  wait_until_calm();
+  EXPECT_GE(fewest_copies(first.files), 2U);
+}
+
 TEST_F(OneMachine, ThatRestartsStillKnowsThatItsPiecesLackCopies) {
   const auto unsaved = Contains(HasSubstr("nothing counts as saved"));
   SimNode& first = cluster.nodes().front();

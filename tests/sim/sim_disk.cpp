@@ -41,6 +41,7 @@ void SimDisk::set_hung(bool hung) {
 
 void SimDisk::write(const std::string& name, std::vector<Bytes> parts,
                     std::function<void(std::optional<std::string>)> done) {
+  if (stuck.contains(name)) return;
   const Bytes whole = joined(parts);
   enqueue(latency + random_.up_to(9 * latency) + time_for(whole.size()), [=, this] {
     std::optional<std::string> error;
@@ -82,6 +83,7 @@ void SimDisk::evict(const std::string& name) {
 }
 
 void SimDisk::read(const std::string& name, std::function<void(Contents)> done) {
+  if (stuck.contains(name)) return;
   const std::size_t size = files.contains(name) ? files[name].size() : 0;
   enqueue(latency + time_for(size), [=, this] {
     Contents found;
@@ -108,6 +110,7 @@ void SimDisk::remove(const std::string& name) {
 }
 
 void SimDisk::list(const std::string& folder, std::function<void(Listing)> done) {
+  if (!ends_listings) return;
   const std::string prefix = folder.empty() || folder.ends_with('/') ? folder : folder + '/';
   enqueue(latency, [=, this] {
     std::vector<Entry> entries;
@@ -116,7 +119,8 @@ void SimDisk::list(const std::string& folder, std::function<void(Listing)> done)
     for (const auto& [name, bytes] : all) {
       if (name.starts_with(prefix)) entries.push_back({name, bytes.size()});
     }
-    process_.run([listing = readable ? Listing(entries) : Listing(), done] { done(listing); });
+    process_.run(
+        [listing = readable && lists ? Listing(entries) : Listing(), done] { done(listing); });
   });
 }
 

@@ -55,7 +55,10 @@ class SimDisk final : public Disk {
   double bytes_per_second = 800e6;
   bool readable = true;  ///< If not, reads and listings fail, and no file is harmed.
   bool writable = true;
-  bool syncs = true;  ///< If not, a write fails, and leaves its file unsynced.
+  bool lists = true;
+  bool ends_listings = true;
+  std::set<std::string> stuck;  ///< No read or write of these files ends.
+  bool syncs = true;            ///< If not, a write fails, and leaves its file unsynced.
 
  private:
   struct Removed {

@@ -181,6 +181,7 @@ TEST(Repair, ALaterSaveIsRecordedButShownOnlyOnceTheJobsPiecesAreOnTwoMachines) 
     return std::pair(saved.phase, saved.step);
   };
   cluster.world.run_for(5s);
+  cluster.stage.inherits = true;
   cluster.stage.on_one_machine = {id};
   cluster.kill("n5");
   cluster.start_of(id, 2);
@@ -217,6 +218,24 @@ TEST(Growth, NothingStartsOrCountsAsSavedUntilTheFirstMachineHasCaughtUp) {
   EXPECT_TRUE(cluster.status(id).standing.saved);
 }
 
+TEST(Growth, AResultWaitsUntilItsOwnInputsAreOnTwoMachines) {
+  FakeCluster cluster({.nodes = 1, .keepers = 1});
+  Job job = as_fit(job_taking(1, {1, 1, 1}), 20);
+  job.inputs[model::mask_name] = {Hash{1, 2}};
+  const JobId id = cluster.submit(alice, job);
+  cluster.start_of(id);
+  cluster.stage.on_one_machine = {0};
+  cluster.add("n1");
+  cluster.start_of(id, 2);
+  const JobStatus waiting = cluster.wait(id, 2min);
+  EXPECT_FALSE(waiting.released);
+  EXPECT_FALSE(waiting.standing.saved);
+  EXPECT_EQ(waiting.standing.fraction_done, 1);
+  cluster.stage.on_one_machine = {};
+  EXPECT_TRUE(cluster.wait(id, 3s).released);
+  EXPECT_TRUE(cluster.ask(alice, jobs::GetResult{id}).outcome.saved);
+}
+
 class Newcomer : public ::testing::Test, public FakeCluster {
  protected:
   Newcomer() : FakeCluster({.nodes = 1, .keepers = 1}) {}
@@ -239,6 +258,20 @@ TEST_F(Newcomer, UnsavesNothingThoughItsSurveyNeverEnds) {
   }
   kill("n2");
   world.run_for(20s);
+  EXPECT_TRUE(saves());
+}
+
+TEST_F(Newcomer, OnTheMachineOfAForgottenNodeIsNotWaitedFor) {
+  services("n0").copies = control::Copies::second_due;
+  world.run_for(1s);
+  join_without_a_survey("n1");
+  machines["n2"] = machines["n3"] = "n0";
+  join_without_a_survey("n2");
+  kill("n2");
+  services("n0").copies = control::Copies::two;
+  world.run_for(5s);
+  ask(admin, jobs::ChangeNode{"n2", jobs::ChangeNode::Action::forget});
+  join_without_a_survey("n3");
   EXPECT_TRUE(saves());
 }
 

@@ -181,6 +181,19 @@ TEST_F(Endings, TheWaitForHoldersOutlastsEpochsAndLeaders) {
   EXPECT_GT(start_of(id, 3).assignment.waited_for_holders, 9);
 }
 
+TEST_F(Endings, AResultThatIsOnNoMachineIsComputedAgainOnceItsHoldersHaveHadTimeToReturn) {
+  add("n4");
+  world.run_for(1s);
+  kill("n4");
+  stage.on_one_machine = {id};
+  stage.their_copies = 0;
+  world.run_for(5s);
+  driver().finish(id, 1, {.manifest = save_of(7).manifest, .saved = true});
+  EXPECT_FALSE(wait(id, 15s).released);
+  EXPECT_EQ(stage.starts[id].size(), 1U);
+  EXPECT_THAT(start_of(id, 2).assignment.interruptions.back().cause, HasSubstr("its result"));
+}
+
 /// The fit has gone back from step 900 to step 0, and has a new epoch.
 class GoingBack : public Endings {
  protected:

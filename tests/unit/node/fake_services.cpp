@@ -27,6 +27,10 @@ double share_of(double threads, Stage::RunId job, double own, const Stage::Wants
   return 0;
 }
 
+Manifest manifest_of(const Assignment& run, std::uint32_t save, const std::string& name) {
+  return {{{run.id, run.epoch, save, name}}, {{run.epoch, run.placement}}};
+}
+
 }  // namespace
 
 FakeServices::FakeServices(sim::World& world, Host& host, Stage& stage)
@@ -57,6 +61,12 @@ void FakeServices::find_inputs(const std::string& /*owner*/, const std::vector<H
   std::vector<Hash> missing;
   std::ranges::set_intersection(contents, stage_.missing_inputs, std::back_inserter(missing));
   host_.after(world_.random.up_to(20ms), [=] { done(missing); });
+}
+
+void FakeServices::count_copies(std::vector<PieceId> pieces, bool /*thorough*/,
+                                std::function<void(std::size_t)> done) {
+  const bool single = std::ranges::count(stage_.on_one_machine, pieces.front().item.job) > 0;
+  host_.after(1ms, [done, copies = single ? stage_.their_copies : 2] { done(copies); });
 }
 
 void FakeServices::start(const Assignment& assignment) {
@@ -190,8 +200,13 @@ void FakeServices::save(Run& run) {
   const Epoch epoch = run.assignment.epoch;
   ++run.saves;
   run.recording = true;
-  const Progress progress{
-      epoch, run.saves, run.standing.position, {{{job, epoch, run.saves, "state"}}}};
+  Progress progress{epoch, run.saves, run.standing.position,
+                    manifest_of(run.assignment, run.saves, "state")};
+  if (stage_.inherits && run.assignment.progress) {
+    const Manifest& earlier = run.assignment.progress->manifest;
+    progress.manifest.items.push_back(earlier.items.back());
+    progress.manifest.placements.insert(earlier.placements.begin(), earlier.placements.end());
+  }
   leadership->record(job, progress, [this, &run] {
     run.recording = false;
     run.saved_at = host_.now();
@@ -209,9 +224,10 @@ void FakeServices::conclude(Run& run, const std::optional<Trouble>& trouble) {
     leadership->report(job, epoch, *trouble);
   } else {
     leadership->note(job, epoch, stage_.awake);
-    leadership->finish(
-        job, epoch,
-        {.loss = 1.0 * epoch, .manifest = {{{job, epoch, run.saves + 1, "out"}}}, .saved = true});
+    leadership->finish(job, epoch,
+                       {.loss = 1.0 * epoch,
+                        .manifest = manifest_of(run.assignment, run.saves + 1, "out"),
+                        .saved = !run.assignment.single_machine});
   }
 }
 

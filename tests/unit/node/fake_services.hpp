@@ -27,7 +27,8 @@ struct Stage {
   std::map<NodeName, Wants> wants;
   std::set<Hash> missing_inputs;
   std::set<JobId> unsound;
-  std::vector<JobId> on_one_machine;   ///< Some piece of each of these is.
+  std::vector<JobId> on_one_machine;  ///< Some piece of each of these is. 0 stands for inputs.
+  std::size_t their_copies = 1;
   std::set<NodeName> short_of_memory;  ///< Jobs fail there.
   std::set<NodeName> hanging;          ///< So do they there.
   std::set<NodeName> without_memory;   ///< The node's self-check fails.
@@ -37,6 +38,7 @@ struct Stage {
   Lack lack = Lack::none;                                         ///< What each driver says.
   std::set<NodeName> stuck;                                       ///< Jobs stand still there.
   Duration save_every = 1s;
+  bool inherits = false;     ///< Whether saves name an item of the epoch before.
   Duration restart_takes{};  ///< For which a job stands still in each later epoch.
   double duty = 1;  ///< The part of the time in which a job on several nodes waits for no ghosts.
   double core_seconds = 0;  ///< Of work done so far.
@@ -53,6 +55,7 @@ class FakeServices final : public control::LocalServices {
   void start(const Assignment& assignment) override;
   void end(JobId job) override;
   void stop_fit(JobId job) override { runs_.at(job).stop = true; }
+  void rewrite_maps(JobId /*job*/) override {}
   void yield(JobId job, const std::string& cause) override { runs_.at(job).yield = cause; }
   std::vector<RunningJob> running() const override;
   void find_inputs(const std::string& owner, const std::vector<Hash>& contents,
@@ -61,10 +64,11 @@ class FakeServices final : public control::LocalServices {
                  std::function<void(store::Fetched::Status)> done) override {
     done(stage_.pieces);
   }
+  void count_copies(std::vector<PieceId> pieces, bool thorough,
+                    std::function<void(std::size_t)> done) override;
   void forget_jobs() override { ++times_forgotten; }
   store::Shortfall shortfall() const override {
-    return {view_ ? layout(view_->members) : 0, stage_.on_one_machine.size(),
-            stage_.on_one_machine};
+    return {view_ ? layout(view_->members) : 0, stage_.on_one_machine.size()};
   }
   store::Holdings review() override { return held; }
   void collect(const store::Holdings& garbage) override { collected = garbage; }

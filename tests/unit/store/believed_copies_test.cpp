@@ -7,7 +7,6 @@
 namespace adhex::store {
 namespace {
 
-using testing::ElementsAre;
 using testing::IsEmpty;
 
 class Copies : public testing::Test {
@@ -25,6 +24,10 @@ class Copies : public testing::Test {
     cluster.damage(name, id);
   }
   Shortfall shortfall() { return cluster.stores["n0"]->shortfall(); }
+  std::size_t count() {
+    return cluster.await<std::size_t>(
+        [&](auto done) { cluster.stores["n0"]->count_copies({id}, true, done); });
+  }
 
   StoreCluster cluster{"abcd"};
   const PieceId id = item_piece("n0");
@@ -177,11 +180,39 @@ TEST_F(Copies, ThatLackAreReportedFromTheChangeUntilTheyAreMade) {
   cluster.world.run_for(5s);
   EXPECT_EQ(shortfall().layout, layout(cluster.view.members));
   EXPECT_EQ(shortfall().pieces, 1U);
-  EXPECT_THAT(shortfall().jobs, ElementsAre(id.item.job));
+  EXPECT_EQ(count(), 1U);
   cluster.disk(cluster.preferred(id, 2)).set_hung(false);
   cluster.world.run_for(100ms);
   EXPECT_EQ(shortfall().pieces, 0U);
-  EXPECT_THAT(shortfall().jobs, IsEmpty());
+  EXPECT_EQ(count(), 2U);
+}
+
+TEST_F(Copies, OneCutLinkHoldsNeitherADrainNorAWarning) {
+  put(Worth::precious);
+  cluster.world.network.tap = [this](const sim::Message& message) {
+    return Names{message.from, message.to} != Names{"n0", second};
+  };
+  const NodeName fourth = cluster.preferred(id, 3);
+  cluster.announce(fourth, Member::State::down);
+  cluster.world.run_for(10s);
+  EXPECT_EQ(shortfall().pieces, 0U);
+  cluster.announce(fourth, Member::State::up);
+  cluster.announce("n0", Member::State::draining);
+  EXPECT_TRUE(cluster.world.run_until([&] { return cluster.stores["n0"]->drained(); }, 15s));
+  cluster.world.run_for(1s);
+  EXPECT_EQ(cluster.holders(id), cluster.first(id, {1, 2, 3}));
+}
+
+TEST_F(Copies, ANodeThatCannotListItsOwnUsesTheOthers) {
+  put(Worth::precious);
+  cluster.cut_power("n0");
+  cluster.disk("n0").lists = false;
+  cluster.start("n0");
+  const Duration began = cluster.world.now();
+  EXPECT_TRUE(cluster.get("n0", id).bytes == bytes);
+  EXPECT_EQ(cluster.put(item_piece("n0", 2), some_bytes(3 * chunk_size)), "");
+  EXPECT_EQ(cluster.get("n0", item_piece("n0", 3)).status, Fetched::Status::unreachable);
+  EXPECT_LT(cluster.world.now() - began, 1s);
 }
 
 TEST_F(Copies, AThirdForWhichNoDiskHasRoomIsNotReported) {

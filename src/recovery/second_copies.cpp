@@ -1,0 +1,152 @@
+#include "recovery/second_copies.hpp"
+
+#include <algorithm>
+
+#include "protocol/work_meter.hpp"
+#include "sweep/item.hpp"
+
+namespace adhex::recovery {
+
+using placement::LiveJob;
+
+namespace {
+
+constexpr std::size_t pieces_per_lookup = 2048;
+/// Repair usually takes less. Only then is every member asked.
+constexpr Duration until_thorough = 1s;
+
+bool is_input(const ItemId& item) { return item.job == 0; }
+
+}  // namespace
+
+std::vector<PieceId> pieces_of(const Manifest& manifest, const ItemId& item, const Job& job) {
+  const std::size_t blocks = sweep::Item::named(item.name).is_of_sweep()
+                                 ? manifest.placements.at(item.epoch).node_of_block.size()
+                                 : job.problem.blocks.size();
+  std::vector<PieceId> pieces;
+  pieces.reserve(blocks);
+  for (std::uint32_t block = 0; block < blocks; ++block)
+    pieces.push_back(manifest.piece(item, block));
+  return pieces;
+}
+
+SecondCopies::SecondCopies(Host& host, control::LocalServices& services,
+                           const membership::MemberTable& members,
+                           std::function<void(JobId)> looked)
+    : host_(host), services_(services), members_(members), looked_(std::move(looked)) {}
+
+void SecondCopies::members_changed() {
+  decltype(holders_) holders;
+  for (const auto& [name, node] : members_.nodes()) {
+    if (node.answers() && !node.disk_fails())
+      holders.emplace_back(name, node.record.offer.incarnation);
+  }
+  const bool lost = !std::ranges::includes(holders, holders_);
+  holders_ = std::move(holders);
+  if (!lost) return;
+  for (auto& [id, known] : jobs_) {
+    known.first_epoch.reset();
+    known.found.clear();
+    known.search.open.reset();
+    known.search.again.reset();
+  }
+}
+
+void SecondCopies::begin_epoch(const LiveJob& live) {
+  if (members_.single_machine()) return;
+  Known& known = jobs_[live.id];
+  if (!known.first_epoch) known.first_epoch = live.run.epoch;
+  look_anew(live.id);
+  are_known(live, {});  // So that its first save need not wait for the inputs.
+}
+
+bool SecondCopies::is_disturbed(const LiveJob& live) const {
+  const auto known = jobs_.find(live.id);
+  return !members_.single_machine() && (known == jobs_.end() || !known->second.first_epoch);
+}
+
+void SecondCopies::keep_only(const placement::LiveJobs& live_jobs) {
+  std::erase_if(jobs_, [&](const auto& job) { return !live_jobs.contains(job.first); });
+}
+
+bool SecondCopies::are_known(const LiveJob& live, const Manifest& manifest) {
+  if (members_.single_machine()) return false;
+  Known& known = jobs_[live.id];
+  std::vector<ItemId> unknown;
+  std::set<ItemId> still_named;
+  const auto sort = [&](const ItemId& item) {
+    if (auto found = known.found.extract(item)) {
+      still_named.insert(std::move(found));
+    } else {
+      unknown.push_back(item);
+    }
+  };
+  for (const ItemId& item : manifest.items) {
+    if (!known.first_epoch || item.epoch < *known.first_epoch) sort(item);
+  }
+  for (const auto& [name, contents] : live.job.inputs) sort({.name = name});
+  if (live.held || manifest.items.empty()) still_named.merge(known.found);
+  known.found = std::move(still_named);
+  if (unknown.empty()) return true;
+  if (!known.search.open && known.search.again.due(host_.now())) look_up(live, manifest, unknown);
+  return false;
+}
+
+void SecondCopies::look_up(const LiveJob& live, const Manifest& manifest,
+                           const std::vector<ItemId>& unknown) {
+  std::vector<ItemId> items;
+  std::vector<PieceId> pieces;
+  for (const ItemId& item : unknown) {
+    if (pieces.size() >= pieces_per_lookup || is_input(item) != is_input(unknown.front())) break;
+    items.push_back(item);
+    if (is_input(item)) {
+      for (const Hash& content : live.job.inputs.at(item.name))
+        pieces.push_back(input_piece(live.job.owner, content));
+    } else {
+      std::ranges::move(pieces_of(manifest, item, live.job), std::back_inserter(pieces));
+    }
+  }
+  count_work(pieces.size() * 1us);
+  Known& known = jobs_.at(live.id);
+  const std::optional<Duration> since = known.search.in_vain_since;
+  const bool thorough = since && host_.now() - *since >= until_thorough;
+  services_.count_copies(
+      std::move(pieces), thorough,
+      known.search.open.emplace().bind([=, this, &known, id = live.id](std::size_t fewest) {
+        conclude(known, items, thorough, fewest);
+        looked_(id);
+      }));
+}
+
+void SecondCopies::conclude(Known& known, const std::vector<ItemId>& items, bool thorough,
+                            std::size_t fewest) {
+  Search& search = known.search;
+  search.open.reset();
+  if (fewest >= 2) {
+    known.found.insert(items.begin(), items.end());
+    search.again.reset();
+    search.in_vain_since.reset();
+    search.lack.reset();
+    return;
+  }
+  if (!search.in_vain_since) search.in_vain_since = host_.now();
+  if (!thorough) return;
+  Lack lack{is_input(items.front())};
+  if (fewest == 0) lack.none_since = search.lack.value_or(Lack()).none_since.value_or(host_.now());
+  search.lack = lack;
+}
+
+std::optional<SecondCopies::Lack> SecondCopies::lack(JobId id) const {
+  const auto known = jobs_.find(id);
+  return known == jobs_.end() ? std::nullopt : known->second.search.lack;
+}
+
+void SecondCopies::look_anew(JobId id) {
+  Search& search = jobs_[id].search;
+  search.open.reset();
+  search.again.reset();
+  search.in_vain_since.reset();
+  search.lack.reset();
+}
+
+}  // namespace adhex::recovery

@@ -1,0 +1,71 @@
+// Whether all that a job's save or result needs is on two machines. Nothing is shown as saved on
+// any other ground.
+//
+// An item is known to be if its epoch began after the last loss of a member or a disk, since no
+// write succeeds with less; or if a lookup has found it so since that loss. Inputs are always
+// looked up. A new leader knows nothing, and the time of one machine ends like a loss.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "control/local_services.hpp"
+#include "membership/member_table.hpp"
+#include "placement/live_job.hpp"
+
+namespace adhex::recovery {
+
+/// One for each block, or in a pass for each block of each team.
+std::vector<PieceId> pieces_of(const Manifest& manifest, const ItemId& item, const Job& job);
+
+class SecondCopies {
+ public:
+  /// `looked` hears of the end of each lookup, outside any call.
+  SecondCopies(Host& host, control::LocalServices& services, const membership::MemberTable& members,
+               std::function<void(JobId)> looked);
+
+  /// Call it with every change of the members.
+  void members_changed();
+  void begin_epoch(const placement::LiveJob& live);
+  /// Whether its present epoch may have begun before a loss.
+  bool is_disturbed(const placement::LiveJob& live) const;
+  void keep_only(const placement::LiveJobs& live_jobs);
+
+  /// Of the manifest and the job's inputs. If it is not known, it looks some of them up, unless it
+  /// has just done so in vain. So ask again.
+  bool are_known(const placement::LiveJob& live, const Manifest& manifest);
+
+  /// What the lookups have found for a while.
+  struct Lack {
+    bool of_input = false;
+    std::optional<Duration> none_since;  ///< If a piece is on no sound disk that answers.
+  };
+  std::optional<Lack> lack(JobId id) const;
+  /// Forgets the lack, since another manifest will be asked about.
+  void look_anew(JobId id);
+
+ private:
+  struct Search {
+    std::optional<Lifetime> open;
+    control::Backoff again{100ms, 2s};
+    std::optional<Duration> in_vain_since;
+    std::optional<Lack> lack;
+  };
+  struct Known {
+    std::optional<Epoch> first_epoch;  ///< That began since the last loss.
+    std::set<ItemId> found;            ///< An input is an item of job 0.
+    Search search;
+  };
+  void look_up(const placement::LiveJob& live, const Manifest& manifest,
+               const std::vector<ItemId>& unknown);
+  void conclude(Known& known, const std::vector<ItemId>& items, bool thorough, std::size_t fewest);
+
+  Host& host_;
+  control::LocalServices& services_;
+  const membership::MemberTable& members_;
+  std::function<void(JobId)> looked_;
+  std::vector<std::pair<NodeName, std::uint64_t>> holders_;  ///< Sorted, with their incarnations.
+  std::map<JobId, Known> jobs_;
+};
+
+}  // namespace adhex::recovery

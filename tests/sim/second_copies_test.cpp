@@ -1,0 +1,173 @@
+// Nothing is shown as saved unless the job's own pieces are on two machines, on a whole simulated
+// cluster. The audit checks each shown step and each result against the disks.
+#include <gmock/gmock.h>
+#include <spdlog/spdlog.h>
+
+#include "sim/sim_client.hpp"
+
+namespace adhex::sim {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::Contains;
+using testing::HasSubstr;
+
+/// A gradient of about a minute, which saves often.
+class SecondCopies : public testing::Test {
+ protected:
+  explicit SecondCopies(int machines = 6)
+      : cluster{world, {.machines = machines, .slowness = 60 / estimated_seconds(workload.job)}} {
+    spdlog::set_level(spdlog::level::off);
+    world.run_for(1s);
+  }
+  void TearDown() override { EXPECT_EQ(audit.violation(), ""); }
+
+  template <class Call>
+  typename Call::Reply ask(const Call& call) {
+    const Answer answer = world.call_and_wait(cluster.leader()->name(), Service::jobs,
+                                              {"ann", true}, jobs::encode_request(call));
+    return jobs::read_reply<Call>(answer.reply.value()).value();
+  }
+  JobStatus status() { return ask(jobs::Status{1}); }
+  std::pair<Phase, int> shown() {
+    const Position saved = status().standing.saved.value_or(Position());
+    return {saved.phase, saved.step};
+  }
+
+  template <class Condition>
+  bool run_until(Condition condition, Duration limit = 5min) {
+    for (const Duration end = world.now() + limit; !condition(); world.run_for(50ms)) {
+      if (world.now() > end) return false;
+    }
+    return true;
+  }
+  void start_job() {
+    jobs::Submit submit{.token = "job", .job = workload.job};
+    submit.job.resources.save_every = workload.job.problem.round_steps;
+    errand.emplace(client, workload, submit).start();
+    ASSERT_TRUE(world.run_until([&] { return !audit.placements().empty(); }, 10s));
+  }
+  void finish_job() {
+    ASSERT_TRUE(world.run_until([&] { return errand->finished(); }, 10min));
+  }
+
+  /// Until now only two disks have had room, of nodes that neither compute nor keep the records.
+  void run_to_reverse_with_two_disks() {
+    start_job();
+    const NodeName computes = audit.placements().front().front();
+    for (SimNode& node : cluster.nodes()) {
+      const bool is_needed =
+          node.name() == computes || std::ranges::count(cluster.quorum().keepers, node.name()) > 0;
+      if (!is_needed && holders.size() < 2) holders.push_back(&node);
+    }
+    world.run_for(3s);  // For the inputs' third copies.
+    for (SimNode& node : cluster.nodes()) {
+      if (std::ranges::count(holders, &node) == 0) node.host.disk().capacity = 0;
+    }
+    ASSERT_TRUE(run_until([&] { return shown().first == Phase::reverse; }));
+  }
+  void lose_both_holders() {
+    for (SimNode* node : holders) {
+      for (const auto& file : node->host.disk().files) audit.excuse(file.first, node->machine);
+      cluster.kill(*node);
+    }
+    world.run_for(5s);
+    for (SimNode& node : cluster.nodes()) node.host.disk().capacity = SimDisk::usual_capacity;
+  }
+
+  const Workload workload = wide_workload(1, 1);
+  World world{1};
+  SimCluster cluster;
+  Audit audit{cluster};
+  SimClient client{cluster, audit, {"ann"}};
+  std::optional<Errand> errand;
+  std::vector<SimNode*> holders;
+};
+
+TEST_F(SecondCopies, NoLaterStepIsShownWhileACheckpointIsOnNoMachine) {
+  run_to_reverse_with_two_disks();
+  lose_both_holders();
+  const auto before = shown();
+  const std::size_t saves = audit.saves();
+  ASSERT_TRUE(run_until([&] { return audit.saves() > saves + 1; }));
+  world.run_for(3s);
+  EXPECT_EQ(shown(), before);
+  EXPECT_THAT(status().warnings, Contains(HasSubstr("not on two machines")));
+}
+
+TEST_F(SecondCopies, MapsThatWereLostSinceTheyWereWrittenAreWrittenAgain) {
+  run_to_reverse_with_two_disks();
+  world.run_for(1s);
+  lose_both_holders();
+  finish_job();
+  EXPECT_TRUE(errand->outcome().saved);
+  EXPECT_THAT(errand->outcome().recoveries, testing::IsEmpty());
+}
+
+TEST_F(SecondCopies, TheStepThatStaysShownIsNotFreed) {
+  run_to_reverse_with_two_disks();
+  // The one disk that is left, and one more, take new saves. Neither can reach the other.
+  SimNode& spare = cluster.add_machine();
+  world.network.tap = [a = spare.name(), b = holders[1]->name()](const Message& message) {
+    return !(message.from == a && message.to == b) && !(message.from == b && message.to == a);
+  };
+  cluster.kill(*holders[0]);
+  world.run_for(3s);
+  const auto before = shown();
+  const std::size_t saves = audit.saves();
+  cluster.start(spare);
+  ASSERT_TRUE(run_until([&] { return audit.saves() > saves + 2; }));
+  world.run_for(1s);
+  EXPECT_EQ(shown(), before);
+  world.network.tap = {};
+  EXPECT_TRUE(run_until([&] { return shown() != before; }, 15s));
+}
+
+TEST_F(SecondCopies, AJobStaysWhereItIsWhileNoDiskHasRoomForItsResult) {
+  start_job();
+  // Each has room for what is smaller than an array.
+  for (SimNode& node : cluster.nodes()) {
+    SimDisk& disk = node.host.disk();
+    disk.capacity = disk.capacity - disk.free_bytes() + 200;
+  }
+  world.run_for(3min);
+  EXPECT_THAT(status().standing.note, HasSubstr("too few disks have room"));
+  EXPECT_EQ(status().epoch, 1U);
+  for (SimNode& node : cluster.nodes()) node.host.disk().capacity = SimDisk::usual_capacity;
+  finish_job();
+}
+
+class UnlistedDisk : public SecondCopies, public testing::WithParamInterface<bool> {
+ protected:
+  UnlistedDisk() : SecondCopies(3) {}
+
+  /// The parameter says whether listings hang or fail.
+  void restart_with_it(SimNode& node) {
+    cluster.kill(node);
+    (GetParam() ? node.host.disk().ends_listings : node.host.disk().lists) = false;
+    cluster.start(node);
+  }
+};
+
+TEST_P(UnlistedDisk, HoldsNeitherALeaderNorAJob) {
+  SimNode& faulty = cluster.nodes().front();
+  restart_with_it(faulty);
+  for (int turn = 0; turn < 30; ++turn) {
+    ASSERT_TRUE(run_until([&] { return cluster.leader() != nullptr; }));
+    if (cluster.leader() == &faulty) break;
+    SimNode& leader = *cluster.leader();
+    cluster.kill(leader);
+    world.run_for(5s);
+    cluster.start(leader);
+  }
+  ASSERT_EQ(cluster.leader(), &faulty);
+  world.run_for(15s);
+  EXPECT_THAT(ask(jobs::GetCluster{}).nodes.front().note, HasSubstr("defective"));
+  start_job();
+  finish_job();
+}
+
+INSTANTIATE_TEST_SUITE_P(SecondCopies, UnlistedDisk, testing::Bool());
+
+}  // namespace
+}  // namespace adhex::sim
