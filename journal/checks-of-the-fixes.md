@@ -12,7 +12,7 @@ All 243 were run on 1d86bb1 in their new form. 236 failed, as they should; two o
 | `pip_command_in_a_folder_with_a_space` | There was no wheel |
 
 The fixes were checked with the long cases' first form. `./run test cases` has not yet run as a whole.
-`leads/job_finishes_beside_a_fallback` gives no verdict since second copies are made at once, and needs a new setup.
+`leads/job_finishes_beside_a_fallback` gave no verdict once second copies were made at once. It now takes those away, and still fails on 0.2.0.
 
 ## Testers
 

@@ -1,9 +1,9 @@
 """A gradient of 64 beats loses its machine in the last forward pass, and a spare takes over. The
-machine with the other copy of a checkpoint is paused, so the job waits 30 s for it near the end
-of the reverse pass. That machine wakes just after the wait has ended, while etcd is slow for
-about 2.5 s, which signals bring about. The job must give its result. `control` leaves etcd
-alone. The pieces are on tmpfs, as on very fast disks, and the other machines have too little
-memory for the job."""
+machine with the other copy of a checkpoint is paused, and the copies that were made since are lost.
+So the job waits 30 s for it near the end of the reverse pass. That machine wakes just after the
+wait has ended, while etcd is slow for about 2.5 s, which signals bring about. The job must give its
+result. `control` leaves etcd alone. The pieces are on tmpfs, as on very fast disks, and the other
+machines have too little memory for the job."""
 
 import functools
 import operator
@@ -68,9 +68,14 @@ def attempt(c, file):
     if not caught or not choice:
         c.one("cancel", id)
         return None
+    holder = choice[0]
+    states = [p for p in files(c, [holder], f"checkpoint-{id}-1-") if "-state." in p]
+    needed = min(states, key=lambda p: int(p.split("-state.")[1].split("-")[0]))
     c.start(SPARE)
     assert until(lambda: files(c, [SPARE], f"checkpoint-{id}-2-"), 30, pause=0.002)
-    c.kill(holder := choice[0], number=STOP)
+    c.kill(holder, number=STOP)
+    for host in set(c.nodes) - {holder, FIRST}:
+        (c.data(host) / "pieces-1" / needed).unlink(missing_ok=True)
     s = until(
         lambda: (
             (s := c.status(id, file=file_that_reaches(c, ["h0"])))
