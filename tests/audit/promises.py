@@ -66,9 +66,8 @@ def jobs_end_with_their_callers(history: History) -> Iterator[str]:
                 yield f"{line['label']} left job {line['id']} behind"
 
 
-def computed_arrays(folder: dict[str, Any]) -> set[str]:
-    """The held-out cells are an input, which `outputs` does not list."""
-    return {n.removesuffix(".npy") for n in folder["arrays"] if not n.startswith("held_out")}
+def arrays_in(folder: dict[str, Any]) -> set[str]:
+    return {name.removesuffix(".npy") for name in folder["arrays"]}
 
 
 @promise
@@ -79,7 +78,7 @@ def whole_or_nothing(history: History) -> Iterator[str]:
         if call["code"] >= 0 and (call["code"] == 0) != bool(folder):
             yield f"job {job}: exit code {call['code']} disagrees with what was written"
         summary = folder and folder["summary"]
-        if folder and not (summary and computed_arrays(folder) == set(summary["outputs"])):
+        if folder and not (summary and arrays_in(folder) == set(summary["outputs"])):
             yield f"job {job}: the folder is partial"
         if summary and summary["receipt"]["applied"] != summary["receipt"]["expected"]:
             yield f"job {job}: the receipt does not balance"
