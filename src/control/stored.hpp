@@ -106,7 +106,7 @@ struct RunRecord {
   std::optional<double> waited_for_holders;
   /// In place of its furthest save, until that is known to be on two machines.
   std::optional<ShownSave> shown;
-  Epoch upgraded_after = 0;  ///< Up to this epoch it may have needed less.
+  Epoch upgraded_after = 0;          ///< Up to this epoch it may have needed less.
   std::vector<NodeName> crashed_on;  ///< In its own code, since it last got further.
   ADHEX_FIELDS(epoch, active, placement, shares, interruptions, seconds, unsound_in_a_row, unsound,
                skipped, avoided, waited_for_holders, shown, upgraded_after, crashed_on)

@@ -103,9 +103,12 @@ void Epochs::return_to_held(LiveJob& live) {
 void Epochs::send_order(const LiveJob& live) {
   const control::Order order{live.id, live.run.epoch, job_table_.kept().at(live.id).stop,
                              live.yield, second_copies_.is_disturbed(live)};
-  if (!live.run.active || (!order.stop && !order.yield && !order.rewrite)) return;
-  recorder_.then(
-      [this, order, driver = live.run.placement.nodes.front()] { send(host_, driver, order); });
+  if (!live.run.active) return;
+  const auto tell = [this, order, driver = live.run.placement.nodes.front()] {
+    send(host_, driver, order);
+  };
+  if (order.stop || order.yield) return recorder_.then(tell);
+  if (order.rewrite) tell();  // That does no harm even from a deposed leader.
 }
 
 void Epochs::resume(const LiveJob& live) {
