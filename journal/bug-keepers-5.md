@@ -28,11 +28,13 @@ While any node may have a line's records, it is left only for a line that descen
 **Kin.** An order that has closed the records is no longer refused for a slow node, or for another order that has only begun to ask.
 `Table::load` can't meet an unseeded member, since a node passes calls on only once its member has served.
 
+A restore whose node failed before anyone had heard of its line could take effect long after, if that node was replaced and its disk then returned in a power cut.
+Keepers now note an order's mark before it founds, and a restart that passes such a note adds a mark of its own. `Lines.ARestoreThatNobodyHeardOf...` failed without that.
+
 **Tests.** `Lines.NorOnce...`, `NorOneThat...`, `KeepersThatStartedOnWrongFolders...`, `ALoneKeeperWithSavedWrites...`, `TheLossOfTheOneVoter...` and `NorIsItEnded...`.
 `ForkFaults` catches the planted bug `forget-what-was-saved`. It draws every old disk again, and ends no seed at a fork. Its operator does only what `status` says, and its ledger lets a write go only for the order that dropped it.
 
 **Cost.** A former keeper that sleeps through a fresh start must have its `records` moved away by hand.
 
 **Left.** An order whose own node fails after it has closed the records leaves them waiting for all keepers, or for the order to be given again.
-By reading: if that node fails in the moment before anyone has heard of its new line, is replaced by an empty one, and its disk returns later, the order takes effect then. What was saved in between is set aside.
-No seed has drawn this. The cure to try is for keepers to note the order's mark before it founds, and for a restart that passes it to add a mark of its own.
+If it is cut off from all keepers just after it has closed them, they note nothing. Should it then be replaced, and its disk return in a power cut, the order takes effect late.

@@ -187,7 +187,11 @@ Launch launch_of(const Verdict& verdict, const Origin& origin, const Reports& re
   const bool grows = verdict.roster.voters() < 2 && roster.voters() >= 2;
   const bool is_unmarked = roster.marks.empty();
   if (is_unmarked) roster.marks = latest_known(reports).marks;
-  if (is_unmarked || grows || sets_back) roster.marks.push_back(founder);
+  // Or that line would replace this one, whenever a disk of it returned.
+  const bool passes_a_line = std::ranges::any_of(reports, [&](const auto& one) {
+    return kin_of(one.second.holding.entered, verdict.roster) == Kin::later;
+  });
+  if (is_unmarked || grows || sets_back || passes_a_line) roster.marks.push_back(founder);
   // An older release saved with one voter too.
   if (is_unmarked && !verdict.roster.seats.empty()) roster.past.saved_in = {roster.cluster_life.id};
   roster.note_saving();

@@ -61,7 +61,10 @@ void Guard::be_awaited(const Scene& scene) {
   Roster roster = holding_.known;
   roster.position = {next_generation(scene.reports)};
   roster.seats = {scene.own().seat};
-  for (const NodeName& node : scene.keepers()) survey_.tell_to_await(node, roster);
+  roster.marks.push_back(life_.id);
+  for (const NodeName& node : scene.keepers()) {
+    if (node != host_.name()) survey_.tell_to_await(node, roster);
+  }
 }
 
 /// A restart waits for the seats of a later `entered`, so this may only add to those.

@@ -21,12 +21,15 @@ bool is_announced(const Scene& scene) {
 }
 
 /// Or the keepers could restart while this node is cut off, and lose to its line afterwards.
-bool is_awaited(const Scene& scene) {
+/// They wait for one of their own anyway, but need the note should it return with another disk.
+bool is_awaited(const Scene& scene, Duration waited) {
   const std::vector<NodeName> keepers = scene.keepers();
-  return std::ranges::count(keepers, scene.self) > 0 ||
+  const bool is_one = std::ranges::count(keepers, scene.self) > 0;
+  return waited >= (is_one ? 2 * Obedience::patience : ending_limit) ||
          std::ranges::none_of(keepers, [&](const NodeName& node) {
            const auto found = scene.reports.find(node);
-           return found != scene.reports.end() && found->second.state != State::apart &&
+           return node != scene.self && found != scene.reports.end() &&
+                  found->second.state != State::apart &&
                   !found->second.holding.entered.has(scene.own().seat.life);
          });
 }
@@ -119,7 +122,7 @@ Obedience::Step Obedience::end(const Scene& scene) {
     check(order_, scene);
     check_silence(order_, scene, false);
   }
-  if (!is_awaited(scene) && waited_ < ending_limit) return Step::be_awaited;
+  if (!is_awaited(scene, waited_)) return Step::be_awaited;
   begin(Phase::founding);
   return Step::found;
 }

@@ -107,7 +107,8 @@ Launch launch_of(const Override& order, const Scene& scene, std::int64_t next_ge
   }
   // If the backup is ahead of all that was heard, its line may be served where nobody was asked.
   if (scene.own().holding.known.seats.empty()) extend(order.backup);
-  roster.marks.push_back(self.life);
+  // The keepers may have noted it already.
+  if (std::ranges::count(roster.marks, self.life) == 0) roster.marks.push_back(self.life);
   roster.past = {{roster.cluster_life.id}, self.life};
   for (const Roster* source : {&order.backup, &scene.own().holding.known}) {
     std::ranges::copy_if(

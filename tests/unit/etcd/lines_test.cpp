@@ -310,9 +310,13 @@ TEST_F(Lines, AnOrderThatHasClosedTheRecordsIsCarriedThrough) {
   kill({2});
   node(0).replica->backup = cluster->contents();
   const auto still_serves = [this] { return node(0).guard->is_keeper(); };
+  std::string outcome = "it has no answer";
   ASSERT_FALSE(node(0).guard->obey(
-      {.seed = Seed::backup, .backup = cluster->roster(), .is_wanted = still_serves}));
+      {.seed = Seed::backup, .backup = cluster->roster(), .is_wanted = still_serves},
+      [&](const auto& failure) { outcome = failure ? failure->what() : ""; }));
   pass(20s);
+  if (outcome.ends_with("could not be written to it")) outcome = restore(0, cluster->contents());
+  EXPECT_EQ(outcome, "");
   EXPECT_TRUE(cluster->takes_a_write());
 }
 
@@ -363,6 +367,26 @@ TEST_F(Lines, AKeeperThatARestoreReplacedServesNothing) {
   start({0});
   EXPECT_FALSE(cluster->takes_a_write(100s));
   start({1, 2});
+  EXPECT_THAT(served(), Has(writes));
+}
+
+TEST_F(Lines, ARestoreThatNobodyHeardOfDoesNotReturnWithItsDisk) {
+  begin(3);
+  give(0, cluster->contents());
+  const auto is_seeded = [&] {
+    const auto& member = node(0).disk.member;
+    return member && member->roster.marks.size() == 2 && !member->roster.seats.empty();
+  };
+  ASSERT_TRUE(cluster->world.run_until(is_seeded, 20s));
+  kill({0});
+  const ModelDisk own = std::exchange(node(0).disk, {});
+  start({0});
+  pass(20s);
+  const std::vector<int> writes = served();
+  kill({0, 1, 2});
+  node(0).disk = own;
+  start({0, 1, 2});
+  pass(30s);
   EXPECT_THAT(served(), Has(writes));
 }
 
