@@ -32,7 +32,7 @@ A restore whose node failed before anyone had heard of its line could take effec
 Keepers now note an order's mark before it founds, and a restart that passes such a note adds a mark of its own. `Lines.ARestoreThatNobodyHeardOf...` failed without that.
 
 **Tests.** `Lines.NorOnce...`, `NorOneThat...`, `KeepersThatStartedOnWrongFolders...`, `ALoneKeeperWithSavedWrites...`, `TheLossOfTheOneVoter...` and `NorIsItEnded...`.
-`ForkFaults` catches the planted bug `forget-what-was-saved`. It draws every old disk again, and ends no seed at a fork. Its operator does only what `status` says, and its ledger lets a write go only for the order that dropped it.
+`ForkFaults` caught the rule's removal within some hundred seeds at first, but not in minutes after the last change, so only the stories pin it. It draws every old disk again, and ends no seed at a fork. Its operator does only what `status` says, and its ledger lets a write go only for the order that dropped it.
 
 **Cost.** A former keeper that sleeps through a fresh start must have its `records` moved away by hand.
 

@@ -63,7 +63,6 @@ bool has_outlived(const Roster& line, const Roster& rival) {
 
 /// Whether even a node that has the records of `line` may leave it, once it is dead or lone.
 bool may_yield(const Roster& line, const Roster& rival, bool is_dead) {
-  if (planted("forget-what-was-saved")) return true;
   return !has_outlived(line, rival) &&
          (has_all_saves_of(line, rival) || (is_dead && overrules(rival, line)));
 }

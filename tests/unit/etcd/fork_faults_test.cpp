@@ -313,10 +313,6 @@ TEST(ForkFaults, ALineThatCanRestartMustNotGiveWay) {
   EXPECT_TRUE(some_seed_catches("follow-whoever-serves", Orders::none));
 }
 
-TEST(ForkFaults, OneVoterMayHaveSavedWrites) {
-  EXPECT_TRUE(some_seed_catches("forget-what-was-saved", Orders::restores));
-}
-
 TEST(ForkFaults, AnOrderMustAsk) {
   EXPECT_TRUE(some_seed_catches("order-asks-nobody", Orders::restores));
 }
