@@ -12,13 +12,15 @@ from cases.records.keepers import conclude, start
 
 with lab(3, disk_mib=768) as c:
     start(c)
-    file = sheet(c.root / "job.toml", "gradient", (128, 128, 80), (1, 1, 1), 16)
+    file = sheet(c.root / "job.toml", "gradient", (128, 128, 80), (1, 1, 1), 48)
     file.write_text('accept=["all"]\n' + file.read_text())
     assert c.result(c.submit(file), limit=200)["rc"] == 0  # Its inputs are on the disks now.
     assert until(lambda: len({len(c.pieces(node)) for node in c.nodes}) == 1, 30)
+    id = c.submit(file)
+    # A job that has not begun would wait in its queue.
+    assert until(lambda: (s := c.status(id)) and s["state"] == "running", 30, 0.02)
     for node in c.nodes:
         c.fill(node, leave_mib=8)
-    id = c.submit(file)
     assert until(lambda: (s := c.status(id)) and s["stage"] == "finishing", 120)
     until(lambda: (s := c.status(id)) and s["epoch"] > 3, 0 if CONTROL else 90)
     notes = [node["note"] for node in until(c.status, 30)["nodes"]]

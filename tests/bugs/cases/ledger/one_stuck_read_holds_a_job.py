@@ -2,7 +2,7 @@
 file never returns, as over a bad sector. The disk's other requests work. A job needs that input,
 which two other machines have, so it must end.
 
-In the control every read of that disk hangs."""
+In the control every read of that disk hangs. It is a race with the scrub."""
 
 import time
 
@@ -28,8 +28,7 @@ ssize_t read(int fd, void* to, size_t n) {
 """
 
 with lab(3) as c:
-    for node in c.nodes:  # On a busy disk, another read is soon late too.
-        sh("mount", "-t", "tmpfs", "disk", c.disk(node))
+    sh("mount", "-t", "tmpfs", "disk", c.disk("h0"))  # On a busy disk, other reads are late too.
     sh("cc", "-shared", "-fPIC", "-xc", "-", "-o", c.root / "stuck.so", text=STUCK)
     env = {"LD_PRELOAD": c.root / "stuck.so", "STUCK_NAME": c.root / "name"}
     c.start("h0", env=env)
