@@ -1,6 +1,7 @@
 #include "control/messages.hpp"
 
 #include "base/codec.hpp"
+#include "control/timing.hpp"
 
 namespace adhex::control {
 
@@ -11,6 +12,12 @@ Bytes padding() {
 
 void send(Host& host, const NodeName& to, const Message& message) {
   host.send(to, Channel::cluster, encode(message));
+}
+
+Duration send_large(Host& host, const NodeName& to, const Message& message) {
+  const Bytes bytes = encode(message);
+  host.send(to, Channel::cluster, bytes);
+  return time_to_send(bytes.size());
 }
 
 Message decode_message(const Bytes& bytes) { return decode<Message>(bytes); }

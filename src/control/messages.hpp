@@ -236,6 +236,8 @@ using Message =
                  Resume, Namesake, CopyReport, InLine, RollCall, Reach>;
 
 void send(Host& host, const NodeName& to, const Message& message);
+/// Returns how long it may take over a slow link, where a repeat would only hold it up.
+Duration send_large(Host& host, const NodeName& to, const Message& message);
 Message decode_message(const Bytes& bytes);
 
 }  // namespace adhex::control

@@ -7,7 +7,7 @@ namespace adhex::control {
 namespace {
 
 // A transaction takes more changes until it would pass one of these.
-constexpr std::size_t most_bytes = std::size_t{2} << 20;
+constexpr std::size_t most_bytes = part_bytes + (4 << 10);
 constexpr std::size_t most_keys = 500;
 
 constexpr Duration retry_pause = 20ms;
@@ -33,13 +33,18 @@ Recorder::Recorder(Host& host, Records& records, const LeaderId& self, Duration 
       claim_{self},
       revision_(static_cast<std::int64_t>(self.term)),
       deposed_(std::move(deposed)),
+      parts_(self.term),
       begin_soon_(host, [this] { begin(); }) {
   lifetime_.repeat(host, lease / 5, [this] { begin(); });
   begin_soon_.pull();
 }
 
+void Recorder::finish_loading() {
+  for (Change& erasure : parts_.take_leftovers()) change(std::move(erasure));
+}
+
 void Recorder::change(Change change) {
-  entries_.push_back({std::move(change), {}});
+  for (Change& step : parts_.cut(std::move(change))) entries_.push_back({std::move(step), {}});
   begin_soon_.pull();
 }
 
@@ -60,7 +65,9 @@ void Recorder::begin() {
   for (entries_in_flight_ = 0; entries_in_flight_ < entries_.size(); ++entries_in_flight_) {
     const Change& change = entries_[entries_in_flight_].change;
     bytes += bytes_of(change);
-    if (!latest.empty() && (bytes > most_bytes || latest.size() > most_keys)) break;
+    const std::size_t keys = change.puts.size() + change.erases.size();
+    const bool is_full = bytes > most_bytes || latest.size() + keys > most_keys;
+    if (is_full && keys > 0 && !latest.empty()) break;
     for (const Record& put : change.puts) latest[put.key] = put.value;
     for (const std::string& key : change.erases) latest[key].reset();
   }

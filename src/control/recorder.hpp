@@ -11,21 +11,20 @@
 #include <deque>
 #include <vector>
 
-#include "control/stored.hpp"
+#include "control/record_parts.hpp"
 #include "control/timing.hpp"
 
 namespace adhex::control {
-
-/// All or nothing.
-struct Change {
-  std::vector<Record> puts;
-  std::vector<std::string> erases;
-};
 
 class Recorder {
  public:
   /// `deposed` runs once another has the claim, or the records have been out of reach for long.
   Recorder(Host& host, Records& records, const LeaderId& self, Duration lease, Callback deposed);
+
+  /// Takes the records of keys::parts, before any change. Throws a Failure if it can't read one.
+  void load(const Record& record) { parts_.load(record); }
+  /// Once all records have been read.
+  void finish_loading();
 
   void change(Change change);
   /// Runs `confirmed` once all earlier changes are recorded, and this node has been shown to lead
@@ -49,6 +48,7 @@ class Recorder {
   Claim claim_;
   std::int64_t revision_;
   Callback deposed_;
+  RecordParts parts_;
   std::deque<Entry> entries_;
   std::optional<Transaction> in_flight_;
   std::size_t entries_in_flight_ = 0;

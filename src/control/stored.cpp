@@ -157,6 +157,7 @@ ADHEX_STORED(JobId);
 ADHEX_STORED(Token);
 ADHEX_STORED(JobRecord);
 ADHEX_STORED(NodeRecord);
+ADHEX_STORED(PartsRecord);
 ADHEX_STORED(Progress);
 ADHEX_STORED(RunRecord);
 ADHEX_STORED(SpecRecord);

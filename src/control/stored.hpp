@@ -7,6 +7,7 @@
 //   state/job/ID        JobRecord
 //   state/life          ClusterLife
 //   state/node/NAME     NodeRecord
+//   state/parts/SET     PartsRecord a large record lies in parts; see record_parts.hpp
 //   state/progress/ID   Progress    until the job ends
 //   state/reserve/ID    Progress    the save that a job has gone back behind, until it passes it
 //   state/run/ID        RunRecord   until the job ends
@@ -131,6 +132,13 @@ struct ResultRecord {
   ADHEX_FIELDS(job, outcome)
 };
 
+struct PartsRecord {
+  std::string set;
+  std::uint64_t count = 0;
+  bool in_use = false;  ///< Whether a record points to them.
+  ADHEX_FIELDS(set, count, in_use)
+};
+
 namespace keys {
 inline constexpr const char* leader = "leader";
 inline constexpr const char* state = "state/";
@@ -139,6 +147,7 @@ inline constexpr const char* forgotten = "state/forgotten";
 inline constexpr const char* job = "state/job/";
 inline constexpr const char* life = "state/life";
 inline constexpr const char* node = "state/node/";
+inline constexpr const char* parts = "state/parts/";
 inline constexpr const char* progress = "state/progress/";
 inline constexpr const char* reserve = "state/reserve/";
 inline constexpr const char* run = "state/run/";

@@ -36,6 +36,11 @@ class Trigger {
   Lifetime lifetime_;
 };
 
+/// Over a slow link. It is 0 for all but large messages.
+inline Duration time_to_send(std::size_t bytes) {
+  return Duration(250ms) * static_cast<Duration::rep>(bytes >> 16);
+}
+
 /// Says when a message is to be sent: at once, and then after pauses that double.
 class Backoff {
  public:
@@ -46,6 +51,10 @@ class Backoff {
     pause_ = next_ ? std::min(2 * pause_, longest_) : first_;
     next_ = now + pause_;
     return true;
+  }
+  /// Makes the current pause so much longer.
+  void allow(Duration extra) {
+    if (next_) *next_ += extra;
   }
   void reset() { next_.reset(); }
   /// Starts again as if it had just been sent for the first time.

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "control/stored.hpp"
 #include "etcd/allowance.hpp"
 #include "etcd/guard.hpp"
 #include "etcd/orders.hpp"
@@ -52,7 +53,8 @@ struct Keeper::Parts {
         replica(host, Server(folder, address), folder, tls, gateway, settings.scrub_period),
         guard(host, replica, {origin_of(cluster), settings.address, settings.patience}),
         allowance(allowance_of(folder)),
-        calls(host, calling_threads) {
+        calls(host, calling_threads),
+        claim_calls(host, calling_threads) {
     lifetime.repeat(host, allowance_period, [this] { measure_allowance(); });
     lifetime.repeat(host, order_period, [this] { look_for_order(); });
   }
@@ -60,8 +62,8 @@ struct Keeper::Parts {
 
   /// Runs `work` on the table with the time that is left, unless this node is no keeper.
   template <class Work, class Done>
-  void call(Work work, Done done) {
-    calls.run(
+  void call(Background& threads, Work work, Done done) {
+    threads.run(
         [work = std::move(work), table = guard.is_keeper() ? replica.table() : nullptr,
          deadline = Clock::now() + call_limit] {
           const auto left = std::chrono::ceil<Duration>(deadline - Clock::now());
@@ -73,6 +75,10 @@ struct Keeper::Parts {
           if (!result) spdlog::debug("records: a call failed: {}", failure);
           done(std::move(result));
         });
+  }
+
+  Background& threads_to_read(const std::string& prefix) {
+    return prefix == control::keys::leader ? claim_calls : calls;
   }
 
   /// Each opening removes a member's folder, at any moment until it is over.
@@ -139,6 +145,8 @@ struct Keeper::Parts {
   bool is_measuring = false;
   bool is_looking = false;  ///< For an order.
   Background calls;
+  /// Commits, and reads of the leader's claim, never wait for loads that may outlast a lease.
+  Background claim_calls;
   Lifetime lifetime;
 };
 
@@ -155,22 +163,27 @@ bool Keeper::is_keeper() const { return parts_->guard.is_keeper(); }
 
 void Keeper::load(const std::string& prefix,
                   std::function<void(std::optional<std::vector<Record>>)> done) {
-  parts_->call([prefix](Table& table, Duration /*left*/) { return table.load(prefix); },
-               std::move(done));
+  parts_->call(
+      parts_->threads_to_read(prefix),
+      [prefix](Table& table, Duration /*left*/) { return table.load(prefix); }, std::move(done));
 }
 
 void Keeper::peek(const std::string& prefix,
                   std::function<void(std::optional<std::vector<Record>>)> done) {
-  parts_->call([prefix](Table& table, Duration /*left*/) { return table.peek(prefix); },
-               std::move(done));
+  parts_->call(
+      parts_->threads_to_read(prefix),
+      [prefix](Table& table, Duration /*left*/) { return table.peek(prefix); }, std::move(done));
 }
 
 void Keeper::commit(Transaction transaction, std::function<void(Committed)> done) {
-  parts_->call([transaction = std::move(transaction)](
-                   Table& table, Duration left) { return table.commit(transaction, left); },
-               [done = std::move(done)](std::optional<Committed> committed) {
-                 done(committed.value_or(Committed{}));
-               });
+  parts_->call(
+      parts_->claim_calls,
+      [transaction = std::move(transaction)](Table& table, Duration left) {
+        return table.commit(transaction, left);
+      },
+      [done = std::move(done)](std::optional<Committed> committed) {
+        done(committed.value_or(Committed{}));
+      });
 }
 
 void Keeper::set_view(const View& view) { parts_->guard.set_view(view); }

@@ -6,7 +6,6 @@
 
 #include "control/stored.hpp"
 #include "etcd/lines.hpp"
-#include "etcd/space.hpp"
 
 namespace adhex::etcd {
 namespace {
@@ -154,6 +153,7 @@ void RealReplica::start(const Seat& self, const Launch& launch) {
   const auto work = [this, self, launch] {
     member_folder_ = folder_.member(launch.roster.position.generation, self.life);
     tidied_at_.reset();
+    history_ = {};
     if (launch.founding) wait_for_turn(self, launch.roster.seats);
     try {
       make_way_for(launch.roster);
@@ -190,6 +190,7 @@ Standing RealReplica::look(const std::shared_ptr<Table>& table) {
   for (const auto& [life, listed] : list_members()) standing.members.push_back(life);
   is_alone_ = without_learner(found->roster.seats).size() == 1;
   tidy();
+  history_.trim(gateway_);
   scrub(table);
   standing.damage = damage_;
   standing.has_set_aside = folder_.has_set_aside();

@@ -9,6 +9,7 @@
 #include "etcd/replica.hpp"
 #include "etcd/scrubber.hpp"
 #include "etcd/server.hpp"
+#include "etcd/space.hpp"
 
 namespace adhex::etcd {
 
@@ -80,6 +81,7 @@ class RealReplica final : public Replica {
   bool is_alone_ = false;  ///< The member was the only one when it last served.
   std::string damage_;
   Scrubber scrubber_;
+  History history_;
   std::string start_failure_;
   std::optional<std::chrono::steady_clock::time_point> tidied_at_;
 

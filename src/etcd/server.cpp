@@ -93,7 +93,7 @@ Server::Server(Folder folder, os::Address address)
 os::Command Server::command(const fs::path& data, const Tls& tls) const {
   os::Command command{.program = program_,
                       .arguments = common_flags,
-                      .environment = {"NO_PROXY=*", "GOMAXPROCS=4"},
+                      .environment = {"NO_PROXY=*", "GOMAXPROCS=4", "GOGC=25"},
                       // etcd takes any flag from these, even one that moves its log elsewhere.
                       .withheld_prefix = "ETCD_",
                       .log = folder_.file("etcd.log"),

@@ -54,11 +54,11 @@ Version parse_version(std::string_view printed) {
 }
 
 /// A peer may call from any of its machine's addresses, since the authority vouches for it.
-/// From 3.6 that flag has lost its prefix, a snapshot comes every 10,000 entries anyway, and the
-/// flag for their number is on its way out.
+/// A member keeps in memory the entries since its last snapshot, and 5,000 more. From 3.6 the first
+/// flag has lost its prefix, and the second no longer decides that.
 std::vector<std::string> flags_for(Version version) {
   if (version >= Version{3, 6}) return {"--peer-skip-client-san-verification"};
-  return {"--experimental-peer-skip-client-san-verification", "--snapshot-count=10000",
+  return {"--experimental-peer-skip-client-san-verification", "--snapshot-count=1000",
           "--max-snapshots=2"};
 }
 

@@ -150,20 +150,18 @@ const placement::LiveJob* CallHandler::paused(JobId id) const {
   return live != context_.job_table.live().end() && live->second.paused ? &live->second : nullptr;
 }
 
-/// It first waits for the recorder, which may not have written the result yet.
-CallHandler::Served CallHandler::load_result(Open& open, JobId id,
-                                             std::function<jobs::Reply(ResultRecord)> make_reply) {
+CallHandler::Served CallHandler::load_result(
+    Open& open, JobId id, std::function<jobs::Reply(const ResultRecord&)> make_reply) {
   open.busy = true;
-  auto loaded = [this, ticket = open.ticket, make_reply = std::move(make_reply)](
-                    const std::optional<std::vector<Record>>& found) {
+  auto loaded = [this, ticket = open.ticket,
+                 make_reply = std::move(make_reply)](const queues::ResultReader::Loaded& found) {
     attempt(ticket, [found, make_reply](Open& /*open*/) -> Served {
-      if (!found || found->empty()) return jobs::Unavailable{"the result's record is out of reach"};
-      return make_reply(control::from_record<ResultRecord>(found->front()));
+      if (found.unreadable) fail("{}", *found.unreadable);
+      if (!found.result) return jobs::Unavailable{"the result's record is out of reach"};
+      return make_reply(*found.result);
     });
   };
-  context_.recorder.then([this, id, loaded = std::move(loaded)] {
-    context_.records.load(control::keys::of(control::keys::result, id), lifetime_.bind(loaded));
-  });
+  context_.results.load(id, lifetime_.bind(std::move(loaded)));
   return std::nullopt;
 }
 
@@ -299,9 +297,9 @@ CallHandler::Served CallHandler::serve(Open& open, const jobs::Status& call) {
   status.has_outcome = record.has_outcome();
   const bool has_story = record.summary.kind == JobKind::fit || record.epoch > 1;
   if (!status.has_outcome || !has_story) return status;
-  return load_result(open, call.id, [status](ResultRecord result) mutable {
-    status.history = std::move(result.outcome.history);
-    status.recoveries = std::move(result.outcome.recoveries);
+  return load_result(open, call.id, [status](const ResultRecord& result) mutable {
+    status.history = result.outcome.history;
+    status.recoveries = result.outcome.recoveries;
     return status;
   });
 }

@@ -32,6 +32,7 @@ class CallHandler {
     recovery::Epochs& epochs;
     queues::NamedInputs& named_inputs;
     const StatusBuilder& status_builder;
+    queues::ResultReader& results;
     queues::LostResults& lost_results;
   };
   explicit CallHandler(Parts parts);
@@ -65,7 +66,7 @@ class CallHandler {
   const control::JobRecord& readable(const User& user, JobId id, JobSeal seal) const;
   const placement::LiveJob* paused(JobId id) const;
   Served load_result(Open& open, JobId id,
-                     std::function<jobs::Reply(control::ResultRecord)> make_reply);
+                     std::function<jobs::Reply(const control::ResultRecord&)> make_reply);
   void check_fits(const Job& job) const;
   Served repeat(Open& open, const control::JobRecord& made);
   const control::JobRecord* resume(const User& user, const jobs::Submit& call);

@@ -65,12 +65,13 @@ class Leader::Parts {
                     placer_),
         standbys_(host_, members_, job_table_, placer_),
         named_inputs_(host_, context.records, recorder, job_table_),
-        lost_results_(host_, context.records, context.services, job_table_),
+        results_(host_, context.records, recorder),
+        lost_results_(host_, results_, context.services, job_table_),
         status_builder_(host_, context.records, members_, copy_watch_, detector_, job_table_,
                         lost_results_),
         calls_({host_, context.settings, context.records, recorder, publisher_, context.services,
                 context.tree.state(), members_, job_table_, epochs_, named_inputs_, status_builder_,
-                lost_results_}) {}
+                results_, lost_results_}) {}
 
   /// The nodes are taken to be as recorded, until the tree or a driver says otherwise.
   void open(const std::vector<Record>& records, bool inherited, const NodeName& previous) {
@@ -203,6 +204,7 @@ class Leader::Parts {
   placement::Rebalancer rebalancer_;
   recovery::Standbys standbys_;
   queues::NamedInputs named_inputs_;
+  queues::ResultReader results_;
   queues::LostResults lost_results_;
   StatusBuilder status_builder_;
   CallHandler calls_;
@@ -241,8 +243,10 @@ void Leader::load() {
 /// Nothing is changed until all records have been read, and no part acts before all jobs are in.
 void Leader::read(std::vector<Record> records) {
   record_count_ = records.size();
-  for (Record& record : records) {
-    open_by([this, record = std::move(record)] {
+  for (control::Parted& parted : control::group_parts(std::move(records))) {
+    open_by([this, parted = std::move(parted)] {
+      const Record record = control::join_parts(parted);
+      if (record.key.starts_with(keys::parts)) return recorder_.load(record);
       if (record.key.starts_with(keys::node)) {
         control::from_record<control::NodeRecord>(record);
       } else if (record.key == keys::life) {
@@ -274,6 +278,7 @@ void Leader::open_by(Callback step) {
 }
 
 void Leader::start_serving() {
+  recorder_.finish_loading();
   job_table_.finish_loading();
   parts_ = std::make_unique<Parts>(context_, self_, recorder_, publisher_, job_table_);
   parts_->open(cluster_records_, record_count_ > 0, previous_);

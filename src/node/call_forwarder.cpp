@@ -24,6 +24,8 @@ CallForwarder::CallForwarder(Host& host, const membership::Joiner& joiner, const
 
 void CallForwarder::ask(const User& user, const Bytes& request, Host::Reply reply) {
   const Duration patience = jobs::patience_of(jobs::decode_request(request));
+  const Duration transfer =
+      joiner_.is_shut_out() ? Duration{} : control::time_to_send(request.size());
   if (open_of_user_[user.name] >= limits::waiting_calls_per_user) {
     reply(jobs::encode_reply(jobs::Unavailable{fmt::format(
         "{} already has {} calls open at this node", user.name, limits::waiting_calls_per_user)}));
@@ -32,9 +34,10 @@ void CallForwarder::ask(const User& user, const Bytes& request, Host::Reply repl
   ++open_of_user_[user.name];
   const std::uint64_t id = host_.random();
   const bool is_shut_out = joiner_.is_shut_out() || leader_is_silent_;
-  open_.emplace(id, Open{{id, user.name, user.is_operator, request},
-                         std::move(reply),
-                         host_.now() + patience + (is_shut_out ? grace_if_shut_out : grace)});
+  open_.emplace(
+      id, Open{{id, user.name, user.is_operator, request},
+               std::move(reply),
+               host_.now() + patience + transfer + (is_shut_out ? grace_if_shut_out : grace)});
   pursue(id);
 }
 
@@ -54,7 +57,8 @@ void CallForwarder::pursue(std::uint64_t id) {
 
 void CallForwarder::pass_on(Open& open) {
   const control::LeaderId& leader = joiner_.leader();
-  if (leader.term != 0 && open.sending.due(host_.now())) send(host_, leader.name, open.call);
+  if (leader.term != 0 && open.sending.due(host_.now()))
+    open.sending.allow(send_large(host_, leader.name, open.call));
 }
 
 void CallForwarder::repeat_all() {

@@ -15,7 +15,7 @@ class CallForwarder {
   CallForwarder(Host& host, const membership::Joiner& joiner, const Records& records);
 
   /// Throws a Failure for a malformed request. Otherwise `reply` runs once, within a few seconds
-  /// plus the request's patience.
+  /// plus the request's patience, and the time to send a large one.
   void ask(const User& user, const Bytes& request, Host::Reply reply);
   void receive(const control::Answer& answer);
   /// Passes every open call on to a new leader.

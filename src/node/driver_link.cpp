@@ -140,7 +140,7 @@ void DriverLink::send_calls() {
   for (auto& [job, driven] : driven_) {
     const bool calling = !std::holds_alternative<control::NoCall>(driven.report.call);
     if (calling && driven.sending.due(host_.now())) {
-      send(host_, joiner_.leader().name, driven.report);
+      driven.sending.allow(send_large(host_, joiner_.leader().name, driven.report));
     }
   }
 }

@@ -26,6 +26,7 @@ struct LiveJob {
   Standing standing;
   Duration driver_heard{};
   control::Backoff assigning{500ms, 4s};
+  Duration assignment_arrived{};  ///< By when the last copy will have, even over a slow link.
   Duration placed_at{};
   Duration saved_at{};    ///< Or placed, if that was later.
   Duration not_before{};  ///< For its next epoch.

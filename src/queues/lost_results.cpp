@@ -31,9 +31,9 @@ std::vector<PieceId> pieces_of(const control::ResultRecord& result) {
 
 }  // namespace
 
-LostResults::LostResults(Host& host, Records& records, control::LocalServices& services,
+LostResults::LostResults(Host& host, ResultReader& results, control::LocalServices& services,
                          const JobTable& job_table)
-    : host_(host), records_(records), services_(services), job_table_(job_table) {
+    : host_(host), results_(results), services_(services), job_table_(job_table) {
   lifetime_.repeat(host, review_period, [this] { look_at_all_soon(); });
 }
 
@@ -78,17 +78,15 @@ void LostResults::look(JobId id, const Callback& done) {
     }
     done();
   });
-  const auto loaded = [=, this](const std::optional<std::vector<Record>>& found) {
-    if (!found || found->empty()) return done();
+  results_.load(id, lifetime_.bind([=, this](const ResultReader::Loaded& loaded) {
     try {
-      services_.find_lost(pieces_of(control::from_record<control::ResultRecord>(found->front())),
-                          conclude);
+      if (loaded.unreadable) fail("{}", *loaded.unreadable);
+      loaded.result ? services_.find_lost(pieces_of(*loaded.result), conclude) : done();
     } catch (const Failure& failure) {
       spdlog::warn("{}", failure.what());
       done();
     }
-  };
-  records_.load(control::keys::of(control::keys::result, id), lifetime_.bind(loaded));
+  }));
 }
 
 JobSummary LostResults::correct(JobSummary summary) const {

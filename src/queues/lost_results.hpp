@@ -6,12 +6,13 @@
 
 #include "control/local_services.hpp"
 #include "queues/job_table.hpp"
+#include "queues/result_reader.hpp"
 
 namespace adhex::queues {
 
 class LostResults {
  public:
-  LostResults(Host& host, Records& records, control::LocalServices& services,
+  LostResults(Host& host, ResultReader& results, control::LocalServices& services,
               const JobTable& job_table);
 
   /// Goes through all finished jobs soon. Call it when the members have changed.
@@ -26,7 +27,7 @@ class LostResults {
   void look_after(JobId last);
 
   Host& host_;
-  Records& records_;
+  ResultReader& results_;
   control::LocalServices& services_;
   const JobTable& job_table_;
   std::set<JobId> gone_;

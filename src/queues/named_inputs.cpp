@@ -75,7 +75,7 @@ void NamedInputs::read_from(JobId first) {
   std::string prefix = control::keys::of(control::keys::result, page);
   prefix.pop_back();
   records_.load(prefix, lifetime_.bind([this, page](std::optional<std::vector<Record>> found) {
-    found ? count(std::move(*found), page) : read_later(page, 5s);
+    found ? count(control::group_parts(std::move(*found)), page) : read_later(page, 5s);
   }));
 }
 
@@ -84,10 +84,11 @@ void NamedInputs::read_later(JobId first, Duration delay) {
 }
 
 /// A record that can't be read may name any input, so the count never gets past it.
-void NamedInputs::count(std::vector<Record> results, JobId page) {
+void NamedInputs::count(std::vector<control::Parted> results, JobId page) {
   if (results.empty()) return read_later(page + 10, 20ms);
   try {
-    const auto result = control::from_record<control::ResultRecord>(results.back());
+    const auto result =
+        control::from_record<control::ResultRecord>(control::join_parts(results.back()));
     results.pop_back();
     hash(result.job, [this, results, page] { count(results, page); });
   } catch (const Failure& failure) {

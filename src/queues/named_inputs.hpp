@@ -38,7 +38,7 @@ class NamedInputs {
   void count_live_after(JobId last);
   void read_from(JobId first);
   void read_later(JobId first, Duration delay);
-  void count(std::vector<Record> results, JobId page);
+  void count(std::vector<control::Parted> results, JobId page);
 
   Host& host_;
   Records& records_;

@@ -52,6 +52,7 @@ void Epochs::begin(LiveJob& live, Placement placement, std::vector<Share> shares
                live.run.placement.nodes.size(), live.run.placement.nodes.front());
   live.driver_heard = live.placed_at = live.saved_at = host_.now();
   live.assigning.restart(host_.now());
+  live.assignment_arrived = {};
   live.yield.reset();
   live.destination.reset();
   live.waits_for.reset();
@@ -67,19 +68,22 @@ void Epochs::assign(JobId id, Epoch epoch) {
     const auto found = job_table_.live().find(id);
     if (found == job_table_.live().end()) return;
     LiveJob& live = found->second;
-    if (!live.run.active || live.run.epoch != epoch) return;
+    if (!live.run.active || live.run.epoch != epoch || host_.now() < live.assignment_arrived)
+      return;
     live.age(host_.now());
     const control::RunRecord& run = live.run;
     const NodeName& driver = run.placement.nodes.front();
     const bool set_back = run.skipped >= (live.progress ? live.progress->epoch : 1);
     publisher_.flush();
-    send(host_, driver,
-         control::Assign{
-             members_.find(driver)->record.offer.incarnation,
-             {id, epoch, live.job, run.placement, run.shares, live.progress, run.interruptions,
-              run.seconds.value_or(0), members_.single_machine(), detector_.silence(),
-              job_table_.kept().at(id).pause, temporary_, run.waited_for_holders.value_or(0),
-              set_back, job_table_.forgotten().was_removed(id)}});
+    const Duration transfer = send_large(
+        host_, driver,
+        control::Assign{
+            members_.find(driver)->record.offer.incarnation,
+            {id, epoch, live.job, run.placement, run.shares, live.progress, run.interruptions,
+             run.seconds.value_or(0), members_.single_machine(), detector_.silence(),
+             job_table_.kept().at(id).pause, temporary_, run.waited_for_holders.value_or(0),
+             set_back, job_table_.forgotten().was_removed(id)}});
+    live.assignment_arrived = host_.now() + transfer;
     send_order(live);
   });
 }

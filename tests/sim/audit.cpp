@@ -82,7 +82,12 @@ void Audit::excuse(const std::string& file, const std::string& machine) {
 void Audit::committed(const Transaction& transaction) {
   const auto for_each = [&](std::string_view prefix, const auto& visit) {
     for (const Record& put : transaction.puts) {
-      if (put.key.starts_with(prefix)) visit(keys::id_in(put.key), put);
+      if (!put.key.starts_with(prefix)) continue;
+      // Of a part by itself, nothing is left.
+      for (const auto& parted : control::group_parts(cluster_.quorum().table.load(put.key))) {
+        const Record whole = control::join_parts(parted);
+        visit(keys::id_in(put.key), whole);
+      }
     }
   };
   for_each(keys::job, [&](JobId, auto& put) { check_job(from_record<control::JobRecord>(put)); });
@@ -106,7 +111,7 @@ void Audit::committed(const Transaction& transaction) {
            [&](JobId id, auto& put) { check_run(id, from_record<control::RunRecord>(put)); });
   for (const std::string& key : transaction.erases) {
     if (key.starts_with(keys::job)) jobs_[keys::id_in(key)].removed = true;
-    if (key.starts_with(keys::reserve)) jobs_[keys::id_in(key)].held.reset();
+    if (key == keys::of(keys::reserve, keys::id_in(key))) jobs_[keys::id_in(key)].held.reset();
   }
   for_each(keys::run, [&](JobId id, auto& /*put*/) { check_shown(id); });
   for (const Record& put : transaction.puts) {

@@ -13,6 +13,9 @@ struct SharedTable {
   double unknown = 0;
   std::set<NodeName> shut_out;
   std::uint64_t commits = 0;
+  std::map<std::string, int> loads;  ///< By prefix.
+  /// If it is set, a commit takes effect only once its bytes have come.
+  std::optional<std::int64_t> bytes_per_second;
   bool lone = false;
   std::map<NodeName, Line> lines;  ///< That each node knows of.
 };
@@ -26,20 +29,18 @@ class FlakyRecords final : public Records {
 
   void load(const std::string& prefix,
             std::function<void(std::optional<std::vector<Record>>)> done) override {
+    ++shared_.loads[prefix];
     const auto found = reachable() ? std::optional(shared_.table.load(prefix)) : std::nullopt;
     host_.after(delay(), [=] { done(found); });
   }
 
   void commit(Transaction transaction, std::function<void(Committed)> done) override {
     ++shared_.commits;
-    Committed committed;
-    if (reachable() && !world_.random.chance(shared_.unknown)) {
-      committed = shared_.table.commit(transaction);
-    } else if (reachable() && world_.random.chance(0.5)) {
-      const Duration late = world_.random.chance(0.5) ? Duration{} : 100 * delay();
-      world_.after(late, [&table = shared_.table, transaction] { table.commit(transaction); });
-    }
-    host_.after(delay(), [=] { done(committed); });
+    if (!shared_.bytes_per_second) return take(transaction, done);
+    std::int64_t bytes = 0;
+    for (const Record& put : transaction.puts) bytes += static_cast<std::int64_t>(put.value.size());
+    host_.after(Duration(1s) * bytes / *shared_.bytes_per_second,
+                [=, this] { take(transaction, done); });
   }
 
   Line line() const override { return shared_.lines[host_.name()]; }
@@ -52,6 +53,17 @@ class FlakyRecords final : public Records {
   }
 
  private:
+  void take(const Transaction& transaction, const std::function<void(Committed)>& done) {
+    Committed committed;
+    if (reachable() && !world_.random.chance(shared_.unknown)) {
+      committed = shared_.table.commit(transaction);
+    } else if (reachable() && world_.random.chance(0.5)) {
+      const Duration late = world_.random.chance(0.5) ? Duration{} : 100 * delay();
+      world_.after(late, [&table = shared_.table, transaction] { table.commit(transaction); });
+    }
+    host_.after(delay(), [=] { done(committed); });
+  }
+
   Duration delay() { return Duration(1000) + world_.random.up_to(Duration(3000)); }
   bool reachable() const {
     const NodeName& name = host_.name();

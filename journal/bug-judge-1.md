@@ -1,0 +1,22 @@
+# judge-1: one large record on slow links took the cluster down
+
+**Found** by a model that checked its clients' records against the promises.
+
+**How it showed.** On links of 10 Mbit/s, a job with a record of 4 MiB was not confirmed in 150 s. Sound keepers gave up their etcd 36 times, and the message advised `accept-loss`.
+
+**Cause.** The record went in the transaction that also renews the leader's claim. That outlasted the lease, and each timeout sent it again behind the first copy.
+
+**Fix.** The recorder writes a job's record of over 128 KiB in parts, one to a transaction, and then a pointer with the change itself (`control/record_parts`). Parts are ordinary records,
+so the digest, backups and seeding need nothing new. Each set is listed before its first part, and the next leader erases those that nothing points to.
+
+That kept the keepers, but two leaders were still deposed: calls, assignments and reports of 4 MiB were repeated every few seconds on the same links, and the assignments that had waited for the
+recorder left all at once. A repeat now waits 4 s more for each MiB. The case then kept its leader, and the job was confirmed in 29 s.
+
+**Tests.** `LargeRecords.*`, and the case `large_job_on_slow_links_stops_the_cluster`.
+
+**Cost.** The largest record takes 32 transactions. A large message that a broken link has lost is repeated later.
+
+**Left.** Every answer waits behind the parts, since it may rest on the change. With the case's `delay` (four such jobs, round trips of 100 ms, reordered packets) a part takes 0.8 s,
+so no call is answered for over two minutes and the case fails, though no keeper or leader is lost and the jobs are done. So it does with four jobs at 10 Mbit/s.
+Four parts to a transaction passed once, but took up to 1.6 s of a lease of 2 s, and would quadruple [etcd's memory](bug-judge-3.md).
+The cure is to write the parts *before* the leader takes the job or its outcome, beside other changes, and to let a result point to its job's parts.
