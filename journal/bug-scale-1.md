@@ -17,3 +17,5 @@
 **Test.** `Crowds.ManyJobsThatCanStartAtOnceArePlacedInTurns`, `AStepThatOutlastsTheLease`, and the case `many_jobs_start_at_once`.
 
 **Cost.** A mass start takes half as long again, and a new job waits for the end of that pass. After three or more leaders in a row have been paused, the next that is paused or cut off is replaced later.
+
+**A soak that failed.** Forty users kept 6 nodes on 4 shared cores busy with jobs of 512 blocks, and a node was killed each minute. All 69 results were right, but the leader changed three times in five minutes without dying. In a shorter run that kept its leader, the event thread waited for a core nearly three times as long as it ran, and the rebalancer was a tenth of its work. So the cause is probably that all nodes were starved, but that is not shown. Those terms were mostly too long to grow the lease.
