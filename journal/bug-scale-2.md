@@ -15,7 +15,7 @@
 
 With all that, 1,600 waiters still deposed three leaders in 100 s. They connect at once, and a node began up to 256 TLS handshakes in one cycle of its loop, while their callers gave up and called again. A node now greets four at a time, between other events, and skips those that have hung up.
 
-**Left.** The operator's `status` lists every unreleased job in one reply, which takes 0.2 s for 40,000.
+**Left.** `waiters_depose_the_leader` held in two of three runs, with its 1,600 threads and the nodes on 4 shared cores. In the third the leader stayed, but `cancel` got no answer in 25 s. It may have waited behind the crowd's connections; that was not traced. The operator's `status` lists every unreleased job in one reply, which takes 0.2 s for 40,000.
 
 **Test.** `Crowds.ANewLeaderAnswersNothingFromHalfALoad`, `Crowds.ThousandsOfWaitersShareOneForecast`, and the cases `new_leader_with_long_queues` and `waiters_depose_the_leader`.
 
