@@ -1,6 +1,7 @@
 """A fit's pacing sites, for a function of it, which moves and finds none."""
 
 import json
+from collections.abc import Set
 from typing import Any
 
 from ._errors import BadInputError
@@ -12,12 +13,22 @@ _KEYS = ("center", "start", "speed", "radius", "duration", "amplitude")
 class FittedSites:
     """Each site that the fit moves, and where the fit that it continues has left it."""
 
-    def __init__(self, fit: Job) -> None:
+    def __init__(self, fit: Job, continued: Set[tuple[int, ...]]) -> None:
+        """`continued` are those that the fit itself, which looks at the recording, takes up."""
         job = fit.replace(accept="all", differentiate=None, fit={"regions": None})
         job.use = "misfit"
         found = json.loads(prepare(job)[0].continuation())
         self._sources: list[list[dict[str, Any]]] = found["sources"]
         self._known = {tuple(place) for place in found["continued_sources"]}
+        for beat, number in sorted(self._known - continued):
+            if self._is_found(beat, number):
+                raise BadInputError(
+                    f"the recording of beat[{beat}] does not begin where fit.continue_from found "
+                    "its site, and a function finds no sites. Run this fit, and continue from it"
+                )
+
+    def _is_found(self, beat: int, number: int) -> bool:
+        return any(one["stimulus"] == number and one["found"] for one in self._sources[beat])
 
     def require_known(self) -> None:
         for beat, sources in enumerate(self._sources):

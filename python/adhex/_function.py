@@ -38,7 +38,9 @@ class Function:
         given = as_job(job)
         self._fit = dict(given.keys.get("fit") or {}) if given.keys.get("kind") == "fit" else None
         checked = prepare(_for_settling(given))[0]
-        self._require_continued_fields(json.loads(checked.continuation())["continued_fields"])
+        continuation = json.loads(checked.continuation())
+        self._require_continued_fields(continuation["continued_fields"])
+        self._continued_sites = {tuple(place) for place in continuation["continued_sources"]}
         self._size: dict[str, Any] = json.loads(checked.describe())
         settled = _settled(given, self._size)
         self._job = with_conductivities(settled, _for_settling(given), self.parameters)

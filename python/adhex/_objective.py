@@ -33,7 +33,7 @@ class Objective(Function):
         super().__init__(job, parameters, cluster)
         self._loss = {} if self._fit is None else _misfit_keys(self._fit)
         if self._fit is not None:
-            FittedSites(job).require_known()
+            FittedSites(job, self._continued_sites).require_known()
         if self._fit is not None and self._fit.get("smoothness") is None:
             logging.getLogger("adhex").warning(_ONLY_THE_MISFIT)
 

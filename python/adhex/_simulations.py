@@ -102,7 +102,7 @@ class Simulation(Function, ABC):
         job = as_job(job)
         super().__init__(job, parameters, cluster)
         if self._fit is not None and self._fit.get("continue_from") is not None:
-            self._job = FittedSites(job).put_into(self._job)
+            self._job = FittedSites(job, self._continued_sites).put_into(self._job)
         self._beats = self._simulated_beats()
         self._passes = _Passes(max(MOST_AT_ONCE // len(self._beats), 1))
         self._backoff = Backoff()

@@ -138,6 +138,7 @@ struct EarlierSource {
 
 struct FitSpec {
   bool misfit_only = false;  ///< See parse_job().
+  bool step_only = false;    ///< Whether nothing is fitted, and the bounds only choose the step.
   fit::Settings settings;
   /// Bounds on the targets of "scale", where it has none itself. Its own then follow from these.
   std::map<std::string, std::array<double, 2>> target_bounds;

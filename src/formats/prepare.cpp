@@ -286,7 +286,7 @@ class Preparation {
       problem.beats.push_back(beat.finish(problem, notes));
     }
     if (file_.kind == JobKind::fit) settle_fit(file_, beats_, job_, notes);
-    const std::set<SourcePlace> continued = settle_sources(file_, beats_, job_);
+    const std::set<SourcePlace> continued = settle_sources(file_, beats_, job_, notes);
     if (file_.kind == JobKind::fit) settle_coarse_grid(file_, shelf_, mask_, job_, notes);
     measure_lists();
     hints_.clear();

@@ -107,15 +107,14 @@ std::vector<std::vector<TimedPoint>> shares_of(const BeatSpec& beat,
   return shares;
 }
 
-/// Makes the weights' mean 1, and drops the points that all together have next to no say in the
-/// loss. They could hold any times.
+/// Drops the points that are weighted out, and so could hold any times: by far, or a few by less.
+/// Heavy weights on a region drop nothing. The weights' median becomes 1.
 void keep_telling(std::vector<TimedPoint>& points) {
-  constexpr double least_weight = 0.01;
-  double mean = 0;
-  for (const TimedPoint& point : points) mean += point.weight;
-  mean /= static_cast<double>(points.size());
-  for (TimedPoint& point : points) point.weight /= mean;
-  std::erase_if(points, [](const TimedPoint& point) { return point.weight < least_weight; });
+  const Values weights = values_of(points, &TimedPoint::weight);
+  const double least = std::max(1e-5 * quantile(weights, 0.9), 0.01 * quantile(weights, 0.2));
+  std::erase_if(points, [&](const TimedPoint& point) { return point.weight < least; });
+  const double usual = median(values_of(points, &TimedPoint::weight));
+  for (TimedPoint& point : points) point.weight /= usual;
 }
 
 /// The charge of a sphere over that of the source which takes its place.

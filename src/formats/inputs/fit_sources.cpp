@@ -158,10 +158,24 @@ fit::InsideStart inside_start(const JobFile& file, std::size_t number, const Spr
   return start;
 }
 
+/// A beat with two starts takes each of its sites up in one of them.
+void note_sites_left(const JobFile& file, const std::set<SourcePlace>& continued, Notes& notes) {
+  for (const auto& [place, earlier] : file.fit.continued_sources) {
+    const std::size_t beat = place.first;
+    if (continued.contains(place) || beat >= file.beats.size() || !file.beats[beat].inside.empty())
+      continue;
+    notes.push_back(fmt::format(
+        "fit.continue_from: {} does not take up that fit's site at {} mm, since its own is pinned "
+        "or elsewhere",
+        file.beats[beat].key,
+        describe(Point{earlier.numbers[0], earlier.numbers[1], earlier.numbers[2]})));
+  }
+}
+
 }  // namespace
 
 std::set<SourcePlace> settle_sources(const JobFile& file, const std::list<BeatCutter>& beats,
-                                     Job& job) {
+                                     Job& job, Notes& notes) {
   std::set<SourcePlace> continued;
   if (file.kind != JobKind::fit) return continued;
   std::size_t number = 0;
@@ -173,6 +187,7 @@ std::set<SourcePlace> settle_sources(const JobFile& file, const std::list<BeatCu
     }
     ++number;
   }
+  note_sites_left(file, continued, notes);
   place_sources(fit::first_sources(job.fit), job.problem);
   if (file.fit.misfit_only) job.fit.sources.clear();
   return continued;

@@ -9,6 +9,6 @@ namespace adhex::formats {
 
 /// Once a fit has its beats and its clocks. Returns the sources that go on from an earlier fit.
 std::set<SourcePlace> settle_sources(const JobFile& file, const std::list<BeatCutter>& beats,
-                                     Job& job);
+                                     Job& job, Notes& notes);
 
 }  // namespace adhex::formats

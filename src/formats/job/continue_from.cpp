@@ -140,9 +140,15 @@ void continue_from(const Entry& folder, JobFile& job) {
   }
   if (job.fit.misfit_only) return;
   const auto take = [&](const std::string& parameter, const std::optional<FieldSpec>& guess) {
-    const FieldSpec field = earlier_field(folder, parameter, job.arrays);
+    // A conductivity holds its own grid's error, which only a fit of it can undo.
+    const bool as_velocity = guess && guess->is_velocity && grid &&
+                             job.grid.spacing.value_or(grid->spacing) != grid->spacing &&
+                             std::ranges::count(job.fit.unfitted, parameter) > 0;
+    FieldSpec field =
+        earlier_field(folder, as_velocity ? velocity_names.at(parameter) : parameter, job.arrays);
+    field.is_velocity = as_velocity;
     if (grid) job.arrays.grids[*field.array()] = *grid;
-    job.fit.replaced[*field.array()] = guess;
+    if (!as_velocity) job.fit.replaced[*field.array()] = guess;
     return field;
   };
   Names fields = result ? other_fields_to_take(folder, *result, job) : Names();

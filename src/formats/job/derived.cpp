@@ -8,6 +8,7 @@ JobFile within_bounds(JobFile job) {
   const Json document = Json::parse(job.keys);
   job.kind = JobKind::fit;
   read_fit(Section(Entry(&document, "")), job);
+  job.fit.step_only = true;
   return job;
 }
 

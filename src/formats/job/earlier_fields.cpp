@@ -30,7 +30,7 @@ Hash hash_of_values(const Arrays& arrays, const std::string& name) {
   return hash_in_memory(array->view);
 }
 
-enum class Guess : std::uint8_t { same, other, unknown };
+enum class Guess : std::uint8_t { same, result, other, unknown };
 
 class EarlierFit {
  public:
@@ -45,9 +45,12 @@ class EarlierFit {
   bool took(const std::string& name) const {
     const Json& from = at("/keys/fit/continue_from");
     if (!from.is_string() || moved(name)) return false;
-    return std::ranges::any_of(array_names(from, name), [&](const std::string& array) {
-      return at("/keys/inputs/hashes").contains(array) && written(name) != array;
-    });
+    const auto took_as = [&](const std::string& key) {
+      return std::ranges::any_of(array_names(from, key), [&](const std::string& array) {
+        return at("/keys/inputs/hashes").contains(array) && written(key) != array;
+      });
+    };
+    return took_as(name) || (velocity_names.contains(name) && took_as(velocity_names.at(name)));
   }
 
   /// If its keys are not known, it is taken to have kept the ratio.
@@ -63,7 +66,9 @@ class EarlierFit {
                                ? *job_.fibres
                                : job_.parameters.at(is_fibre ? fibre_names[0] : name);
     if (now.array() != nullptr && !has_array(job_.arrays, *now.array())) return Guess::same;
-    if (now.array() != nullptr && is_its_result(name, *now.array())) return Guess::other;
+    if (now.array() != nullptr &&
+        is_its_result(now.is_velocity ? velocity_names.at(name) : name, *now.array()))
+      return Guess::result;
     if (!at("/keys").is_object()) return Guess::unknown;
     const Json& before = written(now.is_velocity ? velocity_names.at(name) : name);
     if (now.array() != nullptr)
@@ -136,8 +141,8 @@ bool weigh_field(const EarlierFit& earlier, const std::string& name, JobFile& jo
   if (unknown != nullptr && !(unknown->is_factor() && earlier.moved_the_ratio())) return false;
   if (!earlier.moved(name) && !earlier.took(name)) return false;
   const Guess guess = earlier.guess(name);
-  if (guess == Guess::other) {
-    if (unknown == nullptr) job.fit.kept.push_back(name);
+  if (guess == Guess::other || guess == Guess::result) {
+    if (unknown == nullptr || guess == Guess::other) job.fit.kept.push_back(name);
     return false;
   }
   if (unknown != nullptr) {
