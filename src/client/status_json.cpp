@@ -34,7 +34,7 @@ Json iteration_json(const fit::Iteration& iteration) {
 Json recovery_json(const Recovery& recovery) {
   return {{"cause", recovery.cause},
           {"phase", name_of(recovery.position.phase)},
-          {"step", recovery.position.step},
+          {"step", recovery.is_unlocated ? Json() : Json(recovery.position.step)},
           {"saved_evaluation", recovery.saved.evaluation},
           {"saved_beat", recovery.saved.beat},
           {"saved_phase", name_of(recovery.saved.phase)},

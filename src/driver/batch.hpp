@@ -2,13 +2,13 @@
 // so to all else they are one beat on more blocks.
 //
 // A team for which no beat is left repeats the last one, from the same saved pieces, and nothing of
-// it counts. So any number of teams can go on from any save: fewer leave the last beats for a later
-// batch, and more get beats of their own in the next.
+// it counts. So any number of teams can go on from any save: fewer leave the last beats, with their
+// saved step, for a later batch, and more get beats of their own in the next.
 #pragma once
 
 #include <algorithm>
 
-#include "saves/job_state.hpp"
+#include "saves/checkpoint_plan.hpp"
 
 namespace adhex::driver {
 
@@ -16,13 +16,11 @@ struct Batch {
   int first = 0;
   int beats = 1;
 
-  /// The first that the evaluation has not finished. If it is `resumed`, a saved step is part of
-  /// it.
-  static Batch next(const model::Problem& problem, const saves::EvaluationState& evaluation,
-                    int teams, bool resumed) {
-    const auto first = static_cast<int>(evaluation.beats.size());
-    const int left = static_cast<int>(problem.beats.size()) - first;
-    return {first, std::min(teams, resumed ? evaluation.batch_beats : left)};
+  /// With a `rest`, it goes on from a saved step.
+  static Batch from(int first, const model::Problem& problem, int teams,
+                    const saves::CheckpointPlan::Rest* rest) {
+    const int end = rest != nullptr ? rest->beats.end : static_cast<int>(problem.beats.size());
+    return {first, std::min(teams, end - first)};
   }
 
   int end() const { return first + beats; }

@@ -15,6 +15,12 @@ constexpr Duration yield_patience = std::chrono::seconds(10);
 constexpr int limits_until_verdict = 2;
 /// Long enough for a restart or a short cut in the network.
 constexpr Duration least_wait_for_holders = std::chrono::seconds(30);
+/// A slow disk holds up the end of a short beat for no longer.
+constexpr Duration opening_patience = std::chrono::seconds(15);
+/// While a beat's fixed saves come this often, the pacer adds none.
+constexpr Duration timely = std::chrono::seconds(4);
+/// Long enough for what the last record has freed to be deleted.
+constexpr Duration wait_for_room = std::chrono::seconds(4);
 constexpr int most_rounds_planned_at_once = 20'000;
 constexpr double planning_seconds_per_round = 1e-7;
 
@@ -23,6 +29,7 @@ constexpr double planning_seconds_per_round = 1e-7;
 Driver::Work::Work(const Assignment& assignment, saves::CheckpointPlan planned, Duration now)
     : plan(std::move(planned)),
       saves(assignment, plan),
+      fixed(assignment, plan),
       program(assignment, plan, saves),
       recoveries(assignment,
                  {program.planned_cell_steps(), program.evaluation_cell_steps(), plan.cells()},
@@ -90,10 +97,14 @@ void Driver::begin(saves::CheckpointPlan planned) {
   if (work_->plan.saves()) order_.save_plan.every = save_every_rounds(job);
   const auto& progress = assignment_.progress;
   if (progress) saved_effort_ = saves::decode_state(progress->state).earlier_effort;
-  const int depth = std::max(work_->plan.shape(false).depth, work_->plan.shape(true).depth);
-  order_.setup = encode(Setup{job_as_run(job), assignment_.placement,
-                              progress ? progress->manifest : Manifest(), assignment_.silence,
-                              work_->plan.budgets(), saves::sum_length(assignment_, depth)});
+  Setup setup{job_as_run(job),
+              assignment_.placement,
+              progress ? progress->manifest : Manifest(),
+              assignment_.silence,
+              work_->plan.budgets(),
+              saves::sum_length(assignment_, work_->plan.depth())};
+  for (const auto& rest : work_->plan.rests()) setup.saved_beats.push_back(rest.beats);
+  order_.setup = encode(setup);
   run_program();
 }
 
@@ -127,9 +138,12 @@ void Driver::advance() {
       record(std::move(*progress), [this] { yielding_ ? end_epoch({*yielding_}) : advance(); });
     }
   }
+  make_room();
   auto* const* dispatch = std::get_if<Dispatch*>(need_);
   if (auto* const* cotangents = std::get_if<AwaitCotangents*>(need_)) {
     if (work_->saves.shown() && !recording_) pause(**cotangents);
+  } else if (std::holds_alternative<AwaitSaved>(*need_)) {
+    if (!awaits_opening_save()) run_program();
   } else if (dispatch == nullptr) {
     if (work_->saves.kept() && !recording_) run_program();
   } else if (report_.done && report_.stage == order_.stage_number) {
@@ -137,10 +151,22 @@ void Driver::advance() {
     log_.stage_ended(host_.now(), (*dispatch)->stage);
     if (!loaded_) {
       pacer_.saved(*(loaded_ = host_.now()));
+      work_->fixed.link(report_.totals.links);
       work_->recoveries.count(report_.earlier_work);
+      work_->recoveries.locate(host_.now(), report_.earlier_work, work_->plan);
     }
     run_program();
   }
+}
+
+/// A job that waits for room may have taken it itself, with saves that only a later record frees.
+void Driver::make_room() {
+  const bool waits =
+      std::holds_alternative<AwaitKept>(*need_) || std::holds_alternative<AwaitCotangents*>(*need_);
+  if (!waits || !report_.lacks_room || recording_) return crowded_since_.reset();
+  if (!crowded_since_) crowded_since_ = host_.now();
+  if (host_.now() - *crowded_since_ < wait_for_room) return;
+  if (auto progress = work_->saves.make_room()) record(std::move(*progress), [] {});
 }
 
 void Driver::pause(AwaitCotangents& need) {
@@ -161,7 +187,9 @@ void Driver::run_program() {
   if (need_ == nullptr) return finish();
   if (work_->saves.exhausted()) yield("the epoch has run out of numbers for its saves");
   auto* const* dispatch = std::get_if<Dispatch*>(need_);
+  if (std::holds_alternative<AwaitSaved>(*need_)) work_->fixed.end_beat(host_.now(), report_);
   if (dispatch == nullptr) return advance();
+  fix_saves();
   order_.stage = encode((*dispatch)->stage);
   order_.stage_number = (*dispatch)->stage.number;
   root_.send(order_);
@@ -174,8 +202,8 @@ void Driver::record(Progress progress, const Callback& then) {
   saves::JobState state = saves::decode_state(progress.state);
   state.earlier_effort = earlier_effort();
   state.standing = standing();
-  state.segments = work_->plan.shape(work_->saves.resumed()).segments;
-  state.depth = work_->plan.shape(work_->saves.resumed()).depth;
+  state.segments = work_->saves.schedule().shape.segments;
+  state.depth = work_->saves.schedule().shape.depth;
   progress.state = saves::encode_state(state);
   leadership_.note(assignment_.id, epoch(), work_->program.awake());
   const Duration asked = host_.now();
@@ -190,14 +218,52 @@ void Driver::record(Progress progress, const Callback& then) {
   }));
 }
 
-void Driver::pace_saves() {
-  const auto first_save = work_->saves.first_save();
-  if (!work_->plan.saves() || !first_save || report_.stage != order_.stage_number) return;
-  if (order_.save_plan.every != 0 && !yielding_) return;
+bool Driver::saves_steps() const {
+  // No step can be recorded before what is kept, which must not lose its room to one.
+  return !report_.lacks_room && (work_->plan.saves() || (work_->plan.can_save() && yielding_));
+}
+
+void Driver::fix_saves() {
+  const saves::SaveTracker& saves = work_->saves;
+  const auto first_save = saves.first_save();
+  if (!first_save || std::exchange(first_save_, *first_save) == *first_save) return;
   sweep::SavePlan& plan = order_.save_plan;
-  const bool resumed = work_->saves.resumed();
-  const saves::SavePacer::Beat beat{work_->plan.shape(resumed).segments, *first_save,
-                                    work_->plan.work(resumed)};
+  plan.owed.clear();
+  const Duration now = host_.now();
+  const auto ticks = work_->fixed.begin_beat(now, report_, saves.schedule(), saves.reverses());
+  if (saves_steps() && plan.every == 0) {
+    for (const int tick : ticks) plan.owed.push_back(last_fixed_save_ = *first_save + tick);
+  }
+  const int rounds = assignment_.job.problem.rounds();
+  const bool saves_by_itself = plan.every != 0 && plan.every < rounds && !yielding_;
+  if (!saves_steps() || saves_by_itself || rounds <= saves::opening_tick || report_.writing) return;
+  const bool after_fault = !assignment_.interruptions.empty() && saves.last_number() == 0;
+  const Duration unsaved = now - std::max(last_record_, opened_.value_or(started_));
+  const bool is_due =
+      yielding_ || (after_fault && !opened_) || work_->fixed.is_overdue(unsaved, report_);
+  if (!is_due || !saves.has_unsaved_beats() || saves.rest() != nullptr) return;
+  plan.owed.push_back(opening_save_ = *first_save + saves::opening_tick);
+  pacer_.saved(*(opened_ = now));
+}
+
+/// One that is neither being written nor recorded has failed.
+bool Driver::awaits_opening_save() const {
+  return opening_save_ > std::max(first_save_, work_->saves.last_number()) &&
+         (report_.writing || recording_) && host_.now() - opened_.value() < opening_patience;
+}
+
+void Driver::pace_saves() {
+  if (report_.lacks_room) order_.save_plan = {};
+  if (!report_.lacks_room && work_->plan.saves())
+    order_.save_plan.every = save_every_rounds(assignment_.job);
+  const auto first_save = work_->saves.first_save();
+  if (!saves_steps() || !first_save || report_.stage != order_.stage_number) return;
+  if (order_.save_plan.every != 0 && !yielding_) return;
+  if (last_fixed_save_ > *first_save + report_.slowest_tick && host_.now() - last_record_ < timely)
+    pacer_.saved(host_.now());
+  sweep::SavePlan& plan = order_.save_plan;
+  const saves::CheckpointPlan::Schedule& schedule = work_->saves.schedule();
+  const saves::SavePacer::Beat beat{schedule.shape.segments, *first_save, schedule.work};
   const std::uint32_t last =
       std::exchange(plan.next, pacer_.plan(host_.now(), beat, report_, order_.recorded));
   // Teams share no ghosts, so one may be several saves behind another.
@@ -338,7 +404,8 @@ void Driver::yield(const std::string& cause) {
   if (yielding_) return;
   yielding_ = cause;
   const Duration patience = std::max(yield_patience, 2 * (host_.now() - last_record_));
-  yield_by_ = host_.now() + (loaded_ && work_->plan.saves() ? patience : Duration());
+  yield_by_ =
+      host_.now() + (loaded_ && assignment_.job.resources.save_every != 0 ? patience : Duration());
   pacer_.hurry();
 }
 

@@ -7,7 +7,7 @@
 #include "protocol/branches.hpp"
 #include "recovery/epoch_log.hpp"
 #include "recovery/recoveries.hpp"
-#include "saves/save_pacer.hpp"
+#include "saves/fixed_saves.hpp"
 
 namespace adhex::driver {
 
@@ -30,6 +30,7 @@ class Driver {
     Work(const Assignment& assignment, saves::CheckpointPlan planned, Duration now);
     saves::CheckpointPlan plan;
     saves::SaveTracker saves;
+    saves::FixedSaves fixed;
     Program program;
     recovery::Recoveries recoveries;
   };
@@ -40,6 +41,7 @@ class Driver {
   void begin(saves::CheckpointPlan planned);
   void tick();
   void advance();
+  void make_room();
   void pause(AwaitCotangents& need);
   void run_program();
   void finish();
@@ -48,6 +50,9 @@ class Driver {
   double seconds_to_wait_for_holders() const;
   void handle(const Fault& fault);
   void wait_for_piece(const Fault& fault);
+  bool saves_steps() const;
+  void fix_saves();
+  bool awaits_opening_save() const;
   void pace_saves();
   void record(Progress progress, const Callback& then);
   /// The record may free what the program would go on to name, so that stops at once.
@@ -72,6 +77,11 @@ class Driver {
   Effort saved_effort_;  ///< Of the epochs up to the save from which this one began.
   const Need* need_ = nullptr;
 
+  std::uint32_t first_save_ = 0;  ///< Of the last beat that began.
+  std::uint32_t last_fixed_save_ = 0;
+  std::uint32_t opening_save_ = 0;  ///< The last that was ordered, and when.
+  std::optional<Duration> opened_;
+
   bool recording_ = false;
   bool paused_ = false;
   bool ending_ = false;  ///< With the record that has been asked for.
@@ -83,6 +93,7 @@ class Driver {
   Duration yield_by_{};
   std::optional<Duration> silent_since_;
   std::optional<Duration> missing_since_;
+  std::optional<Duration> crowded_since_;
 
   Duration started_;
   Duration last_record_;

@@ -71,7 +71,7 @@ Routine Program::stage(TeamOps ops, sweep::Totals& totals, int first_tick) {
 /// The sums begin with the coarse grid's.
 Routine Program::dispatch(TeamOps ops, sweep::PackedTotals& totals, int first_tick) {
   Dispatch dispatch;
-  dispatch.stage = {++stages_, std::move(ops), first_tick};
+  dispatch.stage = {++stages_, std::move(ops), first_tick, position_};
   co_await port_.ask(&dispatch);
   totals = std::move(dispatch.totals);
   PackedSums sums = totals.coarse_sums;
@@ -102,7 +102,8 @@ Routine Program::load() {
 }
 
 Batch Program::batch() const {
-  return Batch::next(problem_, state_.evaluation, plan_.teams(), saves_.resumed());
+  const auto first = static_cast<int>(state_.evaluation.beats.size());
+  return Batch::from(first, problem_, plan_.teams(), saves_.rest());
 }
 
 sweep::Names Program::readout_names(std::size_t beats) const {
@@ -175,34 +176,14 @@ void Program::plan_ahead(bool reverse) {
 }
 
 void Program::plan_evaluation(bool reverse) {
-  const std::uint64_t whole_batch = plan_.cell_steps(false, reverse);
-  const auto batches_from = [this](int beat) {
-    return (problem_.beats.size() - beat + plan_.teams() - 1) / plan_.teams();
-  };
-  whole_evaluation_ = whole_batch * batches_from(0);
-  planned_ +=
-      plan_.cell_steps(saves_.resumed(), reverse) + batches_from(batch().end()) * whole_batch;
-}
-
-double Program::fraction_done(std::uint64_t cell_steps) const {
-  const auto done = static_cast<double>(cell_steps);
-  if (assignment_.job.kind == JobKind::verify) {
-    // Two gradients, the tangent run, and the Taylor test's two forward runs for each variable.
-    const std::uint64_t beat = 2 * plan_.cell_steps(false, true) +
-                               (1 + 2 * variables().size()) * plan_.cell_steps(false, false);
-    return done / static_cast<double>(beat * problem_.beats.size());
+  const std::uint64_t whole_batch = plan_.cell_steps(plan_.whole(), reverse);
+  whole_evaluation_ = whole_batch * ((problem_.beats.size() + plan_.teams() - 1) / plan_.teams());
+  planned_ += plan_.cell_steps(saves_.schedule(), reverse);
+  for (int beat = batch().end(); beat < std::ssize(problem_.beats);) {
+    const CheckpointPlan::Rest* rest = saves_.rest_of(beat);
+    planned_ += rest != nullptr ? plan_.cell_steps(rest->schedule, reverse) : whole_batch;
+    beat = Batch::from(beat, problem_, plan_.teams(), rest).end();
   }
-  const double left =
-      std::max(static_cast<double>(planned_) - done, 0.0) / static_cast<double>(whole_evaluation_);
-  const int evaluations =
-      assignment_.job.kind == JobKind::fit ? assignment_.job.fit.iterations + 1 : 1;
-  const double of_search = (iterations_done() + 1 - left) / evaluations;
-  const auto starts =
-      static_cast<double>(std::min<std::size_t>(assignment_.job.fit.inside.size(), 2) + 1);
-  const double searches = assignment_.job.fit.members + starts;
-  const auto tried = static_cast<double>(state_.contest ? state_.contest->tried.size() : 0);
-  if (!state_.ending) return (tried + of_search) / searches;
-  return (ending().members + starts + (optimiser_ ? std::min(of_search, 1.0) : 0)) / searches;
 }
 
 Digest Program::digest_of(const sweep::Totals& sealed, const Outcome& outcome) {

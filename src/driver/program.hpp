@@ -27,12 +27,14 @@ struct Dispatch {
 };
 /// Answer once SaveTracker::kept().
 struct AwaitKept {};
+/// Answer once the save with which the beat began, if any, is recorded or has failed.
+struct AwaitSaved {};
 /// Once SaveTracker::shown(), hand out `shown`, and answer with the true cotangents.
 struct AwaitCotangents {
   Outcome shown;
   Inputs cotangents;
 };
-using Need = std::variant<Dispatch*, AwaitKept, AwaitCotangents*>;
+using Need = std::variant<Dispatch*, AwaitKept, AwaitSaved, AwaitCotangents*>;
 
 class Program {
  public:
@@ -92,6 +94,11 @@ class Program {
   Batch batch() const;
   Progress point() const;
   double misfit() const;
+
+  // In program_fraction.cpp. `run` is the finished part of the present evaluation.
+  double fraction_of_search(double run) const;
+  double fraction_of_fit(double run) const;
+  double fraction_of_verify(std::uint64_t cell_steps) const;
 
   // In program_beats.cpp.
   /// One forward or gradient evaluation, after `ops`. Leaves its beats in beats_.
@@ -166,7 +173,10 @@ class Program {
   fit::Trust trust() const;
   sweep::Rerecord probing(int beat, double total_weight) const;
   Routine probe_exactly(bool restored);
-  Routine probe_coarsely(Ops& ops);
+  /// The kept registers with the sums over the finished probes.
+  sweep::Names summed_squares() const;
+  Routine coarsen_fitted(Ops& ops);
+  Routine probe_coarsely(bool restored, Ops& ops);
   Routine add_probe(Ops& ops);
   bool is_heart() const;
   /// Whether its regions and all else that it fits are more than its points.
@@ -218,6 +228,11 @@ class Program {
 
   // In program_verify.cpp.
   Routine verify();
+  saves::Verification& verification() { return state_.verification.value(); }
+  /// The registers that its next runs need.
+  sweep::Names kept_in_verify();
+  Routine recall_verification();
+  Routine commit_verification();
   Routine verify_exchange(bool integers);
   /// Runs densely, and keeps the outputs.
   Routine keep_dense_run(bool observed);
@@ -230,11 +245,15 @@ class Program {
   };
   std::map<std::string, Compared> compared_outputs(bool observed) const;
   Routine direct_sources(bool observed);
-  /// Gives each variable's gradient times its direction.
-  Routine verify_tangent(bool observed, Values& slopes);
+  /// The job's own run, and the direction along which the others test it.
+  Routine verify_run(bool observed);
+  Routine verify_tangent(bool observed);
   Routine verify_transpose();
-  Routine verify_taylor(double loss, Values slopes);
-  Routine compare_differences(sweep::Names moved, double slope, double noise, Check& check);
+  Routine verify_taylor(double loss);
+  /// `runs` counts the Taylor test's. One that an earlier epoch has made is not made again.
+  Routine shifted_misfit(sweep::Names moved, double shift, std::size_t& runs, double& found);
+  Routine compare_differences(sweep::Names moved, double slope, double noise, std::size_t& runs,
+                              Check& check);
   void append_dots_with_direction(Ops& ops) const;
 
   const Assignment& assignment_;
@@ -242,6 +261,7 @@ class Program {
   const CheckpointPlan& plan_;
   SaveTracker& saves_;
   JobState state_;
+  saves::Verification verified_before_ = state_.verification.value_or(saves::Verification());
   std::unique_ptr<fit::Optimiser> optimiser_;
   std::optional<CoarsePlan> coarse_;  ///< While there are coarse blocks.
   std::vector<BeatState> beats_;

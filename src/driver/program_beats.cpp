@@ -27,6 +27,7 @@ Routine Program::evaluate(Ops ops, bool reverse, double shift, sweep::Names shif
   co_await prepare(std::move(ops), reverse, std::move(op));
   while (state_.evaluation.beats.size() < problem_.beats.size()) co_await run_batch(reverse);
   state_.receipt.add(state_.evaluation.receipt);
+  state_.dense_reruns += state_.evaluation.dense_reruns;
   beats_ = std::exchange(state_.evaluation, {}).beats;
   ++state_.evaluations;
 }
@@ -57,7 +58,8 @@ Routine Program::run_batch(bool reverse) {
   if (needs_dense_rerun(now, measured, reverse)) {
     TeamOps discard(plan_.teams(), Ops{sweep::Settle{false}});
     co_await stage(std::move(discard), measured, problem_.rounds());
-    planned_ += plan_.cell_steps(false, false);
+    planned_ += plan_.cell_steps(plan_.whole(), false);
+    co_await port_.ask(AwaitSaved());
     saves_.repeat_beat();
     co_return;
   }
@@ -79,6 +81,7 @@ Routine Program::run_batch(bool reverse) {
     ops[0].emplace(ops[0].begin(), saves_.show(readout_names(problem_.beats.size())));
   sweep::Totals totals;
   co_await stage(std::move(ops), totals, std::max(tick, problem_.rounds()));
+  co_await port_.ask(AwaitSaved());
   saves_.end_beat(now.end() == std::ssize(problem_.beats));
   state_.evaluation.receipt.add(totals.receipt);
   for (int team = 0; team < now.beats; ++team) {
@@ -118,20 +121,21 @@ Awake Program::awake_in_bands() const {
 /// the last bits of its own do not count.
 bool Program::needs_dense_rerun(const Batch& batch, const sweep::Totals& measured, bool reverse) {
   const bool returns_gradient = reverse && assignment_.job.kind != JobKind::fit;
-  const std::uint32_t before = state_.dense_reruns;
+  saves::EvaluationState& evaluation = state_.evaluation;
+  const std::uint32_t before = evaluation.dense_reruns;
   for (int team = 0; team < batch.beats; ++team) {
     const model::Beat& beat = problem_.beats[batch.first + team];
     const double residual = final_residual(beat, sums_of(measured, team));
     const bool fails = measured.bands.at(team).failures > 0 ||
                        (returns_gradient && model::is_too_near_a_fit(problem_, beat, residual));
-    if (fails && state_.evaluation.dense.insert(batch.first + team).second) ++state_.dense_reruns;
+    if (fails && evaluation.dense.insert(batch.first + team).second) ++evaluation.dense_reruns;
   }
-  return state_.dense_reruns > before;
+  return evaluation.dense_reruns > before;
 }
 
 /// Also opens the batch's saves.
 Program::TeamOps Program::forward_ops(const Batch& batch, bool reverse) {
-  sweep::Forward forward = saves_.begin_beat(point(), carried(reverse), reverse);
+  sweep::Forward forward = saves_.begin_beat(point(), batch.end(), carried(reverse), reverse);
   forward.phases = phases_of(problem_);
   forward.shown = assignment_.pause == Pause::wanted;
   TeamOps ops;

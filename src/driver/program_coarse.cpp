@@ -15,7 +15,7 @@ Routine Program::coarsen() {
   Ops ops{sweep::SurveyCoarse{coarsening}};
   sweep::Totals totals;
   co_await stage(std::move(ops), totals, saves_.first_tick());
-  const CoarsePlan& plan = coarse_.emplace(assignment_, totals.sums, plan_.shape(false));
+  const CoarsePlan& plan = coarse_.emplace(assignment_, totals.sums, plan_.whole().shape);
   ops = {sweep::Coarsen{coarsening, plan.problem.blocks, plan.hosts}};
   co_await stage(std::move(ops), totals, saves_.first_tick());
 }

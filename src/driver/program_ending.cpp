@@ -130,9 +130,7 @@ sweep::Names Program::kept_in_ending() {
   sweep::Names names = fitted_registers();
   std::ranges::transform(names, names.begin(), sweep::fitted_name);
   if (!ending().has_trust) {
-    for (const fit::Unknown& unknown : settings.unknowns) {
-      if (ending().probes > 0) names.push_back(fit::Trust::squares_name(unknown, ending().probes));
-    }
+    std::ranges::copy(summed_squares(), std::back_inserter(names));
     return names;
   }
   std::ranges::copy(fit::trust_names(settings), std::back_inserter(names));

@@ -15,7 +15,7 @@ int Program::iterations_done() const {
 
 bool Program::starts_with_gradient() const {
   const fit::Settings& settings = assignment_.job.fit;
-  if (state_.ending && state_.optimiser.empty()) return !ending().has_trust;
+  if (state_.ending && state_.optimiser.empty()) return !ending().has_trust && !probes().coarse;
   if (state_.optimiser.empty()) return !settings.coarse && !settings.planted;
   const Then then = fit::make_optimiser(started_settings(), state_.optimiser)->ask().then;
   return settings.coarse ? then == Then::evaluate : then != Then::finish;
@@ -46,6 +46,8 @@ Routine Program::recall_kept() {
   const auto is_coarse = [](const std::string& name) {
     return sweep::Item::named(name).kind == sweep::Item::Kind::coarse;
   };
+  // The trust makes its own coarse grid.
+  if (state_.ending && !ending().has_trust) std::erase_if(recall.registers, is_coarse);
   if (std::ranges::any_of(recall.registers, is_coarse)) co_await coarsen();
   Ops ops{std::move(recall)};
   if (assignment_.job.fit.planted)

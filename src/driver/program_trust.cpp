@@ -1,6 +1,7 @@
 // A fit's trust, once its search has ended. See fit/trust.hpp.
 //
-// An exact probe is an evaluation like any other, and is saved like one. Coarse probes are not.
+// An exact probe is an evaluation like any other, and is saved like one. A coarse one is saved
+// before it begins.
 #include <algorithm>
 #include <cmath>
 
@@ -11,6 +12,7 @@
 #include "driver/verdict.hpp"
 #include "fit/coarse_grid.hpp"
 #include "fit/objective.hpp"
+#include "fit/registers.hpp"
 #include "fit/smoother.hpp"
 
 namespace adhex::driver {
@@ -90,16 +92,40 @@ Routine Program::probe_exactly(bool restored) {
   co_await add_up(std::move(ops), none);
 }
 
-/// Leaves in `ops` what is still to do, which ends on the coarse grid.
-Routine Program::probe_coarsely(Ops& ops) {
-  position_ = {state_.evaluations, 0, Phase::coarse};
+sweep::Names Program::summed_squares() const {
+  sweep::Names names;
+  if (ending().probes == 0) return names;
+  for (const fit::Unknown& unknown : assignment_.job.fit.unknowns) {
+    names.push_back((probes().coarse ? fit::coarse_prefix : "") +
+                    fit::Trust::squares_name(unknown, ending().probes));
+  }
+  return names;
+}
+
+/// Makes the coarse grid from the fitted fields and sources, whatever this epoch has run before.
+Routine Program::coarsen_fitted(Ops& ops) {
+  ops.insert(ops.end(), {sweep::Prepare{state_.evaluations - 1}, sweep::Settle{false}});
+  sweep::Totals totals;
+  co_await stage(std::exchange(ops, {}), totals);
   co_await coarsen();
+  ops.emplace_back(sweep::Recall{summed_squares()});
   for (const std::string& name : differentiated()) ops.emplace_back(sweep::Restrict{name});
   ops.emplace_back(sweep::OnGrid{true});
   add_fitted_sources(ops);
-  ops.emplace_back(sweep::Prepare{state_.evaluations});
-  while (ending().probes < probes().count) {
-    const fit::Request anchoring{.pass = -1, .anchors = ending().probes == 0};
+  ops.insert(ops.end(), {sweep::Prepare{state_.evaluations}, sweep::OnGrid{false}});
+}
+
+/// Leaves in `ops` what is still to do, which ends on the coarse grid. Each epoch anchors the
+/// recordings, but the receipt has only the first probe's anchoring.
+Routine Program::probe_coarsely(bool restored, Ops& ops) {
+  position_ = {state_.evaluations, 0, Phase::coarse};
+  plan_ahead(false);
+  if (!restored) co_await commit(ops);
+  co_await coarsen_fitted(ops);
+  for (const int first = ending().probes; ending().probes < probes().count;) {
+    const fit::Request anchoring{.pass = -1, .anchors = ending().probes == first};
+    if (!anchoring.anchors) co_await commit(ops);
+    ops.emplace_back(sweep::OnGrid{true});
     for (int beat = 0; beat < std::ssize(problem_.beats); ++beat) {
       add_coarse_forward(anchoring, beat, ops);
       sweep::Rerecord recording = probing(beat, 1);
@@ -113,7 +139,11 @@ Routine Program::probe_coarsely(Ops& ops) {
              sweep::Reverse{pull_name(0)}};
     }
     co_await add_probe(ops);
+    ops.insert(ops.end(), {sweep::OnGrid{false}, sweep::Settle{first == 0}});
+    Values none;
+    co_await add_up(std::exchange(ops, {}), none);
   }
+  ops.emplace_back(sweep::OnGrid{true});
 }
 
 bool Program::is_heart() const {
@@ -202,7 +232,7 @@ Routine Program::find_trust(bool restored) {
   Ops ops;
   add_fitted(ops);
   beats_ = ending().beats;
-  if (planned.coarse) co_await probe_coarsely(ops);
+  if (planned.coarse) co_await probe_coarsely(restored, ops);
   co_await add_nearness(ops);
   fit::AnyOps rating;
   trust().add_rating(planned.count, rating);

@@ -1,6 +1,6 @@
 // `verify`: the inner-product tests of the exchange and of the whole linearised run, the gradient
 // against the tangent run, a Taylor test, and a job that sleeps against a dense run. L is the map
-// from a change of the parameters to the change of the readouts.
+// from a change of the parameters to the change of the readouts. It is saved between its runs.
 #include <algorithm>
 #include <cmath>
 
@@ -11,6 +11,8 @@
 
 namespace adhex::driver {
 namespace {
+
+using Next = saves::Verification::Next;
 
 constexpr double promised = 1e-12;
 
@@ -69,29 +71,83 @@ double noise_of(const model::Problem& problem, double loss, double slope) {
 }  // namespace
 
 Routine Program::verify() {
-  co_await verify_exchange(true);
-  co_await verify_exchange(false);
   const bool observed = std::ranges::any_of(problem_.beats, &model::Beat::observed);
-  if (problem_.sleeps) co_await keep_dense_run(observed);
+  if (state_.verification) {
+    co_await recall_verification();
+  } else {
+    state_.verification.emplace().next = problem_.sleeps ? Next::dense_run : Next::run;
+    co_await verify_exchange(true);
+    co_await verify_exchange(false);
+  }
+  for (Next& next = verification().next; next != Next::differences;) {
+    if (next == Next::dense_run) co_await keep_dense_run(observed);
+    if (next == Next::run) co_await verify_run(observed);
+    if (next == Next::tangent) co_await verify_tangent(observed);
+    if (next == Next::transpose) co_await verify_transpose();
+    next = static_cast<Next>(static_cast<int>(next) + 1);
+    co_await commit_verification();
+  }
+  beats_ = verification().beats;
+  outcome_.loss = misfit();
+  if (observed) co_await verify_taylor(outcome_.loss);
+  beats_ = verification().beats;
+  outcome_.checks = verification().checks;
+  outcome_.digest.add(Digest::key("loss"), 0, outcome_.loss);
+}
+
+sweep::Names Program::kept_in_verify() {
+  const bool observed = std::ranges::any_of(problem_.beats, &model::Beat::observed);
+  const Next next = verification().next;
+  sweep::Names names;
+  if (next == Next::run) {
+    for (const auto& [check, compared] : compared_outputs(observed))
+      std::ranges::transform(compared.names, std::back_inserter(names), dense_name);
+    return names;
+  }
+  std::ranges::transform(variables(), std::back_inserter(names), sweep::direction_name);
+  if (has_sources(problem_)) names.emplace_back(model::sources_name);
+  for (int beat = 0; beat < std::ssize(problem_.beats); ++beat) {
+    if (next == Next::tangent && observed) names.push_back(pull_name(beat));
+    if (next == Next::transpose) names.push_back(change_name(beat));
+  }
+  return names;
+}
+
+/// Nothing is lost without it, so it waits for no disk.
+Routine Program::commit_verification() {
+  if (assignment_.job.resources.save_every == 0 || !saves_.kept()) co_return;
+  Ops ops{saves_.keep(kept_in_verify(), point())};
+  sweep::Totals totals;
+  co_await stage(std::move(ops), totals);
+}
+
+/// The tangent run and its transpose have the parameters of the run before them.
+Routine Program::recall_verification() {
+  Ops ops{sweep::Prepare{state_.evaluations - 1}, sweep::Settle{false},
+          sweep::Recall{kept_in_verify()}};
+  sweep::Totals totals;
+  co_await stage(std::move(ops), totals);
+}
+
+Routine Program::verify_run(bool observed) {
   Routine run = observed ? evaluate_within_bound() : evaluate(Ops(), false);
   co_await run;
   if (problem_.sleeps) co_await verify_band(observed);
-  const std::vector<BeatState> beats = beats_;
-  outcome_.loss = misfit();
-  Values slopes;
+  verification().beats = beats_;
   co_await direct_sources(observed);
-  co_await verify_tangent(observed, slopes);
-  co_await verify_transpose();
-  if (observed) co_await verify_taylor(outcome_.loss, slopes);
-  beats_ = beats;
-  outcome_.digest.add(Digest::key("loss"), 0, outcome_.loss);
+  Ops ops{sweep::Direct{}};
+  if (observed) append_dots_with_direction(ops);
+  sweep::Totals totals;
+  co_await stage(std::move(ops), totals);
+  verification().slopes = values_of(totals.sums);
+  verification().slope = total(totals.sums);
 }
 
 Routine Program::verify_exchange(bool integers) {
   Ops ops{sweep::TestExchange{integers}, sweep::Settle{}};
   sweep::Totals totals;
   co_await stage(std::move(ops), totals);
-  outcome_.checks.push_back(agreement(
+  verification().checks.push_back(agreement(
       integers ? "exchange: <L x, y> = <x, L^T y> on integers" : "exchange: <L x, y> = <x, L^T y>",
       totals.sums[0].value(), totals.sums[1].value(), integers ? 0 : promised));
 }
@@ -130,8 +186,8 @@ Routine Program::verify_band(bool observed) {
     }
     sweep::Totals totals;
     co_await stage(std::move(ops), totals);
-    outcome_.checks.push_back(closeness("band = dense run: " + check, totals,
-                                        compared.is_gradient ? tolerance : promised));
+    verification().checks.push_back(closeness("band = dense run: " + check, totals,
+                                              compared.is_gradient ? tolerance : promised));
   }
 }
 
@@ -158,23 +214,21 @@ void Program::append_dots_with_direction(Ops& ops) const {
   }
 }
 
-Routine Program::verify_tangent(bool observed, Values& slopes) {
+Routine Program::verify_tangent(bool observed) {
   const int beats = static_cast<int>(problem_.beats.size());
-  Ops ops{sweep::Direct{}};
+  Ops ops;
   for (int beat = 0; beat < beats; ++beat) {
-    ops.emplace_back(sweep::Tangent{beat, change_name(beat), beats_[beat].outcome.ran_densely});
+    ops.emplace_back(
+        sweep::Tangent{beat, change_name(beat), verification().beats[beat].outcome.ran_densely});
     if (observed) ops.emplace_back(sweep::Dot{pull_name(beat), change_name(beat)});
   }
-  if (observed) append_dots_with_direction(ops);
   ops.emplace_back(sweep::Settle{});
   sweep::Totals totals;
   co_await stage(std::move(ops), totals);
   if (!observed) co_return;
-  const std::span<const ExactSum> sums = totals.sums;
-  for (const ExactSum& sum : sums.subspan(beats)) slopes.push_back(sum.value());
-  const double slope = total(sums.subspan(beats));
-  outcome_.checks.push_back(of_derivatives(agreement("gradient times direction = tangent run",
-                                                     slope, total(sums.first(beats)), promised)));
+  verification().checks.push_back(
+      of_derivatives(agreement("gradient times direction = tangent run", verification().slope,
+                               total(totals.sums), promised)));
 }
 
 Routine Program::verify_transpose() {
@@ -182,10 +236,10 @@ Routine Program::verify_transpose() {
   Ops ops;
   for (int beat = 0; beat < beats; ++beat) {
     ops.emplace_back(sweep::Forward{.beat = beat,
-                                    .shape = plan_.shape(false),
+                                    .shape = plan_.whole().shape,
                                     .reversed = true,
                                     .first_save = 1,
-                                    .dense = beats_[beat].outcome.ran_densely});
+                                    .dense = verification().beats[beat].outcome.ran_densely});
     ops.emplace_back(sweep::Reverse{change_name(beat)});
     ops.emplace_back(sweep::Dot{change_name(beat), change_name(beat)});
   }
@@ -194,14 +248,26 @@ Routine Program::verify_transpose() {
   sweep::Totals totals;
   co_await stage(std::move(ops), totals);
   const std::span<const ExactSum> sums = totals.sums;
-  outcome_.checks.push_back(
+  verification().checks.push_back(
       of_derivatives(agreement("whole run: <L x, y> = <x, L^T y>", total(sums.first(beats)),
                                total(sums.subspan(beats)), promised)));
 }
 
+Routine Program::shifted_misfit(sweep::Names moved, double shift, std::size_t& runs,
+                                double& found) {
+  Values& misfits = verification().shifted_misfits;
+  if (runs == misfits.size()) {
+    co_await evaluate(Ops(), false, shift, std::move(moved));
+    misfits.push_back(misfit());
+    co_await commit_verification();
+  }
+  found = misfits[runs++];
+}
+
 /// A kink of the loss spoils the difference of one step, and a wrong gradient those of all. So
 /// `check` is the first that agrees, or else the closest.
-Routine Program::compare_differences(sweep::Names moved, double slope, double noise, Check& check) {
+Routine Program::compare_differences(sweep::Names moved, double slope, double noise,
+                                     std::size_t& runs, Check& check) {
   constexpr double share = 1e-5;
   static constexpr std::array factors{1.0, 0.1, 10.0, 0.3, 3.0, 0.01};
   // A loss that has overflowed must fail the check, and not make the step NaN.
@@ -209,10 +275,11 @@ Routine Program::compare_differences(sweep::Names moved, double slope, double no
   const double usual = slope == 0 || std::isnan(wanted) ? 1e-6 : std::clamp(wanted, 1e-6, 1e-4);
   for (const double factor : factors) {
     const double step = factor * usual;
-    co_await evaluate(Ops(), false, step, moved);
-    const double above = misfit();
-    co_await evaluate(Ops(), false, -step, moved);
-    const double difference = (above - misfit()) / (2 * step);
+    double above = 0;
+    double below = 0;
+    co_await shifted_misfit(moved, step, runs, above);
+    co_await shifted_misfit(moved, -step, runs, below);
+    const double difference = (above - below) / (2 * step);
     const double size = std::max({std::abs(slope), std::abs(difference), 1e-300});
     Check found = agreement({}, difference, slope, std::max(share, noise / step / size));
     if (factor == factors.front() || found.passed || found.error < check.error)
@@ -223,10 +290,10 @@ Routine Program::compare_differences(sweep::Names moved, double slope, double no
 
 /// Each array moves by itself, or one with a small share of the slope would go unseen. The check
 /// is of the first that fails, or else of the one with the largest slope.
-Routine Program::verify_taylor(double loss, Values slopes) {
+Routine Program::verify_taylor(double loss) {
   std::map<std::string, std::pair<sweep::Names, double>> arrays;
   double all = 0;
-  auto slope = slopes.begin();
+  auto slope = verification().slopes.begin();
   for (const std::string& name : variables()) {
     auto& [names, sum] = arrays[model::array_of(name)];
     names.push_back(name);
@@ -234,14 +301,16 @@ Routine Program::verify_taylor(double loss, Values slopes) {
     all += *slope++;
   }
   std::optional<Check> told;
+  std::size_t runs = 0;
   for (const auto& [array, part] : arrays) {
     Check check;
-    co_await compare_differences(part.first, part.second, noise_of(problem_, loss, all), check);
+    co_await compare_differences(part.first, part.second, noise_of(problem_, loss, all), runs,
+                                 check);
     check.name = "Taylor: finite difference = gradient times direction, by " + array;
     if (!told || !check.passed || std::abs(check.right) > std::abs(told->right)) told = check;
     if (!check.passed) break;
   }
-  if (told) outcome_.checks.push_back(of_derivatives(*told));
+  if (told) verification().checks.push_back(of_derivatives(*told));
 }
 
 }  // namespace adhex::driver

@@ -46,6 +46,8 @@ std::vector<std::string> trust_names(const Settings& settings) {
   return names;
 }
 
+int probes_after(int gradients) { return std::max(paid_for(gradients), 1); }
+
 Probes probes_for(std::span<const Iteration> history) {
   if (history.empty()) return {1};
   int runs = 0;

@@ -30,6 +30,8 @@ struct Probes {
 
 /// As many as an eighth of the fit's own gradients pay for, and one at least.
 Probes probes_for(std::span<const Iteration> history);
+/// How many exact ones follow a search of so many gradients.
+int probes_after(int gradients);
 
 /// A probe's residuals are so small that its gradient is this times that of the log-likelihood.
 /// They are not so small that a time stamp rounds them away.

@@ -138,13 +138,10 @@ class Leader::Parts {
     return life;
   }
 
-  /// An epoch that began on one machine saves nothing. A fit loses at most an iteration by
-  /// beginning another; any other job would lose all its work, so it runs on.
+  /// An epoch that began on one machine saves only to give way to another.
   void start_saving() {
     for (auto& [id, live] : job_table_.live()) {
-      if (live.job.kind == JobKind::fit && live.can_yield()) {
-        epochs_.yield(live, "a second machine has joined, so it can save");
-      }
+      if (live.can_yield()) epochs_.yield(live, "a second machine has joined, so it can save");
     }
   }
 

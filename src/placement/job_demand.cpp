@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "fit/trust.hpp"
 #include "model/equation.hpp"
 #include "protocol/cost_model.hpp"
 #include "protocol/recomputation.hpp"
@@ -60,7 +61,10 @@ Awake awake_in_teams(const Demand& demand, int teams) {
 }  // namespace
 
 double evaluations(const Job& job) {
-  if (job.kind == JobKind::fit) return 1.2 * job.fit.iterations + 1;
+  if (job.kind == JobKind::fit) {
+    const double search = 1.2 * job.fit.iterations + 1;
+    return search * (1 + job.fit.members) + fit::probes_after(job.fit.iterations);
+  }
   return job.kind == JobKind::verify ? 4 : 1;
 }
 

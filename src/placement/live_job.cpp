@@ -34,6 +34,11 @@ bool LiveJob::avoids(const NodeName& node) const {
 std::vector<ItemId> LiveJob::saved_items() const {
   std::vector<ItemId> items = progress ? progress->manifest.items : std::vector<ItemId>();
   if (held) items.insert(items.end(), held->manifest.items.begin(), held->manifest.items.end());
+  for (const std::optional<Progress>* save : {&progress, &held}) {
+    if (!save->has_value()) continue;
+    for (const SavedBeats& beats : (*save)->left_over)
+      items.insert(items.end(), beats.manifest.items.begin(), beats.manifest.items.end());
+  }
   if (!run.shown) return items;
   const std::set<ItemId> named(items.begin(), items.end());
   std::ranges::copy_if(run.shown->items, std::back_inserter(items),

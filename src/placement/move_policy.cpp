@@ -36,6 +36,14 @@ void MovePolicy::follow(Duration now, Epoch epoch, const Standing& standing) {
 
 void MovePolicy::advance(const Standing& standing) {
   const bool next_evaluation = standing.position.evaluation > position_.evaluation;
+  // A job that has gone back, or runs a beat again, can gain by a move too. But what a move itself
+  // has set it back is part of that move's cost.
+  const bool computes = standing.cell_steps_left && standing.position.phase != Phase::loading;
+  if (computes && !(last_move_ && last_move_->under_way) && !next_evaluation &&
+      standing.fraction_done < furthest_) {
+    furthest_ = standing.fraction_done;
+    position_ = standing.position;
+  }
   if (standing.fraction_done <= furthest_ && !next_evaluation) return;
   if (!next_evaluation) now_.progress += standing.fraction_done - furthest_;
   if (next_evaluation) {

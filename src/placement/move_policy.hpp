@@ -63,10 +63,10 @@ class MovePolicy {
   void note_move(int wariness, double rate);
 
   double evaluations_;
-  /// Progress counts parts of the job, and never falls: work that is done again adds nothing.
+  /// Progress counts parts of the job, and never falls. Work that a move undid adds nothing.
   Moment now_;
   Duration advanced_{};  ///< When it last grew.
-  double furthest_ = 0;  ///< The greatest fraction_done in this evaluation.
+  double furthest_ = 0;  ///< The fraction_done beyond which it does.
   Position position_;
   Epoch epoch_ = 0;
   std::optional<Moment> began_;  ///< The present evaluation, if it did in this epoch.

@@ -13,6 +13,14 @@ Fault Fault::hang_on(const NodeName& node) {
           .hung = true};
 }
 
+void EpochWork::merge(const EpochWork& other) {
+  cell_steps += other.cell_steps;
+  cells += other.cells;
+  if (std::pair(other.stage, other.tick) < std::pair(stage, tick))
+    std::tie(stage, position, tick) = std::tie(other.stage, other.position, other.tick);
+  seconds_ago = std::min(seconds_ago, other.seconds_ago);
+}
+
 void Report::merge(const Report& other) {
   done = done && other.done && stage == other.stage;
   stage = std::min(stage, other.stage);
@@ -32,6 +40,7 @@ void Report::merge(const Report& other) {
   drop_unsaved_items();
   save_seconds = std::max(save_seconds, other.save_seconds);
   writing = writing || other.writing;
+  lacks_room = lacks_room || other.lacks_room;
   effort.add(other.effort);
   paces.insert(paces.end(), other.paces.begin(), other.paces.end());
   silences.insert(silences.end(), other.silences.begin(), other.silences.end());
@@ -39,10 +48,8 @@ void Report::merge(const Report& other) {
   if (!stuck) stuck = other.stuck;
   if (note.empty()) note = other.note;
   for (const EpochWork& work : other.earlier_work) {
-    auto own = std::ranges::find(earlier_work, work.epoch, &EpochWork::epoch);
-    if (own == earlier_work.end()) own = earlier_work.insert(own, {work.epoch});
-    own->cell_steps += work.cell_steps;
-    own->cells += work.cells;
+    const auto own = std::ranges::find(earlier_work, work.epoch, &EpochWork::epoch);
+    own == earlier_work.end() ? earlier_work.push_back(work) : own->merge(work);
   }
 }
 

@@ -25,8 +25,9 @@ struct Setup {
   Manifest saved;  ///< What it can fetch.
   Duration silence{};
   std::vector<schedule::Budget> budgets;  ///< For each node. Empty if it only loads.
-  std::uint8_t sum_length = 0;  ///< Of the `sum` in the names of the pieces that it writes.
-  ADHEX_FIELDS(job, placement, saved, silence, budgets, sum_length)
+  std::uint8_t sum_length = 0;          ///< Of the `sum` in the names of the pieces that it writes.
+  std::vector<SavedBeats> saved_beats;  ///< Whose passes it can go on with.
+  ADHEX_FIELDS(job, placement, saved, silence, budgets, sum_length, saved_beats)
 };
 
 /// The ops that every block runs before the driver hears from all of them.
@@ -34,7 +35,8 @@ struct Stage {
   std::uint32_t number = 0;     ///< From 1.
   std::vector<sweep::Ops> ops;  ///< For each team.
   int first_tick = 0;
-  ADHEX_FIELDS(number, ops, first_tick)
+  Position position;  ///< Without the step.
+  ADHEX_FIELDS(number, ops, first_tick, position)
 };
 
 struct Order {
@@ -84,7 +86,15 @@ struct EpochWork {
   Epoch epoch = 0;
   std::uint64_t cell_steps = 0;  ///< As Effort::dense_cell_steps.
   std::uint64_t cells = 0;
-  ADHEX_FIELDS(epoch, cell_steps, cells)
+  /// Of the slowest.
+  std::uint32_t stage = 0;
+  Position position;
+  int tick = 0;
+  double seconds_ago = 0;  ///< Since any of them last got further.
+  ADHEX_FIELDS(epoch, cell_steps, cells, stage, position, tick, seconds_ago)
+
+  Duration stood_since{};  ///< The same, on their own node's clock.
+  void merge(const EpochWork& other);
 };
 
 /// The pieces of one item that some blocks have written.
@@ -116,8 +126,10 @@ struct Report {
   std::vector<EpochWork> earlier_work;  ///< In the first stage: one for each epoch.
   WrittenItems written;           ///< After the last recorded save, and up to the last of `saves`.
   std::optional<NodeName> stuck;  ///< As in a Standing.
+  bool lacks_room = false;        ///< For a piece that must be written.
   ADHEX_FIELDS(job, epoch, stage, done, totals, slowest_tick, fastest_tick, saves, save_seconds,
-               effort, paces, silences, fault, note, writing, earlier_work, written, stuck)
+               effort, paces, silences, fault, note, writing, earlier_work, written, stuck,
+               lacks_room)
 
   void merge(const Report& other);
   void drop_unsaved_items();

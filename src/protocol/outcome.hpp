@@ -9,6 +9,7 @@
 
 #include "fit/screen.hpp"
 #include "protocol/piece.hpp"
+#include "schedule/segments.hpp"
 #include "sweep/receipt.hpp"
 
 namespace adhex {
@@ -80,7 +81,8 @@ struct Recovery {
   std::uint64_t redone_cell_steps = 0;
   /// How many blocks went back to `saved`. Results of 0.1.0 don't say.
   std::optional<std::uint32_t> replayed_blocks;
-  ADHEX_FIELDS(cause, position, saved, seconds, redone_cell_steps, replayed_blocks)
+  bool is_unlocated = false;  ///< All who knew `position` were lost, so it is only the least.
+  ADHEX_FIELDS(cause, position, saved, seconds, redone_cell_steps, replayed_blocks, is_unlocated)
 };
 
 /// An array of a result: for each block, an owned vector.
@@ -88,6 +90,19 @@ struct Output {
   std::string name;  ///< As in the result's folder: "activation_0", "grad_sigma_l", "sigma_l".
   std::string item;  ///< Its name in the manifest.
   ADHEX_FIELDS(name, item)
+};
+
+/// Beats that were saved side by side in the midst of their passes.
+struct SavedBeats {
+  int first = 0;
+  int end = 0;
+  Position at;  ///< Its phase and step.
+  std::optional<schedule::Segments> segments;
+  int depth = 0;      ///< How many checkpoints their saves were planned to hold.
+  Manifest manifest;  ///< Of the passes alone, and with every epoch in `first_beats`.
+  ADHEX_FIELDS(first, end, at, segments, depth, manifest)
+
+  bool has(int beat) const { return first <= beat && beat < end; }
 };
 
 /// A save. All its pieces are on two machines before it is recorded.
@@ -103,7 +118,10 @@ struct Progress {
   Bytes state;  ///< The driver's own.
   /// It goes back behind the last save, whose pieces may yet return. The leader holds that one.
   bool holds_last = false;
-  ADHEX_FIELDS(epoch, save, position, manifest, history, preview, recoveries, state, holds_last)
+  /// Later beats of the evaluation, for which there were too few teams. Their items are needed too.
+  std::vector<SavedBeats> left_over;
+  ADHEX_FIELDS(epoch, save, position, manifest, history, preview, recoveries, state, holds_last,
+               left_over)
 };
 
 /// How far a beat's fronts came. See BeatOutcome.

@@ -86,7 +86,10 @@ struct Manifest {
   std::vector<ItemId> items;
   std::map<Epoch, Placement> placements;
   std::map<std::string, ItemSums> sums;  ///< By the item's name.
-  ADHEX_FIELDS(items, placements, sums)
+  /// For the items of a pass that an epoch wrote: the beat that its first team ran, unless that is
+  /// the save's first beat too.
+  std::map<Epoch, int> first_beats;
+  ADHEX_FIELDS(items, placements, sums, first_beats)
 
   /// Null if there is none of this name.
   const ItemId* find(std::string_view name) const;

@@ -8,6 +8,17 @@ constexpr Duration between_looks = 2s;
 /// draw it to one save for ever.
 constexpr int most_returns = 3;
 
+/// With those of the beats that it has left over, or the job would return to the same lack.
+std::vector<std::pair<const Manifest*, const ItemId*>> items_of(const Progress& save) {
+  std::vector<std::pair<const Manifest*, const ItemId*>> items;
+  const auto add = [&](const Manifest& manifest) {
+    for (const ItemId& item : manifest.items) items.emplace_back(&manifest, &item);
+  };
+  add(save.manifest);
+  for (const SavedBeats& beats : save.left_over) add(beats.manifest);
+  return items;
+}
+
 }  // namespace
 
 HeldSaves::HeldSaves(Host& host, control::LocalServices& services, queues::JobTable& job_table,
@@ -26,7 +37,7 @@ void HeldSaves::tick() {
     if (holder(id) == nullptr) search = {{live.held->epoch, live.held->save}};
     if (search.returns >= most_returns) continue;
     search.looking = true;
-    look(id, live.held->manifest.items.size());
+    look(id, items_of(*live.held).size());
   }
 }
 
@@ -53,9 +64,9 @@ void HeldSaves::look(JobId id, std::size_t left) {
     ++search.next;
     host_.after({}, lifetime_.bind([this, id, left] { look(id, left - 1); }));
   };
-  const Manifest& manifest = live->held.value().manifest;
-  const ItemId& item = manifest.items[search.next % manifest.items.size()];
-  services_.find_lost(pieces_of(manifest, item, live->job), lifetime_.bind(found));
+  const auto items = items_of(live->held.value());
+  const auto [manifest, item] = items[search.next % items.size()];
+  services_.find_lost(pieces_of(*manifest, *item, live->job), lifetime_.bind(found));
 }
 
 }  // namespace adhex::recovery

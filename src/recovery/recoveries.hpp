@@ -5,6 +5,7 @@
 #include <map>
 
 #include "protocol/orders.hpp"
+#include "saves/checkpoint_plan.hpp"
 
 namespace adhex::recovery {
 
@@ -23,6 +24,9 @@ class Recoveries {
   /// The leader's last word of an epoch is older than its end. The nodes that are left know how
   /// far they came, and the lost ones can't have been far from them.
   void count(const std::vector<EpochWork>& of_survivors);
+  /// They also know where and when an epoch stopped whose leader was lost with it.
+  void locate(Duration now, const std::vector<EpochWork>& of_survivors,
+              const saves::CheckpointPlan& plan);
   /// Ends the recoveries that the job has made up, once its blocks are loaded and at `position`.
   /// This epoch's `effort` until then tells how much of what it redid was awake.
   void time(Duration now, const Effort& effort, const std::optional<Position>& position);
@@ -34,6 +38,8 @@ class Recoveries {
   const Effort& ended_effort() const { return effort_; }
 
  private:
+  void take_back(std::uint64_t cell_steps);
+
   const Assignment& assignment_;
   Amounts amounts_;
   std::vector<Recovery> all_;

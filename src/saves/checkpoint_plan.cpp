@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/codec.hpp"
+#include "protocol/limits.hpp"
 #include "saves/job_state.hpp"
 #include "saves/room.hpp"
 #include "sweep/saves.hpp"
@@ -15,12 +17,15 @@ constexpr double price_of_slack = 1.25;
 /// With fewer, those in the slots may all be of the rounds in which a block is awake.
 constexpr double least_slots_for_a_segment = 0.7;
 
+constexpr std::size_t most_left_over_bytes = 2 * limits::mebibyte;
+
 using Schedule = CheckpointPlan::Schedule;
 
 std::optional<Schedule> plan(const schedule::Limits& limits,
                              const schedule::Resumption& from = {}) {
   const auto shape = schedule::choose_shape(limits, from);
-  return shape ? std::optional(Schedule{*shape, schedule::work_of(*shape, from)}) : std::nullopt;
+  return shape ? std::optional(Schedule{*shape, schedule::work_of(*shape, from), from})
+               : std::nullopt;
 }
 
 bool samples_the_beat(const schedule::Shape& shape) {
@@ -36,29 +41,65 @@ Schedule plan_with_slack(const Room& room, bool by_the_band) {
   return takes_it ? *safe : tight;
 }
 
+/// Those of the save itself, and those that it has left over.
+std::vector<SavedBeats> saved_beats_of(const Progress& progress, const JobState& state) {
+  std::vector<SavedBeats> all = progress.left_over;
+  std::vector<std::string> names;
+  for (const ItemId& id : progress.manifest.items) {
+    if (sweep::Item::named(id.name).is_of_sweep()) names.push_back(id.name);
+  }
+  if (names.empty()) return all;
+  const int first = progress.position.beat;
+  Manifest manifest = progress.manifest.only(names);
+  manifest.first_beats = progress.manifest.first_beats;
+  for (const ItemId& id : manifest.items) manifest.first_beats.try_emplace(id.epoch, first);
+  all.insert(all.begin(), {first, first + state.evaluation.batch_beats, progress.position,
+                           state.segments, state.depth, std::move(manifest)});
+  return all;
+}
+
+/// Every record names the beats that are left over, and must not grow too large by them.
+void fit_in_records(std::vector<SavedBeats>& all, int first, int teams) {
+  std::size_t bytes = 0;
+  for (const SavedBeats& beats : all) bytes += encode(beats).size();
+  if (bytes <= most_left_over_bytes) return;
+  std::erase_if(all, [&](const SavedBeats& beats) { return !beats.has(first); });
+  for (SavedBeats& beats : all) beats.end = std::min(beats.end, first + teams);
+}
+
+std::vector<int> checkpoints_in(const Manifest& manifest) {
+  std::vector<int> rounds;
+  for (const ItemId& id : manifest.items) {
+    const auto item = sweep::Item::named(id.name);
+    if (item.kind == sweep::Item::Kind::state) rounds.push_back(item.number);
+  }
+  std::ranges::sort(rounds);
+  return rounds;
+}
+
 }  // namespace
 
 CheckpointPlan::CheckpointPlan(const Assignment& assignment)
     : problem_(assignment.job.problem),
       teams_(assignment.placement.teams(problem_.blocks.size())),
-      saves_(!assignment.single_machine && assignment.job.kind != JobKind::verify &&
-             assignment.job.resources.save_every != 0) {
+      can_save_(assignment.job.kind != JobKind::verify && assignment.job.resources.save_every != 0),
+      saves_(can_save_ && !assignment.single_machine) {
   for (const model::BlockInfo& block : problem_.blocks) cells_ += block.cells * teams_;
-  if (const auto& progress = assignment.progress) {
-    resumption_.tick = tick_of(progress->position);
-    for (const ItemId& id : progress->manifest.items) {
-      const auto item = sweep::Item::named(id.name);
-      if (item.kind == sweep::Item::Kind::state) resumption_.checkpoints.push_back(item.number);
-    }
-    std::ranges::sort(resumption_.checkpoints);
-  }
   Room room = room_of(assignment, saves_);
   budgets_ = room.limits.budgets;
   largest_state_ = room.largest_state;
-  whole_ = rest_ = {{room.limits.preferred}};
+  whole_ = {{room.limits.preferred}};
+  const JobState saved = decode_state(assignment.progress ? assignment.progress->state : Bytes());
+  if (assignment.progress) {
+    std::vector<SavedBeats> all = saved_beats_of(*assignment.progress, saved);
+    fit_in_records(all, assignment.progress->position.beat, teams_);
+    for (SavedBeats& beats : all) {
+      const schedule::Resumption from{tick_of(beats.at), checkpoints_in(beats.manifest)};
+      rests_.push_back({std::move(beats), {whole_.shape, {}, from}});
+    }
+  }
   if (assignment.job.kind == JobKind::forward) return;
   whole_ = plan_with_slack(room, false);
-  const JobState saved = decode_state(assignment.progress ? assignment.progress->state : Bytes());
   const double size = checkpoint_share(assignment.job);
   if (whole_.work.advances_again && size < 1 && !saved.has_large_checkpoints) {
     Room banded = room_of(assignment, saves_, size);
@@ -68,19 +109,26 @@ CheckpointPlan::CheckpointPlan(const Assignment& assignment)
       room = std::move(banded);
     }
   }
-  rest_ = whole_;
-  if (resumption_.tick == 0) return;
-  room.limits.preferred = saved.segments.value_or(room.limits.preferred);
-  // The saved checkpoints lie where that depth wanted them. With less they would use it all up, and
-  // leave the rest of the beat one slot.
-  room.limits.most_checkpoints = std::max(room.limits.most_checkpoints, saved.depth);
-  rest_ = plan(room.limits, resumption_).value();
+  for (auto& [beats, rest] : rests_) {
+    schedule::Limits limits = room.limits;
+    limits.preferred = beats.segments.value_or(limits.preferred);
+    // The saved checkpoints lie where that depth wanted them. With less they would use it all up,
+    // and leave the rest of the beat one slot.
+    limits.most_checkpoints = std::max(limits.most_checkpoints, beats.depth);
+    rest = plan(limits, rest.from).value();
+  }
 }
 
-std::uint64_t CheckpointPlan::cell_steps(bool resumed, bool reverse) const {
+int CheckpointPlan::depth() const {
+  int most = whole_.shape.depth;
+  for (const Rest& rest : rests_) most = std::max(most, rest.schedule.shape.depth);
+  return most;
+}
+
+std::uint64_t CheckpointPlan::cell_steps(const Schedule& schedule, bool reverse) const {
   const int rounds = problem_.rounds();
-  const int tick = resumed ? resumption_.tick : 0;
-  const std::uint64_t total = reverse ? work(resumed).rounds + std::min(rounds, 2 * rounds - tick)
+  const int tick = schedule.from.tick;
+  const std::uint64_t total = reverse ? schedule.work.rounds + std::min(rounds, 2 * rounds - tick)
                                       : rounds - std::min(tick, rounds);
   const double steps_per_round = static_cast<double>(problem_.steps) / rounds;
   return static_cast<std::uint64_t>(static_cast<double>(total) * steps_per_round) * cells_;

@@ -20,16 +20,21 @@ class CheckpointPlan {
   struct Schedule {
     schedule::Shape shape;
     schedule::Work work;
+    schedule::Resumption from;
+  };
+  struct Rest {
+    SavedBeats beats;
+    Schedule schedule;
   };
 
   /// Throws a refusal, with the numbers, if some node's blocks can't fit its memory.
   explicit CheckpointPlan(const Assignment& assignment);
 
-  /// Where the beat that the epoch starts in goes on from.
-  const schedule::Resumption& resumption() const { return resumption_; }
-  /// Of that beat if it is `resumed`, and otherwise of a whole one.
-  const schedule::Shape& shape(bool resumed) const { return (resumed ? rest_ : whole_).shape; }
-  const schedule::Work& work(bool resumed) const { return (resumed ? rest_ : whole_).work; }
+  const Schedule& whole() const { return whole_; }
+  /// What is left of the beats that go on from a saved step, in their order.
+  const std::vector<Rest>& rests() const { return rests_; }
+  /// The most checkpoints that any of them saves.
+  int depth() const;
 
   const std::vector<schedule::Budget>& budgets() const { return budgets_; }
   std::uint64_t cells() const { return cells_; }
@@ -37,12 +42,14 @@ class CheckpointPlan {
 
   /// Whether steps are saved at all.
   bool saves() const { return saves_; }
+  /// On one machine, a step is saved only for the job to go on in another epoch.
+  bool can_save() const { return can_save_; }
 
   /// A guess at how long the largest node takes to save.
   double save_seconds() const { return static_cast<double>(largest_state_) * cost::per_saved_byte; }
 
   /// The cell-steps of a batch, or of what is left of it, recomputation included.
-  std::uint64_t cell_steps(bool resumed, bool reverse) const;
+  std::uint64_t cell_steps(const Schedule& schedule, bool reverse) const;
 
   int tick_of(const Position& position) const;
   /// Sets the phase and the step.
@@ -53,11 +60,11 @@ class CheckpointPlan {
   int teams_;
   std::uint64_t cells_ = 0;  ///< Of all teams.
   std::uint64_t largest_state_ = 0;
+  bool can_save_;
   bool saves_;
-  schedule::Resumption resumption_;
   std::vector<schedule::Budget> budgets_;
   Schedule whole_;
-  Schedule rest_;
+  std::vector<Rest> rests_;
 };
 
 /// Orders the places in a job.

@@ -36,7 +36,8 @@ struct EvaluationState {
   sweep::Receipt receipt;
   int batch_beats = 1;  ///< How many run side by side, after `beats`.
   std::set<int> dense;  ///< The beats that run with every tile awake, though the problem sleeps.
-  ADHEX_FIELDS(prepared, beats, receipt, batch_beats, dense)
+  std::uint32_t dense_reruns = 0;  ///< They count for the job once the evaluation has ended.
+  ADHEX_FIELDS(prepared, beats, receipt, batch_beats, dense, dense_reruns)
 };
 
 /// A fit whose search has ended, while it finds its trust and its error bars.
@@ -64,6 +65,18 @@ struct Contest {
   ADHEX_FIELDS(tried, best, set_aside)
 };
 
+/// What `verify` has found in the runs that it has finished.
+struct Verification {
+  enum class Next : std::uint8_t { dense_run, run, tangent, transpose, differences };
+  Next next = Next::dense_run;
+  std::vector<Check> checks;
+  std::vector<BeatState> beats;  ///< Of the job's own run.
+  Values slopes;                 ///< Each variable's gradient times its direction.
+  double slope = 0;              ///< Their exact sum.
+  Values shifted_misfits;        ///< Of the Taylor test's runs, in their order.
+  ADHEX_FIELDS(next, checks, beats, slopes, slope, shifted_misfits)
+};
+
 struct JobState {
   int evaluations = 0;     ///< Finished ones.
   sweep::Receipt receipt;  ///< Theirs.
@@ -82,9 +95,10 @@ struct JobState {
   /// The job's gradient was too small for its beats to sleep, and is being computed again.
   bool repeats_densely = false;
   std::optional<Contest> contest;  ///< From the end of its first search.
+  std::optional<Verification> verification;
   ADHEX_FIELDS(evaluations, receipt, optimiser, evaluation, earlier_effort, set_aside, segments,
                depth, dense_reruns, has_large_checkpoints, standing, ending, at_guess,
-               repeats_densely, contest)
+               repeats_densely, contest, verification)
 };
 
 Bytes encode_state(const JobState& state);

@@ -90,6 +90,9 @@ Room room_of(const Assignment& assignment, bool saves, double size) {
   const Saved saved(assignment);
   std::vector<schedule::Budget> crowded;
   std::uint64_t checkpoints = saves ? most_checkpoints : job.problem.rounds();
+  // It saves if a second machine joins.
+  if (assignment.single_machine && job.resources.save_every != 0)
+    checkpoints = std::min(checkpoints, most_checkpoints);
   for (std::size_t i = 0; i < loads.size(); ++i) {
     const Share& share = assignment.shares[i];
     Load& load = loads[i];

@@ -42,24 +42,20 @@ void SavePacer::measure(Duration now, std::uint32_t save) {
 }
 
 int SavePacer::soonest_tick(int fastest) const {
-  return next_tick(fastest + 2 + static_cast<int>(peak_rate_ * lead), false);
+  return beat_.next_tick(fastest + 2 + static_cast<int>(peak_rate_ * lead), false);
 }
 
-/// The first from `tick` on that can be saved, or the beat's last. A forward save is `cheap` where
-/// its state is a checkpoint anyway, and a reverse one at a fold, where it is half the size.
-int SavePacer::next_tick(int tick, bool cheap) const {
-  const schedule::Segments& segments = beat_.segments;
+int SavePacer::Beat::next_tick(int tick, bool cheap) const {
   const int last = 2 * segments.rounds;
   const auto is_cheap = [&](int at) {
     return at < segments.rounds ? segments.begins_at(at) : (last - at) % schedule::fold_rounds == 0;
   };
-  while (tick < last && !(is_lossless(segments, beat_.work, tick) && (!cheap || is_cheap(tick))))
-    ++tick;
+  while (tick < last && !(is_lossless(segments, work, tick) && (!cheap || is_cheap(tick)))) ++tick;
   return std::min(tick, last);
 }
 
-int SavePacer::spacing_at(int tick) const {
-  return tick < beat_.segments.rounds ? beat_.segments.length : schedule::fold_rounds;
+int SavePacer::Beat::spacing_at(int tick) const {
+  return tick < segments.rounds ? segments.length : schedule::fold_rounds;
 }
 
 std::optional<int> SavePacer::choose_tick(int fastest, double waited, double interval) const {
@@ -68,12 +64,12 @@ std::optional<int> SavePacer::choose_tick(int fastest, double waited, double int
   const auto due = [&](int at) {
     return waited + (at - fastest) / std::max(ticks_per_second_, 1e-3);
   };
-  const int spacing = spacing_at(tick);
+  const int spacing = beat_.spacing_at(tick);
   const bool cheap =
-      spacing <= wait_for_fold_ * peak_rate_ && next_tick(tick, true) <= tick + 2 * spacing;
-  const int end = next_tick(tick, cheap);
+      spacing <= wait_for_fold_ * peak_rate_ && beat_.next_tick(tick, true) <= tick + 2 * spacing;
+  const int end = beat_.next_tick(tick, cheap);
   const bool early =
-      due(end) < interval && due(next_tick(end + 1, cheap)) < interval + most_stretch;
+      due(end) < interval && due(beat_.next_tick(end + 1, cheap)) < interval + most_stretch;
   return early ? std::nullopt : std::optional(end);
 }
 
@@ -113,7 +109,8 @@ std::uint32_t SavePacer::plan(Duration now, const Beat& beat, const Report& repo
   if (next_ != 0 && !finished && (!reached_ || waited < overdue)) return next_;
   std::optional<int> tick;
   if (wary && !moving_) {
-    tick = next_tick(report.fastest_tick + spacing_at(report.fastest_tick) / 4 + 1, !starved_);
+    tick = beat_.next_tick(report.fastest_tick + beat_.spacing_at(report.fastest_tick) / 4 + 1,
+                           !starved_);
   } else if (ticks_per_second_ > 0) {  // Until then, any tick is likely to be missed.
     tick = choose_tick(report.fastest_tick, waited, interval);
   }

@@ -17,6 +17,13 @@ class SavePacer {
     schedule::Segments segments;
     std::uint32_t first_save = 0;
     schedule::Work work;
+
+    /// The first from `tick` on that can be saved, or the beat's last. A forward save is `cheap`
+    /// where its state is a checkpoint anyway, and a reverse one at a fold, where it is half the
+    /// size.
+    int next_tick(int tick, bool cheap) const;
+    /// Of the cheap ones.
+    int spacing_at(int tick) const;
   };
 
   explicit SavePacer(Duration now) : last_save_(now) {}
@@ -39,8 +46,6 @@ class SavePacer {
  private:
   void measure(Duration now, std::uint32_t save);
   int soonest_tick(int fastest) const;
-  int next_tick(int tick, bool cheap) const;
-  int spacing_at(int tick) const;
   std::optional<int> choose_tick(int fastest, double waited, double interval) const;
 
   Beat beat_;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/planted.hpp"
+#include "saves/fixed_saves.hpp"
 #include "saves/job_state.hpp"
 #include "sweep/saves.hpp"
 
@@ -20,6 +21,17 @@ Role role_of(const std::string& name) {
   return item.is_output() ? Role::carried : Role::kept;
 }
 
+Progress before_beat(Progress progress) {
+  std::vector<std::string> names;
+  for (const ItemId& id : progress.manifest.items) {
+    if (role_of(id.name) > Role::sweep) names.push_back(id.name);
+  }
+  progress.position = {progress.position.evaluation, progress.position.beat};
+  progress.manifest = progress.manifest.only(names);
+  progress.left_over.clear();
+  return progress;
+}
+
 }  // namespace
 
 Progress before_evaluation(Progress progress) {
@@ -27,6 +39,8 @@ Progress before_evaluation(Progress progress) {
   state.evaluation = {};
   progress.state = encode_state(state);
   progress.position = {state.evaluations};
+  progress.left_over.clear();
+  progress.manifest.first_beats.clear();
   std::erase_if(progress.manifest.items,
                 [](const ItemId& id) { return role_of(id.name) != Role::kept; });
   std::erase_if(progress.manifest.sums,
@@ -38,16 +52,41 @@ SaveTracker::SaveTracker(const Assignment& assignment, const CheckpointPlan& pla
     : assignment_(assignment),
       plan_(plan),
       rounds_(assignment.job.problem.rounds()),
-      resumed_(plan.resumption().tick > 0),
       last_(assignment.progress) {
   if (!last_) return;
   for (const ItemId& id : last_->manifest.items) {
     if (role_of(id.name) == Role::kept) kept_[id.name] = id;
     if (role_of(id.name) == Role::carried) carried_[id.name] = id;
+  }
+  take_up(rest_of(last_->position.beat));
+}
+
+const CheckpointPlan::Rest* SaveTracker::rest_of(int beat) const {
+  for (const CheckpointPlan::Rest& rest : plan_.rests()) {
+    if (beat >= unbegun_ && rest.beats.has(beat)) return &rest;
+  }
+  return nullptr;
+}
+
+void SaveTracker::take_up(const CheckpointPlan::Rest* rest) {
+  rest_ = rest;
+  all_samples_.reset();
+  inherited_.clear();
+  if (rest == nullptr) return;
+  for (const ItemId& id : rest->beats.manifest.items) {
     const Item::Kind kind = Item::named(id.name).kind;
     if (kind == Item::Kind::state || kind == Item::Kind::chunk) inherited_[id.name] = id;
     if (kind == Item::Kind::samples && first_tick() > rounds_) all_samples_ = id;
   }
+}
+
+std::vector<SavedBeats> SaveTracker::left_over() const {
+  std::vector<SavedBeats> all;
+  for (const CheckpointPlan::Rest& rest : plan_.rests()) {
+    if (rest.beats.end <= unbegun_) continue;
+    all.emplace_back(rest.beats).first = std::max(rest.beats.first, unbegun_);
+  }
+  return all;
 }
 
 ItemId SaveTracker::item(std::uint32_t save, const std::string& name) const {
@@ -83,6 +122,13 @@ Manifest SaveTracker::manifest_of(const Items& items) const {
   Manifest manifest;
   for (const auto& [name, id] : items) {
     manifest.items.push_back(id);
+    const Manifest* inherited = rest_ != nullptr ? &rest_->beats.manifest : nullptr;
+    if (inherited != nullptr && std::ranges::count(inherited->items, id) > 0) {
+      if (inherited->sums.contains(name)) manifest.sums[name] = inherited->sums.at(name);
+      manifest.placements.try_emplace(id.epoch, inherited->placements.at(id.epoch));
+      manifest.first_beats[id.epoch] = inherited->first_beats.at(id.epoch);
+      continue;
+    }
     manifest.sums[name] = sums_of(id);
     if (manifest.placements.contains(id.epoch)) continue;
     manifest.placements[id.epoch] = id.epoch == assignment_.epoch
@@ -115,15 +161,14 @@ sweep::Keep SaveTracker::show(const sweep::Names& registers) {
 
 bool SaveTracker::kept() const { return !commit_ && is_complete(kept_); }
 
-sweep::Forward SaveTracker::begin_beat(const Progress& point, const sweep::Names& carried,
+sweep::Forward SaveTracker::begin_beat(const Progress& point, int end, const sweep::Names& carried,
                                        bool reverse) {
-  sweep::Forward op{.from = resumed_ ? plan_.resumption() : schedule::Resumption(),
-                    .shape = plan_.shape(resumed_),
-                    .reversed = reverse,
-                    .first_save = next_};
+  unbegun_ = std::max(unbegun_, end);
+  sweep::Forward op{
+      .from = schedule().from, .shape = schedule().shape, .reversed = reverse, .first_save = next_};
   ADHEX_CHECK(!goes_back(plan_.at_tick(point.position, op.from.tick)));
   next_ += 2 * rounds_ + 1;
-  beat_ = {point, op.first_save};
+  beat_ = {point, end, op.first_save};
   if (reverse) beat_->cursor.emplace(op.shape, op.from);
   for (const std::string& name : carried) {
     if (carried_.try_emplace(name, item(op.first_save, name)).second) op.carried.push_back(name);
@@ -139,14 +184,12 @@ void SaveTracker::end_beat(bool last) {
     const bool changes = Item::named(entry.first).kind == Item::Kind::gradient;
     return changes || recorded == nullptr || *recorded != entry.second || last;
   });
-  beat_.reset();
-  all_samples_.reset();
-  inherited_.clear();
-  resumed_ = false;
+  take_up(rest_of(std::exchange(beat_, std::nullopt).value().end));
 }
 
 void SaveTracker::repeat_beat() {
   end_beat(false);
+  take_up(nullptr);
   repeated_from_ = next_;
 }
 
@@ -175,9 +218,21 @@ std::vector<schedule::Checkpoint> SaveTracker::checkpoints_at(int tick) {
   return beat.cursor->saved_at(round);
 }
 
-SaveTracker::Items SaveTracker::items_at(int tick) {
+bool SaveTracker::has_unsaved_beats() const {
+  const Position& now = beat_.value().point.position;
+  const Position saved = last_ ? last_->position : Position();
+  return now.beat > 0 &&
+         std::pair(saved.evaluation, saved.beat) < std::pair(now.evaluation, now.beat);
+}
+
+SaveTracker::Items SaveTracker::items_at_start() const {
   Items items = kept_;
   items.insert(carried_.begin(), carried_.end());
+  return items;
+}
+
+SaveTracker::Items SaveTracker::items_at(int tick) {
+  Items items = items_at_start();
   const std::uint32_t save = beat_->first_save + tick;
   if (tick < rounds_) {
     items[sweep::samples_item] = item(save, sweep::samples_item);
@@ -197,13 +252,23 @@ SaveTracker::Items SaveTracker::items_at(int tick) {
   return items;
 }
 
+bool SaveTracker::is_recorded(const ItemId& id) const {
+  const auto names_it = [&](const Manifest& manifest) {
+    return std::ranges::count(manifest.items, id) > 0;
+  };
+  return last_ && (names_it(last_->manifest) ||
+                   std::ranges::any_of(last_->left_over, names_it, &SavedBeats::manifest));
+}
+
 /// A record frees every item up to its number that it does not name, so no later one may name it.
 void SaveTracker::check_follows_last(const Progress& next) const {
   ADHEX_CHECK(!goes_back(next.position));
   for (const ItemId& id : next.manifest.items) {
     const bool is_new = id.epoch == assignment_.epoch && id.save > last_number();
-    const ItemId* recorded = last_ && !is_new ? last_->manifest.find(id.name) : nullptr;
-    ADHEX_CHECK(is_new ? id.save <= next.save : recorded != nullptr && *recorded == id);
+    ADHEX_CHECK(is_new ? id.save <= next.save : is_recorded(id));
+  }
+  for (const SavedBeats& beats : next.left_over) {
+    for (const ItemId& id : beats.manifest.items) ADHEX_CHECK(is_recorded(id));
   }
 }
 
@@ -217,8 +282,14 @@ std::optional<Progress> SaveTracker::next_record() {
     const int tick = static_cast<int>(latest - beat_->first_save);
     Progress progress = beat_->point;
     progress.save = latest;
-    progress.position = plan_.at_tick(progress.position, tick);
-    progress.manifest = manifest_of(items_at(tick));
+    // In a beat of one segment, the opening save holds nothing but the beats before.
+    const bool of_start =
+        tick == opening_tick && !is_lossless(schedule().shape.segments, schedule().work, tick);
+    if (!of_start) progress.position = plan_.at_tick(progress.position, tick);
+    progress.manifest = manifest_of(of_start ? items_at_start() : items_at(tick));
+    std::erase_if(progress.manifest.first_beats,
+                  [&](const auto& of) { return of.second == progress.position.beat; });
+    progress.left_over = left_over();
     check_follows_last(progress);
     return progress;
   }
@@ -234,7 +305,29 @@ void SaveTracker::recorded(const Progress& progress) {
   if (commit_ && commit_->save <= progress.save) commit_.reset();
 }
 
-bool SaveTracker::is_precious(const std::string& item) const { return role_of(item) == Role::kept; }
+bool SaveTracker::is_precious(const std::string& item) const {
+  return role_of(item) == Role::kept && assignment_.job.kind != JobKind::verify;
+}
+
+/// The beat's checkpoints go first, and then the beats before it.
+std::optional<Progress> SaveTracker::make_room() {
+  std::optional<std::uint32_t> waiting;
+  for (const Items* items : {&kept_, &shown_}) {
+    for (const auto& [name, id] : *items) {
+      if (id.epoch == assignment_.epoch && id.save > last_number())
+        waiting = std::min(waiting.value_or(id.save), id.save);
+    }
+  }
+  if (!waiting || *waiting <= last_number() + 1) return std::nullopt;
+  const Progress last = last_.value_or(Progress());
+  const auto is_carried = [](const ItemId& id) { return role_of(id.name) == Role::carried; };
+  const bool keeps_beats =
+      *waiting > last_number() + 2 && std::ranges::any_of(last.manifest.items, is_carried);
+  Progress progress = keeps_beats ? before_beat(last) : before_evaluation(last);
+  progress.save = *waiting - (keeps_beats ? 2 : 1);
+  progress.holds_last = false;
+  return progress;
+}
 
 Progress SaveTracker::last_again() {
   Progress progress = last_.value_or(Progress());
@@ -247,10 +340,10 @@ Progress SaveTracker::fallback(const std::string& item) {
   Progress progress = *last_;
   const std::string start = sweep::state_item(plan_.tick_of(progress.position));
   const Role role = item == start ? Role::sweep : role_of(item);
-  Items items;
+  std::vector<std::string> names;
   for (const ItemId& id : progress.manifest.items) {
     if (role_of(id.name) > role || (role == Role::checkpoint && id.name == start))
-      items[id.name] = id;
+      names.push_back(id.name);
   }
   JobState state = decode_state(progress.state);
   if (role >= Role::sweep) progress.position = {state.evaluations, progress.position.beat};
@@ -264,7 +357,9 @@ Progress SaveTracker::fallback(const std::string& item) {
   }
   progress.save = next_++;
   progress.holds_last = role != Role::kept;
-  progress.manifest = manifest_of(items);
+  progress.manifest = last_->manifest.only(names);
+  if (role == Role::checkpoint) progress.manifest.first_beats = last_->manifest.first_beats;
+  progress.left_over.clear();  // The item may be theirs.
   progress.state = encode_state(state);
   return progress;
 }

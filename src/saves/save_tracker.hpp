@@ -39,18 +39,28 @@ class SaveTracker {
   bool shown() const { return is_complete(shown_); }
   Manifest shown_manifest() const { return manifest_of(shown_); }
 
-  /// Whether the beat that is open, or is next, goes on from a saved step.
-  bool resumed() const { return resumed_; }
-  int first_tick() const { return resumed_ ? plan_.resumption().tick : 0; }
+  /// If the beat that is open, or is next, goes on from a saved step: what is left of it.
+  const CheckpointPlan::Rest* rest() const { return rest_; }
+  /// The same of a later beat of the evaluation.
+  const CheckpointPlan::Rest* rest_of(int beat) const;
+  const CheckpointPlan::Schedule& schedule() const {
+    return rest_ != nullptr ? rest_->schedule : plan_.whole();
+  }
+  int first_tick() const { return schedule().from.tick; }
 
-  /// Opens the saves of a beat, whose start is `point`. Returns its op, for the first team.
-  sweep::Forward begin_beat(const Progress& point, const sweep::Names& carried, bool reverse);
+  /// Opens the saves of the beats from `point` to `end`. Returns their op, for the first team.
+  sweep::Forward begin_beat(const Progress& point, int end, const sweep::Names& carried,
+                            bool reverse);
   /// With `last`, the evaluation ends too.
   void end_beat(bool last);
   /// Ends the beat, so that it can begin again in another way.
   void repeat_beat();
   /// The number of the save at tick 0, while a beat is open.
   std::optional<std::uint32_t> first_save() const;
+  /// Of the open beat.
+  bool reverses() const { return beat_.value().cursor.has_value(); }
+  /// Whether the evaluation has finished beats before the open one that no record has.
+  bool has_unsaved_beats() const;
   /// Whether the epoch is running out of numbers for its saves.
   bool exhausted() const { return next_ > (1U << 31); }
 
@@ -59,6 +69,9 @@ class SaveTracker {
   std::optional<Progress> next_record();
   /// The last record, less all that depends on the missing `item`.
   Progress fallback(const std::string& item);
+  /// The last record less some of its evaluation's work, under a number below that of all that
+  /// is still to be kept or shown. Nothing if there is no such number left.
+  std::optional<Progress> make_room();
   /// The last record, or the job's start, under a new number. The epoch must end with it.
   Progress last_again();
   /// Whether the item can't be recomputed from a fit's last iteration.
@@ -73,6 +86,7 @@ class SaveTracker {
   using Items = std::map<std::string, ItemId>;
   struct Beat {
     Progress point;
+    int end;
     std::uint32_t first_save;
     /// The blocks' own, as far as the last save. A forward pass that is not reversed has none.
     std::optional<schedule::Cursor> cursor;
@@ -83,16 +97,22 @@ class SaveTracker {
   bool is_complete(const Items& items) const;
   ItemSums sums_of(const ItemId& id) const;
   Manifest manifest_of(const Items& items) const;
+  void take_up(const CheckpointPlan::Rest* rest);
+  std::vector<SavedBeats> left_over() const;
+  bool is_recorded(const ItemId& id) const;
   void check_follows_last(const Progress& next) const;
   std::vector<schedule::Checkpoint> checkpoints_at(int tick);
   /// Whether that is before the last record, unless the beat has been begun again since.
   bool goes_back(const Position& to) const;
+  Items items_at_start() const;
   Items items_at(int tick);
 
   const Assignment& assignment_;
   const CheckpointPlan& plan_;
   int rounds_;
-  bool resumed_;
+  const CheckpointPlan::Rest* rest_ = nullptr;
+  int unbegun_ =
+      0;  ///< The first beat that has not begun, of the evaluation that the epoch starts in.
   std::optional<Progress> last_;
   std::vector<std::uint32_t> complete_;
   PieceSums sums_;

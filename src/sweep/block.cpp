@@ -134,7 +134,11 @@ Routine Block::run(const Load& op) {
     loaded_ = true;
   }
   ghosts_->set_evaluation(op.evaluation);
-  if (context_.team.number == 0) add_count(stepper_->computed_cells());
+  if (context_.team.number != 0) co_return;
+  add_count(stepper_->computed_cells());
+  for (const BlockId other : ghosts_->neighbours()) {
+    if (other > info_.id) totals_.links.emplace_back(info_.id, other);
+  }
 }
 
 void Block::make_losses(int beat) {

@@ -58,6 +58,13 @@ Ghosts::Ghosts(const model::Problem& problem, BlockId block, const Cells& cells,
           [&](Index cell) { return cells.padded_index(cell); },
           address_of(problem, context.team.number, hosts)) {}
 
+std::set<BlockId> Ghosts::neighbours() const {
+  std::set<BlockId> blocks;
+  for (std::size_t link = 0; link < of_stepper_.links(); ++link)
+    blocks.insert(of_stepper_.neighbour(link));
+  return blocks;
+}
+
 void Ghosts::reset() {
   fresh_.clear();
   lanes_ = {};

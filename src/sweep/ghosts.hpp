@@ -4,6 +4,7 @@
 // which. So neither is ever more than a message ahead of the other.
 #pragma once
 
+#include <set>
 #include <string_view>
 
 #include "halo/exchange.hpp"
@@ -19,6 +20,8 @@ class Ghosts {
   Ghosts(const model::Problem& problem, BlockId block, const Cells& cells,
          const model::EquationInfo& equation, model::Stepper& stepper, Band& band, Context& context,
          const Hosts& hosts = {});
+
+  std::set<BlockId> neighbours() const;
 
   /// Starts a new epoch.
   void reset();

@@ -70,7 +70,7 @@ struct Forward {
   /// The save at tick t (see saves.hpp) is number first_save + t.
   std::uint32_t first_save = 0;
   Names carried;        ///< Earlier beats' registers that no save has yet.
-  int saved_by = 0;     ///< The team whose saves it goes on from.
+  int saved_by = 0;     ///< The team whose beat it is.
   bool dense = false;   ///< Whether every tile stays awake, though the problem sleeps.
   int phases = 0;       ///< For BandTotals::shares.
   bool coarse = false;  ///< Whether it is on the coarse grid, and saves nothing.
@@ -336,7 +336,9 @@ struct TotalsOf {
   std::vector<BandTotals> bands;           ///< Of each team, after a Forward.
   std::vector<double> maxima;              ///< None is negative.
   Sums coarse_sums;                        ///< Of the coarse grid's ops.
-  ADHEX_FIELDS(sums, receipt, digest, screenings, bands, maxima, coarse_sums)
+  /// After a Load, the first team's pairs of blocks that exchange ghosts.
+  std::vector<std::pair<BlockId, BlockId>> links;
+  ADHEX_FIELDS(sums, receipt, digest, screenings, bands, maxima, coarse_sums, links)
 
   void add(const TotalsOf& other) {
     const auto add_each = [](auto& own, const auto& others) {
@@ -352,6 +354,7 @@ struct TotalsOf {
       maxima[i] = std::max(maxima[i], other.maxima[i]);
     receipt.add(other.receipt);
     digest.add(other.digest);
+    links.insert(links.end(), other.links.begin(), other.links.end());
   }
 };
 using PackedTotals = TotalsOf<PackedSums>;

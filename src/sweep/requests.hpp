@@ -42,7 +42,7 @@ struct Fetch {
   bool inputs = false;
   std::vector<std::string> names;
   std::vector<Bytes> pieces;
-  int team = 0;                    ///< Whose copy of this block saved them.
+  std::optional<int> beat;         ///< Whose pass saved them, unless they are registers.
   std::vector<std::string> later;  ///< Saved items that it will ask for soon.
   std::vector<Hash> contents;      ///< Of the inputs, if they are not the job's first ones.
 };

@@ -166,14 +166,14 @@ Routine Saver::save_reverse(int round, Checkpoints checkpoints) {
 }
 
 Routine Saver::fetch(std::string item, Bytes& piece, Names later) {
-  Fetch request{.team = op_.saved_by, .later = std::move(later)};
+  Fetch request{.beat = op_.beat, .later = std::move(later)};
   request.names.push_back(std::move(item));
   co_await context_.port.ask(&request);
   piece = request.pieces[0];
 }
 
 Routine Saver::restore_samples() {
-  Fetch request{.team = op_.saved_by};
+  Fetch request{.beat = op_.beat};
   for (const int end : chunk_ends(problem_, std::min(op_.from.tick, problem_.rounds())))
     request.names.push_back(chunk_item(end));
   request.names.emplace_back(samples_item);
@@ -204,7 +204,7 @@ Routine Saver::restore_adjoint() {
   const int rounds = problem_.rounds();
   std::vector<int> ends = chunk_ends(problem_, op_.from.tick);
   std::erase_if(ends, [&](int end) { return end < rounds; });
-  Fetch request{.team = op_.saved_by};
+  Fetch request{.beat = op_.beat};
   std::ranges::transform(ends, std::back_inserter(request.names), chunk_item);
   request.names.emplace_back(adjoint_item);
   co_await context_.port.ask(&request);

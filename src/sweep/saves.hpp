@@ -42,11 +42,12 @@ inline std::vector<int> chunk_ends(const model::Problem& problem, int tick) {
   return ends;
 }
 
-/// The driver orders only saves that are schedule::is_lossless().
+/// The driver orders only saves that are schedule::is_lossless(), and one at a beat's first tick.
 struct SavePlan {
   int every = 0;           ///< If not 0, each multiple of this many rounds.
   std::uint32_t next = 0;  ///< If not 0, the tick that has this save number.
-  /// Earlier values of `next` that a slower team has yet to reach.
+  /// Earlier values of `next`, and saves that were fixed with the beat, that some block has yet to
+  /// reach.
   std::vector<std::uint32_t> owed;
   ADHEX_FIELDS(every, next, owed)
 

@@ -66,6 +66,8 @@ Report EpochWorker::gather() const {
   report.job = order_.job;
   report.epoch = order_.epoch;
   if (report.stage == 1) report.earlier_work = earlier_work_;
+  for (EpochWork& work : report.earlier_work)
+    work.seconds_ago = seconds(host_.now() - work.stood_since);
   branches_.merge_into(report);
   return report;
 }

@@ -75,6 +75,7 @@ BlockTasks::Listeners LocalBlocks::listeners() {
 }
 
 void LocalBlocks::set_save_plan(const sweep::SavePlan& plan) {
+  if (unfinished_ == 0) advanced_ = host_.now();
   if (std::exchange(save_plan_, plan) != plan) tasks_->set_save_plan(plan);
 }
 
@@ -84,6 +85,7 @@ void LocalBlocks::begin(Stage stage) {
   totals_ = {};
   unfinished_ = slots_->size();
   first_tick_ = stage.first_tick;
+  position_ = stage.position;
   tasks_->set_tick(first_tick_);
   ops_ = std::make_shared<const std::vector<sweep::Ops>>(std::move(stage.ops));
   for (const auto& [index, slot] : *slots_) stage_ == 1 ? take_over(index) : start(index);
@@ -162,6 +164,7 @@ void LocalBlocks::tick() {
       seconds(host_.now() - std::exchange(last_tick_, host_.now())) * host_.threads();
   const Tallies now = tasks_->tallies();
   const Tallies last = std::exchange(at_last_tick_, now);
+  if (now.effort.dense_cell_steps > last.effort.dense_cell_steps) advanced_ = host_.now();
   recent_ = {(recent_.cell_steps + now.timed_cell_steps - last.timed_cell_steps) * pace_memory,
              (recent_.kernel + (now.timed_seconds - last.timed_seconds)) * pace_memory,
              (recent_.busy + seconds(now.busy - last.busy)) * pace_memory,
@@ -190,7 +193,10 @@ Report LocalBlocks::report() const {
 }
 
 EpochWork LocalBlocks::work() const {
-  EpochWork work{epoch_, tasks_->tallies().effort.dense_cell_steps};
+  const Tallies tallies = tasks_->tallies();
+  EpochWork work{
+      epoch_, tallies.effort.dense_cell_steps, 0, stage_, position_, tallies.slowest_tick};
+  work.stood_since = advanced_;
   for (const auto& [index, slot] : *slots_) {
     work.cells += problem_->blocks[sweep::original_of(*problem_, index)].cells;
   }

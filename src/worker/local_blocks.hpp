@@ -70,6 +70,7 @@ class LocalBlocks {
 
   std::uint32_t stage_ = 0;
   int first_tick_ = 0;
+  Position position_;
   std::shared_ptr<const std::vector<sweep::Ops>> ops_;  ///< For each team.
   std::size_t unfinished_ = 0;
   sweep::SavePlan save_plan_;
@@ -77,6 +78,7 @@ class LocalBlocks {
   std::optional<Fault> fault_;
 
   Duration began_;
+  Duration advanced_ = began_;  ///< Or was last told to wait.
   Tallies at_last_tick_;
   Duration last_tick_;
   struct Recent {

@@ -64,6 +64,7 @@ void ReadAhead::arrived(const PieceId& id, store::Fetched fetched) {
 void ReadAhead::request_first(JobId job, const Setup& setup) {
   std::vector<PieceId> ids;
   for (const std::string& name : read_first(setup.saved)) {
+    if (setup.saved.first_beats.contains(setup.saved.find(name)->epoch)) continue;
     for (std::uint32_t block = 0; block < setup.job.problem.blocks.size(); ++block) {
       if (setup.placement.of(block) == host_.name())
         ids.push_back(setup.saved.piece(*setup.saved.find(name), block));

@@ -25,12 +25,17 @@ SaveIo::SaveIo(Host& host, ReadAhead& pieces, JobId job, Epoch epoch, const Setu
       blocks_(blocks),
       changed_(std::move(changed)) {}
 
-PieceId SaveIo::saved_piece(std::size_t block, int team, const std::string& name) const {
+PieceId SaveIo::saved_piece(std::size_t block, std::optional<int> beat,
+                            const std::string& name) const {
   const model::Problem& problem = setup_.job.problem;
-  const ItemId* item = setup_.saved.find(name);
+  const Manifest* saved = beat ? nullptr : &setup_.saved;
+  for (const SavedBeats& beats : setup_.saved_beats) {
+    if (beat && beats.has(*beat)) saved = &beats.manifest;
+  }
+  const ItemId* item = saved != nullptr ? saved->find(name) : nullptr;
   ADHEX_CHECK(item != nullptr);
-  return setup_.saved.piece(*item,
-                            team * problem.blocks.size() + sweep::original_of(problem, block));
+  const int team = beat ? *beat - saved->first_beats.at(item->epoch) : 0;
+  return saved->piece(*item, team * problem.blocks.size() + sweep::original_of(problem, block));
 }
 
 void SaveIo::fetch(std::size_t block, sweep::Fetch& request, Callback done) {
@@ -45,13 +50,13 @@ void SaveIo::fetch(std::size_t block, sweep::Fetch& request, Callback done) {
       return asked.contents.empty() ? setup_.job.inputs.at(name)[original] : asked.contents[i];
     };
     const PieceId id = asked.inputs ? input_piece(setup_.job.owner, content())
-                                    : saved_piece(block, asked.team, name);
+                                    : saved_piece(block, asked.beat, name);
     get(id, name, [&request, i, left, done](Bytes bytes) {
       request.pieces[i] = std::move(bytes);
       if (--*left == 0) done();
     });
   }
-  for (const std::string& name : asked.later) pieces_.request(saved_piece(block, asked.team, name));
+  for (const std::string& name : asked.later) pieces_.request(saved_piece(block, asked.beat, name));
 }
 
 void SaveIo::get(const PieceId& id, const std::string& name, std::function<void(Bytes)> found) {
@@ -111,9 +116,12 @@ void SaveIo::note_written(const PieceId& id, std::size_t size) {
 
 void SaveIo::put_precious(std::size_t block, const sweep::Save::Piece& piece) {
   put(block, piece, store::Worth::precious, [=, this](const auto& error) {
+    const std::tuple key(block, piece.number, piece.name);
+    without_room_.erase(key);
     if (error) {
       // Another node would find no more room.
-      if (!error->ends_with(store::Pieces::lacks_room)) {
+      if (error->ends_with(store::Pieces::lacks_room)) without_room_.insert(key);
+      if (!without_room_.contains(key)) {
         if (!failing_since_) failing_since_ = host_.now();
       } else if (missing_.empty()) {
         failing_since_.reset();
@@ -176,6 +184,7 @@ void SaveIo::add_to(Report& report) const {
   report.save_seconds = save_seconds_;
   report.effort.saved_bytes += saved_bytes_;
   report.note = note_;
+  report.lacks_room = !without_room_.empty();
   if (failing_since_ && host_.now() - *failing_since_ > limits_until_stuck * setup_.silence)
     report.stuck = host_.name();
   report.writing =

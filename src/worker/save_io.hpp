@@ -43,7 +43,7 @@ class SaveIo {
     Callback flushed;
   };
 
-  PieceId saved_piece(std::size_t block, int team, const std::string& name) const;
+  PieceId saved_piece(std::size_t block, std::optional<int> beat, const std::string& name) const;
   void get(const PieceId& id, const std::string& name, std::function<void(Bytes)> found);
   void put(std::size_t block, const sweep::Save::Piece& piece, store::Worth worth,
            std::function<void(const std::optional<std::string>& error)> done);
@@ -65,6 +65,7 @@ class SaveIo {
   WrittenItems written_;
   std::map<PieceId, Fault> missing_;
   std::optional<Duration> failing_since_;  ///< To read, or to write what is precious.
+  std::set<std::tuple<std::size_t, std::uint32_t, std::string>> without_room_;
   std::string note_;
   double save_seconds_ = 0;
   std::uint64_t saved_bytes_ = 0;

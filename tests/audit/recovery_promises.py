@@ -108,7 +108,8 @@ def redone_work_is_bounded(history: History) -> Iterator[str]:
             if not in_one_beat or CUT_OFF.search(fault["cause"]):
                 continue
             saved = work_until(fault["saved_phase"], fault["saved_step"], steps)
-            since = max(work_until(fault["phase"], fault["step"], steps) - saved, 0)
+            step = fault["saved_step"] if fault["step"] is None else fault["step"]
+            since = max(work_until(fault["phase"], step, steps) - saved, 0)
             if fault["redone_cell_steps"] > (since + 4 * save_every) * cells + segment_of(summary):
                 yield f"job {job} redid more than it had done since its save: {fault}"
 

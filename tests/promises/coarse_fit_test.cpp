@@ -8,6 +8,7 @@
 #include "model/sources.hpp"
 #include "promises/rig.hpp"
 #include "promises/sources_seen.hpp"
+#include "saves/job_state.hpp"
 
 namespace adhex::testing {
 namespace {
@@ -168,6 +169,56 @@ TEST(CoarseFit, ItsSourcesSurviveGoingOnFromEverySave) {
   }
   EXPECT_EQ(sources.by_iteration, calm_sources.by_iteration);
   EXPECT_EQ(rig.outcome.value().digest, expected.digest);
+}
+
+/// Its search ends on the coarse grid, and pays for several probes there.
+CutJob with_coarse_probes() { return coarse_fit(2, true); }
+
+TEST(CoarseFit, ItsTrustGoesOnFromEachProbe) {
+  Rig calm(with_coarse_probes(), 1);
+  calm.run();
+  const fit::Probes probes = fit::probes_for(calm.outcome.value().history);
+  ASSERT_TRUE(probes.coarse && probes.count > 1) << probes.count;
+
+  Rig rig(with_coarse_probes(), 3);
+  std::set<int> saved_probes;
+  for (Epoch epoch = 1; !rig.outcome && !rig.refusal; ++epoch) {
+    rig.teams = 1 + static_cast<int>(epoch % 2);
+    rig.restart(epoch % 3);
+    rig.assign();
+    rig.run([&] { return rig.progress && rig.progress->epoch == epoch; });
+    const saves::JobState state = saves::decode_state(rig.progress->state);
+    if (state.ending) saved_probes.insert(state.ending->probes);
+  }
+  EXPECT_EQ(std::ssize(saved_probes), probes.count);
+  EXPECT_EQ(rig.outcome.value().digest, calm.outcome->digest);
+  EXPECT_EQ(rig.outcome->receipt, calm.outcome->receipt);
+}
+
+TEST(CoarseFit, AFaultInItsTrustRedoesNoExactRun) {
+  Rig rig(with_coarse_probes(), 2);
+  rig.run([&] { return rig.progress && saves::decode_state(rig.progress->state).ending; });
+  ASSERT_EQ(rig.standing().position.phase, Phase::coarse);
+  rig.assign();
+  rig.run();
+  const Outcome& outcome = rig.outcome.value();
+  EXPECT_LT(outcome.recoveries.at(0).redone_cell_steps, outcome.computed_cells * 10);
+}
+
+TEST(CoarseFit, ItsFractionGrowsInADescentAndInTheTrust) {
+  Rig rig(with_coarse_probes(), 2);
+  std::map<int, std::set<double>> fractions;
+  rig.run([&] {
+    const Standing now = rig.standing();
+    if (now.position.phase == Phase::coarse)
+      fractions[now.position.evaluation].insert(now.fraction_done);
+    return false;
+  });
+  ASSERT_GE(fractions.size(), 3U);
+  for (const auto& [evaluation, seen] : fractions) {
+    EXPECT_GE(seen.size(), 3U) << evaluation;
+    EXPECT_LT(*seen.begin(), 0.99) << evaluation;
+  }
 }
 
 TEST(CoarseFit, ReportsTheWorkThatItRedoes) {

@@ -177,6 +177,41 @@ TEST(LostWork, IsReportedTrulyWhenTheLeaderIsLostToo) {
   EXPECT_LE(excess(run, calm), rounding);
 }
 
+TEST(LostWork, TheSurvivorsTellWhereTheJobStoodWhenTheLeaderIsLostToo) {
+  Trial run(scene_of(200));
+  run.has_new_leader = true;
+  run.run_to(Phase::forward, 260);
+  const int step = run.standing().position.step;
+  run.lose_node_3();
+  run.run();
+  const Recovery& recovery = run.outcome.value().recoveries.at(0);
+  EXPECT_FALSE(recovery.is_unlocated);
+  EXPECT_EQ(recovery.position.phase, Phase::forward);
+  EXPECT_NEAR(recovery.position.step, step, 8);
+
+  Trial wiped(scene_of(200));
+  wiped.has_new_leader = true;
+  wiped.run_to(Phase::forward, 260);
+  for (int node = 0; node < nodes; ++node) wiped.restart(node);
+  wiped.assign(at_first);
+  wiped.run();
+  EXPECT_TRUE(wiped.outcome.value().recoveries.at(0).is_unlocated);
+}
+
+TEST(LostWork, WhatAnEpochWithLittleMemoryOnlyPlannedIsNotReported) {
+  const Calm calm = run_calmly(scene_of(22), Room::ample);
+  for (const int last_step : {34, 80}) {  // Before that epoch's first save, and after it.
+    Trial run(scene_of(22));
+    run.run_to(Phase::forward, 30);
+    const std::uint64_t ample = std::exchange(run.memory, 2 * run.largest_footprint().least());
+    run.lose_node_3();
+    run.run_to(Phase::forward, last_step);
+    run.memory = ample;
+    run.lose_node_3();
+    excess(run, calm);
+  }
+}
+
 TEST(LostWork, AFitsLastRunIsNotReportedAsAGradient) {
   const Scene scene = scene_of({}, JobKind::fit);
   const Calm calm = run_calmly(scene, Room::ample);

@@ -45,6 +45,7 @@ void Rig::assign(std::vector<std::uint32_t> node_of_block) {
                         .interruptions = interruptions_,
                         .silence = 2s};
   assignment.pause = pause;
+  assignment.single_machine = single_machine;
   assignment.temporary = temporary;
   assignment.set_back = set_back;
   assignment.was_removed = was_removed;
@@ -106,6 +107,12 @@ void Rig::lose(const std::string& item, int team) {
       pieces_.extract(progress->manifest.piece(*id, team * job.problem.blocks.size() + 1)));
 }
 
+std::uint64_t Rig::stored_bytes() const {
+  std::uint64_t sum = 0;
+  for (const auto& [id, bytes] : pieces_) sum += bytes.size();
+  return sum;
+}
+
 void Rig::replace(const std::string& item, const Bytes& bytes) {
   const Manifest& manifest = progress.value().manifest;
   pieces_.at(manifest.piece(*manifest.find(item), 1)) = bytes;
@@ -121,7 +128,10 @@ void Rig::record(JobId /*job*/, const Progress& saved, Callback recorded) {
     const ItemId& item = piece.first.item;
     return !piece.first.is_input() &&
            std::tie(item.epoch, item.save) <= std::tie(saved.epoch, saved.save) &&
-           std::ranges::count(saved.manifest.items, item) == 0;
+           std::ranges::count(saved.manifest.items, item) == 0 &&
+           std::ranges::none_of(saved.left_over, [&](const SavedBeats& beats) {
+             return std::ranges::count(beats.manifest.items, item) > 0;
+           });
   });
   world.host(nodes_[0]).after(recording_takes, std::move(recorded));
 }
@@ -133,6 +143,7 @@ void Rig::report(JobId /*job*/, Epoch /*epoch*/, const Trouble& trouble) {
 void Rig::put(const PieceId& id, Bytes bytes, const Hash& /*sum*/, store::Worth /*worth*/,
               std::function<void(std::optional<std::string>)> done) {
   world.host(id.home).after(500us, [this, id, bytes = std::move(bytes), done = std::move(done)] {
+    if (room && stored_bytes() + bytes.size() > *room) return done(std::string(lacks_room));
     pieces_[id] = bytes;
     done(std::nullopt);
   });

@@ -27,8 +27,10 @@ class Rig : driver::Leadership, store::Pieces {
   Footprint largest_footprint() const;
   Standing standing() const;
   void stop_fit() { drivers_->stop_fit(drivers_->running().at(0).job); }
+  void yield(const std::string& cause) { drivers_->yield(drivers_->running().at(0).job, cause); }
   /// An output on the whole grid, with 0 where no cell is simulated.
   Values output(const std::string& name) const;
+  std::uint64_t stored_bytes() const;
   /// Loses every copy of the recorded item of this name, for one of the team's blocks.
   void lose(const std::string& item, int team = 0);
   void lose_an_input() {
@@ -42,12 +44,14 @@ class Rig : driver::Leadership, store::Pieces {
   sim::World world;
   Job job;
   std::uint64_t memory = std::uint64_t{1} << 32;
+  std::optional<std::uint64_t> room;  ///< For all pieces.
   std::uint64_t most_memory = 0;
   std::uint64_t disk = std::uint64_t{1} << 36;
   int teams = 1;                ///< For the next assign().
   bool has_new_leader = false;  ///< If so, assign() has heard nothing of the epoch that it ends.
   std::size_t most_troubles = 3;
   Pause pause = Pause::none;  ///< For the next assign().
+  bool single_machine = false;
   bool temporary = false;
   bool set_back = false;
   bool was_removed = false;

@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "promises/rig.hpp"
+#include "sweep/observer.hpp"
 
 namespace adhex::testing {
 namespace {
@@ -67,6 +68,49 @@ TEST(Teams, GoOnFromASaveInReverseWithAnyNumber) {
     ASSERT_EQ(rig.outcome->recoveries.size(), 1U);
     EXPECT_EQ(rig.outcome->recoveries[0].saved.fields(),
               Position(0, 2, Phase::reverse, 42).fields());
+  }
+}
+
+TEST(Teams, FewerGoOnWithEveryBeatFromItsSavedStep) {
+  for (const JobKind kind : {JobKind::forward, JobKind::gradient, JobKind::fit}) {
+    const Outcome serial = outcome_of(beats(5, kind));
+    Rig rig(cut(beats(5, kind)), 3);
+    rig.teams = 5;
+    const bool forward = kind == JobKind::forward;
+    run_to(rig, 0, forward ? Phase::forward : Phase::reverse, 42);
+    const int saved_tick = forward ? 21 : 2 * rig.job.problem.rounds() - 21;
+    std::map<int, int> first_ticks;
+    sweep::round_observer() = [&](const sweep::ComputedRound& round) {
+      if (round.evaluation > 0 || round.epoch == 1) return;
+      int& first = first_ticks.try_emplace(round.beat.beat, round.tick).first->second;
+      first = std::min(first, round.tick);
+    };
+    for (Epoch epoch = 2; !rig.outcome && !rig.refusal; ++epoch) {
+      rig.teams = std::array{1, 2, 3, 2, 1}[epoch % 5];
+      rig.restart(epoch % 3);
+      rig.assign();
+      rig.run([&] { return rig.progress->epoch == epoch; });
+    }
+    sweep::round_observer() = {};
+    expect_same(rig, serial);
+    EXPECT_TRUE(rig.troubles.empty());
+    EXPECT_EQ(first_ticks.size(), 5U);
+    for (const auto& [beat, tick] : first_ticks) EXPECT_EQ(tick, saved_tick) << beat;
+  }
+}
+
+TEST(Teams, ABeatThatWasLeftOverBeginsAgainIfItsSaveIsLost) {
+  const Outcome serial = outcome_of(beats(3));
+  for (const char* item : {"adjoint", "state.14"}) {
+    Rig rig(cut(beats(3)), 3);
+    rig.teams = 3;
+    run_to(rig, 0, Phase::reverse, 42);
+    rig.lose(item, 2);
+    rig.teams = 1;
+    rig.assign();
+    rig.run();
+    expect_same(rig, serial);
+    EXPECT_EQ(rig.troubles.size(), 1U);
   }
 }
 

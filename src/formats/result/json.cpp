@@ -33,7 +33,7 @@ Json json_of(const Recovery& recovery) {
           {"evaluation", recovery.position.evaluation},
           {"beat", recovery.position.beat},
           {"phase", name_of(recovery.position.phase)},
-          {"step", recovery.position.step},
+          {"step", recovery.is_unlocated ? Json() : Json(recovery.position.step)},
           {"saved_evaluation", recovery.saved.evaluation},
           {"saved_beat", recovery.saved.beat},
           {"saved_phase", name_of(recovery.saved.phase)},

@@ -24,6 +24,12 @@ class APrudentJob : public ::testing::Test {
     return waited;
   }
 
+  void fall_back_to(double fraction) {
+    standing_.fraction_done = fraction;
+    standing_.position.phase = Phase::forward;
+    standing_.cell_steps_left = 1;
+  }
+
  private:
   bool look(double speed, const MoveEstimate& estimate) {
     now_ += 500ms;
@@ -54,6 +60,12 @@ TEST_F(APrudentJob, WaitsTwiceAsLongAfterEachMoveThatDidNotPayUntilOneDoes) {
   }
   run(30s, 2);
   EXPECT_NEAR(seconds_to_move(4500ms), 38, 1);
+}
+
+TEST_F(APrudentJob, MovesWhileItRunsABeatAgain) {
+  run(1s, 20'000);
+  fall_back_to(0.01);
+  EXPECT_NEAR(seconds_to_move(3s), 1, 1);
 }
 
 TEST_F(APrudentJob, StaysIfWhatIsLeftWouldNotPayThreeTimes) {

@@ -1,0 +1,60 @@
+// How much of a job is done. Moves are judged by it, so it must grow in every long stretch of work,
+// and stay below 1 while one is left.
+#include <algorithm>
+#include <numeric>
+
+#include "driver/program.hpp"
+#include "fit/passes.hpp"
+
+namespace adhex::driver {
+
+double Program::fraction_done(std::uint64_t cell_steps) const {
+  if (assignment_.job.kind == JobKind::verify) return fraction_of_verify(cell_steps);
+  const auto left = static_cast<double>(planned_ - std::min(planned_, cell_steps));
+  const double run = 1 - left / static_cast<double>(whole_evaluation_);
+  return assignment_.job.kind == JobKind::fit ? fraction_of_fit(run) : run;
+}
+
+/// Nobody knows how many evaluations a coarse descent will take, so each adds less than the last.
+double Program::fraction_of_search(double run) const {
+  const bool has_passed = optimiser_ && !optimiser_->history().empty();
+  const double coarse = has_passed ? optimiser_->coarse_evaluations() -
+                                         optimiser_->history().back().coarse_evaluations
+                                   : 0;
+  const double descent = coarse / (coarse + fit::coarse_iterations);
+  const double iteration = descent + (1 - descent) * run;
+  return std::min((iterations_done() + iteration) / (assignment_.job.fit.iterations + 1), 1.0);
+}
+
+double Program::fraction_of_fit(double run) const {
+  const fit::Settings& settings = assignment_.job.fit;
+  const double trust = fit::probes_after(settings.iterations) / (settings.iterations + 1.0);
+  const auto starts = static_cast<double>(std::min<std::size_t>(settings.inside.size(), 2) + 1);
+  const double whole = starts + trust + settings.members;
+  const auto tried = static_cast<double>(state_.contest ? state_.contest->tried.size() : 0);
+  if (!state_.ending) return (tried + fraction_of_search(run)) / whole;
+  if (ending().has_trust)
+    return (starts + trust + ending().members + (optimiser_ ? fraction_of_search(run) : 0)) / whole;
+  const double probe = position_.evaluation == state_.evaluations ? run : 0;
+  return (starts + trust * (ending().probes + probe) / probes().count) / whole;
+}
+
+/// The dense run and the job's own, the tangent run, its transpose, and the Taylor test's two
+/// forward runs for each variable.
+double Program::fraction_of_verify(std::uint64_t cell_steps) const {
+  const auto of_all_beats = [this](bool reverse) {
+    return static_cast<double>(plan_.cell_steps(plan_.whole(), reverse) * problem_.beats.size());
+  };
+  const double forward = of_all_beats(false);
+  const double gradient = of_all_beats(true);
+  const std::array runs{problem_.sleeps ? gradient : 0, gradient, forward, gradient};
+  const auto before = [&](std::size_t next, std::size_t shifted) {
+    return std::accumulate(runs.begin(), runs.begin() + static_cast<int>(next),
+                           static_cast<double>(shifted) * forward);
+  };
+  const double saved = before(static_cast<std::size_t>(verified_before_.next),
+                              verified_before_.shifted_misfits.size());
+  return (saved + static_cast<double>(cell_steps)) / before(runs.size(), 2 * variables().size());
+}
+
+}  // namespace adhex::driver

@@ -1,0 +1,47 @@
+// The saves that are ordered with a beat's first stage, where the pacer's would come too late: it
+// aims ahead of the fastest block, and a second ahead.
+//
+// A beat may be over within that second. So if a save is overdue, the next beat opens with one.
+//
+// Blocks that exchange nothing, as in unconnected tissue or in other teams, drift apart without
+// limit. Their ticks are spread over the beat, and each saves there whenever it arrives.
+#pragma once
+
+#include <vector>
+
+#include "saves/checkpoint_plan.hpp"
+#include "saves/save_pacer.hpp"
+
+namespace adhex::saves {
+
+inline constexpr int opening_tick = 1;
+
+class FixedSaves {
+ public:
+  /// Both must outlive it.
+  FixedSaves(const Assignment& assignment, const CheckpointPlan& plan);
+
+  /// Takes the pairs of blocks that exchange ghosts.
+  void link(const std::vector<std::pair<BlockId, BlockId>>& links);
+
+  /// Whether a beat should open with a save, if there has been none for `unsaved`.
+  bool is_overdue(Duration unsaved, const Report& report) const;
+  /// The ticks for a beat that begins now.
+  std::vector<int> begin_beat(Duration now, const Report& report,
+                              const CheckpointPlan::Schedule& schedule, bool reverse);
+  void end_beat(Duration now, const Report& report);
+
+ private:
+  double save_seconds(const Report& report) const;
+  int saves_in(double pass_seconds, bool is_long, const Report& report) const;
+
+  const Assignment& assignment_;
+  const CheckpointPlan& plan_;
+  double adrift_ = 0;  ///< The share of the cells that are not linked to the largest part.
+  double seconds_per_cell_step_ = 0;
+  bool measured_ = false;
+  Duration began_{};
+  std::uint64_t cell_steps_before_ = 0;
+};
+
+}  // namespace adhex::saves

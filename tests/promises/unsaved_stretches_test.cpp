@@ -1,0 +1,198 @@
+// No kind of work goes unsaved for long, and going on from any of its saves changes no bit.
+#include <gtest/gtest.h>
+
+#include "base/codec.hpp"
+#include "base/planted.hpp"
+#include "promises/rig.hpp"
+
+namespace adhex::testing {
+namespace {
+
+using namespace std::chrono_literals;
+
+Scene small(JobKind kind, int beats, int steps) {
+  return {.grid = {{14, 10, 8}, {0.25, 0.27, 0.23}},
+          .blocks = {2, 2, 1},
+          .steps = steps,
+          .kind = kind,
+          .beats = beats,
+          .fit_offset = true};
+}
+
+void slow_down(Rig& rig, int nodes, double slowness) {
+  for (int node = 0; node < nodes; ++node)
+    rig.world.host(fmt::format("n{}", node)).slowness = slowness;
+}
+
+void expect_same(const Rig& rig, const Outcome& calm) {
+  ASSERT_TRUE(rig.outcome) << rig.refusal.value_or("");
+  EXPECT_EQ(rig.outcome->digest, calm.digest);
+  EXPECT_EQ(rig.outcome->receipt, calm.receipt);
+  EXPECT_EQ(rig.outcome->dense_reruns, calm.dense_reruns);
+  EXPECT_EQ(encode(rig.outcome->checks).view(), encode(calm.checks).view());
+}
+
+/// Runs the job to its end. Returns the most seconds that it went without a record.
+double longest_gap(Rig& rig) {
+  Duration since = rig.world.now();
+  Duration longest{};
+  std::uint32_t last = 0;
+  rig.run([&] {
+    if (rig.progress && std::exchange(last, rig.progress->save) != last) since = rig.world.now();
+    longest = std::max(longest, rig.world.now() - since);
+    return false;
+  });
+  return seconds(longest);
+}
+
+/// After each record a node is lost, and the job goes on with one to three. Returns the epochs.
+Epoch lose_a_node_after_each_save(Rig& rig, int most_teams = 1) {
+  sim::Random random(1);
+  Epoch epoch = 0;
+  while (!rig.outcome && !rig.refusal && ++epoch < 200) {
+    const std::uint64_t nodes = random.between(1, 3);
+    std::vector<std::uint32_t> node_of_block(random.between(1, most_teams) *
+                                             rig.job.problem.blocks.size());
+    for (std::size_t i = 0; i < node_of_block.size(); ++i) node_of_block[i] = i % nodes;
+    rig.restart(random.below(3));
+    rig.assign(node_of_block);
+    rig.run([&] { return rig.progress && rig.progress->epoch == epoch; });
+  }
+  EXPECT_TRUE(rig.troubles.empty());
+  return epoch;
+}
+
+/// Of one segment, and of several.
+class ShortBeats : public ::testing::TestWithParam<std::tuple<JobKind, int>> {
+ protected:
+  const Scene scene = small(std::get<0>(GetParam()), 40, std::get<1>(GetParam()));
+  const Outcome calm = outcome_of(scene);
+  /// With it a beat takes less than a second.
+  const double slowness = 0.8 * 40 / calm.seconds;
+};
+
+TEST_P(ShortBeats, AreSavedEveryFewSeconds) {
+  Rig rig(cut(scene), 1);
+  slow_down(rig, 1, slowness);
+  EXPECT_LT(longest_gap(rig), 5);
+  expect_same(rig, calm);
+  EXPECT_GT(rig.outcome->seconds, 10);
+}
+
+TEST_P(ShortBeats, GoOnFromEachSave) {
+  Rig rig(cut(scene), 3);
+  slow_down(rig, 3, slowness);
+  EXPECT_GT(lose_a_node_after_each_save(rig, 3), 5U);
+  expect_same(rig, calm);
+}
+
+INSTANTIATE_TEST_SUITE_P(UnsavedStretches, ShortBeats,
+                         ::testing::Combine(::testing::Values(JobKind::forward, JobKind::gradient),
+                                            ::testing::Values(50, 140)));
+
+Scene with_an_island() {
+  Scene scene = small(JobKind::gradient, 1, 1200);
+  scene.grid.shape = {32, 8, 6};
+  scene.blocks = {4, 1, 1};
+  scene.tissue = [](Index cell) {
+    return cell[0] < 20 || (cell[0] >= 30 && cell[1] < 2 && cell[2] < 2);
+  };
+  return scene;
+}
+
+TEST(UnsavedStretches, AnIslandStopsNoSave) {
+  const Outcome calm = outcome_of(with_an_island());
+  Rig rig(cut(with_an_island()), 4);
+  slow_down(rig, 3, 100 / calm.seconds);
+  rig.assign({0, 1, 2, 3});
+  const double gap = longest_gap(rig);
+  expect_same(rig, calm);
+  EXPECT_LT(gap, rig.outcome->seconds / 4);
+
+  Rig harmed(cut(with_an_island()), 3);
+  slow_down(harmed, 3, 100 / calm.seconds);
+  EXPECT_GT(lose_a_node_after_each_save(harmed), 7U);
+  expect_same(harmed, calm);
+}
+
+TEST(UnsavedStretches, VerifyGoesOnAfterEachRun) {
+  for (const bool sleeps : {false, true}) {
+    Scene scene = small(JobKind::verify, 2, 120);
+    scene.sleeps = sleeps;
+    if (sleeps) scene.grid.shape = {16, 16, 8};
+    const Outcome calm = outcome_of(scene);
+    Rig rig(cut(scene), 3);
+    slow_down(rig, 3, 100);
+    EXPECT_GT(lose_a_node_after_each_save(rig), 6U);
+    expect_same(rig, calm);
+  }
+}
+
+TEST(UnsavedStretches, VerifyStartsAgainIfItsSaveIsLost) {
+  const Scene scene = small(JobKind::verify, 1, 120);
+  Rig rig(cut(scene), 3);
+  rig.run([&] { return rig.progress.has_value(); });
+  rig.lose("direction_sigma_l");
+  rig.assign();
+  rig.run();
+  expect_same(rig, outcome_of(scene));
+}
+
+TEST(UnsavedStretches, ADenseRerunCountsOnceThoughItsBeatIsLost) {
+  Scene scene = small(JobKind::gradient, 2, 120);
+  scene.grid.shape = {16, 16, 8};
+  scene.sleeps = true;
+  scene.resources.save_every = 20;
+  const PlantBug plant("premise-fails");
+  const Outcome calm = outcome_of(scene);
+  ASSERT_GE(calm.dense_reruns, 1U);
+  Rig rig(cut(scene), 3);
+  rig.run([&] { return rig.progress && rig.progress->position.beat == 1; });
+  rig.lose("activation_0");
+  rig.assign();
+  rig.run();
+  expect_same(rig, calm);
+}
+
+TEST(UnsavedStretches, AJobsOwnSavesMakeRoomForItsResult) {
+  for (const JobKind kind : {JobKind::forward, JobKind::gradient, JobKind::fit}) {
+    for (const int beats : {1, 3}) {
+      SCOPED_TRACE(fmt::format("kind {}, {} beats", int(kind), beats));
+      Scene scene = small(kind, beats, 120);
+      scene.resources.save_every = 0;
+      Rig calm(cut(scene), 3);
+      std::uint64_t needed = 0;
+      calm.run([&] {
+        needed = std::max(needed, calm.stored_bytes());
+        return false;
+      });
+      scene.resources.save_every = 10;
+      for (const double spare : {1.0, 1.3, 2.0}) {
+        Rig rig(cut(scene), 3);
+        rig.room = static_cast<std::uint64_t>(spare * static_cast<double>(needed));
+        rig.run([&] { return rig.world.now() > 10min; });
+        expect_same(rig, calm.outcome.value());
+      }
+    }
+  }
+}
+
+TEST(UnsavedStretches, AJobOnOneMachineSavesBeforeItGivesWay) {
+  for (const JobKind kind : {JobKind::forward, JobKind::gradient}) {
+    const Scene scene = small(kind, 1, 1200);
+    const Outcome calm = outcome_of(scene);
+    Rig rig(cut(scene), 3);
+    slow_down(rig, 3, 100 / calm.seconds);
+    rig.single_machine = true;
+    rig.run([&] { return rig.standing().position.step > 600; });
+    ASSERT_FALSE(rig.progress);
+    rig.single_machine = false;
+    rig.yield("a second machine has joined");
+    rig.run();
+    expect_same(rig, calm);
+    EXPECT_GT(rig.outcome->recoveries.at(0).saved.step, 600);
+  }
+}
+
+}  // namespace
+}  // namespace adhex::testing
