@@ -210,9 +210,12 @@ def _beat_keys(
 
 def _joined_to(beat: Beat, places: Array, cells: Mask, near: Mask) -> Mask:
     """For each cell, whether `near` ones lead to it from one at which the beat starts."""
-    around = np.zeros(cells.shape, bool)
-    around[cells] = near
-    parts = ndimage.label(around, np.ones((3, 3, 3)))[0][cells]
+    far, element = np.ones(cells.shape, bool), np.ones((2, 2, 2))
+    far[cells] = ~near
+    # A front passes only between elements that share a corner.
+    elements = ndimage.binary_erosion(cells, element) & ~ndimage.binary_erosion(far, element)
+    labels = ndimage.label(elements, np.ones((3, 3, 3)))[0]
+    parts = ndimage.grey_dilation(labels, footprint=element, mode="constant")[cells]
     starts = spatial.KDTree(places[near]).query(beat.paced)[1] if near.any() else []
     return np.isin(parts, parts[near][starts])
 

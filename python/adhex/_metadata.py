@@ -78,7 +78,7 @@ def numbers(value: Any) -> NDArray[Any]:
 def axes_of(value: Any) -> list[Axis]:
     if is_pandas(value):
         axis = axis_of_index(value.index)
-        return [axis] if axis.name or axis.labels else []
+        return [axis] if axis.name or axis.labels or value.index.dtype.kind == "f" else []
     if _has_named_axes(value):
         coords = getattr(value, "coords", {})
         return [
@@ -96,23 +96,27 @@ def axes_of(value: Any) -> list[Axis]:
 
 
 def others_of(value: Any) -> list[Axis]:
-    """The coordinates that all of it shares, and further ones with known names along its axes."""
+    """The coordinates that all of it shares, and further ones along its axes."""
     if _is_h5py(value):
         names = _attribute(value.attrs.get("coordinates", ""))[2].split()
         found = {name: value.parent[name] for name in names if name in value.parent}
         dims = [_scale_of(dimension) for dimension in value.dims]
         return [_axis_of_dataset("", one) for one in found.values() if one.size == 1] + [
             _axis_of_dataset("", one)._replace(along=dims.index(scale))
-            for name, one in found.items()
-            if one.ndim == 1 and one.size > 1 and _core.axis_meaning(name)
+            for one in found.values()
+            if one.ndim == 1 and one.size > 1 and _may_tell(one)
             if (scale := _scale_of(one.dims[0])) and scale in dims
         ]
     coords = getattr(value, "coords", {}) if _has_named_axes(value) else {}
     return [_axis(str(name), one) for name, one in coords.items() if one.ndim == 0] + [
         _axis(str(name), one)._replace(along=value.dims.index(one.dims[0]))
         for name, one in coords.items()
-        if one.ndim == 1 and name not in value.dims and _core.axis_meaning(str(name))
+        if one.ndim == 1 and name not in value.dims and _may_tell(one)
     ]
+
+
+def _may_tell(along: Any) -> bool:
+    return along.dtype.kind in "OUSTiufmM"
 
 
 def _scale_of(dimension: Any) -> str:
@@ -134,13 +138,14 @@ def axis_of_index(index: Any) -> Axis:
         varying = [level for level in levels if level.nunique() > 1] or levels[-1:]
         if len(varying) == 1:
             return axis_of_index(varying[0])
-        for level in varying:
-            if _core.axis_meaning(str(level.name)) == "ids" and level.is_unique:
-                return axis_of_index(level)
-        for level in varying:
-            if _core.axis_meaning(str(level.name)) in {"place", "time"}:
+        meanings = [_core.axis_meaning(str(level.name)) for level in varying]
+        for level, meaning in zip(varying, meanings, strict=True):
+            if meaning in {"place", "time"}:
                 raise BadInputError(f'its "{level.name}" is one of several levels; keep only one')
-        return Axis("")
+        names = [level for level, of in zip(varying, meanings, strict=True) if of == "ids"]
+        if len(names) == 1 and names[0].is_unique and names[0].dtype.kind in "OUST":
+            return axis_of_index(names[0])
+        return Axis("", labels=[" ".join(map(text, row)) for row in zip(*varying, strict=True)])
     axis = _axis("" if index.name is None else str(index.name), np.asarray(index))
     return axis._replace(name="time") if index.dtype.kind in "mM" else axis
 

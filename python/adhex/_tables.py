@@ -40,10 +40,10 @@ def axes_of_frame(frame: Any, columns: list[Column]) -> list[Axis]:
     down, across = axis_of_index(frame.index), axis_of_index(frame.columns)
     if not down.name and frame.index.dtype.kind == "f" and len(frame) > len(columns):
         down = down._replace(name="time")
+    if not across.name and frame.columns.dtype.kind == "f" and len(frame) < len(columns):
+        across = across._replace(name="time")
     numbered = frame.index.dtype.kind in "iu" and list(down.coordinates) != [*range(len(frame))]
-    if not down.name and numbered and len(frame) < len(columns):
-        down = down._replace(name="id")
-    if not (down.name or down.labels or across.name):
+    if not (down.name or down.labels or across.name or (numbered and len(frame) < len(columns))):
         return []
     has_units = any(heading != str(name) for (heading, _), name in zip(columns, frame, strict=True))
     meanings = _core.axis_meaning(down.name), _core.axis_meaning(across.name)
@@ -52,13 +52,18 @@ def axes_of_frame(frame: Any, columns: list[Column]) -> list[Axis]:
             f'its index "{down.name}" may place or order its rows; name it "time", "x", "y" or '
             '"id", or drop it'
         )
-    rows_are_receivers = down.labels or meanings[0] == "ids"
+    rows_are_receivers = (
+        down.labels
+        or meanings[0] == "ids"
+        or (numbered and not down.name and len(frame) < len(columns))
+    )
     if "place" in meanings or meanings[1] == "time" or (rows_are_receivers and not has_units):
         return [down, across]
     return [down, Axis(across.name, labels=[heading for heading, _ in columns])]
 
 
 def _column(name: Any, cells: Any) -> Column:
+    name = " ".join(map(str, name)).strip() if isinstance(name, tuple) else name
     attributes = attributes_of(cells)
     units = [found[2] for key, found in attributes.items() if key.lower() in {"unit", "units"}]
     if len(units) < len(attributes):

@@ -259,14 +259,18 @@ def take_stock(load: Load) -> None:
 
 
 def wait_while_jobs_advance(operator: Client, patience: float, over: threading.Event) -> None:
-    """A busy machine is slow. Only a job that gets further than ever before puts off the end."""
+    """A busy machine is slow, so the end is put off while every running job gets further."""
     furthest: dict[str, tuple[float, ...]] = {}
+    advanced: dict[str, float] = {}
     while not over.wait(5):
-        for job in unended(operator.call("status")):
+        running = [job for job in unended(operator.call("status")) if job["state"] == "running"]
+        for job in running:
             now = (job.get("saved_evaluation") or 0, job.get("fraction_done") or 0)
-            if now > furthest.get(job["id"], (0, 0)):
-                furthest[job["id"]] = now
-                operator.deadline.at = max(operator.deadline.at, time.monotonic() + patience)
+            if now > furthest.get(job["id"], ()):
+                furthest[job["id"]], advanced[job["id"]] = now, time.monotonic()
+        if running:
+            stillest = min(advanced[job["id"]] for job in running)
+            operator.deadline.at = max(operator.deadline.at, stillest + patience)
 
 
 def run(load: Load, seed: int) -> None:

@@ -37,8 +37,9 @@ def check_unfinished_jobs(cluster: LastingCluster, stored: Path) -> None:
     fitted = fetch(cluster, Job.FIT, stored)
     assert_close_result(old(Job.FIT, stored), fitted)
     before, after = read_result(old(Job.FIT, stored)), read_result(fitted)
-    assert after["recoveries"][-1]["cause"] == "adhex was upgraded"
-    assert after["recoveries"][-1]["saved_step"] == 0
+    # On a busy machine it may move afterwards.
+    last = [one for one in after["recoveries"] if "it runs faster" not in one["cause"]][-1]
+    assert (last["cause"], last["saved_step"]) == ("adhex was upgraded", 0)
     assert [row["evaluations"] for row in after["history"]] == [
         row["evaluations"] for row in before["history"]
     ]

@@ -30,14 +30,12 @@ bool is_unit_of(const std::string& word, const char* unit) {
   return is_unit(word) && find_unit_change(word, unit).has_value();
 }
 
-/// One in brackets counts even if it is not known, so that it is refused.
+/// Brackets may hold a remark, as in "x (L-R)". A unit that is not metric counts, to be refused.
 std::string unit_of(const std::string& name, const Words& words) {
-  const std::string unit = in_brackets(name);
-  if (is_among(unit, {"px", "pixel", "pixels", "voxel", "voxels", "cell", "cells", "index",
-                      "sample", "samples", "step", "steps", "frame", "frames"})) {
-    return {};
-  }
-  if (!unit.empty()) return unit;
+  std::string unit = in_brackets(name);
+  const bool foreign = is_among(
+      unit, {"in", "inch", "inches", "ft", "feet", "mil", "min", "minutes", "h", "hours", "deg"});
+  if (!unit.empty()) return is_unit(unit) || foreign ? unit : "";
   return is_unit_of(words.back(), "mm") || is_unit_of(words.back(), "ms") ? words.back() : "";
 }
 

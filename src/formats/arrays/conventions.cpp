@@ -6,6 +6,7 @@
 #include "formats/arrays/axis_names.hpp"
 #include "formats/arrays/elements.hpp"
 #include "formats/arrays/readers.hpp"
+#include "formats/arrays/side_coordinates.hpp"
 #include "formats/arrays/unit.hpp"
 #include "formats/text.hpp"
 
@@ -16,10 +17,6 @@ using Numbers = std::vector<double>;
 
 /// What netCDF writes for a missing float where no _FillValue is given.
 constexpr double netcdf_fill = 9.969209968386869e36;
-
-std::string text_in(const Attributes& attributes, const char* name) {
-  return attributes.contains(name) ? attributes.at(name).text : "";
-}
 
 /// Empty if there is no such attribute.
 Numbers numbers(const Attributes& attributes, const char* name) {
@@ -35,13 +32,6 @@ std::optional<double> number(const Attributes& attributes, const char* name) {
   const Numbers values = numbers(attributes, name);
   if (values.size() > 1) bad_input("its attribute {} holds {} numbers", name, values.size());
   return values.empty() ? std::nullopt : std::optional(values.front());
-}
-
-std::string unit_in(const Attributes& attributes) {
-  for (const char* name : {"units", "unit", "Units", "Unit", "UNITS"}) {
-    if (std::string unit = text_in(attributes, name); !unit.empty()) return unit;
-  }
-  return {};
 }
 
 struct Packing {
@@ -134,14 +124,6 @@ Array with_validity(Array array, const Metadata& metadata) {
   return converted(std::move(array), valid);
 }
 
-/// By the first of its names that means something here, or else by its first.
-Axis named_axis(const StoredAxis& stored) {
-  for (const std::string& name : {stored.label, stored.scale, text_in(stored.attributes, "NAME")}) {
-    if (const auto axis = understood_axis(name)) return *axis;
-  }
-  return {.name = stored.label.empty() ? stored.scale : stored.label};
-}
-
 /// Whole numbers along an axis of receivers are their names, unless they only count from 0.
 void take_ids_as_labels(Axis& axis) {
   if (axis.coordinates.empty() || counts_from(0, axis.coordinates)) return;
@@ -157,7 +139,6 @@ void take_ids_as_labels(Axis& axis) {
 /// Along an unlimited axis, an array may end before the coordinates do.
 Axis axis_from(const StoredAxis& stored, std::int64_t extent) {
   Axis axis = named_axis(stored);
-  if (std::string unit = unit_in(stored.attributes); !unit.empty()) axis.unit = std::move(unit);
   axis.labels = stored.labels;
   if (spatial_axis(axis.name) && std::ssize(stored.coordinates) == extent + 1) {
     bad_input(
@@ -179,28 +160,6 @@ Axis axis_from(const StoredAxis& stored, std::int64_t extent) {
   return axis;
 }
 
-/// Other coordinates along an axis stand for its own, if those say nothing: "y(row)", or
-/// "name(channel)". Several places are those of a list of points.
-const StoredAxis& telling_axis(const Metadata& metadata, int number) {
-  const StoredAxis& own = metadata.axes[number];
-  const std::string own_name = named_axis(own).name;
-  const std::string meaning = axis_meaning(own_name);
-  const bool counts = own.coordinates.empty() || counts_from(0, own.coordinates);
-  if (!meaning.empty() && !(counts && own.labels.empty())) return own;
-  for (const char* wanted : {"ids", "time", "place"}) {
-    if (!meaning.empty() && meaning != wanted) continue;
-    std::vector<const StoredAxis*> found;
-    for (const StoredAxis& other : metadata.others) {
-      if (other.along == number && axis_meaning(named_axis(other).name) == wanted)
-        found.push_back(&other);
-    }
-    const auto text = std::ranges::find_if(found, [](auto* one) { return !one->labels.empty(); });
-    if (text != found.end()) return own.labels.empty() ? **text : own;
-    if (found.size() == 1 && own.labels.empty()) return *found.front();
-  }
-  return own;
-}
-
 /// That of adhex's own results.
 std::optional<Affine> stated_affine(const Attributes& attributes) {
   const Numbers spacing = numbers(attributes, "spacing_mm");
@@ -212,6 +171,17 @@ std::optional<Affine> stated_affine(const Attributes& attributes) {
 }
 
 }  // namespace
+
+std::string text_in(const Attributes& attributes, const char* name) {
+  return attributes.contains(name) ? attributes.at(name).text : "";
+}
+
+std::string unit_in(const Attributes& attributes) {
+  for (const char* name : {"units", "unit", "Units", "Unit", "UNITS"}) {
+    if (std::string unit = text_in(attributes, name); !unit.empty()) return unit;
+  }
+  return {};
+}
 
 Array decoded(Array array, const Metadata& metadata) {
   const Packing packing(metadata.attributes);

@@ -26,6 +26,10 @@ struct Attribute {
 
 using Attributes = std::map<std::string, Attribute>;
 
+/// Each is empty if there is none.
+std::string text_in(const Attributes& attributes, const char* name);
+std::string unit_in(const Attributes& attributes);
+
 struct StoredAxis {
   std::string label;  ///< The name that the array gives it.
   std::string scale;  ///< The name of the variable that holds its coordinates.

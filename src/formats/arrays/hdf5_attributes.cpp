@@ -6,7 +6,6 @@
 #include <vector>
 
 #include "base/error.hpp"
-#include "formats/arrays/axis_names.hpp"
 #include "formats/arrays/conventions.hpp"
 #include "formats/arrays/labels.hpp"
 
@@ -131,7 +130,7 @@ std::optional<int> axis_followed(const Hdf5Id& dataset, const std::vector<Stored
 }
 
 /// Of the datasets beside it that its attribute "coordinates" lists, those with one number, and
-/// those with a known name along one of its axes.
+/// those along one of its axes.
 std::vector<StoredAxis> others_of(const Hdf5Id& dataset, const std::vector<StoredAxis>& axes,
                                   const Shape& shape) {
   std::vector<StoredAxis> others;
@@ -147,8 +146,7 @@ std::vector<StoredAxis> others_of(const Hdf5Id& dataset, const std::vector<Store
     if (!other) continue;
     if (H5Sget_simple_extent_npoints(*Hdf5Id(H5Dget_space(*other))) == 1) {
       others.push_back(stored_axis(other, 1));
-    } else if (const auto axis =
-                   understood_axis(name) ? axis_followed(other, axes) : std::nullopt) {
+    } else if (const auto axis = axis_followed(other, axes)) {
       others.emplace_back(stored_axis(other, shape[*axis])).along = axis;
     }
   }

@@ -43,6 +43,11 @@ Summary as_summary(std::string_view label) {
   return has_unsure && !numbered ? Summary::perhaps : Summary::no;
 }
 
+/// As pandas heads a pivot table's margin.
+bool may_be_margin(std::string_view label) {
+  return lowercase(label) == "all" || lowercase(label) == "overall";
+}
+
 bool has_position(const Row& row, const Columns& columns) {
   return std::ranges::all_of(std::array{Role::x, Role::y, Role::z}, [&](Role role) {
     return !std::isnan(cell_value(cell_in(row, columns.at(role).place)).value_or(NAN));
@@ -110,7 +115,7 @@ class Summaries {
       if (as_summary(label) != Summary::no) {
         ++labels_[label].rows;
         labels_[label].runs |= label == last;
-      } else {
+      } else if (!may_be_margin(row[0])) {
         plain_names_.insert(cell_in(row, name_column));
         patterns_.insert(pattern_of(cell_in(row, name_column)));
         totals_.add(row);
@@ -122,7 +127,7 @@ class Summaries {
   bool contain(const Row& row, bool after_summary) const {
     const std::string_view label = label_of(row);
     const Summary summary = as_summary(label);
-    if (summary == Summary::no) return false;
+    if (summary == Summary::no) return may_be_margin(row[0]) && totals_.are_in(row);
     if (!has_position(row, columns_)) return true;
     const auto [rows, runs] = labels_.at(label);
     if (runs && plain_names_.empty()) return false;  // There is nothing to sum up.

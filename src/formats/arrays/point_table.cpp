@@ -119,8 +119,7 @@ class BeatCheck {
 /// As pandas writes an index of names that has none itself.
 bool starts_with_names(const Words& headings, const std::vector<Row>& rows) {
   const bool unheaded = headings.front().empty() || headings.front() == "Unnamed: 0";
-  return unheaded &&
-         std::ranges::none_of(rows, [](const Row& row) { return cell_value(row[0]).has_value(); });
+  return unheaded && std::ranges::any_of(rows, [](const Row& row) { return !cell_value(row[0]); });
 }
 
 std::string note_on_unused(Words headings, const Columns& columns, const SideColumns& side) {

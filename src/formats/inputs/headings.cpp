@@ -2,12 +2,12 @@
 
 #include <algorithm>
 #include <map>
+#include <numeric>
 #include <optional>
 #include <set>
 #include <sstream>
 
 #include "base/error.hpp"
-#include "formats/arrays/axis_names.hpp"
 #include "formats/arrays/elements.hpp"
 #include "formats/inputs/named_axes.hpp"
 #include "formats/text.hpp"
@@ -129,11 +129,11 @@ void refuse_shuffled_numbers(const Words& headings) {
       excerpt(headings[*later]), excerpt(headings[*(later - 1)]));
 }
 
-/// pandas heads columns 0, 1, 2 where they have no names, so these need not be the receivers'.
-void refuse_default_numbers(std::size_t columns, const Words& names) {
-  if (columns != names.size()) return;
+/// pandas numbers rows and columns that have no names, so these need not be the receivers'.
+void refuse_default_numbers(const std::vector<double>& given, const Words& names) {
+  if (given.size() != names.size()) return;
   Words numbers;
-  for (std::size_t i = 0; i < columns; ++i) numbers.push_back(std::to_string(i));
+  for (const double number : given) numbers.push_back(fmt::to_string(number));
   const auto places = places_of(names, numbers);
   if (!places || std::ranges::is_sorted(*places)) return;
   bad_input(
@@ -157,10 +157,11 @@ ArrayPtr rows_by_name(const Array& array, const Words& names) {
     columns.headings = std::exchange(columns.row_names, {});
     return rows_by_name(columns, names);
   }
-  refuse_default_numbers(array.numbered_columns, names);
+  std::vector<double> numbers(array.numbered_columns);
+  std::iota(numbers.begin(), numbers.end(), 0.0);
+  refuse_default_numbers(numbers, names);
   for (const Axis& axis : array.description.axes) {
-    if (is_axis_of_ids(axis.name) && counts_from(0, axis.coordinates))
-      refuse_default_numbers(axis.coordinates.size(), names);
+    if (!is_time_axis(axis.name)) refuse_default_numbers(axis.coordinates, names);
   }
   if (array.headings.empty()) return nullptr;
   if (const auto places = places_of_names(names, array.headings)) {

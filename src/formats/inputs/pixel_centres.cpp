@@ -107,24 +107,43 @@ double squared_way(const Point& from, const Point& to, const Grid& grid) {
   return squared_distance(way, {});
 }
 
-/// Puts it at `place`, in cells, and returns whether the tissue has all the cells that it reads.
-bool put(model::Electrode& electrode, const Point& place, const Cells& cells) {
+/// The cells that have a time. No front may reach the others, so no pixel reads them.
+class Readable {
+ public:
+  Readable(const Cells& around, std::span<const PixelCell> recorded)
+      : cells(around), has_time_(around.owned().size()) {
+    for (const PixelCell& part : recorded) has_time_[cells.owned().index(part.cell)] = true;
+  }
+  bool has(const Index& cell) const {
+    return cells.owned().contains(cell) && has_time_[cells.owned().index(cell)];
+  }
+
+  const Cells& cells;
+
+ private:
+  std::vector<bool> has_time_;
+};
+
+/// Puts it at `place`, in cells, and returns whether it may read all the cells that it needs.
+bool put(model::Electrode& electrode, const Point& place, const Readable& readable) {
   for (int axis = 0; axis < 3; ++axis) {
     electrode.element[axis] = static_cast<int>(std::floor(place[axis]));
     electrode.fraction[axis] = place[axis] - electrode.element[axis];
   }
-  const auto corners = model::shares_of(cells.grid(), electrode.element, electrode.fraction);
+  const auto corners =
+      model::shares_of(readable.cells.grid(), electrode.element, electrode.fraction);
   return std::ranges::all_of(corners, [&](const auto& corner) {
-    return corner.second == 0 ||
-           (cells.owned().contains(corner.first) && cells.simulated(corner.first));
+    return corner.second == 0 || readable.has(corner.first);
   });
 }
 
-/// Beyond a wall, it goes level with the pixel's nearest cell along as few axes as will do.
+/// Where it may not, it goes level with the pixel's nearest cell along as few axes as will do.
 void put_in_tissue(model::Electrode& electrode, const Point& centre,
-                   std::span<const PixelCell> pixel, const Cells& cells) {
-  if (put(electrode, centre, cells)) return;
-  const auto distance = [&](const Point& to) { return squared_way(centre, to, cells.grid()); };
+                   std::span<const PixelCell> pixel, const Readable& readable) {
+  if (put(electrode, centre, readable)) return;
+  const auto distance = [&](const Point& to) {
+    return squared_way(centre, to, readable.cells.grid());
+  };
   const Point nearest = as_point(std::ranges::min(pixel, {}, [&](const PixelCell& part) {
                                    return distance(as_point(part.cell));
                                  }).cell);
@@ -132,12 +151,13 @@ void put_in_tissue(model::Electrode& electrode, const Point& centre,
   Box{{}, {2, 2, 2}}.for_each([&](Index moved) {
     Point place;
     for (int axis = 0; axis < 3; ++axis) place[axis] = (moved[axis] == 1 ? nearest : centre)[axis];
-    if (distance(place) < distance(best) && put(electrode, place, cells)) best = place;
+    if (distance(place) < distance(best) && put(electrode, place, readable)) best = place;
   });
-  put(electrode, best, cells);
+  put(electrode, best, readable);
 }
 
-model::Centre centre_of(std::span<const PixelCell> pixel, const Point& widths, const Cells& cells) {
+model::Centre centre_of(std::span<const PixelCell> pixel, const Point& widths,
+                        const Readable& readable) {
   const auto count = static_cast<double>(pixel.size());
   Point middle{};
   double later = 0;  // Voxels of a tilted image may share a pixel's cell.
@@ -147,10 +167,10 @@ model::Centre centre_of(std::span<const PixelCell> pixel, const Point& widths, c
     later += part.time - pixel.front().time;
     weight += part.weight;
   }
-  Point centre = centre_of_tissue(middle, widths, cells);
+  Point centre = centre_of_tissue(middle, widths, readable.cells);
   std::ranges::transform(centre, centre.begin(), rounded);
   model::Electrode at{.observed = pixel.front().time + later / count, .weight = weight / count};
-  put_in_tissue(at, centre, pixel, cells);
+  put_in_tissue(at, centre, pixel, readable);
   return {at, pixel.front().pixel};
 }
 
@@ -179,11 +199,12 @@ std::vector<model::Centre> centres_of(const Field& map, const std::optional<Fiel
   const Point widths = pixel_widths(*map.resampled(), grid);
   const Cells around = cells_around(cells.owned(), widths, mask, grid);
   const std::vector<PixelCell> all = recorded_cells(map, weights, around);
+  const Readable readable(around, all);
   std::vector<model::Centre> centres;
   for (auto first = all.begin(); first != all.end();) {
     const auto end =
         std::ranges::upper_bound(first, all.end(), first->pixel, {}, &PixelCell::pixel);
-    const model::Centre centre = centre_of({std::exchange(first, end), end}, widths, around);
+    const model::Centre centre = centre_of({std::exchange(first, end), end}, widths, readable);
     if (centre.electrode.weight > 0 && cells.owned().contains(centre.electrode.element))
       centres.push_back(centre);
   }
