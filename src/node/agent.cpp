@@ -141,8 +141,11 @@ void Agent::review() {
 }
 
 void Agent::take_news(const control::StateUpdate& news) {
+  const auto& leader = news.leader.term < joiner_.leader().term ? joiner_.leader() : news.leader;
   for (const control::TreeNode& node : news.nodes) {
     const Member& member = node.member;
+    // The joiner binds it. Until the leader has admitted itself, its record may have a former site.
+    if (member.name == leader.name) continue;
     host_.bind_name(member.name, node.answers()
                                      ? std::optional(Site{member.address, member.machine})
                                      : std::nullopt);
