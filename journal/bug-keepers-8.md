@@ -10,4 +10,4 @@
 
 **Test.** `Version.NoFlippedBitMakesAFolderSeemNewer` flips each bit.
 
-**Left.** The note that 0.2.0 wrote names it once. It is read only until that release's folder has been, at the first start after the upgrade.
+**Left.** The note that 0.2.0 wrote names it once. That became [lines-5](bug-lines-5.md).

@@ -50,14 +50,14 @@ void rotate(const fs::path& log) {
 }
 
 /// It prints to a file in memory, since the disk may be full.
-Version version_of(const fs::path& program) {
+std::string printed_version(const fs::path& program) {
   const Descriptor memory(::memfd_create("etcd-version", MFD_CLOEXEC));
   if (!memory) os::fail_with_errno("ask for the version of", program.native());
   const fs::path output = fmt::format("/proc/self/fd/{}", memory.get());
   os::Process process(
       {.program = program, .arguments = {"--version"}, .withheld_prefix = "ETCD_", .log = output});
   os::wait_until([&] { return process.exit_code().has_value(); }, 1min);
-  return parse_version(os::read_file(output).view());
+  return std::string(os::read_file(output).view());
 }
 
 }  // namespace
@@ -81,12 +81,16 @@ Server::Server(Folder folder, os::Address address)
     fail("a lasting cluster needs the program etcd, beside adhex or on PATH (Debian: etcd-server)");
   }
   program_ = *program;
-  version_ = version_of(program_);
+  const std::string printed = printed_version(program_);
+  version_ = parse_version(printed);
   for (const Folder::Leftover& leftover : folder_.members()) {
     // Release 0.2.0 has noted it once for all its members.
     const fs::path own = leftover.path / version_file;
     const fs::path note = fs::exists(own) ? own : folder_.file(version_file);
-    if (fs::exists(note)) check_can_read(version_, os::read_file(note).view(), leftover.path);
+    if (!fs::exists(note)) continue;
+    const Bytes noted = os::read_file(note);
+    if (!is_same_build(noted.view(), printed))
+      check_can_read(version_, noted.view(), leftover.path);
   }
 }
 

@@ -1,5 +1,6 @@
 #include "etcd/version.hpp"
 
+#include <algorithm>
 #include <optional>
 #include <regex>
 
@@ -36,6 +37,12 @@ void check_can_read(Version version, std::string_view printed, const std::string
       "PATH. To move to the older one, take a backup with the newer, move every node's "
       "`records/member-*` away, and restore it",
       folder, writer.major, writer.minor, version.major, version.minor);
+}
+
+bool is_same_build(std::string_view one, std::string_view other) {
+  const std::size_t same = std::ranges::mismatch(one, other).in1 - one.begin();
+  return one.size() == other.size() &&
+         (same == one.size() || one.substr(same + 1) == other.substr(same + 1));
 }
 
 Version parse_version(std::string_view printed) {

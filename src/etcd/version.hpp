@@ -25,6 +25,10 @@ std::string print_version(Version version);
 /// one by what that release `printed`.
 void check_can_read(Version version, std::string_view printed, const std::string& folder);
 
+/// Whether two outputs of `etcd --version` differ in one byte at most, as by damage. Builds of two
+/// minor releases also differ in their commit or their Go.
+bool is_same_build(std::string_view one, std::string_view other);
+
 std::vector<std::string> flags_for(Version version);
 
 }  // namespace adhex::etcd

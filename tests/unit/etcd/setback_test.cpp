@@ -111,6 +111,23 @@ TEST(Setback, TheFolderOfANewerEtcdIsRefusedAndKept) {
   EXPECT_THAT(cluster.contents(0), Contains(Pair("a", "1")));
 }
 
+TEST(Setback, AFlippedBitInTheNoteOfAnEarlierReleaseIsNoNewerEtcd) {
+  RealCluster cluster(1);
+  cluster.put(0, "a", "1");
+  cluster.kill(0);
+  const Folder folder(cluster.data(0));
+  fs::remove(folder.members().at(0).path / "etcd-version");
+  const fs::path note = folder.file("etcd-version");
+  os::Process etcd(
+      {.program = os::find_program("etcd").value(), .arguments = {"--version"}, .log = note});
+  os::wait_until([&] { return etcd.exit_code().has_value(); }, std::chrono::minutes(1));
+  std::string text(os::read_file(note).view());
+  text.at(text.find("3.")) ^= 4;
+  os::write_file(note, text);
+  cluster.start(0);
+  EXPECT_THAT(cluster.contents(0), Contains(Pair("a", "1")));
+}
+
 TEST(Setback, EveryAcknowledgedWriteIsEitherSetAsideOrServed) {
   RealCluster cluster(3);
   const ClusterLife life = life_of(cluster, 1);
