@@ -78,6 +78,19 @@ std::set<NodeName> needed_by(const Roster& roster, const Reports& reports) {
   return needed;
 }
 
+/// A stray has answered from another disk, so it hides no more than an empty one would. But two
+/// voters must be left.
+std::vector<NodeName> dispensable(const std::set<NodeName>& strays, const Roster& roster) {
+  std::vector<NodeName> nodes;
+  std::size_t voters = roster.voters();
+  for (const Seat& seat : holders(roster)) {
+    if (!strays.contains(seat.node) || nodes.size() == bad_disks_survived(roster)) continue;
+    if (seat.votes() && --voters < 2) break;
+    nodes.push_back(seat.node);
+  }
+  return nodes;
+}
+
 Verdict conclude(Verdict verdict, Verdict::Kind kind, std::string reason) {
   verdict.kind = kind;
   verdict.reason = std::move(reason);
@@ -123,11 +136,7 @@ Verdict judge_restart(const Origin& origin, const Reports& reports, bool canvass
                   .needed = needed_by(roster, reports),
                   .roster = roster};
 
-  // A stray has answered from another disk, so it hides no more than an empty one would.
-  const auto is_stray = [&](const Seat& seat) { return strays.contains(seat.node); };
-  const auto stray = std::ranges::find_if(roster.seats, is_stray);
-  if (stray != roster.seats.end() && roster.voters() >= (stray->votes() ? 3U : 2U))
-    verdict.needed.erase(stray->node);
+  for (const NodeName& node : dispensable(strays, roster)) verdict.needed.erase(node);
 
   const auto missing = absent(verdict.needed, reports);
   if (planted("found-on-a-majority") && 2 * missing.size() < verdict.needed.size()) {

@@ -263,11 +263,12 @@ Report Guard::report() const {
 
 std::string Guard::warning(const Reports& reports) const {
   if (standoff_.kind == Standoff::Kind::apart) {
+    const Reports all = survey_.reports_of_all_lines();
     return fmt::format(
-        "the records have forked: {} follows those kept by {}, and some nodes those kept by {}. "
-        "Stop the nodes of the fork that is not wanted, and move their folders `records` away",
-        host_.name(), fmt::join(nodes_of(holding_.known.seats), ", "),
-        fmt::join(nodes_of(standoff_.rival.seats), ", "));
+        "the records have forked: one side has {}, and the other has {}. Stop the nodes of the "
+        "side that is not wanted, and move their folders `records` away",
+        fmt::join(followers_of(holding_.known, all), ", "),
+        fmt::join(followers_of(standoff_.rival, all), ", "));
   }
   if (life_.state == State::serving) {
     return risk_of(life_.launch, reports, survey_.silent_for(short_silence));
@@ -365,7 +366,10 @@ void Guard::opened(Holding holding) {
 
 void Guard::consider_founding(const Reports& reports, Duration period) {
   if (anyone_is(State::serving, reports) && !holding_.known.has(host_.name())) failure_.clear();
-  if (!is_concerned()) return;
+  if (!is_concerned()) {
+    life_.verdict = {};
+    return;
+  }
   life_.verdict = judge(settings_.origin, reports, life_.canvassed >= canvass_time,
                         survey_.silent_for(restart_patience), standoff_.strays);
   const Verdict& verdict = life_.verdict;

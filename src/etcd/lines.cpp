@@ -207,6 +207,15 @@ Reports seen_from(const Roster& line, Reports reports) {
   return reports;
 }
 
+std::vector<NodeName> followers_of(const Roster& line, const Reports& reports) {
+  std::vector<NodeName> nodes;
+  for (const auto& [node, report] : reports) {
+    const Roster& known = report.holding.known;
+    if (!known.seats.empty() && !are_rivals(known, line)) nodes.push_back(node);
+  }
+  return nodes;
+}
+
 /// A node with no records may leave a line that others must stay with, so its going proves nothing.
 Roster after_giving_way(const Roster& line, Roster rival) {
   if (line.past.saved_in.empty() || !may_yield(line, rival, true)) return rival;

@@ -513,6 +513,22 @@ TEST_F(Lines, FourOfFiveRestartAfterAMinute) {
   EXPECT_EQ(cluster->wrong_answers, 0);
 }
 
+TEST_F(Lines, FiveRestartWithTwoDisksFromBeforeAFreshStartAndNameThem) {
+  begin(5, 5);
+  kill({0, 1, 2, 3, 4});
+  const std::map<int, ModelDisk> former{{3, node(3).disk}, {4, node(4).disk}};
+  empty({0, 1, 2, 3, 4});
+  start({0, 1, 2, 3, 4});
+  pass(20s);
+  const std::vector<int> writes = served();
+  kill({0, 1, 2, 3, 4});
+  for (const auto& [index, disk] : former) node(index).disk = disk;
+  start({0, 1, 2, 3, 4});
+  EXPECT_THAT(served(), Has(writes));
+  pass(10s);
+  EXPECT_THAT(warning(0), HasSubstr("one side has n0, n1, n2, and the other has n3, n4."));
+}
+
 TEST_F(Lines, ButNotWithTwoEmptyDisksAmongThem) {
   begin(5, 5);
   kill({2, 3, 4});
