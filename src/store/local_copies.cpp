@@ -177,6 +177,12 @@ std::uint64_t LocalCopies::most_room() const {
   return size - reserve(Worth::precious, size);
 }
 
+std::uint64_t LocalCopies::room_without_pieces(Worth worth) const {
+  // With no byte free, other files may want the pieces' room too.
+  const std::uint64_t size = free_bytes() == 0 ? 0 : free_bytes() + bytes_;
+  return size - std::min(size, reserve(worth, size));
+}
+
 std::optional<std::string> LocalCopies::refusal(std::uint64_t size, Worth worth) const {
   if (size < room(worth)) return std::nullopt;
   return fmt::format("its disk is full ({} free, and {} of pieces)", format_bytes(free_bytes()),

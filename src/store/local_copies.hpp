@@ -70,6 +70,8 @@ class LocalCopies {
   std::uint64_t room(Worth worth) const;
   /// The room for precious pieces if the disk were empty; 0 if that is not known.
   std::uint64_t most_room() const;
+  /// The room if it held no piece, beside the other files that are on its disk now.
+  std::uint64_t room_without_pieces(Worth worth) const;
   std::optional<std::string> refusal(std::uint64_t size, Worth worth) const;
 
   /// Replaces any copy that is listed. The piece must not be being written. A copy that was in

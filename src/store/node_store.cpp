@@ -100,7 +100,7 @@ void NodeStore::Parts::serve(const NodeName& from, const Offer& offer,
   holder.take(from, offer, [=, this, size = offer.size, worth = offer.worth](const auto& error) {
     // A disk that has bytes left may be out of inodes, or over a quota.
     const bool full = error && (error->ends_with(Disk::is_full) || local.refusal(size, worth));
-    respond(Offer::Reply{error, had, full});
+    respond(Offer::Reply{error, had, full, full && size >= local.room_without_pieces(worth)});
   });
 }
 
@@ -119,7 +119,8 @@ void NodeStore::Parts::replicate(const PieceId& id, const Copy& copy, const Stor
     const std::optional<std::string>& error = result.error;
     if (!error && needed < copies_needed(ring.view())) return replicate(id, copy, done);
     if (!error && copy.worth == Worth::precious) top_up(id, result.holders.front().name);
-    done(error && result.lacks_room ? fmt::format("{}. So {}", *error, lacks_room) : error);
+    const std::string_view so = result.may_make_room ? lacks_room : lacks_room_for_good;
+    done(error && result.lacks_room ? fmt::format("{}. So {}", *error, so) : error);
   });
 }
 

@@ -40,6 +40,7 @@ struct Replicator::Attempt {
   std::size_t silences = 0;
   std::size_t defects = 0;     ///< Refusals by members that were known to have one.
   std::size_t lacks_room = 0;  ///< Refusals by members whose disks are full or fail.
+  std::size_t full_of_pieces = 0;
   bool moved = false;
 };
 
@@ -73,7 +74,8 @@ void Replicator::advance(const std::shared_ptr<Attempt>& attempt) {
       attempt->lacks_room > 0 && attempt->lacks_room == attempt->refusals.size();
   std::exchange(attempt->done,
                 {})({shortage(copies, attempt->copies, attempt->refusals), attempt->confirmed,
-                     attempt->moved, lacks_room, attempt->silences > 0});
+                     attempt->moved, lacks_room, attempt->silences > 0, false,
+                     copies + attempt->full_of_pieces >= attempt->copies});
 }
 
 /// A member that has been lost since it confirmed counts no more: the survey after that loss may
@@ -159,6 +161,7 @@ void Replicator::make_offer(const std::shared_ptr<Attempt>& attempt, const Membe
       if (!reply) ++attempt->silences;
       if (member.defect == Defect::Kind::disk) ++attempt->defects;
       if (member.disk_fails || (reply && reply->full)) ++attempt->lacks_room;
+      if (reply && reply->full && !reply->taken) ++attempt->full_of_pieces;
       attempt->machines.erase(attempt->machines.find(member.machine));
       attempt->refusals.push_back(
           fmt::format("{}: {}", member.name, reply ? *reply->error : "it does not answer"));

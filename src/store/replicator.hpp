@@ -30,6 +30,7 @@ class Replicator {
     bool met_silence = false;  ///< It failed, and some member did not answer.
     bool vouched =
         false;  ///< One of the `holders` has found a second, which this node can't reach.
+    bool may_make_room = false;  ///< Enough of the full disks would have room without pieces.
   };
   using Done = std::function<void(const Result&)>;
   /// This node must hold the piece, or else enclose it and, if it exceeds a chunk, pin it.

@@ -48,9 +48,10 @@ struct Offer {
   ADHEX_FIELDS(id, worth, size, check, idle, enclosed, sum, life, alone, in_all)
   struct Reply {
     std::optional<std::string> error;
-    bool had = false;   ///< I held it already.
-    bool full = false;  ///< I have no room for it.
-    ADHEX_FIELDS(error, had, full)
+    bool had = false;    ///< I held it already.
+    bool full = false;   ///< I have no room for it.
+    bool taken = false;  ///< Nor would I without any of my pieces.
+    ADHEX_FIELDS(error, had, full, taken)
   };
 };
 

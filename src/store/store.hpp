@@ -29,6 +29,9 @@ class Pieces {
  public:
   /// Ends the reason of a put() that would fail on any node, since the disks are full or fail.
   static constexpr std::string_view lacks_room = "too few disks have room";
+  /// The same, where removing pieces would not help.
+  static constexpr std::string_view lacks_room_for_good =
+      "even with no pieces, too few disks have room";
 
   virtual ~Pieces() = default;
 

@@ -120,7 +120,8 @@ void SaveIo::put_precious(std::size_t block, const sweep::Save::Piece& piece) {
     without_room_.erase(key);
     if (error) {
       // Another node would find no more room.
-      if (error->ends_with(store::Pieces::lacks_room)) without_room_.insert(key);
+      if (error->ends_with(store::Pieces::lacks_room))
+        without_room_[key] = !error->ends_with(store::Pieces::lacks_room_for_good);
       if (!without_room_.contains(key)) {
         if (!failing_since_) failing_since_ = host_.now();
       } else if (missing_.empty()) {
@@ -184,7 +185,8 @@ void SaveIo::add_to(Report& report) const {
   report.save_seconds = save_seconds_;
   report.effort.saved_bytes += saved_bytes_;
   report.note = note_;
-  report.lacks_room = !without_room_.empty();
+  report.lacks_room =
+      std::ranges::any_of(without_room_, [](const auto& write) { return write.second; });
   if (failing_since_ && host_.now() - *failing_since_ > limits_until_stuck * setup_.silence)
     report.stuck = host_.name();
   report.writing =

@@ -65,7 +65,8 @@ class SaveIo {
   WrittenItems written_;
   std::map<PieceId, Fault> missing_;
   std::optional<Duration> failing_since_;  ///< To read, or to write what is precious.
-  std::set<std::tuple<std::size_t, std::uint32_t, std::string>> without_room_;
+  /// Precious writes that found no room, and whether the job might make some.
+  std::map<std::tuple<std::size_t, std::uint32_t, std::string>, bool> without_room_;
   std::string note_;
   double save_seconds_ = 0;
   std::uint64_t saved_bytes_ = 0;
