@@ -55,7 +55,8 @@ const std::array bugs{
     Bug{"one-copy-counts", "was recorded with .* synced on 1 machines"},
     Bug{"same-machine-counts-twice", "was recorded with .* synced on 1 machines"},
     Bug{"skip-checksum", "differs from its undisturbed run|is sound on only"},
-    Bug{"name-is-trusted", other_bits},
+    // A state's hash mostly notices the other bytes. AreNotHandedToAClient shows the other bits.
+    Bug{"name-is-trusted", "differs from its undisturbed run|is not what it first was"},
     Bug{"release-out-of-order", "was released before job"},
     Bug{"submit-retry-duplicates", "one submission made jobs"},
     Bug{"save-reported-early", too_few_copies},
