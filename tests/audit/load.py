@@ -7,6 +7,7 @@ stop within `--seconds`. The load then waits for every job, and downloads every 
 import argparse
 import itertools
 import json
+import os
 import random
 import shlex
 import shutil
@@ -259,7 +260,11 @@ def take_stock(load: Load) -> None:
 
 
 def wait_while_jobs_advance(operator: Client, patience: float, over: threading.Event) -> None:
-    """A busy machine is slow, so the end is put off while every running job gets further."""
+    """A busy machine is slow, so the end is put off while every running job gets further.
+
+    The patience grows at most by the machine's load for each core, so an idle one gets no more.
+    """
+    ends, slowdown = operator.deadline.at - patience, 1.0
     furthest: dict[str, tuple[float, ...]] = {}
     advanced: dict[str, float] = {}
     while not over.wait(5):
@@ -270,7 +275,9 @@ def wait_while_jobs_advance(operator: Client, patience: float, over: threading.E
                 furthest[job["id"]], advanced[job["id"]] = now, time.monotonic()
         if running:
             stillest = min(advanced[job["id"]] for job in running)
-            operator.deadline.at = max(operator.deadline.at, stillest + patience)
+            slowdown = max(slowdown, os.getloadavg()[0] / (os.cpu_count() or 1))
+            latest = min(stillest + patience, ends + slowdown * patience)
+            operator.deadline.at = max(operator.deadline.at, latest)
 
 
 def run(load: Load, seed: int) -> None:
