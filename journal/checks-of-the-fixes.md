@@ -1,6 +1,6 @@
 # What was run against the fixes of 0.2.0's bugs
 
-All testers are models that had not written the code. The machine had 32 cores and a load of 60 to 190 throughout.
+All testers are models that had not written the code. The machine had 32 cores and a load of 60 to 1,100.
 
 ## The cases, brought into `tests/bugs`
 All 243 were run on 1d86bb1 in their new form. 236 failed, as they should; two of them only after a slip of the adaptation was mended.
@@ -27,9 +27,16 @@ The fixes were checked with the long cases' first form. `./run test cases` has n
 | the fixes of the readers | 7bc1c1b | readers-1 to -9, all caused by a fix |
 | the fixes of fits and models | 7bc1c1b | premises-1 to -7; -1, -6 and -7 were caused or made worse by a fix |
 | the late fixes of the records | 79e00cb | keepers-5 to -8, the last caused by a fix |
+| the record against the promises, with little memory and two holders away | 1f7ee2f | ledger-1 to -8 |
+| backup, restore and upgrade | 1f7ee2f | upkeep-1 to -4 |
+| models, meshes, and the late fixes of the readers | 1f7ee2f | values-1 to -13, four caused by a fix |
+| the fixes of keepers-5 to -8 | 9f84690 | lines-1 to -5, two or three caused by a fix |
+| the fixes of sites and velocities | 28c386e | guesses-1 to -9, five caused by a fix or in its new code |
+| the fixes of premises-* and values-* | 6e6c07c | axes-1 to -10, five caused by a fix |
+| the fixes of ledger-* | 6e6c07c | copies-1 to -3, the first caused by a fix |
+| the fixes of the leader's loop, memory and disks | bde6328 | bounds-1 to -3 |
 
-No tester has tried the fixes of readers-1 to -9, faults-3 and -4, or delivery-3. Several other fixes were only read.
-premises-1, -6 and -7 are open. Their fixes stay, since fits-3 and lab-10 were worse.
+No tester has tried the fixes of saves (13928c7), of large records (judge-1, -3, -4), or of axes-*, guesses-*, lines-* and keepers-9. Those of the leader's loop, of memory, and of upkeep-3 and -4 were only read.
 
 ## The promises under faults
 
@@ -37,6 +44,12 @@ premises-1, -6 and -7 are open. Their fixes stay, since fits-3 and lab-10 were w
 |---|---|---|---|
 | 1d86bb1, links with 1 +- 1 ms of delay | 7101 | 141 jobs, 24 faults | 14, from judge-6, audit-2, audit-5, access-6, promises-3 and probably promises-9. One move redid 2% more than its bound, untraced |
 | 2f95400 | 9101 | 233 jobs, 55 faults, 324 recoveries | 5, from the three causes below. 95 held, and 5 had no case. All 431 comparisons of bits held |
+| 1f7ee2f, `--memory 1024` with `two-away` | 11101 | 214 jobs, 36 faults | 10, which look like promises-6 and -8, the manual's exception for two holders away, and causes that the checker does not know. All 478 comparisons of bits held |
+| 1f7ee2f | 11102 | 263 jobs, 39 faults | 6, from ledger-5, audit-6 and such causes. One `submit` exited with 1 in a power cut, untraced. All 512 comparisons held |
+| 6e6c07c | 1616 | | cut off, with no verdict |
+| 7a967a1, on 8 cores beside the full checks | 12201 | 326 jobs, 60 faults, 383 recoveries | **40, and results were lost**: see below. 61 held |
+
+Of seed 9101:
 
 - A preview's fibres were crossed once: audit-6, which is open.
 - Five jobs left a node that "can't reach the disks that it needs". That cause is new with network-4's fix, and the checker does not know it. Whether each had a fault behind it was not traced.
