@@ -53,21 +53,39 @@ Of seed 9101:
 
 - A preview's fibres were crossed once: audit-6, which is open.
 - Five jobs left a node that "can't reach the disks that it needs". That cause is new with network-4's fix, and the checker does not know it. Whether each had a fault behind it was not traced.
-- Of 843 shown steps, one had no pieces on the disks when it was first shown, just after its node's disk had hung. Probably it is recovery-9's fix, which shows an older step while a later save has freed its pieces. So it was: see [ledger-5](bug-ledger-1.md).
+- Of 843 shown steps, one had no pieces on the disks when it was first shown, just after its node's disk had hung. That is ledger-5.
+
+Of seed 12201, **none is traced to its end.** The checker failed on a recovery whose `step` is null, which is new, and was run again with the saved step in its place.
+
+- Several finished results and inputs had no copy in the end, and one fit was stranded. Three disks were lost, at 282, 321 and 334 s, and the pieces that were looked at went with the third.
+  `status` had warned since the second that up to 20,000 pieces lacked copies. The harness waits for second copies itself, but after 10 s it excuses each piece that ever had a failed write, and it went on at 10.8 s. So this may be the manual's limit of two lost disks. It may as well be that second copies came too late behind third ones, or were not made again after failed writes.
+- 658 of 659 downloads had the undisturbed bits. The other had the digest and arrays of that job's earlier downloads, but no table of residuals, since its inputs were among those lost. One Python caller ended without a result.
+- 24 of 3,648 looks at `status` showed less than an earlier one; those that were printed had lost an iteration. 49 of 153 unfinished fits were not the beginning of the whole fit. A preview's last row now has `sources`, and a fit may have two starts, which may explain both.
+- One recovery redid 1,150 steps for 512, and one job went 21 s without a save.
+- `held_out_0` has other values outside the tissue than the checker expects. It does not know the cause "stands still for most of the time" either.
 
 ## Tests that were changed
-Testers read the changes to old tests. These are looser than before, and should be made strict again:
+Models that had not written them read the changes to old tests.
 
-- In `band/test_sleeping.py`, four of six random hearts now run densely, for two. Two tests no longer differentiate `sigma_t`, and nothing bounds the reruns.
+- The simulator's audit, the tests of sleeping hearts and those of sources had become looser, and are strict again. The audit still does not check the inputs of shown steps and results.
+- `cluster/test_trust.py` asks for a least trust of 0.65. Its 0.85 came from fits-8.
+- `tests/audit` puts its end off while every running job advances. Its first form had no cap, and was found looser; the cap by the machine's load has not been read by another.
+- The search for the planted `name-is-trusted` waited for a symptom that one seed in 200 has, and failed once the seeds told other stories. It now takes the usual symptom too, and a scene shows the wrong bits.
+- The model of forks is stricter on the whole, but allows more forks, as the manual now does: one was added after seed 9685 had failed. A disk of an earlier life now stays apart, where its test had it join.
+- `sharing_test` and `lab_day_test` no longer reach the scheduler's refusal for memory. `believed_copies_test` hurries the repair that it watches. `test_sites.py` no longer checks `speed`.
 
-The guard's new model of forks was changed three times by its author after it failed: its operator tries again, two kinds of old disk are no longer drawn, and some reported forks pass.
-A tester found that this excuses more than the manual: with one listed keeper, any fork after an order skips the last check for lost writes.
-With orders it failed 3 of 20,000 runs, and seed 4857 went on failing. [keepers-5](bug-keepers-5.md) has made it strict. Without orders it passed 10,000 seeds. The simulator passed some 2,000 seeds on successive builds, not 10,000.
+The guard's five models each passed 10,000 seeds before its last changes, and two of them 4,400 after one; seed 2197 then failed. The simulator passed some 3,500 new seeds on successive builds, not 10,000.
 
 ## Full runs of the checks
 - The first, on 5620966, was ended early. It found a wrong new unit test, and a lock that the thread sanitizer took for held after a fork.
 - The second found that `verify` called a job blown up if its loss overflowed: the step of its differences had become NaN.
 - The third, the first with no `PYTHONPATH` set, found that the child which reads a mesh did not find the package where only `sys.path` had it.
+- On 842c9c6, at a load of over 200, `Keeper.WithoutTheSecondWriteItWould` failed under the thread sanitizer. It must win a race in one of 20 tries, and can so fail by chance.
+- On 6ee7f06, a job gave up its saved step on disks that other files had filled: see recovery-4.
+- On 7a967a1, no seed of 300 caught the planted `name-is-trusted`.
+
+## Forty users
+With jobs of 512 blocks and a kill a minute, on four cores: six nodes gave 69 right results of 69, but changed their leader three times without its death. Ten nodes, beside the simulator, ended no job in six minutes. The nodes were starved, which is the likely cause and is not shown.
 
 ## Not yet measured
 What the fixes cost the main job, and the real ventricles with a node killed in the reverse pass. The manual's figures are of 0.2.0.
