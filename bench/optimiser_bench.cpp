@@ -36,8 +36,8 @@ std::vector<double> run(const std::vector<fit::FieldOp>& ops, const Cells& cells
     Fields padded;
     for (const std::string& name : fit::reads_ghosts_of(op))
       padded[name] = cells.pad(registers.at(name));
-    for (const ExactSum& sum : fit::apply(op, cells, registers, std::move(padded)))
-      sums.push_back(sum.value());
+    for (const double sum : fit::apply(op, cells, registers, std::move(padded)).values())
+      sums.push_back(sum);
   }
   return sums;
 }

@@ -18,7 +18,7 @@ address. Clients are told that saved jobs "never were", and no fork is warned of
 **Fix.** The journal's: keepers note the order's mark when they are told to end, and a restart that passes it adds its own. The two are then rivals.
 The restarted line has saved, so the lone one yields. It needs the fix of lines-2 too.
 
-Keepers now note every order's mark, and a restart that passes an order adds its own, so that case holds. Left: `beside`, which is `replaced_keeper_serves_its_old_records`; and, by reading, a node that is cut off before the keepers have noted its mark.
+Keepers now note every order's mark, and a restart that passes an order adds its own, so that case holds. Left: `beside`, which is `replaced_keeper_serves_its_old_records`; and, in the model, a node that is cut off before the keepers have noted its mark.
 
 ## guesses-2: A noisy rim throws a true site out of the grid, with "Converged"
 `noisy_rim_throws_the_site_out`. A gap in the fix of fits-5.

@@ -59,10 +59,8 @@ const std::array bugs{
     Bug{"name-is-trusted", "differs from its undisturbed run|is not what it first was"},
     Bug{"release-out-of-order", "was released before job"},
     Bug{"submit-retry-duplicates", "one submission made jobs"},
-    Bug{"save-reported-early", too_few_copies},
-    Bug{"save-forgets-accumulators", other_bits},
-    Bug{"restore-forgets-ledger", other_bits},
-    Bug{"resume-adds-again", other_bits},
+    Bug{"save-reported-early", too_few_copies}, Bug{"save-forgets-accumulators", other_bits},
+    Bug{"restore-forgets-ledger", other_bits}, Bug{"resume-adds-again", other_bits},
     Bug{"save-forgets-checkpoint", "a save was recorded with state.* synced on 0 machines"},
     Bug{"save-drops-checkpoints", "redid work from before its last save"}};
 
