@@ -83,6 +83,7 @@ The guard's five models each passed 10,000 seeds before its last changes, and tw
 - On 842c9c6, at a load of over 200, `Keeper.WithoutTheSecondWriteItWould` failed under the thread sanitizer. It must win a race in one of 20 tries, and can so fail by chance.
 - On 6ee7f06, a job gave up its saved step on disks that other files had filled: see recovery-4.
 - On 7a967a1, no seed of 300 caught the planted `name-is-trusted`.
+- On the same code, `test_with_memory_full_the_survivors_plan_anew` failed twice of two, once on a calm machine: 20.7% and 20.9% redone, from a save 500 steps back. That is late-1. Its limit stays, and passing it is an expected failure. The larger footprint and the new account of redone work are the suspects.
 
 ## Forty users
 With jobs of 512 blocks and a kill a minute, on four cores: six nodes gave 69 right results of 69, but changed their leader three times without its death. Ten nodes, beside the simulator, ended no job in six minutes. The nodes were starved, which is the likely cause and is not shown.
