@@ -37,4 +37,4 @@ Keepers now note an order's mark before it founds, and a restart that passes suc
 **Cost.** A former keeper that sleeps through a fresh start must have its `records` moved away by hand.
 
 **Left.** An order whose own node fails after it has closed the records leaves them waiting for all keepers, or for the order to be given again.
-If it is cut off from all keepers just after it has closed them, they note nothing. Should it then be replaced, and its disk return in a power cut, the order takes effect late.
+One that was cut off just then became [lines-1](bug-lines-1.md).

@@ -11,3 +11,5 @@
 **Test.** `Lines.FiveRestartWithTwoDisksFromBeforeAFreshStartAndNameThem`.
 
 **Kin.** In seed 2197 of `ForkFaults.WhatAnOrderDropsIsSetAside`, a node still said `too much is lost` after a good `accept-loss`. A node that was no longer needed for a restart kept its last verdict.
+
+**The model** had no five keepers, and ended a fork before it checked that the others restart. It now has both (`ForkFaults.FiveKeepersBearTwoBadDisks`).

@@ -203,6 +203,8 @@ Launch launch_of(const Verdict& verdict, const Origin& origin, const Reports& re
   if (is_unmarked || grows || sets_back || passes_a_line) roster.marks.push_back(founder);
   // An older release saved with one voter too.
   if (is_unmarked && !verdict.roster.seats.empty()) roster.past.saved_in = {roster.cluster_life.id};
+  if (is_unmarked) roster.past.last_unmarked = verdict.roster.position.generation;
+  note_passed(roster, reports);
   roster.note_saving();
   return {std::move(roster), founder, true};
 }

@@ -77,6 +77,7 @@ void Guard::await_order(Roster roster) {
     roster.seats.insert(roster.seats.end(), entered.seats.begin(), entered.seats.end());
     roster.position = std::max(roster.position, entered.position);
   }
+  note_passed(roster, {{host_.name(), report()}});
   survey_.introduce(roster);
   replica_.await(roster, in_this_life([this, roster](bool worked) {
                    if (worked) holding_.entered = roster;

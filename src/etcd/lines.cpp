@@ -51,10 +51,14 @@ bool has_all_saves_of(const Roster& line, const Roster& other) {
   });
 }
 
+/// An older release, to which the operator has gone back, shows an order only by its leap.
 bool overrules(const Roster& rival, const Roster& line) {
-  return rival.past.order != 0 && !has_mark(line, rival.past.order) &&
-         !line.outlived.contains(rival.past.order) &&
-         may_be_one_life(rival.cluster_life, line.cluster_life);
+  const std::uint64_t order = rival.past.order;
+  const bool is_ordered = order != 0 && !has_mark(line, order) && !line.outlived.contains(order) &&
+                          !line.past.passed.contains(order);
+  const bool has_leapt =
+      rival.voters() > 1 && rival.past.last_unmarked - line.position.generation >= setback_leap;
+  return (is_ordered || has_leapt) && may_be_one_life(rival.cluster_life, line.cluster_life);
 }
 
 bool has_outlived(const Roster& line, const Roster& rival) {
@@ -205,6 +209,17 @@ Reports seen_from(const Roster& line, Reports reports) {
     }
   }
   return reports;
+}
+
+void note_passed(Roster& founded, const Reports& reports) {
+  std::set<std::uint64_t>& passed = founded.past.passed;
+  for (const auto& [node, report] : reports) {
+    const Roster& entered = report.holding.entered;
+    passed.insert(entered.marks.begin(), entered.marks.end());
+    for (const Roster* roster : {&entered, &report.holding.known})
+      passed.insert(roster->past.passed.begin(), roster->past.passed.end());
+  }
+  std::erase_if(passed, [&](std::uint64_t mark) { return has_mark(founded, mark); });
 }
 
 std::vector<NodeName> followers_of(const Roster& line, const Reports& reports) {

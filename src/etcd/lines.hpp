@@ -49,6 +49,9 @@ std::size_t bad_disks_survived(const Roster& roster);
 /// A rival's nodes become `apart`, and its copies count as damage.
 Reports seen_from(const Roster& line, Reports reports);
 
+/// Fills in Past::passed of a roster that is about to be founded, or to replace `entered`.
+void note_passed(Roster& founded, const Reports& reports);
+
 std::vector<NodeName> followers_of(const Roster& line, const Reports& reports);
 
 /// What a node does about the nodes of other lines that it has met.

@@ -1,5 +1,7 @@
 #include "etcd/obedience.hpp"
 
+#include <fmt/ranges.h>
+
 #include "base/planted.hpp"
 #include "etcd/lines.hpp"
 
@@ -32,6 +34,21 @@ bool is_awaited(const Scene& scene, Duration waited) {
                   found->second.state != State::apart &&
                   !found->second.holding.entered.has(scene.own().seat.life);
          });
+}
+
+/// A note must outlast this node's disk, and as many others as a restart bears. Or the keepers
+/// could go on in the line before the order's, which this disk would replace whenever it returned.
+void check_witnesses(const Scene& scene) {
+  std::vector<NodeName> silent = scene.keepers();
+  std::erase(silent, scene.self);
+  const std::size_t witnesses = std::erase_if(silent, [&](const NodeName& node) {
+    return scene.reports.contains(node) && scene.reports.at(node).state != State::apart;
+  });
+  if (witnesses >= bad_disks_survived(scene.own().holding.known)) return;
+  fail(
+      "nothing was replaced, since there is no answer from {} any more. The records restart once "
+      "their keepers are back",
+      fmt::join(silent, ", "));
 }
 
 }  // namespace
@@ -123,6 +140,7 @@ Obedience::Step Obedience::end(const Scene& scene) {
     check_silence(order_, scene, false);
   }
   if (!is_awaited(scene, waited_)) return Step::be_awaited;
+  if (is_closed_) check_witnesses(scene);
   begin(Phase::founding);
   return Step::found;
 }

@@ -115,6 +115,7 @@ Launch launch_of(const Override& order, const Scene& scene, std::int64_t next_ge
         source->past.saved_in, std::back_inserter(roster.past.saved_in),
         [&](auto mark) { return std::ranges::count(roster.past.saved_in, mark) == 0; });
   }
+  note_passed(roster, scene.reports);
   return {std::move(roster), self.life, true};
 }
 

@@ -57,7 +57,10 @@ struct Past {
   /// where those are not known. None if it began empty, and has never had two voters.
   Marks saved_in;
   std::uint64_t order = 0;  ///< The last of its marks that an operator's order has added.
-  ADHEX_FIELDS(saved_in, order)
+  /// Marks that keepers had noted, and that it has gone on without. Their orders are older than it.
+  std::set<std::uint64_t> passed;
+  std::int64_t last_unmarked = 0;  ///< The generation that it took over from an older release.
+  ADHEX_FIELDS(saved_in, order, passed, last_unmarked)
 };
 
 /// Who may vote, as of a position. It is stored among the records, and a life gets its seat before

@@ -146,22 +146,31 @@ void Survey::try_another_address(const NodeName& node) {
 }
 
 void Survey::receive(const NodeName& from, const Bytes& bytes) {
+  const Message message = decode<Message>(bytes);
+  const auto answer_to = [&](const Question& question) {
+    host_.send(from, Channel::records,
+               encode(Message(SurveyAnswer{question.round, question.asked, hooks_.own()})));
+  };
+  // A twin has no say, but must learn that the records are served, or it might serve its own.
+  if (from != without_twin_mark(from)) {
+    const auto* question = std::get_if<Question>(&message);
+    if (question != nullptr && hooks_.own().state == Report::State::serving) answer_to(*question);
+    return;
+  }
   const auto on_question = [&](const Question& question) {
     heard_from(from, question.address);
     hooks_.heard_of(from, question.known);
     asked_at_[from] = host_.now();
     shown_.erase(from);
     if (question.order) shown_[from] = {host_.now(), *question.order};
-    host_.send(from, Channel::records,
-               encode(Message(SurveyAnswer{question.round, question.asked, hooks_.own()})));
+    answer_to(question);
   };
   const auto on_answer = [&](const SurveyAnswer& answer) {
     if (answer.round == round_) take(from, {answer.asked, answer.report});
   };
   const auto on_end = [&](const End& end) { hooks_.told_to_end(from, end.life); };
   const auto on_await = [&](const Await& await) { hooks_.told_to_await(await.roster); };
-  std::visit(Overloaded{on_question, on_answer, hooks_.launched, on_end, on_await},
-             decode<Message>(bytes));
+  std::visit(Overloaded{on_question, on_answer, hooks_.launched, on_end, on_await}, message);
 }
 
 void Survey::take(const NodeName& from, Heard heard) {

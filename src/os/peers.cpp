@@ -193,7 +193,8 @@ void Peers::receive(const End& end, Channel channel, const Bytes& message) {
   const NodeName from = name_of(end);
   if (from == end.node || channel != Channel::records) return deliver(from, channel, message);
   Peer& holder = peers_[end.node];
-  if (holder.heard && monotonic_now() - *holder.heard < patience_) return;
+  if (holder.heard && monotonic_now() - *holder.heard < patience_)
+    return deliver(from, channel, message);
   holder.stand_in = from;
   deliver(end.node, channel, message);
 }

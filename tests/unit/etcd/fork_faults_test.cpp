@@ -15,14 +15,24 @@ using namespace std::chrono_literals;
 
 enum class Orders : std::uint8_t { none, restores, all };
 
-/// Each round spoils at most one disk, amid any number of other faults, and then heals.
+enum class Twist : std::uint8_t {
+  none,
+  five_keepers,   ///< A round may begin with a power cut that spoils two disks.
+  lost_founders,  ///< A node is cut off in the midst of its order, and its disk returns later.
+};
+
+/// Each round spoils no more disks than the keepers bear, amid any number of other faults, and then
+/// heals.
 class Forks {
  public:
-  Forks(std::uint64_t seed, Orders orders)
+  Forks(std::uint64_t seed, Orders orders, Twist twist = Twist::none)
       : seed_(seed),
         orders_(orders),
-        listed_(seed % 4 == 3 ? 3 : 1),
-        cluster_(seed, 3 + static_cast<int>(seed % 3), listed_, listed_),
+        twist_(twist),
+        listed_(twist == Twist::five_keepers ? 5
+                : seed % 4 == 3              ? 3
+                                             : 1),
+        cluster_(seed, listed_ == 5 ? 6 : 3 + static_cast<int>(seed % 3), listed_, listed_),
         random_(cluster_.world.random),
         ledger_(cluster_) {
     cluster_.world.network.loss = 0.05;
@@ -36,10 +46,13 @@ class Forks {
     const sim::SimLog log(cluster_.world, true);
     bool goes_on = grow();
     if (goes_on && seed_ % 5 == 0) goes_on = drop_the_marks();
-    if (goes_on && seed_ % 7 == 0 && cluster_.nodes.size() > 3) goes_on = start_afresh();
+    const bool is_made_afresh = seed_ % (twist_ == Twist::five_keepers ? 2 : 7) == 0;
+    if (goes_on && is_made_afresh && cluster_.nodes.size() > 3) goes_on = start_afresh();
     for (int round = 0; goes_on && round < 3; ++round) {
       may_spoil_ = true;
       backups_.push_back(cluster_.contents());
+      if (twist_ == Twist::five_keepers && random_.chance(0.6)) spoil_two();
+      if (twist_ == Twist::lost_founders && round < 2 && random_.chance(0.7)) lose_a_founder();
       for (int count = 0; count < 20; ++count) {
         strike();
         cluster_.world.run_for(random_.up_to(random_.chance(0.25) ? 15s : 1s));
@@ -133,8 +146,43 @@ class Forks {
 
   void spoil() {
     if (!std::exchange(may_spoil_, false)) return;
-    ModelNode& node =
-        cluster_.nodes[random_.chance(0.7) ? 0 : random_.below(cluster_.nodes.size())];
+    if (lost_founder_ && random_.chance(0.7)) return bring_back_the_founder();
+    spoil(cluster_.nodes[random_.chance(0.7) ? 0 : random_.below(cluster_.nodes.size())]);
+  }
+
+  void spoil_two() {
+    if (cluster_.roster().voters() < 5) return;
+    may_spoil_ = false;
+    for (ModelNode& node : cluster_.nodes) ModelCluster::kill(node);
+    for (int count = 0; count < 2; ++count) spoil(cluster_.nodes[random_.below(5)]);
+    end_faults();
+  }
+
+  /// As the manual says, an empty node takes its place.
+  void lose_a_founder() {
+    ModelNode& node = cluster_.nodes[random_.below(cluster_.nodes.size())];
+    if (!node.serves() || lost_founder_) return;
+    order(node);
+    cluster_.world.run_until([&] { return !node.serves(); }, 10s);
+    cluster_.world.run_for(random_.up_to(500ms));
+    spdlog::info("{} is cut off", node.host.name());
+    cluster_.world.network.mute = cluster_.world.network.deaf = {node.host.name()};
+    cluster_.world.run_for(random_.up_to(20s));
+    ModelCluster::kill(node);
+    may_spoil_ = false;
+    lost_founder_ = {&node, std::exchange(node.disk, {})};
+    end_faults();
+  }
+
+  void bring_back_the_founder() {
+    const auto [node, disk] = *std::exchange(lost_founder_, std::nullopt);
+    spdlog::info("{} gets back the disk of its order", node->host.name());
+    ModelCluster::kill(*node);
+    node->disk = disk;
+    cluster_.start(*node);
+  }
+
+  void spoil(ModelNode& node) {
     ModelCluster::kill(node);
     spdlog::info("the disk of {} is spoiled", node.host.name());
     const std::vector<ModelDisk>& old = old_disks_[&node];
@@ -204,9 +252,28 @@ class Forks {
            has_left(wanted.marks, unwanted.marks);
   }
 
+  /// Disks from before a fresh start hold up no more than empty ones, given three keepers.
+  void expect_the_others_to_restart(const Roster& wanted) {
+    std::size_t bad = 0;
+    for (const ModelNode& node : cluster_.nodes) {
+      const Roster& line = node.disk.known;
+      if (are_rivals(line, wanted) && line.cluster_life != former_life_) return;
+      const auto seat = std::ranges::find(wanted.seats, node.host.name(), &Seat::node);
+      bad += seat != wanted.seats.end() && seat->disk != node.disk.identity;
+    }
+    if (wanted.voters() < 3 || bad > bad_disks_survived(wanted)) return;
+    const auto is_served = [&] {
+      return cluster_.takes_a_write(1s) && !are_rivals(cluster_.roster(), wanted);
+    };
+    for (int second = 0; !is_served(); ++second) {
+      if (second == 1000) return ledger_.note("former disks hold up the restart");
+    }
+  }
+
   /// As the warning says.
   void end_the_fork() {
     const Roster wanted = wanted_line();
+    expect_the_others_to_restart(wanted);
     std::vector<ModelNode*> unwanted;
     for (ModelNode& node : cluster_.nodes) {
       const Roster& line = node.disk.known;
@@ -266,6 +333,7 @@ class Forks {
 
   std::uint64_t seed_;
   Orders orders_;
+  Twist twist_;
   int listed_;
   ModelCluster cluster_;
   sim::Random& random_;
@@ -275,14 +343,15 @@ class Forks {
   ClusterLife life_;
   std::optional<ClusterLife> former_life_;
   std::vector<Contents> backups_;
+  std::optional<std::pair<ModelNode*, ModelDisk>> lost_founder_;
   std::map<ModelNode*, std::vector<ModelDisk>> old_disks_;
   std::map<ModelNode*, std::vector<ModelDisk>> new_disks_;  ///< Of this round.
 };
 
-void expect_all_seeds_to_hold(Orders orders) {
+void expect_all_seeds_to_hold(Orders orders, Twist twist = Twist::none) {
   spdlog::set_level(seeds(40).size() == 1 ? spdlog::level::info : spdlog::level::off);
   for (const std::uint64_t seed : seeds(40)) {
-    EXPECT_EQ(Forks(seed, orders).run(), "") << "seed " << seed;
+    EXPECT_EQ(Forks(seed, orders, twist).run(), "") << "seed " << seed;
   }
 }
 
@@ -304,6 +373,14 @@ TEST(ForkFaults, WhatIsAcknowledgedAfterARestoreStays) {
 }
 
 TEST(ForkFaults, WhatAnOrderDropsIsSetAside) { expect_all_seeds_to_hold(Orders::all); }
+
+TEST(ForkFaults, FiveKeepersBearTwoBadDisks) {
+  expect_all_seeds_to_hold(Orders::none, Twist::five_keepers);
+}
+
+TEST(ForkFaults, ARestoreWhoseNodeIsLostDropsNothingLater) {
+  expect_all_seeds_to_hold(Orders::restores, Twist::lost_founders);
+}
 
 TEST(ForkFaults, PositionsAreNotEnough) {
   EXPECT_TRUE(some_seed_catches("compare-by-position", Orders::none));

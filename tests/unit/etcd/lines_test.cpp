@@ -390,6 +390,81 @@ TEST_F(Lines, ARestoreThatNobodyHeardOfDoesNotReturnWithItsDisk) {
   EXPECT_THAT(served(), Has(writes));
 }
 
+TEST_F(Lines, NorDoesItOverruleTheLastCopyOfTheRecordsThatPassedIt) {
+  begin(3);
+  give(0, cluster->contents());
+  const auto is_seeded = [&] {
+    const auto& member = node(0).disk.member;
+    return member && member->roster.marks.size() == 2 && !member->roster.seats.empty();
+  };
+  ASSERT_TRUE(cluster->world.run_until(is_seeded, 20s));
+  kill({0});
+  const ModelDisk own = std::exchange(node(0).disk, {});
+  start({0});
+  pass(20s);
+  const std::vector<int> writes = served();
+  kill({2});
+  empty({0, 1});
+  pass(10s);
+  node(0).disk = own;
+  start({0, 1});
+  pass(20s);
+  start({2});
+  pass(30s);
+  ASSERT_THAT(warning(2), HasSubstr("have forked"));
+  empty({0, 1});
+  start({0, 1});
+  pass(10s);
+  ASSERT_EQ(accept_loss(2), "");
+  EXPECT_THAT(served(), Has(writes));
+}
+
+TEST_F(Lines, ARestoreThatIsCutOffOnceItHasClosedTheRecordsFoundsNothing) {
+  begin(3);
+  const Outcome outcome = give(0, cluster->contents());
+  const auto is_closed = [](const auto& generation) { return generation.second.closed; };
+  ASSERT_TRUE(cluster->world.run_until(
+      [&] { return std::ranges::any_of(cluster->etcd(), is_closed); }, 20s));
+  cut_off({"n0"});
+  EXPECT_THAT(wait_for(outcome), HasSubstr("no answer from n1, n2"));
+  EXPECT_EQ(node(0).disk.entered.marks.size(), 1U);
+  cut_off({});
+  served();
+  EXPECT_EQ(cluster->wrong_answers, 0);
+}
+
+TEST_F(Lines, AKeeperThatMissedARestoreByAReleaseWithoutMarksJoins) {
+  const auto upgrade = [this](Indices keepers, std::int64_t leap) {
+    kill({0, 1, 2});
+    pass(10s);
+    Contents unmarked = cluster->contents();
+    Roster& roster = unmarked.roster;
+    roster = {{roster.position.generation + leap}, roster.seats, roster.cluster_life};
+    if (keepers.size() == 2)
+      std::erase_if(roster.seats, [](const Seat& seat) { return seat.node == "n2"; });
+    for (const int index : keepers) {
+      ModelDisk& disk = node(index).disk;
+      disk.known = disk.entered = roster;
+      disk.member = unmarked;
+      disk.copy.reset();
+    }
+    start(keepers);
+    pass(10s);
+    served();
+  };
+  for (const std::int64_t leap : {setback_leap + 1, std::int64_t{1}}) {
+    begin(3);
+    upgrade({0, 1, 2}, 0);
+    node(2).disk.aside.clear();
+    upgrade({0, 1}, leap);
+    start({2});
+    pass(30s);
+    const bool was_restored = leap > setback_leap;
+    EXPECT_EQ(cluster->keepers().size(), was_restored ? 3U : 2U);
+    EXPECT_EQ(node(2).disk.aside.empty(), !was_restored);
+  }
+}
+
 TEST_F(Lines, ANodeThatIsCutOffRestoresNothing) {
   for (const int index : {0, 4}) {
     begin(5);

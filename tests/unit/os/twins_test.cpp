@@ -59,5 +59,17 @@ TEST_F(Twins, KeepersHearOneThatHasMovedWhileTheOtherIsSilent) {
   EXPECT_EQ(second.inbox().take().bytes.view(), "answer");
 }
 
+TEST_F(Twins, KeepersHearOneAsATwinWhileTheOtherSpeaks) {
+  // The holder may seem silent on a loaded machine.
+  const auto name_asking = [&] {
+    name_heard(first);
+    second.on_host([](Host& host) { host.send("a", Channel::records, Bytes::copy("question")); });
+    return a.inbox().take().from;
+  };
+  NodeName name = name_asking();
+  for (int attempt = 0; attempt < 100 && name == "b"; ++attempt) name = name_asking();
+  EXPECT_EQ(name, twin_name("b", second.address()));
+}
+
 }  // namespace
 }  // namespace adhex::os
