@@ -2,24 +2,6 @@
 
 Models found and traced them, working as testers. Each entry moves to `bug-ID.md` with its fix. scale-2, judge-1 and values-11 have their own files.
 
-## lines-1: A restore whose machine failed takes effect when its disk returns, and drops all that was saved since
-`unheard_restore_drops_later_jobs`. Failed in all 6 runs that reached the trigger. A race only at the start: h0 must drop off in the 0.3 s
-between "founding generation" and the others' hearing of it. Not caused by a fix: it is the "Left, by reading" of bug-keepers-5, now shown.
-
-h0 fails during `restore`, and is replaced by an empty machine, as the manual says. The records restart with everything, and a new job is
-saved. The old h0 then takes the new one's place. Within seconds all three keepers drop the saved jobs ("job 2 has been removed, or never was").
-`status` warns of nothing. The jobs are only set aside. It is the same if the command had failed with exit code 1.
-
-With `beside`, the old h0 boots while the new one is up. The real keepers go on, but the old h0 serves its own records at the listed
-address. Clients are told that saved jobs "never were", and no fork is warned of (2 of 2).
-
-**Promise.** D45 (one old disk), B10, D50 ("not admitted while the new one is up"). "If it fails later, or its node does, the records restart as after a power cut."
-**Cause.** The order's line is [a, o]. The restart that passes it adds no mark, so it stays [a], an ancestor. `Guard::learn` follows any descendant.
-**Fix.** The journal's: keepers note the order's mark when they are told to end, and a restart that passes it adds its own. The two are then rivals.
-The restarted line has saved, so the lone one yields. It needs the fix of lines-2 too.
-
-Keepers now note every order's mark, and a restart that passes an order adds its own, so that case holds. Left: `beside`, which is `replaced_keeper_serves_its_old_records`; and, in the model, a node that is cut off before the keepers have noted its mark.
-
 ## guesses-2: A noisy rim throws a true site out of the grid, with "Converged"
 `noisy_rim_throws_the_site_out`. A gap in the fix of fits-5.
 
@@ -103,16 +85,6 @@ Inputs of 64 MiB and a result of 64 MiB pass the check at submission: the disks 
 **Cause.** `outgrows_disks` counts two copies of the inputs, but the store makes three, and never gives one up for another piece's first or second. The job names its inputs, so they are never freed.
 
 **Fix.** Drop third copies when a precious write lacks room, and offer them as room. Or count inputs three times in `outgrows_disks`.
-
-## lines-4: A keeper that was off during a rollback and the next upgrade never joins again
-`keeper_that_missed_a_rollback_forks`. 2 of 2, no race, no bad disk. By reading, caused by the fix of keepers-5: its dead line gave way to the serving one before.
-
-0.2.0, upgrade, h2 goes off, go back with `records restore` as the manual says, upgrade again, h2 returns. `status` says for good that the records have forked, and two
-keepers are left, so one more fault stops the cluster. Nothing is lost, and moving h2's `records` away should end it.
-
-**Promise.** The manual's list of forks has no such cause: `restore` has replaced those records, and it was not on an old disk. D120, D45.
-**Cause.** 0.2.0 drops the marks and notes no order. The second upgrade begins the marks anew, with `past.order` 0, so neither `has_all_saves_of` nor `overrules` holds.
-**Fix.** The first marking of records could count as an order if their generation is `setback_leap` above the rival's, in the same life.
 
 ## copies-2: A result is released as `done` while its mask's machines are only switched off, and says `saved: false` for good
 `result_does_not_wait_for_its_inputs`. No race. It is a gap that ledger-1's fix left on purpose (its journal says "waiting can't help"), but the same commit promised the opposite in the manual.
