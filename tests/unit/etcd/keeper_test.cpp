@@ -68,6 +68,44 @@ bool last_write_outlasts_a_power_cut() {
   return cluster.contents(leader).contains("last");
 }
 
+/// The same with no race. Of two keepers, n1 must sync a write before that is committed. It is left
+/// with its log as of the answer, and no database, which etcd writes later. A write is tried again
+/// if an election, or more than `most_entries` of the log, came with it.
+bool last_write_is_in_a_log_as_committed(std::int64_t most_entries) {
+  RealCluster cluster(2);
+  for (const int index : {0, 1}) cluster.put(index, "first", "1");
+  const fs::path image = cluster.folder.path() / "image";
+  std::string key;
+  int tries = 0;
+  const auto write_and_copy = [&] {
+    try {
+      key = fmt::format("last-{}", ++tries);
+      const fs::path member = Folder(cluster.data(1)).members().at(0).path;
+      const Json before = call_etcd(cluster, 1, "maintenance/status");
+      if (cluster.commit(0, {.puts = {{key}}}).status != Status::done) return false;
+      fs::remove_all(image);
+      fs::copy(cluster.data(1), image, fs::copy_options::recursive);
+      // All that the image may have is committed before this write.
+      if (cluster.commit(1, {.puts = {{"later"}}}).status != Status::done) return false;
+      const Json after = call_etcd(cluster, 1, "maintenance/status");
+      return fs::remove(image / member.lexically_relative(cluster.data(1)) / "member/snap/db") &&
+             after.at("header").at("member_id") == before.at("header").at("member_id") &&
+             after.at("raftTerm") == before.at("raftTerm") &&
+             number_at(after, "raftIndex") - number_at(before, "raftIndex") <= most_entries + 1;
+    } catch (const std::exception&) {
+      return false;
+    }
+  };
+  if (!eventually(write_and_copy)) fail("no write was undisturbed");
+  for (const int index : {0, 1}) cluster.kill(index);
+  roll_back(cluster, 1, image);
+  fs::remove_all(cluster.data(0));
+  for (const int index : {0, 1}) cluster.start(index);
+  const Texts found = cluster.contents(0);
+  EXPECT_TRUE(found.contains("first"));
+  return found.contains(key);
+}
+
 TEST(Keeper, TransactionsAreConditionalAndWhole) {
   RealCluster cluster(1);
   const std::string binary("\0\xff=", 3);
@@ -172,12 +210,13 @@ TEST(Keeper, APowerCutWithOneEmptiedDiskLosesNothing) {
   EXPECT_TRUE(last_write_outlasts_a_power_cut());
 }
 
-// A follower that lives a tenth of a second longer saves the write anyway, hence several tries.
+TEST(Keeper, NorIfTheOtherDiskHasOnlyWhatItHadSynced) {
+  EXPECT_TRUE(last_write_is_in_a_log_as_committed(1000));
+}
+
 TEST(Keeper, WithoutTheSecondWriteItWould) {
   const PlantBug plant("answer-unconfirmed");
-  int tries = 0;
-  while (tries < 20 && last_write_outlasts_a_power_cut()) ++tries;
-  EXPECT_LT(tries, 20);
+  EXPECT_FALSE(last_write_is_in_a_log_as_committed(1));
 }
 
 TEST(Keeper, ADiskThatIsEmptiedWhileItsNodeWaitsSeedsNothing) {
