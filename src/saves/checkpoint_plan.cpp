@@ -32,13 +32,18 @@ bool samples_the_beat(const schedule::Shape& shape) {
   return shape.slots >= least_slots_for_a_segment * shape.segments.count(1, shape.segments.rounds);
 }
 
+/// Without slack, a loss leaves fewer slots for each stretch between two saved checkpoints. So
+/// none should be long.
 Schedule plan_with_slack(const Room& room, bool by_the_band) {
   const Schedule tight = plan(room.limits).value();
   const auto safe = plan(room.after_a_loss);
   const bool takes_it = safe && (!by_the_band || samples_the_beat(safe->shape)) &&
                         static_cast<double>(safe->work.rounds) <=
                             price_of_slack * static_cast<double>(tight.work.rounds);
-  return takes_it ? *safe : tight;
+  if (takes_it) return *safe;
+  schedule::Limits limits = room.limits;
+  limits.spread = true;
+  return plan(limits).value();
 }
 
 /// Those of the save itself, and those that it has left over.
@@ -112,6 +117,7 @@ CheckpointPlan::CheckpointPlan(const Assignment& assignment)
   for (auto& [beats, rest] : rests_) {
     schedule::Limits limits = room.limits;
     limits.preferred = beats.segments.value_or(limits.preferred);
+    limits.spread = whole_.shape.spread;
     // The saved checkpoints lie where that depth wanted them. With less they would use it all up,
     // and leave the rest of the beat one slot.
     limits.most_checkpoints = std::max(limits.most_checkpoints, beats.depth);

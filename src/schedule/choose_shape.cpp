@@ -19,7 +19,7 @@ std::optional<Shape> fit(const Limits& limits, const Segments& segments) {
     if (tape + budget.per_slot > budget.bytes) return std::nullopt;
     if (budget.per_slot > 0) slots = std::min(slots, (budget.bytes - tape) / budget.per_slot);
   }
-  return Shape{segments, static_cast<int>(slots), limits.most_checkpoints};
+  return Shape{segments, static_cast<int>(slots), limits.most_checkpoints, limits.spread};
 }
 
 /// About how many rounds are advanced outside the forward pass.
@@ -63,7 +63,7 @@ std::optional<Shape> choose_shape(const Limits& limits, const Resumption& from) 
   std::optional<Shape> fresh = search(limits, {});
   if (fresh) fresh->depth = fresh->slots;
   if (!fresh || from.tick == 0 || !work_of(*fresh, from).advances_again) return fresh;
-  const Shape deeper{fresh->segments, fresh->slots, limits.most_checkpoints};
+  const Shape deeper{fresh->segments, fresh->slots, limits.most_checkpoints, limits.spread};
   return std::ranges::min({*fresh, search(limits, from).value_or(*fresh), deeper}, {},
                           [&](const Shape& shape) { return work_of(shape, from).rounds; });
 }

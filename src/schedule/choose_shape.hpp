@@ -22,6 +22,7 @@ struct Limits {
   int save_every = 0;  ///< See Segments::cut().
   int most_checkpoints = 1;
   std::vector<Budget> budgets;
+  bool spread = false;  ///< See Shape::spread.
 };
 
 /// Of the shapes that cost least from `from` on, in recomputation and in checkpoints beyond those

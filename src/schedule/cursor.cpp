@@ -29,11 +29,17 @@ struct Binomial {
 };
 
 /// How many of the segments, at least two, lie beyond the next stop. Of the optimal stops this is
-/// the latest.
-int segments_beyond_stop(int segments, int slots) {
+/// the latest, or else the nearest to an even `spread`.
+int segments_beyond_stop(int segments, int slots, bool spread) {
   const Binomial b(segments, slots);
-  const std::int64_t least = b.fewer * b.slots / (b.slots + b.repeats - 1);
-  return static_cast<int>(std::max(least, segments - b.fewer));
+  const std::int64_t below = b.slots + b.repeats - 1;
+  const std::int64_t least = std::max(b.fewer * b.slots / below, segments - b.fewer);
+  if (!spread) return static_cast<int>(least);
+  // C(s - 1 + r, s - 1) fit beyond it, and C(s + r - 2, s) must lie before it.
+  const std::int64_t most =
+      std::min(b.fewer * b.slots / b.repeats, segments - b.fewer * (b.repeats - 1) / below);
+  const std::int64_t even = segments - (segments + b.slots - 1) / b.slots;
+  return static_cast<int>(std::clamp(even, least, most));
 }
 
 }  // namespace
@@ -68,7 +74,7 @@ int Cursor::next_stop() const {
   if (count == 1) return stack_.back().round;
   const int top = static_cast<int>(stack_.size()) - 1;
   const int slots = std::clamp(shape_.depth - top, 1, shape_.slots - (top - floor_));
-  return segments.start(segments.of(end_ - 1) + 1 - segments_beyond_stop(count, slots));
+  return segments.start(segments.of(end_ - 1) + 1 - segments_beyond_stop(count, slots, shape_.spread));
 }
 
 std::optional<Action> Cursor::next() {

@@ -22,7 +22,10 @@ struct Shape {
   Segments segments;
   int slots = 1;  ///< Checkpoints in memory, the initial state included.
   int depth = 1;  ///< Checkpoints in a save. Those that a cursor inherits need no slots.
-  ADHEX_FIELDS(segments, slots, depth)
+  /// Of the schedules with the fewest segments to advance, take the one whose checkpoints lie most
+  /// evenly. A cursor with fewer slots can then go on from its saves at little cost.
+  bool spread = false;
+  ADHEX_FIELDS(segments, slots, depth, spread)
   bool operator==(const Shape&) const = default;
 };
 

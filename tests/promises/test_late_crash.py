@@ -3,7 +3,6 @@
 from pathlib import Path
 from typing import Any
 
-import pytest
 from harness import LastingCluster, adhex_json, lasting_cluster, read_result
 from strips import BRIEF, STEPS, assert_same, placed
 
@@ -51,5 +50,4 @@ def test_with_memory_full_the_survivors_plan_anew(tmp_path: Path, cache: Path) -
     assert_same(result, BRIEF.undisturbed(cache))
     work = read_result(BRIEF.undisturbed(cache))["effort"]["cell_steps"]
     assert result["effort"]["cell_steps"] > 1.2 * work, "memory was not short"
-    if recovery["redone_cell_steps"] >= 0.2 * work:
-        pytest.xfail("late-1, a known issue: it reports a fifth of the work or more as redone")
+    assert recovery["redone_cell_steps"] < 0.2 * work

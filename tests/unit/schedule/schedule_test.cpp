@@ -151,11 +151,37 @@ TEST(Cursor, AdvancesAsFewRoundsAsRevolve) {
   }
 }
 
+TEST(Cursor, SpreadCheckpointsCostNoRound) {
+  for (int rounds = 1; rounds <= 300; ++rounds) {
+    for (const int slots : {1, 2, 3, 5, 8, 20, 100}) {
+      Shape shape = shape_of(rounds, slots, 1);
+      shape.spread = true;
+      ASSERT_TRUE(is_legal(shape)) << rounds << " rounds, " << slots;
+      ASSERT_EQ(work_of(shape).rounds, advanced_segments(rounds, slots) + rounds);
+    }
+  }
+}
+
+TEST(Cursor, FewerSlotsGoOnFromSpreadCheckpointsWithNoThirdPass) {
+  Shape first = shape_of(2000, 35, 7);
+  first.spread = true;
+  Shape crowded = shape_of(2000, 28, 3);
+  crowded.depth = 100;
+  int late = 0;
+  for (const auto& [from, left] : all_saves(first)) {
+    if (from.tick < 3000) continue;
+    ++late;
+    ASSERT_LE(work_of(crowded, from).rounds, 2U * (4000 - from.tick)) << from.tick;
+  }
+  EXPECT_GT(late, 100);
+}
+
 TEST(Cursor, FromAnySaveComputesJustWhatWasLeft) {
   std::mt19937 random(1);
   const auto up_to = [&](int most) { return 1 + static_cast<int>(random() % most); };
-  for (int trial = 0; trial < 500; ++trial) {
-    const Shape shape = shape_of(up_to(80), up_to(8), up_to(9), up_to(20) - 1);
+  for (int trial = 0; trial < 1000; ++trial) {
+    Shape shape = shape_of(up_to(80), up_to(8), up_to(9), up_to(20) - 1);
+    shape.spread = trial >= 500;
     for (const auto& [from, left] : all_saves(shape)) {
       ASSERT_LE(std::ssize(from.checkpoints), shape.depth) << trial;
       ASSERT_TRUE(is_legal(shape, from)) << trial << " at " << from.tick;
@@ -167,10 +193,11 @@ TEST(Cursor, FromAnySaveComputesJustWhatWasLeft) {
 TEST(Cursor, GoesOnFromTheSavesOfAnyOtherShape) {
   std::mt19937 random(2);
   const auto up_to = [&](int most) { return 1 + static_cast<int>(random() % most); };
-  for (int trial = 0; trial < 500; ++trial) {
+  for (int trial = 0; trial < 1000; ++trial) {
     const int rounds = up_to(80);
     Shape other = shape_of(rounds, up_to(8), up_to(9), up_to(20) - 1);
     other.depth += up_to(5) - 1;
+    other.spread = trial >= 500;
     for (const Save& save : all_saves(shape_of(rounds, up_to(8), up_to(9), up_to(20) - 1))) {
       ASSERT_TRUE(is_legal(other, save.from)) << trial << " at " << save.from.tick;
     }
