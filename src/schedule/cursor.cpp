@@ -74,7 +74,8 @@ int Cursor::next_stop() const {
   if (count == 1) return stack_.back().round;
   const int top = static_cast<int>(stack_.size()) - 1;
   const int slots = std::clamp(shape_.depth - top, 1, shape_.slots - (top - floor_));
-  return segments.start(segments.of(end_ - 1) + 1 - segments_beyond_stop(count, slots, shape_.spread));
+  return segments.start(segments.of(end_ - 1) + 1 -
+                        segments_beyond_stop(count, slots, shape_.spread));
 }
 
 std::optional<Action> Cursor::next() {
