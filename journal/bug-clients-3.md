@@ -9,6 +9,6 @@
 **Fix.** HDF5 and Python each fill one `Metadata`, and `formats/arrays/conventions` and `labels` interpret it. A type with axes that Python can't describe is refused, and so is a limit that xarray has left in packed numbers.
 Named axes are read again once the grid is known, so `job.json` reads them alike. The old test that expected a packed h5py dataset to be refused now expects that of a packed table.
 
-**Left.** Once xarray has unpacked a variable with no `_FillValue`, netCDF's default fill in it is an ordinary number. That is by reading.
+**Left.** Once xarray has unpacked a variable with no `_FillValue`, netCDF's default fill in it was an ordinary number: see labels-7.
 
 **Test.** `test_a_field_means_the_same_in_every_form` in `tests/python/test_one_meaning.py`; the case `clients/arrays_in_memory_lose_their_attributes`.

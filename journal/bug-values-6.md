@@ -10,4 +10,4 @@
 
 **Test.** `test_coordinates_along_an_axis_place_it`, and the quick case `coordinates_beside_the_axes_are_dropped`.
 
-**Cost and what is left.** A coordinate `valid` along an xarray of electrodes, and coordinates of two dimensions, are still dropped.
+**Cost and what is left.** A coordinate `valid` along an xarray of electrodes, and coordinates of two dimensions, were still dropped: see labels-2 and -6.

@@ -71,7 +71,9 @@ class Described:
     def save(self, stem: Path) -> str:
         """Its name in a job file."""
         self.require_unchanged()
-        if self.axes or self.attributes or self.others or any(self.fill):
+        if points := self.read().points():
+            name = Table(points).save(stem)
+        elif self.axes or self.attributes or self.others or any(self.fill):
             self.read().write(Path(name := f"{stem}.h5"))
         else:
             np.save(f"{stem}.npy", self.values)
@@ -156,7 +158,7 @@ def _described(value: Any) -> NDArray[Any] | Described | Table:
         attributes=_metadata.attributes_of(value),
         others=tuple(_metadata.others_of(value)),
         fill=_metadata.fill_of(value),
-        hash="" if isinstance(_owner(values), bytes | None) else _hash_of(values),
+        hash="" if isinstance(_owner(values), bytes) else _hash_of(values),
     )
     says_more = found.unit or axes or found.attributes or found.others or any(found.fill)
     return found if says_more or found.hash else values
@@ -200,12 +202,14 @@ def _hash_of(array: NDArray[Any]) -> str:
 
 
 def _frozen(array: NDArray[Any]) -> NDArray[Any]:
-    """A read-only array is not copied, and neither are a broadcast's repeats."""
+    """A read-only array is not copied, nor a broadcast's repeats. Nobody can write to a copy."""
     base: Any = array
     while isinstance(base, np.ndarray) and not base.flags.writeable:
         base = base.base
     if not isinstance(base, np.ndarray):
         return array
-    own = np.array(array[tuple(slice(None if stride else 1) for stride in array.strides)])
-    own.flags.writeable = False
+    part = np.asarray(array[tuple(slice(None if stride else 1) for stride in array.strides)])
+    own = np.ndarray(
+        part.shape, part.dtype, part.tobytes("A"), order="F" if np.isfortran(part) else "C"
+    )
     return np.broadcast_to(own, array.shape)

@@ -39,10 +39,13 @@ class Job:
     memo: _core.Memo | None = None
     # And this, if their sigma_l stands for the job's velocity_l, whose units are not in doubt.
     tuned_along = False
+    # The images whose files were there when it was made. Old pickles have none.
+    found_images: frozenset[str] = frozenset()
 
     def __init__(self, keys: Mapping[str, Any], folder: StrPath = ".") -> None:
         self.keys: dict[str, Any] = map_values(keys, _own_value)
         self.folder = Path(folder).absolute()
+        self.found_images = _found_images(self)
 
     @classmethod
     def load(cls, path: StrPath) -> "Job":
@@ -58,6 +61,7 @@ class Job:
         """
         merged = _merge(self.keys, changes)
         job = Job(merged, self.folder)
+        job.found_images |= self.found_images
         before, now, gone = _images(self.keys), _images(job.keys), _replaced_images(self.keys)
         for key, image in before.items():
             if not _is_same(now.get(key), image) and _may_be_sound(image, self):
@@ -201,12 +205,23 @@ def _lies_alike(image: Any, other: Any) -> bool:
     return _is_same(image, other)
 
 
+def _found_images(job: Job) -> frozenset[str]:
+    names = [image for image in _images(job.keys).values() if isinstance(image, str)]
+    return frozenset(name for name in names if _is_there(job.folder / name))
+
+
+def _is_there(name: Path) -> bool:
+    try:
+        return _core.array_file_of(name).exists()
+    except (BadInputError, OSError):
+        return False
+
+
 def _may_be_sound(image: Any, job: Job) -> bool:
     """One that never was has placed nothing, and `replace` must be able to mend it."""
     if isinstance(image, str):
-        found = _IMAGE_FILE.search(image)
         settled = image in (job.keys.get("inputs") or {}).get("hashes", ())
-        return settled or (found is not None and (job.folder / image[: found.end(1)]).exists())
+        return settled or image in job.found_images | _found_images(job)
     try:
         image.read()
     except BadInputError:

@@ -98,8 +98,10 @@ def _write_job(
         job["fit"] = {"parameters": ["scale"], "bounds": {"scale": bounds}, "held_out": 0.2}
         job["fit"] |= {"regions": "regions.npy"} if options.regions else {}
     for number, table in enumerate(options.electrodes):
-        job["beat"][number]["electrodes"] = name = f"electrodes_{number}_{table.name}"
-        shutil.copyfile(table, folder / name)
+        file = _core.array_file_of(table)
+        name = f"electrodes_{number}_{file.name}"
+        job["beat"][number]["electrodes"] = name + str(table).removeprefix(str(file))
+        shutil.copyfile(file, folder / name)
     for name, values in arrays.items():
         np.save(folder / f"{name}.npy", values)
     (folder / "job.toml").write_text(_mesh_job.as_toml(job), encoding="utf-8")
@@ -250,13 +252,13 @@ def to_mesh(options: Namespace) -> None:
         files = _for_carp(out, fields, at_nodes, "")
         if at_elements:
             files |= _for_carp(out, fields, at_elements, ".elem")
-        _require_new(*files)
-        for file, values in files.items():
-            np.savetxt(file, values, "%.9g", header="1" * (file.suffix == ".lon"), comments="")
+        with _new_files(*files) as drafts:
+            for file, values in zip(drafts, files.values(), strict=True):
+                np.savetxt(file, values, "%.9g", header="1" * (file.suffix == ".lon"), comments="")
     else:
-        _require_new(out)
-        add_arrays(mesh.data.GetPointData(), {k: _read(at_nodes, v) for k, v in fields.items()})
-        write_mesh(mesh, out)
+        with _new_files(out) as (draft,):
+            add_arrays(mesh.data.GetPointData(), {k: _read(at_nodes, v) for k, v in fields.items()})
+            write_mesh(mesh, draft)
     print(f"{', '.join(fields)} on {len(mesh.nodes)} nodes")
     if at_nodes.far.any():
         print(f"{at_nodes.far.sum()} nodes lie outside the simulated tissue, and have no values")
@@ -278,10 +280,18 @@ def _read_json(file: Path) -> Any:
     return json.loads(file.read_text(encoding="utf-8"))
 
 
-def _require_new(*files: Path) -> None:
+@contextmanager
+def _new_files(*files: Path) -> Iterator[list[Path]]:
+    """Drafts, which take those names once all are whole."""
     for file in files:
         if file.exists():
             raise BadInputError(f"{file} already exists, and is never overwritten")
+    if not files[0].parent.is_dir():
+        raise BadInputError(f"there is no folder {files[0].parent}")
+    with TemporaryDirectory(prefix=".adhex-partial-", dir=files[0].parent) as holder:
+        yield [Path(holder, file.name) for file in files]
+        for file in files:
+            Path(holder, file.name).rename(file)
 
 
 def _fields(result: Path, grid: Grid) -> dict[str, Array]:

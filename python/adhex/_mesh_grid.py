@@ -72,12 +72,27 @@ def on_grid(mesh: Mesh, name: str, components: int, grid: Grid, tissue: Mask) ->
     values, of_elements = mesh.array(name, components)
     if of_elements and mesh.dimension == VOLUME:
         sources = elements_at(mesh, grid)[tissue]
+    elif mesh.dimension == VOLUME:
+        sources = _nearest_corners(mesh, elements_at(mesh, grid)[tissue], grid.positions(tissue))
     else:
         places = mesh.centres if of_elements else mesh.nodes
         sources = spatial.KDTree(places).query(grid.positions(tissue))[1]
     field = np.zeros((*grid.shape, *values.shape[1:]), values.dtype)
     field[tissue] = values[sources]
     return field
+
+
+def _nearest_corners(mesh: Mesh, elements: NDArray[Any], places: Array) -> NDArray[Any]:
+    """Of each place's own element, since a nearer node may lie across a gap."""
+    owners, corners = mesh.corners
+    counts = np.bincount(owners)
+    firsts, nodes = (np.cumsum(counts) - counts)[elements], mesh.nodes
+    nearest, least = corners[firsts], np.full(len(places), np.inf)
+    for number in range(counts.max()):
+        corner = corners[firsts + np.minimum(number, counts[elements] - 1)]
+        distances = np.linalg.norm(nodes[corner] - places, axis=1)
+        nearest, least = np.where(distances < least, corner, nearest), np.minimum(distances, least)
+    return np.asarray(nearest)
 
 
 def simulated(tissue: Mask) -> Mask:

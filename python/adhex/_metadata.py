@@ -12,6 +12,8 @@ from ._errors import BadInputError
 # Each one's numbers, whether those are floats, and its text.
 Attributes = Mapping[str, tuple[list[float], bool, str]]
 _MOST_ENTRIES = 64
+_MOST_MARKS = 4
+_MOST_SAMPLED = 100_000
 _LIMITS = {"valid_range", "valid_min", "valid_max"}
 
 
@@ -36,6 +38,42 @@ def attributes_of(value: Any) -> Attributes:
             f"xarray has unpacked its values, but not its {min(limits)}; give the name of its "
             'file, as in "file.nc:variable", or open that with mask_and_scale=False'
         )
+    if _has_named_axes(value):
+        _refuse_stale_limits(value, found)
+        return _former_packing(value, encoding) | {**found}
+    return found
+
+
+def _refuse_stale_limits(value: Any, found: Attributes) -> None:
+    """xarray keeps attributes through arithmetic. Marks and outliers are few different numbers."""
+    limits = {name: found[name][0] for name in _LIMITS & {*found} if found[name][0]}
+    if not limits or {"scale_factor", "add_offset", "_Unsigned"} & {*found}:
+        return
+    least = limits.get("valid_range", limits.get("valid_min", [-np.inf]))[0]
+    most = limits.get("valid_range", limits.get("valid_max", [np.inf]))[-1]
+    values = np.unique(numbers(value).flat[:: value.size // _MOST_SAMPLED + 1])
+    outside = ((values < least) | (values > most)).sum()
+    if outside > max(_MOST_MARKS, np.isfinite(values).sum() / 2):
+        raise BadInputError(
+            f"its {min(limits)} excludes most of its values, and may be from before they were "
+            "changed; remove that attribute, and write NaN where there is no value"
+        )
+
+
+def _former_packing(value: Any, encoding: Mapping[str, Any]) -> dict[str, Any]:
+    """The step of integers that xarray has unpacked, and what became of netCDF's default fill."""
+    stored = np.dtype(encoding.get("dtype", float))
+    if stored.kind not in "iu" or not {"scale_factor", "add_offset"} & {*encoding}:
+        return {}
+    scale, offset = encoding.get("scale_factor", 1), encoding.get("add_offset", 0)
+    found = {"stored_step": _attribute(np.abs(scale))}
+    if stored.itemsize > 1 and "source" in encoding and encoding.get("_FillValue") is None:
+        info = np.iinfo(stored)
+        fill = np.array([info.max if stored.kind == "u" else info.min + 1]).astype(value.dtype)
+        if fill.dtype.kind == "f":
+            fill *= scale
+            fill += offset
+            found["_FillValue"] = _attribute(fill)
     return found
 
 
@@ -78,6 +116,8 @@ def numbers(value: Any) -> NDArray[Any]:
 def axes_of(value: Any) -> list[Axis]:
     if is_pandas(value):
         axis = axis_of_index(value.index)
+        if skips_rows(value.index):
+            return [axis._replace(name="index")]
         return [axis] if axis.name or axis.labels or value.index.dtype.kind == "f" else []
     if _has_named_axes(value):
         coords = getattr(value, "coords", {})
@@ -99,24 +139,33 @@ def others_of(value: Any) -> list[Axis]:
     """The coordinates that all of it shares, and further ones along its axes."""
     if _is_h5py(value):
         names = _attribute(value.attrs.get("coordinates", ""))[2].split()
-        found = {name: value.parent[name] for name in names if name in value.parent}
+        found = [one for name in names if _is_h5py(one := value.parent.get(name))]
         dims = [_scale_of(dimension) for dimension in value.dims]
-        return [_axis_of_dataset("", one) for one in found.values() if one.size == 1] + [
-            _axis_of_dataset("", one)._replace(along=dims.index(scale))
-            for one in found.values()
-            if one.ndim == 1 and one.size > 1 and _may_tell(one)
-            if (scale := _scale_of(one.dims[0])) and scale in dims
+        return [_axis_of_dataset("", one) for one in found if one.size == 1] + [
+            _axis_of_dataset("", one, line)._replace(along=dims.index(scale))
+            for one in found
+            if one.size > 1 and (edge := _edge_of(one, one.name.rpartition("/")[2]))
+            for axis, line in [edge]
+            if (scale := _scale_of(one.dims[axis])) and scale in dims
         ]
     coords = getattr(value, "coords", {}) if _has_named_axes(value) else {}
     return [_axis(str(name), one) for name, one in coords.items() if one.ndim == 0] + [
-        _axis(str(name), one)._replace(along=value.dims.index(one.dims[0]))
+        _axis(str(name), one[edge[1]])._replace(along=value.dims.index(one.dims[edge[0]]))
         for name, one in coords.items()
-        if one.ndim == 1 and name not in value.dims and _may_tell(one)
+        if name not in value.dims and (edge := _edge_of(one, str(name)))
     ]
 
 
-def _may_tell(along: Any) -> bool:
-    return along.dtype.kind in "OUSTiufmM"
+def _edge_of(coordinate: Any, name: str) -> tuple[int, tuple[int | slice, ...]] | None:
+    """The one axis along which it runs, as a place from `meshgrid` does too, and that line."""
+    rank = coordinate.ndim
+    lines = [tuple(slice(None) if i == axis else 0 for i in range(rank)) for axis in range(rank)]
+    if rank == 1:
+        return (0, lines[0]) if coordinate.dtype.kind in "OUSTbiufmM" else None
+    if _core.axis_meaning(name) != "place" or coordinate.dtype.kind not in "iuf":
+        return None
+    edges = [(i, line) for i, line in enumerate(lines) if np.ptp(numbers(coordinate[line])) != 0]
+    return edges[0] if len(edges) == 1 else None
 
 
 def _scale_of(dimension: Any) -> str:
@@ -129,6 +178,14 @@ def fill_of(value: Any) -> tuple[bool, float | None]:
         return _has_named_axes(value) and "source" in getattr(value, "encoding", {}), None
     netcdf = "_Netcdf4Coordinates" in value.attrs or "_NCProperties" in value.file.attrs
     return netcdf, float(value.fillvalue)
+
+
+def skips_rows(index: Any) -> bool:
+    """Whether pandas' own numbers rise with gaps, as after `dropna`."""
+    if index.name is not None or index.dtype.kind not in "iu" or len(index) <= 1:
+        return False
+    steps = np.diff(np.asarray(index, float))
+    return bool(steps.min() > 0 and steps.max() > 1.5 * steps.mean())
 
 
 def axis_of_index(index: Any) -> Axis:
@@ -166,9 +223,9 @@ def _axis_of_scale(dimension: Any) -> Axis:
     return _axis_of_dataset(dimension.label, dimension[0]) if dimension else Axis(dimension.label)
 
 
-def _axis_of_dataset(label: str, scale: Any) -> Axis:
+def _axis_of_dataset(label: str, scale: Any, line: Any = ...) -> Axis:
     """netCDF names a dimension by a dataset, which holds its coordinates if it was ever written."""
-    axis = _axis(label, scale) if scale.id.get_storage_size() else Axis(label)
+    axis = _axis(label, scale[line]) if scale.id.get_storage_size() else Axis(label)
     return axis._replace(scale=scale.name.rpartition("/")[2], attributes=attributes_of(scale))
 
 
@@ -186,4 +243,4 @@ def _has_named_axes(value: Any) -> bool:
 
 
 def text(cell: Any) -> str:
-    return cell.decode() if isinstance(cell, bytes) else str(cell)
+    return cell.decode(errors="replace") if isinstance(cell, bytes) else str(cell)

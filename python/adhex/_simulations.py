@@ -157,7 +157,11 @@ class Simulation(Function, ABC):
         passes = [self._passes.take(int(ticket)) for ticket in tickets.ravel()]
         try:
             seeds = cotangents.reshape(-1, *self.shape)
-            groups = list(map(self._backward_calls, members, passes, seeds))
+            # Under vmap, JAX also runs a branch that was not taken, on zeros, and drops its result.
+            groups = [
+                self._backward_calls(own, one, seed) if ticket or own.any() else []
+                for own, one, seed, ticket in zip(members, passes, seeds, tickets.flat, strict=True)
+            ]
             results = iter(side_by_side([call for group in groups for call in group]))
         finally:
             for one in passes:
@@ -165,7 +169,12 @@ class Simulation(Function, ABC):
         if jobs := [job for one in passes for job in one.jobs.values()]:
             self._backoff.note(resumed=all(job.resumed for job in jobs))
         # In the beats' order, as one job adds them.
-        sums = [reduce(np.add, map(self._gradient, islice(results, len(g)))) for g in groups]
+        sums = [
+            reduce(np.add, map(self._gradient, islice(results, len(group))))
+            if group
+            else np.zeros((len(self.parameters), *self.grid_shape))
+            for group in groups
+        ]
         return _with_leading_axes(fields, list(map(self._by_given_fibres, members, sums)))
 
     def _simulate(self, fields: Array) -> Array:

@@ -6,6 +6,7 @@
 
 #include "core/gil.hpp"
 #include "formats/arrays/axis_names.hpp"
+#include "formats/arrays/columns.hpp"
 #include "formats/arrays/conventions.hpp"
 #include "formats/arrays/elements.hpp"
 #include "formats/arrays/hdf5_writer.hpp"
@@ -93,6 +94,13 @@ Input table(std::vector<Column> given) {
   return {formats::make_table(columns_of(std::move(given)))};
 }
 
+std::vector<Column> points_of(const Input& input) {
+  std::vector<Column> columns;
+  for (auto& [heading, cells] : formats::columns_of_points(*input.unlabelled))
+    columns.emplace_back(heading, std::move(cells));
+  return columns;
+}
+
 py::array to_numpy(const formats::Array& array, const std::string& unit) {
   const auto change = formats::unit_change(array.description.unit, unit);
   const std::vector<double> values = formats::all_values(formats::converted(array, change));
@@ -168,6 +176,7 @@ void bind_inputs(py::module_& module) {
       .def("values",
            [](const Input& self, const std::string& unit) { return to_numpy(*self.array, unit); })
       .def("field", as_field)
+      .def("points", points_of)
       .def("write", [](const Input& self, const std::filesystem::path& path) {
         formats::blaming(path, [&] { formats::write_hdf5(path, *self.unlabelled); });
       });
@@ -177,6 +186,8 @@ void bind_inputs(py::module_& module) {
     return formats::hash_in_memory(borrow(values)).hex();
   });
   module.def("axis_meaning", formats::axis_meaning);
+  module.def("with_tables_unit", formats::with_tables_unit);
+  module.def("array_file_of", formats::array_file_of);
   module.def("is_table_of_points", [](std::vector<Column> given) {
     return formats::is_table_of_points(columns_of(std::move(given)));
   });

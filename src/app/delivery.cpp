@@ -49,8 +49,8 @@ void deliver(const fs::path& folder, const std::function<void(const fs::path&)>&
       if (!try_place(spare, write))
         fail("{}. The result is in {} instead", *trouble, spare.string());
     }
-    print_note(fmt::format("waiting: {}. Make room there or in TMPDIR; Ctrl-C gives the result up",
-                           *trouble));
+    print_note(fmt::format(
+        "waiting: {}. Make room there or in TMPDIR; Ctrl-C twice gives the result up", *trouble));
     if (os::wait_until(patience.interrupted, std::chrono::seconds(10))) throw os::Interrupted();
   }
 }
@@ -63,6 +63,8 @@ void deliver_examined(const fs::path& folder,
     const fs::path aside = place_beside(folder, "-doubted");
     try {
       deliver(aside, [&](const fs::path& place) { write(place, true); });
+    } catch (const os::Interrupted&) {
+      throw;
     } catch (const Failure& trouble) {
       bad_input("{}. As for the doubted result: {}", doubt.what(), trouble.what());
     }

@@ -7,6 +7,7 @@
 #include "app/terminal.hpp"
 #include "app/wiring.hpp"
 #include "client/estimate.hpp"
+#include "os/caller.hpp"
 #include "protocol/limits.hpp"
 
 namespace adhex::app {
@@ -115,16 +116,21 @@ std::string Session::write_preview(const std::filesystem::path& folder,
                                    formats::ArrayFormat format) {
   if (submission_.job().kind != JobKind::fit) return {};
   const std::filesystem::path aside = place_beside(folder, "-preview");
-  try {
-    if (client_.status(job_).history.size() < 2) return {};
-    deliver(aside, [&](const std::filesystem::path& place) {
-      client_.write_result(job_, place,
-                           {.preview = true, .format = format, .even_if_doubted = true});
-    });
-  } catch (const Failure& trouble) {
-    return fmt::format("As for the last finished iteration: {}", trouble.what());
+  for (;;) {
+    try {
+      if (client_.status(job_).history.size() < 2) return {};
+      deliver(aside, [&](const std::filesystem::path& place) {
+        client_.write_result(job_, place,
+                             {.preview = true, .format = format, .even_if_doubted = true});
+      });
+      return fmt::format("The last finished iteration is kept in {}", aside.string());
+    } catch (const os::Interrupted&) {
+      resume_after_interrupt();
+      print_note("writing the fit's last finished iteration; a second Ctrl-C gives it up");
+    } catch (const Failure& trouble) {
+      return fmt::format("As for the last finished iteration: {}", trouble.what());
+    }
   }
-  return fmt::format("The last finished iteration is kept in {}", aside.string());
 }
 
 }  // namespace adhex::app

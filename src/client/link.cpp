@@ -90,7 +90,10 @@ std::string Link::explain(const Errand& errand, const std::vector<os::Miss>& mis
   const auto other = std::ranges::find(missed, Kind::other_version, &os::Miss::kind);
   if (other == missed.end()) return missed.front().text();
   const std::size_t others = std::ranges::count(missed, Kind::other_version, &os::Miss::kind);
-  if (2 * others > missed.size()) fail("{}", other->text());
+  // A silent one may only be far away.
+  const bool all_heard = std::ranges::count(missed, Kind::silent, &os::Miss::kind) == 0 ||
+                         errand.retry.elapsed() >= patience_.first_contact;
+  if (2 * others > missed.size() && all_heard) fail("{}", other->text());
   return other->text();
 }
 

@@ -62,6 +62,17 @@ std::pair<const Reader*, ArraySource> find_reader(const std::string& name) {
   bad_input("the name of an array's file ends in one of {}", fmt::join(extensions, " "));
 }
 
+/// The longest start of it that is a folder, whose name holds no option, and the rest.
+std::pair<std::filesystem::path, std::string> split_folder(const std::string& name) {
+  std::error_code unreadable;
+  for (std::size_t end = name.rfind('/'); end != name.npos && end > 0;) {
+    if (std::filesystem::is_directory(name.substr(0, end), unreadable))
+      return {name.substr(0, end + 1), name.substr(end + 1)};
+    end = name.rfind('/', end - 1);
+  }
+  return {{}, name};
+}
+
 }  // namespace
 
 std::optional<int> spatial_axis(const std::string& name) {
@@ -106,8 +117,10 @@ Array converted(Array array, const std::function<double(double)>& next) {
 }
 
 ArrayPtr open_array(const std::filesystem::path& path, std::uint64_t most_plain_values) {
-  const auto [name, options] = split_options(path);
+  const auto [folder, rest] = split_folder(path);
+  const auto [name, options] = split_options(rest);
   auto [reader, source] = find_reader(name);
+  source.path = folder / source.path;
   source.most_plain_values = most_plain_values;
   if (!std::filesystem::is_regular_file(source.path)) {
     bad_input("there is no such file (looked for {})", absolute(source.path).string());
@@ -118,7 +131,8 @@ ArrayPtr open_array(const std::filesystem::path& path, std::uint64_t most_plain_
 }
 
 std::filesystem::path array_file_of(const std::filesystem::path& path) {
-  return find_reader(split_options(path).name).second.path;
+  const auto [folder, rest] = split_folder(path);
+  return folder / find_reader(split_options(rest).name).second.path;
 }
 
 bool is_missing_time(double time) {

@@ -37,6 +37,7 @@ struct Axis {
   std::vector<double> coordinates;  ///< One for each index, or none.
   std::string unit;                 ///< Of the coordinates.
   std::vector<std::string> labels;  ///< In place of coordinates.
+  std::vector<Axis> beside;         ///< Further coordinates, if it lists points.
 };
 
 /// 0, 1 or 2 for the name x, y or z.
@@ -69,6 +70,12 @@ struct Gaps {
   std::string mixed_units;     ///< Two headings of a matrix that differ in their units.
 };
 
+/// What a table of points calls them.
+struct PointNames {
+  std::vector<std::string> own;                  ///< By a column such as "name". It may be empty.
+  std::vector<std::vector<std::string>> others;  ///< By each other column that tells them apart.
+};
+
 struct Array;
 using ArrayPtr = std::shared_ptr<const Array>;
 
@@ -92,6 +99,7 @@ struct Array {
   std::string note;               ///< What its user should know about how it was read.
   std::vector<std::string> headings;   ///< One for each column of a matrix in a table, or none.
   std::vector<std::string> row_names;  ///< One for each electrode or row, or none.
+  std::vector<std::vector<std::string>> other_names;  ///< See PointNames.
   std::size_t numbered_columns = 0;  ///< How many are headed 0, 1, 2, ..., as pandas does unasked.
 };
 

@@ -1,9 +1,12 @@
 """What a command has computed reaches its user, through the real program."""
 
+import json
 import os
+import resource
 import signal
 import stat
 import subprocess
+from contextlib import suppress
 from pathlib import Path
 
 import pytest
@@ -16,10 +19,19 @@ from harness import (
     lasting_cluster,
     read_result,
     start,
+    wait_until,
     write_endless_job,
     write_job,
     write_long_fit,
 )
+
+NO_CAPTURE = {
+    "kind": "forward",
+    "grid": {"shape": [48, 40, 1], "spacing": 0.25},
+    "time": {"duration": 60},
+    "tissue": {"sigma_l": 0.2, "sigma_t": 0.2},
+    "beat": [{"stimulus": [{"center": [1, 1, 0], "radius": 0.3, "duration": 2, "amplitude": 0.5}]}],
+}
 
 
 def start_fit(folder: Path, nodes: int = 1) -> "subprocess.Popen[str]":
@@ -69,6 +81,32 @@ def test_a_fit_that_loses_a_node_leaves_its_last_iteration(tmp_path: Path) -> No
     assert str(tmp_path / "out-preview") in finish(process, 3).stderr
     assert len(read_result(tmp_path / "out-preview")["history"]) >= 3
     assert not (tmp_path / "out").exists()
+
+
+@pytest.mark.parametrize("kept", ["preview", "doubted"])
+def test_one_interrupt_loses_nothing_that_is_put_aside(
+    tmp_path: Path, kept: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.chdir(tmp_path)
+    if kept == "preview":
+        process = start_fit(tmp_path, nodes=2)
+    else:
+        monkeypatch.delenv("ADHEX_ACCEPT")
+        Path("job.json").write_text(json.dumps(NO_CAPTURE))
+        process = start("run", "job.json", "--out", "out", "--threads", 1)
+    children = Path(f"/proc/{process.pid}/task/{process.pid}/children")
+    wait_until(lambda: children.read_text() or process.poll() is not None)
+    limits = resource.getrlimit(resource.RLIMIT_FSIZE)
+    with suppress(ProcessLookupError):  # The short job may have ended.
+        resource.prlimit(process.pid, resource.RLIMIT_FSIZE, (1, limits[1]))
+    if kept == "preview":
+        os.kill(int(children.read_text().split()[0]), signal.SIGKILL)
+    assert process.stderr is not None
+    if any("Make room" in line for line in process.stderr):
+        resource.prlimit(process.pid, resource.RLIMIT_FSIZE, limits)
+        process.send_signal(signal.SIGINT)
+    process.communicate(timeout=PATIENCE)
+    assert read_result(tmp_path / f"out-{kept}")["outputs"]
 
 
 def test_a_fit_outlives_the_reader_of_its_progress(tmp_path: Path) -> None:

@@ -1,5 +1,6 @@
 """Credentials, and what a node does with a client that breaks the rules."""
 
+import signal
 import socket
 import ssl
 import stat
@@ -12,7 +13,7 @@ from pathlib import Path
 from typing import Any
 
 import pytest
-from harness import LastingCluster, adhex, finish, start
+from harness import LastingCluster, adhex, finish, lasting_cluster, start
 
 HELLO, MESSAGE, REQUEST, REPLY, FAILURE = range(5)
 JOBS, PIECES = range(2)
@@ -126,9 +127,7 @@ def test_another_version_is_refused_by_name(researcher: Path) -> None:
         assert versions.decode() in complaint(stream)
 
 
-def test_a_client_passes_over_a_node_of_another_version(
-    shared_cluster: LastingCluster, tmp_path: Path
-) -> None:
+def context_of_an_old_node(shared_cluster: LastingCluster, tmp_path: Path) -> ssl.SSLContext:
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
     authority = read(shared_cluster.file)["authority"]
     (tmp_path / "ca.pem").write_text(authority["certificate"] + authority["key"])
@@ -136,6 +135,13 @@ def test_a_client_passes_over_a_node_of_another_version(
     files = "-config /dev/null -CA ca.pem -CAkey ca.pem -keyout old.key -out old.pem"
     subprocess.run(["openssl", *request.split(), *files.split()], cwd=tmp_path, check=True)
     context.load_cert_chain(tmp_path / "old.pem", tmp_path / "old.key")
+    return context
+
+
+def test_a_client_passes_over_a_node_of_another_version(
+    shared_cluster: LastingCluster, tmp_path: Path
+) -> None:
+    context = context_of_an_old_node(shared_cluster, tmp_path)
     with socket.create_server(("127.0.0.1", 0)) as old:
         ours, theirs = first_port(shared_cluster.file), old.getsockname()[1]
         file = tmp_path / "mixed.toml"
@@ -146,6 +152,32 @@ def test_a_client_passes_over_a_node_of_another_version(
             stream.sendall(HEADER.pack(HELLO, 0, 10) + b"protocol 1")
             while stream.recv(100):
                 pass
+        finish(command)
+
+
+def test_old_nodes_do_not_outvote_one_that_is_slow_to_greet(tmp_path: Path) -> None:
+    with lasting_cluster(tmp_path / "cluster", nodes=1) as cluster, ExitStack() as held:
+        context = context_of_an_old_node(cluster, tmp_path)
+        olds = [held.enter_context(socket.create_server(("127.0.0.1", 0))) for _ in range(2)]
+        listed = "".join(
+            f'{{ name = "old{i}", address = "127.0.0.1:{old.getsockname()[1]}" }},'
+            for i, old in enumerate(olds)
+        )
+        file = tmp_path / "mixed.toml"
+        file.write_text(cluster.file.read_text().replace("nodes = [", f"nodes = [{listed}"))
+        cluster.signal("n0", signal.SIGSTOP)
+        command = start("status", "--cluster", file)
+        try:
+            for old in olds:
+                with suppress(OSError), context.wrap_socket(old.accept()[0], True) as stream:
+                    stream.sendall(HEADER.pack(HELLO, 0, 10) + b"protocol 1")
+                    while stream.recv(100):
+                        pass
+            held.close()
+            with suppress(subprocess.TimeoutExpired):
+                command.wait(1)
+        finally:
+            cluster.signal("n0", signal.SIGCONT)
         finish(command)
 
 

@@ -143,6 +143,12 @@ def test_a_pause_outlasts_a_node_and_its_leader(cluster: LastingCluster) -> None
         assert lab.status()["jobs"] == []
 
 
+def test_vmap_passes_over_a_branch_that_is_not_taken(local: adhex.Cluster) -> None:
+    maps = adhex.jax.activation_maps(tiny_job(), ["sigma_l"], local)
+    slope = jax.grad(lambda x: jax.lax.cond(x > 0.22, lambda y: maps(y).mean(), lambda y: 2 * y, x))
+    np.testing.assert_allclose(jax.vmap(slope)(np.array([0.25, 0.2])), [slope(0.25), 2])
+
+
 def test_vmap_gives_a_loops_bits(local: adhex.Cluster) -> None:
     maps = adhex.jax.activation_maps(tiny_job(), ["sigma_l"], local)
     function = jax.value_and_grad(lambda x: (maps(x) * COTANGENT).sum())

@@ -1,6 +1,8 @@
 """A grid has its mesh's tissue and connections, or the mesh is refused."""
 
 import json
+import subprocess
+import sys
 from itertools import pairwise
 from pathlib import Path
 
@@ -11,6 +13,7 @@ from adhex import Job
 from adhex._mesh_files import add_arrays, output_of, read_mesh
 from adhex._mesh_grid import simulated
 from adhex.mesh import main
+from harness import adhex
 from scipy import ndimage
 from vtkmodules.util.numpy_support import numpy_to_vtk
 
@@ -234,3 +237,39 @@ def test_the_seam_of_a_structured_grid_is_no_gap():
     ring.SetDimensions(4, 41, 4)
     ring.SetPoints(points)
     assert to_grid(write("ring.vtk", ring)) == 0
+
+
+def test_a_nodes_value_does_not_cross_a_gap():
+    """One block has fine elements, and the other is a single one, whose nodes are far away."""
+    fine, cubes = block(12, 3, 12)
+    corners, cube = block(1, 1, 1)
+    nodes = np.r_[fine, corners * [12, 4, 12] + [0, 4.5, 0]]
+    data = grid_of(nodes, cubes, cube + len(fine))
+    add_arrays(data.GetPointData(), {"fiber": np.eye(3)[2 * (nodes[:, 1] > 4)]})
+    assert to_grid(write("m.vtu", data) + " --spacing 0.5 --accept all") == 0
+    fibres, mask = np.load("case/fibres.npy"), np.load("case/mask.npy")
+    assert mask[:, 9:].all()
+    assert (fibres[:, 9:, :, 2] == 1).all()
+    assert (fibres[:, :6, :, 0] == 1).all()
+
+
+def test_electrodes_keep_their_member():
+    nodes, cubes = block(8, 6, 3)
+    places = nodes[::7]
+    np.savez("lat.npz", a=np.c_[places, 2 * np.linalg.norm(places, axis=1)], b=[0])
+    assert to_grid(write("m.vtu", grid_of(nodes, cubes)) + " --electrodes lat.npz:a") == 0
+    job = Job.load("case/job.toml").replace(accept=["all"])
+    assert job.keys["beat"][0]["electrodes"].endswith("lat.npz:a")
+    job.check()
+
+
+@pytest.mark.parametrize("name", ["out.vtu", "out.dat"])
+def test_a_mesh_that_cannot_be_written_leaves_no_file(name):
+    nodes, cubes = block(8, 6, 3)
+    assert to_grid(write("m.vtu", grid_of(nodes, cubes))) == 0
+    adhex("run", "case/job.toml", "--out", "result", "--threads", 1)
+    words = [sys.executable, "-m", "adhex.mesh", "to-mesh", "case", "result", "--out", name]
+    before = {*Path().iterdir()}
+    ended = subprocess.run(["prlimit", "--fsize=1000", *words], capture_output=True, check=False)
+    assert ended.returncode == 1
+    assert {*Path().iterdir()} == before

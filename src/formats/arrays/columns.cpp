@@ -37,6 +37,11 @@ std::map<std::string, Name> known_names() {
   return names;
 }
 
+/// East Asian keyboards type wide ones.
+std::string with_plain_brackets(const std::string& heading) {
+  return replaced(replaced(heading, "\xef\xbc\x88", "("), "\xef\xbc\x89", ")");
+}
+
 /// A heading's letters and digits, and where its last word starts among them.
 struct Squashed {
   std::string text;
@@ -48,7 +53,8 @@ struct Squashed {
 Squashed squashed(const std::string& heading) {
   Squashed out;
   unsigned char before = ' ';
-  for (const unsigned char c : replaced(replaced(heading, "\xc2\xb5", "u"), "\xce\xbc", "u")) {
+  const std::string plain = with_plain_brackets(heading);
+  for (const unsigned char c : replaced(replaced(plain, "\xc2\xb5", "u"), "\xce\xbc", "u")) {
     const bool capital = std::isupper(c) != 0 && std::islower(before) != 0;
     if (c < 128 && std::isalnum(c) != 0) {
       if (before >= 128 || std::isalnum(before) == 0 || capital) out.last_word = out.text.size();
@@ -122,6 +128,24 @@ Columns point_columns(const std::vector<std::string>& headings) {
   return columns;
 }
 
+std::optional<Role> role_of_heading(const std::string& heading) {
+  const auto meaning = understand(heading);
+  return meaning ? std::optional(meaning->name.role) : std::nullopt;
+}
+
+std::string with_tables_unit(const std::string& heading, const std::string& unit) {
+  const auto meaning = understand(heading);
+  if (unit.empty() || !meaning || meaning->name.role == Role::weight) return heading;
+  const char* wanted = find_unit_change(unit, "ms") ? "ms" : "mm";
+  const UnitChange stated = unit_change(unit, wanted);
+  if ((meaning->name.role == Role::time) != (wanted == std::string_view("ms"))) return heading;
+  if (stated(1) == meaning->change(1)) return heading;
+  std::string with_unit = fmt::format("{} ({})", heading, unit);
+  if (understand(with_unit)) return with_unit;
+  bad_input(R"(its unit "{}" is not that of its column "{}"; remove one of them)", excerpt(unit),
+            excerpt(heading));
+}
+
 std::optional<std::size_t> column_called(std::initializer_list<const char*> words,
                                          const std::vector<std::string>& headings) {
   for (const char* word : words) {
@@ -145,7 +169,8 @@ std::vector<std::string> rejoined(const std::vector<std::string>& words) {
   return headings;
 }
 
-std::string in_brackets(const std::string& heading) {
+std::string in_brackets(const std::string& given) {
+  const std::string heading = with_plain_brackets(given);
   int depth = 0;
   for (std::size_t i = heading.size(); i-- > 0;) {
     if (heading[i] == ')' || heading[i] == ']') ++depth;

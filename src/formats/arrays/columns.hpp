@@ -22,6 +22,11 @@ using Columns = std::map<Role, Column>;
 /// Empty unless they head points. Without a time those serve only as receivers.
 Columns point_columns(const std::vector<std::string>& headings);
 
+std::optional<Role> role_of_heading(const std::string& heading);
+
+/// A unit of a whole table of points is that of its positions or of its times.
+std::string with_tables_unit(const std::string& heading, const std::string& unit);
+
 /// By the first of these lower-case words that heads a column.
 std::optional<std::size_t> column_called(std::initializer_list<const char*> words,
                                          const std::vector<std::string>& headings);
@@ -30,7 +35,7 @@ std::optional<std::size_t> column_called(std::initializer_list<const char*> word
 std::vector<std::string> rejoined(const std::vector<std::string>& words);
 
 /// "mV" from "V1 (mV)" or "V1 [mV]".
-std::string in_brackets(const std::string& heading);
+std::string in_brackets(const std::string& given);
 
 /// The same, or empty if that is no known unit.
 std::string unit_in_brackets(const std::string& heading);

@@ -160,6 +160,17 @@ Axis axis_from(const StoredAxis& stored, std::int64_t extent) {
   return axis;
 }
 
+/// Along a list of points, further coordinates describe the points, and stand for no axis.
+Axis axis_of(const Metadata& metadata, int number, std::int64_t extent) {
+  if (!lists_points(metadata, number)) return axis_from(telling_axis(metadata, number), extent);
+  Axis axis = axis_from(metadata.axes[number], extent);
+  for (const StoredAxis& other : metadata.others) {
+    if (other.along != number || (other.coordinates.empty() && other.labels.empty())) continue;
+    axis.beside.push_back(axis_from(other, extent));
+  }
+  return axis;
+}
+
 /// That of adhex's own results.
 std::optional<Affine> stated_affine(const Attributes& attributes) {
   const Numbers spacing = numbers(attributes, "spacing_mm");
@@ -195,7 +206,7 @@ Array decoded(Array array, const Metadata& metadata) {
     bad_input("an array needs a name for each axis, or for none");
   }
   for (int i = 0; i < std::ssize(metadata.axes); ++i) {
-    description.axes.push_back(axis_from(telling_axis(metadata, i), shape[i]));
+    description.axes.push_back(axis_of(metadata, i, shape[i]));
   }
   for (const StoredAxis& other : metadata.others) {
     if (!other.along) description.scalars.push_back(axis_from(other, 1));

@@ -2,12 +2,15 @@
 
 #include <algorithm>
 #include <filesystem>
+#include <functional>
 #include <sstream>
+#include <utility>
 #include <vector>
 
 #include "base/error.hpp"
 #include "formats/arrays/conventions.hpp"
 #include "formats/arrays/labels.hpp"
+#include "formats/arrays/side_coordinates.hpp"
 
 namespace adhex::formats {
 namespace {
@@ -129,6 +132,37 @@ std::optional<int> axis_followed(const Hdf5Id& dataset, const std::vector<Stored
   return same == axes.end() ? std::nullopt : std::optional<int>(same - axes.begin());
 }
 
+/// A place for each value, as `meshgrid` gives it, if that changes along one axis only.
+std::optional<StoredAxis> meshed_axis(const Hdf5Id& mesh, const std::vector<StoredAxis>& axes,
+                                      const Shape& shape) {
+  const Hdf5Id all(H5Dget_space(*mesh));
+  const int rank = H5Sget_simple_extent_ndims(*all);
+  StoredAxis found{.scale = path_of(mesh).filename(), .attributes = attributes_of(mesh)};
+  if (rank < 2 || rank > std::ssize(axes) || !spatial_axis(named_axis(found).name)) return {};
+  require_own_values(mesh);
+  std::vector<hsize_t> extents(rank);
+  H5Sget_simple_extent_dims(*all, extents.data(), nullptr);
+  const std::vector<StoredAxis> own = axes_of(mesh, Shape(rank, 1));
+  for (int axis = 0; axis < std::ssize(own); ++axis) {
+    const auto same = std::ranges::find(axes, own[axis].scale, &StoredAxis::scale);
+    if (own[axis].scale.empty() || same == axes.end()) return {};
+    if (std::cmp_not_equal(extents[axis], shape[same - axes.begin()])) return {};
+    std::vector<hsize_t> first(rank, 0);
+    std::vector<hsize_t> count(rank, 1);
+    count[axis] = extents[axis];
+    H5Sselect_hyperslab(*all, H5S_SELECT_SET, first.data(), nullptr, count.data(), nullptr);
+    std::vector<double> edge(extents[axis]);
+    if (H5Dread(*mesh, H5T_NATIVE_DOUBLE, *Hdf5Id(H5Screate_simple(1, &count[axis], nullptr)), *all,
+                H5P_DEFAULT, edge.data()) < 0) {
+      return {};
+    }
+    if (std::ranges::adjacent_find(edge, std::not_equal_to()) == edge.end()) continue;
+    if (std::exchange(found.along, same - axes.begin())) return {};
+    found.coordinates = std::move(edge);
+  }
+  return found.along ? std::optional(found) : std::nullopt;
+}
+
 /// Of the datasets beside it that its attribute "coordinates" lists, those with one number, and
 /// those along one of its axes.
 std::vector<StoredAxis> others_of(const Hdf5Id& dataset, const std::vector<StoredAxis>& axes,
@@ -148,6 +182,8 @@ std::vector<StoredAxis> others_of(const Hdf5Id& dataset, const std::vector<Store
       others.push_back(stored_axis(other, 1));
     } else if (const auto axis = axis_followed(other, axes)) {
       others.emplace_back(stored_axis(other, shape[*axis])).along = axis;
+    } else if (const auto meshed = meshed_axis(other, axes, shape)) {
+      others.push_back(*meshed);
     }
   }
   return others;

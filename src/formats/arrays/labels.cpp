@@ -50,22 +50,31 @@ std::vector<TableColumn> labelled_columns(const Array& matrix) {
   return columns;
 }
 
-/// Null unless the labels of its second axis head the columns of points.
-ArrayPtr as_points(const Array& matrix) {
-  const Description& description = matrix.description;
-  if (description.axes[1].labels.empty() || is_time_axis(description.axes[0].name)) return nullptr;
+TableColumn column_of(const std::string& heading, const Axis& axis) {
+  if (axis.labels.empty()) return {heading, axis.coordinates};
+  return {heading, axis.labels};
+}
+
+/// None unless the labels of its second axis head the columns of points.
+std::vector<TableColumn> points_in_rows(const Array& matrix) {
+  const Axis& rows = matrix.description.axes[0];
+  const std::vector<std::string>& headings = matrix.description.axes[1].labels;
+  if (point_columns(headings).empty()) return {};
   std::vector<TableColumn> columns = labelled_columns(matrix);
-  if (!is_table_of_points(columns)) return nullptr;
-  for (TableColumn& column : columns) {
-    if (!description.unit.empty()) column.heading += " (" + description.unit + ')';
+  for (TableColumn& column : columns)
+    column.heading = with_tables_unit(column.heading, matrix.description.unit);
+  const bool weighted = point_columns(headings).contains(Role::weight);
+  for (const Axis& side : rows.beside) {
+    const std::optional<Role> role = role_of_heading(side.name);
+    if (!role || (role == Role::weight && !weighted)) columns.push_back(column_of(side.name, side));
   }
-  if (!description.axes[0].labels.empty()) columns.push_back({"name", description.axes[0].labels});
-  return make_table(columns);
+  if (!rows.labels.empty() || !rows.coordinates.empty())
+    columns.push_back(column_of(rows.labels.empty() ? "" : "name", rows));
+  return columns;
 }
 
 Array matrix_by_labels(Array matrix) {
-  if (const ArrayPtr points = as_points(matrix)) return *points;
-  if (const ArrayPtr points = as_points(*transposed(matrix))) return *points;
+  if (const auto points = columns_of_points(matrix); !points.empty()) return *make_table(points);
   const Description& description = matrix.description;
   if (description.axes[1].labels.empty()) {
     matrix.row_names = description.axes[0].labels;
@@ -80,13 +89,24 @@ Array matrix_by_labels(Array matrix) {
   return table;
 }
 
+bool is_matrix(const Array& array) {
+  const auto is_spatial = [](const Axis& axis) { return spatial_axis(axis.name).has_value(); };
+  const std::vector<Axis>& axes = array.description.axes;
+  return axes.size() == 2 && std::ranges::none_of(axes, is_spatial);
+}
+
 }  // namespace
 
+std::vector<TableColumn> columns_of_points(const Array& array) {
+  if (!is_matrix(array)) return {};
+  std::vector<TableColumn> columns = points_in_rows(array);
+  if (!columns.empty() || is_time_axis(array.description.axes[1].name)) return columns;
+  return points_in_rows(*transposed(array));
+}
+
 Array by_labels(Array array) {
-  const std::vector<Axis>& axes = array.description.axes;
-  const auto is_spatial = [](const Axis& axis) { return spatial_axis(axis.name).has_value(); };
-  if (axes.size() == 2 && std::ranges::none_of(axes, is_spatial)) return matrix_by_labels(array);
-  for (std::size_t axis = 0; axis < axes.size(); ++axis) {
+  if (is_matrix(array)) return matrix_by_labels(array);
+  for (std::size_t axis = 0; axis < array.description.axes.size(); ++axis) {
     if (auto ordered = in_order_of_components(array, axis)) return *std::move(ordered);
   }
   return array;

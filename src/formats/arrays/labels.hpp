@@ -5,6 +5,9 @@
 
 namespace adhex::formats {
 
+/// None unless it is a matrix whose labels head points. Further coordinates are further columns.
+std::vector<TableColumn> columns_of_points(const Array& array);
+
 /// A vector's components come in the order x, y, z, and a matrix is read as a table whose columns
 /// or rows have those names.
 Array by_labels(Array array);

@@ -16,14 +16,15 @@ namespace {
 
 using WordSet = std::set<std::string, std::less<>>;
 
-enum class Summary : std::uint8_t { no, perhaps, surely };
+/// `extreme` is a name with "min" or "max" among other words.
+enum class Summary : std::uint8_t { no, extreme, perhaps, surely };
 
 /// By whole words, since "Summit" is a place in the heart.
 Summary as_summary(std::string_view label) {
   static const WordSet sure{"total", "totals", "subtotal",  "sum",   "mean",   "average",   "avg",
                             "stdev", "stddev", "deviation", "summe", "gesamt", "mittelwert"};
-  static const WordSet unsure{"median", "sd",      "std",     "sem",   "min",
-                              "max",    "minimum", "maximum", "count", "variance"};
+  static const WordSet unsure{"median", "sd", "std", "sem", "count", "variance"};
+  static const WordSet extremes{"min", "max", "minimum", "maximum"};
   static const WordSet fillers{"grand", "standard", "overall", "dev", "error"};
   if (label.size() > 100 || parse_number(label)) return Summary::no;
   std::string text = lowercase(label);
@@ -31,16 +32,20 @@ Summary as_summary(std::string_view label) {
       text, [](unsigned char c) { return c < 128 && std::isalnum(c) == 0; }, ' ');
   bool has_sure = false;
   bool has_unsure = false;
+  bool has_extreme = false;
   bool has_other = false;
   std::istringstream words(text);
   for (std::string word; words >> word;) {
     has_sure |= sure.contains(word);
     has_unsure |= unsure.contains(word);
-    has_other |= !sure.contains(word) && !unsure.contains(word) && !fillers.contains(word);
+    has_extreme |= extremes.contains(word);
+    has_other |= !sure.contains(word) && !unsure.contains(word) && !extremes.contains(word) &&
+                 !fillers.contains(word);
   }
   if (has_sure) return has_other ? Summary::perhaps : Summary::surely;
   const bool numbered = text.find_first_of("0123456789") != std::string::npos;
-  return has_unsure && !numbered ? Summary::perhaps : Summary::no;
+  if (numbered || !(has_unsure || has_extreme)) return Summary::no;
+  return has_other && !has_unsure ? Summary::extreme : Summary::perhaps;
 }
 
 /// As pandas heads a pivot table's margin.
@@ -66,6 +71,13 @@ std::string pattern_of(std::string_view name) {
   return rest.size() < name.size() ? rest + '0' : rest;
 }
 
+/// Half a unit of its last decimal. A whole number may be exact, and gets none.
+double rounding_of(std::string_view cell) {
+  const std::size_t mark = cell.find_first_of(".,");
+  if (mark == cell.npos || cell.find_first_of("eE") != cell.npos) return 0;
+  return 0.5 * std::pow(0.1, cell.size() - mark - 1);
+}
+
 /// The sums of a table's columns.
 class Totals {
  public:
@@ -85,8 +97,10 @@ class Totals {
     const auto match = [&](bool means) {
       return std::ranges::all_of(totals_, [&](const auto& entry) {
         const auto& [sum, size, count] = entry.second;
-        const double value = cell_value(cell_in(row, entry.first)).value_or(NAN);
-        return std::abs(value * (means ? count : 1) - sum) <= 0.005 * size;
+        const std::string_view cell = cell_in(row, entry.first);
+        const double times = means ? count : 1;
+        return std::abs(cell_value(cell).value_or(NAN) * times - sum) <=
+               0.005 * size + rounding_of(cell) * times;
       });
     };
     return !totals_.empty() && (match(false) || match(true));
@@ -107,7 +121,7 @@ class Summaries {
  public:
   Summaries(const Table& table, std::size_t first_row, const Columns& columns,
             std::optional<std::size_t> name_column)
-      : columns_(columns), name_column_(name_column), totals_(columns) {
+      : table_(table), columns_(columns), name_column_(name_column), totals_(columns) {
     std::string_view last;
     for (const Row row : table.rows(first_row)) {
       if (row.blank() || !has_position(row, columns)) continue;
@@ -115,10 +129,12 @@ class Summaries {
       if (as_summary(label) != Summary::no) {
         ++labels_[label].rows;
         labels_[label].runs |= label == last;
+        labels_[label].fits_above = plain_names_.empty() || totals_.are_in(row);
       } else if (!may_be_margin(row[0])) {
         plain_names_.insert(cell_in(row, name_column));
         patterns_.insert(pattern_of(cell_in(row, name_column)));
         totals_.add(row);
+        last_plain_line_ = row.line;
       }
       last = label;
     }
@@ -129,7 +145,7 @@ class Summaries {
     const Summary summary = as_summary(label);
     if (summary == Summary::no) return may_be_margin(row[0]) && totals_.are_in(row);
     if (!has_position(row, columns_)) return true;
-    const auto [rows, runs] = labels_.at(label);
+    const auto [rows, runs, fits_above] = labels_.at(label);
     if (runs && plain_names_.empty()) return false;  // There is nothing to sum up.
     const std::string_view name = cell_in(row, name_column_);
     const std::optional<double> number = cell_value(name);
@@ -137,13 +153,16 @@ class Summaries {
     const bool named =
         as_summary(name) == Summary::no && (!number || *number == std::floor(*number));
     if (rows == 1 && summary == Summary::surely && totals_.are_in(row)) return true;
+    if (rows == 1 && summary == Summary::extreme && !after_summary && has_own_number(row))
+      return false;
     if (named) {
       // The least and the greatest name repeat a point's.
       const bool like_others =
           patterns_.contains(pattern_of(name)) && (rows > 1 || !plain_names_.contains(name));
-      if (runs ? like_others || summary == Summary::perhaps : like_others && !number) return false;
+      if (runs ? like_others || summary != Summary::surely : like_others && !number) return false;
     } else if (rows == 1 && (summary == Summary::surely || after_summary)) {
-      return true;
+      // Among the points, a summary is of those above it.
+      if (after_summary || fits_above || row.line > last_plain_line_) return true;
     }
     bad_input(
         "line {}: \"{}\" may name a point or sum up the others; remove that line, or rename it",
@@ -154,7 +173,25 @@ class Summaries {
   struct Label {
     std::size_t rows = 0;
     bool runs = false;  ///< Whether two rows in succession have it.
+    bool fits_above = false;
   };
+
+  /// The least or the greatest of some rows has none.
+  bool has_own_number(const Row& row) const {
+    constexpr std::size_t most_labels = 100;
+    return labels_.size() <= most_labels && std::ranges::any_of(columns_, [&](const auto& column) {
+             const auto size_in = [&](const Row& one) {
+               return std::abs(cell_value(cell_in(one, column.second.place)).value_or(NAN));
+             };
+             const std::string_view cell = cell_in(row, column.second.place);
+             const double slack = rounding_of(cell) > 0 ? rounding_of(cell) : 0.5;
+             const auto repeats = [&](const Row& other) {
+               return other.line != row.line &&
+                      std::abs(size_in(other) - size_in(row)) <= 1.01 * slack;
+             };
+             return !std::isnan(size_in(row)) && std::ranges::none_of(table_.rows(), repeats);
+           });
+  }
 
   /// Its first cell that is filled, or its name.
   std::string_view label_of(const Row& row) const {
@@ -163,8 +200,10 @@ class Summaries {
     return as_summary(first) == Summary::no ? cell_in(row, name_column_) : first;
   }
 
+  const Table& table_;
   const Columns& columns_;
   std::optional<std::size_t> name_column_;
+  std::size_t last_plain_line_ = 0;
   std::map<std::string_view, Label> labels_;  ///< Of rows with a position.
   std::set<std::string_view> plain_names_;
   WordSet patterns_;

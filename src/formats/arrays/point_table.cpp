@@ -3,12 +3,14 @@
 
 #include <algorithm>
 #include <cmath>
+#include <set>
 
 #include "formats/arrays/columns.hpp"
 #include "formats/arrays/point_rows.hpp"
 #include "formats/arrays/table_kinds.hpp"
 #include "formats/limits.hpp"
 #include "formats/text.hpp"
+#include "protocol/limits.hpp"
 
 namespace adhex::formats {
 namespace {
@@ -122,6 +124,26 @@ bool starts_with_names(const Words& headings, const std::vector<Row>& rows) {
   return unheaded && std::ranges::any_of(rows, [](const Row& row) { return !cell_value(row[0]); });
 }
 
+/// The unused columns that have another text or whole number in each row.
+std::vector<Words> other_names(const Words& headings, const std::vector<Row>& rows,
+                               const Columns& columns, const SideColumns& side) {
+  std::vector<Words> found;
+  for (std::size_t i = 0; i < headings.size() && rows.size() <= limits::receivers_per_beat; ++i) {
+    const auto is_here = [i](const auto& column) { return column.second.place == i; };
+    if (i == side.name || std::ranges::any_of(columns, is_here)) continue;
+    Words names;
+    std::set<std::string_view> seen;
+    for (const Row& row : rows) {
+      const std::string_view cell = cell_in(row, i);
+      const double number = parse_number(cell).value_or(0);
+      if (cell.empty() || number > std::floor(number) || !seen.insert(cell).second) break;
+      names.emplace_back(cell);
+    }
+    if (names.size() == rows.size()) found.push_back(std::move(names));
+  }
+  return found;
+}
+
 std::string note_on_unused(Words headings, const Columns& columns, const SideColumns& side) {
   for (const auto& column : columns) headings[column.second.place].clear();
   if (columns.contains(Role::time)) {
@@ -178,6 +200,7 @@ std::optional<Array> points_in(const Table& table) {
   array.electrodes = true;
   for (const auto& column : columns) array.unit_changes.push_back(column.second.to_mm_or_ms);
   array.row_names = std::move(names);
+  array.other_names = other_names(header->headings, rows, columns, side);
   array.note = note_on_unused(header->headings, columns, side);
   return array;
 }

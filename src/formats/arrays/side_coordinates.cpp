@@ -5,6 +5,7 @@
 
 #include "base/error.hpp"
 #include "formats/arrays/axis_names.hpp"
+#include "formats/arrays/columns.hpp"
 #include "formats/text.hpp"
 
 namespace adhex::formats {
@@ -25,13 +26,20 @@ bool only_counts(const StoredAxis& stored) {
          (named_axis(stored).unit.empty() && counts_from(std::floor(numbers.front()), numbers));
 }
 
+bool is_flag(const StoredAxis& stored) {
+  const auto is_bit = [](double number) { return number == 0 || number == 1; };
+  return !stored.coordinates.empty() && std::ranges::all_of(stored.coordinates, is_bit);
+}
+
 /// If there are several lists, each name has a word from each. Such names match the receivers' in
 /// their own order, and are refused in another.
 StoredAxis with_names(const StoredAxis& own, Sides texts) {
   const auto is_named = [](const StoredAxis* text) { return role_of(*text) == "ids"; };
   if (std::ranges::any_of(texts, is_named)) std::erase_if(texts, std::not_fn(is_named));
   StoredAxis joined{.label = "name", .labels = own.labels};
-  if (role_of(own) == "ids" && !counts_from(0, own.coordinates)) {
+  if (role_of(own) == "ids" && counts_from(0, own.coordinates)) {
+    joined.coordinates = own.coordinates;  // They may be the receivers' names, or only count.
+  } else if (role_of(own) == "ids") {
     for (const double id : own.coordinates) joined.labels.push_back(fmt::to_string(id));
   }
   for (const StoredAxis* text : texts) {
@@ -66,12 +74,20 @@ Axis named_axis(const StoredAxis& stored) {
   return {.name = stored.label.empty() ? stored.scale : stored.label, .unit = unit};
 }
 
+bool lists_points(const Metadata& metadata, int number) {
+  const auto is_place = [](const StoredAxis& axis) { return spatial_axis(role_of(axis)); };
+  if (metadata.axes.size() != 2 || is_place(metadata.axes[0]) || is_place(metadata.axes[1]))
+    return false;
+  if (number == 1 && role_of(metadata.axes[1]) == "time") return false;
+  return !point_columns(metadata.axes[1 - number].labels).empty();
+}
+
 StoredAxis telling_axis(const Metadata& metadata, int number) {
   const StoredAxis& own = metadata.axes[number];
   const std::string own_role = role_of(own);
   std::map<std::string, Sides> sides;
   for (const StoredAxis& other : metadata.others) {
-    if (other.along != number) continue;
+    if (other.along != number || (is_flag(other) && role_of(other).empty())) continue;
     const std::string role = other.labels.empty() ? role_of(other) : "ids";
     const bool is_free = own_role.empty() && std::ranges::count(metadata.axes, role, role_of) == 0;
     if (role != own_role && !is_free) continue;

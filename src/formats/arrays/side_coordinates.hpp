@@ -9,6 +9,9 @@ namespace adhex::formats {
 /// By the first of its names that means something here, or else by its first. With its unit.
 Axis named_axis(const StoredAxis& stored);
 
+/// Whether it is a matrix whose other axis heads the columns of points.
+bool lists_points(const Metadata& metadata, int number);
+
 /// The axis itself, or what stands for it.
 StoredAxis telling_axis(const Metadata& metadata, int number);
 

@@ -119,6 +119,8 @@ struct Collector {
     if (delimiter != ' ' && trimmed(cell) == std::string_view(&delimiter, 1)) stray_quote = line;
     if (cell.find_first_of("\r\n") == std::string::npos) return;
     if (numbers_between(replaced(cell, "\"", ""), std::string{delimiter, '\r', '\n'}) < 3) return;
+    // The closing quote stands at a cell's start.
+    if (delimiter != ' ' && trimmed(cell).ends_with(delimiter)) stray_quote = line;
     enclosed = enclosed.value_or(0) + std::ranges::count(cell, delimiter);
   }
   /// Unlike a note, such a cell has a whole row's delimiters, or changes the width of its row.

@@ -39,7 +39,7 @@ struct PlacedReceivers {
   std::vector<model::Receiver> receivers;
   std::string note;
   Moves moves;
-  std::vector<std::string> names;  ///< Empty unless their table gives them.
+  PointNames names;
 };
 
 /// The same for receivers.

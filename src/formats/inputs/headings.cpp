@@ -1,9 +1,11 @@
 #include "formats/inputs/headings.hpp"
 
 #include <algorithm>
+#include <functional>
 #include <map>
 #include <numeric>
 #include <optional>
+#include <ranges>
 #include <set>
 #include <sstream>
 
@@ -142,6 +144,31 @@ void refuse_default_numbers(const std::vector<double>& given, const Words& names
       "in both tables");
 }
 
+bool are_numbers(const Words& names) {
+  return std::ranges::all_of(names,
+                             [](const auto& name) { return parse_number(name).has_value(); });
+}
+
+/// By another column of the receivers' table, whatever it is called. Numbers there may as well
+/// count something else.
+std::optional<Places> places_of_other_names(const PointNames& names, const Words& headings) {
+  std::set<Places> by_text;
+  bool by_numbers = false;
+  for (const Words& other : names.others) {
+    const bool numbers = are_numbers(other);
+    const auto places = numbers ? places_of(other, headings) : places_of_names(other, headings);
+    if (!places) continue;
+    if (std::ranges::is_sorted(*places)) return places;
+    by_numbers |= numbers;
+    if (!numbers) by_text.insert(*places);
+  }
+  if (by_text.size() == 1) return *by_text.begin();
+  if (by_text.empty() && !by_numbers) return std::nullopt;
+  bad_input(
+      "its headings are in a column of the receivers' table, but in another order; if they name "
+      "the receivers, call that column \"name\", and otherwise remove it");
+}
+
 }  // namespace
 
 ArrayPtr in_order_of_axes(const ArrayPtr& array) {
@@ -151,23 +178,27 @@ ArrayPtr in_order_of_axes(const ArrayPtr& array) {
   return places ? std::make_shared<Array>(with_columns(*array, *places)) : array;
 }
 
-ArrayPtr rows_by_name(const Array& array, const Words& names) {
+ArrayPtr rows_by_name(const Array& array, const PointNames& names) {
   if (!array.row_names.empty() && !array.electrodes) {
     Array columns = *transposed(array);
     columns.headings = std::exchange(columns.row_names, {});
     return rows_by_name(columns, names);
   }
+  if (!array.headings.empty()) {
+    auto places = places_of_names(names.own, array.headings);
+    if (!places) places = places_of_other_names(names, array.headings);
+    if (places) return transposed(with_columns(array, *places));
+  }
   std::vector<double> numbers(array.numbered_columns);
   std::iota(numbers.begin(), numbers.end(), 0.0);
-  refuse_default_numbers(numbers, names);
+  refuse_default_numbers(numbers, names.own);
   for (const Axis& axis : array.description.axes) {
-    if (!is_time_axis(axis.name)) refuse_default_numbers(axis.coordinates, names);
+    if (!is_time_axis(axis.name)) refuse_default_numbers(axis.coordinates, names.own);
   }
   if (array.headings.empty()) return nullptr;
-  if (const auto places = places_of_names(names, array.headings)) {
-    return transposed(with_columns(array, *places));
-  }
-  refuse_misplaced_names(array.headings, names);
+  refuse_misplaced_names(array.headings, names.own);
+  auto texts = names.others | std::views::filter(std::not_fn(are_numbers));
+  if (std::ranges::distance(texts) == 1) refuse_misplaced_names(array.headings, texts.front());
   refuse_shuffled_numbers(array.headings);
   if (has_time_axis(array)) return transposed(array);
   if (array.view.shape[0] == array.view.shape[1] && array.headings.size() > 1) {

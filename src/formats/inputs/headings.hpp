@@ -14,6 +14,6 @@ ArrayPtr in_order_of_axes(const ArrayPtr& array);
 
 /// With a row for each of `names`, if those are its headings, and otherwise null. Refuses headings
 /// that cast doubt on the columns' order without settling it.
-ArrayPtr rows_by_name(const Array& array, const std::vector<std::string>& names);
+ArrayPtr rows_by_name(const Array& array, const PointNames& names);
 
 }  // namespace adhex::formats

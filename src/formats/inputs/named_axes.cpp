@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <functional>
 #include <optional>
 
 #include "formats/arrays/axis_names.hpp"
@@ -144,6 +145,14 @@ Ticks place_of_slice(int slot, const Axis& own, const std::vector<Axis>& scalars
 
 bool is_time(const Axis& axis) { return is_time_axis(axis.name); }
 
+/// Whether they rise, somewhere by much more than on average. Rounded ones do not.
+bool has_gap(const std::vector<double>& places) {
+  const double mean = (places.back() - places.front()) / static_cast<double>(places.size() - 1);
+  const auto leaps = [&](double one, double next) { return next - one > 1.5 * mean; };
+  return std::ranges::adjacent_find(places, std::greater_equal()) == places.end() &&
+         std::ranges::adjacent_find(places, leaps) != places.end();
+}
+
 /// Where no axis is called time, the longest that has no names most likely is.
 void refuse_unknown_clock(const Array& array, std::optional<double> step) {
   const Axis* longest = nullptr;
@@ -161,6 +170,12 @@ void refuse_unknown_clock(const Array& array, std::optional<double> step) {
   const double last = step.value_or(0) * static_cast<double>(places.size() - 1);
   const bool in_ms_or_s = agree(places.back(), last) || agree(1000 * places.back(), last);
   const bool plain = longest->unit.empty() && (counts_from(0, places) || counts_from(1, places));
+  if (has_gap(places)) {
+    bad_input(
+        "its axis \"{}\" has a gap, so samples may be missing; fill them with NaN, or "
+        "drop its coordinates",
+        excerpt(longest->name));
+  }
   if (plain || (places.front() == 0 && (in_ms_or_s || !step))) return;
   bad_input(
       "its axis \"{}\" runs from {} to {}, and may hold its times; name it \"time\", or drop its "

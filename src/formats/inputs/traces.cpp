@@ -46,8 +46,7 @@ ArrayPtr without_padding(const ArrayPtr& array, std::int64_t receivers) {
 
 /// Recorders and spreadsheets give each receiver a column. Where both would fit, rows win unless
 /// the headings are the receivers' `names`.
-ArrayPtr by_receiver(const ArrayPtr& array, std::int64_t receivers,
-                     const std::vector<std::string>& names) {
+ArrayPtr by_receiver(const ArrayPtr& array, std::int64_t receivers, const PointNames& names) {
   if (!array || array->view.shape.size() != 2) return array;
   if (ArrayPtr rows = rows_by_name(*array, names)) return rows;
   const Shape& shape = array->view.shape;
@@ -85,12 +84,12 @@ PlacedReceivers find_receivers(const BeatSpec& spec, ArrayShelf& shelf, const Gr
   const ArrayPtr array = shelf.get(*file);
   PlacedReceivers placed = blaming(
       describe(*file), [&] { return place_receivers(read_positions(array), grid, mask, reach); });
-  placed.names = array->row_names;
+  placed.names = {array->row_names, array->other_names};
   return placed;
 }
 
 TraceCutter::TraceCutter(const FieldSpec& spec, ArrayShelf& shelf, const model::Beat& beat,
-                         const std::vector<std::string>& names)
+                         const PointNames& names)
     : beat_(beat), name_(describe(spec)) {
   const auto rows = std::ssize(beat.receivers);
   const ArrayPtr table = without_padding(shelf.get(spec), rows);

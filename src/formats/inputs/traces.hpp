@@ -23,7 +23,7 @@ class TraceCutter {
  public:
   /// Reads them all. `beat` must outlive it. `names` are its receivers', if they have any.
   TraceCutter(const FieldSpec& spec, ArrayShelf& shelf, const model::Beat& beat,
-              const std::vector<std::string>& names);
+              const PointNames& names);
   /// A cotangent of seeded noise.
   explicit TraceCutter(const model::Beat& beat) : beat_(beat) {}
 

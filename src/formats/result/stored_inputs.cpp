@@ -58,6 +58,15 @@ std::string electrodes_csv(const Result& result, int beat) {
   return text;
 }
 
+std::string receivers_csv(const Grid& grid, const model::Beat& beat) {
+  std::string text = "x,y,z\n";
+  for (const auto& [element, fraction] : beat.receivers) {
+    const Point place = model::position_of(grid, {.element = element, .fraction = fraction});
+    text += fmt::format("{}\n", fmt::join(place, ","));
+  }
+  return text;
+}
+
 /// With a column for each `interval`, as the job's keys say, and not for each step.
 void write_recording(const Draft& draft, const Result& result, int beat, double interval,
                      ArrayFormat format) {
@@ -120,6 +129,8 @@ void write_stored_inputs(const std::filesystem::path& folder, const Result& resu
       others.insert(model::observed_traces_name(own, beat));
       write_recording(draft, result, beat, keys[interval], format);
     }
+    if (!own.receivers.empty())
+      draft.write(fmt::format("receivers_{}.csv", beat), receivers_csv(problem.grid, own));
     if (!own.listed()) continue;
     others.insert({model::observed_name(beat), model::weights_name(beat)});
     draft.write(model::observed_name(beat) + ".csv", electrodes_csv(result, beat));

@@ -27,6 +27,7 @@ def findings():
         command("inputs", number, "--out", "inputs", "--cluster", "lab/cluster.toml")
         keys = json.loads(Path("result/job.json").read_text())
         keys["beat"][0]["observed_traces"] = str(Path("inputs/observed_traces_0.npy").absolute())
+        keys["beat"][0]["receivers"] = str(Path("inputs/receivers_0.csv").absolute())
         yield compare("the job with that file", cluster, keys, result.loss, may_refuse=not CONTROL)
     finally:
         command("cluster", "down", "--dir", "lab")
