@@ -117,7 +117,14 @@ void Driver::tick() {
   time_recoveries();
   watch();
   if (!ended_ && silent_since_) leadership_.suspect(assignment_.id, epoch(), report_.silences);
-  if (!ended_ && !recording_ && yielding_ && host_.now() > yield_by_) end_epoch({*yielding_});
+  if (!ended_ && !recording_ && yielding_ && host_.now() > yield_by_ && !yields_after_its_beat())
+    end_epoch({*yielding_});
+}
+
+/// On one machine no saves were fixed as the beat began, and its parts have drifted apart since.
+bool Driver::yields_after_its_beat() const {
+  return assignment_.single_machine && work_->plan.can_save() && work_->fixed.is_adrift() &&
+         std::holds_alternative<Dispatch*>(*need_);
 }
 
 void Driver::hear(const NodeName& from, Report report) {
@@ -143,7 +150,7 @@ void Driver::advance() {
   if (auto* const* cotangents = std::get_if<AwaitCotangents*>(need_)) {
     if (work_->saves.shown() && !recording_) pause(**cotangents);
   } else if (std::holds_alternative<AwaitSaved>(*need_)) {
-    if (!awaits_opening_save()) run_program();
+    if (!awaits_opening_save() && !awaits_regular_save()) run_program();
   } else if (dispatch == nullptr) {
     if (work_->saves.kept() && !recording_) run_program();
   } else if (report_.done && report_.stage == order_.stage_number) {
@@ -187,7 +194,10 @@ void Driver::run_program() {
   if (need_ == nullptr) return finish();
   if (work_->saves.exhausted()) yield("the epoch has run out of numbers for its saves");
   auto* const* dispatch = std::get_if<Dispatch*>(need_);
-  if (std::holds_alternative<AwaitSaved>(*need_)) work_->fixed.end_beat(host_.now(), report_);
+  if (std::holds_alternative<AwaitSaved>(*need_)) {
+    beat_ended_ = host_.now();
+    work_->fixed.end_beat(beat_ended_, report_);
+  }
   if (dispatch == nullptr) return advance();
   fix_saves();
   order_.stage = encode((*dispatch)->stage);
@@ -250,6 +260,14 @@ void Driver::fix_saves() {
 bool Driver::awaits_opening_save() const {
   return opening_save_ > std::max(first_save_, work_->saves.last_number()) &&
          (report_.writing || recording_) && host_.now() - opened_.value() < opening_patience;
+}
+
+/// The saves of a beat that has ended are never recorded, so each beat might outrun its only one.
+bool Driver::awaits_regular_save() const {
+  return order_.save_plan.every != 0 && work_->saves.last_number() <= first_save_ &&
+         (report_.writing || recording_) &&
+         work_->fixed.is_overdue(beat_ended_ - last_record_, report_) &&
+         host_.now() - beat_ended_ < opening_patience;
 }
 
 void Driver::pace_saves() {

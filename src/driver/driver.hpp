@@ -51,8 +51,10 @@ class Driver {
   void handle(const Fault& fault);
   void wait_for_piece(const Fault& fault);
   bool saves_steps() const;
+  bool yields_after_its_beat() const;
   void fix_saves();
   bool awaits_opening_save() const;
+  bool awaits_regular_save() const;
   void pace_saves();
   void record(Progress progress, const Callback& then);
   /// The record may free what the program would go on to name, so that stops at once.
@@ -91,6 +93,7 @@ class Driver {
   Lack lack_ = Lack::none;
   std::optional<std::string> yielding_;
   Duration yield_by_{};
+  Duration beat_ended_{};
   std::optional<Duration> silent_since_;
   std::optional<Duration> missing_since_;
   std::optional<Duration> crowded_since_;

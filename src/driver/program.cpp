@@ -202,13 +202,20 @@ Digest Program::digest_of(const sweep::Totals& sealed, const Outcome& outcome) {
 Routine Program::finish(sweep::Names outputs) {
   co_await await_kept();
   position_.phase = Phase::finishing;
-  Ops ops{saves_.keep(outputs, std::nullopt), sweep::Seal{outputs}};
+  // What a fit has put by is on the disks already, and they may have no room for it twice.
+  const Manifest kept = saves_.manifest();
+  sweep::Names items;
+  for (const std::string& name : outputs) {
+    const std::string fitted = sweep::fitted_name(name);
+    items.push_back(kept.find(fitted) != nullptr ? fitted : name);
+    outcome_.outputs.push_back({name, items.back()});
+  }
+  Ops ops{saves_.keep(items, std::nullopt), sweep::Seal{outputs}};
   sweep::Totals totals;
   co_await stage(std::move(ops), totals);
   outcome_.digest = digest_of(totals, outcome_);
   co_await await_kept();
   outcome_.manifest = saves_.manifest();
-  for (const std::string& name : outputs) outcome_.outputs.push_back({name, name});
   outcome_.saved = !assignment_.single_machine;
 }
 

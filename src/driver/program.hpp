@@ -27,7 +27,7 @@ struct Dispatch {
 };
 /// Answer once SaveTracker::kept().
 struct AwaitKept {};
-/// Answer once the save with which the beat began, if any, is recorded or has failed.
+/// Answer once the save that the beat owes, if any, is recorded or has failed.
 struct AwaitSaved {};
 /// Once SaveTracker::shown(), hand out `shown`, and answer with the true cotangents.
 struct AwaitCotangents {

@@ -116,7 +116,7 @@ struct Report {
   int slowest_tick = 0;
   int fastest_tick = 0;
   std::vector<std::uint32_t> saves;  ///< Sorted: those whose every piece is on two machines.
-  double save_seconds = 0;           ///< The longest that a node's last checkpoint took.
+  double save_seconds = 0;           ///< The longest that a block's last checkpoint took.
   Effort effort;
   std::vector<Pace> paces;
   std::vector<Trouble::Silence> silences;

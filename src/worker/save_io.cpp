@@ -79,14 +79,14 @@ void SaveIo::get(const PieceId& id, const std::string& name, std::function<void(
 
 void SaveIo::save(std::size_t block, sweep::Save save) {
   Saving& saving = saving_[save.number];
-  if (saving.blocks++ == 0) saving.since = host_.now();
+  ++saving.blocks;
   if (save.precious) {
     saving.pending += save.pieces.size();
     for (const sweep::Save::Piece& piece : save.pieces) put_precious(block, piece);
   } else {
     ++saving.pending;
     ADHEX_CHECK(writers_[block].left.empty() && !save.pieces.empty());
-    writers_[block] = {save.number, {save.pieces.begin(), save.pieces.end()}};
+    writers_[block] = {save.number, {save.pieces.begin(), save.pieces.end()}, host_.now()};
     write_next(block);
   }
   settle(save.number);
@@ -146,7 +146,8 @@ void SaveIo::write_next(std::size_t block) {
         Saving& saving = saving_.at(writer.save);
         --saving.pending;
         saving.failed = saving.failed || !written;
-        save_seconds_ = seconds(host_.now() - saving.since);
+        saving.longest = std::max(saving.longest, host_.now() - writer.since);
+        save_seconds_ = seconds(saving.longest);
         settle(writer.save);
         if (writer.flushed) std::exchange(writer.flushed, {})();
       });

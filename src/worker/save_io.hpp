@@ -32,13 +32,14 @@ class SaveIo {
     std::size_t blocks = 0;  ///< That have handed theirs over.
     std::size_t pending = 0;
     bool failed = false;
-    Duration since{};
+    Duration longest{};  ///< Of the blocks' own writes. Some may hand theirs over far ahead.
   };
   /// A block's last save that is not precious. Its pieces go one at a time, so that however many
   /// there are, no other node has to hold more than one in memory.
   struct Writer {
     std::uint32_t save = 0;
     std::deque<sweep::Save::Piece> left;
+    Duration since{};
     std::size_t written = 0;
     Callback flushed;
   };

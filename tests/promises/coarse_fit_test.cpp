@@ -109,6 +109,18 @@ TEST(CoarseFit, NeitherNodesNorTeamsNorGoingOnFromEverySaveChangeABit) {
   EXPECT_EQ(encode(rig.outcome->history).view(), encode(expected.history).view());
 }
 
+TEST(CoarseFit, ItsResultIsNotWrittenASecondTime) {
+  Rig rig(coarse_fit(1), 2);
+  rig.run();
+  ASSERT_TRUE(rig.outcome) << rig.refusal.value_or("");
+  for (const char* name : {"activation_0", "activation_1", "sigma_l"}) {
+    const auto output = std::ranges::find(rig.outcome->outputs, name, &Output::name);
+    ASSERT_NE(output, rig.outcome->outputs.end());
+    EXPECT_THAT(rig.progress.value().manifest.items,
+                ::testing::Contains(*rig.outcome->manifest.find(output->item)));
+  }
+}
+
 /// It has exact probes with no coarse grid, and coarse ones with one.
 class ErrorBars : public ::testing::TestWithParam<bool> {};
 

@@ -92,7 +92,8 @@ Values Rig::output(const std::string& name) const {
     const Cells cells(problem.grid, box, problem.round_steps,
                       pieces_.at({.content = job.inputs.at(model::mask_name)[i]}));
     const Manifest& manifest = outcome.value().manifest;
-    const auto values = pieces_.at(manifest.piece(*manifest.find(name), i)).to_vector<double>();
+    const std::string& item = std::ranges::find(outcome->outputs, name, &Output::name)->item;
+    const auto values = pieces_.at(manifest.piece(*manifest.find(item), i)).to_vector<double>();
     cells.for_each(box, [&](Index cell, std::size_t k) {
       whole[problem.grid.global_index(cell)] = values[k];
     });
@@ -142,11 +143,13 @@ void Rig::report(JobId /*job*/, Epoch /*epoch*/, const Trouble& trouble) {
 
 void Rig::put(const PieceId& id, Bytes bytes, const Hash& /*sum*/, store::Worth /*worth*/,
               std::function<void(std::optional<std::string>)> done) {
-  world.host(id.home).after(500us, [this, id, bytes = std::move(bytes), done = std::move(done)] {
-    if (room && stored_bytes() + bytes.size() > *room) return done(std::string(lacks_room));
-    pieces_[id] = bytes;
-    done(std::nullopt);
-  });
+  world.host(id.home).after(writing_takes,
+                            [this, id, bytes = std::move(bytes), done = std::move(done)] {
+                              if (room && stored_bytes() + bytes.size() > *room)
+                                return done(std::string(lacks_room));
+                              pieces_[id] = bytes;
+                              done(std::nullopt);
+                            });
 }
 
 void Rig::get(const PieceId& id, std::function<void(store::Fetched)> done) {

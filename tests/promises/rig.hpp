@@ -57,6 +57,7 @@ class Rig : driver::Leadership, store::Pieces {
   bool was_removed = false;
   double waited_for_holders = 0;
   Duration recording_takes = std::chrono::microseconds(100);  ///< Until the driver hears of it.
+  Duration writing_takes = std::chrono::microseconds(500);
   store::Fetched::Status missing_is = store::Fetched::Status::lost;
 
   std::optional<Progress> progress;

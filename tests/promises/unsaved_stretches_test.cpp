@@ -4,6 +4,7 @@
 #include "base/codec.hpp"
 #include "base/planted.hpp"
 #include "promises/rig.hpp"
+#include "saves/checkpoint_plan.hpp"
 
 namespace adhex::testing {
 namespace {
@@ -115,6 +116,30 @@ TEST(UnsavedStretches, AnIslandStopsNoSave) {
   expect_same(harmed, calm);
 }
 
+TEST(UnsavedStretches, AnIslandBesideOtherBlocksStopsNoSaveOfLaterBeats) {
+  Scene scene = with_an_island();
+  scene.beats = 3;
+  const Outcome calm = outcome_of(scene);
+  Rig rig(cut(scene), 2, 1, 2);
+  slow_down(rig, 2, 600 / calm.seconds);
+  rig.assign({0, 0, 1, 1});
+  const double gap = longest_gap(rig);
+  expect_same(rig, calm);
+  EXPECT_LT(gap, rig.outcome->seconds / 12);
+}
+
+TEST(UnsavedStretches, BeatsThatEndBeforeTheirOwnSaveIsWrittenAreSaved) {
+  Scene scene = small(JobKind::forward, 12, 130);
+  const Outcome calm = outcome_of(scene);
+  scene.resources.save_every = 128;
+  Rig rig(cut(scene), 1);
+  slow_down(rig, 1, 2 * 12 / calm.seconds);
+  rig.writing_takes = 100ms;
+  const double gap = longest_gap(rig);
+  expect_same(rig, calm);
+  EXPECT_LT(gap, rig.outcome->seconds / 3);
+}
+
 TEST(UnsavedStretches, VerifyGoesOnAfterEachRun) {
   for (const bool sleeps : {false, true}) {
     Scene scene = small(JobKind::verify, 2, 120);
@@ -192,6 +217,23 @@ TEST(UnsavedStretches, AJobOnOneMachineSavesBeforeItGivesWay) {
     expect_same(rig, calm);
     EXPECT_GT(rig.outcome->recoveries.at(0).saved.step, 600);
   }
+}
+
+TEST(UnsavedStretches, AJobWithAnIslandOnOneMachineEndsItsBeatBeforeItGivesWay) {
+  Scene scene = with_an_island();
+  scene.beats = 2;
+  const Outcome calm = outcome_of(scene);
+  Rig rig(cut(scene), 4);
+  slow_down(rig, 3, 600 / calm.seconds);
+  rig.single_machine = true;
+  rig.assign({0, 1, 2, 3});
+  rig.run([&] { return rig.standing().position.step > 200; });
+  rig.single_machine = false;
+  rig.yield("a second machine has joined");
+  rig.run();
+  expect_same(rig, calm);
+  const Recovery& move = rig.outcome->recoveries.back();
+  EXPECT_FALSE(saves::comes_before(move.saved, {0, 0, Phase::forward, 200}));
 }
 
 }  // namespace
