@@ -70,6 +70,48 @@ def test_so_has_one_that_is_oblique_to_the_grid(across: bool, rule: str) -> None
         assert measured(for_an_axis) != pytest.approx(speed, rel=0.03)
 
 
+@pytest.mark.parametrize(("spacing", "degrees"), [((0.3, 0.3), 10), ((0.15, 0.45), 22)])
+def test_so_has_one_between_the_lattices_directions(spacing: Any, degrees: float) -> None:
+    x, y, _ = np.indices((int(30 / spacing[0]), int(16 / spacing[1]), 1))
+    x, y = x * spacing[0] - 15, y * spacing[1] - 6
+    cos, sin = np.cos(np.radians(degrees)), np.sin(np.radians(degrees))
+    ahead, aside = y * cos - x * sin, x * cos + y * sin
+    band = {"region": save((ahead <= 0) & (ahead > -3)), "duration": 2, "amplitude": 0.5}
+    job = sheet(
+        grid={"shape": x.shape, "spacing": [*spacing, 0.3]},
+        time={"duration": 35},
+        tissue={"velocity_l": 0.65, "velocity_t": 0.22, "fibres": [cos, sin, 0]},
+        beat=[{"stimulus": [band]}],
+    )
+    middle = (ahead > 2) & (ahead < 5.5) & (abs(aside) < 3)
+    plane = np.column_stack([ahead[middle], aside[middle], np.ones(middle.sum())])
+    slowness = np.linalg.lstsq(plane, activation(job)[middle], rcond=None)[0][0]
+    assert 1 / slowness == pytest.approx(0.22, rel=0.01)
+
+
+def test_sharp_fronts_near_an_axis_are_tuned_as_along_it() -> None:
+    def sigma_l(fibres: list[float]) -> float:
+        tissue = {"velocity_l": 0.6, "sigma_t": 0.04, "fibres": fibres}
+        time = {"duration": 10, "dt": 0.02}
+        grid = {"shape": (48, 40, 1), "spacing": [0.25, 0.25, 0.3]}
+        job = sheet(grid=grid, tissue=tissue, model=TEN_TUSSCHER, time=time, accept=["all"])
+        notes = " ".join(check(job)["notes"]).split()
+        return float(notes[notes.index("sigma_l") + 2])
+
+    assert sigma_l([1, 0.07, 0]) == pytest.approx(sigma_l([1, 0, 0]), rel=0.02)
+
+
+def test_a_thin_wall_in_a_mask_is_tuned_as_a_sheet() -> None:
+    def notes(layers: int) -> list[str]:
+        mask = np.zeros((40, 24, layers), bool)
+        mask[:, :, :3] = True
+        grid = {"shape": mask.shape, "spacing": [0.2, 0.2, 0.5], "mask": save(mask)}
+        job = sheet(grid=grid, tissue={"velocity_l": 0.6, "velocity_t": 0.25})
+        return [note for note in check(job)["notes"] if " is sigma_t" in note]
+
+    assert notes(30) == notes(4) != []
+
+
 def two_speeds() -> Array:
     velocity = np.full((96, 4, 1), 0.5)
     velocity[48:] = 0.3

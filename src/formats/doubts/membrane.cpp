@@ -19,6 +19,15 @@ constexpr double fine_cells_per_foot = 4;
 /// How far above rest a cell is put to excite it, as a multiple of the threshold's height.
 constexpr double kick = 1.3;
 
+/// How far apart the cells are that carry most of a front. An oblique cable interleaves so many of
+/// the grid's rows, whose lags even out only slowly. So a front is timed in all of them.
+int apart_in_a_row(const Values& couplings) {
+  std::pair<double, int> strongest{0, 1};
+  for (int apart = 1; apart <= std::ssize(couplings); ++apart)
+    strongest = std::max(strongest, std::pair(couplings[apart - 1] * apart * apart, apart));
+  return strongest.second;
+}
+
 /// Sealed at both ends.
 void diffuse(const Values& voltage, int apart, double rate, std::vector<Values>& cells) {
   const int last = static_cast<int>(voltage.size()) - 1;
@@ -160,35 +169,44 @@ double Membrane::cable_speed(double foot, const Cable& cable, double dt, int ste
   const double spacing = cable.spacing;
   const Values& couplings = cable.couplings;
   const auto reach = static_cast<int>(couplings.size());
-  const int count = static_cast<int>(std::max(cable_feet * foot / spacing, 12.0 + 8 * reach));
+  const int row = apart_in_a_row(couplings);
+  const int count =
+      static_cast<int>(std::max({cable_feet * foot / spacing, 12.0 + 8 * reach, 16.0 * row}));
   const int start = count / 2;
-  const int finish = count * 5 / 6;
+  const int finish = start + (count * 5 / 6 - start) / row * row;
   const double patience = 20 * foot * foot + 8 * foot * spacing * reach;
   std::vector<Values> cells(count, cable.start.empty() ? rest_ : cable.start);
   Values voltage(count);
-  Values crossed;
+  Values crossed(finish + 1, NAN);
+  int passed = 0;  // All cells before it have crossed.
   for (int step = 0; step < steps; ++step) {
     for (int i = 0; i < count; ++i) {
       voltage[i] = cells[i].front();
       if (!std::isfinite(voltage[i])) return 0;
       cell_.step(cells[i].data(), parameters_.data(), dt);
     }
-    for (int i = 0; i < reach; ++i)
+    for (int i = 0; i < reach; ++i) {
+      if (couplings[i] == 0) continue;
       diffuse(voltage, i + 1, couplings[i] * dt / (spacing * spacing), cells);
+    }
     const double passages = step * dt / (foot * foot);
     const double held = rest() + std::min(passages / 2, 1.0) * kick * (threshold_ - rest());
     for (int i = 0; i < count / 5 && passages < 4; ++i) cells[i][0] = std::max(cells[i][0], held);
-    for (auto i = crossed.size(); cells[i].front() >= threshold_; ++i) {
+    for (int i = passed; i <= finish; ++i) {
+      if (!std::isnan(crossed[i]) || !(cells[i].front() >= threshold_)) continue;
       const double part = (threshold_ - voltage[i]) / (cells[i].front() - voltage[i]);
-      crossed.push_back(dt * (step + std::clamp(part, 0.0, 1.0)));
-      if (std::cmp_not_equal(i, finish)) continue;
+      crossed[i] = dt * (step + (part > 0 ? std::min(part, 1.0) : 0));
+    }
+    while (passed <= finish && !std::isnan(crossed[passed])) ++passed;
+    if (passed > finish) {
+      double time = 0;
+      for (int i = 0; i < row; ++i) time += (crossed[finish - i] - crossed[start - i]) / row;
       // Cells that fire by themselves cross all at once.
-      const double time = crossed[i] - crossed[start];
       return time > 0 ? (finish - start) * spacing / time : 0;
     }
     const double quiet = (9 * rest() + threshold_) / 10;
     if (passages > 4 && std::ranges::all_of(voltage, [&](double v) { return v < quiet; })) break;
-    if (step * dt > (crossed.empty() ? 0 : crossed.back()) + patience) break;
+    if (step * dt > (passed == 0 ? 0 : crossed[passed - 1]) + patience) break;
   }
   return 0;
 }

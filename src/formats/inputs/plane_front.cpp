@@ -16,7 +16,15 @@ using fit::dot;
 using fit::normalised;
 
 /// Of a lattice direction. On equal spacings, one then lies within 13 degrees of any direction.
-constexpr int largest_index = 3;
+constexpr int largest_rough_index = 3;
+/// A cable has about so many times the cells of one along an axis.
+constexpr int largest_index = 32;
+/// In radians. On a coarse grid, a degree towards the fibre changes the speed across it by up to
+/// 1%. A turn about the fibre, or of a front that runs along it, matters less.
+constexpr double leeway_towards_fibre = 0.007;
+constexpr double leeway_about_fibre = 0.06;
+constexpr double leeway_along_fibre = 0.025;
+constexpr double leeway_along_fibre_in_cubes = 0.08;
 
 /// Its length is that of one step of p i + q j + r k, inverted.
 Point normal_of(const Index& direction, const Grid& grid) {
@@ -24,14 +32,36 @@ Point normal_of(const Index& direction, const Grid& grid) {
           direction[2] / grid.spacing[2]};
 }
 
-Index nearest_direction(const Point& wanted, const Grid& grid) {
+bool is_close(const Point& normal, const Point& wanted, const Point& fibre, const Grid& grid) {
+  const Point off = fit::across(wanted, normal);
+  const double angle = std::sqrt(dot(off, off));
+  const bool cubes = std::ranges::min(grid.spacing) == std::ranges::max(grid.spacing);
+  if (wanted == fibre) return angle < (cubes ? leeway_along_fibre_in_cubes : leeway_along_fibre);
+  return angle < leeway_about_fibre && std::abs(dot(normal, fibre)) < leeway_towards_fibre;
+}
+
+/// The first that is close as the indices grow, or else the nearest.
+Index lattice_direction(const Point& wanted, const Point& fibre, const Grid& grid, Aim aim) {
+  Point steps;
+  for (int axis = 0; axis < 3; ++axis) steps[axis] = wanted[axis] * grid.spacing[axis];
+  const double longest = std::max({std::abs(steps[0]), std::abs(steps[1]), std::abs(steps[2])});
   Index best{};
-  double best_cosine = 0;
-  for (int reach = 1; reach <= largest_index; ++reach) {
-    Box{{-reach, -reach, -reach}, {reach + 1, reach + 1, reach + 1}}.for_each([&](Index direction) {
-      if (direction == Index{}) return;
-      const double cosine = dot(normalised(normal_of(direction, grid)), wanted);
-      if (cosine > best_cosine + 1e-9) std::tie(best, best_cosine) = std::pair(direction, cosine);
+  std::pair<bool, double> best_rank{false, 0};
+  const int largest = aim == Aim::rough ? largest_rough_index : largest_index;
+  for (int reach = 1; reach <= largest && !best_rank.first; ++reach) {
+    Box near;
+    for (int axis = 0; axis < 3; ++axis) {
+      const double index = reach * steps[axis] / longest;
+      near.lo[axis] = static_cast<int>(std::floor(index + 1e-9));
+      near.hi[axis] = static_cast<int>(std::ceil(index - 1e-9)) + 1;
+    }
+    near.for_each([&](Index direction) {
+      const Point normal = normalised(normal_of(direction, grid));
+      const bool close = aim == Aim::close && is_close(normal, wanted, fibre, grid);
+      const double cosine = dot(normal, wanted);
+      if (std::pair(close, cosine - 1e-9) <= best_rank) return;
+      best = direction;
+      best_rank = {close, cosine};
     });
   }
   return best;
@@ -86,14 +116,15 @@ Point heading_of(Course course, const Point& fibre, const Grid& grid) {
 }
 
 PlaneFront::PlaneFront(const model::Problem& problem, Values tissue, Course course,
-                       double converged)
+                       double converged, Aim aim)
     : membrane_(equation_of(problem), tissue),
       converged_(converged),
       dt_(problem.dt),
       capacity_(tissue[at_chi] * tissue[at_cm]) {
   const bool along = course == Course::along_fibre;
   const Point fibre = normalised({tissue[at_fibre], tissue[at_fibre + 1], tissue[at_fibre + 2]});
-  const Index direction = nearest_direction(heading_of(course, fibre, problem.grid), problem.grid);
+  const Index direction =
+      lattice_direction(heading_of(course, fibre, problem.grid), fibre, problem.grid, aim);
   const Point normal = normal_of(direction, problem.grid);
   std::ranges::copy(along ? normal : fit::across(normalised(normal), fibre), &tissue[at_fibre]);
   gap_ = 1 / std::sqrt(dot(normal, normal));
@@ -103,8 +134,12 @@ PlaneFront::PlaneFront(const model::Problem& problem, Values tissue, Course cour
 }
 
 bool PlaneFront::is_like(const PlaneFront& other) const {
-  const auto near = [](double a, double b) { return std::abs(a - b) < 1e-4; };
-  return gap_ == other.gap_ && std::ranges::equal(couplings_, other.couplings_, near);
+  if (gap_ != other.gap_ || couplings_.size() != other.couplings_.size()) return false;
+  for (int apart = 1; apart <= std::ssize(couplings_); ++apart) {
+    const double difference = couplings_[apart - 1] - other.couplings_[apart - 1];
+    if (!(std::abs(difference) * apart * apart < 1e-4)) return false;
+  }
+  return true;
 }
 
 double PlaneFront::speed(double conductivity, const Values& start) const {
@@ -113,13 +148,15 @@ double PlaneFront::speed(double conductivity, const Values& start) const {
 }
 
 double PlaneFront::top_conductivity() const {
-  constexpr int waves = 64;
+  const int waves = std::max(64, 7 * static_cast<int>(couplings_.size()));
   constexpr double fine_cells_per_foot = 6;
   double stiffest = 0;
   for (int wave = 1; wave <= waves; ++wave) {
     double rate = 0;
-    for (int i = 0; i < std::ssize(couplings_); ++i)
+    for (int i = 0; i < std::ssize(couplings_); ++i) {
+      if (couplings_[i] == 0) continue;
       rate += 2 * couplings_[i] * (1 - cosine((i + 1) * wave * std::numbers::pi / waves));
+    }
     stiffest = std::max(stiffest, rate / (gap_ * gap_));
   }
   const double fine = fine_cells_per_foot * converged_;

@@ -12,6 +12,9 @@ namespace adhex::formats {
 /// `aside` is the second direction across the fibre.
 enum class Course : std::uint8_t { along_fibre, across_fibre, aside };
 
+/// How near a front's normal must be to its course. Where fibres turn or move, `rough` will do.
+enum class Aim : std::uint8_t { rough, close };
+
 /// A unit vector. Of those across a unit `fibre`, the first is one in which the grid has most room.
 Point heading_of(Course course, const Point& fibre, const Grid& grid);
 
@@ -19,7 +22,8 @@ class PlaneFront {
  public:
   /// `problem` has its grid, model and dt. `tissue` has a value for each of its parameters, and of
   /// its conductivities only the ratio counts. `converged` is Membrane::converged_speed().
-  PlaneFront(const model::Problem& problem, Values tissue, Course course, double converged);
+  PlaneFront(const model::Problem& problem, Values tissue, Course course, double converged,
+             Aim aim);
 
   /// Whether the same cells have the same curve in both.
   bool is_like(const PlaneFront& other) const;

@@ -76,11 +76,17 @@ Tuner::Tuner(const JobFile& file, ArrayShelf& shelf, const model::Problem& probl
   converged_ = *converged;
   const Point fibre =
       fit::normalised({tissue_[at_fibre], tissue_[at_fibre + 1], tissue_[at_fibre + 2]});
-  const auto has_room = [&](Course course) {
-    return values_.room_along(heading_of(course, fibre, problem.grid)) > least_room;
-  };
-  const bool both_sides = uniform_fibres_ && has_room(Course::aside);
-  fronts_.emplace(problem, tissue_, *converged, both_sides, threads);
+  const auto has_room = [&](const Point& way) { return values_.room_along(way) > least_room; };
+  model::Problem within_mask = problem;
+  for (int axis = 0; file.grid.mask && axis < 3; ++axis) {
+    Point unit{};
+    unit[axis] = 1;
+    if (!has_room(unit)) within_mask.grid.shape[axis] = 1;
+  }
+  const bool both_sides =
+      uniform_fibres_ && has_room(heading_of(Course::aside, fibre, within_mask.grid));
+  fronts_.emplace(std::move(within_mask), tissue_, *converged,
+                  uniform_fibres_ ? Aim::close : Aim::rough, both_sides, threads);
   if (!settle()) fronts_.reset();
   if (fronts_) tune_to_middle();
 }

@@ -42,11 +42,12 @@ Spread spread_of(const std::vector<Conductivities>& pairs, int way) {
   return spread;
 }
 
-TypicalFronts::TypicalFronts(const model::Problem& problem, Values tissue, double converged,
+TypicalFronts::TypicalFronts(model::Problem problem, Values tissue, double converged, Aim aim,
                              bool both_sides, int threads)
-    : problem_(problem),
+    : problem_(std::move(problem)),
       tissue_(std::move(tissue)),
       converged_(converged),
+      aim_(aim),
       both_sides_(both_sides),
       threads_(threads) {
   for (const int way : {0, 1}) oblique_[way] = !are_alike(fronts(way, 1), fronts(way, 9));
@@ -55,7 +56,7 @@ TypicalFronts::TypicalFronts(const model::Problem& problem, Values tissue, doubl
 PlaneFront TypicalFronts::front(Course course, double ratio, Values tissue) const {
   const int way = course == Course::along_fibre ? 0 : 1;
   if (oblique_[way]) tissue[1 - way] = ratio * tissue[way];
-  return {problem_, std::move(tissue), course, converged_};
+  return {problem_, std::move(tissue), course, converged_, aim_};
 }
 
 std::vector<PlaneFront> TypicalFronts::fronts(int way, double ratio) const {

@@ -24,9 +24,9 @@ inline double span_of(const Spread& speeds) {
 
 class TypicalFronts {
  public:
-  /// `tissue` has a value for each parameter of `problem`, which outlives this. With `both_sides`,
-  /// a speed across the fibres is the mean of the two directions'.
-  TypicalFronts(const model::Problem& problem, Values tissue, double converged, bool both_sides,
+  /// `tissue` has a value for each parameter of `problem`. With `both_sides`, a speed across the
+  /// fibres is the mean of the two directions'.
+  TypicalFronts(model::Problem problem, Values tissue, double converged, Aim aim, bool both_sides,
                 int threads);
 
   /// Extends the tables over the ratios and the conductivities of `pairs`, or until fronts stop.
@@ -56,9 +56,10 @@ class TypicalFronts {
   double trial_conductivity(int way, const Conductivities& pair) const;
   void fill_table(int way);
 
-  const model::Problem& problem_;
+  model::Problem problem_;
   Values tissue_;
   double converged_;
+  Aim aim_;
   bool both_sides_;
   int threads_;
   BothWays<bool> oblique_{true, true};  ///< Whether the ratio matters.
