@@ -149,7 +149,8 @@ Progress Program::point() const {
   Progress point{.position = {state_.evaluations, static_cast<int>(state_.evaluation.beats.size())},
                  .state = saves::encode_state(state_)};
   if (!optimiser_ && !state_.ending) return point;
-  const bool lagging = !state_.ending && lags();
+  // A search under way has other points than the best finished one, so their losses say nothing.
+  const bool lagging = !state_.ending && state_.contest;
   point.history = state_.ending ? ending().history
                   : lagging     ? state_.contest.value().best.history
                                 : search_history();

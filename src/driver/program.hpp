@@ -141,9 +141,10 @@ class Program {
   /// For each input, the one that stands in for it in that start.
   std::map<std::string, std::string> stand_ins() const;
   std::vector<fit::Iteration> search_history() const;
-  /// Whether a search that has finished is better than the one under way is so far.
-  bool lags() const;
   sweep::Names kept_in_contest() const;
+  /// Of one of the last two Endings, whose readouts have these names, on the points of both.
+  Routine measure_shared(const saves::Ending& search, sweep::Names maps, fit::Tried& measured);
+  Routine enter_contest();
   /// Takes the Ending of a search. Then it has either the next one's optimiser, or the best Ending.
   Routine weigh_start();
 

@@ -1,12 +1,43 @@
 // A fit's searches from several starts, one after another. See fit/starts.hpp.
 #include <algorithm>
+#include <cmath>
+#include <numeric>
 
+#include "driver/pooling.hpp"
 #include "driver/program.hpp"
 #include "driver/verdict.hpp"
+#include "fit/objective.hpp"
 #include "fit/search.hpp"
 #include "fit/starts.hpp"
 
 namespace adhex::driver {
+namespace {
+
+double sum_of(const Values& misfits) {
+  return std::accumulate(misfits.begin(), misfits.end(), 0.0);
+}
+
+fit::Tried on_own_points(const saves::Ending& search) {
+  fit::Tried tried{search.history.back().inside, search.history.back().loss};
+  for (const saves::BeatState& beat : search.beats) tried.misfits.push_back(beat.outcome.misfit);
+  return tried;
+}
+
+void add_set_aside(const saves::BeatState& beat, std::vector<std::uint64_t>& points) {
+  if (const std::optional<fit::Findings>& found = beat.outcome.findings)
+    points.insert(points.end(), found->set_aside.begin(), found->set_aside.end());
+}
+
+/// From a search's own points to those of `at`. Of the first unknown that is no fibre, if any.
+double growth_of_weight(const fit::Settings& settings, const saves::Ending& search,
+                        const fit::Evaluated& at) {
+  const fit::Objective objective(settings, 1, {.radius = search.radius});
+  const fit::Unknown unknown = std::ranges::min(settings.unknowns, {}, &fit::Unknown::is_fibre);
+  const double own = objective.weight(unknown, search.history.back().evaluated);
+  return own > 0 ? objective.weight(unknown, at) / own : 1;
+}
+
+}  // namespace
 
 fit::InsideBeats Program::start() const {
   if (state_.ending)
@@ -36,15 +67,6 @@ std::vector<fit::Iteration> Program::search_history() const {
   return history;
 }
 
-bool Program::lags() const {
-  if (!state_.contest) return false;
-  if (optimiser_->history().empty()) return true;
-  const fit::Settings& settings = assignment_.job.fit;
-  const fit::Tried& best = state_.contest->tried[fit::best_of(settings, state_.contest->tried)];
-  return !(fit::score(settings, start(), optimiser_->history().back().loss) <
-           fit::score(settings, best.start, best.loss));
-}
-
 sweep::Names Program::kept_in_contest() const {
   if (!state_.contest) return {};
   sweep::Names names = fitted_registers();
@@ -53,14 +75,64 @@ sweep::Names Program::kept_in_contest() const {
   return names;
 }
 
+Routine Program::measure_shared(const saves::Ending& search, sweep::Names maps,
+                                fit::Tried& measured) {
+  measured = on_own_points(search);
+  const double regulariser = measured.loss - sum_of(measured.misfits);
+  const saves::Ending& best = state_.contest.value().best;
+  std::vector<BeatState> beats = search.beats;
+  for (int number = 0; number < std::ssize(beats); ++number) {
+    const model::Beat& beat = problem_.beats[number];
+    BeatOutcome& outcome = beats[number].outcome;
+    if (beats[number].weight == 0 || !beat.timed()) continue;
+    sweep::MeasureShared op{number, maps[number], measured.start.contains(number),
+                            outcome.offset - beat.clock};
+    add_set_aside(best.beats[number], op.set_aside);
+    add_set_aside(ending().beats[number], op.set_aside);
+    Ops ops{sweep::Substitute{}, std::move(op)};
+    Values sums;
+    co_await add_up(std::move(ops), sums);
+    const double weight = sums[model::sum_weight];
+    if (weight == 0) continue;
+    const double shift = beat.fit_offset ? sums[model::sum_residual] / weight : 0;
+    const double square = std::max(sums[model::sum_square] / weight - shift * shift, 0.0);
+    measured.misfits[number] += (square - outcome.rms * outcome.rms) / 2;
+    outcome.rms = std::sqrt(square);
+  }
+  // The regulariser's weight follows the points too.
+  fit::Evaluated shared = best.history.back().evaluated;
+  shared.rms = pooled(beats).rms;
+  const double growth = growth_of_weight(assignment_.job.fit, search, shared);
+  measured.loss = sum_of(measured.misfits) + growth * regulariser;
+}
+
+Routine Program::enter_contest() {
+  if (!state_.contest) {
+    state_.contest.emplace().tried = {on_own_points(ending())};
+    co_return;
+  }
+  const fit::Settings& settings = assignment_.job.fit;
+  saves::Contest& contest = *state_.contest;
+  sweep::Names best_maps;
+  sweep::Names last_maps;
+  for (int beat = 0; beat < std::ssize(problem_.beats); ++beat) {
+    const std::string name = model::activation_name(beat);
+    best_maps.push_back(fit::tried_name(name, fit::best_of(settings, contest.tried)));
+    last_maps.push_back(sweep::fitted_name(name));
+  }
+  fit::Tried best;
+  fit::Tried last;
+  co_await measure_shared(contest.best, std::move(best_maps), best);
+  co_await measure_shared(ending(), std::move(last_maps), last);
+  fit::add_rival(settings, best, std::move(last), contest.tried);
+}
+
 Routine Program::weigh_start() {
   const fit::Settings& settings = assignment_.job.fit;
-  fit::Tried last{start(), ending().history.back().loss};
-  for (const BeatState& beat : ending().beats) last.misfits.push_back(beat.outcome.misfit);
   const bool was_stopped = ending().verdict.starts_with(fit::stopped_on_request);
   const fit::Drop earlier{kept_in_contest()};
-  saves::Contest& contest = state_.contest ? *state_.contest : state_.contest.emplace();
-  contest.tried.push_back(std::move(last));
+  co_await enter_contest();
+  saves::Contest& contest = state_.contest.value();
 
   const sweep::Names names = fitted_registers();
   const sweep::Names best = kept_in_contest();

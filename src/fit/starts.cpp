@@ -66,6 +66,15 @@ Settings started_from(Settings settings, const InsideBeats& start) {
   return settings;
 }
 
+void add_rival(const Settings& settings, const Tried& best, Tried last, std::vector<Tried>& tried) {
+  if (tried.size() == 1) {
+    tried.front() = best;
+  } else if (best.loss > 0) {
+    last.loss *= tried[best_of(settings, tried)].loss / best.loss;
+  }
+  tried.push_back(std::move(last));
+}
+
 std::optional<InsideBeats> next_start(const Settings& settings, std::span<const Tried> tried) {
   for (const InsideBeats& start : candidates(settings, tried)) {
     if (std::ranges::count(tried, start, &Tried::start) == 0) return start;

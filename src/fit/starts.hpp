@@ -4,6 +4,8 @@
 // tell an entering front from one that a scar has bent. So only the loss decides. The job's own
 // sources and recordings are those of the entering fronts. Each such beat also has an InsideStart,
 // with the sites as they were given or found, and with the points that those leave to be fitted.
+// Two searches are compared on the points that both fit, or one would gain by the noise of the
+// rest.
 #pragma once
 
 #include <optional>
@@ -33,6 +35,11 @@ struct Tried {
   Values misfits;  ///< Of each beat.
   ADHEX_FIELDS(start, loss, misfits)
 };
+
+/// Adds `last` to those tried. It was measured on the same points as `best`, the best of them.
+/// Those points differ from one pair to the next, so it gets a loss that has the same ratio to the
+/// best's.
+void add_rival(const Settings& settings, const Tried& best, Tried last, std::vector<Tried>& tried);
 
 /// The second start takes the other way in every beat, and the third gives each beat its better
 /// one. But one wrong beat spoils the fields for all. So the best start is then tried with one more

@@ -155,6 +155,16 @@ std::vector<Residual> TimeLoss::residuals(const Values& times, double offset,
   return found;
 }
 
+std::vector<std::uint64_t> TimeLoss::weighed_points(const Values& times) const {
+  std::vector<std::uint64_t> points;
+  for_each_term(times, cells_.owned(), [&](const Term& term) {
+    if (term.weight > 0) points.push_back(term.point);
+  });
+  std::ranges::sort(points);
+  points.erase(std::ranges::unique(points).begin(), points.end());
+  return points;
+}
+
 std::vector<ExactSum> TimeLoss::sums(const Values& times, double offset) const {
   std::vector<ExactSum> sums(loss_sums);
   for_each_term(times, cells_.owned(), [&](const Term& term) {

@@ -42,6 +42,9 @@ class TimeLoss {
   /// Of the recorded points in `box`, those set aside included. Each pixel has its cells in it.
   std::vector<Residual> residuals(const Values& times, double offset, const Box& box) const;
 
+  /// The Residual::point of each one with a weight, sorted.
+  std::vector<std::uint64_t> weighed_points(const Values& times) const;
+
   /// Indexed by LossSum.
   std::vector<ExactSum> sums(const Values& times, double offset) const;
 

@@ -60,6 +60,7 @@ class Block {
   Routine run(const Substitute& op);
   Routine run(const Weigh& op);
   Routine run(const CountReceivers& op);
+  Routine run(const MeasureShared& op);
   Routine rerecord_times(const Rerecord& op);
   void rerecord_traces(const Rerecord& op);
   /// A register, as the loss reads times.

@@ -1,6 +1,8 @@
-// Made-up recordings, for a fit's probes and its ensemble.
+// Made-up recordings, for a fit's probes and its ensemble, and those of its other starts.
+#include <algorithm>
 #include <cmath>
 
+#include "fit/starts.hpp"
 #include "sweep/block.hpp"
 
 namespace adhex::sweep {
@@ -71,6 +73,29 @@ Routine Block::run(const Substitute& op) {
   for (const auto& [input, name] : op.by)
     substituted_[input] = std::exchange(registers_.at(input), get(name));
   co_return;
+}
+
+Routine Block::run(const MeasureShared& op) {
+  Fields inside;
+  for (const std::string& name : fit::inputs_of_start(op.beat)) {
+    if (registers_.contains(fit::inside_name(name))) inside[name] = get(fit::inside_name(name));
+  }
+  const std::string pixels = model::pixels_name(op.beat);
+  if (!inside.empty() && registers_.contains(pixels)) inside[pixels] = get(pixels);
+  const auto loss_of = [&](bool is_inside) {
+    return model::TimeLoss(*problem_, op.beat, *cells_,
+                           is_inside && !inside.empty() ? inside : registers_);
+  };
+  model::TimeLoss loss = loss_of(op.inside);
+  ghosts_->set_beat(op.beat);
+  Values times;
+  co_await times_for(loss, op.times, times);
+  std::vector<std::uint64_t> unshared = op.set_aside;
+  std::ranges::set_difference(loss.weighed_points(times), loss_of(!op.inside).weighed_points(times),
+                              std::back_inserter(unshared));
+  std::ranges::sort(unshared);
+  loss.set_aside(std::move(unshared));
+  add_sums(loss.sums(times, op.offset));
 }
 
 // The pull is the weight times the residual, so one millisecond more adds the weight to it.

@@ -299,11 +299,22 @@ struct Gauge {
   ADHEX_FIELDS(name, by)
 };
 
-using Op =
-    std::variant<Load, Recall, Keep, Prepare, Forward, Measure, Pull, Reverse, Direct, Tangent, Dot,
-                 TestExchange, HandOut, HandIn, Settle, Seal, fit::FieldOp, SetAside, Screen, Copy,
-                 Compare, Coarsen, OnGrid, Prolong, Anchor, Plant, Replace, SurveyCoarse,
-                 fit::CellOp, Restrict, Weigh, Rerecord, Substitute, CountReceivers, Look, Gauge>;
+/// Adds the model::LossSum of a search's `times` in one beat, over only the points that both of the
+/// beat's starts fit: see fit/starts.hpp. No Substitute may be in force.
+struct MeasureShared {
+  int beat = 0;
+  std::string times;
+  bool inside = false;  ///< The search's start.
+  double offset = 0;
+  std::vector<std::uint64_t> set_aside;
+  ADHEX_FIELDS(beat, times, inside, offset, set_aside)
+};
+
+using Op = std::variant<Load, Recall, Keep, Prepare, Forward, Measure, Pull, Reverse, Direct,
+                        Tangent, Dot, TestExchange, HandOut, HandIn, Settle, Seal, fit::FieldOp,
+                        SetAside, Screen, Copy, Compare, Coarsen, OnGrid, Prolong, Anchor, Plant,
+                        Replace, SurveyCoarse, fit::CellOp, Restrict, Weigh, Rerecord, Substitute,
+                        CountReceivers, Look, Gauge, MeasureShared>;
 using Ops = std::vector<Op>;
 
 inline std::string direction_name(const std::string& parameter) { return "direction_" + parameter; }

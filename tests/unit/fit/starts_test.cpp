@@ -30,6 +30,17 @@ TEST(Starts, AFrontEntersOnlyIfThatGainsMoreThanALittle) {
   EXPECT_EQ(best_with(0.95), InsideBeats());
 }
 
+TEST(Starts, EachRivalIsJudgedOnThePointsThatItSharesWithTheBest) {
+  const Settings settings{.timed_beats = 2, .inside = {{0}, {1}}};
+  std::vector<Tried> tried{{{0, 1}, 9}};
+  add_rival(settings, {{0, 1}, 1}, {{}, 1.5}, tried);
+  EXPECT_EQ(best_of(settings, tried), 0U);
+  add_rival(settings, {{0, 1}, 0.5}, {{0}, 0.6}, tried);
+  EXPECT_EQ(best_of(settings, tried), 0U);
+  add_rival(settings, {{0, 1}, 4}, {{1}, 3}, tried);
+  EXPECT_EQ(best_of(settings, tried), 3U);
+}
+
 TEST(Starts, ABeatThatSpoilsTheOthersDoesNotDecideForThem) {
   const std::vector<Tried> tried = searches([](const InsideBeats& inside) {
     const double spoilt = inside.contains(1) ? 3 : 1;
