@@ -2,35 +2,6 @@
 
 Models found and traced them, working as testers. Each entry moves to `bug-ID.md` with its fix. scale-2, judge-1 and values-11 have their own files.
 
-## guesses-2: A noisy rim throws a true site out of the grid, with "Converged"
-`noisy_rim_throws_the_site_out`. A gap in the fix of fits-5.
-
-The site (1, 1) is given rightly near a scar, with 50 iterations, and the map's outer two pixels have 2 to 4 times the noise. It ends at (-2.4, -2.1) to (-3.3, -3.4), 4.4 to 6 mm off, and the verdict is "Converged" (3 of 3 in the case; 3 of the 8 noise levels that were first tried).
-The field is only a little worse, if at all (0.098 against 0.077; 0.086 against 0.091): it is the site that is false. With the points that entering leaves out removed from the map, the site stays at (0.9, 0.9) each time.
-
-Promise: fitting.md, "The front enters only if that lowers the loss by 2%", and the verdict.
-Cause: `weigh_start` compares losses over different points. Entering leaves out the layer along the edges, and so gains whatever noise lies there.
-Fix: score both starts on the points that both fit.
-
-## guesses-4: `velocity_t` is 3 to 6% off for uniform fibres between lattice directions
-`velocity_between_lattice_directions`. Not caused by a fix: 0.2.0 has the same figures.
-
-Default cells, a sheet, no doubt raised. On 0.3 mm, 0.7 and 0.2 m/s at 10 degrees: -3.1% (at 9 degrees +1.2%, so the tuning jumps by 4%). On 0.15 x 0.45 mm at 22 degrees: +3.9%. On 0.1 x 0.3 mm: +5.9%.
-
-Promise: D116, "to 1% along and across uniform fibres".
-Cause: `PlaneFront` turns the front and the fibre onto the nearest lattice direction with indices up to 3. Near an axis the grid's error changes fast with the angle, and on unequal spacings the directions lie far apart.
-Fix: interpolate between the neighbouring directions, or allow larger indices; raise `coarse-grid` if the neighbours differ by over 2%.
-
-## guesses-5: A continued fit compares guesses by their bytes in memory
-`guess_is_compared_by_its_memory`. **In the new code** of fits-7.
-
-Equal fibres in Fortran order count as another guess: the fitted fibres are dropped, 0.0093 becomes 4.84, and the note falsely says that it "is not that fit's guess".
-A transposed `sigma_t`, which has other values, counts as "the same guess": the job's own field is replaced by the earlier result.
-
-Promise: fitting.md's table under "Continuing", rows 2 and 3.
-Cause: `hash_of_values` and `hash_in_memory` hash `memory_of(view)`, without shape, strides or type.
-Fix: hash the values in C order as doubles, with the shape.
-
 ## copies-1: After any node restarts, a gradient's second copy of its maps keeps its result off the disks for ever
 `rewritten_maps_block_the_result`. No race. **A fix caused it:** ledger-3's (ae358c2).
 

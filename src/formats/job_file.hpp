@@ -72,8 +72,9 @@ struct StimulusSpec {
   bool pinned = true;                      ///< If not, it is a source: see model/sources.hpp.
   bool pinned_given = false;
   bool unpinned_by_default = false;  ///< If so, it is pinned where too little was recorded.
-  std::optional<double> speed;       ///< mm/ms, of a source's front outside the grid.
-  bool found = false;                ///< Whether its place came from the recording.
+  bool held = false;            ///< Whether it is a source that stays where an earlier fit left it.
+  std::optional<double> speed;  ///< mm/ms, of a source's front outside the grid.
+  bool found = false;           ///< Whether its place came from the recording.
 };
 
 struct BeatSpec {
@@ -130,6 +131,8 @@ using SourcePlace = std::pair<std::size_t, std::size_t>;
 struct EarlierSource {
   Values numbers;  ///< As model::SourceNumbers, perhaps without the speed.
   Point first_center{};
+  std::optional<Point> given;  ///< Its stimulus's centre in the earlier job.
+  double given_start = 0;
   bool given_alike = false;                 ///< Both jobs give this stimulus the same centre.
   std::optional<model::Entrance> entrance;  ///< If its front was fitted as one that enters.
   bool found = false;

@@ -133,6 +133,7 @@ def test_unknown_anisotropy_neither_hides_nor_feigns_a_front_from_outside(
     result = run(job)
     assert ("may enter from outside" in str(result["notes"])) == (window > 0)
     assert ("entrance" in sources(result)[0]) == (window > 0)
+    assert (sources(result)[0]["speed"] is not None) == (window > 0)
 
 
 @pytest.mark.parametrize("window", [0, 16])

@@ -64,6 +64,16 @@ def test_a_true_site_stays_though_a_cone_would_move_it_out(stimuli: list[Keys]) 
     assert "ended before it knew whether a front enters" in again["verdict"]
 
 
+def test_a_start_gains_nothing_by_the_noisy_points_that_it_leaves_out() -> None:
+    noise = np.random.default_rng(1).normal(0, 0.5, TRUTH.shape)
+    noise[:2] *= 3
+    noise[2:, :2] *= 3
+    beat = {"observed": save(beside_a_scar(SITE) + noise), "stimulus": [pace(SITE)]}
+    job = fit_beside_a_scar(beat, iterations=30)
+    assert doubted_sites(job) == 1
+    assert miss(sources(run(job))[0], SITE) < 0.5
+
+
 def test_each_beat_gets_its_own_start() -> None:
     outside = (-4, 5, 0)
     job = fit_beside_a_scar(
@@ -101,6 +111,19 @@ def test_a_patch_counts_as_a_site_by_its_weight(weight: float, early: float, cou
     beat = {"weights": save(np.where(patch, weight, 1))}
     job = fit_to(recorded(pace((3, 3, 0))) - early * patch, beat) | {"accept": "all"}
     assert f"shows {count} site" in str(check(job))
+
+
+@pytest.mark.parametrize(("share", "weight"), [(0.92, 1e-9), (0.25, 1e-4)])
+def test_junk_that_is_weighted_out_makes_no_site(share: float, weight: float) -> None:
+    random = np.random.default_rng(0)
+    junk = random.random(X.shape) < share
+    times = np.where(junk, random.uniform(-9, 40, X.shape), recorded(pace((3, 3, 0))))
+
+    def sites(light: float) -> list[str]:
+        job = fit_to(times, {"weights": save(np.where(junk, light, 1))}) | {"accept": "all"}
+        return [note for note in check(job)["notes"] if "shows" in note]
+
+    assert sites(weight) == sites(0) != []
 
 
 def test_doubts_judge_the_sites_as_they_were_given() -> None:

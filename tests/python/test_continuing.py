@@ -7,6 +7,7 @@ from typing import Any
 import adhex
 import numpy as np
 import pytest
+import xarray
 from adhex._simulations import ActivationMaps
 from harness import wait_until
 from sheet import pace, sheet
@@ -74,6 +75,8 @@ def test_fields_that_are_not_fitted_again_are_taken(local: adhex.Cluster, obliqu
 
     with pytest.raises(adhex.BadInputError, match="would lose their ratio"):
         again("scale", "fibres")
+    with pytest.raises(adhex.BadInputError, match="would lose their ratio"):
+        again("scale", "fibres", **{name: np.full(SHAPE, GUESS[name]) for name in ALL[:2]})
     fields = {name: first[name] for name in ALL[:2]}
     assert again("scale", **fields).info["misfit"] == pytest.approx(first.info["misfit"], rel=1e-3)
 
@@ -109,6 +112,72 @@ def test_a_guess_is_known_again_in_memory_and_in_a_file(
     with pytest.raises(adhex.BadInputError, match="there is no telling"):
         is_taken(guess)
     job.replace(tissue={name: first[name] for name in ALL[1:]}).check()
+
+
+def test_a_guess_is_known_by_its_values_in_any_form(local: adhex.Cluster, misplaced: Any) -> None:
+    job = misplaced.replace(grid={"shape": (32, 32, 1)})
+    job = job.replace(
+        beat=[job.keys["beat"][0] | {"observed": job.keys["beat"][0]["observed"][:32]}]
+    )
+    guess = np.full((32, 32, 1), 0.25)
+    guess[20:, :12] = 0.125
+
+    def continuing(before: Any, as_in_0_2: bool = False) -> Any:
+        first = local.run(freeing(job, *ALL[:2], iterations=1).replace(tissue={"sigma_t": before}))
+        if as_in_0_2:
+            del first.info["keys"]["inputs"]["guesses"]
+        again = freeing(job, "sigma_l", continue_from=first)
+        return lambda now: "takes that" in str(again.replace(tissue={"sigma_t": now}).check())
+
+    for before in guess, np.asfortranarray(guess):
+        is_taken = continuing(before)
+        for now in guess, np.asfortranarray(guess), guess.astype(np.float32), guess[:, :, 0]:
+            assert is_taken(now)
+        assert not is_taken(before.transpose(1, 0, 2))
+        assert not is_taken(guess[::-1])
+    uniform = np.full(guess.shape, 0.15, np.float32)
+    assert continuing(0.15)(uniform)
+    assert not continuing(0.16)(uniform)
+    assert continuing(uniform)(0.15)
+    assert not continuing(np.broadcast_to(0.15, guess.shape))(0.16)
+
+    with pytest.raises(adhex.BadInputError, match="there is no telling"):
+        continuing(guess, as_in_0_2=True)(guess.transpose(1, 0, 2))
+    job = misplaced
+    guess = np.concatenate([guess, guess[:4]])
+    is_taken = continuing(guess, as_in_0_2=True)
+    assert is_taken(np.asfortranarray(guess))
+    assert not is_taken(guess[::-1])
+
+
+def test_a_pinned_site_stays_where_the_earlier_fit_left_it(
+    local: adhex.Cluster, misplaced: Any
+) -> None:
+    first = local.run(misplaced)
+    (site,) = first.sources()
+    assert site["center"][0] < 3.5
+    job = misplaced.replace(fit={"continue_from": first, "pinned": True})
+    again = local.run(job)
+    assert again.info["history"][0]["loss"] == pytest.approx(first.loss, rel=1e-4)
+    assert again.loss < first.loss
+    assert again.sources()[0]["center"] == site["center"]
+    loss, _ = adhex.value_and_grad(job, cluster=local)(np.stack([first[name] for name in ALL[:2]]))
+    assert loss == pytest.approx(first.info["misfit"], rel=1e-9)
+    assert "does not take up" in str(told(job, pace((4.1, 3, 0))).check())
+
+
+def test_sites_follow_their_stimuli_into_another_order(local: adhex.Cluster) -> None:
+    truth = heart((2, 2, 0), (2, 6, 0), sigma_l=0.3, sigma_t=0.3)
+    truth = truth.replace(
+        beat=[{"stimulus": [pace((2, 2, 0)), pace((7, 6, 0))]}, *truth.keys["beat"]]
+    )
+    job = fit_of(truth, local, sigma_l=0.25, sigma_t=0.25)
+    first = local.run(job)
+    beats = [beat | {"stimulus": beat["stimulus"][::-1]} for beat in job.keys["beat"]]
+    turned = job.replace(beat=[beats[0], beats[2], beats[1]])
+    again = local.run(turned.replace(fit={"continue_from": first, "iterations": 0}))
+    assert again.sources(0)[0]["center"] == first.sources(0)[1]["center"]
+    assert again.info["misfit"] == pytest.approx(first.info["misfit"], rel=1e-3)
 
 
 def test_only_a_fit_as_in_the_first_release_is_pinned_unasked(
@@ -170,6 +239,48 @@ def test_a_function_takes_the_sites_of_the_fit_that_it_continues(
     assert loss == pytest.approx(found.info["misfit"], rel=1e-9)
     maps = ActivationMaps(job, ALL[:2], local, None).forward(np.stack(fields))
     np.testing.assert_allclose(maps[0], found.activation(), rtol=1e-9)
+
+
+@pytest.mark.parametrize("site", ["beside a scar", "moved out"])
+def test_a_function_takes_a_found_site_that_did_not_enter(local: adhex.Cluster, site: str) -> None:
+    x, y, _ = 0.3 * np.indices((48, 48, 1))
+    outside = site == "moved out"
+    sigma = np.where(np.hypot(x - 4, y - 4.5) < (0 if outside else 1.8), 0.105, 0.35)
+    stimulus = pace((-3, 6, 0)) | {"pinned": False, "speed": 0.5} if outside else pace((1, 1, 0))
+    truth = told(heart((1, 1, 0), sigma_l=sigma, sigma_t=sigma), stimulus)
+    truth = truth.replace(grid={"shape": x.shape, "spacing": 0.3}, time={"steps": 1750})
+    job = told(fit_of(truth, local, sigma_l=0.3, sigma_t=0.3))
+    found = local.run(job.replace(fit={"iterations": 12}))
+    assert "may enter" in str(found.info["notes"])
+    assert "entrance" not in found.sources()[0]
+    assert (found.sources()[0]["speed"] is not None) == outside
+    misfit = adhex.value_and_grad(job.replace(fit={"continue_from": found}), cluster=local)
+    loss, _ = misfit(np.stack([found[name] for name in ALL[:2]]))
+    assert loss == pytest.approx(found.info["misfit"], rel=1e-9)
+
+
+def test_a_velocity_stays_one_on_a_spacing_that_an_image_gives(
+    local: adhex.Cluster, misplaced: Any
+) -> None:
+    bounds = {"velocity_l": [0.3, 0.55], "velocity_t": [0.3, 0.55]}
+    job = misplaced.replace(tissue=None, fit=None).replace(
+        tissue=dict.fromkeys(bounds, 0.4),
+        fit={"parameters": list(bounds), "bounds": bounds, "iterations": 1},
+    )
+    first = local.run(job)
+    times = job.keys["beat"][0]["observed"][::2, ::2, 0]
+    places = {
+        axis: (axis, 0.5 * np.arange(n), {"units": "mm"})
+        for axis, n in zip("xy", times.shape, strict=True)
+    }
+    job = job.replace(grid=None, accept="all").replace(
+        grid={"origin": (0, 0, 0)},
+        beat=[job.keys["beat"][0] | {"observed": xarray.DataArray(times, places, ("x", "y"))}],
+        fit={"parameters": ["velocity_l"], "bounds": {"velocity_t": None}, "continue_from": first},
+    )
+    again = local.run(job)
+    assert again.info["job"]["spacing"][0] == 0.5
+    assert local.run(again.job).digest == again.digest
 
 
 def test_a_function_goes_on_from_a_fit_of_velocities(local: adhex.Cluster, misplaced: Any) -> None:

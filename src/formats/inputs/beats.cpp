@@ -279,7 +279,8 @@ void BeatCutter::finish_times(model::Beat& beat, Notes& notes) const {
 model::Stimulus BeatCutter::settled(const StimulusSpec& spec, const Source& source,
                                     const model::Problem& problem) const {
   model::Stimulus stimulus = source.stimulus;
-  if (spec.unpinned_by_default && times().count < times_for_a_source * spec_.stimuli.size())
+  if (spec.unpinned_by_default && !spec.held &&
+      times().count < times_for_a_source * spec_.stimuli.size())
     stimulus.smooth.reset();
   if (spec.unpinned_by_default && stimulus.smooth) keep_charge(stimulus, problem.grid);
   // Where the slack adds no cell, the job stays the one that a stored key knows.

@@ -107,11 +107,30 @@ std::vector<std::vector<TimedPoint>> shares_of(const BeatSpec& beat,
   return shares;
 }
 
+/// The least weight that is left without the lightest points, which together weigh next to nothing.
+/// A few heavy points don't make the others that light.
+double least_telling_weight(Values weights) {
+  constexpr double idle_share = 2e-4;
+  constexpr double idle_weight = 0.01;  // Of the mean.
+  std::ranges::sort(weights);
+  const double cap = weights[weights.size() - 1 - std::min<std::size_t>(weights.size() / 20, 10)];
+  double total = 0;
+  for (const double weight : weights) total += std::min(weight, cap);
+  double idle = 0;
+  for (const double weight : weights) {
+    idle += weight;
+    if (idle >= idle_share * total)
+      return std::min(weight, idle_weight * total / static_cast<double>(weights.size()));
+  }
+  return 0;
+}
+
 /// Drops the points that are weighted out, and so could hold any times: by far, or a few by less.
 /// Heavy weights on a region drop nothing. The weights' median becomes 1.
 void keep_telling(std::vector<TimedPoint>& points) {
   const Values weights = values_of(points, &TimedPoint::weight);
-  const double least = std::max(1e-5 * quantile(weights, 0.9), 0.01 * quantile(weights, 0.2));
+  const double least = std::max({1e-5 * quantile(weights, 0.9), 0.01 * quantile(weights, 0.2),
+                                 least_telling_weight(weights)});
   std::erase_if(points, [&](const TimedPoint& point) { return point.weight < least; });
   const double usual = median(values_of(points, &TimedPoint::weight));
   for (TimedPoint& point : points) point.weight /= usual;
@@ -154,8 +173,10 @@ class Placer {
     while (const EarlierSource* earlier = earlier_source(beat_.stimuli.size())) {
       if (!earlier->found) break;
       const Values& numbers = earlier->numbers;
-      const Point site =
-          earlier->entrance ? earlier->entrance->site : Point{numbers[0], numbers[1], numbers[2]};
+      Point site{numbers[0], numbers[1], numbers[2]};
+      if (numbers.size() > model::source_speed)  // It has left the grid.
+        site = problem_.grid.position(nearest_cell(problem_.grid, site));
+      if (earlier->entrance) site = earlier->entrance->site;
       beat_.stimuli.push_back(found_source(site, numbers[model::source_start],
                                            numbers[model::source_radius], earlier->amplitude));
     }
@@ -194,7 +215,7 @@ class Placer {
     const std::vector<StimulusSpec> inside = beat_.stimuli;
     for (std::size_t i = 0; i < shares.size(); ++i) {
       StimulusSpec& spec = beat_.stimuli[i];
-      if (spec.pinned || spec.speed) continue;
+      if (spec.pinned || spec.held || spec.speed) continue;
       if (!enter_as_earlier(spec, earlier_source(i))) enter_by_cone(spec, std::move(shares[i]));
       if (!spec.speed || file_.fit.misfit_only) continue;
       beat_.inside = inside;

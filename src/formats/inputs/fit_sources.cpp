@@ -90,7 +90,11 @@ bool is_same_site(const EarlierSource& earlier, const model::Stimulus& source, c
   // The farther outside a site lies, the less well its place is known.
   const double outside = distance(source.center, grid.position(nearest_cell(grid, source.center)));
   const double leeway = 2 * source.radius + outside;
-  return earlier.given_alike || distance(source.center, fitted) <= leeway ||
+  // One that the search has moved out was found at the edge, and is found there again.
+  const bool at_its_edge =
+      source.smooth.value().found && !earlier.entrance &&
+      distance(source.center, grid.position(nearest_cell(grid, fitted))) <= leeway;
+  return earlier.given_alike || at_its_edge || distance(source.center, fitted) <= leeway ||
          distance(source.center, earlier.first_center) <= leeway;
 }
 
@@ -126,8 +130,9 @@ bool add_ranges(const JobFile& file, std::size_t number, const Spread& times, Jo
     model::Stimulus& source = beat.stimuli[i];
     if (!source.smooth) continue;
     const EarlierSource* earlier = earlier_of(file, {number, i}, source, job.problem.grid);
-    std::ranges::copy(ranges_of(job.problem, beat, source, times, earlier),
-                      std::back_inserter(job.fit.sources));
+    const bool held = file.beats[number].stimuli[i].held;
+    for (const fit::SourceRange& range : ranges_of(job.problem, beat, source, times, earlier))
+      job.fit.sources.push_back(held ? held_at(range.first) : range);
     if (earlier == nullptr) continue;
     continued.insert({number, i});
     still_enters = still_enters || source.smooth->entrance;
@@ -138,7 +143,7 @@ bool add_ranges(const JobFile& file, std::size_t number, const Spread& times, Jo
 
 /// The sources that were not moved out have the same ranges in both starts.
 fit::InsideStart inside_start(const JobFile& file, std::size_t number, const Spread& times,
-                              const Job& job) {
+                              const Job& job, std::set<SourcePlace>& continued) {
   const model::Beat& beat = job.problem.beats[number];
   const auto first =
       static_cast<std::uint32_t>(first_number(job.problem, static_cast<int>(number)));
@@ -151,6 +156,7 @@ fit::InsideStart inside_start(const JobFile& file, std::size_t number, const Spr
       const model::Stimulus& source = file.beats[number].inside[i].stimulus;
       const EarlierSource* earlier = earlier_of(file, {number, i}, source, job.problem.grid);
       if (earlier != nullptr && earlier->entrance) earlier = nullptr;
+      if (earlier != nullptr) continued.insert({number, i});
       std::ranges::copy(ranges_of(job.problem, beat, source, times, earlier), next);
     }
     next += model::source_numbers;
@@ -158,17 +164,21 @@ fit::InsideStart inside_start(const JobFile& file, std::size_t number, const Spr
   return start;
 }
 
-/// A beat with two starts takes each of its sites up in one of them.
 void note_sites_left(const JobFile& file, const std::set<SourcePlace>& continued, Notes& notes) {
   for (const auto& [place, earlier] : file.fit.continued_sources) {
     const std::size_t beat = place.first;
-    if (continued.contains(place) || beat >= file.beats.size() || !file.beats[beat].inside.empty())
-      continue;
+    const std::string site =
+        describe(Point{earlier.numbers[0], earlier.numbers[1], earlier.numbers[2]});
+    if (continued.contains(place) && file.beats[beat].stimuli[place.second].held) {
+      notes.push_back(
+          fmt::format("fit.continue_from: {} is pinned where that fit left it, at {} mm",
+                      file.beats[beat].stimuli[place.second].key, site));
+    }
+    if (continued.contains(place) || beat >= file.beats.size()) continue;
     notes.push_back(fmt::format(
         "fit.continue_from: {} does not take up that fit's site at {} mm, since its own is pinned "
         "or elsewhere",
-        file.beats[beat].key,
-        describe(Point{earlier.numbers[0], earlier.numbers[1], earlier.numbers[2]})));
+        file.beats[beat].key, site));
   }
 }
 
@@ -182,7 +192,7 @@ std::set<SourcePlace> settle_sources(const JobFile& file, const std::list<BeatCu
   for (const BeatCutter& cutter : beats) {
     const bool still_enters = add_ranges(file, number, cutter.times(), job, continued);
     if (!file.beats[number].inside.empty()) {
-      job.fit.inside.push_back(inside_start(file, number, cutter.times(), job));
+      job.fit.inside.push_back(inside_start(file, number, cutter.times(), job, continued));
       job.fit.inside.back().goes_first = !still_enters;
     }
     ++number;

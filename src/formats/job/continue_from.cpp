@@ -1,6 +1,7 @@
 // fit.continue_from: the fields of an earlier result, on the grid that its result.json states.
 #include "formats/blame.hpp"
 #include "formats/inputs/distances.hpp"
+#include "formats/inputs/find_grid.hpp"
 #include "formats/inputs/fitted_points.hpp"
 #include "formats/job/earlier_fields.hpp"
 #include "formats/job/record.hpp"
@@ -56,17 +57,50 @@ bool has_first_defaults(const Json& result) {
          !result.contains(Json::json_pointer("/history/0/weight"));
 }
 
-bool is_given_alike(const Json& result, const JobFile& job, std::size_t beat, std::size_t number) {
-  if (beat >= job.beats.size() || number >= job.beats[beat].stimuli.size()) return false;
+void take_given(const Json& result, std::size_t beat, std::size_t number, EarlierSource& earlier) {
   // One table may stand for a list of one.
   const auto item = [&](const std::string& list, std::size_t place) {
     const Json::json_pointer pointer(list);
     const bool lone = place == 0 && result.contains(pointer) && result[pointer].is_object();
     return lone ? list : fmt::format("{}/{}", list, place);
   };
-  const Json::json_pointer center(item(item("/keys/beat", beat) + "/stimulus", number) + "/center");
-  return result.contains(center) &&
-         result[center] == Json(job.beats[beat].stimuli[number].stimulus.center);
+  const Json::json_pointer table(item(item("/keys/beat", beat) + "/stimulus", number));
+  if (!result.contains(table / "center")) return;
+  const Entry stimulus(&result[table], "stimulus");
+  earlier.given = stimulus.peek("center").point();
+  if (const Entry start = stimulus.peek("start")) earlier.given_start = start.number();
+}
+
+bool is_given_alike(const EarlierSource& earlier, const JobFile& job, const SourcePlace& place) {
+  const auto [beat, number] = place;
+  return beat < job.beats.size() && number < job.beats[beat].stimuli.size() &&
+         earlier.given == job.beats[beat].stimuli[number].stimulus.center;
+}
+
+/// Gives each earlier source to the stimulus that has its centre, if the job lists that elsewhere.
+void follow_stimuli(JobFile& job) {
+  auto left = std::exchange(job.fit.continued_sources, {});
+  std::map<SourcePlace, EarlierSource>& placed = job.fit.continued_sources;
+  const auto place_where = [&](const auto& may_go) {
+    for (std::size_t beat = 0; beat < job.beats.size(); ++beat) {
+      for (SourcePlace place{beat, 0}; place.second < job.beats[beat].stimuli.size();
+           ++place.second) {
+        const auto found = std::ranges::find_if(left, [&](const auto& one) {
+          return may_go(one.first, place) && is_given_alike(one.second, job, place);
+        });
+        if (found == left.end() || placed.contains(place)) continue;
+        (placed[place] = std::move(found->second)).given_alike = true;
+        left.erase(found);
+      }
+    }
+  };
+  place_where(std::equal_to<SourcePlace>());
+  place_where(
+      [](const SourcePlace& from, const SourcePlace& to) { return from.first == to.first; });
+  place_where([&](const SourcePlace& /*from*/, const SourcePlace& to) {
+    return job.beats[to.first].stimuli.size() == 1;
+  });
+  placed.merge(left);
 }
 
 /// 0.2.0 states none, but its fit of a front that entered began at that sphere.
@@ -99,7 +133,8 @@ void take_sources(const Entry& folder, const Json& result, JobFile& job) {
         const auto [x, y, z] = source.peek("center").point();
         EarlierSource& earlier = fit.continued_sources[{beat, number}];
         earlier.first_center = source.peek("first_center").point();
-        earlier.given_alike = is_given_alike(result, job, beat, number);
+        take_given(result, beat, number, earlier);
+        earlier.given_alike = is_given_alike(earlier, job, {beat, number});
         Values& numbers = earlier.numbers;
         numbers = {x, y, z, source.peek("start").number(), source.peek("radius").number()};
         if (const Entry speed = source.peek("speed"); speed && speed.is_number())
@@ -126,6 +161,24 @@ Hash hash_of_taken(const Grid& grid, const Json& result, const FitSpec& fit) {
   return checksum(taken.dump());
 }
 
+/// A conductivity holds its own grid's error, which only a fit of it can undo. So on another
+/// spacing, a job that gives a velocity and does not fit it takes the earlier velocity.
+void keep_velocities(const Entry& folder, const Grid& earlier, JobFile& job) {
+  for (const std::string& name : job.fit.unfitted) {
+    if (!velocity_names.contains(name)) continue;
+    FieldSpec& field = job.parameters.at(name);
+    if (!job.fit.replaced.at(*field.array()).value().is_velocity) continue;
+    ArrayShelf shelf(job);
+    const Point spacing = job.grid.spacing ? *job.grid.spacing : find_grid(job, shelf).spacing;
+    if (spacing == earlier.spacing) return;
+    job.grid.spacing = spacing;  // The velocity's array must not give it.
+    job.fit.replaced.erase(*field.array());
+    field = earlier_field(folder, velocity_names.at(name), job.arrays);
+    field.is_velocity = true;
+    job.arrays.grids[*field.array()] = earlier;
+  }
+}
+
 }  // namespace
 
 void continue_from(const Entry& folder, JobFile& job) {
@@ -137,18 +190,13 @@ void continue_from(const Entry& folder, JobFile& job) {
     take_sources(folder, *result, job);
     grid = earlier_grid(folder, *result);
     job.arrays.excerpts[result_name(folder)] = hash_of_taken(*grid, *result, job.fit);
+    follow_stimuli(job);
   }
   if (job.fit.misfit_only) return;
   const auto take = [&](const std::string& parameter, const std::optional<FieldSpec>& guess) {
-    // A conductivity holds its own grid's error, which only a fit of it can undo.
-    const bool as_velocity = guess && guess->is_velocity && grid &&
-                             job.grid.spacing.value_or(grid->spacing) != grid->spacing &&
-                             std::ranges::count(job.fit.unfitted, parameter) > 0;
-    FieldSpec field =
-        earlier_field(folder, as_velocity ? velocity_names.at(parameter) : parameter, job.arrays);
-    field.is_velocity = as_velocity;
+    FieldSpec field = earlier_field(folder, parameter, job.arrays);
     if (grid) job.arrays.grids[*field.array()] = *grid;
-    if (!as_velocity) job.fit.replaced[*field.array()] = guess;
+    job.fit.replaced[*field.array()] = guess;
     return field;
   };
   Names fields = result ? other_fields_to_take(folder, *result, job) : Names();
@@ -169,6 +217,7 @@ void continue_from(const Entry& folder, JobFile& job) {
       job.parameters[name] = take(name, job.parameters[name]);
     }
   }
+  if (grid) keep_velocities(folder, *grid, job);
 }
 
 }  // namespace adhex::formats

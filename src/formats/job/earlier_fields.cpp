@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "formats/blame.hpp"
-#include "formats/inputs/fibre.hpp"
+#include "formats/job/guesses.hpp"
 #include "formats/job/record.hpp"
 #include "formats/job/sections.hpp"
 #include "formats/result/array_file.hpp"
@@ -21,13 +21,6 @@ Names array_names(const std::string& folder, const std::string& name) {
 /// What follows a file's name: its member and its options.
 std::string choice_in(const std::string& name) {
   return name.starts_with('<') ? "" : name.substr(array_file_of(name).string().size());
-}
-
-Hash hash_of_values(const Arrays& arrays, const std::string& name) {
-  const auto held = arrays.memory.find(name);
-  const ArrayPtr array =
-      held == arrays.memory.end() ? open_array(arrays.folder / name) : held->second;
-  return hash_in_memory(array->view);
 }
 
 enum class Guess : std::uint8_t { same, result, other, unknown };
@@ -71,9 +64,13 @@ class EarlierFit {
       return Guess::result;
     if (!at("/keys").is_object()) return Guess::unknown;
     const Json& before = written(now.is_velocity ? velocity_names.at(name) : name);
-    if (now.array() != nullptr)
-      return before.is_string() ? compare(before, *now.array()) : Guess::other;
-    return (is_fibre ? has_fibre(before) : before == *now.number()) ? Guess::same : Guess::other;
+    if (before.is_string()) return compare(name, before, now);
+    if (is_fibre) {
+      const Point fibre = before.is_null() ? Point{1, 0, 0} : Entry(&before, name).point();
+      return has_mark(name, now, mark_of_numbers({fibre.begin(), fibre.end()}));
+    }
+    return before.is_number() ? has_mark(name, now, mark_of_numbers({before.get<double>()}))
+                              : Guess::other;
   }
 
   std::string source() const { return at("/keys/fit/continue_from"); }
@@ -90,37 +87,52 @@ class EarlierFit {
     return in_tissue.is_null() ? at("/keys/model/" + key) : in_tissue;
   }
 
-  bool has_fibre(const Json& before) const {
-    if (before.is_string()) return false;
-    const auto fibre =
-        unit_fibre(before.is_null() ? Point{1, 0, 0} : Entry(&before, "fibres").point());
-    return fibre && std::ranges::equal(*fibre, fibre_names, {}, {}, [&](const std::string& part) {
-             return *job_.parameters.at(part).number();
-           });
+  Guess has_mark(const std::string& name, const FieldSpec& now, const std::string& mark) const {
+    const auto own = [&] {
+      if (now.array() != nullptr)
+        return GuessArray(job_.arrays, *now.array(), name, job_.grid).mark();
+      if (name != fit::fibres_name) return mark_of_numbers({*now.number()});
+      Values fibre;
+      for (const std::string& part : fibre_names)
+        fibre.push_back(*job_.parameters.at(part).number());
+      return mark_of_numbers(fibre);
+    };
+    return marks_match(own(), mark) ? Guess::same : Guess::other;
   }
 
   bool is_its_result(const std::string& name, const std::string& array) const {
+    const auto values_in = [&](const std::string& one) {
+      return GuessArray(job_.arrays, one, name, job_.grid).values();
+    };
     return std::ranges::any_of(array_names(folder_.text(), name), [&](const std::string& own) {
-      return has_array(job_.arrays, own) &&
-             hash_of_values(job_.arrays, own) == hash_of_values(job_.arrays, array);
+      return has_array(job_.arrays, own) && values_in(own) == values_in(array);
     });
   }
 
-  /// A file was hashed whole, and an array in memory by its values.
-  Guess compare(const std::string& before, const std::string& now) const {
+  /// A file was hashed whole. An array in memory has a mark, but in 0.2.0 only its memory's hash.
+  Guess compare(const std::string& name, const std::string& before, const FieldSpec& now) const {
     const Json& hashes = at("/keys/inputs/hashes");
-    if (!hashes.contains(before)) return Guess::unknown;
-    const Json& hash = hashes[before];
-    if (hash == hash_of(job_.arrays, now).hex() && choice_in(before) == choice_in(now))
+    const Json& marks = at("/keys/inputs/guesses");
+    const std::string* array = now.array();
+    if (marks.contains(before)) return has_mark(name, now, Entry(&marks[before], before).text());
+    const Guess no_telling = array == nullptr ? Guess::other : Guess::unknown;
+    if (!hashes.contains(before)) return no_telling;
+    const std::string hash = Entry(&hashes[before], before).text();
+    if (before.starts_with('<')) {
+      if (array == nullptr) return no_telling;
+      const auto same = GuessArray(job_.arrays, *array, name, job_.grid).matches_memory(hash);
+      if (!same) return no_telling;
+      return *same ? Guess::same : Guess::other;
+    }
+    if (array != nullptr && hash == hash_of(job_.arrays, *array).hex() &&
+        choice_in(before) == choice_in(*array))
       return Guess::same;
-    const Hash values = hash_of_values(job_.arrays, now);
-    if (before.starts_with('<')) return hash == values.hex() ? Guess::same : Guess::other;
     const Arrays earlier{.folder = Entry(&at("/keys/inputs/folder"), "inputs.folder").text()};
     if (has_array(earlier, before) && hash == hash_of(earlier, before).hex())
-      return hash_of_values(earlier, before) == values ? Guess::same : Guess::other;
+      return has_mark(name, now, GuessArray(earlier, before, name, job_.grid).mark());
     // Another member of the file may have changed.
-    const bool rewritten = before == now && choice_in(now).empty();
-    return rewritten ? Guess::other : Guess::unknown;
+    const bool rewritten = array != nullptr && before == *array && choice_in(before).empty();
+    return rewritten ? Guess::other : no_telling;
   }
 
   const Entry& folder_;

@@ -3,6 +3,7 @@
 #include <limits>
 
 #include "fit/error_bars.hpp"
+#include "formats/inputs/distances.hpp"
 #include "formats/job/sections.hpp"
 #include "formats/limits.hpp"
 #include "model/equation.hpp"
@@ -133,6 +134,25 @@ void read_pinned(const Section& table, JobFile& job) {
   }
 }
 
+/// As with a field that is not fitted again, a pinned stimulus that still has the earlier job's
+/// centre and start, takes what that fit found. One that it moved far, or out of the grid, is
+/// pinned to undo that.
+void hold_earlier_sites(JobFile& job) {
+  if (!job.fit.pinned_as_in.empty()) return;
+  for (const auto& [place, earlier] : job.fit.continued_sources) {
+    if (!earlier.given_alike || earlier.entrance) continue;
+    StimulusSpec& spec = job.beats[place.first].stimuli[place.second];
+    const Point fitted{earlier.numbers[0], earlier.numbers[1], earlier.numbers[2]};
+    if (!spec.pinned || spec.start != earlier.given_start ||
+        spec.stimulus.shape != model::Stimulus::Shape::sphere ||
+        distance(fitted, spec.stimulus.center) > 2 * spec.stimulus.radius)
+      continue;
+    spec.pinned = false;
+    spec.held = true;
+    spec.unpinned_by_default = earlier.amplitude != spec.stimulus.amplitude;  // Its charge.
+  }
+}
+
 std::optional<int> read_stride(const Entry& coarse) {
   if (coarse.is_boolean()) return coarse.boolean() ? std::nullopt : std::optional(1);
   if (!coarse.is_number() || (coarse.number() != 2 && coarse.number() != 4 && coarse.number() != 8))
@@ -173,6 +193,7 @@ void read_fit(const Section& root, JobFile& job) {
   if (table["continue_from"]) continue_from(table["continue_from"], job);
   read_points(table, job.fit);
   read_pinned(table, job);
+  hold_earlier_sites(job);
   if (table["error_bars"]) settings.members = read_members(table["error_bars"], settings);
   if (table["coarse"]) job.fit.stride = read_stride(table["coarse"]);
 }

@@ -8,6 +8,7 @@
 #include <fstream>
 
 #include "formats/arrays/dtype.hpp"
+#include "formats/job/guesses.hpp"
 #include "formats/job/section.hpp"
 #include "formats/limits.hpp"
 #include "formats/memo.hpp"
@@ -109,7 +110,8 @@ Hash hash_of(const Arrays& arrays, const std::string& name) {
 
 void read_inputs(const Entry& entry, JobFile& job) {
   Arrays& arrays = job.arrays;
-  const Section table = entry.section({"folder", "hashes", "model_versions", "replaced"});
+  const Section table =
+      entry.section({"folder", "hashes", "model_versions", "replaced", "guesses"});
   if (table["folder"]) arrays.folder /= table["folder"].text();
   for (const std::string& name : table["hashes"].names()) {
     arrays.hashes[name] = table["hashes"].peek(name).text();
@@ -142,6 +144,7 @@ void record(const JobFile& file, Prepared& prepared) {
   keys["inputs"] = {{"folder", fs::weakly_canonical(fs::current_path() / file.arrays.folder)},
                     {"hashes", prepared.hashes},
                     {"model_versions", {{file.model, prepared.job.problem.model_version}}}};
+  for (const auto& [name, mark] : marks_of_guesses(file)) keys["inputs"]["guesses"][name] = mark;
   for (const std::string& key : Entry(&replaced, "").names()) {
     if (std::ranges::count(prepared.turned, replaced[key].get<std::string>()) == 0) continue;
     keys["inputs"]["replaced"][key] = replaced[key];
