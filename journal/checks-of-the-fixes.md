@@ -55,7 +55,7 @@ Of seed 9101:
 - Five jobs left a node that "can't reach the disks that it needs". That cause is new with network-4's fix, and the checker does not know it. Whether each had a fault behind it was not traced.
 - Of 843 shown steps, one had no pieces on the disks when it was first shown, just after its node's disk had hung. That is ledger-5.
 
-Of seed 12201, **none is traced to its end.** The checker failed on a recovery whose `step` is null, which is new, and was run again with the saved step in its place.
+Of seed 12201, **only the loss is traced**, in [repair-1](bug-repair-1.md). The checker failed on a recovery whose `step` is null, which is new, and was run again with the saved step in its place.
 
 - Several finished results and inputs had no copy in the end, and one fit was stranded. Three disks were lost, at 282, 321 and 334 s, and the pieces that were looked at went with the third.
   `status` had warned since the second that up to 20,000 pieces lacked copies. The harness waits for second copies itself, but after 10 s it excuses each piece that ever had a failed write, and it went on at 10.8 s. So this may be the manual's limit of two lost disks. It may as well be that second copies came too late behind third ones, or were not made again after failed writes.

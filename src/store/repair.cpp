@@ -11,9 +11,12 @@ constexpr Duration survey_period = seconds(60);
 /// It lets a node that only restarts come back before third copies are made in its place.
 constexpr Duration settling_time = seconds(3);
 constexpr Duration retry_after = seconds(10);
+constexpr Duration rescue_again_after = seconds(1);
 constexpr Duration top_up_after = seconds(2);
 constexpr std::uint64_t most_bytes_under_way = 16 << 20;
 constexpr std::uint64_t least_task_bytes = most_bytes_under_way / 16;
+/// A disk serves all senders in turn, so a node's share of it is that of the pieces under way.
+constexpr std::uint64_t least_rescue_bytes = most_bytes_under_way / 64;
 constexpr std::uint64_t paced_bytes_per_second = 16 << 20;
 /// For its pace, a smaller piece counts as this large: it still takes two syncs.
 constexpr std::uint64_t least_paced_bytes = 32 << 10;
@@ -98,6 +101,7 @@ void Repair::judge(const Survey& survey, const PieceId& id, const Survey::Tally&
   Need need = tally.held < tally.wanted ? Need::third_copy : Need::tidying;
   if (tally.held < copies_needed(ring_.view()))
     need = entry->worth == Worth::precious ? Need::second_copy : Need::checkpoint_copy;
+  if (need == Need::second_copy && tally.elsewhere == 0) need = Need::rescue;
   if (need == Need::tidying) forget(id);
   if (!survey.is_current() || lack_second_.contains(id)) note_lack(id, need);
   const bool stays = tally.belongs_here || keeps_all();
@@ -125,14 +129,16 @@ void Repair::top_up(const PieceId& id) {
   host_.after(top_up_after, lifetime_.bind([this, id] {
     const auto has_it = [&](const Queue& queue) { return queue.ids.contains(id); };
     if (local_.find(id) == nullptr || std::ranges::any_of(queues_, has_it)) return;
+    if (const auto open = under_way_.find(id); open != under_way_.end() && open->second) return;
     enqueue(id, Need::third_copy);
     start_tasks();
   }));
 }
 
 void Repair::hurry(const PieceId& id) {
-  if (local_.find(id) == nullptr || under_way_.contains(id)) return;
-  enqueue(id, Need::checkpoint_copy);
+  const LocalCopies::Entry* entry = local_.find(id);
+  if (entry == nullptr || under_way_.contains(id)) return;
+  enqueue(id, entry->worth == Worth::precious ? Need::rescue : Need::checkpoint_copy);
   start_tasks();
 }
 
@@ -147,15 +153,18 @@ void Repair::enqueue(const PieceId& id, Need need) {
 
 bool Repair::hurries(Need need) const { return need < Need::third_copy || draining(); }
 
+/// What rests for its pace does not hold up what hurries, and nothing holds up a rescue.
+bool Repair::waits(Need need) const {
+  if (need == Need::rescue) return bytes_rescuing_ >= most_bytes_under_way;
+  if (hurries(need)) return bytes_under_way_ >= most_bytes_under_way;
+  return bytes_under_way_ + bytes_resting_ >= most_bytes_under_way || host_.now() < settled_at_;
+}
+
 std::optional<std::pair<PieceId, Repair::Need>> Repair::take_next() {
   for (std::size_t rank = 0; rank < queues_.size(); ++rank) {
     const auto need = static_cast<Need>(rank);
     Queue& queue = queues_.at(rank);
-    // What rests for its pace does not hold up what hurries.
-    const bool waits = hurries(need) ? bytes_under_way_ >= most_bytes_under_way
-                                     : bytes_under_way_ + bytes_resting_ >= most_bytes_under_way ||
-                                           host_.now() < settled_at_;
-    if (queue.ids.empty() || waits) continue;
+    if (queue.ids.empty() || waits(need)) continue;
     const auto next = queue.ids.upper_bound(queue.last);
     queue.last = queue.ids.extract(next == queue.ids.end() ? queue.ids.begin() : next).value();
     return std::pair(queue.last, need);
@@ -175,7 +184,8 @@ void Repair::start_tasks() {
 
 void Repair::start(const PieceId& id, Need need) {
   const LocalCopies::Entry& entry = *local_.find(id);
-  const std::uint64_t bytes = std::max(entry.size, least_task_bytes);
+  const bool rescues = need == Need::rescue;
+  const std::uint64_t bytes = std::max(entry.size, rescues ? least_rescue_bytes : least_task_bytes);
   // Several small pieces are under way at once, so each rests for longer than its bytes take.
   const std::uint64_t size = std::max(entry.size, least_paced_bytes);
   const std::uint64_t paced = std::max(size, size * most_bytes_under_way / bytes);
@@ -189,28 +199,32 @@ void Repair::start(const PieceId& id, Need need) {
     changed_();
     host_.after(worked ? Duration() : least_rest, lifetime_.bind([=, this] {
       bytes_under_way_ -= bytes;
+      if (rescues) bytes_rescuing_ -= bytes;
       bytes_resting_ += bytes;
       host_.after(worked ? rest : Duration(), make_way);
       start_tasks();
     }));
   };
   bytes_under_way_ += bytes;
+  if (rescues) bytes_rescuing_ += bytes;
   under_way_[id];
-  if (!keeps_all()) return offer(id, done);
+  if (!keeps_all()) return offer(id, need, done);
   local_.read(id, [=, this](const std::optional<Copy>& copy) {
-    if (copy) return offer(id, done);
+    if (copy) return offer(id, need, done);
     // Any other holder will offer it. Only a survey can tell whether there was one.
     lack_second_.contains(id) ? survey_within(retry_after) : forget(id);
     done(false);
   });
 }
 
-void Repair::offer(const PieceId& id, const Done& done) {
+void Repair::offer(const PieceId& id, Need need, const Done& done) {
   LocalCopies::Entry& entry = *local_.find(id);
   const auto holders = ring_.holders(id, copies_wanted(entry.worth));
   if (holders.empty() || !ring_.answers(host_.name())) return done(false);
   const bool enough = holders.size() >= copies_needed(ring_.view());
-  const bool surplus = enough && !keeps_all() &&
+  // A rescue makes one copy, and leaves the next to a task of its own.
+  const bool partly = need == Need::rescue && holders.size() > 2;
+  const bool surplus = enough && !partly && !keeps_all() &&
                        std::ranges::find(holders, host_.name(), &Member::name) == holders.end();
   entry.leaving = surplus;
   const auto ended = [=, this, changes = changes_](const Replicator::Result& result) {
@@ -218,24 +232,30 @@ void Repair::offer(const PieceId& id, const Done& done) {
     const bool leaving = now != nullptr && std::exchange(now->leaving, false);
     const bool has_second =
         enough && (result.vouched || result.holders.size() >= copies_needed(ring_.view()));
-    const bool has_all = !result.error || result.lacks_room;
+    const bool has_all = !partly && (!result.error || result.lacks_room);
     if (now != nullptr && changes == changes_) {  // Or else the new survey judges.
       note_lack(id, !has_second ? Need::second_copy : has_all ? Need::tidying : Need::third_copy);
     }
-    if (result.error && !(has_second && has_all)) survey_within(retry_after);
+    if (partly && has_second && !under_way_.at(id)) enqueue(id, Need::third_copy);
+    if (result.error && !(has_second && has_all)) {
+      const bool presses = need == Need::rescue && !has_second && !result.lacks_room;
+      survey_within(presses ? rescue_again_after : retry_after);
+    }
     // A drain does not wait for a third copy that no disk has room for.
     if (leaving && (!result.error || (draining() && has_second && has_all))) local_.remove(id);
     done(result.moved || surplus);
   };
   const Offer offer{id, entry.worth, entry.size, surplus, host_.now() - entry.wanted_at};
-  const std::size_t wanted = holders.size();
-  replicator_.replicate(offer, wanted, [=, this](const Replicator::Result& result) {
+  const std::size_t wanted = partly ? 2 : holders.size();
+  const auto replicated = [=, this](const Replicator::Result& result) {
     if (!result.met_silence) return ended(result);
     Offer request = offer;
     request.life = ring_.view().life;
     request.in_all = wanted;
     delegate(request, result, 0, ended);
-  });
+  };
+  replicator_.replicate(offer, wanted, replicated,
+                        partly ? Replicator::First::own : Replicator::First::preferred);
 }
 
 /// One cut link must not hold a drain or a warning. So the members that did confirm are asked in

@@ -40,7 +40,13 @@ class Repair {
 
  private:
   /// The most pressing first. The last two are paced, to leave the links to running jobs.
-  enum class Need : std::uint8_t { checkpoint_copy, second_copy, third_copy, tidying };
+  enum class Need : std::uint8_t {
+    rescue,  ///< No other machine is known to have this piece, and it is precious.
+    checkpoint_copy,
+    second_copy,  ///< Of those where it belongs. This node's is not one of them.
+    third_copy,
+    tidying,
+  };
   struct Queue {
     std::set<PieceId> ids;
     PieceId last;  ///< That was taken. It goes on from there, so none waits for ever.
@@ -51,6 +57,7 @@ class Repair {
   bool is_current() const;
   bool keeps_all() const;
   bool hurries(Need need) const;
+  bool waits(Need need) const;
   void survey_within(Duration delay);
   void judge(const Survey& survey, const PieceId& id, const Survey::Tally& tally);
   void end_batch();
@@ -59,7 +66,7 @@ class Repair {
   std::optional<std::pair<PieceId, Need>> take_next();
   void start_tasks();
   void start(const PieceId& id, Need need);
-  void offer(const PieceId& id, const Done& done);
+  void offer(const PieceId& id, Need need, const Done& done);
   void delegate(const Offer& offer, Replicator::Result result, std::size_t holder,
                 const Replicator::Done& done);
 
@@ -81,9 +88,10 @@ class Repair {
   bool has_seen_second_copies_ = false;
   std::set<PieceId> lack_second_;
   std::set<PieceId> lack_third_;
-  std::array<Queue, 4> queues_;
+  std::array<Queue, 5> queues_;
   std::map<PieceId, std::optional<Need>> under_way_;  ///< With what has been asked for since.
   std::uint64_t bytes_under_way_ = 0;
+  std::uint64_t bytes_rescuing_ = 0;  ///< Of those.
   std::uint64_t bytes_resting_ = 0;
   Lifetime lifetime_;
 };

@@ -44,9 +44,12 @@ struct Replicator::Attempt {
   bool moved = false;
 };
 
-void Replicator::replicate(Offer offer, std::size_t copies, Done done) {
-  advance(
-      std::make_shared<Attempt>(Attempt{std::move(offer), copies, std::move(done), host_.now()}));
+void Replicator::replicate(Offer offer, std::size_t copies, Done done, First first) {
+  const auto attempt =
+      std::make_shared<Attempt>(Attempt{std::move(offer), copies, std::move(done), host_.now()});
+  const Member* self = ring_.find(host_.name());
+  if (first == First::own && self != nullptr && self->holds_copies()) make_offer(attempt, *self);
+  advance(attempt);
 }
 
 void Replicator::advance(const std::shared_ptr<Attempt>& attempt) {

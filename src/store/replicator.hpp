@@ -33,8 +33,10 @@ class Replicator {
     bool may_make_room = false;  ///< Enough of the full disks would have room without pieces.
   };
   using Done = std::function<void(const Result&)>;
+  /// Which member is asked first: this node, or the one that the piece prefers.
+  enum class First : std::uint8_t { preferred, own };
   /// This node must hold the piece, or else enclose it and, if it exceeds a chunk, pin it.
-  void replicate(Offer offer, std::size_t copies, Done done);
+  void replicate(Offer offer, std::size_t copies, Done done, First first = First::preferred);
 
  private:
   struct Attempt;

@@ -64,7 +64,11 @@ void Survey::ask(const NodeName& node, std::vector<PieceId> ids) {
                 if (asked.expired() || batch_->awaited.erase(node) == 0) return;
                 if (!reply) unanswering_.insert(node);
                 if (reply && reply->counts) {
-                  for (const PieceId& id : reply->held) ++batch_->pieces[id].held;
+                  for (const PieceId& id : reply->held) {
+                    Tally& tally = batch_->pieces[id];
+                    ++tally.held;
+                    if (node != host_.name()) ++tally.elsewhere;
+                  }
                 }
                 if (batch_->awaited.empty()) conclude();
               });

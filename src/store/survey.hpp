@@ -15,6 +15,7 @@ class Survey {
   struct Tally {
     std::size_t held = 0;
     std::size_t wanted = 0;
+    std::size_t elsewhere = 0;  ///< Those of `held` that other nodes have.
     bool belongs_here = false;
   };
   struct Events {

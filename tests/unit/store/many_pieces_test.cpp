@@ -12,11 +12,12 @@ using testing::IsEmpty;
 const Bytes bytes = some_bytes(10);
 
 /// Gives a stopped node a copy.
-void plant(StoreCluster& cluster, const NodeName& node, const PieceId& id) {
+void plant(StoreCluster& cluster, const NodeName& node, const PieceId& id,
+           Worth worth = Worth::precious) {
   std::string file;
-  for (const Bytes& part : to_file(id, Copy::of(bytes, checksum(bytes.view()), Worth::precious)))
+  for (const Bytes& part : to_file(id, Copy::of(bytes, checksum(bytes.view()), worth)))
     file += part.view();
-  cluster.disk(node).files[FileName{id, Worth::precious}.text()] = Bytes::copy(file);
+  cluster.disk(node).files[FileName{id, worth}.text()] = Bytes::copy(file);
 }
 
 void restart_with(StoreCluster& cluster, const std::vector<PieceId>& ids) {
@@ -92,6 +93,50 @@ TEST(ManyPieces, AreAllRepairedThoughTheViewNeverRests) {
     cluster.world.run_for(30ms);
   }
   EXPECT_EQ(cluster.disk("n1").files.size(), 2000U);
+}
+
+/// n0 alone has some inputs. Before them in every order, it has many pieces that lack other copies.
+class LastCopies : public testing::Test {
+ protected:
+  LastCopies() {
+    for (const Member& member : cluster.view.members) cluster.cut_power(member.name);
+    for (const PieceId& id : items(500)) plant(cluster, "n0", id, Worth::recomputable);
+    for (const PieceId& id : last) plant(cluster, "n0", id);
+    for (const Member& member : cluster.view.members) cluster.disk(member.name).latency = 5ms;
+  }
+  void start() {
+    for (const NodeName name : {"n1", "n2", "n0"}) cluster.start(name);
+  }
+  bool are_copied(std::size_t copies) {
+    return std::ranges::all_of(last, [&](const PieceId& id) {
+      return std::ranges::count_if(cluster.view.members, [&](const Member& member) {
+               return cluster.file(member.name, id).has_value();
+             }) >= std::ptrdiff_t(copies);
+    });
+  }
+
+  StoreCluster cluster{"abc"};
+  const std::vector<PieceId> last = pieces_of(inputs(200));
+};
+
+TEST_F(LastCopies, OfWhatIsPreciousAreCopiedBeforeAnythingElse) {
+  start();
+  ASSERT_TRUE(cluster.world.run_until([&] { return are_copied(2); }, 1min));
+  EXPECT_LT(cluster.disk("n1").files.size() + cluster.disk("n2").files.size(), last.size() + 50);
+  EXPECT_GT(cluster.stores["n0"]->shortfall().pieces, last.size());
+  cluster.world.run_for(1min);
+  EXPECT_TRUE(are_copied(3));
+  EXPECT_EQ(cluster.stores["n0"]->shortfall().pieces, 0U);
+}
+
+TEST_F(LastCopies, AreSoonTriedAgainAfterFailedWrites) {
+  for (const NodeName name : {"n1", "n2"}) cluster.disk(name).writable = false;
+  for (const NodeName name : {"n1", "n2"}) cluster.disk(name).latency = 100us;
+  start();
+  cluster.world.run_for(3s);
+  ASSERT_FALSE(are_copied(2));
+  cluster.disk("n1").writable = true;
+  EXPECT_TRUE(cluster.world.run_until([&] { return are_copied(2); }, 3s));
 }
 
 TEST(ManyPieces, AreAllReviewedAndInputsDoNotWaitForItems) {
