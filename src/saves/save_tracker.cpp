@@ -140,12 +140,16 @@ Manifest SaveTracker::manifest_of(const Items& items) const {
 
 sweep::Keep SaveTracker::keep(const sweep::Names& registers, std::optional<Progress> point) {
   sweep::Keep op{next_++};
-  doubts_shown_ ? shown_.clear() : kept_.merge(shown_);
+  for (const auto& [name, id] : shown_) {
+    if (doubts_shown_ && std::ranges::count(registers, name) > 0) op.again[name] = id.save;
+  }
+  if (!op.again.empty()) rewrite_ = op.save;
+  kept_.merge(shown_);
   Items kept;
   for (const std::string& name : registers) {
     const bool known = kept_.contains(name);
     kept[name] = known ? kept_[name] : item(op.save, name);
-    if (!known) op.registers.push_back(name);
+    if (!known || op.again.contains(name)) op.registers.push_back(name);
   }
   kept_ = std::move(kept);
   commit_ = std::move(point);
@@ -159,7 +163,11 @@ sweep::Keep SaveTracker::show(const sweep::Names& registers) {
   return op;
 }
 
-bool SaveTracker::kept() const { return !commit_ && is_complete(kept_); }
+bool SaveTracker::kept() const {
+  const bool rewrites =
+      rewrite_ > last_number() && !std::ranges::binary_search(complete_, rewrite_);
+  return !commit_ && !rewrites && is_complete(kept_);
+}
 
 sweep::Forward SaveTracker::begin_beat(const Progress& point, int end, const sweep::Names& carried,
                                        bool reverse) {

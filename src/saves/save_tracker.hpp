@@ -34,7 +34,7 @@ class SaveTracker {
   sweep::Keep show(const sweep::Names& registers);
   /// They are about to be computed again.
   void forget_shown() { shown_.clear(); }
-  /// Their pieces may have been lost, so keep() does write them again.
+  /// Their pieces may have been lost, so keep() does write them again, as the same items.
   void doubt_shown() { doubts_shown_ = true; }
   bool shown() const { return is_complete(shown_); }
   Manifest shown_manifest() const { return manifest_of(shown_); }
@@ -122,6 +122,7 @@ class SaveTracker {
   Items kept_;
   Items shown_;
   bool doubts_shown_ = false;
+  std::uint32_t rewrite_ = 0;  ///< The save that writes them again.
   std::optional<Progress> commit_;
   std::optional<Beat> beat_;
   Items carried_;

@@ -176,7 +176,8 @@ Routine Block::run(const Keep& op) {
   for (const std::string& kept : op.registers) {
     Values piece;
     co_await piece_of(kept, piece);
-    save.pieces.push_back({op.save, kept, Bytes::adopt(std::move(piece))});
+    const std::uint32_t number = op.again.contains(kept) ? op.again.at(kept) : op.save;
+    save.pieces.push_back({number, kept, Bytes::adopt(std::move(piece))});
   }
   co_await context_.port.ask(&save);
 }

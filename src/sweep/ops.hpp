@@ -3,6 +3,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <string>
 #include <variant>
@@ -49,7 +50,10 @@ struct Recall {
 struct Keep {
   std::uint32_t save = 0;
   Names registers;
-  ADHEX_FIELDS(save, registers)
+  /// Those of them that were saved before, with that save's number. They are written under it
+  /// again, so a copy that is still there takes no more room.
+  std::map<std::string, std::uint32_t> again;
+  ADHEX_FIELDS(save, registers, again)
 };
 
 /// Fills the parameters' ghosts, and gives them to the kernel. Those in `shifted`, where the

@@ -82,7 +82,7 @@ void SaveIo::save(std::size_t block, sweep::Save save) {
   ++saving.blocks;
   if (save.precious) {
     saving.pending += save.pieces.size();
-    for (const sweep::Save::Piece& piece : save.pieces) put_precious(block, piece);
+    for (const sweep::Save::Piece& piece : save.pieces) put_precious(block, save.number, piece);
   } else {
     ++saving.pending;
     ADHEX_CHECK(writers_[block].left.empty() && !save.pieces.empty());
@@ -93,14 +93,14 @@ void SaveIo::save(std::size_t block, sweep::Save save) {
 }
 
 void SaveIo::put(std::size_t block, const sweep::Save::Piece& piece, store::Worth worth,
-                 std::function<void(const std::optional<std::string>&)> done) {
+                 bool is_new, std::function<void(const std::optional<std::string>&)> done) {
   store::take_checksum(host_, piece.bytes, lifetime_.bind([=, this](const Hash& sum) {
     const PieceId id = setup_.placement.piece({job_, epoch_, piece.number, piece.name},
                                               static_cast<std::uint32_t>(block),
                                               short_sum(sum, setup_.sum_length));
     const auto stored = [=, this, size = piece.bytes.size()](const auto& error) {
       note_ = error.value_or("");
-      if (!error) note_written(id, size);
+      if (!error && is_new) note_written(id, size);
       done(error);
     };
     pieces_.put(id, piece.bytes, sum, worth, lifetime_.bind(stored));
@@ -114,9 +114,9 @@ void SaveIo::note_written(const PieceId& id, std::size_t size) {
   saved_bytes_ += size;
 }
 
-void SaveIo::put_precious(std::size_t block, const sweep::Save::Piece& piece) {
-  put(block, piece, store::Worth::precious, [=, this](const auto& error) {
-    const std::tuple key(block, piece.number, piece.name);
+void SaveIo::put_precious(std::size_t block, std::uint32_t save, const sweep::Save::Piece& piece) {
+  put(block, piece, store::Worth::precious, piece.number == save, [=, this](const auto& error) {
+    const std::tuple key(block, save, piece.name);
     without_room_.erase(key);
     if (error) {
       // Another node would find no more room.
@@ -127,16 +127,17 @@ void SaveIo::put_precious(std::size_t block, const sweep::Save::Piece& piece) {
       } else if (missing_.empty()) {
         failing_since_.reset();
       }
-      return host_.after(retry_delay, lifetime_.bind([=, this] { put_precious(block, piece); }));
+      return host_.after(retry_delay,
+                         lifetime_.bind([=, this] { put_precious(block, save, piece); }));
     }
     failing_since_.reset();
-    --saving_.at(piece.number).pending;
-    settle(piece.number);
+    --saving_.at(save).pending;
+    settle(save);
   });
 }
 
 void SaveIo::write_next(std::size_t block) {
-  put(block, writers_.at(block).left.front(), store::Worth::recomputable,
+  put(block, writers_.at(block).left.front(), store::Worth::recomputable, true,
       [=, this](const auto& error) {
         const bool written = !error;
         Writer& writer = writers_.at(block);
