@@ -132,7 +132,11 @@ void StatusBuilder::describe(const placement::LiveJob& live, const Common& commo
                                  live.progress ? live.progress->position : Position{}});
   }
   if (!live.standing.note.empty()) status.warnings.push_back(live.standing.note);
-  if (live.lacks_copies) {
+  if (live.outcome && live.awaits_input) {
+    status.warnings.emplace_back(
+        "no sound disk that answers has one of its inputs, so its result waits until the nodes "
+        "that are down or defective are back, or are forgotten");
+  } else if (live.lacks_copies) {
     status.warnings.emplace_back(
         "a piece that it needs is not on two machines, so nothing later is shown as saved");
   }
@@ -184,6 +188,10 @@ std::vector<NodeStatus> StatusBuilder::nodes(const User& user,
   for (const auto& [name, node] : members_.nodes()) {
     nodes.push_back({membership::MemberTable::member(name, node), node.record.offer.capacity,
                      occupancy.of(name).reserved, jobs[name], note_on(node, host_.now())});
+    if (const std::string file = copy_watch_.stuck_file(name);
+        nodes.back().note.empty() && !file.empty()) {
+      nodes.back().note = fmt::format("its disk hangs on {}, so that piece may lack a copy", file);
+    }
     if (nodes.back().note.empty() && std::ranges::count(with_set_aside, name) > 0) {
       nodes.back().note = "it keeps other records in records/set-aside, which can be restored";
     }

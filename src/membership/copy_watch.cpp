@@ -9,7 +9,7 @@ namespace {
 
 /// All but the count, which changes with every copy that is made.
 auto gist(const store::Shortfall& shortfall) {
-  return std::pair(shortfall.layout, shortfall.pieces > 0);
+  return std::tuple(shortfall.layout, shortfall.pieces > 0, shortfall.stuck_file);
 }
 
 }  // namespace
@@ -71,6 +71,14 @@ const CopyWatch::Summary& CopyWatch::summary() const {
     summary.pieces += report->second.shortfall.pieces;
   }
   return summary;
+}
+
+std::string CopyWatch::stuck_file(const NodeName& name) const {
+  const auto report = reports_.find(name);
+  const bool is_present =
+      report != reports_.end() && members_.answers(name) &&
+      members_.find(name)->record.offer.incarnation == report->second.incarnation;
+  return is_present ? report->second.shortfall.stuck_file : "";
 }
 
 std::optional<std::string> CopyWatch::warning() const {

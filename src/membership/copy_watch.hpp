@@ -45,6 +45,8 @@ class CopyWatch {
 
   /// Why no further disk should be taken away just now, if that is so.
   std::optional<std::string> warning() const;
+  /// See store::Shortfall.
+  std::string stuck_file(const NodeName& name) const;
 
  private:
   struct Summary {

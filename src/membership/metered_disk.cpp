@@ -14,7 +14,6 @@ constexpr double memory_seconds = 4;
 constexpr double seconds_until_late = 1.5;
 constexpr double seconds_until_hung = 10;
 constexpr double least_bytes_per_second = 25e6;
-constexpr const char* file_hangs = "one of its files hangs";
 
 bool exceeds(Duration stalled, double limit, double bytes) {
   return seconds(stalled) > limit + bytes / least_bytes_per_second;

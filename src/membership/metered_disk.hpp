@@ -23,6 +23,9 @@ class MeteredDisk final : public Disk {
   void sync(const std::string& folder, Written done) override;
   void list(const std::string& folder, std::function<void(Listing)> done) override;
   bool fails() const override { return fails_; }
+  std::string stuck_file() const override {
+    return reads_.first_stuck().value_or(writes_.first_stuck().value_or(""));
+  }
   /// The self-check's verdict.
   void set_fails(bool fails) { fails_ = fails; }
   std::uint64_t free_bytes() const override { return host_.disk().free_bytes(); }

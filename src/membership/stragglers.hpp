@@ -27,6 +27,10 @@ class Stragglers {
     return std::ranges::any_of(given_up_, [&](const auto& one) { return one.second == name; });
   }
 
+  std::optional<std::string> first_stuck() const {
+    return given_up_.empty() ? std::nullopt : std::optional(given_up_.begin()->second);
+  }
+
   /// Those that were overtaken over `limit` ago get the `failure`.
   void pass(Duration passed, Duration limit, const Result& failure) {
     now_ += passed;

@@ -42,9 +42,10 @@ struct LiveJob {
   std::optional<Outcome> paused;         ///< What it shows, while it waits for its cotangents.
   std::optional<Outcome> outcome;        ///< While that is not known to be on two machines.
   bool lacks_copies = false;             ///< That, or its furthest save, has waited for them.
-  bool cramped = false;                  ///< A fault has left it with far less memory than it had.
-  bool wants_memory = false;             ///< Whether it waits for that.
-  bool wants_nodes = false;              ///< Whether too few are up to hold it.
+  bool awaits_input = false;  ///< Its result waits for an input that no sound disk gives.
+  bool cramped = false;       ///< A fault has left it with far less memory than it had.
+  bool wants_memory = false;  ///< Whether it waits for that.
+  bool wants_nodes = false;   ///< Whether too few are up to hold it.
   Duration wants_nodes_since{};
   Duration wants_nodes_until{};  ///< Behind another such job, it is not planned again before this.
   std::optional<Duration> lacks_model_since;  ///< No member has had its version since then.
@@ -62,7 +63,11 @@ struct LiveJob {
   /// A fit's last saved iteration, if it has one.
   std::optional<Outcome> preview() const;
   /// A job that saves nothing would start again from its inputs.
-  bool can_yield() const { return run.active && !yield && job.resources.save_every != 0; }
+  bool can_yield() const {
+    return run.active && !yield && !outcome && job.resources.save_every != 0;
+  }
+  /// Its workers have freed all that they had, and the wait may be long.
+  bool result_waits() const { return outcome && lacks_copies; }
 };
 
 using LiveJobs = std::map<JobId, LiveJob>;

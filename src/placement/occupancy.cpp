@@ -36,7 +36,9 @@ bool is_small(const LiveJob& live) {
   return std::max(live.demand.core_seconds, live.run.seconds.value_or(0)) <= small_core_seconds;
 }
 
-bool holds_nodes(const LiveJob& live) { return live.run.epoch > 0 && !live.waits_for; }
+bool holds_nodes(const LiveJob& live) {
+  return live.run.epoch > 0 && !live.waits_for && !live.result_waits();
+}
 
 double Occupancy::Use::slack() const {
   const int threads = capacity().threads;

@@ -127,9 +127,13 @@ class Disk {
   virtual std::uint64_t size() const = 0;
   /// Whether it has been found to fail or to hang.
   virtual bool fails() const { return false; }
+  /// A file whose read or write never ends, though the disk serves on. Empty if there is none.
+  virtual std::string stuck_file() const { return {}; }
 
   /// An error ends in these words if it is only for lack of room.
   static constexpr std::string_view is_full = "the disk is full";
+  /// And in these if the file is stuck.
+  static constexpr const char* file_hangs = "one of its files hangs";
 };
 
 /// Why a node may be silent, as far as its machine's own answers show.

@@ -23,10 +23,10 @@ constexpr std::size_t most_nodes_excused = 16;
 constexpr std::size_t most_nodes_avoided = 64;
 /// If more nodes than this are stuck in turn, it is not they who are at fault.
 constexpr std::size_t most_moves_when_stuck = 3;
-// How long a result waits for a piece that is on no sound disk. One that fails may still give it,
-// and a member that is down may only be restarting.
-constexpr Duration wait_for_failing_disks = 3s;
-constexpr Duration wait_for_members_down = 30s;
+// How long a result waits for a piece that is on no sound disk: if every member says that it has
+// none, and if one that is silent, fails or is still listing its disk may have it.
+constexpr Duration wait_for_lost_piece = 3s;
+constexpr Duration wait_for_unsure_members = 30s;
 
 }  // namespace
 
@@ -287,6 +287,7 @@ void Epochs::show_if_copied(JobId id) {
   if (found == job_table_.live().end()) return;
   LiveJob& live = found->second;
   live.lacks_copies = (live.outcome || live.run.shown) && second_copies_.lack(id);
+  live.awaits_input = false;
   if (live.outcome) return finish_if_copied(live);
   const Progress* save = live.furthest_save();
   if (live.run.shown && save != nullptr && second_copies_.are_known(live, save->manifest))
@@ -294,15 +295,16 @@ void Epochs::show_if_copied(JobId id) {
 }
 
 /// Repair can copy a piece that one disk has. If none has it, only another epoch can make an array
-/// again, and nothing can make an input.
+/// again. Nothing can make an input, so that is waited for as long as any member may have it.
 void Epochs::finish_if_copied(LiveJob& live) {
   const bool is_ready =
       !live.outcome.value().saved || second_copies_.are_known(live, live.outcome->manifest);
   if (!is_ready) {
     const std::optional<SecondCopies::Lack> lack = second_copies_.lack(live.id);
-    const Duration patience =
-        members_.count(Member::State::down) > 0 ? wait_for_members_down : wait_for_failing_disks;
-    if (!lack || !lack->none_since || host_.now() - *lack->none_since < patience) return;
+    if (!lack || !lack->none_since) return;
+    live.awaits_input = lack->of_input && !lack->lost;
+    const Duration patience = lack->lost ? wait_for_lost_piece : wait_for_unsure_members;
+    if (live.awaits_input || host_.now() - *lack->none_since < patience) return;
     if (!lack->of_input) return interrupt(live, "no machine has a piece of its result", {});
   }
   Outcome outcome = std::exchange(live.outcome, std::nullopt).value();

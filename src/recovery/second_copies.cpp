@@ -110,16 +110,22 @@ void SecondCopies::look_up(const LiveJob& live, const Manifest& manifest,
   Known& known = jobs_.at(live.id);
   const std::optional<Duration> since = known.search.in_vain_since;
   const bool thorough = since && host_.now() - *since >= until_thorough;
-  services_.count_copies(
-      std::move(pieces), thorough,
-      known.search.open.emplace().bind([=, this, &known, id = live.id](std::size_t fewest) {
-        conclude(known, items, thorough, fewest);
-        looked_(id);
-      }));
+  const auto end = [=, this, &known, id = live.id](std::size_t fewest, bool lost) {
+    conclude(known, items, thorough, fewest, lost);
+    looked_(id);
+  };
+  const auto counted = [=, this, &known](std::size_t fewest) {
+    if (!thorough || fewest > 0) return end(fewest, false);
+    services_.find_lost(pieces,
+                        known.search.open.value().bind([end](store::Fetched::Status status) {
+                          end(0, status == store::Fetched::Status::lost);
+                        }));
+  };
+  services_.count_copies(std::move(pieces), thorough, known.search.open.emplace().bind(counted));
 }
 
 void SecondCopies::conclude(Known& known, const std::vector<ItemId>& items, bool thorough,
-                            std::size_t fewest) {
+                            std::size_t fewest, bool lost) {
   Search& search = known.search;
   search.open.reset();
   if (fewest >= 2) {
@@ -131,7 +137,7 @@ void SecondCopies::conclude(Known& known, const std::vector<ItemId>& items, bool
   }
   if (!search.in_vain_since) search.in_vain_since = host_.now();
   if (!thorough) return;
-  Lack lack{is_input(items.front())};
+  Lack lack{.of_input = is_input(items.front()), .lost = lost};
   if (fewest == 0) lack.none_since = search.lack.value_or(Lack()).none_since.value_or(host_.now());
   search.lack = lack;
 }

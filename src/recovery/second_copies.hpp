@@ -39,6 +39,7 @@ class SecondCopies {
   struct Lack {
     bool of_input = false;
     std::optional<Duration> none_since;  ///< If a piece is on no sound disk that answers.
+    bool lost = false;                   ///< Every member says that it has no copy of that piece.
   };
   std::optional<Lack> lack(JobId id) const;
   /// Forgets the lack, since another manifest will be asked about.
@@ -58,7 +59,8 @@ class SecondCopies {
   };
   void look_up(const placement::LiveJob& live, const Manifest& manifest,
                const std::vector<ItemId>& unknown);
-  void conclude(Known& known, const std::vector<ItemId>& items, bool thorough, std::size_t fewest);
+  void conclude(Known& known, const std::vector<ItemId>& items, bool thorough, std::size_t fewest,
+                bool lost);
 
   Host& host_;
   control::LocalServices& services_;

@@ -22,6 +22,8 @@ constexpr int files_sorted_at_once = 4096;
 /// A file may be away for a moment, as while an operator moves a folder.
 constexpr Duration missing_until_gone = std::chrono::seconds(10);
 
+constexpr const char* is_newer = "it has that piece in a newer format";
+
 FileName file_of(const PieceId& id, const LocalCopies::Entry& entry) {
   return {id, entry.worth, entry.life};
 }
@@ -194,7 +196,7 @@ void LocalCopies::write(const PieceId& id, const Copy& copy, Stored done) {
   const std::uint64_t life = copy.lifeless && life_.inherited ? 0 : life_.id;
   const FileName name = held != nullptr ? file_of(id, *held) : FileName{id, copy.worth, life};
   const std::uint64_t size = copy.size();
-  if (newer_.contains(id)) return done("it has that piece in a newer format");
+  if (newer_.contains(id)) return done(is_newer);
   if (auto reason = refusal(size, copy.worth)) return done(std::move(reason));
   if (planted("ack-before-sync")) {
     add(name, size);
@@ -221,6 +223,10 @@ void LocalCopies::write(const PieceId& id, const Copy& copy, Stored done) {
     done(std::nullopt);
   };
   host_.disk().write(name.text(), to_file(id, copy), lifetime_.bind(synced));
+}
+
+bool LocalCopies::is_lasting(std::string_view error) {
+  return error == is_newer || error.ends_with(Disk::file_hangs);
 }
 
 void LocalCopies::read(const PieceId& id, Loaded done) { read(id, false, std::move(done)); }

@@ -77,6 +77,8 @@ class LocalCopies {
   /// Replaces any copy that is listed. The piece must not be being written. A copy that was in
   /// doubt stays so until it is read, or a disk that can't read would have it fetched for ever.
   void write(const PieceId& id, const Copy& copy, Stored done);
+  /// Whether a write with this error fails for its file alone, however often it is tried.
+  static bool is_lasting(std::string_view error);
   /// Gives a copy only if it is sound, and still listed when `done` runs.
   void read(const PieceId& id, Loaded done);
   /// The same, but never from the cache: for a read that vouches for the copy.

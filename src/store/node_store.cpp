@@ -97,7 +97,11 @@ void NodeStore::Parts::serve(const NodeName& from, const Offer& offer,
   if (offer.alone && ring.view().term != 0 && !ring.view().single_machine)
     return respond(Offer::Reply{"a second machine has joined"});
   const bool had = local.find(offer.id) != nullptr;
+  const bool repairs = !offer.sum;
   holder.take(from, offer, [=, this, size = offer.size, worth = offer.worth](const auto& error) {
+    // Repair would wait in vain for this one file. A job can write its piece under another name.
+    if (error && repairs && LocalCopies::is_lasting(*error))
+      return respond(Offer::Reply{error, had, true, true});
     // A disk that has bytes left may be out of inodes, or over a quota.
     const bool full = error && (error->ends_with(Disk::is_full) || local.refusal(size, worth));
     respond(Offer::Reply{error, had, full, full && size >= local.room_without_pieces(worth)});
@@ -218,6 +222,7 @@ bool NodeStore::drained() const {
 Shortfall NodeStore::shortfall() const {
   Shortfall shortfall = parts_->repair.shortfall();
   shortfall.pieces += parts_->mender.pieces();
+  shortfall.stuck_file = parts_->host.disk().stuck_file();
   return shortfall;
 }
 

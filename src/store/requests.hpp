@@ -49,7 +49,7 @@ struct Offer {
   struct Reply {
     std::optional<std::string> error;
     bool had = false;    ///< I held it already.
-    bool full = false;   ///< I have no room for it.
+    bool full = false;   ///< I have no room for it, or its file is barred for good.
     bool taken = false;  ///< Nor would I without any of my pieces.
     ADHEX_FIELDS(error, had, full, taken)
   };

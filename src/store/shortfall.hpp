@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <string>
 
 #include "base/fields.hpp"
 
@@ -12,7 +13,8 @@ struct Shortfall {
   std::uint64_t layout = 0;
   /// Those that lack a second copy, or a third for which a sound machine has room.
   std::uint64_t pieces = 0;
-  ADHEX_FIELDS(layout, pieces)
+  std::string stuck_file;  ///< See Disk::stuck_file().
+  ADHEX_FIELDS(layout, pieces, stuck_file)
 };
 
 }  // namespace adhex::store

@@ -104,8 +104,11 @@ void Audit::committed(const Transaction& transaction) {
   for_each(keys::save,
            [&](JobId id, auto& put) { check_save(id, recorded_[id].load_difference(put)); });
   for_each(keys::result, [&](JobId id, const Record& put) {
-    jobs_[id].result = from_record<control::ResultRecord>(put).outcome.manifest;
+    const Outcome outcome = from_record<control::ResultRecord>(put).outcome;
+    jobs_[id].result = outcome.manifest;
     check_saved(pieces_of(jobs_[id].result, jobs_[id].job), "a result");
+    if (outcome.saved && jobs_[id].record.summary.state == JobState::done)
+      check_saved(inputs_of(jobs_[id].job), "a result", true);
   });
   for_each(keys::run,
            [&](JobId id, auto& put) { check_run(id, from_record<control::RunRecord>(put)); });
@@ -213,6 +216,7 @@ void Audit::check_shown(JobId id) {
     if (found == history.saves.rend()) return expect(false, "job {} shows no recorded save", id);
     save = before != nullptr && is_it(*before) ? before : &*found;
     check_saved(pieces_of(save->manifest, history.job), "a shown step", save != before);
+    check_saved(inputs_of(history.job), "a shown step", save != before);
   }
   if (save != before) history.shown.emplace_back(cluster_.world().now(), save);
 }

@@ -3,7 +3,9 @@
 #include <gmock/gmock.h>
 #include <spdlog/spdlog.h>
 
+#include "protocol/piece_calls.hpp"
 #include "sim/sim_client.hpp"
+#include "store/copy.hpp"
 
 namespace adhex::sim {
 namespace {
@@ -104,6 +106,27 @@ TEST_F(SecondCopies, MapsThatWereLostSinceTheyWereWrittenAreWrittenAgain) {
   EXPECT_THAT(errand->outcome().recoveries, testing::IsEmpty());
 }
 
+TEST_F(SecondCopies, MapsThatWereNotLostTakeNoMoreRoomForBeingWrittenAgain) {
+  run_to_reverse_with_two_disks();
+  world.run_for(1s);
+  const auto maps = [this] {
+    std::set<std::string> names;
+    for (const auto& [name, bytes] : holders[1]->host.disk().files) {
+      if (name.find("precious") != std::string::npos &&
+          name.find("activation") != std::string::npos)
+        names.insert(name);
+    }
+    return names;
+  };
+  const std::set<std::string> early = maps();
+  ASSERT_FALSE(early.empty());
+  cluster.kill(*holders[0]);
+  cluster.start(*holders[0]);
+  finish_job();
+  EXPECT_TRUE(errand->outcome().saved);
+  EXPECT_EQ(maps(), early);
+}
+
 TEST_F(SecondCopies, TheStepThatStaysShownIsNotFreed) {
   run_to_reverse_with_two_disks();
   // The one disk that is left, and one more, take new saves. Neither can reach the other.
@@ -135,6 +158,36 @@ TEST_F(SecondCopies, AJobStaysWhereItIsWhileNoDiskHasRoomForItsResult) {
   EXPECT_EQ(status().epoch, 1U);
   for (SimNode& node : cluster.nodes()) node.host.disk().capacity = SimDisk::usual_capacity;
   finish_job();
+}
+
+class FourMachines : public SecondCopies {
+ protected:
+  FourMachines() : SecondCopies(4) {}
+};
+
+TEST_F(FourMachines, AFileThatHangsIsNamedAndHoldsNoOtherNodesDrain) {
+  start_job();
+  finish_job();
+  world.run_for(10s);
+  SimNode& leaving = cluster.nodes().back();  // It is no keeper.
+  ASSERT_FALSE(leaving.host.disk().files.empty());
+  const std::string file = leaving.host.disk().files.begin()->first;
+  SimNode& faulty = *std::ranges::find_if(
+      cluster.nodes(), [&](SimNode& node) { return node.host.disk().keeps(file); });
+  const std::string other = faulty.host.disk().files.rbegin()->first;
+  ASSERT_NE(other, file);
+  // Each call has the disk read another file, so it does not hang as a whole.
+  const auto note_of = [&](const SimNode& node) {
+    world.call_and_wait(faulty.name(), Service::pieces, {"ann", true},
+                        encode(PieceRequest(GetPiece{store::FileName::parse(other).value().id})));
+    const std::vector<NodeStatus> nodes = ask(jobs::GetCluster{}).nodes;
+    const auto name_of = [](const NodeStatus& status) { return status.member.name; };
+    return std::ranges::find(nodes, node.name(), name_of)->note;
+  };
+  faulty.host.disk().stuck = {file};
+  ask(jobs::ChangeNode{leaving.name()});
+  EXPECT_TRUE(run_until([&] { return note_of(leaving).starts_with("drained"); }, 2min));
+  EXPECT_TRUE(run_until([&] { return note_of(faulty).find(file) != std::string::npos; }, 15s));
 }
 
 class UnlistedDisk : public SecondCopies, public testing::WithParamInterface<bool> {

@@ -236,6 +236,41 @@ TEST(Growth, AResultWaitsUntilItsOwnInputsAreOnTwoMachines) {
   EXPECT_TRUE(cluster.ask(alice, jobs::GetResult{id}).outcome.saved);
 }
 
+class AbsentInput : public ::testing::Test, public FakeCluster {
+ protected:
+  AbsentInput() {
+    Job job = job_taking(1, {1, 1, 1});
+    job.inputs[model::mask_name] = {Hash{1, 2}};
+    stage.on_one_machine = {0};
+    stage.their_copies = 0;
+    stage.pieces = store::Fetched::Status::unreachable;
+    id = submit(alice, job);
+    waiting = wait(id, 2min);
+  }
+
+  JobId id = 0;
+  JobStatus waiting;
+};
+
+TEST_F(AbsentInput, HoldsTheResultUntilItIsBack) {
+  EXPECT_FALSE(waiting.released);
+  EXPECT_THAT(waiting.warnings, testing::Contains(testing::HasSubstr("one of its inputs")));
+  stage.on_one_machine = {};
+  EXPECT_TRUE(wait(id, 3s).released);
+  EXPECT_TRUE(ask(alice, jobs::GetResult{id}).outcome.saved);
+}
+
+TEST_F(AbsentInput, HoldsNoMemory) {
+  for (const NodeStatus& node : ask(admin, jobs::GetCluster{}).nodes)
+    EXPECT_EQ(node.reserved_memory, 0U);
+}
+
+TEST_F(AbsentInput, NoLongerHoldsItOnceEveryMemberLacksIt) {
+  stage.pieces = store::Fetched::Status::lost;
+  EXPECT_TRUE(wait(id, 5s).released);
+  EXPECT_FALSE(ask(alice, jobs::GetResult{id}).outcome.saved);
+}
+
 class Newcomer : public ::testing::Test, public FakeCluster {
  protected:
   Newcomer() : FakeCluster({.nodes = 1, .keepers = 1}) {}

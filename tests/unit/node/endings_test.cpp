@@ -194,6 +194,17 @@ TEST_F(Endings, AResultThatIsOnNoMachineIsComputedAgainOnceItsHoldersHaveHadTime
   EXPECT_THAT(start_of(id, 2).assignment.interruptions.back().cause, HasSubstr("its result"));
 }
 
+TEST_F(Endings, AResultWhoseHoldersAreOnlySilentForAMomentIsNotComputedAgain) {
+  stage.on_one_machine = {id};
+  stage.their_copies = 0;
+  stage.pieces = store::Fetched::Status::unreachable;
+  driver().finish(id, 1, {.manifest = save_of(7).manifest, .saved = true});
+  world.run_for(10s);
+  stage.on_one_machine = {};
+  EXPECT_TRUE(wait(id, 5s).released);
+  EXPECT_EQ(stage.starts[id].size(), 1U);
+}
+
 /// The fit has gone back from step 900 to step 0, and has a new epoch.
 class GoingBack : public Endings {
  protected:

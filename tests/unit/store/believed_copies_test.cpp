@@ -58,6 +58,10 @@ TEST_F(Copies, OfANewerFormatStayAsTheyAre) {
   cluster.world.run_for(3min);
   EXPECT_EQ(cluster.disk(second).files[name], newer);
   EXPECT_EQ(cluster.holders(id).size(), 3U);
+  cluster.announce("n0", Member::State::draining);
+  EXPECT_TRUE(cluster.world.run_until([&] { return cluster.stores["n0"]->drained(); }, 15s));
+  cluster.world.run_for(1s);
+  EXPECT_EQ(cluster.holders(id), cluster.first(id, {2, 3}));
 }
 
 TEST_F(Copies, TheLastIsTakenFromAFailingDiskThatCanStillReadIt) {
