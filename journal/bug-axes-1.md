@@ -10,4 +10,4 @@
 
 **Test.** The quick cases `a_side_coordinate_displaces_the_axis`, `names_lose_to_channel_numbers`, `a_maps_side_coordinates_are_still_dropped` and `a_late_clock_is_still_dropped`.
 
-**Cost and what is left.** Names beside numbers are not put in order, but refused. An unnamed index of whole numbers along time is taken for samples.
+**Cost and what is left.** Joining the names was a mistake: see usage-1. An unnamed index of whole numbers along time is taken for samples.

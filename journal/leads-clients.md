@@ -34,4 +34,7 @@ Models that tested these parts saw each once, or read it in the code. A model th
 | `Client::end` does not cancel a stranded job; an interrupted `run` leaves a job that is not released | by reading, true, and nothing is lost: the job stays until it is removed |
 | a download forgets a node before inputs are sent again | not settled. It needs all holders of an input to end, and then refuses the job |
 | a function's old inputs stay for 5 minutes | as the manual says |
+| an unnamed index 11 to 14 is refused as "headed 0, 1, ..." | the message now has its numbers |
+| an unnamed index 4, 2, 1, 3 beside receivers `E1` to `E4` keeps its order | kept so: `sort_values` on both frames gives the same (axes-2) |
+| unnamed columns in seconds; a coordinate with bytes that are not UTF-8 | labels-5 and -3 |
 | an interrupt comes out as a `TypeError`; a refusal for 2 GiB of unanswered requests ends the call | not settled |

@@ -5,7 +5,7 @@ import copy
 import csv
 import json
 import mmap
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from pathlib import Path
 from typing import Any, Protocol, runtime_checkable
 
@@ -148,7 +148,11 @@ def _described(value: Any) -> NDArray[Any] | Described | Table:
     if columns := _tables.columns_of(value):
         is_frame = _metadata.is_pandas(value) and _tables.is_matrix(columns)
         axes = _tables.axes_of_frame(value, columns) if is_frame else []
-        return _matrix(columns, axes, _metadata.attributes_of(value)) if axes else Table(columns)
+        if not axes:
+            return Table(columns)
+        levels = *_metadata.levels_of(value.index, 0), *_metadata.levels_of(value.columns, 1)
+        attributes = _metadata.attributes_of(value)
+        return replace(_matrix(columns, axes), attributes=attributes, others=levels)
     axes = _metadata.axes_of(value)
     values = _frozen(_metadata.numbers(value))
     found = Described(
@@ -169,11 +173,8 @@ def _as_read(cell: float | str) -> str:
     return cell if isinstance(cell, str) else repr(cell).removesuffix(".0")
 
 
-def _matrix(
-    columns: list[_tables.Column], axes: list[Axis], attributes: Attributes | None = None
-) -> Described:
-    values = np.array([cells for _, cells in columns], float).T
-    return Described(values, axes=axes, attributes=attributes)
+def _matrix(columns: list[_tables.Column], axes: list[Axis]) -> Described:
+    return Described(np.array([cells for _, cells in columns], float).T, axes=axes)
 
 
 def _owner(array: NDArray[Any]) -> Any:

@@ -207,6 +207,13 @@ def axis_of_index(index: Any) -> Axis:
     return axis._replace(name="time") if index.dtype.kind in "mM" else axis
 
 
+def levels_of(index: Any, along: int) -> list[Axis]:
+    """Each of several, since any may name the receivers."""
+    levels = [index.get_level_values(number) for number in range(index.nlevels)]
+    varying = [level for level in levels if level.dtype.kind in "OUSTiu" and level.nunique() > 1]
+    return [_axis(str(one.name), one)._replace(along=along) for one in varying if len(levels) > 1]
+
+
 def _axis(name: str, along: Any) -> Axis:
     kind = along.dtype.kind
     if kind in "OUST":

@@ -61,7 +61,8 @@ def axes_of_frame(frame: Any, columns: list[Column]) -> list[Axis]:
     if len(frame) < len(columns) and _may_be_clock(frame.columns):
         across = _as_clock(across)
     numbered = frame.index.dtype.kind in "iu" and list(down.coordinates) != [*range(len(frame))]
-    if not (down.name or down.labels or across.name or (numbered and len(frame) < len(columns))):
+    says_more = down.name or down.labels or across.name or frame.columns.nlevels > 1
+    if not (says_more or (numbered and len(frame) < len(columns))):
         return []
     has_units = any(heading != str(name) for (heading, _), name in zip(columns, frame, strict=True))
     meanings = _core.axis_meaning(down.name), _core.axis_meaning(across.name)

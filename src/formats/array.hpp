@@ -37,7 +37,9 @@ struct Axis {
   std::vector<double> coordinates;  ///< One for each index, or none.
   std::string unit;                 ///< Of the coordinates.
   std::vector<std::string> labels;  ///< In place of coordinates.
-  std::vector<Axis> beside;         ///< Further coordinates, if it lists points.
+  /// Further lists that tell its indices apart. They count only where they name the receivers.
+  std::vector<std::vector<std::string>> other_labels;
+  std::vector<Axis> beside;  ///< Further coordinates, if it lists points.
 };
 
 /// 0, 1 or 2 for the name x, y or z.

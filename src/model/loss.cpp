@@ -49,6 +49,18 @@ std::vector<Centre> checked_centres(const Values& piece, const Cells& cells) {
   return centres;
 }
 
+void leave_out_unreached_blanks(const Centre& centre, const std::array<std::size_t, 8>& places,
+                                const Values& times, std::array<double, 8>& shares) {
+  std::array<double, 8> kept = shares;
+  double sum = 0;
+  for (std::size_t i = 0; i < kept.size(); ++i) {
+    if (centre.is_blank(i) && std::isnan(times[places[i]])) kept[i] = 0;
+    sum += kept[i];
+  }
+  if (kept == shares || sum == 0) return;
+  for (std::size_t i = 0; i < kept.size(); ++i) shares[i] = kept[i] / sum;
+}
+
 }  // namespace
 
 /// One observation: a weighted mean of the times at one place, or at eight.
@@ -114,6 +126,7 @@ void TimeLoss::for_each_term(const Values& times, const Box& box, Visit visit) c
       shares[i] = corners[i].second;
       places[i] = cells_.padded_index(shares[i] == 0 ? electrode.element : corners[i].first);
     }
+    if (beat_.centred()) leave_out_unreached_blanks(listed, places, times, shares);
     const bool held_out = beat_.centred() ? is_held_out(beat_, cells_.grid(), listed.pixel)
                                           : is_held_out(beat_, cells_.grid(), electrode);
     interpolate({places, shares, electrode.observed - beat_.clock, electrode.weight, held_out,

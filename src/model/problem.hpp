@@ -111,6 +111,10 @@ struct Electrode {
 struct Centre {
   Electrode electrode;
   std::uint64_t pixel;  ///< As in pixels_name().
+
+  /// Whether the map has no time at that corner, by a bit of the electrode's number. Such a corner
+  /// has its share only if a front reaches it, since it may be a dead pixel's or a scar's.
+  bool is_blank(std::size_t corner) const { return (electrode.number >> corner & 1) != 0; }
 };
 
 /// A place whose value is read at each step. It belongs to a block as an Electrode does.

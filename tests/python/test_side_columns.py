@@ -95,6 +95,38 @@ def test_any_column_may_name_the_receivers(local: adhex.Cluster) -> None:
             tracing(receivers, form).check()
 
 
+def test_any_list_along_a_recording_may_name_its_receivers(
+    local: adhex.Cluster, tmp_path: Path
+) -> None:
+    traces, order = recorded(local)[[2, 0, 1]], ["CS 1", "His 2", "CS 2"]
+    receivers = PLAIN.assign(name=["His 2", "CS 2", "CS 1"])
+    sides = {"chamber": list("aab"), "ring": ["r2", "r1", "r3"]}
+
+    def beside(own: str, **lists: Any) -> xr.DataArray:
+        return xr.DataArray(traces, {key: (own, one) for key, one in lists.items()}, [own, "k"])
+
+    levels = pd.MultiIndex.from_arrays([[1, 2, 3], order, list("aab")])
+    forms = [
+        beside("n", lead=order, **sides),
+        beside("n", name=order, x=[3.0, 4.5, 1.0]),
+        beside("n", lead=order, arrival_time=[3.0, 4.5, 1.0]),
+        beside("channel", channel=[1, 2, 3], lead=order),
+        beside("channel", channel=[1, 2, 3], name=order, **sides),
+        beside("n", catheter=["CS", "His", "CS"], electrode=[1, 2, 2]),
+        pd.DataFrame(traces, levels),
+    ]
+    file = with_coordinates(beside("n", lead=np.array(order, "S")), tmp_path / "traces.h5")
+    for form in [*forms, *(one.T for one in forms), file]:
+        assert loss(local, tracing(receivers, form)) < 1e-20
+    for form, cause in [
+        (beside("n", lead=order, other=order[::-1]), "two orders"),
+        (beside("n", lead=["CS 1", "His 2", "RV 1"]), "which is receiver 3"),
+        (pd.DataFrame(traces, ["a CS_1", "bb His_2", "c CS_2"]), "which is receiver 3"),
+    ]:
+        with pytest.raises(adhex.BadInputError, match=cause):
+            tracing(receivers, form).check()
+
+
 def test_coordinates_along_points_are_columns(local: adhex.Cluster, tmp_path: Path) -> None:
     valid = np.arange(5) != 2
     flagged = listed(POINTS, valid=valid, z_slice=[0, 1, 0, 2, 1], x=POINTS.x.to_numpy())

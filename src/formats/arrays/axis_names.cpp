@@ -30,13 +30,38 @@ bool is_unit_of(const std::string& word, const char* unit) {
   return is_unit(word) && find_unit_change(word, unit).has_value();
 }
 
-/// Brackets may hold a remark, as in "x (L-R)". A unit that is not metric counts, to be refused.
+bool is_length_or_time(const std::string& word) {
+  return is_unit_of(word, "mm") || is_unit_of(word, "ms");
+}
+
+/// "cm" from "cm, L-R" or "in cm", and none from "L-R". What may hide a unit is kept whole, and so
+/// is refused.
+std::string unit_among_remarks(const std::string& brackets) {
+  if (is_unit(brackets)) return brackets;
+  Words units;
+  std::istringstream parts(replaced(brackets, ";", ","));
+  for (std::string part; std::getline(parts, part, ',');) {
+    Words words = words_of(replaced(replaced(part, "-", " "), ":", " "));
+    if (words.size() == 2 && words.front() == "in") words.erase(words.begin());
+    if (words.size() == 1 && is_length_or_time(words.front())) {
+      units.push_back(words.front());
+      continue;
+    }
+    const auto may_be_unit = [&](const std::string& word) {
+      const bool foreign = is_among(word, {"inch", "inches", "ft", "feet", "mil", "min", "minutes",
+                                           "hours", "deg", "cms", "mms"});
+      if (words.size() == 1 && is_among(word, {"in", "h", "m"})) return true;
+      return foreign || is_length_or_time(word.size() > 1 ? lowercase(word) : word);
+    };
+    if (std::ranges::any_of(words, may_be_unit)) return brackets;
+  }
+  return units.empty() ? "" : units.size() == 1 ? units.front() : brackets;
+}
+
 std::string unit_of(const std::string& name, const Words& words) {
-  std::string unit = in_brackets(name);
-  const bool foreign = is_among(
-      unit, {"in", "inch", "inches", "ft", "feet", "mil", "min", "minutes", "h", "hours", "deg"});
-  if (!unit.empty()) return is_unit(unit) || foreign ? unit : "";
-  return is_unit_of(words.back(), "mm") || is_unit_of(words.back(), "ms") ? words.back() : "";
+  if (const std::string brackets = in_brackets(name); !brackets.empty())
+    return unit_among_remarks(brackets);
+  return is_length_or_time(words.back()) ? words.back() : "";
 }
 
 }  // namespace
@@ -67,6 +92,12 @@ std::optional<Axis> understood_axis(const std::string& name) {
     known = {"time"};
   if (known.size() != 1) return std::nullopt;
   return Axis{.name = known.front(), .unit = unit};
+}
+
+Axis component_of(const std::string& label) {
+  const std::optional<Axis> axis = understood_axis(label);
+  if (axis || label.empty()) return axis.value_or(Axis{});
+  return {.name = label.substr(label.size() - 1)};
 }
 
 std::string axis_meaning(const std::string& name) {

@@ -20,4 +20,7 @@ std::string axis_meaning(const std::string& name);
 /// Whether it has coordinates, and they are `first`, `first + 1`, and so on.
 bool counts_from(double first, const std::vector<double>& coordinates);
 
+/// A label such as "y (cm)", "fx" or "z_fibre", as an axis.
+Axis component_of(const std::string& label);
+
 }  // namespace adhex::formats

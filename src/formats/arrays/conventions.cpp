@@ -162,7 +162,12 @@ Axis axis_from(const StoredAxis& stored, std::int64_t extent) {
 
 /// Along a list of points, further coordinates describe the points, and stand for no axis.
 Axis axis_of(const Metadata& metadata, int number, std::int64_t extent) {
-  if (!lists_points(metadata, number)) return axis_from(telling_axis(metadata, number), extent);
+  if (!lists_points(metadata, number)) {
+    Axis told = axis_from(telling_axis(metadata, number), extent);
+    if (!is_time_axis(told.name)) told.other_labels = lists_of_names(metadata, number, extent);
+    std::erase(told.other_labels, told.labels);
+    return told;
+  }
   Axis axis = axis_from(metadata.axes[number], extent);
   for (const StoredAxis& other : metadata.others) {
     if (other.along != number || (other.coordinates.empty() && other.labels.empty())) continue;

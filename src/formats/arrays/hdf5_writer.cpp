@@ -49,7 +49,8 @@ hid_t new_dataset(const Hdf5Id& file, const std::string& name, hid_t type, const
   const hid_t dataset = H5Dcreate2(*file, name.c_str(), type, *space_of(extents), H5P_DEFAULT,
                                    H5P_DEFAULT, H5P_DEFAULT);
   const Hdf5Id held(dataset);
-  must_succeed(H5Dwrite(dataset, type, H5S_ALL, H5S_ALL, H5P_DEFAULT, data));
+  must_succeed(data == nullptr ? dataset
+                               : H5Dwrite(dataset, type, H5S_ALL, H5S_ALL, H5P_DEFAULT, data));
   H5Iinc_ref(dataset);
   return dataset;
 }
@@ -69,19 +70,36 @@ hobj_ref_t put_scale(const Hdf5Id& file, const std::string& name, const Axis& ax
   return reference;
 }
 
-void put_axes(const Hdf5Id& file, const Hdf5Id& dataset, const std::vector<Axis>& axes) {
+/// For each of its axes, one scale or none.
+void attach_scales(const Hdf5Id& dataset, const std::vector<hvl_t>& scales) {
+  const Hdf5Id type(H5Tvlen_create(H5T_STD_REF_OBJ));
+  put_attribute(dataset, "DIMENSION_LIST", *type, scales.data(), scales.size());
+}
+
+/// Returns the names of the further lists of labels.
+std::vector<std::string> put_axes(const Hdf5Id& file, const Hdf5Id& dataset,
+                                  const std::vector<Axis>& axes) {
   std::vector<hobj_ref_t> references(axes.size());
   std::vector<hvl_t> scales(axes.size());
   std::vector<std::string> names;
+  std::vector<std::string> lists;
   for (std::size_t i = 0; i < axes.size(); ++i) {
-    names.push_back(axes[i].name);
-    if (axes[i].coordinates.empty() && axes[i].labels.empty()) continue;
-    references[i] = put_scale(file, fmt::format("axis_{}", i), axes[i]);
+    const Axis& axis = axes[i];
+    names.push_back(axis.name);
+    if (axis.coordinates.empty() && axis.labels.empty() && axis.other_labels.empty()) continue;
+    references[i] = put_scale(file, fmt::format("axis_{}", i), axis);
     scales[i] = {1, &references[i]};
+    for (const std::vector<std::string>& labels : axis.other_labels) {
+      const Texts texts(labels);
+      const std::string& name = lists.emplace_back(fmt::format("list_{}", lists.size()));
+      const Hdf5Id list(new_dataset(file, name, *texts.type, texts.data(), {labels.size()}));
+      put_texts(list, "CLASS", {"DIMENSION_SCALE"});
+      attach_scales(list, {scales[i]});
+    }
   }
   put_texts(dataset, "DIMENSION_LABELS", names);
-  const Hdf5Id type(H5Tvlen_create(H5T_STD_REF_OBJ));
-  put_attribute(dataset, "DIMENSION_LIST", *type, scales.data(), scales.size());
+  attach_scales(dataset, scales);
+  return lists;
 }
 
 void put_affine(const Hdf5Id& dataset, const Affine& affine) {
@@ -104,13 +122,13 @@ void write_hdf5(const std::filesystem::path& path, const Array& array) {
   if (array.resolution > 0) {
     put_attribute(dataset, "stored_step", H5T_NATIVE_DOUBLE, &array.resolution, 1);
   }
-  if (!description.axes.empty()) put_axes(file, dataset, description.axes);
+  std::vector<std::string> others;
+  if (!description.axes.empty()) others = put_axes(file, dataset, description.axes);
   if (array.affine) put_affine(dataset, *array.affine);
-  std::vector<std::string> scalars;
   for (const Axis& scalar : description.scalars) {
-    put_scale(file, scalars.emplace_back(fmt::format("scalar_{}", scalars.size())), scalar);
+    put_scale(file, others.emplace_back(fmt::format("scalar_{}", others.size())), scalar);
   }
-  put_texts(dataset, "coordinates", {fmt::to_string(fmt::join(scalars, " "))});
+  put_texts(dataset, "coordinates", {fmt::to_string(fmt::join(others, " "))});
   must_succeed(H5Fflush(*file, H5F_SCOPE_GLOBAL));
 }
 

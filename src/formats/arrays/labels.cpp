@@ -12,13 +12,6 @@
 namespace adhex::formats {
 namespace {
 
-/// A label such as "y (cm)", "fx" or "z_fibre", as an axis.
-Axis component_of(const std::string& label) {
-  const std::optional<Axis> axis = understood_axis(label);
-  if (axis || label.empty()) return axis.value_or(Axis{});
-  return {.name = label.substr(label.size() - 1)};
-}
-
 /// Nothing unless the labels of that axis name x, y and z. Their unit is the array's.
 std::optional<Array> in_order_of_components(Array array, std::size_t axis) {
   const std::vector<std::string>& labels = array.description.axes[axis].labels;

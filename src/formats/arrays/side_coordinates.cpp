@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <cmath>
+#include <functional>
+#include <set>
 
 #include "base/error.hpp"
 #include "formats/arrays/axis_names.hpp"
@@ -11,6 +13,7 @@
 namespace adhex::formats {
 namespace {
 
+using Words = std::vector<std::string>;
 using Sides = std::vector<const StoredAxis*>;
 
 /// "x", "y", "z", "time", "ids" or nothing.
@@ -26,28 +29,42 @@ bool only_counts(const StoredAxis& stored) {
          (named_axis(stored).unit.empty() && counts_from(std::floor(numbers.front()), numbers));
 }
 
-bool is_flag(const StoredAxis& stored) {
-  const auto is_bit = [](double number) { return number == 0 || number == 1; };
-  return !stored.coordinates.empty() && std::ranges::all_of(stored.coordinates, is_bit);
+bool rises(const StoredAxis* stored) {
+  return std::ranges::adjacent_find(stored->coordinates, std::greater_equal()) ==
+         stored->coordinates.end();
 }
 
-/// If there are several lists, each name has a word from each. Such names match the receivers' in
-/// their own order, and are refused in another.
-StoredAxis with_names(const StoredAxis& own, Sides texts) {
-  const auto is_named = [](const StoredAxis* text) { return role_of(*text) == "ids"; };
-  if (std::ranges::any_of(texts, is_named)) std::erase_if(texts, std::not_fn(is_named));
-  StoredAxis joined{.label = "name", .labels = own.labels};
-  if (role_of(own) == "ids" && counts_from(0, own.coordinates)) {
-    joined.coordinates = own.coordinates;  // They may be the receivers' names, or only count.
-  } else if (role_of(own) == "ids") {
-    for (const double id : own.coordinates) joined.labels.push_back(fmt::to_string(id));
+bool are_different(const Words& words) {
+  return std::set(words.begin(), words.end()).size() == words.size();
+}
+
+/// Its text, or its ids unless those only count from 0.
+Words names_along(const StoredAxis& stored) {
+  Words words = stored.labels;
+  if (words.empty() && role_of(stored) == "ids" && !counts_from(0, stored.coordinates)) {
+    for (const double id : stored.coordinates) words.push_back(fmt::to_string(id));
   }
-  for (const StoredAxis* text : texts) {
-    joined.labels.resize(text->labels.size());
-    for (std::size_t i = 0; i < joined.labels.size(); ++i)
-      joined.labels[i] += (joined.labels[i].empty() ? "" : " ") + text->labels[i];
+  return words;
+}
+
+/// Whether it names components or the columns of points, or gives each index a unit.
+bool heads_values(const StoredAxis* text) {
+  std::set<int> places;
+  for (const std::string& label : text->labels) {
+    if (const auto place = spatial_axis(component_of(label).name)) places.insert(*place);
   }
-  return joined;
+  const auto has_unit = [](const std::string& label) { return !unit_in_brackets(label).empty(); };
+  const auto has_role = [](const std::string& label) { return role_of_heading(label).has_value(); };
+  return (places.size() == 3 && text->labels.size() == 3) ||
+         std::ranges::count_if(text->labels, has_role) >= 3 ||
+         std::ranges::all_of(text->labels, has_unit);
+}
+
+StoredAxis named_by(const StoredAxis& text, const StoredAxis& own) {
+  StoredAxis named{.label = "name", .labels = text.labels};
+  // They may be the receivers' names too, or only count.
+  if (role_of(own) == "ids" && counts_from(0, own.coordinates)) named.coordinates = own.coordinates;
+  return named;
 }
 
 /// Null if there is none, or if they are the places of a list of points.
@@ -85,23 +102,59 @@ bool lists_points(const Metadata& metadata, int number) {
 StoredAxis telling_axis(const Metadata& metadata, int number) {
   const StoredAxis& own = metadata.axes[number];
   const std::string own_role = role_of(own);
+  if (!own.labels.empty()) return own;
   std::map<std::string, Sides> sides;
   for (const StoredAxis& other : metadata.others) {
-    if (other.along != number || (is_flag(other) && role_of(other).empty())) continue;
-    const std::string role = other.labels.empty() ? role_of(other) : "ids";
+    if (other.along != number) continue;
+    const bool is_text = !other.labels.empty();
+    const std::string role = is_text ? "ids" : role_of(other);
     const bool is_free = own_role.empty() && std::ranges::count(metadata.axes, role, role_of) == 0;
     if (role != own_role && !is_free) continue;
-    sides[!other.labels.empty() ? "text" : spatial_axis(role) ? "place" : role].push_back(&other);
+    const char* text = role_of(other) == "ids" ? "names" : "text";
+    sides[is_text ? text : spatial_axis(role) ? "place" : role].push_back(&other);
   }
-  if (sides.contains("text") && (own.labels.empty() || own_role.empty()))
-    return with_names(own, sides["text"]);
-  if (!own.labels.empty() || (!own_role.empty() && !only_counts(own))) return own;
-  if (sides.contains("time")) return *sides["time"].front();
+  if (!sides["names"].empty() && sides["place"].size() != 1)
+    return named_by(*sides["names"].front(), own);
+  const Sides& texts = sides["text"];
+  if (const auto heads = std::ranges::find_if(texts, heads_values); heads != texts.end())
+    return named_by(**heads, own);
+  if (!own_role.empty() && !only_counts(own)) return own;
+  if (!sides["time"].empty() && (texts.empty() || rises(sides["time"].front())))
+    return *sides["time"].front();
   if (const StoredAxis* place = one_place(sides["place"])) return *place;
   // It may be a clock, which a recording then refuses.
+  std::erase_if(sides[""], std::not_fn(rises));
   if (sides[""].size() == 1 && sides["ids"].empty() && only_counts(own)) return *sides[""].front();
   const bool has_own_ids = own_role == "ids" && !own.coordinates.empty() && own.coordinates[0] != 0;
   return sides["ids"].size() == 1 && !has_own_ids ? *sides["ids"].front() : own;
+}
+
+std::vector<Words> lists_of_names(const Metadata& metadata, int number, std::size_t extent) {
+  std::vector<Words> lists;
+  const auto add = [&](const StoredAxis& stored) {
+    if (Words words = names_along(stored); words.size() >= extent) {
+      words.resize(extent);
+      lists.push_back(std::move(words));
+    }
+  };
+  for (const StoredAxis& other : metadata.others) {
+    if (other.along == number) add(other);
+  }
+  if (lists.empty() || metadata.axes.size() != 2) return {};
+  add(metadata.axes[number]);
+  if (std::ranges::none_of(lists, are_different)) {  // As a catheter's name and a pole's number.
+    Words spaced = lists.front();
+    Words joined = lists.front();
+    for (std::size_t list = 1; list < lists.size(); ++list) {
+      for (std::size_t i = 0; i < extent; ++i) {
+        spaced[i] += ' ' + lists[list][i];
+        joined[i] += lists[list][i];
+      }
+    }
+    lists = {spaced, joined};
+  }
+  std::erase_if(lists, std::not_fn(are_different));
+  return lists;
 }
 
 }  // namespace adhex::formats

@@ -77,14 +77,23 @@ std::optional<Places> places_of_names(const Words& names, const Words& headings)
   return places;
 }
 
-/// The heading, and its words before any bracket.
+/// In lower case, with spaces in place of "_" and ":".
+std::string spaced(const std::string& text) {
+  return replaced(replaced(lowercase(text), "_", " "), ":", " ");
+}
+
+/// The heading, its words before any bracket, and its runs of a few words, as "CS 1-2" is one.
 Words words_in(const std::string& heading) {
-  Words words{lowercase(heading)};
-  std::string rest = words.front().substr(0, heading.find_first_of("([", 1));
-  std::ranges::replace_if(
-      rest, [](char letter) { return letter == '_' || letter == ':'; }, ' ');
-  std::istringstream stream(rest);
-  for (std::string word; stream >> word;) words.push_back(word);
+  constexpr std::size_t longest_run = 4;
+  Words words{spaced(heading)};
+  std::istringstream first(spaced(heading.substr(0, heading.find_first_of("([", 1))));
+  for (std::string word; first >> word;) words.push_back(word);
+  std::istringstream whole(words.front());
+  Words runs;
+  for (std::string word; whole >> word; runs.push_back(word)) {
+    if (runs.size() == longest_run) runs.erase(runs.begin());
+    for (std::string& run : runs) words.push_back(run += ' ' + word);
+  }
   return words;
 }
 
@@ -103,7 +112,7 @@ bool numbered_in_groups(const Words& headings) {
 
 void refuse_misplaced_names(const Words& headings, const Words& names) {
   std::map<std::string, std::size_t> listed;
-  for (std::size_t i = 0; i < names.size(); ++i) listed[lowercase(names[i])] = i;
+  for (std::size_t i = 0; i < names.size(); ++i) listed[spaced(names[i])] = i;
   const bool groups = numbered_in_groups(headings);
   for (std::size_t i = 0; i < headings.size() && headings.size() == names.size(); ++i) {
     Words words = words_in(headings[i]);
@@ -112,7 +121,7 @@ void refuse_misplaced_names(const Words& headings, const Words& names) {
     }
     const auto named =
         std::ranges::find_if(words, [&](const std::string& word) { return listed.contains(word); });
-    if (named == words.end() || std::ranges::count(words, lowercase(names[i])) > 0) continue;
+    if (named == words.end() || std::ranges::count(words, spaced(names[i])) > 0) continue;
     bad_input(
         "column {} is headed \"{}\", which is receiver {}; head each column with the name of a "
         "different receiver, or remove the header",
@@ -139,9 +148,10 @@ void refuse_default_numbers(const std::vector<double>& given, const Words& names
   const auto places = places_of(names, numbers);
   if (!places || std::ranges::is_sorted(*places)) return;
   bad_input(
-      "its traces are headed 0, 1, ..., which may be their places or the receivers' names, and "
+      "its traces are headed {}, {}, ..., which may be their places or the receivers' names, and "
       "those come in another order; sort the receivers by name, or call them \"ch0\", \"ch1\", ... "
-      "in both tables");
+      "in both tables",
+      numbers[0], numbers[1]);
 }
 
 bool are_numbers(const Words& names) {
@@ -169,6 +179,26 @@ std::optional<Places> places_of_other_names(const PointNames& names, const Words
       "the receivers, call that column \"name\", and otherwise remove it");
 }
 
+std::optional<Places> places_by_any(const PointNames& names, const Words& headings) {
+  const auto places = places_of_names(names.own, headings);
+  return places ? places : places_of_other_names(names, headings);
+}
+
+/// By the headings, or by another list of text. Text counts for more than numbers.
+std::optional<Places> places_by_labels(const PointNames& names, const Words& headings,
+                                       const std::vector<Words>& others) {
+  if (!are_numbers(headings)) {
+    if (auto places = places_by_any(names, headings)) return places;
+  }
+  std::set<Places> found;
+  for (const Words& other : others | std::views::filter(std::not_fn(are_numbers))) {
+    if (const auto places = places_by_any(names, other)) found.insert(*places);
+  }
+  if (found.size() > 1) bad_input("it has the receivers' names in two orders; drop one list");
+  if (!found.empty()) return *found.begin();
+  return headings.empty() ? std::nullopt : places_by_any(names, headings);
+}
+
 }  // namespace
 
 ArrayPtr in_order_of_axes(const ArrayPtr& array) {
@@ -184,24 +214,29 @@ ArrayPtr rows_by_name(const Array& array, const PointNames& names) {
     columns.headings = std::exchange(columns.row_names, {});
     return rows_by_name(columns, names);
   }
-  if (!array.headings.empty()) {
-    auto places = places_of_names(names.own, array.headings);
-    if (!places) places = places_of_other_names(names, array.headings);
-    if (places) return transposed(with_columns(array, *places));
+  const std::vector<Axis>& axes = array.description.axes;
+  const std::vector<Words> others = axes.empty() ? std::vector<Words>() : axes[1].other_labels;
+  if (array.headings.empty() && others.empty() && !axes.empty() && !axes[0].other_labels.empty())
+    return rows_by_name(*transposed(array), names);
+  if (const auto places = places_by_labels(names, array.headings, others))
+    return transposed(with_columns(array, *places));
+  for (const Words& other : others) {
+    if (!are_numbers(other) || places_of(names.own, other))
+      refuse_misplaced_names(other, names.own);
   }
   std::vector<double> numbers(array.numbered_columns);
   std::iota(numbers.begin(), numbers.end(), 0.0);
   refuse_default_numbers(numbers, names.own);
-  for (const Axis& axis : array.description.axes) {
+  for (const Axis& axis : axes) {
     if (!is_time_axis(axis.name)) refuse_default_numbers(axis.coordinates, names.own);
   }
-  if (array.headings.empty()) return nullptr;
+  if (array.headings.empty() && others.empty()) return nullptr;
   refuse_misplaced_names(array.headings, names.own);
   auto texts = names.others | std::views::filter(std::not_fn(are_numbers));
   if (std::ranges::distance(texts) == 1) refuse_misplaced_names(array.headings, texts.front());
-  refuse_shuffled_numbers(array.headings);
+  if (!array.headings.empty()) refuse_shuffled_numbers(array.headings);
   if (has_time_axis(array)) return transposed(array);
-  if (array.view.shape[0] == array.view.shape[1] && array.headings.size() > 1) {
+  if (array.view.shape[0] == array.view.shape[1] && array.view.shape[1] > 1) {
     bad_input(
         "it is square, so its headings may be receivers or times; give the table of receivers a "
         "column \"name\" with these headings, or remove the header");

@@ -160,6 +160,7 @@ void refuse_unknown_clock(const Array& array, std::optional<double> step) {
   for (std::size_t i = 0; i < array.description.axes.size(); ++i) {
     const Axis& axis = array.description.axes[i];
     if (!axis.labels.empty() || !axis_meaning(axis.name).empty()) continue;
+    if (!axis.other_labels.empty() && axis.coordinates.empty()) continue;
     if (array.view.shape[i] >= extent) {
       longest = &axis;
       extent = array.view.shape[i];

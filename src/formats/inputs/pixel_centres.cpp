@@ -4,6 +4,7 @@
 #include <cmath>
 #include <span>
 
+#include "formats/inputs/blank_patches.hpp"
 #include "formats/inputs/fitted_points.hpp"
 #include "model/readout.hpp"
 
@@ -107,21 +108,33 @@ double squared_way(const Point& from, const Point& to, const Grid& grid) {
   return squared_distance(way, {});
 }
 
-/// The cells that have a time. No front may reach the others, so no pixel reads them.
+/// The tissue's cells, but for those in a patch with no time, which no front may reach.
 class Readable {
  public:
-  Readable(const Cells& around, std::span<const PixelCell> recorded)
-      : cells(around), has_time_(around.owned().size()) {
+  Readable(const Cells& around, std::span<const PixelCell> recorded, const Field& map)
+      : cells(around), has_time_(around.owned().size()), blanks_(map, around.grid()) {
     for (const PixelCell& part : recorded) has_time_[cells.owned().index(part.cell)] = true;
   }
   bool has(const Index& cell) const {
-    return cells.owned().contains(cell) && has_time_[cells.owned().index(cell)];
+    if (!cells.owned().contains(cell)) return false;
+    return has_time_[cells.owned().index(cell)] || (cells.simulated(cell) && !blanks_.has(cell));
+  }
+  /// See Centre::is_blank().
+  std::int32_t blank_corners(const model::Electrode& at) const {
+    std::int32_t bits = 0;
+    for (int i = 0;
+         const auto& [cell, share] : model::shares_of(cells.grid(), at.element, at.fraction)) {
+      if (share > 0 && !has_time_[cells.owned().index(cell)]) bits |= 1 << i;
+      ++i;
+    }
+    return bits;
   }
 
   const Cells& cells;
 
  private:
   std::vector<bool> has_time_;
+  mutable BlankPatches blanks_;
 };
 
 /// Puts it at `place`, in cells, and returns whether it may read all the cells that it needs.
@@ -171,6 +184,7 @@ model::Centre centre_of(std::span<const PixelCell> pixel, const Point& widths,
   std::ranges::transform(centre, centre.begin(), rounded);
   model::Electrode at{.observed = pixel.front().time + later / count, .weight = weight / count};
   put_in_tissue(at, centre, pixel, readable);
+  at.number = readable.blank_corners(at);
   return {at, pixel.front().pixel};
 }
 
@@ -199,7 +213,7 @@ std::vector<model::Centre> centres_of(const Field& map, const std::optional<Fiel
   const Point widths = pixel_widths(*map.resampled(), grid);
   const Cells around = cells_around(cells.owned(), widths, mask, grid);
   const std::vector<PixelCell> all = recorded_cells(map, weights, around);
-  const Readable readable(around, all);
+  const Readable readable(around, all, map);
   std::vector<model::Centre> centres;
   for (auto first = all.begin(); first != all.end();) {
     const auto end =

@@ -110,7 +110,9 @@ void weigh_square(const Array& array, const Reporter& reporter) {
   const Shape& shape = array.view.shape;
   if (shape.size() != 2 || shape[0] != shape[1] || shape[0] == 1) return;
   if (array.description.in_grid_order || has_time_axis(array)) return;
+  const auto has_names = [](const Axis& axis) { return !axis.other_labels.empty(); };
   if (!array.headings.empty() || !array.row_names.empty()) return;
+  if (std::ranges::any_of(array.description.axes, has_names)) return;
   reporter.doubt({"orientation",
                   fmt::format("it has the shape {}, so a receiver may have a row, as is assumed, "
                               "or a column",

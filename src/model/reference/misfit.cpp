@@ -73,11 +73,24 @@ std::vector<Reading> electrode_readings(const Problem& problem, int beat, const 
 }
 
 std::vector<Reading> centre_readings(const Problem& problem, int beat, const Cells& cells,
-                                     const ReferenceInputs& inputs) {
+                                     const ReferenceInputs& inputs, const Values& times,
+                                     double end) {
   std::vector<Reading> readings;
-  for (const auto& [electrode, pixel] : inputs.at(centres_name(beat)).to_vector<Centre>()) {
-    const bool held_out = is_held_out(problem.beats[beat], problem.grid, pixel);
-    readings.push_back(electrode_reading(cells, electrode, held_out));
+  for (const Centre& centre : inputs.at(centres_name(beat)).to_vector<Centre>()) {
+    const bool held_out = is_held_out(problem.beats[beat], problem.grid, centre.pixel);
+    Reading& reading = readings.emplace_back(electrode_reading(cells, centre.electrode, held_out));
+    auto kept = reading.shares;
+    element_corners.for_each([&](Index corner) {
+      if (!centre.is_blank(element_corners.index(corner))) return;
+      const std::size_t cell = cells.owned_index(centre.electrode.element + corner);
+      std::erase_if(kept,
+                    [&](const auto& part) { return part.first == cell && times[cell] == end; });
+    });
+    if (kept.empty() || kept.size() == reading.shares.size()) continue;
+    double sum = 0;
+    for (const auto& part : kept) sum += part.second;
+    for (auto& part : kept) part.second /= sum;
+    reading.shares = kept;
   }
   return readings;
 }
@@ -177,7 +190,8 @@ Part of_times(const Problem& problem, int beat, const Cells& cells, const Refere
   const Beat& settings = problem.beats[beat];
   const double end = problem.dt * problem.steps;
   if (settings.centred())
-    return least_squares(settings, centre_readings(problem, beat, cells, inputs), times, end);
+    return least_squares(settings, centre_readings(problem, beat, cells, inputs, times, end), times,
+                         end);
   switch (settings.of_times()) {
     case Observation::map:
       return least_squares(settings, map_readings(problem, beat, cells, inputs), times, end);

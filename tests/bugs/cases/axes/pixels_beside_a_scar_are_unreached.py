@@ -24,8 +24,13 @@ def camera(times, width, first):
 
 
 def findings(cluster):
+    for radius in 2, 0.6:  # The small one leaves no more cells blank than dead pixels do.
+        yield from beside_a_scar(cluster, radius)
+
+
+def beside_a_scar(cluster, radius):
     x, y, _ = H * np.indices((CELLS, CELLS, 1))
-    scar = np.hypot(x - 7, y - 6) < 2
+    scar = np.hypot(x - 7, y - 6) < radius
     sigma = np.where(scar, 0.0005, 0.2)
     job = sheet(scar.shape, H, {"sigma_l": sigma, "sigma_t": sigma}, [pace(2, 3)], 70)
     grid = {"origin": [0, 0, 0]} | ({"mask": ~scar} if CONTROL else {})
